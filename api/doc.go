@@ -1,0 +1,10 @@
+// Package api holds the protobuf messages of every wire and disk format.
+//
+// Regenerate with `go tool -modfile=tools/go.mod buf generate` at the repository root.
+//
+// Invariant: a message is immutable once it has been passed to another component.
+// Wall times are Unix nanoseconds and durations are nanoseconds.
+package api
+
+// FormatVersion is the version of the wire format. A node refuses requests of a later version.
+const FormatVersion = 1

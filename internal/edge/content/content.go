@@ -1,0 +1,65 @@
+// Package content is the contract between an edge's protocol code and the storage of file bytes.
+//
+// Invariant: the bytes of a retained Draft or an open File are never evicted, and bytes that fail
+// verification are never returned.
+package content
+
+import (
+	"errors"
+	"io"
+	"sync/atomic"
+
+	"leasefs/api"
+)
+
+// Errors that callers distinguish.
+var (
+	ErrNoSpace     = errors.New("no space for uncommitted data")
+	ErrUnavailable = errors.New("content is not cached and the hub is unreachable")
+)
+
+// Store holds one machine's staged and cached bytes. It is safe for concurrent use.
+// Open, Retain, Release and Prefetch return without waiting for a disk or the network.
+type Store interface {
+	// Open returns a private working copy of draft.
+	Open(draft *api.Draft) File
+	// Retain keeps the staged bytes of draft until the matching Release. Calls are counted.
+	Retain(draft *api.Draft)
+	// Release undoes one Retain. Staged bytes without references are deleted.
+	Release(draft *api.Draft)
+	// Upload makes draft durable in the object store and leaves its bytes in the cache. It returns an
+	// error when the hub makes no progress for a few seconds; another call resumes by chunk.
+	// A draft without staged changes returns its base at once.
+	Upload(draft *api.Draft, transfer *Transfer) (*api.Content, error)
+	// Prefetch starts to fetch content in the background.
+	Prefetch(content *api.Content, isAwaited bool)
+	// GetUsage returns the limit of the cache and the bytes that can still be staged.
+	GetUsage() (totalBytes, freeBytes uint64)
+}
+
+// File is a mutable file. It is safe for concurrent use.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	// Truncate sets the size. It does not block.
+	Truncate(size uint64)
+	// Size does not block.
+	Size() uint64
+	// Snapshot returns the present state, retained once for the caller. It does not block.
+	Snapshot() *api.Draft
+	// Close discards what no snapshot retains. It does not block, and calls in progress may finish or fail.
+	Close()
+}
+
+// Transfer lets the caller steer and observe an Upload in progress.
+type Transfer struct {
+	IsAwaited      atomic.Bool   // a person waits for the upload
+	RemainingBytes atomic.Uint64 // written by the Store
+	// IgnoreStored makes the Store upload chunks again instead of reusing their packs.
+	IgnoreStored bool
+}
+
+// NewDraft returns the Draft of committed content.
+func NewDraft(content *api.Content) *api.Draft {
+	return &api.Draft{Size: content.GetSize(), Base: content}
+}

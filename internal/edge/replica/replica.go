@@ -1,0 +1,95 @@
+// Package replica is the contract between the file system of an edge and the pair that replicates it.
+//
+// Invariant: every acknowledgement and every write-open needs two of {primary, standby, hub}
+// under the current pair epoch.
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"leasefs/api"
+)
+
+// The prefix of a record's key selects where the record is replicated. The standby gets all of them.
+const (
+	// PrefixSave records hold the operation log and edit sessions. Without a standby the hub stores them.
+	PrefixSave = "s/"
+	// PrefixLease records hold the lease table. A machine that takes over without being in sync drops them.
+	PrefixLease = "l/"
+	// PrefixCache records can be fetched again. A machine that takes over without being in sync drops them.
+	PrefixCache = "c/"
+)
+
+// Errors of a Tenure.
+var (
+	ErrNoQuorum    = errors.New("neither the other filer nor the hub is reachable")
+	ErrTermExpired = errors.New("the lease term has expired by the standby's clock")
+	ErrNotPaired   = errors.New("there is no standby; the hub must confirm")
+)
+
+// Mode says which second party a primary has.
+type Mode int
+
+// The modes of a serving machine.
+const (
+	ModeAlone        Mode = iota // serves labeled reads only
+	ModePaired                   // the standby is in sync
+	ModeWriteThrough             // the hub replaces the standby
+)
+
+func (m Mode) String() string { return [...]string{"alone", "paired", "write-through"}[m] }
+
+// Record is one replicated key. The pair retains Draft on each machine while the record exists, and
+// keeps its bytes in two places across changes of mode. A record loaded from the hub has an equivalent Draft.
+type Record struct {
+	Key    string
+	Value  []byte
+	Draft  *api.Draft
+	Delete bool
+	End    string // with Delete: delete the range [Key, End), which holds no drafts
+}
+
+// State can change at any time during a Tenure.
+type State struct {
+	Mode  Mode
+	Epoch uint64 // 0 while the machine has no epoch that it may present to the hub
+}
+
+// ClockReading is a reading of one machine's monotonic clock.
+type ClockReading struct {
+	Machine string
+	BootID  string
+	Time    time.Duration
+}
+
+// Tenure is the replicated store during one uninterrupted period in which a machine serves and no other
+// machine changes the records. Only Protect, WaitDurable and Confirm block; across a change of mode
+// they wait a few seconds for a new second party before they return ErrNoQuorum.
+type Tenure interface {
+	// LeaseSessionID names the office's lease session. It changes only when a machine takes over
+	// although acknowledged saves may be missing from its records.
+	LeaseSessionID() string
+	State() State
+
+	Get(key string) (Record, bool)
+	// Scan visits the keys in [start, end) in order until visit returns false.
+	Scan(start, end string, visit func(Record) bool)
+	// Apply makes records visible atomically and returns their position. Batches become durable in order,
+	// within milliseconds, whether or not anybody waits.
+	Apply(records ...Record) (position uint64)
+
+	// Protect makes the bytes of a retained draft durable in two places. Call it before applying a record
+	// with a new draft, so that a large save does not delay the batches behind it.
+	Protect(draft *api.Draft) error
+	// WaitDurable waits until the batches up to position, with their drafts, are fsynced in two places.
+	WaitDurable(position uint64) error
+
+	// ReadStandbyClock returns the latest reading received from the standby, or the zero value.
+	// A renewal sent after this call counts from that reading on the standby.
+	ReadStandbyClock() ClockReading
+	// Confirm asks the standby, in one round trip that starts after the call, to confirm the epoch and
+	// that its clock is before renewal.Time + term. A zero term confirms only the epoch.
+	// In ModeWriteThrough it returns ErrNotPaired.
+	Confirm(renewal ClockReading, term time.Duration) error
+}

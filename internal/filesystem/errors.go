@@ -1,0 +1,43 @@
+package filesystem
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"leasefs/api"
+)
+
+// Errors of a FileSystem. It also passes on the errors of packages namespace, content and replica.
+var (
+	ErrNotFound     = errors.New("no such file or directory")
+	ErrExists       = errors.New("name exists")
+	ErrNotDirectory = errors.New("not a directory")
+	ErrIsDirectory  = errors.New("is a directory")
+	ErrNotEmpty     = errors.New("directory is not empty")
+	ErrInvalid      = errors.New("invalid argument")
+	ErrNoXattr      = errors.New("no such extended attribute")
+	ErrTooLarge     = errors.New("size exceeds the limit")
+	ErrReadOnly     = errors.New("an earlier version is read-only")
+	ErrStale        = errors.New("the name now leads to another version")
+	ErrBadHandle    = errors.New("handle is not open for this operation")
+	ErrPending      = errors.New("another office is still handing the file over")
+	ErrInterrupted  = errors.New("interrupted")
+	ErrCutOff       = errors.New("the hub is unreachable and this office holds no valid lease on the name")
+	ErrUnavailable  = errors.New("the hub is unreachable and the directory is not cached")
+	ErrClosed       = errors.New("this machine no longer serves the file system")
+)
+
+// BusyError reports that somebody else has the name.
+type BusyError struct {
+	Refusal *api.Refusal
+}
+
+func (e *BusyError) Error() string {
+	user := e.Refusal.GetUser()
+	if e.Refusal.GetUnreachable() {
+		return fmt.Sprintf("leased by unreachable office %q: available in %s",
+			user.GetOffice(), time.Duration(e.Refusal.GetAvailableIn()).Round(time.Second))
+	}
+	return fmt.Sprintf("in use by %q in office %q", user.GetName(), user.GetOffice())
+}

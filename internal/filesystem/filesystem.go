@@ -1,0 +1,173 @@
+// Package filesystem is the contract between the file system of an edge and the adapters that expose it.
+//
+// Names are matched without regard to case or Unicode normalization. The adapter checks permissions and
+// converts errors to errno values. Nothing returned here may be cached, except a file's bytes as
+// OpenResult allows. Every method is safe for concurrent use and may block.
+package filesystem
+
+import (
+	"time"
+
+	"leasefs/api"
+)
+
+// NodeID identifies a file, directory or symlink until it is forgotten. IDs are never reused.
+// A version from another office gets a new node, so that open handles keep their bytes.
+type NodeID uint64
+
+// RootNode is the root directory, which is never forgotten.
+const RootNode NodeID = 1
+
+// HandleID identifies an open file.
+type HandleID uint64
+
+// Caller identifies the user of an operation.
+type Caller struct {
+	UID, GID uint32
+	// MaxWait, if positive, bounds the wait for a hand-off. After it the operation returns ErrPending
+	// while the acquisition continues.
+	MaxWait time.Duration
+	// IsInterrupted, if set, is polled during long waits. The operation then returns ErrInterrupted.
+	IsInterrupted func() bool
+}
+
+// Attributes describes a node.
+type Attributes struct {
+	Node  NodeID
+	Inode *api.Inode // read-only; Inode.Name is the stored spelling, and Size overrides Inode.Content
+	Size  uint64
+}
+
+// DirectoryEntry is one name of a listing.
+type DirectoryEntry struct {
+	Name   string
+	Kind   api.Kind
+	FileID string
+}
+
+// Change selects the attributes to set.
+type Change struct {
+	Mode, UID, GID         *uint32
+	Size                   *uint64
+	AccessTime, ModifyTime *time.Time
+}
+
+// OpenFlags are the flags of open(2) that matter here.
+type OpenFlags struct {
+	Write, Truncate, Append, Exclusive bool
+}
+
+// OpenResult describes a new handle.
+type OpenResult struct {
+	Handle HandleID
+	// IsReplaced reports that acquiring the lease brought a newer version into the node.
+	// The adapter must drop the node's cached attributes and pages.
+	IsReplaced bool
+}
+
+// Label says which version a node holds.
+type Label struct {
+	VersionID     string
+	VersionNumber uint64 // of the last committed version that the node derives from; 0 if there is none
+	IsUncommitted bool   // it has changes that the hub has not accepted
+	MayBeStale    bool   // a newer version may have been committed
+	IsBranch      bool   // its edit session has lost the lease, and saves go to a conflict copy
+}
+
+// XattrMode is the flags argument of setxattr(2).
+type XattrMode int
+
+// The modes of SetXattr.
+const (
+	XattrSet XattrMode = iota
+	XattrCreate
+	XattrReplace
+)
+
+// FileSystem is the tree as one office sees it. A method that returns Attributes for a name adds one
+// reference to the node, which Forget removes.
+type FileSystem interface {
+	Lookup(caller Caller, parent NodeID, name string) (Attributes, error)
+	Forget(node NodeID, referenceCount uint64)
+	GetAttributes(node NodeID) (Attributes, error)
+	// SetAttributes takes the handle of ftruncate(2), or 0.
+	SetAttributes(caller Caller, node NodeID, handle HandleID, change Change) (Attributes, error)
+	SetXattr(caller Caller, node NodeID, name string, value []byte, mode XattrMode) error
+	RemoveXattr(caller Caller, node NodeID, name string) error
+	// ReadDirectory returns the whole listing, sorted by folded name.
+	ReadDirectory(caller Caller, node NodeID) ([]DirectoryEntry, error)
+
+	// Create opens the existing file if there is one, unless flags.Exclusive is set.
+	Create(caller Caller, parent NodeID, name string, mode uint32, flags OpenFlags) (Attributes, OpenResult, error)
+	MakeDirectory(caller Caller, parent NodeID, name string, mode uint32) (Attributes, error)
+	MakeSymlink(caller Caller, parent NodeID, name, target string) (Attributes, error)
+	Unlink(caller Caller, parent NodeID, name string) error
+	RemoveDirectory(caller Caller, parent NodeID, name string) error
+	Rename(caller Caller, parent NodeID, name string, newParent NodeID, newName string, noReplace bool) error
+
+	// Open returns ErrStale if the name now leads to another node; a new Lookup and Open then succeed.
+	Open(caller Caller, node NodeID, flags OpenFlags) (OpenResult, error)
+	// Read returns a short count and no error at the end of the file.
+	Read(handle HandleID, buffer []byte, offset int64) (int, error)
+	Write(handle HandleID, data []byte, offset int64) (int, error)
+	// Flush makes the handle's writes durable without publishing a version.
+	Flush(handle HandleID) error
+	// Fsync makes the writes durable and publishes a version.
+	Fsync(handle HandleID) error
+	// Abandon marks a handle whose client disconnected. What it wrote after its last Fsync becomes
+	// a recovery copy instead of the head. Call it before the Flush and Release of the cleanup.
+	Abandon(handle HandleID)
+	// Release closes the handle. The last writer's Release publishes a version.
+	Release(handle HandleID)
+	// SyncMetadata waits until the metadata changes made so far are durable.
+	SyncMetadata() error
+
+	GetLabel(node NodeID) (Label, error)
+	// GetKey returns the name of node, for requests to the hub.
+	GetKey(node NodeID) (*api.Key, error)
+	// OpenVersion returns a read-only node, with one reference, for a file or symlink from a name's history.
+	OpenVersion(version *api.Entry) Attributes
+	// Restore makes a committed file or symlink the new head of name.
+	Restore(caller Caller, parent NodeID, name string, inode *api.Inode) error
+	// EndSession ends the edit session on node. Later saves through its handles become a conflict copy.
+	EndSession(node NodeID) error
+
+	GetStatus() Status
+	// WaitCommitted waits until the office has no uncommitted saves.
+	WaitCommitted(timeout time.Duration) error
+	// WaitCurrent waits until the catalog has every commit made before the call.
+	WaitCurrent(timeout time.Duration) error
+	// Subscribe sets the function that learns of other offices' changes, with paths relative to the root.
+	// It is called without locks, one change at a time; changes are dropped if it falls behind.
+	Subscribe(notify func(RemoteChange))
+}
+
+// RemoteChange is a change that another office made in a directory that has a node.
+type RemoteChange struct {
+	Path                 string
+	IsCreated, IsDeleted bool
+}
+
+// Status summarizes an office.
+type Status struct {
+	IsConnected           bool          // every shard has answered recently
+	SinceContact          time.Duration // since the last renewal of the least recently renewed shard
+	LeaseRemaining        time.Duration // until the first shard's term ends
+	LeaseCount            int
+	OpenFiles             []OpenFile
+	UncommittedCount      int
+	UncommittedBytes      uint64
+	OldestUncommittedTime time.Time
+	TotalBytes, FreeBytes uint64
+	// BlockingCallCount counts the hub requests that a file operation has waited for.
+	BlockingCallCount uint64
+}
+
+// OpenFile is an edit session of this office.
+type OpenFile struct {
+	Path     string
+	User     *api.User
+	OpenTime time.Time
+	Fence    uint64
+	IsBranch bool
+}
