@@ -1,0 +1,97 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// Method is one operation of the API.
+type Method[Request, Response any] struct {
+	name string
+}
+
+// Empty is a request or response without fields.
+type Empty struct{}
+
+// WaitRequest bounds a wait.
+type WaitRequest struct {
+	Timeout time.Duration `json:"timeout_nanoseconds"`
+}
+
+// The methods that describe a node.
+var (
+	GetStatus     = Method[Empty, Status]{"get-status"}
+	WaitCommitted = Method[WaitRequest, Empty]{"wait-committed"}
+	WaitCurrent   = Method[WaitRequest, Empty]{"wait-current"}
+)
+
+const (
+	pathPrefix    = "/v1/"
+	maxErrorBytes = 64 << 10
+)
+
+// Client calls one node. It keeps no connection open, so it needs no Close and outlives a restart of the node.
+type Client struct {
+	socketPath string
+	http       *http.Client
+}
+
+// NewClient returns a client of the node whose admin socket is socketPath.
+func NewClient(socketPath string) *Client {
+	return &Client{socketPath: socketPath, http: &http.Client{Transport: &http.Transport{
+		DisableKeepAlives: true,
+		DialContext:       func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx, socketPath) },
+	}}}
+}
+
+// Call sends one request. A paused node does not answer, so ctx should have a deadline.
+func (m Method[Request, Response]) Call(ctx context.Context, client *Client, request Request) (*Response, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://node"+pathPrefix+m.name, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	httpResponse, err := client.http.Do(httpRequest)
+	if urlError, ok := errors.AsType[*url.Error](err); ok {
+		return nil, fmt.Errorf("no answer from the node at %s: %w", client.socketPath, urlError.Err)
+	}
+	defer httpResponse.Body.Close()
+	if httpResponse.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(io.LimitReader(httpResponse.Body, maxErrorBytes))
+		return nil, errors.New(strings.TrimSpace(string(message)))
+	}
+	response := new(Response)
+	if err := json.NewDecoder(httpResponse.Body).Decode(response); err != nil {
+		return nil, fmt.Errorf("read response to %s: %w", m.name, err)
+	}
+	return response, nil
+}
+
+// GetStatus describes the node.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	return GetStatus.Call(ctx, c, Empty{})
+}
+
+// WaitCommitted waits until the office has no uncommitted saves. It fails on a filer that is not mounted.
+func (c *Client) WaitCommitted(ctx context.Context, timeout time.Duration) error {
+	_, err := WaitCommitted.Call(ctx, c, WaitRequest{timeout})
+	return err
+}
+
+// WaitCurrent waits until the office sees every commit made before the call. It fails on a filer that is not mounted.
+func (c *Client) WaitCurrent(ctx context.Context, timeout time.Duration) error {
+	_, err := WaitCurrent.Call(ctx, c, WaitRequest{timeout})
+	return err
+}

@@ -1,0 +1,59 @@
+// Package admin is the administrative API that every node serves on a Unix socket: JSON over HTTP.
+//
+// Invariant: the server takes the caller's identity from the kernel, never from the request.
+package admin
+
+import (
+	"time"
+
+	"leasefs/internal/pki"
+)
+
+// The values of EdgeStatus.PairRole.
+const (
+	PairRolePrimary = "primary" // the machine serves the office
+	PairRoleStandby = "standby"
+	PairRoleJoining = "joining" // starting, catching up, or waiting for a quorum
+)
+
+// Status describes one node.
+type Status struct {
+	pki.Identity
+	Version   string      `json:"version"`
+	ProcessID int         `json:"process_id"`
+	StartTime time.Time   `json:"start_time"`
+	Edge      *EdgeStatus `json:"edge,omitempty"`
+	Hub       *HubStatus  `json:"hub,omitempty"`
+}
+
+// EdgeStatus describes a filer. The fields after IsMounted are set only while it is mounted.
+type EdgeStatus struct {
+	PairRole   string `json:"pair_role"`
+	Mode       string `json:"mode,omitempty"` // of a primary: paired, write-through or alone
+	Epoch      uint64 `json:"epoch"`
+	Partner    string `json:"partner"`
+	HubAddress string `json:"hub_address,omitempty"` // of the control connection; empty if there is none
+	MountPoint string `json:"mount_point"`
+	IsMounted  bool   `json:"mounted"`
+
+	IsConnected           bool      `json:"connected"` // every shard has answered recently
+	SinceContactSeconds   float64   `json:"since_contact_seconds"`
+	LeaseRemainingSeconds float64   `json:"lease_remaining_seconds"`
+	LeaseCount            int       `json:"lease_count"`
+	OpenFileCount         int       `json:"open_file_count"`
+	UncommittedCount      int       `json:"uncommitted_count"`
+	UncommittedBytes      uint64    `json:"uncommitted_bytes"`
+	OldestUncommittedTime time.Time `json:"oldest_uncommitted_time,omitzero"`
+	CacheTotalBytes       uint64    `json:"cache_total_bytes"`
+	CacheFreeBytes        uint64    `json:"cache_free_bytes"`
+	BlockingCallCount     uint64    `json:"blocking_call_count"` // hub requests that file operations have waited for
+}
+
+// HubStatus describes a hub node.
+type HubStatus struct {
+	ShardCount         uint32  `json:"shard_count"`
+	LedShardCount      int     `json:"led_shard_count"` // shards that this node leads
+	IsReady            bool    `json:"ready"`           // this node knows a leader of every shard
+	LeaseTermSeconds   float64 `json:"lease_term_seconds"`
+	RegrantWaitSeconds float64 `json:"regrant_wait_seconds"`
+}

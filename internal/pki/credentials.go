@@ -1,0 +1,101 @@
+package pki
+
+import (
+	"crypto"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync/atomic"
+)
+
+// Credentials are one node's key and certificate, and the authority that it trusts.
+type Credentials struct {
+	identity  Identity
+	authority *x509.Certificate
+	roots     *x509.CertPool
+	keyPair   atomic.Pointer[tls.Certificate]
+}
+
+// NewCredentials checks that authority signed certificate and that it is valid now.
+func NewCredentials(authority, certificate *x509.Certificate, key crypto.PrivateKey) (*Credentials, error) {
+	credentials := &Credentials{authority: authority, roots: x509.NewCertPool()}
+	credentials.roots.AddCert(authority)
+	identity, err := credentials.Verify(certificate)
+	if err != nil {
+		return nil, err
+	}
+	credentials.identity = identity
+	credentials.keyPair.Store(newKeyPair(certificate, key))
+	return credentials, nil
+}
+
+// LoadCredentials reads what Save wrote.
+func LoadCredentials(directory string) (*Credentials, error) {
+	authority, err := readCertificate(filepath.Join(directory, authorityCertificateFile))
+	if err != nil {
+		return nil, err
+	}
+	keyPath := filepath.Join(directory, nodeKeyFile)
+	keyPair, err := readKeyPair(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := NewCredentials(authority, keyPair.Leaf, keyPair.PrivateKey)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", keyPath, err)
+	}
+	return credentials, nil
+}
+
+// Save writes the credentials to directory, which it creates if necessary.
+func (c *Credentials) Save(directory string) error {
+	if err := writePrivateFile(filepath.Join(directory, authorityCertificateFile), encodeCertificate(c.authority)); err != nil {
+		return err
+	}
+	return writeKeyPair(filepath.Join(directory, nodeKeyFile), c.keyPair.Load())
+}
+
+// Identity returns what the node's certificate says.
+func (c *Credentials) Identity() Identity { return c.identity }
+
+// Certificate returns the node's present certificate.
+func (c *Credentials) Certificate() *x509.Certificate { return c.keyPair.Load().Leaf }
+
+// Verify returns the identity in a certificate that the authority signed and that is valid now.
+func (c *Credentials) Verify(certificate *x509.Certificate) (Identity, error) {
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: c.roots}); err != nil {
+		return Identity{}, fmt.Errorf("verify certificate of %q: %w", certificate.Subject.CommonName, err)
+	}
+	return ReadIdentity(certificate)
+}
+
+// NewTLSConfig returns the configuration of a client or a server that presents the node's certificate
+// and accepts only peers that match one of peerPatterns.
+func (c *Credentials) NewTLSConfig(peerPatterns ...Identity) *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		SessionTicketsDisabled: true,
+		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.keyPair.Load(), nil },
+		GetClientCertificate:   func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.keyPair.Load(), nil },
+		// VerifyConnection replaces the standard verification, which compares host names.
+		ClientAuth:         tls.RequireAnyClientCert,
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 {
+				return errors.New("peer presented no certificate")
+			}
+			peer, err := c.Verify(state.PeerCertificates[0])
+			if err != nil {
+				return err
+			}
+			for _, pattern := range peerPatterns {
+				if peer.Matches(pattern) {
+					return nil
+				}
+			}
+			return fmt.Errorf("peer is %s, expected %s", peer, peerPatterns)
+		},
+	}
+}
