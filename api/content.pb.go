@@ -21,14 +21,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ChunkRef locates one chunk. A reference without a hash is a hole that reads as zeros.
+type ChunkEncoding int32
+
+const (
+	ChunkEncoding_CHUNK_ENCODING_RAW  ChunkEncoding = 0
+	ChunkEncoding_CHUNK_ENCODING_ZSTD ChunkEncoding = 1
+	// A zstd frame whose dictionary is the concatenation of the bases. It occurs only on the wire.
+	ChunkEncoding_CHUNK_ENCODING_DELTA ChunkEncoding = 2
+)
+
+// Enum value maps for ChunkEncoding.
+var (
+	ChunkEncoding_name = map[int32]string{
+		0: "CHUNK_ENCODING_RAW",
+		1: "CHUNK_ENCODING_ZSTD",
+		2: "CHUNK_ENCODING_DELTA",
+	}
+	ChunkEncoding_value = map[string]int32{
+		"CHUNK_ENCODING_RAW":   0,
+		"CHUNK_ENCODING_ZSTD":  1,
+		"CHUNK_ENCODING_DELTA": 2,
+	}
+)
+
+func (x ChunkEncoding) Enum() *ChunkEncoding {
+	p := new(ChunkEncoding)
+	*p = x
+	return p
+}
+
+func (x ChunkEncoding) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChunkEncoding) Descriptor() protoreflect.EnumDescriptor {
+	return file_content_proto_enumTypes[0].Descriptor()
+}
+
+func (ChunkEncoding) Type() protoreflect.EnumType {
+	return &file_content_proto_enumTypes[0]
+}
+
+func (x ChunkEncoding) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChunkEncoding.Descriptor instead.
+func (ChunkEncoding) EnumDescriptor() ([]byte, []int) {
+	return file_content_proto_rawDescGZIP(), []int{0}
+}
+
+// ChunkRef locates one chunk by (pack_id, hash). It holds no byte offset, so the hub may expand deltas,
+// encrypt a pack or compact it without changing a manifest. A reference without a hash is a hole that
+// reads as zeros.
 type ChunkRef struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`      // SHA-256 of the uncompressed chunk
-	Length        uint64                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"` // file bytes that the reference covers
-	PackId        string                 `protobuf:"bytes,3,opt,name=pack_id,json=packId,proto3" json:"pack_id,omitempty"`
-	Offset        uint32                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
-	StoredLength  uint32                 `protobuf:"varint,5,opt,name=stored_length,json=storedLength,proto3" json:"stored_length,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Hash   []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`      // SHA-256 of the uncompressed chunk
+	Length uint64                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"` // file bytes that the reference covers
+	PackId string                 `protobuf:"bytes,3,opt,name=pack_id,json=packId,proto3" json:"pack_id,omitempty"`
+	// Hash prefixes of older chunks that resemble this one. A reader that has them can ask for a delta.
+	Similar       []uint64 `protobuf:"fixed64,4,rep,packed,name=similar,proto3" json:"similar,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,18 +136,11 @@ func (x *ChunkRef) GetPackId() string {
 	return ""
 }
 
-func (x *ChunkRef) GetOffset() uint32 {
+func (x *ChunkRef) GetSimilar() []uint64 {
 	if x != nil {
-		return x.Offset
+		return x.Similar
 	}
-	return 0
-}
-
-func (x *ChunkRef) GetStoredLength() uint32 {
-	if x != nil {
-		return x.StoredLength
-	}
-	return 0
+	return nil
 }
 
 // Content is the root of a manifest whose chunks are all durable in the object store.
@@ -160,20 +205,153 @@ func (x *Content) GetChunks() []*ChunkRef {
 	return nil
 }
 
-// Draft is an immutable state of a file at an edge: base, overlaid with staged extents.
-// Draft{size: c.size, base: c} is exactly the committed content c. A nil Draft is an empty file.
+// EncodedChunk is a chunk on the wire or in a pack.
+type EncodedChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Length        uint32                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"` // uncompressed
+	Encoding      ChunkEncoding          `protobuf:"varint,3,opt,name=encoding,proto3,enum=leasefs.ChunkEncoding" json:"encoding,omitempty"`
+	Bases         []*ChunkRef            `protobuf:"bytes,4,rep,name=bases,proto3" json:"bases,omitempty"`
+	Data          []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EncodedChunk) Reset() {
+	*x = EncodedChunk{}
+	mi := &file_content_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EncodedChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EncodedChunk) ProtoMessage() {}
+
+func (x *EncodedChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_content_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EncodedChunk.ProtoReflect.Descriptor instead.
+func (*EncodedChunk) Descriptor() ([]byte, []int) {
+	return file_content_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EncodedChunk) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *EncodedChunk) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *EncodedChunk) GetEncoding() ChunkEncoding {
+	if x != nil {
+		return x.Encoding
+	}
+	return ChunkEncoding_CHUNK_ENCODING_RAW
+}
+
+func (x *EncodedChunk) GetBases() []*ChunkRef {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
+func (x *EncodedChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// ChunkRequest asks for one chunk. The reply may be a delta against all of bases, in order.
+type ChunkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chunk         *ChunkRef              `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Bases         []*ChunkRef            `protobuf:"bytes,2,rep,name=bases,proto3" json:"bases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkRequest) Reset() {
+	*x = ChunkRequest{}
+	mi := &file_content_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkRequest) ProtoMessage() {}
+
+func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_content_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
+func (*ChunkRequest) Descriptor() ([]byte, []int) {
+	return file_content_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ChunkRequest) GetChunk() *ChunkRef {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *ChunkRequest) GetBases() []*ChunkRef {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
+// Draft is an immutable state of a file at an edge: base, overlaid with the extents of extent_log, then
+// with extents. Draft{size: c.size, base: c} is exactly the committed content c. A nil Draft is an empty file.
 type Draft struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Size          uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
 	Base          *Content               `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"`
 	Extents       []*Extent              `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
+	ExtentLog     *Extent                `protobuf:"bytes,4,opt,name=extent_log,json=extentLog,proto3" json:"extent_log,omitempty"` // locates the newest ExtentLogRecord, if the extents are too many to list
+	Segments      []*SegmentRef          `protobuf:"bytes,5,rep,name=segments,proto3" json:"segments,omitempty"`                    // every segment that the draft needs
+	LineageId     string                 `protobuf:"bytes,6,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"` // shared by drafts that descend from each other; lets an upload skip unchanged ranges
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Draft) Reset() {
 	*x = Draft{}
-	mi := &file_content_proto_msgTypes[2]
+	mi := &file_content_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +363,7 @@ func (x *Draft) String() string {
 func (*Draft) ProtoMessage() {}
 
 func (x *Draft) ProtoReflect() protoreflect.Message {
-	mi := &file_content_proto_msgTypes[2]
+	mi := &file_content_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +376,7 @@ func (x *Draft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draft.ProtoReflect.Descriptor instead.
 func (*Draft) Descriptor() ([]byte, []int) {
-	return file_content_proto_rawDescGZIP(), []int{2}
+	return file_content_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Draft) GetSize() uint64 {
@@ -222,6 +400,27 @@ func (x *Draft) GetExtents() []*Extent {
 	return nil
 }
 
+func (x *Draft) GetExtentLog() *Extent {
+	if x != nil {
+		return x.ExtentLog
+	}
+	return nil
+}
+
+func (x *Draft) GetSegments() []*SegmentRef {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *Draft) GetLineageId() string {
+	if x != nil {
+		return x.LineageId
+	}
+	return ""
+}
+
 // Extent maps a range of a file to a range of a staging segment, or to zeros if segment_id is empty.
 type Extent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -235,7 +434,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_content_proto_msgTypes[3]
+	mi := &file_content_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +446,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_content_proto_msgTypes[3]
+	mi := &file_content_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +459,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_content_proto_rawDescGZIP(), []int{3}
+	return file_content_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Extent) GetFileOffset() uint64 {
@@ -291,32 +490,175 @@ func (x *Extent) GetSegmentOffset() uint64 {
 	return 0
 }
 
+// SegmentRef names a prefix of a staging segment.
+type SegmentRef struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	BlockCount    uint64                 `protobuf:"varint,2,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentRef) Reset() {
+	*x = SegmentRef{}
+	mi := &file_content_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentRef) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentRef) ProtoMessage() {}
+
+func (x *SegmentRef) ProtoReflect() protoreflect.Message {
+	mi := &file_content_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentRef.ProtoReflect.Descriptor instead.
+func (*SegmentRef) Descriptor() ([]byte, []int) {
+	return file_content_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SegmentRef) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SegmentRef) GetBlockCount() uint64 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
+// ExtentLogRecord is stored in a segment. Its extents overlay those of the previous record.
+type ExtentLogRecord struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Previous   *Extent                `protobuf:"bytes,1,opt,name=previous,proto3" json:"previous,omitempty"`
+	SegmentIds []string               `protobuf:"bytes,2,rep,name=segment_ids,json=segmentIds,proto3" json:"segment_ids,omitempty"`
+	// Four numbers per extent: distance from the previous extent's end, length,
+	// index in segment_ids plus one (0 for zeros), and segment offset.
+	Extents       []uint64 `protobuf:"varint,3,rep,packed,name=extents,proto3" json:"extents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtentLogRecord) Reset() {
+	*x = ExtentLogRecord{}
+	mi := &file_content_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtentLogRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtentLogRecord) ProtoMessage() {}
+
+func (x *ExtentLogRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_content_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtentLogRecord.ProtoReflect.Descriptor instead.
+func (*ExtentLogRecord) Descriptor() ([]byte, []int) {
+	return file_content_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ExtentLogRecord) GetPrevious() *Extent {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *ExtentLogRecord) GetSegmentIds() []string {
+	if x != nil {
+		return x.SegmentIds
+	}
+	return nil
+}
+
+func (x *ExtentLogRecord) GetExtents() []uint64 {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
 var File_content_proto protoreflect.FileDescriptor
 
 const file_content_proto_rawDesc = "" +
 	"\n" +
-	"\rcontent.proto\x12\aleasefs\"\x8c\x01\n" +
+	"\rcontent.proto\x12\aleasefs\"i\n" +
 	"\bChunkRef\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x17\n" +
-	"\apack_id\x18\x03 \x01(\tR\x06packId\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\rR\x06offset\x12#\n" +
-	"\rstored_length\x18\x05 \x01(\rR\fstoredLength\"^\n" +
+	"\apack_id\x18\x03 \x01(\tR\x06packId\x12\x18\n" +
+	"\asimilar\x18\x04 \x03(\x06R\asimilar\"^\n" +
 	"\aContent\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12)\n" +
-	"\x06chunks\x18\x03 \x03(\v2\x11.leasefs.ChunkRefR\x06chunks\"l\n" +
+	"\x06chunks\x18\x03 \x03(\v2\x11.leasefs.ChunkRefR\x06chunks\"\xab\x01\n" +
+	"\fEncodedChunk\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\x122\n" +
+	"\bencoding\x18\x03 \x01(\x0e2\x16.leasefs.ChunkEncodingR\bencoding\x12'\n" +
+	"\x05bases\x18\x04 \x03(\v2\x11.leasefs.ChunkRefR\x05bases\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"`\n" +
+	"\fChunkRequest\x12'\n" +
+	"\x05chunk\x18\x01 \x01(\v2\x11.leasefs.ChunkRefR\x05chunk\x12'\n" +
+	"\x05bases\x18\x02 \x03(\v2\x11.leasefs.ChunkRefR\x05bases\"\xec\x01\n" +
 	"\x05Draft\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.leasefs.ContentR\x04base\x12)\n" +
-	"\aextents\x18\x03 \x03(\v2\x0f.leasefs.ExtentR\aextents\"\x87\x01\n" +
+	"\aextents\x18\x03 \x03(\v2\x0f.leasefs.ExtentR\aextents\x12.\n" +
+	"\n" +
+	"extent_log\x18\x04 \x01(\v2\x0f.leasefs.ExtentR\textentLog\x12/\n" +
+	"\bsegments\x18\x05 \x03(\v2\x13.leasefs.SegmentRefR\bsegments\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\x06 \x01(\tR\tlineageId\"\x87\x01\n" +
 	"\x06Extent\x12\x1f\n" +
 	"\vfile_offset\x18\x01 \x01(\x04R\n" +
 	"fileOffset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x03 \x01(\tR\tsegmentId\x12%\n" +
-	"\x0esegment_offset\x18\x04 \x01(\x04R\rsegmentOffsetB\rZ\vleasefs/apib\x06proto3"
+	"\x0esegment_offset\x18\x04 \x01(\x04R\rsegmentOffset\"=\n" +
+	"\n" +
+	"SegmentRef\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
+	"\vblock_count\x18\x02 \x01(\x04R\n" +
+	"blockCount\"y\n" +
+	"\x0fExtentLogRecord\x12+\n" +
+	"\bprevious\x18\x01 \x01(\v2\x0f.leasefs.ExtentR\bprevious\x12\x1f\n" +
+	"\vsegment_ids\x18\x02 \x03(\tR\n" +
+	"segmentIds\x12\x18\n" +
+	"\aextents\x18\x03 \x03(\x04R\aextents*Z\n" +
+	"\rChunkEncoding\x12\x16\n" +
+	"\x12CHUNK_ENCODING_RAW\x10\x00\x12\x17\n" +
+	"\x13CHUNK_ENCODING_ZSTD\x10\x01\x12\x18\n" +
+	"\x14CHUNK_ENCODING_DELTA\x10\x02B\rZ\vleasefs/apib\x06proto3"
 
 var (
 	file_content_proto_rawDescOnce sync.Once
@@ -330,22 +672,35 @@ func file_content_proto_rawDescGZIP() []byte {
 	return file_content_proto_rawDescData
 }
 
-var file_content_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_content_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_content_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_content_proto_goTypes = []any{
-	(*ChunkRef)(nil), // 0: leasefs.ChunkRef
-	(*Content)(nil),  // 1: leasefs.Content
-	(*Draft)(nil),    // 2: leasefs.Draft
-	(*Extent)(nil),   // 3: leasefs.Extent
+	(ChunkEncoding)(0),      // 0: leasefs.ChunkEncoding
+	(*ChunkRef)(nil),        // 1: leasefs.ChunkRef
+	(*Content)(nil),         // 2: leasefs.Content
+	(*EncodedChunk)(nil),    // 3: leasefs.EncodedChunk
+	(*ChunkRequest)(nil),    // 4: leasefs.ChunkRequest
+	(*Draft)(nil),           // 5: leasefs.Draft
+	(*Extent)(nil),          // 6: leasefs.Extent
+	(*SegmentRef)(nil),      // 7: leasefs.SegmentRef
+	(*ExtentLogRecord)(nil), // 8: leasefs.ExtentLogRecord
 }
 var file_content_proto_depIdxs = []int32{
-	0, // 0: leasefs.Content.chunks:type_name -> leasefs.ChunkRef
-	1, // 1: leasefs.Draft.base:type_name -> leasefs.Content
-	3, // 2: leasefs.Draft.extents:type_name -> leasefs.Extent
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1,  // 0: leasefs.Content.chunks:type_name -> leasefs.ChunkRef
+	0,  // 1: leasefs.EncodedChunk.encoding:type_name -> leasefs.ChunkEncoding
+	1,  // 2: leasefs.EncodedChunk.bases:type_name -> leasefs.ChunkRef
+	1,  // 3: leasefs.ChunkRequest.chunk:type_name -> leasefs.ChunkRef
+	1,  // 4: leasefs.ChunkRequest.bases:type_name -> leasefs.ChunkRef
+	2,  // 5: leasefs.Draft.base:type_name -> leasefs.Content
+	6,  // 6: leasefs.Draft.extents:type_name -> leasefs.Extent
+	6,  // 7: leasefs.Draft.extent_log:type_name -> leasefs.Extent
+	7,  // 8: leasefs.Draft.segments:type_name -> leasefs.SegmentRef
+	6,  // 9: leasefs.ExtentLogRecord.previous:type_name -> leasefs.Extent
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_content_proto_init() }
@@ -358,13 +713,14 @@ func file_content_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_content_proto_rawDesc), len(file_content_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   4,
+			NumEnums:      1,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_content_proto_goTypes,
 		DependencyIndexes: file_content_proto_depIdxs,
+		EnumInfos:         file_content_proto_enumTypes,
 		MessageInfos:      file_content_proto_msgTypes,
 	}.Build()
 	File_content_proto = out.File

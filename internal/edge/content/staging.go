@@ -1,0 +1,44 @@
+package content
+
+import (
+	"context"
+
+	"leasefs/api"
+)
+
+// Staging is what the pair needs to make a draft durable in two places. It is safe for concurrent use.
+// Only Sync and Replicate block, and neither does for a draft without staged bytes.
+type Staging interface {
+	// Retain and Release are those of Store. Release a record's draft only when the batch that replaces the
+	// record is durable on this machine and on the standby, because both then delete the staged bytes.
+	Retain(draft *api.Draft)
+	Release(draft *api.Draft)
+	// Sync fsyncs a retained draft on this machine. It fails if any of the staged bytes are absent.
+	Sync(draft *api.Draft) error
+	// Replicate makes a retained draft present and fsynced on the partner. It is idempotent, resumes where
+	// the partner's copy ends, may run concurrently with Sync, and fails when one call to the partner gets no
+	// reply in a few seconds. The partner keeps the bytes until this machine deletes its own copy, either
+	// machine calls SetRole, or the partner restarts; by then it must have called Retain itself.
+	Replicate(draft *api.Draft) error
+	// SetRole is called on every change of role or partner. Calls of Replicate in progress fail.
+	// Call it on the standby before the catch-up starts.
+	SetRole(role Role)
+	// Sweep deletes the segments that nothing retains. Call it once at start-up, after retaining the
+	// drafts of all recovered records. Nothing is deleted before.
+	Sweep()
+}
+
+// Role tells a Staging what to do in the background.
+type Role int
+
+// The roles of a machine.
+const (
+	RoleSolo    Role = iota // no partner; the initial role
+	RolePrimary             // bytes stream to the partner as they are written
+	RoleStandby
+)
+
+// Peer reaches the same interface of the partner's store.
+type Peer interface {
+	CallSegment(ctx context.Context, request *api.SegmentRequest) (*api.SegmentResponse, error)
+}

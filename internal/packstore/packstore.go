@@ -1,0 +1,59 @@
+// Package packstore is the contract between an edge's file store and the hub's blob service.
+//
+// The Client owns scheduling, pacing, the choice of hub node, retries and stall detection. Time spent
+// queued behind other transfers is not a stall.
+package packstore
+
+import (
+	"context"
+	"errors"
+
+	"leasefs/api"
+)
+
+// Errors that callers distinguish.
+var (
+	// ErrUnavailable reports that no hub node made progress for a few seconds.
+	ErrUnavailable = errors.New("the blob service is unavailable")
+	// ErrNotFound reports a requested chunk, or the base of an uploaded delta, that is missing or corrupt at the hub.
+	ErrNotFound = errors.New("the chunk is not in the object store")
+)
+
+// Class orders transfers. A lower value goes first.
+type Class int
+
+// The classes of a transfer.
+const (
+	ClassAwaited  Class = iota // a person waits for the bytes
+	ClassOrdinary              // a save
+	ClassPrefetch
+)
+
+// Priority orders transfers by Class, then by the shortest RemainingBytes of the whole file.
+type Priority struct {
+	Class          Class
+	RemainingBytes uint64
+}
+
+// IsBefore reports whether p is more urgent than other.
+func (p Priority) IsBefore(other Priority) bool {
+	if p.Class != other.Class {
+		return p.Class < other.Class
+	}
+	return p.RemainingBytes < other.RemainingBytes
+}
+
+// PriorityFunc returns a transfer's present priority, which can change in flight. It does not block.
+type PriorityFunc func() Priority
+
+// Client reaches the blob service. It is safe for concurrent use.
+type Client interface {
+	// PutPack returns once chunks are verified and durable under packID. The hub expands deltas.
+	// The caller never uses one packID for different chunks, so a repeated call is harmless.
+	PutPack(ctx context.Context, packID string, chunks []*api.EncodedChunk, getPriority PriorityFunc) error
+	// ReadChunks calls deliver once for each request as its chunk arrives, in any order, never concurrently
+	// and never after returning. The requests, at most chunk.MaxPackChunkCount, may name several packs. The first
+	// chunk arrives after one round trip. The caller verifies hashes. An error from deliver ends the call.
+	ReadChunks(ctx context.Context, requests []*api.ChunkRequest, getPriority PriorityFunc,
+		deliver func(index int, chunk *api.EncodedChunk) error) error
+}
