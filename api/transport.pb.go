@@ -23,6 +23,7 @@ const (
 
 type ProbeMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Degraded      bool                   `protobuf:"varint,1,opt,name=degraded,proto3" json:"degraded,omitempty"` // from a hub node that is cut off from the others; its filers should move
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,12 +58,20 @@ func (*ProbeMessage) Descriptor() ([]byte, []int) {
 	return file_transport_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *ProbeMessage) GetDegraded() bool {
+	if x != nil {
+		return x.Degraded
+	}
+	return false
+}
+
 var File_transport_proto protoreflect.FileDescriptor
 
 const file_transport_proto_rawDesc = "" +
 	"\n" +
-	"\x0ftransport.proto\x12\aleasefs\x1a\thub.proto\"\x0e\n" +
-	"\fProbeMessage2E\n" +
+	"\x0ftransport.proto\x12\aleasefs\x1a\thub.proto\"*\n" +
+	"\fProbeMessage\x12\x1a\n" +
+	"\bdegraded\x18\x01 \x01(\bR\bdegraded2E\n" +
 	"\bLiveness\x129\n" +
 	"\x05Probe\x12\x15.leasefs.ProbeMessage\x1a\x15.leasefs.ProbeMessage(\x010\x012<\n" +
 	"\aControl\x121\n" +

@@ -1,0 +1,161 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"leasefs/internal/pki"
+)
+
+const (
+	// probeInterval is the monitor's period, and the silence after which a connection with calls is probed.
+	probeInterval     = 200 * time.Millisecond
+	idleProbeInterval = 5 * time.Second
+	spareDialInterval = time.Second
+	dialTimeout       = 5 * time.Second
+	// After suspectTimeout and two round trips without an answer, any connection that does answer takes over.
+	suspectTimeout = 350 * time.Millisecond
+	// After deadTimeout and four round trips, the calls in progress fail even without a replacement.
+	deadTimeout = 3 * time.Second
+	// A call waits this long for a connection. The wait also keeps a caller's retry loop from spinning.
+	localConnectWait    = 250 * time.Millisecond
+	wideAreaConnectWait = 2 * time.Second
+)
+
+// DialOptions describe a Conn.
+type DialOptions struct {
+	Credentials *pki.Credentials
+	Addresses   []string     // equivalent nodes, in order of preference
+	Peer        pki.Identity // the pattern that their certificates must match
+	IsWideArea  bool
+	// KeepSpare keeps an idle connection to a second address, which saves three round trips in a failover.
+	KeepSpare bool
+	Logger    *slog.Logger // optional
+}
+
+// Conn is a grpc.ClientConnInterface that stays connected to one working node. It never repeats a call.
+type Conn struct {
+	options    DialOptions
+	ctx        context.Context
+	cancel     context.CancelFunc
+	tasks      sync.WaitGroup
+	wakeSignal chan struct{}
+	callCount  atomic.Int64
+	isIdle     atomic.Bool // the monitor sleeps for longer than probeInterval
+
+	mutex         sync.Mutex
+	active        *session      // written only by the monitor
+	connectSignal chan struct{} // closed when active is set
+	lastError     error         // why active is nil
+}
+
+// Dial returns at once and connects in the background.
+func Dial(options DialOptions) *Conn {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	c := &Conn{
+		options:       options,
+		wakeSignal:    make(chan struct{}, 1),
+		connectSignal: make(chan struct{}),
+		lastError:     errors.New("no answer yet"),
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.tasks.Go((&monitor{Conn: c, dialResults: make(chan dialResult)}).run)
+	return c
+}
+
+// Close fails the calls in progress and all later ones.
+func (c *Conn) Close() {
+	c.cancel()
+	c.tasks.Wait()
+}
+
+// Address returns the address in use, or "" if there is no connection.
+func (c *Conn) Address() string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.active == nil {
+		return ""
+	}
+	return c.active.address
+}
+
+// Invoke implements grpc.ClientConnInterface.
+func (c *Conn) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	session, err := c.waitForSession(ctx)
+	if err != nil {
+		return err
+	}
+	c.startCall()
+	defer c.callCount.Add(-1)
+	return convertClosedError(ctx, session, session.client.Invoke(ctx, method, request, response, options...))
+}
+
+// NewStream implements grpc.ClientConnInterface.
+func (c *Conn) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	session, err := c.waitForSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stream, err := session.client.NewStream(ctx, description, method, options...)
+	if err != nil {
+		return nil, convertClosedError(ctx, session, err)
+	}
+	c.startCall()
+	context.AfterFunc(stream.Context(), func() { c.callCount.Add(-1) })
+	return stream, nil
+}
+
+// convertClosedError keeps the closing of a session from looking like a cancellation by the caller.
+func convertClosedError(ctx context.Context, session *session, err error) error {
+	if status.Code(err) == codes.Canceled && ctx.Err() == nil {
+		return status.Errorf(codes.Unavailable, "the connection to %s was closed", session.address)
+	}
+	return err
+}
+
+func (c *Conn) startCall() {
+	c.callCount.Add(1)
+	if c.isIdle.Load() {
+		notify(c.wakeSignal)
+	}
+}
+
+func (c *Conn) waitForSession(ctx context.Context) (*session, error) {
+	var timeout <-chan time.Time
+	for {
+		c.mutex.Lock()
+		active, connectSignal, lastError := c.active, c.connectSignal, c.lastError
+		c.mutex.Unlock()
+		if active != nil {
+			return active, nil
+		}
+		if timeout == nil {
+			connectWait := localConnectWait
+			if c.options.IsWideArea {
+				connectWait = wideAreaConnectWait
+			}
+			timeout = time.After(connectWait)
+		}
+		select {
+		case <-connectSignal:
+			continue
+		case <-c.ctx.Done():
+			lastError = net.ErrClosed
+		case <-ctx.Done():
+		case <-timeout:
+		}
+		return nil, status.Error(codes.Unavailable, fmt.Sprintf("no connection to a %s: %v", c.options.Peer, lastError))
+	}
+}

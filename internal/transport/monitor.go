@@ -1,0 +1,222 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// dialErrorLogInterval limits the log of an outage.
+const dialErrorLogInterval = time.Minute
+
+type dialResult struct {
+	session *session
+	err     error
+}
+
+// monitor is the goroutine that probes and replaces the sessions of a Conn.
+// Dials overlap, one per probeInterval, so that none of them relies on TCP's retransmission of a SYN.
+type monitor struct {
+	*Conn
+	spare        *session
+	dialResults  chan dialResult
+	addressIndex int // of the next dial
+	dialTime     time.Duration
+	errorLogTime time.Duration
+	checkTime    time.Duration
+	quietCount   int // consecutive checks without a call in progress
+}
+
+func (m *monitor) run() {
+	defer func() {
+		m.replaceSpare(nil)
+		m.replaceActive(nil, nil)
+	}()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case result := <-m.dialResults:
+			m.acceptDialResult(result)
+		case <-m.wakeSignal:
+			m.quietCount = 0
+		case <-timer.C:
+		}
+		timer.Reset(m.check(readClock()))
+	}
+}
+
+// check returns the time until the next check.
+func (m *monitor) check(now time.Duration) time.Duration {
+	m.forgiveOwnPause(now)
+	if m.spare != nil && (m.findFailure(m.spare, now) != nil) {
+		m.replaceSpare(nil)
+	}
+	if m.active != nil {
+		if err := m.findFailure(m.active, now); err != nil {
+			m.promoteSpare(err)
+		} else if m.spare != nil && m.isSuspect(now) && m.spare.getReadTime() > m.active.probeTime {
+			m.promoteSpare(errors.New("the node is silent while another answers"))
+		} else if m.spare != nil && m.active.isDegraded.Load() && !m.spare.isDegraded.Load() {
+			m.promoteSpare(errors.New("the node is cut off from the other hub nodes"))
+		}
+	}
+	if m.active == nil || m.isSuspect(now) {
+		m.dialAfter(now, probeInterval, "")
+	} else if m.needsSpare() {
+		m.dialAfter(now, spareDialInterval, m.active.address)
+	}
+	if m.active == nil {
+		m.isIdle.Store(false)
+		return probeInterval
+	}
+	m.sendProbes(now)
+
+	// isIdle is set before callCount is read, so a call that starts now is either counted or wakes the monitor.
+	m.quietCount++
+	isQuiet := m.quietCount > 10 && m.active.probeTime == 0 && (m.spare == nil || m.spare.probeTime == 0) && !m.needsSpare()
+	m.isIdle.Store(isQuiet)
+	if m.callCount.Load() > 0 {
+		m.quietCount = 0
+		m.isIdle.Store(false)
+	} else if isQuiet {
+		return idleProbeInterval
+	}
+	return probeInterval
+}
+
+// forgiveOwnPause discards unanswered probes after this process was paused: their answers may be unread.
+func (m *monitor) forgiveOwnPause(now time.Duration) {
+	if now-m.checkTime > deadTimeout/2 {
+		for _, session := range []*session{m.active, m.spare} {
+			if session != nil {
+				session.probeTime = 0
+			}
+		}
+	}
+	m.checkTime = now
+}
+
+func (m *monitor) sendProbes(now time.Duration) {
+	activeSilence, spareSilence := idleProbeInterval, idleProbeInterval
+	if m.callCount.Load() > 0 {
+		activeSilence = probeInterval
+	}
+	if m.active.measureOverdue(now) > m.active.roundTrip+probeInterval/2 || m.active.isDegraded.Load() {
+		spareSilence = probeInterval
+	}
+	m.active.probeAfter(now, activeSilence)
+	if m.spare != nil {
+		m.spare.probeAfter(now, spareSilence)
+	}
+}
+
+func (m *monitor) findFailure(session *session, now time.Duration) error {
+	if session.isBroken.Load() {
+		return errors.New("the connection was closed")
+	}
+	if overdue := session.measureOverdue(now); overdue > deadTimeout+4*session.roundTrip {
+		return fmt.Errorf("no answer for %s", overdue.Round(time.Second))
+	}
+	return nil
+}
+
+func (m *monitor) isSuspect(now time.Duration) bool {
+	return m.active.measureOverdue(now) > suspectTimeout+2*m.active.roundTrip
+}
+
+func (m *monitor) needsSpare() bool {
+	return m.options.KeepSpare && len(m.options.Addresses) > 1 && (m.spare == nil || m.spare.isDegraded.Load())
+}
+
+// dialAfter starts a dial to the next address other than skippedAddress, unless one started within interval.
+func (m *monitor) dialAfter(now, interval time.Duration, skippedAddress string) {
+	if m.dialTime != 0 && now-m.dialTime < interval {
+		return
+	}
+	m.dialTime = now
+	addresses := m.options.Addresses
+	if addresses[m.addressIndex%len(addresses)] == skippedAddress {
+		m.addressIndex++
+	}
+	address := addresses[m.addressIndex%len(addresses)]
+	m.addressIndex++
+	m.tasks.Go(func() {
+		session, err := dialSession(m.ctx, &m.options, address, func() { notify(m.wakeSignal) })
+		if err != nil {
+			err = fmt.Errorf("connect to %s: %w", address, err)
+		}
+		select {
+		case m.dialResults <- dialResult{session, err}:
+		case <-m.ctx.Done():
+			if session != nil {
+				session.close()
+			}
+		}
+	})
+}
+
+func (m *monitor) acceptDialResult(result dialResult) {
+	now := readClock()
+	switch {
+	case result.err != nil:
+		if m.active != nil {
+			return
+		}
+		m.mutex.Lock()
+		m.lastError = result.err
+		m.mutex.Unlock()
+		if m.errorLogTime == 0 || now-m.errorLogTime > dialErrorLogInterval {
+			m.errorLogTime = now
+			m.options.Logger.Warn("cannot connect", "error", result.err)
+		}
+	case m.active == nil || m.isSuspect(now):
+		m.replaceActive(result.session, errors.New("the connection is silent while a new one answers"))
+		if m.spare != nil && (m.spare.probeTime != 0 || m.spare.address == m.active.address) {
+			m.replaceSpare(nil)
+		}
+	case m.needsSpare() && result.session.address != m.active.address:
+		m.replaceSpare(result.session)
+	default:
+		result.session.close()
+	}
+}
+
+func (m *monitor) promoteSpare(cause error) {
+	spare := m.spare
+	m.spare = nil
+	m.replaceActive(spare, cause)
+}
+
+func (m *monitor) replaceSpare(session *session) {
+	if m.spare != nil {
+		m.spare.close()
+	}
+	m.spare = session
+}
+
+// replaceActive closes the active session because of cause, which is nil when the Conn is closed.
+func (m *monitor) replaceActive(session *session, cause error) {
+	previous := m.active
+	m.mutex.Lock()
+	m.active = session
+	if previous != nil && cause != nil {
+		m.lastError = fmt.Errorf("%s: %w", previous.address, cause)
+	}
+	if session != nil {
+		close(m.connectSignal)
+		m.connectSignal = make(chan struct{})
+	}
+	m.mutex.Unlock()
+	if previous != nil {
+		previous.close()
+		if cause != nil {
+			m.options.Logger.Warn("disconnected", "address", previous.address, "cause", cause)
+		}
+	}
+	if session != nil {
+		m.options.Logger.Info("connected", "address", session.address, "round_trip", session.roundTrip)
+	}
+}

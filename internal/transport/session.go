@@ -1,0 +1,153 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"leasefs/api"
+)
+
+const maxRoundTripEstimate = time.Second
+
+// session is one TLS connection. It never reconnects.
+type session struct {
+	address   string
+	socket    *observedConn
+	client    *grpc.ClientConn
+	roundTrip time.Duration
+
+	probeSignal chan struct{}
+	isBroken    atomic.Bool
+	isDegraded  atomic.Bool
+	tasks       sync.WaitGroup
+
+	// probeTime is when the oldest unanswered probe was sent, or 0. Only the Conn's monitor uses it.
+	probeTime time.Duration
+}
+
+// dialSession returns once the peer has accepted this node's certificate and answered a probe.
+// It calls onChange when the session breaks.
+func dialSession(ctx context.Context, options *DialOptions, address string, onChange func()) (*session, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	dialer := net.Dialer{Control: selectSocketControl(options.IsWideArea)}
+	rawConn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	s := &session{address: address, socket: &observedConn{Conn: rawConn}, probeSignal: make(chan struct{}, 1)}
+	stopAbort := context.AfterFunc(ctx, func() { s.socket.Close() })
+	stream, err := s.shakeHands(options)
+	if !stopAbort() {
+		err = errors.New("no answer to the handshake")
+	}
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	s.tasks.Go(func() {
+		for {
+			message, err := stream.Recv()
+			if err != nil {
+				s.isBroken.Store(true)
+				onChange()
+				return
+			}
+			s.isDegraded.Store(message.GetDegraded())
+		}
+	})
+	s.tasks.Go(func() {
+		for {
+			select {
+			case <-s.probeSignal:
+				_ = stream.Send(&api.ProbeMessage{}) // Recv reports a broken stream
+			case <-stream.Context().Done():
+				return
+			}
+		}
+	})
+	return s, nil
+}
+
+func (s *session) shakeHands(options *DialOptions) (api.Liveness_ProbeClient, error) {
+	tlsConfig := options.Credentials.NewTLSConfig(options.Peer)
+	tlsConfig.NextProtos = []string{"h2"}
+	tlsConn := tls.Client(s.socket, tlsConfig)
+	startTime := readClock()
+	if err := tlsConn.Handshake(); err != nil {
+		return nil, err
+	}
+	handshakeTime := readClock()
+
+	var isTaken atomic.Bool
+	var err error
+	s.client, err = grpc.NewClient("passthrough:///node",
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+			if isTaken.Swap(true) {
+				return nil, errors.New("the connection has ended")
+			}
+			return tlsConn, nil
+		}),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), // tlsConn is already encrypted
+		grpc.WithInitialWindowSize(windowBytes),
+		grpc.WithInitialConnWindowSize(windowBytes),
+		grpc.WithIdleTimeout(0),
+		grpc.WithDisableRetry(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes), grpc.MaxCallSendMsgSize(MaxMessageBytes)),
+	)
+	if err != nil {
+		return nil, err
+	}
+	stream, err := api.NewLivenessClient(s.client).Probe(context.Background())
+	if err != nil {
+		return nil, err
+	}
+	message, err := stream.Recv()
+	if err != nil {
+		return nil, err
+	}
+	s.isDegraded.Store(message.GetDegraded())
+	// The handshake takes one round trip, and the HTTP/2 preface with the first probe takes two.
+	s.roundTrip = min(handshakeTime-startTime, (readClock()-handshakeTime)/2, maxRoundTripEstimate)
+	return stream, nil
+}
+
+func (s *session) getReadTime() time.Duration { return time.Duration(s.socket.readTime.Load()) }
+
+// measureOverdue returns how long the oldest unanswered probe has waited, or 0.
+func (s *session) measureOverdue(now time.Duration) time.Duration {
+	if s.probeTime == 0 || s.getReadTime() >= s.probeTime {
+		s.probeTime = 0
+		return 0
+	}
+	return now - s.probeTime
+}
+
+// probeAfter sends a probe if the peer has been silent for maxSilence or an earlier probe is unanswered.
+// Repeated probes let TCP repair a loss from selective acknowledgements instead of its timeout.
+func (s *session) probeAfter(now, maxSilence time.Duration) {
+	if s.measureOverdue(now) == 0 {
+		if now-s.getReadTime() < maxSilence {
+			return
+		}
+		s.probeTime = now
+	}
+	notify(s.probeSignal)
+}
+
+// close fails the calls in progress.
+func (s *session) close() {
+	s.socket.Close() // first, so that gRPC does not wait to write its farewell to a full socket
+	if s.client != nil {
+		s.client.Close()
+	}
+	s.tasks.Wait()
+}
