@@ -1,0 +1,207 @@
+// Package pebblekv is the kv.Store of a real process, on Pebble.
+//
+// A failed read, write or fsync ends the process, because the state of the disk is unknown afterwards.
+package pebblekv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
+
+	"leasefs/internal/kv"
+)
+
+const (
+	// formatKey is outside the users' keys, which are stored behind keyPrefix.
+	formatKey     = "format"
+	formatVersion = "1"
+	keyPrefix     = "k"
+
+	cacheBytes    = 64 << 20
+	memTableBytes = 16 << 20
+)
+
+// Errors of Open.
+var (
+	ErrLocked  = errors.New("the directory is in use by another process")
+	ErrCorrupt = errors.New("the database is corrupt")
+	ErrFormat  = errors.New("unsupported database format")
+)
+
+// Store implements kv.Store.
+type Store struct {
+	reader
+	database *pebble.DB
+	lock     *flock.Flock
+}
+
+// Open opens or creates the database in directory.
+func Open(directory string, logger *slog.Logger) (*Store, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create database directory: %w", err)
+	}
+	// Pebble's own lock reports contention with an error that cannot be told from other failures.
+	lock := flock.New(filepath.Join(directory, "leasefs.lock"))
+	isLocked, err := lock.TryLock()
+	if err != nil {
+		return nil, fmt.Errorf("lock database %s: %w", directory, err)
+	}
+	if !isLocked {
+		return nil, fmt.Errorf("open database %s: %w", directory, ErrLocked)
+	}
+	store, err := openDatabase(vfs.Default, directory, failStopLogger{logger.With("database", directory)})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open database %s: %w", directory, err), lock.Unlock())
+	}
+	store.lock = lock
+	return store, nil
+}
+
+func openDatabase(fileSystem vfs.FS, directory string, logger failStopLogger) (*Store, error) {
+	options := &pebble.Options{
+		FS:                 fileSystem,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		CacheSize:          cacheBytes,
+		MemTableSize:       memTableBytes,
+		Logger:             logger,
+		// Corruption reaches the caller as the error of a read, or of Open.
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { logger.Errorf("%s", info) }},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// The default scheduler polls every 100 ms, which is most of an idle node's CPU time. The poll only
+	// notices a raised concurrency limit; ours is constant, and each flush or compaction schedules the next.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	database, err := pebble.Open(directory, options)
+	if err != nil {
+		return nil, markCorruption(err)
+	}
+	if err := checkFormat(database); err != nil {
+		return nil, errors.Join(markCorruption(err), database.Close())
+	}
+	return &Store{reader: reader{database, logger}, database: database}, nil
+}
+
+func markCorruption(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+func checkFormat(database *pebble.DB) error {
+	version, closer, err := database.Get([]byte(formatKey))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return database.Set([]byte(formatKey), []byte(formatVersion), pebble.Sync)
+	}
+	if err != nil {
+		return err
+	}
+	defer closer.Close()
+	if string(version) != formatVersion {
+		return fmt.Errorf("%w: version %q, expected %q", ErrFormat, version, formatVersion)
+	}
+	return nil
+}
+
+// Close makes all batches durable and releases the directory. All snapshots must be closed.
+func (s *Store) Close() error {
+	return errors.Join(s.database.Close(), s.lock.Unlock())
+}
+
+// Apply implements kv.Store.
+func (s *Store) Apply(writes []kv.Write) {
+	batch := s.database.NewBatch()
+	defer batch.Close()
+	for _, write := range writes {
+		switch {
+		case !write.Delete:
+			s.logger.exitOnError("set", batch.Set(encodeKey(write.Key), write.Value, nil))
+		case write.End == "":
+			s.logger.exitOnError("delete", batch.Delete(encodeKey(write.Key), nil))
+		case write.Key < write.End:
+			s.logger.exitOnError("delete range", batch.DeleteRange(encodeKey(write.Key), encodeKey(write.End), nil))
+		}
+	}
+	s.logger.exitOnError("write", batch.Commit(pebble.NoSync))
+}
+
+// Sync implements kv.Store. It always reaches the disk, so it also blocks while the disk is stalled.
+func (s *Store) Sync() {
+	s.logger.exitOnError("fsync", s.database.LogData(nil, pebble.Sync))
+}
+
+// NewSnapshot implements kv.Store.
+func (s *Store) NewSnapshot() kv.Snapshot {
+	return snapshot{reader{s.database.NewSnapshot(), s.logger}}
+}
+
+type snapshot struct{ reader }
+
+func (s snapshot) Close() { s.logger.exitOnError("close snapshot", s.source.Close()) }
+
+type reader struct {
+	source pebble.Reader
+	logger failStopLogger
+}
+
+// Get implements kv.Reader.
+func (r reader) Get(key string) ([]byte, bool) {
+	value, closer, err := r.source.Get(encodeKey(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false
+	}
+	r.logger.exitOnError("read", err)
+	defer closer.Close()
+	return bytes.Clone(value), true
+}
+
+// Scan implements kv.Reader.
+func (r reader) Scan(start, end string, visit func(key string, value []byte) bool) {
+	if start >= end {
+		return
+	}
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: encodeKey(start), UpperBound: encodeKey(end)})
+	r.logger.exitOnError("scan", err)
+	defer func() { r.logger.exitOnError("scan", iterator.Close()) }()
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		r.logger.exitOnError("scan", err)
+		if !visit(string(iterator.Key()[len(keyPrefix):]), value) {
+			return
+		}
+	}
+}
+
+func encodeKey(key string) []byte {
+	return append(append(make([]byte, 0, len(keyPrefix)+len(key)), keyPrefix...), key...)
+}
+
+// failStopLogger implements pebble.Logger.
+type failStopLogger struct{ logger *slog.Logger }
+
+func (l failStopLogger) Infof(format string, args ...any) {
+	l.logger.Debug(fmt.Sprintf(format, args...))
+}
+
+func (l failStopLogger) Errorf(format string, args ...any) {
+	l.logger.Error(fmt.Sprintf(format, args...))
+}
+
+func (l failStopLogger) Fatalf(format string, args ...any) {
+	l.Errorf(format, args...)
+	os.Exit(1)
+}
+
+func (l failStopLogger) exitOnError(operation string, err error) {
+	if err != nil {
+		l.Fatalf("database %s failed: %v", operation, err)
+	}
+}
