@@ -1,0 +1,99 @@
+package fuse
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	gofuse "github.com/hanwen/go-fuse/v2/fuse"
+
+	"leasefs/internal/filesystem"
+	"leasefs/internal/namespace"
+)
+
+// A blocked request stalls the whole connection of an SMB client, so Samba's waits for a hand-off are short.
+const (
+	// sambaOpenWait covers an ordinary lease move. Samba retries a pending open every second.
+	sambaOpenWait = 600 * time.Millisecond
+	// sambaRetryWait applies to those retries.
+	sambaRetryWait = 10 * time.Millisecond
+	// sambaChangeWait applies to renames, deletions and attribute changes, which Samba does not retry.
+	sambaChangeWait = 2 * time.Second
+)
+
+const statfsBlockBytes = 4096
+
+// adapter translates kernel requests. The kernel's node IDs are the FileSystem's.
+type adapter struct {
+	gofuse.RawFileSystem // answers ENOSYS, after which the kernel uses its generic implementation
+
+	fileSystem   filesystem.FileSystem
+	samba        Samba
+	adminSocket  string
+	logger       *slog.Logger
+	connection   *gofuse.Server
+	isUnmounting atomic.Bool
+
+	files        table[*openFile]
+	directories  table[*openDirectory]
+	pendingOpens *pendingOpens
+	// openCounts counts the write-opens in progress, by node ID modulo the array's length.
+	openCounts [256]atomic.Int32
+}
+
+func newAdapter(config Config) *adapter {
+	return &adapter{
+		RawFileSystem: gofuse.NewDefaultRawFileSystem(),
+		fileSystem:    config.FileSystem,
+		samba:         config.Samba,
+		adminSocket:   config.AdminSocket,
+		logger:        config.Logger,
+		pendingOpens:  newPendingOpens(),
+	}
+}
+
+func (a *adapter) String() string { return fileSystemName }
+
+func (a *adapter) Init(connection *gofuse.Server) { a.connection = connection }
+
+// request is the origin of one kernel request.
+type request struct {
+	caller   filesystem.Caller
+	node     filesystem.NodeID
+	threadID uint32
+	isSamba  bool
+}
+
+func (a *adapter) parseRequest(cancel <-chan struct{}, header *gofuse.InHeader) request {
+	threadID := header.Pid
+	parsed := request{
+		caller:   filesystem.Caller{UID: header.Uid, GID: header.Gid},
+		node:     filesystem.NodeID(header.NodeId),
+		threadID: threadID,
+		isSamba:  a.samba != nil && a.samba.OwnsThread(threadID),
+	}
+	parsed.caller.IsInterrupted = func() bool {
+		select {
+		case <-cancel:
+			// Any handled signal interrupts a request, and the kernel does not restart it. Programs do not
+			// expect EINTR from a disk, so only a signal that asks for termination ends the wait.
+			return a.isUnmounting.Load() || isTerminating(threadID)
+		default:
+			return false
+		}
+	}
+	if parsed.isSamba {
+		parsed.caller.MaxWait = sambaChangeWait
+	}
+	return parsed
+}
+
+func (a *adapter) StatFs(_ <-chan struct{}, _ *gofuse.InHeader, out *gofuse.StatfsOut) gofuse.Status {
+	status := a.fileSystem.GetStatus()
+	freeBlocks := status.FreeBytes / statfsBlockBytes
+	*out = gofuse.StatfsOut{
+		Blocks: status.TotalBytes / statfsBlockBytes, Bfree: freeBlocks, Bavail: freeBlocks,
+		Bsize: statfsBlockBytes, Frsize: statfsBlockBytes, NameLen: namespace.MaxNameBytes,
+	}
+	return gofuse.OK
+}

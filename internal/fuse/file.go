@@ -1,0 +1,159 @@
+package fuse
+
+import (
+	"errors"
+
+	gofuse "github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"leasefs/internal/filesystem"
+)
+
+// openFile is immutable.
+type openFile struct {
+	handle filesystem.HandleID
+	// sambaUID is the user for whom Samba opened the file, and 0 for any other open.
+	sambaUID uint32
+}
+
+// convertOpenFlags leaves out O_APPEND, which fcntl can change and which Write therefore handles.
+func convertOpenFlags(flags uint32) filesystem.OpenFlags {
+	isTruncating := flags&unix.O_TRUNC != 0
+	return filesystem.OpenFlags{Write: flags&unix.O_ACCMODE != unix.O_RDONLY || isTruncating, Truncate: isTruncating}
+}
+
+func (a *adapter) addFile(origin request, handle filesystem.HandleID) uint64 {
+	file := &openFile{handle: handle}
+	if origin.isSamba {
+		file.sambaUID = origin.caller.UID
+	}
+	return a.files.add(file)
+}
+
+func (a *adapter) Create(cancel <-chan struct{}, in *gofuse.CreateIn, name string, out *gofuse.CreateOut) gofuse.Status {
+	origin, flags := a.parseRequest(cancel, &in.InHeader), convertOpenFlags(in.Flags)
+	a.inheritGroup(&origin)
+	a.pendingOpens.limitWait(&origin, name)
+	// The kernel has checked only the directory's permissions, so this request must not open a file that
+	// another office has just created. After ErrStale the kernel finds that file and checks its mode.
+	flags.Exclusive = true
+	attributes, result, err := a.fileSystem.Create(origin.caller, origin.node, name, in.Mode&0o7777, flags)
+	a.pendingOpens.recordResult(origin, name, err)
+	if errors.Is(err, filesystem.ErrExists) && in.Flags&unix.O_EXCL == 0 {
+		err = filesystem.ErrStale
+	}
+	if err == nil {
+		out.Fh = a.addFile(origin, result.Handle)
+	}
+	return a.replyWithEntry(origin, attributes, err, &out.EntryOut)
+}
+
+func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {
+	origin, flags := a.parseRequest(cancel, &in.InHeader), convertOpenFlags(in.Flags)
+	a.pendingOpens.limitWait(&origin, "")
+	openCount, ownCount := &a.openCounts[in.NodeId%uint64(len(a.openCounts))], int32(0)
+	if flags.Write {
+		ownCount = 1
+		openCount.Add(1)
+		defer openCount.Add(-1)
+	}
+	result, err := a.fileSystem.Open(origin.caller, origin.node, flags)
+	if flags.Write {
+		a.pendingOpens.recordResult(origin, "", err)
+	}
+	if err != nil {
+		return a.convertError(origin, err)
+	}
+	if in.Mode&gofuse.OPEN_KILL_SUIDGID != 0 {
+		if err := a.clearSetIDBits(origin); err != nil {
+			a.fileSystem.Release(result.Handle)
+			return a.convertError(origin, err)
+		}
+	}
+	out.Fh = a.addFile(origin, result.Handle)
+	switch {
+	case result.IsReplaced:
+		a.connection.InodeNotify(in.NodeId, 0, 0)
+	case openCount.Load() == ownCount: // no concurrent open may have replaced the bytes and not yet said so
+		out.OpenFlags |= gofuse.FOPEN_KEEP_CACHE
+	}
+	if !flags.Write {
+		out.OpenFlags |= gofuse.FOPEN_NOFLUSH
+	}
+	return gofuse.OK
+}
+
+func (a *adapter) Read(cancel <-chan struct{}, in *gofuse.ReadIn, buffer []byte) (gofuse.ReadResult, gofuse.Status) {
+	byteCount, err := a.fileSystem.Read(a.files.get(in.Fh).handle, buffer[:in.Size], int64(in.Offset))
+	if err != nil {
+		return nil, a.convertError(a.parseRequest(cancel, &in.InHeader), err)
+	}
+	return gofuse.ReadResultData(buffer[:byteCount]), gofuse.OK
+}
+
+func (a *adapter) Write(cancel <-chan struct{}, in *gofuse.WriteIn, data []byte) (uint32, gofuse.Status) {
+	origin, offset := a.parseRequest(cancel, &in.InHeader), in.Offset
+	if in.WriteFlags&gofuse.WRITE_KILL_SUIDGID != 0 {
+		if err := a.clearSetIDBits(origin); err != nil {
+			return 0, a.convertError(origin, err)
+		}
+	}
+	if in.Flags&unix.O_APPEND != 0 && in.WriteFlags&gofuse.WRITE_CACHE == 0 {
+		// The kernel serializes appends, but takes the offset from a size that predates the open, which may
+		// have brought a newer version. It drops the misplaced pages when it sees the size differ.
+		attributes, err := a.fileSystem.GetAttributes(origin.node)
+		if err != nil {
+			return 0, a.convertError(origin, err)
+		}
+		offset = attributes.Size
+	}
+	byteCount, err := a.fileSystem.Write(a.files.get(in.Fh).handle, data, int64(offset))
+	return uint32(byteCount), a.convertError(origin, err)
+}
+
+// Fallocate reserves no space, which only a write can do. It changes the size and the bytes as specified.
+func (a *adapter) Fallocate(cancel <-chan struct{}, in *gofuse.FallocateIn) gofuse.Status {
+	const zeroingModes = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
+	if in.Mode&^(unix.FALLOC_FL_KEEP_SIZE|zeroingModes) != 0 {
+		return gofuse.ENOTSUP
+	}
+	origin, handle, end := a.parseRequest(cancel, &in.InHeader), a.files.get(in.Fh).handle, in.Offset+in.Length
+	attributes, err := a.fileSystem.GetAttributes(origin.node)
+	if err == nil && in.Mode&zeroingModes != 0 {
+		err = a.writeZeros(origin, handle, in.Offset, min(end, attributes.Size))
+	}
+	if err == nil && in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && end > attributes.Size {
+		_, err = a.fileSystem.SetAttributes(origin.caller, origin.node, handle, filesystem.Change{Size: &end})
+	}
+	return a.convertError(origin, err)
+}
+
+func (a *adapter) writeZeros(origin request, handle filesystem.HandleID, start, end uint64) error {
+	zeros := make([]byte, maxRequestBytes)
+	for offset := start; offset < end; offset += maxRequestBytes {
+		if origin.caller.IsInterrupted() {
+			return filesystem.ErrInterrupted
+		}
+		if _, err := a.fileSystem.Write(handle, zeros[:min(end-offset, maxRequestBytes)], int64(offset)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *adapter) Flush(cancel <-chan struct{}, in *gofuse.FlushIn) gofuse.Status {
+	origin, file := a.parseRequest(cancel, &in.InHeader), a.files.get(in.Fh)
+	// Samba closes a file as its user when the client asks, and as root when the client has disconnected.
+	if file.sambaUID != 0 && (origin.caller.UID == 0 || isExiting(origin.threadID)) {
+		a.fileSystem.Abandon(file.handle)
+	}
+	return a.convertError(origin, a.fileSystem.Flush(file.handle))
+}
+
+func (a *adapter) Fsync(cancel <-chan struct{}, in *gofuse.FsyncIn) gofuse.Status {
+	return a.convertError(a.parseRequest(cancel, &in.InHeader), a.fileSystem.Fsync(a.files.get(in.Fh).handle))
+}
+
+func (a *adapter) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
+	a.fileSystem.Release(a.files.remove(in.Fh).handle)
+}
