@@ -1,0 +1,166 @@
+package wanem
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// MTU is the size of the largest packet in a tunnel.
+	MTU = 1500
+	// maxPacketsInFlight is half a second of full packets at 1 Gbit/s.
+	maxPacketsInFlight = 1 << 16
+)
+
+// tunnel carries a link as IP packets through a TUN device, which exists only while the link is open.
+//
+// Clients dial a loopback address of the link, at the server's port. A host route sends their packets
+// to the device, and the tunnel returns each with its source and destination addresses exchanged, which
+// leaves the checksums valid. The server thus sees a client at the link's address, and its replies take
+// the same path back. Both endpoints run their own congestion control against the link's real queue.
+type tunnel struct {
+	link        *Link
+	device      *os.File
+	serverPorts map[uint16]bool
+	inFlight    [2]chan segment
+}
+
+// AttachTunnel switches the link from proxied streams to packets. Open connections are closed.
+// From then on, a connection to address at one of serverPorts reaches serverAddress at that port.
+// The tunnel closes with the link.
+func (l *Link) AttachTunnel(address, serverAddress netip.Addr, serverPorts []uint16) error {
+	t := &tunnel{link: l, serverPorts: make(map[uint16]bool)}
+	for _, port := range serverPorts {
+		t.serverPorts[port] = true
+	}
+	device, name, err := createDevice()
+	if err != nil {
+		return fmt.Errorf("create a TUN device (packet loss needs root): %w", err)
+	}
+	t.device = device
+	// The proxy closes first, while its resets can still reach the clients.
+	l.closeProxy()
+	l.goroutines.Wait()
+	if err := routeThroughDevice(name, address, serverAddress); err != nil {
+		device.Close()
+		return fmt.Errorf("route %s through %s: %w", address, name, err)
+	}
+	for direction := range t.inFlight {
+		t.inFlight[direction] = make(chan segment, maxPacketsInFlight)
+		l.goroutines.Go(func() { t.deliverPackets(Direction(direction)) })
+	}
+	l.goroutines.Go(t.readPackets)
+	l.goroutines.Go(func() {
+		<-l.ctx.Done()
+		device.Close()
+	})
+	return nil
+}
+
+func createDevice() (device *os.File, name string, err error) {
+	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, "", fmt.Errorf("open /dev/net/tun: %w", err)
+	}
+	request, err := unix.NewIfreq("leasefs%d")
+	if err == nil {
+		request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+		err = unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)
+	}
+	if err != nil {
+		return nil, "", errors.Join(err, unix.Close(descriptor))
+	}
+	return os.NewFile(uintptr(descriptor), "/dev/net/tun"), request.Name(), nil
+}
+
+func routeThroughDevice(name string, address, serverAddress netip.Addr) error {
+	device, err := netlink.LinkByName(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		os.WriteFile("/proc/sys/net/ipv4/conf/"+name+"/route_localnet", []byte("1"), 0),
+		netlink.LinkSetMTU(device, MTU),
+		netlink.LinkSetTxQLen(device, 10_000),
+		netlink.LinkSetUp(device),
+		// Only a route in the local table is more specific than the one for 127.0.0.0/8.
+		netlink.RouteAdd(&netlink.Route{
+			LinkIndex: device.Attrs().Index,
+			Table:     unix.RT_TABLE_LOCAL,
+			Scope:     netlink.SCOPE_LINK,
+			Dst:       &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(32, 32)},
+			Src:       serverAddress.AsSlice(),
+		}),
+	)
+}
+
+// reflectPacket exchanges the addresses of an IPv4 TCP packet and returns its destination port.
+func reflectPacket(packet []byte) (destinationPort uint16, ok bool) {
+	if len(packet) < 20 || packet[0]>>4 != 4 || packet[9] != unix.IPPROTO_TCP {
+		return 0, false
+	}
+	headerSize := int(packet[0]&0x0f) * 4
+	if len(packet) < headerSize+4 {
+		return 0, false
+	}
+	source, destination := (*[4]byte)(packet[12:]), (*[4]byte)(packet[16:])
+	*source, *destination = *destination, *source
+	return binary.BigEndian.Uint16(packet[headerSize+2:]), true
+}
+
+func (t *tunnel) readPackets() {
+	buffer := make([]byte, MTU)
+	for {
+		size, err := t.device.Read(buffer)
+		if err != nil {
+			return
+		}
+		port, ok := reflectPacket(buffer[:size])
+		if !ok {
+			continue
+		}
+		direction := Down
+		if t.serverPorts[port] {
+			direction = Up
+		}
+		conditions := t.link.Conditions()
+		if conditions.IsCut[direction] || rand.Float64() < conditions.Loss {
+			continue
+		}
+		departureTime, ok := t.link.queues[direction].reserve(conditions.computeTransmissionTime(size), QueueDelay)
+		if !ok {
+			continue
+		}
+		select {
+		case t.inFlight[direction] <- segment{append([]byte(nil), buffer[:size]...), departureTime.Add(conditions.RTT / 2)}:
+		default:
+		}
+	}
+}
+
+func (t *tunnel) deliverPackets(direction Direction) {
+	for {
+		select {
+		case packet := <-t.inFlight[direction]:
+			if !sleepUntil(t.link.ctx, packet.deliveryTime) {
+				return
+			}
+			if t.link.Conditions().IsCut[direction] {
+				continue
+			}
+			// A packet that the kernel refuses is one more lost packet.
+			size, _ := t.device.Write(packet.data)
+			t.link.queues[direction].deliveredBytes.Add(uint64(max(size, 0)))
+		case <-t.link.ctx.Done():
+			return
+		}
+	}
+}
