@@ -37,8 +37,6 @@ type adapter struct {
 	files        table[*openFile]
 	directories  table[*openDirectory]
 	pendingOpens *pendingOpens
-	// openCounts counts the write-opens in progress, by node ID modulo the array's length.
-	openCounts [256]atomic.Int32
 }
 
 func newAdapter(config Config) *adapter {

@@ -51,12 +51,6 @@ func (a *adapter) Create(cancel <-chan struct{}, in *gofuse.CreateIn, name strin
 func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {
 	origin, flags := a.parseRequest(cancel, &in.InHeader), convertOpenFlags(in.Flags)
 	a.pendingOpens.limitWait(&origin, "")
-	openCount, ownCount := &a.openCounts[in.NodeId%uint64(len(a.openCounts))], int32(0)
-	if flags.Write {
-		ownCount = 1
-		openCount.Add(1)
-		defer openCount.Add(-1)
-	}
 	result, err := a.fileSystem.Open(origin.caller, origin.node, flags)
 	if flags.Write {
 		a.pendingOpens.recordResult(origin, "", err)
@@ -71,14 +65,12 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 		}
 	}
 	out.Fh = a.addFile(origin, result.Handle)
-	switch {
-	case result.IsReplaced:
+	if result.IsReplaced {
 		a.connection.InodeNotify(in.NodeId, 0, 0)
-	case openCount.Load() == ownCount: // no concurrent open may have replaced the bytes and not yet said so
-		out.OpenFlags |= gofuse.FOPEN_KEEP_CACHE
 	}
+	// A write-open drops the cached pages, because the FileSystem learns from its reads what the user has seen.
 	if !flags.Write {
-		out.OpenFlags |= gofuse.FOPEN_NOFLUSH
+		out.OpenFlags = gofuse.FOPEN_KEEP_CACHE | gofuse.FOPEN_NOFLUSH
 	}
 	return gofuse.OK
 }
