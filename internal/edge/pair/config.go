@@ -1,0 +1,75 @@
+package pair
+
+import (
+	"log/slog"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/control"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/kv"
+	"leasefs/internal/sched"
+)
+
+// Peer delivers a request to Machine.Handle on the partner.
+type Peer interface {
+	// Call blocks until the response arrives or timeout passes. Calls may be concurrent, and a
+	// message may have up to MaxMessageBytes.
+	Call(request *api.PairRequest, timeout time.Duration) (*api.PairResponse, error)
+}
+
+// MaxMessageBytes limits an encoded PairRequest or PairResponse.
+const MaxMessageBytes = 64 << 20
+
+// Content holds the bytes of drafts.
+type Content interface {
+	content.Staging
+	// Upload is that of content.Store.
+	Upload(draft *api.Draft, transfer *content.Transfer) (*api.Content, error)
+}
+
+// Config describes one machine of a pair.
+type Config struct {
+	// Machine and Partner are distinct node names. The lower name is the first primary of a new pair.
+	Machine, Partner string
+	Scheduler        sched.Scheduler
+	Store            kv.Store // owned entirely by the Machine
+	Content          Content
+	Peer             Peer
+	Hub              control.Caller
+	// Salvage commits replica.PrefixSave records that the partner may lack. It may block, must be
+	// idempotent, and is retried until it returns nil.
+	Salvage func(records []replica.Record) error
+	Logger  *slog.Logger
+}
+
+// Role says what a machine does for its office.
+type Role string
+
+// The roles of a machine.
+const (
+	RoleWaiting Role = "waiting" // no Tenure and no primary to follow
+	RolePrimary Role = "primary" // has the Tenure that clients should use
+	RoleStandby Role = "standby" // follows the partner
+	RoleReader  Role = "reader"  // has a Tenure in ModeAlone, while the partner may be the primary
+)
+
+// PartnerState is what a machine knows of the other one.
+type PartnerState string
+
+// The states of a partner.
+const (
+	PartnerUnreachable PartnerState = "unreachable"
+	PartnerReachable   PartnerState = "reachable"   // answers, but nothing is replicated
+	PartnerCatchingUp  PartnerState = "catching-up" // the standby, whichever machine that is, is not yet in sync
+	PartnerInSync      PartnerState = "in-sync"
+)
+
+// Status describes a machine for operators.
+type Status struct {
+	Role    Role
+	Mode    replica.Mode // of the Tenure; on a standby, ModePaired once it is in sync
+	Epoch   uint64
+	Partner PartnerState
+}
