@@ -69,13 +69,16 @@ var File_transport_proto protoreflect.FileDescriptor
 
 const file_transport_proto_rawDesc = "" +
 	"\n" +
-	"\x0ftransport.proto\x12\aleasefs\x1a\thub.proto\"*\n" +
+	"\x0ftransport.proto\x12\aleasefs\x1a\rforward.proto\x1a\thub.proto\"*\n" +
 	"\fProbeMessage\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\bR\bdegraded2E\n" +
 	"\bLiveness\x129\n" +
 	"\x05Probe\x12\x15.leasefs.ProbeMessage\x1a\x15.leasefs.ProbeMessage(\x010\x012<\n" +
 	"\aControl\x121\n" +
-	"\x04Call\x12\x13.leasefs.HubRequest\x1a\x14.leasefs.HubResponseB\rZ\vleasefs/apib\x06proto3"
+	"\x04Call\x12\x13.leasefs.HubRequest\x1a\x14.leasefs.HubResponse2G\n" +
+	"\n" +
+	"Forwarding\x129\n" +
+	"\x04Call\x12\x17.leasefs.ForwardRequest\x1a\x18.leasefs.ForwardResponseB\rZ\vleasefs/apib\x06proto3"
 
 var (
 	file_transport_proto_rawDescOnce sync.Once
@@ -91,17 +94,21 @@ func file_transport_proto_rawDescGZIP() []byte {
 
 var file_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_transport_proto_goTypes = []any{
-	(*ProbeMessage)(nil), // 0: leasefs.ProbeMessage
-	(*HubRequest)(nil),   // 1: leasefs.HubRequest
-	(*HubResponse)(nil),  // 2: leasefs.HubResponse
+	(*ProbeMessage)(nil),    // 0: leasefs.ProbeMessage
+	(*HubRequest)(nil),      // 1: leasefs.HubRequest
+	(*ForwardRequest)(nil),  // 2: leasefs.ForwardRequest
+	(*HubResponse)(nil),     // 3: leasefs.HubResponse
+	(*ForwardResponse)(nil), // 4: leasefs.ForwardResponse
 }
 var file_transport_proto_depIdxs = []int32{
 	0, // 0: leasefs.Liveness.Probe:input_type -> leasefs.ProbeMessage
 	1, // 1: leasefs.Control.Call:input_type -> leasefs.HubRequest
-	0, // 2: leasefs.Liveness.Probe:output_type -> leasefs.ProbeMessage
-	2, // 3: leasefs.Control.Call:output_type -> leasefs.HubResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	2, // 2: leasefs.Forwarding.Call:input_type -> leasefs.ForwardRequest
+	0, // 3: leasefs.Liveness.Probe:output_type -> leasefs.ProbeMessage
+	3, // 4: leasefs.Control.Call:output_type -> leasefs.HubResponse
+	4, // 5: leasefs.Forwarding.Call:output_type -> leasefs.ForwardResponse
+	3, // [3:6] is the sub-list for method output_type
+	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -112,6 +119,7 @@ func file_transport_proto_init() {
 	if File_transport_proto != nil {
 		return
 	}
+	file_forward_proto_init()
 	file_hub_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -121,7 +129,7 @@ func file_transport_proto_init() {
 			NumEnums:      0,
 			NumMessages:   1,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_transport_proto_goTypes,
 		DependencyIndexes: file_transport_proto_depIdxs,

@@ -227,3 +227,109 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "transport.proto",
 }
+
+const (
+	Forwarding_Call_FullMethodName = "/leasefs.Forwarding/Call"
+)
+
+// ForwardingClient is the client API for Forwarding service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Forwarding is served by hub nodes to each other.
+type ForwardingClient interface {
+	Call(ctx context.Context, in *ForwardRequest, opts ...grpc.CallOption) (*ForwardResponse, error)
+}
+
+type forwardingClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewForwardingClient(cc grpc.ClientConnInterface) ForwardingClient {
+	return &forwardingClient{cc}
+}
+
+func (c *forwardingClient) Call(ctx context.Context, in *ForwardRequest, opts ...grpc.CallOption) (*ForwardResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ForwardResponse)
+	err := c.cc.Invoke(ctx, Forwarding_Call_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ForwardingServer is the server API for Forwarding service.
+// All implementations must embed UnimplementedForwardingServer
+// for forward compatibility.
+//
+// Forwarding is served by hub nodes to each other.
+type ForwardingServer interface {
+	Call(context.Context, *ForwardRequest) (*ForwardResponse, error)
+	mustEmbedUnimplementedForwardingServer()
+}
+
+// UnimplementedForwardingServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedForwardingServer struct{}
+
+func (UnimplementedForwardingServer) Call(context.Context, *ForwardRequest) (*ForwardResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Call not implemented")
+}
+func (UnimplementedForwardingServer) mustEmbedUnimplementedForwardingServer() {}
+func (UnimplementedForwardingServer) testEmbeddedByValue()                    {}
+
+// UnsafeForwardingServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to ForwardingServer will
+// result in compilation errors.
+type UnsafeForwardingServer interface {
+	mustEmbedUnimplementedForwardingServer()
+}
+
+func RegisterForwardingServer(s grpc.ServiceRegistrar, srv ForwardingServer) {
+	// If the following call panics, it indicates UnimplementedForwardingServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Forwarding_ServiceDesc, srv)
+}
+
+func _Forwarding_Call_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ForwardRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ForwardingServer).Call(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Forwarding_Call_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ForwardingServer).Call(ctx, req.(*ForwardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Forwarding_ServiceDesc is the grpc.ServiceDesc for Forwarding service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Forwarding_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "leasefs.Forwarding",
+	HandlerType: (*ForwardingServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Call",
+			Handler:    _Forwarding_Call_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "transport.proto",
+}
