@@ -23,8 +23,7 @@ const (
 
 type SegmentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The receiver keeps a written segment until it is dropped or a request with another session ID arrives.
-	SessionId         string   `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// The receiver keeps a written segment until it is dropped or the receiver's role changes.
 	DroppedSegmentIds []string `protobuf:"bytes,2,rep,name=dropped_segment_ids,json=droppedSegmentIds,proto3" json:"dropped_segment_ids,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
@@ -65,13 +64,6 @@ func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SegmentRequest.ProtoReflect.Descriptor instead.
 func (*SegmentRequest) Descriptor() ([]byte, []int) {
 	return file_segment_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *SegmentRequest) GetSessionId() string {
-	if x != nil {
-		return x.SessionId
-	}
-	return ""
 }
 
 func (x *SegmentRequest) GetDroppedSegmentIds() []string {
@@ -397,10 +389,8 @@ var File_segment_proto protoreflect.FileDescriptor
 
 const file_segment_proto_rawDesc = "" +
 	"\n" +
-	"\rsegment.proto\x12\aleasefs\x1a\rcontent.proto\"\xa4\x02\n" +
-	"\x0eSegmentRequest\x12\x1d\n" +
-	"\n" +
-	"session_id\x18\x01 \x01(\tR\tsessionId\x12.\n" +
+	"\rsegment.proto\x12\aleasefs\x1a\rcontent.proto\"\x85\x02\n" +
+	"\x0eSegmentRequest\x12.\n" +
 	"\x13dropped_segment_ids\x18\x02 \x03(\tR\x11droppedSegmentIds\x12-\n" +
 	"\x05write\x18\x03 \x01(\v2\x15.leasefs.SegmentWriteH\x00R\x05write\x12*\n" +
 	"\x04read\x18\x04 \x01(\v2\x14.leasefs.SegmentReadH\x00R\x04read\x123\n" +

@@ -16,6 +16,8 @@ import (
 var (
 	ErrNoSpace     = errors.New("no space for uncommitted data")
 	ErrUnavailable = errors.New("content is not cached and the hub is unreachable")
+	// ErrCorrupt reports bytes of which no reachable copy passes verification.
+	ErrCorrupt = errors.New("content is corrupt or missing in every reachable copy")
 )
 
 // Store holds one machine's staged and cached bytes. It is safe for concurrent use.
@@ -55,6 +57,9 @@ type File interface {
 type Transfer struct {
 	IsAwaited      atomic.Bool   // a person waits for the upload
 	RemainingBytes atomic.Uint64 // written by the Store
+	// Partial is the prefix of the file that is durable so far, written by the Store. An office that
+	// waits for the file passes it to Prefetch, and so downloads while the holder uploads.
+	Partial atomic.Pointer[api.Content]
 	// IgnoreStored makes the Store upload chunks again instead of reusing their packs.
 	IgnoreStored bool
 }

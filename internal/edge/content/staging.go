@@ -17,10 +17,11 @@ type Staging interface {
 	Sync(draft *api.Draft) error
 	// Replicate makes a retained draft present and fsynced on the partner. It is idempotent, resumes where
 	// the partner's copy ends, may run concurrently with Sync, and fails when one call to the partner gets no
-	// reply in a few seconds. The partner keeps the bytes until this machine deletes its own copy, either
-	// machine calls SetRole, or the partner restarts; by then it must have called Retain itself.
+	// reply in a few seconds. The partner keeps the bytes until this machine deletes its own copy, or
+	// the partner calls SetRole or restarts; by then it must have called Retain itself.
+	// ErrCorrupt means that this machine's copy is damaged and the partner cannot repair it.
 	Replicate(draft *api.Draft) error
-	// SetRole is called on every change of role or partner. Calls of Replicate in progress fail.
+	// SetRole is called on every change of role or partner. Calls of Replicate in progress fail if it is RoleSolo.
 	// Call it on the standby before the catch-up starts.
 	SetRole(role Role)
 	// Sweep deletes the segments that nothing retains. Call it once at start-up, after retaining the
