@@ -1947,6 +1947,7 @@ func (x *AnswerRecallRequest) GetProgress() *RecallProgress {
 type RecallProgress struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	RemainingBytes uint64                 `protobuf:"varint,1,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	Partial        *Content               `protobuf:"bytes,2,opt,name=partial,proto3" json:"partial,omitempty"` // the part that is already in the object store, for the waiter to fetch
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1986,6 +1987,13 @@ func (x *RecallProgress) GetRemainingBytes() uint64 {
 		return x.RemainingBytes
 	}
 	return 0
+}
+
+func (x *RecallProgress) GetPartial() *Content {
+	if x != nil {
+		return x.Partial
+	}
+	return nil
 }
 
 // Commit applies a group of mutations in order, as a unit. The group spans at most two shards.
@@ -3557,7 +3565,7 @@ var File_hub_proto protoreflect.FileDescriptor
 
 const file_hub_proto_rawDesc = "" +
 	"\n" +
-	"\thub.proto\x12\aleasefs\x1a\vtypes.proto\"\xfd\b\n" +
+	"\thub.proto\x12\aleasefs\x1a\rcontent.proto\x1a\vtypes.proto\"\xfd\b\n" +
 	"\n" +
 	"HubRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
@@ -3711,9 +3719,10 @@ const file_hub_proto_rawDesc = "" +
 	"\x13AnswerRecallRequest\x12'\n" +
 	"\x05lease\x18\x01 \x01(\v2\x11.leasefs.LeaseRefR\x05lease\x12*\n" +
 	"\arefusal\x18\x02 \x01(\v2\x10.leasefs.RefusalR\arefusal\x123\n" +
-	"\bprogress\x18\x03 \x01(\v2\x17.leasefs.RecallProgressR\bprogress\"9\n" +
+	"\bprogress\x18\x03 \x01(\v2\x17.leasefs.RecallProgressR\bprogress\"e\n" +
 	"\x0eRecallProgress\x12'\n" +
-	"\x0fremaining_bytes\x18\x01 \x01(\x04R\x0eremainingBytes\"\x7f\n" +
+	"\x0fremaining_bytes\x18\x01 \x01(\x04R\x0eremainingBytes\x12*\n" +
+	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\x7f\n" +
 	"\rCommitRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12/\n" +
 	"\tmutations\x18\x02 \x03(\v2\x11.leasefs.MutationR\tmutations\x12\x1a\n" +
@@ -3912,7 +3921,8 @@ var file_hub_proto_goTypes = []any{
 	(*User)(nil),                   // 49: leasefs.User
 	(*Key)(nil),                    // 50: leasefs.Key
 	(*Entry)(nil),                  // 51: leasefs.Entry
-	(*Inode)(nil),                  // 52: leasefs.Inode
+	(*Content)(nil),                // 52: leasefs.Content
+	(*Inode)(nil),                  // 53: leasefs.Inode
 }
 var file_hub_proto_depIdxs = []int32{
 	7,  // 0: leasefs.HubRequest.describe:type_name -> leasefs.DescribeRequest
@@ -3970,46 +3980,47 @@ var file_hub_proto_depIdxs = []int32{
 	11, // 52: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
 	6,  // 53: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
 	25, // 54: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	27, // 55: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
-	50, // 56: leasefs.Mutation.key:type_name -> leasefs.Key
-	52, // 57: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	49, // 58: leasefs.Mutation.user:type_name -> leasefs.User
-	1,  // 59: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	51, // 60: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	30, // 61: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	50, // 62: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,  // 63: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	51, // 64: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	50, // 65: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	51, // 66: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	50, // 67: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	36, // 68: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	50, // 69: leasefs.ListPage.start:type_name -> leasefs.Key
-	51, // 70: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	11, // 71: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	49, // 72: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	11, // 73: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	11, // 74: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	49, // 75: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	51, // 76: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	50, // 77: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	51, // 78: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	50, // 79: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	44, // 80: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	50, // 81: leasefs.Lock.key:type_name -> leasefs.Key
-	49, // 82: leasefs.Lock.user:type_name -> leasefs.User
-	49, // 83: leasefs.Lock.waiters:type_name -> leasefs.User
-	25, // 84: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	47, // 85: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	50, // 86: leasefs.Conflict.original:type_name -> leasefs.Key
-	50, // 87: leasefs.Conflict.copy:type_name -> leasefs.Key
-	49, // 88: leasefs.Conflict.user:type_name -> leasefs.User
-	2,  // 89: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	52, // 55: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	27, // 56: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
+	50, // 57: leasefs.Mutation.key:type_name -> leasefs.Key
+	53, // 58: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	49, // 59: leasefs.Mutation.user:type_name -> leasefs.User
+	1,  // 60: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	51, // 61: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	30, // 62: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	50, // 63: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,  // 64: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	51, // 65: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	50, // 66: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	51, // 67: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	50, // 68: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	36, // 69: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	50, // 70: leasefs.ListPage.start:type_name -> leasefs.Key
+	51, // 71: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	11, // 72: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	49, // 73: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	11, // 74: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	11, // 75: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	49, // 76: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	51, // 77: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	50, // 78: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	51, // 79: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	50, // 80: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	44, // 81: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	50, // 82: leasefs.Lock.key:type_name -> leasefs.Key
+	49, // 83: leasefs.Lock.user:type_name -> leasefs.User
+	49, // 84: leasefs.Lock.waiters:type_name -> leasefs.User
+	25, // 85: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	47, // 86: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	50, // 87: leasefs.Conflict.original:type_name -> leasefs.Key
+	50, // 88: leasefs.Conflict.copy:type_name -> leasefs.Key
+	49, // 89: leasefs.Conflict.user:type_name -> leasefs.User
+	2,  // 90: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }
@@ -4017,6 +4028,7 @@ func file_hub_proto_init() {
 	if File_hub_proto != nil {
 		return
 	}
+	file_content_proto_init()
 	file_types_proto_init()
 	file_hub_proto_msgTypes[0].OneofWrappers = []any{
 		(*HubRequest_Describe)(nil),

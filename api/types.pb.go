@@ -407,7 +407,8 @@ type Entry struct {
 	Position uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
 	// A creation or a directory move is about to commit here. A connected edge asks the hub.
 	Announced bool `protobuf:"varint,6,opt,name=announced,proto3" json:"announced,omitempty"`
-	// The number of directories removed or moved away from this name; see namespace.DeriveDirectoryID.
+	// Rises when the directory whose ID was derived from it is removed, moved away or linked under a
+	// conflict name; see namespace.DeriveDirectoryID.
 	DirectoryGeneration uint64 `protobuf:"varint,7,opt,name=directory_generation,json=directoryGeneration,proto3" json:"directory_generation,omitempty"`
 	// Set while the head is a conflict copy written by the hub. No directory lease covers such a name.
 	ConflictId    string `protobuf:"bytes,8,opt,name=conflict_id,json=conflictId,proto3" json:"conflict_id,omitempty"`
