@@ -69,7 +69,8 @@ var File_transport_proto protoreflect.FileDescriptor
 
 const file_transport_proto_rawDesc = "" +
 	"\n" +
-	"\x0ftransport.proto\x12\aleasefs\x1a\rforward.proto\x1a\thub.proto\"*\n" +
+	"\x0ftransport.proto\x12\aleasefs\x1a\rforward.proto\x1a\thub.proto\x1a\n" +
+	"pair.proto\"*\n" +
 	"\fProbeMessage\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\bR\bdegraded2E\n" +
 	"\bLiveness\x129\n" +
@@ -78,7 +79,9 @@ const file_transport_proto_rawDesc = "" +
 	"\x04Call\x12\x13.leasefs.HubRequest\x1a\x14.leasefs.HubResponse2G\n" +
 	"\n" +
 	"Forwarding\x129\n" +
-	"\x04Call\x12\x17.leasefs.ForwardRequest\x1a\x18.leasefs.ForwardResponseB\rZ\vleasefs/apib\x06proto3"
+	"\x04Call\x12\x17.leasefs.ForwardRequest\x1a\x18.leasefs.ForwardResponse2>\n" +
+	"\aPartner\x123\n" +
+	"\x04Call\x12\x14.leasefs.PairRequest\x1a\x15.leasefs.PairResponseB\rZ\vleasefs/apib\x06proto3"
 
 var (
 	file_transport_proto_rawDescOnce sync.Once
@@ -97,18 +100,22 @@ var file_transport_proto_goTypes = []any{
 	(*ProbeMessage)(nil),    // 0: leasefs.ProbeMessage
 	(*HubRequest)(nil),      // 1: leasefs.HubRequest
 	(*ForwardRequest)(nil),  // 2: leasefs.ForwardRequest
-	(*HubResponse)(nil),     // 3: leasefs.HubResponse
-	(*ForwardResponse)(nil), // 4: leasefs.ForwardResponse
+	(*PairRequest)(nil),     // 3: leasefs.PairRequest
+	(*HubResponse)(nil),     // 4: leasefs.HubResponse
+	(*ForwardResponse)(nil), // 5: leasefs.ForwardResponse
+	(*PairResponse)(nil),    // 6: leasefs.PairResponse
 }
 var file_transport_proto_depIdxs = []int32{
 	0, // 0: leasefs.Liveness.Probe:input_type -> leasefs.ProbeMessage
 	1, // 1: leasefs.Control.Call:input_type -> leasefs.HubRequest
 	2, // 2: leasefs.Forwarding.Call:input_type -> leasefs.ForwardRequest
-	0, // 3: leasefs.Liveness.Probe:output_type -> leasefs.ProbeMessage
-	3, // 4: leasefs.Control.Call:output_type -> leasefs.HubResponse
-	4, // 5: leasefs.Forwarding.Call:output_type -> leasefs.ForwardResponse
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
+	3, // 3: leasefs.Partner.Call:input_type -> leasefs.PairRequest
+	0, // 4: leasefs.Liveness.Probe:output_type -> leasefs.ProbeMessage
+	4, // 5: leasefs.Control.Call:output_type -> leasefs.HubResponse
+	5, // 6: leasefs.Forwarding.Call:output_type -> leasefs.ForwardResponse
+	6, // 7: leasefs.Partner.Call:output_type -> leasefs.PairResponse
+	4, // [4:8] is the sub-list for method output_type
+	0, // [0:4] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -121,6 +128,7 @@ func file_transport_proto_init() {
 	}
 	file_forward_proto_init()
 	file_hub_proto_init()
+	file_pair_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
@@ -129,7 +137,7 @@ func file_transport_proto_init() {
 			NumEnums:      0,
 			NumMessages:   1,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_transport_proto_goTypes,
 		DependencyIndexes: file_transport_proto_depIdxs,

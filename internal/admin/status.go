@@ -13,7 +13,8 @@ import (
 const (
 	PairRolePrimary = "primary" // the machine serves the office
 	PairRoleStandby = "standby"
-	PairRoleJoining = "joining" // starting, catching up, or waiting for a quorum
+	PairRoleReader  = "reader"  // a lone former standby that serves labeled reads while its partner may be the primary
+	PairRoleWaiting = "waiting" // neither serves nor follows its partner
 )
 
 // Status describes one node.
@@ -28,13 +29,14 @@ type Status struct {
 
 // EdgeStatus describes a filer. The fields after IsMounted are set only while it is mounted.
 type EdgeStatus struct {
-	PairRole   string `json:"pair_role"`
-	Mode       string `json:"mode,omitempty"` // of a primary: paired, write-through or alone
-	Epoch      uint64 `json:"epoch"`
-	Partner    string `json:"partner"`
-	HubAddress string `json:"hub_address,omitempty"` // of the control connection; empty if there is none
-	MountPoint string `json:"mount_point"`
-	IsMounted  bool   `json:"mounted"`
+	PairRole     string `json:"pair_role"`
+	Mode         string `json:"mode,omitempty"` // paired, write-through or alone
+	Epoch        uint64 `json:"epoch"`
+	Partner      string `json:"partner"`
+	PartnerState string `json:"partner_state"`         // unreachable, reachable, catching-up or in-sync
+	HubAddress   string `json:"hub_address,omitempty"` // of the control connection; empty if there is none
+	MountPoint   string `json:"mount_point"`
+	IsMounted    bool   `json:"mounted"`
 
 	IsConnected           bool      `json:"connected"` // every shard has answered recently
 	SinceContactSeconds   float64   `json:"since_contact_seconds"`

@@ -66,6 +66,7 @@ type Edge struct {
 	MountPoint     string   `toml:"mount_point"`
 	CacheSize      Size     `toml:"cache_size,omitempty"`
 	LinkRate       Rate     `toml:"link_rate,omitempty"`
+	SMB            *SMB     `toml:"smb,omitempty"` // nil: no SMB export
 }
 
 // Identity returns what the node's certificate must say.
@@ -151,6 +152,9 @@ func LoadEdge(path string) (*Edge, error) {
 	}
 	source.check("cache_size", checkRange(edge.CacheSize, MinCacheSize, 1<<60))
 	source.check("link_rate", checkRange(edge.LinkRate, MinLinkRate, 1e12))
+	if edge.SMB != nil {
+		edge.SMB.complete(source)
+	}
 	return edge, source.joinErrors()
 }
 

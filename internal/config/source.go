@@ -79,7 +79,7 @@ func writeFile(path string, configuration any) error {
 }
 
 func findKeyLines(text []byte) map[string]int {
-	keyLines := map[string]int{}
+	keyLines, elementCounts := map[string]int{}, map[string]int{}
 	var parser unstable.Parser
 	parser.Reset(text)
 	tablePrefix := ""
@@ -92,12 +92,21 @@ func findKeyLines(text []byte) map[string]int {
 			line = parser.Shape(iterator.Node().Raw).Start.Line
 		}
 		key := strings.Join(parts, ".")
-		if expression.Kind == unstable.KeyValue {
+		switch expression.Kind {
+		case unstable.KeyValue:
 			key = tablePrefix + key
-		} else {
+		case unstable.ArrayTable:
+			elementCounts[key]++
+			key = fmt.Sprintf("%s[%d]", key, elementCounts[key]-1)
+			tablePrefix = key + "."
+		default:
 			tablePrefix = key + "."
 		}
-		keyLines[strings.ToLower(key)] = line
+		key = strings.ToLower(key)
+		keyLines[key] = line
+		if table, _, _ := strings.Cut(key, "."); keyLines[table] == 0 { // a table that a dotted key implies
+			keyLines[table] = line
+		}
 	}
 	return keyLines
 }
@@ -126,19 +135,14 @@ func (s *source) check(key string, err error) {
 	if err == nil {
 		return
 	}
-	table, _, isNested := strings.Cut(key, ".")
-	line := s.keyLines[strings.ToLower(key)]
-	if line == 0 {
-		line = s.keyLines[table] // an inline table
+	// A key that is absent, or inside an inline table, is reported at the nearest enclosing table.
+	for enclosingKey := strings.ToLower(key); enclosingKey != ""; enclosingKey = enclosingKey[:max(0, strings.LastIndexAny(enclosingKey, ".["))] {
+		if line, found := s.keyLines[enclosingKey]; found {
+			s.errs = append(s.errs, fmt.Errorf("%s:%d: %s: %w", s.path, line, key, err))
+			return
+		}
 	}
-	switch {
-	case line != 0:
-		s.errs = append(s.errs, fmt.Errorf("%s:%d: %s: %w", s.path, line, key, err))
-	case isNested:
-		s.errs = append(s.errs, fmt.Errorf("%s: %s: %w", s.path, key, err))
-	default:
-		s.errs = append(s.errs, fmt.Errorf("%s: required key %q is missing", s.path, key))
-	}
+	s.errs = append(s.errs, fmt.Errorf("%s: required key %q is missing", s.path, key))
 }
 
 // resolvePath makes a required path absolute, relative to the file's directory.

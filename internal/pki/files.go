@@ -45,15 +45,24 @@ func readCertificate(path string) (*x509.Certificate, error) {
 	return certificate, nil
 }
 
-func readKeyPair(path string) (*tls.Certificate, error) {
+// ReadPrivateFile reads a secret, and refuses one that users other than its owner can access.
+func ReadPrivateFile(path string) ([]byte, error) {
 	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+		return nil, fmt.Errorf("%s has mode %04o, expected 0600", path, mode)
+	}
+	return os.ReadFile(path)
+}
+
+func readKeyPair(path string) (*tls.Certificate, error) {
+	text, err := ReadPrivateFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read private key: %w", err)
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
-		return nil, fmt.Errorf("private key %s has mode %04o, expected 0600", path, mode)
-	}
-	keyPair, err := tls.LoadX509KeyPair(path, path)
+	keyPair, err := tls.X509KeyPair(text, text)
 	if err != nil {
 		return nil, fmt.Errorf("read private key %s: %w", path, err)
 	}

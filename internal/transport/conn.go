@@ -28,7 +28,7 @@ const (
 	// After deadTimeout and four round trips, the calls in progress fail even without a replacement.
 	deadTimeout = 3 * time.Second
 	// A call waits this long for a connection. The wait also keeps a caller's retry loop from spinning.
-	localConnectWait    = 250 * time.Millisecond
+	localConnectWait    = 50 * time.Millisecond
 	wideAreaConnectWait = 2 * time.Second
 )
 

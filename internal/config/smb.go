@@ -1,0 +1,64 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+)
+
+// The defaults of the [smb] table.
+const (
+	DefaultSMBListen = "0.0.0.0:445"
+	DefaultShareName = "projects"
+)
+
+// SMB describes the export of a filer's mount through Samba.
+type SMB struct {
+	Listen string     `toml:"listen,omitempty"` // IP:PORT
+	Share  string     `toml:"share,omitempty"`
+	Users  []SMBUser  `toml:"users,omitempty"`
+	Domain *SMBDomain `toml:"domain,omitempty"`
+}
+
+// SMBUser is a local account, which must have the same UID in every office.
+type SMBUser struct {
+	Name         string `toml:"name"`
+	UID          uint32 `toml:"uid"`
+	PasswordFile string `toml:"password_file"`
+}
+
+// SMBDomain is the Active Directory domain that the filer has joined.
+type SMBDomain struct {
+	Realm     string `toml:"realm"`
+	Workgroup string `toml:"workgroup"`
+}
+
+// Address returns Listen, which has been validated.
+func (s *SMB) Address() netip.AddrPort { return netip.MustParseAddrPort(s.Listen) }
+
+func (s *SMB) complete(source *source) {
+	s.Listen, s.Share = cmp.Or(s.Listen, DefaultSMBListen), cmp.Or(s.Share, DefaultShareName)
+	if address, err := netip.ParseAddrPort(s.Listen); err != nil || address.Port() == 0 {
+		source.check("smb.listen", fmt.Errorf("%q is not IP:PORT with a port from 1 to 65535", s.Listen))
+	}
+	if len(s.Users) == 0 && s.Domain == nil {
+		source.check("smb", errors.New("nobody could log in without [[smb.users]] or [smb.domain]"))
+	}
+	if s.Domain != nil && (s.Domain.Realm == "" || s.Domain.Workgroup == "") {
+		source.check("smb.domain", errors.New("needs both realm and workgroup"))
+	}
+	names, uids := map[string]bool{}, map[uint32]bool{}
+	for index := range s.Users {
+		user, table := &s.Users[index], fmt.Sprintf("smb.users[%d].", index)
+		if user.Name == "" || names[strings.ToLower(user.Name)] {
+			source.check(table+"name", fmt.Errorf("%q is empty or the name of an earlier user", user.Name))
+		}
+		if user.UID == 0 || uids[user.UID] {
+			source.check(table+"uid", fmt.Errorf("%d is the UID of root or of an earlier user", user.UID))
+		}
+		names[strings.ToLower(user.Name)], uids[user.UID] = true, true
+		source.resolvePath(table+"password_file", &user.PasswordFile)
+	}
+}
