@@ -1,0 +1,329 @@
+package blob
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/chunk"
+	"leasefs/internal/objectstore"
+)
+
+// PackKeyPrefix starts the object key of every pack.
+const PackKeyPrefix = "packs/"
+
+const (
+	chunkCacheBytes = 128 << 20
+	indexCacheBytes = 32 << 20
+	indexEntryBytes = 96
+	// maxGapBytes is the unrequested span that is cheaper to read than a second request to the store.
+	maxGapBytes = 256 << 10
+	// streamConcurrency bounds the parallel store reads and delta computations of one stream.
+	streamConcurrency = 8
+)
+
+var (
+	errMissingChunk = errors.New("chunk is missing or corrupt")
+	packIDPattern   = regexp.MustCompile(`^[0-9a-z]{26}$`)
+)
+
+// GetPackKey returns the object key of a valid pack ID.
+func GetPackKey(packID string) string { return PackKeyPrefix + packID[:2] + "/" + packID }
+
+func validatePackID(packID string) error {
+	if !packIDPattern.MatchString(packID) {
+		return fmt.Errorf("%w: pack_id %.40q does not match %s", errInvalidRequest, packID, packIDPattern)
+	}
+	return nil
+}
+
+func decodeChunkList(message []byte) ([]*api.EncodedChunk, error) {
+	var list api.ChunkList
+	if err := proto.Unmarshal(message, &list); err != nil {
+		return nil, fmt.Errorf("%w: decode chunk list: %w", errInvalidRequest, err)
+	}
+	return list.Chunks, nil
+}
+
+type chunkKey struct {
+	packID string
+	hash   chunk.Hash
+}
+
+type packIndex map[chunk.Hash]chunk.PackEntry
+
+// packRepository reads and writes chunks in the object store. Cached chunks are verified and durable.
+// A cached index may be stale, because another node can rewrite a pack.
+type packRepository struct {
+	store   objectstore.Store
+	chunks  *cache[chunkKey, *api.EncodedChunk]
+	indexes *cache[string, packIndex]
+}
+
+func newPackRepository(store objectstore.Store) *packRepository {
+	return &packRepository{
+		store:   store,
+		chunks:  newCache[chunkKey](chunkCacheBytes, func(encoded *api.EncodedChunk) int { return cap(encoded.Data) }),
+		indexes: newCache[string](indexCacheBytes, func(index packIndex) int { return len(index) * indexEntryBytes }),
+	}
+}
+
+// put verifies chunks, replaces its deltas with whole chunks, and stores the pack.
+func (r *packRepository) put(ctx context.Context, packID string, chunks []*api.EncodedChunk, memory *reservation) error {
+	totalLength, deltaLength := 0, 0
+	for _, encoded := range chunks {
+		totalLength += int(encoded.Length)
+		if encoded.Encoding == api.ChunkEncoding_CHUNK_ENCODING_DELTA {
+			deltaLength += int(encoded.Length)
+		}
+	}
+	if len(chunks) == 0 || len(chunks) > chunk.MaxPackChunkCount || totalLength > chunk.MaxPackSize {
+		return fmt.Errorf("%w: pack has %d chunks and %d bytes; the limits are %d and %d",
+			errInvalidRequest, len(chunks), totalLength, chunk.MaxPackChunkCount, chunk.MaxPackSize)
+	}
+	if err := memory.grow(deltaLength); err != nil {
+		return err
+	}
+	err := runParallel(ctx, len(chunks), func(ctx context.Context, index int) (err error) {
+		chunks[index], err = r.verifyChunk(ctx, chunks[index])
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	pack, err := chunk.EncodePack(chunks)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errInvalidRequest, err)
+	}
+	err = r.store.Create(ctx, GetPackKey(packID), pack)
+	if errors.Is(err, objectstore.ErrExists) {
+		err = r.replacePack(ctx, packID, pack, chunks)
+	}
+	if err != nil {
+		return fmt.Errorf("store pack %s: %w", packID, err)
+	}
+	for _, encoded := range chunks {
+		r.chunks.put(chunkKey{packID, chunk.Hash(encoded.Hash)}, encoded)
+	}
+	return nil
+}
+
+// verifyChunk returns the form of an uploaded chunk that is stored.
+func (r *packRepository) verifyChunk(ctx context.Context, encoded *api.EncodedChunk) (*api.EncodedChunk, error) {
+	isDelta := encoded.Encoding == api.ChunkEncoding_CHUNK_ENCODING_DELTA
+	if !isDelta && len(encoded.Bases) > 0 {
+		return nil, fmt.Errorf("%w: chunk %x has bases and encoding %s", errInvalidRequest, encoded.Hash, encoded.Encoding)
+	}
+	baseData, err := r.loadBases(ctx, encoded.Bases)
+	if err != nil {
+		return nil, err
+	}
+	data, err := chunk.Decode(encoded, baseData)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvalidRequest, err)
+	}
+	if isDelta {
+		return chunk.Encode(chunk.Hash(encoded.Hash), data), nil
+	}
+	return encoded, nil
+}
+
+// replacePack handles a repeated upload. It repairs a corrupt pack, and refuses to drop a stored chunk.
+func (r *packRepository) replacePack(ctx context.Context, packID string, pack []byte, chunks []*api.EncodedChunk) error {
+	stored, err := r.store.Get(ctx, GetPackKey(packID), 0, int64(max(len(pack)+1, chunk.MaxPackIndexSize)))
+	if err != nil || bytes.Equal(stored, pack) {
+		return err
+	}
+	entries, _ := chunk.DecodePackIndex(stored) // a corrupt index locates no chunk
+	for _, entry := range entries {
+		if !slices.ContainsFunc(chunks, func(encoded *api.EncodedChunk) bool { return bytes.Equal(encoded.Hash, entry.Hash[:]) }) {
+			return fmt.Errorf("%w: pack_id is in use by a pack with chunk %x", errInvalidRequest, entry.Hash)
+		}
+	}
+	return r.store.Put(ctx, GetPackKey(packID), pack)
+}
+
+// read returns the chunk of each request, as a delta if the request's bases are available.
+func (r *packRepository) read(ctx context.Context, requests []*api.ChunkRequest, memory *reservation) ([]*api.EncodedChunk, error) {
+	refs := make([]*api.ChunkRef, len(requests))
+	maxBytes := 0
+	for index, request := range requests {
+		refs[index] = request.Chunk
+		maxBytes += int(min(request.Chunk.GetLength(), chunk.MaxSize))
+	}
+	if len(refs) == 0 || len(refs) > chunk.MaxPackChunkCount || maxBytes > chunk.MaxPackSize {
+		return nil, fmt.Errorf("%w: read of %d chunks and %d bytes; the limits are %d and %d",
+			errInvalidRequest, len(refs), maxBytes, chunk.MaxPackChunkCount, chunk.MaxPackSize)
+	}
+	if err := memory.grow(maxBytes); err != nil {
+		return nil, err
+	}
+	chunks, err := r.loadChunks(ctx, refs)
+	if err != nil {
+		return nil, err
+	}
+	// The lengths in the references are the caller's claim, and an index chunk's is not its own.
+	loadedBytes := 0
+	for _, encoded := range chunks {
+		loadedBytes += len(encoded.Data)
+	}
+	if loadedBytes > chunk.MaxPackSize {
+		return nil, fmt.Errorf("%w: read of %d bytes exceeds %d", errInvalidRequest, loadedBytes, chunk.MaxPackSize)
+	}
+	if err := memory.grow(max(0, loadedBytes-maxBytes)); err != nil {
+		return nil, err
+	}
+	return chunks, runParallel(ctx, len(chunks), func(ctx context.Context, index int) error {
+		bases := requests[index].Bases
+		baseData, err := r.loadBases(ctx, bases)
+		if len(bases) == 0 || errors.Is(err, errMissingChunk) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		data, err := chunk.Decode(chunks[index], nil)
+		if err == nil {
+			chunks[index] = chunk.EncodeDelta(chunk.Hash(chunks[index].Hash), data, bases, baseData)
+		}
+		return err
+	})
+}
+
+func (r *packRepository) loadBases(ctx context.Context, bases []*api.ChunkRef) ([][]byte, error) {
+	if len(bases) > chunk.MaxBaseCount {
+		return nil, fmt.Errorf("%w: %d bases exceed %d", errInvalidRequest, len(bases), chunk.MaxBaseCount)
+	}
+	chunks, err := r.loadChunks(ctx, bases)
+	baseData := make([][]byte, len(chunks))
+	for index := 0; index < len(chunks) && err == nil; index++ {
+		baseData[index], err = chunk.Decode(chunks[index], nil)
+	}
+	return baseData, err
+}
+
+// loadChunks returns the verified chunk of each reference.
+func (r *packRepository) loadChunks(ctx context.Context, refs []*api.ChunkRef) ([]*api.EncodedChunk, error) {
+	chunks := make([]*api.EncodedChunk, len(refs))
+	var packIDs []string
+	missingIndexes := map[string][]int{}
+	for index, ref := range refs {
+		if err := validatePackID(ref.GetPackId()); err != nil {
+			return nil, err
+		}
+		if len(ref.Hash) != len(chunk.Hash{}) {
+			return nil, fmt.Errorf("%w: chunk hash has %d bytes", errInvalidRequest, len(ref.Hash))
+		}
+		var isCached bool
+		if chunks[index], isCached = r.chunks.get(chunkKey{ref.PackId, chunk.Hash(ref.Hash)}); !isCached {
+			if missingIndexes[ref.PackId] == nil {
+				packIDs = append(packIDs, ref.PackId)
+			}
+			missingIndexes[ref.PackId] = append(missingIndexes[ref.PackId], index)
+		}
+	}
+	return chunks, runParallel(ctx, len(packIDs), func(ctx context.Context, packNumber int) error {
+		packID := packIDs[packNumber]
+		var hashes []chunk.Hash
+		for _, index := range missingIndexes[packID] {
+			hashes = append(hashes, chunk.Hash(refs[index].Hash))
+		}
+		loaded, err := r.readPack(ctx, packID, hashes)
+		if errors.Is(err, chunk.ErrCorrupt) {
+			// The pack may have been rewritten since its index was read.
+			r.indexes.remove(packID)
+			loaded, err = r.readPack(ctx, packID, hashes)
+		}
+		if errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, objectstore.ErrNotFound) {
+			return fmt.Errorf("%w: pack %s: %w", errMissingChunk, packID, err)
+		}
+		for _, index := range missingIndexes[packID] {
+			chunks[index] = loaded[chunk.Hash(refs[index].Hash)]
+		}
+		return err
+	})
+}
+
+// readPack reads chunks of one pack, with one ranged read for each run of nearby chunks.
+func (r *packRepository) readPack(ctx context.Context, packID string, hashes []chunk.Hash) (map[chunk.Hash]*api.EncodedChunk, error) {
+	index, err := r.loadIndex(ctx, packID)
+	if err != nil {
+		return nil, err
+	}
+	var entries []chunk.PackEntry
+	for _, hash := range hashes {
+		entry, isPresent := index[hash]
+		if !isPresent {
+			return nil, fmt.Errorf("%w: the index has no chunk %x", chunk.ErrCorrupt, hash)
+		}
+		entries = append(entries, entry)
+	}
+	slices.SortFunc(entries, func(a, b chunk.PackEntry) int { return cmp.Compare(a.Offset, b.Offset) })
+	entries = slices.Compact(entries)
+	loaded := map[chunk.Hash]*api.EncodedChunk{}
+	for len(entries) > 0 {
+		start, end, runLength := entries[0].Offset, entries[0].Offset, 0
+		for ; runLength < len(entries) && entries[runLength].Offset <= end+maxGapBytes; runLength++ {
+			end = entries[runLength].Offset + entries[runLength].StoredLength
+		}
+		data, err := r.store.Get(ctx, GetPackKey(packID), int64(start), int64(max(1, end-start)))
+		if err != nil {
+			return nil, err
+		}
+		if len(data) < int(end-start) {
+			return nil, fmt.Errorf("%w: the pack ends before offset %d", chunk.ErrCorrupt, end)
+		}
+		for _, entry := range entries[:runLength] {
+			encoded := entry.NewChunk(bytes.Clone(data[entry.Offset-start:][:entry.StoredLength]))
+			if _, err := chunk.Decode(encoded, nil); err != nil {
+				return nil, err
+			}
+			loaded[entry.Hash] = encoded
+			r.chunks.put(chunkKey{packID, entry.Hash}, encoded)
+		}
+		entries = entries[runLength:]
+	}
+	return loaded, nil
+}
+
+func (r *packRepository) loadIndex(ctx context.Context, packID string) (packIndex, error) {
+	if index, isCached := r.indexes.get(packID); isCached {
+		return index, nil
+	}
+	prefix, err := r.store.Get(ctx, GetPackKey(packID), 0, int64(chunk.MaxPackIndexSize))
+	if err != nil {
+		return nil, err
+	}
+	entries, err := chunk.DecodePackIndex(prefix)
+	if err != nil {
+		return nil, err
+	}
+	index := make(packIndex, len(entries))
+	for _, entry := range entries {
+		index[entry.Hash] = entry
+	}
+	r.indexes.put(packID, index)
+	return index, nil
+}
+
+// runParallel calls work for each index below count, and returns the first error.
+func runParallel(ctx context.Context, count int, work func(ctx context.Context, index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(streamConcurrency)
+	for index := range count {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return work(ctx, index)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,239 @@
+// Package blob serves packs of chunks to filers from the object store.
+//
+// Invariants: PutPack succeeds only after every chunk's hash is verified and the pack is durable. A
+// stored pack never loses a chunk through PutPack. ReadChunks sends only verified chunks. Memory is
+// bounded, and no office can take more than half of what the other offices leave free.
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/chunk"
+	"leasefs/internal/objectstore"
+)
+
+const (
+	// maxMessageBytes bounds an encoded ChunkList: a full pack and the metadata of its chunks.
+	maxMessageBytes = chunk.MaxPackSize + 1<<20
+	frameBytes      = 32 << 10
+
+	heartbeatInterval = 500 * time.Millisecond
+	storeTimeout      = 20 * time.Second
+	// idleTimeout frees the memory of a stream that the filer has preempted or abandoned.
+	idleTimeout = time.Minute
+)
+
+var errInvalidRequest = errors.New("invalid request")
+
+// Options configures a Server.
+type Options struct {
+	Store objectstore.Store
+	// GetOffice returns the authenticated office of a stream's context.
+	GetOffice func(ctx context.Context) string
+	Logger    *slog.Logger
+}
+
+// Server implements api.BlobServer.
+type Server struct {
+	api.UnimplementedBlobServer
+	options Options
+	packs   *packRepository
+	budget  *memoryBudget
+}
+
+// NewServer returns a Server. It owns no goroutines outside its streams.
+func NewServer(options Options) *Server {
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	return &Server{options: options, packs: newPackRepository(options.Store), budget: newMemoryBudget(budgetBytes)}
+}
+
+// PutPack receives, verifies and stores one pack.
+func (s *Server) PutPack(stream api.Blob_PutPackServer) error {
+	return s.convertError(stream.Context(), s.putPack(stream))
+}
+
+func (s *Server) putPack(stream api.Blob_PutPackServer) error {
+	requests := newReceiver(stream)
+	request, err := requests.receive()
+	if err != nil {
+		return err
+	}
+	packID, totalBytes := request.PackId, int(request.TotalBytes)
+	if err := errors.Join(validateVersion(request.FormatVersion), validatePackID(packID)); err != nil {
+		return err
+	}
+	if totalBytes > maxMessageBytes {
+		return fmt.Errorf("%w: total_bytes %d exceeds %d", errInvalidRequest, totalBytes, maxMessageBytes)
+	}
+	memory := s.budget.newReservation(s.options.GetOffice(stream.Context()))
+	defer memory.release()
+	if err := memory.grow(totalBytes); err != nil {
+		return err
+	}
+	message := make([]byte, 0, totalBytes)
+	acknowledge := func() error { return stream.Send(&api.PutPackResponse{ReceivedBytes: uint32(len(message))}) }
+	for {
+		if len(message)+len(request.Frame) > totalBytes {
+			return fmt.Errorf("%w: frames exceed total_bytes %d", errInvalidRequest, totalBytes)
+		}
+		message = append(message, request.Frame...)
+		if err := acknowledge(); err != nil {
+			return err
+		}
+		if len(message) == totalBytes {
+			break
+		}
+		if request, err = requests.receive(); err != nil {
+			return err
+		}
+	}
+	return runWithHeartbeat(stream.Context(), memory, acknowledge, func(ctx context.Context) error {
+		chunks, err := decodeChunkList(message)
+		if err != nil {
+			return err
+		}
+		return s.packs.put(ctx, packID, chunks, memory)
+	})
+}
+
+// ReadChunks loads the requested chunks and sends them as the filer grants bytes.
+func (s *Server) ReadChunks(stream api.Blob_ReadChunksServer) error {
+	return s.convertError(stream.Context(), s.readChunks(stream))
+}
+
+func (s *Server) readChunks(stream api.Blob_ReadChunksServer) error {
+	requests := newReceiver(stream)
+	request, err := requests.receive()
+	if err != nil {
+		return err
+	}
+	if err := validateVersion(request.FormatVersion); err != nil {
+		return err
+	}
+	memory := s.budget.newReservation(s.options.GetOffice(stream.Context()))
+	defer memory.release()
+	var message []byte
+	sendHeartbeat := func() error { return stream.Send(&api.ReadChunksResponse{}) }
+	err = runWithHeartbeat(stream.Context(), memory, sendHeartbeat, func(ctx context.Context) error {
+		chunks, err := s.packs.read(ctx, request.Chunks, memory)
+		if err == nil {
+			message, err = proto.Marshal(&api.ChunkList{Chunks: chunks})
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// The first response is sent even without a grant, because it announces the size.
+	for sentBytes := 0; ; {
+		end := max(sentBytes, min(len(message), int(request.GrantedBytes), sentBytes+frameBytes))
+		err := stream.Send(&api.ReadChunksResponse{TotalBytes: uint32(len(message)), Frame: message[sentBytes:end]})
+		if sentBytes = end; err != nil || sentBytes == len(message) {
+			return err
+		}
+		for int(request.GrantedBytes) <= sentBytes {
+			if request, err = requests.receive(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func validateVersion(version uint32) error {
+	if version == 0 || version > api.FormatVersion {
+		return fmt.Errorf("%w: format_version %d is not between 1 and %d", errInvalidRequest, version, api.FormatVersion)
+	}
+	return nil
+}
+
+// convertError returns the gRPC status of err, and logs failures that an operator must know of.
+func (s *Server) convertError(ctx context.Context, err error) error {
+	if _, isStatus := status.FromError(err); isStatus || ctx.Err() != nil {
+		return err
+	}
+	code := codes.Unavailable
+	switch {
+	case errors.Is(err, errMissingChunk):
+		code = codes.NotFound
+	case errors.Is(err, errInvalidRequest):
+		code = codes.InvalidArgument
+	case errors.Is(err, errOverBudget):
+		return status.Error(codes.ResourceExhausted, err.Error())
+	}
+	s.options.Logger.Warn("blob request failed", "office", s.options.GetOffice(ctx), "error", err)
+	return status.Error(code, err.Error())
+}
+
+// runWithHeartbeat calls sendHeartbeat periodically until work returns or storeTimeout passes. A disk
+// operation cannot be canceled, so work may outlive the call; it holds memory until it returns.
+func runWithHeartbeat(ctx context.Context, memory *reservation, sendHeartbeat func() error, work func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	result := make(chan error, 1)
+	memory.retain()
+	go func() {
+		err := work(ctx)
+		memory.release()
+		result <- err
+	}()
+	for ticks := time.Tick(heartbeatInterval); ; {
+		select {
+		case err := <-result:
+			return err
+		case <-ctx.Done():
+			return fmt.Errorf("wait up to %s for the object store: %w", storeTimeout, ctx.Err())
+		case <-ticks:
+			if err := sendHeartbeat(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// receiver adds idleTimeout to a stream's Recv. Its goroutine ends with the stream.
+type receiver[Request any] struct {
+	requests chan *Request
+	err      error // set before requests is closed
+}
+
+func newReceiver[Request, Response any](stream grpc.BidiStreamingServer[Request, Response]) *receiver[Request] {
+	r := &receiver[Request]{requests: make(chan *Request)}
+	go func() {
+		defer close(r.requests)
+		for r.err == nil {
+			var request *Request
+			if request, r.err = stream.Recv(); r.err == nil {
+				select {
+				case r.requests <- request:
+				case <-stream.Context().Done():
+					r.err = stream.Context().Err()
+				}
+			}
+		}
+	}()
+	return r
+}
+
+func (r *receiver[Request]) receive() (*Request, error) {
+	select {
+	case request, ok := <-r.requests:
+		if !ok {
+			return nil, status.Errorf(codes.Aborted, "stream ended early: %v", r.err)
+		}
+		return request, nil
+	case <-time.After(idleTimeout):
+		return nil, status.Errorf(codes.Aborted, "stream was idle for %s", idleTimeout)
+	}
+}
