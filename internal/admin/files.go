@@ -105,9 +105,10 @@ type Version struct {
 	Fence      uint64    `json:"fence"`
 }
 
-// ConflictsRequest selects conflicts.
+// ConflictsRequest selects the conflicts of a file, or those beneath a directory.
 type ConflictsRequest struct {
-	IncludeResolved bool `json:"include_resolved"`
+	Path            string `json:"path"`
+	IncludeResolved bool   `json:"include_resolved"`
 }
 
 // ConflictsResponse lists conflicts, oldest first.

@@ -70,10 +70,19 @@ func decodeFile(path string, role pki.Role, target any) (*source, error) {
 	return source, nil
 }
 
-func writeFile(path string, configuration any) error {
+// Encode returns the TOML text of a Hub or an Edge.
+func Encode(configuration any) ([]byte, error) {
 	text, err := toml.Marshal(configuration)
 	if err != nil {
-		return fmt.Errorf("encode configuration: %w", err)
+		return nil, fmt.Errorf("encode configuration: %w", err)
+	}
+	return text, nil
+}
+
+func writeFile(path string, configuration any) error {
+	text, err := Encode(configuration)
+	if err != nil {
+		return err
 	}
 	return os.WriteFile(path, text, 0o644)
 }

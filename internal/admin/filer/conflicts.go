@@ -21,7 +21,8 @@ func (c *Client) ListConflicts(request admin.ConflictsRequest) (admin.ConflictsR
 	}
 	response.IsTruncated = list.GetMore()
 	for _, hubConflict := range list.GetConflicts() {
-		if conflict := convertConflict(hubConflict); c.canSee(conflict.CopyPath) {
+		conflict := convertConflict(hubConflict)
+		if (isWithin(conflict.OriginalPath, request.Path) || isWithin(conflict.CopyPath, request.Path)) && c.canSee(conflict.CopyPath) {
 			response.Conflicts = append(response.Conflicts, conflict)
 		}
 	}
@@ -29,7 +30,7 @@ func (c *Client) ListConflicts(request admin.ConflictsRequest) (admin.ConflictsR
 		return cmp.Or(first.SaveTime.Compare(second.SaveTime), cmp.Compare(first.CopyPath, second.CopyPath))
 	})
 	for _, session := range c.listSessions() {
-		if session.IsBranch && c.canSee(session.Path) {
+		if session.IsBranch && isWithin(session.Path, request.Path) && c.canSee(session.Path) {
 			response.Branches = append(response.Branches, session)
 		}
 	}
