@@ -8,6 +8,7 @@ import (
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 
 	"leasefs/internal/filesystem"
+	"leasefs/internal/fuse/overlay"
 	"leasefs/internal/namespace"
 )
 
@@ -42,7 +43,7 @@ type adapter struct {
 func newAdapter(config Config) *adapter {
 	return &adapter{
 		RawFileSystem: gofuse.NewDefaultRawFileSystem(),
-		fileSystem:    config.FileSystem,
+		fileSystem:    overlay.New(config.FileSystem, config.Hub),
 		samba:         config.Samba,
 		adminSocket:   config.AdminSocket,
 		logger:        config.Logger,

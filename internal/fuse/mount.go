@@ -24,6 +24,7 @@ import (
 
 	"leasefs/internal/control"
 	"leasefs/internal/filesystem"
+	"leasefs/internal/fuse/overlay"
 )
 
 const (
@@ -147,14 +148,30 @@ func Mount(config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("mount %s: %w", mountPoint, err)
 	}
-	if config.Samba != nil {
-		config.FileSystem.Subscribe(config.Samba.NotifyChange)
-	}
 	go func() {
 		defer close(server.done)
 		connection.Serve()
 	}()
+	if config.Samba != nil {
+		config.FileSystem.Subscribe(config.Samba.NotifyChange)
+		go monitorStatusFile(config, server.done)
+	}
 	return server, nil
+}
+
+// monitorStatusFile tells SMB clients when the status file appears or disappears, until done is closed.
+func monitorStatusFile(config Config, done <-chan struct{}) {
+	for wasConnected, ticks := true, time.Tick(time.Second); ; {
+		select {
+		case <-done:
+			return
+		case <-ticks:
+		}
+		if isConnected := config.FileSystem.GetStatus().IsConnected; isConnected != wasConnected {
+			config.Samba.NotifyChange(filesystem.RemoteChange{Path: overlay.StatusFileName, IsCreated: !isConnected, IsDeleted: isConnected})
+			wasConnected = isConnected
+		}
+	}
 }
 
 func connectKernel(fileSystem gofuse.RawFileSystem, mountPoint string, logger *slog.Logger) (*gofuse.Server, error) {
