@@ -96,7 +96,7 @@ type Link struct {
 
 	mutex        sync.Mutex // guards the fields below
 	listeners    []net.Listener
-	proxyContext context.Context // cancelled when the link stops proxying streams
+	proxyContext context.Context // cancelled to close the proxied connections
 	stopProxy    context.CancelFunc
 }
 
@@ -122,10 +122,17 @@ func (l *Link) DeliveredBytes(direction Direction) uint64 {
 
 // Forward carries the connections made to address over the link to target.
 func (l *Link) Forward(address, target netip.AddrPort) error {
+	_, err := l.ForwardToCurrent(address, func() netip.AddrPort { return target })
+	return err
+}
+
+// ForwardToCurrent is like Forward, but calls getTarget for each connection. It returns the address
+// that it listens on, which differs from address if that has port 0.
+func (l *Link) ForwardToCurrent(address netip.AddrPort, getTarget func() netip.AddrPort) (netip.AddrPort, error) {
 	listenConfig := net.ListenConfig{Control: l.limitReceiveBuffer}
 	listener, err := listenConfig.Listen(l.ctx, "tcp", address.String())
 	if err != nil {
-		return fmt.Errorf("forward %s to %s: %w", address, target, err)
+		return address, err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -140,10 +147,21 @@ func (l *Link) Forward(address, target netip.AddrPort) error {
 				sleepUntil(l.ctx, time.Now().Add(100*time.Millisecond))
 				continue
 			}
-			l.goroutines.Go(func() { l.proxyConnection(client.(*net.TCPConn), target) })
+			l.mutex.Lock()
+			ctx := l.proxyContext
+			l.mutex.Unlock()
+			l.goroutines.Go(func() { l.proxyConnection(ctx, client.(*net.TCPConn), getTarget()) })
 		}
 	})
-	return nil
+	return listener.Addr().(*net.TCPAddr).AddrPort(), nil
+}
+
+// CloseConnections closes the proxied connections at both ends and keeps accepting new ones.
+func (l *Link) CloseConnections() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.stopProxy()
+	l.proxyContext, l.stopProxy = context.WithCancel(l.ctx)
 }
 
 // closeProxy closes the listeners and the proxied connections.

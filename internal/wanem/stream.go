@@ -46,8 +46,8 @@ func (l *Link) limitReceiveBuffer(_, _ string, connection syscall.RawConn) error
 	return optionErr
 }
 
-func (l *Link) proxyConnection(client *net.TCPConn, target netip.AddrPort) {
-	ctx, cancel := context.WithCancel(l.proxyContext)
+func (l *Link) proxyConnection(ctx context.Context, client *net.TCPConn, target netip.AddrPort) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer client.Close()
 	context.AfterFunc(ctx, func() { client.Close() })

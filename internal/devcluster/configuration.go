@@ -1,0 +1,97 @@
+package devcluster
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"net/netip"
+	"os"
+
+	"leasefs/internal/config"
+	"leasefs/internal/pki"
+)
+
+// writeConfigurations writes the configuration and the certificate of every node. Addresses differ
+// from one start of the cluster to the next.
+func (c *Cluster) writeConfigurations() error {
+	authorityDirectory := c.layout.join("authority")
+	authority, err := pki.LoadAuthority(authorityDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		if authority, err = pki.NewAuthority(); err == nil {
+			err = authority.Save(authorityDirectory)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	hubAddresses := make(map[string]string)
+	for index, hub := range c.hubs {
+		hubAddresses[hub.name] = c.addresses.getHubAddress(index).String()
+	}
+	for index, hub := range c.hubs {
+		err := hub.writeConfiguration(authority, &config.Hub{
+			Node:        hub.describeNode(c.addresses.getHubAddress(index)),
+			ObjectStore: cmp.Or(c.options.ObjectStore, c.layout.join("objects")),
+			ShardCount:  c.options.ShardCount,
+			LeaseTerm:   c.options.LeaseTerm,
+			Hubs:        hubAddresses,
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, o := range c.offices {
+		for index, machine := range o.machines {
+			if err := machine.writeConfiguration(authority, o.describeEdge(index)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (o *office) describeEdge(machineIndex int) *config.Edge {
+	machine, options := o.machines[machineIndex], o.cluster.options
+	edge := &config.Edge{
+		Node:           machine.describeNode(o.getAddress(offsetMachine+machineIndex, 0)),
+		Office:         o.name,
+		PartnerName:    o.machines[1-machineIndex].name,
+		PartnerAddress: o.getAddress(offsetLAN+1-machineIndex, 0).String(),
+		MountPoint:     machine.mountPoint,
+		CacheSize:      options.CacheSize,
+		LinkRate:       options.LinkRate,
+	}
+	for index := range options.HubCount {
+		edge.HubAddresses = append(edge.HubAddresses, o.getAddress(offsetWAN, (o.index+index)%options.HubCount).String())
+	}
+	return edge
+}
+
+func (n *node) describeNode(listenAddress netip.AddrPort) config.Node {
+	return config.Node{
+		Name:                 n.name,
+		Listen:               listenAddress.String(),
+		DataDirectory:        n.getPath("data"),
+		CredentialsDirectory: n.getPath("credentials"),
+		AdminSocket:          n.getPath("admin.sock"),
+		Profiling:            true,
+	}
+}
+
+type nodeConfiguration interface {
+	Identity() pki.Identity
+	Save(path string) error
+}
+
+func (n *node) writeConfiguration(authority *pki.Authority, configuration nodeConfiguration) error {
+	if err := makeSearchableDirectory(n.getPath("")); err != nil {
+		return err
+	}
+	credentials, err := authority.Issue(configuration.Identity())
+	if err != nil {
+		return err
+	}
+	// The file is private from the start, because it can hold passwords.
+	path := n.getPath("leasefs.toml")
+	return errors.Join(credentials.Save(n.getPath("credentials")), os.WriteFile(path, nil, 0o600), configuration.Save(path))
+}

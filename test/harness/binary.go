@@ -1,0 +1,83 @@
+package harness
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/stretchr/testify/require"
+)
+
+// FindModuleRoot returns the directory of go.mod.
+func FindModuleRoot() string {
+	_, sourcePath, _, _ := runtime.Caller(0)
+	return filepath.Join(filepath.Dir(sourcePath), "..", "..")
+}
+
+func getToolPath(name string) string {
+	return filepath.Join(FindModuleRoot(), ".tools", "harness", name)
+}
+
+var buildOnce = sync.OnceValues(func() (string, error) {
+	// Examining the sources makes them inputs of the test result that `go test` caches.
+	for _, name := range []string{"api", "cmd", "internal"} {
+		err := filepath.WalkDir(filepath.Join(FindModuleRoot(), name), func(_ string, _ fs.DirEntry, err error) error { return err })
+		if err != nil {
+			return "", err
+		}
+	}
+	path, arguments := getToolPath("leasefs"), []string{"build", "-buildvcs=false"}
+	if os.Getenv("LEASEFS_TEST_RACE") != "" {
+		path, arguments = getToolPath("race/leasefs"), append(arguments, "-race")
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return "", err
+	}
+	lock := flock.New(path + ".lock")
+	if err := lock.Lock(); err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	build := exec.Command("go", append(arguments, "-o", path, "./cmd/leasefs")...)
+	build.Dir = FindModuleRoot()
+	if output, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build leasefs: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// BuildBinary returns the path of the leasefs program, which it builds once per test process.
+// With LEASEFS_TEST_RACE=1 the program has the race detector.
+func BuildBinary(t testing.TB) string {
+	t.Helper()
+	path, err := buildOnce()
+	require.NoError(t, err)
+	return path
+}
+
+// AcquireSlot waits until the machine has room for one more cluster, counting the test processes of all
+// packages, and holds the slot until the test ends. Start calls it, so a test needs it only if it runs
+// nodes by other means. A test that holds a slot must not wait for another.
+func AcquireSlot(t testing.TB) {
+	t.Helper()
+	require.NoError(t, os.MkdirAll(getToolPath(""), 0o755))
+	for {
+		for index := range max(2, runtime.NumCPU()/2) {
+			lock := flock.New(getToolPath(fmt.Sprintf("slot%d.lock", index)))
+			isLocked, err := lock.TryLock()
+			require.NoError(t, err)
+			if isLocked {
+				t.Cleanup(func() { lock.Close() })
+				return
+			}
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
