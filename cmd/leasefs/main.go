@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"leasefs/internal/node"
 )
 
 // commandConstructors holds one function per subcommand. Each cmd_*.go file appends its own in init.
@@ -18,6 +20,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "leasefs",
 		Short:         "A wide-area file system with global write locks",
+		Version:       node.GetVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -38,4 +41,14 @@ func main() {
 		fmt.Fprintln(os.Stderr, "leasefs:", err)
 		os.Exit(1)
 	}
+}
+
+// newGroupCommand returns a command that only holds subcommands, and fails on an unknown one.
+func newGroupCommand(name, description string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(subcommands...)
+	return command
 }

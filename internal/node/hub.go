@@ -1,0 +1,93 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/admin"
+	"leasefs/internal/config"
+	"leasefs/internal/hub"
+	"leasefs/internal/hub/blob"
+	"leasefs/internal/hub/multiraft"
+	"leasefs/internal/lease"
+	"leasefs/internal/objectstore"
+	"leasefs/internal/pki"
+	"leasefs/internal/transport"
+)
+
+const isolationCheckInterval = 250 * time.Millisecond
+
+// RunHub runs a hub node until ctx ends.
+func RunHub(ctx context.Context, hubConfig *config.Hub) error {
+	return runProcess(ctx, &hubConfig.Node, hubConfig.Identity(), func(p *process) error { return startHub(p, hubConfig) })
+}
+
+func startHub(p *process, hubConfig *config.Hub) error {
+	objects, err := objectstore.Open(hubConfig.ObjectStore)
+	if err != nil {
+		return fmt.Errorf("open object store: %w", err)
+	}
+	store, err := p.openMetadata(len(hubConfig.Hubs) >= 3)
+	if err != nil {
+		return err
+	}
+	// Raft has connections of its own, so that a large forwarded listing delays no heartbeat.
+	peers := transport.NewHubPeers()
+	for name, address := range hubConfig.Hubs {
+		if name != hubConfig.Name {
+			options := transport.DialOptions{Addresses: []string{address}, Peer: pki.Identity{Role: pki.RoleHub, Node: name}}
+			peers.Add(name, p.dial("raft", options), p.dial("forwarding", options))
+		}
+	}
+	hubNode, err := hub.NewNode(hub.Config{
+		Node:          hubConfig.Name,
+		Nodes:         slices.Sorted(maps.Keys(hubConfig.Hubs)),
+		ShardCount:    hubConfig.ShardCount,
+		LeaseTerm:     time.Duration(hubConfig.LeaseTerm),
+		Scheduler:     p.scheduler,
+		Store:         store,
+		RaftTransport: peers,
+		Forwarder:     peers,
+		Logger:        p.logger,
+	})
+	if err != nil {
+		return err
+	}
+	server := transport.NewServer(p.credentials, transport.AnyHub, transport.AnyEdge)
+	server.ServeControl(hubNode.Handle)
+	server.ServeHubPeers(hubNode.HandleRaft, hubNode.HandleForward)
+	api.RegisterBlobServer(server.Allow(transport.AnyEdge), blob.NewServer(blob.Options{
+		Store:     objects,
+		GetOffice: func(ctx context.Context) string { return transport.GetPeer(ctx).Office },
+		Logger:    p.logger,
+	}))
+	p.serve(server, hubNode.Close)
+	p.runPeriodically(isolationCheckInterval, func() {
+		server.SetDegraded(!slices.ContainsFunc(hubNode.GroupStatuses(), hasLeader))
+	})
+	p.serveStatus(func(status *admin.Status) { status.Hub = describeHub(hubConfig, hubNode.GroupStatuses()) })
+	return nil
+}
+
+func hasLeader(group multiraft.Status) bool { return group.Leader != "" }
+
+func describeHub(hubConfig *config.Hub, groups []multiraft.Status) *admin.HubStatus {
+	leaseTerm := time.Duration(hubConfig.LeaseTerm)
+	status := &admin.HubStatus{
+		ShardCount:         hubConfig.ShardCount,
+		IsReady:            true,
+		LeaseTermSeconds:   leaseTerm.Seconds(),
+		RegrantWaitSeconds: lease.ComputeRegrantWait(leaseTerm).Seconds(),
+	}
+	for index, group := range groups {
+		status.IsReady = status.IsReady && hasLeader(group)
+		if group.IsLeader && index < int(hubConfig.ShardCount) {
+			status.LedShardCount++
+		}
+	}
+	return status
+}
