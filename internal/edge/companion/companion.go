@@ -1,0 +1,129 @@
+// Package companion recognizes the names that applications create beside a document.
+//
+// It only affects speed and what other offices see in mid-save: an unknown name is an ordinary
+// leased name. All arguments and results are folded names.
+package companion
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"leasefs/internal/namespace"
+)
+
+// Rule gives the companions of the documents with certain extensions. In a template, {name} is the
+// document's name, {stem} its name without the extension, and {word} its name shortened as Word does.
+type Rule struct {
+	Extensions []string `toml:"extensions"`
+	Owners     []string `toml:"owners"`
+	Backups    []string `toml:"backups"`
+}
+
+// Table holds the rules and the patterns of temporary names, in the syntax of path.Match.
+type Table struct {
+	Rules     []Rule   `toml:"rules"`
+	Temporary []string `toml:"temporary"`
+}
+
+const libreOfficeOwner = ".~lock.{name}#"
+
+// NewDefaultTable returns the table for AutoCAD, Microsoft Office, LibreOffice and SolidWorks.
+func NewDefaultTable() *Table {
+	return &Table{
+		Rules: []Rule{
+			{Extensions: []string{".dwg", ".dxf", ".dwt"}, Owners: []string{"{stem}.dwl", "{stem}.dwl2"}, Backups: []string{"{stem}.bak"}},
+			{Extensions: []string{".xlsx", ".xlsm", ".xlsb", ".pptx"}, Owners: []string{"~${name}", libreOfficeOwner}},
+			{Extensions: []string{".docx", ".docm", ".doc"}, Owners: []string{"~${word}", libreOfficeOwner}},
+			{Extensions: []string{".ods", ".odt", ".odp", ".odg", ".xls", ".csv"}, Owners: []string{libreOfficeOwner}},
+			{Extensions: []string{".sldprt", ".sldasm", ".slddrw"}, Owners: []string{"~${name}"}},
+		},
+		Temporary: []string{"*.tmp", strings.Repeat("[0-9a-f]", 8)},
+	}
+}
+
+// Validate checks the templates and patterns.
+func (t *Table) Validate() error {
+	for _, pattern := range t.Temporary {
+		if _, err := path.Match(pattern, ""); err != nil {
+			return fmt.Errorf("temporary name pattern %q: %w", pattern, err)
+		}
+	}
+	for _, rule := range t.Rules {
+		for _, template := range slices.Concat(rule.Owners, rule.Backups) {
+			prefix, suffix, isFound := splitTemplate(template)
+			if !isFound || prefix+suffix == "" || strings.ContainsAny(prefix+suffix, "{}/") {
+				return fmt.Errorf("companion template %q must add text to one of {name}, {stem} and {word}", template)
+			}
+		}
+	}
+	return nil
+}
+
+// ListCompanions returns the owner files and backups of document.
+func (t *Table) ListCompanions(document string) []string {
+	extension := path.Ext(document)
+	stem := strings.TrimSuffix(document, extension)
+	var companions []string
+	for _, rule := range t.Rules {
+		if !slices.ContainsFunc(rule.Extensions, func(candidate string) bool { return strings.EqualFold(candidate, extension) }) ||
+			t.IsOwnerFile(document) {
+			continue
+		}
+		replacer := strings.NewReplacer("{name}", document, "{stem}", stem, "{word}", shortenLikeWord(stem)+extension)
+		for _, template := range slices.Concat(rule.Owners, rule.Backups) {
+			name := replacer.Replace(namespace.FoldName(template))
+			if namespace.ValidateName(name) == nil && !slices.Contains(companions, name) {
+				companions = append(companions, name)
+			}
+		}
+	}
+	return companions
+}
+
+// IsOwnerFile reports whether name has the form of a file that only says who is editing.
+func (t *Table) IsOwnerFile(name string) bool {
+	for _, rule := range t.Rules {
+		for _, template := range rule.Owners {
+			prefix, suffix, _ := splitTemplate(strings.ToLower(template))
+			if len(name) > len(prefix)+len(suffix) && strings.HasPrefix(name, prefix) && strings.HasSuffix(name, suffix) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// IsTemporary reports whether name matches a pattern of temporary names.
+func (t *Table) IsTemporary(name string) bool {
+	return slices.ContainsFunc(t.Temporary, func(pattern string) bool {
+		isMatch, _ := path.Match(strings.ToLower(pattern), name) // Validate has checked the pattern
+		return isMatch
+	})
+}
+
+// IsExtensionOf reports whether name is document followed by punctuation and anything, as in
+// "plan.dwg.new" or "plan.dwg~". "part10" does not extend "part1".
+func IsExtensionOf(name, document string) bool {
+	rest, hasPrefix := strings.CutPrefix(name, document)
+	next, _ := utf8.DecodeRuneInString(rest)
+	return hasPrefix && rest != "" && !unicode.IsLetter(next) && !unicode.IsDigit(next)
+}
+
+func splitTemplate(template string) (prefix, suffix string, isFound bool) {
+	for _, placeholder := range []string{"{name}", "{stem}", "{word}"} {
+		if prefix, suffix, isFound = strings.Cut(template, placeholder); isFound {
+			break
+		}
+	}
+	return prefix, suffix, isFound
+}
+
+// shortenLikeWord drops the leading characters that Word overwrites with "~$" to stay within eight.
+func shortenLikeWord(stem string) string {
+	characters := []rune(stem)
+	return string(characters[min(max(len(characters)-6, 0), 2):])
+}

@@ -1,0 +1,111 @@
+package oplog
+
+import (
+	"cmp"
+	"slices"
+
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/namespace"
+)
+
+// Append adds the records of one operation, whose names are distinct, and stores them atomically with
+// otherWrites. It assigns their sequence numbers. If endsGroup is set, later records start a new group.
+func (l *Log) Append(records []*Record, endsGroup bool, otherWrites ...replica.Record) (position uint64) {
+	// A mkdir stands alone: records inside the directory wait for it, so it must not join their group.
+	standsAlone := records[0].IsNewDirectory() || records[0].isDetached()
+	var writes []replica.Record
+	openGroups := l.listOpenGroups(records)
+	recordCount := len(records)
+	for _, group := range openGroups {
+		recordCount += len(group.Records)
+	}
+	if standsAlone || recordCount > namespace.MaxGroupMutations {
+		for _, group := range openGroups {
+			writes = append(writes, seal(group)...)
+		}
+		openGroups = nil
+	}
+	group, movedRecords := l.mergeGroups(openGroups)
+
+	var deletions []replica.Record
+	for _, record := range records {
+		record.Mutation.Sequence = l.nextSequence
+		l.nextSequence++
+		for previous := l.GetLast(record.Key()); canSupersede(record, previous); previous = l.GetLast(record.Key()) {
+			inheritFrom(record, previous)
+			deletions = append(deletions, l.unlink(previous))
+			movedRecords = slices.DeleteFunc(movedRecords, func(moved *Record) bool { return moved == previous })
+		}
+		if !record.IsDeletion() || record.Mutation.GetBaseVersionId() != "" {
+			l.link(record, group)
+			writes = append(writes, record.Encode(record.formatStoreKey()))
+		}
+	}
+	for _, record := range movedRecords {
+		writes = append(writes, record.Encode(record.formatStoreKey()))
+	}
+	if len(group.Records) == 0 {
+		l.dropGroup(group)
+	} else if endsGroup || standsAlone {
+		writes = append(writes, seal(group)...)
+	}
+	return l.store.Apply(slices.Concat(writes, deletions, otherWrites)...)
+}
+
+// listOpenGroups returns the unsealed groups that touch the names of records.
+func (l *Log) listOpenGroups(records []*Record) []*Group {
+	var groups []*Group
+	for _, record := range records {
+		last := l.GetLast(record.Key())
+		if last != nil && !record.isDetached() && !last.group.IsSealed && !slices.Contains(groups, last.group) {
+			groups = append(groups, last.group)
+		}
+	}
+	return groups
+}
+
+// mergeGroups returns one group with the records of groups, and the records whose group changed.
+func (l *Log) mergeGroups(groups []*Group) (merged *Group, movedRecords []*Record) {
+	if len(groups) == 0 {
+		return l.addGroup(l.nextSequence), nil
+	}
+	merged = slices.MinFunc(groups, func(a, b *Group) int { return cmp.Compare(a.id, b.id) })
+	for _, group := range groups {
+		if group != merged {
+			movedRecords = append(movedRecords, group.Records...)
+			l.dropGroup(group)
+		}
+	}
+	for _, record := range movedRecords {
+		record.group = merged
+	}
+	merged.Records = append(merged.Records, movedRecords...)
+	slices.SortFunc(merged.Records, func(a, b *Record) int { return cmp.Compare(a.Mutation.GetSequence(), b.Mutation.GetSequence()) })
+	return merged, movedRecords
+}
+
+func canSupersede(record, previous *Record) bool {
+	if previous == nil || previous.group.IsSealed || record.isDetached() {
+		return false
+	}
+	newer, older := record.Mutation, previous.Mutation
+	switch {
+	case newer.GetUser().GetUid() != older.GetUser().GetUid(), newer.GetCompanion() != older.GetCompanion():
+		return false
+	case older.GetPreserveVersionId() != "" && (record.IsDeletion() || newer.GetPreserveVersionId() != ""):
+		return false
+	case record.IsDeletion():
+		// Once the name is back to absent, an earlier deletion and what precedes it must stay.
+		return record.DiscardsPrevious && newer.GetBaseVersionId() != ""
+	}
+	return newer.GetEditSessionId() == older.GetEditSessionId()
+}
+
+func inheritFrom(record, previous *Record) {
+	newer, older := record.Mutation, previous.Mutation
+	newer.BaseVersionId = older.GetBaseVersionId()
+	if !record.IsDeletion() {
+		newer.IsSave = newer.GetIsSave() || older.GetIsSave()
+		newer.PreserveVersionId = cmp.Or(newer.GetPreserveVersionId(), older.GetPreserveVersionId())
+	}
+}

@@ -1,0 +1,169 @@
+package vfs
+
+import (
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/filesystem"
+	"leasefs/internal/namespace"
+	"leasefs/internal/sched"
+)
+
+const (
+	acquireWait = 2 * time.Second
+	// retryGrace keeps an acquisition, its grant or its refusal for a caller that got ErrPending.
+	// Samba retries such an open every second.
+	retryGrace = 2 * time.Second
+	// A burst is burstLength acquisitions in one directory, each within burstGap of the last one's grant.
+	burstLength    = 3
+	burstGap       = 100 * time.Millisecond
+	maxBurstCounts = 1024
+)
+
+// acquisition is the request for one lease, shared by the operations that need it.
+type acquisition struct {
+	finished     sched.Cond
+	isDone       bool
+	err          error
+	waiterCount  int
+	interestTime time.Duration // when the last waiter left
+	// surrendered lists the fences of this directory that were given up while a call was in flight.
+	// A recall can overtake its grant, and the late grant must then be unusable.
+	surrendered []leaseRef
+}
+
+// acquireLease blocks until the hub has granted key in a call that ended after this one began.
+// The lease may be gone again by the time it returns.
+func (fs *FileSystem) acquireLease(op *operation, key namespace.Key, user *api.User) error {
+	running := fs.acquisitions[key]
+	if running == nil {
+		running = &acquisition{finished: fs.newCond(), interestTime: fs.now()}
+		fs.acquisitions[key] = running
+		request := &api.AcquireRequest{Key: key.Encode(), User: user, Wait: int64(acquireWait)}
+		if op.user != nil {
+			request.DirectoryLease = fs.bursts.noteStart(key.DirectoryID, fs.now()) && fs.directoryLeases[key.DirectoryID] == nil
+			request.OptionalNames = fs.config.Patterns.ListCompanions(key.Name)
+		}
+		fs.spawn(func() { fs.runAcquisition(running, request, op.user != nil) })
+	}
+	running.waiterCount++
+	err := fs.waitForHandOff(op, fs.getShard(key.DirectoryID), running.finished, func() bool { return running.isDone })
+	running.waiterCount--
+	running.interestTime = fs.now()
+	if err != nil {
+		return err
+	}
+	fs.forgetAcquisition(key, running)
+	return running.err
+}
+
+func (fs *FileSystem) forgetAcquisition(key namespace.Key, finished *acquisition) {
+	if fs.acquisitions[key] == finished {
+		delete(fs.acquisitions, key)
+	}
+}
+
+func (fs *FileSystem) runAcquisition(running *acquisition, request *api.AcquireRequest, isForUser bool) {
+	key := namespace.DecodeKey(request.GetKey())
+	running.err = fs.requestGrant(running, request)
+	if held := fs.getLease(key); held != nil && isForUser {
+		held.reservedUntil = fs.now() + retryGrace
+		fs.bursts.noteGrant(key.DirectoryID, fs.now())
+	}
+	running.isDone = true
+	running.finished.Broadcast()
+	fs.changed.Broadcast()
+	if _, isRefusal := running.err.(*filesystem.BusyError); isRefusal && running.waiterCount == 0 { //nolint:errorlint // never wrapped
+		fs.sleep(retryGrace)
+	}
+	fs.forgetAcquisition(key, running)
+}
+
+// requestGrant blocks until the lease is installed, it is refused, or nobody needs it any more.
+func (fs *FileSystem) requestGrant(running *acquisition, template *api.AcquireRequest) error {
+	key := namespace.DecodeKey(template.GetKey())
+	shard := fs.getShard(key.DirectoryID)
+	for running.waiterCount > 0 || fs.now()-running.interestTime < retryGrace {
+		if err := fs.waitUntil(&operation{}, shard, fs.changed, func() bool { return fs.isOpen(shard) }); err != nil {
+			return err
+		}
+		request := &api.AcquireRequest{
+			Key: template.GetKey(), User: template.GetUser(), Wait: template.GetWait(), Generation: shard.generation,
+			OptionalNames: template.GetOptionalNames(), DirectoryLease: template.GetDirectoryLease(),
+		}
+		running.surrendered = fs.listSurrendered(key.DirectoryID)
+		resetCount := fs.resetCount
+		response, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_Acquire{Acquire: request}}, acquireWait+heartbeatTimeout)
+		if err != nil && !isRetryable(err) {
+			return convertHubError(err)
+		}
+		acquired := response.GetAcquire()
+		if acquired.GetPending() {
+			fs.prefetchHandOff(acquired.GetProgress())
+			continue
+		}
+		// A grant of an earlier generation may have been revoked while it was in flight.
+		if err == nil && request.GetGeneration() == shard.generation && resetCount == fs.resetCount {
+			for _, grant := range acquired.GetGrants() {
+				fs.installGrant(grant, running.surrendered)
+			}
+			if key.Name == "" {
+				return fs.waitForDirectoryLease(key.DirectoryID)
+			}
+			if fs.getLease(key) != nil {
+				return nil
+			}
+		}
+		fs.sleep(retryInterval)
+	}
+	return filesystem.ErrPending
+}
+
+// waitForDirectoryLease blocks until the directory lease, if it was granted, covers the local names.
+func (fs *FileSystem) waitForDirectoryLease(directoryID string) error {
+	shard := fs.getShard(directoryID)
+	err := fs.waitUntil(&operation{}, shard, fs.changed, func() bool {
+		held := fs.directoryLeases[directoryID]
+		return held == nil || shard.cursor >= held.feedPosition
+	})
+	if err == nil {
+		fs.coverLocalNames(directoryID)
+	}
+	return err
+}
+
+// prefetchHandOff fetches what the holder has uploaded so far.
+func (fs *FileSystem) prefetchHandOff(progress *api.RecallProgress) {
+	_ = progress
+}
+
+// burstDetector tells a program that works through a directory from people who happen to use it together.
+type burstDetector struct {
+	byDirectory map[string]burst
+}
+
+type burst struct {
+	count     int
+	grantTime time.Duration
+}
+
+// noteStart counts an acquisition and reports whether it belongs to a burst.
+func (d *burstDetector) noteStart(directoryID string, now time.Duration) bool {
+	if d.byDirectory == nil || len(d.byDirectory) > maxBurstCounts {
+		d.byDirectory = map[string]burst{}
+	}
+	current := d.byDirectory[directoryID]
+	if now-current.grantTime > burstGap {
+		current.count = 0
+	}
+	current.count++
+	d.byDirectory[directoryID] = current
+	return current.count >= burstLength
+}
+
+func (d *burstDetector) noteGrant(directoryID string, now time.Duration) {
+	if current, isCounted := d.byDirectory[directoryID]; isCounted {
+		current.grantTime = now
+		d.byDirectory[directoryID] = current
+	}
+}

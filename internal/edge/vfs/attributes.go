@@ -1,0 +1,188 @@
+package vfs
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/edge/oplog"
+	"leasefs/internal/filesystem"
+	"leasefs/internal/namespace"
+)
+
+// SetAttributes implements filesystem.FileSystem.
+func (fs *FileSystem) SetAttributes(
+	caller filesystem.Caller, id filesystem.NodeID, handleID filesystem.HandleID, change filesystem.Change,
+) (filesystem.Attributes, error) {
+	if change.Size != nil {
+		if err := fs.truncate(caller, id, handleID, *change.Size); err != nil {
+			return filesystem.Attributes{}, err
+		}
+	}
+	if change.Size = nil; change != (filesystem.Change{}) {
+		err := fs.changeInode(caller, id, change.Mode != nil || change.UID != nil || change.GID != nil, func(inode *api.Inode) error {
+			applyChange(inode, change)
+			return nil
+		})
+		if err != nil {
+			return filesystem.Attributes{}, err
+		}
+	}
+	return fs.GetAttributes(id)
+}
+
+func applyChange(inode *api.Inode, change filesystem.Change) {
+	if change.Mode != nil {
+		inode.Mode = *change.Mode & 0o7777
+	}
+	if change.UID != nil {
+		inode.Uid = *change.UID
+	}
+	if change.GID != nil {
+		inode.Gid = *change.GID
+	}
+	if change.AccessTime != nil {
+		inode.AccessTime = change.AccessTime.UnixNano()
+	}
+	if change.ModifyTime != nil {
+		inode.ModifyTime = change.ModifyTime.UnixNano()
+	}
+}
+
+// truncate sets a file's size through a write handle: the given one, one that the user has open, or a new one.
+func (fs *FileSystem) truncate(caller filesystem.Caller, id filesystem.NodeID, handleID filesystem.HandleID, size uint64) error {
+	if size > namespace.MaxFileBytes {
+		return filesystem.ErrTooLarge
+	}
+	isDone := false
+	err := fs.run(caller, func(*operation) error {
+		truncated, err := fs.getNode(id)
+		if err != nil {
+			return err
+		}
+		// open(2) with O_TRUNC sends no handle, and must not publish the empty file.
+		index := slices.IndexFunc(truncated.writers, func(writer *handle) bool {
+			return writer.id == handleID || handleID == 0 && writer.uid == caller.UID && writer.flushTime == 0
+		})
+		if isDone = index >= 0; isDone {
+			fs.truncateFile(truncated.writers[index], size)
+		}
+		return nil
+	})
+	if err != nil || isDone {
+		return err
+	}
+	opened, err := fs.Open(caller, id, filesystem.OpenFlags{Write: true, Append: true})
+	if err != nil {
+		return err
+	}
+	defer fs.Release(opened.Handle)
+	return fs.runOnHandle(opened.Handle, func(writer *handle) error {
+		fs.truncateFile(writer, size)
+		return fs.saveNode(writer.node, true)
+	})
+}
+
+// SetXattr implements filesystem.FileSystem.
+func (fs *FileSystem) SetXattr(caller filesystem.Caller, id filesystem.NodeID, name string, value []byte, mode filesystem.XattrMode) error {
+	if name == "" || len(name) > namespace.MaxNameBytes || !utf8.ValidString(name) {
+		return fmt.Errorf("%w: extended attribute name %q", filesystem.ErrInvalid, name)
+	}
+	return fs.changeInode(caller, id, false, func(inode *api.Inode) error {
+		index, isFound := findXattr(inode, name)
+		switch {
+		case isFound && mode == filesystem.XattrCreate:
+			return filesystem.ErrExists
+		case !isFound && mode == filesystem.XattrReplace:
+			return filesystem.ErrNoXattr
+		case !isFound:
+			inode.Xattrs = slices.Insert(inode.Xattrs, index, nil)
+		}
+		inode.Xattrs[index] = &api.Xattr{Name: name, Value: slices.Clone(value)}
+		totalBytes := 0
+		for _, xattr := range inode.GetXattrs() {
+			totalBytes += len(xattr.GetName()) + len(xattr.GetValue())
+		}
+		if len(value) > namespace.MaxXattrValueBytes || totalBytes > namespace.MaxXattrBytesPerInode {
+			return fmt.Errorf("%w: extended attribute %q of %d bytes, %d in all", filesystem.ErrTooLarge, name, len(value), totalBytes)
+		}
+		return nil
+	})
+}
+
+// RemoveXattr implements filesystem.FileSystem.
+func (fs *FileSystem) RemoveXattr(caller filesystem.Caller, id filesystem.NodeID, name string) error {
+	return fs.changeInode(caller, id, false, func(inode *api.Inode) error {
+		index, isFound := findXattr(inode, name)
+		if !isFound {
+			return filesystem.ErrNoXattr
+		}
+		inode.Xattrs = slices.Delete(inode.Xattrs, index, index+1)
+		return nil
+	})
+}
+
+func findXattr(inode *api.Inode, name string) (index int, isFound bool) {
+	return slices.BinarySearchFunc(inode.GetXattrs(), name, func(xattr *api.Xattr, name string) int { return cmp.Compare(xattr.GetName(), name) })
+}
+
+// changeInode applies edit to a copy of a node's inode and stores the result under the name's lease.
+func (fs *FileSystem) changeInode(caller filesystem.Caller, id filesystem.NodeID, setsPermissions bool, edit func(*api.Inode) error) error {
+	return fs.runChange(caller, func(op *operation) error {
+		changed, err := fs.getNode(id)
+		if err != nil {
+			return err
+		}
+		changed.hasExplicitPermissions = changed.hasExplicitPermissions || setsPermissions
+		fs.refreshNode(changed)
+		// A change that fails or changes nothing does not move the lease.
+		if inode, err := fs.applyEdit(changed, edit); err != nil || inode == nil && fs.isFresh(fs.getShard(changed.key.DirectoryID)) {
+			return err
+		}
+		isPrivate := func() bool {
+			return changed.link == linkRemoved || changed.link == linkOrphaned || changed.hasUnpublishedChanges() || changed.isSaving
+		}
+		var name *lockedName
+		if !isPrivate() {
+			if _, name, _, err = fs.lockNode(op, id, intentAttributes); err != nil {
+				return err
+			}
+			if err := fs.waitForRenewal(name.key.DirectoryID); err != nil {
+				return err
+			}
+			if _, err := fs.bringUpToDate(changed); err != nil && !isPrivate() || name.key != changed.key {
+				return filesystem.ErrStale
+			}
+		}
+		inode, err := fs.applyEdit(changed, edit)
+		if err != nil || inode == nil {
+			return err
+		}
+		if changed.inode = inode; isPrivate() {
+			// The change rides with the bytes that the open handles are about to save.
+			if changed.link == linkCurrent && len(changed.writers) > 0 {
+				changed.changeSerial++
+			}
+			return nil
+		}
+		session := fs.joinSession(op, name)
+		inode.Content = nil
+		record := fs.newRecord(session, session.user, inode, fs.getView(name.key).draft)
+		return fs.waitDurable(fs.appendRecords([]*oplog.Record{record}, false))
+	})
+}
+
+// applyEdit returns the node's inode after edit, or nil if edit changes nothing.
+func (fs *FileSystem) applyEdit(changed *node, edit func(*api.Inode) error) (*api.Inode, error) {
+	current := changed.getAttributes().Inode
+	inode := proto.CloneOf(current)
+	if err := edit(inode); err != nil || proto.Equal(inode, current) {
+		return nil, err
+	}
+	inode.ChangeTime = fs.readWallTime()
+	return inode, nil
+}

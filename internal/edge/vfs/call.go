@@ -1,0 +1,123 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/control"
+	"leasefs/internal/filesystem"
+	"leasefs/internal/sched"
+)
+
+const (
+	callTimeout   = 5 * time.Second
+	retryInterval = 50 * time.Millisecond
+	// pollInterval is how often a waiting task looks for conditions that only time changes.
+	pollInterval = 100 * time.Millisecond
+)
+
+// waitUntil blocks on cond until isDone. It returns ErrCutOff once shard, if not nil, is disconnected.
+func (fs *FileSystem) waitUntil(op *operation, shard *shard, cond sched.Cond, isDone func() bool) error {
+	for {
+		switch {
+		case fs.isClosed:
+			return filesystem.ErrClosed
+		case isDone():
+			return nil
+		case shard != nil && !fs.isConnected(shard):
+			return filesystem.ErrCutOff
+		case op.IsInterrupted != nil && op.IsInterrupted():
+			return filesystem.ErrInterrupted
+		}
+		cond.WaitTimeout(pollInterval)
+	}
+}
+
+// waitForHandOff is waitUntil for waits that depend on another office, which op.MaxWait bounds.
+func (fs *FileSystem) waitForHandOff(op *operation, shard *shard, cond sched.Cond, isDone func() bool) error {
+	err := fs.waitUntil(op, shard, cond, func() bool { return isDone() || op.MaxWait > 0 && fs.now()-op.start >= op.MaxWait })
+	if err == nil && !isDone() {
+		return filesystem.ErrPending
+	}
+	return err
+}
+
+// callOnce blocks on one request under the shard's lease session, which it closes if the hub no longer accepts it.
+func (fs *FileSystem) callOnce(shard *shard, request *api.HubRequest, timeout time.Duration) (response *api.HubResponse, err error) {
+	generation := shard.generation
+	// A request that was sent is immutable, so each attempt gets its own envelope.
+	attempt := &api.HubRequest{Epoch: shard.epoch, LeaseSessionId: fs.tenure.LeaseSessionID(), Body: request.GetBody()}
+	err = fs.runUnlocked(func() error {
+		response, err = control.Call(fs.config.Hub, attempt, timeout)
+		return err
+	})
+	if isSessionError(control.GetCode(err)) && shard.generation == generation {
+		fs.closeLeaseSession(shard)
+	}
+	return response, err
+}
+
+func isSessionError(code api.HubError_Code) bool {
+	return code == api.HubError_STALE_EPOCH || code == api.HubError_SESSION_INACTIVE
+}
+
+func isRetryable(err error) bool {
+	code := control.GetCode(err)
+	return err != nil && (code == api.HubError_UNAVAILABLE || isSessionError(code))
+}
+
+// call blocks on an idempotent request and repeats it until the hub answers or the shard is disconnected.
+// The entries in the response are safe to put in the catalog before the mutex is released.
+func (fs *FileSystem) call(op *operation, shard *shard, request *api.HubRequest, timeout time.Duration) (*api.HubResponse, error) {
+	answered := fs.newCond()
+	for {
+		if err := fs.waitUntil(op, shard, fs.changed, func() bool { return fs.isOpen(shard) }); err != nil {
+			return nil, err
+		}
+		var response *api.HubResponse
+		var callErr error
+		var isAnswered bool
+		resetCount := fs.resetCount
+		fs.spawn(func() {
+			response, callErr = fs.callOnce(shard, request, timeout)
+			isAnswered = true
+			answered.Broadcast()
+		})
+		if err := fs.waitUntil(op, shard, answered, func() bool { return isAnswered }); err != nil {
+			return nil, err
+		}
+		if isRetryable(callErr) {
+			fs.sleep(retryInterval)
+		} else if resetCount == fs.resetCount {
+			return response, callErr
+		}
+	}
+}
+
+// convertHubError returns the file system error for an error of the hub.
+func convertHubError(err error) error {
+	hubError, isHubError := errors.AsType[*control.Error](err)
+	if !isHubError {
+		return err
+	}
+	var converted error
+	switch hubError.GetCode() {
+	case api.HubError_BUSY:
+		return &filesystem.BusyError{Refusal: hubError.GetRefusal()}
+	case api.HubError_NOT_FOUND:
+		converted = filesystem.ErrNotFound
+	case api.HubError_EXISTS:
+		converted = filesystem.ErrExists
+	case api.HubError_NOT_EMPTY:
+		converted = filesystem.ErrNotEmpty
+	case api.HubError_CYCLE, api.HubError_INVALID:
+		converted = filesystem.ErrInvalid
+	case api.HubError_STALE_FENCE:
+		converted = filesystem.ErrCutOff
+	default:
+		return err
+	}
+	return fmt.Errorf("%w: %s", converted, hubError.GetMessage())
+}

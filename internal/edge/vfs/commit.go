@@ -1,0 +1,176 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/control"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/oplog"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/filesystem"
+	"leasefs/internal/namespace"
+)
+
+const (
+	commitTimeout = 15 * time.Second
+	// A record made without a lease waits this long for one, then commits without it.
+	provisionalWait = 10 * time.Second
+	companionWait   = time.Second
+	maxRetryDelay   = 30 * time.Second
+)
+
+// commitGroup blocks until the hub has recorded an outcome for group.
+func (fs *FileSystem) commitGroup(group *oplog.Group) {
+	for retryDelay := retryInterval; ; {
+		err := fs.attemptCommit(group)
+		switch {
+		case err == nil || fs.isClosed:
+			return
+		case control.GetCode(err) == api.HubError_UPLOAD_AGAIN:
+			group.Transfer.IgnoreStored = true
+			fs.sleep(retryInterval)
+		case control.GetCode(err) == api.HubError_UNAVAILABLE:
+			fs.config.Logger.Debug("commit interrupted", "name", group.Records[0].Key().String(), "error", err)
+			fs.sleep(reconnectInterval)
+			for shard := fs.getShard(group.Records[0].Key().DirectoryID); !fs.isClosed && !fs.isConnected(shard); {
+				fs.sleep(reconnectInterval)
+			}
+		default:
+			fs.config.Logger.Error("commit refused; the save stays in the log", "name", group.Records[0].Key().String(), "error", err)
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+			fs.sleep(retryDelay)
+		}
+	}
+}
+
+// attemptCommit blocks.
+func (fs *FileSystem) attemptCommit(group *oplog.Group) error {
+	op := &operation{}
+	request := &api.CommitRequest{}
+	for _, record := range group.Records {
+		mutation := proto.CloneOf(record.Mutation)
+		if err := fs.obtainFence(record, mutation); err != nil {
+			return err
+		}
+		request.Mutations = append(request.Mutations, mutation)
+	}
+	position := fs.log.Freeze(group, fs.generateID())
+	request.OperationId = group.OperationID
+	if err := fs.runUnlocked(func() error {
+		return uploadDrafts(fs.config.Content, group.Records, request.GetMutations(), &group.Transfer)
+	}); err != nil {
+		return err
+	}
+	if err := fs.waitDurable(position); err != nil {
+		return err
+	}
+	// The request presents one epoch, which each of its shards must have installed.
+	var shard *shard
+	for _, record := range slices.Backward(group.Records) {
+		shard = fs.getShard(record.Key().DirectoryID)
+		if err := fs.waitUntil(op, shard, fs.changed, func() bool { return fs.isOpen(shard) }); err != nil {
+			return err
+		}
+	}
+	response, err := fs.call(op, shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout)
+	if err == nil {
+		fs.applyOutcome(group, request.GetMutations(), response.GetCommit())
+	}
+	return err
+}
+
+// obtainFence may block. It gives the mutation of a record that was made without a lease the present
+// fence, or none if another office keeps the name. A new directory also gets its directory lease before
+// anybody can learn of it.
+func (fs *FileSystem) obtainFence(record *oplog.Record, mutation *api.Mutation) error {
+	key := record.Key()
+	if record.IsNewDirectory() && record.Group().OperationID == "" {
+		if err := fs.acquireForCommit(namespace.Key{DirectoryID: mutation.GetInode().GetFileId()}, mutation.GetUser(), provisionalWait); err != nil {
+			return err
+		}
+	}
+	if mutation.GetFence() != 0 || mutation.GetMode() != api.Mutation_NORMAL {
+		return nil
+	}
+	if fs.coverName(key) == nil {
+		maxWait := provisionalWait
+		if mutation.GetCompanion() {
+			maxWait = companionWait
+		}
+		if err := fs.acquireForCommit(key, mutation.GetUser(), maxWait); err != nil {
+			return err
+		}
+	}
+	mutation.Fence = fs.getFence(key)
+	return nil
+}
+
+// acquireForCommit blocks. A refusal is no error: the hub then keeps the save as a conflict copy.
+func (fs *FileSystem) acquireForCommit(key namespace.Key, user *api.User, maxWait time.Duration) error {
+	err := fs.acquireLease(&operation{Caller: filesystem.Caller{MaxWait: maxWait}, start: fs.now()}, key, user)
+	if _, isRefused := errors.AsType[*filesystem.BusyError](err); isRefused || errors.Is(err, filesystem.ErrPending) && fs.isFresh(fs.getShard(key.DirectoryID)) {
+		return nil
+	}
+	return err
+}
+
+// uploadDrafts stores the bytes of each record in the object store and names them in its mutation.
+func uploadDrafts(store content.Store, records []*oplog.Record, mutations []*api.Mutation, transfer *content.Transfer) error {
+	for index, record := range records {
+		inode := mutations[index].GetInode()
+		if inode.GetKind() != api.Kind_KIND_FILE {
+			continue
+		}
+		var err error
+		if inode.Content, err = store.Upload(record.Draft, transfer); err != nil {
+			return fmt.Errorf("upload %q: %w", inode.GetName(), err)
+		}
+	}
+	return nil
+}
+
+// applyOutcome moves a group from the log to the catalog and to its names' edit sessions.
+func (fs *FileSystem) applyOutcome(group *oplog.Group, mutations []*api.Mutation, outcome *api.CommitResponse) {
+	fs.queueNotifications(fs.catalog.Put(outcome.GetEntries()...))
+	var writes []replica.Record
+	for index, mutation := range mutations {
+		key := namespace.DecodeKey(mutation.GetKey())
+		if !outcome.GetRejected() && !mutation.GetCompanion() {
+			writes = append(writes, fs.markExplicit(leaseRef{key, mutation.GetFence()})...)
+		}
+		isLastOfName := !slices.ContainsFunc(group.Records[index+1:], func(later *oplog.Record) bool { return later.Key() == key })
+		if session := fs.getSession(key); session != nil && isLastOfName && mutation.GetMode() != api.Mutation_RECOVERY {
+			fs.advanceSession(session, mutation, outcome.GetRejected())
+		}
+	}
+	if outcome.GetRejected() {
+		fs.config.Logger.Warn("commit rejected; its saves are kept as conflict copies", "name", group.Records[0].Key().String())
+	}
+	if len(writes) > 0 {
+		fs.tenure.Apply(writes...)
+	}
+	fs.log.Remove(group)
+}
+
+// advanceSession makes a committed or rejected mutation the session's head.
+func (fs *FileSystem) advanceSession(session *session, mutation *api.Mutation, isRejected bool) {
+	entry := fs.catalog.Get(session.key)
+	if entry.GetVersionId() == mutation.GetVersionId() || session.isCompanion && session.handleCount == 0 || isDirectory(mutation.GetInode()) {
+		session.head = entry
+	} else {
+		// Until she closes, her office shows her branch under the name.
+		session.head = &api.Entry{
+			Key: mutation.GetKey(), Inode: mutation.GetInode(), VersionId: mutation.GetVersionId(), VersionNumber: session.head.GetVersionNumber(),
+		}
+		if isRejected && !session.isCompanion {
+			fs.markLost(session)
+		}
+	}
+	fs.storeSession(session)
+}

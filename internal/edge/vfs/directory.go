@@ -1,0 +1,174 @@
+package vfs
+
+import (
+	"slices"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/filesystem"
+	"leasefs/internal/namespace"
+	"leasefs/internal/sched"
+)
+
+// Directory moves and removals are synchronous: the hub applies them before the call returns.
+
+const (
+	directoryTimeout = 20 * time.Second
+	// releaseGrace waits for the release that the kernel sends after close(2) has returned.
+	releaseGrace = 200 * time.Millisecond
+)
+
+// RemoveDirectory implements filesystem.FileSystem.
+func (fs *FileSystem) RemoveDirectory(caller filesystem.Caller, parent filesystem.NodeID, spelling string) error {
+	return fs.runChange(caller, func(op *operation) error {
+		name, err := fs.resolveName(op, parent, spelling, intentMake)
+		if err != nil {
+			return err
+		}
+		return fs.removeDirectory(op, name)
+	})
+}
+
+func (fs *FileSystem) checkEmptyDirectory(op *operation, key namespace.Key) (directoryID string, err error) {
+	inode := fs.getLiveInode(key)
+	if inode == nil {
+		return "", filesystem.ErrNotFound
+	} else if !isDirectory(inode) {
+		return "", filesystem.ErrNotDirectory
+	}
+	entries, err := fs.listDirectory(op, inode.GetFileId())
+	if err == nil && len(entries) > 0 {
+		err = filesystem.ErrNotEmpty
+	}
+	return inode.GetFileId(), err
+}
+
+// removeDirectory blocks.
+func (fs *FileSystem) removeDirectory(op *operation, name *lockedName) error {
+	directoryID, err := fs.checkEmptyDirectory(op, name.key)
+	if err != nil {
+		return err
+	}
+	for _, inside := range fs.listLocalNames(directoryID) {
+		fs.drainName(namespace.Key{DirectoryID: directoryID, Name: inside})
+	}
+	for _, inside := range fs.listLocalNames(directoryID) {
+		if err := fs.commitName(op, namespace.Key{DirectoryID: directoryID, Name: inside}); err != nil {
+			return err
+		}
+	}
+	if err := fs.lockCommitted(op, name); err != nil {
+		return err
+	}
+	if directoryID, err = fs.checkEmptyDirectory(op, name.key); err != nil {
+		return err
+	}
+	request := &api.RemoveDirectoryRequest{OperationId: fs.generateID(), Name: name.encodeLease(), DirectoryId: directoryID, User: op.user}
+	if err := fs.callDirectoryOperation(op, name, &api.HubRequest{Body: &api.HubRequest_RemoveDirectory{RemoveDirectory: request}}); err != nil {
+		return err
+	}
+	if removed := fs.directoryNodes[directoryID]; removed != nil {
+		fs.unlinkNode(removed, linkRemoved)
+	}
+	var unused []leaseRef
+	for _, held := range append(fs.listLeases(directoryID), fs.directoryLeases[directoryID]) {
+		if held != nil && fs.isNameIdle(held.key) {
+			unused = append(unused, held.leaseRef)
+		}
+	}
+	fs.surrenderLeases(unused...)
+	return nil
+}
+
+// moveDirectory blocks.
+func (fs *FileSystem) moveDirectory(op *operation, source, destination *lockedName, noReplace bool) error {
+	directoryID := fs.getLiveInode(source.key).GetFileId()
+	if slices.Contains(destination.directory.listAncestorIDs(), directoryID) {
+		return filesystem.ErrInvalid
+	}
+	if session := fs.findSessionBeneath(directoryID, op.user); session != nil {
+		return &filesystem.BusyError{Refusal: session.newRefusal()}
+	}
+	if source.key != destination.key && fs.getLiveInode(destination.key) != nil {
+		if err := fs.removeDirectory(op, destination); err != nil {
+			return err
+		}
+	}
+	source.intent = intentMake
+	if err := fs.lockCommitted(op, source, destination); err != nil {
+		return err
+	}
+	if err := fs.checkRename(source, destination, noReplace); err != nil {
+		return err
+	}
+	request := &api.MoveDirectoryRequest{
+		OperationId: fs.generateID(), Source: source.encodeLease(), Destination: destination.encodeLease(),
+		DestinationSpelling: destination.spelling, DirectoryId: directoryID, User: op.user,
+	}
+	if err := fs.callDirectoryOperation(op, source, &api.HubRequest{Body: &api.HubRequest_MoveDirectory{MoveDirectory: request}}); err != nil {
+		return err
+	}
+	if moved := fs.getLinkedNode(destination.directory, destination.key); moved != nil {
+		fs.dropNodeIfUnused(moved)
+	}
+	return nil
+}
+
+func (n *lockedName) encodeLease() *api.LeaseRef {
+	return &api.LeaseRef{Key: n.key.Encode(), Fence: n.fence}
+}
+
+// commitName blocks until key has no edit session and no uncommitted record.
+func (fs *FileSystem) commitName(op *operation, key namespace.Key) error {
+	isUnused := func() bool {
+		session := fs.getSession(key)
+		return session == nil || !fs.isInUse(session)
+	}
+	if !sched.WaitUntil(fs.scheduler, fs.changed, releaseGrace, isUnused) {
+		return &filesystem.BusyError{Refusal: fs.getSession(key).newRefusal()}
+	}
+	return fs.waitUntil(op, fs.getShard(key.DirectoryID), fs.changed, func() bool {
+		fs.drainName(key)
+		return fs.log.GetLast(key) == nil
+	})
+}
+
+// lockCommitted blocks until op holds the leases on names, and the hub has all that this office knows of
+// them and of their directories.
+func (fs *FileSystem) lockCommitted(op *operation, names ...*lockedName) error {
+	isUnsettled := func(name *lockedName) bool {
+		return name.fence == 0 || fs.getSession(name.key) != nil || fs.log.GetLast(name.key) != nil
+	}
+	for {
+		fs.unpinNames(op)
+		for _, name := range names {
+			if parent := fs.log.GetNewDirectory(name.key.DirectoryID); parent != nil {
+				if err := fs.commitName(op, parent.Key()); err != nil {
+					return err
+				}
+			}
+			if err := fs.commitName(op, name.key); err != nil {
+				return err
+			}
+			if !fs.isConnected(fs.getShard(name.key.DirectoryID)) {
+				return filesystem.ErrCutOff
+			}
+		}
+		if err := fs.lockNames(op, names...); err != nil || !slices.ContainsFunc(names, isUnsettled) {
+			return err
+		}
+		fs.sleep(retryInterval)
+	}
+}
+
+// callDirectoryOperation blocks.
+func (fs *FileSystem) callDirectoryOperation(op *operation, name *lockedName, request *api.HubRequest) error {
+	fs.blockingCallCount++
+	// An interrupted call would report a failure for an operation that the hub still applies.
+	response, err := fs.call(&operation{start: op.start}, fs.getShard(name.key.DirectoryID), request, directoryTimeout)
+	if err != nil {
+		return convertHubError(err)
+	}
+	fs.catalog.Put(response.GetDirectory().GetEntries()...)
+	return nil
+}

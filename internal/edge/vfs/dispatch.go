@@ -1,0 +1,110 @@
+package vfs
+
+import (
+	"slices"
+	"time"
+
+	"leasefs/internal/edge/oplog"
+)
+
+const (
+	// maxCommits bounds the groups in flight. Awaited groups and new directories may exceed it.
+	maxCommits = 1024
+	// commitDelay lets the chmod and utimes that follow a save join its version.
+	commitDelay = 10 * time.Millisecond
+	// A temporary file is published once it has lasted for temporaryLifetime, or, while it or a document
+	// beside it is in use, for temporaryLifetimeInUse.
+	temporaryLifetime      = 2 * time.Second
+	temporaryLifetimeInUse = time.Minute
+	// dispatchPause bounds the share of time that the dispatcher holds the mutex under a large backlog.
+	dispatchPause = 2 * time.Millisecond
+)
+
+// runDispatcher starts the commits that are ready and runs the timers of sessions and leases.
+func (fs *FileSystem) runDispatcher() {
+	timerTime, sweepTime := fs.now(), fs.now()
+	for !fs.isClosed {
+		if fs.now()-timerTime >= pollInterval {
+			timerTime = fs.now()
+			fs.expireSessions()
+			fs.returnIdleDirectoryLeases()
+		}
+		if fs.now()-sweepTime >= leaseSweepInterval {
+			sweepTime = fs.now()
+			fs.returnIdleLeases()
+			fs.sweepSeenVersions()
+		}
+		timeout := leaseSweepInterval
+		if len(fs.sessions) > 0 || len(fs.directoryLeases) > 0 || fs.log.Len() > 0 {
+			timeout = pollInterval
+		}
+		visitedCount := 0
+		for group := range fs.log.Waiting {
+			visitedCount++
+			age := fs.now() - group.Records[len(group.Records)-1].AppendTime
+			if age < commitDelay && !group.IsSealed && !group.Transfer.IsAwaited.Load() {
+				timeout = min(timeout, commitDelay-age)
+			} else if fs.isReadyToCommit(group) {
+				fs.claimGroup(group)
+			}
+		}
+		if visitedCount > maxCommits/8 {
+			fs.sleep(dispatchPause * time.Duration(1+visitedCount/maxCommits))
+			timeout = min(timeout, commitDelay)
+		}
+		fs.workDue.WaitTimeout(timeout)
+	}
+}
+
+func (fs *FileSystem) isReadyToCommit(group *oplog.Group) bool {
+	first := group.Records[0]
+	if fs.commitCount >= maxCommits && !group.Transfer.IsAwaited.Load() && !first.IsNewDirectory() {
+		return false
+	}
+	// Nothing is sealed during an outage, so that the saves of one session coalesce.
+	if shard := fs.getShard(first.Key().DirectoryID); !fs.isFresh(shard) && fs.now()-shard.contactTime > heartbeatTimeout || !fs.isOpen(shard) {
+		return false
+	}
+	return len(fs.log.ListPredecessors(group)) == 0 && (group.IsSealed || !slices.ContainsFunc(group.Records, fs.isHeldBack))
+}
+
+// isHeldBack reports whether record is a step of a save that other offices must not see by itself.
+func (fs *FileSystem) isHeldBack(record *oplog.Record) bool {
+	key := record.Key()
+	if fs.log.GetLast(key) != record {
+		return false
+	}
+	own, isAwaited := fs.getSession(key), record.Group().Transfer.IsAwaited.Load()
+	if record.IsDeletion() {
+		if own != nil && isAwaited && fs.now()-own.activityTime > handOffDelay {
+			fs.endSessionIfUnused(key)
+		}
+		return fs.getSession(key) != nil
+	}
+	if !record.IsTemporary {
+		return false
+	}
+	age, uid := fs.now()-record.AppendTime, record.Mutation.GetUser().GetUid()
+	if age < temporaryLifetime {
+		return !isAwaited
+	}
+	return age < temporaryLifetimeInUse && !isAwaited && fs.hasSession(key.DirectoryID, func(other *session) bool {
+		return other.user.GetUid() == uid && (fs.isDocumentMissing(other) || fs.drainCount == 0 && fs.isInUse(other))
+	})
+}
+
+func (fs *FileSystem) claimGroup(group *oplog.Group) {
+	fs.log.Claim(group)
+	for _, record := range group.Records {
+		if session := fs.getSession(record.Key()); session != nil && session.isTemporary && !record.IsDeletion() {
+			session.isTemporary = false // it has lasted, and gets a lease like any other name
+		}
+	}
+	fs.commitCount++
+	fs.spawn(func() {
+		fs.commitGroup(group)
+		fs.commitCount--
+		fs.changed.Broadcast()
+		fs.workDue.Broadcast()
+	})
+}

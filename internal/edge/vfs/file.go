@@ -1,0 +1,357 @@
+package vfs
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/filesystem"
+	"leasefs/internal/namespace"
+)
+
+// handle is an open file.
+type handle struct {
+	id   filesystem.HandleID
+	node *node
+	uid  uint32
+	user *api.User // nil for a reader
+	// sessions are the edit sessions that the handle keeps in use: one, and one more for each rename.
+	sessions []*session
+	isAppend bool
+	// appendsAtEnd overrides the offsets of a kernel whose cached size predates the version in the node.
+	appendsAtEnd  bool
+	hasWritten    bool
+	isAbandoned   bool
+	seenContentID string
+	flushTime     time.Duration
+}
+
+func (h *handle) isWriter() bool { return h.user != nil }
+
+// Create implements filesystem.FileSystem.
+func (fs *FileSystem) Create(
+	caller filesystem.Caller, parent filesystem.NodeID, spelling string, mode uint32, flags filesystem.OpenFlags,
+) (attributes filesystem.Attributes, result filesystem.OpenResult, err error) {
+	err = fs.runChange(caller, func(op *operation) error {
+		name, err := fs.resolveName(op, parent, spelling, intentOpen)
+		if err != nil {
+			return err
+		}
+		if flags.Exclusive && fs.getLiveInode(name.key) != nil && fs.isFresh(fs.getShard(name.key.DirectoryID)) {
+			return filesystem.ErrExists
+		}
+		if err := fs.lockNames(op, name); err != nil {
+			return err
+		}
+		opened := fs.getLinkedNode(name.directory, name.key)
+		if opened == nil {
+			opened = fs.newNode(fs.newInode(op, api.Kind_KIND_FILE, spelling, mode))
+			fs.linkNode(opened, name.directory, name.key)
+			opened.changeSerial, opened.hasNewContent, opened.editor = 1, true, op.user
+		} else if err := checkExistingFile(opened.inode, flags); err != nil {
+			fs.dropNodeIfUnused(opened)
+			return err
+		}
+		opened.referenceCount++
+		result.Handle = fs.openForWriting(op, opened, name, flags).id
+		attributes = opened.getAttributes()
+		return nil
+	})
+	return attributes, result, err
+}
+
+func checkExistingFile(inode *api.Inode, flags filesystem.OpenFlags) error {
+	switch {
+	case flags.Exclusive:
+		return filesystem.ErrExists
+	case isDirectory(inode):
+		return filesystem.ErrIsDirectory
+	case inode.GetKind() != api.Kind_KIND_FILE:
+		return filesystem.ErrStale
+	}
+	return nil
+}
+
+func (fs *FileSystem) newInode(op *operation, kind api.Kind, spelling string, mode uint32) *api.Inode {
+	now := fs.readWallTime()
+	return &api.Inode{
+		Kind: kind, Name: spelling, FileId: fs.generateID(), Mode: mode & 0o7777, Uid: op.UID, Gid: op.GID,
+		AccessTime: now, ModifyTime: now, ChangeTime: now, BirthTime: now, Author: op.user,
+	}
+}
+
+// Open implements filesystem.FileSystem.
+func (fs *FileSystem) Open(caller filesystem.Caller, id filesystem.NodeID, flags filesystem.OpenFlags) (result filesystem.OpenResult, err error) {
+	if !flags.Write && !flags.Truncate {
+		err = fs.run(caller, func(op *operation) (err error) {
+			result, err = fs.openForReading(op, id)
+			return err
+		})
+		return result, err
+	}
+	err = fs.runChange(caller, func(op *operation) error {
+		op.readsContent = !flags.Truncate && !flags.Append
+		opened, name, isReplaced, err := fs.lockNode(op, id, intentOpen)
+		if err != nil {
+			return err
+		}
+		if opened.inode.GetKind() != api.Kind_KIND_FILE {
+			return filesystem.ErrIsDirectory
+		}
+		writer := fs.openForWriting(op, opened, name, flags)
+		writer.appendsAtEnd = flags.Append && isReplaced
+		result = filesystem.OpenResult{Handle: writer.id, IsReplaced: isReplaced}
+		return nil
+	})
+	return result, err
+}
+
+func (fs *FileSystem) openForReading(op *operation, id filesystem.NodeID) (result filesystem.OpenResult, err error) {
+	opened, err := fs.getNode(id)
+	if err != nil {
+		return result, err
+	}
+	if opened.inode.GetKind() != api.Kind_KIND_FILE {
+		return result, filesystem.ErrIsDirectory
+	}
+	if opened.file == nil && opened.link != linkHistoric {
+		if result.IsReplaced, err = fs.bringUpToDate(opened); err != nil {
+			return result, err
+		}
+	}
+	reader := fs.newHandle(op, opened)
+	result.Handle = reader.id
+	// The kernel may serve the reads from its cache.
+	fs.noteRead(reader)
+	return result, nil
+}
+
+// lockNode blocks until op may change the name of a node, and the node holds that name's latest version.
+func (fs *FileSystem) lockNode(op *operation, id filesystem.NodeID, purpose intent) (locked *node, name *lockedName, isReplaced bool, err error) {
+	if locked, err = fs.getNode(id); err != nil {
+		return nil, nil, false, err
+	}
+	for name == nil || name.key != locked.key { // a rename may overtake the wait
+		switch locked.link {
+		case linkHistoric:
+			return nil, nil, false, filesystem.ErrReadOnly
+		case linkRemoved, linkOrphaned:
+			return nil, nil, false, filesystem.ErrStale
+		}
+		name = locked.newOwnName(purpose)
+		if err := fs.lockNames(op, name); err != nil {
+			return nil, nil, false, err
+		}
+	}
+	isReplaced, err = fs.bringUpToDate(locked)
+	return locked, name, isReplaced, err
+}
+
+// bringUpToDate moves another office's newer version into a node that nobody has open.
+// A descriptor-relative open cannot walk its path again, so ErrStale is the last resort.
+func (fs *FileSystem) bringUpToDate(stale *node) (isReplaced bool, err error) {
+	if fs.refreshNode(stale); stale.link == linkCurrent {
+		if current := fs.getView(stale.key); stale.file == nil && current.inode == nil {
+			return false, filesystem.ErrStale
+		}
+		return false, nil
+	}
+	current, old := fs.getView(stale.key), stale.inode
+	// The adapter has checked the permissions of the old version.
+	isEquivalent := old.GetKind() == api.Kind_KIND_FILE && current.inode.GetKind() == api.Kind_KIND_FILE &&
+		current.inode.GetMode() == old.GetMode() && current.inode.GetUid() == old.GetUid() && current.inode.GetGid() == old.GetGid()
+	if stale.link != linkSuperseded || stale.handleCount > 0 || fs.linkedNodes[stale.key] != nil || fs.nodes[stale.id] == nil || !isEquivalent {
+		return false, filesystem.ErrStale
+	}
+	stale.adoptView(current)
+	fs.linkNode(stale, stale.parent, stale.key)
+	return true, nil
+}
+
+func (fs *FileSystem) newHandle(op *operation, opened *node) *handle {
+	if opened.file == nil {
+		draft := content.NewDraft(opened.inode.GetContent())
+		if opened.link != linkHistoric {
+			draft = fs.getView(opened.key).draft
+		}
+		opened.file = fs.config.Content.Open(draft)
+	}
+	opened.handleCount++
+	fs.nextID++
+	created := &handle{id: filesystem.HandleID(fs.nextID), node: opened, uid: op.UID}
+	fs.handles[created.id] = created
+	return created
+}
+
+func (fs *FileSystem) openForWriting(op *operation, opened *node, name *lockedName, flags filesystem.OpenFlags) *handle {
+	session := fs.joinSession(op, name)
+	writer := fs.newHandle(op, opened)
+	writer.user, writer.isAppend = op.user, flags.Append
+	opened.writers = append(opened.writers, writer)
+	fs.attachHandle(writer, session)
+	if flags.Truncate {
+		fs.truncateFile(writer, 0)
+	}
+	return writer
+}
+
+func (fs *FileSystem) attachHandle(writer *handle, session *session) {
+	if slices.Contains(writer.sessions, session) {
+		return
+	}
+	writer.sessions = append(writer.sessions, session)
+	session.isRecovered = session.isRecovered && session.user.GetUid() != writer.uid
+	if session.handleCount++; session.handleCount == 1 {
+		fs.storeSession(session)
+	}
+}
+
+// detachHandle lets the handle's edit sessions end.
+func (fs *FileSystem) detachHandle(writer *handle) {
+	for _, session := range writer.sessions {
+		session.activityTime = fs.now()
+		if session.handleCount--; session.handleCount == 0 {
+			fs.storeSession(session)
+		}
+	}
+	writer.sessions = nil
+}
+
+// runOnHandle executes call with the mutex held.
+func (fs *FileSystem) runOnHandle(id filesystem.HandleID, call func(*handle) error) error {
+	return fs.run(filesystem.Caller{}, func(*operation) error {
+		if found := fs.handles[id]; found != nil {
+			return call(found)
+		}
+		return filesystem.ErrBadHandle
+	})
+}
+
+// Read implements filesystem.FileSystem.
+func (fs *FileSystem) Read(id filesystem.HandleID, buffer []byte, offset int64) (int, error) {
+	var file content.File
+	if err := fs.runOnHandle(id, func(reader *handle) error {
+		file = reader.node.file
+		if !reader.isAppend {
+			fs.noteRead(reader)
+		}
+		return nil
+	}); err != nil {
+		return 0, err
+	}
+	count, err := file.ReadAt(buffer, offset)
+	if errors.Is(err, io.EOF) {
+		return count, nil
+	}
+	return count, err
+}
+
+// Write implements filesystem.FileSystem.
+func (fs *FileSystem) Write(id filesystem.HandleID, data []byte, offset int64) (count int, err error) {
+	err = fs.runOnHandle(id, func(writer *handle) error {
+		if !writer.isWriter() {
+			return filesystem.ErrBadHandle
+		}
+		file := writer.node.file
+		if writer.appendsAtEnd {
+			offset = int64(file.Size())
+		}
+		if offset < 0 || offset > namespace.MaxFileBytes-int64(len(data)) {
+			return filesystem.ErrTooLarge
+		}
+		if !writer.isAppend {
+			fs.noteFirstOverwrite(writer)
+		}
+		err := fs.runUnlocked(func() (err error) {
+			count, err = file.WriteAt(data, offset)
+			return err
+		})
+		if count > 0 {
+			fs.markWritten(writer)
+		}
+		return err
+	})
+	return count, err
+}
+
+func (fs *FileSystem) truncateFile(writer *handle, size uint64) {
+	if file := writer.node.file; file.Size() != size {
+		fs.noteFirstOverwrite(writer)
+		file.Truncate(size)
+	}
+	fs.markWritten(writer)
+}
+
+// noteFirstOverwrite checks what the handle's user has seen. Users who have the file open together
+// coordinate through share modes and byte-range locks instead.
+func (fs *FileSystem) noteFirstOverwrite(writer *handle) {
+	written := writer.node
+	if !writer.hasWritten && written.link == linkCurrent &&
+		!slices.ContainsFunc(written.writers, func(other *handle) bool { return other.hasWritten }) {
+		fs.noteDisplacement(writer.user, written.parent, written.key)
+	}
+	writer.hasWritten = true
+}
+
+func (fs *FileSystem) markWritten(writer *handle) {
+	written := writer.node
+	written.changeSerial++
+	written.hasNewContent, written.writeTime, written.editor = true, fs.readWallTime(), writer.user
+	if session := fs.getSession(written.key); session != nil && session.isCompanion {
+		fs.publishOwnerFileSoon(written)
+	}
+}
+
+// Flush implements filesystem.FileSystem.
+func (fs *FileSystem) Flush(id filesystem.HandleID) error {
+	return fs.runOnHandle(id, func(closed *handle) error {
+		if !closed.isWriter() || closed.isAbandoned {
+			return nil
+		}
+		defer func() { closed.flushTime = fs.now() }()
+		return fs.saveNode(closed.node, false)
+	})
+}
+
+// Fsync implements filesystem.FileSystem.
+func (fs *FileSystem) Fsync(id filesystem.HandleID) error {
+	return fs.runOnHandle(id, func(synced *handle) error { return fs.saveNode(synced.node, true) })
+}
+
+// Abandon implements filesystem.FileSystem.
+func (fs *FileSystem) Abandon(id filesystem.HandleID) {
+	_ = fs.runOnHandle(id, func(abandoned *handle) error { // a closed handle has nothing to abandon
+		abandoned.isAbandoned = true
+		return nil
+	})
+}
+
+// Release implements filesystem.FileSystem.
+func (fs *FileSystem) Release(id filesystem.HandleID) {
+	_ = fs.runOnHandle(id, func(released *handle) error { // release(2) has no result
+		closed := released.node
+		if released.isWriter() {
+			if closed.releasingCount++; closed.releasingCount == len(closed.writers) {
+				fs.saveOnLastRelease(released)
+			}
+			if fs.isClosed {
+				return nil
+			}
+			closed.releasingCount--
+			closed.writers = slices.DeleteFunc(closed.writers, func(writer *handle) bool { return writer == released })
+			fs.detachHandle(released)
+			fs.changed.Broadcast()
+		}
+		delete(fs.handles, id)
+		if closed.handleCount--; closed.handleCount == 0 {
+			closed.size = closed.file.Size()
+			closed.file.Close()
+			closed.file = nil
+			fs.dropNodeIfUnused(closed)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,251 @@
+package vfs
+
+import (
+	"fmt"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/control"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/namespace"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// reconnectInterval replaces heartbeatInterval while a shard has no lease session.
+	reconnectInterval = 250 * time.Millisecond
+	heartbeatTimeout  = 3 * time.Second
+	// disconnectTimeout outlasts a hub election, so that a failover delays operations and refuses none.
+	disconnectTimeout = 5 * time.Second
+	// renewalRecordInterval is how often a renewal is written to disk, which also proves that the disk works.
+	renewalRecordInterval = 10 * time.Second
+	// diskTimeout stops the renewals of a machine whose disk hangs.
+	diskTimeout = 10 * time.Second
+	// maxOpenAttempts bounds the OpenSession calls in flight for one shard.
+	maxOpenAttempts = 2
+)
+
+// link is the office's state towards the hub.
+type link struct {
+	shards []*shard
+	// connectionID changes with each tenure and each outage; see seen.go.
+	connectionID      string
+	renewalRecordTime time.Duration
+	isRecordingLease  bool
+	blockingCallCount uint64
+}
+
+// shard is the lease session and the feed of one hub shard.
+type shard struct {
+	index      uint32
+	epoch      uint64 // the epoch that the lease session was opened with
+	generation uint64 // 0 while the lease session is not open
+	// openSerial counts the OpenSession calls; only the response to the latest one is applied.
+	openSerial       uint64
+	openAttemptCount int
+	openTime         time.Duration
+	hasListedLeases  bool
+	revocationCursor uint64
+
+	term        time.Duration // 0 until the first renewal that this machine's clock can vouch for
+	renewalTime time.Duration // read before the last successful renewal was sent
+	standby     replica.ClockReading
+	contactTime time.Duration // when that renewal's response arrived
+
+	feed
+	recallPollSerial uint64
+	// openFilesSerial changes with the edit sessions; the hub has acknowledged sentOpenFilesSerial.
+	openFilesSerial, sentOpenFilesSerial uint64
+}
+
+func formatShardLeaseKey(index uint32) string {
+	return fmt.Sprintf("%sshard/%d", replica.PrefixLease, index)
+}
+
+func (fs *FileSystem) loadLink(shardCount uint32) {
+	fs.connectionID = fs.generateID()
+	for index := range shardCount {
+		// The hub is presumed reachable at first, so that operations wait for it instead of failing.
+		shard := &shard{index: index, contactTime: fs.now(), openFilesSerial: fs.scheduler.Uint64()>>1 + 1}
+		shard.cursor = fs.catalog.LoadCursor(index)
+		stored := replica.Load[api.ShardLease](fs.tenure, formatShardLeaseKey(index))
+		shard.revocationCursor = stored.GetRevocationCursor()
+		if primary := stored.GetPrimary(); primary.GetMachine() == fs.config.Machine && primary.GetBootId() == fs.scheduler.BootID() {
+			standby := stored.GetStandby()
+			shard.term, shard.renewalTime = time.Duration(stored.GetTerm()), time.Duration(primary.GetTime())
+			shard.standby = replica.ClockReading{Machine: standby.GetMachine(), BootID: standby.GetBootId(), Time: time.Duration(standby.GetTime())}
+		}
+		fs.shards = append(fs.shards, shard)
+	}
+}
+
+func (fs *FileSystem) encodeShardLease(shard *shard) replica.Record {
+	return replica.NewRecord(formatShardLeaseKey(shard.index), &api.ShardLease{
+		RevocationCursor: shard.revocationCursor,
+		Term:             int64(shard.term),
+		Primary:          &api.MachineClock{Machine: fs.config.Machine, BootId: fs.scheduler.BootID(), Time: int64(shard.renewalTime)},
+		Standby:          &api.MachineClock{Machine: shard.standby.Machine, BootId: shard.standby.BootID, Time: int64(shard.standby.Time)},
+	})
+}
+
+func (fs *FileSystem) getShard(directoryID string) *shard {
+	return fs.shards[namespace.SelectShard(directoryID, uint32(len(fs.shards)))]
+}
+
+func (fs *FileSystem) isConnected(shard *shard) bool {
+	return fs.now()-shard.contactTime < disconnectTimeout
+}
+
+func (fs *FileSystem) isOpen(shard *shard) bool {
+	return shard.generation != 0 && shard.epoch == fs.tenure.State().Epoch
+}
+
+// isTermValid reports whether this machine's clock is before the end of the shard's lease term.
+func (fs *FileSystem) isTermValid(shard *shard) bool {
+	return shard.term > 0 && fs.now() < shard.renewalTime+shard.term
+}
+
+func (fs *FileSystem) closeLeaseSession(shard *shard) {
+	shard.generation = 0
+	fs.heartbeatDue.Broadcast()
+}
+
+func (fs *FileSystem) runHeartbeats() {
+	for !fs.isClosed {
+		interval := heartbeatInterval
+		var open []*shard
+		for _, shard := range fs.shards {
+			if shard.term > 0 {
+				interval = min(interval, shard.term/4)
+			}
+			if fs.isOpen(shard) {
+				open = append(open, shard)
+				continue
+			}
+			interval = min(interval, reconnectInterval)
+			// A second attempt overtakes one that was lost in an outage.
+			isOverdue := shard.openAttemptCount < maxOpenAttempts && fs.now()-shard.openTime > heartbeatTimeout
+			if fs.tenure.State().Epoch != 0 && (shard.openAttemptCount == 0 || isOverdue) {
+				shard.openAttemptCount++
+				shard.openTime = fs.now()
+				fs.spawn(func() { fs.openLeaseSession(shard) })
+			}
+		}
+		if isDiskHung := fs.isRecordingLease && fs.now()-fs.renewalRecordTime > diskTimeout; len(open) > 0 && !isDiskHung {
+			fs.spawn(func() { fs.sendHeartbeat(open) })
+		}
+		fs.heartbeatDue.WaitTimeout(interval)
+	}
+}
+
+// openLeaseSession blocks. It applies the revocations before it honors the new term.
+func (fs *FileSystem) openLeaseSession(shard *shard) {
+	defer func() { shard.openAttemptCount-- }()
+	shard.generation, shard.epoch = 0, fs.tenure.State().Epoch
+	shard.openSerial++
+	serial, sendTime, standby := shard.openSerial, fs.now(), fs.tenure.ReadStandbyClock()
+	request := &api.OpenSessionRequest{Shard: shard.index, RevocationCursor: shard.revocationCursor, ListLeases: !shard.hasListedLeases}
+	response, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_OpenSession{OpenSession: request}}, 3*callTimeout)
+	if err != nil || serial != shard.openSerial {
+		fs.config.Logger.Debug("lease session not opened", "shard", shard.index, "error", err)
+		fs.sleep(retryInterval)
+		return
+	}
+	opened := response.GetOpenSession()
+	for _, revocation := range opened.GetRevocations() {
+		fs.applyRevocation(namespace.DecodeKey(revocation.GetKey()), revocation.GetFence())
+	}
+	if request.GetListLeases() {
+		shard.hasListedLeases, shard.requiredCursor = true, opened.GetFeedPosition()
+		fs.reconcileLeases(shard, opened.GetLeases())
+	}
+	shard.generation, shard.revocationCursor = opened.GetGeneration(), opened.GetRevocationCursor()
+	shard.sentOpenFilesSerial = 0
+	fs.extendTerm(shard, sendTime, standby, time.Duration(opened.GetLeaseTerm()))
+	fs.tenure.Apply(fs.encodeShardLease(shard))
+	fs.restartPolls(shard)
+	fs.changed.Broadcast()
+	fs.spawn(func() { fs.sendHeartbeat(fs.shards[shard.index : shard.index+1]) })
+}
+
+func (fs *FileSystem) restartPolls(shard *shard) {
+	fs.restartWatch(shard)
+	fs.restartRecallPolls(shard)
+	fs.workDue.Broadcast()
+	fs.fillDue.Broadcast()
+}
+
+// sendHeartbeat blocks on one renewal of shards.
+func (fs *FileSystem) sendHeartbeat(shards []*shard) {
+	heartbeat, epoch := &api.HeartbeatRequest{}, fs.tenure.State().Epoch
+	generations := make([]uint64, len(fs.shards))
+	for _, shard := range shards {
+		if !fs.isOpen(shard) {
+			continue
+		}
+		generations[shard.index] = shard.generation
+		item := &api.ShardHeartbeat{Shard: shard.index, Generation: shard.generation, OpenFilesSerial: shard.openFilesSerial}
+		if shard.sentOpenFilesSerial != shard.openFilesSerial {
+			item.HasOpenFiles, item.OpenFiles = true, fs.listOpenFiles(shard)
+		}
+		heartbeat.Shards = append(heartbeat.Shards, item)
+	}
+	request := &api.HubRequest{Epoch: epoch, LeaseSessionId: fs.tenure.LeaseSessionID(), Body: &api.HubRequest_Heartbeat{Heartbeat: heartbeat}}
+	sendTime, standby := fs.now(), fs.tenure.ReadStandbyClock()
+	var response *api.HubResponse
+	if fs.runUnlocked(func() (err error) {
+		response, err = control.Call(fs.config.Hub, request, heartbeatTimeout)
+		return err
+	}) != nil {
+		return
+	}
+	for _, renewal := range response.GetHeartbeat().GetShards() {
+		index := int(renewal.GetShard())
+		if index < len(fs.shards) && generations[index] != 0 && generations[index] == fs.shards[index].generation {
+			fs.applyRenewal(fs.shards[index], renewal, sendTime, standby)
+		}
+	}
+	fs.changed.Broadcast()
+	fs.recordRenewals()
+}
+
+func (fs *FileSystem) applyRenewal(shard *shard, renewal *api.ShardRenewal, sendTime time.Duration, standby replica.ClockReading) {
+	if renewal.GetError() != nil {
+		if isSessionError(renewal.GetError().GetCode()) {
+			fs.closeLeaseSession(shard)
+		}
+		return
+	}
+	// The polls of a shard that has been silent may be lost; do not wait for their timeouts.
+	if fs.now()-shard.contactTime > heartbeatTimeout {
+		fs.restartPolls(shard)
+	}
+	shard.sentOpenFilesSerial = renewal.GetOpenFilesSerial()
+	fs.extendTerm(shard, sendTime, standby, time.Duration(renewal.GetLeaseTerm()))
+	fs.noteFeedPosition(shard, sendTime, renewal)
+}
+
+// extendTerm counts the term from before the renewal was sent, so a delayed response extends nothing.
+func (fs *FileSystem) extendTerm(shard *shard, sendTime time.Duration, standby replica.ClockReading, term time.Duration) {
+	if !fs.isConnected(shard) || shard.term > 0 && !fs.isTermValid(shard) {
+		fs.connectionID = fs.generateID()
+	}
+	shard.contactTime = fs.now()
+	if shard.term == 0 || sendTime >= shard.renewalTime {
+		shard.renewalTime, shard.standby, shard.term = sendTime, standby, term
+	}
+}
+
+// recordRenewals may block. A restarted process continues the term that it finds on disk.
+func (fs *FileSystem) recordRenewals() {
+	if fs.isRecordingLease || fs.now()-fs.renewalRecordTime < min(renewalRecordInterval, fs.shards[0].term/10) {
+		return
+	}
+	fs.isRecordingLease, fs.renewalRecordTime = true, fs.now()
+	var records []replica.Record
+	for _, shard := range fs.shards {
+		records = append(records, fs.encodeShardLease(shard))
+	}
+	_ = fs.waitDurable(fs.tenure.Apply(records...)) // only a hang matters here
+	fs.isRecordingLease = false
+}

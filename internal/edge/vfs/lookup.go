@@ -1,0 +1,169 @@
+package vfs
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"leasefs/api"
+	"leasefs/internal/filesystem"
+	"leasefs/internal/namespace"
+)
+
+// Lookup implements filesystem.FileSystem.
+func (fs *FileSystem) Lookup(caller filesystem.Caller, parent filesystem.NodeID, spelling string) (attributes filesystem.Attributes, err error) {
+	err = fs.run(caller, func(op *operation) error {
+		name, err := fs.resolveName(op, parent, spelling, intentChange)
+		if errors.Is(err, namespace.ErrInvalidName) {
+			return filesystem.ErrNotFound
+		} else if err != nil {
+			return err
+		}
+		found := fs.getLinkedNode(name.directory, name.key)
+		if found == nil {
+			return filesystem.ErrNotFound
+		}
+		found.referenceCount++
+		attributes = found.getAttributes()
+		return nil
+	})
+	return attributes, err
+}
+
+// resolveName may block until the office knows whether a name exists.
+func (fs *FileSystem) resolveName(op *operation, parent filesystem.NodeID, spelling string, purpose intent) (*lockedName, error) {
+	directory, err := fs.getDirectory(parent)
+	if err != nil {
+		return nil, err
+	}
+	if err := namespace.ValidateName(spelling); err != nil {
+		return nil, err
+	}
+	name := newName(directory, spelling, purpose)
+	return name, fs.resolveKey(op, directory, name.key)
+}
+
+// resolveKey may block. A stale hit is corrected by the grant of a write-open, but nothing corrects a
+// stale miss, so a miss is answered locally only while the hub would have announced the name first.
+func (fs *FileSystem) resolveKey(op *operation, directory *node, key namespace.Key) error {
+	if fs.getSession(key) != nil || fs.log.GetLast(key) != nil {
+		return nil
+	}
+	entry := fs.catalog.Get(key)
+	switch {
+	case entry.GetInode() != nil && !entry.GetAnnounced():
+		return nil
+	case entry != nil && !isDirectory(entry.GetInode()) && (fs.isLeaseValid(key) || fs.isPartOfSave(op.UID, key)):
+		return nil
+	case entry != nil && fs.log.GetNewDirectory(key.DirectoryID) != nil:
+		return nil
+	case entry == nil || entry.GetAnnounced() && !fs.isCoveredByDirectoryLease(key) || !fs.isFresh(fs.getShard(key.DirectoryID)):
+		err := fs.fetchEntry(op, key)
+		if errors.Is(err, filesystem.ErrCutOff) && (fs.catalog.Get(key) != nil || fs.isPartOfSave(op.UID, key)) {
+			return nil
+		} else if err != nil {
+			return convertReadError(err)
+		}
+	}
+	if fs.getView(key).inode != nil {
+		return nil
+	}
+	if err := fs.verifyPath(op, directory, true); !errors.Is(err, filesystem.ErrCutOff) {
+		return err
+	}
+	return nil
+}
+
+func (fs *FileSystem) isCoveredByDirectoryLease(key namespace.Key) bool {
+	return !isDirectory(fs.catalog.Get(key).GetInode()) && fs.coverName(key) != nil && fs.isLeaseValid(key)
+}
+
+// isPartOfSave reports whether key is a temporary or companion name beside a document that the user edits.
+func (fs *FileSystem) isPartOfSave(uid uint32, key namespace.Key) bool {
+	return fs.hasSession(key.DirectoryID, func(session *session) bool { return session.user.GetUid() == uid }) &&
+		(fs.findDocumentSession(key) != nil || fs.isTemporaryName(uid, key))
+}
+
+// verifyPath may block. It returns ErrStale if a directory on the path has been moved, so that the
+// caller walks the path again. It asks the hub about announced directories, and, if needsFresh is set,
+// about those whose shard is not fresh.
+func (fs *FileSystem) verifyPath(op *operation, directory *node, needsFresh bool) error {
+	for _, ancestor := range directory.listAncestors() {
+		if ancestor.link != linkCurrent {
+			return nil // reached through a working directory or a descriptor, not by this path
+		}
+		if fs.log.GetLast(ancestor.key) != nil {
+			continue
+		}
+		entry := fs.catalog.Get(ancestor.key)
+		if entry == nil || entry.GetAnnounced() || needsFresh && !fs.isFresh(fs.getShard(ancestor.key.DirectoryID)) {
+			if err := fs.fetchEntry(op, ancestor.key); err != nil {
+				return err
+			}
+			entry = fs.catalog.Get(ancestor.key)
+		}
+		if entry.GetInode().GetFileId() != ancestor.inode.GetFileId() {
+			fs.unlinkNode(ancestor, linkSuperseded)
+			return filesystem.ErrStale
+		}
+	}
+	return nil
+}
+
+// GetAttributes implements filesystem.FileSystem.
+func (fs *FileSystem) GetAttributes(id filesystem.NodeID) (attributes filesystem.Attributes, err error) {
+	err = fs.run(filesystem.Caller{}, func(op *operation) error {
+		found, err := fs.getNode(id)
+		if err != nil {
+			return err
+		}
+		// The default mode of the root must not stand in for a stricter one that has not been fetched.
+		if found == fs.root && fs.getView(found.key).entry == nil {
+			if err := fs.fetchEntry(op, found.key); err != nil {
+				return convertReadError(err)
+			}
+		}
+		fs.refreshNode(found)
+		attributes = found.getAttributes()
+		return nil
+	})
+	return attributes, err
+}
+
+// ReadDirectory implements filesystem.FileSystem.
+func (fs *FileSystem) ReadDirectory(caller filesystem.Caller, id filesystem.NodeID) (entries []filesystem.DirectoryEntry, err error) {
+	err = fs.run(caller, func(op *operation) error {
+		directory, err := fs.getDirectory(id)
+		if err == nil {
+			entries, err = fs.listDirectory(op, directory.inode.GetFileId())
+		}
+		return err
+	})
+	return entries, err
+}
+
+// listDirectory may block.
+func (fs *FileSystem) listDirectory(op *operation, directoryID string) ([]filesystem.DirectoryEntry, error) {
+	if err := fs.loadDirectory(op, directoryID); err != nil {
+		return nil, err
+	}
+	byName := map[string]filesystem.DirectoryEntry{}
+	setEntry := func(name string, inode *api.Inode) {
+		if delete(byName, name); inode != nil {
+			byName[name] = filesystem.DirectoryEntry{Name: inode.GetName(), Kind: inode.GetKind(), FileID: inode.GetFileId()}
+		}
+	}
+	fs.catalog.ScanDirectory(directoryID, func(entry *api.Entry) {
+		if !entry.GetHidden() {
+			setEntry(entry.GetKey().GetName(), entry.GetInode())
+		}
+	})
+	for _, name := range fs.listLocalNames(directoryID) {
+		setEntry(name, fs.getLiveInode(namespace.Key{DirectoryID: directoryID, Name: name}))
+	}
+	entries := make([]filesystem.DirectoryEntry, 0, len(byName))
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		entries = append(entries, byName[name])
+	}
+	return entries, nil
+}

@@ -1,0 +1,161 @@
+package vfs
+
+import (
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/edge/oplog"
+	"leasefs/internal/namespace"
+)
+
+const (
+	// recallPollCount polls are outstanding, so that one waits at the hub while the other's response travels.
+	recallPollCount = 2
+	// handOffDelay is the quiet time after which a recall ends an edit session that has no open handle.
+	// It spans the moment in which an application has closed the document in mid-save.
+	handOffDelay = 100 * time.Millisecond
+	// maxHandOffDelay stops a series of local edits from starving a recall.
+	maxHandOffDelay = time.Second
+	// recallTimeout abandons a recall that the hub has stopped repeating.
+	recallTimeout = 4 * time.Second
+)
+
+// recall is the hand-off of one name to another office.
+type recall struct {
+	repeatTime time.Duration // when the hub last asked
+	isAccepted bool          // new local operations queue behind the waiter
+}
+
+func (fs *FileSystem) restartRecallPolls(shard *shard) {
+	shard.recallPollSerial++
+	serial := shard.recallPollSerial
+	for range recallPollCount {
+		fs.spawn(func() {
+			for !fs.isClosed && serial == shard.recallPollSerial && fs.isOpen(shard) && fs.isConnected(shard) {
+				fs.pollRecalls(shard)
+			}
+		})
+	}
+}
+
+// pollRecalls blocks on one long poll.
+func (fs *FileSystem) pollRecalls(shard *shard) {
+	generation := shard.generation
+	request := &api.WaitRecallsRequest{Shard: shard.index, Wait: int64(longPollWait)}
+	response, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_WaitRecalls{WaitRecalls: request}}, longPollWait+callTimeout)
+	if err != nil {
+		fs.sleep(2 * retryInterval)
+		return
+	}
+	if generation != shard.generation {
+		return
+	}
+	for _, recalled := range response.GetWaitRecalls().GetRecalls() {
+		ref := leaseRef{namespace.DecodeKey(recalled.GetKey()), recalled.GetFence()}
+		if running := fs.recalls[ref.key]; running != nil {
+			running.repeatTime = fs.now()
+			fs.answerRecall(ref, &api.AnswerRecallRequest{Progress: fs.measureProgress(ref.key)})
+			continue
+		}
+		started := &recall{repeatTime: fs.now()}
+		fs.recalls[ref.key] = started
+		fs.spawn(func() {
+			fs.handleRecall(ref, started)
+			delete(fs.recalls, ref.key)
+			fs.changed.Broadcast()
+		})
+	}
+}
+
+func (fs *FileSystem) answerRecall(ref leaseRef, answer *api.AnswerRecallRequest) {
+	answer.Lease = &api.LeaseRef{Key: ref.key.Encode(), Fence: ref.fence}
+	fs.spawn(func() {
+		// The hub repeats a recall whose answer is lost.
+		_, _ = fs.callOnce(fs.getShard(ref.key.DirectoryID), &api.HubRequest{Body: &api.HubRequest_AnswerRecall{AnswerRecall: answer}}, callTimeout)
+	})
+}
+
+// handleRecall blocks until the lease is surrendered, or the recall is refused or abandoned.
+func (fs *FileSystem) handleRecall(ref leaseRef, running *recall) {
+	key, start := ref.key, fs.now()
+	shard := fs.getShard(key.DirectoryID)
+	for !fs.isClosed && fs.isConnected(shard) && fs.now()-running.repeatTime < recallTimeout {
+		held := fs.getLease(key)
+		if held == nil && key.Name != "" && !fs.isUnpublishedTemporary(key) {
+			held = fs.coverName(key)
+		}
+		switch acquiring := fs.acquisitions[key]; {
+		case held != nil && held.fence > ref.fence:
+			return
+		case (held == nil || held.fence < ref.fence) && acquiring != nil && !acquiring.isDone && fs.now()-start < acquireWait:
+			// The recall has overtaken its grant.
+			fs.changed.WaitTimeout(pollInterval)
+			continue
+		case held == nil || held.fence < ref.fence || key.Name == "":
+			fs.surrenderLeases(ref)
+			return
+		}
+		if session := fs.findUserOfName(key); session != nil {
+			fs.answerRecall(ref, &api.AnswerRecallRequest{Refusal: session.newRefusal()})
+			return
+		}
+		delay := held.reservedUntil - fs.now()
+		if session := fs.getSession(key); session != nil {
+			delay = max(delay, min(session.activityTime+handOffDelay, start+maxHandOffDelay)-fs.now())
+		}
+		running.isAccepted = delay <= 0
+		if running.isAccepted && fs.pinCounts[key] == 0 && fs.drainForHandOff(key) {
+			fs.surrenderLeases(fs.listWithCompanions(held)...)
+			return
+		}
+		if delay <= 0 {
+			delay = pollInterval
+		}
+		fs.changed.WaitTimeout(min(delay, pollInterval))
+	}
+}
+
+// drainForHandOff hastens the commits of key and its companions, and reports whether key has none left.
+// The release does not wait for a companion, which the waiter does not need in order to open the document.
+func (fs *FileSystem) drainForHandOff(key namespace.Key) bool {
+	for _, drained := range append(fs.listCompanionKeys(key), key) {
+		fs.drainName(drained)
+	}
+	return fs.getSession(key) == nil && fs.log.GetLast(key) == nil
+}
+
+// drainName ends the edit session on key unless it is in use, and gives the name's commits priority.
+func (fs *FileSystem) drainName(key namespace.Key) {
+	fs.endSessionIfUnused(key)
+	for _, record := range fs.log.GetQueue(key) {
+		fs.prioritizeGroup(record.Group())
+	}
+}
+
+func (fs *FileSystem) endSessionIfUnused(key namespace.Key) {
+	if session := fs.getSession(key); session != nil && !fs.isInUse(session) && fs.pinCounts[key] == 0 {
+		fs.endSession(session)
+	}
+}
+
+func (fs *FileSystem) prioritizeGroup(group *oplog.Group) {
+	if group.Transfer.IsAwaited.Swap(true) {
+		return
+	}
+	for _, predecessor := range fs.log.ListPredecessors(group) {
+		fs.prioritizeGroup(predecessor)
+	}
+	fs.workDue.Broadcast()
+}
+
+func (fs *FileSystem) measureProgress(key namespace.Key) *api.RecallProgress {
+	progress := &api.RecallProgress{}
+	for _, record := range fs.log.GetQueue(key) {
+		if record.Group().IsClaimed() {
+			progress.RemainingBytes += record.Group().Transfer.RemainingBytes.Load()
+		} else {
+			progress.RemainingBytes += record.Draft.GetSize()
+		}
+	}
+	return progress
+}

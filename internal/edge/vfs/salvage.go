@@ -1,0 +1,44 @@
+package vfs
+
+import (
+	"fmt"
+	"strings"
+
+	"leasefs/api"
+	"leasefs/internal/control"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/oplog"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/identifier"
+)
+
+// Salvage commits the saves among records, which come from a machine whose partner went on without them.
+// The hub skips those that it has, and keeps the others as conflict copies. records are in key order.
+func Salvage(config Config, records []replica.Record) error {
+	var logged, flushed []*oplog.Record
+	for _, stored := range records {
+		if oplog.IsRecordKey(stored.Key) {
+			record, _ := oplog.DecodeRecord(stored)
+			logged = append(logged, record)
+		} else if strings.HasPrefix(stored.Key, flushPrefix) {
+			record, _ := oplog.DecodeRecord(stored)
+			// It was never given a sequence number in its session, so it counts as a session of its own.
+			record.Mutation.EditSessionId, record.Mutation.Sequence = record.Mutation.GetVersionId(), 1
+			flushed = append(flushed, record)
+		}
+	}
+	for _, record := range append(logged, flushed...) {
+		mutation := record.Mutation
+		if !record.IsNewDirectory() && !mutation.GetIsSave() || mutation.GetCompanion() {
+			continue
+		}
+		request := &api.CommitRequest{OperationId: identifier.Derive("salvage", mutation.GetVersionId()), Mutations: []*api.Mutation{mutation}, Salvaged: true}
+		if err := uploadDrafts(config.Content, []*oplog.Record{record}, request.GetMutations(), &content.Transfer{}); err != nil {
+			return err
+		}
+		if _, err := control.Call(config.Hub, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout); err != nil {
+			return fmt.Errorf("salvage %q: %w", mutation.GetInode().GetName(), err)
+		}
+	}
+	return nil
+}

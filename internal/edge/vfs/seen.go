@@ -1,0 +1,99 @@
+package vfs
+
+import (
+	"strconv"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/identifier"
+	"leasefs/internal/kv"
+	"leasefs/internal/namespace"
+)
+
+// An editor that holds no handle has no edit session, so the pair remembers the version that each user
+// last read or saved under each path. A head that she replaces without having seen it is kept as a
+// conflict copy.
+
+const (
+	seenPrefix    = replica.PrefixUser + "seen/"
+	seenRetention = 90 * 24 * time.Hour
+	// displacedRetention separates a save that deletes the document first from a deletion that was meant.
+	displacedRetention = time.Hour
+	seenSweepRecords   = 256
+)
+
+func formatSeenKey(uid uint32, directory *node, key namespace.Key) string {
+	return seenPrefix + identifier.Derive(strconv.FormatUint(uint64(uid), 10), namespace.FoldName(directory.joinPath(key.Name)))
+}
+
+// noteRead records that the user of a handle has read its node.
+func (fs *FileSystem) noteRead(reader *handle) {
+	read := reader.node
+	if reader.seenContentID == read.inode.GetContentId() || read.link != linkCurrent || read.hasUnpublishedChanges() {
+		return
+	}
+	reader.seenContentID = read.inode.GetContentId()
+	seenKey := formatSeenKey(reader.uid, read.parent, read.key)
+	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
+	if seen.GetContentId() == reader.seenContentID && seen.GetConnectionId() == fs.connectionID {
+		return
+	}
+	if seen != nil && seen.GetContentId() != reader.seenContentID {
+		// A save also reads the document, and so does a preview pane. After an outage her editor may
+		// still show the old version, so only opening the file for editing counts.
+		isSaving := fs.hasOpenTemporary(read.key.DirectoryID, reader.uid) || fs.log.HasTemporary(read.key.DirectoryID, reader.uid)
+		isAfterOutage := seen.GetConnectionId() != fs.connectionID || !fs.isConnected(fs.getShard(read.key.DirectoryID))
+		if isSaving || isAfterOutage && !reader.isWriter() {
+			return
+		}
+	}
+	fs.storeSeen(seenKey, reader.seenContentID)
+}
+
+func (fs *FileSystem) storeSeen(seenKey, contentID string) {
+	fs.tenure.Apply(replica.NewRecord(seenKey, &api.SeenVersion{ContentId: contentID, ConnectionId: fs.connectionID, Time: fs.readWallTime()}))
+}
+
+// noteDisplacement records that a user removes or overwrites what a name holds.
+func (fs *FileSystem) noteDisplacement(user *api.User, directory *node, key namespace.Key) {
+	current := fs.getView(key)
+	author := current.inode.GetAuthor()
+	if current.draft.GetSize() == 0 || author.GetOffice() == user.GetOffice() && author.GetUid() == user.GetUid() {
+		return
+	}
+	seenKey := formatSeenKey(user.GetUid(), directory, key)
+	if seen := replica.Load[api.SeenVersion](fs.tenure, seenKey); seen != nil && seen.GetContentId() != current.inode.GetContentId() {
+		seen.DisplacedVersionId, seen.DisplacedTime = current.versionID, fs.readWallTime()
+		fs.tenure.Apply(replica.NewRecord(seenKey, seen))
+	}
+}
+
+// noteSave records that a user has put contentID under a name. It returns the version that she
+// displaced without having seen it, if any.
+func (fs *FileSystem) noteSave(user *api.User, directory *node, key namespace.Key, contentID string) (displacedVersionID string) {
+	seenKey := formatSeenKey(user.GetUid(), directory, key)
+	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
+	fs.storeSeen(seenKey, contentID)
+	if session := fs.getSession(key); session != nil && session.openTime <= seen.GetDisplacedTime() ||
+		fs.readWallTime()-seen.GetDisplacedTime() < int64(displacedRetention) {
+		return seen.GetDisplacedVersionId()
+	}
+	return ""
+}
+
+// sweepSeenVersions deletes the expired records among a few, from a random starting point.
+func (fs *FileSystem) sweepSeenVersions() {
+	var deletions []replica.Record
+	visitedCount := 0
+	fs.tenure.Scan(seenPrefix+fs.generateID(), kv.ComputePrefixEnd(seenPrefix), func(record replica.Record) bool {
+		if fs.readWallTime()-replica.Decode[api.SeenVersion](record).GetTime() > int64(seenRetention) {
+			deletions = append(deletions, replica.NewDeletion(record.Key))
+		}
+		visitedCount++
+		return visitedCount < seenSweepRecords
+	})
+	if len(deletions) > 0 {
+		fs.tenure.Apply(deletions...)
+	}
+}

@@ -1,0 +1,291 @@
+package vfs
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/namespace"
+)
+
+const (
+	sessionPrefix = replica.PrefixSave + "e/"
+	// sessionLinger continues an edit session across the moment in which a save has no file open.
+	// Safety does not depend on it: a save after the session's end is checked against the seen version.
+	sessionLinger = time.Second
+	// midSaveTimeout ends a session without handles whose document is missing and whose temporary file waits.
+	midSaveTimeout = 30 * time.Second
+	// defaultRecoveryTimeout bounds a recovered session while the lease term is unknown.
+	defaultRecoveryTimeout = 30 * time.Minute
+	maxOpenFilesPerShard   = 4096
+)
+
+type sessionTable struct {
+	sessions map[string]map[string]*session // by directory ID, then name
+}
+
+// session is one user's edit of one name.
+type session struct {
+	// id is new in each tenure. The hub orders a session's saves by sequence number, and two machines
+	// that continued the same ID could each make the other's saves look like duplicates.
+	id       string
+	key      namespace.Key
+	user     *api.User
+	fence    uint64 // 0: provisional, temporary or a companion without a lease
+	isLost   bool
+	hasSaved bool
+	// head is what the name holds for this session, apart from uncommitted records. The feed does not change it.
+	head *api.Entry
+	// replaced is the document that this session last removed from the name.
+	replaced *api.Inode
+
+	isTemporary, isCompanion bool
+	companions               []string // of this document
+	handleCount              int
+	// isRecovered keeps the lock of a user whose handle was lost in a failover, until she is back.
+	isRecovered  bool
+	openTime     int64
+	activityTime time.Duration
+	path         string
+	ancestorIDs  []string
+}
+
+func (s *session) newRefusal() *api.Refusal { return &api.Refusal{User: s.user, OpenTime: s.openTime} }
+
+func (fs *FileSystem) getSession(key namespace.Key) *session {
+	return fs.sessions[key.DirectoryID][key.Name]
+}
+
+// listSessions returns the edit sessions for which isSelected is true, in key order.
+func (fs *FileSystem) listSessions(isSelected func(*session) bool) []*session {
+	var selected []*session
+	for _, byName := range fs.sessions {
+		for _, session := range byName {
+			if isSelected(session) {
+				selected = append(selected, session)
+			}
+		}
+	}
+	slices.SortFunc(selected, func(a, b *session) int { return a.key.Compare(b.key) })
+	return selected
+}
+
+// hasSession reports whether a directory has an edit session for which isMatch is true.
+func (fs *FileSystem) hasSession(directoryID string, isMatch func(*session) bool) bool {
+	for _, session := range fs.sessions[directoryID] {
+		if isMatch(session) {
+			return true
+		}
+	}
+	return false
+}
+
+// joinSession returns the edit session on a locked name, and begins one if there is none.
+func (fs *FileSystem) joinSession(op *operation, name *lockedName) *session {
+	joined := fs.getSession(name.key)
+	if joined == nil {
+		joined = &session{
+			id: fs.generateID(), key: name.key, user: op.user, fence: name.fence, openTime: fs.readWallTime(),
+			head: fs.catalog.Get(name.key), isTemporary: name.isTemporary, isCompanion: name.isCompanion,
+			path: name.directory.joinPath(name.spelling), ancestorIDs: name.directory.listAncestorIDs(),
+		}
+		fs.indexSession(joined)
+		fs.storeSession(joined)
+	}
+	joined.activityTime = fs.now()
+	if held := fs.getLease(name.key); held != nil {
+		held.useTime, held.reservedUntil = fs.now(), 0
+		for _, companion := range joined.companions {
+			if companionLease := fs.leases[name.key.DirectoryID][companion]; companionLease != nil {
+				companionLease.useTime = fs.now()
+			}
+		}
+	}
+	return joined
+}
+
+func (fs *FileSystem) indexSession(session *session) {
+	session.companions = fs.config.Patterns.ListCompanions(session.key.Name)
+	if len(fs.sessions) == 0 {
+		fs.workDue.Broadcast()
+	}
+	setByKey(fs.sessions, session.key, session)
+}
+
+func (fs *FileSystem) storeSession(session *session) {
+	fs.getShard(session.key.DirectoryID).openFilesSerial++
+	fs.tenure.Apply(replica.NewRecord(sessionPrefix+session.key.String(), &api.EditSession{
+		Key: session.key.Encode(), User: session.user, Fence: session.fence, Lost: session.isLost, HasSaved: session.hasSaved,
+		HasHandle: session.handleCount > 0 || session.isRecovered, OpenTime: session.openTime, Head: session.head,
+		Path: session.path, AncestorIds: session.ancestorIDs,
+	}))
+}
+
+func (fs *FileSystem) endSession(session *session) {
+	deleteByKey(fs.sessions, session.key)
+	fs.getShard(session.key.DirectoryID).openFilesSerial++
+	fs.tenure.Apply(replica.NewDeletion(sessionPrefix + session.key.String()))
+	fs.changed.Broadcast()
+	if fs.log.GetLast(session.key) != nil {
+		fs.workDue.Broadcast()
+	}
+}
+
+// recoverSessions continues the edit sessions of the previous tenure and publishes what their handles
+// had acknowledged.
+func (fs *FileSystem) recoverSessions() {
+	fs.sessions = map[string]map[string]*session{}
+	replica.ScanPrefix(fs.tenure, sessionPrefix, func(record replica.Record) {
+		stored := replica.Decode[api.EditSession](record)
+		key := namespace.DecodeKey(stored.GetKey())
+		fs.indexSession(&session{
+			id: fs.generateID(), key: key, user: stored.GetUser(), fence: stored.GetFence(), isLost: stored.GetLost(),
+			hasSaved: stored.GetHasSaved(), head: stored.GetHead(), isRecovered: stored.GetHasHandle(),
+			isCompanion: fs.config.Patterns.IsOwnerFile(key.Name), openTime: stored.GetOpenTime(), activityTime: fs.now(),
+			path: stored.GetPath(), ancestorIDs: stored.GetAncestorIds(),
+		})
+	})
+	fs.publishFlushRecords()
+	for _, session := range fs.listSessions(func(*session) bool { return true }) {
+		last := fs.log.GetLast(session.key)
+		session.isTemporary = last != nil && last.IsTemporary || session.fence == 0 && fs.config.Patterns.IsTemporary(session.key.Name)
+		session.isCompanion = session.isCompanion || fs.findDocumentSession(session.key) != nil
+		// A client reopens its document after a failover, but not the files beside it.
+		session.isRecovered = (session.isRecovered || fs.isMidSave(session)) && !session.isTemporary && !session.isCompanion
+	}
+}
+
+// isInUse reports whether a session refuses other offices.
+func (fs *FileSystem) isInUse(candidate *session) bool {
+	if candidate.handleCount > 0 || candidate.isRecovered {
+		return true
+	}
+	if candidate.isTemporary || candidate.isCompanion {
+		return false
+	}
+	return fs.hasOpenTemporary(candidate.key.DirectoryID, candidate.user.GetUid()) ||
+		fs.now()-candidate.activityTime < midSaveTimeout && fs.isMidSave(candidate)
+}
+
+func (fs *FileSystem) hasOpenTemporary(directoryID string, uid uint32) bool {
+	return fs.hasSession(directoryID, func(other *session) bool {
+		return other.isTemporary && other.handleCount > 0 && other.user.GetUid() == uid
+	})
+}
+
+// isDocumentMissing reports whether the session has renamed away or deleted its name, and not yet replaced it.
+func (fs *FileSystem) isDocumentMissing(session *session) bool {
+	last := fs.log.GetLast(session.key)
+	return last != nil && last.IsDeletion() && !last.Group().IsSealed
+}
+
+func (fs *FileSystem) isMidSave(session *session) bool {
+	return fs.isDocumentMissing(session) && fs.log.HasTemporary(session.key.DirectoryID, session.user.GetUid())
+}
+
+func (fs *FileSystem) isUnpublishedTemporary(key namespace.Key) bool {
+	if session := fs.getSession(key); session != nil {
+		return session.isTemporary
+	}
+	last := fs.log.GetLast(key)
+	return last != nil && last.IsTemporary && !last.Group().IsSealed
+}
+
+// findDocumentSession returns the edit session of the document that key is a companion of, or nil.
+func (fs *FileSystem) findDocumentSession(key namespace.Key) *session {
+	var found *session
+	for _, session := range fs.sessions[key.DirectoryID] {
+		if slices.Contains(session.companions, key.Name) && (found == nil || session.key.Name < found.key.Name) {
+			found = session
+		}
+	}
+	return found
+}
+
+// findUserOfName returns the session that has key in use, itself or as a companion, or nil.
+func (fs *FileSystem) findUserOfName(key namespace.Key) *session {
+	for _, session := range []*session{fs.getSession(key), fs.findDocumentSession(key)} {
+		if session != nil && fs.isInUse(session) {
+			return session
+		}
+	}
+	return nil
+}
+
+// findSessionBeneath returns a session in use below a directory that is not exempt's, or nil.
+func (fs *FileSystem) findSessionBeneath(directoryID string, exempt *api.User) *session {
+	found := fs.listSessions(func(session *session) bool {
+		ancestorIDs := session.ancestorIDs
+		if directory := fs.directoryNodes[session.key.DirectoryID]; directory != nil {
+			ancestorIDs = directory.listAncestorIDs()
+		}
+		return slices.Contains(ancestorIDs, directoryID) && fs.isInUse(session) && (exempt == nil || exempt.GetUid() != session.user.GetUid())
+	})
+	if len(found) == 0 {
+		return nil
+	}
+	return found[0]
+}
+
+// isDescendedFrom reports whether entry is the session's base or one of its own versions.
+func (fs *FileSystem) isDescendedFrom(session *session, entry *api.Entry) bool {
+	return session.head.GetVersionId() == entry.GetVersionId() || fs.isUncommittedVersion(session.key, entry.GetVersionId())
+}
+
+// updateLoss marks a session as lost if its lease is gone, or has expired when it saves.
+func (fs *FileSystem) updateLoss(session *session, isSaving bool) {
+	shard := fs.getShard(session.key.DirectoryID)
+	if session.isLost || session.fence == 0 || session.isCompanion {
+		return
+	}
+	isRevoked := shard.hasListedLeases && fs.getFence(session.key) != session.fence
+	if isRevoked || isSaving && (!fs.isTermValid(shard) || fs.getFence(session.key) != session.fence) {
+		fs.markLost(session)
+	}
+}
+
+func (fs *FileSystem) markLost(session *session) {
+	if !session.isLost {
+		session.isLost = true
+		fs.storeSession(session)
+		fs.config.Logger.Warn("edit session lost its lease; its saves go to a conflict copy", "path", session.path, "user", session.user.GetName())
+	}
+}
+
+// expireSessions ends the edit sessions that have been unused for sessionLinger.
+func (fs *FileSystem) expireSessions() {
+	now := fs.now()
+	for _, session := range fs.listSessions(func(session *session) bool {
+		return session.handleCount == 0 && now-session.activityTime > sessionLinger
+	}) {
+		recoveryTimeout := fs.getShard(session.key.DirectoryID).term
+		if recoveryTimeout == 0 {
+			recoveryTimeout = defaultRecoveryTimeout
+		}
+		session.isRecovered = session.isRecovered && now-session.activityTime < recoveryTimeout
+		fs.endSessionIfUnused(session.key)
+	}
+}
+
+// listLocalNames returns the sorted names of a directory that have an edit session or uncommitted records.
+func (fs *FileSystem) listLocalNames(directoryID string) []string {
+	names := slices.AppendSeq(fs.log.ListNames(directoryID), maps.Keys(fs.sessions[directoryID]))
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (fs *FileSystem) isOpenDocument(session *session) bool {
+	return !session.isTemporary && !session.isCompanion && (session.handleCount > 0 || session.isRecovered)
+}
+
+func (fs *FileSystem) listOpenFiles(shard *shard) []*api.OpenFile {
+	var files []*api.OpenFile
+	for _, session := range fs.listSessions(func(session *session) bool {
+		return fs.isOpenDocument(session) && fs.getShard(session.key.DirectoryID) == shard
+	}) {
+		files = append(files, &api.OpenFile{Key: session.key.Encode(), User: session.user, OpenTime: session.openTime})
+	}
+	return files[:min(len(files), maxOpenFilesPerShard)]
+}

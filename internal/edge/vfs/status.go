@@ -1,0 +1,159 @@
+package vfs
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/filesystem"
+	"leasefs/internal/namespace"
+	"leasefs/internal/sched"
+)
+
+// GetLabel implements filesystem.FileSystem.
+func (fs *FileSystem) GetLabel(id filesystem.NodeID) (label filesystem.Label, err error) {
+	err = fs.run(filesystem.Caller{}, func(*operation) error {
+		labeled, err := fs.getNode(id)
+		if err != nil {
+			return err
+		}
+		fs.refreshNode(labeled)
+		label = filesystem.Label{VersionID: labeled.versionID, VersionNumber: labeled.versionNumber, MayBeStale: true, IsBranch: labeled.link == linkOrphaned}
+		if labeled.link != linkCurrent {
+			return nil
+		}
+		if session := fs.getSession(labeled.key); session != nil {
+			fs.updateLoss(session, false)
+			label.IsBranch = session.isLost
+		}
+		label.IsUncommitted = labeled.hasUnpublishedChanges() || fs.log.GetLast(labeled.key) != nil
+		isCurrent := fs.isLeaseValid(labeled.key) || fs.isFresh(fs.getShard(labeled.key.DirectoryID))
+		label.MayBeStale = label.IsBranch || fs.hasDoomedRecords(labeled.key) || !isCurrent
+		return nil
+	})
+	return label, err
+}
+
+// GetKey implements filesystem.FileSystem.
+func (fs *FileSystem) GetKey(id filesystem.NodeID) (key *api.Key, err error) {
+	err = fs.run(filesystem.Caller{}, func(*operation) error {
+		found, err := fs.getNode(id)
+		if err == nil {
+			key = found.key.Encode()
+		}
+		return err
+	})
+	return key, err
+}
+
+// OpenVersion implements filesystem.FileSystem.
+func (fs *FileSystem) OpenVersion(version *api.Entry) filesystem.Attributes {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	historic := fs.newNode(version.GetInode())
+	historic.key, historic.link, historic.referenceCount = namespace.DecodeKey(version.GetKey()), linkHistoric, 1
+	historic.adoptView(view{
+		inode: version.GetInode(), draft: &api.Draft{Size: version.GetInode().GetContent().GetSize()}, versionID: version.GetVersionId(), entry: version,
+	})
+	return historic.getAttributes()
+}
+
+// EndSession implements filesystem.FileSystem.
+func (fs *FileSystem) EndSession(id filesystem.NodeID) error {
+	return fs.run(filesystem.Caller{}, func(*operation) error {
+		edited, err := fs.getNode(id)
+		if err != nil {
+			return err
+		}
+		ended := fs.getSession(edited.key)
+		if ended == nil {
+			return fmt.Errorf("%w: this office has no edit session on %q", filesystem.ErrNotFound, edited.inode.GetName())
+		}
+		for _, writer := range fs.listHandles(func(open *handle) bool { return slices.Contains(open.sessions, ended) }) {
+			if writer.node.link == linkCurrent {
+				fs.publishFlushed(writer.node)
+				fs.orphanNode(writer.node)
+			}
+			fs.detachHandle(writer)
+		}
+		fs.endSession(ended)
+		return nil
+	})
+}
+
+// listHandles returns the handles for which isSelected is true, oldest first.
+func (fs *FileSystem) listHandles(isSelected func(*handle) bool) []*handle {
+	var selected []*handle
+	for _, open := range fs.handles {
+		if isSelected(open) {
+			selected = append(selected, open)
+		}
+	}
+	slices.SortFunc(selected, func(a, b *handle) int { return int(a.id) - int(b.id) })
+	return selected
+}
+
+// GetStatus implements filesystem.FileSystem.
+func (fs *FileSystem) GetStatus() filesystem.Status {
+	status := filesystem.Status{IsConnected: true, LeaseRemaining: math.MaxInt64}
+	status.TotalBytes, status.FreeBytes = fs.config.Content.GetUsage()
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for _, shard := range fs.shards {
+		status.IsConnected = status.IsConnected && fs.isOpen(shard) && (fs.isFresh(shard) || fs.now()-shard.contactTime < heartbeatTimeout) && shard.cursor != 0
+		status.SinceContact = max(status.SinceContact, fs.now()-shard.contactTime)
+		status.LeaseRemaining = min(status.LeaseRemaining, max(shard.renewalTime+shard.term-fs.now(), 0))
+	}
+	status.LeaseCount, status.BlockingCallCount, status.UncommittedCount = fs.leaseCount, fs.blockingCallCount, fs.log.Len()
+	for _, session := range fs.listSessions(fs.isOpenDocument) {
+		fs.updateLoss(session, false)
+		status.OpenFiles = append(status.OpenFiles, filesystem.OpenFile{
+			Path: session.path, User: session.user, OpenTime: time.Unix(0, session.openTime), Fence: session.fence, IsBranch: session.isLost,
+		})
+	}
+	for record := range fs.log.Records {
+		status.UncommittedBytes += record.Draft.GetSize()
+		if saveTime := time.Unix(0, record.Mutation.GetSaveTime()); status.OldestUncommittedTime.IsZero() || saveTime.Before(status.OldestUncommittedTime) {
+			status.OldestUncommittedTime = saveTime
+		}
+	}
+	return status
+}
+
+// WaitCommitted implements filesystem.FileSystem.
+func (fs *FileSystem) WaitCommitted(timeout time.Duration) error {
+	return fs.run(filesystem.Caller{}, func(op *operation) error {
+		fs.drainCount++
+		defer func() { fs.drainCount-- }()
+		// The release that publishes a closed file arrives after close(2) has returned.
+		isReleaseDue := func(open *handle) bool {
+			return open.node.hasUnpublishedChanges() && open.node.link == linkCurrent &&
+				(open.node.releasingCount > 0 || open.flushTime > 0 && fs.now()-open.flushTime < sessionLinger)
+		}
+		isCommitted := func() bool { return fs.log.Len() == 0 && len(fs.listHandles(isReleaseDue)) == 0 }
+		if err := fs.waitUntil(op, nil, fs.changed, func() bool { return isCommitted() || fs.now()-op.start > timeout }); err != nil {
+			return err
+		}
+		if !isCommitted() {
+			return fmt.Errorf("%d changes are still uncommitted after %s", fs.log.Len(), timeout)
+		}
+		return nil
+	})
+}
+
+// WaitCurrent implements filesystem.FileSystem.
+func (fs *FileSystem) WaitCurrent(timeout time.Duration) error {
+	return fs.run(filesystem.Caller{}, func(op *operation) error {
+		fs.heartbeatDue.Broadcast()
+		isBehind := func(shard *shard) bool { return shard.currentTime < op.start }
+		if !sched.WaitUntil(fs.scheduler, fs.changed, timeout, func() bool { return fs.isClosed || !slices.ContainsFunc(fs.shards, isBehind) }) {
+			return fmt.Errorf("the catalog is not current after %s: %w", timeout, filesystem.ErrUnavailable)
+		}
+		if fs.isClosed {
+			return filesystem.ErrClosed
+		}
+		return nil
+	})
+}

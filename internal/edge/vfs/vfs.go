@@ -1,0 +1,221 @@
+// Package vfs is the file system of one office: it holds the leases, runs the edit sessions, turns
+// saves into log records and commits them.
+//
+// A save travels in one direction: file.go (write) -> save.go (acknowledge) -> package oplog ->
+// dispatch.go (when to commit) -> commit.go (upload and commit). Leases enter through acquire.go,
+// are checked in lock.go and leave through recall.go and surrender.go.
+//
+// The package follows the discipline of package sched. One mutex guards all state; unexported methods
+// require it, and those that release it say that they block.
+//
+// Invariants:
+//   - A write-open needs a lease that this machine's clock and a second party both hold valid, an edit
+//     session of the same user, or a name that does not exist at the hub as far as the office can know.
+//   - A fence is durably marked as surrendered before its release is sent, and is never used again.
+//   - An edit session that has lost its lease keeps saving to its branch until it ends.
+//   - A group is frozen and durable in two places before it is sent, and leaves the log only with an outcome.
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/control"
+	"leasefs/internal/edge/catalog"
+	"leasefs/internal/edge/companion"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/oplog"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/filesystem"
+	"leasefs/internal/identifier"
+	"leasefs/internal/namespace"
+	"leasefs/internal/sched"
+)
+
+const (
+	formatKey     = replica.PrefixUser + "format"
+	formatVersion = 1
+)
+
+// Config holds the collaborators of a FileSystem.
+type Config struct {
+	Office, Machine string
+	Scheduler       sched.Scheduler
+	Hub             control.Caller
+	Tenure          replica.Tenure
+	Content         content.Store
+	GetUserName     func(uid uint32) string // may block; called without locks
+	Patterns        *companion.Table        // nil selects the defaults
+	Logger          *slog.Logger
+}
+
+// FileSystem implements filesystem.FileSystem for the duration of one replica.Tenure.
+type FileSystem struct {
+	config    Config
+	scheduler sched.Scheduler
+	tenure    replica.Tenure
+	userNames sync.Map // uid to name
+
+	mutex    sync.Mutex
+	isClosed bool
+	// changed is broadcast when a lease, session, pin or group changes, or a shard is renewed.
+	changed sched.Cond
+	// heartbeatDue, workDue and fillDue wake the heartbeat, dispatch and catalog fill tasks.
+	heartbeatDue, workDue, fillDue sched.Cond
+
+	link
+	leaseTable
+	sessionTable
+	nodeTable
+	catalog       *catalog.Catalog
+	listings      map[string]*listing // the directories being listed
+	resetCount    uint64              // counts catalog resets, which invalidate responses in flight
+	log           *oplog.Log
+	lastPosition  uint64 // of the newest log record
+	commitCount   int    // claimed groups
+	drainCount    int    // callers of WaitCommitted
+	notifications notificationQueue
+}
+
+var _ filesystem.FileSystem = (*FileSystem)(nil)
+
+// New recovers the office's state from config.Tenure and starts serving.
+// It fails if this office has never reached the hub and cannot now.
+func New(config Config) (*FileSystem, error) {
+	if config.Patterns == nil {
+		config.Patterns = companion.NewDefaultTable()
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	shardCount, err := loadShardCount(config)
+	if err != nil {
+		return nil, err
+	}
+	fs := &FileSystem{
+		config: config, scheduler: config.Scheduler, tenure: config.Tenure,
+		catalog:  catalog.New(config.Tenure, shardCount),
+		listings: map[string]*listing{},
+		log:      oplog.Load(config.Tenure, config.Scheduler.Now()),
+	}
+	fs.changed, fs.heartbeatDue, fs.workDue, fs.fillDue = fs.newCond(), fs.newCond(), fs.newCond(), fs.newCond()
+
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	fs.loadLink(shardCount)
+	fs.initNodes()
+	fs.loadLeases()
+	fs.recoverSessions()
+	fs.spawn(fs.runHeartbeats)
+	fs.spawn(fs.runDispatcher)
+	fs.spawn(fs.runCatalogFill)
+	return fs, nil
+}
+
+func loadShardCount(config Config) (uint32, error) {
+	if format := replica.Load[api.EdgeFormat](config.Tenure, formatKey); format != nil {
+		if format.GetFormatVersion() > formatVersion {
+			return 0, fmt.Errorf("edge data has format version %d; this program reads up to %d", format.GetFormatVersion(), formatVersion)
+		}
+		return format.GetShardCount(), nil
+	}
+	request := &api.HubRequest{Body: &api.HubRequest_Describe{Describe: &api.DescribeRequest{}}}
+	response, err := control.Call(config.Hub, request, callTimeout)
+	if err != nil {
+		return 0, fmt.Errorf("first contact with the hub: %w", err)
+	}
+	shardCount := response.GetDescribe().GetShardCount()
+	if shardCount == 0 {
+		return 0, errors.New("first contact with the hub: shard_count is 0")
+	}
+	config.Tenure.Apply(replica.NewRecord(formatKey, &api.EdgeFormat{FormatVersion: formatVersion, ShardCount: shardCount}))
+	return shardCount, nil
+}
+
+// Close stops the file system and closes its files. Tasks that wait for the hub end when their call does.
+func (fs *FileSystem) Close() {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	fs.isClosed = true
+	fs.closeFiles()
+	for _, cond := range []sched.Cond{fs.changed, fs.heartbeatDue, fs.workDue, fs.fillDue} {
+		cond.Broadcast()
+	}
+}
+
+func (fs *FileSystem) newCond() sched.Cond { return fs.scheduler.NewCond(&fs.mutex) }
+
+func (fs *FileSystem) now() time.Duration { return fs.scheduler.Now() }
+
+func (fs *FileSystem) readWallTime() int64 { return fs.scheduler.WallTime().UnixNano() }
+
+func (fs *FileSystem) generateID() string { return identifier.Generate(fs.scheduler) }
+
+// spawn runs task in the background with the mutex held.
+func (fs *FileSystem) spawn(task func()) {
+	fs.scheduler.Go(func() {
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		if !fs.isClosed {
+			task()
+		}
+	})
+}
+
+// runUnlocked blocks on call. It returns ErrClosed if the file system closed meanwhile.
+func (fs *FileSystem) runUnlocked(call func() error) (err error) {
+	sched.RunUnlocked(&fs.mutex, func() { err = call() })
+	if fs.isClosed {
+		return filesystem.ErrClosed
+	}
+	return err
+}
+
+// sleep blocks for duration.
+func (fs *FileSystem) sleep(duration time.Duration) {
+	sched.RunUnlocked(&fs.mutex, func() { fs.scheduler.Sleep(duration) })
+}
+
+// waitDurable blocks until position is fsynced in two places.
+func (fs *FileSystem) waitDurable(position uint64) error {
+	return fs.runUnlocked(func() error { return fs.tenure.WaitDurable(position) })
+}
+
+// operation is the context of one call from an adapter, or of a background task.
+type operation struct {
+	filesystem.Caller
+	user         *api.User // nil for a background task, and for a call that changes nothing
+	start        time.Duration
+	readsContent bool            // the file is worth fetching while its lease is acquired
+	pinned       []namespace.Key // the names that no recall may take until the call returns
+}
+
+// run executes a call that changes nothing, with the mutex held.
+func (fs *FileSystem) run(caller filesystem.Caller, call func(*operation) error) error {
+	return fs.runAs(caller, nil, call)
+}
+
+// runChange executes a call on behalf of a named user, with the mutex held.
+func (fs *FileSystem) runChange(caller filesystem.Caller, call func(*operation) error) error {
+	name, isKnown := fs.userNames.Load(caller.UID)
+	if !isKnown {
+		name = fs.config.GetUserName(caller.UID)
+		fs.userNames.Store(caller.UID, name)
+	}
+	return fs.runAs(caller, &api.User{Office: fs.config.Office, Uid: caller.UID, Name: name.(string)}, call)
+}
+
+func (fs *FileSystem) runAs(caller filesystem.Caller, user *api.User, call func(*operation) error) error {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if fs.isClosed {
+		return filesystem.ErrClosed
+	}
+	op := &operation{Caller: caller, user: user, start: fs.now()}
+	defer fs.unpinNames(op)
+	return call(op)
+}
