@@ -99,7 +99,9 @@ func (fs *FileSystem) requestGrant(running *acquisition, template *api.AcquireRe
 		}
 		acquired := response.GetAcquire()
 		if acquired.GetPending() {
-			fs.prefetchHandOff(acquired.GetProgress())
+			if partial := acquired.GetProgress().GetPartial(); partial != nil {
+				fs.config.Content.Prefetch(partial, true)
+			}
 			continue
 		}
 		// A grant of an earlier generation may have been revoked while it was in flight.
@@ -130,11 +132,6 @@ func (fs *FileSystem) waitForDirectoryLease(directoryID string) error {
 		fs.coverLocalNames(directoryID)
 	}
 	return err
-}
-
-// prefetchHandOff fetches what the holder has uploaded so far.
-func (fs *FileSystem) prefetchHandOff(progress *api.RecallProgress) {
-	_ = progress
 }
 
 // burstDetector tells a program that works through a directory from people who happen to use it together.

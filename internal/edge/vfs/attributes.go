@@ -139,8 +139,8 @@ func (fs *FileSystem) changeInode(caller filesystem.Caller, id filesystem.NodeID
 		}
 		changed.hasExplicitPermissions = changed.hasExplicitPermissions || setsPermissions
 		fs.refreshNode(changed)
-		// A change that fails or changes nothing does not move the lease.
-		if inode, err := fs.applyEdit(changed, edit); err != nil || inode == nil && fs.isFresh(fs.getShard(changed.key.DirectoryID)) {
+		// A change that fails does not move the lease.
+		if inode, err := fs.applyEdit(changed, edit); err != nil || inode == nil && fs.isLeaseValid(changed.key) {
 			return err
 		}
 		isPrivate := func() bool {

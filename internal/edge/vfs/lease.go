@@ -277,7 +277,7 @@ func (fs *FileSystem) coverName(key namespace.Key) *lease {
 	// A name that was changed under this fence is covered whatever the catalog lacks.
 	if !fs.isUsingFence(leaseRef{key, directory.fence}) {
 		entry := fs.catalog.Get(key)
-		if fs.getShard(key.DirectoryID).cursor < directory.feedPosition || entry == nil || entry.GetConflictId() != "" {
+		if shard := fs.getShard(key.DirectoryID); !fs.isTermValid(shard) || shard.cursor < directory.feedPosition || entry == nil || entry.GetConflictId() != "" {
 			return nil
 		}
 	}

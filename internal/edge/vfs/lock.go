@@ -165,7 +165,7 @@ func (fs *FileSystem) classifyName(op *operation, name *lockedName) (needsNoLeas
 	document := fs.findDocumentSession(key)
 	if fs.config.Patterns.IsOwnerFile(key.Name) {
 		name.isCompanion = true
-		return document != nil, nil
+		return document != nil || name.intent == intentOpen && fs.getView(key).inode == nil, nil
 	}
 	if document != nil && document.user.GetUid() == op.UID && name.intent != intentOpen {
 		name.isCompanion = true

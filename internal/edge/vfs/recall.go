@@ -153,6 +153,7 @@ func (fs *FileSystem) measureProgress(key namespace.Key) *api.RecallProgress {
 	for _, record := range fs.log.GetQueue(key) {
 		if record.Group().IsClaimed() {
 			progress.RemainingBytes += record.Group().Transfer.RemainingBytes.Load()
+			progress.Partial = record.Group().Transfer.Partial.Load()
 		} else {
 			progress.RemainingBytes += record.Draft.GetSize()
 		}
