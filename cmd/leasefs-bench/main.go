@@ -1,0 +1,90 @@
+// Command leasefs-bench measures leasefs through the mounts of a local cluster that it starts itself.
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"leasefs/internal/bench"
+)
+
+// maxThreadCount is far above Go's default because each blocked file operation holds a thread.
+const maxThreadCount = 100_000
+
+func main() {
+	debug.SetMaxThreads(maxThreadCount)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+// runner holds the flags that all scenarios share.
+type runner struct {
+	options         bench.Options
+	isJSON          bool
+	outputDirectory string
+}
+
+func newRootCommand() *cobra.Command {
+	r := &runner{}
+	root := &cobra.Command{
+		Use:               "leasefs-bench",
+		Short:             "Measure leasefs on a local cluster, verifying every byte read",
+		SilenceUsage:      true,
+		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
+	}
+	flags := root.PersistentFlags()
+	flags.StringVar(&r.options.Executable, "leasefs", "", "leasefs program to measure (default: build it from the repository)")
+	flags.StringVar(&r.options.ScratchDirectory, "scratch-directory", os.TempDir(), "parent of the cluster's temporary directory")
+	flags.BoolVar(&r.options.KeepData, "keep-data", false, "keep the cluster's data and logs")
+	flags.Uint64Var(&r.options.Seed, "seed", 1, "seed of schedules and file contents")
+	flags.BoolVar(&r.isJSON, "json", false, "print JSON instead of a table")
+	flags.StringVar(&r.outputDirectory, "output-directory", "bench-results", "directory for SCENARIO.txt, .json and .svg")
+	r.addScenarioCommands(root)
+	return root
+}
+
+// addCommand adds a subcommand that runs scenario, which points to the values of its flags.
+func (r *runner) addCommand(root *cobra.Command, name, description string, scenario bench.Scenario) *cobra.Command {
+	command := &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := os.MkdirAll(r.outputDirectory, 0o755); err != nil {
+				return err
+			}
+			r.options.Progress = command.ErrOrStderr()
+			report, err := bench.Run(command.Context(), name, scenario, r.options)
+			printReport := report.WriteTable
+			if r.isJSON {
+				printReport = report.WriteJSON
+			}
+			return errors.Join(err, printReport(command.OutOrStdout()), r.saveReport(name, report), report.CheckViolations())
+		},
+	}
+	root.AddCommand(command)
+	return command
+}
+
+func (r *runner) saveReport(name string, report *bench.Report) error {
+	for extension, write := range map[string]func(io.Writer) error{"txt": report.WriteTable, "json": report.WriteJSON, "svg": report.WriteSVG} {
+		var text bytes.Buffer
+		path := filepath.Join(r.outputDirectory, name+"."+extension)
+		if err := errors.Join(write(&text), os.WriteFile(path, text.Bytes(), 0o644)); err != nil {
+			return fmt.Errorf("save report %s: %w", path, err)
+		}
+	}
+	return nil
+}

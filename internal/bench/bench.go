@@ -1,0 +1,129 @@
+// Package bench holds the scenarios of leasefs-bench.
+//
+// A scenario starts its own cluster with the `leasefs dev` commands and uses only the mounts, so it can
+// measure any build of leasefs. File contents and schedules are functions of the seed.
+//
+// Invariant: every byte read is compared with the version that it claims to be, and a mismatch, a stale
+// write-open, a lost save, a double grant or a wrong refusal fails the run.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
+)
+
+// Options are common to all scenarios.
+type Options struct {
+	Executable       string // of leasefs; empty builds it from the module in the working directory
+	ScratchDirectory string // parent of the cluster's directory
+	KeepData         bool
+	Seed             uint64
+	Progress         io.Writer
+}
+
+// Scenario is one benchmark.
+type Scenario interface {
+	run(ctx context.Context, e *environment) error
+}
+
+// environment is the state of one run.
+type environment struct {
+	Options
+	*Report
+	directory string
+	startTime time.Time
+	cleanups  []func() error
+}
+
+// Run runs scenario and removes what it started. The report is valid up to the point of an error.
+func Run(ctx context.Context, name string, scenario Scenario, options Options) (report *Report, err error) {
+	report = newReport(name)
+	directory, err := os.MkdirTemp(options.ScratchDirectory, "leasefs-bench-")
+	if err != nil {
+		return report, err
+	}
+	e := &environment{Options: options, Report: report, startTime: time.Now()}
+	if e.directory, err = filepath.Abs(directory); err != nil {
+		return report, err
+	}
+	defer func() { err = errors.Join(err, e.cleanUp()) }()
+	e.addParameter("seed", "%d", options.Seed)
+	e.addParameter("machine", "%d cores, load average %.1f before the run", runtime.NumCPU(), readLoadAverage())
+	if e.Executable == "" {
+		e.Executable = filepath.Join(e.directory, "leasefs")
+		e.logProgress("building leasefs")
+		if _, err := runCommand(ctx, "go", "build", "-o", e.Executable, "leasefs/cmd/leasefs"); err != nil {
+			return report, fmt.Errorf("build leasefs (run in the repository, or pass --leasefs): %w", err)
+		}
+	}
+	err = scenario.run(ctx, e)
+	e.addParameter("load average at the end", "%.1f", readLoadAverage())
+	return report, err
+}
+
+// cleanUp keeps the data if something may still be mounted in it.
+func (e *environment) cleanUp() error {
+	var errs []error
+	for index := len(e.cleanups) - 1; index >= 0; index-- {
+		errs = append(errs, e.cleanups[index]())
+	}
+	if err := errors.Join(errs...); err != nil || e.KeepData {
+		e.logProgress("data and logs are in %s", e.directory)
+		return err
+	}
+	return os.RemoveAll(e.directory)
+}
+
+func (e *environment) logProgress(format string, arguments ...any) {
+	fmt.Fprintf(e.Progress, "[%4.0fs] %s\n", time.Since(e.startTime).Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+func (e *environment) checkFreeSpace(requiredBytes int64) error {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(e.directory, &stat); err != nil {
+		return err
+	}
+	if freeBytes := int64(stat.Bavail) * stat.Bsize; freeBytes < requiredBytes {
+		return fmt.Errorf("the scenario needs about %s in %s, which has %s free",
+			formatBytes(requiredBytes), e.directory, formatBytes(freeBytes))
+	}
+	return nil
+}
+
+func formatBytes(byteCount int64) string { return humanize.Bytes(uint64(byteCount)) }
+
+func readLoadAverage() float64 {
+	var info unix.Sysinfo_t
+	_ = unix.Sysinfo(&info) // fails only for an invalid pointer
+	return float64(info.Loads[0]) / (1 << unix.SI_LOAD_SHIFT)
+}
+
+func runCommand(ctx context.Context, program string, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, program, arguments...)
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	output, err := command.Output()
+	if exitError, ok := errors.AsType[*exec.ExitError](err); ok {
+		err = fmt.Errorf("%s %s: %w: %s", filepath.Base(program), strings.Join(arguments, " "), err, exitError.Stderr)
+	}
+	return output, err
+}
+
+func sleepUntil(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-time.After(time.Until(deadline)):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

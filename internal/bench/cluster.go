@@ -1,0 +1,130 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"time"
+)
+
+const (
+	megabit = 1_000_000
+	// officeBitsPerSecond is the rate of an office's link unless a scenario states another.
+	officeBitsPerSecond = 50 * megabit
+	// setupBitsPerSecond is the rate of every link while a tree is seeded or checked.
+	setupBitsPerSecond = 1000 * megabit
+	minRTT             = 30 * time.Millisecond
+	maxRTT             = 250 * time.Millisecond
+	// nearbyRTT is the round trip of an office in the hub's building.
+	nearbyRTT = time.Millisecond
+
+	commitTimeout = 20 * time.Minute
+)
+
+// cluster is a local cluster, controlled with the `leasefs dev` commands.
+type cluster struct {
+	executable string
+	directory  string
+	offices    []*office
+}
+
+type office struct {
+	name          string
+	mount         string
+	rtt           time.Duration
+	bitsPerSecond int64
+}
+
+func (o *office) getPath(relativePath string) string { return filepath.Join(o.mount, relativePath) }
+
+func (o *office) computeLinkTime(byteCount int64) time.Duration {
+	return time.Duration(float64(byteCount) * 8 / float64(o.bitsPerSecond) * float64(time.Second))
+}
+
+// spreadRTTs returns officeCount round-trip times from minRTT to maxRTT. They are interleaved, so that an
+// office's distance is independent of its index, which decides its share of the traffic.
+func spreadRTTs(officeCount int) []time.Duration {
+	rtts := make([]time.Duration, officeCount)
+	for index := range rtts {
+		rank := index / 2
+		if index%2 == 1 {
+			rank = officeCount - 1 - rank
+		}
+		rtts[index] = (minRTT + (maxRTT-minRTT)*time.Duration(rank)/time.Duration(max(1, officeCount-1))).Round(time.Millisecond)
+	}
+	return rtts
+}
+
+// startCluster starts one office for each of rtts, with links of setupBitsPerSecond.
+func (e *environment) startCluster(ctx context.Context, rtts []time.Duration, upFlags ...string) (*cluster, error) {
+	c := &cluster{executable: e.Executable, directory: filepath.Join(e.directory, "cluster")}
+	e.logProgress("starting a cluster with %d offices", len(rtts))
+	err := c.runDev(ctx, append([]string{
+		"up", "--detach", "--offices", strconv.Itoa(len(rtts)), "--rtt", nearbyRTT.String(), "--link-rate", formatRate(setupBitsPerSecond),
+	}, upFlags...)...)
+	if err != nil {
+		return nil, err
+	}
+	e.cleanups = append(e.cleanups, func() error { return c.runDev(context.WithoutCancel(ctx), "down") })
+	for index, rtt := range rtts {
+		name := "office" + strconv.Itoa(index)
+		c.offices = append(c.offices, &office{name: name, mount: filepath.Join(c.directory, "offices", name), rtt: rtt})
+	}
+	return c, c.setLinkRate(ctx, setupBitsPerSecond, c.offices...)
+}
+
+func formatRate(bitsPerSecond int64) string { return fmt.Sprintf("%dMbit", bitsPerSecond/megabit) }
+
+func (c *cluster) readDev(ctx context.Context, arguments ...string) ([]byte, error) {
+	return runCommand(ctx, c.executable, append(append([]string{"dev"}, arguments...), "--directory", c.directory)...)
+}
+
+func (c *cluster) runDev(ctx context.Context, arguments ...string) error {
+	_, err := c.readDev(ctx, arguments...)
+	return err
+}
+
+func (c *cluster) setLinkRate(ctx context.Context, bitsPerSecond int64, offices ...*office) error {
+	for _, o := range offices {
+		if err := c.runDev(ctx, "link", o.name, "--rtt", o.rtt.String(), "--link-rate", formatRate(bitsPerSecond)); err != nil {
+			return err
+		}
+		o.bitsPerSecond = bitsPerSecond
+	}
+	return nil
+}
+
+func (c *cluster) waitCommitted(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	return c.runDev(ctx, "wait-committed")
+}
+
+// officeStatus is an element of the offices in `leasefs dev status --json`.
+type officeStatus struct {
+	Name      string `json:"name"`
+	Primary   string `json:"primary"`
+	BytesUp   int64  `json:"wan_bytes_up"`
+	BytesDown int64  `json:"wan_bytes_down"`
+}
+
+// readStatus returns the status of each office.
+func (c *cluster) readStatus(ctx context.Context) (map[*office]officeStatus, error) {
+	output, err := c.readDev(ctx, "status", "--json")
+	if err != nil {
+		return nil, err
+	}
+	var status struct {
+		Offices []officeStatus `json:"offices"`
+	}
+	if err := json.Unmarshal(output, &status); err != nil || len(status.Offices) != len(c.offices) {
+		return nil, fmt.Errorf("decode the status of %d offices from %q: %w", len(c.offices), output, err)
+	}
+	statuses := map[*office]officeStatus{}
+	for index, o := range c.offices {
+		statuses[o] = status.Offices[index]
+	}
+	return statuses, nil
+}

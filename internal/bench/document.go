@@ -1,0 +1,273 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// document is the model of one file: its versions, and what each office has done with it.
+type document struct {
+	path      string
+	generator generator
+
+	mutex               sync.Mutex // guards the fields below and the counters of each view
+	versions            []layout   // includes a save in progress
+	acknowledgedVersion int
+	hasFailedSave       bool    // the current version is unknown
+	lastWriter          *office // of the latest granted write-open
+	isOpen              bool    // lastWriter has not begun to close
+	views               map[*office]*view
+}
+
+// view is the state of a document in one office.
+type view struct {
+	// A file system does not keep the users of one office apart; Samba does. These locks stand in for it.
+	editLock sync.Mutex
+	saveLock sync.RWMutex
+
+	seenVersion int       // -1 if the office has read none
+	isEditing   bool      // from the call of a write-open to its failure or the return of its close
+	editEndTime time.Time // when isEditing was last cleared
+}
+
+func newDocument(seed uint64, path string, size int64) *document {
+	return &document{
+		path: path, generator: newGenerator(seed, path), versions: []layout{{{0, 0, size}}}, views: map[*office]*view{},
+	}
+}
+
+func (d *document) getView(o *office) *view {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.views[o] == nil {
+		d.views[o] = &view{seenVersion: -1}
+	}
+	return d.views[o]
+}
+
+func (d *document) getVersions() []layout {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.versions
+}
+
+// create writes version 0 in o, and its directory if that is missing.
+func (d *document) create(o *office) error {
+	path := o.getPath(d.path)
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	d.getView(o).seenVersion, d.lastWriter = 0, o
+	return d.writeFile(path, d.versions[0], false)
+}
+
+func (d *document) writeFile(path string, content layout, isSynced bool) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return err
+	}
+	err = d.generator.write(file, content, 0, content.getSize())
+	if err == nil && isSynced {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// opening is the measurement of one open.
+type opening struct {
+	version        int
+	openTime       time.Duration // of the open call alone
+	absoluteTime   time.Duration // to the last verified byte
+	waitTime       time.Duration // absoluteTime less the link time of the bytes that the office had never seen
+	previousWriter *office       // of a write-open
+}
+
+// verify reads the whole of file, whose open was called at startTime when o had seen seenVersion.
+func (d *document) verify(file *os.File, o *office, startTime time.Time, seenVersion int) (opening, error) {
+	result := opening{openTime: time.Since(startTime)}
+	var err error
+	if result.version, err = d.generator.verify(file, d.getVersions); errors.Is(err, errMismatch) {
+		return result, &violation{violationCorruptRead, err}
+	} else if err != nil {
+		return result, err
+	}
+	result.absoluteTime = time.Since(startTime)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	result.waitTime = max(0, result.absoluteTime-o.computeLinkTime(d.versions[result.version].countBytesAfter(seenVersion)))
+	d.views[o].seenVersion = max(d.views[o].seenVersion, result.version)
+	return result, nil
+}
+
+// read opens the document read-only, which may return any version.
+func (d *document) read(o *office) (opening, error) {
+	v := d.getView(o)
+	v.saveLock.RLock()
+	defer v.saveLock.RUnlock()
+	d.mutex.Lock()
+	seenVersion := v.seenVersion
+	d.mutex.Unlock()
+	startTime := time.Now()
+	file, err := os.Open(o.getPath(d.path))
+	if err != nil {
+		return opening{}, err
+	}
+	defer file.Close()
+	return d.verify(file, o, startTime, seenVersion)
+}
+
+// errInUse is the refusal of a write-open while another office has the document open.
+var errInUse = errors.New("another office has the file open")
+
+// editSession is a granted write-open.
+type editSession struct {
+	*document
+	office *office
+	view   *view
+	file   *os.File
+}
+
+// openForEditing write-opens the document and verifies that it has the last acknowledged version.
+// Even after an error, the opening's previousWriter is set.
+func (d *document) openForEditing(o *office) (*editSession, opening, error) {
+	s := &editSession{document: d, office: o, view: d.getView(o)}
+	s.view.editLock.Lock()
+	d.mutex.Lock()
+	s.view.isEditing = true
+	seenVersion := s.view.seenVersion
+	d.mutex.Unlock()
+
+	startTime := time.Now()
+	var err error
+	s.file, err = os.OpenFile(o.getPath(d.path), os.O_RDWR, 0)
+
+	d.mutex.Lock()
+	previousWriter, expectedVersion, isVersionKnown := d.lastWriter, d.acknowledgedVersion, !d.hasFailedSave
+	switch {
+	case errors.Is(err, syscall.EACCES) && d.wasEditedElsewhereLocked(o, startTime):
+		err = errInUse
+	case errors.Is(err, syscall.EACCES):
+		err = &violation{violationWrongRefusal, err}
+	case err == nil && d.isOpen:
+		err = &violation{violationDoubleGrant, fmt.Errorf("%s has %s open", d.lastWriter.name, d.path)}
+	case err == nil:
+		d.lastWriter, d.isOpen = o, true
+	}
+	d.mutex.Unlock()
+
+	var result opening
+	if err == nil {
+		result, err = d.verify(s.file, o, startTime, seenVersion)
+	}
+	if err == nil && isVersionKnown && result.version != expectedVersion {
+		err = &violation{violationStaleOpen, fmt.Errorf("read version %d, expected %d", result.version, expectedVersion)}
+	}
+	result.previousWriter = previousWriter
+	if err != nil {
+		_ = s.close() // err is the cause to report
+		return nil, result, err
+	}
+	return s, result, nil
+}
+
+func (d *document) wasEditedElsewhereLocked(o *office, since time.Time) bool {
+	for other, v := range d.views {
+		if other != o && (v.isEditing || v.editEndTime.After(since)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *editSession) close() (err error) {
+	s.mutex.Lock()
+	s.isOpen = s.isOpen && s.lastWriter != s.office
+	s.mutex.Unlock()
+	if s.file != nil {
+		err = s.file.Close()
+	}
+	s.mutex.Lock()
+	s.view.isEditing, s.view.editEndTime = false, time.Now()
+	s.mutex.Unlock()
+	s.view.editLock.Unlock()
+	return err
+}
+
+// getSiblingPath returns the document's path in the session's office with another extension.
+func (s *editSession) getSiblingPath(extension string) string {
+	return s.office.getPath(strings.TrimSuffix(s.path, filepath.Ext(s.path)) + extension)
+}
+
+// saveKind is how a save changes and writes a file.
+type saveKind int
+
+const (
+	saveInPlace  saveKind = iota // overwrites 1% through the open handle
+	saveInserted                 // changes 1%, half of it by insertions, and replaces the file by renames
+	saveReplaced                 // changes every byte, and replaces the file by renames
+)
+
+// save writes the next version, with changes in regionCount regions, and returns the time until it is
+// acknowledged. A session saves at most once.
+func (s *editSession) save(kind saveKind, regionCount int, random *rand.Rand) (time.Duration, error) {
+	s.view.saveLock.Lock()
+	defer s.view.saveLock.Unlock()
+	s.mutex.Lock()
+	version, previous := len(s.versions), s.versions[s.acknowledgedVersion]
+	content := layout{{version, 0, previous.getSize()}}
+	if kind != saveReplaced && !s.hasFailedSave {
+		content = previous.edit(version, previous.getSize()/100, regionCount, kind == saveInserted, random)
+	}
+	s.versions = append(s.versions, content)
+	s.mutex.Unlock()
+
+	write := s.writeByRename
+	if kind == saveInPlace {
+		write = s.writeInPlace
+	}
+	startTime := time.Now()
+	err := write(content, version)
+	saveTime := time.Since(startTime)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hasFailedSave = s.hasFailedSave || err != nil; err == nil {
+		s.acknowledgedVersion, s.view.seenVersion = version, version
+	}
+	return saveTime, err
+}
+
+func (s *editSession) writeInPlace(content layout, version int) error {
+	offset := int64(0)
+	for _, p := range content {
+		if p.version == version {
+			if err := s.generator.write(s.file, content, offset, offset+p.length); err != nil {
+				return err
+			}
+		}
+		offset += p.length
+	}
+	return s.file.Sync()
+}
+
+// writeByRename follows AutoCAD's sequence, and then deletes the backup.
+func (s *editSession) writeByRename(content layout, version int) error {
+	path, temporaryPath, backupPath := s.office.getPath(s.path), s.getSiblingPath(fmt.Sprintf("-%d.tmp", version)), s.getSiblingPath(".bak")
+	if err := s.writeFile(temporaryPath, content, true); err != nil {
+		return err
+	}
+	if err := os.Rename(path, backupPath); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return os.Remove(backupPath)
+}

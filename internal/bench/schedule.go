@@ -1,0 +1,156 @@
+package bench
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+)
+
+// The traffic mix. Changing a value makes results incomparable with recorded ones.
+const (
+	sharedOpenFraction   = 0.2 // of opens, to projects that three offices edit
+	archiveOpenFraction  = 0.1 // of opens, to files that the office has not seen
+	saveFraction         = 0.3 // of write-opens
+	officeZipfExponent   = 0.6
+	fileZipfExponent     = 0.9
+	ownProjectCount      = 4 // per office
+	filesPerDirectory    = 20
+	saveRegionCount      = 4
+	minFileBytes         = 50_000
+	maxFileBytes         = 2_000_000_000
+	fileSizeSigma        = 1.5
+	maxHoldTime          = time.Second     // between the read and the save or close
+	minWriteOpenInterval = 5 * time.Second // per file
+)
+
+var saveKindMix = []saveKind{saveInPlace, saveInserted, saveInserted, saveReplaced}
+
+// zipf draws indexes with probability proportional to 1/(index+1)^exponent. Unlike rand.Zipf, it accepts
+// exponents of 1 and below.
+type zipf []float64 // cumulative weights
+
+func newZipf(count int, exponent float64) zipf {
+	z, sum := make(zipf, count), 0.0
+	for index := range z {
+		sum += math.Pow(float64(index+1), -exponent)
+		z[index] = sum
+	}
+	return z
+}
+
+func (z zipf) draw(random *rand.Rand) int {
+	return sort.SearchFloat64s(z, random.Float64()*z[len(z)-1])
+}
+
+// archiveOwner is the ownerIndex of files that no office has used.
+const archiveOwner = -1
+
+type plannedFile struct {
+	path          string
+	ownerIndex    int     // the office that wrote it last, before the run
+	relativeSize  float64 // log-normal with mean 1
+	writeOpenTime time.Duration
+	document      *document
+}
+
+type arrival struct {
+	time        time.Duration
+	officeIndex int
+	file        *plannedFile
+	isWrite     bool
+	isSaved     bool
+	saveKind    saveKind
+	holdTime    time.Duration
+	seed        uint64
+}
+
+// schedule is a fixed sequence of opens. Only the files that it opens exist.
+type schedule struct {
+	arrivals []arrival
+	files    []*plannedFile
+}
+
+type project struct {
+	path       string
+	ownerIndex int
+	files      map[int]*plannedFile // by popularity rank
+}
+
+// newSchedule returns writeOpenCount write-opens and as many read-only opens, at uniformly random times.
+func newSchedule(seed uint64, officeCount, writeOpenCount int, duration time.Duration) *schedule {
+	random := rand.New(rand.NewPCG(seed, 0))
+	newProject := func(ownerIndex int, format string, arguments ...any) *project {
+		return &project{fmt.Sprintf(format, arguments...), ownerIndex, map[int]*plannedFile{}}
+	}
+	ownProjects, sharedProjects := make([][]*project, officeCount), make([][]*project, officeCount)
+	archives := make([]*project, officeCount)
+	for index := range officeCount {
+		for number := range ownProjectCount {
+			ownProjects[index] = append(ownProjects[index], newProject(index, "projects/office%d-%d", index, number))
+		}
+		archives[index] = newProject(archiveOwner, "archive/office%d", index)
+		shared := newProject(index, "projects/shared%d", index)
+		for _, member := range []int{index, (index + 1) % officeCount, random.IntN(officeCount)} {
+			sharedProjects[member] = append(sharedProjects[member], shared)
+		}
+	}
+	officeRanks, projectRanks := newZipf(officeCount, officeZipfExponent), newZipf(ownProjectCount, 1)
+	fileRanks := newZipf(max(100, writeOpenCount/officeCount), fileZipfExponent)
+	sharedFileRanks := newZipf(max(10, writeOpenCount/officeCount/8), fileZipfExponent)
+
+	s := &schedule{arrivals: make([]arrival, 2*writeOpenCount)}
+	for index := range s.arrivals {
+		s.arrivals[index] = arrival{time: time.Duration(random.Int64N(int64(duration))), isWrite: index < writeOpenCount}
+	}
+	slices.SortStableFunc(s.arrivals, func(a, b arrival) int { return int(a.time - b.time) })
+	for index := range s.arrivals {
+		a := &s.arrivals[index]
+		a.officeIndex = officeRanks.draw(random)
+		var p *project
+		ranks := fileRanks
+		switch fraction := random.Float64(); {
+		case fraction < sharedOpenFraction:
+			p, ranks = sharedProjects[a.officeIndex][random.IntN(len(sharedProjects[a.officeIndex]))], sharedFileRanks
+		case fraction < sharedOpenFraction+archiveOpenFraction:
+			p = archives[a.officeIndex]
+		default:
+			p = ownProjects[a.officeIndex][projectRanks.draw(random)]
+		}
+		rank := ranks.draw(random)
+		if p.ownerIndex == archiveOwner {
+			rank = len(p.files)
+		}
+		for a.isWrite && p.files[rank] != nil && a.time-p.files[rank].writeOpenTime < minWriteOpenInterval {
+			rank++
+		}
+		a.file = s.getFile(p, rank, random)
+		if a.isWrite {
+			a.file.writeOpenTime = a.time
+			a.isSaved, a.saveKind = random.Float64() < saveFraction, saveKindMix[random.IntN(len(saveKindMix))]
+			a.holdTime, a.seed = time.Duration(random.Int64N(int64(maxHoldTime))), random.Uint64()
+		}
+	}
+	return s
+}
+
+// getFile adds the file to the project at its first use. Paths are six to eight levels deep.
+func (s *schedule) getFile(p *project, rank int, random *rand.Rand) *plannedFile {
+	if p.files[rank] == nil {
+		number := len(p.files) / filesPerDirectory
+		directory := fmt.Sprintf("%s/discipline%d/stage%d/package%d%s", p.path, number%4, number/4%3, number,
+			[]string{"", "/drawings", "/drawings/current"}[(number+len(p.path))%3])
+		p.files[rank] = &plannedFile{
+			path: fmt.Sprintf("%s/sheet%d.dwg", directory, rank), ownerIndex: p.ownerIndex, writeOpenTime: -minWriteOpenInterval,
+			relativeSize: math.Exp(fileSizeSigma*random.NormFloat64() - fileSizeSigma*fileSizeSigma/2),
+		}
+		s.files = append(s.files, p.files[rank])
+	}
+	return p.files[rank]
+}
+
+func (f *plannedFile) computeSize(meanBytes int64) int64 {
+	return min(maxFileBytes, minFileBytes+int64(f.relativeSize*float64(meanBytes-minFileBytes)))
+}

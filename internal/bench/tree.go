@@ -1,0 +1,96 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// treeConcurrency is the number of files that one office seeds or checks at a time.
+const treeConcurrency = 48
+
+// runForEach calls work for each item, at most concurrency at a time, and returns the first error.
+func runForEach[Item any](ctx context.Context, items []Item, concurrency int, work func(Item) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(1, concurrency))
+	for _, item := range items {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return work(item)
+		})
+	}
+	return group.Wait()
+}
+
+// seedTree creates documents in their offices, which then hold their leases and cache their bytes.
+// The first office creates the top-level directories, so that no two offices create one directory.
+func (e *environment) seedTree(ctx context.Context, c *cluster, documents map[*office][]*document) error {
+	fileCount, totalBytes := 0, int64(0)
+	topDirectories := map[string]bool{}
+	for _, officeDocuments := range documents {
+		for _, d := range officeDocuments {
+			fileCount++
+			totalBytes += d.versions[0].getSize()
+			top, _, _ := strings.Cut(d.path, "/")
+			topDirectories[top] = true
+		}
+	}
+	e.logProgress("seeding %d files, %s", fileCount, formatBytes(totalBytes))
+	for name := range topDirectories {
+		if err := os.MkdirAll(c.offices[0].getPath(name), 0o755); err != nil {
+			return err
+		}
+	}
+	if err := c.waitCommitted(ctx); err != nil {
+		return err
+	}
+	err := runForEach(ctx, c.offices, len(c.offices), func(o *office) error {
+		return runForEach(ctx, documents[o], treeConcurrency, func(d *document) error { return d.create(o) })
+	})
+	if err != nil {
+		return fmt.Errorf("seed the tree: %w", err)
+	}
+	return c.waitCommitted(ctx)
+}
+
+// checkSaves verifies in reader that the last acknowledged save of each document was committed, and that
+// no directory of a saved document has a conflict copy.
+func (e *environment) checkSaves(ctx context.Context, c *cluster, reader *office, documents []*document) error {
+	var saved []*document
+	directories := map[string]bool{}
+	for _, d := range documents {
+		if len(d.getVersions()) > 1 {
+			saved, directories[filepath.Dir(d.path)] = append(saved, d), true
+		}
+	}
+	e.logProgress("checking %d saved files in %s", len(saved), reader.name)
+	if err := c.setLinkRate(ctx, setupBitsPerSecond, c.offices...); err != nil {
+		return err
+	}
+	if err := c.waitCommitted(ctx); err != nil {
+		return err
+	}
+	for directory := range directories {
+		entries, err := os.ReadDir(reader.getPath(directory))
+		e.recordError("list "+directory, err)
+		for _, entry := range entries {
+			if strings.Contains(entry.Name(), "(conflict") {
+				e.recordError("list "+directory, &violation{violationConflictCopy, fmt.Errorf("found %q", entry.Name())})
+			}
+		}
+	}
+	return runForEach(ctx, saved, treeConcurrency, func(d *document) error {
+		result, err := d.read(reader)
+		if err == nil && result.version < d.acknowledgedVersion {
+			err = &violation{violationLostSave, fmt.Errorf("read version %d, expected %d", result.version, d.acknowledgedVersion)}
+		}
+		e.recordError("check "+d.path, err)
+		return nil
+	})
+}
