@@ -1,0 +1,67 @@
+#!/usr/bin/env bash
+# Installs what the tests need and the machine lacks: Debian packages through apt-get (with sudo unless
+# run as root), and golangci-lint and MinIO into .tools/.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+readonly golangci_lint_version=2.15.0
+readonly minio_version=RELEASE.2025-01-20T14-49-07Z
+readonly packages=(attr fio fuse3 gcc git libc6-dev rsync shellcheck spin)
+# The suites that use these packages run only as root.
+readonly root_packages=(
+  e2fsprogs iproute2 keepalived libnss-winbind libreoffice-calc python3-uno samba samba-ad-provision
+  samba-dsdb-modules samba-testsuite samba-vfs-modules smbclient winbind
+)
+# Debian starts a service on installation. The tests start their own instances.
+declare -rA services_by_package=([samba]="smbd nmbd" [winbind]=winbind [keepalived]=keepalived)
+
+export GOBIN="$PWD/.tools/bin"
+export PATH="$GOBIN:$PATH"
+
+install_packages() {
+  local required=("${packages[@]}") missing=() apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get --quiet --yes) package services
+  if ((EUID == 0)); then
+    required+=("${root_packages[@]}")
+  else
+    apt_get=(sudo "${apt_get[@]}")
+  fi
+  if ! command -v apt-get >/dev/null; then
+    echo "apt-get is missing; the tests need the equivalents of these Debian packages: ${required[*]}" >&2
+    return
+  fi
+  for package in "${required[@]}"; do
+    [[ $(dpkg-query --show --showformat '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
+  done
+  ((${#missing[@]} > 0)) || return 0
+  echo "Installing ${missing[*]}"
+  "${apt_get[@]}" update
+  "${apt_get[@]}" -o DPkg::Lock::Timeout=600 install --no-install-recommends "${missing[@]}"
+  for package in "${missing[@]}"; do
+    if [[ -d /run/systemd/system && -v services_by_package[$package] ]]; then
+      read -ra services <<<"${services_by_package[$package]}"
+      systemctl disable --now "${services[@]}"
+    fi
+  done
+}
+
+install_golangci_lint() {
+  [[ $(golangci-lint version --short 2>/dev/null) != "$golangci_lint_version" ]] || return 0
+  echo "Installing golangci-lint $golangci_lint_version"
+  go install "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v$golangci_lint_version"
+}
+
+install_minio() {
+  ! command -v minio >/dev/null || return 0
+  echo "Installing MinIO"
+  if command -v micromamba >/dev/null; then
+    micromamba create --quiet --yes --prefix "$PWD/.tools/minio" --channel conda-forge minio-server
+    ln -sf ../minio/bin/minio "$GOBIN/minio"
+  else
+    go install "github.com/minio/minio@$minio_version"
+  fi
+}
+
+mkdir -p "$GOBIN"
+install_packages
+install_golangci_lint
+install_minio
