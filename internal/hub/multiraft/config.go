@@ -1,5 +1,9 @@
 // Package multiraft replicates many state machines with Raft over one kv.Store and one transport.
 //
+// One mutex guards the Host, and no disk or network call is made under it. Callers step Raft directly.
+// A worker task writes and applies in one order for all groups, a sync task makes those writes durable
+// with one fsync, and one task for each peer sends the messages of all groups in one request.
+//
 // Invariant: a replica whose disk may have lost acknowledged writes neither votes nor counts toward a
 // quorum until it has caught up.
 package multiraft
@@ -85,4 +89,15 @@ type Config struct {
 	// StateMachines has one element per group. Its length never changes in the life of a cluster.
 	StateMachines []StateMachine
 	Logger        *slog.Logger
+	// CheckpointEntryCount is the number of entries between log compactions. Zero selects the default.
+	CheckpointEntryCount int
+	// TrustDisk skips the wait for a peer that can vouch for this disk. It is off because an old disk could
+	// then erase committed entries; set it for one start when every such peer is lost for good.
+	// See journal/hub-disk-verification.md.
+	TrustDisk bool
+}
+
+// Fingerprinter may be implemented by a Store whose fingerprint changes when its files are copied.
+type Fingerprinter interface {
+	Fingerprint() string
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
+	"golang.org/x/sys/unix"
 
 	"leasefs/internal/kv"
 )
@@ -39,8 +40,9 @@ var (
 // Store implements kv.Store.
 type Store struct {
 	reader
-	database *pebble.DB
-	lock     *flock.Flock
+	database    *pebble.DB
+	lock        *flock.Flock
+	fingerprint string
 }
 
 // Open opens or creates the database in directory.
@@ -57,11 +59,15 @@ func Open(directory string, logger *slog.Logger) (*Store, error) {
 	if !isLocked {
 		return nil, fmt.Errorf("open database %s: %w", directory, ErrLocked)
 	}
+	var status unix.Stat_t
+	if err := unix.Stat(lock.Path(), &status); err != nil {
+		return nil, errors.Join(fmt.Errorf("stat %s: %w", lock.Path(), err), lock.Unlock())
+	}
 	store, err := openDatabase(vfs.Default, directory, failStopLogger{logger.With("database", directory)})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open database %s: %w", directory, err), lock.Unlock())
 	}
-	store.lock = lock
+	store.lock, store.fingerprint = lock, fmt.Sprintf("%d:%d", status.Ino, status.Ctim.Nano())
 	return store, nil
 }
 
@@ -110,6 +116,10 @@ func checkFormat(database *pebble.DB) error {
 	}
 	return nil
 }
+
+// Fingerprint survives restarts, and changes when the directory is copied or restored from a copy.
+// It is the inode number and change time of a file that is never written.
+func (s *Store) Fingerprint() string { return s.fingerprint }
 
 // Close makes all batches durable and releases the directory. All snapshots must be closed.
 func (s *Store) Close() error {

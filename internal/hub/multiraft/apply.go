@@ -1,0 +1,125 @@
+package multiraft
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"leasefs/internal/kv"
+	"leasefs/internal/sched"
+)
+
+const (
+	checkpointBytes = 4 << 20
+	// maxRetainedBytes is how much log a leader keeps for a follower that is catching up.
+	maxRetainedBytes = 128 << 20
+)
+
+// checkpoint is the index up to which the next compaction removes entries. The log therefore
+// always keeps one interval between checkpoints for followers that lag.
+type checkpoint struct {
+	index      uint64
+	entryCount int // since index
+	byteCount  int
+}
+
+func (c *checkpoint) count(entries []*raftpb.Entry) {
+	c.entryCount += len(entries)
+	for _, entry := range entries {
+		c.byteCount += len(entry.GetData())
+	}
+}
+
+// scheduleApplyLocked handles a MsgStorageApply. Configuration changes reach Raft now and not from the
+// worker, because a snapshot could replace the configuration in between.
+func (r *replica) scheduleApplyLocked(message *raftpb.Message) {
+	entries := message.GetEntries()
+	states := make([]*raftpb.SnapshotMetadata, len(entries))
+	for index, entry := range entries {
+		if entry.GetType() == raftpb.EntryConfChange {
+			change := &raftpb.ConfChange{}
+			decodeStored(r.group.keys.formatLogKey(entry.GetIndex()), entry.GetData(), change)
+			r.confState = r.node.ApplyConfChange(change)
+		}
+		states[index] = &raftpb.SnapshotMetadata{Index: entry.Index, Term: entry.Term, ConfState: r.confState}
+	}
+	statePrefix := r.group.keys.formatStatePrefix(r.slot)
+	r.host.enqueueLocked(job{runLocked: func() {
+		var results []any
+		sched.RunUnlocked(&r.host.mutex, func() { results = r.group.applyEntries(statePrefix, entries, states) })
+		r.log.applied = states[len(states)-1]
+		r.completeProposalsLocked(entries, results)
+		r.deliverLocked(message.GetResponses())
+		r.checkpoint.count(entries)
+		r.compactLogLocked()
+	}})
+}
+
+func isCommand(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) >= requestIDBytes
+}
+
+// applyEntries needs no fsync: after a crash the log is applied again from the stored index.
+func (g *Group) applyEntries(statePrefix string, entries []*raftpb.Entry, states []*raftpb.SnapshotMetadata) []any {
+	store := g.host.config.Store
+	results := make([]any, len(entries))
+	t := newTransaction(prefixReader{store, statePrefix})
+	for index, entry := range entries {
+		if isCommand(entry) {
+			t.index, t.term = entry.GetIndex(), entry.GetTerm()
+			results[index] = g.stateMachine.Apply(t, entry.GetData()[requestIDBytes:])
+		}
+		store.Apply(append(t.takeWrites(), newWrite(g.keys.applied, states[index])))
+		if isCommand(entry) && g.observer != nil {
+			g.observer.ObserveApplied(entry.GetIndex(), results[index])
+		}
+	}
+	return results
+}
+
+func (r *replica) completeProposalsLocked(entries []*raftpb.Entry, results []any) {
+	for index, entry := range entries {
+		if !isCommand(entry) || entry.GetTerm() != r.servingTerm {
+			continue
+		}
+		id := binary.BigEndian.Uint64(entry.GetData())
+		if proposal := r.proposals[id]; proposal != nil {
+			proposal.isDone, proposal.result = true, results[index]
+			delete(r.proposals, id)
+			r.group.cond.Broadcast()
+		}
+	}
+}
+
+func (r *replica) compactLogLocked() {
+	c := r.checkpoint
+	if r.isStopped() || c.entryCount < r.host.config.CheckpointEntryCount && c.byteCount < checkpointBytes {
+		return
+	}
+	if r.state == raft.StateLeader && c.byteCount < maxRetainedBytes && r.isFollowerBehindLocked(c.index) {
+		return
+	}
+	r.checkpoint = checkpoint{index: r.log.applied.GetIndex()}
+	firstIndex, _ := r.log.getBounds()
+	if c.index < firstIndex {
+		return
+	}
+	term, err := r.log.Term(c.index)
+	mustSucceed(err)
+	mustSucceed(r.log.Compact(c.index))
+	keys := r.group.keys
+	r.host.enqueueLocked(job{writes: []kv.Write{
+		{Key: keys.formatLogKey(firstIndex), End: keys.formatLogKey(c.index + 1), Delete: true},
+		newWrite(keys.truncated, &raftpb.Entry{Index: new(c.index), Term: new(term)}),
+	}})
+}
+
+// isFollowerBehindLocked reports whether a running follower still needs the entry at index.
+func (r *replica) isFollowerBehindLocked(index uint64) (isBehind bool) {
+	r.node.WithProgress(func(memberID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isBehind = isBehind || progress.Match < index && r.host.findLiveMemberLocked(extractNodeHash(memberID)) == memberID
+	})
+	return isBehind
+}

@@ -1,0 +1,199 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"leasefs/internal/kv"
+	"leasefs/internal/sched"
+)
+
+// Group is safe for concurrent use. Only the leader serves Propose and ConfirmLeadership; nothing is forwarded.
+type Group struct {
+	host         *Host
+	id           GroupID
+	keys         groupKeys
+	stateMachine StateMachine
+	observer     Observer // may be nil
+	nodes        []string // where the replicas belong, in order of preference for leadership
+
+	// Guarded by host.mutex.
+	cond     sched.Cond // signals status and the end of requests
+	replica  *replica   // nil outside phaseActive
+	status   Status
+	observed Status // the last value given to ObserveLeadership, without AppliedIndex
+	hint     leaderHint
+}
+
+// leaderHint is the leader of a group in which this node takes no part.
+type leaderHint struct {
+	node     string
+	term     uint64
+	received time.Duration
+}
+
+// request is a proposal, or a round of leadership confirmation, that callers wait for.
+type request struct {
+	id     uint64
+	index  uint64 // of a confirmed round: the entry that must be applied
+	isDone bool
+	result any
+	err    error
+}
+
+func newGroup(h *Host, id GroupID, stateMachine StateMachine) *Group {
+	observer, _ := stateMachine.(Observer)
+	return &Group{
+		host: h, id: id, keys: newGroupKeys(id), stateMachine: stateMachine, observer: observer,
+		nodes: selectReplicas(h.config.Nodes, id), cond: h.scheduler.NewCond(&h.mutex),
+	}
+}
+
+// Propose commits command, applies it and returns the result of StateMachine.Apply.
+// With a nonzero term, the command is applied in an entry of that term or not at all.
+func (g *Group) Propose(command []byte, term uint64, timeout time.Duration) (any, error) {
+	if len(command) > MaxCommandBytes {
+		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrTooLarge, len(command), MaxCommandBytes)
+	}
+	h := g.host
+	deadline := h.scheduler.Now() + timeout
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	r := g.awaitServingLocked(deadline)
+	if r == nil || term != 0 && term != r.servingTerm {
+		return nil, ErrNotLeader
+	}
+	proposal := r.newRequest()
+	// The term in the entry and this ID together identify the proposal, because a term has one leader.
+	data := append(binary.BigEndian.AppendUint64(make([]byte, 0, requestIDBytes+len(command)), proposal.id), command...)
+	if err := r.node.Propose(data); err != nil {
+		if r.node.BasicStatus().LeadTransferee != raft.None {
+			return nil, ErrNotLeader
+		}
+		return nil, ErrOverloaded
+	}
+	r.proposals[proposal.id] = proposal
+	r.processReadyLocked()
+	if !g.waitUntilLocked(deadline, func() bool { return proposal.isDone }) {
+		delete(r.proposals, proposal.id)
+		return nil, ErrUnknown
+	}
+	return proposal.result, proposal.err
+}
+
+// ConfirmLeadership returns the term once a quorum has confirmed this leader after the call began and every
+// entry committed before the call is applied. It fails while an fsync has been running for over a second.
+// Concurrent calls share one round.
+func (g *Group) ConfirmLeadership(timeout time.Duration) (term uint64, err error) {
+	h := g.host
+	deadline := h.scheduler.Now() + timeout
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	r := g.awaitServingLocked(deadline)
+	if r == nil {
+		return 0, ErrNotLeader
+	}
+	term = r.servingTerm
+	if r.nextRound == nil {
+		r.nextRound = r.newRequest()
+	}
+	round := r.nextRound
+	r.processReadyLocked()
+	if !g.waitUntilLocked(deadline, func() bool { return round.isDone }) {
+		return 0, ErrUnknown
+	}
+	if round.err != nil {
+		return 0, round.err
+	}
+	for h.isDiskStalledLocked() {
+		remaining := deadline - h.scheduler.Now()
+		if r.servingTerm != term {
+			return 0, ErrNotLeader
+		} else if remaining <= 0 {
+			return 0, ErrUnknown
+		}
+		g.cond.WaitTimeout(min(remaining, tickInterval))
+	}
+	return term, nil
+}
+
+// NewSnapshot returns the group's applied state on this node, without blocking. The caller closes it.
+// An empty end in Scan means no upper bound.
+func (g *Group) NewSnapshot() kv.Snapshot {
+	snapshot := g.host.config.Store.NewSnapshot()
+	return stateSnapshot{g.keys.newStateReader(snapshot), snapshot}
+}
+
+// Status does not block.
+func (g *Group) Status() Status {
+	g.host.mutex.Lock()
+	defer g.host.mutex.Unlock()
+	return g.status
+}
+
+// WaitForChange returns the status once it differs from previous, or after timeout.
+func (g *Group) WaitForChange(previous Status, timeout time.Duration) Status {
+	h := g.host
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	sched.WaitUntil(h.scheduler, g.cond, timeout, func() bool { return g.status != previous || h.isClosed })
+	return g.status
+}
+
+func (g *Group) waitUntilLocked(deadline time.Duration, isDone func() bool) bool {
+	return sched.WaitUntil(g.host.scheduler, g.cond, deadline-g.host.scheduler.Now(), isDone)
+}
+
+// awaitServingLocked waits for a new leader to apply its backlog. It returns nil on any other node.
+func (g *Group) awaitServingLocked(deadline time.Duration) *replica {
+	g.waitUntilLocked(deadline, func() bool {
+		return g.replica == nil || g.replica.state != raft.StateLeader || g.replica.servingTerm != 0
+	})
+	if g.replica == nil || g.replica.servingTerm == 0 {
+		return nil
+	}
+	return g.replica
+}
+
+func (g *Group) publishStatusLocked() {
+	h := g.host
+	status := Status{Term: g.status.Term}
+	if r := g.replica; r != nil {
+		status = Status{
+			IsLeader:     r.state == raft.StateLeader && r.log.applied.GetTerm() == r.term,
+			Term:         max(r.term, status.Term),
+			Leader:       h.findNodeName(r.leaderID),
+			AppliedIndex: r.log.applied.GetIndex(),
+		}
+	}
+	if status.Leader == "" && g.hint.node != "" && h.scheduler.Now()-g.hint.received < livenessTimeout {
+		status.Leader, status.Term = g.hint.node, max(g.hint.term, status.Term)
+	}
+	previous := g.status
+	if status == previous {
+		return
+	}
+	g.status = status
+	g.cond.Broadcast()
+	if previous.AppliedIndex = status.AppliedIndex; previous != status {
+		h.enqueueLocked(job{runLocked: g.reportLeadershipLocked})
+	}
+}
+
+// reportLeadershipLocked runs on the worker, which orders it with the calls of ObserveApplied.
+func (g *Group) reportLeadershipLocked() {
+	status := g.status
+	leadership := Status{IsLeader: status.IsLeader, Term: status.Term, Leader: status.Leader}
+	if leadership != g.observed && g.observer != nil {
+		sched.RunUnlocked(&g.host.mutex, func() { g.observer.ObserveLeadership(status) })
+	}
+	g.observed = leadership
+	if r := g.replica; status.IsLeader && g.status.IsLeader && r.term == status.Term && r.servingTerm == 0 {
+		r.servingTerm = status.Term
+		g.host.logger.Debug("leading", "group", g.id, "term", status.Term)
+		g.cond.Broadcast()
+	}
+}

@@ -1,0 +1,293 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/sched"
+)
+
+const (
+	pingInterval = 250 * time.Millisecond
+	// retryInterval follows a failed call, and paces pings until the node is active.
+	retryInterval   = 50 * time.Millisecond
+	livenessTimeout = time.Second
+	callTimeout     = 700 * time.Millisecond
+	// minBytesPerSecond extends callTimeout for large requests.
+	minBytesPerSecond = 2 << 20
+	maxRequestBytes   = 4 << 20 // a request may exceed it by one message
+	// maxQueuedMessages bounds a peer's queue. Raft repeats what is dropped.
+	maxQueuedMessages = 1 << 15
+)
+
+type outgoingMessage struct {
+	replica *replica
+	message *raftpb.Message
+}
+
+// peer is another node. The fields after cond are guarded by Host.mutex.
+type peer struct {
+	node     string
+	nodeHash uint32
+	cond     sched.Cond
+
+	queue        []outgoingMessage
+	isPingDue    bool
+	snapshots    []outgoingMessage // the first is being sent
+	wasCalled    bool
+	response     *api.RaftResponse // the latest
+	respondedAt  time.Duration     // when the request of that response was sent
+	healthySince time.Duration     // the start of an unbroken series of responses from one member with a working disk
+	isFailing    bool
+}
+
+func (p *peer) enqueue(message outgoingMessage) {
+	if len(p.queue) < maxQueuedMessages {
+		p.queue = append(p.queue, message)
+		p.cond.Broadcast()
+	}
+}
+
+func (h *Host) pingPeersLocked() {
+	for _, p := range h.peers {
+		p.isPingDue = true
+		p.cond.Broadcast()
+	}
+}
+
+func (h *Host) findPeer(memberID uint64) *peer { return h.findPeerByHash(extractNodeHash(memberID)) }
+
+func (h *Host) findPeerByHash(nodeHash uint32) *peer {
+	for _, p := range h.peers {
+		if p.nodeHash == nodeHash {
+			return p
+		}
+	}
+	return nil
+}
+
+func (h *Host) findNodeName(memberID uint64) string {
+	if p := h.findPeer(memberID); p != nil {
+		return p.node
+	}
+	if memberID == h.identity.record.GetMemberId() {
+		return h.config.Node
+	}
+	return ""
+}
+
+func (h *Host) isLiveLocked(p *peer) bool {
+	return p.response != nil && h.scheduler.Now()-p.respondedAt < livenessTimeout
+}
+
+// findLiveMemberLocked returns the member ID under which a node of this cluster runs now, or 0.
+func (h *Host) findLiveMemberLocked(nodeHash uint32) uint64 {
+	if nodeHash == extractNodeHash(h.identity.record.GetMemberId()) {
+		return h.identity.getMemberID()
+	}
+	if p := h.findPeerByHash(nodeHash); p != nil && h.isLiveLocked(p) && p.response.GetClusterId() == h.identity.getClusterID() {
+		return p.response.GetMemberId()
+	}
+	return 0
+}
+
+func (h *Host) hasSameNodes(response *api.RaftResponse) bool {
+	return response.GetNodesDigest() == h.nodesDigest
+}
+
+// runSenderLocked keeps one call in flight, so messages arrive in order and batches grow with load.
+func (h *Host) runSenderLocked(p *peer) {
+	for !h.isClosed {
+		request := h.newRequestLocked()
+		request.Hints = h.collectHintsLocked(p)
+		messages := p.queue
+		p.queue, p.isPingDue = nil, false
+		sentAt := h.scheduler.Now()
+		var response *api.RaftResponse
+		var err error
+		sched.RunUnlocked(&h.mutex, func() { response, err = h.sendMessages(p, request, messages) })
+		if h.isClosed {
+			return
+		}
+		h.recordResponseLocked(p, sentAt, response, err)
+		if err == nil {
+			h.checkTestimonyLocked(p, request.GetStamp(), response)
+		}
+		h.advanceIdentityLocked()
+		if err != nil {
+			h.reportUnreachableLocked(messages)
+			sched.WaitUntil(h.scheduler, p.cond, retryInterval, func() bool { return h.isClosed })
+		}
+		interval := pingInterval
+		if h.identity.phase != phaseActive {
+			interval = retryInterval
+		}
+		sched.WaitUntil(h.scheduler, p.cond, interval, func() bool { return h.isClosed || p.isPingDue || len(p.queue) > 0 })
+	}
+}
+
+// newRequestLocked must follow the queueing of the request's messages, so that the stamp covers the
+// writes that they acknowledge.
+func (h *Host) newRequestLocked() *api.RaftRequest {
+	return &api.RaftRequest{
+		FormatVersion: formatVersion, Sender: h.config.Node, ClusterId: h.identity.getClusterID(),
+		Stamp: h.identity.newStamp(), IsVerified: h.identity.getMemberID() != 0,
+	}
+}
+
+func (h *Host) collectHintsLocked(p *peer) (hints []*api.RaftLeaderHint) {
+	for _, g := range h.groups {
+		if g.status.IsLeader && g.replica.findMember(p.nodeHash) == 0 {
+			hints = append(hints, &api.RaftLeaderHint{Group: uint32(g.id), Term: g.status.Term})
+		}
+	}
+	return hints
+}
+
+// sendMessages sends at least one request with the fields of header, and returns the last response.
+func (h *Host) sendMessages(p *peer, header *api.RaftRequest, messages []outgoingMessage) (*api.RaftResponse, error) {
+	for {
+		request := &api.RaftRequest{
+			FormatVersion: header.GetFormatVersion(), Sender: header.GetSender(), ClusterId: header.GetClusterId(),
+			Stamp: header.GetStamp(), IsVerified: header.GetIsVerified(), Hints: header.GetHints(),
+		}
+		byteCount := 0
+		for ; len(messages) > 0 && byteCount < maxRequestBytes; messages = messages[1:] {
+			encoded := encodeMessage(messages[0].message)
+			request.Messages = append(request.Messages, &api.RaftMessage{Group: uint32(messages[0].replica.group.id), Message: encoded})
+			byteCount += len(encoded)
+		}
+		response, err := h.callPeer(p, request, callTimeout+time.Duration(byteCount)*time.Second/minBytesPerSecond)
+		if err != nil || len(messages) == 0 {
+			return response, err
+		}
+	}
+}
+
+func (h *Host) callPeer(p *peer, request *api.RaftRequest, timeout time.Duration) (*api.RaftResponse, error) {
+	response, err := h.config.Transport.Call(p.node, request, timeout)
+	if err == nil && response.GetError() != "" {
+		return nil, errors.New(response.GetError())
+	}
+	return response, err
+}
+
+func (h *Host) recordResponseLocked(p *peer, sentAt time.Duration, response *api.RaftResponse, err error) {
+	p.wasCalled = true
+	if err != nil {
+		if !p.isFailing {
+			h.logger.Warn("hub node is unreachable", "node", p.node, "error", err)
+		}
+		p.isFailing = true
+		return
+	}
+	if p.isFailing {
+		h.logger.Info("hub node is reachable", "node", p.node)
+	}
+	if p.isFailing || !h.isLiveLocked(p) || p.response.GetMemberId() != response.GetMemberId() || response.GetIsDiskSlow() {
+		p.healthySince = h.scheduler.Now()
+	}
+	p.response, p.respondedAt, p.isFailing = response, sentAt, false
+}
+
+func (h *Host) reportUnreachableLocked(messages []outgoingMessage) {
+	for _, lost := range messages {
+		if !lost.replica.isStopped() && lost.message.GetType() == raftpb.MsgApp {
+			lost.replica.node.ReportUnreachable(lost.message.GetTo())
+		}
+	}
+}
+
+// Handle serves a request from another node's Transport. It blocks only for a snapshot chunk.
+func (h *Host) Handle(request *api.RaftRequest) *api.RaftResponse {
+	response, err := h.serveRequest(request)
+	if err != nil {
+		return &api.RaftResponse{Error: fmt.Sprintf("hub node %s: %v", h.config.Node, err)}
+	}
+	return response
+}
+
+func (h *Host) serveRequest(request *api.RaftRequest) (*api.RaftResponse, error) {
+	if request.GetFormatVersion() != formatVersion {
+		return nil, fmt.Errorf("request has format version %d, expected %d", request.GetFormatVersion(), formatVersion)
+	}
+	messages := make([]*raftpb.Message, len(request.GetMessages()))
+	for index, encoded := range request.GetMessages() {
+		message, err := h.decodeMessage(encoded.GetGroup(), encoded.GetMessage())
+		if err != nil {
+			return nil, err
+		}
+		if !peerMessageTypes[message.GetType()] {
+			return nil, fmt.Errorf("unexpected message type %s", message.GetType())
+		}
+		messages[index] = message
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	id := &h.identity
+	switch clusterID := request.GetClusterId(); {
+	case h.isClosed:
+		return nil, errors.New("shutting down")
+	case clusterID != 0 && id.getClusterID() != 0 && clusterID != id.getClusterID():
+		return nil, fmt.Errorf("node %q belongs to cluster %x, not %x", request.GetSender(), clusterID, id.getClusterID())
+	}
+	isAccepted := request.GetIsVerified() && id.witness(request.GetStamp()) && id.phase == phaseActive && !h.isBackloggedLocked()
+	if isAccepted {
+		h.receiveHintsLocked(request)
+		for index, message := range messages {
+			if r := h.groups[request.GetMessages()[index].GetGroup()].replica; isAddressedTo(r, request, message) {
+				r.stepLocked(message)
+			}
+		}
+	}
+	if request.GetChunk() != nil {
+		if !isAccepted {
+			return nil, errors.New("not ready for a snapshot")
+		}
+		return &api.RaftResponse{}, h.receiveChunkLocked(request)
+	}
+	response := &api.RaftResponse{
+		MemberId: id.getMemberID(), ClusterId: id.getClusterID(), Witnessed: id.witnessed[request.GetStamp().GetMemberId()],
+		NodesDigest: h.nodesDigest, IsDiskSlow: h.isSyncSlowerLocked(diskSlowTimeout),
+	}
+	if request.GetClusterId() == 0 && id.phase == phaseActive {
+		response.Genesis = id.record.GetGenesis()
+	}
+	return response, nil
+}
+
+var peerMessageTypes = map[raftpb.MessageType]bool{
+	raftpb.MsgApp: true, raftpb.MsgAppResp: true, raftpb.MsgHeartbeat: true, raftpb.MsgHeartbeatResp: true,
+	raftpb.MsgVote: true, raftpb.MsgVoteResp: true, raftpb.MsgPreVote: true, raftpb.MsgPreVoteResp: true,
+	raftpb.MsgTimeoutNow: true,
+}
+
+func isAddressedTo(r *replica, request *api.RaftRequest, message *raftpb.Message) bool {
+	return message.GetTo() == r.memberID && message.GetFrom() == request.GetStamp().GetMemberId()
+}
+
+func (h *Host) decodeMessage(group uint32, encoded []byte) (*raftpb.Message, error) {
+	if int(group) >= len(h.groups) {
+		return nil, fmt.Errorf("group %d does not exist; the group count is %d", group, len(h.groups))
+	}
+	message := &raftpb.Message{}
+	if err := proto.Unmarshal(encoded, message); err != nil {
+		return nil, fmt.Errorf("decode message for group %d: %w", group, err)
+	}
+	return message, nil
+}
+
+func (h *Host) receiveHintsLocked(request *api.RaftRequest) {
+	for _, hint := range request.GetHints() {
+		if int(hint.GetGroup()) < len(h.groups) && hint.GetTerm() >= h.groups[hint.GetGroup()].hint.term {
+			g := h.groups[hint.GetGroup()]
+			g.hint = leaderHint{node: request.GetSender(), term: hint.GetTerm(), received: h.scheduler.Now()}
+			g.publishStatusLocked()
+		}
+	}
+}

@@ -1,0 +1,277 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"leasefs/internal/kv"
+)
+
+const (
+	heartbeatTicks = 2
+	// leaderLeaseTicks is how long followers ignore candidates after a heartbeat, and how long a leader
+	// continues without a quorum.
+	leaderLeaseTicks = 10
+	// Replicas campaign campaignStaggerTicks apart, so that votes seldom split.
+	campaignStaggerTicks = 2
+	maxCampaignBackoff   = 4
+
+	requestIDBytes      = 8
+	maxAppendBytes      = 1 << 20
+	maxInflightBytes    = 16 << 20
+	maxInflightMessages = 1024
+	maxUncommittedBytes = 2 * MaxCommandBytes
+)
+
+// replica drives one RawNode. All fields are guarded by Host.mutex.
+type replica struct {
+	group    *Group
+	host     *Host
+	memberID uint64
+	node     *raft.RawNode
+	log      *memoryLog
+
+	// The latest values that Raft has produced. The disk and the applied state follow.
+	state      raft.StateType
+	leaderID   uint64
+	term, vote uint64
+	confState  *raftpb.ConfState
+	slot       uint64
+
+	servingTerm    uint64 // nonzero while this leader accepts requests
+	lastRequestID  uint64
+	proposals      map[uint64]*request
+	nextRound      *request   // collects callers while sentRound is in flight
+	sentRound      *request   // awaits a quorum
+	awaitingApply  []*request // confirmed rounds, by index
+	silentTicks    int        // since the last sign of a leader, or the last campaign
+	campaignJitter int
+	campaignCount  int // consecutive elections without a leader
+
+	checkpoint checkpoint
+	placement  placementState
+	incoming   *incomingSnapshot
+}
+
+func (g *Group) startReplicaLocked(state storedState) {
+	h := g.host
+	r := &replica{
+		group: g, host: h, memberID: h.identity.record.GetMemberId(), log: newMemoryLog(state),
+		term: state.hardState.GetTerm(), vote: state.hardState.GetVote(), confState: state.applied.GetConfState(),
+		slot: state.slot, proposals: map[uint64]*request{}, checkpoint: checkpoint{index: state.applied.GetIndex()},
+	}
+	r.checkpoint.count(state.entries)
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: r.memberID, ElectionTick: leaderLeaseTicks, HeartbeatTick: heartbeatTicks,
+		Storage: r.log, Applied: state.applied.GetIndex(), AsyncStorageWrites: true,
+		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: maxAppendBytes, MaxUncommittedEntriesSize: maxUncommittedBytes,
+		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(h.logger.With("group", g.id).Handler(), slog.LevelDebug)},
+	})
+	mustSucceed(err)
+	r.node, g.replica = node, r
+	if g.nodes[0] == h.config.Node {
+		r.campaign()
+	}
+	r.processReadyLocked()
+}
+
+func (r *replica) isStopped() bool { return r.group.replica != r }
+
+func (r *replica) newRequest() *request {
+	r.lastRequestID++
+	return &request{id: r.lastRequestID}
+}
+
+// tickLocked keeps the election timer outside Raft, whose own timer cannot be seeded.
+func (r *replica) tickLocked() {
+	if r.state == raft.StateLeader {
+		r.node.Tick()
+		r.processReadyLocked()
+		r.reconcilePlacementLocked()
+	} else {
+		r.node.TickQuiesced() //nolint:staticcheck // the only way to age the leader's lease without campaigning
+		if r.silentTicks++; r.silentTicks >= r.computeElectionTicks() {
+			r.campaign()
+		}
+	}
+	r.expireIncomingLocked()
+	r.processReadyLocked()
+}
+
+func (r *replica) computeElectionTicks() int {
+	if r.state == raft.StatePreCandidate { // a pre-vote disturbs nobody
+		return heartbeatTicks + 1 + r.campaignJitter
+	}
+	rank := 0
+	for _, node := range r.group.nodes {
+		if node == r.host.config.Node {
+			break
+		}
+		if hashNode(node) != extractNodeHash(r.leaderID) {
+			rank++
+		}
+	}
+	// The backoff lets an election finish on disks whose fsync takes longer than the timeout.
+	return (leaderLeaseTicks+1)*max(1, min(r.campaignCount, maxCampaignBackoff)) + rank*campaignStaggerTicks + r.campaignJitter
+}
+
+func (r *replica) campaign() {
+	r.silentTicks, r.campaignJitter = 0, int(r.host.scheduler.Uint64()%campaignStaggerTicks)
+	if slices.Contains(r.confState.GetVoters(), r.memberID) {
+		mustSucceed(r.node.Campaign())
+	} else {
+		mustSucceed(r.node.ForgetLeader())
+	}
+}
+
+// stepLocked delivers a message from a peer.
+func (r *replica) stepLocked(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		// Raft would panic. Only an old disk explains it, and the sender's next response proves that.
+		if _, lastIndex := r.log.getBounds(); message.GetCommit() > lastIndex {
+			return
+		}
+		fallthrough
+	case raftpb.MsgApp, raftpb.MsgSnap:
+		if message.GetTerm() >= r.term {
+			r.silentTicks = 0
+		}
+	}
+	_ = r.node.Step(message) // fails only for a sender that is no longer a member
+	r.processReadyLocked()
+}
+
+// processReadyLocked hands all of Raft's output to the worker and the senders.
+func (r *replica) processReadyLocked() {
+	for r.startRound(); r.node.HasReady(); r.startRound() {
+		ready := r.node.Ready()
+		isVoteChanged := r.trackStateLocked(ready)
+		for _, message := range ready.Messages {
+			switch message.GetTo() {
+			case raft.LocalAppendThread:
+				r.appendLocked(message, isVoteChanged)
+			case raft.LocalApplyThread:
+				r.scheduleApplyLocked(message)
+			default:
+				r.sendLocked(message)
+			}
+		}
+		for _, readState := range ready.ReadStates {
+			if r.sentRound != nil && r.sentRound.id == binary.BigEndian.Uint64(readState.RequestCtx) {
+				r.sentRound.index = readState.Index
+				r.awaitingApply, r.sentRound = append(r.awaitingApply, r.sentRound), nil
+			}
+		}
+	}
+	for len(r.awaitingApply) > 0 && r.awaitingApply[0].index <= r.log.applied.GetIndex() {
+		r.awaitingApply[0].isDone, r.awaitingApply = true, r.awaitingApply[1:]
+		r.group.cond.Broadcast()
+	}
+	r.group.publishStatusLocked()
+}
+
+func (r *replica) startRound() {
+	if r.nextRound != nil && r.sentRound == nil {
+		r.sentRound, r.nextRound = r.nextRound, nil
+		r.node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.sentRound.id))
+	}
+}
+
+// trackStateLocked reports whether the term or the vote changed.
+func (r *replica) trackStateLocked(ready raft.Ready) (isVoteChanged bool) {
+	if !raft.IsEmptyHardState(ready.HardState) {
+		isVoteChanged = ready.GetTerm() != r.term || ready.GetVote() != r.vote
+		r.term, r.vote = ready.GetTerm(), ready.GetVote()
+	}
+	if isVoteChanged {
+		r.silentTicks = 0
+		r.campaignCount++
+	}
+	if ready.SoftState != nil {
+		r.state, r.leaderID = ready.RaftState, ready.Lead
+		r.group.cond.Broadcast()
+	}
+	if r.leaderID != raft.None {
+		r.campaignCount = 0
+	}
+	if r.servingTerm != 0 && (r.state != raft.StateLeader || r.term != r.servingTerm) {
+		r.failRequestsLocked()
+	}
+	return isVoteChanged
+}
+
+func (r *replica) failRequestsLocked() {
+	for _, proposal := range r.proposals {
+		proposal.isDone, proposal.err = true, ErrUnknown
+	}
+	for _, round := range append(r.awaitingApply, r.sentRound, r.nextRound) {
+		if round != nil {
+			round.isDone, round.err = true, ErrNotLeader
+		}
+	}
+	clear(r.proposals)
+	r.servingTerm, r.awaitingApply, r.sentRound, r.nextRound, r.placement = 0, nil, nil, nil, placementState{}
+	r.group.cond.Broadcast()
+}
+
+// appendLocked handles a MsgStorageAppend. Its responses, which include all votes and acknowledgements,
+// wait for the disk.
+func (r *replica) appendLocked(message *raftpb.Message, isVoteChanged bool) {
+	keys := r.group.keys
+	var writes []kv.Write
+	snapshot, entries, responses := message.GetSnapshot(), message.GetEntries(), message.GetResponses()
+	if snapshot != nil {
+		writes = r.installSnapshotLocked(snapshot)
+	}
+	if len(entries) > 0 {
+		if _, lastIndex := r.log.getBounds(); entries[0].GetIndex() <= lastIndex {
+			writes = append(writes, kv.Write{Key: keys.formatLogKey(entries[0].GetIndex()), End: keys.formatLogKey(lastIndex + 1), Delete: true})
+		}
+		mustSucceed(r.log.Append(entries))
+		for _, entry := range entries {
+			writes = append(writes, newWrite(keys.formatLogKey(entry.GetIndex()), entry))
+		}
+	}
+	if message.Term != nil {
+		writes = append(writes, newWrite(keys.hardState, &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}))
+	}
+	r.host.enqueueLocked(job{writes: writes, mustSync: snapshot != nil || len(entries) > 0 || isVoteChanged, onDurableLocked: func() {
+		if snapshot != nil && snapshot.GetMetadata().GetIndex() > r.log.applied.GetIndex() {
+			r.log.applied = snapshot.GetMetadata()
+		}
+		r.deliverLocked(responses)
+	}})
+}
+
+// deliverLocked releases the responses of a finished storage message.
+func (r *replica) deliverLocked(responses []*raftpb.Message) {
+	if r.isStopped() {
+		return
+	}
+	for _, response := range responses {
+		if response.GetTo() == r.memberID {
+			_ = r.node.Step(response) // fails only if this replica is no longer a member
+		} else {
+			r.sendLocked(response)
+		}
+	}
+	r.processReadyLocked()
+}
+
+func (r *replica) sendLocked(message *raftpb.Message) {
+	p := r.host.findPeer(message.GetTo())
+	switch {
+	case p == nil: // a node that has left the configuration
+	case message.GetType() == raftpb.MsgSnap:
+		r.host.queueSnapshotLocked(p, outgoingMessage{r, message})
+	default:
+		p.enqueue(outgoingMessage{r, message})
+	}
+}

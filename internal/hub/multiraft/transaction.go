@@ -1,0 +1,110 @@
+package multiraft
+
+import (
+	"github.com/google/btree"
+
+	"leasefs/internal/kv"
+)
+
+// prefixReader exposes the keys under prefix without it.
+type prefixReader struct {
+	source kv.Reader
+	prefix string
+}
+
+func (r prefixReader) Get(key string) ([]byte, bool) { return r.source.Get(r.prefix + key) }
+
+func (r prefixReader) Scan(start, end string, visit func(key string, value []byte) bool) {
+	fullEnd := r.prefix + end
+	if end == "" {
+		fullEnd = kv.ComputePrefixEnd(r.prefix)
+	}
+	r.source.Scan(r.prefix+start, fullEnd, func(key string, value []byte) bool { return visit(key[len(r.prefix):], value) })
+}
+
+type stateSnapshot struct {
+	prefixReader
+	snapshot kv.Snapshot
+}
+
+func (s stateSnapshot) Close() { s.snapshot.Close() }
+
+// transaction implements Transaction with an overlay of point writes.
+type transaction struct {
+	base        prefixReader
+	overlay     *btree.BTreeG[kv.Write]
+	index, term uint64
+}
+
+func newTransaction(base prefixReader) *transaction {
+	return &transaction{base: base, overlay: btree.NewG(8, func(a, b kv.Write) bool { return a.Key < b.Key })}
+}
+
+func (t *transaction) Index() uint64 { return t.index }
+
+func (t *transaction) Term() uint64 { return t.term }
+
+func (t *transaction) Set(key string, value []byte) {
+	t.overlay.ReplaceOrInsert(kv.Write{Key: key, Value: value})
+}
+
+func (t *transaction) Delete(key string) { t.overlay.ReplaceOrInsert(kv.Write{Key: key, Delete: true}) }
+
+func (t *transaction) DeleteRange(start, end string) {
+	t.Scan(start, end, func(key string, _ []byte) bool {
+		t.Delete(key)
+		return true
+	})
+}
+
+func (t *transaction) Get(key string) ([]byte, bool) {
+	if write, found := t.overlay.Get(kv.Write{Key: key}); found {
+		return write.Value, !write.Delete
+	}
+	return t.base.Get(key)
+}
+
+// Scan reads the state at its start, so visit may write.
+func (t *transaction) Scan(start, end string, visit func(key string, value []byte) bool) {
+	var pending []kv.Write
+	t.overlay.AscendGreaterOrEqual(kv.Write{Key: start}, func(write kv.Write) bool {
+		if end != "" && write.Key >= end {
+			return false
+		}
+		pending = append(pending, write)
+		return true
+	})
+	isRunning := true
+	visitPending := func() {
+		isRunning = pending[0].Delete || visit(pending[0].Key, pending[0].Value)
+		pending = pending[1:]
+	}
+	t.base.Scan(start, end, func(key string, value []byte) bool {
+		for isRunning && len(pending) > 0 && pending[0].Key < key {
+			visitPending()
+		}
+		switch {
+		case !isRunning:
+		case len(pending) > 0 && pending[0].Key == key:
+			visitPending()
+		default:
+			isRunning = visit(key, value)
+		}
+		return isRunning
+	})
+	for isRunning && len(pending) > 0 {
+		visitPending()
+	}
+}
+
+// takeWrites returns the writes under their full keys and empties the overlay.
+func (t *transaction) takeWrites() []kv.Write {
+	writes := make([]kv.Write, 0, t.overlay.Len()+1)
+	t.overlay.Ascend(func(write kv.Write) bool {
+		write.Key = t.base.prefix + write.Key
+		writes = append(writes, write)
+		return true
+	})
+	t.overlay.Clear(true)
+	return writes
+}
