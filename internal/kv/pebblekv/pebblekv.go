@@ -26,6 +26,10 @@ const (
 	formatVersion = "1"
 	keyPrefix     = "k"
 
+	// Table blocks are verified when they are read. The process that finds a bad one leaves this file
+	// and exits, so that the next Open reports ErrCorrupt and its caller can replace the database.
+	corruptionMarkerName = "CORRUPT"
+
 	cacheBytes    = 64 << 20
 	memTableBytes = 16 << 20
 )
@@ -72,14 +76,19 @@ func Open(directory string, logger *slog.Logger) (*Store, error) {
 }
 
 func openDatabase(fileSystem vfs.FS, directory string, logger failStopLogger) (*Store, error) {
+	markerPath := filepath.Join(directory, corruptionMarkerName)
+	if description, err := os.ReadFile(markerPath); err == nil {
+		return nil, fmt.Errorf("%w: %s", ErrCorrupt, description)
+	}
 	options := &pebble.Options{
 		FS:                 fileSystem,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          cacheBytes,
 		MemTableSize:       memTableBytes,
 		Logger:             logger,
-		// Corruption reaches the caller as the error of a read, or of Open.
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { logger.Errorf("%s", info) }},
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			logger.Fatalf("%v", errors.Join(info.Details, os.WriteFile(markerPath, []byte(info.String()), 0o600)))
+		}},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// The default scheduler polls every 100 ms, which is most of an idle node's CPU time. The poll only
