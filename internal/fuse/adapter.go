@@ -3,23 +3,12 @@ package fuse
 import (
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 
 	"leasefs/internal/filesystem"
 	"leasefs/internal/fuse/overlay"
 	"leasefs/internal/namespace"
-)
-
-// A blocked request stalls the whole connection of an SMB client, so Samba's waits for a hand-off are short.
-const (
-	// sambaOpenWait covers an ordinary lease move. Samba retries a pending open every second.
-	sambaOpenWait = 600 * time.Millisecond
-	// sambaRetryWait applies to those retries.
-	sambaRetryWait = 10 * time.Millisecond
-	// sambaChangeWait applies to renames, deletions and attribute changes, which Samba does not retry.
-	sambaChangeWait = 2 * time.Second
 )
 
 const statfsBlockBytes = 4096
@@ -35,9 +24,12 @@ type adapter struct {
 	connection   *gofuse.Server
 	isUnmounting atomic.Bool
 
-	files        table[*openFile]
-	directories  table[*openDirectory]
-	pendingOpens *pendingOpens
+	files       table[*openFile]
+	directories table[*openDirectory]
+
+	pendingOpens     *pendingOpens
+	sambaUIDs        threadValues // the last UID other than root
+	sambaNameLengths threadValues // the bytes in the last name that was not found
 }
 
 func newAdapter(config Config) *adapter {
@@ -83,6 +75,9 @@ func (a *adapter) parseRequest(cancel <-chan struct{}, header *gofuse.InHeader) 
 	}
 	if parsed.isSamba {
 		parsed.caller.MaxWait = sambaChangeWait
+		if header.Uid != 0 {
+			a.sambaUIDs.set(threadID, header.Uid)
+		}
 	}
 	return parsed
 }

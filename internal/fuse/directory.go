@@ -16,7 +16,10 @@ type openDirectory struct {
 	entries []filesystem.DirectoryEntry
 }
 
-func (a *adapter) OpenDir(_ <-chan struct{}, _ *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {
+func (a *adapter) OpenDir(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {
+	if a.isUnanswerableNameQuery(in) {
+		return gofuse.ENOTSUP
+	}
 	out.Fh = a.directories.add(new(openDirectory))
 	return gofuse.OK
 }

@@ -25,7 +25,10 @@ func (a *adapter) Lookup(cancel <-chan struct{}, header *gofuse.InHeader, name s
 	attributes, err := a.fileSystem.Lookup(origin.caller, origin.node, name)
 	if err == nil && attributes.Inode.GetName() != name && (origin.isSamba || isRespelling(origin.threadID, name)) {
 		a.fileSystem.Forget(attributes.Node, 1)
-		return gofuse.ENOENT
+		err = filesystem.ErrNotFound
+	}
+	if err != nil && origin.isSamba {
+		a.sambaNameLengths.set(origin.threadID, uint32(len(name)))
 	}
 	return a.replyWithEntry(origin, attributes, err, out)
 }

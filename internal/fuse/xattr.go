@@ -143,7 +143,7 @@ func (a *adapter) SetXAttr(cancel <-chan struct{}, in *gofuse.SetXAttrIn, name s
 	} else if in.Flags&unix.XATTR_REPLACE != 0 {
 		mode = filesystem.XattrReplace
 	}
-	origin := a.parseRequest(cancel, &in.InHeader)
+	origin := a.parseChangeRequest(cancel, &in.InHeader)
 	// The request's buffer is reused after the reply.
 	err := a.fileSystem.SetXattr(origin.caller, origin.node, name, append([]byte(nil), value...), mode)
 	if errors.Is(err, filesystem.ErrTooLarge) {
@@ -156,6 +156,6 @@ func (a *adapter) RemoveXAttr(cancel <-chan struct{}, header *gofuse.InHeader, n
 	if status := checkXattrWritable(name); !status.Ok() {
 		return status
 	}
-	origin := a.parseRequest(cancel, header)
+	origin := a.parseChangeRequest(cancel, header)
 	return a.convertError(origin, a.fileSystem.RemoveXattr(origin.caller, origin.node, name))
 }

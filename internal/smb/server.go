@@ -1,55 +1,180 @@
-// Package smb runs stock Samba on a mount.
+// Package smb configures, runs and supervises stock Samba on a mount. It needs root.
+//
+// Samba runs in namespaces of its own, so it changes no account or configuration of the host.
+//
+// Invariant: no Samba process outlives Stop or this process, however that ends.
 package smb
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
-	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
-	"leasefs/internal/filesystem"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sys/unix"
 )
 
-// User is a local account. It needs no Unix account, and must have the same UID in every office.
-type User struct {
-	Name     string
-	UID      uint32
-	Password string
+const (
+	restartDelay    = time.Second
+	userNameTimeout = time.Second
+	maxCachedNames  = 10_000
+)
+
+// Server supervises Samba. It can be started again after Stop.
+type Server struct {
+	config      Config
+	current     atomic.Pointer[instance] // nil while stopped
+	domainNames *lru.Cache[uint32, string]
+
+	mutex          sync.Mutex // serializes Start and Stop
+	stopSupervisor func()     // nil while stopped
 }
 
-// Domain is the Active Directory domain that the filer has joined.
-type Domain struct {
-	Realm, Workgroup string
+// New validates config, checks that Samba is installed and prepares the state directory.
+func New(config Config) (*Server, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	if os.Geteuid() != 0 {
+		return nil, fmt.Errorf("serving SMB needs root, and the effective UID is %d", os.Geteuid())
+	}
+	for _, program := range append(listDaemons(&config), "net") {
+		if _, err := exec.LookPath(program); err != nil {
+			return nil, fmt.Errorf("serving SMB needs the packages samba and samba-vfs-modules, and for a domain winbind and libnss-winbind: %w", err)
+		}
+	}
+	for _, path := range []*string{&config.StateDirectory, &config.MountPoint} {
+		var err error
+		if *path, err = filepath.Abs(*path); err != nil {
+			return nil, err
+		}
+	}
+	if err := os.MkdirAll(config.StateDirectory, 0o755); err != nil {
+		return nil, fmt.Errorf("create Samba's state directory: %w", err)
+	}
+	for name, mode := range map[string]os.FileMode{"state": 0o755, "cache": 0o755, "log": 0o700, "private": 0o700} {
+		if err := os.MkdirAll(filepath.Join(config.StateDirectory, name), mode); err != nil {
+			return nil, fmt.Errorf("create Samba's state directory: %w", err)
+		}
+	}
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	domainNames, err := lru.New[uint32, string](maxCachedNames)
+	return &Server{config: config, domainNames: domainNames}, err
 }
 
-// Config describes the export of one mount.
-type Config struct {
-	StateDirectory string
-	MountPoint     string
-	ShareName      string
-	Address        netip.AddrPort
-	Users          []User
-	Domain         *Domain
-	Logger         *slog.Logger
+// Start exports what is mounted at the mount point now, and returns once Samba answers.
+// Until Stop, Samba is restarted whenever one of its daemons ends.
+func (s *Server) Start() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.stopSupervisor != nil {
+		return errors.New("start Samba: it is already running")
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	if err := s.startInstance(ctx); err != nil {
+		cancel()
+		return fmt.Errorf("start Samba: %w", err)
+	}
+	var supervisor sync.WaitGroup
+	supervisor.Go(func() { s.supervise(ctx) })
+	s.stopSupervisor = func() {
+		cancel()
+		supervisor.Wait()
+	}
+	return nil
 }
 
-// Server supervises Samba.
-type Server struct{}
+// Stop kills Samba, which resets its connections. Call it before unmounting. It is idempotent.
+func (s *Server) Stop() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.stopSupervisor != nil {
+		s.stopSupervisor()
+		s.stopSupervisor = nil
+	}
+}
 
-// New validates config and prepares the state directory.
-func New(Config) (*Server, error) { return nil, errors.ErrUnsupported }
+func (s *Server) startInstance(ctx context.Context) error {
+	started, err := newInstance(&s.config)
+	if err != nil {
+		return err
+	}
+	s.current.Store(started) // OwnsThread must be right from the first connection
+	if err := started.startDaemons(ctx); err != nil {
+		s.stopInstance()
+		return err
+	}
+	return nil
+}
 
-// Start returns once Samba answers.
-func (*Server) Start() error { return errors.ErrUnsupported }
+func (s *Server) stopInstance() {
+	s.current.Load().stop()
+	s.current.Store(nil)
+}
 
-// Stop ends Samba.
-func (*Server) Stop() {}
+func (s *Server) supervise(ctx context.Context) {
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			s.stopInstance()
+			return
+		case err = <-s.current.Load().exits:
+			s.stopInstance()
+		}
+		for ; err != nil; err = s.startInstance(ctx) {
+			s.config.Logger.Error("restarting Samba", "error", err, "delay", restartDelay)
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(restartDelay):
+			}
+		}
+	}
+}
 
-// OwnsThread reports whether a thread belongs to Samba.
-func (*Server) OwnsThread(uint32) bool { return false }
+// OwnsThread reports whether a thread belongs to smbd or one of its connections.
+func (s *Server) OwnsThread(threadID uint32) bool {
+	current := s.current.Load()
+	if current == nil || threadID == 0 {
+		return false
+	}
+	sessionID, err := unix.Getsid(int(threadID))
+	return err == nil && int64(sessionID) == current.sessionID.Load()
+}
 
-// NotifyChange tells SMB clients of a change.
-func (*Server) NotifyChange(filesystem.RemoteChange) {}
-
-// CheckHealth negotiates SMB with address.
-func CheckHealth(context.Context, netip.AddrPort) error { return errors.ErrUnsupported }
+// FindUserName returns the name of a local or domain user, or "" if uid is neither.
+// The first call for a domain user waits for winbind, which has the name from the user's logon.
+func (s *Server) FindUserName(uid uint32) string {
+	for _, user := range s.config.Users {
+		if user.UID == uid {
+			return user.Name
+		}
+	}
+	current := s.current.Load()
+	name, isCached := s.domainNames.Get(uid)
+	if isCached || current == nil || s.config.Domain == nil || uid < firstDomainID {
+		return name
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), userNameTimeout)
+	defer cancel()
+	account, err := current.sandbox.runCommand(exec.CommandContext(ctx, "wbinfo", "--uid-info", strconv.FormatUint(uint64(uid), 10)))
+	if err != nil {
+		s.config.Logger.Warn("domain user has no name", "uid", uid, "error", err)
+	}
+	name, _, _ = strings.Cut(string(account), ":")
+	name = name[strings.LastIndexByte(name, '\\')+1:]
+	s.domainNames.Add(uid, name)
+	return name
+}

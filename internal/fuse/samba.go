@@ -1,0 +1,97 @@
+package fuse
+
+import (
+	"cmp"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	gofuse "github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sys/unix"
+
+	"leasefs/internal/filesystem"
+)
+
+// A blocked request stalls the whole connection of an SMB client, so Samba's waits for a hand-off are short.
+const (
+	// sambaOpenWait covers an ordinary lease move. Samba retries a pending open every second.
+	sambaOpenWait = 600 * time.Millisecond
+	// sambaRetryWait applies to those retries.
+	sambaRetryWait = 10 * time.Millisecond
+	// sambaChangeWait applies to renames, deletions and attribute changes, which Samba does not retry.
+	sambaChangeWait = 2 * time.Second
+)
+
+const (
+	maxPendingOpens = 4096
+	// retryInterval is above the second that Samba waits between retries.
+	retryInterval = 3 * time.Second
+)
+
+// openTarget is a node, or a name in a directory node.
+type openTarget struct {
+	node filesystem.NodeID
+	name string
+}
+
+// pendingOpens recognizes Samba's retries of an open that waits for a hand-off.
+type pendingOpens struct {
+	lastAttempts *lru.Cache[openTarget, time.Time]
+}
+
+func newPendingOpens() *pendingOpens {
+	lastAttempts, _ := lru.New[openTarget, time.Time](maxPendingOpens) // fails only for a size below 1
+	return &pendingOpens{lastAttempts: lastAttempts}
+}
+
+// limitWait sets how long a request from Samba may block.
+func (p *pendingOpens) limitWait(origin *request, name string) {
+	if !origin.isSamba {
+		return
+	}
+	origin.caller.MaxWait = sambaOpenWait
+	if lastAttempt, _ := p.lastAttempts.Peek(openTarget{origin.node, name}); time.Since(lastAttempt) < retryInterval {
+		origin.caller.MaxWait = sambaRetryWait
+	}
+}
+
+func (p *pendingOpens) recordResult(origin request, name string, err error) {
+	if errors.Is(err, filesystem.ErrPending) {
+		p.lastAttempts.Add(openTarget{origin.node, name}, time.Now())
+	} else if origin.isSamba {
+		p.lastAttempts.Remove(openTarget{origin.node, name})
+	}
+}
+
+// threadValues remembers one number for each recently active thread. A forgotten number reads as 0.
+type threadValues [4096]atomic.Uint64
+
+func (t *threadValues) set(threadID, value uint32) {
+	t[threadID%uint32(len(t))].Store(uint64(threadID)<<32 | uint64(value))
+}
+
+func (t *threadValues) get(threadID uint32) uint32 {
+	if slot := t[threadID%uint32(len(t))].Load(); uint32(slot>>32) == threadID {
+		return uint32(slot)
+	}
+	return 0
+}
+
+// parseChangeRequest attributes a change that Samba makes as root, such as storing an ACL, to the user
+// whom the thread served last. The change then belongs to that user's edit session and history.
+func (a *adapter) parseChangeRequest(cancel <-chan struct{}, header *gofuse.InHeader) request {
+	origin := a.parseRequest(cancel, header)
+	if origin.isSamba {
+		origin.caller.UID = cmp.Or(origin.caller.UID, a.sambaUIDs.get(origin.threadID))
+	}
+	return origin
+}
+
+// isUnanswerableNameQuery reports whether in opens a directory to ask for the spelling of a name that,
+// with realNamePrefix, exceeds the kernel's limit for an attribute name. Samba would fail the client's
+// request. If this open is unsupported, it scans the directory instead. Its other opens have O_DIRECTORY.
+func (a *adapter) isUnanswerableNameQuery(in *gofuse.OpenIn) bool {
+	const maxXattrNameBytes = 255
+	return in.Flags&unix.O_DIRECTORY == 0 && len(realNamePrefix)+int(a.sambaNameLengths.get(in.Pid)) > maxXattrNameBytes
+}

@@ -1,0 +1,156 @@
+package smb
+
+import (
+	"bytes"
+	_ "embed" // smb.conf.tmpl
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"regexp"
+	"strings"
+	"text/template"
+	"unicode/utf16"
+
+	"golang.org/x/crypto/md4" //nolint:staticcheck // NTLM defines the password hash as MD4
+)
+
+const (
+	// localDomainSID prefixes the SID of every local user, whose RID follows from the UID. It is the same
+	// on all filers so that a stored ACL means the same everywhere, and is part of the stored format.
+	localDomainSID = "S-1-5-21-1818583411-1701213043-1"
+	// UserGID is the primary group of all local users.
+	UserGID = 61000
+
+	minUID = 1000
+	// firstDomainID plus a RID is the ID of a domain user or group, and is part of the stored format.
+	firstDomainID = 1_000_000
+	// firstBuiltinID starts the IDs that winbind allocates to BUILTIN groups.
+	firstBuiltinID = 990_000
+)
+
+// User is a local account. It needs no Unix account, and must have the same UID in every office.
+type User struct {
+	Name     string
+	UID      uint32
+	Password string
+}
+
+// Domain is an Active Directory domain.
+type Domain struct {
+	Realm, Workgroup string
+	// MachineName is this filer's computer account. Empty selects the host name.
+	MachineName string
+	// JoinUser and JoinPassword create that account at the first start.
+	JoinUser, JoinPassword string
+}
+
+// Config describes the export of one mount.
+type Config struct {
+	StateDirectory string
+	MountPoint     string
+	ShareName      string
+	Address        netip.AddrPort
+	Users          []User
+	Domain         *Domain      // nil for local users only
+	Logger         *slog.Logger // nil selects the default
+}
+
+// namePattern admits nothing that is syntax in smb.conf, passwd, smbpasswd or a command line.
+var namePattern = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.-]{0,63}$`)
+
+func validateName(role, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("SMB %s %q must be 1 to 64 letters, digits, '_', '.' or '-', and not start with '.' or '-'", role, name)
+	}
+	return nil
+}
+
+func (c *Config) validate() error {
+	problems := []error{validateName("share name", c.ShareName)}
+	switch strings.ToLower(c.ShareName) {
+	case "global", "globals", "homes", "printers":
+		problems = append(problems, fmt.Errorf("SMB share name %q is reserved by Samba", c.ShareName))
+	}
+	if !c.Address.IsValid() || c.Address.Port() == 0 || c.Address.Addr().Zone() != "" {
+		problems = append(problems, fmt.Errorf("SMB address %q needs an IP address and a port", c.Address))
+	}
+	if c.StateDirectory == "" || c.MountPoint == "" {
+		problems = append(problems, errors.New("SMB needs a state directory and a mount point"))
+	}
+	if len(c.Users) == 0 && c.Domain == nil {
+		problems = append(problems, errors.New("SMB needs a local user or a domain, because there is no guest access"))
+	}
+	takenNames, takenUIDs := map[string]bool{"root": true, "nobody": true}, map[uint32]bool{65534: true, 65535: true}
+	for _, user := range c.Users {
+		problems = append(problems, validateName("user name", user.Name))
+		switch name := strings.ToLower(user.Name); {
+		case user.UID < minUID || user.UID >= firstBuiltinID:
+			problems = append(problems, fmt.Errorf("SMB user %q has UID %d, outside %d to %d", user.Name, user.UID, minUID, firstBuiltinID-1))
+		case takenNames[name] || takenUIDs[user.UID]:
+			problems = append(problems, fmt.Errorf("SMB user %q with UID %d has a reserved or repeated name or UID", user.Name, user.UID))
+		case user.Password == "":
+			problems = append(problems, fmt.Errorf("SMB user %q has an empty password", user.Name))
+		default:
+			takenNames[name], takenUIDs[user.UID] = true, true
+		}
+	}
+	if domain := c.Domain; domain != nil {
+		problems = append(problems, validateName("realm", domain.Realm), validateName("workgroup", domain.Workgroup))
+		for role, name := range map[string]string{"machine name": domain.MachineName, "join user": domain.JoinUser} {
+			if name != "" {
+				problems = append(problems, validateName(role, name))
+			}
+		}
+	}
+	return errors.Join(problems...)
+}
+
+//go:embed smb.conf.tmpl
+var configText string
+
+var configTemplate = template.Must(template.New("smb.conf").Parse(configText))
+
+// formatSambaConfig needs a validated config.
+func formatSambaConfig(config *Config) []byte {
+	var text bytes.Buffer
+	err := configTemplate.Execute(&text, map[string]any{
+		"Config": config, "State": statePath, "Share": sharePath, "Run": runPath,
+		"FirstBuiltinID": firstBuiltinID, "LastBuiltinID": firstDomainID - 1, "FirstDomainID": firstDomainID,
+	})
+	if err != nil {
+		panic(fmt.Sprintf("smb.conf template: %v", err))
+	}
+	return text.Bytes()
+}
+
+// formatPasswordFile returns users in the format of smbpasswd(5), without LM hashes.
+func formatPasswordFile(users []User) []byte {
+	var text []byte
+	for _, user := range users {
+		hash := md4.New()
+		for _, unit := range utf16.Encode([]rune(user.Password)) {
+			hash.Write(binary.LittleEndian.AppendUint16(nil, unit))
+		}
+		text = fmt.Appendf(text, "%s:%d:%s:%X:[UX         ]:LCT-60000000:\n", user.Name, user.UID, strings.Repeat("X", 32), hash.Sum(nil))
+	}
+	return text
+}
+
+// formatAccountFiles returns the files of /etc that Samba sees instead of the host's.
+func formatAccountFiles(config *Config) map[string]string {
+	accounts := "root:x:0:0::/:/bin/false\nnobody:x:65534:65534::/:/bin/false\n"
+	for _, user := range config.Users {
+		accounts += fmt.Sprintf("%s:x:%d:%d::/:/bin/false\n", user.Name, user.UID, UserGID)
+	}
+	sources := "files"
+	if config.Domain != nil {
+		sources += " winbind"
+	}
+	return map[string]string{
+		"passwd":        accounts,
+		"group":         fmt.Sprintf("root:x:0:\nnogroup:x:65534:\nleasefs-users:x:%d:\n", UserGID),
+		"nsswitch.conf": fmt.Sprintf("passwd: %s\ngroup: %[1]s\nhosts: files dns\n", sources),
+	}
+}
