@@ -5,7 +5,6 @@
 package config
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -115,7 +114,8 @@ func LoadHub(path string) (*Hub, error) {
 	namesByAddress := map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(hub.Hubs)) {
 		address := hub.Hubs[name]
-		source.check("hubs."+name, errors.Join(pki.ValidateName(name), checkAddress(address, true)))
+		source.check("hubs."+name, pki.ValidateName(name))
+		source.check("hubs."+name, checkAddress(address, true))
 		if otherName, found := namesByAddress[address]; found {
 			source.check("hubs."+name, fmt.Errorf("%q is also the address of %q", address, otherName))
 		}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"strconv"
 	"time"
 )
 
@@ -53,15 +54,39 @@ func (a *Authority) Save(directory string) error {
 	return writeKeyPair(filepath.Join(directory, authorityKeyFile), a.keyPair)
 }
 
+// ImportAuthority returns the authority that has certificate and the key that ExportKey returned.
+func ImportAuthority(certificate *x509.Certificate, seed []byte) (*Authority, error) {
+	key, err := ImportKey(certificate, seed)
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{keyPair: newKeyPair(certificate, key)}, nil
+}
+
+// ImportKey returns the private key of certificate from its seed.
+func ImportKey(certificate *x509.Certificate, seed []byte) (ed25519.PrivateKey, error) {
+	if len(seed) == ed25519.SeedSize {
+		if key := ed25519.NewKeyFromSeed(seed); key.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("the key does not belong to the certificate of %q", certificate.Subject.CommonName)
+}
+
+// ExportKey returns the seed of the authority's private key.
+func (a *Authority) ExportKey() []byte { return a.keyPair.PrivateKey.(ed25519.PrivateKey).Seed() }
+
 // Certificate returns the certificate that nodes trust.
 func (a *Authority) Certificate() *x509.Certificate { return a.keyPair.Leaf }
 
 // Sign certifies that the holder of publicKey is identity.
-func (a *Authority) Sign(identity Identity, publicKey crypto.PublicKey, lifetime time.Duration) (*x509.Certificate, error) {
+// See Revocations for generation.
+func (a *Authority) Sign(identity Identity, generation uint64, publicKey crypto.PublicKey, lifetime time.Duration) (*x509.Certificate, error) {
 	if err := identity.Validate(); err != nil {
 		return nil, err
 	}
 	template := newTemplate(identity.Node, lifetime)
+	template.Subject.SerialNumber = strconv.FormatUint(generation, 10)
 	template.URIs = []*url.URL{identity.encodeURI()}
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
@@ -71,7 +96,7 @@ func (a *Authority) Sign(identity Identity, publicKey crypto.PublicKey, lifetime
 // Issue generates a key and a certificate for identity.
 func (a *Authority) Issue(identity Identity) (*Credentials, error) {
 	key := GenerateKey()
-	certificate, err := a.Sign(identity, key.Public(), CertificateLifetime)
+	certificate, err := a.Sign(identity, 0, key.Public(), CertificateLifetime)
 	if err != nil {
 		return nil, err
 	}

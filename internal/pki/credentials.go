@@ -7,20 +7,24 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 )
 
 // Credentials are one node's key and certificate, and the authority that it trusts.
 type Credentials struct {
-	identity  Identity
-	authority *x509.Certificate
-	roots     *x509.CertPool
-	keyPair   atomic.Pointer[tls.Certificate]
+	identity    Identity
+	authority   *x509.Certificate
+	roots       *x509.CertPool
+	keyPair     atomic.Pointer[tls.Certificate]
+	revocations atomic.Pointer[Revocations]
+	saveMutex   sync.Mutex // serializes the changes of keyPair and revocations with their files
 }
 
 // NewCredentials checks that authority signed certificate and that it is valid now.
 func NewCredentials(authority, certificate *x509.Certificate, key crypto.PrivateKey) (*Credentials, error) {
 	credentials := &Credentials{authority: authority, roots: x509.NewCertPool()}
+	credentials.revocations.Store(&Revocations{})
 	credentials.roots.AddCert(authority)
 	identity, err := credentials.Verify(certificate)
 	if err != nil {
@@ -46,16 +50,43 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", keyPath, err)
 	}
+	revocations, err := readRevocations(filepath.Join(directory, revocationFile))
+	if err != nil {
+		return nil, err
+	}
+	credentials.revocations.Store(&revocations)
 	return credentials, nil
 }
 
 // Save writes the credentials to directory, which it creates if necessary.
 func (c *Credentials) Save(directory string) error {
-	if err := writePrivateFile(filepath.Join(directory, authorityCertificateFile), encodeCertificate(c.authority)); err != nil {
+	if err := WritePrivateFile(filepath.Join(directory, authorityCertificateFile), encodeCertificate(c.authority)); err != nil {
 		return err
 	}
 	return writeKeyPair(filepath.Join(directory, nodeKeyFile), c.keyPair.Load())
 }
+
+// Replace saves a renewed certificate in directory and uses it for later connections.
+func (c *Credentials) Replace(directory string, certificate *x509.Certificate, key crypto.PrivateKey) error {
+	identity, err := c.Verify(certificate)
+	if err != nil {
+		return err
+	}
+	if identity != c.identity {
+		return fmt.Errorf("the new certificate is for %s, expected %s", identity, c.identity)
+	}
+	c.saveMutex.Lock()
+	defer c.saveMutex.Unlock()
+	keyPair := newKeyPair(certificate, key)
+	if err := writeKeyPair(filepath.Join(directory, nodeKeyFile), keyPair); err != nil {
+		return err
+	}
+	c.keyPair.Store(keyPair)
+	return nil
+}
+
+// Authority returns the certificate that the node trusts.
+func (c *Credentials) Authority() *x509.Certificate { return c.authority }
 
 // Identity returns what the node's certificate says.
 func (c *Credentials) Identity() Identity { return c.identity }
@@ -63,12 +94,16 @@ func (c *Credentials) Identity() Identity { return c.identity }
 // Certificate returns the node's present certificate.
 func (c *Credentials) Certificate() *x509.Certificate { return c.keyPair.Load().Leaf }
 
-// Verify returns the identity in a certificate that the authority signed and that is valid now.
+// Verify returns the identity in a certificate that the authority signed, is valid now and is not revoked.
 func (c *Credentials) Verify(certificate *x509.Certificate) (Identity, error) {
 	if _, err := certificate.Verify(x509.VerifyOptions{Roots: c.roots}); err != nil {
 		return Identity{}, fmt.Errorf("verify certificate of %q: %w", certificate.Subject.CommonName, err)
 	}
-	return ReadIdentity(certificate)
+	identity, err := ReadIdentity(certificate)
+	if err == nil && c.IsRevoked(identity, ReadGeneration(certificate)) {
+		return Identity{}, fmt.Errorf("the certificate of %s is revoked", identity)
+	}
+	return identity, err
 }
 
 // NewTLSConfig returns the configuration of a client or a server that presents the node's certificate

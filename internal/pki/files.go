@@ -15,6 +15,7 @@ const (
 	authorityCertificateFile = "authority.crt"
 	authorityKeyFile         = "authority.pem"
 	nodeKeyFile              = "node.pem"
+	revocationFile           = "revocations.json"
 )
 
 func encodeCertificate(certificate *x509.Certificate) []byte {
@@ -74,11 +75,11 @@ func writeKeyPair(path string, keyPair *tls.Certificate) error {
 	if err != nil {
 		return err
 	}
-	return writePrivateFile(path, text)
+	return WritePrivateFile(path, text)
 }
 
-// writePrivateFile replaces path atomically and durably with a file of mode 0600.
-func writePrivateFile(path string, data []byte) error {
+// WritePrivateFile replaces path atomically and durably with a file of mode 0600.
+func WritePrivateFile(path string, data []byte) error {
 	directory := filepath.Dir(path)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
@@ -95,6 +96,18 @@ func writePrivateFile(path string, data []byte) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
+	return syncDirectory(directory)
+}
+
+// RemovePrivateFile removes path durably. Of concurrent calls, one succeeds.
+func RemovePrivateFile(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
+func syncDirectory(directory string) error {
 	parent, err := os.Open(directory)
 	if err != nil {
 		return err

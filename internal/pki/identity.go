@@ -21,9 +21,11 @@ type Role string
 const (
 	RoleHub  Role = "hub"
 	RoleEdge Role = "edge"
+	// RoleToken may only enroll: as a filer if the identity has an office, otherwise as a hub node.
+	RoleToken Role = "token"
 )
 
-// identityScheme versions the format of the URI: leasefs://hub/NODE or leasefs://edge/NODE/OFFICE.
+// identityScheme versions the format of the URI: leasefs://ROLE/NODE[/OFFICE].
 const identityScheme = "leasefs"
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -43,6 +45,14 @@ func ValidateName(name string) error {
 	return nil
 }
 
+// NewIdentity returns the identity of a filer, or of a hub node if office is empty.
+func NewIdentity(office, node string) Identity {
+	if office == "" {
+		return Identity{Role: RoleHub, Node: node}
+	}
+	return Identity{Role: RoleEdge, Office: office, Node: node}
+}
+
 // Validate checks that the identity is complete.
 func (i Identity) Validate() error {
 	if err := ValidateName(i.Node); err != nil {
@@ -53,8 +63,8 @@ func (i Identity) Validate() error {
 		if i.Office != "" {
 			return fmt.Errorf("hub node %q cannot belong to office %q", i.Node, i.Office)
 		}
-	case RoleEdge:
-		if err := ValidateName(i.Office); err != nil {
+	case RoleEdge, RoleToken:
+		if err := ValidateName(i.Office); err != nil && (i.Role == RoleEdge || i.Office != "") {
 			return fmt.Errorf("office: %w", err)
 		}
 	default:
@@ -87,14 +97,22 @@ func (i Identity) encodeURI() *url.URL {
 
 // ReadIdentity returns the identity that certificate states, without verifying the certificate.
 func ReadIdentity(certificate *x509.Certificate) (Identity, error) {
-	if len(certificate.URIs) != 1 || certificate.URIs[0].Scheme != identityScheme {
-		return Identity{}, fmt.Errorf("certificate of %q has no %s identity", certificate.Subject.CommonName, identityScheme)
+	if len(certificate.URIs) != 1 {
+		return Identity{}, fmt.Errorf("certificate of %q has %d URIs, expected 1", certificate.Subject.CommonName, len(certificate.URIs))
 	}
-	uri := certificate.URIs[0]
-	node, office, _ := strings.Cut(strings.TrimPrefix(uri.Path, "/"), "/")
-	identity := Identity{Role: Role(uri.Host), Office: office, Node: node}
+	return parseIdentity(certificate.URIs[0].String())
+}
+
+func parseIdentity(uri string) (Identity, error) {
+	path, hasScheme := strings.CutPrefix(uri, identityScheme+"://")
+	if !hasScheme {
+		return Identity{}, fmt.Errorf("identity %q does not have the scheme %s", uri, identityScheme)
+	}
+	role, path, _ := strings.Cut(path, "/")
+	node, office, _ := strings.Cut(path, "/")
+	identity := Identity{Role: Role(role), Office: office, Node: node}
 	if err := identity.Validate(); err != nil {
-		return Identity{}, fmt.Errorf("certificate identity %q: %w", uri, err)
+		return Identity{}, fmt.Errorf("identity %q: %w", uri, err)
 	}
 	return identity, nil
 }

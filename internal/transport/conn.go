@@ -91,6 +91,15 @@ func (c *Conn) Address() string {
 	return c.active.address
 }
 
+// WaitConnected waits until there is a connection or ctx ends.
+func (c *Conn) WaitConnected(ctx context.Context) error {
+	for {
+		if _, err := c.waitForSession(ctx); err == nil || ctx.Err() != nil || c.ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
 // Invoke implements grpc.ClientConnInterface.
 func (c *Conn) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	session, err := c.waitForSession(ctx)

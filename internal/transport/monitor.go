@@ -51,7 +51,7 @@ func (m *monitor) run() {
 // check returns the time until the next check.
 func (m *monitor) check(now time.Duration) time.Duration {
 	m.forgiveOwnPause(now)
-	if m.spare != nil && (m.findFailure(m.spare, now) != nil) {
+	if m.spare != nil && m.findFailure(m.spare, now) != nil {
 		m.replaceSpare(nil)
 	}
 	if m.active != nil {
@@ -116,6 +116,9 @@ func (m *monitor) sendProbes(now time.Duration) {
 func (m *monitor) findFailure(session *session, now time.Duration) error {
 	if session.isBroken.Load() {
 		return errors.New("the connection was closed")
+	}
+	if m.options.Credentials.IsRevoked(session.peer, session.peerGeneration) {
+		return errRevoked
 	}
 	if overdue := session.measureOverdue(now); overdue > deadTimeout+4*session.roundTrip {
 		return fmt.Errorf("no answer for %s", overdue.Round(time.Second))

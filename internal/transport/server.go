@@ -2,7 +2,7 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"strings"
@@ -29,16 +29,19 @@ const (
 	streamWorkerCount = 16
 )
 
+var errRevoked = errors.New("the certificate of the peer is revoked")
+
 // Server serves gRPC to other nodes.
 type Server struct {
-	grpc       *grpc.Server
-	patterns   map[string][]pki.Identity // by service name; fixed before Serve
-	isDegraded atomic.Bool
+	grpc        *grpc.Server
+	credentials *pki.Credentials
+	patterns    map[string][]pki.Identity // by service name; fixed before Serve
+	isDegraded  atomic.Bool
 }
 
 // NewServer returns a server that completes a handshake only with nodes that match one of peerPatterns.
 func NewServer(nodeCredentials *pki.Credentials, peerPatterns ...pki.Identity) *Server {
-	server := &Server{patterns: map[string][]pki.Identity{}}
+	server := &Server{credentials: nodeCredentials, patterns: map[string][]pki.Identity{}}
 	server.grpc = grpc.NewServer(
 		grpc.Creds(serverCredentials{credentials.NewTLS(nodeCredentials.NewTLSConfig(peerPatterns...)), server}),
 		grpc.ConnectionTimeout(dialTimeout),
@@ -89,6 +92,11 @@ func (s *Server) Close() { s.grpc.Stop() }
 // GetPeer returns the verified identity of the caller of a handler.
 func GetPeer(ctx context.Context) pki.Identity { return getClient(ctx).identity }
 
+// GetPeerCertificate returns the verified certificate of the caller of a handler.
+func GetPeerCertificate(ctx context.Context) *x509.Certificate {
+	return getClient(ctx).State.PeerCertificates[0]
+}
+
 func (s *Server) authorize(ctx context.Context, fullMethod string) error {
 	service, _, _ := strings.Cut(strings.TrimPrefix(fullMethod, "/"), "/")
 	caller := GetPeer(ctx)
@@ -114,6 +122,7 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation
 type client struct {
 	credentials.TLSInfo
 	identity         pki.Identity
+	generation       uint64
 	replySignal      chan struct{}
 	reportedDegraded atomic.Bool
 }
@@ -131,24 +140,25 @@ type serverCredentials struct {
 func (c serverCredentials) ServerHandshake(rawConn net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	client := &client{replySignal: make(chan struct{}, 1)}
 	socket := &observedConn{Conn: rawConn}
-	// Any received bytes count as a probe, because a real one may be queued behind a long upload.
-	socket.onRead = func() {
+	socket.onRead = func() error {
+		if c.server.credentials.IsRevoked(client.identity, client.generation) {
+			return errRevoked
+		}
+		// Any received bytes count as a probe, because a real one may be queued behind a long upload.
 		isSilent := socket.readTime.Load()-socket.writeTime.Load() >= int64(replySilence)
 		if isSilent || client.reportedDegraded.Load() != c.server.isDegraded.Load() {
 			notify(client.replySignal)
 		}
+		return nil
 	}
 	conn, info, err := c.TransportCredentials.ServerHandshake(socket)
 	if err != nil {
 		return nil, nil, err
 	}
 	client.TLSInfo = info.(credentials.TLSInfo)
-	client.identity, err = readPeerIdentity(client.State)
+	client.generation = pki.ReadGeneration(client.State.PeerCertificates[0])
+	client.identity, err = pki.ReadIdentity(client.State.PeerCertificates[0])
 	return conn, client, err
-}
-
-func readPeerIdentity(state tls.ConnectionState) (pki.Identity, error) {
-	return pki.ReadIdentity(state.PeerCertificates[0])
 }
 
 type livenessService struct {

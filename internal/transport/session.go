@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -13,16 +14,19 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"leasefs/api"
+	"leasefs/internal/pki"
 )
 
 const maxRoundTripEstimate = time.Second
 
 // session is one TLS connection. It never reconnects.
 type session struct {
-	address   string
-	socket    *observedConn
-	client    *grpc.ClientConn
-	roundTrip time.Duration
+	address        string
+	socket         *observedConn
+	client         *grpc.ClientConn
+	roundTrip      time.Duration
+	peer           pki.Identity
+	peerGeneration uint64
 
 	probeSignal chan struct{}
 	isBroken    atomic.Bool
@@ -86,9 +90,14 @@ func (s *session) shakeHands(options *DialOptions) (api.Liveness_ProbeClient, er
 		return nil, err
 	}
 	handshakeTime := readClock()
+	certificate := tlsConn.ConnectionState().PeerCertificates[0]
+	peer, err := pki.ReadIdentity(certificate)
+	if err != nil {
+		return nil, err
+	}
+	s.peer, s.peerGeneration = peer, pki.ReadGeneration(certificate)
 
 	var isTaken atomic.Bool
-	var err error
 	s.client, err = grpc.NewClient("passthrough:///node",
 		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
 			if isTaken.Swap(true) {
@@ -108,7 +117,7 @@ func (s *session) shakeHands(options *DialOptions) (api.Liveness_ProbeClient, er
 	}
 	stream, err := api.NewLivenessClient(s.client).Probe(context.Background())
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("the peer may have refused the certificate of %s: %w", options.Credentials.Identity(), err)
 	}
 	message, err := stream.Recv()
 	if err != nil {

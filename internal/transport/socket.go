@@ -59,7 +59,7 @@ func readClock() time.Duration { return time.Since(clockOrigin) + 1 }
 type observedConn struct {
 	net.Conn
 	readTime, writeTime atomic.Int64
-	onRead              func() // optional
+	onRead              func() error // optional; its error fails the Read
 }
 
 func (c *observedConn) Read(buffer []byte) (int, error) {
@@ -67,7 +67,9 @@ func (c *observedConn) Read(buffer []byte) (int, error) {
 	if byteCount > 0 {
 		c.readTime.Store(int64(readClock()))
 		if c.onRead != nil {
-			c.onRead()
+			if err := c.onRead(); err != nil {
+				return 0, err
+			}
 		}
 	}
 	return byteCount, err
