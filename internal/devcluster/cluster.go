@@ -20,15 +20,17 @@ const startTimeout = 90 * time.Second
 
 // Cluster is the supervisor. It must run in the leasefs program, which it starts again for each node.
 type Cluster struct {
-	options    Options
-	layout     layout
-	lockFile   *os.File
-	addresses  *addressBlock
-	server     *admin.Server
-	hubs       []*node
-	offices    []*office
-	nodes      []*node
-	goroutines sync.WaitGroup
+	options     Options
+	layout      layout
+	lockFile    *os.File
+	addresses   *addressBlock
+	server      *admin.Server
+	hubs        []*node
+	offices     []*office
+	nodes       []*node
+	goroutines  sync.WaitGroup
+	closeOnce   sync.Once
+	smbPassword string
 
 	mutex              sync.Mutex // guards the fields below, and the mutable fields of nodes and offices
 	isStopping         bool
@@ -171,7 +173,9 @@ func (c *Cluster) hasHubQuorumLocked() bool {
 }
 
 // Close stops the nodes, removes their mounts and keeps the data.
-func (c *Cluster) Close() {
+func (c *Cluster) Close() { c.closeOnce.Do(c.stop) }
+
+func (c *Cluster) stop() {
 	c.mutex.Lock()
 	c.isStopping = true
 	c.mutex.Unlock()

@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"net/netip"
@@ -10,6 +11,15 @@ import (
 	"leasefs/internal/config"
 	"leasefs/internal/pki"
 )
+
+// The share of a cluster with SMB, and the UID of its first user.
+const (
+	SMBShareName = "projects"
+	FirstSMBUID  = 61001
+)
+
+// SMBUserNames are the users of the share. They have consecutive UIDs and the same password.
+var SMBUserNames = []string{"alice", "bob"}
 
 // writeConfigurations writes the configuration and the certificate of every node. Addresses differ
 // from one start of the cluster to the next.
@@ -23,6 +33,12 @@ func (c *Cluster) writeConfigurations() error {
 	}
 	if err != nil {
 		return err
+	}
+	if c.options.SMB {
+		c.smbPassword = rand.Text()
+		if err := os.WriteFile(c.layout.smbPasswordPath(), []byte(c.smbPassword), 0o600); err != nil {
+			return err
+		}
 	}
 	hubAddresses := make(map[string]string)
 	for index, hub := range c.hubs {
@@ -63,6 +79,14 @@ func (o *office) describeEdge(machineIndex int) *config.Edge {
 	}
 	for index := range options.HubCount {
 		edge.HubAddresses = append(edge.HubAddresses, o.getAddress(offsetWAN, (o.index+index)%options.HubCount).String())
+	}
+	if options.SMB {
+		edge.SMB = &config.SMB{Listen: o.getSMBAddress(machineIndex).String(), Share: SMBShareName}
+		for index, name := range SMBUserNames {
+			edge.SMB.Users = append(edge.SMB.Users, config.SMBUser{
+				Name: name, UID: uint32(FirstSMBUID + index), PasswordFile: o.cluster.layout.smbPasswordPath(),
+			})
+		}
 	}
 	return edge
 }

@@ -65,6 +65,9 @@ func (c *Cluster) GetStatus() *Status {
 		LeaseTermSeconds:   time.Duration(c.options.LeaseTerm).Seconds(),
 		RegrantWaitSeconds: c.regrantWaitSeconds,
 	}
+	if c.options.SMB {
+		status.SMBUser, status.SMBPassword = SMBUserNames[0], c.smbPassword
+	}
 	for _, o := range c.offices {
 		wan := o.wan.Conditions()
 		officeStatus := OfficeStatus{
