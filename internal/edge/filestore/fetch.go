@@ -1,0 +1,290 @@
+package filestore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"leasefs/api"
+	"leasefs/internal/chunk"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/packstore"
+)
+
+const (
+	maxBatchSize       = 1 << 20
+	maxBatchChunkCount = 256
+	nodeCacheCount     = 1024 // decoded index chunks: about 12 MB of memory for 5 GB of files
+	overflowChunkCount = 256
+	maxFetchAttempts   = 3
+)
+
+// fetcher downloads chunks into the cache, each only once however many readers need it.
+type fetcher struct {
+	store    *Store
+	nodes    *lru.Cache[chunk.Hash, *api.Content]
+	overflow *lru.Cache[chunk.Hash, []byte] // chunks that a full or failing disk did not take
+
+	mutex     sync.Mutex
+	downloads map[chunk.Hash]*download
+}
+
+// download is one chunk in flight. data and err are set before done is closed.
+type download struct {
+	ref      *api.ChunkRef
+	priority *sharedPriority // of its batch
+	done     chan struct{}
+	data     []byte
+	err      error
+}
+
+func newFetcher(store *Store) *fetcher {
+	return &fetcher{
+		store: store, downloads: map[chunk.Hash]*download{},
+		nodes: must(lru.New[chunk.Hash, *api.Content](nodeCacheCount)), overflow: must(lru.New[chunk.Hash, []byte](overflowChunkCount)),
+	}
+}
+
+func (f *fetcher) isLocal(ref *api.ChunkRef) bool {
+	return chunk.IsHole(ref) || f.store.cache.Contains(chunk.GetPrefix(ref.Hash)) || f.overflow.Contains(chunk.Hash(ref.Hash))
+}
+
+// getLocal returns the bytes of ref, which the caller must not change, or nil. buffer may be nil.
+func (f *fetcher) getLocal(ref *api.ChunkRef, reader cache.Reader, buffer *cache.Buffer) []byte {
+	if found, data := f.store.cache.Get(chunk.GetPrefix(ref.Hash), reader, buffer); found != nil && bytes.Equal(found.Hash, ref.Hash) {
+		return data
+	}
+	data, _ := f.overflow.Get(chunk.Hash(ref.Hash))
+	return data
+}
+
+// putLocal keeps a verified chunk that is durable at ref. data must not change afterwards.
+func (f *fetcher) putLocal(ref *api.ChunkRef, data []byte, sketch chunk.Sketch, reader cache.Reader) {
+	if err := f.store.cache.Put(ref, data, sketch, reader); err != nil {
+		f.store.config.Logger.Debug("cannot cache a chunk on disk", "error", err)
+		f.overflow.Add(chunk.Hash(ref.Hash), data)
+	}
+}
+
+// walk is chunk.Walk with index chunks fetched as necessary.
+func (f *fetcher) walk(root *api.Content, start, end uint64, source *contentSource, visit func(uint64, *api.ChunkRef) error) error {
+	err := chunk.Walk(root, start, end, func(parent *api.Content, index int) (node *api.Content, err error) {
+		ref := parent.Chunks[index]
+		if node = f.getLocalNode(ref, source.reader); node != nil {
+			return node, nil
+		}
+		f.start(f.selectMissing(parent.Chunks[index:]), source.getPriority, nil) // the siblings share the round trip
+		err = f.fetch([]*api.ChunkRef{ref}, source, func(_ int, data []byte) (err error) {
+			node, err = chunk.DecodeNode(data)
+			return err
+		})
+		return node, err
+	}, visit)
+	if errors.Is(err, chunk.ErrCorrupt) && !errors.Is(err, content.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", content.ErrCorrupt, err)
+	}
+	return err
+}
+
+func (f *fetcher) getLocalNode(ref *api.ChunkRef, reader cache.Reader) *api.Content {
+	node, isDecoded := f.nodes.Get(chunk.Hash(ref.Hash))
+	if isDecoded {
+		f.store.cache.MarkUsed(chunk.GetPrefix(ref.Hash), reader)
+		return node
+	}
+	data := f.getLocal(ref, reader, nil)
+	if data == nil {
+		return nil
+	}
+	node, err := chunk.DecodeNode(data)
+	if err != nil {
+		return nil // fetch reports the error
+	}
+	f.nodes.Add(chunk.Hash(ref.Hash), node)
+	return node
+}
+
+func (f *fetcher) selectMissing(refs []*api.ChunkRef) []*api.ChunkRef {
+	return slices.DeleteFunc(slices.Clone(refs), f.isLocal)
+}
+
+// fetch downloads refs and passes their bytes to visit, in order.
+func (f *fetcher) fetch(refs []*api.ChunkRef, source *contentSource, visit func(index int, data []byte) error) error {
+	source.hasMissedCache.Store(true)
+	for index, next := range f.start(refs, source.getPriority, nil) {
+		data, err := f.wait(refs[index], next, source)
+		if err == nil {
+			err = visit(index, data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// wait returns the result of started, which is nil for a chunk that has just arrived in the cache.
+func (f *fetcher) wait(ref *api.ChunkRef, started *download, source *contentSource) ([]byte, error) {
+	for attempt := 0; started == nil; attempt++ {
+		if data := f.getLocal(ref, source.reader, nil); data != nil {
+			return data, nil
+		}
+		if attempt == maxFetchAttempts {
+			return nil, fmt.Errorf("%w: chunk %x is in the cache index but cannot be read", content.ErrCorrupt, ref.Hash)
+		}
+		started = f.start([]*api.ChunkRef{ref}, source.getPriority, nil)[0]
+	}
+	if err := f.store.tasks.Wait(started.done); err != nil {
+		return nil, err
+	}
+	f.store.cache.MarkUsed(chunk.GetPrefix(ref.Hash), source.reader)
+	return started.data, started.err
+}
+
+// start joins or begins the downloads of refs and returns them, with nil for a local chunk. Unless onDone is
+// nil, it is called when the downloads that this call began have ended.
+func (f *fetcher) start(refs []*api.ChunkRef, getPriority packstore.PriorityFunc, onDone func(error)) []*download {
+	downloads := make([]*download, len(refs))
+	var batches [][]*download
+	var batchSize uint64
+	var priority, joined *sharedPriority
+	f.mutex.Lock()
+	for index, ref := range refs {
+		next := f.downloads[chunk.Hash(ref.Hash)]
+		if next == nil && !f.isLocal(ref) {
+			if priority == nil || batchSize >= maxBatchSize || len(batches[len(batches)-1]) == maxBatchChunkCount {
+				batches, batchSize, priority = append(batches, nil), 0, &sharedPriority{}
+			}
+			next = &download{ref: ref, priority: priority, done: make(chan struct{})}
+			f.downloads[chunk.Hash(ref.Hash)] = next
+			batches[len(batches)-1] = append(batches[len(batches)-1], next)
+			batchSize += estimateSize(ref)
+		}
+		if downloads[index] = next; next != nil && next.priority != joined {
+			joined = next.priority
+			joined.add(getPriority)
+		}
+	}
+	f.mutex.Unlock()
+	f.runBatches(batches, onDone)
+	return downloads
+}
+
+// estimateSize allows for index chunks, whose references hold the length of the whole subtree.
+func estimateSize(ref *api.ChunkRef) uint64 {
+	if ref.Length > chunk.MaxSize {
+		return 4 << 10
+	}
+	return ref.Length
+}
+
+func (f *fetcher) runBatches(batches [][]*download, onDone func(error)) {
+	f.store.tasks.Go(func() {
+		var running sync.WaitGroup
+		errs := make([]error, len(batches))
+		for index, batch := range batches {
+			running.Go(func() { errs[index] = f.runBatch(batch) })
+		}
+		if running.Wait(); onDone != nil {
+			onDone(errors.Join(errs...))
+		}
+	})
+}
+
+// runBatch ends every download of batch. It retries damaged replies without deltas, and turns to the
+// partner's cache for what the hub cannot serve.
+func (f *fetcher) runBatch(batch []*download) (err error) {
+	for attempt := 0; attempt < maxFetchAttempts && len(batch) > 0; attempt++ {
+		if batch, err = f.readFromHub(batch, attempt == 0); !errors.Is(err, chunk.ErrCorrupt) {
+			break
+		}
+	}
+	if errors.Is(err, packstore.ErrNotFound) && len(batch) > 1 { // one lost chunk must not fail its neighbors
+		var running sync.WaitGroup
+		for _, next := range batch {
+			running.Go(func() { _ = f.runBatch([]*download{next}) })
+		}
+		running.Wait()
+		return err
+	}
+	if len(batch) == 0 {
+		return nil
+	}
+	refs := make([]*api.ChunkRef, len(batch))
+	for index, next := range batch {
+		refs[index] = next.ref
+	}
+	kind := content.ErrUnavailable
+	if errors.Is(err, packstore.ErrNotFound) || errors.Is(err, chunk.ErrCorrupt) {
+		kind = content.ErrCorrupt
+	}
+	for index, data := range f.store.readFromPartner(refs) {
+		if data == nil {
+			batch[index].err = fmt.Errorf("%w: fetch chunk %x from pack %s: %w", kind, refs[index].Hash, refs[index].PackId, err)
+		}
+		f.finish(batch[index], data)
+	}
+	return err
+}
+
+// readFromHub returns the downloads that did not end.
+func (f *fetcher) readFromHub(batch []*download, acceptsDeltas bool) ([]*download, error) {
+	requests := make([]*api.ChunkRequest, len(batch))
+	for index, next := range batch {
+		requests[index] = &api.ChunkRequest{Chunk: &api.ChunkRef{Hash: next.ref.Hash, Length: next.ref.Length, PackId: next.ref.PackId}}
+		for _, prefix := range next.ref.Similar {
+			if base := f.store.cache.GetRef(prefix, cache.NoReader); base != nil && acceptsDeltas {
+				base.Similar = nil
+				requests[index].Bases = append(requests[index].Bases, base)
+			}
+		}
+	}
+	remaining := slices.Clone(batch)
+	var decodeErr error
+	err := f.store.config.Packs.ReadChunks(f.store.tasks.Context(), requests, batch[0].priority.get, func(index int, encoded *api.EncodedChunk) error {
+		if index < 0 || index >= len(batch) || remaining[index] == nil {
+			return fmt.Errorf("%w: unexpected reply %d to %d requests", chunk.ErrCorrupt, index, len(batch))
+		}
+		if data, err := f.decode(requests[index], encoded); err != nil {
+			decodeErr = err
+		} else {
+			f.finish(batch[index], data)
+			remaining[index] = nil
+		}
+		return nil
+	})
+	remaining = slices.DeleteFunc(remaining, func(next *download) bool { return next == nil })
+	if err == nil && len(remaining) > 0 {
+		err = errors.Join(decodeErr, fmt.Errorf("%w: %d chunks did not arrive intact", chunk.ErrCorrupt, len(remaining)))
+	}
+	return remaining, err
+}
+
+func (f *fetcher) decode(request *api.ChunkRequest, encoded *api.EncodedChunk) ([]byte, error) {
+	if !bytes.Equal(encoded.GetHash(), request.Chunk.Hash) {
+		return nil, fmt.Errorf("%w: received chunk %x in place of %x", chunk.ErrCorrupt, encoded.GetHash(), request.Chunk.Hash)
+	}
+	var baseData [][]byte
+	if encoded.Encoding == api.ChunkEncoding_CHUNK_ENCODING_DELTA {
+		for _, base := range request.Bases {
+			baseData = append(baseData, f.getLocal(base, cache.NoReader, nil))
+		}
+	}
+	return chunk.Decode(encoded, baseData)
+}
+
+// finish caches data before it removes the download, so that no reader finds the chunk in neither place.
+func (f *fetcher) finish(ended *download, data []byte) {
+	if ended.data = data; data != nil {
+		f.putLocal(ended.ref, data, chunk.ComputeSketch(data), cache.NoReader)
+	}
+	f.mutex.Lock()
+	delete(f.downloads, chunk.Hash(ended.ref.Hash))
+	f.mutex.Unlock()
+	close(ended.done)
+}

@@ -1,0 +1,353 @@
+package filestore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"leasefs/api"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/edge/filestore/segment"
+)
+
+// segmentUse is a file's reference to one segment.
+type segmentUse struct {
+	segment   *segment.Segment
+	end       uint64 // the file needs nothing beyond
+	liveBytes uint64 // in the file's extents; unknown until they are loaded
+}
+
+// file implements content.File. Lock order: writeMutex, mutex.
+type file struct {
+	store  *Store
+	reader cache.Reader
+
+	writeMutex sync.Mutex // serializes writes, compaction and the loading of the extent log
+
+	mutex          sync.Mutex // never held across I/O
+	view                      // extents is nil until the extent log is loaded
+	log            extentLog
+	recent         *extentMap // the extents put since log.newest; nil without a log
+	uses           map[string]*segmentUse
+	active         *segment.Segment // a reference to the segment for appends, or nil
+	lineageID      string
+	truncateCount  uint64
+	isClosed       bool
+	readAhead      readAheadState
+	earlyUpload    earlyUploadState
+	hasMissedCache bool
+}
+
+// Open implements content.Store.
+func (s *Store) Open(draft *api.Draft) content.File {
+	f := &file{
+		store: s, reader: cache.FirstReader + cache.Reader(s.readerCount.Add(1)),
+		view: view{size: draft.GetSize(), base: draft.GetBase()},
+		uses: map[string]*segmentUse{}, lineageID: draft.GetLineageId(),
+	}
+	s.pins.add(f.base, 1)
+	for _, ref := range draft.GetSegments() {
+		f.addUseLocked(ref.Id, ref.BlockCount*segment.PayloadSize)
+	}
+	inline := newExtentMap()
+	inline.putEncoded(draft.GetExtents())
+	if f.log.newest = draft.GetExtentLog(); f.log.newest != nil {
+		f.recent = inline
+	} else {
+		f.installExtentsLocked(inline)
+	}
+	return f
+}
+
+func (f *file) addUseLocked(id string, end uint64) *segmentUse {
+	use := f.uses[id]
+	if use == nil {
+		use = &segmentUse{segment: f.store.segments.Acquire(id)}
+		f.uses[id] = use
+	}
+	use.end = max(use.end, end)
+	return use
+}
+
+func (f *file) dropUseIfDeadLocked(id string) {
+	if use := f.uses[id]; use != nil && use.liveBytes == 0 && !f.log.segmentIDs[id] {
+		delete(f.uses, id)
+		use.segment.Release()
+	}
+}
+
+func (f *file) countLiveBytesLocked(added extent) {
+	if added.segmentID != "" {
+		f.addUseLocked(added.segmentID, added.segmentOffset+added.getLength()).liveBytes += added.getLength()
+	}
+}
+
+func (f *file) installExtentsLocked(extents *extentMap) {
+	f.extents = extents
+	extents.visitAll(f.countLiveBytesLocked)
+	for id := range f.uses {
+		f.dropUseIfDeadLocked(id)
+	}
+}
+
+// lockLoaded acquires mutex on an open file whose extents are loaded. It requires writeMutex if
+// holdsWriteMutex is set. After an error, mutex is not held.
+func (f *file) lockLoaded(holdsWriteMutex bool) error {
+	f.mutex.Lock()
+	if f.isClosed {
+		f.mutex.Unlock()
+		return fs.ErrClosed
+	}
+	if f.extents != nil {
+		return nil
+	}
+	newest := f.log.newest
+	f.mutex.Unlock()
+	if !holdsWriteMutex {
+		f.writeMutex.Lock()
+		defer f.writeMutex.Unlock()
+		return f.lockLoaded(true)
+	}
+	extents, log, err := f.store.readExtentLog(newest)
+	f.mutex.Lock()
+	if f.extents == nil && err == nil { // neither truncated to nothing nor closed in the meantime
+		f.recent.visitAll(func(next extent) { extents.put(next, nil) })
+		f.log = log
+		f.installExtentsLocked(extents)
+	}
+	isLoaded := f.extents != nil
+	f.mutex.Unlock()
+	if !isLoaded {
+		return err
+	}
+	return f.lockLoaded(true)
+}
+
+func (f *file) putLocked(added extent) {
+	if f.recent != nil {
+		f.recent.put(added, nil)
+	}
+	if f.extents == nil {
+		return
+	}
+	f.countLiveBytesLocked(added)
+	f.extents.put(added, func(replaced extent) {
+		if replaced.segmentID != "" {
+			f.uses[replaced.segmentID].liveBytes -= replaced.getLength()
+			f.dropUseIfDeadLocked(replaced.segmentID)
+		}
+	})
+	if f.recent != nil && f.log.extentCount+f.recent.getCount() > 2*f.extents.getCount()+maxInlineExtentCount {
+		f.dropLogLocked()
+	}
+}
+
+// dropLogLocked makes the next snapshot record all extents, which must be loaded.
+func (f *file) dropLogLocked() {
+	segmentIDs := f.log.segmentIDs
+	f.log, f.recent = extentLog{}, nil
+	for id := range segmentIDs {
+		f.dropUseIfDeadLocked(id)
+	}
+}
+
+// ReadAt implements content.File.
+func (f *file) ReadAt(data []byte, offset int64) (int, error) {
+	if offset < 0 {
+		return 0, fmt.Errorf("read at negative offset %d", offset)
+	}
+	if err := f.lockLoaded(false); err != nil {
+		return 0, err
+	}
+	start := min(uint64(offset), f.size)
+	end := min(start+uint64(len(data)), f.size)
+	source := &contentSource{base: f.base, lineageID: f.lineageID, reader: f.reader, getPriority: newReadPriority(f.size)}
+	extents := f.resolveRange(start, end)
+	defer f.store.retainExtents(extents)()
+	if slices.ContainsFunc(extents, func(next extent) bool { return next.isBase }) {
+		f.advanceReadAheadLocked(start, end)
+	}
+	f.mutex.Unlock()
+
+	err := f.store.readExtents(data, extents, source)
+	if source.hasMissedCache.Load() {
+		f.mutex.Lock()
+		f.hasMissedCache = true
+		f.mutex.Unlock()
+	}
+	if err != nil {
+		return 0, fmt.Errorf("read %d bytes at offset %d: %w", end-start, start, err)
+	}
+	if end-start < uint64(len(data)) {
+		return int(end - start), io.EOF
+	}
+	return len(data), nil
+}
+
+// WriteAt implements content.File.
+func (f *file) WriteAt(data []byte, offset int64) (writtenCount int, err error) {
+	if offset < 0 || offset > math.MaxInt64-int64(len(data)) {
+		return 0, fmt.Errorf("write of %d bytes at offset %d is out of range", len(data), offset)
+	}
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	for part := range slices.Chunk(data, segment.MaxAppendSize) {
+		if err := f.writePart(part, uint64(offset)+uint64(writtenCount)); err != nil {
+			return writtenCount, fmt.Errorf("write %d bytes at offset %d: %w", len(data), offset, err)
+		}
+		writtenCount += len(part)
+	}
+	return writtenCount, nil
+}
+
+func (f *file) writePart(data []byte, offset uint64) error {
+	f.compactIfDue()
+	return f.stage(data, func(segmentID string, segmentOffset uint64) {
+		end := offset + uint64(len(data))
+		f.putLocked(extent{start: offset, end: end, segmentID: segmentID, segmentOffset: segmentOffset})
+		f.size = max(f.size, end)
+		if f.lineageID == "" {
+			f.lineageID = generateID()
+		}
+		f.advanceEarlyUploadLocked(offset, end)
+	})
+}
+
+// stage appends data to the active segment and then calls record under mutex. It requires writeMutex.
+func (f *file) stage(data []byte, record func(segmentID string, segmentOffset uint64)) error {
+	if err := f.lockLoaded(true); err != nil {
+		return err
+	}
+	target := f.getActiveLocked()
+	target.Retain()
+	defer target.Release()
+	f.mutex.Unlock()
+
+	// Flushing first keeps memory bounded while the disk fails.
+	if err := errors.Join(f.store.reserveSpace(uint64(len(data))), target.FlushIfLarge()); err != nil {
+		return err
+	}
+	segmentOffset := target.Append(data)
+	if err := target.FlushIfLarge(); err != nil {
+		return err
+	}
+	if err := f.lockLoaded(true); err != nil {
+		return err
+	}
+	defer f.mutex.Unlock()
+	record(target.ID(), segmentOffset)
+	return nil
+}
+
+// getActiveLocked prefers a segment of the opened draft, so that reopening a file does not add segments.
+func (f *file) getActiveLocked() *segment.Segment {
+	if f.active != nil && f.hasRoomLocked(f.active) {
+		return f.active
+	}
+	f.releaseActiveLocked()
+	for _, use := range f.uses {
+		if f.hasRoomLocked(use.segment) {
+			f.active = use.segment
+			f.active.Retain()
+			return f.active
+		}
+	}
+	f.active = f.store.segments.Create(generateID())
+	return f.active
+}
+
+func (f *file) releaseActiveLocked() {
+	if f.active != nil {
+		f.active.Release()
+		f.active = nil
+	}
+}
+
+// Truncate implements content.File.
+func (f *file) Truncate(size uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	size = min(size, math.MaxInt64)
+	switch {
+	case f.isClosed:
+		return
+	case size == 0:
+		f.clearLocked()
+	case size < f.size:
+		f.truncateCount++
+		f.putLocked(extent{start: size, end: f.size})
+	}
+	f.size = size
+}
+
+func (f *file) clearLocked() {
+	f.truncateCount++
+	f.releaseActiveLocked()
+	for _, use := range f.uses {
+		use.segment.Release()
+	}
+	clear(f.uses)
+	f.store.pins.add(f.base, -1)
+	f.view, f.log, f.recent = view{extents: newExtentMap()}, extentLog{}, nil
+}
+
+// Size implements content.File.
+func (f *file) Size() uint64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.size
+}
+
+// Snapshot implements content.File.
+func (f *file) Snapshot() *api.Draft {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isClosed {
+		panic("snapshot of a closed file") // an empty draft in its place would lose data
+	}
+	inline := f.extents
+	if f.recent != nil {
+		inline = f.recent
+	}
+	if inline.getCount() > maxInlineExtentCount && f.extents != nil {
+		f.appendToLogLocked(inline)
+		inline = f.recent
+	}
+	draft := &api.Draft{Size: f.size, Base: f.base, ExtentLog: f.log.newest}
+	inline.visitAll(func(next extent) { draft.Extents = append(draft.Extents, next.encode()) })
+	for _, id := range slices.Sorted(maps.Keys(f.uses)) {
+		draft.Segments = append(draft.Segments, f.uses[id].segment.Seal(f.uses[id].end))
+		draft.LineageId = f.lineageID
+	}
+	f.store.Retain(draft)
+	return draft
+}
+
+func (f *file) appendToLogLocked(extents *extentMap) {
+	record, target := encodeLogRecord(f.log.newest, extents), f.getActiveLocked()
+	f.log.newest = &api.Extent{SegmentId: target.ID(), SegmentOffset: target.Append(record), Length: uint64(len(record))}
+	f.log.extentCount += extents.getCount()
+	if f.log.segmentIDs == nil {
+		f.log.segmentIDs = map[string]bool{}
+	}
+	f.log.segmentIDs[target.ID()] = true
+	f.addUseLocked(target.ID(), f.log.newest.SegmentOffset+f.log.newest.Length)
+	f.recent = newExtentMap()
+}
+
+// Close implements content.File.
+func (f *file) Close() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.hasMissedCache {
+		f.store.warmer.announce(f.base)
+	}
+	f.isClosed = true
+	f.clearLocked()
+}

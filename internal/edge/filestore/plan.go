@@ -1,0 +1,91 @@
+package filestore
+
+import (
+	"leasefs/api"
+	"leasefs/internal/chunk"
+)
+
+// minHoleSize keeps short runs of zeros inside chunks, so that they do not fragment the manifest.
+const minHoleSize = 64 << 10
+
+// planItem is a range of a file. With a reference, the range is known to equal that chunk or hole.
+type planItem struct {
+	start, end uint64
+	ref        *api.ChunkRef
+}
+
+// span is a range of a file that is zeros, equals the same range of source, or is changed.
+type span struct {
+	start, end uint64
+	isZero     bool
+	source     *api.Content
+}
+
+// classify returns a span that starts at offset.
+func (u *upload) classify(offset uint64) span {
+	current := u.view.resolve(offset, u.view.size)
+	result := span{start: offset, end: current.end, isZero: current.isZero()}
+	if u.transfer.IgnoreStored || result.isZero && current.getLength() >= minHoleSize {
+		return result
+	}
+	if u.previous != nil && offset < u.previous.content.Size {
+		uploaded := u.previous.view.resolve(offset, min(current.end, u.previous.content.Size))
+		if result.end = uploaded.end; uploaded == current.clip(offset, uploaded.end) {
+			return span{start: offset, end: uploaded.end, source: u.previous.content}
+		}
+	}
+	if current.isBase {
+		result.source = u.view.base
+	}
+	return result
+}
+
+// visitPlan covers the file, in order, with reusable references and the ranges between them, which must be
+// chunked. It reads no file bytes.
+func (u *upload) visitPlan(visit func(planItem) error) error {
+	for offset := uint64(0); offset < u.view.size; {
+		current := u.classify(offset)
+		for current.end < u.view.size {
+			next := u.classify(current.end)
+			if next.isZero != current.isZero || next.source != current.source {
+				break
+			}
+			current.end = next.end
+		}
+		if err := u.visitSpan(current, visit); err != nil {
+			return err
+		}
+		offset = current.end
+	}
+	return nil
+}
+
+func (u *upload) visitSpan(current span, visit func(planItem) error) error {
+	length := current.end - current.start
+	if current.isZero {
+		return visit(planZeros(current.start, current.end))
+	}
+	if current.source == nil || length < chunk.MinSize && length < u.view.size {
+		return visit(planItem{start: current.start, end: current.end})
+	}
+	return u.store.fetcher.walk(current.source, current.start, current.end, u.source, func(offset uint64, ref *api.ChunkRef) error {
+		item := planItem{start: max(offset, current.start), end: min(offset+ref.Length, current.end)}
+		if chunk.IsHole(ref) {
+			return visit(planZeros(item.start, item.end))
+		}
+		// The last chunk ends where the file did, not at a boundary, so it joins any bytes that follow.
+		isFinal := item.end == current.source.Size && item.end < u.view.size
+		if item.end-item.start == ref.Length && !isFinal {
+			item.ref = ref
+		}
+		return visit(item)
+	})
+}
+
+func planZeros(start, end uint64) planItem {
+	item := planItem{start: start, end: end}
+	if end-start >= minHoleSize {
+		item.ref = &api.ChunkRef{Length: end - start}
+	}
+	return item
+}

@@ -1,0 +1,150 @@
+package filestore
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"leasefs/api"
+	"leasefs/internal/chunk"
+	"leasefs/internal/packstore"
+)
+
+const (
+	minReadAhead       = 4 << 20
+	maxReadAhead       = largePoolSize
+	sequentialDistance = 2 << 20 // the kernel issues the reads of one pass slightly out of order
+	maxPrefetchCount   = 1024    // per class; more are ignored
+)
+
+var errPrefetchStopped = errors.New("a download failed or the file was closed")
+
+// prefetcher fetches what nobody has read yet.
+type prefetcher struct {
+	store   *Store
+	limiter *limiter
+
+	mutex   sync.Mutex
+	running map[packstore.Class]map[contentKey]struct{}
+}
+
+func newPrefetcher(store *Store) *prefetcher {
+	return &prefetcher{
+		store: store, limiter: &limiter{tasks: store.tasks},
+		running: map[packstore.Class]map[contentKey]struct{}{packstore.ClassAwaited: {}, packstore.ClassPrefetch: {}},
+	}
+}
+
+// Prefetch implements content.Store. It fetches at most half the size of the cache.
+func (s *Store) Prefetch(root *api.Content, isAwaited bool) {
+	if root.GetSize() == 0 {
+		return
+	}
+	p, key, class := s.prefetcher, getContentKey(root), packstore.ClassPrefetch
+	if isAwaited {
+		class = packstore.ClassAwaited
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if _, isRunning := p.running[class][key]; isRunning || len(p.running[class]) >= maxPrefetchCount {
+		return
+	}
+	p.running[class][key] = struct{}{}
+	s.tasks.Go(func() {
+		if _, err := p.fetchRange(root, 0, min(root.Size, s.config.CacheSize/2), class, func() bool { return true }); err != nil {
+			s.config.Logger.Debug("prefetch stopped", "size", root.Size, "error", err)
+		}
+		p.mutex.Lock()
+		delete(p.running[class], key)
+		p.mutex.Unlock()
+	})
+}
+
+// fetchRange starts the downloads of the missing chunks in [start, end), as fast as the limiter admits them.
+// It stops when one fails or isNeeded returns false.
+func (p *prefetcher) fetchRange(root *api.Content, start, end uint64, class packstore.Class, isNeeded func() bool) (hasFetched bool, err error) {
+	// Among the batches of one file the earlier go first, and all of them after a blocked read.
+	getPriorityAt := func(offset uint64) packstore.PriorityFunc {
+		return func() packstore.Priority { return packstore.Priority{Class: class, RemainingBytes: root.Size + offset} }
+	}
+	var batch []*api.ChunkRef
+	var batchOffset, batchSize uint64
+	var hasFailed atomic.Bool
+	startBatch := func() error {
+		granted, err := p.limiter.acquire(batchSize, getPriorityAt(batchOffset))
+		if err != nil {
+			return err
+		}
+		if hasFailed.Load() || !isNeeded() {
+			granted.release()
+			return errPrefetchStopped
+		}
+		p.store.fetcher.start(batch, getPriorityAt(batchOffset), func(err error) {
+			if err != nil {
+				hasFailed.Store(true)
+			}
+			granted.release()
+		})
+		batch, batchSize, hasFetched = nil, 0, true
+		return nil
+	}
+	source := &contentSource{getPriority: getPriorityAt(0)}
+	err = p.store.fetcher.walk(root, start, end, source, func(offset uint64, ref *api.ChunkRef) error {
+		if p.store.fetcher.isLocal(ref) {
+			return nil
+		}
+		if len(batch) == 0 {
+			batchOffset = offset
+		}
+		if batch, batchSize = append(batch, ref), batchSize+ref.Length; batchSize+chunk.MaxSize > maxBatchSize {
+			return startBatch()
+		}
+		return nil
+	})
+	if err == nil && len(batch) > 0 {
+		err = startBatch()
+	}
+	return hasFetched, err
+}
+
+// readAheadState follows one sequential pass over a file's base. file.mutex guards it.
+type readAheadState struct {
+	passStart, passEnd uint64 // what the pass has read
+	requestedEnd       uint64
+	pendingCount       int // ranges not yet handed to the fetcher
+}
+
+// advanceReadAheadLocked keeps a window ahead of a sequential reader that grows with the bytes read.
+func (f *file) advanceReadAheadLocked(start, end uint64) {
+	state := &f.readAhead
+	if start > state.passEnd+sequentialDistance || end+sequentialDistance < state.passEnd {
+		state.passStart, state.passEnd, state.requestedEnd = start, end, end
+		return // a single read at a new offset may be a random one
+	}
+	state.passEnd = max(state.passEnd, end)
+	window := min(max(4*(state.passEnd-state.passStart), minReadAhead), maxReadAhead, f.store.config.CacheSize/8)
+	rangeStart, rangeEnd := max(state.requestedEnd, start), min(state.passEnd+window, f.base.Size)
+	if rangeStart >= rangeEnd || rangeEnd-rangeStart < window/8 && rangeEnd < f.base.Size || state.pendingCount >= 4 {
+		return
+	}
+	state.requestedEnd = rangeEnd
+	if rangeStart >= start && rangeEnd <= end {
+		return // the read itself covers it
+	}
+	state.pendingCount++
+	root := f.base
+	f.store.tasks.Go(func() {
+		// After an error the reader fetches for itself, and gets the error if it persists.
+		hasFetched, _ := f.store.prefetcher.fetchRange(root, rangeStart, rangeEnd, packstore.ClassAwaited, f.isOpen)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		state.pendingCount--
+		f.hasMissedCache = f.hasMissedCache || hasFetched
+	})
+}
+
+func (f *file) isOpen() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return !f.isClosed
+}

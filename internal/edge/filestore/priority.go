@@ -1,0 +1,133 @@
+package filestore
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"leasefs/internal/edge/filestore/task"
+	"leasefs/internal/packstore"
+)
+
+// sharedPriority is the most urgent priority among those who depend on one transfer.
+type sharedPriority struct {
+	mutex      sync.Mutex
+	dependents []packstore.PriorityFunc
+}
+
+func (p *sharedPriority) add(getPriority packstore.PriorityFunc) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.dependents = append(p.dependents, getPriority)
+}
+
+func (p *sharedPriority) get() packstore.Priority {
+	p.mutex.Lock()
+	dependents := p.dependents
+	p.mutex.Unlock()
+	best := dependents[0]()
+	for _, getPriority := range dependents[1:] {
+		if priority := getPriority(); priority.IsBefore(best) {
+			best = priority
+		}
+	}
+	return best
+}
+
+const (
+	smallTransferSize = 4 << 20
+	smallPoolSize     = 16 << 20
+	largePoolSize     = 48 << 20 // above the bandwidth-delay product of 1 Gbit/s at 250 ms
+	oldestGrantPeriod = 8        // every such grant of a pool goes to its oldest waiter
+	priorityPollTime  = 20 * time.Millisecond
+)
+
+// limiter bounds the bytes in flight. Each class has one pool for small transfers and one for large ones,
+// so that neither an awaited nor a small transfer waits for memory behind a large one.
+type limiter struct {
+	tasks *task.Group
+
+	mutex     sync.Mutex
+	pools     [2 * (packstore.ClassPrefetch + 1)]pool
+	waiters   []*grant // oldest first
+	isPolling bool
+}
+
+type pool struct {
+	usedBytes  uint64
+	grantCount int
+}
+
+// grant is a share of a pool.
+type grant struct {
+	limiter     *limiter
+	getPriority packstore.PriorityFunc
+	size        uint64
+	pool        *pool
+	ready       chan struct{}
+}
+
+// acquire waits for size bytes. It fails only when the store closes.
+func (l *limiter) acquire(size uint64, getPriority packstore.PriorityFunc) (*grant, error) {
+	request := &grant{limiter: l, getPriority: getPriority, size: size, ready: make(chan struct{})}
+	l.mutex.Lock()
+	l.waiters = append(l.waiters, request)
+	if l.dispatchLocked(); len(l.waiters) > 0 && !l.isPolling {
+		l.isPolling = true
+		l.tasks.Go(l.pollPriorities)
+	}
+	l.mutex.Unlock()
+	return request, l.tasks.Wait(request.ready)
+}
+
+// pollPriorities notices a waiter that has moved to another pool.
+func (l *limiter) pollPriorities() {
+	for isPolling := true; isPolling && l.tasks.Sleep(priorityPollTime); {
+		l.mutex.Lock()
+		l.dispatchLocked()
+		isPolling = len(l.waiters) > 0
+		l.isPolling = isPolling
+		l.mutex.Unlock()
+	}
+}
+
+func (l *limiter) dispatchLocked() {
+	for hasGranted := true; hasGranted; {
+		hasGranted = false
+		var heads [len(l.pools)]*grant
+		var headPriorities [len(l.pools)]packstore.Priority
+		for _, waiter := range l.waiters {
+			priority := waiter.getPriority()
+			index := 2 * priority.Class
+			if priority.RemainingBytes > smallTransferSize {
+				index++
+			}
+			if heads[index] == nil || priority.IsBefore(headPriorities[index]) && (l.pools[index].grantCount+1)%oldestGrantPeriod != 0 {
+				heads[index], headPriorities[index] = waiter, priority
+			}
+		}
+		for index, head := range heads {
+			target := &l.pools[index]
+			if head == nil || target.usedBytes > 0 && target.usedBytes+head.size > []uint64{smallPoolSize, largePoolSize}[index%2] {
+				continue
+			}
+			target.usedBytes += head.size
+			target.grantCount++
+			head.pool, hasGranted = target, true
+			l.waiters = slices.DeleteFunc(l.waiters, func(waiter *grant) bool { return waiter == head })
+			close(head.ready)
+		}
+	}
+}
+
+// shrink returns all but size bytes to the pool.
+func (g *grant) shrink(size uint64) {
+	g.limiter.mutex.Lock()
+	defer g.limiter.mutex.Unlock()
+	size = min(size, g.size)
+	g.pool.usedBytes -= g.size - size
+	g.size = size
+	g.limiter.dispatchLocked()
+}
+
+func (g *grant) release() { g.shrink(0) }

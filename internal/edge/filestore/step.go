@@ -1,0 +1,190 @@
+package filestore
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"leasefs/api"
+	"leasefs/internal/chunk"
+	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/edge/filestore/task"
+)
+
+const (
+	minStepSize      = 1 << 20
+	maxStepSize      = 4 << 20
+	maxStepItemCount = 4096
+	minStepCost      = 16 << 10 // bounds the number of tiny uploads in flight
+	maxStepWorkers   = 6
+)
+
+var (
+	errEarlyUploadStopped = errors.New("the early upload is no longer needed")
+	stepBuffers           = sync.Pool{New: func() any { return new([maxStepSize]byte) }}
+)
+
+// step is the part of an upload that waits for some packs.
+type step struct {
+	changedBytes uint64
+	partial      *api.Content // the manifest up to the end of the step, or nil
+	isDurable    bool         // guarded by upload.mutex
+}
+
+// stepChunk is a reference in the making. After prepare, either ref or encoded is set.
+type stepChunk struct {
+	ref     *api.ChunkRef
+	data    []byte
+	hash    chunk.Hash
+	sketch  chunk.Sketch
+	encoded *api.EncodedChunk
+}
+
+// runStep chunks u.items and submits the new chunks. The final step returns the manifest.
+func (u *upload) runStep(isFinal bool) (*api.Content, error) {
+	granted, err := u.store.packer.limiter.acquire(max(u.changedBytes, minStepCost), u.getPriority)
+	if err != nil {
+		return nil, err
+	}
+	if err = u.getError(); err == nil && u.shouldStop != nil && u.shouldStop() {
+		err = errEarlyUploadStopped
+	}
+	var buffer []byte
+	if u.changedBytes >= minStepSize {
+		pooled := stepBuffers.Get().(*[maxStepSize]byte)
+		defer stepBuffers.Put(pooled)
+		buffer = pooled[:]
+	} else {
+		buffer = make([]byte, u.changedBytes)
+	}
+	current := &step{changedBytes: u.changedBytes}
+	var chunks []*stepChunk
+	if err == nil {
+		chunks, err = u.splitItems(buffer, !isFinal || u.shouldStop != nil)
+	}
+	if err != nil {
+		granted.release()
+		return nil, err
+	}
+	current.changedBytes -= u.changedBytes
+
+	submission := u.store.packer.begin(chunks, u.getPriority, u.transfer.IgnoreStored)
+	hasData := submission.size > 0
+	storeIndex := submission.addIndexChunk
+	for _, next := range chunks {
+		u.builder.Add(next.ref, storeIndex)
+	}
+	if isFinal || hasData {
+		current.partial = u.builder.BuildRoot(storeIndex)
+	}
+	u.sentBytes += submission.size
+	granted.shrink(max(submission.size, minStepCost))
+	u.mutex.Lock()
+	u.unfinished = append(u.unfinished, current)
+	u.mutex.Unlock()
+	submission.end(func(err error) {
+		u.finishStep(current, err)
+		granted.release()
+	})
+	return current.partial, nil
+}
+
+// splitItems turns u.items into prepared chunks. If more bytes may follow, it leaves the last, unterminated
+// chunk in u.items.
+func (u *upload) splitItems(buffer []byte, mayContinue bool) ([]*stepChunk, error) {
+	var chunks []*stepChunk
+	var workers errgroup.Group
+	workers.SetLimit(min(runtime.GOMAXPROCS(0), maxStepWorkers))
+	items := u.items
+	u.items, u.changedBytes = nil, 0
+	for index, item := range items {
+		if item.ref != nil {
+			chunks = append(chunks, &stepChunk{ref: item.ref})
+			continue
+		}
+		data := buffer[:item.end-item.start]
+		buffer = buffer[len(data):]
+		if err := u.store.readExtents(data, u.view.resolveRange(item.start, item.end), u.source); err != nil {
+			return nil, errors.Join(err, workers.Wait())
+		}
+		for len(data) > 0 {
+			length := chunk.FindBoundary(data)
+			if length == len(data) && length < chunk.MaxSize && mayContinue && index == len(items)-1 {
+				u.items, u.changedBytes = []planItem{{start: item.end - uint64(length), end: item.end}}, uint64(length)
+				break
+			}
+			next := &stepChunk{data: data[:length]}
+			chunks, data = append(chunks, next), data[length:]
+			workers.Go(func() error {
+				u.prepare(next)
+				return nil
+			})
+		}
+	}
+	return chunks, workers.Wait()
+}
+
+// prepare finds next among the known chunks, or encodes it. Afterwards next.data aliases no step buffer.
+func (u *upload) prepare(next *stepChunk) {
+	if chunk.IsZero(next.data) {
+		next.ref = &api.ChunkRef{Length: uint64(len(next.data))}
+		return
+	}
+	next.hash = sha256.Sum256(next.data)
+	var bases []*api.ChunkRef
+	var baseData [][]byte
+	if !u.transfer.IgnoreStored {
+		if next.ref = u.store.findStored(next.hash); next.ref != nil {
+			return
+		}
+	}
+	if next.sketch = chunk.ComputeSketch(next.data); !u.transfer.IgnoreStored {
+		for _, prefix := range u.store.cache.FindSimilar(next.sketch) {
+			if base, data := u.store.cache.Get(prefix, cache.NoReader, nil); base != nil {
+				base.Similar = nil
+				bases, baseData = append(bases, base), append(baseData, data)
+			}
+		}
+	}
+	next.encoded = chunk.EncodeDelta(next.hash, next.data, bases, baseData)
+	if next.encoded.Encoding == api.ChunkEncoding_CHUNK_ENCODING_RAW {
+		next.data = next.encoded.Data
+	} else {
+		next.data = bytes.Clone(next.data)
+	}
+}
+
+// findStored returns the location of the chunk with hash if it is cached, and so durable at the hub.
+func (s *Store) findStored(hash chunk.Hash) *api.ChunkRef {
+	if ref := s.cache.GetRef(chunk.GetPrefix(hash[:]), cache.Uploader); ref != nil && chunk.Hash(ref.Hash) == hash {
+		return ref
+	}
+	return nil
+}
+
+// finishStep publishes the longest durable prefix of the file.
+func (u *upload) finishStep(finished *step, err error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	defer task.Notify(u.progress)
+	if err != nil {
+		u.err = err
+		return
+	}
+	finished.isDurable = true
+	if !u.isFinished.Load() { // the caller may have passed the transfer to another Upload
+		u.transfer.RemainingBytes.Add(-finished.changedBytes)
+	}
+	for len(u.unfinished) > 0 && u.unfinished[0].isDurable {
+		if partial := u.unfinished[0].partial; partial != nil {
+			u.transfer.Partial.Store(partial)
+			u.store.checkpoints.put(u.lineageID, &checkpoint{u.view, partial})
+		}
+		u.unfinished = slices.Delete(u.unfinished, 0, 1)
+	}
+}

@@ -1,0 +1,188 @@
+// Package filestore holds the file bytes of one edge machine: staged writes, cached chunks, and the
+// transfers between them, the partner and the hub. It implements content.Store, content.Staging and content.Peer.
+//
+// Invariants: the staged bytes of a retained draft or an open file are never deleted. Bytes that fail
+// verification reach neither a reader nor the hub. A manifest is returned only when all of its chunks are
+// durable at the hub. Memory use is bounded whatever the number of concurrent uploads, and for a file it
+// grows with the number of extents, not with the size.
+package filestore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"leasefs/api"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/edge/filestore/segment"
+	"leasefs/internal/edge/filestore/task"
+	"leasefs/internal/identifier"
+	"leasefs/internal/packstore"
+)
+
+const (
+	// DefaultCacheSize applies when Config.CacheSize is 0.
+	DefaultCacheSize = 10 << 30
+
+	// maxReservedSpace stays free for the replicated records, so that a full disk still drains.
+	maxReservedSpace = 256 << 20
+)
+
+// Config holds the settings and dependencies of a Store.
+type Config struct {
+	Directory string // created if absent; used by no other Store
+	CacheSize uint64
+	Packs     packstore.Client
+	Peer      content.Peer // nil without a partner
+	Logger    *slog.Logger // nil: slog.Default
+	FS        vfs.FS       // nil: the operating system's
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	config      Config
+	tasks       *task.Group
+	segments    *segment.Store
+	cache       *cache.Cache
+	fetcher     *fetcher
+	packer      *packer
+	prefetcher  *prefetcher
+	checkpoints *checkpointTable
+	pins        *pinTable
+	warmer      *warmer
+	readerCount atomic.Uint32
+}
+
+var (
+	_ content.Store   = (*Store)(nil)
+	_ content.Staging = (*Store)(nil)
+	_ content.Peer    = (*Store)(nil)
+)
+
+// Open recovers the store in config.Directory. It deletes no staged bytes before Sweep.
+func Open(config Config) (*Store, error) {
+	config.CacheSize = cmp.Or(config.CacheSize, DefaultCacheSize)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	segmentDirectory, cacheDirectory := config.FS.PathJoin(config.Directory, "segments"), config.FS.PathJoin(config.Directory, "cache")
+	if err := errors.Join(makeDurableDirectory(config.FS, segmentDirectory), config.FS.MkdirAll(cacheDirectory, 0o700)); err != nil {
+		return nil, fmt.Errorf("create the file store in %s: %w", config.Directory, err)
+	}
+	store := &Store{config: config, tasks: task.NewGroup(), checkpoints: newCheckpointTable(), pins: newPinTable()}
+	var err error
+	store.cache, err = cache.Open(cache.Config{
+		FS: config.FS, Directory: cacheDirectory, Limit: config.CacheSize, Logger: config.Logger,
+		HasSpace:  func(length uint64) bool { return store.getAvailableSpace() >= length },
+		GetPinned: store.listPinnedChunks,
+	})
+	if err != nil {
+		return nil, err
+	}
+	store.segments, err = segment.Open(segment.Config{
+		FS: config.FS, Directory: segmentDirectory, Peer: config.Peer,
+		ReserveSpace: store.reserveSpace, Tasks: store.tasks, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	store.fetcher, store.packer = newFetcher(store), newPacker(store)
+	store.prefetcher, store.warmer = newPrefetcher(store), newWarmer(store)
+	return store, nil
+}
+
+// makeDurableDirectory creates path and syncs the entry of each directory that it creates.
+func makeDurableDirectory(fs vfs.FS, path string) error {
+	parentPath := fs.PathDir(path)
+	if _, err := fs.Stat(parentPath); err != nil && parentPath != path {
+		if err := makeDurableDirectory(fs, parentPath); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	parent, err := fs.OpenDir(parentPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// Close stops all transfers. Calls in progress fail.
+func (s *Store) Close() error {
+	s.tasks.Close()
+	s.cache.Close()
+	return s.segments.Close()
+}
+
+// Retain implements content.Store.
+func (s *Store) Retain(draft *api.Draft) {
+	for _, ref := range draft.GetSegments() {
+		s.segments.Acquire(ref.Id)
+	}
+	s.pins.add(draft.GetBase(), 1)
+}
+
+// Release implements content.Store.
+func (s *Store) Release(draft *api.Draft) {
+	for _, ref := range draft.GetSegments() {
+		s.segments.Release(ref.Id)
+	}
+	s.pins.add(draft.GetBase(), -1)
+}
+
+// Sync implements content.Staging.
+func (s *Store) Sync(draft *api.Draft) error { return s.segments.Sync(draft.GetSegments()) }
+
+// Replicate implements content.Staging.
+func (s *Store) Replicate(draft *api.Draft) error { return s.segments.Replicate(draft.GetSegments()) }
+
+// SetRole implements content.Staging.
+func (s *Store) SetRole(role content.Role) { s.segments.SetRole(role) }
+
+// Sweep implements content.Staging.
+func (s *Store) Sweep() { s.segments.Sweep() }
+
+// GetUsage implements content.Store. Staged bytes displace cached ones when the disk is full, and may
+// exceed the limit of the cache, so totalBytes is never below freeBytes.
+func (s *Store) GetUsage() (totalBytes, freeBytes uint64) {
+	freeBytes = s.getAvailableSpace() + s.cache.GetSize()
+	return max(s.config.CacheSize, freeBytes), freeBytes
+}
+
+func (s *Store) getAvailableSpace() uint64 {
+	usage, err := s.config.FS.GetDiskUsage(s.config.Directory)
+	if err != nil {
+		s.config.Logger.Error("cannot read the free disk space", "directory", s.config.Directory, "error", err)
+		return 0
+	}
+	return usage.AvailBytes - min(usage.AvailBytes, maxReservedSpace, usage.TotalBytes/8)
+}
+
+func (s *Store) reserveSpace(length uint64) error {
+	for s.getAvailableSpace() < length {
+		if !s.cache.Shrink() {
+			return fmt.Errorf("%w: %s cannot take %d more bytes", content.ErrNoSpace, s.config.Directory, length)
+		}
+	}
+	return nil
+}
+
+type systemSource struct{}
+
+func (systemSource) Uint64() uint64 { return rand.Uint64() }
+
+func generateID() string { return identifier.Generate(systemSource{}) }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

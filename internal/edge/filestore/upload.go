@@ -1,0 +1,163 @@
+package filestore
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/chunk"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/packstore"
+)
+
+// upload turns one view into a manifest. It works in steps, each of which chunks a few MiB and hands the
+// new chunks to the packer without waiting for them, so the limiter alone bounds what is in flight.
+type upload struct {
+	store     *Store
+	view      view
+	lineageID string
+	previous  *checkpoint // nil, or one with the same base
+	transfer  *content.Transfer
+	source    *contentSource
+	// shouldStop is set for an early upload, whose view may grow, and is checked before each step.
+	shouldStop func() bool
+
+	// Used only by the goroutine that calls run.
+	builder      chunk.Builder
+	items        []planItem // not yet in a step
+	changedBytes uint64     // in items
+	sentBytes    uint64
+
+	mutex      sync.Mutex
+	unfinished []*step // in file order
+	err        error
+	progress   chan struct{}
+	isFinished atomic.Bool
+}
+
+// Upload implements content.Store.
+func (s *Store) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Content, error) {
+	if transfer == nil {
+		transfer = &content.Transfer{}
+	}
+	if draft.GetSize() == 0 {
+		return &api.Content{}, nil
+	}
+	if draft.Size == draft.Base.GetSize() && len(draft.Extents) == 0 && draft.ExtentLog == nil && !transfer.IgnoreStored {
+		return draft.Base, nil
+	}
+	s.Retain(draft)
+	defer s.Release(draft)
+	s.checkpoints.countUpload(draft.LineageId, 1)
+	defer s.checkpoints.countUpload(draft.LineageId, -1)
+	extents, _, err := s.readExtentLog(draft.ExtentLog)
+	if err != nil {
+		return nil, err
+	}
+	extents.putEncoded(draft.Extents)
+	root, err := s.newUpload(view{draft.Size, draft.Base, extents}, draft.LineageId, transfer).run()
+	if err != nil {
+		return nil, fmt.Errorf("upload %d bytes: %w", draft.Size, err)
+	}
+	s.warmer.announce(root)
+	return root, nil
+}
+
+func (s *Store) newUpload(state view, lineageID string, transfer *content.Transfer) *upload {
+	u := &upload{store: s, view: state, lineageID: lineageID, transfer: transfer, progress: make(chan struct{}, 1)}
+	u.source = &contentSource{base: state.base, lineageID: lineageID, reader: cache.NoReader, getPriority: u.getPriority}
+	if previous := s.checkpoints.get(lineageID); previous != nil && proto.Equal(previous.view.base, state.base) {
+		u.previous = previous
+	}
+	return u
+}
+
+func (u *upload) getPriority() packstore.Priority {
+	priority := packstore.Priority{Class: packstore.ClassOrdinary, RemainingBytes: u.transfer.RemainingBytes.Load()}
+	switch {
+	case u.shouldStop != nil:
+		priority.Class = packstore.ClassPrefetch // the bytes may never be saved
+	case u.transfer.IsAwaited.Load():
+		priority.Class = packstore.ClassAwaited
+	}
+	return priority
+}
+
+// run returns the manifest. That of an early upload lacks the last chunk, whose end is not known yet.
+func (u *upload) run() (*api.Content, error) {
+	defer u.isFinished.Store(true)
+	var remainingBytes uint64
+	u.transfer.RemainingBytes.Store(u.view.size)
+	if err := u.visitPlan(func(item planItem) error {
+		if item.ref == nil {
+			remainingBytes += item.end - item.start
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	u.transfer.RemainingBytes.Store(remainingBytes)
+	if err := u.visitPlan(u.addItem); err != nil {
+		return nil, err
+	}
+	root, err := u.runStep(true)
+	if err == nil {
+		err = u.waitUntilDurable()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return root, nil
+}
+
+// addItem runs a step whenever enough has accumulated.
+func (u *upload) addItem(item planItem) error {
+	for item.start < item.end {
+		if u.changedBytes >= u.getStepSize() || len(u.items) >= maxStepItemCount {
+			if _, err := u.runStep(false); err != nil {
+				return err
+			}
+		}
+		part := item
+		if item.ref == nil {
+			part.end = min(item.end, item.start+u.getStepSize()-u.changedBytes)
+			u.changedBytes += part.end - part.start
+		}
+		if last := len(u.items) - 1; last >= 0 && item.ref == nil && u.items[last].ref == nil {
+			u.items[last].end = part.end
+		} else {
+			u.items = append(u.items, part)
+		}
+		item.start = part.end
+	}
+	return nil
+}
+
+// getStepSize starts small, so that the first bytes reach the link, and a waiting office, early.
+func (u *upload) getStepSize() uint64 {
+	return min(max(u.sentBytes/8, minStepSize), maxStepSize)
+}
+
+func (u *upload) getError() error {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.err
+}
+
+func (u *upload) waitUntilDurable() error {
+	for {
+		u.mutex.Lock()
+		isDone, err := len(u.unfinished) == 0, u.err
+		u.mutex.Unlock()
+		if isDone || err != nil {
+			return err
+		}
+		if err := u.store.tasks.Wait(u.progress); err != nil {
+			return err
+		}
+	}
+}
