@@ -244,11 +244,12 @@ func (fs *FileSystem) refreshNode(refreshed *node) {
 		return
 	}
 	current := fs.getView(refreshed.key)
-	if current.inode.GetFileId() == refreshed.inode.GetFileId() && current.inode.GetContentId() == refreshed.inode.GetContentId() {
+	switch {
+	case current.inode.GetFileId() == refreshed.inode.GetFileId() && current.inode.GetContentId() == refreshed.inode.GetContentId():
 		refreshed.adoptView(current)
-	} else if len(refreshed.writers) > 0 {
+	case len(refreshed.writers) > 0:
 		fs.orphanNode(refreshed)
-	} else if current.entry != nil || current.isUncommitted {
+	case current.entry != nil || current.isUncommitted:
 		fs.unlinkNode(refreshed, linkSuperseded)
 	}
 }
