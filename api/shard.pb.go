@@ -1582,6 +1582,7 @@ type DirectoryRemoval struct {
 	Key           *Key                   `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Directory     *Inode                 `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
 	RestoringUser *User                  `protobuf:"bytes,4,opt,name=restoring_user,json=restoringUser,proto3" json:"restoring_user,omitempty"` // set once a put has arrived
+	RestoreTime   int64                  `protobuf:"varint,5,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1644,12 +1645,18 @@ func (x *DirectoryRemoval) GetRestoringUser() *User {
 	return nil
 }
 
+func (x *DirectoryRemoval) GetRestoreTime() int64 {
+	if x != nil {
+		return x.RestoreTime
+	}
+	return 0
+}
+
 type PreparedRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Part          *TransactionPart       `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
 	Requester     *Requester             `protobuf:"bytes,2,opt,name=requester,proto3" json:"requester,omitempty"`
 	LockedKeys    []*Key                 `protobuf:"bytes,3,rep,name=locked_keys,json=lockedKeys,proto3" json:"locked_keys,omitempty"` // an empty name locks the whole directory
-	AnnouncedKeys []*Key                 `protobuf:"bytes,4,rep,name=announced_keys,json=announcedKeys,proto3" json:"announced_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1701,13 +1708,6 @@ func (x *PreparedRecord) GetRequester() *Requester {
 func (x *PreparedRecord) GetLockedKeys() []*Key {
 	if x != nil {
 		return x.LockedKeys
-	}
-	return nil
-}
-
-func (x *PreparedRecord) GetAnnouncedKeys() []*Key {
-	if x != nil {
-		return x.AnnouncedKeys
 	}
 	return nil
 }
@@ -1834,18 +1834,18 @@ const file_shard_proto_rawDesc = "" +
 	"\rDirectoryLink\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\tR\bparentId\x12\x1a\n" +
-	"\bspelling\x18\x03 \x01(\tR\bspelling\"\xbd\x01\n" +
+	"\bspelling\x18\x03 \x01(\tR\bspelling\"\xe0\x01\n" +
 	"\x10DirectoryRemoval\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1e\n" +
 	"\x03key\x18\x02 \x01(\v2\f.leasefs.KeyR\x03key\x12,\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x0e.leasefs.InodeR\tdirectory\x124\n" +
-	"\x0erestoring_user\x18\x04 \x01(\v2\r.leasefs.UserR\rrestoringUser\"\xd4\x01\n" +
+	"\x0erestoring_user\x18\x04 \x01(\v2\r.leasefs.UserR\rrestoringUser\x12!\n" +
+	"\frestore_time\x18\x05 \x01(\x03R\vrestoreTime\"\x9f\x01\n" +
 	"\x0ePreparedRecord\x12,\n" +
 	"\x04part\x18\x01 \x01(\v2\x18.leasefs.TransactionPartR\x04part\x120\n" +
 	"\trequester\x18\x02 \x01(\v2\x12.leasefs.RequesterR\trequester\x12-\n" +
 	"\vlocked_keys\x18\x03 \x03(\v2\f.leasefs.KeyR\n" +
-	"lockedKeys\x123\n" +
-	"\x0eannounced_keys\x18\x04 \x03(\v2\f.leasefs.KeyR\rannouncedKeysB\rZ\vleasefs/apib\x06proto3"
+	"lockedKeysB\rZ\vleasefs/apib\x06proto3"
 
 var (
 	file_shard_proto_rawDescOnce sync.Once
@@ -1935,12 +1935,11 @@ var file_shard_proto_depIdxs = []int32{
 	10, // 35: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
 	1,  // 36: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
 	24, // 37: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
-	24, // 38: leasefs.PreparedRecord.announced_keys:type_name -> leasefs.Key
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

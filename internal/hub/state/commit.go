@@ -1,0 +1,196 @@
+package state
+
+import (
+	"slices"
+
+	"leasefs/api"
+	"leasefs/internal/lease"
+	"leasefs/internal/namespace"
+)
+
+// ListMutationKeys returns the distinct keys of mutations in order.
+func ListMutationKeys(mutations []*api.Mutation) []namespace.Key {
+	var keys []namespace.Key
+	for _, mutation := range mutations {
+		if key := namespace.DecodeKey(mutation.Key); !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func (c *change) commitGroup(command *api.CommitCommand) *api.HubError {
+	request := command.Request
+	keys := ListMutationKeys(request.Mutations)
+	outcome := c.GetOutcome(c.holder.Office, request.OperationId)
+	if outcome == nil {
+		if err := c.checkEpoch(); err != nil && !request.Salvaged {
+			return err
+		}
+		if c.blockIfLocked(keys...) || c.runBehindBarrier(func() { outcome = c.applyGroup(request, command.Reject) }) == nil {
+			return nil
+		}
+		c.putOutcome(request.OperationId, outcome)
+	}
+	c.result.Commit = &api.CommitResponse{Rejected: outcome.Rejected}
+	for _, key := range outcome.Copies {
+		keys = append(keys, namespace.DecodeKey(key))
+	}
+	for index, key := range keys {
+		c.result.Commit.Entries = append(c.result.Commit.Entries, c.getCurrentEntry(key))
+		if index == 0 || key.DirectoryID != keys[index-1].DirectoryID {
+			c.reportRestoration(key.DirectoryID)
+		}
+	}
+	return nil
+}
+
+func (c *change) getCurrentEntry(key namespace.Key) *api.Entry {
+	if name := c.nameIndex[key]; name != nil {
+		return name.after
+	}
+	return completeEntry(key, c.getName(key).Head, c.shard.FeedPosition)
+}
+
+func (c *change) putOutcome(operationID string, outcome *api.OutcomeRecord) {
+	c.putRecord(joinParts(prefixOutcome, c.holder.Office, operationID), outcome)
+}
+
+// group is a commit group during its log entry.
+type group struct {
+	*change
+	mutations []*mutation // without the skipped ones
+	salvaged  bool
+	outcome   *api.OutcomeRecord
+}
+
+type mutation struct {
+	*api.Mutation
+	key            namespace.Key
+	isFenceCurrent bool
+}
+
+func (m *mutation) isNewDirectory(head *api.Inode) bool {
+	return head.GetFileId() != m.GetInode().GetFileId() && namespace.IsDerivedDirectory(m.key, m.Inode, m.DirectoryGeneration)
+}
+
+// canReplace reports whether m keeps directories linked exactly once if it replaces head.
+// Only RemoveDirectory and MoveDirectory unlink one.
+func (m *mutation) canReplace(head *api.Inode) bool {
+	if namespace.IsDirectory(head) {
+		return namespace.IsDirectory(m.Inode) && m.Inode.FileId == head.FileId
+	}
+	return !namespace.IsDirectory(m.Inode) || m.isNewDirectory(head)
+}
+
+func (m *mutation) newVersion(fence uint64) *api.Entry {
+	return &api.Entry{Inode: m.Inode, VersionId: m.VersionId, Fence: fence, SaveTime: m.SaveTime, User: m.User}
+}
+
+func (c *change) applyGroup(request *api.CommitRequest, mustReject bool) *api.OutcomeRecord {
+	g := &group{change: c, salvaged: request.Salvaged, outcome: &api.OutcomeRecord{}}
+	for _, requested := range request.Mutations {
+		m := &mutation{Mutation: requested, key: namespace.DecodeKey(requested.Key)}
+		m.isFenceCurrent = !g.salvaged && lease.Materialize(c, m.key, c.holder, m.Fence)
+		if !g.isSuperseded(m) && !g.isDirectoryKnown(m) {
+			g.mutations = append(g.mutations, m)
+		}
+	}
+	g.outcome.Rejected = mustReject || !g.isAcceptable()
+	if g.outcome.Rejected {
+		tookEffect := g.keepSaves() && !mustReject
+		for _, m := range g.mutations {
+			if m.Companion {
+				g.applyCompanion(m, tookEffect)
+			}
+		}
+	} else {
+		for _, m := range g.mutations {
+			if m.Companion {
+				g.applyCompanion(m, true)
+			} else {
+				g.applyMutation(m, m.Fence)
+				g.preserveVersion(m)
+			}
+		}
+	}
+	for _, m := range g.mutations {
+		g.updateEdit(m, func(edit *api.EditRecord) { edit.Sequence = max(edit.Sequence, m.Sequence) })
+	}
+	return g.outcome
+}
+
+func (g *group) formatEditKey(m *mutation) string {
+	return joinParts(prefixEdit, g.holder.Office, m.EditSessionId, m.key.DirectoryID, m.key.Name)
+}
+
+// getEdit returns nil if nothing is recorded for the edit session and key of m.
+func (g *group) getEdit(m *mutation) *api.EditRecord {
+	return getRecord[api.EditRecord](g.View, g.formatEditKey(m))
+}
+
+func (g *group) updateEdit(m *mutation, update func(*api.EditRecord)) {
+	if m.EditSessionId == "" {
+		return
+	}
+	edit := g.getEdit(m)
+	if edit == nil {
+		edit = &api.EditRecord{}
+	}
+	update(edit)
+	g.putRecord(g.formatEditKey(m), edit)
+}
+
+func (g *group) isSuperseded(m *mutation) bool {
+	edit := g.getEdit(m)
+	return edit != nil && m.Sequence <= edit.Sequence
+}
+
+// isDirectoryKnown reports whether m creates a directory that has been linked before.
+func (g *group) isDirectoryKnown(m *mutation) bool {
+	if !namespace.IsDirectory(m.Inode) {
+		return false
+	}
+	head := g.getName(m.key).Head
+	if head.GetInode().GetFileId() == m.Inode.FileId {
+		return m.BaseVersionId == ""
+	}
+	return m.isNewDirectory(head.Inode) && m.DirectoryGeneration < head.DirectoryGeneration
+}
+
+func (g *group) isAcceptable() bool {
+	heads := map[namespace.Key]*api.Entry{}
+	for _, m := range g.mutations {
+		if m.Companion {
+			continue
+		}
+		head := heads[m.key]
+		if head == nil {
+			head = g.getName(m.key).Head
+		}
+		if m.Mode != api.Mutation_NORMAL || !m.isFenceCurrent || m.BaseVersionId != head.VersionId || !m.canReplace(head.Inode) {
+			return false
+		}
+		heads[m.key] = m.newVersion(m.Fence)
+	}
+	return true
+}
+
+func (g *group) applyMutation(m *mutation, fence uint64) {
+	if m.Inode == nil && g.getName(m.key).Head.Inode == nil {
+		return
+	}
+	version := m.newVersion(fence)
+	if namespace.IsDerivedDirectory(m.key, m.Inode, m.DirectoryGeneration) {
+		version.DirectoryGeneration = m.DirectoryGeneration
+	}
+	g.writeHead(m.key, version)
+}
+
+func (g *group) applyCompanion(m *mutation, othersTookEffect bool) {
+	if othersTookEffect && m.isFenceCurrent && m.Mode != api.Mutation_RECOVERY && m.canReplace(g.getName(m.key).Head.Inode) {
+		g.applyMutation(m, m.Fence)
+	} else if m.Inode != nil {
+		g.appendHistory(m.key, m.newVersion(m.Fence))
+	}
+}

@@ -1,0 +1,189 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/identifier"
+	"leasefs/internal/lease"
+	"leasefs/internal/namespace"
+)
+
+// keepSaves turns the saves of a rejected group into conflict copies. It returns true if each key that
+// is not a companion ends as the group intended.
+func (g *group) keepSaves() (tookEffect bool) {
+	tookEffect = true
+	var keys []namespace.Key
+	byKey := map[namespace.Key][]*mutation{}
+	for _, m := range g.mutations {
+		if m.Companion {
+			continue
+		}
+		if byKey[m.key] == nil {
+			keys = append(keys, m.key)
+		}
+		byKey[m.key] = append(byKey[m.key], m)
+	}
+	for _, key := range keys {
+		tookEffect = g.keepSavesOfKey(key, byKey[key]) && tookEffect
+	}
+	return tookEffect
+}
+
+func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLastApplied bool) {
+	base := mutations[0].BaseVersionId
+	head := g.getName(key).Head
+	held, isHeld := lease.Find(g, key)
+	isUncontended := head.VersionId == base && (!isHeld || held.Holder == g.holder && !g.salvaged)
+	cause := api.Conflict_LEASE_LOST
+	if base == "" && head.Inode != nil {
+		cause = api.Conflict_NAME_COLLISION
+	}
+	isAnyApplied := false
+	for _, m := range mutations {
+		current := g.getName(key).Head
+		isLastApplied = false
+		isNewDirectory := m.isNewDirectory(current.Inode) && m.DirectoryGeneration >= current.DirectoryGeneration
+		isSave := m.IsSave && m.Inode != nil && !namespace.IsDirectory(m.Inode)
+		if !isNewDirectory && !isSave {
+			continue
+		}
+		isLastApplied = isUncontended && m.Mode != api.Mutation_RECOVERY && m.canReplace(current.Inode)
+		if isSave {
+			g.writeSessionCopy(m, base, cause, isLastApplied)
+		} else if !isLastApplied && key != namespace.RootKey {
+			g.linkUnderConflictName(m)
+		}
+		if isLastApplied {
+			// The caller's own grant stays current, so that the fences in a history never fall.
+			if !isHeld && !isAnyApplied {
+				held.Fence = g.AllocateFence()
+			}
+			g.applyMutation(m, held.Fence)
+			isAnyApplied = true
+		}
+	}
+	if isAnyApplied {
+		for _, m := range mutations {
+			g.preserveVersion(m)
+		}
+	}
+	return isLastApplied
+}
+
+// writeSessionCopy creates or updates the conflict copy of the edit session and key of m.
+// A possibly incomplete save gets a copy of its own, so that it replaces no complete one.
+func (g *group) writeSessionCopy(m *mutation, base string, cause api.Conflict_Cause, isApplied bool) {
+	edit := g.getEdit(m)
+	if m.Mode == api.Mutation_RECOVERY {
+		edit, cause = nil, api.Conflict_RECOVERY
+	}
+	originalID := base
+	if edit.GetConflictId() != "" {
+		originalID = edit.OriginalVersionId
+	}
+	conflict := g.findGrowingConflict(edit.GetConflictId())
+	if conflict == nil {
+		conflict = &api.Conflict{Id: identifier.Derive("save", g.holder.Office, m.key.String(), m.VersionId), Original: m.Key, Cause: cause}
+	}
+	conflict.User, conflict.SaveTime, conflict.Applied, conflict.Resolved = m.User, m.SaveTime, isApplied, false
+	version := m.newVersion(0)
+	version.Inode = proto.CloneOf(m.Inode)
+	// A save by rename carries the permissions of a temporary file.
+	if originalID != "" {
+		if original := g.findVersion(m.key, originalID).GetInode(); original.GetKind() == m.Inode.Kind && original.FileId != m.Inode.FileId {
+			version.Inode.Mode, version.Inode.Uid, version.Inode.Gid = original.Mode, original.Uid, original.Gid
+			version.Inode.Xattrs = original.Xattrs
+		}
+	}
+	g.reportCopy(g.writeCopy(conflict, version))
+	if m.Mode != api.Mutation_RECOVERY {
+		g.updateEdit(m, func(edit *api.EditRecord) { edit.ConflictId, edit.OriginalVersionId = conflict.Id, originalID })
+	}
+}
+
+// findGrowingConflict returns nil if the conflict does not exist, or somebody holds or has changed its copy.
+func (g *group) findGrowingConflict(conflictID string) *api.Conflict {
+	conflict := g.getConflict(conflictID)
+	if conflict == nil {
+		return nil
+	}
+	key := namespace.DecodeKey(conflict.Copy)
+	if _, isHeld := g.GetLease(key); isHeld || g.getName(key).Head.ConflictId != conflictID {
+		return nil
+	}
+	return conflict
+}
+
+func (g *group) linkUnderConflictName(m *mutation) {
+	g.reportCopy(g.writeCopy(&api.Conflict{
+		Id: identifier.Derive("directory", m.Inode.FileId), Original: m.Key,
+		User: m.User, SaveTime: m.SaveTime, Cause: api.Conflict_NAME_COLLISION,
+	}, m.newVersion(0)))
+	g.updateHead(m.key, func(record *api.NameRecord) { record.Head.DirectoryGeneration = m.DirectoryGeneration + 1 })
+}
+
+// preserveVersion keeps the version that m has replaced unseen as a conflict copy of its author.
+func (g *group) preserveVersion(m *mutation) {
+	if m.PreserveVersionId == "" {
+		return
+	}
+	conflictID := identifier.Derive("unseen", m.key.String(), m.PreserveVersionId)
+	unseen := g.findVersion(m.key, m.PreserveVersionId)
+	if unseen == nil || namespace.IsDirectory(unseen.Inode) || g.getConflict(conflictID) != nil {
+		return
+	}
+	author := cmp.Or(unseen.Inode.Author, unseen.User)
+	g.reportCopy(g.writeCopy(
+		&api.Conflict{Id: conflictID, Original: m.Key, User: author, SaveTime: unseen.SaveTime, Cause: api.Conflict_UNSEEN_HEAD},
+		&api.Entry{Inode: unseen.Inode, VersionId: unseen.VersionId, SaveTime: unseen.SaveTime, User: author}))
+}
+
+func (g *group) reportCopy(key *api.Key) {
+	if !slices.ContainsFunc(g.outcome.Copies, func(other *api.Key) bool { return proto.Equal(key, other) }) {
+		g.outcome.Copies = append(g.outcome.Copies, key)
+	}
+}
+
+// writeCopy records conflict and makes version the head of its copy, which it names if that is new.
+func (c *change) writeCopy(conflict *api.Conflict, version *api.Entry) *api.Key {
+	inode := proto.CloneOf(version.Inode)
+	if conflict.Copy == nil {
+		inode.Name = c.chooseConflictName(conflict, inode)
+		conflict.Copy = namespace.NewKey(conflict.Original.DirectoryId, inode.Name).Encode()
+		conflict.OriginalPath, conflict.CopyPath = version.Inode.Name, inode.Name // completed by the reader
+	} else {
+		inode.Name = conflict.CopyPath
+	}
+	if !namespace.IsDirectory(inode) {
+		inode.FileId = conflict.Id
+	}
+	version.Inode, version.ConflictId, version.Hidden, version.Fence = inode, conflict.Id, conflict.Applied, c.AllocateFence()
+	c.writeHead(namespace.DecodeKey(conflict.Copy), version)
+	c.putRecord(joinParts(prefixConflict, conflict.Id), conflict)
+	return conflict.Copy
+}
+
+func (c *change) chooseConflictName(conflict *api.Conflict, original *api.Inode) string {
+	saveTime := time.Unix(0, cmp.Or(conflict.SaveTime, original.ModifyTime))
+	for ordinal := 1; ; ordinal++ {
+		spelling := namespace.FormatConflictName(original, conflict.User, saveTime, ordinal)
+		key := namespace.NewKey(conflict.Original.DirectoryId, spelling)
+		if _, isHeld := c.GetLease(key); !isHeld && c.getName(key).Head.Inode == nil && !c.hasKey(joinKey(prefixLock, key)) {
+			return spelling
+		}
+	}
+}
+
+func (c *change) resolveConflict(conflictID string) (found bool) {
+	conflict := c.getConflict(conflictID)
+	if conflict != nil {
+		conflict.Resolved = true
+		c.putRecord(joinParts(prefixConflict, conflictID), conflict)
+	}
+	return conflict != nil
+}

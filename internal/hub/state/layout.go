@@ -1,0 +1,102 @@
+// Package state is the replicated state machine of one shard: names, versions, leases and the change feed.
+//
+// It reads no clock, and keeps nothing in memory between log entries.
+//
+// Invariant: one log entry checks the fences and bases of a commit group, then applies the whole group.
+//
+// Invariant: a name comes to exist only after its announcement has passed the barrier.
+//
+// Invariant: a directory has at most one link, and one without a link is empty or being restored.
+package state
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"leasefs/internal/lease"
+	"leasefs/internal/namespace"
+)
+
+// The key layout. Each part ends with a NUL byte, except numbers, which are 8 bytes, big-endian.
+// A key is (directory ID, folded name), and a holder is (office, lease session ID).
+//
+//	c conflict ID                    Conflict
+//	d directory ID                   DirectoryLink, if the directory's name is in this shard
+//	e office, edit session ID, key   EditRecord
+//	f position                       FeedRecord
+//	g directory ID                   DirectoryRemoval
+//	G directory ID                   empty: the removed directory is being restored
+//	h holder, key                    empty: index of the leases by holder
+//	k key                            empty: a prepared transaction locks the key
+//	l key                            LeaseRecord
+//	m                                ShardRecord
+//	M                                TransactionDecision of the last move to another parent
+//	n key                            NameRecord
+//	o office                         OfficeRecord
+//	p office, operation ID           OutcomeRecord
+//	r holder, ordinal                LeaseRef of a revocation
+//	s holder                         SessionRecord
+//	t transaction ID                 PreparedRecord
+//	T transaction ID                 TransactionDecision, in the coordinator
+//	v key, ^version number           VersionRecord of a version other than the head
+//	x key                            empty: excluded from the directory lease
+const (
+	prefixConflict    = "c"
+	prefixLink        = "d"
+	prefixEdit        = "e"
+	prefixFeed        = "f"
+	prefixRemoval     = "g"
+	prefixRestoration = "G"
+	prefixHeld        = "h"
+	prefixLock        = "k"
+	prefixLease       = "l"
+	keyShard          = "m"
+	keyLastMove       = "M"
+	prefixName        = "n"
+	prefixOffice      = "o"
+	prefixOutcome     = "p"
+	prefixRevocation  = "r"
+	prefixSession     = "s"
+	prefixPrepared    = "t"
+	prefixDecision    = "T"
+	prefixVersion     = "v"
+	prefixExclusion   = "x"
+)
+
+// formatVersion is the version of the key layout, the records and the commands.
+const formatVersion = 1
+
+const terminator = "\x00"
+
+func joinParts(prefix string, parts ...string) string {
+	size := len(prefix) + len(parts)
+	for _, part := range parts {
+		size += len(part)
+	}
+	var key strings.Builder
+	key.Grow(size)
+	key.WriteString(prefix)
+	for _, part := range parts {
+		key.WriteString(part)
+		key.WriteString(terminator)
+	}
+	return key.String()
+}
+
+func joinKey(prefix string, key namespace.Key) string {
+	return joinParts(prefix, key.DirectoryID, key.Name)
+}
+
+func joinHolder(prefix string, holder lease.Holder) string {
+	return joinParts(prefix, holder.Office, holder.SessionID)
+}
+
+func joinNumber(prefix string, number uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(prefix), number))
+}
+
+// splitKey returns the key that follows prefix in storedKey.
+func splitKey(prefix, storedKey string) namespace.Key {
+	directoryID, name, _ := strings.Cut(storedKey[len(prefix):len(storedKey)-1], terminator)
+	return namespace.Key{DirectoryID: directoryID, Name: name}
+}

@@ -1,0 +1,144 @@
+package state
+
+import (
+	"slices"
+
+	"leasefs/api"
+	"leasefs/internal/kv"
+	"leasefs/internal/lease"
+	"leasefs/internal/namespace"
+)
+
+func decodeLease(record *api.LeaseRecord) lease.Lease {
+	return lease.Lease{Holder: lease.DecodeHolder(record.GetHolder()), Fence: record.GetFence(), User: record.GetUser()}
+}
+
+// GetLease implements lease.Reader.
+func (v View) GetLease(key namespace.Key) (lease.Lease, bool) {
+	record := getRecord[api.LeaseRecord](v, joinKey(prefixLease, key))
+	return decodeLease(record), record != nil
+}
+
+// IsExcluded implements lease.Reader.
+func (v View) IsExcluded(key namespace.Key) bool {
+	return v.hasKey(joinKey(prefixExclusion, key)) || v.getName(key).Head.ConflictId != ""
+}
+
+// IsExpired implements lease.Reader.
+func (v View) IsExpired(holder lease.Holder) bool {
+	return v.GetSession(holder).GetRemainingWait() == 0
+}
+
+// ScanLeases visits the leases in a directory, or in all directories if directoryID is empty.
+func (v View) ScanLeases(directoryID string, visit func(namespace.Key, lease.Lease) bool) {
+	prefix := prefixLease
+	if directoryID != "" {
+		prefix = joinParts(prefixLease, directoryID)
+	}
+	scanRecords(v, prefix, prefix, func(key string, record *api.LeaseRecord) bool {
+		return visit(splitKey(prefixLease, key), decodeLease(record))
+	})
+}
+
+// ListGrants returns the leases of holder, without entries.
+func (v View) ListGrants(holder lease.Holder) []*api.Grant {
+	var grants []*api.Grant
+	prefix := joinHolder(prefixHeld, holder)
+	v.scanKeys(prefix, func(key string) bool {
+		grants = append(grants, &api.Grant{Key: splitKey(prefix, key).Encode()})
+		return true
+	})
+	position := v.GetFeedPosition()
+	for _, grant := range grants {
+		key := namespace.DecodeKey(grant.Key)
+		held, _ := v.GetLease(key)
+		grant.Fence = held.Fence
+		if key.Name == "" {
+			grant.Exclusions, grant.FeedPosition = v.listExclusions(key.DirectoryID, held.Fence), position
+		}
+	}
+	return grants
+}
+
+// ListHeldDirectories returns the IDs of the directories in which holder has a lease.
+func (v View) ListHeldDirectories(holder lease.Holder) []string {
+	var directoryIDs []string
+	prefix := joinHolder(prefixHeld, holder)
+	v.scanKeys(prefix, func(key string) bool {
+		directoryID := splitKey(prefix, key).DirectoryID
+		if len(directoryIDs) == 0 || directoryIDs[len(directoryIDs)-1] != directoryID {
+			directoryIDs = append(directoryIDs, directoryID)
+		}
+		return true
+	})
+	return directoryIDs
+}
+
+// listExclusions returns the names that the directory lease with fence does not cover. A name that had a
+// lease at the time of the grant gets an exclusion record only when that lease ends.
+func (v View) listExclusions(directoryID string, fence uint64) []string {
+	var names []string
+	v.scanKeys(joinParts(prefixExclusion, directoryID), func(key string) bool {
+		names = append(names, splitKey(prefixExclusion, key).Name)
+		return true
+	})
+	v.ScanLeases(directoryID, func(key namespace.Key, held lease.Lease) bool {
+		if held.Fence != fence {
+			names = append(names, key.Name)
+		}
+		return true
+	})
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (v View) hasMoreLeasesThan(directoryID string, limit int) bool {
+	prefix := joinParts(prefixLease, directoryID)
+	v.reader.Scan(prefix, kv.ComputePrefixEnd(prefix), func(string, []byte) bool {
+		limit--
+		return limit >= 0
+	})
+	return limit < 0
+}
+
+// PutLease implements lease.Table.
+func (c *change) PutLease(key namespace.Key, held lease.Lease) {
+	c.putRecord(joinKey(prefixLease, key), &api.LeaseRecord{Holder: held.Holder.Encode(), Fence: held.Fence, User: held.User})
+	c.setValue(joinKey(joinHolder(prefixHeld, held.Holder), key), nil)
+}
+
+// DeleteLease implements lease.Table.
+func (c *change) DeleteLease(key namespace.Key, holder lease.Holder) {
+	c.deleteKey(joinKey(prefixLease, key))
+	c.deleteKey(joinKey(joinHolder(prefixHeld, holder), key))
+	c.result.Released = append(c.result.Released, key)
+	if key.Name != "" {
+		return
+	}
+	var exclusions []string
+	c.scanKeys(joinParts(prefixExclusion, key.DirectoryID), func(exclusion string) bool {
+		exclusions = append(exclusions, exclusion)
+		return true
+	})
+	for _, exclusion := range exclusions {
+		c.deleteKey(exclusion)
+	}
+}
+
+// AddExclusion implements lease.Table.
+func (c *change) AddExclusion(key namespace.Key) { c.setValue(joinKey(prefixExclusion, key), nil) }
+
+// AddRevocation implements lease.Table.
+func (c *change) AddRevocation(key namespace.Key, held lease.Lease) {
+	session := c.GetSession(held.Holder)
+	session.RevocationCount++
+	c.putRecord(joinHolder(prefixSession, held.Holder), session)
+	c.putRecord(joinNumber(joinHolder(prefixRevocation, held.Holder), session.RevocationCount),
+		&api.LeaseRef{Key: key.Encode(), Fence: held.Fence})
+}
+
+// AllocateFence implements lease.Table.
+func (c *change) AllocateFence() uint64 {
+	c.shard.LastFence++
+	return c.shard.LastFence
+}

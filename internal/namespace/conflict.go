@@ -1,0 +1,71 @@
+package namespace
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"leasefs/api"
+)
+
+const (
+	maxLabelBytes     = 48
+	maxExtensionBytes = 32
+)
+
+// Windows reserves these names whatever follows the first dot.
+var deviceNamePattern = regexp.MustCompile(`(?i)^(con|prn|aux|nul|(com|lpt)[0-9¹²³]) *\.`)
+
+// FormatConflictName returns the spelling of a conflict copy of original, such as
+// "plan (conflict, leeds, alice, 2027-01-08 0914).dwg", with saveTime in UTC. Each ordinal, counted from 1,
+// gives a different name. The result passes ValidateName and is legal on Windows.
+func FormatConflictName(original *api.Inode, user *api.User, saveTime time.Time, ordinal int) string {
+	stem, extension := replaceIllegalCharacters(original.GetName()), ""
+	if dot := strings.LastIndexByte(stem, '.'); dot > 0 && !IsDirectory(original) && isExtension(stem[dot:]) {
+		stem, extension = stem[:dot], stem[dot:]
+	}
+	if deviceNamePattern.MatchString(stem) {
+		stem = "_" + stem
+	}
+	userName := user.GetName()
+	if userName == "" {
+		userName = fmt.Sprintf("uid %d", user.GetUid())
+	}
+	suffix := fmt.Sprintf(" (conflict, %s, %s, %s", formatLabel(user.GetOffice()), formatLabel(userName),
+		saveTime.UTC().Format("2006-01-02 1504"))
+	if ordinal > 1 {
+		suffix += fmt.Sprintf(", %d", ordinal)
+	}
+	suffix += ")" + extension
+	return truncateText(stem, MaxNameBytes-len(suffix)) + suffix
+}
+
+func isExtension(text string) bool {
+	return len(text) > 1 && len(text) <= maxExtensionBytes && !strings.Contains(text, " ")
+}
+
+func formatLabel(text string) string {
+	return truncateText(replaceIllegalCharacters(text), maxLabelBytes)
+}
+
+func replaceIllegalCharacters(text string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsControl(character) || strings.ContainsRune(`<>:"/\|?*`, character) {
+			return '_'
+		}
+		return character
+	}, text)
+}
+
+func truncateText(text string, maxBytes int) string {
+	if len(text) <= maxBytes {
+		return text
+	}
+	for !utf8.RuneStart(text[maxBytes]) {
+		maxBytes--
+	}
+	return text[:maxBytes]
+}
