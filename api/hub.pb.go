@@ -229,6 +229,7 @@ type HubRequest struct {
 	//	*HubRequest_ListLocks
 	//	*HubRequest_ListConflicts
 	//	*HubRequest_ResolveConflict
+	//	*HubRequest_Registry
 	Body          isHubRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -445,6 +446,15 @@ func (x *HubRequest) GetResolveConflict() *ResolveConflictRequest {
 	return nil
 }
 
+func (x *HubRequest) GetRegistry() *RegistryRequest {
+	if x != nil {
+		if x, ok := x.Body.(*HubRequest_Registry); ok {
+			return x.Registry
+		}
+	}
+	return nil
+}
+
 type isHubRequest_Body interface {
 	isHubRequest_Body()
 }
@@ -517,6 +527,10 @@ type HubRequest_ResolveConflict struct {
 	ResolveConflict *ResolveConflictRequest `protobuf:"bytes,26,opt,name=resolve_conflict,json=resolveConflict,proto3,oneof"`
 }
 
+type HubRequest_Registry struct {
+	Registry *RegistryRequest `protobuf:"bytes,27,opt,name=registry,proto3,oneof"`
+}
+
 func (*HubRequest_Describe) isHubRequest_Body() {}
 
 func (*HubRequest_OpenSession) isHubRequest_Body() {}
@@ -551,6 +565,8 @@ func (*HubRequest_ListConflicts) isHubRequest_Body() {}
 
 func (*HubRequest_ResolveConflict) isHubRequest_Body() {}
 
+func (*HubRequest_Registry) isHubRequest_Body() {}
+
 // HubResponse has either an error or the field that matches the request.
 type HubResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -568,6 +584,7 @@ type HubResponse struct {
 	History       *HistoryResponse       `protobuf:"bytes,23,opt,name=history,proto3" json:"history,omitempty"`
 	ListLocks     *ListLocksResponse     `protobuf:"bytes,24,opt,name=list_locks,json=listLocks,proto3" json:"list_locks,omitempty"`
 	ListConflicts *ListConflictsResponse `protobuf:"bytes,25,opt,name=list_conflicts,json=listConflicts,proto3" json:"list_conflicts,omitempty"`
+	Registry      *RegistryResponse      `protobuf:"bytes,27,opt,name=registry,proto3" json:"registry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +713,13 @@ func (x *HubResponse) GetListLocks() *ListLocksResponse {
 func (x *HubResponse) GetListConflicts() *ListConflictsResponse {
 	if x != nil {
 		return x.ListConflicts
+	}
+	return nil
+}
+
+func (x *HubResponse) GetRegistry() *RegistryResponse {
+	if x != nil {
+		return x.Registry
 	}
 	return nil
 }
@@ -3565,7 +3589,8 @@ var File_hub_proto protoreflect.FileDescriptor
 
 const file_hub_proto_rawDesc = "" +
 	"\n" +
-	"\thub.proto\x12\aleasefs\x1a\rcontent.proto\x1a\vtypes.proto\"\xfd\b\n" +
+	"\thub.proto\x12\aleasefs\x1a\rcontent.proto\x1a\n" +
+	"pair.proto\x1a\vtypes.proto\"\xb5\t\n" +
 	"\n" +
 	"HubRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
@@ -3589,8 +3614,9 @@ const file_hub_proto_rawDesc = "" +
 	"\n" +
 	"list_locks\x18\x18 \x01(\v2\x19.leasefs.ListLocksRequestH\x00R\tlistLocks\x12F\n" +
 	"\x0elist_conflicts\x18\x19 \x01(\v2\x1d.leasefs.ListConflictsRequestH\x00R\rlistConflicts\x12L\n" +
-	"\x10resolve_conflict\x18\x1a \x01(\v2\x1f.leasefs.ResolveConflictRequestH\x00R\x0fresolveConflictB\x06\n" +
-	"\x04body\"\x88\x06\n" +
+	"\x10resolve_conflict\x18\x1a \x01(\v2\x1f.leasefs.ResolveConflictRequestH\x00R\x0fresolveConflict\x126\n" +
+	"\bregistry\x18\x1b \x01(\v2\x18.leasefs.RegistryRequestH\x00R\bregistryB\x06\n" +
+	"\x04body\"\xbf\x06\n" +
 	"\vHubResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.leasefs.HubErrorR\x05error\x125\n" +
 	"\bdescribe\x18\n" +
@@ -3607,7 +3633,8 @@ const file_hub_proto_rawDesc = "" +
 	"\ahistory\x18\x17 \x01(\v2\x18.leasefs.HistoryResponseR\ahistory\x129\n" +
 	"\n" +
 	"list_locks\x18\x18 \x01(\v2\x1a.leasefs.ListLocksResponseR\tlistLocks\x12E\n" +
-	"\x0elist_conflicts\x18\x19 \x01(\v2\x1e.leasefs.ListConflictsResponseR\rlistConflicts\"\xbb\x02\n" +
+	"\x0elist_conflicts\x18\x19 \x01(\v2\x1e.leasefs.ListConflictsResponseR\rlistConflicts\x125\n" +
+	"\bregistry\x18\x1b \x01(\v2\x19.leasefs.RegistryResponseR\bregistry\"\xbb\x02\n" +
 	"\bHubError\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.leasefs.HubError.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
@@ -3918,11 +3945,13 @@ var file_hub_proto_goTypes = []any{
 	(*ListConflictsResponse)(nil),  // 46: leasefs.ListConflictsResponse
 	(*Conflict)(nil),               // 47: leasefs.Conflict
 	(*ResolveConflictRequest)(nil), // 48: leasefs.ResolveConflictRequest
-	(*User)(nil),                   // 49: leasefs.User
-	(*Key)(nil),                    // 50: leasefs.Key
-	(*Entry)(nil),                  // 51: leasefs.Entry
-	(*Content)(nil),                // 52: leasefs.Content
-	(*Inode)(nil),                  // 53: leasefs.Inode
+	(*RegistryRequest)(nil),        // 49: leasefs.RegistryRequest
+	(*RegistryResponse)(nil),       // 50: leasefs.RegistryResponse
+	(*User)(nil),                   // 51: leasefs.User
+	(*Key)(nil),                    // 52: leasefs.Key
+	(*Entry)(nil),                  // 53: leasefs.Entry
+	(*Content)(nil),                // 54: leasefs.Content
+	(*Inode)(nil),                  // 55: leasefs.Inode
 }
 var file_hub_proto_depIdxs = []int32{
 	7,  // 0: leasefs.HubRequest.describe:type_name -> leasefs.DescribeRequest
@@ -3942,85 +3971,87 @@ var file_hub_proto_depIdxs = []int32{
 	42, // 14: leasefs.HubRequest.list_locks:type_name -> leasefs.ListLocksRequest
 	45, // 15: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
 	48, // 16: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	5,  // 17: leasefs.HubResponse.error:type_name -> leasefs.HubError
-	8,  // 18: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
-	10, // 19: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
-	15, // 20: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
-	18, // 21: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
-	23, // 22: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
-	28, // 23: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
-	31, // 24: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
-	33, // 25: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
-	35, // 26: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
-	39, // 27: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
-	41, // 28: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
-	43, // 29: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
-	46, // 30: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
-	0,  // 31: leasefs.HubError.code:type_name -> leasefs.HubError.Code
-	6,  // 32: leasefs.HubError.refusal:type_name -> leasefs.Refusal
-	49, // 33: leasefs.Refusal.user:type_name -> leasefs.User
-	11, // 34: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
-	19, // 35: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
-	50, // 36: leasefs.LeaseRef.key:type_name -> leasefs.Key
-	13, // 37: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
-	14, // 38: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
-	50, // 39: leasefs.OpenFile.key:type_name -> leasefs.Key
-	49, // 40: leasefs.OpenFile.user:type_name -> leasefs.User
-	16, // 41: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
-	5,  // 42: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
-	50, // 43: leasefs.AcquireRequest.key:type_name -> leasefs.Key
-	49, // 44: leasefs.AcquireRequest.user:type_name -> leasefs.User
-	19, // 45: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
-	25, // 46: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
-	50, // 47: leasefs.Grant.key:type_name -> leasefs.Key
-	51, // 48: leasefs.Grant.entry:type_name -> leasefs.Entry
-	21, // 49: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
-	50, // 50: leasefs.LeaseRelease.key:type_name -> leasefs.Key
-	11, // 51: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
-	11, // 52: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
-	6,  // 53: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
-	25, // 54: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	52, // 55: leasefs.RecallProgress.partial:type_name -> leasefs.Content
-	27, // 56: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
-	50, // 57: leasefs.Mutation.key:type_name -> leasefs.Key
-	53, // 58: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	49, // 59: leasefs.Mutation.user:type_name -> leasefs.User
-	1,  // 60: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	51, // 61: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	30, // 62: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	50, // 63: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,  // 64: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	51, // 65: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	50, // 66: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	51, // 67: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	50, // 68: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	36, // 69: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	50, // 70: leasefs.ListPage.start:type_name -> leasefs.Key
-	51, // 71: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	11, // 72: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	49, // 73: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	11, // 74: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	11, // 75: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	49, // 76: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	51, // 77: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	50, // 78: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	51, // 79: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	50, // 80: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	44, // 81: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	50, // 82: leasefs.Lock.key:type_name -> leasefs.Key
-	49, // 83: leasefs.Lock.user:type_name -> leasefs.User
-	49, // 84: leasefs.Lock.waiters:type_name -> leasefs.User
-	25, // 85: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	47, // 86: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	50, // 87: leasefs.Conflict.original:type_name -> leasefs.Key
-	50, // 88: leasefs.Conflict.copy:type_name -> leasefs.Key
-	49, // 89: leasefs.Conflict.user:type_name -> leasefs.User
-	2,  // 90: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	49, // 17: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
+	5,  // 18: leasefs.HubResponse.error:type_name -> leasefs.HubError
+	8,  // 19: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
+	10, // 20: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
+	15, // 21: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
+	18, // 22: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
+	23, // 23: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
+	28, // 24: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
+	31, // 25: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
+	33, // 26: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
+	35, // 27: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
+	39, // 28: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
+	41, // 29: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
+	43, // 30: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
+	46, // 31: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
+	50, // 32: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
+	0,  // 33: leasefs.HubError.code:type_name -> leasefs.HubError.Code
+	6,  // 34: leasefs.HubError.refusal:type_name -> leasefs.Refusal
+	51, // 35: leasefs.Refusal.user:type_name -> leasefs.User
+	11, // 36: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
+	19, // 37: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
+	52, // 38: leasefs.LeaseRef.key:type_name -> leasefs.Key
+	13, // 39: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
+	14, // 40: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
+	52, // 41: leasefs.OpenFile.key:type_name -> leasefs.Key
+	51, // 42: leasefs.OpenFile.user:type_name -> leasefs.User
+	16, // 43: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
+	5,  // 44: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
+	52, // 45: leasefs.AcquireRequest.key:type_name -> leasefs.Key
+	51, // 46: leasefs.AcquireRequest.user:type_name -> leasefs.User
+	19, // 47: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
+	25, // 48: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
+	52, // 49: leasefs.Grant.key:type_name -> leasefs.Key
+	53, // 50: leasefs.Grant.entry:type_name -> leasefs.Entry
+	21, // 51: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
+	52, // 52: leasefs.LeaseRelease.key:type_name -> leasefs.Key
+	11, // 53: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
+	11, // 54: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
+	6,  // 55: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
+	25, // 56: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
+	54, // 57: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	27, // 58: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
+	52, // 59: leasefs.Mutation.key:type_name -> leasefs.Key
+	55, // 60: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	51, // 61: leasefs.Mutation.user:type_name -> leasefs.User
+	1,  // 62: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	53, // 63: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	30, // 64: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	52, // 65: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,  // 66: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	53, // 67: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	52, // 68: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	53, // 69: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	52, // 70: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	36, // 71: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	52, // 72: leasefs.ListPage.start:type_name -> leasefs.Key
+	53, // 73: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	11, // 74: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	51, // 75: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	11, // 76: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	11, // 77: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	51, // 78: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	53, // 79: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	52, // 80: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	53, // 81: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	52, // 82: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	44, // 83: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	52, // 84: leasefs.Lock.key:type_name -> leasefs.Key
+	51, // 85: leasefs.Lock.user:type_name -> leasefs.User
+	51, // 86: leasefs.Lock.waiters:type_name -> leasefs.User
+	25, // 87: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	47, // 88: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	52, // 89: leasefs.Conflict.original:type_name -> leasefs.Key
+	52, // 90: leasefs.Conflict.copy:type_name -> leasefs.Key
+	51, // 91: leasefs.Conflict.user:type_name -> leasefs.User
+	2,  // 92: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }
@@ -4029,6 +4060,7 @@ func file_hub_proto_init() {
 		return
 	}
 	file_content_proto_init()
+	file_pair_proto_init()
 	file_types_proto_init()
 	file_hub_proto_msgTypes[0].OneofWrappers = []any{
 		(*HubRequest_Describe)(nil),
@@ -4048,6 +4080,7 @@ func file_hub_proto_init() {
 		(*HubRequest_ListLocks)(nil),
 		(*HubRequest_ListConflicts)(nil),
 		(*HubRequest_ResolveConflict)(nil),
+		(*HubRequest_Registry)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
