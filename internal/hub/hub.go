@@ -1,22 +1,35 @@
-// Package hub assembles one hub node from injected parts.
+// Package hub assembles one hub node from injected parts, and validates and routes the control protocol.
+//
+// The same code runs in a process and in the simulation.
+//
+// Invariant: a request acts only as the office that the transport has authenticated.
 package hub
 
 import (
-	"errors"
+	"cmp"
+	"fmt"
 	"log/slog"
+	"strconv"
 	"time"
 
 	"leasefs/api"
 	"leasefs/internal/hub/multiraft"
+	"leasefs/internal/hub/registry"
+	"leasefs/internal/hub/router"
+	"leasefs/internal/hub/shard"
+	"leasefs/internal/hub/state"
 	"leasefs/internal/kv"
+	"leasefs/internal/lease"
 	"leasefs/internal/sched"
 )
 
+// MaxShardCount bounds the work of a request that involves every shard.
+const MaxShardCount = 1024
+
+const shardCountKey = "hub/shard-count"
+
 // Forwarder delivers a request to Node.HandleForward on another hub node.
-type Forwarder interface {
-	// Forward blocks until the response arrives or timeout passes. Calls may be concurrent.
-	Forward(node string, request *api.ForwardRequest, timeout time.Duration) (*api.ForwardResponse, error)
-}
+type Forwarder = router.Forwarder
 
 // Config describes one node.
 type Config struct {
@@ -24,6 +37,7 @@ type Config struct {
 	Nodes         []string // all hub nodes, including Node
 	ShardCount    uint32   // fixed for the life of a deployment
 	LeaseTerm     time.Duration
+	FeedBytes     uint64 // retained per shard, equal on all nodes; 0 means state.DefaultFeedBytes
 	Scheduler     sched.Scheduler
 	Store         kv.Store
 	RaftTransport multiraft.Transport
@@ -32,23 +46,148 @@ type Config struct {
 }
 
 // Node is safe for concurrent use.
-type Node struct{}
+type Node struct {
+	config Config
+	host   *multiraft.Host
+	router *router.Router
+	shards []*shard.Shard
+	tasks  *taskTracker
+}
 
 // NewNode recovers the node's state and starts its tasks. It does not wait for other nodes.
-func NewNode(Config) (*Node, error) { return nil, errors.ErrUnsupported }
+func NewNode(config Config) (*Node, error) {
+	if config.ShardCount == 0 || config.ShardCount > MaxShardCount {
+		return nil, fmt.Errorf("shard count %d is not between 1 and %d", config.ShardCount, MaxShardCount)
+	}
+	if config.LeaseTerm <= 0 || config.LeaseTerm > lease.MaxTerm {
+		return nil, fmt.Errorf("lease term %s is not positive and at most %s", config.LeaseTerm, lease.MaxTerm)
+	}
+	if err := recordShardCount(config.Store, config.ShardCount); err != nil {
+		return nil, err
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	n := &Node{config: config, tasks: newTaskTracker(config.Scheduler)}
+	n.router = router.New(router.Config{
+		Node: config.Node, ShardCount: config.ShardCount, Scheduler: config.Scheduler,
+		Forwarder: config.Forwarder, ServeLocal: n.serveGroup,
+	})
+	var machines []multiraft.StateMachine
+	for index := range config.ShardCount {
+		n.shards = append(n.shards, shard.New(shard.Config{
+			Machine:   state.Machine{Shard: index, ShardCount: config.ShardCount, FeedBytes: cmp.Or(config.FeedBytes, state.DefaultFeedBytes)},
+			LeaseTerm: config.LeaseTerm, Scheduler: n.tasks, Router: n.router, Logger: config.Logger,
+		}))
+		machines = append(machines, routedMachine{n.shards[index], index, n.router})
+	}
+	machines = append(machines, routedMachine{registry.StateMachine{}, config.ShardCount, n.router})
+	var err error
+	if n.host, err = multiraft.NewHost(multiraft.Config{
+		Node: config.Node, Nodes: config.Nodes, Scheduler: config.Scheduler, Store: config.Store,
+		Transport: config.RaftTransport, StateMachines: machines, Logger: config.Logger,
+	}); err != nil {
+		return nil, fmt.Errorf("start Raft groups: %w", err)
+	}
+	for index, replica := range n.shards {
+		replica.Start(n.host.Group(multiraft.GroupID(index)))
+	}
+	return n, nil
+}
+
+func recordShardCount(store kv.Store, shardCount uint32) error {
+	configured := strconv.FormatUint(uint64(shardCount), 10)
+	recorded, found := store.Get(shardCountKey)
+	if !found {
+		store.Apply([]kv.Write{{Key: shardCountKey, Value: []byte(configured)}})
+	} else if string(recorded) != configured {
+		return fmt.Errorf("shard count is %s, but the stored data has %s shards", configured, recorded)
+	}
+	return nil
+}
+
+// routedMachine tells the router who leads the group of a state machine.
+type routedMachine struct {
+	multiraft.StateMachine
+	group  uint32
+	router *router.Router
+}
+
+func (m routedMachine) ObserveApplied(index uint64, result any) {
+	if observer, ok := m.StateMachine.(multiraft.Observer); ok {
+		observer.ObserveApplied(index, result)
+	}
+}
+
+func (m routedMachine) ObserveLeadership(status multiraft.Status) {
+	if observer, ok := m.StateMachine.(multiraft.Observer); ok {
+		observer.ObserveLeadership(status)
+	}
+	m.router.ObserveLeadership(m.group, status)
+}
 
 // Handle serves a request of the authenticated office. It blocks for at most the request's wait plus 30 s.
 // With an empty office it serves only reads.
-func (*Node) Handle(string, *api.HubRequest) *api.HubResponse { return nil }
+func (n *Node) Handle(office string, request *api.HubRequest) *api.HubResponse {
+	if err := n.tasks.admitRequest(office); err != nil {
+		return &api.HubResponse{Error: err}
+	}
+	defer n.tasks.endRequest(office)
+	request, err := prepareRequest(office, request, n.config.ShardCount)
+	if err != nil {
+		return &api.HubResponse{Error: err}
+	}
+	response, err := n.dispatchRequest(&api.Requester{Office: office, Epoch: request.Epoch, LeaseSessionId: request.LeaseSessionId}, request)
+	if err != nil {
+		return &api.HubResponse{Error: err}
+	}
+	return response
+}
 
 // HandleForward serves a request from another hub node's Forwarder. It may block.
-func (*Node) HandleForward(*api.ForwardRequest) *api.ForwardResponse { return nil }
+func (n *Node) HandleForward(request *api.ForwardRequest) *api.ForwardResponse {
+	if request.FormatVersion > api.FormatVersion || request.ShardCount != n.config.ShardCount || request.Group > n.config.ShardCount {
+		return router.NewErrorResponse(state.NewError(api.HubError_UNAVAILABLE,
+			"node %s, with format version %d and %d shards, got a request with format version %d for group %d of %d shards",
+			n.config.Node, api.FormatVersion, n.config.ShardCount, request.FormatVersion, request.Group, request.ShardCount))
+	}
+	if !n.tasks.beginTask() {
+		return &api.ForwardResponse{Retry: true}
+	}
+	defer n.tasks.endTask()
+	return n.serveGroup(request)
+}
+
+func (n *Node) serveGroup(request *api.ForwardRequest) *api.ForwardResponse {
+	if request.Group < n.config.ShardCount {
+		return n.shards[request.Group].Serve(request)
+	}
+	response, err := registry.Serve(n.host.Group(multiraft.GroupID(request.Group)), request.Requester.GetOffice(),
+		request.GetRequest().GetRegistry(), time.Duration(request.Timeout))
+	if err != nil {
+		shouldRetry, hubError := shard.ConvertRaftError(err)
+		return &api.ForwardResponse{Retry: shouldRetry, Response: &api.HubResponse{Error: hubError}}
+	}
+	return &api.ForwardResponse{Response: &api.HubResponse{Registry: response}}
+}
 
 // HandleRaft serves a request from another hub node's RaftTransport. It may block.
-func (*Node) HandleRaft(*api.RaftRequest) *api.RaftResponse { return nil }
+func (n *Node) HandleRaft(request *api.RaftRequest) *api.RaftResponse { return n.host.Handle(request) }
 
 // GroupStatuses returns this node's view of each shard, then of the registry.
-func (*Node) GroupStatuses() []multiraft.Status { return nil }
+func (n *Node) GroupStatuses() []multiraft.Status {
+	statuses := make([]multiraft.Status, n.config.ShardCount+1)
+	for index := range statuses {
+		statuses[index] = n.host.Group(multiraft.GroupID(index)).Status()
+	}
+	return statuses
+}
 
 // Close fails the calls in progress and waits for the tasks that use the Store.
-func (*Node) Close() {}
+func (n *Node) Close() {
+	n.tasks.close()
+	n.router.Close()
+	for _, replica := range n.shards {
+		replica.Close()
+	}
+	n.host.Close()
+	n.tasks.waitIdle()
+}

@@ -52,7 +52,7 @@ type Result struct {
 	RegrantWait     time.Duration        // of the renewal of Sessions[0], if the command was one
 	Requester       *api.Requester
 	Released        []namespace.Key
-	PreparedID      string
+	Prepared        *api.TransactionPart
 	FinishedID      string
 }
 

@@ -52,7 +52,7 @@ func (c *change) prepareTransaction(part *api.TransactionPart) *api.HubError {
 	c.putRecord(preparedKey, record)
 	c.shard.PreparedCount++
 	c.result.Prepare.Directory = c.getDepartingDirectory(part)
-	c.result.PreparedID = part.TransactionId
+	c.result.Prepared = part
 	return nil
 }
 
@@ -124,5 +124,6 @@ func (c *change) finishTransaction(decision *api.TransactionDecision) {
 	}
 	for _, key := range record.LockedKeys {
 		c.clearUnusedAnnouncement(namespace.DecodeKey(key))
+		c.reportRestoration(key.DirectoryId)
 	}
 }

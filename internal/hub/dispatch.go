@@ -1,0 +1,172 @@
+package hub
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/hub/shard"
+	"leasefs/internal/lease"
+	"leasefs/internal/namespace"
+)
+
+const (
+	// requestTimeout outlasts an election and a lapse of freshness.
+	requestTimeout   = 10 * time.Second
+	directoryTimeout = 30 * time.Second
+	// heartbeatTimeout is the longest that one shard delays the renewals of the others.
+	heartbeatTimeout = time.Second
+	pathTimeout      = 5 * time.Second
+
+	maxWait      = time.Minute
+	defaultLimit = 1000
+	maxLimit     = 10000
+)
+
+func clampLimit(limit uint32) uint32 { return min(cmp.Or(limit, defaultLimit), maxLimit) }
+
+func (n *Node) selectShard(directoryID string) uint32 {
+	return namespace.SelectShard(directoryID, n.config.ShardCount)
+}
+
+func newForward(group uint32, requester *api.Requester, request *api.HubRequest) *api.ForwardRequest {
+	return &api.ForwardRequest{Group: group, Requester: requester, Body: &api.ForwardRequest_Request{Request: request}}
+}
+
+func (n *Node) dispatchRequest(requester *api.Requester, request *api.HubRequest) (*api.HubResponse, *api.HubError) {
+	var group uint32
+	timeout := requestTimeout
+	switch body := request.Body.(type) {
+	case *api.HubRequest_Describe:
+		return &api.HubResponse{Describe: &api.DescribeResponse{
+			ShardCount: n.config.ShardCount, LeaseTerm: int64(n.config.LeaseTerm), RegrantWait: int64(lease.ComputeRegrantWait(n.config.LeaseTerm)),
+		}}, nil
+	case *api.HubRequest_Heartbeat:
+		return &api.HubResponse{Heartbeat: n.renewSessions(requester, body.Heartbeat)}, nil
+	case *api.HubRequest_List:
+		return n.listDirectories(requester, body.List)
+	case *api.HubRequest_ListLocks:
+		return n.listLocks(requester, body.ListLocks)
+	case *api.HubRequest_ListConflicts:
+		return n.listConflicts(requester, body.ListConflicts)
+	case *api.HubRequest_OpenSession:
+		group = body.OpenSession.Shard
+	case *api.HubRequest_Acquire:
+		group, timeout = n.selectShard(body.Acquire.Key.DirectoryId), timeout+time.Duration(body.Acquire.Wait)
+	case *api.HubRequest_Release:
+		group = n.selectShard(body.Release.Leases[0].Key.DirectoryId)
+	case *api.HubRequest_WaitRecalls:
+		group, timeout = body.WaitRecalls.Shard, timeout+time.Duration(body.WaitRecalls.Wait)
+	case *api.HubRequest_AnswerRecall:
+		group = n.selectShard(body.AnswerRecall.Lease.Key.DirectoryId)
+	case *api.HubRequest_Commit:
+		group, timeout = shard.ListCommitShards(body.Commit, n.config.ShardCount)[0], directoryTimeout
+	case *api.HubRequest_Watch:
+		group, timeout = body.Watch.Shard, timeout+time.Duration(body.Watch.Wait)
+	case *api.HubRequest_Lookup:
+		group = n.selectShard(body.Lookup.Key.DirectoryId)
+	case *api.HubRequest_RemoveDirectory:
+		group, timeout = n.selectShard(body.RemoveDirectory.Name.Key.DirectoryId), directoryTimeout
+	case *api.HubRequest_MoveDirectory:
+		group, timeout = shard.SelectMoveCoordinator(body.MoveDirectory, n.config.ShardCount), directoryTimeout
+	case *api.HubRequest_History:
+		history := body.History
+		group = n.selectShard(history.Key.DirectoryId)
+		request = &api.HubRequest{Body: &api.HubRequest_History{History: &api.HistoryRequest{
+			Key: history.Key, Limit: clampLimit(history.Limit), BeforeVersionNumber: history.BeforeVersionNumber,
+			AtTime: history.AtTime, AfterName: history.AfterName,
+		}}}
+	case *api.HubRequest_ResolveConflict:
+		group = n.selectShard(body.ResolveConflict.DirectoryId)
+	case *api.HubRequest_Registry:
+		group = n.config.ShardCount
+	}
+	response, err := n.router.Call(newForward(group, requester, request), timeout)
+	return response.Response, err
+}
+
+func (n *Node) renewSessions(requester *api.Requester, request *api.HeartbeatRequest) *api.HeartbeatResponse {
+	var parts []*api.ForwardRequest
+	for index, heartbeat := range request.Shards {
+		parts = append(parts, newForward(heartbeat.Shard, requester, &api.HubRequest{
+			Body: &api.HubRequest_Heartbeat{Heartbeat: &api.HeartbeatRequest{Shards: request.Shards[index : index+1]}},
+		}))
+	}
+	// A shard that fails is left out.
+	responses, _ := n.router.CallAll(parts, heartbeatTimeout)
+	merged := &api.HeartbeatResponse{}
+	for _, response := range responses {
+		merged.Shards = append(merged.Shards, response.GetResponse().GetHeartbeat().GetShards()...)
+	}
+	return merged
+}
+
+func (n *Node) listLocks(requester *api.Requester, request *api.ListLocksRequest) (*api.HubResponse, *api.HubError) {
+	limit := clampLimit(request.Limit)
+	part := newForward(n.selectShard(request.GetKey().GetDirectoryId()), requester, &api.HubRequest{
+		Body: &api.HubRequest_ListLocks{ListLocks: &api.ListLocksRequest{Key: request.Key, IncludeIdle: request.IncludeIdle, Limit: limit}},
+	})
+	var responses []*api.ForwardResponse
+	var err *api.HubError
+	if request.Key == nil {
+		responses, err = n.router.CallShards(part, requestTimeout)
+	} else {
+		responses, err = n.router.CallAll([]*api.ForwardRequest{part}, requestTimeout)
+	}
+	if err != nil {
+		return nil, err
+	}
+	merged := &api.ListLocksResponse{}
+	var activeLocks, idleLocks []*api.Lock
+	for _, response := range responses {
+		merged.More = merged.More || response.Response.ListLocks.More
+		for _, lock := range response.Response.ListLocks.Locks {
+			if lock.InUse || len(lock.Waiters) > 0 {
+				activeLocks = append(activeLocks, lock)
+			} else {
+				idleLocks = append(idleLocks, lock)
+			}
+		}
+	}
+	if merged.Locks = slices.Concat(activeLocks, idleLocks); len(merged.Locks) > int(limit) {
+		merged.Locks, merged.More = merged.Locks[:limit], true
+	}
+	var directoryIDs []string
+	for _, lock := range merged.Locks {
+		directoryIDs = append(directoryIDs, lock.Key.DirectoryId)
+	}
+	// A shard that is down leaves IDs in the paths.
+	links, _ := n.router.FindLinks(directoryIDs, pathTimeout)
+	for _, lock := range merged.Locks {
+		lock.Path = links.FormatPath(lock.Key.DirectoryId, lock.Path)
+	}
+	slices.SortStableFunc(merged.Locks, func(a, b *api.Lock) int { return cmp.Compare(a.Path, b.Path) })
+	return &api.HubResponse{ListLocks: merged}, nil
+}
+
+func (n *Node) listConflicts(requester *api.Requester, request *api.ListConflictsRequest) (*api.HubResponse, *api.HubError) {
+	limit := clampLimit(request.Limit)
+	responses, err := n.router.CallShards(newForward(0, requester, &api.HubRequest{
+		Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{IncludeResolved: request.IncludeResolved, Limit: limit}},
+	}), requestTimeout)
+	if err != nil {
+		return nil, err
+	}
+	merged := &api.ListConflictsResponse{}
+	for _, response := range responses {
+		merged.More = merged.More || response.Response.ListConflicts.More
+		merged.Conflicts = append(merged.Conflicts, response.Response.ListConflicts.Conflicts...)
+	}
+	shard.TrimConflicts(merged, limit)
+	var directoryIDs []string
+	for _, conflict := range merged.Conflicts {
+		directoryIDs = append(directoryIDs, conflict.Original.DirectoryId)
+	}
+	links, _ := n.router.FindLinks(directoryIDs, pathTimeout)
+	for _, conflict := range merged.Conflicts {
+		conflict.OriginalPath = links.FormatPath(conflict.Original.DirectoryId, conflict.OriginalPath)
+		conflict.CopyPath = links.FormatPath(conflict.Copy.DirectoryId, conflict.CopyPath)
+	}
+	return &api.HubResponse{ListConflicts: merged}, nil
+}

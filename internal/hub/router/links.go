@@ -1,0 +1,72 @@
+package router
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/namespace"
+)
+
+// Links maps directory IDs to their links.
+type Links map[string]*api.DirectoryLink
+
+// FindLinks returns the links of directories and of all their ancestors. A link is stored with its name,
+// so each level asks every shard. After an error it returns the links found so far.
+func (r *Router) FindLinks(directoryIDs []string, timeout time.Duration) (Links, *api.HubError) {
+	links, deadline := Links{}, r.config.Scheduler.Now()+timeout
+	isRequested := map[string]bool{namespace.RootID: true, namespace.RootKey.DirectoryID: true}
+	for {
+		request := &api.FindLinksRequest{}
+		for _, directoryID := range directoryIDs {
+			if !isRequested[directoryID] {
+				isRequested[directoryID] = true
+				request.DirectoryIds = append(request.DirectoryIds, directoryID)
+			}
+		}
+		if len(request.DirectoryIds) == 0 {
+			return links, nil
+		}
+		responses, err := r.CallShards(&api.ForwardRequest{Body: &api.ForwardRequest_FindLinks{FindLinks: request}},
+			deadline-r.config.Scheduler.Now())
+		directoryIDs = nil
+		for _, response := range responses {
+			for _, link := range response.Links {
+				links[link.DirectoryId] = link
+				directoryIDs = append(directoryIDs, link.ParentId)
+			}
+		}
+		if err != nil {
+			return links, err
+		}
+	}
+}
+
+// ListAncestors returns directoryID and its ancestors, up to the root or a directory without a known link.
+func (l Links) ListAncestors(directoryID string) []string {
+	ancestors := []string{directoryID}
+	// Links read during moves can form a cycle that never existed.
+	for link := l[directoryID]; link != nil && len(ancestors) <= len(l); link = l[link.ParentId] {
+		ancestors = append(ancestors, link.ParentId)
+	}
+	return ancestors
+}
+
+// FormatPath returns the path of spelling in a directory, such as "/projects/plan.dwg".
+// A directory without a known link appears as its ID in brackets.
+func (l Links) FormatPath(directoryID, spelling string) string {
+	if directoryID == namespace.RootKey.DirectoryID {
+		return "/"
+	}
+	var path strings.Builder
+	for _, ancestor := range slices.Backward(l.ListAncestors(directoryID)) {
+		if link := l[ancestor]; link != nil {
+			path.WriteString(link.Spelling)
+		} else if ancestor != namespace.RootID {
+			path.WriteString("[" + ancestor + "]")
+		}
+		path.WriteString("/")
+	}
+	return path.String() + spelling
+}

@@ -1,0 +1,119 @@
+package shard
+
+import (
+	"slices"
+
+	"leasefs/api"
+	"leasefs/internal/hub/state"
+	"leasefs/internal/namespace"
+)
+
+// ListCommitShards returns the shards of a commit group in ascending order.
+func ListCommitShards(request *api.CommitRequest, shardCount uint32) []uint32 {
+	var shards []uint32
+	for _, mutation := range request.Mutations {
+		shards = append(shards, namespace.SelectShard(mutation.Key.DirectoryId, shardCount))
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
+}
+
+func (c *call) commitGroup(request *api.CommitRequest) (*api.CommitResponse, *api.HubError) {
+	shards := ListCommitShards(request, c.Machine.ShardCount)
+	if len(shards) == 1 {
+		return c.commitLocally(&api.CommitCommand{Request: request})
+	}
+	selectPart := func(shard uint32) *api.CommitRequest {
+		part := &api.CommitRequest{OperationId: request.OperationId, Salvaged: request.Salvaged}
+		for _, mutation := range request.Mutations {
+			if c.selectShard(mutation.Key.DirectoryId) == shard {
+				part.Mutations = append(part.Mutations, mutation)
+			}
+		}
+		return part
+	}
+	if !request.Salvaged {
+		vote, err := c.runTransaction(shards, func(shard uint32) *api.TransactionPart {
+			return &api.TransactionPart{Work: &api.TransactionPart_Commit{Commit: selectPart(shard)}}
+		}, func(*api.TransactionDecision) *api.HubError { return nil })
+		if err != nil {
+			return nil, err
+		}
+		if vote != api.PrepareResult_REJECTED {
+			entries, err := c.collectEntries(request.OperationId, state.ListMutationKeys(request.Mutations))
+			return &api.CommitResponse{Entries: entries}, err
+		}
+	}
+	// A rejection only adds files, so it need not be atomic. It follows the order of the prepares:
+	// once the first shard has recorded it, no other attempt can be accepted.
+	response := &api.CommitResponse{}
+	for _, shard := range shards {
+		command := &api.CommitCommand{Request: selectPart(shard), Reject: true}
+		part, err := c.callShard(shard, &api.ForwardRequest{Body: &api.ForwardRequest_Commit{Commit: command}})
+		if err != nil {
+			return nil, err
+		}
+		response.Rejected = part.Response.Commit.Rejected
+		response.Entries = append(response.Entries, part.Response.Commit.Entries...)
+	}
+	return response, nil
+}
+
+func (c *call) commitLocally(command *api.CommitCommand) (*api.CommitResponse, *api.HubError) {
+	c.salvaged = command.Request.Salvaged
+	result, err := c.executeBehindBarrier(&api.ShardCommand{Body: &api.ShardCommand_Commit{Commit: command}}, c.findAnnouncement(command.Request))
+	if err != nil {
+		return nil, err
+	}
+	return result.Commit, c.restoreDirectories(result.Restoring)
+}
+
+// findAnnouncement returns the highest position at which a name that request creates is announced, or 0.
+func (c *call) findAnnouncement(request *api.CommitRequest) (position uint64) {
+	for _, mutation := range request.GetMutations() {
+		if mutation.Inode != nil && mutation.BaseVersionId == "" {
+			c.readState(func(view state.View) {
+				if head := view.GetEntry(namespace.DecodeKey(mutation.Key)); head.Announced && head.Inode == nil {
+					position = max(position, head.Position)
+				}
+			})
+		}
+	}
+	return position
+}
+
+// collectEntries returns the heads of keys in any shards, and the conflict copies that the operation wrote.
+func (c *call) collectEntries(operationID string, keys []namespace.Key) ([]*api.Entry, *api.HubError) {
+	var shards []uint32
+	requests := map[uint32]*api.ReadEntriesRequest{}
+	for _, key := range keys {
+		shard := c.selectShard(key.DirectoryID)
+		if requests[shard] == nil {
+			shards, requests[shard] = append(shards, shard), &api.ReadEntriesRequest{OperationId: operationID}
+		}
+		requests[shard].Keys = append(requests[shard].Keys, key.Encode())
+	}
+	responses, err := c.callShards(shards, func(shard uint32) *api.ForwardRequest {
+		return &api.ForwardRequest{Body: &api.ForwardRequest_ReadEntries{ReadEntries: requests[shard]}}
+	})
+	var entries []*api.Entry
+	for _, response := range responses {
+		entries = append(entries, response.Entries...)
+	}
+	return entries, err
+}
+
+// readOutcomeEntries also completes the restorations that the operation has started.
+func (c *call) readOutcomeEntries(request *api.ReadEntriesRequest) (entries []*api.Entry, err *api.HubError) {
+	var directoryIDs []string
+	err = c.readUnlocked(request.Keys, func(view state.View) {
+		for _, key := range slices.Concat(request.Keys, view.GetOutcome(c.holder.Office, request.OperationId).GetCopies()) {
+			entries = append(entries, view.GetEntry(namespace.DecodeKey(key)))
+			directoryIDs = append(directoryIDs, key.DirectoryId)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return entries, c.restoreDirectories(slices.Compact(directoryIDs))
+}

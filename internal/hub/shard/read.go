@@ -1,0 +1,143 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/hub/state"
+	"leasefs/internal/namespace"
+)
+
+// readUnlocked is readConfirmed on a state in which no transaction locks keys.
+func (c *call) readUnlocked(keys []*api.Key, read func(state.View)) *api.HubError {
+	if err := c.confirmLeadership(); err != nil {
+		return err
+	}
+	return c.retryWhileBlocked(func() (isBlocked bool) {
+		c.readState(func(view state.View) {
+			if isBlocked = slices.ContainsFunc(keys, func(key *api.Key) bool { return view.IsLocked(namespace.DecodeKey(key)) }); !isBlocked {
+				read(view)
+			}
+		})
+		return isBlocked
+	})
+}
+
+func (c *call) lookUpName(request *api.LookupRequest) (*api.LookupResponse, *api.HubError) {
+	response := &api.LookupResponse{}
+	return response, c.readUnlocked([]*api.Key{request.Key}, func(view state.View) {
+		response.Entry = view.GetEntry(namespace.DecodeKey(request.Key))
+	})
+}
+
+// Budget limits the entries and bytes of a response. It is not exhausted before its first entry.
+type Budget struct {
+	EntryCount int
+	byteCount  int
+}
+
+// IsExhausted reports whether the response is full.
+func (b *Budget) IsExhausted() bool { return b.EntryCount <= 0 || b.byteCount >= MaxResponseBytes }
+
+// Spend counts entry, unless the response is full.
+func (b *Budget) Spend(entry *api.Entry) bool {
+	if b.IsExhausted() {
+		return false
+	}
+	b.EntryCount--
+	b.byteCount += proto.Size(entry)
+	return true
+}
+
+// listDirectories returns pages for a prefix of the request's directories. An empty page counts as an entry.
+func (c *call) listDirectories(request *api.ListRequest) (*api.ListResponse, *api.HubError) {
+	response := &api.ListResponse{}
+	return response, c.readConfirmed(func(view state.View) {
+		budget, position := Budget{EntryCount: int(request.EntryLimit)}, view.GetFeedPosition()
+		for _, start := range request.Directories {
+			if budget.IsExhausted() {
+				return
+			}
+			page := &api.ListPage{Start: start, Last: true, FeedPosition: position}
+			view.ScanEntries(namespace.DecodeKey(start), func(entry *api.Entry) bool {
+				if entry.Inode == nil && !entry.Announced && entry.DirectoryGeneration == 0 {
+					return true
+				}
+				if page.Last = budget.Spend(entry); page.Last {
+					page.Entries = append(page.Entries, entry)
+				}
+				return page.Last
+			})
+			if len(page.Entries) == 0 {
+				budget.Spend(nil)
+			}
+			response.Pages = append(response.Pages, page)
+		}
+	})
+}
+
+func (c *call) listHistory(request *api.HistoryRequest) (*api.HistoryResponse, *api.HubError) {
+	response, budget := &api.HistoryResponse{}, Budget{EntryCount: int(request.Limit)}
+	addVersion := func(version *api.Entry) bool {
+		if response.More = !budget.Spend(version); !response.More {
+			response.Versions = append(response.Versions, version)
+		}
+		return !response.More
+	}
+	key := namespace.DecodeKey(request.Key)
+	return response, c.readConfirmed(func(view state.View) {
+		switch {
+		case key.Name == "":
+			view.ScanEntries(namespace.Key{DirectoryID: key.DirectoryID, Name: request.AfterName}, func(head *api.Entry) bool {
+				version := findHeadAt(view, namespace.DecodeKey(head.Key), request.AtTime)
+				return version.GetInode() == nil || addVersion(version)
+			})
+		case request.AtTime != 0:
+			if version := findHeadAt(view, key, request.AtTime); version != nil {
+				addVersion(version)
+			}
+		default:
+			view.ScanVersions(key, request.BeforeVersionNumber, func(version *api.Entry, _ bool) bool { return addVersion(version) })
+		}
+	})
+}
+
+// findHeadAt returns the version that was the head at wallTime, or nil. Zero means now.
+func findHeadAt(view state.View, key namespace.Key, wallTime int64) (found *api.Entry) {
+	view.ScanVersions(key, 0, func(version *api.Entry, wasHead bool) bool {
+		if wasHead && (wallTime == 0 || version.CommitTime <= wallTime) {
+			found = version
+		}
+		return found == nil
+	})
+	return found
+}
+
+// TrimConflicts keeps the newest limit conflicts of response, in that order.
+func TrimConflicts(response *api.ListConflictsResponse, limit uint32) {
+	slices.SortFunc(response.Conflicts, func(a, b *api.Conflict) int {
+		return cmp.Or(cmp.Compare(b.SaveTime, a.SaveTime), cmp.Compare(a.Id, b.Id))
+	})
+	if len(response.Conflicts) > int(limit) {
+		response.Conflicts, response.More = response.Conflicts[:limit], true
+	}
+}
+
+// listConflicts leaves only the spellings in the paths.
+func (c *call) listConflicts(request *api.ListConflictsRequest) (*api.ListConflictsResponse, *api.HubError) {
+	response := &api.ListConflictsResponse{}
+	return response, c.readConfirmed(func(view state.View) {
+		view.ScanConflicts(func(conflict *api.Conflict) {
+			if request.IncludeResolved || !conflict.Resolved {
+				response.Conflicts = append(response.Conflicts, conflict)
+			}
+			if len(response.Conflicts) > 2*int(request.Limit) {
+				TrimConflicts(response, request.Limit)
+			}
+		})
+		TrimConflicts(response, request.Limit)
+	})
+}

@@ -1,0 +1,164 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/hub/state"
+	"leasefs/internal/namespace"
+)
+
+const (
+	recallInterval = time.Second
+	// maxRecallsPerResponse also limits the leases that a directory removal recalls at a time.
+	maxRecallsPerResponse = 4096
+)
+
+func (n *contention) startRecall(holder *session, fence uint64) {
+	if n.recalled == holder && n.fence == fence {
+		return
+	}
+	n.cancelRecall()
+	n.recalled, n.fence, n.recallTime = holder, fence, 0
+	holder.recalls = append(holder.recalls, n)
+	holder.recallsChanged.Broadcast()
+}
+
+func (n *contention) cancelRecall() {
+	if n.recalled != nil {
+		n.recalled.recalls = slices.DeleteFunc(n.recalled.recalls, func(other *contention) bool { return other == n })
+	}
+	n.recalled, n.progress = nil, nil
+}
+
+// takeDueRecalls returns the recalls to send now, and when the next one is due.
+func (s *session) takeDueRecalls(now time.Duration) (recalls []*api.LeaseRef, nextTime time.Duration) {
+	nextTime = now + recallInterval
+	for _, name := range s.recalls {
+		if name.recallTime <= now && len(recalls) < maxRecallsPerResponse {
+			name.recallTime = now + recallInterval
+			recalls = append(recalls, &api.LeaseRef{Key: name.key.Encode(), Fence: name.fence})
+		}
+		nextTime = min(nextTime, name.recallTime)
+	}
+	return recalls, nextTime
+}
+
+// waitRecalls serves the newest poll first, because an older one may belong to a dead connection.
+func (c *call) waitRecalls(request *api.WaitRecallsRequest) (*api.WaitRecallsResponse, *api.HubError) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	session, err := c.getSessionLocked()
+	if err != nil {
+		return nil, c.confirmErrorLocked(err)
+	}
+	session.polls = append(session.polls, c)
+	defer func() {
+		session.polls = slices.DeleteFunc(session.polls, func(poll *call) bool { return poll == c })
+		session.recallsChanged.Broadcast()
+	}()
+	for waitEnd := c.computeWaitEnd(request.Wait); ; {
+		now, wakeTime := c.Scheduler.Now(), waitEnd
+		if current, err := c.getSessionLocked(); current != session {
+			return &api.WaitRecallsResponse{}, err
+		}
+		if session.polls[len(session.polls)-1] == c && len(session.recalls) > 0 {
+			recalls, nextTime := session.takeDueRecalls(now)
+			if recalls != nil {
+				return &api.WaitRecallsResponse{Recalls: recalls}, nil
+			}
+			wakeTime = min(wakeTime, nextTime)
+		}
+		if now >= waitEnd {
+			return &api.WaitRecallsResponse{}, nil
+		}
+		session.recallsChanged.WaitTimeout(wakeTime - now)
+	}
+}
+
+func (c *call) answerRecall(request *api.AnswerRecallRequest) *api.HubError {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	session, err := c.getSessionLocked()
+	if err != nil {
+		return c.confirmErrorLocked(err)
+	}
+	session.contactTime = c.Scheduler.Now()
+	name := c.contentions[namespace.DecodeKey(request.Lease.Key)]
+	if name == nil || name.recalled != session || name.fence != request.Lease.Fence {
+		return nil
+	}
+	if name.progress = request.Progress; request.Refusal != nil {
+		name.Refuse(request.Refusal)
+		name.cancelRecall()
+		name.wakeWaiters()
+	}
+	return nil
+}
+
+// drainDirectory returns once an empty directory has no leases of other unexpired sessions.
+func (c *call) drainDirectory(directoryID string) *api.HubError {
+	for {
+		var keys []namespace.Key
+		var emptyErr *api.HubError
+		if err := c.readConfirmed(func(view state.View) {
+			emptyErr, keys = view.CheckEmpty(directoryID), view.ListForeignLeases(directoryID, c.holder, maxRecallsPerResponse)
+		}); err != nil {
+			return err
+		}
+		if emptyErr != nil || keys == nil {
+			return emptyErr
+		}
+		if err := c.recallLeases(keys); err != nil {
+			return err
+		}
+	}
+}
+
+// recallLeases recalls all keys at once, then waits for each release.
+func (c *call) recallLeases(keys []namespace.Key) *api.HubError {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var queuedCalls []*queuedCall
+	for _, key := range keys {
+		queued, err := c.joinQueueLocked(key, nil, c.Scheduler.Now()+c.getRemainingTime()/2)
+		if err != nil {
+			return err
+		}
+		defer queued.leaveQueueLocked(false)
+		queuedCalls = append(queuedCalls, queued)
+		if held, rival, isCurrent := queued.findRivalLocked(); rival != nil && isCurrent {
+			queued.name.startRecall(rival, held.Fence)
+		}
+	}
+	for _, queued := range queuedCalls {
+		if err := queued.awaitReleaseLocked(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (q *queuedCall) awaitReleaseLocked() *api.HubError {
+	for !q.isClosed {
+		if err := q.checkRefusalLocked(); err != nil {
+			return err
+		}
+		held, rival, isCurrent := q.findRivalLocked()
+		if !isCurrent {
+			continue
+		}
+		if rival == nil {
+			return nil
+		}
+		q.name.startRecall(rival, held.Fence)
+		if err := q.checkReachableLocked(held, rival); err != nil {
+			return err
+		}
+		if !q.awaitChangeLocked() {
+			return newBusyError(q.name.key, &api.Refusal{User: &api.User{Office: held.Holder.Office}})
+		}
+	}
+	return errRetry
+}

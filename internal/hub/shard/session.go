@@ -1,0 +1,168 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/hub/state"
+	"leasefs/internal/lease"
+	"leasefs/internal/namespace"
+	"leasefs/internal/sched"
+)
+
+// unreachableTimeout is the silence after which a session counts as cut off.
+const unreachableTimeout = 3 * time.Second
+
+// session is an unexpired lease session.
+type session struct {
+	holder      lease.Holder
+	record      *api.SessionRecord
+	timer       lease.Timer
+	contactTime time.Duration
+
+	openFiles       map[namespace.Key]*api.OpenFile
+	openFilesSerial uint64
+
+	recalls        []*contention
+	polls          []*call // the WaitRecalls in progress, oldest first
+	recallsChanged sched.Cond
+}
+
+func (s *session) isReachable(now time.Duration) bool { return now-s.contactTime < unreachableTimeout }
+
+// describeUnreachable returns the refusal for a name that the session got for user.
+func (s *session) describeUnreachable(now time.Duration, key namespace.Key, user *api.User) *api.Refusal {
+	refusal := &api.Refusal{User: user, Unreachable: true, AvailableIn: int64(s.timer.ComputeRemainingWait(now))}
+	if open := s.openFiles[key]; open != nil {
+		refusal.User, refusal.OpenTime = open.User, open.OpenTime
+	}
+	if refusal.User == nil {
+		refusal.User = &api.User{Office: s.holder.Office}
+	}
+	return refusal
+}
+
+func (l *leader) observeSessionLocked(record *api.SessionRecord, regrantWait time.Duration) {
+	now, holder := l.Scheduler.Now(), lease.DecodeHolder(record.Holder)
+	recordedWait := time.Duration(record.RemainingWait)
+	observed := l.sessions[holder]
+	if observed == nil {
+		observed = &session{
+			holder: holder, timer: lease.NewTimer(now, record.Serial, recordedWait),
+			contactTime: now, recallsChanged: l.newCond(),
+		}
+		l.sessions[holder], l.sessionList = observed, append(l.sessionList, observed)
+	}
+	observed.record = record
+	observed.timer.ObserveRecord(now, record.Serial, recordedWait, regrantWait)
+	if regrantWait > 0 {
+		observed.contactTime = now
+	}
+	if recordedWait == 0 {
+		l.Logger.Info("lease session expired", "shard", l.Machine.Shard, "office", holder.Office, "session", holder.SessionID)
+		delete(l.sessions, holder)
+		l.sessionList = slices.DeleteFunc(l.sessionList, func(other *session) bool { return other == observed })
+		observed.recallsChanged.Broadcast()
+		l.wakeContentionsLocked(func(namespace.Key) bool { return true })
+	}
+}
+
+func (l *leader) startCheckpointsLocked(now time.Duration) (checkpoints []*api.SessionCheckpoint) {
+	for _, session := range l.sessionList {
+		if serial, remainingWait, isDue := session.timer.StartCheckpoint(now); isDue {
+			checkpoints = append(checkpoints, &api.SessionCheckpoint{Holder: session.record.Holder, Serial: serial, RemainingWait: int64(remainingWait)})
+		}
+	}
+	return checkpoints
+}
+
+// getSessionLocked returns the requester's session if it is unexpired, whatever its generation.
+func (c *call) getSessionLocked() (*session, *api.HubError) {
+	if c.isClosed {
+		return nil, errRetry
+	}
+	if err := state.CheckEpoch(c.requester, c.epochs[c.holder.Office]); err != nil {
+		return nil, err
+	}
+	session := c.sessions[c.holder]
+	if session == nil {
+		return nil, state.CheckSession(nil, 0)
+	}
+	return session, nil
+}
+
+func (c *call) getGenerationLocked(generation uint64) (*session, *api.HubError) {
+	session, err := c.getSessionLocked()
+	if err != nil {
+		return nil, err
+	}
+	return session, state.CheckSession(session.record, generation)
+}
+
+// confirmErrorLocked returns err once this leader's memory is known to have been current. Without the
+// check, a deposed leader would deny the sessions that were opened after it.
+func (c *call) confirmErrorLocked(err *api.HubError) *api.HubError {
+	sched.RunUnlocked(&c.mutex, func() {
+		if confirmErr := c.confirmLeadership(); confirmErr != nil {
+			err = confirmErr
+		}
+	})
+	return err
+}
+
+func (c *call) openSession(request *api.OpenSessionRequest) (*api.OpenSessionResponse, *api.HubError) {
+	result, err := c.executeCommand(&api.ShardCommand{
+		Body: &api.ShardCommand_OpenSession{OpenSession: &api.OpenSessionCommand{RegrantWait: int64(c.regrantWait)}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &api.OpenSessionResponse{Generation: result.Sessions[0].Generation, LeaseTerm: int64(c.LeaseTerm)}
+	c.readState(func(view state.View) {
+		response.Revocations = view.ListRevocations(c.holder, request.RevocationCursor)
+		response.RevocationCursor = view.GetSession(c.holder).RevocationCount
+		response.FeedPosition = view.GetFeedPosition()
+		if request.ListLeases {
+			response.Leases = view.ListGrants(c.holder)
+		}
+	})
+	return response, nil
+}
+
+func (c *call) renewSession(request *api.ShardHeartbeat) (*api.HeartbeatResponse, *api.HubError) {
+	if err := c.confirmLeadership(); err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	session, err := c.getGenerationLocked(request.Generation)
+	if err == nil && !session.timer.Renew(c.Scheduler.Now(), c.regrantWait) {
+		sched.RunUnlocked(&c.mutex, func() {
+			_, err = c.executeCommand(&api.ShardCommand{
+				Body: &api.ShardCommand_Renew{Renew: &api.RenewCommand{Generation: request.Generation, RegrantWait: int64(c.regrantWait)}},
+			})
+		})
+		if err == nil {
+			session, err = c.getGenerationLocked(request.Generation)
+		}
+	}
+	if err == errRetry {
+		return nil, err
+	}
+	renewal := &api.ShardRenewal{Shard: c.Machine.Shard, Error: err}
+	if err == nil {
+		now, freshnessTerm := c.Scheduler.Now(), min(lease.MaxFreshnessTerm, c.LeaseTerm)
+		session.contactTime = now
+		if request.HasOpenFiles {
+			session.openFiles, session.openFilesSerial = map[namespace.Key]*api.OpenFile{}, request.OpenFilesSerial
+			for _, open := range request.OpenFiles {
+				session.openFiles[namespace.DecodeKey(open.Key)] = open
+			}
+		}
+		c.getReaderLocked(c.holder.Office, c.requester.Epoch).Grant(now, c.feed.position, freshnessTerm)
+		renewal.LeaseTerm, renewal.OpenFilesSerial = int64(c.LeaseTerm), session.openFilesSerial
+		renewal.FeedPosition, renewal.FreshnessTerm = c.feed.position, int64(freshnessTerm)
+	}
+	return &api.HeartbeatResponse{Shards: []*api.ShardRenewal{renewal}}, nil
+}

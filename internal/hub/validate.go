@@ -1,0 +1,259 @@
+package hub
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/hub/shard"
+	"leasefs/internal/hub/state"
+	"leasefs/internal/namespace"
+)
+
+// Limits on a request.
+const (
+	maxRequestBytes  = 48 << 20
+	maxProgressBytes = 256 << 10
+	maxOptionalNames = 4096
+	maxListItems     = 1 << 16 // leases to release, names to keep, open files, vetoes, directories to list
+	maxUserNameBytes = 256
+)
+
+// prepareRequest validates request, and returns it with office in each User.
+func prepareRequest(office string, request *api.HubRequest, shardCount uint32) (*api.HubRequest, *api.HubError) {
+	v := &validator{shardCount: shardCount}
+	v.checkRequest(office, request)
+	if v.err != nil {
+		return nil, state.NewError(api.HubError_INVALID, "%v", v.err)
+	}
+	if office == "" && !isRead(request) {
+		return nil, state.NewError(api.HubError_FORBIDDEN, "only an office may send %T", request.Body)
+	}
+	isComplete := true
+	for _, user := range listUsers(request) {
+		named := (*user).GetOffice()
+		if named != "" && named != office {
+			return nil, state.NewError(api.HubError_FORBIDDEN, "office %q names a user of office %q", office, named)
+		}
+		if size := len((*user).GetName()); size > maxUserNameBytes {
+			return nil, state.NewError(api.HubError_INVALID, "a user name of %d bytes exceeds the limit of %d", size, maxUserNameBytes)
+		}
+		isComplete = isComplete && named != ""
+	}
+	if !isComplete {
+		request = proto.CloneOf(request)
+		for _, user := range listUsers(request) {
+			*user = &api.User{Office: office, Uid: (*user).GetUid(), Name: (*user).GetName()}
+		}
+	}
+	return request, nil
+}
+
+func isRead(request *api.HubRequest) bool {
+	switch request.Body.(type) {
+	case *api.HubRequest_Describe, *api.HubRequest_Lookup, *api.HubRequest_List, *api.HubRequest_History,
+		*api.HubRequest_ListLocks, *api.HubRequest_ListConflicts:
+		return true
+	}
+	return false
+}
+
+// listUsers returns the fields of a valid request that name the acting user.
+// Inode.author is not one: it stays when another office renames a file.
+func listUsers(request *api.HubRequest) (users []**api.User) {
+	switch body := request.Body.(type) {
+	case *api.HubRequest_Heartbeat:
+		for _, heartbeat := range body.Heartbeat.Shards {
+			for _, open := range heartbeat.OpenFiles {
+				users = append(users, &open.User)
+			}
+		}
+	case *api.HubRequest_Acquire:
+		users = append(users, &body.Acquire.User)
+	case *api.HubRequest_AnswerRecall:
+		if refusal := body.AnswerRecall.Refusal; refusal != nil {
+			users = append(users, &refusal.User)
+		}
+	case *api.HubRequest_Commit:
+		for _, mutation := range body.Commit.Mutations {
+			users = append(users, &mutation.User)
+		}
+	case *api.HubRequest_Watch:
+		for _, veto := range body.Watch.Vetoes {
+			users = append(users, &veto.Refusal.User)
+		}
+	case *api.HubRequest_RemoveDirectory:
+		users = append(users, &body.RemoveDirectory.User)
+	case *api.HubRequest_MoveDirectory:
+		users = append(users, &body.MoveDirectory.User)
+	}
+	return users
+}
+
+// validator keeps the first error, so that checks need no branches.
+type validator struct {
+	shardCount uint32
+	err        error
+}
+
+func (v *validator) keepError(err error) {
+	if v.err == nil {
+		v.err = err
+	}
+}
+
+func (v *validator) require(condition bool, message string) {
+	if !condition {
+		v.keepError(errors.New(message))
+	}
+}
+
+func (v *validator) checkCount(field string, count, minimum, maximum int) {
+	if count < minimum || count > maximum {
+		v.keepError(fmt.Errorf("%s is %d, not between %d and %d", field, count, minimum, maximum))
+	}
+}
+
+func (v *validator) checkShard(index uint32) {
+	v.checkCount("shard", int(index), 0, int(v.shardCount)-1)
+}
+
+func (v *validator) checkWait(wait int64) {
+	if wait < 0 || time.Duration(wait) > maxWait {
+		v.keepError(fmt.Errorf("wait is %s, not between 0 and %s", time.Duration(wait), maxWait))
+	}
+}
+
+func (v *validator) checkID(field, id string) { v.keepError(namespace.ValidateID(field, id)) }
+
+func (v *validator) checkOptionalID(field, id string) {
+	if id != "" {
+		v.checkID(field, id)
+	}
+}
+
+func (v *validator) checkKey(key *api.Key) { v.keepError(namespace.DecodeKey(key).Validate()) }
+
+func (v *validator) checkNameKey(key *api.Key) {
+	v.checkKey(key)
+	v.require(key.GetName() != "", "key.name is empty")
+}
+
+func (v *validator) checkNames(field, directoryID string, names []string, maximum int) {
+	v.checkCount("the number of "+field, len(names), 0, maximum)
+	for _, name := range names {
+		v.checkNameKey(&api.Key{DirectoryId: directoryID, Name: name})
+	}
+}
+
+func (v *validator) checkRequest(office string, request *api.HubRequest) {
+	v.checkCount("format_version", int(request.GetFormatVersion()), 0, api.FormatVersion)
+	v.checkCount("the request's size in bytes", proto.Size(request), 0, maxRequestBytes)
+	v.checkOptionalID("office", office)
+	v.checkOptionalID("lease_session_id", request.GetLeaseSessionId())
+	switch body := request.GetBody().(type) {
+	case *api.HubRequest_Describe, *api.HubRequest_ListConflicts, *api.HubRequest_Registry:
+	case *api.HubRequest_OpenSession:
+		v.checkID("lease_session_id", request.LeaseSessionId)
+		v.checkShard(body.OpenSession.Shard)
+	case *api.HubRequest_Heartbeat:
+		v.checkHeartbeat(body.Heartbeat)
+	case *api.HubRequest_Acquire:
+		v.checkKey(body.Acquire.Key)
+		v.checkWait(body.Acquire.Wait)
+		v.checkNames("optional_names", body.Acquire.GetKey().GetDirectoryId(), body.Acquire.OptionalNames, maxOptionalNames)
+	case *api.HubRequest_Release:
+		v.checkRelease(body.Release.Leases)
+	case *api.HubRequest_WaitRecalls:
+		v.checkShard(body.WaitRecalls.Shard)
+		v.checkWait(body.WaitRecalls.Wait)
+	case *api.HubRequest_AnswerRecall:
+		v.checkKey(body.AnswerRecall.GetLease().GetKey())
+		v.checkCount("the answer's size in bytes", proto.Size(body.AnswerRecall), 0, maxProgressBytes)
+	case *api.HubRequest_Commit:
+		v.checkCommit(body.Commit)
+	case *api.HubRequest_Watch:
+		v.checkWatch(body.Watch)
+	case *api.HubRequest_Lookup:
+		v.checkNameKey(body.Lookup.Key)
+	case *api.HubRequest_List:
+		v.checkCount("the number of directories", len(body.List.Directories), 1, maxListItems)
+		for _, start := range body.List.Directories {
+			v.checkKey(start)
+		}
+	case *api.HubRequest_RemoveDirectory:
+		v.checkDirectoryOperation(body.RemoveDirectory.OperationId, body.RemoveDirectory.DirectoryId, body.RemoveDirectory.Name)
+	case *api.HubRequest_MoveDirectory:
+		move := body.MoveDirectory
+		v.checkDirectoryOperation(move.OperationId, move.DirectoryId, move.Source, move.Destination)
+		v.keepError(namespace.ValidateSpelling(namespace.DecodeKey(move.GetDestination().GetKey()), move.DestinationSpelling))
+	case *api.HubRequest_History:
+		v.checkKey(body.History.Key)
+		v.require(!strings.Contains(body.History.AfterName, "\x00"), "after_name contains a NUL byte")
+	case *api.HubRequest_ListLocks:
+		if body.ListLocks.Key != nil {
+			v.checkKey(body.ListLocks.Key)
+		}
+	case *api.HubRequest_ResolveConflict:
+		v.checkID("directory_id", body.ResolveConflict.DirectoryId)
+		v.checkID("id", body.ResolveConflict.Id)
+	default:
+		v.require(false, "the request has no known body")
+	}
+}
+
+func (v *validator) checkHeartbeat(request *api.HeartbeatRequest) {
+	v.checkCount("the number of shards", len(request.Shards), 0, int(v.shardCount))
+	for _, heartbeat := range request.Shards {
+		v.checkShard(heartbeat.Shard)
+		v.checkCount("the number of open_files", len(heartbeat.OpenFiles), 0, maxListItems)
+		for _, open := range heartbeat.OpenFiles {
+			v.checkKey(open.Key)
+		}
+	}
+}
+
+func (v *validator) checkRelease(leases []*api.LeaseRelease) {
+	v.checkCount("the number of leases", len(leases), 1, maxListItems)
+	for _, release := range leases {
+		directoryID := release.GetKey().GetDirectoryId()
+		v.checkKey(release.Key)
+		v.checkNames("keep_names", directoryID, release.KeepNames, maxListItems)
+		v.require(namespace.SelectShard(directoryID, v.shardCount) == namespace.SelectShard(leases[0].GetKey().GetDirectoryId(), v.shardCount),
+			"the leases belong to more than one shard")
+	}
+}
+
+func (v *validator) checkWatch(request *api.WatchRequest) {
+	v.checkShard(request.Shard)
+	v.checkWait(request.Wait)
+	v.checkCount("the number of vetoes", len(request.Vetoes), 0, maxListItems)
+	for _, veto := range request.Vetoes {
+		v.checkNameKey(veto.Key)
+		v.require(veto.Refusal != nil && veto.Position != 0, "a veto lacks its refusal or position")
+	}
+}
+
+func (v *validator) checkCommit(request *api.CommitRequest) {
+	v.checkID("operation_id", request.OperationId)
+	v.checkCount("the number of mutations", len(request.Mutations), 1, namespace.MaxGroupMutations)
+	for _, mutation := range request.Mutations {
+		v.keepError(namespace.ValidateMutation(mutation))
+	}
+	if v.err == nil {
+		v.checkCount("the number of shards in the group", len(shard.ListCommitShards(request, v.shardCount)), 1, 2)
+	}
+}
+
+func (v *validator) checkDirectoryOperation(operationID, directoryID string, names ...*api.LeaseRef) {
+	v.checkID("operation_id", operationID)
+	v.checkID("directory_id", directoryID)
+	for _, name := range names {
+		v.checkNameKey(name.GetKey())
+		v.require(name.GetKey().GetDirectoryId() != namespace.RootKey.DirectoryID, "the root cannot be moved, replaced or removed")
+	}
+}
