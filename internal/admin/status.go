@@ -20,11 +20,12 @@ const (
 // Status describes one node.
 type Status struct {
 	pki.Identity
-	Version   string      `json:"version"`
-	ProcessID int         `json:"process_id"`
-	StartTime time.Time   `json:"start_time"`
-	Edge      *EdgeStatus `json:"edge,omitempty"`
-	Hub       *HubStatus  `json:"hub,omitempty"`
+	Version               string      `json:"version"`
+	ProcessID             int         `json:"process_id"`
+	StartTime             time.Time   `json:"start_time"`
+	CertificateExpiryTime time.Time   `json:"certificate_expiry_time"`
+	Edge                  *EdgeStatus `json:"edge,omitempty"`
+	Hub                   *HubStatus  `json:"hub,omitempty"`
 }
 
 // EdgeStatus describes a filer. The fields after IsMounted are set only while it is mounted.

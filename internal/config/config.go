@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"leasefs/internal/edge/companion"
 	"leasefs/internal/pki"
 )
 
@@ -58,14 +59,15 @@ type Hub struct {
 // Edge is the configuration of `leasefs edge`. Listen is the address at which the partner reaches it.
 type Edge struct {
 	Node
-	Office         string   `toml:"office"`
-	PartnerName    string   `toml:"partner_name"`
-	PartnerAddress string   `toml:"partner_address"`
-	HubAddresses   []string `toml:"hub_addresses"`
-	MountPoint     string   `toml:"mount_point"`
-	CacheSize      Size     `toml:"cache_size,omitempty"`
-	LinkRate       Rate     `toml:"link_rate,omitempty"`
-	SMB            *SMB     `toml:"smb,omitempty"` // nil: no SMB export
+	Office         string           `toml:"office"`
+	PartnerName    string           `toml:"partner_name"`
+	PartnerAddress string           `toml:"partner_address"`
+	HubAddresses   []string         `toml:"hub_addresses"`
+	MountPoint     string           `toml:"mount_point"`
+	CacheSize      Size             `toml:"cache_size,omitempty"`
+	LinkRate       Rate             `toml:"link_rate,omitempty"`
+	SMB            *SMB             `toml:"smb,omitempty"`        // nil: no SMB export
+	Companions     *companion.Table `toml:"companions,omitempty"` // nil: the built-in table
 }
 
 // Identity returns what the node's certificate must say.
@@ -103,7 +105,7 @@ func LoadHub(path string) (*Hub, error) {
 	hub.complete(source)
 	source.check("shard_count", checkRange(hub.ShardCount, 1, MaxShardCount))
 	source.check("lease_term", checkRange(hub.LeaseTerm, MinLeaseTerm, MaxLeaseTerm))
-	if !isURL(hub.ObjectStore) {
+	if !IsURL(hub.ObjectStore) {
 		source.resolvePath("object_store", &hub.ObjectStore)
 	}
 	if _, found := hub.Hubs[hub.Name]; !found {
@@ -152,6 +154,9 @@ func LoadEdge(path string) (*Edge, error) {
 	}
 	source.check("cache_size", checkRange(edge.CacheSize, MinCacheSize, 1<<60))
 	source.check("link_rate", checkRange(edge.LinkRate, MinLinkRate, 1e12))
+	if edge.Companions != nil {
+		source.check("companions", edge.Companions.Validate())
+	}
 	if edge.SMB != nil {
 		edge.SMB.complete(source)
 	}

@@ -29,10 +29,14 @@ type SMBUser struct {
 	PasswordFile string `toml:"password_file"`
 }
 
-// SMBDomain is the Active Directory domain that the filer has joined.
+// SMBDomain is the Active Directory domain of the filer.
 type SMBDomain struct {
-	Realm     string `toml:"realm"`
-	Workgroup string `toml:"workgroup"`
+	Realm       string `toml:"realm"`
+	Workgroup   string `toml:"workgroup"`
+	MachineName string `toml:"machine_name,omitempty"` // default: the host name
+	// JoinUser creates the computer account at the first start.
+	JoinUser         string `toml:"join_user,omitempty"`
+	JoinPasswordFile string `toml:"join_password_file,omitempty"`
 }
 
 // Address returns Listen, which has been validated.
@@ -48,6 +52,9 @@ func (s *SMB) complete(source *source) {
 	}
 	if s.Domain != nil && (s.Domain.Realm == "" || s.Domain.Workgroup == "") {
 		source.check("smb.domain", errors.New("needs both realm and workgroup"))
+	}
+	if s.Domain != nil && s.Domain.JoinUser != "" {
+		source.resolvePath("smb.domain.join_password_file", &s.Domain.JoinPasswordFile)
 	}
 	names, uids := map[string]bool{}, map[uint32]bool{}
 	for index := range s.Users {

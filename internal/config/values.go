@@ -118,4 +118,5 @@ func checkAddress(address string, isHostRequired bool) error {
 	return nil
 }
 
-func isURL(location string) bool { return strings.Contains(location, "://") }
+// IsURL distinguishes the two forms of an object store.
+func IsURL(location string) bool { return strings.Contains(location, "://") }

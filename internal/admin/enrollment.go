@@ -1,0 +1,39 @@
+package admin
+
+import "time"
+
+// The methods that only an administrator may call. A hub node serves the first two, and a filer the third.
+var (
+	CreateToken = Method[TokenRequest, TokenResponse]{"create-token"}
+	Revoke      = Method[NodeRequest, RevokeResponse]{"revoke"}
+	Drain       = Method[WaitRequest, DrainResponse]{"drain"}
+)
+
+// NodeRequest names a filer, or a hub node if Office is empty.
+type NodeRequest struct {
+	Office string `json:"office"`
+	Node   string `json:"node"`
+}
+
+// TokenRequest asks for a token that enrolls one node.
+type TokenRequest struct {
+	NodeRequest
+	Lifetime time.Duration `json:"lifetime_nanoseconds"`
+}
+
+// TokenResponse holds a secret.
+type TokenResponse struct {
+	Token      string    `json:"token"`
+	ExpiryTime time.Time `json:"expiry_time"`
+}
+
+// RevokeResponse lists the hub nodes that will learn of the revocation only when they return.
+type RevokeResponse struct {
+	UnreachableNodes []string `json:"unreachable_nodes"`
+}
+
+// DrainResponse says what the office still holds after it has committed its saves and returned its idle leases.
+type DrainResponse struct {
+	LeaseCount int    `json:"lease_count"`
+	OpenFiles  []Lock `json:"open_files"`
+}
