@@ -52,7 +52,8 @@ func (c *Cluster) writeConfigurations() error {
 			LeaseTerm:   c.options.LeaseTerm,
 			Hubs:        hubAddresses,
 		})
-		if err != nil {
+		// A hub node renews certificates, so it holds the authority's key.
+		if err := errors.Join(err, authority.Save(hub.getPath("credentials"))); err != nil {
 			return err
 		}
 	}
@@ -75,7 +76,6 @@ func (o *office) describeEdge(machineIndex int) *config.Edge {
 		PartnerAddress: o.getAddress(offsetLAN+1-machineIndex, 0).String(),
 		MountPoint:     machine.mountPoint,
 		CacheSize:      options.CacheSize,
-		LinkRate:       options.LinkRate,
 	}
 	for index := range options.HubCount {
 		edge.HubAddresses = append(edge.HubAddresses, o.getAddress(offsetWAN, (o.index+index)%options.HubCount).String())
