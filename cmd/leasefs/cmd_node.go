@@ -23,13 +23,15 @@ func newNodeCommand(name, description string, run func(command *cobra.Command, c
 }
 
 func newHubCommand() *cobra.Command {
-	return newNodeCommand("hub", "Run a hub node", func(command *cobra.Command, configPath string) error {
+	command := newNodeCommand("hub", "Run a hub node", func(command *cobra.Command, configPath string) error {
 		hubConfig, err := config.LoadHub(configPath)
 		if err != nil {
 			return err
 		}
 		return node.RunHub(command.Context(), hubConfig)
 	})
+	command.AddCommand(newHubInitCommand())
+	return command
 }
 
 func newConfigCommand() *cobra.Command {

@@ -7,9 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"leasefs/api"
 	"leasefs/internal/admin"
 	"leasefs/internal/config"
+	"leasefs/internal/enroll"
 	"leasefs/internal/hub"
 	"leasefs/internal/hub/blob"
 	"leasefs/internal/hub/multiraft"
@@ -37,10 +40,13 @@ func startHub(p *process, hubConfig *config.Hub) error {
 	}
 	// Raft has connections of its own, so that a large forwarded listing delays no heartbeat.
 	peers := transport.NewHubPeers()
+	peerConns := map[string]grpc.ClientConnInterface{}
 	for name, address := range hubConfig.Hubs {
 		if name != hubConfig.Name {
 			options := transport.DialOptions{Addresses: []string{address}, Peer: pki.Identity{Role: pki.RoleHub, Node: name}}
-			peers.Add(name, p.dial("raft", options), p.dial("forwarding", options))
+			forwardingConn := p.dial("forwarding", options)
+			peers.Add(name, p.dial("raft", options), forwardingConn)
+			peerConns[name] = forwardingConn
 		}
 	}
 	hubNode, err := hub.NewNode(hub.Config{
@@ -57,8 +63,10 @@ func startHub(p *process, hubConfig *config.Hub) error {
 	if err != nil {
 		return err
 	}
-	server := transport.NewServer(p.credentials, transport.AnyHub, transport.AnyEdge)
-	server.ServeControl(hubNode.Handle)
+	server := transport.NewServer(p.credentials, transport.AnyHub, transport.AnyEdge, enroll.AnyToken)
+	issuer := enroll.NewIssuer(hubConfig, p.credentials, peerConns, p.logger)
+	issuer.Register(server)
+	server.ServeControl(p.metrics.ObserveControl(hubNode.Handle))
 	server.ServeHubPeers(hubNode.HandleRaft, hubNode.HandleForward)
 	api.RegisterBlobServer(server.Allow(transport.AnyEdge), blob.NewServer(blob.Options{
 		Store:     objects,
@@ -69,6 +77,8 @@ func startHub(p *process, hubConfig *config.Hub) error {
 	p.runPeriodically(isolationCheckInterval, func() {
 		server.SetDegraded(!slices.ContainsFunc(hubNode.GroupStatuses(), hasLeader))
 	})
+	p.maintainCertificates(issuer.Maintain)
+	p.serveIssuerMethods(issuer)
 	p.serveStatus(func(status *admin.Status) { status.Hub = describeHub(hubConfig, hubNode.GroupStatuses()) })
 	return nil
 }

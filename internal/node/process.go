@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -23,6 +24,7 @@ import (
 	"leasefs/internal/admin"
 	"leasefs/internal/config"
 	"leasefs/internal/kv/pebblekv"
+	"leasefs/internal/metrics"
 	"leasefs/internal/pki"
 	"leasefs/internal/sched"
 	"leasefs/internal/transport"
@@ -37,6 +39,8 @@ const (
 	sambaDirectory    = "samba"
 )
 
+const scrapeTimeout = 10 * time.Second
+
 // process holds what both roles need.
 type process struct {
 	ctx    context.Context // ends with a signal or with the failure of a task
@@ -44,13 +48,15 @@ type process struct {
 	tasks  sync.WaitGroup
 	undo   cleanupStack
 
-	config      *config.Node
-	logger      *slog.Logger
-	startTime   time.Time
-	credentials *pki.Credentials
-	scheduler   *sched.System
-	listener    net.Listener
-	admin       *admin.Server
+	config          *config.Node
+	logger          *slog.Logger
+	startTime       time.Time
+	credentials     *pki.Credentials
+	scheduler       *sched.System
+	listener        net.Listener
+	metricsListener net.Listener // nil without metrics_listen
+	admin           *admin.Server
+	metrics         *metrics.Registry
 }
 
 // taskError distinguishes a failure from a requested shutdown.
@@ -92,6 +98,9 @@ func runProcess(ctx context.Context, nodeConfig *config.Node, identity pki.Ident
 		return err
 	}
 	p.startTask("serve admin socket", p.admin.Serve)
+	if p.metricsListener != nil {
+		p.serveMetrics()
+	}
 	logger.Info("started", "role", identity.Role, "listen", nodeConfig.Listen, "version", GetVersion())
 	<-p.ctx.Done()
 	logger.Info("stopping")
@@ -102,7 +111,7 @@ func runProcess(ctx context.Context, nodeConfig *config.Node, identity pki.Ident
 }
 
 func (p *process) claimResources(identity pki.Identity) (err error) {
-	if p.credentials, err = LoadCredentials(p.config, identity); err != nil {
+	if p.credentials, err = loadCredentials(p.config, identity); err != nil {
 		return err
 	}
 	if p.scheduler, err = sched.NewSystem(); err != nil {
@@ -122,11 +131,32 @@ func (p *process) claimResources(identity pki.Identity) (err error) {
 	if p.config.Profiling {
 		p.admin.ServeProfiles()
 	}
+	p.metrics = metrics.NewRegistry(identity)
+	if p.config.MetricsListen == "" {
+		return nil
+	}
+	if p.metricsListener, err = transport.Listen(p.config.MetricsListen, false); err != nil {
+		return fmt.Errorf("metrics_listen: %w", err)
+	}
+	p.undo.push(func() { p.metricsListener.Close() })
 	return nil
 }
 
-// LoadCredentials reads the node's credentials and checks that they are those of identity.
-func LoadCredentials(nodeConfig *config.Node, identity pki.Identity) (*pki.Credentials, error) {
+func (p *process) serveMetrics() {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", p.metrics.NewHandler())
+	server := &http.Server{Handler: mux, ReadTimeout: scrapeTimeout, WriteTimeout: scrapeTimeout}
+	p.undo.push(func() { server.Close() })
+	p.startTask("serve metrics", func() error {
+		if err := server.Serve(p.metricsListener); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
+	})
+}
+
+// loadCredentials reads the node's credentials and checks that they are those of identity.
+func loadCredentials(nodeConfig *config.Node, identity pki.Identity) (*pki.Credentials, error) {
 	credentials, err := pki.LoadCredentials(nodeConfig.CredentialsDirectory)
 	if err != nil {
 		return nil, err
@@ -254,9 +284,15 @@ func (p *process) sleep(duration time.Duration) bool {
 
 // serveStatus serves the status with the role's part filled in by describe.
 func (p *process) serveStatus(describe func(*admin.Status)) {
-	admin.GetStatus.Handle(p.admin, func(context.Context, admin.Caller, admin.Empty) (admin.Status, error) {
-		status := admin.Status{Identity: p.credentials.Identity(), Version: GetVersion(), ProcessID: os.Getpid(), StartTime: p.startTime}
+	version := GetVersion()
+	getStatus := func() admin.Status {
+		status := admin.Status{
+			Identity: p.credentials.Identity(), Version: version, ProcessID: os.Getpid(), StartTime: p.startTime,
+			CertificateExpiryTime: p.credentials.Certificate().NotAfter,
+		}
 		describe(&status)
-		return status, nil
-	})
+		return status
+	}
+	admin.GetStatus.Handle(p.admin, func(context.Context, admin.Caller, admin.Empty) (admin.Status, error) { return getStatus(), nil })
+	p.metrics.ExportStatus(getStatus)
 }

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"leasefs/internal/admin"
+	"leasefs/internal/enroll"
+	"leasefs/internal/pki"
+)
+
+// certificateInterval bounds how long a connected node that missed a revocation remains unaware of it.
+const certificateInterval = 10 * time.Second
+
+// maintainCertificates logs an error of maintain once, not at every repetition.
+func (p *process) maintainCertificates(maintain func(context.Context) error) {
+	isFailing := false
+	p.runPeriodically(certificateInterval, func() {
+		err := maintain(p.ctx)
+		if err != nil && !isFailing && p.ctx.Err() == nil {
+			p.logger.Warn("certificate maintenance failed", "error", err)
+		}
+		isFailing = err != nil
+	})
+}
+
+func (p *process) serveIssuerMethods(issuer *enroll.Issuer) {
+	admin.CreateToken.Handle(p.admin, func(_ context.Context, caller admin.Caller, request admin.TokenRequest) (response admin.TokenResponse, err error) {
+		if err = caller.RequireAdministrator(); err == nil {
+			response.Token, response.ExpiryTime, err = issuer.CreateToken(pki.NewIdentity(request.Office, request.Node), request.Lifetime)
+		}
+		return response, err
+	})
+	admin.Revoke.Handle(p.admin, func(ctx context.Context, caller admin.Caller, request admin.NodeRequest) (response admin.RevokeResponse, err error) {
+		if err = caller.RequireAdministrator(); err == nil {
+			response.UnreachableNodes, err = issuer.Revoke(ctx, pki.NewIdentity(request.Office, request.Node))
+		}
+		return response, err
+	})
+}

@@ -1,0 +1,189 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"os/user"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"leasefs/internal/admin"
+	"leasefs/internal/bulk"
+	"leasefs/internal/config"
+	"leasefs/internal/control"
+	"leasefs/internal/edge/filestore"
+	"leasefs/internal/edge/pair"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/edge/vfs"
+	"leasefs/internal/enroll"
+	"leasefs/internal/fuse"
+	"leasefs/internal/smb"
+	"leasefs/internal/transport"
+)
+
+// bulkConnectionCount is what fills a long link that loses packets; one BBR connection does not.
+const bulkConnectionCount = 4
+
+// edge is the process of a filer.
+type edge struct {
+	*process
+	config      *config.Edge
+	controlConn *transport.Conn
+	hub         control.Caller
+	content     *filestore.Store
+	machine     *pair.Machine
+	samba       *smb.Server                    // nil without an SMB export
+	mounted     atomic.Pointer[vfs.FileSystem] // nil while the machine does not serve
+}
+
+// RunEdge runs a filer until ctx ends.
+func RunEdge(ctx context.Context, edgeConfig *config.Edge) error {
+	return runProcess(ctx, &edgeConfig.Node, edgeConfig.Identity(), func(p *process) error {
+		return (&edge{process: p, config: edgeConfig}).start()
+	})
+}
+
+func (e *edge) start() error {
+	// A standby checks too, or it would discover at a failover that it cannot mount.
+	if err := fuse.Preflight(e.config.MountPoint); err != nil {
+		return err
+	}
+	e.removeMountPoint()
+	if err := e.prepareSamba(); err != nil {
+		return err
+	}
+	store, err := e.openMetadata(true)
+	if err != nil {
+		return err
+	}
+	directory, err := e.makePrivateDirectory(contentDirectory)
+	if err != nil {
+		return err
+	}
+
+	e.controlConn = e.dialHub("control", 0, true)
+	e.hub = transport.NewControlCaller(e.controlConn)
+	var bulkConns []*transport.Conn
+	bulkOptions := bulk.Options{Probe: e.controlConn, Logger: e.logger}
+	for index := range bulkConnectionCount {
+		bulkConns = append(bulkConns, e.dialHub("bulk", index, false))
+		bulkOptions.Connections = append(bulkOptions.Connections, bulkConns[index])
+	}
+	packs := bulk.NewClient(bulkOptions)
+	e.undo.push(packs.Close)
+	partnerOptions := transport.DialOptions{Addresses: []string{e.config.PartnerAddress}, Peer: e.config.PartnerIdentity()}
+	partnerConns := []*transport.Conn{e.dial("pair", partnerOptions), e.dial("segments", partnerOptions)}
+	partner := transport.NewPartner(partnerConns[0], partnerConns[1])
+
+	e.content, err = filestore.Open(filestore.Config{
+		Directory: directory, CacheSize: uint64(e.config.CacheSize), Packs: packs, Peer: partner, Logger: e.logger,
+	})
+	if err != nil {
+		return fmt.Errorf("open content in %s: %w", directory, err)
+	}
+	e.pushClose("content", e.content.Close)
+	e.machine, err = pair.New(pair.Config{
+		Machine:   e.config.Name,
+		Partner:   e.config.PartnerName,
+		Scheduler: e.scheduler,
+		Store:     store,
+		Content:   e.content,
+		Peer:      partner,
+		Hub:       e.hub,
+		Salvage:   func(records []replica.Record) error { return vfs.Salvage(e.newFileSystemConfig(nil), records) },
+		Logger:    e.logger,
+	})
+	if err != nil {
+		return err
+	}
+
+	server := transport.NewServer(e.credentials, e.config.PartnerIdentity())
+	server.ServePartner(e.config.PartnerIdentity(), e.machine.Handle, e.content.CallSegment)
+	tenures := e.startServingTenures()
+	e.serve(server, func() {
+		tenures.waitForUnmount()
+		for _, conn := range slices.Concat(partnerConns, bulkConns, []*transport.Conn{e.controlConn}) {
+			conn.Close() // fails the calls that the machine and the file system wait for
+		}
+		e.machine.Close()
+		tenures.wait()
+	})
+	e.serveStatus(func(status *admin.Status) { status.Edge = e.describe() })
+	e.serveFileMethods()
+	e.maintainCertificates(func(ctx context.Context) error {
+		return enroll.MaintainFiler(ctx, e.credentials, e.config.CredentialsDirectory, e.controlConn)
+	})
+	return nil
+}
+
+// dialHub spreads the offices, and one office's connections, over the hub nodes.
+func (e *edge) dialHub(purpose string, index int, keepSpare bool) *transport.Conn {
+	addresses := e.config.HubAddresses
+	firstIndex := (uint64(crc32.ChecksumIEEE([]byte(e.config.Office))) + uint64(index)) % uint64(len(addresses))
+	return e.dial(purpose, transport.DialOptions{
+		Addresses:  slices.Concat(addresses[firstIndex:], addresses[:firstIndex]),
+		Peer:       transport.AnyHub,
+		IsWideArea: true,
+		KeepSpare:  keepSpare,
+	})
+}
+
+func (e *edge) newFileSystemConfig(tenure replica.Tenure) vfs.Config {
+	return vfs.Config{
+		Office:      e.config.Office,
+		Machine:     e.config.Name,
+		Scheduler:   e.scheduler,
+		Hub:         e.hub,
+		Tenure:      tenure,
+		Content:     e.content,
+		GetUserName: e.findUserName,
+		Patterns:    e.config.Companions,
+		Logger:      e.logger,
+	}
+}
+
+// findUserName returns the UID in decimal if it has no name.
+func (e *edge) findUserName(uid uint32) string {
+	if e.samba != nil {
+		if name := e.samba.FindUserName(uid); name != "" {
+			return name
+		}
+	}
+	number := strconv.FormatUint(uint64(uid), 10)
+	if account, err := user.LookupId(number); err == nil {
+		return account.Username
+	}
+	return number
+}
+
+func (e *edge) describe() *admin.EdgeStatus {
+	machine := e.machine.Status()
+	status := &admin.EdgeStatus{
+		PairRole:     string(machine.Role),
+		Mode:         machine.Mode.String(),
+		Epoch:        machine.Epoch,
+		Partner:      e.config.PartnerName,
+		PartnerState: string(machine.Partner),
+		HubAddress:   e.controlConn.Address(),
+		MountPoint:   e.config.MountPoint,
+	}
+	status.CacheTotalBytes, status.CacheFreeBytes = e.content.GetUsage()
+	fileSystem := e.mounted.Load()
+	if fileSystem == nil {
+		return status
+	}
+	office := fileSystem.GetStatus()
+	status.IsMounted = true
+	status.IsConnected = office.IsConnected
+	status.SinceContactSeconds = office.SinceContact.Seconds()
+	status.LeaseRemainingSeconds = office.LeaseRemaining.Seconds()
+	status.LeaseCount = office.LeaseCount
+	status.OpenFileCount = len(office.OpenFiles)
+	status.UncommittedCount = office.UncommittedCount
+	status.UncommittedBytes = office.UncommittedBytes
+	status.OldestUncommittedTime = office.OldestUncommittedTime
+	status.BlockingCallCount = office.BlockingCallCount
+	return status
+}

@@ -1,0 +1,35 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"leasefs/internal/admin"
+	"leasefs/internal/admin/filer"
+)
+
+func (e *edge) serveFileMethods() {
+	handleMounted(e, admin.ListLocks, (*filer.Client).ListLocks)
+	handleMounted(e, admin.StatFile, (*filer.Client).StatFile)
+	handleMounted(e, admin.ListHistory, (*filer.Client).ListHistory)
+	handleMounted(e, admin.ListConflicts, (*filer.Client).ListConflicts)
+	handleMounted(e, admin.ResolveConflict, (*filer.Client).ResolveConflict)
+	handleMounted(e, admin.Restore, (*filer.Client).Restore)
+	handleMounted(e, admin.EndSession, (*filer.Client).EndSession)
+	handleMounted(e, admin.WaitCommitted, (*filer.Client).WaitCommitted)
+	handleMounted(e, admin.WaitCurrent, (*filer.Client).WaitCurrent)
+}
+
+// handleMounted serves a method that needs the file system.
+func handleMounted[Request, Response any](e *edge, method admin.Method[Request, Response], handle func(*filer.Client, Request) (Response, error)) {
+	method.Handle(e.admin, func(ctx context.Context, caller admin.Caller, request Request) (response Response, err error) {
+		fileSystem := e.mounted.Load()
+		if fileSystem == nil {
+			return response, fmt.Errorf("%s does not serve office %s: its role is %s; try its partner %s",
+				e.config.Name, e.config.Office, e.machine.Status().Role, e.config.PartnerName)
+		}
+		client := filer.NewClient(ctx, fileSystem, e.hub, caller)
+		defer client.Close()
+		return handle(client, request)
+	})
+}

@@ -1,0 +1,134 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"leasefs/internal/edge/pair"
+	"leasefs/internal/edge/vfs"
+	"leasefs/internal/fuse"
+)
+
+const openRetryInterval = 200 * time.Millisecond
+
+// tenureLoop mounts the file system during each Tenure of the machine.
+type tenureLoop struct {
+	*edge
+	task       sync.WaitGroup
+	mountMutex sync.Mutex // held from before a mount until after its unmount
+}
+
+func (e *edge) startServingTenures() *tenureLoop {
+	loop := &tenureLoop{edge: e}
+	loop.task.Go(func() {
+		for e.ctx.Err() == nil {
+			tenure := e.machine.WaitForTenure()
+			if tenure == nil {
+				return
+			}
+			if err := loop.serveTenure(tenure); err != nil {
+				e.cancel(taskError{err}) // the partner takes over
+			}
+		}
+	})
+	return loop
+}
+
+// waitForUnmount is called after the process's context has ended. Nothing is mounted afterwards.
+func (l *tenureLoop) waitForUnmount() {
+	l.mountMutex.Lock()
+	defer l.mountMutex.Unlock()
+}
+
+// wait is called after the machine has been closed.
+func (l *tenureLoop) wait() { l.task.Wait() }
+
+func (l *tenureLoop) serveTenure(tenure *pair.Tenure) error {
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	l.tasks.Go(func() {
+		tenure.WaitForEnd()
+		cancel()
+	})
+	fileSystem := l.openFileSystem(ctx, tenure)
+	if fileSystem == nil {
+		return nil
+	}
+	defer fileSystem.Close()
+
+	l.mountMutex.Lock()
+	defer l.mountMutex.Unlock()
+	defer l.removeMountPoint()
+	for ctx.Err() == nil {
+		if err := l.serveMount(ctx, fileSystem); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openFileSystem returns nil if ctx ends first.
+func (l *tenureLoop) openFileSystem(ctx context.Context, tenure *pair.Tenure) *vfs.FileSystem {
+	for attempt := 0; ctx.Err() == nil; attempt++ {
+		fileSystem, err := vfs.New(l.newFileSystemConfig(tenure))
+		if err == nil {
+			return fileSystem
+		}
+		if attempt == 0 {
+			l.logger.Warn("cannot open the file system yet", "error", err)
+		}
+		l.sleep(openRetryInterval)
+	}
+	return nil
+}
+
+// serveMount returns when ctx ends or somebody else unmounts.
+func (l *tenureLoop) serveMount(ctx context.Context, fileSystem *vfs.FileSystem) error {
+	if err := fuse.Preflight(l.config.MountPoint); err != nil {
+		return err
+	}
+	mountConfig := fuse.Config{
+		MountPoint: l.config.MountPoint, FileSystem: fileSystem, Hub: l.hub, AdminSocket: l.config.AdminSocket, Logger: l.logger,
+	}
+	if l.samba != nil {
+		mountConfig.Samba = l.samba
+	}
+	mount, err := fuse.Mount(mountConfig)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err := mount.Unmount(); err != nil {
+			l.logger.Error("unmount failed", "error", err)
+		}
+		l.logger.Info("unmounted", "mount_point", l.config.MountPoint)
+	}()
+	if l.samba != nil {
+		if err := l.samba.Start(); err != nil {
+			return fmt.Errorf("start Samba: %w", err)
+		}
+		defer l.samba.Stop()
+	}
+	l.mounted.Store(fileSystem)
+	defer l.mounted.Store(nil)
+	l.logger.Info("mounted", "mount_point", l.config.MountPoint)
+	select {
+	case <-ctx.Done():
+	case <-mount.Done():
+		l.logger.Warn("another process removed the mount; mounting again")
+		l.sleep(openRetryInterval)
+	}
+	return nil
+}
+
+// removeMountPoint keeps programs from saving to the local disk while nothing is mounted.
+func (e *edge) removeMountPoint() {
+	if err := unix.Rmdir(e.config.MountPoint); err != nil && !errors.Is(err, unix.ENOENT) {
+		e.logger.Warn("cannot remove the mount point", "mount_point", e.config.MountPoint, "error", err)
+	}
+}
