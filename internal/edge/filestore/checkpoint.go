@@ -1,11 +1,13 @@
 package filestore
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"leasefs/api"
+	"leasefs/internal/edge/content"
 )
 
 const (
@@ -26,11 +28,11 @@ type checkpointTable struct {
 	mutex       sync.Mutex
 	checkpoints *simplelru.LRU[string, *checkpoint]
 	extentCount int
-	uploadCount map[string]int // calls of Upload in progress
+	transfers   map[string][]*content.Transfer // of the calls of Upload in progress, by lineage
 }
 
 func newCheckpointTable() *checkpointTable {
-	table := &checkpointTable{uploadCount: map[string]int{}}
+	table := &checkpointTable{transfers: map[string][]*content.Transfer{}}
 	table.checkpoints = must(simplelru.NewLRU(maxCheckpointCount, func(_ string, evicted *checkpoint) {
 		table.extentCount -= evicted.view.extents.getCount()
 	}))
@@ -56,18 +58,31 @@ func (t *checkpointTable) put(lineageID string, added *checkpoint) {
 	}
 	t.checkpoints.Add(lineageID, added)
 	t.extentCount += added.view.extents.getCount()
+	for _, transfer := range t.transfers[lineageID] {
+		transfer.Partial.Store(added.content)
+	}
 }
 
-func (t *checkpointTable) countUpload(lineageID string, delta int) {
+// watch reports the checkpoints of a lineage to transfer, whichever upload makes them, until stop is called.
+func (t *checkpointTable) watch(lineageID string, transfer *content.Transfer) (stop func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.uploadCount[lineageID] += delta; t.uploadCount[lineageID] == 0 {
-		delete(t.uploadCount, lineageID)
+	t.transfers[lineageID] = append(t.transfers[lineageID], transfer)
+	if found, isPresent := t.checkpoints.Get(lineageID); isPresent {
+		transfer.Partial.Store(found.content)
+	}
+	return func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		index := slices.Index(t.transfers[lineageID], transfer)
+		if t.transfers[lineageID] = slices.Delete(t.transfers[lineageID], index, index+1); len(t.transfers[lineageID]) == 0 {
+			delete(t.transfers, lineageID)
+		}
 	}
 }
 
 func (t *checkpointTable) isUploading(lineageID string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.uploadCount[lineageID] > 0
+	return len(t.transfers[lineageID]) > 0
 }

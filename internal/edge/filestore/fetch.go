@@ -115,8 +115,9 @@ func (f *fetcher) selectMissing(refs []*api.ChunkRef) []*api.ChunkRef {
 
 // fetch downloads refs and passes their bytes to visit, in order.
 func (f *fetcher) fetch(refs []*api.ChunkRef, source *contentSource, visit func(index int, data []byte) error) error {
-	source.hasMissedCache.Store(true)
-	for index, next := range f.start(refs, source.getPriority, nil) {
+	downloads, hasBegun := f.start(refs, source.getPriority, nil)
+	source.hasDownloaded = source.hasDownloaded || hasBegun
+	for index, next := range downloads {
 		data, err := f.wait(refs[index], next, source)
 		if err == nil {
 			err = visit(index, data)
@@ -137,7 +138,8 @@ func (f *fetcher) wait(ref *api.ChunkRef, started *download, source *contentSour
 		if attempt == maxFetchAttempts {
 			return nil, fmt.Errorf("%w: chunk %x is in the cache index but cannot be read", content.ErrCorrupt, ref.Hash)
 		}
-		started = f.start([]*api.ChunkRef{ref}, source.getPriority, nil)[0]
+		downloads, _ := f.start([]*api.ChunkRef{ref}, source.getPriority, nil)
+		started = downloads[0]
 	}
 	if err := f.store.tasks.Wait(started.done); err != nil {
 		return nil, err
@@ -148,8 +150,8 @@ func (f *fetcher) wait(ref *api.ChunkRef, started *download, source *contentSour
 
 // start joins or begins the downloads of refs and returns them, with nil for a local chunk. Unless onDone is
 // nil, it is called when the downloads that this call began have ended.
-func (f *fetcher) start(refs []*api.ChunkRef, getPriority packstore.PriorityFunc, onDone func(error)) []*download {
-	downloads := make([]*download, len(refs))
+func (f *fetcher) start(refs []*api.ChunkRef, getPriority packstore.PriorityFunc, onDone func(error)) (downloads []*download, hasBegun bool) {
+	downloads = make([]*download, len(refs))
 	var batches [][]*download
 	var batchSize uint64
 	var priority, joined *sharedPriority
@@ -172,7 +174,7 @@ func (f *fetcher) start(refs []*api.ChunkRef, getPriority packstore.PriorityFunc
 	}
 	f.mutex.Unlock()
 	f.runBatches(batches, onDone)
-	return downloads
+	return downloads, len(batches) > 0
 }
 
 // estimateSize allows for index chunks, whose references hold the length of the whole subtree.

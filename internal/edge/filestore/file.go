@@ -30,18 +30,17 @@ type file struct {
 
 	writeMutex sync.Mutex // serializes writes, compaction and the loading of the extent log
 
-	mutex          sync.Mutex // never held across I/O
-	view                      // extents is nil until the extent log is loaded
-	log            extentLog
-	recent         *extentMap // the extents put since log.newest; nil without a log
-	uses           map[string]*segmentUse
-	active         *segment.Segment // a reference to the segment for appends, or nil
-	lineageID      string
-	truncateCount  uint64
-	isClosed       bool
-	readAhead      readAheadState
-	earlyUpload    earlyUploadState
-	hasMissedCache bool
+	mutex         sync.Mutex // never held across I/O
+	view                     // extents is nil until the extent log is loaded
+	log           extentLog
+	recent        *extentMap // the extents put since log.newest; nil without a log
+	uses          map[string]*segmentUse
+	active        *segment.Segment // a reference to the segment for appends, or nil
+	lineageID     string
+	truncateCount uint64
+	isClosed      bool
+	readAhead     readAheadState
+	earlyUpload   earlyUploadState
 }
 
 // Open implements content.Store.
@@ -176,10 +175,8 @@ func (f *file) ReadAt(data []byte, offset int64) (int, error) {
 	f.mutex.Unlock()
 
 	err := f.store.readExtents(data, extents, source)
-	if source.hasMissedCache.Load() {
-		f.mutex.Lock()
-		f.hasMissedCache = true
-		f.mutex.Unlock()
+	if source.hasDownloaded {
+		f.restartReadAhead()
 	}
 	if err != nil {
 		return 0, fmt.Errorf("read %d bytes at offset %d: %w", end-start, start, err)
@@ -345,7 +342,7 @@ func (f *file) appendToLogLocked(extents *extentMap) {
 func (f *file) Close() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.hasMissedCache {
+	if f.readAhead.passEnd > 0 {
 		f.store.warmer.announce(f.base)
 	}
 	f.isClosed = true

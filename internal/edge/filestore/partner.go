@@ -69,7 +69,7 @@ func (s *Store) readFromPartner(refs []*api.ChunkRef) [][]byte {
 
 // warmer keeps the standby's cache close to the primary's, without using the office's link, so that files
 // stay readable after a failover during an outage. The primary announces each manifest that it uploaded or
-// fetched, and the standby copies the chunks that it lacks. Anything may be skipped.
+// read, and the standby copies the chunks that it lacks. Anything may be skipped.
 type warmer struct {
 	store                    *Store
 	announceQueue, copyQueue chan *api.Content

@@ -51,7 +51,7 @@ func (s *Store) Prefetch(root *api.Content, isAwaited bool) {
 	}
 	p.running[class][key] = struct{}{}
 	s.tasks.Go(func() {
-		if _, err := p.fetchRange(root, 0, min(root.Size, s.config.CacheSize/2), class, func() bool { return true }); err != nil {
+		if err := p.fetchRange(root, 0, min(root.Size, s.config.CacheSize/2), class, func() bool { return true }); err != nil {
 			s.config.Logger.Debug("prefetch stopped", "size", root.Size, "error", err)
 		}
 		p.mutex.Lock()
@@ -62,7 +62,7 @@ func (s *Store) Prefetch(root *api.Content, isAwaited bool) {
 
 // fetchRange starts the downloads of the missing chunks in [start, end), as fast as the limiter admits them.
 // It stops when one fails or isNeeded returns false.
-func (p *prefetcher) fetchRange(root *api.Content, start, end uint64, class packstore.Class, isNeeded func() bool) (hasFetched bool, err error) {
+func (p *prefetcher) fetchRange(root *api.Content, start, end uint64, class packstore.Class, isNeeded func() bool) error {
 	// Among the batches of one file the earlier go first, and all of them after a blocked read.
 	getPriorityAt := func(offset uint64) packstore.PriorityFunc {
 		return func() packstore.Priority { return packstore.Priority{Class: class, RemainingBytes: root.Size + offset} }
@@ -85,11 +85,11 @@ func (p *prefetcher) fetchRange(root *api.Content, start, end uint64, class pack
 			}
 			granted.release()
 		})
-		batch, batchSize, hasFetched = nil, 0, true
+		batch, batchSize = nil, 0
 		return nil
 	}
 	source := &contentSource{getPriority: getPriorityAt(0)}
-	err = p.store.fetcher.walk(root, start, end, source, func(offset uint64, ref *api.ChunkRef) error {
+	err := p.store.fetcher.walk(root, start, end, source, func(offset uint64, ref *api.ChunkRef) error {
 		if p.store.fetcher.isLocal(ref) {
 			return nil
 		}
@@ -104,7 +104,7 @@ func (p *prefetcher) fetchRange(root *api.Content, start, end uint64, class pack
 	if err == nil && len(batch) > 0 {
 		err = startBatch()
 	}
-	return hasFetched, err
+	return err
 }
 
 // readAheadState follows one sequential pass over a file's base. file.mutex guards it.
@@ -135,12 +135,20 @@ func (f *file) advanceReadAheadLocked(start, end uint64) {
 	root := f.base
 	f.store.tasks.Go(func() {
 		// After an error the reader fetches for itself, and gets the error if it persists.
-		hasFetched, _ := f.store.prefetcher.fetchRange(root, rangeStart, rangeEnd, packstore.ClassAwaited, f.isOpen)
+		_ = f.store.prefetcher.fetchRange(root, rangeStart, rangeEnd, packstore.ClassAwaited, f.isOpen)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		state.pendingCount--
-		f.hasMissedCache = f.hasMissedCache || hasFetched
 	})
+}
+
+// restartReadAhead requests the window again after a reader found a part of it neither cached nor in flight.
+func (f *file) restartReadAhead() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.readAhead.pendingCount == 0 {
+		f.readAhead.requestedEnd = f.readAhead.passEnd
+	}
 }
 
 func (f *file) isOpen() bool {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"leasefs/api"
 	"leasefs/internal/chunk"
@@ -17,11 +16,11 @@ var chunkBuffers = sync.Pool{New: func() any { return new(cache.Buffer) }}
 
 // contentSource says where, for whom and how urgently the bytes of extents are read.
 type contentSource struct {
-	base           *api.Content
-	lineageID      string
-	reader         cache.Reader
-	getPriority    packstore.PriorityFunc
-	hasMissedCache atomic.Bool
+	base          *api.Content
+	lineageID     string
+	reader        cache.Reader
+	getPriority   packstore.PriorityFunc
+	hasDownloaded bool // the reader began a download that nobody else had begun
 }
 
 func newReadPriority(remainingBytes uint64) packstore.PriorityFunc {

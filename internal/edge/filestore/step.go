@@ -182,7 +182,6 @@ func (u *upload) finishStep(finished *step, err error) {
 	}
 	for len(u.unfinished) > 0 && u.unfinished[0].isDurable {
 		if partial := u.unfinished[0].partial; partial != nil {
-			u.transfer.Partial.Store(partial)
 			u.store.checkpoints.put(u.lineageID, &checkpoint{u.view, partial})
 		}
 		u.unfinished = slices.Delete(u.unfinished, 0, 1)

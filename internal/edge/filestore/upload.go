@@ -52,8 +52,7 @@ func (s *Store) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Conte
 	}
 	s.Retain(draft)
 	defer s.Release(draft)
-	s.checkpoints.countUpload(draft.LineageId, 1)
-	defer s.checkpoints.countUpload(draft.LineageId, -1)
+	defer s.checkpoints.watch(draft.LineageId, transfer)()
 	extents, _, err := s.readExtentLog(draft.ExtentLog)
 	if err != nil {
 		return nil, err
