@@ -40,7 +40,6 @@ type file struct {
 	truncateCount uint64
 	isClosed      bool
 	readAhead     readAheadState
-	earlyUpload   earlyUploadState
 }
 
 // Open implements content.Store.
@@ -212,7 +211,6 @@ func (f *file) writePart(data []byte, offset uint64) error {
 		if f.lineageID == "" {
 			f.lineageID = generateID()
 		}
-		f.advanceEarlyUploadLocked(offset, end)
 	})
 }
 
@@ -342,9 +340,6 @@ func (f *file) appendToLogLocked(extents *extentMap) {
 func (f *file) Close() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.readAhead.passEnd > 0 {
-		f.store.warmer.announce(f.base)
-	}
 	f.isClosed = true
 	f.clearLocked()
 }
