@@ -84,7 +84,7 @@ type FileSystem struct {
 var _ filesystem.FileSystem = (*FileSystem)(nil)
 
 // New recovers the office's state from config.Tenure and starts serving.
-// It fails if this office has never reached the hub and cannot now.
+// It returns filesystem.ErrUnavailable if this office has never reached the hub and cannot now.
 func New(config Config) (*FileSystem, error) {
 	if config.Patterns == nil {
 		config.Patterns = companion.NewDefaultTable()
@@ -126,7 +126,7 @@ func loadShardCount(config Config) (uint32, error) {
 	request := &api.HubRequest{Body: &api.HubRequest_Describe{Describe: &api.DescribeRequest{}}}
 	response, err := control.Call(config.Hub, request, callTimeout)
 	if err != nil {
-		return 0, fmt.Errorf("first contact with the hub: %w", err)
+		return 0, fmt.Errorf("first contact with the hub: %w: %w", filesystem.ErrUnavailable, err)
 	}
 	shardCount := response.GetDescribe().GetShardCount()
 	if shardCount == 0 {
