@@ -1,0 +1,353 @@
+package vfs_test
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/api"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/edge/replica/replicatest"
+	"leasefs/internal/edge/vfs"
+	"leasefs/internal/filesystem"
+	"leasefs/internal/hub"
+	"leasefs/internal/kv/memkv"
+	"leasefs/internal/sim/simsched"
+)
+
+const (
+	roundTrip = 100 * time.Millisecond
+	leaseTerm = 60 * time.Second
+	// regrantWait exceeds the hub's wait for leaseTerm.
+	regrantWait = 80 * time.Second
+)
+
+// firm is two offices and a one-node hub in virtual time. Its pairs never fail.
+type firm struct {
+	*testing.T
+	world        *simsched.World
+	hub          *hub.Node
+	blobs        blobStore
+	leeds, perth *office
+}
+
+func runFirm(t *testing.T, scenario func(*firm)) {
+	world := simsched.NewWorld(1)
+	defer world.Close()
+	world.Run(func() {
+		node, err := hub.NewNode(hub.Config{
+			Node: "hub0", Nodes: []string{"hub0"}, ShardCount: 4, LeaseTerm: leaseTerm,
+			Scheduler: world.Root(), Store: memkv.New(nil), Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		world.Sleep(10 * time.Second)
+		f := &firm{T: t, world: world, hub: node, blobs: blobStore{}}
+		f.leeds, f.perth = f.newOffice("leeds"), f.newOffice("perth")
+		world.Sleep(2 * time.Second)
+		scenario(f)
+	})
+}
+
+// settle waits until the connected offices have committed their saves and seen each other's.
+func (f *firm) settle() {
+	f.Helper()
+	f.world.Sleep(2 * time.Second)
+	for _, wait := range []func(*vfs.FileSystem, time.Duration) error{(*vfs.FileSystem).WaitCommitted, (*vfs.FileSystem).WaitCurrent} {
+		for _, o := range []*office{f.leeds, f.perth} {
+			if !o.isCut {
+				require.NoError(f, wait(o.fs, 30*time.Second))
+			}
+		}
+	}
+}
+
+func (f *firm) measure(action func()) time.Duration {
+	start := f.world.Now()
+	action()
+	return f.world.Now() - start
+}
+
+type office struct {
+	firm *firm
+	name string
+	replicatest.Store
+	machine *simsched.Machine
+	process *simsched.Process
+	fs      *vfs.FileSystem
+	isCut   bool
+	// delayResponse, if set, returns an extra delay for the response to a request.
+	delayResponse func(*api.HubRequest) time.Duration
+}
+
+func (f *firm) newOffice(name string) *office {
+	created := &office{firm: f, name: name, machine: f.world.NewMachine(name)}
+	created.restart()
+	return created
+}
+
+// restart kills the file system and recovers it from its records.
+func (o *office) restart() {
+	if o.process != nil {
+		o.process.Kill()
+		o.firm.world.Sleep(time.Millisecond)
+	}
+	o.process = o.machine.StartProcess()
+	var err error
+	o.fs, err = vfs.New(vfs.Config{
+		Office: o.name, Machine: o.name, Scheduler: o.process, Hub: o, Tenure: o, Content: o.firm.blobs,
+		GetUserName: func(uid uint32) string { return fmt.Sprint("user", uid) },
+	})
+	require.NoError(o.firm, err)
+}
+
+func (o *office) Call(request *api.HubRequest, timeout time.Duration) (*api.HubResponse, error) {
+	world, deadline := o.firm.world, o.firm.world.Now()+timeout
+	if world.Sleep(roundTrip / 2); !o.isCut {
+		var response *api.HubResponse
+		world.Root().Go(func() { response = o.firm.hub.Handle(o.name, request) })
+		for delay := time.Millisecond; response == nil; delay = min(2*delay, 16*time.Millisecond) {
+			world.Sleep(delay)
+		}
+		if o.delayResponse != nil {
+			world.Sleep(o.delayResponse(request))
+		}
+		if world.Sleep(roundTrip / 2); !o.isCut && world.Now() < deadline {
+			return response, nil
+		}
+	}
+	world.Sleep(min(deadline-world.Now(), time.Second))
+	return nil, errors.New("timeout")
+}
+
+func (o *office) LeaseSessionID() string                          { return o.name }
+func (*office) State() replica.State                              { return replica.State{Mode: replica.ModePaired, Epoch: 1} }
+func (*office) Protect(*api.Draft) error                          { return nil }
+func (*office) WaitDurable(uint64) error                          { return nil }
+func (*office) ReadStandbyClock() replica.ClockReading            { return replica.ClockReading{} }
+func (*office) Confirm(replica.ClockReading, time.Duration) error { return nil }
+
+// blobStore is a content.Store that all machines share, with one chunk per file.
+type blobStore map[string][]byte
+
+type blobFile struct {
+	store blobStore
+	data  []byte
+}
+
+func (s blobStore) Open(draft *api.Draft) content.File {
+	file := &blobFile{store: s}
+	for _, chunk := range draft.GetBase().GetChunks() {
+		file.data = slices.Clone(s[string(chunk.GetHash())])
+	}
+	return file
+}
+
+func (blobStore) Retain(*api.Draft)              {}
+func (blobStore) Release(*api.Draft)             {}
+func (blobStore) Prefetch(*api.Content, bool)    {}
+func (blobStore) GetUsage() (total, free uint64) { return 0, 0 }
+func (blobStore) Upload(draft *api.Draft, _ *content.Transfer) (*api.Content, error) {
+	return draft.GetBase(), nil
+}
+
+func (f *blobFile) Size() uint64 { return uint64(len(f.data)) }
+func (*blobFile) Close()         {}
+func (f *blobFile) Truncate(size uint64) {
+	f.data = append(f.data, make([]byte, size)...)[:size]
+}
+
+func (f *blobFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return copy(buffer, f.data[offset:]), io.EOF
+}
+
+func (f *blobFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.Truncate(max(f.Size(), uint64(offset)+uint64(len(data))))
+	return copy(f.data[offset:], data), nil
+}
+
+func (f *blobFile) Snapshot() *api.Draft {
+	base := &api.Content{Size: f.Size()}
+	if hash := sha256.Sum256(f.data); f.Size() > 0 {
+		f.store[string(hash[:])] = slices.Clone(f.data)
+		base.Chunks = []*api.ChunkRef{{Hash: hash[:], Length: f.Size(), PackId: strings.Repeat("0", 26)}}
+	}
+	return content.NewDraft(base)
+}
+
+// user makes the calls that the kernel would.
+type user struct {
+	*office
+	caller filesystem.Caller
+}
+
+func (o *office) as(uid uint32) user { return user{o, filesystem.Caller{UID: uid}} }
+
+func (u user) resolveParent(path string) (parent filesystem.NodeID, name string) {
+	parent = filesystem.RootNode
+	components := strings.Split(path, "/")
+	for _, component := range components[:len(components)-1] {
+		attributes, err := u.fs.Lookup(u.caller, parent, component)
+		require.NoError(u.firm, err, path)
+		parent = attributes.Node
+	}
+	return parent, components[len(components)-1]
+}
+
+func (u user) lookup(path string) (filesystem.Attributes, error) {
+	parent, name := u.resolveParent(path)
+	return u.fs.Lookup(u.caller, parent, name)
+}
+
+func (u user) stat(path string) filesystem.Attributes {
+	u.firm.Helper()
+	attributes, err := u.lookup(path)
+	require.NoError(u.firm, err, path)
+	return attributes
+}
+
+// tryOpen creates a missing file if flags.Write is set, and walks the path again after ErrStale.
+func (u user) tryOpen(path string, flags filesystem.OpenFlags) (handle filesystem.HandleID, err error) {
+	for range 2 {
+		var attributes filesystem.Attributes
+		var result filesystem.OpenResult
+		if attributes, err = u.lookup(path); err == nil {
+			result, err = u.fs.Open(u.caller, attributes.Node, flags)
+		} else if errors.Is(err, filesystem.ErrNotFound) && flags.Write {
+			parent, name := u.resolveParent(path)
+			_, result, err = u.fs.Create(u.caller, parent, name, 0o644, flags)
+		}
+		if !errors.Is(err, filesystem.ErrStale) {
+			return result.Handle, err
+		}
+	}
+	return 0, err
+}
+
+var forWriting = filesystem.OpenFlags{Write: true}
+
+// edit opens path for writing and reads it, as an application does.
+func (u user) edit(path string) (handle filesystem.HandleID, text string) {
+	u.firm.Helper()
+	handle, err := u.tryOpen(path, forWriting)
+	require.NoError(u.firm, err, path)
+	return handle, u.readHandle(handle)
+}
+
+func (u user) readHandle(handle filesystem.HandleID) string {
+	buffer := make([]byte, 256)
+	count, err := u.fs.Read(handle, buffer, 0)
+	require.NoError(u.firm, err)
+	return string(buffer[:count])
+}
+
+func (u user) read(path string) string {
+	u.firm.Helper()
+	handle, err := u.tryOpen(path, filesystem.OpenFlags{})
+	require.NoError(u.firm, err, path)
+	defer u.close(handle)
+	return u.readHandle(handle)
+}
+
+func (u user) writeHandle(handle filesystem.HandleID, text string) {
+	_, err := u.fs.Write(handle, []byte(text), 0)
+	require.NoError(u.firm, err)
+}
+
+func (u user) close(handle filesystem.HandleID) {
+	require.NoError(u.firm, u.fs.Flush(handle))
+	u.fs.Release(handle)
+}
+
+func (u user) write(path, text string) {
+	u.firm.Helper()
+	handle, err := u.tryOpen(path, filesystem.OpenFlags{Write: true, Truncate: true})
+	require.NoError(u.firm, err, path)
+	u.writeHandle(handle, text)
+	u.close(handle)
+}
+
+func (u user) tryRename(path, newPath string) error {
+	parent, name := u.resolveParent(path)
+	newParent, newName := u.resolveParent(newPath)
+	return u.fs.Rename(u.caller, parent, name, newParent, newName, false)
+}
+
+func (u user) rename(path, newPath string) {
+	u.firm.Helper()
+	require.NoError(u.firm, u.tryRename(path, newPath))
+}
+
+func (u user) unlink(path string) {
+	u.firm.Helper()
+	parent, name := u.resolveParent(path)
+	require.NoError(u.firm, u.fs.Unlink(u.caller, parent, name))
+}
+
+func (u user) mkdir(path string) {
+	u.firm.Helper()
+	parent, name := u.resolveParent(path)
+	_, err := u.fs.MakeDirectory(u.caller, parent, name, 0o755)
+	require.NoError(u.firm, err)
+}
+
+// saveLikeAutoCAD replaces stem.dwg through a temporary file and a backup.
+func (u user) saveLikeAutoCAD(stem, text string) {
+	u.firm.Helper()
+	u.write(stem+"-sav.tmp", text)
+	if _, err := u.lookup(stem + ".bak"); err == nil {
+		u.unlink(stem + ".bak")
+	}
+	u.rename(stem+".dwg", stem+".bak")
+	u.rename(stem+"-sav.tmp", stem+".dwg")
+}
+
+// readTree returns the contents of the files below directory. A conflict copy's key ends before its time.
+func (u user) readTree(directory string) map[string]string {
+	node := filesystem.RootNode
+	if directory != "" {
+		node = u.stat(strings.TrimSuffix(directory, "/")).Node
+	}
+	entries, err := u.fs.ReadDirectory(u.caller, node)
+	require.NoError(u.firm, err)
+	files := map[string]string{}
+	for _, entry := range entries {
+		if entry.Kind != api.Kind_KIND_DIRECTORY {
+			key, _, _ := strings.Cut(directory+entry.Name, ", 2")
+			require.NotContains(u.firm, files, key)
+			files[key] = u.read(directory + entry.Name)
+			continue
+		}
+		for path, text := range u.readTree(directory + entry.Name + "/") {
+			files[path] = text
+		}
+	}
+	return files
+}
+
+// requireTree checks both offices, as a user who edits nothing.
+func (f *firm) requireTree(expected map[string]string) {
+	f.Helper()
+	f.settle()
+	for _, o := range []*office{f.leeds, f.perth} {
+		if !o.isCut {
+			require.Equal(f, expected, o.as(99).readTree(""), o.name)
+		}
+	}
+}
+
+func (f *firm) requireRefusal(err error, officeName string) *api.Refusal {
+	f.Helper()
+	busy, isBusy := errors.AsType[*filesystem.BusyError](err)
+	require.True(f, isBusy, "expected a refusal, got %v", err)
+	require.Equal(f, officeName, busy.Refusal.GetUser().GetOffice())
+	return busy.Refusal
+}

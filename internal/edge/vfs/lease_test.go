@@ -1,0 +1,206 @@
+package vfs_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/api"
+	"leasefs/internal/filesystem"
+)
+
+func TestLeaseMovesWithTheLatestSaveInTwoRoundTrips(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second := f.leeds.as(1), f.perth.as(2)
+		first.write("plan.dwg", "one")
+		f.settle()
+		require.Equal(t, "one", second.read("plan.dwg"))
+		first.write("plan.dwg", "two")
+		handle, text := second.edit("plan.dwg") // recalls the uncommitted save
+		require.Equal(t, "two", text)
+
+		_, err := first.tryOpen("PLAN.dwg", forWriting)
+		require.Equal(t, "user2", f.requireRefusal(err, "perth").GetUser().GetName())
+		require.Equal(t, "two", first.read("plan.dwg"))
+
+		second.close(handle)
+		f.settle()
+		require.Less(t, f.measure(func() { first.edit("plan.dwg") }), 2*roundTrip+50*time.Millisecond)
+	})
+}
+
+func TestRepeatEditMakesNoRoundTrip(t *testing.T) {
+	for _, outage := range []time.Duration{0, 4 * time.Second, 30 * time.Second} {
+		runFirm(t, func(f *firm) {
+			engineer := f.leeds.as(1)
+			engineer.mkdir("site")
+			engineer.write("site/plan.dwg", "one")
+			f.world.Sleep(10 * time.Second)
+			f.leeds.isCut = outage > 0
+			f.world.Sleep(outage)
+			require.Zero(t, f.measure(func() {
+				handle, _ := engineer.edit("site/plan.dwg")
+				engineer.write("site/plan.dwl", "owner")
+				engineer.saveLikeAutoCAD("site/plan", "two")
+				engineer.saveLikeAutoCAD("site/plan", "three")
+				engineer.unlink("site/plan.dwl")
+				engineer.close(handle)
+			}), "outage %s", outage)
+			f.leeds.isCut = false
+			f.requireTree(map[string]string{"site/plan.dwg": "three", "site/plan.bak": "two"})
+		})
+	}
+}
+
+func TestRecallThatOvertakesItsGrantLeavesOneHolder(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+			if request.GetAcquire() == nil {
+				return 0
+			}
+			f.leeds.delayResponse = nil
+			return 4 * time.Second
+		}
+		var lateErr error
+		f.world.Root().Go(func() { _, lateErr = f.leeds.as(1).tryOpen("plan.dwg", forWriting) })
+		f.world.Sleep(time.Second)
+		f.perth.as(2).edit("plan.dwg")
+		f.world.Sleep(10 * time.Second)
+		f.requireRefusal(lateErr, "perth")
+	})
+}
+
+func TestSurrenderedLeaseStaysUnusableAfterARestartWhileCutOff(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		f.leeds.as(1).write("plan.dwg", "one")
+		f.leeds.as(1).write("kept.dwg", "one")
+		f.settle()
+		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+			f.leeds.isCut = f.leeds.isCut || request.GetRelease() != nil
+			return 0
+		}
+		f.perth.as(2).edit("plan.dwg")
+		f.leeds.restart()
+		_, err := f.leeds.as(1).tryOpen("plan.dwg", forWriting)
+		require.ErrorIs(t, err, filesystem.ErrCutOff)
+		f.leeds.as(1).edit("kept.dwg")
+
+		f.leeds.machine.Reboot()
+		f.leeds.restart()
+		_, err = f.leeds.as(2).tryOpen("kept.dwg", forWriting)
+		require.ErrorIs(t, err, filesystem.ErrCutOff, "a rebooted clock vouches for no term")
+	})
+}
+
+func TestRepeatedLocalChangesDoNotStarveARecall(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		f.leeds.as(1).write("plan.dwg", "one")
+		f.settle()
+		var err error
+		f.world.Root().Go(func() {
+			for err == nil {
+				var handle filesystem.HandleID
+				if handle, err = f.leeds.as(1).tryOpen("plan.dwg", forWriting); err == nil {
+					f.leeds.as(1).writeHandle(handle, "two")
+					f.leeds.as(1).close(handle)
+					f.world.Sleep(20 * time.Millisecond)
+				}
+			}
+		})
+		require.Less(t, f.measure(func() { f.perth.as(2).edit("plan.dwg") }), 2*time.Second)
+		f.world.Sleep(time.Second)
+		f.requireRefusal(err, "perth")
+	})
+}
+
+func TestOpposingRenamesDoNotDeadlock(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		f.leeds.as(1).write("a", "first")
+		f.perth.as(2).write("b", "second")
+		f.settle()
+		errs := []error{filesystem.ErrPending, nil}
+		f.world.Root().Go(func() { errs[0] = f.leeds.as(1).tryRename("a", "b") })
+		errs[1] = f.perth.as(2).tryRename("b", "a")
+		f.settle()
+		require.Equal(t, []error{nil, nil}, errs)
+		require.Len(t, f.leeds.as(9).readTree(""), 1)
+		f.requireTree(f.leeds.as(9).readTree(""))
+	})
+}
+
+func TestBurstsTakeRoundTripsPerBatch(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		const fileCount = 200
+		expected := map[string]string{}
+		require.Less(t, f.measure(func() {
+			f.leeds.as(1).mkdir("parts")
+			for index := range fileCount {
+				path := fmt.Sprint("parts/", index)
+				expected[path] = path
+				f.leeds.as(1).write(path, path)
+			}
+		}), 2*roundTrip)
+		f.requireTree(expected)
+		require.NoError(t, f.leeds.fs.ReturnLeases(time.Minute))
+		require.Less(t, f.measure(func() {
+			for index := range fileCount {
+				f.perth.as(2).unlink(fmt.Sprint("parts/", index))
+			}
+		}), 6*roundTrip)
+		require.NoError(t, f.perth.fs.RemoveDirectory(filesystem.Caller{UID: 2}, filesystem.RootNode, "parts"))
+		f.requireTree(map[string]string{})
+	})
+}
+
+func TestCarvedOutNameNeverFallsUnderTheDirectoryLeaseAgain(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		f.leeds.as(1).mkdir("site")
+		f.world.Sleep(time.Second)
+		f.leeds.as(1).write("site/own", "own")
+		f.perth.as(2).write("site/carved", "theirs")
+		require.NoError(t, f.perth.fs.WaitCommitted(time.Minute))
+		require.NoError(t, f.perth.fs.ReturnLeases(time.Minute))
+		f.leeds.as(1).write("site/more", "more")
+		f.perth.as(2).edit("site/carved")
+		_, err := f.leeds.as(1).tryOpen("site/carved", forWriting)
+		f.requireRefusal(err, "perth")
+	})
+}
+
+func TestNewNameIsFoundDespiteALaggingFeed(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		f.perth.delayResponse = func(request *api.HubRequest) time.Duration {
+			if request.GetWatch() != nil {
+				return time.Minute
+			}
+			return 0
+		}
+		f.leeds.as(1).write("new.dwg", "one")
+		require.NoError(t, f.leeds.fs.WaitCommitted(time.Minute))
+		require.Equal(t, "one", f.perth.as(2).read("new.dwg"))
+	})
+}
+
+func TestDirectoryMoveIsRefusedAboveAnEditSession(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second := f.leeds.as(1), f.perth.as(2)
+		first.mkdir("current")
+		first.write("current/plan.dwg", "old")
+		f.settle()
+		handle, _ := second.edit("current/plan.dwg")
+		f.requireRefusal(first.tryRename("current", "archive"), "perth")
+		second.close(handle)
+
+		first.rename("current", "archive")
+		first.mkdir("current")
+		first.write("current/plan.dwg", "new")
+		require.NoError(t, f.leeds.fs.WaitCommitted(time.Minute))
+		handle, text := second.edit("current/plan.dwg")
+		require.Equal(t, "new", text)
+		second.close(handle)
+		second.rename("archive/plan.dwg", "current/old.dwg")
+		f.requireTree(map[string]string{"current/plan.dwg": "new", "current/old.dwg": "old"})
+	})
+}

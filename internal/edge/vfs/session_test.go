@@ -1,0 +1,248 @@
+package vfs_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/filesystem"
+)
+
+const leedsCopy = "plan (conflict, leeds, user1"
+
+// startEdit leaves plan.dwg open in Leeds.
+func (f *firm) startEdit() (first, second user, handle filesystem.HandleID) {
+	first, second = f.leeds.as(1), f.perth.as(2)
+	first.write("plan.dwg", "base")
+	f.settle()
+	handle, _ = first.edit("plan.dwg")
+	f.settle()
+	return first, second, handle
+}
+
+func TestSessionThatLostItsLeaseStaysOnItsBranch(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		f.leeds.isCut = true
+		_, err := second.tryOpen("plan.dwg", forWriting)
+		require.True(t, f.requireRefusal(err, "leeds").GetUnreachable())
+		f.world.Sleep(regrantWait)
+		second.write("plan.dwg", "theirs")
+		first.saveLikeAutoCAD("plan", "hers")
+
+		f.leeds.isCut = false
+		f.settle()
+		require.Equal(t, "hers", first.read("plan.dwg"))
+		label, err := f.leeds.fs.GetLabel(first.stat("plan.dwg").Node)
+		require.NoError(t, err)
+		require.True(t, label.IsBranch)
+		_, err = f.leeds.as(3).tryOpen("plan.dwg", forWriting)
+		f.requireRefusal(err, "leeds")
+
+		first.saveLikeAutoCAD("plan", "hers again")
+		first.close(handle)
+		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "hers again"})
+	})
+}
+
+func TestUncontestedExpiredSaveBecomesTheHead(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, _, handle := f.startEdit()
+		first.write("closed.dwg", "base")
+		f.settle()
+		f.leeds.isCut = true
+		f.world.Sleep(regrantWait)
+		_, err := first.tryOpen("closed.dwg", forWriting)
+		require.ErrorIs(t, err, filesystem.ErrCutOff)
+		first.writeHandle(handle, "hers")
+		first.close(handle)
+		f.leeds.isCut = false
+		f.requireTree(map[string]string{"plan.dwg": "hers", "closed.dwg": "base"})
+		require.Zero(t, f.measure(func() { first.edit("closed.dwg") }), "an unrevoked lease is valid again")
+	})
+}
+
+func TestSaveAcknowledgedBeforeExpirySurvivesAnUnlinkAndARegrant(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		first.writeHandle(handle, "hers")
+		first.close(handle)
+		first.unlink("plan.dwg")
+		f.world.Sleep(regrantWait)
+		second.write("plan.dwg", "theirs")
+		f.leeds.isCut = false
+		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "hers"})
+	})
+}
+
+func TestDocumentIsNeverMissingInMidSave(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, _ := f.startEdit()
+		first.write("sav1.tmp", "new")
+		first.rename("plan.dwg", "plan.bak")
+		for range 2 {
+			f.world.Sleep(20 * time.Second)
+			require.Equal(t, map[string]string{"plan.dwg": "base"}, second.readTree(""))
+			_, err := second.tryOpen("plan.dwg", forWriting)
+			f.requireRefusal(err, "leeds")
+			f.leeds.restart()
+		}
+		first.rename("sav1.tmp", "plan.dwg")
+		f.requireTree(map[string]string{"plan.dwg": "new", "plan.bak": "base"})
+	})
+}
+
+func TestRenameExtendsTheSessionToTheDestination(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		first.rename("plan.dwg", "final.dwg")
+		f.world.Sleep(5 * time.Second)
+		_, err := second.tryOpen("final.dwg", forWriting)
+		f.requireRefusal(err, "leeds")
+		first.writeHandle(handle, "hers")
+		first.close(handle)
+		f.requireTree(map[string]string{"final.dwg": "hers"})
+	})
+}
+
+func TestSaveThroughAHandleWhoseNameWasTakenBecomesAConflictCopy(t *testing.T) {
+	for name, takeName := range map[string]func(*firm){
+		"replaced by a colleague": func(f *firm) {
+			f.leeds.as(3).write("other", "theirs")
+			f.leeds.as(3).rename("other", "plan.dwg")
+		},
+		"session ended by an administrator": func(f *firm) {
+			require.NoError(f, f.leeds.fs.EndSession(f.leeds.as(0).stat("plan.dwg").Node))
+			f.perth.as(2).write("plan.dwg", "theirs")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFirm(t, func(f *firm) {
+				first, _, handle := f.startEdit()
+				takeName(f)
+				first.writeHandle(handle, "hers")
+				first.close(handle)
+				f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "hers"})
+			})
+		})
+	}
+}
+
+func TestEditorWithoutAHandleKeepsTheHeadThatItNeverSaw(t *testing.T) {
+	for name, save := range map[string]func(user){
+		"in place": func(u user) { u.write("plan.dwg", "hers") },
+		"by rename": func(u user) {
+			u.write("x.tmp", "hers")
+			u.read("plan.dwg") // the save's own read does not count
+			u.rename("x.tmp", "plan.dwg")
+		},
+		"after a deletion that has committed": func(u user) {
+			u.unlink("plan.dwg")
+			u.firm.settle()
+			u.write("plan.dwg", "hers")
+		},
+		"after an outage and a preview": func(u user) {
+			u.isCut = true
+			u.firm.world.Sleep(10 * time.Second)
+			u.isCut = false
+			u.firm.settle()
+			u.read("plan.dwg")
+			u.write("plan.dwg", "hers")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFirm(t, func(f *firm) {
+				first, second := f.leeds.as(1), f.perth.as(2)
+				second.write("plan.dwg", "base")
+				f.settle()
+				first.read("plan.dwg")
+				second.write("plan.dwg", "theirs")
+				f.settle()
+				save(first)
+				f.requireTree(map[string]string{"plan.dwg": "hers", "plan (conflict, perth, user2": "theirs"})
+			})
+		})
+	}
+}
+
+func TestAlternatingEditsMakeNoConflictCopy(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		f.leeds.as(1).write("plan.dwg", "0")
+		f.settle()
+		for _, editor := range []user{f.perth.as(2), f.leeds.as(1), f.leeds.as(3), f.perth.as(2)} {
+			handle, text := editor.edit("plan.dwg")
+			editor.saveLikeAutoCAD("plan", text+"+")
+			editor.close(handle)
+		}
+		f.requireTree(map[string]string{"plan.dwg": "0++++", "plan.bak": "0+++"})
+	})
+}
+
+func TestProvisionalFilesCollideAndDirectoriesMerge(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		f.leeds.isCut = true
+		for _, u := range []user{f.leeds.as(1), f.perth.as(2)} {
+			u.mkdir("site")
+			u.write("site/plan.dwg", u.name)
+			u.write("site/"+u.name, u.name)
+		}
+		f.settle()
+		f.leeds.isCut = false
+		f.requireTree(map[string]string{"site/plan.dwg": "perth", "site/" + leedsCopy: "leeds", "site/leeds": "leeds", "site/perth": "perth"})
+	})
+}
+
+func TestRestartPublishesTheLastAcknowledgedStateAndKeepsTheLock(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		first.writeHandle(handle, "hers")
+		require.NoError(t, f.leeds.fs.Flush(handle))
+		f.settle()
+		require.Equal(t, "base", second.read("plan.dwg"), "a bare flush publishes nothing")
+		first.writeHandle(handle, "torn")
+		f.leeds.restart()
+		f.requireTree(map[string]string{"plan.dwg": "hers"})
+		_, err := second.tryOpen("plan.dwg", forWriting)
+		f.requireRefusal(err, "leeds")
+		f.world.Sleep(leaseTerm)
+		second.edit("plan.dwg")
+	})
+}
+
+func TestAbandonedWritesBecomeARecoveryCopy(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, _, handle := f.startEdit()
+		first.writeHandle(handle, "to")
+		f.leeds.fs.Abandon(handle)
+		first.close(handle)
+		f.requireTree(map[string]string{"plan.dwg": "base", leedsCopy: "tose"})
+	})
+}
+
+func TestPermissionsFollowTheNameThroughASaveByRename(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		_, err := f.leeds.fs.SetAttributes(first.caller, first.stat("plan.dwg").Node, 0, filesystem.Change{Mode: new(uint32(0o640))})
+		require.NoError(t, err)
+		first.saveLikeAutoCAD("plan", "new")
+		first.close(handle)
+		f.settle()
+		require.Equal(t, uint32(0o640), second.stat("plan.dwg").Inode.GetMode())
+	})
+}
+
+func TestReadHandlePinsItsVersion(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		reader, err := second.tryOpen("plan.dwg", filesystem.OpenFlags{})
+		require.NoError(t, err)
+		first.writeHandle(handle, "next")
+		first.close(handle)
+		f.settle()
+		require.Equal(t, "next", second.read("plan.dwg"))
+		require.Equal(t, "base", second.readHandle(reader))
+	})
+}
