@@ -10,8 +10,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -35,13 +35,18 @@ var ErrCorrupt = errors.New("corrupt content")
 // Hash is the SHA-256 of an uncompressed chunk.
 type Hash = [sha256.Size]byte
 
+// The shared coders are safe for concurrent use, and each unit of concurrency retains about 2 MB.
 var (
-	encoders = sync.Pool{New: func() any {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(MaxSize), zstd.WithLowerEncoderMem(true)))
-	}}
-	decoders = sync.Pool{New: func() any { return newDecoder() }}
+	sharedEncoder = newSharedEncoder()
+	sharedDecoder = newDecoder(zstd.WithDecoderConcurrency(min(runtime.GOMAXPROCS(0), 4)))
 )
+
+func newSharedEncoder() *zstd.Encoder {
+	encoder := must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), 6)),
+		zstd.WithEncoderCRC(false), zstd.WithWindowSize(MaxSize), zstd.WithLowerEncoderMem(true)))
+	encoder.EncodeAll([]byte{0}, nil) // the first call makes a channel, which must belong to no synctest bubble
+	return encoder
+}
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -51,16 +56,14 @@ func must[T any](value T, err error) T {
 }
 
 func newDecoder(options ...zstd.DOption) *zstd.Decoder {
-	return must(zstd.NewReader(nil, append(options, zstd.WithDecoderConcurrency(1),
+	return must(zstd.NewReader(nil, append(options,
 		zstd.WithDecoderMaxMemory(deltaWindowSize), zstd.WithDecodeAllCapLimit(true))...))
 }
 
 // Encode compresses a copy of data, whose SHA-256 is hash. Incompressible data stays raw.
 func Encode(hash Hash, data []byte) *api.EncodedChunk {
-	encoder := encoders.Get().(*zstd.Encoder)
-	defer encoders.Put(encoder)
 	encoded := &api.EncodedChunk{Hash: hash[:], Length: uint32(len(data))}
-	compressed := encoder.EncodeAll(data, make([]byte, 0, len(data)+32))
+	compressed := sharedEncoder.EncodeAll(data, make([]byte, 0, len(data)+32))
 	if len(compressed) < len(data)-len(data)/32 {
 		encoded.Encoding, encoded.Data = api.ChunkEncoding_CHUNK_ENCODING_ZSTD, bytes.Clone(compressed)
 	} else {
@@ -105,11 +108,9 @@ func Decode(encoded *api.EncodedChunk, baseData [][]byte) ([]byte, error) {
 	switch encoded.Encoding {
 	case api.ChunkEncoding_CHUNK_ENCODING_RAW:
 	case api.ChunkEncoding_CHUNK_ENCODING_ZSTD:
-		decoder := decoders.Get().(*zstd.Decoder)
-		data, err = decoder.DecodeAll(data, make([]byte, 0, length))
-		decoders.Put(decoder)
+		data, err = sharedDecoder.DecodeAll(data, make([]byte, 0, length))
 	case api.ChunkEncoding_CHUNK_ENCODING_DELTA:
-		decoder := newDecoder(zstd.WithDecoderDictRaw(dictionaryID, slices.Concat(baseData...)))
+		decoder := newDecoder(zstd.WithDecoderConcurrency(1), zstd.WithDecoderDictRaw(dictionaryID, slices.Concat(baseData...)))
 		data, err = decoder.DecodeAll(data, make([]byte, 0, length))
 		decoder.Close()
 	default:
