@@ -1,0 +1,265 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+// What the checks assume of the timing of a healthy deployment.
+const (
+	// renewalAge bounds the age of an office's last renewal when a fault begins.
+	renewalAge = 2500 * time.Millisecond
+	// recoveryTime bounds how long after the end of a fault an office may still be unable to renew.
+	recoveryTime = 6 * time.Second
+	// continuationDelay bounds how long after a close the same user's open continues the edit session.
+	continuationDelay = 3 * time.Second
+	// labelDelay bounds how long an office may serve an old version without the stale label.
+	labelDelay = 10 * time.Second
+
+	never = Time(math.MaxInt64 / 2)
+)
+
+// Rule names what a violation breaks.
+type Rule string
+
+// The five promises, and three rules that follow from them.
+const (
+	RuleP1        Rule = "P1"        // no acknowledged save is lost
+	RuleP2        Rule = "P2"        // one writer at a time, and no stale commit
+	RuleP3        Rule = "P3"        // write-opens are current, and old reads are labeled
+	RuleP4        Rule = "P4"        // no grant before the term and the margin have passed
+	RuleP5        Rule = "P5"        // a save under an expired lease is in a named conflict copy
+	RuleIntegrity Rule = "integrity" // a document is never missing, torn or made of bytes that nobody saved
+	RuleCause     Rule = "cause"     // no conflict copy without cause
+	RuleProgress  Rule = "progress"  // after the faults, all offices agree and can edit
+)
+
+// Violation is one finding.
+type Violation struct {
+	Rule     Rule
+	Document string
+	Message  string
+}
+
+func (v Violation) String() string { return fmt.Sprintf("%s: %s: %s", v.Rule, v.Document, v.Message) }
+
+// Check returns the violations in h, and how many cases each rule was applied to.
+func Check(h *History) (violations []Violation, caseCounts map[Rule]int) {
+	caseCounts = make(map[Rule]int)
+	documents := make(map[string]*document)
+	getDocument := func(name string) *document {
+		if documents[name] == nil {
+			documents[name] = &document{History: h, name: name, caseCounts: caseCounts}
+		}
+		return documents[name]
+	}
+	for _, session := range h.Sessions {
+		d := getDocument(session.Document)
+		d.sessions = append(d.sessions, session)
+	}
+	for _, save := range h.Saves {
+		d := getDocument(save.Document)
+		d.saves = append(d.saves, save)
+	}
+	for _, read := range h.Reads {
+		d := getDocument(read.Document)
+		d.reads = append(d.reads, read)
+	}
+	for _, final := range h.Finals {
+		d := getDocument(final.Document)
+		d.finals = append(d.finals, final)
+	}
+	for _, name := range slices.Sorted(maps.Keys(documents)) {
+		d := documents[name]
+		d.buildIndexes()
+		d.checkIntegrity()
+		d.checkExclusion()
+		d.checkCommitOrder()
+		d.checkWriteOpens()
+		d.checkLabels()
+		if d.checkProgress() {
+			d.checkSurvival()
+			d.checkCauses()
+		}
+		violations = append(violations, d.violations...)
+	}
+	return violations, caseCounts
+}
+
+// document is the part of a history that concerns one name.
+type document struct {
+	*History
+	name     string
+	sessions []*Session // by start of the open
+	saves    []*Save    // by start
+	reads    []*Read
+	finals   []*Final
+
+	// hasUnlockedEditors is set if editors replace the file without a write-open, so that heads form no chain.
+	hasUnlockedEditors bool
+	depths             map[string]int // of each save in the tree of parents
+	commits            []commit       // by time
+
+	violations []Violation
+	caseCounts map[Rule]int
+}
+
+// commit says that a save was the committed head at or before a time.
+type commit struct {
+	save string
+	time Time
+}
+
+// verify counts one case of rule, and reports a violation unless isSatisfied.
+func (d *document) verify(rule Rule, isSatisfied bool, format string, arguments ...any) {
+	d.caseCounts[rule]++
+	if !isSatisfied {
+		d.violations = append(d.violations, Violation{rule, d.name, fmt.Sprintf(format, arguments...)})
+	}
+}
+
+func formatTime(t Time) string { return time.Unix(0, int64(t)).UTC().Format("15:04:05.000") }
+
+func (c Client) String() string { return fmt.Sprintf("user %d on %s", c.User, c.Machine) }
+
+func (d *document) buildIndexes() {
+	slices.SortFunc(d.sessions, func(a, b *Session) int { return cmp.Compare(a.Open.Start, b.Open.Start) })
+	slices.SortFunc(d.saves, func(a, b *Save) int { return cmp.Compare(a.Start, b.Start) })
+	d.depths = make(map[string]int)
+	for _, save := range d.saves {
+		d.computeDepth(save.ID)
+		if save.Session == "" && save.IsAcknowledged {
+			d.commits = append(d.commits, commit{save.ID, save.End})
+		}
+	}
+	// A save leaves its office only by a commit.
+	observe := func(office string, content *Content, label *Label, end Time) {
+		if content == nil || d.Saves[content.Save] == nil {
+			return
+		}
+		isLabeledCommitted := label != nil && !label.IsUncommitted && !label.IsBranch
+		if d.getOffice(content.Save) != office || isLabeledCommitted {
+			d.commits = append(d.commits, commit{content.Save, end + d.Settings.ClockSkew})
+		}
+	}
+	for _, session := range d.sessions {
+		d.hasUnlockedEditors = d.hasUnlockedEditors || !session.HasLock
+		if session.HasLock {
+			observe(session.Office, session.Content, nil, session.Open.End)
+		}
+	}
+	for _, read := range d.reads {
+		observe(read.Office, read.Content, read.Label, read.End)
+	}
+	for _, final := range d.finals {
+		if d.Saves[final.Head.Save] != nil {
+			d.commits = append(d.commits, commit{final.Head.Save, never})
+		}
+	}
+	slices.SortStableFunc(d.commits, func(a, b commit) int { return cmp.Compare(a.time, b.time) })
+}
+
+func (d *document) computeDepth(saveID string) int {
+	if _, isKnown := d.depths[saveID]; !isKnown && d.Saves[saveID] != nil {
+		d.depths[saveID] = 0 // ends a cycle in a damaged record
+		d.depths[saveID] = d.computeDepth(d.Saves[saveID].Parent) + 1
+	}
+	return d.depths[saveID]
+}
+
+// getOffice returns the office that made a save, or "".
+func (d *document) getOffice(saveID string) string {
+	if save := d.Saves[saveID]; save != nil && d.Sessions[save.Session] != nil {
+		return d.Sessions[save.Session].Office
+	}
+	return ""
+}
+
+// includes reports whether descendant is ancestor or derives from it.
+func (d *document) includes(descendant, ancestor string) bool {
+	for range d.depths[descendant] - d.depths[ancestor] {
+		if d.Saves[descendant] == nil {
+			return false
+		}
+		descendant = d.Saves[descendant].Parent
+	}
+	return descendant == ancestor
+}
+
+// findNewestCommit returns the newest save that is known to have been committed before deadline.
+func (d *document) findNewestCommit(deadline Time) (newest commit) {
+	for _, candidate := range d.commits {
+		if candidate.time < deadline && d.depths[candidate.save] > d.depths[newest.save] {
+			newest = candidate
+		}
+	}
+	return newest
+}
+
+// interval is a period in which an office may have been unable to renew its leases.
+type interval struct{ start, end Time }
+
+func (d *document) listOutages(office string) (outages []interval) {
+	var intervals []interval
+	for _, fault := range d.Faults {
+		if fault.Office == office || fault.Kind == FaultHub {
+			intervals = append(intervals, interval{fault.Start - renewalAge, fault.End + recoveryTime})
+		}
+	}
+	slices.SortFunc(intervals, func(a, b interval) int { return cmp.Compare(a.start, b.start) })
+	for _, next := range intervals {
+		if last := len(outages) - 1; last >= 0 && next.start <= outages[last].end {
+			outages[last].end = max(outages[last].end, next.end)
+		} else {
+			outages = append(outages, next)
+		}
+	}
+	return outages
+}
+
+// hasOutage reports whether an office may have gone without a renewal for duration, at some time
+// between start and end.
+func (d *document) hasOutage(office string, duration time.Duration, start, end Time) bool {
+	return slices.ContainsFunc(d.listOutages(office), func(outage interval) bool {
+		return max(outage.start+duration, start) <= min(outage.end, end)+d.Settings.ClockSkew
+	})
+}
+
+// isSurelyExpired reports whether a cut had outlasted the office's term during all of call.
+func (d *document) isSurelyExpired(office string, call Call) bool {
+	return slices.ContainsFunc(d.Faults, func(fault *Fault) bool {
+		return fault.Kind == FaultCut && fault.Office == office &&
+			fault.Injected+d.Settings.LeaseTerm+d.Settings.ClockSkew < call.Start && call.End+d.Settings.ClockSkew < fault.Removed
+	})
+}
+
+// findContinued returns the open with which the edit session of session may have begun. An edit session
+// outlasts a close by a short delay, and the loss of its machine by up to a term after the takeover.
+func (d *document) findContinued(session *Session) *Session {
+	first := session
+	for _, earlier := range slices.Backward(d.sessions) {
+		if earlier.Office != session.Office || earlier.User != session.User || earlier.Open.Start >= first.Open.Start {
+			continue
+		}
+		end := cmp.Or(earlier.End, never)
+		mayBeRecovered := slices.ContainsFunc(d.listOutages(session.Office), func(outage interval) bool {
+			return outage.start <= end+continuationDelay && first.Open.Start <= outage.end+d.Settings.LeaseTerm &&
+				d.hasFault(FaultFiler, session.Office, earlier.Open.Start, end+continuationDelay)
+		})
+		if earlier.Open.Error == "" && first.Open.Start <= end+continuationDelay || mayBeRecovered {
+			first = earlier
+		}
+	}
+	return first
+}
+
+// hasFault reports whether a fault of an office, or the recovery from it, overlaps a period.
+func (d *document) hasFault(kind FaultKind, office string, start, end Time) bool {
+	return slices.ContainsFunc(d.Faults, func(fault *Fault) bool {
+		return fault.Kind == kind && fault.Office == office && fault.Start <= end+d.Settings.ClockSkew && start <= fault.End+recoveryTime
+	})
+}

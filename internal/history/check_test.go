@@ -1,0 +1,173 @@
+package history
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func toTime(seconds float64) Time { return Time(seconds * float64(time.Second)) }
+
+func newCall(seconds float64) Call { return Call{Start: toTime(seconds), End: toTime(seconds + 0.1)} }
+
+func newClient(office string, user int) Client { return Client{"plan", office, office + "-a", user} }
+
+func (h *History) addSession(id, office string, openSeconds, closeSeconds float64, content string) *Session {
+	h.Sessions[id] = &Session{
+		Client: newClient(office, len(h.Sessions)), ID: id, HasLock: true,
+		Open: newCall(openSeconds), Content: &Content{Save: content}, End: toTime(closeSeconds),
+	}
+	return h.Sessions[id]
+}
+
+func (h *History) addSave(id, session, parent string, seconds float64) *Save {
+	h.Saves[id] = &Save{Call: newCall(seconds), ID: id, Document: "plan", Session: session, Parent: parent, IsAcknowledged: true}
+	return h.Saves[id]
+}
+
+func (h *History) setFinal(head string, copies ...Copy) {
+	h.Finals = nil
+	for _, office := range []string{"leeds", "perth"} {
+		h.Add(Event{Final: &Final{Document: "plan", Office: office, Head: Content{Save: head}, Copies: copies}})
+	}
+}
+
+func newCopy(save string) Copy { return Copy{Name: "copy of " + save, Content: Content{Save: save}} }
+
+// newLinkDrop returns a correct history. Leeds is cut off from 100 s to 200 s with the file open, and
+// saves before and after its lease expires. Perth is refused at 120 s and edits at 140 s.
+func newLinkDrop() *History {
+	h := New()
+	h.Settings = Settings{LeaseTerm: 30 * time.Second, RegrantWait: 37 * time.Second}
+	h.addSave("first", "", "", 0)
+	h.addSession("early", "perth", 10, 12, "first")
+	h.addSave("second", "early", "first", 11)
+	h.addSession("alice", "leeds", 90, 210, "second")
+	h.Add(Event{Fault: &Fault{Kind: FaultCut, Office: "leeds", Start: toTime(100), Injected: toTime(100), Removed: toTime(200), End: toTime(200)}})
+	h.addSave("alice1", "alice", "second", 105)
+	refused := h.addSession("refused", "perth", 120, 120, "")
+	refused.Open.Error, refused.Content = "permission denied", nil
+	h.addSession("bob", "perth", 140, 142, "second")
+	h.addSave("bob1", "bob", "second", 141)
+	h.addSave("alice2", "alice", "alice1", 150)
+	h.Reads = []*Read{
+		{newClient("perth", 9), newCall(145), &Content{Save: "bob1"}, &Label{VersionID: "3"}},
+		{newClient("leeds", 9), newCall(170), &Content{Save: "alice2"}, &Label{MayBeStale: true, IsUncommitted: true}},
+	}
+	h.addSession("late", "leeds", 300, 301, "bob1")
+	h.setFinal("bob1", newCopy("alice2"))
+	return h
+}
+
+func TestCheckAcceptsTheLinkDrop(t *testing.T) {
+	violations, caseCounts := Check(newLinkDrop())
+	require.Empty(t, violations)
+	for _, rule := range []Rule{RuleP1, RuleP2, RuleP3, RuleP4, RuleP5, RuleIntegrity, RuleCause, RuleProgress} {
+		require.Positive(t, caseCounts[rule], rule)
+	}
+}
+
+func TestCheckFindsEachViolation(t *testing.T) {
+	failSave := func(h *History, isDisconnected bool) {
+		save := h.addSave("failed", "late", "bob1", 300.5)
+		save.Error, save.IsAcknowledged, save.IsInPlace, save.IsDisconnected = "failed", false, true, isDisconnected
+		h.Reads = append(h.Reads, &Read{Client: newClient("perth", 9), Call: newCall(310), Content: &Content{Save: "failed", IsTorn: true}})
+	}
+	for name, test := range map[string]struct {
+		change   func(h *History)
+		expected []Rule
+	}{
+		"acknowledged save lost":       {func(h *History) { h.addSave("lost", "late", "bob1", 300.5) }, []Rule{RuleP1}},
+		"unacknowledged save lost":     {func(h *History) { h.addSave("lost", "late", "bob1", 300.5).IsAcknowledged = false }, nil},
+		"conflict copy missing":        {func(h *History) { h.setFinal("bob1") }, []Rule{RuleP1, RuleP5}},
+		"conflict copy lacks one save": {func(h *History) { h.setFinal("bob1", newCopy("alice1")) }, []Rule{RuleP1, RuleP5}},
+		"stale commit accepted": {func(h *History) {
+			delete(h.Sessions, "late")
+			h.setFinal("alice2")
+		}, []Rule{RuleP1, RuleP2, RuleP5}},
+		"second writer without a fault": {func(h *History) { h.addSession("second writer", "perth", 92, 93, "second") }, []Rule{RuleP2}},
+		"write-open after expiry":       {func(h *History) { h.addSession("expired", "leeds", 135, 136, "alice1") }, []Rule{RuleP2}},
+		"reopen after expiry continues the edit session": {func(h *History) {
+			h.addSession("reopen", "leeds", 160, 161, "alice2").User = h.Sessions["alice"].User
+		}, nil},
+		"grant within the term":   {func(h *History) { h.Sessions["bob"].Open = newCall(125) }, []Rule{RuleP4}},
+		"grant within the margin": {func(h *History) { h.Sessions["bob"].Open = newCall(132) }, []Rule{RuleP4}},
+		"stale write-open":        {func(h *History) { h.Sessions["late"].Content.Save = "second" }, []Rule{RuleP3}},
+		"stale read unlabeled":    {func(h *History) { h.Reads[1].Label.MayBeStale = false }, []Rule{RuleP3}},
+		"one label for two versions": {func(h *History) {
+			h.Reads = append(h.Reads, &Read{newClient("perth", 9), newCall(50), &Content{Save: "second"}, &Label{VersionID: "3"}})
+		}, []Rule{RuleP3}},
+		"torn read":                   {func(h *History) { h.Reads[0].Content.IsTorn = true }, []Rule{RuleIntegrity}},
+		"torn by a crash":             {func(h *History) { failSave(h, true) }, []Rule{RuleIntegrity}},
+		"torn by the application":     {func(h *History) { failSave(h, false) }, nil},
+		"document missing":            {func(h *History) { h.Reads[0].Content, h.Reads[0].Label = &Content{IsMissing: true}, nil }, []Rule{RuleIntegrity}},
+		"bytes that nobody saved":     {func(h *History) { h.Reads[0].Content.Save = "unknown" }, []Rule{RuleIntegrity, RuleP3}},
+		"copy of a committed save":    {func(h *History) { h.setFinal("bob1", newCopy("alice2"), newCopy("second")) }, []Rule{RuleCause}},
+		"two copies of the same save": {func(h *History) { h.setFinal("bob1", newCopy("alice2"), newCopy("alice2")) }, []Rule{RuleCause}},
+		"copy without a fault": {func(h *History) {
+			h.addSave("rejected", "late", "bob1", 300.5)
+			h.setFinal("bob1", newCopy("alice2"), newCopy("rejected"))
+		}, []Rule{RuleCause}},
+		"offices disagree": {func(h *History) { h.Finals[1].Head.Save = "second" }, []Rule{RuleProgress}},
+		"locked for good":  {func(h *History) { h.Finals[1].Error = "permission denied" }, []Rule{RuleProgress}},
+		"no final state":   {func(h *History) { h.Finals = nil }, []Rule{RuleProgress}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newLinkDrop()
+			test.change(h)
+			violations, _ := Check(h)
+			var rules []Rule
+			for _, violation := range violations {
+				rules = append(rules, violation.Rule)
+			}
+			slices.Sort(rules)
+			require.ElementsMatch(t, test.expected, slices.Compact(rules), "%v", violations)
+		})
+	}
+}
+
+func TestIdentifyContentNoticesEveryChange(t *testing.T) {
+	data := GenerateContent("plan", "save1", 300_000)
+	require.Equal(t, Content{Save: "save1"}, IdentifyContent("plan", data))
+	require.True(t, IdentifyContent("other plan", data).IsTorn)
+	require.True(t, IdentifyContent("plan", data[:len(data)-1]).IsTorn)
+	require.True(t, IdentifyContent("plan", nil).IsTorn)
+	data[150_000] ^= 1
+	require.Equal(t, Content{Save: "save1", IsTorn: true}, IdentifyContent("plan", data))
+}
+
+func TestRecordRoundTrip(t *testing.T) {
+	path, original := filepath.Join(t.TempDir(), "record"), newLinkDrop()
+	recorder, err := OpenRecorder(path)
+	require.NoError(t, err)
+	recorder.Record(Event{Save: &Save{ID: "bob1"}})
+	recorder.Record(Event{Save: original.Saves["bob1"]})
+	recorder.Record(Event{Read: original.Reads[1]})
+	require.NoError(t, recorder.Close())
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+
+	loaded := New()
+	require.NoError(t, loaded.Load(bytes.NewReader(append(text, `{"format":1,"sa`...))))
+	require.Equal(t, original.Saves["bob1"], loaded.Saves["bob1"])
+	require.Equal(t, original.Reads[1:], loaded.Reads)
+	require.ErrorContains(t, loaded.Load(bytes.NewReader([]byte(`{"format":2}`))), "format version is 2")
+}
+
+func FuzzLoadAndCheck(f *testing.F) {
+	f.Add([]byte(`{"format":1,"save":{"ID":"a","Parent":"a","IsAcknowledged":true}}{"format":1,"final":{"Head":{"Save":"a"}}}`))
+	f.Add(GenerateContent("plan", "save1", 0))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if content := IdentifyContent("plan", data); !content.IsTorn {
+			require.NotEmpty(t, content.Save)
+		}
+		if h := New(); h.Load(bytes.NewReader(data)) == nil {
+			require.NotPanics(t, func() { Check(h) })
+		}
+	})
+}

@@ -1,0 +1,238 @@
+package history
+
+import (
+	"slices"
+)
+
+// checkIntegrity verifies every read. Only an application whose own save failed halfway, on a machine
+// that kept serving, may leave a document torn or missing.
+func (d *document) checkIntegrity() {
+	verifyContent := func(reader string, end Time, content *Content) {
+		if content == nil {
+			return
+		}
+		hasFailedSave := func(isInPlace bool) bool {
+			return slices.ContainsFunc(d.saves, func(save *Save) bool {
+				return save.Error != "" && !save.IsAcknowledged && !save.IsDisconnected && save.IsInPlace == isInPlace && save.Start < end
+			})
+		}
+		switch save := d.Saves[content.Save]; {
+		case content.IsMissing:
+			d.verify(RuleIntegrity, hasFailedSave(false), "%s found no such file at %s", reader, formatTime(end))
+		case content.IsTorn:
+			d.verify(RuleIntegrity, hasFailedSave(true), "%s read a torn version of save %q at %s", reader, content.Save, formatTime(end))
+		default:
+			d.verify(RuleIntegrity, save != nil && save.Document == d.name && save.Start < end+d.Settings.ClockSkew,
+				"%s read save %s at %s, which nobody had made", reader, content.Save, formatTime(end))
+		}
+	}
+	for _, session := range d.sessions {
+		verifyContent(session.Client.String(), session.Open.End, session.Content)
+	}
+	for _, read := range d.reads {
+		verifyContent(read.Client.String(), read.End, read.Content)
+	}
+	for _, final := range d.finals {
+		if final.Error == "" {
+			verifyContent("the final read in "+final.Office, never, &final.Head)
+		}
+		for _, conflictCopy := range final.Copies {
+			if !conflictCopy.IsRecovery {
+				verifyContent("the final read of "+conflictCopy.Name, never, &conflictCopy.Content)
+			}
+		}
+	}
+}
+
+// checkExclusion verifies each grant that another office got while a session surely had the file open.
+// That needs an outage of the holder's office (P2) that has lasted the whole regrant wait (P4).
+func (d *document) checkExclusion() {
+	heldUntil := make(map[string]Time)
+	for _, save := range d.saves {
+		if save.IsAcknowledged {
+			heldUntil[save.Session] = save.Start
+		}
+	}
+	skew, margin := d.Settings.ClockSkew, d.Settings.RegrantWait-d.Settings.LeaseTerm
+	for _, holder := range d.sessions {
+		if !holder.HasLock || holder.Open.Error != "" {
+			continue
+		}
+		for _, other := range d.sessions {
+			if !other.HasLock || other.Office == holder.Office || other.Open.Start < holder.Open.End+skew || other.Open.End+skew > heldUntil[holder.ID] {
+				continue
+			}
+			const format = "%s got the file at %s, while %s had it open since %s"
+			arguments := []any{other.Client, formatTime(other.Open.End), holder.Client, formatTime(holder.Open.End)}
+			if other.Open.Error != "" {
+				d.caseCounts[RuleP2]++
+				continue
+			}
+			since := d.findContinued(holder).Open.Start
+			if !d.hasOutage(holder.Office, 0, since, other.Open.End) {
+				// The other session may be the one that lost its lease.
+				continued := d.findContinued(other)
+				d.verify(RuleP2, continued.Open.Start < holder.Open.End && d.hasOutage(other.Office, d.Settings.RegrantWait, continued.Open.Start, holder.Open.End),
+					format+" in a healthy office", arguments...)
+				continue
+			}
+			// The holder's lease was valid during its open, so the hub waits at least the margin after that.
+			isLate := other.Open.End+skew-since >= margin && d.hasOutage(holder.Office, d.Settings.RegrantWait, since, other.Open.End)
+			d.verify(RuleP4, isLate || d.findContinued(other).Open.Start < holder.Open.End, format+", before the regrant wait had passed", arguments...)
+		}
+	}
+}
+
+// checkCommitOrder verifies that each committed head derives from the ones before it. A commit under a
+// stale fence would start a second line of descent.
+func (d *document) checkCommitOrder() {
+	if d.hasUnlockedEditors {
+		return
+	}
+	var newest string
+	isChecked := make(map[string]bool)
+	for _, next := range d.commits {
+		if isChecked[next.save] {
+			continue
+		}
+		isChecked[next.save] = true
+		if d.depths[next.save] > d.depths[newest] {
+			next.save, newest = newest, next.save
+		}
+		d.verify(RuleP2, next.save == "" || d.includes(newest, next.save), "saves %s and %s were both committed, and neither derives from the other", next.save, newest)
+	}
+}
+
+// checkWriteOpens verifies that a write-open sees every earlier commit (P3), and needs a valid lease (P2).
+func (d *document) checkWriteOpens() {
+	for _, session := range d.sessions {
+		if !session.HasLock {
+			continue
+		}
+		// A reopen that continues an edit session stays on that session's branch.
+		first := d.findContinued(session)
+		if d.isSurelyExpired(session.Office, session.Open) {
+			d.verify(RuleP2, session.Open.Error != "" || first != session,
+				"%s opened the file for writing at %s, after the lease had expired", session.Client, formatTime(session.Open.End))
+		}
+		if session.Open.Error != "" || session.Content == nil || session.Content.Save == "" || d.hasUnlockedEditors {
+			continue
+		}
+		newest := d.findNewestCommit(first.Open.Start)
+		d.verify(RuleP3, newest.save == "" || d.includes(session.Content.Save, newest.save),
+			"the write-open of %s at %s saw save %s, although %s was committed by %s",
+			session.Client, formatTime(session.Open.Start), session.Content.Save, newest.save, formatTime(newest.time))
+	}
+}
+
+// checkLabels verifies that a label identifies the bytes, and that an old version says that it may be stale.
+func (d *document) checkLabels() {
+	savesByVersion := make(map[string]string)
+	for _, read := range d.reads {
+		if read.Label == nil || read.Content == nil || read.Content.IsTorn {
+			continue
+		}
+		label, save := read.Label, read.Content.Save
+		if !label.IsUncommitted && !label.IsBranch {
+			previous, isKnown := savesByVersion[label.VersionID]
+			d.verify(RuleP3, label.VersionID != "" && (!isKnown || previous == save),
+				"%s read save %s at %s with the label %q, which is that of save %q", read.Client, save, formatTime(read.End), label.VersionID, previous)
+			savesByVersion[label.VersionID] = save
+		}
+		if newest := d.findNewestCommit(read.Start - labelDelay); newest.save != "" && !d.hasUnlockedEditors && !d.includes(save, newest.save) {
+			d.verify(RuleP3, label.MayBeStale || label.IsBranch, "%s read save %s at %s without the stale label, although %s was committed by %s",
+				read.Client, save, formatTime(read.Start), newest.save, formatTime(newest.time))
+		}
+	}
+}
+
+// checkProgress verifies the final state and reports whether there is one.
+func (d *document) checkProgress() bool {
+	if len(d.finals) == 0 {
+		d.verify(RuleProgress, false, "the record has no final state")
+		return false
+	}
+	first := d.finals[0]
+	for _, final := range d.finals {
+		d.verify(RuleProgress, final.Error == "", "%s: %s", final.Office, final.Error)
+		d.verify(RuleProgress, final.Head == first.Head && slices.Equal(final.Copies, first.Copies),
+			"%s serves %+v with the copies %+v, but %s serves %+v with %+v", final.Office, final.Head, final.Copies, first.Office, first.Head, first.Copies)
+	}
+	return true
+}
+
+// checkSurvival verifies that every acknowledged save is, or is an ancestor of, the head or a conflict copy.
+func (d *document) checkSurvival() {
+	final := d.finals[0]
+	for _, save := range d.saves {
+		if !save.IsAcknowledged {
+			continue
+		}
+		isInCopy := slices.ContainsFunc(final.Copies, func(conflictCopy Copy) bool { return d.preserves(conflictCopy.Content, save) })
+		office := d.getOffice(save.ID)
+		if d.isSurelyExpired(office, save.Call) {
+			d.verify(RuleP5, isInCopy, "save %s, made in %s at %s under an expired lease, is in no conflict copy", save.ID, office, formatTime(save.End))
+		}
+		d.verify(RuleP1, isInCopy || d.preserves(final.Head, save),
+			"save %s, acknowledged in %s at %s, is neither in the head (%s) nor in a conflict copy", save.ID, office, formatTime(save.End), final.Head.Save)
+	}
+}
+
+// preserves reports whether content holds the work of save. Torn bytes hold nothing, unless the
+// application itself tore them.
+func (d *document) preserves(content Content, save *Save) bool {
+	if !content.IsTorn && !content.IsMissing {
+		return d.includes(content.Save, save.ID)
+	}
+	return slices.ContainsFunc(d.saves, func(failed *Save) bool {
+		return failed.Error != "" && !failed.IsAcknowledged && !failed.IsDisconnected && d.includes(failed.Parent, save.ID) &&
+			content.IsTorn && failed.IsInPlace && slices.Contains([]string{"", failed.ID, failed.Parent}, content.Save)
+	})
+}
+
+// checkCauses verifies that each conflict copy holds work that would otherwise be lost, and that its
+// office lost a lease or a machine, or an editor without a lock replaced it.
+func (d *document) checkCauses() {
+	final := d.finals[0]
+	for index, conflictCopy := range final.Copies {
+		save := d.Saves[conflictCopy.Content.Save]
+		if save == nil || conflictCopy.Content.IsTorn {
+			continue
+		}
+		if !conflictCopy.IsApplied {
+			d.verify(RuleCause, final.Head.IsTorn || !d.includes(final.Head.Save, save.ID), "%q holds save %s, which the head already includes", conflictCopy.Name, save.ID)
+			d.verify(RuleCause, !slices.ContainsFunc(final.Copies[:index], func(other Copy) bool { return other.Content == conflictCopy.Content }),
+				"%q repeats another copy of save %s", conflictCopy.Name, save.ID)
+		}
+		d.verify(RuleCause, d.hasUnlockedEditors && d.isReplacedUnseen(save) || d.mayHaveLostLease(save),
+			"%q holds save %s, made at %s, although %q lost neither its lease nor a machine", conflictCopy.Name, save.ID, formatTime(save.Start), d.getOffice(save.ID))
+	}
+}
+
+// isReplacedUnseen reports whether an editor that had not seen save may have saved after it.
+func (d *document) isReplacedUnseen(save *Save) bool {
+	return slices.ContainsFunc(d.saves, func(other *Save) bool {
+		return other != save && !d.includes(other.ID, save.ID) && !d.includes(save.ID, other.ID)
+	})
+}
+
+// mayHaveLostLease reports whether a fault can explain why save did not simply become the head.
+func (d *document) mayHaveLostLease(save *Save) bool {
+	session := d.Sessions[save.Session]
+	if session == nil {
+		return false
+	}
+	start, end := d.findContinued(session).Open.Start, max(save.End, save.Start)
+	// The commit is due within recoveryTime, unless faults follow one another until then.
+	for isExtended := true; isExtended; {
+		isExtended = false
+		for _, fault := range d.Faults {
+			isRelevant := fault.Office == session.Office || fault.Office == ""
+			if isRelevant && fault.Start <= end+recoveryTime && fault.End > end {
+				end, isExtended = fault.End, true
+			}
+		}
+	}
+	end += recoveryTime
+	return d.hasFault(FaultFiler, session.Office, start, end) || d.hasOutage(session.Office, d.Settings.LeaseTerm, start, end)
+}
