@@ -38,6 +38,7 @@ type Config struct {
 	ShardCount    uint32   // fixed for the life of a deployment
 	LeaseTerm     time.Duration
 	FeedBytes     uint64 // retained per shard, equal on all nodes; 0 means state.DefaultFeedBytes
+	TrustDisk     bool   // see multiraft.Config
 	Scheduler     sched.Scheduler
 	Store         kv.Store
 	RaftTransport multiraft.Transport
@@ -83,7 +84,7 @@ func NewNode(config Config) (*Node, error) {
 	var err error
 	if n.host, err = multiraft.NewHost(multiraft.Config{
 		Node: config.Node, Nodes: config.Nodes, Scheduler: config.Scheduler, Store: config.Store,
-		Transport: config.RaftTransport, StateMachines: machines, Logger: config.Logger,
+		Transport: config.RaftTransport, StateMachines: machines, Logger: config.Logger, TrustDisk: config.TrustDisk,
 	}); err != nil {
 		return nil, fmt.Errorf("start Raft groups: %w", err)
 	}

@@ -121,7 +121,8 @@ func (l *leader) dropIfUnusedLocked(name *contention) {
 func (q *queuedCall) findRivalLocked() (held lease.Lease, rival *session, isCurrent bool) {
 	changeCount := q.name.changeCount
 	sched.RunUnlocked(&q.mutex, func() {
-		q.readState(func(view state.View) { held, _ = lease.Find(view, q.name.key) })
+		// After a failure the name looks free, and the next command of this term is refused.
+		_ = q.readState(func(view state.View) { held, _ = lease.Find(view, q.name.key) })
 	})
 	if held.Holder != q.holder {
 		rival = q.sessions[held.Holder]

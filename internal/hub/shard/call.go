@@ -57,11 +57,10 @@ func (c *call) confirmLeadership() *api.HubError {
 
 // readConfirmed is a linearizable readState.
 func (c *call) readConfirmed(read func(state.View)) *api.HubError {
-	err := c.confirmLeadership()
-	if err == nil {
-		c.readState(read)
+	if err := c.confirmLeadership(); err != nil {
+		return err
 	}
-	return err
+	return c.readState(read)
 }
 
 // waitLocked waits on cond until isDone returns true.
@@ -76,14 +75,15 @@ func (c *call) waitLocked(cond sched.Cond, subject string, isDone func() bool) *
 }
 
 // retryWhileBlocked repeats attempt after each finished transaction until it is no longer blocked.
-func (c *call) retryWhileBlocked(attempt func() (isBlocked bool)) *api.HubError {
+func (c *call) retryWhileBlocked(attempt func() (isBlocked bool, err *api.HubError)) *api.HubError {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for {
 		finishCount, isBlocked := c.finishCount, false
-		sched.RunUnlocked(&c.mutex, func() { isBlocked = attempt() })
+		var err *api.HubError
+		sched.RunUnlocked(&c.mutex, func() { isBlocked, err = attempt() })
 		if !isBlocked {
-			return nil
+			return err
 		}
 		if err := c.waitLocked(c.transactionDone, "a transaction", func() bool { return c.finishCount != finishCount }); err != nil {
 			return err
@@ -94,20 +94,16 @@ func (c *call) retryWhileBlocked(attempt func() (isBlocked bool)) *api.HubError 
 // executeCommand commits command on behalf of the requester, and returns its result or its error.
 func (c *call) executeCommand(command *api.ShardCommand) (result *state.Result, err *api.HubError) {
 	command.Requester = c.requester
-	waitErr := c.retryWhileBlocked(func() bool {
+	err = c.retryWhileBlocked(func() (bool, *api.HubError) {
 		command.Time = c.Scheduler.WallTime().UnixNano()
 		applied, raftErr := c.group.Propose(state.EncodeCommand(command), c.term, c.getRemainingTime())
 		if raftErr != nil {
-			_, err = ConvertRaftError(raftErr)
-			return false
+			_, hubError := ConvertRaftError(raftErr)
+			return false, hubError
 		}
 		result = applied.(*state.Result)
-		err = result.Error
-		return result.IsBlocked
+		return result.IsBlocked, result.Error
 	})
-	if waitErr != nil {
-		return nil, waitErr
-	}
 	return result, err
 }
 

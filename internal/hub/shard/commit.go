@@ -72,7 +72,8 @@ func (c *call) commitLocally(command *api.CommitCommand) (*api.CommitResponse, *
 func (c *call) findAnnouncement(request *api.CommitRequest) (position uint64) {
 	for _, mutation := range request.GetMutations() {
 		if mutation.Inode != nil && mutation.BaseVersionId == "" {
-			c.readState(func(view state.View) {
+			// After a failure the command itself reports the position.
+			_ = c.readState(func(view state.View) {
 				if head := view.GetEntry(namespace.DecodeKey(mutation.Key)); head.Announced && head.Inode == nil {
 					position = max(position, head.Position)
 				}

@@ -129,7 +129,9 @@ func (c *call) checkCycle(directoryID, parentID, finishedMoveID string) *api.Hub
 			return err
 		}
 		var lastMove *api.TransactionDecision
-		c.readState(func(view state.View) { lastMove = view.GetLastMove() })
+		if err := c.readState(func(view state.View) { lastMove = view.GetLastMove() }); err != nil {
+			return err
+		}
 		if lastMove != nil {
 			if err := c.finishParticipants(lastMove); err != nil {
 				return err

@@ -57,22 +57,23 @@ func startLeader(config Config, group *multiraft.Group, term uint64) *leader {
 	}
 	l.closed, l.transactionDone = l.newCond(), l.newCond()
 	now := l.Scheduler.Now()
-	l.readState(func(view state.View) {
-		position := view.GetFeedPosition()
-		l.feed = feed{position: position, published: position, appended: l.newCond(), advanced: l.newCond()}
-		for _, record := range view.ListSessions() {
-			office := record.Holder.Office
-			l.epochs[office] = view.GetEpoch(office)
-			if record.RemainingWait > 0 {
-				l.observeSessionLocked(record, 0)
-				// An earlier leader may have granted freshness just before this term began.
-				l.getReaderLocked(office, l.epochs[office]).Grant(now, 0, lease.MaxFreshnessTerm)
-			}
+	snapshot := group.NewSnapshot()
+	defer snapshot.Close()
+	view := state.NewView(snapshot)
+	position := view.GetFeedPosition()
+	l.feed = feed{position: position, published: position, appended: l.newCond(), advanced: l.newCond()}
+	for _, record := range view.ListSessions() {
+		office := record.Holder.Office
+		l.epochs[office] = view.GetEpoch(office)
+		if record.RemainingWait > 0 {
+			l.observeSessionLocked(record, 0)
+			// An earlier leader may have granted freshness just before this term began.
+			l.getReaderLocked(office, l.epochs[office]).Grant(now, 0, lease.MaxFreshnessTerm)
 		}
-		for _, record := range view.ListPrepared() {
-			l.prepared[record.Part.TransactionId] = &preparedTransaction{coordinator: record.Part.Coordinator}
-		}
-	})
+	}
+	for _, record := range view.ListPrepared() {
+		l.prepared[record.Part.TransactionId] = &preparedTransaction{coordinator: record.Part.Coordinator}
+	}
 	l.Scheduler.Go(l.runMaintenance)
 	l.Scheduler.Go(l.publishFeed)
 	return l
@@ -97,10 +98,15 @@ func (l *leader) close() {
 }
 
 // readState reads the applied state, which may be ahead of the leader's memory by the entries in progress.
-func (l *leader) readState(read func(state.View)) {
+// It does not call read after the term has ended, when the replica may be in the middle of a replacement.
+func (l *leader) readState(read func(state.View)) *api.HubError {
 	snapshot := l.group.NewSnapshot()
 	defer snapshot.Close()
+	if status := l.group.Status(); !status.IsLeader || status.Term != l.term {
+		return errRetry
+	}
 	read(state.NewView(snapshot))
+	return nil
 }
 
 func (l *leader) observeResult(result *state.Result) {

@@ -16,13 +16,13 @@ func (c *call) readUnlocked(keys []*api.Key, read func(state.View)) *api.HubErro
 	if err := c.confirmLeadership(); err != nil {
 		return err
 	}
-	return c.retryWhileBlocked(func() (isBlocked bool) {
-		c.readState(func(view state.View) {
+	return c.retryWhileBlocked(func() (isBlocked bool, err *api.HubError) {
+		err = c.readState(func(view state.View) {
 			if isBlocked = slices.ContainsFunc(keys, func(key *api.Key) bool { return view.IsLocked(namespace.DecodeKey(key)) }); !isBlocked {
 				read(view)
 			}
 		})
-		return isBlocked
+		return isBlocked, err
 	})
 }
 

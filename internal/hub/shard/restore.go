@@ -9,7 +9,9 @@ import (
 func (c *call) restoreDirectories(directoryIDs []string) *api.HubError {
 	for _, directoryID := range directoryIDs {
 		var removal *api.DirectoryRemoval
-		c.readState(func(view state.View) { removal = view.GetRemoval(directoryID) })
+		if err := c.readState(func(view state.View) { removal = view.GetRemoval(directoryID) }); err != nil {
+			return err
+		}
 		if removal.GetRestoringUser() == nil {
 			continue
 		}
@@ -38,8 +40,10 @@ func (c *call) relinkDirectory(removal *api.DirectoryRemoval) *api.HubError {
 // resumeRestorations completes the restorations whose callers have failed.
 func (l *leader) resumeRestorations() {
 	var directoryIDs []string
-	l.readState(func(view state.View) { directoryIDs = view.ListRestorations() })
-	err := l.newCall(nil, backgroundTimeout).restoreDirectories(directoryIDs)
+	err := l.readState(func(view state.View) { directoryIDs = view.ListRestorations() })
+	if err == nil {
+		err = l.newCall(nil, backgroundTimeout).restoreDirectories(directoryIDs)
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isRestoring, l.mayNeedRestore = false, l.mayNeedRestore || err != nil

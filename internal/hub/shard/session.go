@@ -119,7 +119,7 @@ func (c *call) openSession(request *api.OpenSessionRequest) (*api.OpenSessionRes
 		return nil, err
 	}
 	response := &api.OpenSessionResponse{Generation: result.Sessions[0].Generation, LeaseTerm: int64(c.LeaseTerm)}
-	c.readState(func(view state.View) {
+	return response, c.readState(func(view state.View) {
 		response.Revocations = view.ListRevocations(c.holder, request.RevocationCursor)
 		response.RevocationCursor = view.GetSession(c.holder).RevocationCount
 		response.FeedPosition = view.GetFeedPosition()
@@ -127,7 +127,6 @@ func (c *call) openSession(request *api.OpenSessionRequest) (*api.OpenSessionRes
 			response.Leases = view.ListGrants(c.holder)
 		}
 	})
-	return response, nil
 }
 
 func (c *call) renewSession(request *api.ShardHeartbeat) (*api.HeartbeatResponse, *api.HubError) {

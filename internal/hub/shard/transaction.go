@@ -91,7 +91,9 @@ func (c *call) preparePart(part *api.TransactionPart) (*api.PrepareResult, *api.
 // resolveTransaction aborts a transaction that is undecided although no call coordinates it any more.
 func (c *call) resolveTransaction(transactionID string) (*api.TransactionDecision, *api.HubError) {
 	var decision *api.TransactionDecision
-	c.readState(func(view state.View) { decision = view.GetDecision(transactionID) })
+	if err := c.readState(func(view state.View) { decision = view.GetDecision(transactionID) }); err != nil {
+		return nil, err
+	}
 	c.mutex.Lock()
 	isCoordinating := c.coordinating[transactionID]
 	c.mutex.Unlock()
