@@ -1,0 +1,157 @@
+package blob
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/chunk"
+	"leasefs/internal/objectstore"
+)
+
+var testPackID = strings.Repeat("a", 26)
+
+func newChunks(texts ...string) (chunks []*api.EncodedChunk) {
+	for _, text := range texts {
+		data := bytes.Repeat([]byte(text), 1000)
+		chunks = append(chunks, chunk.Encode(sha256.Sum256(data), data))
+	}
+	return chunks
+}
+
+func newStore(t testing.TB) objectstore.Store {
+	store, err := objectstore.Open(t.TempDir())
+	require.NoError(t, err)
+	return store
+}
+
+func newTestReservation() *reservation { return newMemoryBudget(budgetBytes).newReservation("leeds") }
+
+func putChunks(t *testing.T, r *packRepository, chunks []*api.EncodedChunk) error {
+	return r.put(t.Context(), testPackID, slices.Clone(chunks), newTestReservation())
+}
+
+func readChunks(t *testing.T, r *packRepository, expected []*api.EncodedChunk) error {
+	var requests []*api.ChunkRequest
+	for _, encoded := range expected {
+		requests = append(requests, &api.ChunkRequest{Chunk: &api.ChunkRef{PackId: testPackID, Hash: encoded.Hash}})
+	}
+	actual, err := r.read(t.Context(), requests, newTestReservation())
+	if err == nil {
+		require.True(t, proto.Equal(&api.ChunkList{Chunks: expected}, &api.ChunkList{Chunks: actual}))
+	}
+	return err
+}
+
+func TestDamagedPackIsNeverServedAndIsRepaired(t *testing.T) {
+	store, chunks := newStore(t), newChunks("one", "two")
+	pack, err := chunk.EncodePack(chunks)
+	require.NoError(t, err)
+	flipBit := func(index int) []byte {
+		damaged := bytes.Clone(pack)
+		damaged[index] ^= 1
+		return damaged
+	}
+	for _, damaged := range [][]byte{flipBit(20), flipBit(len(pack) - 8), pack[:len(pack)-1], nil} {
+		require.NoError(t, store.Put(t.Context(), GetPackKey(testPackID), damaged))
+		reader := newPackRepository(store)
+		require.ErrorIs(t, readChunks(t, reader, chunks), errMissingChunk)
+		require.NoError(t, putChunks(t, newPackRepository(store), chunks))
+		require.NoError(t, readChunks(t, reader, chunks))
+	}
+}
+
+func TestPackIDCannotBeReusedForOtherChunks(t *testing.T) {
+	store, chunks := newStore(t), newChunks("one", "two")
+	require.NoError(t, putChunks(t, newPackRepository(store), chunks))
+	require.ErrorIs(t, putChunks(t, newPackRepository(store), newChunks("one", "other")), errInvalidRequest)
+	require.NoError(t, readChunks(t, newPackRepository(store), chunks))
+}
+
+func TestReadFollowsARewrittenPack(t *testing.T) {
+	store, chunks := newStore(t), newChunks("one", "two", "three")
+	require.NoError(t, putChunks(t, newPackRepository(store), chunks))
+	reader := newPackRepository(store)
+	require.NoError(t, readChunks(t, reader, chunks[:1]))
+	compacted, err := chunk.EncodePack(chunks[2:])
+	require.NoError(t, err)
+	require.NoError(t, store.Put(t.Context(), GetPackKey(testPackID), compacted))
+	require.NoError(t, readChunks(t, reader, chunks[2:]))
+	require.ErrorIs(t, readChunks(t, reader, chunks[1:2]), errMissingChunk)
+}
+
+func TestInvalidReadsAreRefused(t *testing.T) {
+	valid := &api.ChunkRequest{Chunk: &api.ChunkRef{PackId: testPackID, Hash: make([]byte, sha256.Size), Length: chunk.MaxSize}}
+	for _, requests := range [][]*api.ChunkRequest{
+		nil, {{}},
+		{{Chunk: &api.ChunkRef{PackId: "../" + testPackID[3:], Hash: valid.Chunk.Hash}}},
+		{{Chunk: &api.ChunkRef{PackId: testPackID, Hash: []byte("short")}}},
+		slices.Repeat([]*api.ChunkRequest{valid}, chunk.MaxPackSize/chunk.MaxSize+1),
+	} {
+		_, err := newPackRepository(newStore(t)).read(t.Context(), requests, newTestReservation())
+		require.ErrorIs(t, err, errInvalidRequest)
+	}
+}
+
+func TestBusyOfficesLeaveMemoryForAnother(t *testing.T) {
+	budget := newMemoryBudget(1000)
+	var reservations []*reservation
+	for index := range 4 {
+		reservations = append(reservations, budget.newReservation(fmt.Sprint("busy", index)))
+	}
+	for range 1000 {
+		for _, r := range reservations {
+			_ = r.grow(1) // refused at the office's share
+		}
+	}
+	for _, r := range reservations {
+		require.Equal(t, 200, r.byteCount)
+		require.ErrorIs(t, r.grow(1), errOverBudget)
+	}
+	late := budget.newReservation("late")
+	require.NoError(t, late.grow(100))
+	late.retain()
+	for _, r := range append(reservations, late) {
+		r.release()
+	}
+	require.Equal(t, 900, budget.freeBytes)
+	late.release()
+	require.Equal(t, 1000, budget.freeBytes)
+	require.Empty(t, budget.officeBytes)
+}
+
+func TestCacheEvictsByBytes(t *testing.T) {
+	c := newCache[string](1000+2*entryOverheadBytes, func(size int) int { return size })
+	c.put("old", 500)
+	c.put("used", 500)
+	c.put("used", 500)
+	require.Equal(t, []string{"old", "used"}, c.entries.Keys())
+	c.put("new", 1)
+	require.Equal(t, []string{"used", "new"}, c.entries.Keys())
+	c.put("oversized", 10_000)
+	require.Zero(t, c.entries.Len())
+}
+
+func FuzzPutPack(f *testing.F) {
+	valid, err := proto.Marshal(&api.ChunkList{Chunks: newChunks("one")})
+	require.NoError(f, err)
+	f.Add(valid)
+	f.Fuzz(func(t *testing.T, message []byte) {
+		store := newStore(t)
+		chunks, err := decodeChunkList(message)
+		if err != nil || putChunks(t, newPackRepository(store), chunks) != nil {
+			return
+		}
+		for _, encoded := range chunks {
+			_, err := newPackRepository(store).loadBases(t.Context(), []*api.ChunkRef{{PackId: testPackID, Hash: encoded.Hash}})
+			require.NoError(t, err)
+		}
+	})
+}
