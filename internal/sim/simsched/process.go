@@ -118,7 +118,9 @@ type Panic struct {
 	Stack   string
 }
 
-func (p *Panic) Error() string { return fmt.Sprintf("panic on %s: %v\n%s", p.Machine, p.Value, p.Stack) }
+func (p *Panic) Error() string {
+	return fmt.Sprintf("panic on %s: %v\n%s", p.Machine, p.Value, p.Stack)
+}
 
 type task struct {
 	process   *Process

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"leasefs/internal/sim"
+)
+
+const (
+	seedsPerProcess = 20
+	// seedTimeout catches a loop that never blocks, which the simulation cannot interrupt.
+	seedTimeout     = 2 * time.Minute
+	maxMessageBytes = 4000
+)
+
+type seedRange struct{ first, count uint64 }
+
+type runOptions struct {
+	seedRange
+	executable   string
+	processCount uint
+}
+
+// runSeeds calls report for each result, one call at a time, until report returns false.
+func runSeeds(ctx context.Context, options runOptions, report func(sim.Result) bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(int(max(options.processCount, 1)))
+	var mutex sync.Mutex
+	for offset := uint64(0); offset < options.count && ctx.Err() == nil; offset += seedsPerProcess {
+		seeds := seedRange{options.first + offset, min(seedsPerProcess, options.count-offset)}
+		group.Go(func() (err error) {
+			for seeds.count > 0 && err == nil && ctx.Err() == nil {
+				err = runWorker(ctx, options.executable, seeds, func(result sim.Result) {
+					seeds = seedRange{seeds.first + 1, seeds.count - 1}
+					mutex.Lock()
+					defer mutex.Unlock()
+					if ctx.Err() == nil && !report(result) {
+						cancel()
+					}
+				})
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// runWorker reports the results of one process. If that process dies, its current seed has failed.
+func runWorker(ctx context.Context, executable string, seeds seedRange, report func(sim.Result)) error {
+	worker := exec.Command(executable, "worker", fmt.Sprint("--first=", seeds.first), fmt.Sprint("--count=", seeds.count))
+	worker.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=128MiB")
+	var stderr bytes.Buffer
+	worker.Stderr = &stderr
+	stdout, err := worker.StdoutPipe()
+	if err == nil {
+		err = worker.Start()
+	}
+	if err != nil {
+		return fmt.Errorf("start worker: %w", err)
+	}
+	kill := func() { _ = worker.Process.Kill() } // fails only if the process has exited
+	defer context.AfterFunc(ctx, kill)()
+	watchdog := time.AfterFunc(seedTimeout, kill)
+	defer watchdog.Stop()
+	next := seeds.first
+	for decoder := json.NewDecoder(stdout); ; next++ {
+		var result sim.Result
+		if decoder.Decode(&result) != nil {
+			break
+		}
+		watchdog.Reset(seedTimeout)
+		report(result)
+	}
+	if err := worker.Wait(); next < seeds.first+seeds.count {
+		report(sim.Result{Seed: next, Violation: &sim.Violation{Check: "crash", Message: fmt.Sprintf("%v: %.*s", err, maxMessageBytes, &stderr)}})
+	}
+	return nil
+}
+
+type summary struct {
+	seedCount, failureCount int
+	simulatedTime           time.Duration
+	counts                  map[string]int
+}
+
+func (s *summary) add(result sim.Result) {
+	if s.counts == nil {
+		s.counts = map[string]int{}
+	}
+	s.seedCount++
+	s.simulatedTime += result.SimulatedTime
+	for name, count := range result.Counts {
+		s.counts[name] += count
+	}
+	if result.Violation != nil {
+		s.failureCount++
+		s.counts["violation "+result.Violation.Check]++
+	}
+}
+
+func (s *summary) print() {
+	for _, name := range slices.Sorted(maps.Keys(s.counts)) {
+		fmt.Printf("%12d  %s\n", s.counts[name], name)
+	}
+	fmt.Printf("%d seeds, %.1f simulated hours, %d failed\n", s.seedCount, s.simulatedTime.Hours(), s.failureCount)
+}

@@ -1,0 +1,117 @@
+package sim
+
+// P3: a write-open sees every earlier commit, and a read-only open is labeled with its version.
+// Also: other offices never see a document missing or half-written, and refusals have a cause.
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/filesystem"
+)
+
+// maxSaveDuration is how long a save may keep its document missing before other offices may see that.
+const maxSaveDuration = 20 * time.Second
+
+func (c *client) checkIsWhole(name, data string) *save {
+	content := c.history.parseSave(data)
+	if content == nil {
+		c.fail("torn", "%s read %q from %s, which is no whole save", c, data, name)
+	}
+	return content
+}
+
+func (c *client) observeOpenFailure(observation *openObservation, err error) {
+	opened := observation.document
+	_, isBusy := errors.AsType[*filesystem.BusyError](err)
+	switch {
+	case errors.Is(err, filesystem.ErrNotFound):
+		mayBeMissing := slices.ContainsFunc(opened.unfinishedSaves, func(unfinished *save) bool {
+			return unfinished.office == c.office || unfinished.hasFailed || c.world.Now()-unfinished.startTime > maxSaveDuration ||
+				unfinished.office.failoverTime > unfinished.startTime
+		})
+		if opened.isPermanent && !mayBeMissing {
+			c.fail("missing", "%s does not find %s", c, opened.path)
+		}
+		// While it is cut off, an office may miss a new name and create it provisionally.
+		if observation.isWriter && c.office.getOutageTime() < observation.startTime-minDisconnectGap {
+			c.history.opens = append(c.history.opens, observation)
+		}
+	case isBusy:
+		c.counts["refusals"]++
+	case len(c.Faults) == 0 && opened.isPermanent:
+		c.fail("refusal", "%s cannot open %s although nothing has failed: %v", c, opened.path, err)
+	}
+}
+
+// observeSaveFailure requires that an open edit session keeps saving while its office has a second party.
+func (e *editor) observeSaveFailure(err error) {
+	e.current.hasFailed = true
+	e.counts["failed saves"]++
+	isExcused := errors.Is(err, replica.ErrNoQuorum) || e.mount.hasEnded() || e.document.application.holdsNoHandle ||
+		e.office.clockStepTime > e.openTime || e.mount.edge.pauseTime > e.openTime || e.current.parent.isBlind
+	if !isExcused {
+		e.fail("save-refused", "%s cannot finish %s: %v", e.client, e.current, err)
+	}
+}
+
+func (s *simulation) checkOpens(final *finalState) {
+	for _, observation := range s.history.opens {
+		if observation.committed == nil {
+			continue
+		}
+		if observation.isWriter {
+			s.checkWriteOpenIsCurrent(observation, final.getHistory(observation.key))
+		}
+		s.checkLabel(observation, final.getHistory(observation.key))
+	}
+}
+
+func (s *simulation) checkWriteOpenIsCurrent(observation *openObservation, versions []*api.Entry) {
+	content, committed := observation.content, s.findSave(observation.committed)
+	if observation.label.IsBranch { // her own edit session continues
+		return
+	}
+	isUncommitted := content != nil && content.office == observation.office && observation.label.IsUncommitted
+	for _, version := range versions {
+		candidate := s.findSave(version)
+		if version.GetVersionNumber() >= observation.committed.GetVersionNumber() && (candidate == content || isUncommitted && content.contains(candidate)) {
+			return
+		}
+	}
+	switch {
+	case content == nil && (!observation.document.isPermanent && s.hasLocalRemoval(observation) || len(observation.document.unfinishedSaves) > 0):
+	case isUncommitted && (committed == nil || content.findAncestor(func(ancestor *save) bool { return ancestor.isBlind }) != nil):
+	case observation.label.IsUncommitted && (s.hasLocalRemoval(observation) || s.isProvisional(content)):
+	default:
+		s.fail("P3", "%s opened %s for writing at %s and got %s with label %+v, after the commit of version %d, %s",
+			observation.client, observation.document.path, observation.startTime, content, observation.label, observation.committed.GetVersionNumber(), committed)
+	}
+}
+
+// hasLocalRemoval reports whether the observer's own office had deleted or moved the name, perhaps without a commit yet.
+func (s *simulation) hasLocalRemoval(observation *openObservation) bool {
+	firstTime, isFound := s.history.removals[removal{observation.office, observation.document.path}]
+	return isFound && firstTime <= observation.startTime
+}
+
+// isProvisional reports whether content descends from a file that its office created around an outage.
+func (s *simulation) isProvisional(content *save) bool {
+	first := content.findAncestor(func(ancestor *save) bool { return ancestor.parent == nil })
+	return first.office == content.office && first.office.getOutageTime() > first.startTime-minDisconnectGap
+}
+
+func (s *simulation) checkLabel(observation *openObservation, versions []*api.Entry) {
+	label := observation.label
+	if observation.content == nil || label.IsUncommitted || label.IsBranch {
+		return
+	}
+	index := slices.IndexFunc(versions, func(version *api.Entry) bool { return version.GetVersionId() == label.VersionID })
+	if index < 0 && !label.MayBeStale || index >= 0 && s.findSave(versions[index]) != observation.content {
+		s.fail("P3", "%s read %s from %s at %s, which is not the version in its label %+v",
+			observation.client, observation.content, observation.document.path, observation.startTime, label)
+	}
+}

@@ -1,0 +1,79 @@
+package sim
+
+// P1: an acknowledged save survives. P5: a save under a lost lease is kept as a conflict copy.
+// Also: every conflict copy has a cause.
+
+import (
+	"path"
+	"slices"
+
+	"leasefs/api"
+	"leasefs/internal/namespace"
+)
+
+func containsSave(contents []*save, expected *save) bool {
+	return slices.ContainsFunc(contents, func(content *save) bool { return content.contains(expected) })
+}
+
+// checkSavesSurvive requires each acknowledged save to be an ancestor of a file in the final tree, of a
+// conflict copy, or of a file that a user deleted after reading it. Backups and history do not count.
+func (s *simulation) checkSavesSurvive(final *finalState) {
+	survivors := slices.Clone(s.history.deleted)
+	for _, name := range listNames(final.files) {
+		if path.Ext(name) != ".bak" {
+			survivors = append(survivors, s.history.parseSave(final.files[name]))
+		}
+	}
+	var copies []*save
+	for _, conflict := range final.conflicts {
+		copies = append(copies, s.findSave(final.getHead(conflict.GetCopy())))
+	}
+	for _, saved := range s.history.saves {
+		switch {
+		case saved.acknowledgeTime == 0:
+		case saved.isBranch && !containsSave(copies, saved) && !containsSave(s.history.deleted, saved):
+			s.fail("P5", "%s was made under a lost lease and is in no conflict copy", saved)
+		case !containsSave(survivors, saved) && !containsSave(copies, saved):
+			check := "P1"
+			if saved.office.expiryTime > saved.openTime {
+				check = "P5"
+			}
+			s.fail(check, "%s was acknowledged at %s and is in no file and no conflict copy", saved, saved.acknowledgeTime)
+		}
+	}
+}
+
+func (s *simulation) checkConflictsHaveCause(final *finalState) {
+	for _, conflict := range final.conflicts {
+		s.counts["conflict "+conflict.GetCause().String()]++
+		content := s.findSave(final.getHead(conflict.GetCopy()))
+		if content != nil && !s.hasCause(final, conflict, content) {
+			s.fail("causeless-conflict", "%s became the conflict copy {%v}", content, conflict)
+		}
+	}
+}
+
+func (s *simulation) hasCause(final *finalState, conflict *api.Conflict, content *save) bool {
+	if conflict.GetCause() == api.Conflict_UNSEEN_HEAD {
+		return s.wasReplacedUnseen(content, final.getHistory(namespace.DecodeKey(conflict.GetOriginal())))
+	}
+	o := s.offices[slices.IndexFunc(s.offices, func(o *office) bool { return o.name == conflict.GetUser().GetOffice() })]
+	isAfterFailure := content.findAncestor(func(ancestor *save) bool {
+		return ancestor.hasFailed || ancestor.acknowledgeTime == 0 && !ancestor.isBlind
+	}) != nil
+	return isAfterFailure || o.getLeaseRiskTime() > 0 || o.getOutageTime() > 0 && (s.isProvisional(content) || content.office != o)
+}
+
+// wasReplacedUnseen reports whether a later version of the name lacks content.
+func (s *simulation) wasReplacedUnseen(content *save, versions []*api.Entry) bool {
+	for _, version := range versions { // newest first
+		later := s.findSave(version)
+		if later == content {
+			break
+		}
+		if !later.contains(content) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// scenario holds the parameters of a run. Each run enables only some faults and activities, because a
+// rare interaction is reached more often when few other things happen.
+type scenario struct {
+	HubCount, OfficeCount, UsersPerOffice int
+	ShardCount                            uint32
+	LeaseTerm, LoadDuration               time.Duration
+	FaultInterval                         time.Duration // the mean
+	ThinkTime                             time.Duration // the limit of a user's pauses
+	HasDrift                              bool
+	Faults, Activities, Applications      []string
+}
+
+func drawScenario(random *rand.Rand) scenario {
+	drawn := scenario{
+		HubCount:       pick(random, 1, 1, 3),
+		OfficeCount:    pick(random, 2, 2, 2, 3),
+		UsersPerOffice: pick(random, 1, 2, 2),
+		ShardCount:     pick[uint32](random, 1, 2, 3),
+		LeaseTerm:      pick[time.Duration](random, 3, 6, 6, 12) * time.Second,
+		LoadDuration:   pick[time.Duration](random, 15, 30, 45) * time.Second,
+		FaultInterval:  pick[time.Duration](random, 1, 3, 8) * time.Second,
+		ThinkTime:      pick[time.Duration](random, 1, 4, 12) * time.Second,
+		HasDrift:       random.IntN(3) > 0,
+		Activities:     append(drawSubset(random, listNames(activities), 0.5), "edit", "edit"),
+	}
+	for range 1 + random.IntN(3) {
+		drawn.Applications = append(drawn.Applications, pick(random, listNames(applications)...))
+	}
+	drawn.Faults = drawSubset(random, listNames(faultKinds), pick(random, 0, 0.15, 0.15, 0.3, 0.3, 0.3, 0.6, 1))
+	return drawn
+}
+
+func drawSubset(random *rand.Rand, names []string, fraction float64) (subset []string) {
+	for _, name := range names {
+		if random.Float64() < fraction {
+			subset = append(subset, name)
+		}
+	}
+	return subset
+}
