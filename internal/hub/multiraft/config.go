@@ -70,6 +70,8 @@ type Status struct {
 	Term         uint64 // rises with each change of leader
 	Leader       string // node name; empty if unknown
 	AppliedIndex uint64
+	// HasJoined: the disk is verified, and this node is a voter of the group or is not meant to hold it.
+	HasJoined bool
 }
 
 // Transport delivers a request to Host.Handle on another node.

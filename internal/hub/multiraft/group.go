@@ -3,6 +3,7 @@ package multiraft
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -167,6 +168,7 @@ func (g *Group) publishStatusLocked() {
 			Term:         max(r.term, status.Term),
 			Leader:       h.findNodeName(r.leaderID),
 			AppliedIndex: r.log.applied.GetIndex(),
+			HasJoined:    slices.Contains(r.log.applied.GetConfState().GetVoters(), r.memberID) || !slices.Contains(g.nodes, h.config.Node),
 		}
 	}
 	if status.Leader == "" && g.hint.node != "" && h.scheduler.Now()-g.hint.received < livenessTimeout {

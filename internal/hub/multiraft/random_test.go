@@ -72,9 +72,7 @@ func runRandomFaults(c *testCluster) {
 func (c *testCluster) hasAllVoters() bool {
 	for group := range GroupID(testGroupCount) {
 		for _, node := range c.nodes {
-			g := node.host.groups[group]
-			if slices.Contains(g.nodes, node.name) && (g.replica == nil || len(g.replica.confState.GetVoters()) != len(g.nodes) ||
-				!slices.Contains(g.replica.confState.GetVoters(), g.replica.memberID)) {
+			if !node.host.Group(group).Status().HasJoined {
 				return false
 			}
 		}
