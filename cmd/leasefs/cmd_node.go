@@ -23,13 +23,16 @@ func newNodeCommand(name, description string, run func(command *cobra.Command, c
 }
 
 func newHubCommand() *cobra.Command {
+	var trustDisk bool
 	command := newNodeCommand("hub", "Run a hub node", func(command *cobra.Command, configPath string) error {
 		hubConfig, err := config.LoadHub(configPath)
 		if err != nil {
 			return err
 		}
-		return node.RunHub(command.Context(), hubConfig)
+		return node.RunHub(command.Context(), hubConfig, trustDisk)
 	})
+	command.Flags().BoolVar(&trustDisk, "trust-disk", false,
+		"vote although no other node can confirm that this disk is current; for one start, when those nodes are lost for good")
 	command.AddCommand(newHubInitCommand())
 	return command
 }

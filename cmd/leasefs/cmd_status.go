@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -9,7 +11,7 @@ import (
 	"leasefs/internal/admin"
 )
 
-func init() { commandConstructors = append(commandConstructors, newStatusCommand) }
+func init() { commandConstructors = append(commandConstructors, newStatusCommand, newDrainCommand) }
 
 func newStatusCommand() *cobra.Command {
 	return query[admin.Empty, admin.Status]{
@@ -17,6 +19,28 @@ func newStatusCommand() *cobra.Command {
 		newRequest: func(string) (admin.Empty, error) { return admin.Empty{}, nil },
 		print:      printNodeStatus,
 	}.attach(&cobra.Command{Use: "status [PATH]", Short: "Show a node's role, link and uncommitted saves", Args: cobra.MaximumNArgs(1)})
+}
+
+func newDrainCommand() *cobra.Command {
+	command := &cobra.Command{Use: "drain [PATH]", Short: "Commit an office's saves, then return its leases (root only)", Args: cobra.MaximumNArgs(1)}
+	timeout := command.Flags().Duration("timeout", time.Hour, "how long to wait for the commits")
+	return query[admin.WaitRequest, admin.DrainResponse]{
+		method:     admin.Drain,
+		newRequest: func(string) (admin.WaitRequest, error) { return admin.WaitRequest{Timeout: *timeout}, nil },
+		print: func(output *printer, response *admin.DrainResponse) {
+			output.printLine("All saves are committed. The office holds %d leases.", response.LeaseCount)
+			for _, lock := range response.OpenFiles {
+				output.printLine("%s has %s open.", formatUser(lock.Holder), formatPath(lock.Path))
+			}
+		},
+		check: func(response *admin.DrainResponse) error {
+			if response.LeaseCount > 0 || len(response.OpenFiles) > 0 {
+				return errors.New("the office is still in use; have its files closed and repeat the command")
+			}
+			return nil
+		},
+		isUnbounded: true,
+	}.attach(command)
 }
 
 func printNodeStatus(output *printer, status *admin.Status) {

@@ -65,7 +65,6 @@ type Edge struct {
 	HubAddresses   []string         `toml:"hub_addresses"`
 	MountPoint     string           `toml:"mount_point"`
 	CacheSize      Size             `toml:"cache_size,omitempty"`
-	LinkRate       Rate             `toml:"link_rate,omitempty"`
 	SMB            *SMB             `toml:"smb,omitempty"`        // nil: no SMB export
 	Companions     *companion.Table `toml:"companions,omitempty"` // nil: the built-in table
 }
@@ -128,7 +127,7 @@ func LoadHub(path string) (*Hub, error) {
 
 // LoadEdge reads the configuration of a filer.
 func LoadEdge(path string) (*Edge, error) {
-	edge := &Edge{CacheSize: DefaultCacheSize, LinkRate: DefaultLinkRate}
+	edge := &Edge{CacheSize: DefaultCacheSize}
 	source, err := decodeFile(path, pki.RoleEdge, edge)
 	if err != nil {
 		return nil, err
@@ -153,7 +152,6 @@ func LoadEdge(path string) (*Edge, error) {
 		}
 	}
 	source.check("cache_size", checkRange(edge.CacheSize, MinCacheSize, 1<<60))
-	source.check("link_rate", checkRange(edge.LinkRate, MinLinkRate, 1e12))
 	if edge.Companions != nil {
 		source.check("companions", edge.Companions.Validate())
 	}

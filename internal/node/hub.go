@@ -24,12 +24,12 @@ import (
 
 const isolationCheckInterval = 250 * time.Millisecond
 
-// RunHub runs a hub node until ctx ends.
-func RunHub(ctx context.Context, hubConfig *config.Hub) error {
-	return runProcess(ctx, &hubConfig.Node, hubConfig.Identity(), func(p *process) error { return startHub(p, hubConfig) })
+// RunHub runs a hub node until ctx ends. See multiraft.Config for trustDisk.
+func RunHub(ctx context.Context, hubConfig *config.Hub, trustDisk bool) error {
+	return runProcess(ctx, &hubConfig.Node, hubConfig.Identity(), func(p *process) error { return startHub(p, hubConfig, trustDisk) })
 }
 
-func startHub(p *process, hubConfig *config.Hub) error {
+func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	objects, err := objectstore.Open(hubConfig.ObjectStore)
 	if err != nil {
 		return fmt.Errorf("open object store: %w", err)
@@ -58,6 +58,7 @@ func startHub(p *process, hubConfig *config.Hub) error {
 		Store:         store,
 		RaftTransport: peers,
 		Forwarder:     peers,
+		TrustDisk:     trustDisk,
 		Logger:        p.logger,
 	})
 	if err != nil {

@@ -16,6 +16,7 @@ func (e *edge) serveFileMethods() {
 	handleMounted(e, admin.ResolveConflict, (*filer.Client).ResolveConflict)
 	handleMounted(e, admin.Restore, (*filer.Client).Restore)
 	handleMounted(e, admin.EndSession, (*filer.Client).EndSession)
+	handleMounted(e, admin.Drain, (*filer.Client).Drain)
 	handleMounted(e, admin.WaitCommitted, (*filer.Client).WaitCommitted)
 	handleMounted(e, admin.WaitCurrent, (*filer.Client).WaitCurrent)
 }

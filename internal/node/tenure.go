@@ -11,6 +11,7 @@ import (
 
 	"leasefs/internal/edge/pair"
 	"leasefs/internal/edge/vfs"
+	"leasefs/internal/filesystem"
 	"leasefs/internal/fuse"
 )
 
@@ -55,9 +56,9 @@ func (l *tenureLoop) serveTenure(tenure *pair.Tenure) error {
 		tenure.WaitForEnd()
 		cancel()
 	})
-	fileSystem := l.openFileSystem(ctx, tenure)
+	fileSystem, err := l.openFileSystem(ctx, tenure)
 	if fileSystem == nil {
-		return nil
+		return err
 	}
 	defer fileSystem.Close()
 
@@ -72,19 +73,19 @@ func (l *tenureLoop) serveTenure(tenure *pair.Tenure) error {
 	return nil
 }
 
-// openFileSystem returns nil if ctx ends first.
-func (l *tenureLoop) openFileSystem(ctx context.Context, tenure *pair.Tenure) *vfs.FileSystem {
+// openFileSystem waits for the first contact with the hub. It returns neither result if ctx ends first.
+func (l *tenureLoop) openFileSystem(ctx context.Context, tenure *pair.Tenure) (*vfs.FileSystem, error) {
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		fileSystem, err := vfs.New(l.newFileSystemConfig(tenure))
-		if err == nil {
-			return fileSystem
+		if !errors.Is(err, filesystem.ErrUnavailable) {
+			return fileSystem, err
 		}
 		if attempt == 0 {
 			l.logger.Warn("cannot open the file system yet", "error", err)
 		}
 		l.sleep(openRetryInterval)
 	}
-	return nil
+	return nil, nil
 }
 
 // serveMount returns when ctx ends or somebody else unmounts.

@@ -31,10 +31,17 @@ const (
 	waitSlice = 5 * time.Second
 )
 
+// FileSystem is what the methods need of an office.
+type FileSystem interface {
+	filesystem.FileSystem
+	// ReturnLeases gives up the leases that are not in use, and waits until the hub knows.
+	ReturnLeases(timeout time.Duration) error
+}
+
 // Client performs one request of one caller. It is not safe for concurrent use.
 type Client struct {
 	ctx        context.Context
-	fileSystem filesystem.FileSystem
+	fileSystem FileSystem
 	hub        control.Caller
 	caller     admin.Caller
 	fsCaller   filesystem.Caller
@@ -43,7 +50,7 @@ type Client struct {
 }
 
 // NewClient returns a Client whose long operations stop when ctx ends.
-func NewClient(ctx context.Context, fileSystem filesystem.FileSystem, hub control.Caller, caller admin.Caller) *Client {
+func NewClient(ctx context.Context, fileSystem FileSystem, hub control.Caller, caller admin.Caller) *Client {
 	return &Client{
 		ctx: ctx, fileSystem: fileSystem, hub: hub, caller: caller, visibility: map[string]bool{},
 		fsCaller: filesystem.Caller{UID: caller.UID, GID: caller.GID, IsInterrupted: func() bool { return ctx.Err() != nil }},
@@ -70,11 +77,29 @@ func (c *Client) WaitCurrent(request admin.WaitRequest) (admin.Empty, error) {
 	return admin.Empty{}, c.waitInSlices(request.Timeout, c.fileSystem.WaitCurrent)
 }
 
+// Drain implements admin.Drain.
+func (c *Client) Drain(request admin.WaitRequest) (admin.DrainResponse, error) {
+	if err := c.caller.RequireAdministrator(); err != nil {
+		return admin.DrainResponse{}, err
+	}
+	deadline := time.Now().Add(request.Timeout)
+	if err := c.waitInSlices(request.Timeout, c.fileSystem.WaitCommitted); err != nil {
+		return admin.DrainResponse{}, err
+	}
+	if err := c.waitInSlices(max(time.Until(deadline), waitSlice), c.fileSystem.ReturnLeases); err != nil {
+		return admin.DrainResponse{}, err
+	}
+	return admin.DrainResponse{LeaseCount: c.fileSystem.GetStatus().LeaseCount, OpenFiles: c.listSessions()}, nil
+}
+
 func (c *Client) waitInSlices(timeout time.Duration, wait func(time.Duration) error) error {
-	for {
+	for totalTimeout := timeout; ; {
 		slice, startTime := min(timeout, waitSlice), time.Now()
 		err := wait(slice)
 		timeout -= slice
+		if err != nil && timeout <= 0 && totalTimeout > slice {
+			return fmt.Errorf("timeout of %s passed; in its last part: %w", totalTimeout.Round(time.Second), err)
+		}
 		if err == nil || timeout <= 0 || c.ctx.Err() != nil || time.Since(startTime) < slice/2 {
 			return err
 		}

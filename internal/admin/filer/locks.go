@@ -69,7 +69,7 @@ func (c *Client) collectLocks(target *location, request *api.ListLocksRequest) a
 }
 
 func (c *Client) listSessions() []admin.Lock {
-	var sessions []admin.Lock
+	sessions := []admin.Lock{}
 	for _, file := range c.fileSystem.GetStatus().OpenFiles {
 		sessions = append(sessions, admin.Lock{
 			Path: cleanPath(file.Path), Holder: convertUser(file.User), Fence: file.Fence,
