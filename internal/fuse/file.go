@@ -16,10 +16,13 @@ type openFile struct {
 	sambaUID uint32
 }
 
-// convertOpenFlags leaves out O_APPEND, which fcntl can change and which Write therefore handles.
 func convertOpenFlags(flags uint32) filesystem.OpenFlags {
-	isTruncating := flags&unix.O_TRUNC != 0
-	return filesystem.OpenFlags{Write: flags&unix.O_ACCMODE != unix.O_RDONLY || isTruncating, Truncate: isTruncating}
+	access, isTruncating := flags&unix.O_ACCMODE, flags&unix.O_TRUNC != 0
+	return filesystem.OpenFlags{
+		Write: access != unix.O_RDONLY || isTruncating, Truncate: isTruncating,
+		// A handle that can read can also be mapped, and then writes at any offset.
+		Append: access == unix.O_WRONLY && flags&unix.O_APPEND != 0,
+	}
 }
 
 func (a *adapter) addFile(origin request, handle filesystem.HandleID) uint64 {
