@@ -17,11 +17,9 @@ type openFile struct {
 }
 
 func convertOpenFlags(flags uint32) filesystem.OpenFlags {
-	access, isTruncating := flags&unix.O_ACCMODE, flags&unix.O_TRUNC != 0
+	isTruncating := flags&unix.O_TRUNC != 0
 	return filesystem.OpenFlags{
-		Write: access != unix.O_RDONLY || isTruncating, Truncate: isTruncating,
-		// A handle that can read can also be mapped, and then writes at any offset.
-		Append: access == unix.O_WRONLY && flags&unix.O_APPEND != 0,
+		Write: flags&unix.O_ACCMODE != unix.O_RDONLY || isTruncating, Truncate: isTruncating, Append: flags&unix.O_APPEND != 0,
 	}
 }
 

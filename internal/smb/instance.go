@@ -111,7 +111,7 @@ func (i *instance) startDaemon(program string) error {
 	}
 	i.daemons.Go(func() {
 		_ = command.Wait() // ProcessState has the result
-		log, _ := os.ReadFile(filepath.Join(i.config.StateDirectory, "log", "samba.log"))
+		log, _ := os.ReadFile(filepath.Join(i.config.StateDirectory, "log", "log."+program))
 		i.exits <- fmt.Errorf("%s ended with %s, and its log with %q", program, command.ProcessState, log[max(0, len(log)-logTailBytes):])
 	})
 	return nil

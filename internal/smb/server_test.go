@@ -51,7 +51,7 @@ func makeTestConfig(t *testing.T) Config {
 	if os.Geteuid() != 0 {
 		t.Skip("Samba needs root")
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", "127.0.0.2:0")
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
 	// The share's parent admits only root, and the state's path is too long for a socket address.
@@ -71,7 +71,7 @@ func startServer(t *testing.T, config Config) *Server {
 }
 
 func makeClient(ctx context.Context, config Config, arguments ...string) *exec.Cmd {
-	common := []string{"-oL", "smbclient", "//127.0.0.1/projects", "--configfile", os.DevNull, "--port", strconv.Itoa(int(config.Address.Port()))}
+	common := []string{"-oL", "smbclient", "//127.0.0.2/projects", "--configfile", os.DevNull, "--port", strconv.Itoa(int(config.Address.Port()))}
 	return exec.CommandContext(ctx, "stdbuf", append(common, arguments...)...)
 }
 

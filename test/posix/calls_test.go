@@ -60,6 +60,7 @@ func testMmap(t *testing.T, w workspace) {
 	require.NoError(t, err)
 	copy(mapping, expected[:1<<20])
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	w.WaitCommitted()
 	require.NoError(t, file.Close())
 	copy(mapping[1<<20:], expected[1<<20:]) // after the close
 	require.NoError(t, unix.Munmap(mapping))
