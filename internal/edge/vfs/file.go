@@ -19,10 +19,8 @@ type handle struct {
 	uid  uint32
 	user *api.User // nil for a reader
 	// sessions are the edit sessions that the handle keeps in use: one, and one more for each rename.
-	sessions []*session
-	isAppend bool
-	// appendsAtEnd overrides the offsets of a kernel whose cached size predates the version in the node.
-	appendsAtEnd  bool
+	sessions      []*session
+	isAppend      bool
 	hasWritten    bool
 	isAbandoned   bool
 	seenContentID string
@@ -101,9 +99,7 @@ func (fs *FileSystem) Open(caller filesystem.Caller, id filesystem.NodeID, flags
 		if opened.inode.GetKind() != api.Kind_KIND_FILE {
 			return filesystem.ErrIsDirectory
 		}
-		writer := fs.openForWriting(op, opened, name, flags)
-		writer.appendsAtEnd = flags.Append && isReplaced
-		result = filesystem.OpenResult{Handle: writer.id, IsReplaced: isReplaced}
+		result = filesystem.OpenResult{Handle: fs.openForWriting(op, opened, name, flags).id, IsReplaced: isReplaced}
 		return nil
 	})
 	return result, err
@@ -256,9 +252,6 @@ func (fs *FileSystem) Write(id filesystem.HandleID, data []byte, offset int64) (
 			return filesystem.ErrBadHandle
 		}
 		file := writer.node.file
-		if writer.appendsAtEnd {
-			offset = int64(file.Size())
-		}
 		if offset < 0 || offset > namespace.MaxFileBytes-int64(len(data)) {
 			return filesystem.ErrTooLarge
 		}
