@@ -22,10 +22,14 @@ func (h *history) findLaterGrant(key namespace.Key, fence uint64, before time.Du
 
 // checkLockIsExclusive follows a successful operation on an open file. If its session still claims the
 // lock, no other office had been given the name when the operation began.
-func (c *client) checkLockIsExclusive(operation, name string, startTime time.Duration) {
+func (c *client) checkLockIsExclusive(operation string, file *openFile, startTime time.Duration) {
+	name := file.path
 	key, isKnown := c.history.keysByPath[name]
+	if label, err := c.mount.fs.GetLabel(file.node); !isKnown || err != nil || label.MayBeStale {
+		return
+	}
 	for _, session := range c.mount.fs.GetStatus().OpenFiles {
-		if !isKnown || session.Path != name || session.IsBranch || session.Fence == 0 {
+		if session.Path != name || session.IsBranch || session.Fence == 0 {
 			continue
 		}
 		if later, isFound := c.history.findLaterGrant(key, session.Fence, startTime); isFound && later.office != c.office {

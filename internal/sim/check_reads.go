@@ -51,7 +51,9 @@ func (c *client) observeOpenFailure(observation *openObservation, err error) {
 func (e *editor) observeSaveFailure(err error) {
 	e.current.hasFailed = true
 	e.counts["failed saves"]++
-	isExcused := errors.Is(err, replica.ErrNoQuorum) || e.mount.hasEnded() || e.document.application.holdsNoHandle ||
+	_, isBusy := errors.AsType[*filesystem.BusyError](err)
+	// Another office may win the file between a finished save and the reopen.
+	isExcused := isBusy && e.current.acknowledgeTime != 0 || errors.Is(err, replica.ErrNoQuorum) || e.mount.hasEnded() || e.document.application.holdsNoHandle ||
 		e.office.clockStepTime > e.openTime || e.mount.edge.pauseTime > e.openTime || e.current.parent.isBlind
 	if !isExcused {
 		e.fail("save-refused", "%s cannot finish %s: %v", e.client, e.current, err)
@@ -72,7 +74,7 @@ func (s *simulation) checkOpens(final *finalState) {
 
 func (s *simulation) checkWriteOpenIsCurrent(observation *openObservation, versions []*api.Entry) {
 	content, committed := observation.content, s.findSave(observation.committed)
-	if observation.label.IsBranch { // her own edit session continues
+	if observation.label.MayBeStale && observation.mayContinueSession {
 		return
 	}
 	isUncommitted := content != nil && content.office == observation.office && observation.label.IsUncommitted

@@ -28,7 +28,7 @@ func (s *simulation) checkSavesSurvive(final *finalState) {
 	for _, conflict := range final.conflicts {
 		copies = append(copies, s.findSave(final.getHead(conflict.GetCopy())))
 	}
-	for _, saved := range s.history.saves {
+	for _, saved := range slices.Backward(s.history.saves) {
 		switch {
 		case saved.acknowledgeTime == 0:
 		case saved.isBranch && !containsSave(copies, saved) && !containsSave(s.history.deleted, saved):
@@ -48,7 +48,7 @@ func (s *simulation) checkConflictsHaveCause(final *finalState) {
 		s.counts["conflict "+conflict.GetCause().String()]++
 		content := s.findSave(final.getHead(conflict.GetCopy()))
 		if content != nil && !s.hasCause(final, conflict, content) {
-			s.fail("causeless-conflict", "%s became the conflict copy {%v}", content, conflict)
+			s.fail("causeless-conflict", "%s became the conflict copy %s with cause %s", content, conflict.GetCopyPath(), conflict.GetCause())
 		}
 	}
 }
@@ -64,14 +64,15 @@ func (s *simulation) hasCause(final *finalState, conflict *api.Conflict, content
 	return isAfterFailure || o.getLeaseRiskTime() > 0 || o.getOutageTime() > 0 && (s.isProvisional(content) || content.office != o)
 }
 
-// wasReplacedUnseen reports whether a later version of the name lacks content.
+// wasReplacedUnseen reports whether a later version of the name lacks content. After an outage, the
+// read of an editor that holds no handle cannot be told from that of a preview pane, and does not count.
 func (s *simulation) wasReplacedUnseen(content *save, versions []*api.Entry) bool {
 	for _, version := range versions { // newest first
 		later := s.findSave(version)
 		if later == content {
 			break
 		}
-		if !later.contains(content) {
+		if !later.contains(content) || later.isBlind && later.office.getOutageTime() > 0 {
 			return true
 		}
 	}

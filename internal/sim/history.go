@@ -17,6 +17,7 @@ const saveBytes = 14
 type history struct {
 	documents []*document
 	saves     []*save // by ID
+	hasOpened map[userPath]bool
 	deleted   []*save // contents that a user read and then deleted
 	opens     []*openObservation
 	removals  map[removal]time.Duration // the first attempt to delete, move or replace a name
@@ -34,7 +35,7 @@ func newHistory() history {
 	return history{
 		keysByPath: map[string]namespace.Key{}, heads: map[namespace.Key]*api.Entry{}, grants: map[namespace.Key][]grant{},
 		releases: map[fencedKey]bool{}, renewals: map[renewalKey]time.Duration{}, operations: map[string]time.Duration{},
-		revivals: map[renewalKey]time.Duration{}, removals: map[removal]time.Duration{},
+		revivals: map[renewalKey]time.Duration{}, removals: map[removal]time.Duration{}, hasOpened: map[userPath]bool{},
 	}
 }
 
@@ -125,11 +126,16 @@ func (e *editor) acknowledgeIf(err error) error {
 		if e.current.acknowledgeTime-e.current.startTime < maxSaveDuration {
 			e.document.unfinishedSaves = slices.DeleteFunc(e.document.unfinishedSaves, func(other *save) bool { return other == e.current })
 		}
-		if e.office.frozenEdge == nil { // a frozen clock delays the loss of a session, and the commit's fence decides
-			e.checkLockIsExclusive("save", e.document.path, e.current.startTime)
+		if e.office.frozenEdge == nil && e.document.application.savesInPlace { // a frozen clock delays the loss of a session, and the commit's fence decides
+			e.checkLockIsExclusive("save", e.file, e.current.startTime)
 		}
 	}
 	return err
+}
+
+type userPath struct {
+uid uint32
+path string
 }
 
 type removal struct {
@@ -153,6 +159,8 @@ type openObservation struct {
 	key       namespace.Key
 	committed *api.Entry // the newest head that the hub had reported when the open began
 	label     filesystem.Label
+	// mayContinueSession: the user has had the path open before, so this may be the reopen of an edit session.
+	mayContinueSession bool
 	content   *save // nil if the document was missing
 }
 
@@ -172,7 +180,9 @@ func (c *client) observeOpen(observation *openObservation, file *openFile) (err 
 	}
 	if observation.isWriter {
 		c.counts["write-opens"]++
-		c.checkLockIsExclusive("write-open", file.path, observation.startTime)
+		c.checkLockIsExclusive("write-open", file, observation.startTime)
+		opener := userPath{c.caller.UID, file.path}
+		observation.mayContinueSession, c.history.hasOpened[opener] = c.history.hasOpened[opener], true
 	}
 	data, err := c.read(file)
 	if err != nil {
