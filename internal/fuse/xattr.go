@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"leasefs/internal/filesystem"
+	"leasefs/internal/smb/ntacl"
 )
 
 // Computed extended attributes. They are read-only and unlisted, so no copy carries them along.
@@ -103,6 +104,9 @@ func (a *adapter) readXattr(origin request, name string) ([]byte, error) {
 		if xattr.GetName() == name {
 			return xattr.GetValue(), nil
 		}
+	}
+	if inode := attributes.Inode; name == ntacl.XattrName && origin.isSamba {
+		return ntacl.ConvertMode(inode.GetMode(), inode.GetUid(), inode.GetGid()), nil
 	}
 	return nil, filesystem.ErrNoXattr
 }

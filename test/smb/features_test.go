@@ -114,6 +114,7 @@ func testWindowsMetadata(t *testing.T, o offices) {
 
 	_, err := o.bob.ReadFile(private)
 	require.ErrorIs(t, err, os.ErrPermission)
+	require.ErrorIs(t, o.bob.Remove(private), os.ErrPermission)
 	require.Equal(t, "secret", getAccount(o.Cluster, 1, "alice").connect(t).readText(private))
 	require.Equal(t, "ZoneId=3", o.bob.readText(marked+":Zone.Identifier"))
 	information := getAccount(o.Cluster, 1, "bob").runSmbclient(t, "allinfo "+marked)
@@ -216,6 +217,28 @@ func (a account) listSnapshots(t *testing.T, path string) []string {
 	return slices.Compact(regexp.MustCompile(`(?m)^@GMT-[0-9.-]+$`).FindAllString(a.runSmbclient(t, `allinfo "`+path+`"`), -1))
 }
 
+// readVersion returns the bytes of path in a snapshot, or the status with which that fails.
+// Unlike go-smb2, smbclient sends the snapshot's time as Windows does.
+func (a account) readVersion(t *testing.T, snapshot, path string) string {
+	localPath := t.TempDir() + "/version"
+	if status := regexp.MustCompile(`NT_STATUS_\w+`).FindString(a.runSmbclient(t, `get "`+snapshot+"/"+path+`" `+localPath)); status != "" {
+		return status
+	}
+	data, err := os.ReadFile(localPath)
+	require.NoError(t, err)
+	return string(data)
+}
+
+// readVersions returns the distinct earlier contents of path, newest first.
+func (a account) readVersions(t *testing.T, path string) (contents []string) {
+	for _, snapshot := range a.listSnapshots(t, path) {
+		if content := a.readVersion(t, snapshot, path); content != "NT_STATUS_OBJECT_NAME_NOT_FOUND" {
+			contents = append(contents, content)
+		}
+	}
+	return slices.Compact(contents)
+}
+
 // commitInOwnSecond makes the saves so far a snapshot of their own.
 func (o offices) commitInOwnSecond() {
 	o.WaitCommitted()
@@ -233,26 +256,21 @@ func testPreviousVersions(t *testing.T, o offices) {
 	require.NoError(t, o.alice.RemoveAll(o.directory+"old"))
 	o.WaitCommitted()
 
-	var texts []string
-	snapshots := bob.listSnapshots(t, path)
-	for _, snapshot := range snapshots {
-		if data, err := o.bob.ReadFile(snapshot + "/" + strings.ToUpper(path)); err == nil {
-			texts = append(texts, string(data))
-		}
-	}
-	require.Equal(t, []string{"third", "second", "first"}, slices.Compact(texts))
+	require.Equal(t, []string{"third", "second", "first"}, bob.readVersions(t, strings.ToUpper(path)))
+	snapshot := bob.listSnapshots(t, path)[0]
 	require.Equal(t, []string{"Plan.dwg"}, o.bob.listNames(o.directory))
-	require.Equal(t, []string{"Plan.dwg", "old"}, o.bob.listNames(snapshots[0]+"/"+o.directory))
-	require.Equal(t, []string{"deleted.txt"}, o.bob.listNames(snapshots[0]+"/"+o.directory+"old"))
-	require.Error(t, o.bob.WriteFile(snapshots[0]+"/"+path, []byte("changed"), 0o666))
+	require.Regexp(t, `(?s)old +D.*Plan.dwg +A +5 `, bob.runSmbclient(t, "ls "+snapshot+"/"+o.directory+"*"))
+	require.Contains(t, bob.runSmbclient(t, "ls "+snapshot+"/"+o.directory+"old/*"), "deleted.txt")
+	require.Contains(t, bob.runSmbclient(t, "put /etc/hostname "+snapshot+"/"+path), "NT_STATUS_")
 
-	// Explorer restores by copying, with both files open.
-	source, destination := o.bob.openFile(snapshots[0]+"/"+deleted, os.O_RDONLY), o.bob.openFile(path, os.O_WRONLY|os.O_TRUNC)
-	_, err := io.Copy(destination, source)
-	require.NoError(t, err)
-	require.NoError(t, destination.Close())
+	// Explorer restores by copying, also while somebody has the present file open.
+	o.bob.openFile(path, os.O_RDONLY)
+	output := bob.runSmbclient(t, "scopy "+snapshot+"/"+deleted+" "+o.directory+"restored.txt; scopy "+bob.listSnapshots(t, path)[1]+"/"+path+" "+o.directory+"restored.dwg")
+	require.NotContains(t, output, "NT_STATUS_")
 	o.WaitCommitted()
-	require.Equal(t, "deleted", o.alice.readText(path))
+	require.Equal(t, "deleted", o.alice.readText(o.directory+"restored.txt"))
+	require.Contains(t, []string{"second", "third"}, o.alice.readText(o.directory+"restored.dwg"))
+	require.Equal(t, "third", o.alice.readText(path))
 }
 
 func testOldVersionPermissions(t *testing.T, o offices) {
@@ -263,22 +281,21 @@ func testOldVersionPermissions(t *testing.T, o offices) {
 	o.alice.admitOnly(opened, aliceSID)
 	o.alice.admitOnly(shared, "WD")
 	o.commitInOwnSecond()
-	snapshot := getAccount(o.Cluster, 0, "alice").listSnapshots(t, closed)[0] + "/"
+	snapshot := getAccount(o.Cluster, 0, "alice").listSnapshots(t, closed)[0]
 	o.alice.admitOnly(closed, aliceSID)
 	o.alice.writeText(opened, "new")
 	o.alice.admitOnly(opened, aliceSID, bobSID)
 	o.alice.admitOnly(shared, aliceSID, bobSID)
 	o.WaitCommitted()
 
-	alice := getAccount(o.Cluster, 1, "alice").connect(t)
+	alice, bob := getAccount(o.Cluster, 1, "alice"), getAccount(o.Cluster, 1, "bob")
 	for _, path := range []string{closed, opened} {
-		require.Equal(t, "old", alice.readText(snapshot+path))
-		for _, name := range []string{snapshot + path, o.directory + overlay.SnapshotsName + "/" + snapshot + strings.TrimPrefix(path, o.directory)} {
-			_, err := o.bob.ReadFile(name)
-			require.True(t, os.IsPermission(err) || name != snapshot+path && os.IsNotExist(err), "%s: %v", name, err)
-		}
+		require.Equal(t, "old", alice.readVersion(t, snapshot, path))
+		require.Equal(t, "NT_STATUS_ACCESS_DENIED", bob.readVersion(t, snapshot, path))
+		_, err := o.bob.ReadFile(overlay.SnapshotsName + "/" + snapshot + "/" + path)
+		require.ErrorIs(t, err, os.ErrPermission)
 	}
-	require.Equal(t, "old", o.bob.readText(snapshot+shared))
+	require.Equal(t, "old", bob.readVersion(t, snapshot, shared))
 }
 
 // testRevit replays file-based worksharing: every user keeps the log open for writing, and a

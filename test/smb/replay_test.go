@@ -160,12 +160,10 @@ func TestApplicationsWithLinkUp(t *testing.T) {
 	r.requireOutcome("bob")
 	for _, e := range r.bob {
 		var labels []string
-		for _, snapshot := range getAccount(cluster, 1, "bob").listSnapshots(t, e.getPath(e.document)) {
-			if data, err := e.ReadFile(snapshot + "/" + e.getPath(e.document)); err == nil {
-				labels = append(labels, identifyContent(string(data), documentBytes))
-			}
+		for _, content := range getAccount(cluster, 1, "bob").readVersions(t, e.getPath(e.document)) {
+			labels = append(labels, identifyContent(content, documentBytes))
 		}
-		assert.Equal(t, []string{"bob", "alice", "original"}, slices.Compact(labels), "the history of %s follows its name", e.document)
+		assert.Equal(t, []string{"bob", "alice", "original"}, labels, "the history of %s follows its name", e.document)
 	}
 }
 
