@@ -44,6 +44,7 @@ type session struct {
 	isTemporary, isCompanion bool
 	companions               []string // of this document
 	handleCount              int
+	waiterCount              int // operations of its user that wait for the hub or the standby
 	// isRecovered keeps the lock of a user whose handle was lost in a failover, until she is back.
 	isRecovered  bool
 	openTime     int64
@@ -159,19 +160,21 @@ func (fs *FileSystem) recoverSessions() {
 
 // isInUse reports whether a session refuses other offices.
 func (fs *FileSystem) isInUse(candidate *session) bool {
-	if candidate.handleCount > 0 || candidate.isRecovered {
+	if candidate.handleCount > 0 || candidate.waiterCount > 0 || candidate.isRecovered {
 		return true
 	}
 	if candidate.isTemporary || candidate.isCompanion {
 		return false
 	}
-	return fs.hasOpenTemporary(candidate.key.DirectoryID, candidate.user.GetUid()) ||
+	return fs.hasActiveTemporary(candidate.key.DirectoryID, candidate.user.GetUid()) ||
 		fs.now()-candidate.activityTime < midSaveTimeout && fs.isMidSave(candidate)
 }
 
-func (fs *FileSystem) hasOpenTemporary(directoryID string, uid uint32) bool {
+// hasActiveTemporary reports whether a user has a temporary file open in a directory, or has just closed one.
+func (fs *FileSystem) hasActiveTemporary(directoryID string, uid uint32) bool {
 	return fs.hasSession(directoryID, func(other *session) bool {
-		return other.isTemporary && other.handleCount > 0 && other.user.GetUid() == uid
+		last := fs.log.GetLast(other.key)
+		return other.isTemporary && other.user.GetUid() == uid && (other.handleCount > 0 || last != nil && !last.IsDeletion())
 	})
 }
 
