@@ -21,16 +21,394 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// PairRequest goes from one machine of a pair to the other.
+// PairRank orders the states of a pair's machines, field by field. The machine with the higher rank has
+// every acknowledged save that the other has, or a successor of it.
+type PairRank struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`           // counts the changes of second party made by the holder of the epoch
+	Resumption    uint64                 `protobuf:"varint,3,opt,name=resumption,proto3" json:"resumption,omitempty"` // counts the pairings made without an epoch since then
+	Position      uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`     // of the last batch by the tenure that made the change
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PairRank) Reset() {
+	*x = PairRank{}
+	mi := &file_pair_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PairRank) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PairRank) ProtoMessage() {}
+
+func (x *PairRank) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PairRank.ProtoReflect.Descriptor instead.
+func (*PairRank) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *PairRank) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PairRank) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *PairRank) GetResumption() uint64 {
+	if x != nil {
+		return x.Resumption
+	}
+	return 0
+}
+
+func (x *PairRank) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+// PairStamp identifies a batch. A writer is one tenure.
+type PairStamp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writer        uint64                 `protobuf:"fixed64,1,opt,name=writer,proto3" json:"writer,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PairStamp) Reset() {
+	*x = PairStamp{}
+	mi := &file_pair_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PairStamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PairStamp) ProtoMessage() {}
+
+func (x *PairStamp) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PairStamp.ProtoReflect.Descriptor instead.
+func (*PairStamp) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PairStamp) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
+}
+
+func (x *PairStamp) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+// PairHistory says which batches a set of records descends from.
+type PairHistory struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Stamps         []*PairStamp           `protobuf:"bytes,1,rep,name=stamps,proto3" json:"stamps,omitempty"` // the last batch of each recent writer, oldest first
+	LeaseSessionId string                 `protobuf:"bytes,2,opt,name=lease_session_id,json=leaseSessionId,proto3" json:"lease_session_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PairHistory) Reset() {
+	*x = PairHistory{}
+	mi := &file_pair_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PairHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PairHistory) ProtoMessage() {}
+
+func (x *PairHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PairHistory.ProtoReflect.Descriptor instead.
+func (*PairHistory) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PairHistory) GetStamps() []*PairStamp {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
+}
+
+func (x *PairHistory) GetLeaseSessionId() string {
+	if x != nil {
+		return x.LeaseSessionId
+	}
+	return ""
+}
+
+type PairRecord struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Key            []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value          []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Draft          *Draft                 `protobuf:"bytes,3,opt,name=draft,proto3" json:"draft,omitempty"`
+	Stamp          *PairStamp             `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Delete         bool                   `protobuf:"varint,5,opt,name=delete,proto3" json:"delete,omitempty"`
+	End            []byte                 `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`                                                // with delete: the range [key, end)
+	IsDraftMissing bool                   `protobuf:"varint,7,opt,name=is_draft_missing,json=isDraftMissing,proto3" json:"is_draft_missing,omitempty"` // the receiver does not have the bytes of the draft
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PairRecord) Reset() {
+	*x = PairRecord{}
+	mi := &file_pair_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PairRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PairRecord) ProtoMessage() {}
+
+func (x *PairRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PairRecord.ProtoReflect.Descriptor instead.
+func (*PairRecord) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PairRecord) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *PairRecord) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *PairRecord) GetDraft() *Draft {
+	if x != nil {
+		return x.Draft
+	}
+	return nil
+}
+
+func (x *PairRecord) GetStamp() *PairStamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *PairRecord) GetDelete() bool {
+	if x != nil {
+		return x.Delete
+	}
+	return false
+}
+
+func (x *PairRecord) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *PairRecord) GetIsDraftMissing() bool {
+	if x != nil {
+		return x.IsDraftMissing
+	}
+	return false
+}
+
+// PairState is stored on each machine, atomically with its records.
+type PairState struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion  uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	DiskId         uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	UsesSecondCopy bool                   `protobuf:"varint,3,opt,name=uses_second_copy,json=usesSecondCopy,proto3" json:"uses_second_copy,omitempty"` // selects one of the two key ranges that hold records
+	Rank           *PairRank              `protobuf:"bytes,4,opt,name=rank,proto3" json:"rank,omitempty"`
+	Primary        string                 `protobuf:"bytes,5,opt,name=primary,proto3" json:"primary,omitempty"` // the machine whose tenure made the rank
+	History        *PairHistory           `protobuf:"bytes,6,opt,name=history,proto3" json:"history,omitempty"`
+	PartnerRank    *PairRank              `protobuf:"bytes,7,opt,name=partner_rank,json=partnerRank,proto3" json:"partner_rank,omitempty"` // the partner has fsynced at least this
+	PartnerDiskId  uint64                 `protobuf:"fixed64,8,opt,name=partner_disk_id,json=partnerDiskId,proto3" json:"partner_disk_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PairState) Reset() {
+	*x = PairState{}
+	mi := &file_pair_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PairState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PairState) ProtoMessage() {}
+
+func (x *PairState) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PairState.ProtoReflect.Descriptor instead.
+func (*PairState) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PairState) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *PairState) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *PairState) GetUsesSecondCopy() bool {
+	if x != nil {
+		return x.UsesSecondCopy
+	}
+	return false
+}
+
+func (x *PairState) GetRank() *PairRank {
+	if x != nil {
+		return x.Rank
+	}
+	return nil
+}
+
+func (x *PairState) GetPrimary() string {
+	if x != nil {
+		return x.Primary
+	}
+	return ""
+}
+
+func (x *PairState) GetHistory() *PairHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *PairState) GetPartnerRank() *PairRank {
+	if x != nil {
+		return x.PartnerRank
+	}
+	return nil
+}
+
+func (x *PairState) GetPartnerDiskId() uint64 {
+	if x != nil {
+		return x.PartnerDiskId
+	}
+	return 0
+}
+
+// PairRequest goes from one machine of a pair to the other. Every request may be lost, delayed or
+// duplicated. One without a body only asks for the PairMember in the response.
 type PairRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	StreamId      uint64                 `protobuf:"fixed64,2,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*PairRequest_Join
+	//	*PairRequest_Copy
+	//	*PairRequest_Append
+	Body          isPairRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PairRequest) Reset() {
 	*x = PairRequest{}
-	mi := &file_pair_proto_msgTypes[0]
+	mi := &file_pair_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +420,7 @@ func (x *PairRequest) String() string {
 func (*PairRequest) ProtoMessage() {}
 
 func (x *PairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[0]
+	mi := &file_pair_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,18 +433,92 @@ func (x *PairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairRequest.ProtoReflect.Descriptor instead.
 func (*PairRequest) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{0}
+	return file_pair_proto_rawDescGZIP(), []int{5}
 }
+
+func (x *PairRequest) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *PairRequest) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *PairRequest) GetBody() isPairRequest_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *PairRequest) GetJoin() *PairJoin {
+	if x != nil {
+		if x, ok := x.Body.(*PairRequest_Join); ok {
+			return x.Join
+		}
+	}
+	return nil
+}
+
+func (x *PairRequest) GetCopy() *PairCopy {
+	if x != nil {
+		if x, ok := x.Body.(*PairRequest_Copy); ok {
+			return x.Copy
+		}
+	}
+	return nil
+}
+
+func (x *PairRequest) GetAppend() *PairAppend {
+	if x != nil {
+		if x, ok := x.Body.(*PairRequest_Append); ok {
+			return x.Append
+		}
+	}
+	return nil
+}
+
+type isPairRequest_Body interface {
+	isPairRequest_Body()
+}
+
+type PairRequest_Join struct {
+	Join *PairJoin `protobuf:"bytes,10,opt,name=join,proto3,oneof"`
+}
+
+type PairRequest_Copy struct {
+	Copy *PairCopy `protobuf:"bytes,11,opt,name=copy,proto3,oneof"`
+}
+
+type PairRequest_Append struct {
+	Append *PairAppend `protobuf:"bytes,12,opt,name=append,proto3,oneof"`
+}
+
+func (*PairRequest_Join) isPairRequest_Body() {}
+
+func (*PairRequest_Copy) isPairRequest_Body() {}
+
+func (*PairRequest_Append) isPairRequest_Body() {}
 
 type PairResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	Member        *PairMember            `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"` // the responder, after the request took effect
+	BootId        string                 `protobuf:"bytes,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Clock         int64                  `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"` // the responder's monotonic clock
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PairResponse) Reset() {
 	*x = PairResponse{}
-	mi := &file_pair_proto_msgTypes[1]
+	mi := &file_pair_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -78,7 +530,7 @@ func (x *PairResponse) String() string {
 func (*PairResponse) ProtoMessage() {}
 
 func (x *PairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[1]
+	mi := &file_pair_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -91,19 +543,462 @@ func (x *PairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairResponse.ProtoReflect.Descriptor instead.
 func (*PairResponse) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{1}
+	return file_pair_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PairResponse) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *PairResponse) GetMember() *PairMember {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *PairResponse) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
+}
+
+func (x *PairResponse) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+// PairMember describes a machine to its partner.
+type PairMember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rank          *PairRank              `protobuf:"bytes,1,opt,name=rank,proto3" json:"rank,omitempty"`
+	Primary       string                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
+	DiskId        uint64                 `protobuf:"fixed64,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	ProcessId     uint64                 `protobuf:"fixed64,4,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"` // random for each start
+	Nonce         uint64                 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`                          // changes when the machine starts or stops following
+	StreamId      uint64                 `protobuf:"fixed64,6,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`    // the stream that it sends, or 0
+	Head          *PairStamp             `protobuf:"bytes,7,opt,name=head,proto3" json:"head,omitempty"`                              // its last batch; unset if it needs a copy of all records
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PairMember) Reset() {
+	*x = PairMember{}
+	mi := &file_pair_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PairMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PairMember) ProtoMessage() {}
+
+func (x *PairMember) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PairMember.ProtoReflect.Descriptor instead.
+func (*PairMember) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PairMember) GetRank() *PairRank {
+	if x != nil {
+		return x.Rank
+	}
+	return nil
+}
+
+func (x *PairMember) GetPrimary() string {
+	if x != nil {
+		return x.Primary
+	}
+	return ""
+}
+
+func (x *PairMember) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *PairMember) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *PairMember) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *PairMember) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *PairMember) GetHead() *PairStamp {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+// PairJoin makes the receiver the standby of a new stream, if the sender outranks it.
+type PairJoin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"` // the receiver's
+	Sender        *PairMember            `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PairJoin) Reset() {
+	*x = PairJoin{}
+	mi := &file_pair_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PairJoin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PairJoin) ProtoMessage() {}
+
+func (x *PairJoin) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PairJoin.ProtoReflect.Descriptor instead.
+func (*PairJoin) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PairJoin) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *PairJoin) GetSender() *PairMember {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+// PairCopy is one page of a snapshot. The last page replaces the standby's records atomically.
+type PairCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PageIndex     uint64                 `protobuf:"varint,1,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
+	Records       []*PairRecord          `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	History       *PairHistory           `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"` // set in the last page
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PairCopy) Reset() {
+	*x = PairCopy{}
+	mi := &file_pair_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PairCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PairCopy) ProtoMessage() {}
+
+func (x *PairCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PairCopy.ProtoReflect.Descriptor instead.
+func (*PairCopy) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PairCopy) GetPageIndex() uint64 {
+	if x != nil {
+		return x.PageIndex
+	}
+	return 0
+}
+
+func (x *PairCopy) GetRecords() []*PairRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *PairCopy) GetHistory() *PairHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// PairAppend carries the batches after previous_position, merged into one. Without history it is a heartbeat.
+type PairAppend struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	PreviousPosition uint64                 `protobuf:"varint,1,opt,name=previous_position,json=previousPosition,proto3" json:"previous_position,omitempty"`
+	Records          []*PairRecord          `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	History          *PairHistory           `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	Rank             *PairRank              `protobuf:"bytes,4,opt,name=rank,proto3" json:"rank,omitempty"`                               // set once acknowledgements wait for this standby
+	SyncedRank       *PairRank              `protobuf:"bytes,5,opt,name=synced_rank,json=syncedRank,proto3" json:"synced_rank,omitempty"` // what the primary has fsynced
+	WaitForSync      bool                   `protobuf:"varint,6,opt,name=wait_for_sync,json=waitForSync,proto3" json:"wait_for_sync,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *PairAppend) Reset() {
+	*x = PairAppend{}
+	mi := &file_pair_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PairAppend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PairAppend) ProtoMessage() {}
+
+func (x *PairAppend) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PairAppend.ProtoReflect.Descriptor instead.
+func (*PairAppend) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PairAppend) GetPreviousPosition() uint64 {
+	if x != nil {
+		return x.PreviousPosition
+	}
+	return 0
+}
+
+func (x *PairAppend) GetRecords() []*PairRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *PairAppend) GetHistory() *PairHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *PairAppend) GetRank() *PairRank {
+	if x != nil {
+		return x.Rank
+	}
+	return nil
+}
+
+func (x *PairAppend) GetSyncedRank() *PairRank {
+	if x != nil {
+		return x.SyncedRank
+	}
+	return nil
+}
+
+func (x *PairAppend) GetWaitForSync() bool {
+	if x != nil {
+		return x.WaitForSync
+	}
+	return false
+}
+
+// RegistryEntry is what the hub knows of one pair.
+type RegistryEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Holder        string                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"` // the machine that claimed the epoch
+	ClaimId       uint64                 `protobuf:"fixed64,4,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	Revision      uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`                       // rises with each accepted request, so it shows that the holder is alive
+	Sequence      uint64                 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`                       // of the last update in the epoch
+	Floor         *PairRank              `protobuf:"bytes,7,opt,name=floor,proto3" json:"floor,omitempty"`                              // a machine of at least this rank is in sync
+	IsDrained     bool                   `protobuf:"varint,8,opt,name=is_drained,json=isDrained,proto3" json:"is_drained,omitempty"`    // the stored records hold every acknowledged save
+	History       *PairHistory           `protobuf:"bytes,9,opt,name=history,proto3" json:"history,omitempty"`                          // of the stored records, if is_drained
+	DiskIds       []uint64               `protobuf:"fixed64,10,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"` // the disks that the holder knew, if is_drained
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegistryEntry) Reset() {
+	*x = RegistryEntry{}
+	mi := &file_pair_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistryEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistryEntry) ProtoMessage() {}
+
+func (x *RegistryEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistryEntry.ProtoReflect.Descriptor instead.
+func (*RegistryEntry) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RegistryEntry) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *RegistryEntry) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RegistryEntry) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *RegistryEntry) GetClaimId() uint64 {
+	if x != nil {
+		return x.ClaimId
+	}
+	return 0
+}
+
+func (x *RegistryEntry) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RegistryEntry) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RegistryEntry) GetFloor() *PairRank {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+func (x *RegistryEntry) GetIsDrained() bool {
+	if x != nil {
+		return x.IsDrained
+	}
+	return false
+}
+
+func (x *RegistryEntry) GetHistory() *PairHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *RegistryEntry) GetDiskIds() []uint64 {
+	if x != nil {
+		return x.DiskIds
+	}
+	return nil
 }
 
 // RegistryRequest goes from a machine to the hub's registry of pairs. Every request is idempotent.
 type RegistryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*RegistryRequest_Claim
+	//	*RegistryRequest_Update
+	//	*RegistryRequest_List
+	Body          isRegistryRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_pair_proto_msgTypes[2]
+	mi := &file_pair_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +1010,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[2]
+	mi := &file_pair_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,18 +1023,303 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{2}
+	return file_pair_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RegistryRequest) GetBody() isRegistryRequest_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *RegistryRequest) GetClaim() *RegistryClaim {
+	if x != nil {
+		if x, ok := x.Body.(*RegistryRequest_Claim); ok {
+			return x.Claim
+		}
+	}
+	return nil
+}
+
+func (x *RegistryRequest) GetUpdate() *RegistryUpdate {
+	if x != nil {
+		if x, ok := x.Body.(*RegistryRequest_Update); ok {
+			return x.Update
+		}
+	}
+	return nil
+}
+
+func (x *RegistryRequest) GetList() *RegistryList {
+	if x != nil {
+		if x, ok := x.Body.(*RegistryRequest_List); ok {
+			return x.List
+		}
+	}
+	return nil
+}
+
+type isRegistryRequest_Body interface {
+	isRegistryRequest_Body()
+}
+
+type RegistryRequest_Claim struct {
+	Claim *RegistryClaim `protobuf:"bytes,1,opt,name=claim,proto3,oneof"`
+}
+
+type RegistryRequest_Update struct {
+	Update *RegistryUpdate `protobuf:"bytes,2,opt,name=update,proto3,oneof"`
+}
+
+type RegistryRequest_List struct {
+	List *RegistryList `protobuf:"bytes,3,opt,name=list,proto3,oneof"`
+}
+
+func (*RegistryRequest_Claim) isRegistryRequest_Body() {}
+
+func (*RegistryRequest_Update) isRegistryRequest_Body() {}
+
+func (*RegistryRequest_List) isRegistryRequest_Body() {}
+
+// RegistryClaim asks for the next epoch, which fences all updates under earlier ones. It is accepted if
+// expected_revision is current, or if the machine is in sync and knows of the last claim.
+type RegistryClaim struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Machine          string                 `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	ClaimId          uint64                 `protobuf:"fixed64,2,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	Rank             *PairRank              `protobuf:"bytes,3,opt,name=rank,proto3" json:"rank,omitempty"`
+	ExpectedRevision uint64                 `protobuf:"varint,4,opt,name=expected_revision,json=expectedRevision,proto3" json:"expected_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RegistryClaim) Reset() {
+	*x = RegistryClaim{}
+	mi := &file_pair_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistryClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistryClaim) ProtoMessage() {}
+
+func (x *RegistryClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistryClaim.ProtoReflect.Descriptor instead.
+func (*RegistryClaim) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RegistryClaim) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *RegistryClaim) GetClaimId() uint64 {
+	if x != nil {
+		return x.ClaimId
+	}
+	return 0
+}
+
+func (x *RegistryClaim) GetRank() *PairRank {
+	if x != nil {
+		return x.Rank
+	}
+	return nil
+}
+
+func (x *RegistryClaim) GetExpectedRevision() uint64 {
+	if x != nil {
+		return x.ExpectedRevision
+	}
+	return 0
+}
+
+// RegistryUpdate is accepted if epoch is current. One with an old sequence changes nothing.
+type RegistryUpdate struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Floor    *PairRank              `protobuf:"bytes,3,opt,name=floor,proto3" json:"floor,omitempty"`
+	IsPaired bool                   `protobuf:"varint,4,opt,name=is_paired,json=isPaired,proto3" json:"is_paired,omitempty"` // both machines have the floor; the stored records are deleted
+	// Added to the set of records of the floor's epoch and round. Once that set is drained, older sets are deleted.
+	Records       []*PairRecord `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
+	IsDrained     bool          `protobuf:"varint,6,opt,name=is_drained,json=isDrained,proto3" json:"is_drained,omitempty"`
+	History       *PairHistory  `protobuf:"bytes,7,opt,name=history,proto3" json:"history,omitempty"`
+	DiskIds       []uint64      `protobuf:"fixed64,8,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegistryUpdate) Reset() {
+	*x = RegistryUpdate{}
+	mi := &file_pair_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistryUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistryUpdate) ProtoMessage() {}
+
+func (x *RegistryUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistryUpdate.ProtoReflect.Descriptor instead.
+func (*RegistryUpdate) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RegistryUpdate) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RegistryUpdate) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RegistryUpdate) GetFloor() *PairRank {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+func (x *RegistryUpdate) GetIsPaired() bool {
+	if x != nil {
+		return x.IsPaired
+	}
+	return false
+}
+
+func (x *RegistryUpdate) GetRecords() []*PairRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *RegistryUpdate) GetIsDrained() bool {
+	if x != nil {
+		return x.IsDrained
+	}
+	return false
+}
+
+func (x *RegistryUpdate) GetHistory() *PairHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *RegistryUpdate) GetDiskIds() []uint64 {
+	if x != nil {
+		return x.DiskIds
+	}
+	return nil
+}
+
+// RegistryList reads a page of the stored records, oldest set first. It is accepted if epoch is current.
+type RegistryList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegistryList) Reset() {
+	*x = RegistryList{}
+	mi := &file_pair_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistryList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistryList) ProtoMessage() {}
+
+func (x *RegistryList) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistryList.ProtoReflect.Descriptor instead.
+func (*RegistryList) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RegistryList) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RegistryList) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
 }
 
 type RegistryResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsAccepted    bool                   `protobuf:"varint,1,opt,name=is_accepted,json=isAccepted,proto3" json:"is_accepted,omitempty"`
+	Entry         *RegistryEntry         `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"` // for a claim
+	Records       []*PairRecord          `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"` // empty after the last page
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegistryResponse) Reset() {
 	*x = RegistryResponse{}
-	mi := &file_pair_proto_msgTypes[3]
+	mi := &file_pair_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +1331,7 @@ func (x *RegistryResponse) String() string {
 func (*RegistryResponse) ProtoMessage() {}
 
 func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[3]
+	mi := &file_pair_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +1344,96 @@ func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
 func (*RegistryResponse) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{3}
+	return file_pair_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RegistryResponse) GetIsAccepted() bool {
+	if x != nil {
+		return x.IsAccepted
+	}
+	return false
+}
+
+func (x *RegistryResponse) GetEntry() *RegistryEntry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *RegistryResponse) GetRecords() []*PairRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *RegistryResponse) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+// RegistryCommand is an entry of the registry's Raft log.
+type RegistryCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Office        string                 `protobuf:"bytes,2,opt,name=office,proto3" json:"office,omitempty"`
+	Request       *RegistryRequest       `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegistryCommand) Reset() {
+	*x = RegistryCommand{}
+	mi := &file_pair_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistryCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistryCommand) ProtoMessage() {}
+
+func (x *RegistryCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistryCommand.ProtoReflect.Descriptor instead.
+func (*RegistryCommand) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RegistryCommand) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *RegistryCommand) GetOffice() string {
+	if x != nil {
+		return x.Office
+	}
+	return ""
+}
+
+func (x *RegistryCommand) GetRequest() *RegistryRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
 }
 
 var File_pair_proto protoreflect.FileDescriptor
@@ -172,11 +1441,124 @@ var File_pair_proto protoreflect.FileDescriptor
 const file_pair_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"pair.proto\x12\aleasefs\"\r\n" +
-	"\vPairRequest\"\x0e\n" +
-	"\fPairResponse\"\x11\n" +
-	"\x0fRegistryRequest\"\x12\n" +
-	"\x10RegistryResponseB\rZ\vleasefs/apib\x06proto3"
+	"pair.proto\x12\aleasefs\x1a\rcontent.proto\"r\n" +
+	"\bPairRank\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1e\n" +
+	"\n" +
+	"resumption\x18\x03 \x01(\x04R\n" +
+	"resumption\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"?\n" +
+	"\tPairStamp\x12\x16\n" +
+	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"c\n" +
+	"\vPairHistory\x12*\n" +
+	"\x06stamps\x18\x01 \x03(\v2\x12.leasefs.PairStampR\x06stamps\x12(\n" +
+	"\x10lease_session_id\x18\x02 \x01(\tR\x0eleaseSessionId\"\xd8\x01\n" +
+	"\n" +
+	"PairRecord\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12$\n" +
+	"\x05draft\x18\x03 \x01(\v2\x0e.leasefs.DraftR\x05draft\x12(\n" +
+	"\x05stamp\x18\x04 \x01(\v2\x12.leasefs.PairStampR\x05stamp\x12\x16\n" +
+	"\x06delete\x18\x05 \x01(\bR\x06delete\x12\x10\n" +
+	"\x03end\x18\x06 \x01(\fR\x03end\x12(\n" +
+	"\x10is_draft_missing\x18\a \x01(\bR\x0eisDraftMissing\"\xc4\x02\n" +
+	"\tPairState\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
+	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12(\n" +
+	"\x10uses_second_copy\x18\x03 \x01(\bR\x0eusesSecondCopy\x12%\n" +
+	"\x04rank\x18\x04 \x01(\v2\x11.leasefs.PairRankR\x04rank\x12\x18\n" +
+	"\aprimary\x18\x05 \x01(\tR\aprimary\x12.\n" +
+	"\ahistory\x18\x06 \x01(\v2\x14.leasefs.PairHistoryR\ahistory\x124\n" +
+	"\fpartner_rank\x18\a \x01(\v2\x11.leasefs.PairRankR\vpartnerRank\x12&\n" +
+	"\x0fpartner_disk_id\x18\b \x01(\x06R\rpartnerDiskId\"\xda\x01\n" +
+	"\vPairRequest\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
+	"\tstream_id\x18\x02 \x01(\x06R\bstreamId\x12'\n" +
+	"\x04join\x18\n" +
+	" \x01(\v2\x11.leasefs.PairJoinH\x00R\x04join\x12'\n" +
+	"\x04copy\x18\v \x01(\v2\x11.leasefs.PairCopyH\x00R\x04copy\x12-\n" +
+	"\x06append\x18\f \x01(\v2\x13.leasefs.PairAppendH\x00R\x06appendB\x06\n" +
+	"\x04body\"\x80\x01\n" +
+	"\fPairResponse\x12\x14\n" +
+	"\x05error\x18\x01 \x01(\tR\x05error\x12+\n" +
+	"\x06member\x18\x02 \x01(\v2\x13.leasefs.PairMemberR\x06member\x12\x17\n" +
+	"\aboot_id\x18\x03 \x01(\tR\x06bootId\x12\x14\n" +
+	"\x05clock\x18\x04 \x01(\x03R\x05clock\"\xe0\x01\n" +
+	"\n" +
+	"PairMember\x12%\n" +
+	"\x04rank\x18\x01 \x01(\v2\x11.leasefs.PairRankR\x04rank\x12\x18\n" +
+	"\aprimary\x18\x02 \x01(\tR\aprimary\x12\x17\n" +
+	"\adisk_id\x18\x03 \x01(\x06R\x06diskId\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x04 \x01(\x06R\tprocessId\x12\x14\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x12\x1b\n" +
+	"\tstream_id\x18\x06 \x01(\x06R\bstreamId\x12&\n" +
+	"\x04head\x18\a \x01(\v2\x12.leasefs.PairStampR\x04head\"M\n" +
+	"\bPairJoin\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12+\n" +
+	"\x06sender\x18\x02 \x01(\v2\x13.leasefs.PairMemberR\x06sender\"\x88\x01\n" +
+	"\bPairCopy\x12\x1d\n" +
+	"\n" +
+	"page_index\x18\x01 \x01(\x04R\tpageIndex\x12-\n" +
+	"\arecords\x18\x02 \x03(\v2\x13.leasefs.PairRecordR\arecords\x12.\n" +
+	"\ahistory\x18\x03 \x01(\v2\x14.leasefs.PairHistoryR\ahistory\"\x97\x02\n" +
+	"\n" +
+	"PairAppend\x12+\n" +
+	"\x11previous_position\x18\x01 \x01(\x04R\x10previousPosition\x12-\n" +
+	"\arecords\x18\x02 \x03(\v2\x13.leasefs.PairRecordR\arecords\x12.\n" +
+	"\ahistory\x18\x03 \x01(\v2\x14.leasefs.PairHistoryR\ahistory\x12%\n" +
+	"\x04rank\x18\x04 \x01(\v2\x11.leasefs.PairRankR\x04rank\x122\n" +
+	"\vsynced_rank\x18\x05 \x01(\v2\x11.leasefs.PairRankR\n" +
+	"syncedRank\x12\"\n" +
+	"\rwait_for_sync\x18\x06 \x01(\bR\vwaitForSync\"\xca\x02\n" +
+	"\rRegistryEntry\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x19\n" +
+	"\bclaim_id\x18\x04 \x01(\x06R\aclaimId\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12'\n" +
+	"\x05floor\x18\a \x01(\v2\x11.leasefs.PairRankR\x05floor\x12\x1d\n" +
+	"\n" +
+	"is_drained\x18\b \x01(\bR\tisDrained\x12.\n" +
+	"\ahistory\x18\t \x01(\v2\x14.leasefs.PairHistoryR\ahistory\x12\x19\n" +
+	"\bdisk_ids\x18\n" +
+	" \x03(\x06R\adiskIds\"\xa9\x01\n" +
+	"\x0fRegistryRequest\x12.\n" +
+	"\x05claim\x18\x01 \x01(\v2\x16.leasefs.RegistryClaimH\x00R\x05claim\x121\n" +
+	"\x06update\x18\x02 \x01(\v2\x17.leasefs.RegistryUpdateH\x00R\x06update\x12+\n" +
+	"\x04list\x18\x03 \x01(\v2\x15.leasefs.RegistryListH\x00R\x04listB\x06\n" +
+	"\x04body\"\x98\x01\n" +
+	"\rRegistryClaim\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\tR\amachine\x12\x19\n" +
+	"\bclaim_id\x18\x02 \x01(\x06R\aclaimId\x12%\n" +
+	"\x04rank\x18\x03 \x01(\v2\x11.leasefs.PairRankR\x04rank\x12+\n" +
+	"\x11expected_revision\x18\x04 \x01(\x04R\x10expectedRevision\"\xa1\x02\n" +
+	"\x0eRegistryUpdate\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
+	"\x05floor\x18\x03 \x01(\v2\x11.leasefs.PairRankR\x05floor\x12\x1b\n" +
+	"\tis_paired\x18\x04 \x01(\bR\bisPaired\x12-\n" +
+	"\arecords\x18\x05 \x03(\v2\x13.leasefs.PairRecordR\arecords\x12\x1d\n" +
+	"\n" +
+	"is_drained\x18\x06 \x01(\bR\tisDrained\x12.\n" +
+	"\ahistory\x18\a \x01(\v2\x14.leasefs.PairHistoryR\ahistory\x12\x19\n" +
+	"\bdisk_ids\x18\b \x03(\x06R\adiskIds\"<\n" +
+	"\fRegistryList\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xa8\x01\n" +
+	"\x10RegistryResponse\x12\x1f\n" +
+	"\vis_accepted\x18\x01 \x01(\bR\n" +
+	"isAccepted\x12,\n" +
+	"\x05entry\x18\x02 \x01(\v2\x16.leasefs.RegistryEntryR\x05entry\x12-\n" +
+	"\arecords\x18\x03 \x03(\v2\x13.leasefs.PairRecordR\arecords\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\x84\x01\n" +
+	"\x0fRegistryCommand\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x16\n" +
+	"\x06office\x18\x02 \x01(\tR\x06office\x122\n" +
+	"\arequest\x18\x03 \x01(\v2\x18.leasefs.RegistryRequestR\arequestB\rZ\vleasefs/apib\x06proto3"
 
 var (
 	file_pair_proto_rawDescOnce sync.Once
@@ -190,19 +1572,65 @@ func file_pair_proto_rawDescGZIP() []byte {
 	return file_pair_proto_rawDescData
 }
 
-var file_pair_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_pair_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_pair_proto_goTypes = []any{
-	(*PairRequest)(nil),      // 0: leasefs.PairRequest
-	(*PairResponse)(nil),     // 1: leasefs.PairResponse
-	(*RegistryRequest)(nil),  // 2: leasefs.RegistryRequest
-	(*RegistryResponse)(nil), // 3: leasefs.RegistryResponse
+	(*PairRank)(nil),         // 0: leasefs.PairRank
+	(*PairStamp)(nil),        // 1: leasefs.PairStamp
+	(*PairHistory)(nil),      // 2: leasefs.PairHistory
+	(*PairRecord)(nil),       // 3: leasefs.PairRecord
+	(*PairState)(nil),        // 4: leasefs.PairState
+	(*PairRequest)(nil),      // 5: leasefs.PairRequest
+	(*PairResponse)(nil),     // 6: leasefs.PairResponse
+	(*PairMember)(nil),       // 7: leasefs.PairMember
+	(*PairJoin)(nil),         // 8: leasefs.PairJoin
+	(*PairCopy)(nil),         // 9: leasefs.PairCopy
+	(*PairAppend)(nil),       // 10: leasefs.PairAppend
+	(*RegistryEntry)(nil),    // 11: leasefs.RegistryEntry
+	(*RegistryRequest)(nil),  // 12: leasefs.RegistryRequest
+	(*RegistryClaim)(nil),    // 13: leasefs.RegistryClaim
+	(*RegistryUpdate)(nil),   // 14: leasefs.RegistryUpdate
+	(*RegistryList)(nil),     // 15: leasefs.RegistryList
+	(*RegistryResponse)(nil), // 16: leasefs.RegistryResponse
+	(*RegistryCommand)(nil),  // 17: leasefs.RegistryCommand
+	(*Draft)(nil),            // 18: leasefs.Draft
 }
 var file_pair_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1,  // 0: leasefs.PairHistory.stamps:type_name -> leasefs.PairStamp
+	18, // 1: leasefs.PairRecord.draft:type_name -> leasefs.Draft
+	1,  // 2: leasefs.PairRecord.stamp:type_name -> leasefs.PairStamp
+	0,  // 3: leasefs.PairState.rank:type_name -> leasefs.PairRank
+	2,  // 4: leasefs.PairState.history:type_name -> leasefs.PairHistory
+	0,  // 5: leasefs.PairState.partner_rank:type_name -> leasefs.PairRank
+	8,  // 6: leasefs.PairRequest.join:type_name -> leasefs.PairJoin
+	9,  // 7: leasefs.PairRequest.copy:type_name -> leasefs.PairCopy
+	10, // 8: leasefs.PairRequest.append:type_name -> leasefs.PairAppend
+	7,  // 9: leasefs.PairResponse.member:type_name -> leasefs.PairMember
+	0,  // 10: leasefs.PairMember.rank:type_name -> leasefs.PairRank
+	1,  // 11: leasefs.PairMember.head:type_name -> leasefs.PairStamp
+	7,  // 12: leasefs.PairJoin.sender:type_name -> leasefs.PairMember
+	3,  // 13: leasefs.PairCopy.records:type_name -> leasefs.PairRecord
+	2,  // 14: leasefs.PairCopy.history:type_name -> leasefs.PairHistory
+	3,  // 15: leasefs.PairAppend.records:type_name -> leasefs.PairRecord
+	2,  // 16: leasefs.PairAppend.history:type_name -> leasefs.PairHistory
+	0,  // 17: leasefs.PairAppend.rank:type_name -> leasefs.PairRank
+	0,  // 18: leasefs.PairAppend.synced_rank:type_name -> leasefs.PairRank
+	0,  // 19: leasefs.RegistryEntry.floor:type_name -> leasefs.PairRank
+	2,  // 20: leasefs.RegistryEntry.history:type_name -> leasefs.PairHistory
+	13, // 21: leasefs.RegistryRequest.claim:type_name -> leasefs.RegistryClaim
+	14, // 22: leasefs.RegistryRequest.update:type_name -> leasefs.RegistryUpdate
+	15, // 23: leasefs.RegistryRequest.list:type_name -> leasefs.RegistryList
+	0,  // 24: leasefs.RegistryClaim.rank:type_name -> leasefs.PairRank
+	0,  // 25: leasefs.RegistryUpdate.floor:type_name -> leasefs.PairRank
+	3,  // 26: leasefs.RegistryUpdate.records:type_name -> leasefs.PairRecord
+	2,  // 27: leasefs.RegistryUpdate.history:type_name -> leasefs.PairHistory
+	11, // 28: leasefs.RegistryResponse.entry:type_name -> leasefs.RegistryEntry
+	3,  // 29: leasefs.RegistryResponse.records:type_name -> leasefs.PairRecord
+	12, // 30: leasefs.RegistryCommand.request:type_name -> leasefs.RegistryRequest
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_pair_proto_init() }
@@ -210,13 +1638,24 @@ func file_pair_proto_init() {
 	if File_pair_proto != nil {
 		return
 	}
+	file_content_proto_init()
+	file_pair_proto_msgTypes[5].OneofWrappers = []any{
+		(*PairRequest_Join)(nil),
+		(*PairRequest_Copy)(nil),
+		(*PairRequest_Append)(nil),
+	}
+	file_pair_proto_msgTypes[12].OneofWrappers = []any{
+		(*RegistryRequest_Claim)(nil),
+		(*RegistryRequest_Update)(nil),
+		(*RegistryRequest_List)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pair_proto_rawDesc), len(file_pair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

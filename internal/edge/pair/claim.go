@@ -1,0 +1,203 @@
+package pair
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/control"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/identifier"
+	"leasefs/internal/kv"
+	"leasefs/internal/sched"
+)
+
+const (
+	hubTimeout         = 3 * time.Second
+	hubRetryDelay      = 100 * time.Millisecond
+	claimRetryInterval = 400 * time.Millisecond
+	// A machine takes the epoch from a partner whose revision has stood still for holderTimeout. It waits
+	// newSessionTimeout if it must start a new lease session, which blocks the office's files for a term.
+	holderTimeout     = 4 * time.Second
+	newSessionTimeout = 15 * time.Second
+	// maxObservationGap bounds what one answer adds to that time, so that an outage of the hub does not count.
+	maxObservationGap = time.Second
+)
+
+var errOutOfSync = errors.New("the registry has a higher rank than this machine")
+
+// hubView is what a machine knows of the registry. It is reset when the machine starts to follow.
+type hubView struct {
+	isUnreachable bool // the last call failed
+	isOutOfSync   bool
+	claimID       uint64 // repeated until the claim takes effect here
+
+	refusal                           *api.RegistryEntry // the last one
+	firstRefusalTime, lastRefusalTime time.Duration      // at the refusal's revision
+	holderSilence                     time.Duration
+}
+
+// runHubLoopLocked makes all calls to the registry, one at a time.
+func (m *Machine) runHubLoopLocked() {
+	for !m.isClosed {
+		switch t := m.tenure; {
+		case t != nil && t.writeThrough != nil:
+			t.runWriteThroughLocked(t.writeThrough)
+		case t != nil && t.epoch != 0:
+			t.reportFloorLocked()
+		case m.mayClaimLocked():
+			m.claimEpochLocked()
+		case m.following != nil:
+			m.roleChanged.Wait()
+		default:
+			m.roleChanged.WaitTimeout(heartbeatInterval)
+		}
+	}
+}
+
+func (m *Machine) mayClaimLocked() bool {
+	if m.isClosed || m.following != nil || !m.disk.isAvailable() {
+		return false
+	}
+	if m.partner.member == nil {
+		return m.now() >= m.partner.absentTime
+	}
+	return m.outranksLocked(m.partner.member)
+}
+
+// callRegistryLocked blocks for one call. It returns nil if the call fails, or if the machine has followed
+// its partner or lost its disk meanwhile.
+func (m *Machine) callRegistryLocked(request *api.RegistryRequest) *api.RegistryResponse {
+	nonce := m.nonce
+	var response *api.HubResponse
+	var err error
+	sched.RunUnlocked(&m.mutex, func() {
+		response, err = control.Call(m.config.Hub, &api.HubRequest{Body: &api.HubRequest_Registry{Registry: request}}, hubTimeout)
+	})
+	if m.nonce != nonce || m.isClosed || m.disk.isHung {
+		return nil
+	}
+	if err != nil && !m.hub.isUnreachable {
+		m.logger.Warn("cannot reach the registry", "error", err)
+	}
+	m.hub.isUnreachable = err != nil
+	return response.GetRegistry()
+}
+
+// claimEpochLocked blocks for one attempt to get an epoch.
+func (m *Machine) claimEpochLocked() {
+	if m.hub.claimID == 0 {
+		m.hub.claimID = m.generateID()
+	}
+	claim := &api.RegistryClaim{Machine: m.config.Machine, ClaimId: m.hub.claimID, Rank: m.state.GetRank()}
+	if m.isHolderInactiveLocked() {
+		claim.ExpectedRevision = m.hub.refusal.GetRevision()
+	}
+	partnerProcessID := m.partner.member.GetProcessId()
+	response := m.callRegistryLocked(&api.RegistryRequest{Body: &api.RegistryRequest_Claim{Claim: claim}})
+	if response == nil {
+		m.hub.refusal = nil
+		if m.tenure == nil && m.hub.isUnreachable && m.state.GetRank() != nil && m.mayClaimLocked() {
+			m.startTenureLocked()
+		}
+		m.sleepLocked(hubRetryDelay)
+		return
+	}
+	entry := response.GetEntry()
+	if m.hub.isOutOfSync = claim.GetRank().Compare(entry.GetFloor()) < 0; m.hub.isOutOfSync {
+		m.endTenureLocked(errOutOfSync)
+	}
+	if !response.GetIsAccepted() {
+		m.observeRefusalLocked(entry)
+		m.sleepLocked(claimRetryInterval)
+		return
+	}
+	if m.hub.isOutOfSync && !m.replaceRecordsLocked(entry) {
+		return
+	}
+	m.logger.Info("claimed an epoch", "epoch", entry.GetEpoch())
+	m.hub, m.partner.verifiedProcessID = hubView{}, partnerProcessID
+	if m.tenure == nil {
+		m.startTenureLocked()
+	}
+	t := m.tenure
+	if t.epoch = entry.GetEpoch(); t.mode == replica.ModeAlone {
+		t.lastMode, t.quorumDeadline = replica.ModeWriteThrough, m.now()+quorumTimeout
+	}
+	t.raiseRankLocked()
+}
+
+func (m *Machine) observeRefusalLocked(entry *api.RegistryEntry) {
+	hub, now := &m.hub, m.now()
+	if hub.refusal.GetRevision() == entry.GetRevision() {
+		hub.holderSilence += min(now-hub.lastRefusalTime, maxObservationGap)
+	} else {
+		hub.firstRefusalTime, hub.holderSilence = now, 0
+	}
+	hub.refusal, hub.lastRefusalTime = entry, now
+}
+
+// isHolderInactiveLocked reports whether the machine may override the last refusal. Safety does not depend
+// on the answer, because the claim fences the holder.
+func (m *Machine) isHolderInactiveLocked() bool {
+	switch hub := &m.hub; {
+	case hub.refusal == nil:
+		return false
+	case m.partner.member != nil:
+		return m.partner.queryTime > hub.firstRefusalTime // and this machine outranks it
+	case hub.isOutOfSync && !m.canUseStoredRecordsLocked(hub.refusal):
+		return hub.holderSilence >= newSessionTimeout
+	default:
+		return hub.holderSilence >= holderTimeout
+	}
+}
+
+// canUseStoredRecordsLocked reports whether the hub holds every acknowledged save. A disk that the holder did
+// not know may have replaced one with which it paired, and acknowledged more saves, during an outage.
+func (m *Machine) canUseStoredRecordsLocked(entry *api.RegistryEntry) bool {
+	return entry.GetIsDrained() && slices.Contains(entry.GetDiskIds(), m.state.GetDiskId())
+}
+
+// replaceRecordsLocked blocks to prepare the takeover of a machine that is out of sync. It continues from the
+// hub's records if they are complete, and otherwise starts a new lease session and salvages them.
+func (m *Machine) replaceRecordsLocked(entry *api.RegistryEntry) (isReplaced bool) {
+	var stored []*api.PairRecord
+	for list := (&api.RegistryList{Epoch: entry.GetEpoch()}); ; {
+		response := m.callRegistryLocked(&api.RegistryRequest{Body: &api.RegistryRequest_List{List: list}})
+		if !response.GetIsAccepted() {
+			m.sleepLocked(hubRetryDelay)
+			return false
+		}
+		stored = append(stored, response.GetRecords()...)
+		if len(response.GetCursor()) == 0 {
+			break
+		}
+		list = &api.RegistryList{Epoch: entry.GetEpoch(), Cursor: response.GetCursor()}
+	}
+	var writes []kv.Write
+	history := entry.GetHistory()
+	if !m.canUseStoredRecordsLocked(entry) {
+		history = &api.PairHistory{LeaseSessionId: identifier.Generate(m.config.Scheduler)}
+		m.logger.Warn("taking over without some acknowledged saves", "lease_session", history.GetLeaseSessionId())
+		writes = m.stageSalvageLocked(slices.DeleteFunc(stored, (*api.PairRecord).GetIsDraftMissing))
+		stored = nil
+	}
+	writes = append(writes, m.stageSalvageLocked(m.listUnmatchedLocked(history, nil))...)
+	for _, prefix := range []string{replica.PrefixSave, replica.PrefixLease, replica.PrefixCache} {
+		writes = append(writes, m.stageClearLocked(m.records, prefix, kv.ComputePrefixEnd(prefix))...)
+	}
+	// A batch of its own keeps the partner from taking these records for a continuation of its own.
+	m.state.History = extendHistory(history, m.generateID())
+	m.state.Rank, m.state.Primary = &api.PairRank{Epoch: entry.GetEpoch()}, m.config.Machine
+	m.commitLocked(append(writes, m.stageRecordsLocked(m.records, stored)...))
+	return true
+}
+
+// dropEpochLocked stops all use of the tenure's epoch.
+func (m *Machine) dropEpochLocked() {
+	if t := m.tenure; t != nil {
+		t.epoch, t.writeThrough = 0, nil
+		m.notifyLocked()
+	}
+}

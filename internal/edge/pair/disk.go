@@ -1,0 +1,110 @@
+package pair
+
+import (
+	"errors"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/sched"
+)
+
+const (
+	// diskTimeout is the longest fsync of a working disk. It is long because a failover ends open handles.
+	diskTimeout       = 10 * time.Second
+	diskCheckInterval = time.Second
+	// diskProbeInterval makes an idle machine notice a hung disk too.
+	diskProbeInterval = 5 * time.Second
+)
+
+var errDiskHung = errors.New("an fsync has not returned within the disk timeout")
+
+// diskState tracks what the local disk holds.
+type diskState struct {
+	appliedCount, syncedCount uint64 // of calls to commitLocked
+	syncedPosition            uint64
+	syncedRank                *api.PairRank
+	unsyncedDrafts            []*heldDraft
+	replacedDrafts            []*heldDraft // released by the next flush, when no crash can restore their records
+
+	isFlushing     bool
+	flushStartTime time.Duration
+	isHung         bool
+	// lacksDrafts makes the next catch-up a full copy, which restores the bytes.
+	lacksDrafts bool
+}
+
+// isAvailable reports whether the machine may take part in a quorum.
+func (d *diskState) isAvailable() bool { return d.syncedCount > 0 && !d.isHung }
+
+// runFlusherLocked is the group commit: each pass fsyncs all that was applied during the previous one.
+func (m *Machine) runFlusherLocked() {
+	disk := &m.disk
+	for !m.isClosed {
+		if disk.syncedCount == disk.appliedCount {
+			m.workDue.Wait()
+			continue
+		}
+		appliedCount, position, rank := disk.appliedCount, m.getPositionLocked(), m.state.GetRank()
+		unsyncedDrafts, replacedDrafts := disk.unsyncedDrafts, disk.replacedDrafts
+		disk.unsyncedDrafts, disk.replacedDrafts = nil, nil
+		if !m.flushLocked(unsyncedDrafts) {
+			return
+		}
+		wasAvailable := disk.isAvailable()
+		disk.syncedCount, disk.syncedPosition, disk.syncedRank, disk.isHung = appliedCount, position, rank, false
+		m.releaseDraftsLocked(replacedDrafts...)
+		m.advanceDurableLocked()
+		if !wasAvailable {
+			m.notifyLocked()
+		}
+	}
+}
+
+// flushLocked returns false if the Machine is closed.
+func (m *Machine) flushLocked(drafts []*heldDraft) bool {
+	m.disk.isFlushing, m.disk.flushStartTime = true, m.now()
+	defer func() {
+		m.disk.isFlushing = false
+		m.progressMade.Broadcast()
+	}()
+	for _, held := range drafts {
+		err := m.syncDraftLocked(held)
+		for ; errors.Is(err, content.ErrNoSpace) && !m.isClosed; err = m.syncDraftLocked(held) {
+			m.sleepLocked(diskCheckInterval)
+		}
+		if m.isClosed {
+			return false
+		}
+		if err != nil {
+			m.logger.Error("a stored save lacks bytes on this machine", "error", err)
+			m.disk.lacksDrafts = true
+		}
+	}
+	sched.RunUnlocked(&m.mutex, m.config.Store.Sync)
+	return !m.isClosed
+}
+
+// waitForSyncLocked blocks until everything applied so far is fsynced. It returns false if the Machine is closed.
+func (m *Machine) waitForSyncLocked() bool {
+	for appliedCount := m.disk.appliedCount; !m.isClosed && m.disk.syncedCount < appliedCount; {
+		m.progressMade.Wait()
+	}
+	return !m.isClosed
+}
+
+// runDiskMonitorLocked withdraws a machine with a hung disk from its pair, so that the partner takes over.
+func (m *Machine) runDiskMonitorLocked() {
+	for m.sleepLocked(diskCheckInterval) {
+		switch elapsed := m.now() - m.disk.flushStartTime; {
+		case !m.disk.isFlushing && elapsed >= diskProbeInterval:
+			m.commitLocked(nil)
+		case m.disk.isFlushing && elapsed >= diskTimeout && !m.disk.isHung:
+			m.logger.Error("leaving the pair", "error", errDiskHung, "timeout", diskTimeout)
+			m.disk.isHung = true
+			m.stopFollowingLocked(errDiskHung)
+			m.dropEpochLocked()
+			m.endStreamLocked(m.stream, errDiskHung)
+		}
+	}
+}

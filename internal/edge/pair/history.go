@@ -1,0 +1,37 @@
+package pair
+
+import (
+	"slices"
+
+	"leasefs/api"
+)
+
+// maxHistoryLength bounds the writers in a history. A record of a forgotten writer is salvaged needlessly.
+const maxHistoryLength = 32
+
+func getHead(history *api.PairHistory) *api.PairStamp {
+	stamps := history.GetStamps()
+	if len(stamps) == 0 {
+		return nil
+	}
+	return stamps[len(stamps)-1]
+}
+
+// extendHistory returns history followed by one batch of writer.
+func extendHistory(history *api.PairHistory, writer uint64) *api.PairHistory {
+	head, stamps := getHead(history), history.GetStamps()
+	if head != nil && head.GetWriter() == writer {
+		stamps = stamps[:len(stamps)-1]
+	} else if len(stamps) >= maxHistoryLength {
+		stamps = stamps[1:]
+	}
+	stamps = append(slices.Clip(stamps), &api.PairStamp{Writer: writer, Position: head.GetPosition() + 1})
+	return &api.PairHistory{Stamps: stamps, LeaseSessionId: history.GetLeaseSessionId()}
+}
+
+// includesBatch reports whether history descends from the batch with stamp.
+func includesBatch(history *api.PairHistory, stamp *api.PairStamp) bool {
+	return stamp != nil && slices.ContainsFunc(history.GetStamps(), func(last *api.PairStamp) bool {
+		return last.GetWriter() == stamp.GetWriter() && last.GetPosition() >= stamp.GetPosition()
+	})
+}

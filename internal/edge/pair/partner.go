@@ -1,0 +1,147 @@
+package pair
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/sched"
+)
+
+// When the LAN is cut, the primary notices within heartbeatInterval + partnerTimeout, and so reaches
+// the registry before the standby, which needs silenceTimeout - heartbeatInterval + partnerTimeout or more.
+const (
+	heartbeatInterval = 150 * time.Millisecond
+	silenceTimeout    = 500 * time.Millisecond // then the standby asks the primary whether it still sends
+	partnerTimeout    = time.Second
+)
+
+// After a start, a machine waits this long for its partner before it serves without it.
+const (
+	restartDelay     = 1500 * time.Millisecond
+	firstStartDelay  = 5 * time.Second  // an empty disk, on the machine with the lower name
+	secondStartDelay = 10 * time.Second // an empty disk, on the other machine
+)
+
+var errOutranked = errors.New("the partner has a higher rank")
+
+// partnerView is what a machine knows of its partner.
+type partnerView struct {
+	member     *api.PairMember // nil while the partner does not answer
+	queryTime  time.Duration   // member was true at some time after this
+	absentTime time.Duration   // before this, a partner that does not answer may still be starting
+	clock      replica.ClockReading
+	// verifiedProcessID names a process of the partner that ran before the registry last found this machine
+	// in sync. A takeover since then would show in that process's rank, whatever happened to its disk before.
+	verifiedProcessID uint64
+	rejoinTime        time.Duration
+	rejoinDelay       time.Duration
+}
+
+func (m *Machine) getStartupDelayLocked() time.Duration {
+	switch {
+	case m.state.GetRank() != nil:
+		return restartDelay
+	case m.config.Machine < m.config.Partner:
+		return firstStartDelay
+	default:
+		return secondStartDelay
+	}
+}
+
+func (m *Machine) describeLocked() *api.PairMember {
+	member := &api.PairMember{
+		Rank: m.state.GetRank(), Primary: m.state.GetPrimary(), DiskId: m.state.GetDiskId(), ProcessId: m.processID, Nonce: m.nonce,
+	}
+	if m.stream != nil {
+		member.StreamId = m.stream.id
+	}
+	if !m.disk.lacksDrafts {
+		member.Head = getHead(m.state.GetHistory())
+	}
+	return member
+}
+
+// outranksLocked is true on exactly one of two machines. Equal ranks have the same primary.
+func (m *Machine) outranksLocked(partner *api.PairMember) bool {
+	if order := m.state.GetRank().Compare(partner.GetRank()); order != 0 {
+		return order > 0
+	}
+	return m.state.GetPrimary() == m.config.Machine
+}
+
+// callPartnerLocked blocks for one call, and records the partner's clock.
+func (m *Machine) callPartnerLocked(request *api.PairRequest, timeout time.Duration) (response *api.PairResponse, err error) {
+	request.FormatVersion = formatVersion
+	sched.RunUnlocked(&m.mutex, func() { response, err = m.config.Peer.Call(request, timeout) })
+	if err != nil {
+		return nil, err
+	}
+	if response.GetError() != "" {
+		return nil, fmt.Errorf("refused by %s: %s", m.config.Partner, response.GetError())
+	}
+	m.partner.clock = replica.ClockReading{Machine: m.config.Partner, BootID: response.GetBootId(), Time: time.Duration(response.GetClock())}
+	return response, nil
+}
+
+// runPartnerLoopLocked watches the partner, and starts a stream when this machine should be the primary.
+func (m *Machine) runPartnerLoopLocked() {
+	for !m.isClosed {
+		switch {
+		case m.stream != nil:
+			m.sendHeartbeatsLocked(m.stream)
+		case m.following != nil && m.now() < m.following.contactTime+silenceTimeout:
+			m.roleChanged.WaitTimeout(m.following.contactTime + silenceTimeout - m.now())
+		default:
+			m.probePartnerLocked()
+			if !m.mayPairLocked() || !m.startStreamLocked() {
+				m.roleChanged.WaitTimeout(heartbeatInterval)
+			}
+		}
+	}
+}
+
+func (m *Machine) probePartnerLocked() {
+	nonce, queryTime := m.nonce, m.now()
+	response, err := m.callPartnerLocked(&api.PairRequest{}, partnerTimeout)
+	if m.nonce != nonce || m.isClosed {
+		return
+	}
+	member := response.GetMember()
+	if f := m.following; f != nil {
+		if member.GetStreamId() == f.streamID {
+			f.contactTime = m.now()
+		}
+		if f.contactTime > queryTime || member.GetStreamId() == f.streamID {
+			return
+		}
+		m.stopFollowingLocked(errors.Join(errors.New("the primary has stopped sending"), err))
+	}
+	hasChanged := member.GetProcessId() != m.partner.member.GetProcessId()
+	m.partner.member, m.partner.queryTime = member, queryTime
+	if member != nil {
+		m.partner.absentTime = queryTime
+		if !m.outranksLocked(member) {
+			m.endTenureLocked(errOutranked)
+		}
+	}
+	if hasChanged {
+		m.notifyLocked()
+	}
+}
+
+// mayPairLocked reports whether the two machines together form a quorum. Without the registry they do only
+// if neither has lost writes, because a lost disk may have held a takeover.
+func (m *Machine) mayPairLocked() bool {
+	partner := m.partner.member
+	if m.tenure == nil || partner == nil || !m.disk.isAvailable() || m.hub.isOutOfSync || m.now() < m.partner.rejoinTime {
+		return false
+	}
+	if partner.GetProcessId() == m.partner.verifiedProcessID {
+		return true
+	}
+	isIntact := partner.GetRank() != nil && partner.GetRank().Compare(m.state.GetPartnerRank()) >= 0
+	return isIntact && m.hub.isUnreachable
+}

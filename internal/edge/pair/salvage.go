@@ -1,0 +1,95 @@
+package pair
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/kv"
+	"leasefs/internal/sched"
+)
+
+const (
+	salvageRetryInterval = time.Second
+	salvageIDLength      = 16
+)
+
+// salvageSet holds records that the serving machine may lack, until the hub has their saves.
+type salvageSet struct {
+	id      string
+	records []replica.Record
+	drafts  []*heldDraft
+}
+
+// listUnmatchedLocked returns the machine's save records that history does not descend from.
+// A record is matched also if replacement, which may be nil, has its batch or its bytes under the same key.
+func (m *Machine) listUnmatchedLocked(history *api.PairHistory, replacement *recordSet) []*api.PairRecord {
+	return slices.DeleteFunc(m.records.listSaveRecords(m.config.Store), func(record *api.PairRecord) bool {
+		if includesBatch(history, record.GetStamp()) {
+			return true
+		}
+		if replacement == nil {
+			return false
+		}
+		other := replacement.readRecord(m.config.Store, string(record.GetKey()))
+		hasSameBytes := len(record.GetDraft().GetSegments()) > 0 && record.GetDraft() == other.GetDraft()
+		return hasSameBytes || proto.Equal(record.GetStamp(), other.GetStamp())
+	})
+}
+
+// stageSalvageLocked queues records for salvage, and returns the writes that make the queue durable.
+func (m *Machine) stageSalvageLocked(records []*api.PairRecord) (writes []kv.Write) {
+	id := fmt.Sprintf("%0*x", salvageIDLength, m.generateID())
+	for index, record := range records {
+		m.queueForSalvageLocked(id, record)
+		writes = append(writes, kv.Write{Key: fmt.Sprintf("%s%s%016x", salvagePrefix, id, index), Value: encodeMessage(record)})
+	}
+	m.roleChanged.Broadcast()
+	return writes
+}
+
+func (m *Machine) queueForSalvageLocked(id string, record *api.PairRecord) {
+	if len(m.salvage) == 0 || m.salvage[len(m.salvage)-1].id != id {
+		m.salvage = append(m.salvage, &salvageSet{id: id})
+	}
+	set := m.salvage[len(m.salvage)-1]
+	set.records = append(set.records, replica.Record{Key: string(record.GetKey()), Value: record.GetValue(), Draft: record.GetDraft()})
+	if record.GetDraft() != nil {
+		set.drafts = append(set.drafts, m.holdDraftLocked(record.GetDraft()))
+	}
+}
+
+func (m *Machine) recoverSalvageLocked() error {
+	return scanMessages(m.config.Store, salvagePrefix, func(key string, record *api.PairRecord) {
+		m.queueForSalvageLocked(key[:salvageIDLength], record)
+	})
+}
+
+// runSalvagerLocked takes the sets in turn, so that one that keeps failing delays no other.
+func (m *Machine) runSalvagerLocked() {
+	for !m.isClosed {
+		if len(m.salvage) == 0 {
+			m.roleChanged.Wait()
+			continue
+		}
+		set := m.salvage[0]
+		var err error
+		sched.RunUnlocked(&m.mutex, func() { err = m.config.Salvage(set.records) })
+		if m.isClosed {
+			return
+		}
+		if m.salvage = m.salvage[1:]; err != nil {
+			m.logger.Warn("cannot salvage saves yet", "record_count", len(set.records), "error", err)
+			m.salvage = append(m.salvage, set)
+			m.sleepLocked(salvageRetryInterval)
+			continue
+		}
+		m.logger.Info("salvaged the saves that the serving machine may lack", "record_count", len(set.records))
+		m.disk.replacedDrafts = append(m.disk.replacedDrafts, set.drafts...)
+		m.commitLocked([]kv.Write{{Key: salvagePrefix + set.id, End: kv.ComputePrefixEnd(salvagePrefix + set.id), Delete: true}})
+	}
+}

@@ -1,0 +1,283 @@
+package pair
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/kv"
+)
+
+const (
+	// standbySyncTimeout is the longest that saves wait for a slow standby before the hub replaces it.
+	standbySyncTimeout = 5 * time.Second
+	// A standby counts once a round of catching up takes less than this, or after maxCatchUpRoundCount rounds.
+	caughtUpRoundDuration = 200 * time.Millisecond
+	maxCatchUpRoundCount  = 8
+	// A standby whose storage fails is tried again after a delay that doubles between these limits.
+	minRejoinDelay, maxRejoinDelay = 250 * time.Millisecond, 30 * time.Second
+)
+
+var (
+	errStandbyStorage = errors.New("the standby cannot store a save")
+	errLogTrimmed     = errors.New("the standby lags by more than the log holds")
+)
+
+// stream is the primary's side of one uninterrupted period of replication.
+type stream struct {
+	id        uint64
+	startTime time.Duration
+	snapshot  kv.Snapshot // open while it is copied
+	// The standby has applied the batches up to receivedPosition, and fsynced those up to durablePosition.
+	receivedPosition, durablePosition uint64
+	// memberPosition is the batch from which acknowledgements wait for the standby, or 0 while it catches up.
+	memberPosition uint64
+}
+
+func (m *Machine) isPairedLocked() bool {
+	s := m.stream
+	return s != nil && s.memberPosition != 0 && s.durablePosition >= s.memberPosition
+}
+
+// startStreamLocked blocks to ask the partner to follow, and returns false if it does not.
+func (m *Machine) startStreamLocked() bool {
+	s := &stream{id: m.generateID(), startTime: m.now()}
+	m.stream = s
+	join := &api.PairJoin{Nonce: m.partner.member.GetNonce(), Sender: m.describeLocked()}
+	response := m.callStandbyLocked(s, &api.PairRequest{Body: &api.PairRequest_Join{Join: join}}, partnerTimeout)
+	if response == nil {
+		return false
+	}
+	m.state.PartnerDiskId = response.GetMember().GetDiskId()
+	m.config.Content.SetRole(content.RolePrimary)
+	m.spawn(func() { m.sendBatchesLocked(s, response.GetMember().GetHead()) })
+	return true
+}
+
+// endStreamLocked does nothing unless s is the current stream.
+func (m *Machine) endStreamLocked(s *stream, cause error) {
+	if s == nil || m.stream != s {
+		return
+	}
+	m.logger.Warn("lost the standby", "cause", cause)
+	s.closeSnapshot()
+	m.stream, m.partner.member = nil, nil
+	m.config.Content.SetRole(content.RoleSolo)
+	if errors.Is(cause, errStandbyStorage) {
+		if m.now()-s.startTime > maxRejoinDelay {
+			m.partner.rejoinDelay = 0
+		}
+		m.partner.rejoinDelay = min(max(2*m.partner.rejoinDelay, minRejoinDelay), maxRejoinDelay)
+		m.partner.rejoinTime = m.now() + m.partner.rejoinDelay
+	}
+	if s.memberPosition != 0 && m.tenure.epoch != 0 {
+		m.tenure.raiseRankLocked()
+	}
+	m.notifyLocked()
+}
+
+func (s *stream) closeSnapshot() {
+	if s.snapshot != nil {
+		s.snapshot.Close()
+		s.snapshot = nil
+	}
+}
+
+// callStandbyLocked blocks for one call. It returns nil if s has ended, and ends s if the call fails.
+func (m *Machine) callStandbyLocked(s *stream, request *api.PairRequest, timeout time.Duration) *api.PairResponse {
+	request.StreamId = s.id
+	queryTime := m.now()
+	response, err := m.callPartnerLocked(request, timeout)
+	if err != nil {
+		if m.now()-queryTime >= standbySyncTimeout {
+			err = fmt.Errorf("%w: %w", errStandbyStorage, err) // it still answers heartbeats
+		}
+		m.endStreamLocked(s, err)
+	}
+	if m.stream != s {
+		return nil
+	}
+	m.partner.member, m.partner.queryTime = response.GetMember(), queryTime
+	return response
+}
+
+// sendHeartbeatsLocked blocks until s ends.
+func (m *Machine) sendHeartbeatsLocked(s *stream) {
+	for m.stream == s {
+		if remaining := m.partner.queryTime + heartbeatInterval - m.now(); remaining > 0 {
+			m.roleChanged.WaitTimeout(remaining)
+			continue
+		}
+		m.callStandbyLocked(s, &api.PairRequest{Body: &api.PairRequest_Append{Append: &api.PairAppend{}}}, partnerTimeout)
+	}
+}
+
+// sendBatchesLocked brings a standby whose last batch is head up to date, and keeps it so until s ends.
+// One call that waits for an fsync is in progress at a time, and carries all the batches that have gathered.
+func (m *Machine) sendBatchesLocked(s *stream, head *api.PairStamp) {
+	if m.stream != s {
+		return
+	}
+	t := m.tenure
+	if s.receivedPosition = head.GetPosition(); !includesBatch(m.state.GetHistory(), head) || s.receivedPosition < t.log.startPosition {
+		m.copyRecordsLocked(s)
+	}
+	for roundCount := 1; m.stream == s && s.memberPosition == 0; roundCount++ {
+		startTime := m.now()
+		if m.sendDurableAppendLocked(s) && (m.now()-startTime < caughtUpRoundDuration || roundCount == maxCatchUpRoundCount) {
+			s.memberPosition = m.getPositionLocked() + 1
+			t.raiseRankLocked()
+		}
+	}
+	for m.stream == s {
+		if s.durablePosition == m.getPositionLocked() {
+			m.workDue.Wait()
+		} else {
+			m.sendDurableAppendLocked(s)
+		}
+	}
+}
+
+// sendDurableAppendLocked blocks until the standby has fsynced all batches so far, and returns false if s ends.
+func (m *Machine) sendDurableAppendLocked(s *stream) bool {
+	request, drafts := m.buildAppendLocked(s)
+	defer m.releaseDraftsLocked(drafts...)
+	if !m.replicateDraftsLocked(s, drafts) {
+		return false
+	}
+	request.WaitForSync = true
+	if m.sendAppendLocked(s, request, drafts, standbySyncTimeout) == nil {
+		return false
+	}
+	s.durablePosition = getHead(request.GetHistory()).GetPosition()
+	m.tenure.log.trimThrough(s.durablePosition)
+	if request.GetRank() != nil {
+		m.state.PartnerRank = request.GetRank()
+	}
+	m.advanceDurableLocked()
+	if m.isPairedLocked() && m.tenure.mode != replica.ModePaired {
+		m.notifyLocked()
+	}
+	return true
+}
+
+// confirmStreamLocked blocks for one round trip without an fsync, and returns nil if s has ended.
+// It carries the batches that the standby lacks, unless they would wait for the bytes of a draft.
+func (m *Machine) confirmStreamLocked(s *stream) *api.PairResponse {
+	request, drafts := m.buildAppendLocked(s)
+	defer m.releaseDraftsLocked(drafts...)
+	if m.stream != s {
+		return nil
+	}
+	for _, held := range drafts {
+		if !held.isReplicatedTo(s) {
+			return m.sendAppendLocked(s, &api.PairAppend{}, nil, standbySyncTimeout)
+		}
+	}
+	return m.sendAppendLocked(s, request, drafts, standbySyncTimeout)
+}
+
+// buildAppendLocked merges the batches that the standby may lack, and holds the draft of each record that
+// has one, in order. It ends s if the log no longer has them.
+func (m *Machine) buildAppendLocked(s *stream) (request *api.PairAppend, drafts []*heldDraft) {
+	batches, isComplete := m.tenure.log.getBatchesAfter(s.receivedPosition)
+	if !isComplete {
+		m.endStreamLocked(s, errLogTrimmed)
+		return nil, nil
+	}
+	request = &api.PairAppend{PreviousPosition: s.receivedPosition, History: m.state.GetHistory(), SyncedRank: m.disk.syncedRank}
+	if s.memberPosition != 0 {
+		request.Rank = m.state.GetRank()
+	}
+	for _, batch := range batches {
+		for _, record := range batch.records {
+			if record.GetDraft() != nil {
+				// The bytes of a replaced draft may be gone, and a later record of this request replaces it.
+				held := m.records.drafts[string(record.GetKey())]
+				if held == nil || held.draft != record.GetDraft() {
+					continue
+				}
+				held.referenceCount++
+				drafts = append(drafts, held)
+			}
+			request.Records = append(request.Records, record)
+		}
+	}
+	return request, drafts
+}
+
+func (m *Machine) sendAppendLocked(s *stream, request *api.PairAppend, drafts []*heldDraft, timeout time.Duration) *api.PairResponse {
+	markCorruptDrafts(request.GetRecords(), drafts)
+	response := m.callStandbyLocked(s, &api.PairRequest{Body: &api.PairRequest_Append{Append: request}}, timeout)
+	if response != nil {
+		s.receivedPosition = max(s.receivedPosition, getHead(request.GetHistory()).GetPosition())
+	}
+	return response
+}
+
+// markCorruptDrafts tells the standby not to expect some bytes. drafts has one element per record with a draft.
+func markCorruptDrafts(records []*api.PairRecord, drafts []*heldDraft) {
+	for index, record := range records {
+		if record.GetDraft() == nil {
+			continue
+		}
+		if drafts[0].isCorrupt {
+			records[index] = proto.CloneOf(record)
+			records[index].IsDraftMissing = true
+		}
+		drafts = drafts[1:]
+	}
+}
+
+// copyRecordsLocked blocks until a snapshot has replaced the standby's records, or s ends.
+func (m *Machine) copyRecordsLocked(s *stream) {
+	// The bytes go first, so that the log has to cover only the time that the records take.
+	_, release, isReplicated := m.replicateCurrentDraftsLocked(s)
+	if release(); !isReplicated {
+		return
+	}
+	history := m.state.GetHistory()
+	s.snapshot, s.receivedPosition = m.config.Store.NewSnapshot(), m.getPositionLocked()
+	defer s.closeSnapshot()
+	records, release, isReplicated := m.replicateCurrentDraftsLocked(s)
+	defer release()
+	if !isReplicated {
+		return
+	}
+	for pageIndex, start := uint64(0), ""; start != keyLimit; pageIndex++ {
+		page, pageBytes, next := &api.PairCopy{PageIndex: pageIndex}, 0, keyLimit
+		records.scanValues(s.snapshot, start, keyLimit, func(key string, value []byte) bool {
+			if pageBytes >= maxPageBytes {
+				next = key
+				return false
+			}
+			record := records.decodeRecord(key, value)
+			record.IsDraftMissing = record.GetDraft() != nil && records.drafts[key].isCorrupt
+			page.Records, pageBytes = append(page.Records, record), pageBytes+estimateSize(record)
+			return true
+		})
+		if start = next; start == keyLimit {
+			page.History = history
+		}
+		if m.callStandbyLocked(s, &api.PairRequest{Body: &api.PairRequest_Copy{Copy: page}}, standbySyncTimeout) == nil {
+			return
+		}
+	}
+}
+
+// replicateCurrentDraftsLocked blocks to copy the drafts of all records as of the call, and holds them until release.
+func (m *Machine) replicateCurrentDraftsLocked(s *stream) (records *recordSet, release func(), isReplicated bool) {
+	records = &recordSet{prefix: m.records.prefix, drafts: maps.Clone(m.records.drafts)}
+	var drafts []*heldDraft
+	for _, key := range records.listDraftKeys() {
+		records.drafts[key].referenceCount++
+		drafts = append(drafts, records.drafts[key])
+	}
+	return records, func() { m.releaseDraftsLocked(drafts...) }, m.replicateDraftsLocked(s, drafts)
+}

@@ -1,0 +1,331 @@
+package pair
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/identifier"
+)
+
+const (
+	// quorumTimeout is how long callers wait for a new second party after the loss of one.
+	quorumTimeout = 5 * time.Second
+	// maxUploadFailureCount ends a Protect although the registry answers, as when the object store is down.
+	maxUploadFailureCount = 2
+)
+
+// Tenure implements replica.Tenure. After its end it stores nothing and acknowledges nothing.
+type Tenure struct {
+	machine        *Machine
+	leaseSessionID string
+	writer         uint64
+	startPosition  uint64
+	// startCommitCount is disk.appliedCount at the start. A flush of no more may report a position of replaced records.
+	startCommitCount uint64
+	log              batchLog
+
+	// ownsRank is set once the tenure has raised the machine's rank. Only then do its batches count in it.
+	ownsRank     bool
+	rankPosition uint64 // of the batch that last raised the rank
+	savePosition uint64 // of the last batch with a replica.PrefixSave record
+	// durablePosition is fsynced in two places. It is 0 until that holds for a batch of this tenure.
+	durablePosition uint64
+
+	epoch          uint64 // claimed by this tenure and not known to be superseded, or 0
+	updateSequence uint64
+	writeThrough   *writeThrough // set if the tenure has an epoch and no standby counts
+
+	mode replica.Mode
+	// Until quorumDeadline, a tenure that is alone shows lastMode, so that callers wait instead of failing.
+	lastMode       replica.Mode
+	quorumDeadline time.Duration
+}
+
+var _ replica.Tenure = (*Tenure)(nil)
+
+// startTenureLocked starts a tenure that has no second party yet.
+func (m *Machine) startTenureLocked() {
+	position := m.getPositionLocked()
+	if m.state.GetHistory().GetLeaseSessionId() == "" {
+		m.state.History = &api.PairHistory{Stamps: m.state.GetHistory().GetStamps(), LeaseSessionId: identifier.Generate(m.config.Scheduler)}
+	}
+	m.idleDrafts.Purge()
+	for _, held := range m.records.drafts {
+		held.firstPosition = 0
+	}
+	m.tenure = &Tenure{
+		machine: m, leaseSessionID: m.state.GetHistory().GetLeaseSessionId(), writer: m.generateID(),
+		startPosition: position, startCommitCount: m.disk.appliedCount, log: batchLog{startPosition: position}, quorumDeadline: m.now(),
+	}
+	m.logger.Info("serving", "lease_session", m.tenure.leaseSessionID, "position", position)
+	m.notifyLocked()
+}
+
+func (m *Machine) endTenureLocked(cause error) {
+	if m.tenure == nil {
+		return
+	}
+	m.logger.Info("no longer serving", "cause", cause)
+	m.dropEpochLocked()
+	m.endStreamLocked(m.stream, cause)
+	m.tenure.log, m.tenure = batchLog{}, nil
+	m.notifyLocked()
+}
+
+// raiseRankLocked records a change of second party, and starts write-through mode unless a standby counts.
+func (t *Tenure) raiseRankLocked() {
+	m := t.machine
+	switch rank := m.state.GetRank(); {
+	case t.epoch == 0:
+		m.state.Rank = &api.PairRank{Epoch: rank.GetEpoch(), Round: rank.GetRound(), Resumption: rank.GetResumption() + 1}
+	case t.epoch == rank.GetEpoch():
+		m.state.Rank = &api.PairRank{Epoch: t.epoch, Round: rank.GetRound() + 1}
+	default:
+		m.state.Rank = &api.PairRank{Epoch: t.epoch}
+	}
+	m.state.Primary, t.ownsRank, t.writeThrough = m.config.Machine, true, nil
+	t.rankPosition = t.applyLocked(nil)
+	if m.stream == nil || m.stream.memberPosition == 0 {
+		t.startWriteThroughLocked()
+	}
+	m.notifyLocked()
+}
+
+func (t *Tenure) updateModeLocked() {
+	m, mode := t.machine, replica.ModeAlone
+	if m.isPairedLocked() {
+		mode = replica.ModePaired
+	} else if t.writeThrough != nil && t.writeThrough.isWorking {
+		mode = replica.ModeWriteThrough
+	}
+	if mode == t.mode {
+		return
+	}
+	m.logger.Info("changed mode", "mode", mode.String(), "epoch", t.epoch)
+	t.mode, t.lastMode, t.quorumDeadline = mode, t.mode, m.now()+quorumTimeout
+}
+
+// advanceDurableLocked follows every fsync on this machine, the standby or the hub.
+func (m *Machine) advanceDurableLocked() {
+	t := m.tenure
+	if t == nil || m.disk.syncedCount <= t.startCommitCount {
+		return
+	}
+	var position uint64
+	if m.isPairedLocked() {
+		position = m.stream.durablePosition
+	} else if t.writeThrough != nil && t.writeThrough.storedPosition != 0 {
+		if position = t.writeThrough.storedPosition; position >= t.savePosition {
+			position = m.getPositionLocked() // the hub stores nothing of the later batches
+		}
+	}
+	if position = min(position, m.disk.syncedPosition); position > t.durablePosition {
+		t.durablePosition = position
+		m.progressMade.Broadcast()
+	}
+}
+
+// WaitForEnd blocks until the machine must stop serving with this Tenure.
+func (t *Tenure) WaitForEnd() {
+	t.machine.mutex.Lock()
+	defer t.machine.mutex.Unlock()
+	for t.isCurrentLocked() {
+		t.machine.roleChanged.Wait()
+	}
+}
+
+// HasEnded does not block.
+func (t *Tenure) HasEnded() bool {
+	t.machine.mutex.Lock()
+	defer t.machine.mutex.Unlock()
+	return !t.isCurrentLocked()
+}
+
+func (t *Tenure) isCurrentLocked() bool { return t.machine.tenure == t }
+
+// LeaseSessionID implements replica.Tenure.
+func (t *Tenure) LeaseSessionID() string { return t.leaseSessionID }
+
+// State implements replica.Tenure.
+func (t *Tenure) State() replica.State {
+	t.machine.mutex.Lock()
+	defer t.machine.mutex.Unlock()
+	if !t.isCurrentLocked() {
+		return replica.State{}
+	}
+	if t.mode == replica.ModeAlone && t.machine.now() < t.quorumDeadline {
+		return replica.State{Mode: t.lastMode, Epoch: t.epoch}
+	}
+	return replica.State{Mode: t.mode, Epoch: t.epoch}
+}
+
+// Get implements replica.Tenure. The Store must still be open.
+func (t *Tenure) Get(key string) (replica.Record, bool) {
+	m := t.machine
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	value, isFound := m.config.Store.Get(m.records.formatValueKey(key))
+	if !isFound {
+		return replica.Record{}, false
+	}
+	return replica.Record{Key: key, Value: value[stampBytes:], Draft: m.records.getDraft(key)}, true
+}
+
+// Scan implements replica.Tenure. The Store must still be open. visit may use the Tenure.
+func (t *Tenure) Scan(start, end string, visit func(replica.Record) bool) {
+	m := t.machine
+	m.mutex.Lock()
+	records := m.records
+	m.mutex.Unlock()
+	records.scanValues(m.config.Store, start, end, func(key string, value []byte) bool {
+		m.mutex.Lock()
+		draft := records.getDraft(key)
+		m.mutex.Unlock()
+		return visit(replica.Record{Key: key, Value: bytes.Clone(value[stampBytes:]), Draft: draft})
+	})
+}
+
+// Apply implements replica.Tenure.
+func (t *Tenure) Apply(records ...replica.Record) (position uint64) {
+	t.machine.mutex.Lock()
+	defer t.machine.mutex.Unlock()
+	if !t.isCurrentLocked() {
+		return t.durablePosition + 1
+	}
+	return t.applyLocked(records)
+}
+
+func (t *Tenure) applyLocked(records []replica.Record) (position uint64) {
+	m := t.machine
+	m.state.History = extendHistory(m.state.GetHistory(), t.writer)
+	stamp := getHead(m.state.GetHistory())
+	position = stamp.GetPosition()
+	if t.ownsRank {
+		m.state.Rank = m.state.GetRank().WithPosition(position)
+	}
+	batch := make([]*api.PairRecord, len(records))
+	for index, record := range records {
+		batch[index] = &api.PairRecord{Key: []byte(record.Key), Delete: true, End: []byte(record.End)}
+		if !record.Delete {
+			batch[index] = &api.PairRecord{Key: []byte(record.Key), Value: record.Value, Draft: record.Draft, Stamp: stamp}
+		}
+		if strings.HasPrefix(record.Key, replica.PrefixSave) {
+			t.savePosition = position
+			t.markChangedLocked(record)
+		}
+	}
+	m.commitLocked(m.stageRecordsLocked(m.records, batch))
+	for _, record := range batch {
+		if current := m.records.getDraft(string(record.GetKey())); record.GetDraft() != nil && current != nil {
+			record.Draft = current // buildAppendLocked compares drafts by address
+		}
+	}
+	t.log.appendBatch(batch)
+	return position
+}
+
+// Protect implements replica.Tenure. The bytes are fsynced on this machine even if there is no quorum.
+func (t *Tenure) Protect(draft *api.Draft) error {
+	if len(draft.GetSegments()) == 0 {
+		return nil
+	}
+	m := t.machine
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !t.isCurrentLocked() {
+		return replica.ErrNoQuorum
+	}
+	held := m.holdDraftLocked(draft)
+	defer m.releaseDraftsLocked(held)
+	failureLimit := held.uploadFailureCount + maxUploadFailureCount
+	copyToSecondParty := func() (isCopied bool) {
+		if s := m.stream; s != nil && s.memberPosition != 0 {
+			m.startReplicationLocked(s, held)
+			return held.isReplicatedTo(s)
+		}
+		if t.writeThrough != nil {
+			m.startUploadLocked(held, true)
+			return held.uploaded != nil
+		}
+		return false
+	}
+	copyToSecondParty()
+	if err := m.syncDraftLocked(held); err != nil {
+		return err
+	}
+	isCopied := false
+	err := t.waitWithQuorumLocked(func() bool {
+		isCopied = copyToSecondParty()
+		return isCopied || held.isCorrupt || held.uploadFailureCount >= failureLimit
+	})
+	switch {
+	case err != nil:
+		return err
+	case held.isCorrupt:
+		return content.ErrCorrupt
+	case !isCopied:
+		return fmt.Errorf("%w: %d uploads have failed", replica.ErrNoQuorum, maxUploadFailureCount)
+	}
+	return nil
+}
+
+// WaitDurable implements replica.Tenure. Records that precede the tenure count as its first batch.
+func (t *Tenure) WaitDurable(position uint64) error {
+	t.machine.mutex.Lock()
+	defer t.machine.mutex.Unlock()
+	return t.waitWithQuorumLocked(func() bool { return t.durablePosition >= max(position, t.startPosition+1) })
+}
+
+// waitWithQuorumLocked blocks until isDone returns true, the tenure ends, or it has been alone for too long.
+func (t *Tenure) waitWithQuorumLocked(isDone func() bool) error {
+	m := t.machine
+	for t.isCurrentLocked() {
+		if isDone() {
+			return nil
+		}
+		if t.mode != replica.ModeAlone {
+			m.progressMade.Wait()
+		} else if remaining := t.quorumDeadline - m.now(); remaining > 0 {
+			m.progressMade.WaitTimeout(remaining)
+		} else {
+			break
+		}
+	}
+	return replica.ErrNoQuorum
+}
+
+// ReadStandbyClock implements replica.Tenure.
+func (t *Tenure) ReadStandbyClock() replica.ClockReading {
+	t.machine.mutex.Lock()
+	defer t.machine.mutex.Unlock()
+	return t.machine.partner.clock
+}
+
+// Confirm implements replica.Tenure.
+func (t *Tenure) Confirm(renewal replica.ClockReading, term time.Duration) error {
+	m := t.machine
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for {
+		if err := t.waitWithQuorumLocked(func() bool { return t.mode != replica.ModeAlone }); err != nil {
+			return err
+		}
+		if t.mode == replica.ModeWriteThrough {
+			return replica.ErrNotPaired
+		}
+		response := m.confirmStreamLocked(m.stream)
+		if response == nil {
+			continue
+		}
+		isSameClock := renewal.Machine == m.config.Partner && renewal.BootID == response.GetBootId()
+		if term != 0 && (!isSameClock || time.Duration(response.GetClock()) >= renewal.Time+term) {
+			return replica.ErrTermExpired
+		}
+		return nil
+	}
+}
