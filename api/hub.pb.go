@@ -1864,9 +1864,12 @@ type WaitRecallsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For a name under a directory lease, the name's key with the directory lease's fence.
 	// The directory lease itself is recalled only for RemoveDirectory.
-	Recalls       []*LeaseRef `protobuf:"bytes,1,rep,name=recalls,proto3" json:"recalls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Recalls []*LeaseRef `protobuf:"bytes,1,rep,name=recalls,proto3" json:"recalls,omitempty"`
+	// The directories of those recalls whose waiter also asks for the directory lease. Leases that are
+	// released together with the recalled name are not excluded from it.
+	BurstDirectoryIds []string `protobuf:"bytes,2,rep,name=burst_directory_ids,json=burstDirectoryIds,proto3" json:"burst_directory_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WaitRecallsResponse) Reset() {
@@ -1902,6 +1905,13 @@ func (*WaitRecallsResponse) Descriptor() ([]byte, []int) {
 func (x *WaitRecallsResponse) GetRecalls() []*LeaseRef {
 	if x != nil {
 		return x.Recalls
+	}
+	return nil
+}
+
+func (x *WaitRecallsResponse) GetBurstDirectoryIds() []string {
+	if x != nil {
+		return x.BurstDirectoryIds
 	}
 	return nil
 }
@@ -3740,9 +3750,10 @@ const file_hub_proto_rawDesc = "" +
 	"keep_names\x18\x03 \x03(\tR\tkeepNames\">\n" +
 	"\x12WaitRecallsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\x03R\x04wait\"B\n" +
+	"\x04wait\x18\x02 \x01(\x03R\x04wait\"r\n" +
 	"\x13WaitRecallsResponse\x12+\n" +
-	"\arecalls\x18\x01 \x03(\v2\x11.leasefs.LeaseRefR\arecalls\"\x9f\x01\n" +
+	"\arecalls\x18\x01 \x03(\v2\x11.leasefs.LeaseRefR\arecalls\x12.\n" +
+	"\x13burst_directory_ids\x18\x02 \x03(\tR\x11burstDirectoryIds\"\x9f\x01\n" +
 	"\x13AnswerRecallRequest\x12'\n" +
 	"\x05lease\x18\x01 \x01(\v2\x11.leasefs.LeaseRefR\x05lease\x12*\n" +
 	"\arefusal\x18\x02 \x01(\v2\x10.leasefs.RefusalR\arefusal\x123\n" +

@@ -6,6 +6,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/hub/state"
+	"leasefs/internal/lease"
 	"leasefs/internal/namespace"
 )
 
@@ -33,16 +34,21 @@ func (n *contention) cancelRecall() {
 }
 
 // takeDueRecalls returns the recalls to send now, and when the next one is due.
-func (s *session) takeDueRecalls(now time.Duration) (recalls []*api.LeaseRef, nextTime time.Duration) {
-	nextTime = now + recallInterval
+func (s *session) takeDueRecalls(now time.Duration) (response *api.WaitRecallsResponse, nextTime time.Duration) {
+	response, nextTime = &api.WaitRecallsResponse{}, now+recallInterval
 	for _, name := range s.recalls {
-		if name.recallTime <= now && len(recalls) < maxRecallsPerResponse {
+		if name.recallTime <= now && len(response.Recalls) < maxRecallsPerResponse {
 			name.recallTime = now + recallInterval
-			recalls = append(recalls, &api.LeaseRef{Key: name.key.Encode(), Fence: name.fence})
+			response.Recalls = append(response.Recalls, &api.LeaseRef{Key: name.key.Encode(), Fence: name.fence})
+			if slices.ContainsFunc(name.ListWaiters(now), func(waiter *lease.Waiter) bool { return waiter.Successor.GetRequest().GetDirectoryLease() }) {
+				response.BurstDirectoryIds = append(response.BurstDirectoryIds, name.key.DirectoryID)
+			}
 		}
 		nextTime = min(nextTime, name.recallTime)
 	}
-	return recalls, nextTime
+	slices.Sort(response.BurstDirectoryIds)
+	response.BurstDirectoryIds = slices.Compact(response.BurstDirectoryIds)
+	return response, nextTime
 }
 
 // waitRecalls serves the newest poll first, because an older one may belong to a dead connection.
@@ -64,9 +70,9 @@ func (c *call) waitRecalls(request *api.WaitRecallsRequest) (*api.WaitRecallsRes
 			return &api.WaitRecallsResponse{}, err
 		}
 		if session.polls[len(session.polls)-1] == c && len(session.recalls) > 0 {
-			recalls, nextTime := session.takeDueRecalls(now)
-			if recalls != nil {
-				return &api.WaitRecallsResponse{Recalls: recalls}, nil
+			response, nextTime := session.takeDueRecalls(now)
+			if response.Recalls != nil {
+				return response, nil
 			}
 			wakeTime = min(wakeTime, nextTime)
 		}

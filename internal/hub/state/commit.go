@@ -176,8 +176,15 @@ func (g *group) isAcceptable() bool {
 	return true
 }
 
+// isReplacedLater keeps the deletion in a save by rename out of the history.
+func (g *group) isReplacedLater(m *mutation) bool {
+	return slices.ContainsFunc(g.mutations[slices.Index(g.mutations, m)+1:], func(later *mutation) bool {
+		return later.key == m.key && later.Inode != nil && later.Companion == m.Companion && later.Fence == m.Fence && later.Mode == m.Mode
+	})
+}
+
 func (g *group) applyMutation(m *mutation, fence uint64) {
-	if m.Inode == nil && g.getName(m.key).Head.Inode == nil {
+	if m.Inode == nil && (g.getName(m.key).Head.Inode == nil || g.isReplacedLater(m)) {
 		return
 	}
 	version := m.newVersion(fence)
