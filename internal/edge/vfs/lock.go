@@ -49,6 +49,12 @@ func (fs *FileSystem) lockNames(op *operation, names ...*lockedName) error {
 		return content.ErrNoSpace
 	}
 	names = slices.SortedFunc(slices.Values(names), func(a, b *lockedName) int { return a.key.Compare(b.key) })
+	for _, name := range names {
+		if own := fs.getSession(name.key); own != nil && own.user.GetUid() == op.UID {
+			own.waiterCount++ // a save must not lose its session while it waits
+			defer func() { own.waiterCount-- }()
+		}
+	}
 	for {
 		fs.unpinNames(op)
 		for _, name := range names {

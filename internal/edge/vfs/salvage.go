@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -32,13 +33,26 @@ func Salvage(config Config, records []replica.Record) error {
 		if !record.IsNewDirectory() && !mutation.GetIsSave() || mutation.GetCompanion() {
 			continue
 		}
-		request := &api.CommitRequest{OperationId: identifier.Derive("salvage", mutation.GetVersionId()), Mutations: []*api.Mutation{mutation}, Salvaged: true}
-		if err := uploadDrafts(config.Content, []*oplog.Record{record}, request.GetMutations(), &content.Transfer{}); err != nil {
-			return err
-		}
-		if _, err := control.Call(config.Hub, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout); err != nil {
+		if err := salvageRecord(config, record); errors.Is(err, content.ErrCorrupt) {
+			config.Logger.Error("the only copy of an unmatched save is damaged", "name", mutation.GetInode().GetName(), "error", err)
+		} else if err != nil {
 			return fmt.Errorf("salvage %q: %w", mutation.GetInode().GetName(), err)
 		}
 	}
 	return nil
+}
+
+func salvageRecord(config Config, record *oplog.Record) error {
+	request := &api.CommitRequest{
+		OperationId: identifier.Derive("salvage", record.Mutation.GetVersionId()), Mutations: []*api.Mutation{record.Mutation}, Salvaged: true,
+	}
+	for transfer := (&content.Transfer{}); ; transfer.IgnoreStored = true {
+		err := uploadDrafts(config.Content, []*oplog.Record{record}, request.GetMutations(), transfer)
+		if err == nil {
+			_, err = control.Call(config.Hub, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout)
+		}
+		if control.GetCode(err) != api.HubError_UPLOAD_AGAIN || transfer.IgnoreStored {
+			return err
+		}
+	}
 }

@@ -261,7 +261,11 @@ func (fs *FileSystem) markLost(session *session) {
 func (fs *FileSystem) expireSessions() {
 	now := fs.now()
 	for _, session := range fs.listSessions(func(session *session) bool {
-		return session.handleCount == 0 && now-session.activityTime > sessionLinger
+		linger := sessionLinger
+		if session.isTemporary {
+			linger = temporaryLifetime
+		}
+		return session.handleCount == 0 && now-session.activityTime > linger
 	}) {
 		recoveryTimeout := fs.getShard(session.key.DirectoryID).term
 		if recoveryTimeout == 0 {

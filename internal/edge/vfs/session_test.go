@@ -246,3 +246,17 @@ func TestReadHandlePinsItsVersion(t *testing.T) {
 		require.Equal(t, "base", second.readHandle(reader))
 	})
 }
+
+func TestLockSurvivesAPauseBeforeTheRename(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		first.close(handle)
+		first.write("lu1.tmp", "hers")
+		f.world.Sleep(1500 * time.Millisecond)
+		_, err := second.tryOpen("plan.dwg", forWriting)
+		f.requireRefusal(err, "leeds")
+		first.rename("lu1.tmp", "plan.dwg")
+		_, text := second.edit("plan.dwg")
+		require.Equal(t, "hers", text)
+	})
+}
