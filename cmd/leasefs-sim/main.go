@@ -16,7 +16,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "leasefs-sim", Short: "Seeded simulation of leasefs", SilenceUsage: true}
-	root.AddCommand(newRunCommand(), newTraceCommand(), newWorkerCommand())
+	root.AddCommand(newRunCommand(), newTraceCommand(), newMutateCommand(), newWorkerCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
@@ -25,6 +25,11 @@ func main() {
 func addSeedFlags(command *cobra.Command, seeds *seedRange, defaultCount uint64) {
 	command.Flags().Uint64Var(&seeds.first, "first", 0, "first seed")
 	command.Flags().Uint64Var(&seeds.count, "count", defaultCount, "number of seeds")
+}
+
+func addRunFlags(command *cobra.Command, options *runOptions, defaultCount uint64) {
+	addSeedFlags(command, &options.seedRange, defaultCount)
+	command.Flags().UintVar(&options.processCount, "processes", uint(runtime.NumCPU()), "number of parallel processes")
 }
 
 func newRunCommand() *cobra.Command {
@@ -48,8 +53,7 @@ func newRunCommand() *cobra.Command {
 			return err
 		},
 	}
-	addSeedFlags(command, &options.seedRange, 1000)
-	command.Flags().UintVar(&options.processCount, "processes", uint(runtime.NumCPU()), "number of parallel processes")
+	addRunFlags(command, &options, 1000)
 	return command
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"strings"
@@ -101,10 +102,14 @@ func (e *editor) saveLikeAutoCAD(data string) error {
 	temporary, backup := e.drawTemporaryName(), e.formatSibling("%s.bak")
 	return e.runSteps(
 		func() error { // an incremental save copies the drawing first
+			file, err := e.open(temporary, filesystem.OpenFlags{Write: true, Exclusive: true}, true)
+			if err != nil {
+				return err
+			}
 			if e.isOneIn(2) {
 				_, _ = e.read(e.file)
 			}
-			return e.writeTemporary(temporary, data)
+			return errors.Join(e.write(file, data), e.close(file))
 		},
 		func() error { return e.unlinkIfPresent(backup) },
 		e.closeSometimes,

@@ -57,6 +57,9 @@ func (s *simulation) hasCause(final *finalState, conflict *api.Conflict, content
 	if conflict.GetCause() == api.Conflict_UNSEEN_HEAD {
 		return s.wasReplacedUnseen(content, final.getHistory(namespace.DecodeKey(conflict.GetOriginal())))
 	}
+	if conflict.GetCause() == api.Conflict_NAME_COLLISION { // the other file may be the provisional one
+		return slices.ContainsFunc(s.offices, func(o *office) bool { return o.getOutageTime() > 0 })
+	}
 	o := s.offices[slices.IndexFunc(s.offices, func(o *office) bool { return o.name == conflict.GetUser().GetOffice() })]
 	isAfterFailure := content.findAncestor(func(ancestor *save) bool {
 		return ancestor.hasFailed || ancestor.acknowledgeTime == 0 && !ancestor.isBlind
