@@ -48,7 +48,7 @@ func printNodeStatus(output *printer, status *admin.Status) {
 	if hub := status.Hub; hub != nil {
 		state := "every shard has a leader"
 		if !hub.IsReady {
-			state = "some shards have no leader"
+			state = "catching up, or some shards have no leader"
 		}
 		output.printRow("Hub:", fmt.Sprintf("%s; this node leads %d of %d", state, hub.LedShardCount, hub.ShardCount))
 		output.printRow("Leases:", fmt.Sprintf("term %s, regrant wait %s", formatSeconds(hub.LeaseTermSeconds), formatSeconds(hub.RegrantWaitSeconds)))

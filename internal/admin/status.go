@@ -56,7 +56,7 @@ type EdgeStatus struct {
 type HubStatus struct {
 	ShardCount         uint32  `json:"shard_count"`
 	LedShardCount      int     `json:"led_shard_count"` // shards that this node leads
-	IsReady            bool    `json:"ready"`           // this node knows a leader of every shard
+	IsReady            bool    `json:"ready"`           // this node has caught up and knows a leader of every shard
 	LeaseTermSeconds   float64 `json:"lease_term_seconds"`
 	RegrantWaitSeconds float64 `json:"regrant_wait_seconds"`
 }

@@ -17,7 +17,7 @@ func (getStatus statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	status, output := getStatus(), sink(metrics)
 	output.addGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(status.CertificateExpiryTime.Unix()))
 	if hub := status.Hub; hub != nil {
-		output.addFlag("hub_ready", "Whether this node knows a leader of every shard.", hub.IsReady)
+		output.addFlag("hub_ready", "Whether this node has caught up and knows a leader of every shard.", hub.IsReady)
 		output.addGauge("hub_led_shards", "Shards that this node leads.", float64(hub.LedShardCount))
 	}
 	if status.Edge != nil {

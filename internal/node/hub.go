@@ -95,7 +95,7 @@ func describeHub(hubConfig *config.Hub, groups []multiraft.Status) *admin.HubSta
 		RegrantWaitSeconds: lease.ComputeRegrantWait(leaseTerm).Seconds(),
 	}
 	for index, group := range groups {
-		status.IsReady = status.IsReady && hasLeader(group)
+		status.IsReady = status.IsReady && hasLeader(group) && group.HasJoined
 		if group.IsLeader && index < int(hubConfig.ShardCount) {
 			status.LedShardCount++
 		}

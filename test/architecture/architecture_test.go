@@ -1,0 +1,169 @@
+// Package architecture checks the rules that keep the layers apart and the simulation deterministic.
+package architecture
+
+import (
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const moduleRoot = "../.."
+
+var (
+	// rulePackages hold rules and formats. They read no clock and perform no I/O.
+	rulePackages = []string{"internal/lease", "internal/namespace", "internal/chunk", "internal/identifier", "internal/edge/companion"}
+	// protocolPackages, with their subpackages, run in the seeded simulation; see package sched.
+	protocolPackages = []string{
+		"internal/control", "internal/edge/vfs", "internal/edge/oplog", "internal/edge/catalog", "internal/edge/pair", "internal/edge/replica",
+		"internal/hub/multiraft", "internal/hub/registry", "internal/hub/router", "internal/hub/shard",
+	}
+	inputOutputImports = []string{"os", "net", "syscall", "io/fs", "io/ioutil", "golang.org/x/sys", "google.golang.org/grpc", "crypto/rand"}
+	clockFunctions     = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
+)
+
+type sourcePackage struct {
+	imports []string
+	files   []*ast.File
+}
+
+// parseModule returns the packages, without their tests, by path within the module.
+func parseModule(t *testing.T, fileSet *token.FileSet) map[string]*sourcePackage {
+	packages := map[string]*sourcePackage{}
+	for _, directory := range []string{"internal", "cmd"} {
+		require.NoError(t, filepath.WalkDir(filepath.Join(moduleRoot, directory), func(filePath string, _ fs.DirEntry, err error) error {
+			if err != nil || !strings.HasSuffix(filePath, ".go") || strings.HasSuffix(filePath, "_test.go") {
+				return err
+			}
+			file, err := parser.ParseFile(fileSet, filePath, nil, parser.SkipObjectResolution)
+			if err != nil {
+				return err
+			}
+			name := strings.TrimPrefix(path.Dir(filePath), moduleRoot+"/")
+			if packages[name] == nil {
+				packages[name] = &sourcePackage{}
+			}
+			packages[name].files = append(packages[name].files, file)
+			for _, specification := range file.Imports {
+				importPath, _ := strconv.Unquote(specification.Path.Value)
+				packages[name].imports = append(packages[name].imports, strings.TrimPrefix(importPath, "leasefs/"))
+			}
+			return nil
+		}))
+	}
+	for _, name := range slices.Concat(rulePackages, protocolPackages) {
+		require.Contains(t, packages, name)
+	}
+	return packages
+}
+
+func isWithinAny(name string, ancestors ...string) bool {
+	return slices.ContainsFunc(ancestors, func(ancestor string) bool { return strings.HasPrefix(name+"/", ancestor+"/") })
+}
+
+// findImportChain returns a chain of the module's packages from name to a forbidden import, or nil.
+func findImportChain(packages map[string]*sourcePackage, visited map[string]bool, name string, forbidden ...string) []string {
+	if visited[name] || packages[name] == nil {
+		return nil
+	}
+	visited[name] = true
+	for _, imported := range packages[name].imports {
+		if isWithinAny(imported, forbidden...) {
+			return []string{name, imported}
+		}
+		if chain := findImportChain(packages, visited, imported, forbidden...); chain != nil {
+			return append([]string{name}, chain...)
+		}
+	}
+	return nil
+}
+
+func TestImports(t *testing.T) {
+	packages := parseModule(t, token.NewFileSet())
+	forbid := func(name string, forbidden ...string) {
+		if chain := findImportChain(packages, map[string]bool{}, name, forbidden...); chain != nil {
+			t.Errorf("forbidden import: %s", strings.Join(chain, " -> "))
+		}
+	}
+	for name, source := range packages {
+		if isWithinAny(name, "internal/edge") {
+			forbid(name, "internal/hub")
+		}
+		if isWithinAny(name, "internal/hub") {
+			forbid(name, "internal/edge")
+		}
+		if isWithinAny(name, rulePackages...) {
+			forbid(name, inputOutputImports...)
+		}
+		if isWithinAny(name, protocolPackages...) {
+			for _, imported := range source.imports {
+				if isWithinAny(imported, inputOutputImports...) || imported == "context" {
+					t.Errorf("protocol package %s imports %s", name, imported)
+				}
+			}
+		}
+	}
+	forbid("cmd/leasefs", "internal/sim", "testing")
+}
+
+// findNondeterminism describes a construct that bypasses sched.Scheduler, or returns "".
+func findNondeterminism(node ast.Node) string {
+	switch node := node.(type) {
+	case *ast.GoStmt:
+		return "go statement"
+	case *ast.ChanType, *ast.SendStmt, *ast.SelectStmt:
+		return "channel"
+	case *ast.UnaryExpr:
+		if node.Op == token.ARROW {
+			return "channel"
+		}
+	case *ast.SelectorExpr:
+		qualifier, _ := node.X.(*ast.Ident)
+		if name := fmt.Sprint(qualifier, ".", node.Sel); qualifier.String() == "time" && slices.Contains(clockFunctions, node.Sel.Name) ||
+			name == "sync.WaitGroup" || name == "sync.NewCond" {
+			return name
+		}
+	}
+	return ""
+}
+
+func listNondeterminism(fileSet *token.FileSet, file *ast.File) (findings []string) {
+	for node := range ast.Preorder(file) {
+		if construct := findNondeterminism(node); construct != "" {
+			findings = append(findings, fmt.Sprintf("%s: %s", fileSet.Position(node.Pos()), construct))
+		}
+	}
+	return findings
+}
+
+func TestProtocolCodeUsesOnlyTheScheduler(t *testing.T) {
+	fileSet := token.NewFileSet()
+	for name, source := range parseModule(t, fileSet) {
+		if name == "internal/hub" || isWithinAny(name, protocolPackages...) || isWithinAny(name, rulePackages...) {
+			for _, file := range source.files {
+				for _, finding := range listNondeterminism(fileSet, file) {
+					t.Error(finding)
+				}
+			}
+		}
+	}
+}
+
+func TestChecksDetectViolations(t *testing.T) {
+	fileSet := token.NewFileSet()
+	file, err := parser.ParseFile(fileSet, "x.go", "package x\nfunc f() {\ngo f()\n<-c\n_ = time.Now\n_ = time.Second\n}", 0)
+	require.NoError(t, err)
+	require.Equal(t, []string{"x.go:3:1: go statement", "x.go:4:1: channel", "x.go:5:5: time.Now"}, listNondeterminism(fileSet, file))
+
+	packages := map[string]*sourcePackage{"a": {imports: []string{"network", "b"}}, "b": {imports: []string{"net/http"}}}
+	require.Equal(t, []string{"a", "b", "net/http"}, findImportChain(packages, map[string]bool{}, "a", "net"))
+}
