@@ -22,7 +22,10 @@ const (
 	testOneWay     = 50 * time.Millisecond
 )
 
-var testWait = lease.ComputeRegrantWait(testTerm)
+var (
+	testWait      = lease.ComputeRegrantWait(testTerm)
+	discardLogger = slog.New(slog.DiscardHandler)
+)
 
 // testCluster is three hub nodes and their offices in virtual time.
 type testCluster struct {
@@ -54,7 +57,7 @@ func runSeededCluster(t *testing.T, seed uint64, body func(c *testCluster)) {
 	world := simsched.NewWorld(seed)
 	defer world.Close()
 	c := &testCluster{t: t, world: world, network: simnet.New(world)}
-	c.config = Config{ShardCount: testShardCount, LeaseTerm: testTerm, Logger: slog.New(slog.DiscardHandler)}
+	c.config = Config{ShardCount: testShardCount, LeaseTerm: testTerm, Logger: discardLogger}
 	for index := range 3 {
 		node := &testNode{cluster: c, name: fmt.Sprintf("hub%d", index)}
 		node.machine, node.store = world.NewMachine(node.name), memkv.New(node.waitForDisk)

@@ -68,6 +68,7 @@ type mutation struct {
 	*api.Mutation
 	key            namespace.Key
 	isFenceCurrent bool
+	isSave         bool // a file or symlink that must survive a rejection
 }
 
 func (m *mutation) isNewDirectory(head *api.Inode) bool {
@@ -91,6 +92,7 @@ func (c *change) applyGroup(request *api.CommitRequest, mustReject bool) *api.Ou
 	g := &group{change: c, salvaged: request.Salvaged, outcome: &api.OutcomeRecord{}}
 	for _, requested := range request.Mutations {
 		m := &mutation{Mutation: requested, key: namespace.DecodeKey(requested.Key)}
+		m.isSave = m.IsSave && m.Inode != nil && !namespace.IsDirectory(m.Inode)
 		m.isFenceCurrent = !g.salvaged && lease.Materialize(c, m.key, c.holder, m.Fence)
 		if !g.isSuperseded(m) && !g.isDirectoryKnown(m) {
 			g.mutations = append(g.mutations, m)

@@ -28,10 +28,47 @@ func (g *group) keepSaves() (tookEffect bool) {
 		}
 		byKey[m.key] = append(byKey[m.key], m)
 	}
+	g.promoteRenames(keys, byKey)
 	for _, key := range keys {
 		tookEffect = g.keepSavesOfKey(key, byKey[key]) && tookEffect
 	}
 	return tookEffect
+}
+
+// promoteRenames turns a rename into a save if a save takes the place of its source. Discarding that rename
+// would leave the renamed contents at neither name.
+func (g *group) promoteRenames(keys []namespace.Key, byKey map[namespace.Key][]*mutation) {
+	heads := map[namespace.Key]*api.Inode{}
+	for _, key := range keys {
+		heads[key] = g.getName(key).Head.Inode
+	}
+	isDisplaced := func(source namespace.Key, renamed *api.Inode) bool {
+		wasPresent, isReplaced := haveSameContents(heads[source], renamed), false
+		for _, m := range byKey[source] {
+			if haveSameContents(m.Inode, renamed) {
+				wasPresent, isReplaced = true, isReplaced && !m.isSave
+			} else if m.isSave || namespace.IsDirectory(m.Inode) {
+				isReplaced = true
+			}
+		}
+		return wasPresent && isReplaced
+	}
+	// A promoted rename can displace the source of another.
+	for isPromoted := true; isPromoted; {
+		isPromoted = false
+		for _, key := range keys {
+			last := byKey[key][len(byKey[key])-1]
+			if last.isSave || last.Inode == nil || namespace.IsDirectory(last.Inode) {
+				continue
+			}
+			last.isSave = slices.ContainsFunc(keys, func(source namespace.Key) bool { return source != key && isDisplaced(source, last.Inode) })
+			isPromoted = isPromoted || last.isSave
+		}
+	}
+}
+
+func haveSameContents(a, b *api.Inode) bool {
+	return a.GetFileId() == b.GetFileId() && a.GetContentId() == b.GetContentId()
 }
 
 func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLastApplied bool) {
@@ -48,12 +85,11 @@ func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLast
 		current := g.getName(key).Head
 		isLastApplied = false
 		isNewDirectory := m.isNewDirectory(current.Inode) && m.DirectoryGeneration >= current.DirectoryGeneration
-		isSave := m.IsSave && m.Inode != nil && !namespace.IsDirectory(m.Inode)
-		if !isNewDirectory && !isSave {
+		if !isNewDirectory && !m.isSave {
 			continue
 		}
 		isLastApplied = isUncontended && m.Mode != api.Mutation_RECOVERY && m.canReplace(current.Inode)
-		if isSave {
+		if m.isSave {
 			g.writeSessionCopy(m, base, cause, isLastApplied)
 		} else if !isLastApplied && key != namespace.RootKey {
 			g.linkUnderConflictName(m)

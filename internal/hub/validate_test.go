@@ -1,0 +1,138 @@
+package hub
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/kv/memkv"
+	"leasefs/internal/namespace"
+	"leasefs/internal/sim/simsched"
+)
+
+const (
+	keyText  = `key: {directory_id: "root" name: "a"}`
+	fileText = keyText + ` version_id: "v" inode: {kind: KIND_FILE name: "A" file_id: "f"}`
+)
+
+var validRequests = []string{
+	`describe: {}`,
+	`open_session: {shard: 1 list_leases: true revocation_cursor: 18446744073709551615}`,
+	`heartbeat: {shards: {shard: 1 generation: 1 has_open_files: true open_files: {` + keyText + `}}}`,
+	`acquire: {` + keyText + ` generation: 1 optional_names: "b" optional_names: "b" directory_lease: true}`,
+	`release: {leases: {key: {directory_id: "root"} fence: 1 keep_names: "a"}}`,
+	`wait_recalls: {}`,
+	`answer_recall: {lease: {` + keyText + `} refusal: {}}`,
+	`commit: {operation_id: "o" mutations: {` + fileText + ` is_save: true preserve_version_id: "v"}}`,
+	`commit: {operation_id: "o" mutations: {key: {directory_id: "superblock" name: "root"} version_id: "v" inode: {kind: KIND_DIRECTORY file_id: "root"}}}`,
+	`watch: {cursor: 1 vetoes: {` + keyText + ` position: 1 refusal: {}}}`,
+	`lookup: {` + keyText + `}`,
+	`list: {directories: {directory_id: "root"} descend: true entry_limit: 4294967295}`,
+	`remove_directory: {operation_id: "o" name: {` + keyText + `} directory_id: "d"}`,
+	`move_directory: {operation_id: "o" source: {` + keyText + `} destination: {` + keyText + `} destination_spelling: "A" directory_id: "d"}`,
+	`history: {key: {directory_id: "root"} at_time: 1}`,
+	`list_locks: {` + keyText + `}`,
+	`list_conflicts: {include_resolved: true}`,
+	`resolve_conflict: {directory_id: "root" id: "c"}`,
+}
+
+func parseRequest(t testing.TB, text string) *api.HubRequest {
+	request := &api.HubRequest{}
+	require.NoError(t, prototext.Unmarshal([]byte(text), request))
+	request.LeaseSessionId = "leeds-session"
+	return request
+}
+
+func TestInvalidRequestsAreRefused(t *testing.T) {
+	formatCommit := func(mutations ...string) string {
+		return `commit: {operation_id: "o" mutations: {` + strings.Join(mutations, `} mutations: {`) + `}}`
+	}
+	formatDeletion := func(shard uint32) string {
+		return `key: {directory_id: "` + namespace.DeriveDirectoryID(findDirectoryKey("d", shard), 0) + `" name: "a"}`
+	}
+	for _, test := range []struct{ text, expected string }{
+		{``, "no known body"},
+		{`format_version: 2 describe: {}`, "format_version is 2"},
+		{`open_session: {shard: 4}`, "shard is 4"},
+		{`acquire: {}`, "directory_id"},
+		{`acquire: {key: {directory_id: "root" name: "A"}}`, "not a folded name"},
+		{`acquire: {key: {directory_id: "a\000b" name: "a"}}`, "without NUL"},
+		{`acquire: {` + keyText + ` optional_names: ""}`, "key.name is empty"},
+		{`acquire: {` + keyText + ` wait: -1}`, "wait is -1ns"},
+		{`acquire: {` + keyText + ` user: {office: "perth"}}`, `names a user of office "perth"`},
+		{`release: {}`, "number of leases is 0"},
+		{`release: {leases: {` + formatDeletion(0) + `} leases: {` + formatDeletion(1) + `}}`, "more than one shard"},
+		{`watch: {vetoes: {` + keyText + `}}`, "lacks its refusal"},
+		{`list: {}`, "number of directories is 0"},
+		{`commit: {mutations: {` + fileText + `}}`, "operation_id"},
+		{formatCommit(strings.Split(strings.Repeat(keyText+"|", 128)+keyText, "|")...), "number of mutations is 129"},
+		{formatCommit(formatDeletion(0), formatDeletion(1), formatDeletion(2)), "shards in the group is 3"},
+		{formatCommit(fileText + ` user: {office: "perth"}`), `names a user of office "perth"`},
+		{formatCommit(keyText + ` version_id: "v"`), "only one of inode and version_id"},
+		{formatCommit(strings.Replace(fileText, `"A"`, `"B"`, 1)), "does not fold"},
+		{formatCommit(strings.Replace(fileText, `KIND_FILE`, `KIND_DIRECTORY`, 1)), "is not derived"},
+		{formatCommit(strings.Replace(fileText, `KIND_FILE`, `KIND_FILE mode: 32768`, 1)), "more than permission bits"},
+		{formatCommit(strings.Replace(fileText, `"root"`, `"superblock"`, 1)), "only the root's attributes"},
+		{`remove_directory: {operation_id: "o" name: {key: {directory_id: "superblock" name: "root"}} directory_id: "root"}`, "the root cannot"},
+	} {
+		_, err := prepareRequest("leeds", parseRequest(t, test.text), testShardCount)
+		require.Contains(t, err.GetMessage(), test.expected, test.text)
+	}
+}
+
+func TestRequestsActAsTheAuthenticatedOffice(t *testing.T) {
+	for _, text := range validRequests {
+		original := parseRequest(t, text)
+		prepared, err := prepareRequest("leeds", original, testShardCount)
+		require.Nil(t, err, text)
+		for _, user := range listUsers(prepared) {
+			require.Equal(t, "leeds", (*user).Office)
+		}
+		require.True(t, proto.Equal(parseRequest(t, text), original), "the caller's message is immutable")
+		_, err = prepareRequest("", original, testShardCount)
+		require.Equal(t, isRead(original), err == nil, text)
+	}
+}
+
+func TestShardCountCannotChange(t *testing.T) {
+	store := memkv.New(nil)
+	require.NoError(t, recordShardCount(store, 16))
+	require.NoError(t, recordShardCount(store, 16))
+	require.ErrorContains(t, recordShardCount(store, 8), "the stored data has 16 shards")
+}
+
+// A panic in the state machine would recur on every replica at every start.
+func FuzzHandleAnswersAnyRequest(f *testing.F) {
+	for _, text := range validRequests {
+		encoded, err := proto.Marshal(parseRequest(f, text))
+		require.NoError(f, err)
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		request := &api.HubRequest{}
+		if proto.Unmarshal(encoded, request) != nil {
+			return
+		}
+		request.Epoch, request.LeaseSessionId = 1, "session"
+		world := simsched.NewWorld(1)
+		defer world.Close()
+		world.Run(func() {
+			node, err := NewNode(Config{
+				Node: "hub0", Nodes: []string{"hub0"}, ShardCount: 2, LeaseTerm: time.Hour, Scheduler: world.Root(), Store: memkv.New(nil), Logger: discardLogger,
+			})
+			require.NoError(t, err)
+			for shard := range uint32(2) {
+				require.Nil(t, node.Handle("leeds", &api.HubRequest{
+					Epoch: 1, LeaseSessionId: "session", Body: &api.HubRequest_OpenSession{OpenSession: &api.OpenSessionRequest{Shard: shard}},
+				}).Error)
+			}
+			_, err = proto.Marshal(node.Handle("leeds", request))
+			require.NoError(t, err)
+		})
+	})
+}
