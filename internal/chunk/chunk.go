@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -41,6 +42,19 @@ var (
 	sharedDecoder = newDecoder(zstd.WithDecoderConcurrency(min(runtime.GOMAXPROCS(0), 4)))
 )
 
+// A delta encoder retains up to 12 MB, so idle ones are left to the garbage collector.
+var (
+	smallDeltaEncoders = newDeltaEncoderPool(zstd.SpeedDefault)
+	largeDeltaEncoders = newDeltaEncoderPool(zstd.SpeedBetterCompression)
+)
+
+func newDeltaEncoderPool(level zstd.EncoderLevel) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+			zstd.WithEncoderLevel(level), zstd.WithWindowSize(deltaWindowSize), zstd.WithLowerEncoderMem(true)))
+	}}
+}
+
 func newSharedEncoder() *zstd.Encoder {
 	encoder := must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), 6)),
 		zstd.WithEncoderCRC(false), zstd.WithWindowSize(MaxSize), zstd.WithLowerEncoderMem(true)))
@@ -67,7 +81,8 @@ func Encode(hash Hash, data []byte) *api.EncodedChunk {
 	if len(compressed) < len(data)-len(data)/32 {
 		encoded.Encoding, encoded.Data = api.ChunkEncoding_CHUNK_ENCODING_ZSTD, bytes.Clone(compressed)
 	} else {
-		encoded.Data = append(compressed[:0], data...)
+		encoded.Data = compressed[:len(data)]
+		copy(encoded.Data, data)
 	}
 	return encoded
 }
@@ -80,14 +95,16 @@ func EncodeDelta(hash Hash, data []byte, bases []*api.ChunkRef, baseData [][]byt
 	if len(bases) > MaxBaseCount || len(dictionary) == 0 {
 		return full
 	}
-	level := zstd.SpeedDefault
+	encoders := smallDeltaEncoders
 	if len(dictionary) > MaxSize {
-		level = zstd.SpeedBetterCompression // the default level's hash table loses matches in more
+		encoders = largeDeltaEncoders // the default level's hash table loses matches in more
 	}
-	encoder := must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-		zstd.WithEncoderLevel(level), zstd.WithWindowSize(deltaWindowSize), zstd.WithLowerEncoderMem(true),
-		zstd.WithEncoderDictRaw(dictionaryID, dictionary)))
-	delta := encoder.EncodeAll(data, nil)
+	encoder := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
+	var output bytes.Buffer
+	resetErr := encoder.ResetWithOptions(&output, zstd.WithEncoderDictRaw(dictionaryID, dictionary))
+	_, writeErr := encoder.Write(data)
+	delta := must(&output, errors.Join(resetErr, writeErr, encoder.Close())).Bytes()
 	if len(delta)+len(bases)*maxRefSize > len(full.Data)-len(full.Data)/16 {
 		return full
 	}

@@ -2,6 +2,9 @@ package filestore
 
 import (
 	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
@@ -189,7 +192,8 @@ func (l partnerLink) CallSegment(ctx context.Context, request *api.SegmentReques
 
 func generateBytes(seed uint64, length int) []byte {
 	data := make([]byte, length)
-	must(rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)}).Read(data))
+	key := binary.LittleEndian.AppendUint64(make([]byte, 8), seed)
+	cipher.NewCTR(must(aes.NewCipher(key)), key).XORKeyStream(data, data) // fast under the race detector
 	return data
 }
 

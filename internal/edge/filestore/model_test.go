@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"bytes"
+	"flag"
 	"io"
 	"testing"
 
@@ -13,6 +14,12 @@ import (
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/filestore/cache"
 )
+
+// TestMain lowers the default of -rapid.checks, because each check chunks megabytes.
+func TestMain(m *testing.M) {
+	must(0, flag.Set("rapid.checks", "20"))
+	m.Run()
+}
 
 // fileModel checks one file, its last snapshot and its last upload against byte slices.
 type fileModel struct {

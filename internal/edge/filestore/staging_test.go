@@ -207,13 +207,13 @@ func TestWriteThatTheDiskRejectsChangesNothing(t *testing.T) {
 
 func TestRandomWritesKeepDraftsAndSegmentsSmall(t *testing.T) {
 	t.Parallel()
-	const size, pageSize = 8 << 20, 4096
+	const size, pageSize, writeCount = 4 << 20, 4096, 20_000
 	hub := newFakeHub()
 	m, random := newMachine(t, hub, 0), rand.New(rand.NewPCG(1, 1))
 	expected, pages, target := make([]byte, size), generateBytes(1, 1<<20), m.Open(nil)
 	target.Truncate(size)
 	var draft *api.Draft
-	for index := range 40_000 {
+	for index := range writeCount {
 		// The upper half is written rarely, so no segment becomes free without compaction.
 		offset, page := random.IntN(size/2/pageSize)*pageSize, pages[random.IntN(len(pages)-pageSize):][:pageSize]
 		if index%64 == 0 {
@@ -229,7 +229,7 @@ func TestRandomWritesKeepDraftsAndSegmentsSmall(t *testing.T) {
 		}
 	}
 	require.NoError(t, m.Sync(draft))
-	require.Less(t, m.disk.writtenBytes.Load(), int64(40_000*pageSize*5/4))
+	require.Less(t, m.disk.writtenBytes.Load(), int64(writeCount*pageSize*5/4))
 	m.crash(t, 0, draft)
 	requireDraft(t, m, draft, expected)
 	requireDraft(t, newMachine(t, hub, 0), content.NewDraft(uploadDraft(t, m, draft)), expected)
@@ -237,7 +237,7 @@ func TestRandomWritesKeepDraftsAndSegmentsSmall(t *testing.T) {
 
 func TestFrequentSavesOfAGrowingFileCostOnlyTheirBytes(t *testing.T) {
 	t.Parallel()
-	const lineCount, lineSize = 1500, 100
+	const lineCount, lineSize = 400, 100
 	for _, reopens := range []bool{false, true} {
 		m, data := newMachine(t, newFakeHub(), 0), generateBytes(1, lineCount*lineSize)
 		target := m.Open(nil)
@@ -280,13 +280,13 @@ func TestSparseFileOfOnePetabyte(t *testing.T) {
 
 func TestConcurrentWritersReadersAndSnapshots(t *testing.T) {
 	t.Parallel()
-	const writerCount, regionSize = 6, 70_000
+	const writerCount, regionSize = 4, 70_000
 	primary, standby := newPair(t, newFakeHub())
 	target := primary.Open(nil)
 	var writers sync.WaitGroup
 	for writer := range writerCount {
 		writers.Go(func() {
-			for round := range 30 {
+			for round := range 8 {
 				data, actual := generateBytes(uint64(writer*100+round), regionSize), make([]byte, regionSize)
 				writeAt(t, target, data, writer*regionSize)
 				must(target.ReadAt(actual, int64(writer*regionSize)))

@@ -82,7 +82,7 @@ func (u *upload) runStep(isFinal bool) (*api.Content, error) {
 	if isFinal || hasData {
 		current.partial = u.builder.BuildRoot(storeIndex)
 	}
-	u.sentBytes += submission.size
+	u.chunkedBytes += current.changedBytes
 	granted.shrink(max(submission.size, minStepCost))
 	u.mutex.Lock()
 	u.unfinished = append(u.unfinished, current)

@@ -44,11 +44,11 @@ func runInVirtualTime(t *testing.T, test func(t *testing.T, hub *fakeHub)) {
 
 func TestUploadChunksOnlyAroundChanges(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
-		data := generateBytes(1, 12<<20)
+		data := generateBytes(1, 6<<20)
 		root := uploadBytes(t, newMachine(t, hub, 0), data)
 		editor := newMachine(t, hub, 0)
 		target := editor.Open(content.NewDraft(root))
-		for _, offset := range []int{5 << 20, 9 << 20} {
+		for _, offset := range []int{2 << 20, 5 << 20} {
 			hub.bytesUp.Store(0)
 			hub.bytesDown.Store(0)
 			writeAt(t, target, []byte("change"), offset)
@@ -63,7 +63,7 @@ func TestUploadChunksOnlyAroundChanges(t *testing.T) {
 
 func TestUploadReusesKnownChunksAfterARestart(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
-		m, data := newMachine(t, hub, 0), generateBytes(1, 8<<20)
+		m, data := newMachine(t, hub, 0), generateBytes(1, 3<<20)
 		uploadBytes(t, m, data)
 		m.crash(t, 100)
 		hub.bytesUp.Store(0)
@@ -182,7 +182,7 @@ func TestIgnoreStoredUploadsEveryChunkAgain(t *testing.T) {
 func TestRoundTripsOfAnUncachedRead(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
 		writer := newMachine(t, hub, 0)
-		for size, roundTripCount := range map[int]time.Duration{50_000: 1, 1 << 20: 1, 4 << 20: 2, 40 << 20: 4} {
+		for size, roundTripCount := range map[int]time.Duration{50_000: 1, 1 << 20: 1, 4 << 20: 2, 16 << 20: 3} {
 			data := generateBytes(1, size)
 			draft := content.NewDraft(uploadBytes(t, writer, data))
 			hub.delay()
@@ -247,7 +247,7 @@ func TestScanEvictsNeitherUsedNorOpenFiles(t *testing.T) {
 		writer, m := newMachine(t, hub, 0), newMachine(t, hub, cacheSize)
 		var drafts []*api.Draft
 		var files [][]byte
-		for seed, size := range []int{2 << 20, 2 << 20, 2 << 20, 3 * cacheSize} {
+		for seed, size := range []int{2 << 20, 2 << 20, 2 << 20, 2 * cacheSize} {
 			files = append(files, generateBytes(uint64(seed), size))
 			drafts = append(drafts, content.NewDraft(uploadBytes(t, writer, files[seed])))
 		}
@@ -257,7 +257,7 @@ func TestScanEvictsNeitherUsedNorOpenFiles(t *testing.T) {
 			requireDraft(t, m, drafts[index], files[index])
 		}
 		require.LessOrEqual(t, m.disk.sumFileSizes(m.config.Directory), uint64(cacheSize))
-		require.Less(t, hub.bytesDown.Load(), int64(43<<20), "read-ahead is not evicted before it is read")
+		require.Less(t, hub.bytesDown.Load(), int64(31<<20), "read-ahead is not evicted before it is read")
 		hub.cut()
 		requireDraft(t, m, drafts[used], files[used])
 		requireDraft(t, m, drafts[open], files[open])

@@ -30,7 +30,7 @@ type upload struct {
 	builder      chunk.Builder
 	items        []planItem // not yet in a step
 	changedBytes uint64     // in items
-	sentBytes    uint64
+	chunkedBytes uint64     // in earlier steps
 
 	mutex      sync.Mutex
 	unfinished []*step // in file order
@@ -137,7 +137,7 @@ func (u *upload) addItem(item planItem) error {
 
 // getStepSize starts small, so that the first bytes reach the link, and a waiting office, early.
 func (u *upload) getStepSize() uint64 {
-	return min(max(u.sentBytes/8, minStepSize), maxStepSize)
+	return min(max(u.chunkedBytes/8, minStepSize), maxStepSize)
 }
 
 func (u *upload) getError() error {

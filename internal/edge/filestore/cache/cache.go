@@ -203,7 +203,8 @@ func (c *Cache) Put(ref *api.ChunkRef, data []byte, sketch chunk.Sketch, reader 
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	size := uint64(len(header) + len(data) + entrySize)
-	for c.GetSize()+size > c.config.Limit-c.slabSize && c.evictSlab(true) { // leaves room to move survivors
+	for hasEvicted := true; hasEvicted && c.GetSize()+size > c.config.Limit-c.slabSize; { // leaves room to move survivors
+		hasEvicted = c.evictSlab(true)
 	}
 	if !c.config.HasSpace(size) && (!c.evictSlab(false) || !c.config.HasSpace(size)) {
 		return fmt.Errorf("no disk space to cache a chunk of %d bytes", len(data))
