@@ -206,8 +206,12 @@ type interval struct{ start, end Time }
 func (d *document) listOutages(office string) (outages []interval) {
 	var intervals []interval
 	for _, fault := range d.Faults {
-		if fault.Office == office || fault.Kind == FaultHub {
-			intervals = append(intervals, interval{fault.Start - renewalAge, fault.End + recoveryTime})
+		switch {
+		case fault.Kind == FaultHubMinority:
+			intervals = append(intervals,
+				interval{fault.Start - renewalAge, fault.Injected + recoveryTime}, interval{fault.Removed - renewalAge, fault.End + recoveryTime})
+		case fault.Office == office || fault.Kind == FaultHub:
+			intervals = append(intervals, interval{cmp.Or(fault.RenewalTime, fault.Start-renewalAge), fault.End + recoveryTime})
 		}
 	}
 	slices.SortFunc(intervals, func(a, b interval) int { return cmp.Compare(a.start, b.start) })

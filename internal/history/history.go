@@ -112,7 +112,8 @@ const (
 	FaultCut         FaultKind = "cut"          // nothing passes between the office and the hub
 	FaultLink        FaultKind = "link"         // a one-way, flapping or lossy link
 	FaultFiler       FaultKind = "filer"        // one of the office's machines, or their LAN
-	FaultHub         FaultKind = "hub"          // one or more hub nodes
+	FaultHub         FaultKind = "hub"          // a majority of the hub nodes
+	FaultHubMinority FaultKind = "hub-minority" // excuses only an election at its start and at its end
 	FaultObjectStore FaultKind = "object-store" // the object store does not answer
 )
 
@@ -122,6 +123,8 @@ type Fault struct {
 	Office                        string `json:",omitempty"`
 	Description                   string
 	Start, Injected, Removed, End Time
+	// RenewalTime, if known, is a time at or after which the office last renewed before the fault.
+	RenewalTime Time `json:",omitempty"`
 }
 
 // Final is what one office served for a document after all faults were removed and all saves committed.

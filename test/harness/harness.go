@@ -155,7 +155,7 @@ func (c *Cluster) readLogs() map[string]string {
 	logs := make(map[string]string)
 	entries, _ := os.ReadDir(filepath.Join(c.Directory, "logs"))
 	for _, entry := range entries {
-		if log, err := os.ReadFile(filepath.Join(c.Directory, "logs", entry.Name())); err == nil {
+		if log, err := os.ReadFile(filepath.Join(c.Directory, "logs", entry.Name())); err == nil && filepath.Ext(entry.Name()) == ".log" {
 			logs[entry.Name()] = string(log)
 		}
 	}
