@@ -68,6 +68,9 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *Client, req
 		return nil, fmt.Errorf("no answer from the node at %s: %w", client.socketPath, urlError.Err)
 	}
 	defer httpResponse.Body.Close()
+	if httpResponse.StatusCode == http.StatusNotFound {
+		return nil, fmt.Errorf("the node at %s does not serve %s: it has another role or an older version", client.socketPath, m.name)
+	}
 	if httpResponse.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(httpResponse.Body, maxErrorBytes))
 		return nil, errors.New(strings.TrimSpace(string(message)))

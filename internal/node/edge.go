@@ -65,17 +65,15 @@ func (e *edge) start() error {
 
 	e.controlConn = e.dialHub("control", 0, true)
 	e.hub = transport.NewControlCaller(e.controlConn)
-	var bulkConns []*transport.Conn
-	bulkOptions := bulk.Options{Probe: e.controlConn, Logger: e.logger}
+	// On the control connection, a lost pacing probe would delay the calls behind it.
+	bulkOptions := bulk.Options{Probe: e.dialHub("pacing", 0, false), Logger: e.logger}
 	for index := range bulkConnectionCount {
-		bulkConns = append(bulkConns, e.dialHub("bulk", index, false))
-		bulkOptions.Connections = append(bulkOptions.Connections, bulkConns[index])
+		bulkOptions.Connections = append(bulkOptions.Connections, e.dialHub("bulk", index, false))
 	}
 	packs := bulk.NewClient(bulkOptions)
 	e.undo.push(packs.Close)
 	partnerOptions := transport.DialOptions{Addresses: []string{e.config.PartnerAddress}, Peer: e.config.PartnerIdentity()}
-	partnerConns := []*transport.Conn{e.dial("pair", partnerOptions), e.dial("segments", partnerOptions)}
-	partner := transport.NewPartner(partnerConns[0], partnerConns[1])
+	partner := transport.NewPartner(e.dial("pair", partnerOptions), e.dial("segments", partnerOptions))
 
 	e.content, err = filestore.Open(filestore.Config{
 		Directory: directory, CacheSize: uint64(e.config.CacheSize), Packs: packs, Peer: partner, Logger: e.logger,
@@ -104,7 +102,7 @@ func (e *edge) start() error {
 	tenures := e.startServingTenures()
 	e.serve(server, func() {
 		tenures.waitForUnmount()
-		for _, conn := range slices.Concat(partnerConns, bulkConns, []*transport.Conn{e.controlConn}) {
+		for _, conn := range e.conns {
 			conn.Close() // fails the calls that the machine and the file system wait for
 		}
 		e.machine.Close()

@@ -56,6 +56,7 @@ type process struct {
 	listener        net.Listener
 	metricsListener net.Listener // nil without metrics_listen
 	admin           *admin.Server
+	conns           []*transport.Conn
 	metrics         *metrics.Registry
 }
 
@@ -235,6 +236,7 @@ func (p *process) pushClose(name string, closeResource func() error) {
 func (p *process) dial(purpose string, options transport.DialOptions) *transport.Conn {
 	options.Credentials, options.Logger = p.credentials, p.logger.With("connection", purpose)
 	conn := transport.Dial(options)
+	p.conns = append(p.conns, conn)
 	p.undo.push(conn.Close)
 	return conn
 }

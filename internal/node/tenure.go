@@ -30,6 +30,9 @@ func (e *edge) startServingTenures() *tenureLoop {
 		for e.ctx.Err() == nil {
 			tenure := e.machine.WaitForTenure()
 			if tenure == nil {
+				if err := e.machine.Err(); err != nil {
+					e.cancel(taskError{err})
+				}
 				return
 			}
 			if err := loop.serveTenure(tenure); err != nil {

@@ -40,13 +40,14 @@ type FileSystem interface {
 
 // Client performs one request of one caller. It is not safe for concurrent use.
 type Client struct {
-	ctx        context.Context
-	fileSystem FileSystem
-	hub        control.Caller
-	caller     admin.Caller
-	fsCaller   filesystem.Caller
-	references []filesystem.NodeID
-	visibility map[string]bool // by the path of a directory
+	ctx         context.Context
+	fileSystem  FileSystem
+	hub         control.Caller
+	caller      admin.Caller
+	fsCaller    filesystem.Caller
+	references  []filesystem.NodeID
+	isConnected bool
+	visibility  map[string]bool // by the path of a directory
 }
 
 // NewClient returns a Client whose long operations stop when ctx ends.
@@ -106,10 +107,28 @@ func (c *Client) waitInSlices(timeout time.Duration, wait func(time.Duration) er
 	}
 }
 
-// callHub fails at once during an outage.
+// checkConnected lets a request fail at once during an outage. It reads the status once, which walks the whole backlog.
+func (c *Client) checkConnected() error {
+	if !c.isConnected {
+		status := c.fileSystem.GetStatus()
+		if c.isConnected = status.IsConnected; !c.isConnected {
+			return fmt.Errorf("the hub has been unreachable for %s", status.SinceContact.Round(time.Second))
+		}
+	}
+	return nil
+}
+
+// catchUp precedes a change, which must not rest on a catalog that lags behind the hub.
+func (c *Client) catchUp() error {
+	if err := c.checkConnected(); err != nil {
+		return err
+	}
+	return c.fileSystem.WaitCurrent(hubTimeout)
+}
+
 func (c *Client) callHub(request *api.HubRequest) (*api.HubResponse, error) {
-	if status := c.fileSystem.GetStatus(); !status.IsConnected {
-		return nil, fmt.Errorf("the hub has been unreachable for %s", status.SinceContact.Round(time.Second))
+	if err := c.checkConnected(); err != nil {
+		return nil, err
 	}
 	return control.Call(c.hub, request, hubTimeout)
 }

@@ -62,6 +62,9 @@ func (c *Client) ResolveConflict(request admin.ResolveRequest) (admin.Conflict, 
 	if !slices.Contains([]string{admin.KeepOriginal, admin.KeepCopy, admin.KeepBoth}, request.Keep) {
 		return admin.Conflict{}, fmt.Errorf("keep is %q, expected %q, %q or %q", request.Keep, admin.KeepOriginal, admin.KeepCopy, admin.KeepBoth)
 	}
+	if err := c.catchUp(); err != nil {
+		return admin.Conflict{}, err
+	}
 	hubConflict, err := c.findConflict(request.Path)
 	if err != nil {
 		return admin.Conflict{}, err
@@ -136,14 +139,9 @@ func (c *Client) replaceOriginal(originalPath string, conflictCopy *location) er
 	if label, err := c.fileSystem.GetLabel(conflictCopy.attributes.Node); err != nil || label.IsUncommitted {
 		return conflictCopy.wrapError(cmp.Or(err, errors.New("has uncommitted changes; retry when they are committed")))
 	}
-	// The hub's head, because this office's catalog may lag behind a copy that was still growing.
-	head, err := c.callHub(&api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: &api.LookupRequest{Key: conflictCopy.getKey()}}})
+	inode, err := c.readHead(conflictCopy)
 	if err != nil {
 		return err
-	}
-	inode := head.GetLookup().GetEntry().GetInode()
-	if inode == nil {
-		return conflictCopy.wrapError(filesystem.ErrNotFound)
 	}
 	original, err := c.locate(originalPath)
 	if err != nil {

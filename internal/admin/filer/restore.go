@@ -34,6 +34,9 @@ func (c *Client) Restore(request admin.RestoreRequest) (admin.RestoreResponse, e
 	if request.Version == 0 && (request.Time.Unix() <= 0 || request.Time.After(time.Now().Add(time.Minute))) {
 		return admin.RestoreResponse{}, fmt.Errorf("time %s is not between 1970 and now", request.Time.Format(time.RFC3339))
 	}
+	if err := c.catchUp(); err != nil {
+		return admin.RestoreResponse{}, err
+	}
 	target, err := c.locate(request.Path)
 	if err != nil {
 		return admin.RestoreResponse{}, err
@@ -223,8 +226,7 @@ func (c *Client) restoreFile(target *location, inode *api.Inode) (isChanged bool
 		}
 	} else {
 		current := target.attributes.Inode
-		label, err := c.fileSystem.GetLabel(target.attributes.Node)
-		if err == nil && !label.IsUncommitted && inode.GetContentId() != "" && current.GetContentId() == inode.GetContentId() {
+		if c.hasContent(target, inode) {
 			return false, nil
 		}
 		if err := c.checkAccess(current, accessWrite); err != nil {
@@ -239,6 +241,30 @@ func (c *Client) restoreFile(target *location, inode *api.Inode) (isChanged bool
 		return false, target.wrapError(err)
 	}
 	return true, nil
+}
+
+// hasContent reports whether target is known to have the bytes of inode already.
+func (c *Client) hasContent(target *location, inode *api.Inode) bool {
+	label, err := c.fileSystem.GetLabel(target.attributes.Node)
+	if err != nil || label.IsUncommitted || target.attributes.Size != inode.GetContent().GetSize() {
+		return false
+	}
+	if inode.GetContentId() != "" && target.attributes.Inode.GetContentId() == inode.GetContentId() {
+		return true
+	}
+	// An earlier restore made a new content ID for the same manifest.
+	head, err := c.readHead(target)
+	return err == nil && proto.Equal(head.GetContent(), inode.GetContent())
+}
+
+// readHead returns the hub's version of target.
+func (c *Client) readHead(target *location) (*api.Inode, error) {
+	response, err := c.callHub(&api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: &api.LookupRequest{Key: target.getKey()}}})
+	inode := response.GetLookup().GetEntry().GetInode()
+	if err == nil && inode == nil {
+		err = target.wrapError(filesystem.ErrNotFound)
+	}
+	return inode, err
 }
 
 func (c *Client) recreateDirectory(target *location, inode *api.Inode) error {

@@ -1,0 +1,53 @@
+# Prometheus alert rules. docs/operations.md has a runbook for each.
+groups:
+  - name: leasefs
+    rules:
+      - alert: LeasefsNodeDown
+        expr: up{job="leasefs"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: LeasefsOfficeCannotSave
+        expr: max by (office) (leasefs_edge_writable) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No filer of {{ $labels.office }} has its partner or the hub, so saves fail."}
+      - alert: LeasefsOfficeCutOff
+        expr: max by (office) (leasefs_edge_connected) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.office }} cannot reach every shard of the hub."}
+      - alert: LeasefsLeasesExpired
+        expr: max by (office) (leasefs_edge_lease_remaining_seconds) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.office }} refuses new edits, and its open files save to conflict copies."}
+      - alert: LeasefsPairDegraded
+        expr: max by (office) (leasefs_edge_paired) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.office }} has no standby in sync, so it cannot save through a link outage."}
+      - alert: LeasefsBacklogOld
+        expr: leasefs_edge_oldest_uncommitted_age_seconds > 1800
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.office }} has a save that has been uncommitted for {{ $value | humanizeDuration }}."}
+      - alert: LeasefsDiskNearlyFull
+        expr: leasefs_edge_cache_free_bytes / leasefs_edge_cache_limit_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} has little space left for saves."}
+      - alert: LeasefsHubNotReady
+        expr: leasefs_hub_ready == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} is catching up or lacks a leader for some shard."}
+      - alert: LeasefsConflictCopies
+        expr: sum(increase(leasefs_hub_rejected_commits_total[15m])) > 0
+        labels: {severity: info}
+        annotations: {summary: "Saves became conflict copies; see `leasefs conflicts list`."}
+      - alert: LeasefsCertificateExpiring
+        expr: leasefs_certificate_expiry_timestamp_seconds - time() < 90 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} has failed to renew its certificate."}

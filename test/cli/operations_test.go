@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/admin"
+	"leasefs/test/harness"
+)
+
+func (d *deployment) startAll() {
+	for _, name := range []string{"hub0", "hub1", "hub2", "leeds-a", "leeds-b"} {
+		if name != "hub0" {
+			d.join(name)
+		}
+		if address, found := d.addresses[name+"-metrics"]; found {
+			d.prependSetting(name, `metrics_listen = "`+address+`"`)
+		}
+		d.start(name)
+	}
+}
+
+func TestEnrollAndWatch(t *testing.T) {
+	d := newDeployment(t)
+	d.startAll()
+	require.Equal(t, "leeds-a", d.waitForPrimary())
+	writeFile(t, d.getPath("leeds-a", "mount", "plan"), "one")
+	d.run("drain", d.getConfigFlag("leeds-a"))
+	require.Contains(t, d.run("config", "check", d.getConfigFlag("hub2")), "shard_count = 2\nlease_term = '20m0s'")
+	require.Equal(t, "leeds-a serves office leeds as primary\n", d.run("health", d.getConfigFlag("leeds-a")))
+	d.requireFailure("leeds-b does not serve", "health", d.getConfigFlag("leeds-b"))
+
+	metrics := d.scrape("hub0") + d.scrape("leeds-a")
+	require.Contains(t, metrics, `leasefs_edge_paired{node="leeds-a",office="leeds"} 1`)
+	require.Contains(t, metrics, `leasefs_edge_uncommitted_changes{node="leeds-a",office="leeds"} 0`)
+	alertRules := readFile(t, filepath.Join(harness.FindModuleRoot(), "packaging", "alerts.yml"))
+	for _, name := range regexp.MustCompile(`leasefs_\w+`).FindAllString(alertRules, -1) {
+		require.Contains(t, metrics, "\n"+name+"{", "a metric of the alert rules")
+	}
+	ordinaryUser := d.asUser(61001)
+	ordinaryUser.requireFailure("needs root", "token", "create", "hub1", d.getConfigFlag("hub0"))
+	ordinaryUser.requireFailure("needs root", "revoke", "hub1", d.getConfigFlag("hub0"))
+}
+
+func TestRestartAndReplaceNodes(t *testing.T) {
+	d := newDeployment(t)
+	d.startAll()
+	writeFile(t, d.getPath(d.waitForPrimary(), "mount", "plan"), "one")
+
+	for _, name := range []string{"hub0", "hub1", "hub2"} {
+		d.stop(name)
+		d.start(name)
+		d.waitForStatus(name, "is ready", func(status *admin.Status) bool { return status.Hub.IsReady })
+	}
+
+	// A primary that is killed leaves a dead mount, and one that is stopped has files open.
+	for _, end := range []func(string){d.kill, d.stop} {
+		primary := d.waitForPrimary()
+		saveText(t, openForWriting(t, d.getPath(primary, "mount", "plan")), "saved on "+primary)
+		end(primary)
+		d.start(primary)
+		require.Equal(t, "saved on "+primary, readFile(t, d.getPath(d.waitForPrimary(), "mount", "plan")))
+	}
+
+	// A revoked filer is shut out while it still runs, and a replacement with an empty disk takes its name.
+	survivor := d.waitForPrimary()
+	lost := partners[survivor]
+	d.run("revoke", lost, "--office", "leeds", d.getConfigFlag("hub1"))
+	d.waitForWriteThrough(survivor)
+	writeFile(t, d.getPath(survivor, "mount", "new"), "two")
+	d.stop(lost)
+	require.NoError(t, os.RemoveAll(d.getPath(lost)))
+	d.join(lost)
+	d.start(lost)
+	require.Equal(t, survivor, d.waitForPrimary())
+	d.stop(survivor)
+	d.waitForWriteThrough(lost)
+	require.Equal(t, "two", readFile(t, d.getPath(lost, "mount", "new")))
+}
+
+func TestEnrollmentErrors(t *testing.T) {
+	d := newDeployment(t)
+	d.requireFailure("no answer from the node", "token", "create", "hub1", d.getConfigFlag("hub0"))
+	d.start("hub0")
+	d.requireFailure("exists already", "hub", "init", d.getConfigFlag("hub0"), "--name", "x", "--hub", "x=x:1", "--object-store", "x")
+	d.requireFailure("not in the [hubs] table", "token", "create", "leeds-a", d.getConfigFlag("hub0"))
+	d.requireFailure("a token starts with", "join", d.getConfigFlag("leeds-a"))
+
+	withToken, joinArguments := d.withToken("leeds-a"), append(d.listNodeFlags("leeds-a"), "join")
+	withToken.requireFailure("a filer needs NAME=HOST:PORT", "join", d.getConfigFlag("leeds-a"))
+	withToken.requireFailure(`"nowhere" is not HOST:PORT`, append(joinArguments, "--partner=b=nowhere")...)
+	withToken.requireFailure(`the token is for edge node "leeds-a"`, "join", d.getConfigFlag("hub0"))
+	withToken.run(joinArguments...)
+	withToken.requireFailure("already been used", "join", d.getConfigFlag("leeds-a"))
+	d.withToken("leeds-a").run("join", d.getConfigFlag("leeds-a"))
+	require.NotContains(t, readFile(t, d.getPath("hub0.log")), "leasefs-token-")
+}
+
+func TestStartupErrorsLeaveNothing(t *testing.T) {
+	d := newDeployment(t)
+	d.start("hub0")
+	d.join("leeds-a")
+	d.join("leeds-b")
+	d.requireFailure("is in use by another process", "hub", d.getConfigFlag("hub0"))
+	d.run("status", d.getConfigFlag("hub0"))
+
+	// leeds-b would be the standby, which must check as much as a primary.
+	path := d.getPath("leeds-b", "leasefs.toml")
+	validText := readFile(t, path)
+	requireFailure := func(expectedMessage, text string, arguments ...string) {
+		t.Helper()
+		writeFile(t, path, text)
+		d.requireFailure(expectedMessage, append([]string{"edge", d.getConfigFlag("leeds-b")}, arguments...)...)
+		d.requireNothingLeft("leeds-b")
+	}
+	requireFailure("unknown flag: --mount", validText, "--mount")
+	requireFailure(`leasefs.toml:3: unknown key "cache"`, "\r\n\r\ncache = 1\r\n"+validText)
+	requireFailure("address already in use", strings.Replace(validText, d.addresses["leeds-b"], d.addresses["hub0"], 1))
+	requireFailure("metrics_listen: open port", "metrics_listen = '"+d.addresses["hub0"]+"'\n"+validText)
+	requireFailure("another process listens there", "admin_socket = '../hub0/data/admin.sock'\n"+validText)
+	requireFailure(`is for edge node "leeds-a"`, "credentials_directory = '../leeds-a/credentials'\n"+validText)
+	requireFailure("leasefs.toml", strings.Replace(validText, "leeds-b/mount", "leeds-b/leasefs.toml/mount", 1))
+	d.stop("hub0")
+	requireFailure(`belongs to hub node "hub0"`, strings.Replace(validText, "leeds-b/data", "hub0/data", 1))
+
+	listener, err := net.Listen("tcp", d.addresses["leeds-b"])
+	require.NoError(t, err, "the port is free again")
+	require.NoError(t, listener.Close())
+}
+
+func TestMissingFUSEDevice(t *testing.T) {
+	d := newDeployment(t)
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	d.start("hub0")
+	d.join("leeds-b")
+	edge := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-c", `mount -t tmpfs none /dev && exec "$@"`, "sh",
+		harness.BuildBinary(t), "edge", d.getConfigFlag("leeds-b"))
+	output, err := edge.CombinedOutput()
+	require.EqualError(t, err, "exit status 1")
+	require.Contains(t, string(output), "/dev/fuse")
+	d.requireNothingLeft("leeds-b")
+}
