@@ -67,15 +67,15 @@ func (s *simulation) hasCause(final *finalState, conflict *api.Conflict, content
 	return isAfterFailure || o.getLeaseRiskTime() > 0 || o.getOutageTime() > 0 && (s.isProvisional(content) || content.office != o)
 }
 
-// wasReplacedUnseen reports whether a later version of the name lacks content. After an outage, the
-// read of an editor that holds no handle cannot be told from that of a preview pane, and does not count.
+// wasReplacedUnseen reports whether a later version of the name lacks content. After an outage or a
+// failover, the office may not know that its user has read it.
 func (s *simulation) wasReplacedUnseen(content *save, versions []*api.Entry) bool {
 	for _, version := range versions { // newest first
 		later := s.findSave(version)
 		if later == content {
 			break
 		}
-		if !later.contains(content) || later.isBlind && later.office.getOutageTime() > 0 {
+		if !later.contains(content) || later.office.getOutageTime() > 0 {
 			return true
 		}
 	}

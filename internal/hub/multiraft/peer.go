@@ -181,13 +181,13 @@ func (h *Host) recordResponseLocked(p *peer, sentAt time.Duration, response *api
 	p.wasCalled = true
 	if err != nil {
 		if !p.isFailing {
-			h.logger.Warn("hub node is unreachable", "node", p.node, "error", err)
+			h.logger.Warn("hub node is unreachable", "peer", p.node, "error", err)
 		}
 		p.isFailing = true
 		return
 	}
 	if p.isFailing {
-		h.logger.Info("hub node is reachable", "node", p.node)
+		h.logger.Info("hub node is reachable", "peer", p.node)
 	}
 	if p.isFailing || !h.isLiveLocked(p) || p.response.GetMemberId() != response.GetMemberId() || response.GetIsDiskSlow() {
 		p.healthySince = h.scheduler.Now()

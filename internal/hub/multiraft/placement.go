@@ -124,7 +124,7 @@ func (r *replica) proposeChangeLocked(changeType raftpb.ConfChangeType, memberID
 		return // leadership is moving; the next leader continues
 	}
 	r.host.logger.Info("changing membership", "group", r.group.id, "change", changeType.String(),
-		"node", r.host.findNodeName(memberID), "member_id", fmt.Sprintf("%x", memberID))
+		"peer", r.host.findNodeName(memberID), "member_id", fmt.Sprintf("%x", memberID))
 	r.processReadyLocked()
 	_, r.placement.changeIndex = r.log.getBounds()
 }

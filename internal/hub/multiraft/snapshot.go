@@ -39,7 +39,7 @@ func (h *Host) queueSnapshotLocked(p *peer, snapshot outgoingMessage) {
 			r, message := p.snapshots[0].replica, p.snapshots[0].message
 			status := raft.SnapshotFinish
 			if err := h.sendSnapshotLocked(p, r, message); err != nil {
-				h.logger.Info("snapshot transfer failed", "group", r.group.id, "node", p.node, "error", err)
+				h.logger.Info("snapshot transfer failed", "group", r.group.id, "peer", p.node, "error", err)
 				status = raft.SnapshotFailure
 			}
 			if !r.isStopped() && r.term == message.GetTerm() {

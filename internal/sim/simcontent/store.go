@@ -5,7 +5,6 @@
 package simcontent
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -18,7 +17,7 @@ import (
 )
 
 // ErrMissing reports staged bytes that are not on this machine.
-var ErrMissing = errors.New("simcontent: staged bytes are missing")
+var ErrMissing = fmt.Errorf("%w: staged bytes are missing", content.ErrCorrupt)
 
 // Universe holds the bytes of every segment of one simulation, wherever they are.
 type Universe struct {
