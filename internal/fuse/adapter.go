@@ -27,9 +27,9 @@ type adapter struct {
 	files       table[*openFile]
 	directories table[*openDirectory]
 
-	pendingOpens     *pendingOpens
-	sambaUIDs        threadValues // the last UID other than root
-	sambaNameLengths threadValues // the bytes in the last name that was not found
+	pendingOpens    *pendingOpens
+	sambaUIDs       threadValues // the last UID other than root
+	sambaLongMisses threadValues // 1 if the last lookup missed a long name
 }
 
 func newAdapter(config Config) *adapter {

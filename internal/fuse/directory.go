@@ -17,7 +17,7 @@ type openDirectory struct {
 }
 
 func (a *adapter) OpenDir(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {
-	if a.isUnanswerableNameQuery(in) {
+	if a.takeLongMiss(in) {
 		return gofuse.ENOTSUP
 	}
 	out.Fh = a.directories.add(new(openDirectory))

@@ -27,8 +27,8 @@ func (a *adapter) Lookup(cancel <-chan struct{}, header *gofuse.InHeader, name s
 		a.fileSystem.Forget(attributes.Node, 1)
 		err = filesystem.ErrNotFound
 	}
-	if err != nil && origin.isSamba {
-		a.sambaNameLengths.set(origin.threadID, uint32(len(name)))
+	if origin.isSamba {
+		a.recordSambaLookup(origin, name, err)
 	}
 	return a.replyWithEntry(origin, attributes, err, out)
 }

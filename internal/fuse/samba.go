@@ -88,10 +88,23 @@ func (a *adapter) parseChangeRequest(cancel <-chan struct{}, header *gofuse.InHe
 	return origin
 }
 
-// isUnanswerableNameQuery reports whether in opens a directory to ask for the spelling of a name that,
-// with realNamePrefix, exceeds the kernel's limit for an attribute name. Samba would fail the client's
-// request. If this open is unsupported, it scans the directory instead. Its other opens have O_DIRECTORY.
-func (a *adapter) isUnanswerableNameQuery(in *gofuse.OpenIn) bool {
+// recordSambaLookup notes whether a lookup missed a name that, with realNamePrefix, exceeds the kernel's
+// limit for an attribute name. Samba's query for its spelling would fail the client's request.
+func (a *adapter) recordSambaLookup(origin request, name string, err error) {
 	const maxXattrNameBytes = 255
-	return in.Flags&unix.O_DIRECTORY == 0 && len(realNamePrefix)+int(a.sambaNameLengths.get(in.Pid)) > maxXattrNameBytes
+	var longMissCount uint32
+	if errors.Is(err, filesystem.ErrNotFound) && len(realNamePrefix)+len(name) > maxXattrNameBytes {
+		longMissCount = 1
+	}
+	a.sambaLongMisses.set(origin.threadID, longMissCount)
+}
+
+// takeLongMiss reports whether in opens a directory for such a query, which it does without O_DIRECTORY.
+// If that one open is unsupported, Samba scans the directory instead.
+func (a *adapter) takeLongMiss(in *gofuse.OpenIn) bool {
+	if a.sambaLongMisses.get(in.Pid) == 0 {
+		return false
+	}
+	a.sambaLongMisses.set(in.Pid, 0)
+	return in.Flags&unix.O_DIRECTORY == 0
 }

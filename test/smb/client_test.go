@@ -2,6 +2,7 @@
 package smb
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,7 @@ func startCluster(t testing.TB, options harness.Options) *harness.Cluster {
 
 // account is a user of one server.
 type account struct {
+	host           string // empty for 127.0.0.1
 	port           uint16
 	user, password string
 }
@@ -64,13 +66,17 @@ type client struct {
 }
 
 func (a account) dial(t testing.TB) (*client, error) {
-	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(int(a.port)))
+	address := net.JoinHostPort(cmp.Or(a.host, "127.0.0.1"), strconv.Itoa(int(a.port)))
 	connection, err := net.Dial("tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	t.Cleanup(func() { connection.Close() })
-	dialer := &smb2.Dialer{Initiator: &smb2.NTLMInitiator{User: a.user, Password: a.password}}
+	initiator := &smb2.NTLMInitiator{User: a.user, Password: a.password}
+	if domain, user, hasDomain := strings.Cut(a.user, `\`); hasDomain {
+		initiator.Domain, initiator.User = domain, user
+	}
+	dialer := &smb2.Dialer{Initiator: initiator}
 	session, err := dialer.DialConn(context.Background(), connection, address)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,101 @@
+package smb
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/smb"
+	"leasefs/test/harness"
+)
+
+const (
+	insideVariable = "LEASEFS_TEST_INSIDE_NAMESPACES"
+	domainPassword = "Test-password-1"
+)
+
+// A domain controller needs the standard ports and must be the name server.
+const isolateScript = `ip link set lo up; ip link add lan up type bridge; ip address add 192.0.2.1/24 dev lan
+echo nameserver 192.0.2.1 > "$1/resolv.conf"; mount --bind "$1/resolv.conf" /etc/resolv.conf
+mkdir -p /run/samba; mount -t tmpfs tmpfs /run/samba
+exec "$2" -test.run '^TestDomainUsers$' -test.v`
+
+const provisionScript = `samba-tool domain provision --configfile /dev/null --targetdir "$1" --realm FIRM.TEST --domain FIRM --host-name dc \
+	--host-ip 192.0.2.1 --adminpass "$2" --server-role dc --dns-backend SAMBA_INTERNAL --option "interfaces = 192.0.2.1/24" \
+	--option "bind interfaces only = yes" --option "log file = $1/log" --option "dns forwarder = " \
+	--option "vfs objects = dfs_samba4 acl_xattr xattr_tdb"
+for user in carol dave; do samba-tool user create $user "$2" --configfile "$1/etc/smb.conf"; done`
+
+// TestDomainUsers joins two filers to a Samba domain controller. Both export one local directory,
+// which stands for the replicated tree.
+func TestDomainUsers(t *testing.T) {
+	t.Parallel()
+	requireRoot(t)
+	if os.Getenv(insideVariable) == "" {
+		harness.AcquireSlot(t)
+		command := exec.Command("unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-ec", isolateScript, "bash", t.TempDir(), os.Args[0])
+		command.Env = append(os.Environ(), insideVariable+"=1")
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Contains(t, string(output), "--- PASS: TestDomainUsers")
+		return
+	}
+	controllerDirectory, err := os.MkdirTemp("/run/samba", "dc")
+	require.NoError(t, err)
+	output, err := exec.Command("bash", "-ec", provisionScript, "bash", controllerDirectory, domainPassword).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	// It ends with this process, which is the first of its PID namespace.
+	require.NoError(t, exec.Command("samba", "--foreground", "--model", "single", "--configfile", controllerDirectory+"/etc/smb.conf").Start())
+	harness.WaitUntil(t, "the domain controller serves", func() bool {
+		return exec.Command("smbclient", "//dc.firm.test/sysvol", "--configfile", os.DevNull, "--user", `FIRM\carol%`+domainPassword, "--command", "ls").Run() == nil
+	})
+
+	shareDirectory := t.TempDir()
+	require.NoError(t, os.Chmod(shareDirectory, 0o777))
+	var servers []*smb.Server
+	for index := range 2 {
+		server, err := smb.New(smb.Config{
+			StateDirectory: t.TempDir(), MountPoint: shareDirectory, ShareName: shareName,
+			Address: netip.MustParseAddrPort(fmt.Sprintf("127.0.0.1:%d", 1445+index)),
+			Domain:  &smb.Domain{Realm: "FIRM.TEST", Workgroup: "FIRM", MachineName: fmt.Sprint("filer", index), JoinUser: "Administrator", JoinPassword: domainPassword},
+		})
+		require.NoError(t, err)
+		require.NoError(t, server.Start())
+		t.Cleanup(server.Stop)
+		servers = append(servers, server)
+	}
+	getDomainAccount := func(filer int, user string) account {
+		return account{port: uint16(1445 + filer), user: `FIRM\` + user, password: domainPassword}
+	}
+	// The users arrive in a different order at each filer, which would give them different allocated IDs.
+	uids := map[string]uint32{}
+	for filer, users := range [][]string{{"carol", "dave"}, {"dave", "carol"}} {
+		for _, user := range users {
+			name := fmt.Sprint(user, filer)
+			require.NotContains(t, getDomainAccount(filer, user).runSmbclient(t, "put /etc/hostname "+name), "NT_STATUS_")
+			info, err := os.Stat(filepath.Join(shareDirectory, name))
+			require.NoError(t, err)
+			uids[name] = info.Sys().(*syscall.Stat_t).Uid
+			require.Equal(t, user, servers[filer].FindUserName(uids[name]))
+		}
+	}
+	require.Equal(t, []uint32{uids["carol0"], uids["dave0"]}, []uint32{uids["carol1"], uids["dave1"]})
+	require.NotEqual(t, uids["carol0"], uids["dave0"])
+
+	domainSID, err := exec.Command("wbinfo", "--name-to-sid", `FIRM\carol`).Output()
+	require.NoError(t, err)
+	getDomainAccount(0, "carol").connect(t).admitOnly("carol0", strings.Fields(string(domainSID))[0])
+	servers[1].Stop()
+	require.NoError(t, servers[1].Start()) // without joining again
+	getDomainAccount(1, "carol").connect(t).readText("carol0")
+	_, err = getDomainAccount(1, "dave").connect(t).ReadFile("carol0")
+	require.ErrorIs(t, err, os.ErrPermission)
+	require.Contains(t, account{port: 1445, user: `FIRM\carol`, password: "wrong"}.runSmbclient(t, "ls"), "NT_STATUS_LOGON_FAILURE")
+}
