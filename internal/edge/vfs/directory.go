@@ -139,6 +139,7 @@ func (fs *FileSystem) lockCommitted(op *operation, names ...*lockedName) error {
 	isUnsettled := func(name *lockedName) bool {
 		return name.fence == 0 || fs.getSession(name.key) != nil || fs.log.GetLast(name.key) != nil
 	}
+	op.endsSessions = true
 	for {
 		fs.unpinNames(op)
 		for _, name := range names {

@@ -292,6 +292,9 @@ func (fs *FileSystem) noteFirstOverwrite(writer *handle) {
 func (fs *FileSystem) markWritten(writer *handle) {
 	written := writer.node
 	written.changeSerial++
+	if !slices.Contains(written.unsavedWriters, writer) {
+		written.unsavedWriters = append(written.unsavedWriters, writer)
+	}
 	written.hasNewContent, written.writeTime, written.editor = true, fs.readWallTime(), writer.user
 	if session := fs.getSession(written.key); session != nil && session.isCompanion {
 		fs.publishOwnerFileSoon(written)
@@ -317,7 +320,8 @@ func (fs *FileSystem) Fsync(id filesystem.HandleID) error {
 // Abandon implements filesystem.FileSystem.
 func (fs *FileSystem) Abandon(id filesystem.HandleID) {
 	_ = fs.runOnHandle(id, func(abandoned *handle) error { // a closed handle has nothing to abandon
-		abandoned.isAbandoned = true
+		session := fs.getSession(abandoned.node.key)
+		abandoned.isAbandoned = session == nil || !session.isCompanion // an owner file is not worth a recovery copy
 		return nil
 	})
 }
@@ -328,7 +332,7 @@ func (fs *FileSystem) Release(id filesystem.HandleID) {
 		closed := released.node
 		if released.isWriter() {
 			if closed.releasingCount++; closed.releasingCount == len(closed.writers) {
-				fs.saveOnLastRelease(released)
+				fs.saveOnLastRelease(closed)
 			}
 			if fs.isClosed {
 				return nil

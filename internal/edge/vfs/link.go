@@ -64,6 +64,7 @@ func formatShardLeaseKey(index uint32) string {
 
 func (fs *FileSystem) loadLink(shardCount uint32) {
 	fs.connectionID = fs.generateID()
+	fs.noteSeenGap(fs.tenure.State().Epoch)
 	for index := range shardCount {
 		// The hub is presumed reachable at first, so that operations wait for it instead of failing.
 		shard := &shard{index: index, contactTime: fs.now(), openFilesSerial: fs.scheduler.Uint64()>>1 + 1}

@@ -50,10 +50,7 @@ func (fs *FileSystem) lockNames(op *operation, names ...*lockedName) error {
 	}
 	names = slices.SortedFunc(slices.Values(names), func(a, b *lockedName) int { return a.key.Compare(b.key) })
 	for _, name := range names {
-		if own := fs.getSession(name.key); own != nil && own.user.GetUid() == op.UID {
-			own.waiterCount++ // a save must not lose its session while it waits
-			defer func() { own.waiterCount-- }()
-		}
+		fs.sustainSessions(op, name.key)
 	}
 	for {
 		fs.unpinNames(op)
@@ -65,6 +62,27 @@ func (fs *FileSystem) lockNames(op *operation, names ...*lockedName) error {
 		if !slices.ContainsFunc(names, fs.hasLockLapsed) {
 			return nil
 		}
+	}
+}
+
+// sustainSessions keeps the user's edit sessions in use until op returns, if op may be a step of their save.
+func (fs *FileSystem) sustainSessions(op *operation, key namespace.Key) {
+	isTemporary := fs.config.Patterns.IsTemporary(key.Name)
+	for _, own := range fs.sessions[key.DirectoryID] {
+		isStep := own.key == key || slices.Contains(own.companions, key.Name) || isTemporary && !own.isTemporary && !own.isCompanion
+		if isStep && own.user.GetUid() == op.UID && !slices.Contains(op.sustained, own) && !op.endsSessions {
+			own.waiterCount++
+			op.sustained = append(op.sustained, own)
+		}
+	}
+}
+
+// finishOperation releases what op has held.
+func (fs *FileSystem) finishOperation(op *operation) {
+	fs.unpinNames(op)
+	for _, sustained := range op.sustained {
+		sustained.waiterCount--
+		sustained.activityTime = fs.now()
 	}
 }
 

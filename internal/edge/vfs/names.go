@@ -270,6 +270,7 @@ func (fs *FileSystem) Restore(caller filesystem.Caller, parent filesystem.NodeID
 		return fmt.Errorf("%w: only a file or a symlink can be restored as %q", filesystem.ErrInvalid, spelling)
 	}
 	return fs.runChange(caller, func(op *operation) error {
+		op.endsSessions = true
 		name, err := fs.resolveName(op, parent, spelling, intentMake)
 		if err == nil {
 			err = fs.lockForChange(op, name)

@@ -63,6 +63,7 @@ type workingState struct {
 	writeTime                 int64 // not yet in inode
 	editor                    *api.User
 	isSaving                  bool
+	unsavedWriters            []*handle // those that wrote after savedSerial
 	isPublishScheduled        bool
 	flushed                   *oplog.Record // acknowledged and not yet published
 	savedPosition             uint64
@@ -73,6 +74,11 @@ type workingState struct {
 // hasUnpublishedChanges reports whether the node is ahead of the log.
 func (n *node) hasUnpublishedChanges() bool {
 	return n.changeSerial != n.savedSerial || n.flushed != nil
+}
+
+// isTorn reports whether all unsaved bytes come from clients that disconnected before they had finished.
+func (n *node) isTorn() bool {
+	return len(n.unsavedWriters) > 0 && !slices.ContainsFunc(n.unsavedWriters, func(writer *handle) bool { return !writer.isAbandoned })
 }
 
 // editInode replaces the node's inode with a copy, which the caller may change until it releases the mutex.

@@ -25,7 +25,7 @@ func (fs *FileSystem) saveNode(saved *node, shouldPublish bool) error {
 	if err := fs.waitUntil(&operation{}, nil, fs.changed, func() bool { return !saved.isSaving }); err != nil {
 		return err
 	}
-	if saved.changeSerial != saved.savedSerial && saved.link != linkRemoved {
+	if saved.changeSerial != saved.savedSerial && saved.link != linkRemoved && !saved.isTorn() {
 		if err := fs.recordChanges(saved, shouldPublish); err != nil {
 			return err
 		}
@@ -47,13 +47,14 @@ func (fs *FileSystem) recordChanges(saved *node, shouldPublish bool) error {
 	}()
 	serial, hasNewContent, draft := saved.changeSerial, saved.hasNewContent, saved.file.Snapshot()
 	defer fs.config.Content.Release(draft)
-	saved.hasNewContent = false
+	writers := saved.unsavedWriters
+	saved.hasNewContent, saved.unsavedWriters = false, nil
 	err := fs.runUnlocked(func() error { return fs.tenure.Protect(draft) })
 	if err == nil {
 		err = fs.waitForRenewal(saved.key.DirectoryID)
 	}
 	if err != nil {
-		saved.hasNewContent = saved.hasNewContent || hasNewContent
+		saved.hasNewContent, saved.unsavedWriters = saved.hasNewContent || hasNewContent, append(writers, saved.unsavedWriters...)
 		return fmt.Errorf("save %q: %w", saved.inode.GetName(), err)
 	}
 	saved.savedSerial = serial
@@ -167,17 +168,13 @@ func (fs *FileSystem) appendRecoveryCopy(saved *node, draft *api.Draft) {
 
 // saveOnLastRelease may block. Bytes that cannot be acknowledged, or that a disconnected client left
 // unfinished, are kept as a recovery copy.
-func (fs *FileSystem) saveOnLastRelease(released *handle) {
-	closed := released.node
-	session := fs.getSession(closed.key)
-	if isOwnerFile := session != nil && session.isCompanion; !released.isAbandoned || isOwnerFile || !closed.hasNewContent {
-		if closed.changeSerial == closed.savedSerial && !closed.isSaving {
-			fs.publishFlushed(closed) // already durable
-			return
-		}
-		if err := fs.saveNode(closed, true); err != nil {
-			fs.config.Logger.Error("save failed", "path", closed.parent.joinPath(closed.inode.GetName()), "error", err)
-		}
+func (fs *FileSystem) saveOnLastRelease(closed *node) {
+	if closed.changeSerial == closed.savedSerial && !closed.isSaving {
+		fs.publishFlushed(closed) // already durable
+		return
+	}
+	if err := fs.saveNode(closed, true); err != nil {
+		fs.config.Logger.Error("save failed", "path", closed.parent.joinPath(closed.inode.GetName()), "error", err)
 	}
 	if fs.waitUntil(&operation{}, nil, fs.changed, func() bool { return !closed.isSaving }) != nil || closed.releasingCount < len(closed.writers) {
 		return // a new writer has taken the changes over
@@ -189,7 +186,7 @@ func (fs *FileSystem) saveOnLastRelease(released *handle) {
 		inode := closed.editInode()
 		inode.Content, inode.ContentId, inode.Author = nil, fs.generateID(), closed.editor
 		fs.appendRecoveryCopy(closed, draft)
-		closed.savedSerial, closed.hasNewContent, closed.orphanSessionID = closed.changeSerial, false, ""
+		closed.savedSerial, closed.hasNewContent, closed.unsavedWriters, closed.orphanSessionID = closed.changeSerial, false, nil, ""
 		if closed.link == linkCurrent {
 			fs.unlinkNode(closed, linkSuperseded)
 		}

@@ -4,6 +4,8 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
 	"leasefs/api"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/identifier"
@@ -20,14 +22,18 @@ const (
 	seenRetention = 90 * 24 * time.Hour
 	// displacedRetention separates a save that deletes the document first from a deletion that was meant.
 	displacedRetention = time.Hour
-	seenSweepRecords   = 256
+	// seenGapKey holds the time of a takeover by a machine that was not in sync, and so may lack records.
+	// For seenGapRetention after it, a user without a record is not presumed to overwrite on purpose.
+	seenGapKey       = replica.PrefixUser + "seen-gap"
+	seenGapRetention = 7 * 24 * time.Hour
+	seenSweepRecords = 256
 )
 
 func formatSeenKey(uid uint32, directory *node, key namespace.Key) string {
 	return seenPrefix + identifier.Derive(strconv.FormatUint(uint64(uid), 10), namespace.FoldName(directory.joinPath(key.Name)))
 }
 
-// noteRead records that the user of a handle has read its node.
+// noteRead may block. It records that the user of a handle has read its node.
 func (fs *FileSystem) noteRead(reader *handle) {
 	read := reader.node
 	if reader.seenContentID == read.inode.GetContentId() || read.link != linkCurrent || read.hasUnpublishedChanges() {
@@ -50,10 +56,22 @@ func (fs *FileSystem) noteRead(reader *handle) {
 		}
 	}
 	fs.storeSeen(seenKey, reader.seenContentID)
+	if seen == nil {
+		// The standby must know of her before she has the bytes. An outdated record only errs towards a
+		// conflict copy, but a missing one would not. Reads are served without a second party too.
+		_ = fs.runUnlocked(func() error { return fs.tenure.Confirm(replica.ClockReading{}, 0) })
+	}
 }
 
 func (fs *FileSystem) storeSeen(seenKey, contentID string) {
 	fs.tenure.Apply(replica.NewRecord(seenKey, &api.SeenVersion{ContentId: contentID, ConnectionId: fs.connectionID, Time: fs.readWallTime()}))
+}
+
+// noteSeenGap records a takeover without the lease table, unless epoch shows it to be the office's first start.
+func (fs *FileSystem) noteSeenGap(epoch uint64) {
+	if _, hasLeaseTable := fs.tenure.Get(formatShardLeaseKey(0)); !hasLeaseTable && epoch > 1 {
+		fs.tenure.Apply(replica.NewRecord(seenGapKey, wrapperspb.Int64(fs.readWallTime())))
+	}
 }
 
 // noteDisplacement records that a user removes or overwrites what a name holds.
@@ -64,7 +82,11 @@ func (fs *FileSystem) noteDisplacement(user *api.User, directory *node, key name
 		return
 	}
 	seenKey := formatSeenKey(user.GetUid(), directory, key)
-	if seen := replica.Load[api.SeenVersion](fs.tenure, seenKey); seen != nil && seen.GetContentId() != current.inode.GetContentId() {
+	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
+	if seen == nil && fs.readWallTime()-replica.Load[wrapperspb.Int64Value](fs.tenure, seenGapKey).GetValue() < int64(seenGapRetention) {
+		seen = &api.SeenVersion{Time: fs.readWallTime()}
+	}
+	if seen != nil && seen.GetContentId() != current.inode.GetContentId() {
 		seen.DisplacedVersionId, seen.DisplacedTime = current.versionID, fs.readWallTime()
 		fs.tenure.Apply(replica.NewRecord(seenKey, seen))
 	}

@@ -166,6 +166,11 @@ func (fs *FileSystem) isInUse(candidate *session) bool {
 	if candidate.isTemporary || candidate.isCompanion {
 		return false
 	}
+	for _, name := range candidate.companions {
+		if open := fs.sessions[candidate.key.DirectoryID][name]; open != nil && open.isCompanion && open.handleCount > 0 {
+			return true
+		}
+	}
 	return fs.hasActiveTemporary(candidate.key.DirectoryID, candidate.user.GetUid()) ||
 		fs.now()-candidate.activityTime < midSaveTimeout && fs.isMidSave(candidate)
 }

@@ -215,9 +215,11 @@ func TestRestartPublishesTheLastAcknowledgedStateAndKeepsTheLock(t *testing.T) {
 func TestAbandonedWritesBecomeARecoveryCopy(t *testing.T) {
 	runFirm(t, func(f *firm) {
 		first, _, handle := f.startEdit()
+		idleHandle, _ := first.edit("plan.dwg")
 		first.writeHandle(handle, "to")
 		f.leeds.fs.Abandon(handle)
 		first.close(handle)
+		first.close(idleHandle)
 		f.requireTree(map[string]string{"plan.dwg": "base", leedsCopy: "tose"})
 	})
 }

@@ -190,7 +190,9 @@ type operation struct {
 	filesystem.Caller
 	user         *api.User // nil for a background task, and for a call that changes nothing
 	start        time.Duration
-	readsContent bool            // the file is worth fetching while its lease is acquired
+	readsContent bool // the file is worth fetching while its lease is acquired
+	sustained    []*session
+	endsSessions bool            // the call is no step of a save, and needs its names unused
 	pinned       []namespace.Key // the names that no recall may take until the call returns
 }
 
@@ -216,6 +218,6 @@ func (fs *FileSystem) runAs(caller filesystem.Caller, user *api.User, call func(
 		return filesystem.ErrClosed
 	}
 	op := &operation{Caller: caller, user: user, start: fs.now()}
-	defer fs.unpinNames(op)
+	defer fs.finishOperation(op)
 	return call(op)
 }
