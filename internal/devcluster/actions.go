@@ -179,7 +179,7 @@ func (o *office) callUntilSuccess(ctx context.Context, wait func(*admin.Client, 
 		waitErr := o.cluster.waitUntil(ctx, func() bool {
 			isRunning = o.machines[0].state == NodeRunning || o.machines[1].state == NodeRunning
 			isReachable = isRunning && !o.isCut()
-			return !isReachable || o.isServing && o.hasRecoveredLocked()
+			return !isReachable || o.isServing && o.getPrimary().isReadyLocked()
 		})
 		if waitErr != nil {
 			return true, fmt.Errorf("wait for %s: %w", o.name, waitErr)

@@ -81,6 +81,33 @@ func (r *run) waitCommitted() error {
 	return nil
 }
 
+// waitUntilReady waits until every hub node has caught up and every pair is in sync.
+func (r *run) waitUntilReady() error {
+	for deadline := time.Now().Add(settleTimeout); ; time.Sleep(100 * time.Millisecond) {
+		status, err := r.getStatus()
+		if err != nil {
+			return err
+		}
+		var names []string
+		for _, node := range status.Nodes {
+			if !node.IsReady {
+				names = append(names, node.Name)
+			}
+		}
+		for _, office := range status.Offices {
+			if !office.IsPaired {
+				names = append(names, office.Name)
+			}
+		}
+		if len(names) == 0 {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("not recovered %s after the last fault: %s", settleTimeout, strings.Join(names, ", "))
+		}
+	}
+}
+
 // Run loads the cluster, injects faults, lets it recover, and writes the record. When ctx ends, it goes on
 // to the recovery early. The process must start no child meanwhile:
 // a child closes the descriptors that it inherits, and a close acknowledges a half-written save.
@@ -107,7 +134,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 
 	fmt.Fprintln(r.Progress, "all faults are removed; waiting for the cluster to settle")
-	if err := r.waitCommitted(); err != nil {
+	if err := errors.Join(r.waitUntilReady(), r.waitCommitted()); err != nil {
 		return err
 	}
 	// Two offices, because the one that holds a lock would not notice that it never lets go.
