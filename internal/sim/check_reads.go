@@ -37,7 +37,7 @@ func (c *client) observeOpenFailure(observation *openObservation, err error) {
 			c.fail("missing", "%s does not find %s", c, opened.path)
 		}
 		// While it is cut off, an office may miss a new name and create it provisionally.
-		if observation.isWriter && c.office.getOutageTime() < observation.startTime-minDisconnectGap {
+		if observation.isWriter && c.mount.tenure.State().Mode != replica.ModeAlone && c.office.getOutageTime() < observation.startTime-minDisconnectGap {
 			c.history.opens = append(c.history.opens, observation)
 		}
 	case isBusy:

@@ -7,19 +7,24 @@ import (
 	"leasefs/internal/sim/simnet"
 )
 
+const maxTriggeredFaults = 4
+
 type faultState struct {
+	target         *office // valid until the fault that is starting first blocks
 	activeCount    int
 	hasHubLostDisk bool
 }
 
 // faultKinds inject one fault, block while it lasts, and undo it.
 var faultKinds = map[string]func(s *simulation){
-	"wan-cut":     func(s *simulation) { s.cutLinks(s.listOfficeLinks(s.pickOffice(), true, true), s.drawFaultDuration()) },
-	"wan-outage":  func(s *simulation) { s.cutLinks(s.listOfficeLinks(s.pickOffice(), true, true), s.drawOutageDuration()) },
+	"wan-cut": func(s *simulation) { s.cutLinks(s.listOfficeLinks(s.faults.target, true, true), s.drawFaultDuration()) },
+	"wan-outage": func(s *simulation) {
+		s.cutLinks(s.listOfficeLinks(s.faults.target, true, true), s.drawOutageDuration())
+	},
 	"wan-one-way": (*simulation).cutOneWay,
 	"wan-flap":    (*simulation).flapWAN,
 	"wan-machine": func(s *simulation) { s.cutLinks(s.listWANLinks(s.pickEdge(), true, true), s.drawFaultDuration()) },
-	"wan-lossy":   func(s *simulation) { s.degradeLinks(s.listOfficeLinks(s.pickOffice(), true, true)) },
+	"wan-lossy":   func(s *simulation) { s.degradeLinks(s.listOfficeLinks(s.faults.target, true, true)) },
 	"lan-cut":     func(s *simulation) { s.cutLinks(s.pickLANLinks(), s.drawFaultDuration()) },
 	"lan-lossy":   func(s *simulation) { s.degradeLinks(s.pickLANLinks()) },
 
@@ -30,7 +35,7 @@ var faultKinds = map[string]func(s *simulation){
 	"edge-freeze":     (*simulation).freezeEdge,
 	"edge-clock-step": (*simulation).stepEdgeClock,
 	"office-power": func(s *simulation) {
-		o := s.pickOffice()
+		o := s.faults.target
 		s.crashTogether(o.edges[0].machine, o.edges[1].machine)
 	},
 
@@ -69,14 +74,31 @@ func (s *simulation) runFaults() {
 		if !s.isLoadRunning {
 			return
 		}
-		m, kind := pick(s.random, s.listMachines()...), pick(s.random, s.Faults...)
-		m.images = append(m.images, m.copyDisk())
-		s.counts["fault "+kind]++
-		s.startFault(func() {
-			s.noteFault("%s", kind)
-			faultKinds[kind](s)
-		})
+		if s.HasSingleTarget {
+			s.startRandomFault(s.offices[0])
+		} else {
+			s.startRandomFault(pick(s.random, s.offices...))
+		}
 	}
+}
+
+// triggerFault sometimes starts a fault in an office at the instant of an acknowledgement or a release.
+// Faults at random times would seldom hit the milliseconds in which only one copy may be durable.
+func (s *simulation) triggerFault(target *office) {
+	if s.isLoadRunning && len(s.Faults) > 0 && s.faults.activeCount < maxTriggeredFaults && s.random.Float64() < s.TriggerFraction {
+		s.startRandomFault(target)
+	}
+}
+
+func (s *simulation) startRandomFault(target *office) {
+	m, kind := pick(s.random, target.edges[0].machine, target.edges[1].machine, s.pickHub()), pick(s.random, s.Faults...)
+	m.images = append(m.images, m.copyDisk())
+	s.counts["fault "+kind]++
+	s.startFault(func() {
+		s.noteFault("%s", kind)
+		s.faults.target = target
+		faultKinds[kind](s)
+	})
 }
 
 func (s *simulation) startFault(run func()) {
@@ -91,9 +113,7 @@ func (s *simulation) noteFault(format string, arguments ...any) {
 	s.tracef("FAULT", format, arguments...)
 }
 
-func (s *simulation) pickOffice() *office { return pick(s.random, s.offices...) }
-
-func (s *simulation) pickEdge() *edge { return pick(s.random, s.pickOffice().edges[:]...) }
+func (s *simulation) pickEdge() *edge { return pick(s.random, s.faults.target.edges[:]...) }
 
 func (s *simulation) pickHub() *machine { return pick(s.random, s.hubs...).machine }
 
@@ -132,11 +152,11 @@ func (s *simulation) cutLinks(links []*simnet.Link, duration time.Duration) {
 
 func (s *simulation) cutOneWay() {
 	isUp := s.isOneIn(2)
-	s.cutLinks(s.listOfficeLinks(s.pickOffice(), isUp, !isUp), s.drawFaultDuration())
+	s.cutLinks(s.listOfficeLinks(s.faults.target, isUp, !isUp), s.drawFaultDuration())
 }
 
 func (s *simulation) flapWAN() {
-	links := s.listOfficeLinks(s.pickOffice(), true, true)
+	links := s.listOfficeLinks(s.faults.target, true, true)
 	for end := s.world.Now() + s.drawFaultDuration(); s.world.Now() < end; s.world.Sleep(s.drawDuration(time.Second)) {
 		s.cutLinks(links, s.drawDuration(3*time.Second))
 	}

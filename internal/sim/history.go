@@ -106,6 +106,7 @@ func (c *client) markBlind(base *save) *save {
 func (c *client) acknowledgeSave(saved *save) {
 	saved.acknowledgeTime = c.world.Now()
 	c.counts["saves"]++
+	c.triggerFault(c.office)
 	c.tracef(c.String(), "ACKNOWLEDGED %s, parent: %s", saved, saved.parent)
 }
 
@@ -134,8 +135,8 @@ func (e *editor) acknowledgeIf(err error) error {
 }
 
 type userPath struct {
-uid uint32
-path string
+	uid  uint32
+	path string
 }
 
 type removal struct {
@@ -161,7 +162,7 @@ type openObservation struct {
 	label     filesystem.Label
 	// mayContinueSession: the user has had the path open before, so this may be the reopen of an edit session.
 	mayContinueSession bool
-	content   *save // nil if the document was missing
+	content            *save // nil if the document was missing
 }
 
 func (c *client) beginOpen(opened *document, isWriter bool) *openObservation {
@@ -180,6 +181,7 @@ func (c *client) observeOpen(observation *openObservation, file *openFile) (err 
 	}
 	if observation.isWriter {
 		c.counts["write-opens"]++
+		c.triggerFault(c.office)
 		c.checkLockIsExclusive("write-open", file, observation.startTime)
 		opener := userPath{c.caller.UID, file.path}
 		observation.mayContinueSession, c.history.hasOpened[opener] = c.history.hasOpened[opener], true

@@ -58,6 +58,9 @@ type hubCaller struct {
 
 func (c *hubCaller) Call(request *api.HubRequest, timeout time.Duration) (response *api.HubResponse, err error) {
 	s, sendTime := c.edge.simulation, c.edge.simulation.world.Now()
+	if request.GetRelease() != nil || request.GetCommit() != nil || request.GetMoveDirectory() != nil || request.GetRemoveDirectory() != nil {
+		s.triggerFault(c.edge.office)
+	}
 	err = c.callHub(func(name string) error {
 		response, err = callRemote(c.host, name, request, timeout, func(node *hub.Node, request *api.HubRequest) *api.HubResponse {
 			exchange := &hubExchange{office: c.edge.office, request: request, sendTime: sendTime}

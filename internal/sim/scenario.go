@@ -13,27 +13,34 @@ type scenario struct {
 	LeaseTerm, LoadDuration               time.Duration
 	FaultInterval                         time.Duration // the mean
 	ThinkTime                             time.Duration // the limit of a user's pauses
+	TriggerFraction                       float64       // of the acknowledgements, commits and releases that start a fault
+	HasSingleTarget                       bool          // the faults at random times all hit one office
 	HasDrift                              bool
 	Faults, Activities, Applications      []string
 }
 
 func drawScenario(random *rand.Rand) scenario {
 	drawn := scenario{
-		HubCount:       pick(random, 1, 1, 3),
-		OfficeCount:    pick(random, 2, 2, 2, 3),
-		UsersPerOffice: pick(random, 1, 2, 2),
-		ShardCount:     pick[uint32](random, 1, 2, 3),
-		LeaseTerm:      pick[time.Duration](random, 3, 6, 6, 12) * time.Second,
-		LoadDuration:   pick[time.Duration](random, 15, 30, 45) * time.Second,
-		FaultInterval:  pick[time.Duration](random, 1, 3, 8) * time.Second,
-		ThinkTime:      pick[time.Duration](random, 1, 4, 12) * time.Second,
-		HasDrift:       random.IntN(3) > 0,
-		Activities:     append(drawSubset(random, listNames(activities), 0.5), "edit", "edit"),
+		HubCount:        pick(random, 1, 1, 3),
+		OfficeCount:     pick(random, 2, 2, 2, 3),
+		UsersPerOffice:  pick(random, 1, 2, 2),
+		ShardCount:      pick[uint32](random, 1, 2, 3),
+		LeaseTerm:       pick[time.Duration](random, 3, 6, 6, 12) * time.Second,
+		LoadDuration:    pick[time.Duration](random, 15, 30, 45) * time.Second,
+		FaultInterval:   pick[time.Duration](random, 1, 3, 8) * time.Second,
+		ThinkTime:       pick[time.Duration](random, 1, 4, 12) * time.Second,
+		TriggerFraction: pick(random, 0, 0.02, 0.1),
+		HasSingleTarget: random.IntN(2) == 0,
+		HasDrift:        random.IntN(3) > 0,
+		Activities:      append(drawSubset(random, listNames(activities), 0.5), "edit", "edit"),
 	}
 	for range 1 + random.IntN(3) {
 		drawn.Applications = append(drawn.Applications, pick(random, listNames(applications)...))
 	}
 	drawn.Faults = drawSubset(random, listNames(faultKinds), pick(random, 0, 0.15, 0.15, 0.3, 0.3, 0.3, 0.6, 1))
+	if random.IntN(4) == 0 { // the pair's hardest cases need all of these together
+		drawn.Faults = append(drawSubset(random, listNames(faultKinds), 0.1), "edge-crash", "edge-disk-loss", "lan-cut", "wan-cut", "wan-machine")
+	}
 	return drawn
 }
 
