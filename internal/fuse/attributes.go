@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"cmp"
 	"hash/fnv"
 	"math"
 	"time"
@@ -41,7 +42,9 @@ func convertAttributes(attributes filesystem.Attributes) gofuse.Attr {
 	if inode.GetKind() == api.Kind_KIND_SYMLINK {
 		size = uint64(len(inode.GetSymlinkTarget()))
 	}
-	access, modify, change := convertTime(inode.GetAccessTime()), convertTime(inode.GetModifyTime()), convertTime(inode.GetChangeTime())
+	access, modify := convertTime(inode.GetAccessTime()), convertTime(inode.GetModifyTime())
+	// A new root has no times, and Samba rounds every time to seconds if the root's have no fraction.
+	change := convertTime(cmp.Or(inode.GetChangeTime(), 1))
 	return gofuse.Attr{
 		Ino: computeInodeNumber(inode.GetFileId()), Size: size, Blocks: (size + 511) / 512, Blksize: maxRequestBytes,
 		Atime: access.Sec, Atimensec: access.Nsec, Mtime: modify.Sec, Mtimensec: modify.Nsec, Ctime: change.Sec, Ctimensec: change.Nsec,

@@ -47,8 +47,7 @@ func TestDomainUsers(t *testing.T) {
 		require.Contains(t, string(output), "--- PASS: TestDomainUsers")
 		return
 	}
-	controllerDirectory, err := os.MkdirTemp("/run/samba", "dc")
-	require.NoError(t, err)
+	const controllerDirectory = "/run/samba/dc"
 	output, err := exec.Command("bash", "-ec", provisionScript, "bash", controllerDirectory, domainPassword).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	// It ends with this process, which is the first of its PID namespace.

@@ -126,7 +126,7 @@ func (r *replay) requireOutcome(head string, copies ...string) {
 		}
 		names := e.listNames(e.directory)
 		assert.Equal(r.t, append([]string{head}, copies...), labels, "%s: %q", e.directory, names)
-		if !e.isRecovering { // an interrupted save leaves its temporary file
+		if !r.alice[0].isRecovering { // an interrupted save leaves its temporary file
 			assert.Len(r.t, names, len(labels)+len(e.leftovers), "%s: %q", e.directory, names)
 		}
 	}
