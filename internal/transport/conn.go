@@ -20,7 +20,7 @@ import (
 const (
 	// probeInterval is the monitor's period, and the silence after which a connection with calls is probed.
 	probeInterval     = 200 * time.Millisecond
-	idleProbeInterval = 5 * time.Second
+	idleProbeInterval = 15 * time.Second
 	spareDialInterval = time.Second
 	dialTimeout       = 5 * time.Second
 	// After suspectTimeout and two round trips without an answer, any connection that does answer takes over.

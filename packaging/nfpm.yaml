@@ -1,0 +1,23 @@
+# Read by build-deb.sh, from the repository root.
+name: leasefs
+arch: ${PACKAGE_ARCH}
+version: ${PACKAGE_VERSION}
+version_schema: none
+section: net
+maintainer: The leasefs project
+description: Wide-area file system with global write locks
+recommends: [fuse3]
+suggests: [samba, samba-vfs-modules, winbind, keepalived]
+scripts:
+  postinstall: packaging/postinstall.sh
+  preremove: packaging/preremove.sh
+contents:
+  - {src: "${PACKAGE_STAGE}/leasefs", dst: /usr/bin/leasefs, expand: true}
+  - {src: "${PACKAGE_STAGE}/bash", dst: /usr/share/bash-completion/completions/leasefs, expand: true}
+  - {src: "${PACKAGE_STAGE}/zsh", dst: /usr/share/zsh/vendor-completions/_leasefs, expand: true}
+  - {src: packaging/*.service, dst: /lib/systemd/system/}
+  - {src: packaging/*.toml, dst: /usr/share/leasefs/}
+  - {src: packaging/alerts.yml, dst: /usr/share/leasefs/alerts.yml}
+  - {src: packaging/keepalived.conf, dst: /usr/share/leasefs/keepalived.conf}
+  - {src: docs/*.md, dst: /usr/share/doc/leasefs/}
+  - {dst: /etc/leasefs, type: dir}
