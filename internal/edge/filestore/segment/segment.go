@@ -31,16 +31,21 @@ const (
 
 	formatVersion       = "leasefs segment 1 "
 	flushThreshold      = 64 << 10
-	batchBlockCount     = 512  // blocks per disk read and per call to the partner
+	readBlockCount      = 64   // blocks per read of payload; they stay in the processor's cache
+	batchBlockCount     = 512  // blocks per call to the partner
 	writebackBlockCount = 2048 // unsynced blocks that start a background fsync
 )
 
 var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	buffers    = sync.Pool{New: func() any { return new(batchBuffer) }}
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+	readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
+	buffers     = sync.Pool{New: func() any { return new(batchBuffer) }}
 )
 
-type batchBuffer = [batchBlockCount * BlockSize]byte
+type (
+	batchBuffer = [batchBlockCount * BlockSize]byte
+	readBuffer  = [readBlockCount * BlockSize]byte
+)
 
 // Segment is a counted reference to one segment. It is safe for concurrent use.
 // Lock order: pushMutex, syncMutex, writeMutex, Store.mutex, mutex.
@@ -240,11 +245,11 @@ func (s *Segment) Read(data []byte, offset uint64) error {
 	if len(data) == 0 {
 		return nil
 	}
-	buffer := buffers.Get().(*batchBuffer)
-	defer buffers.Put(buffer)
+	buffer := readBuffers.Get().(*readBuffer)
+	defer readBuffers.Put(buffer)
 	for len(data) > 0 {
 		first, skip := offset/PayloadSize, offset%PayloadSize
-		length := min(uint64(len(data)), batchBlockCount/8*PayloadSize-skip) // stays in the processor's cache
+		length := min(uint64(len(data)), readBlockCount*PayloadSize-skip)
 		blocks := buffer[:CountBlocks(skip+length)*BlockSize]
 		if err := s.readBlocks(first, blocks); err != nil {
 			return err
