@@ -58,6 +58,9 @@ func (t *checkpointTable) put(lineageID string, added *checkpoint) {
 	}
 	t.checkpoints.Add(lineageID, added)
 	t.extentCount += added.view.extents.getCount()
+	for _, transfer := range t.transfers[lineageID] {
+		transfer.Partial.Store(added.content)
+	}
 }
 
 // watch reports the checkpoints of a lineage to transfer, whichever upload makes them, until stop is called.
@@ -65,6 +68,9 @@ func (t *checkpointTable) watch(lineageID string, transfer *content.Transfer) (s
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.transfers[lineageID] = append(t.transfers[lineageID], transfer)
+	if found, isPresent := t.checkpoints.Get(lineageID); isPresent {
+		transfer.Partial.Store(found.content)
+	}
 	return func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -73,4 +79,10 @@ func (t *checkpointTable) watch(lineageID string, transfer *content.Transfer) (s
 			delete(t.transfers, lineageID)
 		}
 	}
+}
+
+func (t *checkpointTable) isUploading(lineageID string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.transfers[lineageID]) > 0
 }

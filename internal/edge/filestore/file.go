@@ -40,6 +40,7 @@ type file struct {
 	truncateCount uint64
 	isClosed      bool
 	readAhead     readAheadState
+	earlyUpload   earlyUploadState
 }
 
 // Open implements content.Store.
@@ -211,6 +212,7 @@ func (f *file) writePart(data []byte, offset uint64) error {
 		if f.lineageID == "" {
 			f.lineageID = generateID()
 		}
+		f.advanceEarlyUploadLocked(offset, end)
 	})
 }
 
@@ -340,6 +342,9 @@ func (f *file) appendToLogLocked(extents *extentMap) {
 func (f *file) Close() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if f.readAhead.passEnd > 0 {
+		f.store.warmer.announce(f.base)
+	}
 	f.isClosed = true
 	f.clearLocked()
 }

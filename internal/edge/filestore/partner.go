@@ -9,6 +9,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/chunk"
+	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/filestore/cache"
 )
 
@@ -96,6 +97,12 @@ func (w *warmer) drain(queue <-chan *api.Content, handle func(*api.Content)) {
 		case <-w.store.tasks.Context().Done():
 			return
 		}
+	}
+}
+
+func (w *warmer) announce(root *api.Content) {
+	if root.GetSize() > 0 && w.store.segments.GetRole() == content.RolePrimary {
+		enqueue(w.announceQueue, root)
 	}
 }
 

@@ -136,12 +136,22 @@ func (u *upload) prepare(next *stepChunk) {
 		return
 	}
 	next.hash = sha256.Sum256(next.data)
+	var bases []*api.ChunkRef
+	var baseData [][]byte
 	if !u.transfer.IgnoreStored {
 		if next.ref = u.store.findStored(next.hash); next.ref != nil {
 			return
 		}
 	}
-	next.encoded = chunk.Encode(next.hash, next.data)
+	if next.sketch = chunk.ComputeSketch(next.data); !u.transfer.IgnoreStored {
+		for _, prefix := range u.store.cache.FindSimilar(next.sketch) {
+			if base, data := u.store.cache.Get(prefix, cache.NoReader, nil); base != nil {
+				base.Similar = nil
+				bases, baseData = append(bases, base), append(baseData, data)
+			}
+		}
+	}
+	next.encoded = chunk.EncodeDelta(next.hash, next.data, bases, baseData)
 	if next.encoded.Encoding == api.ChunkEncoding_CHUNK_ENCODING_RAW {
 		next.data = next.encoded.Data
 	} else {

@@ -62,6 +62,7 @@ func (s *Store) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Conte
 	if err != nil {
 		return nil, fmt.Errorf("upload %d bytes: %w", draft.Size, err)
 	}
+	s.warmer.announce(root)
 	return root, nil
 }
 
