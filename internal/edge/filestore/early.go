@@ -9,7 +9,10 @@ import (
 
 const (
 	earlyUploadThreshold = 4 << 20 // sequential bytes that start a pass
-	earlyUploadRetryTime = 2 * time.Second
+	// Without a standby, close waits for the upload. A writer this far ahead of it waits instead.
+	maxWriteThroughBacklog = 16 << 20
+	backlogPollTime        = 5 * time.Millisecond
+	earlyUploadRetryTime   = 2 * time.Second
 )
 
 // earlyUploadState follows a run of sequential writes, whose bytes are uploaded while the application is
@@ -18,6 +21,8 @@ type earlyUploadState struct {
 	passEnd   uint64 // where the run was at the start of the last pass, or the start of the run
 	writeEnd  uint64
 	isRunning bool
+	hasFailed bool              // the last pass that ended did
+	transfer  *content.Transfer // of the pass in progress
 }
 
 func (e *earlyUploadState) isDue() bool { return e.writeEnd-e.passEnd >= earlyUploadThreshold }
@@ -39,6 +44,26 @@ func (f *file) advanceEarlyUploadLocked(start, end uint64) {
 	}
 }
 
+// waitForBacklog slows a writer to the rate of the link while there is no standby and the hub answers.
+func (f *file) waitForBacklog() {
+	for f.isBacklogFull() && f.store.segments.GetRole() == content.RoleSolo {
+		if !f.store.tasks.Sleep(backlogPollTime) {
+			return
+		}
+	}
+}
+
+func (f *file) isBacklogFull() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	state := &f.earlyUpload
+	backlog := state.writeEnd - state.passEnd
+	if state.transfer != nil {
+		backlog += state.transfer.RemainingBytes.Load()
+	}
+	return state.isRunning && !state.hasFailed && !f.isClosed && backlog > maxWriteThroughBacklog
+}
+
 func (f *file) runEarlyUploadPass() (shouldContinue bool) {
 	store, state := f.store, &f.earlyUpload
 	f.mutex.Lock()
@@ -48,7 +73,9 @@ func (f *file) runEarlyUploadPass() (shouldContinue bool) {
 	}
 	state.passEnd = state.writeEnd
 	lineageID, truncateCount := f.lineageID, f.truncateCount
-	pass := store.newUpload(view{min(f.size, state.writeEnd), f.base, f.extents.clone()}, lineageID, &content.Transfer{})
+	state.transfer = &content.Transfer{}
+	pass := store.newUpload(view{min(f.size, state.writeEnd), f.base, f.extents.clone()}, lineageID, state.transfer)
+	pass.isSpeculative = store.segments.GetRole() != content.RoleSolo
 	for _, use := range f.uses {
 		use.segment.Retain()
 		defer use.segment.Release()
@@ -60,7 +87,12 @@ func (f *file) runEarlyUploadPass() (shouldContinue bool) {
 		defer f.mutex.Unlock()
 		return f.truncateCount != truncateCount || store.checkpoints.isUploading(lineageID)
 	}
-	if _, err := pass.run(); err != nil && !errors.Is(err, errEarlyUploadStopped) {
+	_, err := pass.run()
+	hasFailed := err != nil && !errors.Is(err, errEarlyUploadStopped)
+	f.mutex.Lock()
+	state.transfer, state.hasFailed = nil, hasFailed
+	f.mutex.Unlock()
+	if hasFailed {
 		store.config.Logger.Debug("early upload failed", "error", err)
 		return store.tasks.Sleep(earlyUploadRetryTime)
 	}

@@ -204,6 +204,7 @@ func (f *file) WriteAt(data []byte, offset int64) (writtenCount int, err error) 
 }
 
 func (f *file) writePart(data []byte, offset uint64) error {
+	f.waitForBacklog()
 	f.compactIfDue()
 	return f.stage(data, func(segmentID string, segmentOffset uint64) {
 		end := offset + uint64(len(data))

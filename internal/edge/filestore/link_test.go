@@ -32,7 +32,7 @@ func editBytes(data []byte, seed uint64, editCount, editSize int) []byte {
 func TestChangedChunksTravelAsDeltas(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
 		const editCount, editSize = 20, 50_000
-		writer, reader, data := newMachine(t, hub, 0), newMachine(t, hub, 0), generateBytes(1, 20<<20)
+		writer, reader, data := newMachine(t, hub, 0), newMachine(t, hub, 0), generateBytes(1, 10<<20)
 		requireDraft(t, reader, content.NewDraft(uploadBytes(t, writer, data)), data)
 		hub.bytesUp.Store(0)
 		hub.bytesDown.Store(0)
@@ -59,7 +59,7 @@ func TestDeltaWithALostBaseIsSentWhole(t *testing.T) {
 
 func TestUploadStartsDuringTheWrite(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
-		m, data := newMachine(t, hub, 0), generateBytes(1, 20<<20)
+		m, data := newMachine(t, hub, 0), generateBytes(1, 12<<20)
 		target := m.Open(nil)
 		for offset := 0; offset < len(data); offset += 1 << 20 {
 			writeAt(t, target, data[offset:offset+1<<20], offset)
@@ -74,9 +74,26 @@ func TestUploadStartsDuringTheWrite(t *testing.T) {
 	})
 }
 
+func TestWriterWithoutAStandbyWaitsForTheLinkUnlessItIsDown(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
+		m, data := newMachine(t, hub, 0), generateBytes(1, 24<<20)
+		hub.delay()
+		stageBytes(t, m, data)
+		require.Greater(t, hub.bytesUp.Load(), int64(len(data)-maxWriteThroughBacklog-2<<20))
+
+		hub.intercept(func(context.Context, packstore.PriorityFunc) error {
+			time.Sleep(4 * time.Second)
+			return packstore.ErrUnavailable
+		})
+		startTime := time.Now()
+		stageBytes(t, m, generateBytes(2, len(data)))
+		require.Less(t, time.Since(startTime), 5*time.Second)
+	})
+}
+
 func TestWaitingOfficeDownloadsDuringTheUpload(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
-		holder, waiter, data := newMachine(t, hub, 0), newMachine(t, hub, 0), generateBytes(1, 20<<20)
+		holder, waiter, data := newMachine(t, hub, 0), newMachine(t, hub, 0), generateBytes(1, 12<<20)
 		var mutex sync.Mutex
 		var linkFreeTime time.Time
 		hub.intercept(func(_ context.Context, getPriority packstore.PriorityFunc) error {

@@ -24,7 +24,8 @@ type upload struct {
 	transfer  *content.Transfer
 	source    *contentSource
 	// shouldStop is set for an early upload, whose view may grow, and is checked before each step.
-	shouldStop func() bool
+	shouldStop    func() bool
+	isSpeculative bool // nobody waits, and the bytes may never be saved
 
 	// Used only by the goroutine that calls run.
 	builder      chunk.Builder
@@ -78,8 +79,8 @@ func (s *Store) newUpload(state view, lineageID string, transfer *content.Transf
 func (u *upload) getPriority() packstore.Priority {
 	priority := packstore.Priority{Class: packstore.ClassOrdinary, RemainingBytes: u.transfer.RemainingBytes.Load()}
 	switch {
-	case u.shouldStop != nil:
-		priority.Class = packstore.ClassPrefetch // the bytes may never be saved
+	case u.isSpeculative:
+		priority.Class = packstore.ClassPrefetch
 	case u.transfer.IsAwaited.Load():
 		priority.Class = packstore.ClassAwaited
 	}
