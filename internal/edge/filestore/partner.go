@@ -114,7 +114,7 @@ func (w *warmer) sendAnnouncement(root *api.Content) {
 
 // copyContent makes one pass per level of the manifest, because each reveals the next.
 func (w *warmer) copyContent(root *api.Content) {
-	if root.Size > w.store.config.CacheSize/2 {
+	if root.Size > w.store.estimateCacheCapacity()/2 {
 		return
 	}
 	for range min(root.Depth, chunk.MaxDepth) + 1 {

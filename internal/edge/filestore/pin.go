@@ -61,7 +61,7 @@ func (s *Store) listPinnedChunks() map[uint64]struct{} {
 	slices.SortFunc(roots, func(a, b *api.Content) int { return cmp.Compare(a.Size, b.Size) })
 
 	const overheadPerRoot = 512 // cache record headers dominate in tiny files
-	pinned, budget := map[uint64]struct{}{}, s.config.CacheSize/2
+	pinned, budget := map[uint64]struct{}{}, s.estimateCacheCapacity()/2
 	for _, root := range roots {
 		if root.Size+overheadPerRoot > budget {
 			break

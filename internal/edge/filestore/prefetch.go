@@ -51,7 +51,7 @@ func (s *Store) Prefetch(root *api.Content, isAwaited bool) {
 	}
 	p.running[class][key] = struct{}{}
 	s.tasks.Go(func() {
-		if err := p.fetchRange(root, 0, min(root.Size, s.config.CacheSize/2), class, func() bool { return true }); err != nil {
+		if err := p.fetchRange(root, 0, min(root.Size, s.estimateCacheCapacity()/2), class, func() bool { return true }); err != nil {
 			s.config.Logger.Debug("prefetch stopped", "size", root.Size, "error", err)
 		}
 		p.mutex.Lock()
@@ -122,7 +122,7 @@ func (f *file) advanceReadAheadLocked(start, end uint64) {
 		return // a single read at a new offset may be a random one
 	}
 	state.passEnd = max(state.passEnd, end)
-	window := min(max(4*(state.passEnd-state.passStart), minReadAhead), maxReadAhead, f.store.config.CacheSize/8)
+	window := min(max(4*(state.passEnd-state.passStart), minReadAhead), maxReadAhead, f.store.estimateCacheCapacity()/8)
 	rangeStart, rangeEnd := max(state.requestedEnd, start), min(state.passEnd+window, f.base.Size)
 	if rangeStart >= rangeEnd || rangeEnd-rangeStart < window/8 && rangeEnd < f.base.Size || state.pendingCount >= 4 {
 		return

@@ -180,6 +180,7 @@ func TestFullDiskRefusesWritesAndStillDrains(t *testing.T) {
 	hub.heal()
 	root := uploadDraft(t, m, draft)
 	requireDraft(t, m, content.NewDraft(root), data[:writtenCount])
+	require.Less(t, hub.bytesDown.Load(), int64(writtenCount*3/2), "read-ahead fits in the space that is left")
 	m.Release(draft)
 	waitUntil(t, func() bool { return m.getStagedSize() == 0 })
 	requireDraft(t, m, stageBytes(t, m, data[:10<<20]), data[:10<<20])

@@ -57,6 +57,8 @@ type Store struct {
 	pins        *pinTable
 	warmer      *warmer
 	readerCount atomic.Uint32
+
+	lastAvailableSpace atomic.Uint64
 }
 
 var (
@@ -91,6 +93,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	store.getAvailableSpace()
 	store.fetcher, store.packer = newFetcher(store), newPacker(store)
 	store.prefetcher, store.warmer = newPrefetcher(store), newWarmer(store)
 	return store, nil
@@ -162,7 +165,15 @@ func (s *Store) getAvailableSpace() uint64 {
 		s.config.Logger.Error("cannot read the free disk space", "directory", s.config.Directory, "error", err)
 		return 0
 	}
-	return usage.AvailBytes - min(usage.AvailBytes, maxReservedSpace, usage.TotalBytes/8)
+	available := usage.AvailBytes - min(usage.AvailBytes, maxReservedSpace, usage.TotalBytes/8)
+	s.lastAvailableSpace.Store(available)
+	return available
+}
+
+// estimateCacheCapacity returns, without I/O, what the cache can hold now. Fetching further ahead than that
+// would evict chunks before they are read.
+func (s *Store) estimateCacheCapacity() uint64 {
+	return min(s.config.CacheSize, max(s.lastAvailableSpace.Load()+s.cache.GetSize(), cache.MinLimit))
 }
 
 func (s *Store) reserveSpace(length uint64) error {
