@@ -62,7 +62,7 @@ func TestVirtualIPFollowsServingFiler(t *testing.T) {
 		checkPath, configPath := filepath.Join(directory, name), filepath.Join(directory, name+".conf")
 		check := fmt.Sprintf("#!/bin/sh\nexec nsenter --net=/proc/%d/ns/net %s health --config %s\n", os.Getpid(), harness.BuildBinary(t), cluster.Node(name).Config)
 		require.NoError(t, os.WriteFile(checkPath, []byte(check), 0o700))
-		config := strings.Replace(string(shipped), "/usr/bin/leasefs health --config /etc/leasefs/edge.toml", checkPath, 1)
+		config := strings.Replace(string(shipped), "/usr/bin/leasefs health", checkPath, 1)
 		require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
 		filers[name] = startContained(t, `until ip address add "$2" dev eth0 2>/dev/null; do sleep 0.05; done; ip link set eth0 up
 			keepalived --dont-fork --log-console --no-syslog --vrrp --use-file "$1" --pid "$1.pid" --vrrp_pid "$1.vrrp" & read`,
