@@ -192,6 +192,7 @@ type EditSession struct {
 	Head          *Entry                 `protobuf:"bytes,8,opt,name=head,proto3" json:"head,omitempty"` // what the name holds for this session, apart from uncommitted mutations
 	Path          string                 `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
 	AncestorIds   []string               `protobuf:"bytes,10,rep,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
+	MemberUids    []uint32               `protobuf:"varint,11,rep,packed,name=member_uids,json=memberUids,proto3" json:"member_uids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +293,13 @@ func (x *EditSession) GetPath() string {
 func (x *EditSession) GetAncestorIds() []string {
 	if x != nil {
 		return x.AncestorIds
+	}
+	return nil
+}
+
+func (x *EditSession) GetMemberUids() []uint32 {
+	if x != nil {
+		return x.MemberUids
 	}
 	return nil
 }
@@ -594,7 +602,7 @@ const file_edge_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1c\n" +
 	"\ttemporary\x18\x03 \x01(\bR\ttemporary\"0\n" +
 	"\vSealedGroup\x12!\n" +
-	"\foperation_id\x18\x01 \x01(\tR\voperationId\"\xae\x02\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\"\xcf\x02\n" +
 	"\vEditSession\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12!\n" +
 	"\x04user\x18\x02 \x01(\v2\r.leasefs.UserR\x04user\x12\x14\n" +
@@ -607,7 +615,9 @@ const file_edge_proto_rawDesc = "" +
 	"\x04head\x18\b \x01(\v2\x0e.leasefs.EntryR\x04head\x12\x12\n" +
 	"\x04path\x18\t \x01(\tR\x04path\x12!\n" +
 	"\fancestor_ids\x18\n" +
-	" \x03(\tR\vancestorIds\"\x9a\x01\n" +
+	" \x03(\tR\vancestorIds\x12\x1f\n" +
+	"\vmember_uids\x18\v \x03(\rR\n" +
+	"memberUids\"\x9a\x01\n" +
 	"\tHeldLease\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x16\n" +

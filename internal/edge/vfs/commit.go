@@ -22,7 +22,9 @@ const (
 	// A record made without a lease waits this long for one, then commits without it.
 	provisionalWait = 10 * time.Second
 	companionWait   = time.Second
-	maxRetryDelay   = 30 * time.Second
+	// damagedSaveTimeout is how long a damaged save waits for its bytes to be repaired.
+	damagedSaveTimeout = time.Hour
+	maxRetryDelay      = 30 * time.Second
 )
 
 // commitGroup blocks until the hub has recorded an outcome for group.
@@ -32,21 +34,37 @@ func (fs *FileSystem) commitGroup(group *oplog.Group) {
 		switch {
 		case err == nil || fs.isClosed:
 			return
+		case errors.Is(err, content.ErrCorrupt) && fs.discardIfDamaged(group, err):
+			return
 		case control.GetCode(err) == api.HubError_UPLOAD_AGAIN:
 			group.Transfer.IgnoreStored = true
 			fs.sleep(retryInterval)
-		case control.GetCode(err) == api.HubError_UNAVAILABLE:
+		case control.GetCode(err) == api.HubError_UNAVAILABLE && !errors.Is(err, content.ErrCorrupt):
 			fs.config.Logger.Debug("commit interrupted", "name", group.Records[0].Key().String(), "error", err)
 			fs.sleep(reconnectInterval)
 			for shard := fs.getShard(group.Records[0].Key().DirectoryID); !fs.isClosed && !fs.isConnected(shard); {
 				fs.sleep(reconnectInterval)
 			}
 		default:
-			fs.config.Logger.Error("commit refused; the save stays in the log", "name", group.Records[0].Key().String(), "error", err)
+			fs.config.Logger.Error("commit failed; the save stays in the log", "name", group.Records[0].Key().String(), "error", err)
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 			fs.sleep(retryDelay)
 		}
 	}
+}
+
+// discardIfDamaged drops a group whose bytes fail verification, if no copy that could repair them can
+// still appear: it was never acknowledged, or both machines have been asked. The name keeps its previous
+// version, and later saves that build on the group become conflict copies.
+func (fs *FileSystem) discardIfDamaged(group *oplog.Group, cause error) bool {
+	isUnacknowledged := group.Records[0].Mutation.GetMode() == api.Mutation_RECOVERY
+	age := fs.now() - group.Records[0].AppendTime
+	if !isUnacknowledged && (fs.tenure.State().Mode != replica.ModePaired || age < damagedSaveTimeout) {
+		return false
+	}
+	fs.config.Logger.Error("discarding a save whose every copy is damaged", "name", group.Records[0].Key().String(), "error", cause)
+	fs.log.Remove(group)
+	return true
 }
 
 // attemptCommit blocks.

@@ -89,7 +89,7 @@ func (fs *FileSystem) isHeldBack(record *oplog.Record) bool {
 		return !isAwaited
 	}
 	return age < temporaryLifetimeInUse && !isAwaited && fs.hasSession(key.DirectoryID, func(other *session) bool {
-		return other.user.GetUid() == uid && (fs.isDocumentMissing(other) || fs.drainCount == 0 && (other.handleCount > 0 || other.isRecovered))
+		return other.hasMember(uid) && (fs.isDocumentMissing(other) || fs.drainCount == 0 && (other.handleCount > 0 || other.isRecovered))
 	})
 }
 

@@ -201,6 +201,9 @@ func (fs *FileSystem) attachHandle(writer *handle, session *session) {
 	writer.sessions = append(writer.sessions, session)
 	session.isRecovered = session.isRecovered && session.user.GetUid() != writer.uid
 	if session.handleCount++; session.handleCount == 1 {
+		if !session.isRecovered {
+			session.user = writer.user // a refusal names whoever has the file open
+		}
 		fs.storeSession(session)
 	}
 }
@@ -264,6 +267,9 @@ func (fs *FileSystem) Write(id filesystem.HandleID, data []byte, offset int64) (
 		})
 		if count > 0 {
 			fs.markWritten(writer)
+		}
+		if err == nil {
+			fs.throttleWrites(writer.node, count)
 		}
 		return err
 	})

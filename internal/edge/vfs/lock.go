@@ -70,7 +70,7 @@ func (fs *FileSystem) sustainSessions(op *operation, key namespace.Key) {
 	isTemporary := fs.config.Patterns.IsTemporary(key.Name)
 	for _, own := range fs.sessions[key.DirectoryID] {
 		isStep := own.key == key || slices.Contains(own.companions, key.Name) || isTemporary && !own.isTemporary && !own.isCompanion
-		if isStep && own.user.GetUid() == op.UID && !slices.Contains(op.sustained, own) && !op.endsSessions {
+		if isStep && own.hasMember(op.UID) && !slices.Contains(op.sustained, own) && !op.endsSessions {
 			own.waiterCount++
 			op.sustained = append(op.sustained, own)
 		}
@@ -170,7 +170,7 @@ func (fs *FileSystem) classifyName(op *operation, name *lockedName) (needsNoLeas
 	key := name.key
 	if session := fs.getSession(key); session != nil {
 		fs.updateLoss(session, false)
-		isSameUser := session.user.GetUid() == op.UID || name.intent == intentAttributes
+		isSameUser := session.hasMember(op.UID) || name.intent == intentAttributes
 		switch {
 		case !isSameUser && !fs.isInUse(session) && fs.pinCounts[key] == 0:
 			fs.endSession(session)
@@ -191,7 +191,7 @@ func (fs *FileSystem) classifyName(op *operation, name *lockedName) (needsNoLeas
 		name.isCompanion = true
 		return document != nil || name.intent == intentOpen && fs.getView(key).inode == nil, nil
 	}
-	if document != nil && document.user.GetUid() == op.UID && name.intent != intentOpen {
+	if document != nil && document.hasMember(op.UID) && name.intent != intentOpen {
 		name.isCompanion = true
 		return true, nil
 	}
@@ -202,7 +202,7 @@ func (fs *FileSystem) classifyName(op *operation, name *lockedName) (needsNoLeas
 
 func (fs *FileSystem) isTemporaryName(uid uint32, key namespace.Key) bool {
 	return fs.config.Patterns.IsTemporary(key.Name) || fs.hasSession(key.DirectoryID, func(session *session) bool {
-		return fs.isOpenDocument(session) && session.user.GetUid() == uid && companion.IsExtensionOf(key.Name, session.key.Name)
+		return fs.isOpenDocument(session) && session.hasMember(uid) && companion.IsExtensionOf(key.Name, session.key.Name)
 	})
 }
 
@@ -256,7 +256,7 @@ func (fs *FileSystem) isProvisional(key namespace.Key) bool {
 func (fs *FileSystem) lockWhileCutOff(op *operation, name *lockedName) error {
 	session := fs.getSession(name.key)
 	switch {
-	case session != nil && session.user.GetUid() == op.UID:
+	case session != nil && session.hasMember(op.UID):
 		if name.fence != 0 { // the lease is valid by this machine's clock only
 			fs.markLost(session)
 		}

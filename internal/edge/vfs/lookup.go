@@ -80,7 +80,7 @@ func (fs *FileSystem) isCoveredByDirectoryLease(key namespace.Key) bool {
 
 // isPartOfSave reports whether key is a temporary or companion name beside a document that the user edits.
 func (fs *FileSystem) isPartOfSave(uid uint32, key namespace.Key) bool {
-	return fs.hasSession(key.DirectoryID, func(session *session) bool { return session.user.GetUid() == uid }) &&
+	return fs.hasSession(key.DirectoryID, func(session *session) bool { return session.hasMember(uid) }) &&
 		(fs.findDocumentSession(key) != nil || fs.isTemporaryName(uid, key))
 }
 

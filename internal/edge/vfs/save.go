@@ -16,6 +16,8 @@ const (
 	flushPrefix = replica.PrefixSave + "f/"
 	// ownerFileDelay lets an application finish writing an owner file that it keeps open.
 	ownerFileDelay = 100 * time.Millisecond
+	// writeThroughWindowBytes bounds each of two amounts: the bytes being uploaded, and those written meanwhile.
+	writeThroughWindowBytes = 8 << 20
 )
 
 func formatFlushKey(record *oplog.Record) string { return flushPrefix + record.Key().String() }
@@ -84,6 +86,31 @@ func (fs *FileSystem) recordChanges(saved *node, shouldPublish bool) error {
 		}
 	}
 	return nil
+}
+
+// throttleWrites may block. Without a standby a save is acknowledged only once it is uploaded, so writes
+// keep pace with the link, and close(2) stays within an SMB client's timeout whatever the file's size.
+func (fs *FileSystem) throttleWrites(written *node, byteCount int) {
+	if fs.tenure.State().Mode != replica.ModeWriteThrough {
+		written.unprotectedBytes = 0
+		return
+	}
+	if written.unprotectedBytes += byteCount; written.unprotectedBytes < writeThroughWindowBytes {
+		return
+	}
+	if fs.waitUntil(&operation{}, nil, fs.changed, func() bool { return !written.isProtecting }) != nil || written.file == nil {
+		return
+	}
+	written.unprotectedBytes, written.isProtecting = 0, true
+	draft := written.file.Snapshot()
+	fs.scheduler.Go(func() {
+		_ = fs.tenure.Protect(draft) // the save reports a failure
+		fs.config.Content.Release(draft)
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		written.isProtecting = false
+		fs.changed.Broadcast()
+	})
 }
 
 // waitForRenewal may block. A term that has lapsed on a working link, as after a failover, is about to

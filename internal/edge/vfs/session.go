@@ -30,12 +30,14 @@ type sessionTable struct {
 type session struct {
 	// id is new in each tenure. The hub orders a session's saves by sequence number, and two machines
 	// that continued the same ID could each make the other's saves look like duplicates.
-	id       string
-	key      namespace.Key
-	user     *api.User
-	fence    uint64 // 0: provisional, temporary or a companion without a lease
-	isLost   bool
-	hasSaved bool
+	id   string
+	key  namespace.Key
+	user *api.User
+	// memberUIDs are the users who have joined. Users of one office may have a file open together.
+	memberUIDs []uint32
+	fence      uint64 // 0: provisional, temporary or a companion without a lease
+	isLost     bool
+	hasSaved   bool
 	// head is what the name holds for this session, apart from uncommitted records. The feed does not change it.
 	head *api.Entry
 	// replaced is the document that this session last removed from the name.
@@ -52,6 +54,8 @@ type session struct {
 	path         string
 	ancestorIDs  []string
 }
+
+func (s *session) hasMember(uid uint32) bool { return slices.Contains(s.memberUIDs, uid) }
 
 func (s *session) newRefusal() *api.Refusal { return &api.Refusal{User: s.user, OpenTime: s.openTime} }
 
@@ -93,6 +97,9 @@ func (fs *FileSystem) joinSession(op *operation, name *lockedName) *session {
 			path: name.directory.joinPath(name.spelling), ancestorIDs: name.directory.listAncestorIDs(),
 		}
 		fs.indexSession(joined)
+	}
+	if !joined.hasMember(op.UID) && (name.intent != intentAttributes || len(joined.memberUIDs) == 0) {
+		joined.memberUIDs = append(joined.memberUIDs, op.UID)
 		fs.storeSession(joined)
 	}
 	joined.activityTime = fs.now()
@@ -120,7 +127,7 @@ func (fs *FileSystem) storeSession(session *session) {
 	fs.tenure.Apply(replica.NewRecord(sessionPrefix+session.key.String(), &api.EditSession{
 		Key: session.key.Encode(), User: session.user, Fence: session.fence, Lost: session.isLost, HasSaved: session.hasSaved,
 		HasHandle: session.handleCount > 0 || session.isRecovered, OpenTime: session.openTime, Head: session.head,
-		Path: session.path, AncestorIds: session.ancestorIDs,
+		Path: session.path, AncestorIds: session.ancestorIDs, MemberUids: session.memberUIDs,
 	}))
 }
 
@@ -145,7 +152,7 @@ func (fs *FileSystem) recoverSessions() {
 			id: fs.generateID(), key: key, user: stored.GetUser(), fence: stored.GetFence(), isLost: stored.GetLost(),
 			hasSaved: stored.GetHasSaved(), head: stored.GetHead(), isRecovered: stored.GetHasHandle(),
 			isCompanion: fs.config.Patterns.IsOwnerFile(key.Name), openTime: stored.GetOpenTime(), activityTime: fs.now(),
-			path: stored.GetPath(), ancestorIDs: stored.GetAncestorIds(),
+			path: stored.GetPath(), ancestorIDs: stored.GetAncestorIds(), memberUIDs: stored.GetMemberUids(),
 		})
 	})
 	fs.publishFlushRecords()
@@ -153,9 +160,22 @@ func (fs *FileSystem) recoverSessions() {
 		last := fs.log.GetLast(session.key)
 		session.isTemporary = last != nil && last.IsTemporary || session.fence == 0 && fs.config.Patterns.IsTemporary(session.key.Name)
 		session.isCompanion = session.isCompanion || fs.findDocumentSession(session.key) != nil
+		if fs.isDocumentMissing(session) {
+			session.replaced = fs.findLastInode(session)
+		}
 		// A client reopens its document after a failover, but not the files beside it.
 		session.isRecovered = (session.isRecovered || fs.isMidSave(session)) && !session.isTemporary && !session.isCompanion
 	}
+}
+
+// findLastInode returns the last document that a session's name has held.
+func (fs *FileSystem) findLastInode(session *session) *api.Inode {
+	for _, record := range slices.Backward(fs.log.GetQueue(session.key)) {
+		if !record.IsDeletion() {
+			return record.Mutation.GetInode()
+		}
+	}
+	return session.head.GetInode()
 }
 
 // isInUse reports whether a session refuses other offices.
@@ -171,7 +191,7 @@ func (fs *FileSystem) isInUse(candidate *session) bool {
 			return true
 		}
 	}
-	return fs.hasActiveTemporary(candidate.key.DirectoryID, candidate.user.GetUid()) ||
+	return slices.ContainsFunc(candidate.memberUIDs, func(uid uint32) bool { return fs.hasActiveTemporary(candidate.key.DirectoryID, uid) }) ||
 		fs.now()-candidate.activityTime < midSaveTimeout && fs.isMidSave(candidate)
 }
 
@@ -179,7 +199,7 @@ func (fs *FileSystem) isInUse(candidate *session) bool {
 func (fs *FileSystem) hasActiveTemporary(directoryID string, uid uint32) bool {
 	return fs.hasSession(directoryID, func(other *session) bool {
 		last := fs.log.GetLast(other.key)
-		return other.isTemporary && other.user.GetUid() == uid && (other.handleCount > 0 || last != nil && !last.IsDeletion())
+		return other.isTemporary && other.hasMember(uid) && (other.handleCount > 0 || last != nil && !last.IsDeletion())
 	})
 }
 
@@ -190,7 +210,8 @@ func (fs *FileSystem) isDocumentMissing(session *session) bool {
 }
 
 func (fs *FileSystem) isMidSave(session *session) bool {
-	return fs.isDocumentMissing(session) && fs.log.HasTemporary(session.key.DirectoryID, session.user.GetUid())
+	return fs.isDocumentMissing(session) &&
+		slices.ContainsFunc(session.memberUIDs, func(uid uint32) bool { return fs.log.HasTemporary(session.key.DirectoryID, uid) })
 }
 
 func (fs *FileSystem) isUnpublishedTemporary(key namespace.Key) bool {

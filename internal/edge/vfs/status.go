@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/edge/replica"
 	"leasefs/internal/filesystem"
 	"leasefs/internal/namespace"
 	"leasefs/internal/sched"
@@ -29,7 +30,9 @@ func (fs *FileSystem) GetLabel(id filesystem.NodeID) (label filesystem.Label, er
 			label.IsBranch = session.isLost
 		}
 		label.IsUncommitted = labeled.hasUnpublishedChanges() || fs.log.GetLast(labeled.key) != nil
-		isCurrent := fs.isLeaseValid(labeled.key) || fs.isFresh(fs.getShard(labeled.key.DirectoryID))
+		// A machine that is alone cannot know whether its partner has taken over.
+		isCurrent := fs.tenure.State().Mode != replica.ModeAlone &&
+			(fs.isLeaseValid(labeled.key) || fs.isFresh(fs.getShard(labeled.key.DirectoryID)))
 		label.MayBeStale = label.IsBranch || fs.hasDoomedRecords(labeled.key) || !isCurrent
 		return nil
 	})
