@@ -1465,8 +1465,8 @@ func (x *ShardRenewal) GetOpenFilesSerial() uint64 {
 }
 
 // Acquire asks for the lease on key, recalling it if necessary. A name that this lease session already
-// holds is returned with its present fence. After wait the response is pending; a prompt retry keeps
-// the caller's position in the queue. A refusal is the error BUSY.
+// holds is returned with its present fence. After wait, or earlier if there are new chunks to fetch, the
+// response is pending; a prompt retry keeps the caller's position in the queue. A refusal is the error BUSY.
 type AcquireRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Key            *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"` // an empty name asks only for the directory lease, which is never recalled for another
@@ -1807,7 +1807,7 @@ func (x *LeaseRelease) GetKeepNames() []string {
 }
 
 // WaitRecalls is a long poll; an edge keeps two outstanding. A recall goes to one poll at once and is
-// repeated about every second while somebody waits.
+// repeated about every second while somebody waits, and sooner after an answer with progress.
 type WaitRecallsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`

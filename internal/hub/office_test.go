@@ -29,6 +29,7 @@ type testOffice struct {
 	uploading   map[namespace.Key]bool // answers recalls with progress
 	recalls     []*api.LeaseRef
 	bursts      []string
+	progress    *api.RecallProgress
 	ignoresFeed bool
 }
 
@@ -196,7 +197,7 @@ func (o *testOffice) answerRecall(recall *api.LeaseRef) {
 	case o.inUse[key]:
 		answer.Refusal = &api.Refusal{User: o.getUser(), OpenTime: 7}
 	case o.uploading[key]:
-		answer.Progress = &api.RecallProgress{RemainingBytes: 1000}
+		answer.Progress = o.progress
 	default:
 		request = newRelease(&api.LeaseRelease{Key: recall.Key, Fence: recall.Fence})
 	}

@@ -16,6 +16,8 @@ const (
 	maxContentions = 1 << 17
 	// recheckInterval is how soon a waiter notices that a holder or an earlier waiter has fallen silent.
 	recheckInterval = 250 * time.Millisecond
+	// minReportRemainingBytes takes longer on a 50 Mbit/s link than the longest round trip.
+	minReportRemainingBytes = 2 << 20
 )
 
 // contention is a name that at least one request waits for or is acquiring.
@@ -225,10 +227,18 @@ func (q *queuedCall) awaitGrantLocked(request *api.AcquireRequest) (*api.Acquire
 			}
 			continue
 		}
-		if !q.awaitChangeLocked() {
+		if q.hasChunksToReport() || !q.awaitChangeLocked() {
+			q.waiter.ReportedBytes = q.name.progress.GetPartial().GetSize()
 			return &api.AcquireResponse{Pending: true, Progress: q.name.progress}, nil
 		}
 	}
+}
+
+// hasChunksToReport reports whether the waiter should hear now of chunks that it can fetch. Near the end of
+// an upload it does not, because a release that arrives between two requests costs a round trip.
+func (q *queuedCall) hasChunksToReport() bool {
+	progress := q.name.progress
+	return progress.GetPartial().GetSize() > q.waiter.ReportedBytes && progress.RemainingBytes >= minReportRemainingBytes
 }
 
 // releaseLeases grants each name to its first waiter in the entry of the release.

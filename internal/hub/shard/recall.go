@@ -12,6 +12,8 @@ import (
 
 const (
 	recallInterval = time.Second
+	// progressInterval is the delay from an answer with progress to the recall that asks for the next one.
+	progressInterval = 200 * time.Millisecond
 	// maxRecallsPerResponse also limits the leases that a directory removal recalls at a time.
 	maxRecallsPerResponse = 4096
 )
@@ -98,8 +100,11 @@ func (c *call) answerRecall(request *api.AnswerRecallRequest) *api.HubError {
 	if name.progress = request.Progress; request.Refusal != nil {
 		name.Refuse(request.Refusal)
 		name.cancelRecall()
-		name.wakeWaiters()
+	} else {
+		name.recallTime = min(name.recallTime, session.contactTime+progressInterval)
+		session.recallsChanged.Broadcast()
 	}
+	name.wakeWaiters()
 	return nil
 }
 
