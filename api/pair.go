@@ -7,12 +7,16 @@ func (x *PairRank) Compare(other *PairRank) int {
 	return cmp.Or(
 		cmp.Compare(x.GetEpoch(), other.GetEpoch()),
 		cmp.Compare(x.GetRound(), other.GetRound()),
-		cmp.Compare(x.GetResumption(), other.GetResumption()),
 		cmp.Compare(x.GetPosition(), other.GetPosition()),
+		cmp.Compare(x.GetResumption(), other.GetResumption()),
+		cmp.Compare(x.GetResumedPosition(), other.GetResumedPosition()),
 	)
 }
 
-// WithPosition returns a copy of x at position.
+// WithPosition returns x after a batch at position by the tenure that made x.
 func (x *PairRank) WithPosition(position uint64) *PairRank {
-	return &PairRank{Epoch: x.GetEpoch(), Round: x.GetRound(), Resumption: x.GetResumption(), Position: position}
+	if x.GetResumption() == 0 {
+		return &PairRank{Epoch: x.GetEpoch(), Round: x.GetRound(), Position: position}
+	}
+	return &PairRank{Epoch: x.GetEpoch(), Round: x.GetRound(), Position: x.GetPosition(), Resumption: x.GetResumption(), ResumedPosition: position}
 }

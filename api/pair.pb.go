@@ -24,13 +24,16 @@ const (
 // PairRank orders the states of a pair's machines, field by field. The machine with the higher rank has
 // every acknowledged save that the other has, or a successor of it.
 type PairRank struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`           // counts the changes of second party made by the holder of the epoch
-	Resumption    uint64                 `protobuf:"varint,3,opt,name=resumption,proto3" json:"resumption,omitempty"` // counts the pairings made without an epoch since then
-	Position      uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`     // of the last batch by the tenure that made the change
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Round    uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`       // counts the changes of second party made by the holder of the epoch
+	Position uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"` // of the holder's last batch
+	// Counts the pairings made without an epoch since that batch. It comes after position, so that a pair
+	// that resumes from an old disk stays below the registry's floor.
+	Resumption      uint64 `protobuf:"varint,3,opt,name=resumption,proto3" json:"resumption,omitempty"`
+	ResumedPosition uint64 `protobuf:"varint,5,opt,name=resumed_position,json=resumedPosition,proto3" json:"resumed_position,omitempty"` // of the last batch by the tenure that made the last of those pairings
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PairRank) Reset() {
@@ -77,6 +80,13 @@ func (x *PairRank) GetRound() uint64 {
 	return 0
 }
 
+func (x *PairRank) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 func (x *PairRank) GetResumption() uint64 {
 	if x != nil {
 		return x.Resumption
@@ -84,9 +94,9 @@ func (x *PairRank) GetResumption() uint64 {
 	return 0
 }
 
-func (x *PairRank) GetPosition() uint64 {
+func (x *PairRank) GetResumedPosition() uint64 {
 	if x != nil {
-		return x.Position
+		return x.ResumedPosition
 	}
 	return 0
 }
@@ -1441,14 +1451,15 @@ var File_pair_proto protoreflect.FileDescriptor
 const file_pair_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"pair.proto\x12\aleasefs\x1a\rcontent.proto\"r\n" +
+	"pair.proto\x12\aleasefs\x1a\rcontent.proto\"\x9d\x01\n" +
 	"\bPairRank\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1e\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x1e\n" +
 	"\n" +
 	"resumption\x18\x03 \x01(\x04R\n" +
-	"resumption\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"?\n" +
+	"resumption\x12)\n" +
+	"\x10resumed_position\x18\x05 \x01(\x04R\x0fresumedPosition\"?\n" +
 	"\tPairStamp\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"c\n" +

@@ -3,7 +3,6 @@ package pair
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -114,7 +113,7 @@ func (m *Machine) sendHeartbeatsLocked(s *stream) {
 			m.roleChanged.WaitTimeout(remaining)
 			continue
 		}
-		m.callStandbyLocked(s, &api.PairRequest{Body: &api.PairRequest_Append{Append: &api.PairAppend{}}}, partnerTimeout)
+		m.callStandbyLocked(s, newAppendRequest(&api.PairAppend{}), partnerTimeout)
 	}
 }
 
@@ -146,41 +145,58 @@ func (m *Machine) sendBatchesLocked(s *stream, head *api.PairStamp) {
 
 // sendDurableAppendLocked blocks until the standby has fsynced all batches so far, and returns false if s ends.
 func (m *Machine) sendDurableAppendLocked(s *stream) bool {
-	request, drafts := m.buildAppendLocked(s)
-	defer m.releaseDraftsLocked(drafts...)
-	if !m.replicateDraftsLocked(s, drafts) {
+	position, rank := m.getPositionLocked(), m.state.GetRank()
+	if m.sendAppendLocked(s, true, standbySyncTimeout) == nil {
 		return false
 	}
-	request.WaitForSync = true
-	if m.sendAppendLocked(s, request, drafts, standbySyncTimeout) == nil {
-		return false
-	}
-	s.durablePosition = getHead(request.GetHistory()).GetPosition()
-	m.tenure.log.trimThrough(s.durablePosition)
-	if request.GetRank() != nil {
-		m.state.PartnerRank = request.GetRank()
+	s.durablePosition = position
+	m.tenure.log.trimThrough(position)
+	if s.memberPosition != 0 {
+		m.state.PartnerRank = rank
 	}
 	m.advanceDurableLocked()
+	m.progressMade.Broadcast()
 	if m.isPairedLocked() && m.tenure.mode != replica.ModePaired {
 		m.notifyLocked()
 	}
 	return true
 }
 
-// confirmStreamLocked blocks for one round trip without an fsync, and returns nil if s has ended.
-// It carries the batches that the standby lacks, unless they would wait for the bytes of a draft.
+// confirmStreamLocked blocks for one round trip without an fsync, after which the standby has applied all
+// batches so far. It returns nil if s has ended.
 func (m *Machine) confirmStreamLocked(s *stream) *api.PairResponse {
-	request, drafts := m.buildAppendLocked(s)
-	defer m.releaseDraftsLocked(drafts...)
+	position := m.getPositionLocked()
+	// Concurrent confirmations each carry what the standby lacks, so a large amount is left to the sender.
+	for m.stream == s && s.receivedPosition < position && m.tenure.log.byteCount > maxPageBytes {
+		m.progressMade.Wait()
+	}
 	if m.stream != s {
 		return nil
 	}
-	for _, held := range drafts {
-		if !held.isReplicatedTo(s) {
-			return m.sendAppendLocked(s, &api.PairAppend{}, nil, standbySyncTimeout)
-		}
+	if s.receivedPosition >= position {
+		return m.callStandbyLocked(s, newAppendRequest(&api.PairAppend{}), partnerTimeout)
 	}
-	return m.sendAppendLocked(s, request, drafts, standbySyncTimeout)
+	return m.sendAppendLocked(s, false, partnerTimeout)
+}
+
+// sendAppendLocked blocks to send the batches that the standby may lack, after their bytes. It returns nil if s ends.
+func (m *Machine) sendAppendLocked(s *stream, waitForSync bool, timeout time.Duration) *api.PairResponse {
+	request, drafts := m.buildAppendLocked(s)
+	defer m.releaseDraftsLocked(drafts...)
+	if !m.replicateDraftsLocked(s, drafts) {
+		return nil
+	}
+	markCorruptDrafts(request.GetRecords(), drafts)
+	request.WaitForSync = waitForSync
+	response := m.callStandbyLocked(s, newAppendRequest(request), timeout)
+	if response != nil {
+		s.receivedPosition = max(s.receivedPosition, getHead(request.GetHistory()).GetPosition())
+	}
+	return response
+}
+
+func newAppendRequest(body *api.PairAppend) *api.PairRequest {
+	return &api.PairRequest{Body: &api.PairRequest_Append{Append: body}}
 }
 
 // buildAppendLocked merges the batches that the standby may lack, and holds the draft of each record that
@@ -212,15 +228,6 @@ func (m *Machine) buildAppendLocked(s *stream) (request *api.PairAppend, drafts 
 	return request, drafts
 }
 
-func (m *Machine) sendAppendLocked(s *stream, request *api.PairAppend, drafts []*heldDraft, timeout time.Duration) *api.PairResponse {
-	markCorruptDrafts(request.GetRecords(), drafts)
-	response := m.callStandbyLocked(s, &api.PairRequest{Body: &api.PairRequest_Append{Append: request}}, timeout)
-	if response != nil {
-		s.receivedPosition = max(s.receivedPosition, getHead(request.GetHistory()).GetPosition())
-	}
-	return response
-}
-
 // markCorruptDrafts tells the standby not to expect some bytes. drafts has one element per record with a draft.
 func markCorruptDrafts(records []*api.PairRecord, drafts []*heldDraft) {
 	for index, record := range records {
@@ -233,51 +240,4 @@ func markCorruptDrafts(records []*api.PairRecord, drafts []*heldDraft) {
 		}
 		drafts = drafts[1:]
 	}
-}
-
-// copyRecordsLocked blocks until a snapshot has replaced the standby's records, or s ends.
-func (m *Machine) copyRecordsLocked(s *stream) {
-	// The bytes go first, so that the log has to cover only the time that the records take.
-	_, release, isReplicated := m.replicateCurrentDraftsLocked(s)
-	if release(); !isReplicated {
-		return
-	}
-	history := m.state.GetHistory()
-	s.snapshot, s.receivedPosition = m.config.Store.NewSnapshot(), m.getPositionLocked()
-	defer s.closeSnapshot()
-	records, release, isReplicated := m.replicateCurrentDraftsLocked(s)
-	defer release()
-	if !isReplicated {
-		return
-	}
-	for pageIndex, start := uint64(0), ""; start != keyLimit; pageIndex++ {
-		page, pageBytes, next := &api.PairCopy{PageIndex: pageIndex}, 0, keyLimit
-		records.scanValues(s.snapshot, start, keyLimit, func(key string, value []byte) bool {
-			if pageBytes >= maxPageBytes {
-				next = key
-				return false
-			}
-			record := records.decodeRecord(key, value)
-			record.IsDraftMissing = record.GetDraft() != nil && records.drafts[key].isCorrupt
-			page.Records, pageBytes = append(page.Records, record), pageBytes+estimateSize(record)
-			return true
-		})
-		if start = next; start == keyLimit {
-			page.History = history
-		}
-		if m.callStandbyLocked(s, &api.PairRequest{Body: &api.PairRequest_Copy{Copy: page}}, standbySyncTimeout) == nil {
-			return
-		}
-	}
-}
-
-// replicateCurrentDraftsLocked blocks to copy the drafts of all records as of the call, and holds them until release.
-func (m *Machine) replicateCurrentDraftsLocked(s *stream) (records *recordSet, release func(), isReplicated bool) {
-	records = &recordSet{prefix: m.records.prefix, drafts: maps.Clone(m.records.drafts)}
-	var drafts []*heldDraft
-	for _, key := range records.listDraftKeys() {
-		records.drafts[key].referenceCount++
-		drafts = append(drafts, records.drafts[key])
-	}
-	return records, func() { m.releaseDraftsLocked(drafts...) }, m.replicateDraftsLocked(s, drafts)
 }

@@ -82,7 +82,7 @@ func (t *Tenure) raiseRankLocked() {
 	m := t.machine
 	switch rank := m.state.GetRank(); {
 	case t.epoch == 0:
-		m.state.Rank = &api.PairRank{Epoch: rank.GetEpoch(), Round: rank.GetRound(), Resumption: rank.GetResumption() + 1}
+		m.state.Rank = &api.PairRank{Epoch: rank.GetEpoch(), Round: rank.GetRound(), Position: rank.GetPosition(), Resumption: rank.GetResumption() + 1}
 	case t.epoch == rank.GetEpoch():
 		m.state.Rank = &api.PairRank{Epoch: t.epoch, Round: rank.GetRound() + 1}
 	default:

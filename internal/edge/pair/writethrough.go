@@ -27,6 +27,7 @@ const (
 type writeThrough struct {
 	changedKeys    map[string]struct{} // the hub may not have the present state of these
 	backlogKeys    map[string]struct{} // the hub has these without their bytes
+	backlogQueue   []string            // backlogKeys in the order of their uploads, and keys that have left it
 	storedPosition uint64              // the hub has the batches up to here, or 0
 	storedHistory  *api.PairHistory    // of storedPosition, while the set is drained
 	isWorking      bool                // the last update was accepted, and no awaited upload keeps failing
@@ -54,15 +55,19 @@ func (t *Tenure) markChangedLocked(record replica.Record) {
 // runWriteThroughLocked blocks until w ends. One update is in progress at a time.
 func (t *Tenure) runWriteThroughLocked(w *writeThrough) {
 	m := t.machine
-	for heartbeatTime := m.now(); t.writeThrough == w; {
-		isBlocked, isFailing := t.startUploadsLocked(w)
+	for heartbeatTime, isAccepted := m.now(), true; t.writeThrough == w; {
+		// After a failure only a heartbeat is tried, because the changes may be the whole backlog.
+		isBlocked, isFailing := true, false
+		if isAccepted {
+			t.uploadBacklogLocked(w)
+			isBlocked, isFailing = t.uploadChangesLocked(w)
+		}
 		isPartnerWaiting := m.partner.member != nil && m.partner.member.GetProcessId() != m.partner.verifiedProcessID
 		if (isBlocked || len(w.changedKeys) == 0) && !isPartnerWaiting && m.now() < heartbeatTime {
 			m.workDue.WaitTimeout(heartbeatTime - m.now())
 			continue
 		}
 		heartbeatTime = m.now() + writeThroughHeartbeatInterval
-		isAccepted := false
 		if isBlocked {
 			isAccepted = t.sendRecordsLocked(w, nil)
 		} else {
@@ -73,13 +78,14 @@ func (t *Tenure) runWriteThroughLocked(w *writeThrough) {
 			m.notifyLocked()
 		}
 		if !isAccepted {
+			heartbeatTime = m.now()
 			sched.WaitUntil(m.config.Scheduler, m.roleChanged, hubRetryDelay, func() bool { return t.writeThrough != w })
 		}
 	}
 }
 
-// startUploadsLocked reports whether a changed record has to wait for its bytes, and whether those fail to upload.
-func (t *Tenure) startUploadsLocked(w *writeThrough) (isBlocked, isFailing bool) {
+// uploadChangesLocked reports whether a changed record has to wait for its bytes, and whether those fail to upload.
+func (t *Tenure) uploadChangesLocked(w *writeThrough) (isBlocked, isFailing bool) {
 	m, uploadCount := t.machine, 0
 	for _, key := range slices.Sorted(maps.Keys(w.changedKeys)) {
 		held := m.records.drafts[key]
@@ -91,17 +97,26 @@ func (t *Tenure) startUploadsLocked(w *writeThrough) (isBlocked, isFailing bool)
 			m.startUploadLocked(held, true)
 		}
 	}
-	uploadCount = 0
-	for _, key := range slices.Sorted(maps.Keys(w.backlogKeys)) {
-		if held := m.records.drafts[key]; held == nil || held.uploaded != nil {
-			delete(w.backlogKeys, key)
-			w.changedKeys[key] = struct{}{}
-		} else if !held.isCorrupt && uploadCount < maxBacklogUploadCount {
-			uploadCount++
-			m.startUploadLocked(held, false)
-		}
-	}
 	return isBlocked, isFailing
+}
+
+// uploadBacklogLocked keeps uploads of the backlog in progress, and marks the keys whose bytes have arrived.
+func (t *Tenure) uploadBacklogLocked(w *writeThrough) {
+	for index := 0; index < min(len(w.backlogQueue), maxBacklogUploadCount); {
+		key := w.backlogQueue[index]
+		_, isInBacklog := w.backlogKeys[key]
+		if held := t.machine.records.drafts[key]; isInBacklog && held != nil {
+			if held.uploaded != nil {
+				w.changedKeys[key] = struct{}{}
+			} else if !held.isCorrupt {
+				t.machine.startUploadLocked(held, false)
+				index++
+				continue
+			}
+		}
+		w.backlogQueue[index] = w.backlogQueue[0]
+		w.backlogQueue = w.backlogQueue[1:]
+	}
 }
 
 // storeChangesLocked blocks to bring the hub's set up to the present position.
@@ -120,6 +135,7 @@ func (t *Tenure) storeChangesLocked(w *writeThrough) (isStored bool) {
 		if held := m.records.drafts[key]; held != nil {
 			if record.Draft = held.uploaded; held.uploaded == nil {
 				record.IsDraftMissing, w.backlogKeys[key] = true, struct{}{}
+				w.backlogQueue = append(w.backlogQueue, key)
 			}
 		}
 		records = append(records, record)

@@ -1,0 +1,365 @@
+package pair
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/api"
+	"leasefs/internal/edge/replica"
+)
+
+func TestSavesResumeAfterLossOfEitherMachine(t *testing.T) {
+	faults := map[string]func(*testMachine){
+		"kill": (*testMachine).kill, "power loss": (*testMachine).crash, "pause": func(m *testMachine) { m.process.Pause() },
+	}
+	for name, fault := range faults {
+		for lostIndex := range 2 {
+			runPair(t, func(o *testOffice, a, b *testMachine) {
+				a.save("x")
+				leaseSessionID, lost := a.tenure.LeaseSessionID(), []*testMachine{a, b}[lostIndex]
+				fault(lost)
+				elapsed := o.measure(func() { o.waitUntil("a save", func() bool { return lost.partner.trySave("y") == nil }) })
+				t.Logf("%s of %s: %s", name, lost.name, elapsed)
+				require.Less(t, elapsed, 3*time.Second, name)
+				lost.partner.requireSaves("x", "y")
+				require.Equal(t, leaseSessionID, lost.partner.tenure.LeaseSessionID())
+				require.ErrorIs(t, lost.partner.tenure.Confirm(replica.ClockReading{}, 0), replica.ErrNotPaired)
+			})
+		}
+	}
+}
+
+func TestShortStallsCauseNoFailover(t *testing.T) {
+	runPair(t, func(o *testOffice, a, _ *testMachine) {
+		tenure := a.tenure
+		for range 50 {
+			a.process.Pause()
+			o.sleep(1300 * time.Millisecond)
+			a.process.Resume()
+			o.sleep(time.Duration(o.world.Random().Int64N(int64(time.Second))) + time.Millisecond)
+		}
+		require.False(t, tenure.HasEnded())
+	})
+}
+
+func TestPausedPrimaryAcknowledgesNothing(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		tenure, store := a.tenure, a.content
+		a.process.Pause()
+		b.waitForMode(replica.ModeWriteThrough)
+		b.save("new")
+		a.process.Resume()
+		position := tenure.Apply(replica.Record{Key: "s/late", Draft: store.newDraft("late")})
+		require.ErrorIs(t, tenure.Confirm(replica.ClockReading{}, 0), replica.ErrNoQuorum)
+		require.ErrorIs(t, tenure.WaitDurable(position), replica.ErrNoQuorum)
+		o.waitForPair(b)
+		b.requireSaves("new")
+		o.waitUntil("salvage", func() bool { return o.salvaged["late"] })
+	})
+}
+
+func TestSplitPairKeepsItsPrimary(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		tenure := a.tenure
+		heal := o.cutLAN()
+		for range 60 {
+			a.save("x")
+			o.sleep(time.Second)
+			require.Nil(t, b.tenure)
+		}
+		// An outage of the hub is no evidence that the holder of the epoch is dead.
+		healWAN := o.cutWAN()
+		o.sleep(time.Minute)
+		healWAN()
+		o.sleep(time.Minute)
+		require.Nil(t, b.tenure)
+		heal()
+		o.waitForPair(a)
+		require.False(t, tenure.HasEnded())
+		require.Empty(t, o.salvaged)
+	})
+}
+
+func TestSplitDuringOutageHasNoPrimary(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		healWAN := o.cutWAN()
+		a.save("x")
+		o.cutLAN()
+		for _, m := range []*testMachine{a, b} {
+			m.waitForMode(replica.ModeAlone)
+			m.requireSaves("x")
+			require.ErrorIs(t, m.trySave("refused"), replica.ErrNoQuorum)
+			require.ErrorIs(t, m.tenure.Confirm(replica.ClockReading{}, 0), replica.ErrNoQuorum)
+		}
+		require.Equal(t, RoleReader, b.getStatus().Role)
+		healWAN()
+		o.sleep(time.Minute)
+		require.NotEqual(t, a.trySave("y") == nil, b.trySave("z") == nil)
+	})
+}
+
+func TestBriefLANFailureDuringOutage(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		tenure := a.tenure
+		healWAN, healLAN := o.cutWAN(), o.cutLAN()
+		o.world.After(3*time.Second, healLAN)
+		o.sleep(1500 * time.Millisecond)
+		a.save("x")
+		require.NoError(t, tenure.Confirm(replica.ClockReading{}, 0))
+		healWAN()
+		o.sleep(time.Minute)
+		require.False(t, tenure.HasEnded())
+		a.crash()
+		b.waitForMode(replica.ModeWriteThrough)
+		b.requireSaves("x")
+	})
+}
+
+func TestRecordedTakeoverIsVoidAfterResumption(t *testing.T) {
+	for lostIndex := range 2 {
+		runPair(t, func(o *testOffice, a, b *testMachine) {
+			leaseSessionID, epoch := a.tenure.LeaseSessionID(), a.tenure.State().Epoch
+			// The standby's claim reaches the registry, and no answer returns.
+			healReplies := cutLinks(append(o.listLinks("a", hubName), o.network.Link(hubName, "b"))...)
+			healLAN := o.cutLAN()
+			b.waitForMode(replica.ModeAlone)
+			healLAN()
+			o.waitForPair(a)
+			a.save("x")
+			lost := []*testMachine{a, b}[lostIndex]
+			lost.crash()
+			healReplies()
+			lost.partner.waitForMode(replica.ModeWriteThrough)
+			lost.partner.requireSaves("x")
+			require.Equal(t, leaseSessionID, lost.partner.tenure.LeaseSessionID())
+			require.Equal(t, epoch+2, lost.partner.tenure.State().Epoch)
+		})
+	}
+}
+
+func TestBothRestartDuringOutage(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		leaseSessionID, epoch := a.tenure.LeaseSessionID(), a.tenure.State().Epoch
+		heal := o.cutWAN()
+		a.save("x")
+		require.NoError(t, a.tenure.WaitDurable(a.putRecord("l/surrendered")))
+		a.crash()
+		b.crash()
+		b.start()
+		a.start()
+		primary := o.waitForAnyPair()
+		primary.save("y")
+		primary.requireSaves("x", "y")
+		require.True(t, primary.hasRecord("l/surrendered"))
+		require.Equal(t, replica.State{Mode: replica.ModePaired}, primary.tenure.State())
+		heal()
+		o.waitUntil("a new epoch", func() bool { return primary.tenure.State().Epoch > epoch })
+		require.Equal(t, leaseSessionID, primary.tenure.LeaseSessionID())
+	})
+}
+
+func TestWritesOfLoneMachineDoNotRaiseItsRank(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		heal := o.cutWAN()
+		oldDisk := a.copyDisk()
+		a.save("x")
+		a.crash()
+		b.crash()
+		a.disk = oldDisk
+		a.start()
+		a.waitForMode(replica.ModeAlone)
+		for range 100 {
+			a.putRecord("c/entry")
+		}
+		a.tenure.Apply(replica.Record{Key: "s/failed", Draft: a.content.newDraft("failed")})
+		b.start()
+		heal()
+		o.waitForPair(b)
+		b.requireSaves("x")
+		o.waitUntil("salvage", func() bool { return o.salvaged["failed"] })
+	})
+}
+
+func TestReaderYieldsToReturningPrimary(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		o.cutWAN()
+		a.save("x")
+		a.crash()
+		b.waitForMode(replica.ModeAlone)
+		reader := b.tenure
+		b.putRecord("c/entry")
+		a.start()
+		o.waitForPair(a)
+		require.True(t, reader.HasEnded())
+		o.requireEqualRecords()
+	})
+}
+
+func TestRemovedStandbyContinuesFromDrainedHub(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		leaseSessionID := a.tenure.LeaseSessionID()
+		a.save("committed")
+		a.putRecord("u/seen")
+		a.putRecord("c/entry")
+		require.NoError(t, a.tenure.WaitDurable(a.putRecord("l/lease")))
+		b.crash()
+		a.tenure.Apply(replica.NewDeletion("s/committed"))
+		a.save("x")
+		o.sleep(time.Second)
+		a.crash()
+		b.start()
+		b.waitForMode(replica.ModeWriteThrough)
+		b.requireSaves("x")
+		require.Equal(t, leaseSessionID, b.tenure.LeaseSessionID())
+		require.Equal(t, []bool{true, false, false}, []bool{b.hasRecord("u/seen"), b.hasRecord("c/entry"), b.hasRecord("l/lease")})
+		a.start()
+		o.requireEqualRecords()
+		o.sleep(5 * time.Second)
+		require.Empty(t, o.salvaged)
+	})
+}
+
+func TestSurvivorWithoutSavesStartsNewLeaseSession(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		leaseSessionID := a.tenure.LeaseSessionID()
+		a.uploadDelay = func(draft *api.Draft) time.Duration { return time.Duration(draft.GetSize()-1) * time.Hour }
+		a.save("backlog")
+		b.crash()
+		b.wipeDisk()
+		a.save("x")
+		a.crash()
+		b.start()
+		require.Greater(t, o.measure(func() { b.waitForMode(replica.ModeWriteThrough) }), newSessionTimeout)
+		require.NotEqual(t, leaseSessionID, b.tenure.LeaseSessionID())
+		b.requireSaves()
+		o.waitUntil("salvage from the hub", func() bool { return o.salvaged["x"] })
+		require.False(t, o.salvaged["backlog"])
+
+		// The saves stay queued for salvage across a crash.
+		a.uploadDelay = nil
+		heal := cutLinks(o.listLinks("a", hubName)...)
+		a.start()
+		o.waitForPair(b)
+		o.sleep(time.Second)
+		a.crash()
+		a.start()
+		heal()
+		o.waitUntil("salvage from the old primary", func() bool { return o.salvaged["backlog"] })
+	})
+}
+
+func TestLostDiskDoesNotCountDuringOutage(t *testing.T) {
+	for variant := range 4 {
+		runPair(t, func(o *testOffice, a, b *testMachine) {
+			lost := []*testMachine{a, b}[variant%2]
+			oldDisk := lost.copyDisk()
+			heal := o.cutWAN()
+			a.save("x")
+			a.save("y")
+			lost.crash()
+			if lost.wipeDisk(); variant >= 2 {
+				lost.disk = oldDisk
+			}
+			lost.start()
+			o.sleep(time.Minute)
+			lost.partner.requireSaves("x", "y")
+			require.ErrorIs(t, lost.partner.trySave("z"), replica.ErrNoQuorum)
+			require.Nil(t, lost.tenure)
+			heal()
+			o.waitForPair(lost.partner)
+			o.requireEqualRecords()
+		})
+	}
+}
+
+func TestOldDiskIsNotPromotedAsInSync(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		leaseSessionID, oldDisk := a.tenure.LeaseSessionID(), b.copyDisk()
+		a.save("x")
+		o.sleep(2 * floorReportInterval)
+		a.crash()
+		b.crash()
+		b.disk = oldDisk
+		b.start()
+		b.waitForMode(replica.ModeWriteThrough)
+		require.NotEqual(t, leaseSessionID, b.tenure.LeaseSessionID())
+		a.start()
+		o.waitUntil("salvage", func() bool { return o.salvaged["x"] })
+	})
+}
+
+func TestWipedTakeoverIsNotForgotten(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		oldTenure := a.tenure
+		a.process.Pause()
+		b.waitForMode(replica.ModeWriteThrough)
+		b.save("x")
+		b.crash()
+		b.wipeDisk()
+		b.start()
+		a.process.Resume()
+		require.ErrorIs(t, oldTenure.Confirm(replica.ClockReading{}, 0), replica.ErrNoQuorum)
+		o.waitForPair(a)
+		a.requireSaves("x")
+	})
+}
+
+func TestHungDiskLeavesThePair(t *testing.T) {
+	for hungIndex := range 2 {
+		runPair(t, func(o *testOffice, a, b *testMachine) {
+			a.save("x")
+			hung := []*testMachine{a, b}[hungIndex]
+			hung.isDiskHung = true
+			hung.partner.waitForMode(replica.ModeWriteThrough)
+			hung.partner.save("y")
+			require.Zero(t, hung.getStatus().Epoch)
+			hung.isDiskHung = false
+			o.waitForPair(hung.partner)
+			hung.partner.requireSaves("x", "y")
+		})
+	}
+}
+
+func TestFailedFsyncClosesTheMachine(t *testing.T) {
+	runPair(t, func(_ *testOffice, a, b *testMachine) {
+		a.syncError = syscall.EIO
+		require.ErrorIs(t, a.trySave("x"), syscall.EIO)
+		require.ErrorIs(t, a.Err(), syscall.EIO)
+		b.waitForMode(replica.ModeWriteThrough)
+	})
+}
+
+func TestHubReplacesStandbyThatCannotStore(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		b.syncError = syscall.ENOSPC
+		for range 20 {
+			a.save("x")
+			o.sleep(time.Second)
+		}
+		b.syncError = nil
+		o.requireEqualRecords()
+	})
+}
+
+func TestResumptionDoesNotHideOldDisk(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		b.crash()
+		a.save("x")
+		oldDisk := a.copyDisk()
+		a.save("y")
+		heal := o.cutWAN()
+		a.crash()
+		a.disk = oldDisk
+		a.start()
+		b.start()
+		o.waitForPair(a)
+		a.save("z")
+		heal()
+		o.waitUntil("salvage", func() bool { return o.salvaged["z"] })
+		o.waitForPair(a)
+		a.requireSaves("x", "y")
+	})
+}

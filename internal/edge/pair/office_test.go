@@ -1,0 +1,395 @@
+package pair
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/hub/registry"
+	"leasefs/internal/hub/registry/registrytest"
+	"leasefs/internal/kv/memkv"
+	"leasefs/internal/sim/simcontent"
+	"leasefs/internal/sim/simnet"
+	"leasefs/internal/sim/simsched"
+)
+
+const (
+	hubName     = "hub"
+	officeName  = "leeds"
+	lanDelay    = 100 * time.Microsecond
+	wanDelay    = 125 * time.Millisecond
+	syncLatency = 2 * time.Millisecond
+	waitTimeout = 2 * time.Minute
+)
+
+// testOffice is a pair and a registry on simulated clocks, disks and links.
+type testOffice struct {
+	t        *testing.T
+	world    *simsched.World
+	network  *simnet.Network
+	universe *simcontent.Universe
+	registry *memkv.Store
+	a, b     *testMachine
+	// salvaged holds the contents of the records that were passed to Config.Salvage.
+	salvaged map[string]bool
+	// onTenure, if set, runs in the machine's process for each tenure.
+	onTenure func(*testMachine, *Tenure)
+}
+
+type testDisk struct {
+	store    *memkv.Store
+	segments *simcontent.Disk
+}
+
+type testMachine struct {
+	*Machine
+	office      *testOffice
+	name        string
+	partner     *testMachine
+	clock       *simsched.Machine
+	process     *simsched.Process
+	host        *simnet.Host
+	disk        testDisk
+	content     *testContent
+	isDiskHung  bool
+	syncError   error
+	uploadDelay func(*api.Draft) time.Duration
+}
+
+// testContent adds faults to a simcontent.Store.
+type testContent struct {
+	*simcontent.Store
+	machine *testMachine
+}
+
+func convertMissingError(err error) error {
+	if errors.Is(err, simcontent.ErrMissing) {
+		return errors.Join(err, content.ErrCorrupt)
+	}
+	return err
+}
+
+func (c *testContent) Sync(draft *api.Draft) error {
+	if c.machine.syncError != nil {
+		return c.machine.syncError
+	}
+	return convertMissingError(c.Store.Sync(draft))
+}
+
+func (c *testContent) Replicate(draft *api.Draft) error {
+	if c.machine.partner.syncError != nil {
+		return errors.New("the partner cannot fsync")
+	}
+	return convertMissingError(c.Store.Replicate(draft))
+}
+
+func (c *testContent) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Content, error) {
+	if c.machine.uploadDelay != nil {
+		c.Scheduler.Sleep(c.machine.uploadDelay(draft))
+	}
+	stored, err := c.Store.Upload(draft, transfer)
+	return stored, convertMissingError(err)
+}
+
+type testServer struct {
+	machine *Machine
+	content *testContent
+}
+
+type testPeer struct {
+	host    *simnet.Host
+	partner string
+}
+
+func (p testPeer) Call(request *api.PairRequest, timeout time.Duration) (*api.PairResponse, error) {
+	request = proto.CloneOf(request)
+	response, err := p.host.Call(p.partner, timeout, func(server any) any {
+		return proto.CloneOf(server.(testServer).machine.Handle(proto.CloneOf(request)))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response.(*api.PairResponse), nil
+}
+
+type testHubCaller struct{ host *simnet.Host }
+
+func (c testHubCaller) Call(request *api.HubRequest, timeout time.Duration) (*api.HubResponse, error) {
+	encoded := registry.EncodeCommand(officeName, request.GetRegistry())
+	response, err := c.host.Call(hubName, timeout, func(server any) any {
+		if list := request.GetRegistry().GetList(); list != nil {
+			return registry.ListRecords(server.(*memkv.Store), officeName, list)
+		}
+		return registrytest.Apply(server.(*memkv.Store), encoded)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &api.HubResponse{Registry: response.(*api.RegistryResponse)}, nil
+}
+
+// runOffice runs test with both machines stopped and their disks empty.
+func runOffice(t *testing.T, seed uint64, test func(*testOffice)) {
+	world := simsched.NewWorld(seed)
+	defer world.Close()
+	o := &testOffice{
+		t: t, world: world, network: simnet.New(world), universe: &simcontent.Universe{}, registry: memkv.New(nil), salvaged: map[string]bool{},
+	}
+	o.network.Attach(hubName, world.Root()).Server = o.registry
+	o.a, o.b = o.newMachine("a"), o.newMachine("b")
+	o.a.partner, o.b.partner = o.b, o.a
+	world.Run(func() { test(o) })
+}
+
+// runPair runs test on a new pair whose primary is a, once for each of a few schedules.
+func runPair(t *testing.T, test func(o *testOffice, a, b *testMachine)) {
+	for seed := range uint64(8) {
+		runOffice(t, seed, func(o *testOffice) {
+			o.b.start()
+			o.a.start()
+			o.waitForPair(o.a)
+			o.sleep(2 * time.Second)
+			test(o, o.a, o.b)
+		})
+	}
+}
+
+func (o *testOffice) newMachine(name string) *testMachine {
+	m := &testMachine{office: o, name: name, clock: o.world.NewMachine(name)}
+	m.wipeDisk()
+	for _, link := range o.listLinks(name, hubName) {
+		link.Delay = wanDelay
+	}
+	return m
+}
+
+func (o *testOffice) listLinks(first, second string) []*simnet.Link {
+	return []*simnet.Link{o.network.Link(first, second), o.network.Link(second, first)}
+}
+
+func cutLinks(links ...*simnet.Link) (heal func()) {
+	for _, link := range links {
+		link.CutCount++
+	}
+	return func() {
+		for _, link := range links {
+			link.CutCount--
+		}
+	}
+}
+
+func (o *testOffice) cutLAN() (heal func()) { return cutLinks(o.listLinks("a", "b")...) }
+
+func (o *testOffice) cutWAN() (heal func()) {
+	return cutLinks(append(o.listLinks("a", hubName), o.listLinks("b", hubName)...)...)
+}
+
+func (o *testOffice) sleep(duration time.Duration) { o.world.Sleep(duration) }
+
+func (o *testOffice) waitUntil(description string, isDone func() bool) {
+	for deadline := o.world.Now() + waitTimeout; !isDone(); o.sleep(10 * time.Millisecond) {
+		if o.world.Now() > deadline {
+			o.t.Fatalf("timeout waiting for %s: a=%+v b=%+v", description, o.a.getStatus(), o.b.getStatus())
+		}
+	}
+}
+
+func (m *testMachine) isPairedPrimary() bool {
+	own, partner := m.getStatus(), m.partner.getStatus()
+	return own.Role == RolePrimary && own.Mode == replica.ModePaired && partner.Role == RoleStandby && partner.Mode == replica.ModePaired
+}
+
+func (o *testOffice) waitForPair(primary *testMachine) {
+	o.waitUntil("a pair with primary "+primary.name, primary.isPairedPrimary)
+}
+
+func (o *testOffice) waitForAnyPair() (primary *testMachine) {
+	o.waitUntil("a pair", func() bool { return o.a.isPairedPrimary() || o.b.isPairedPrimary() })
+	if o.a.isPairedPrimary() {
+		return o.a
+	}
+	return o.b
+}
+
+func (m *testMachine) waitForMode(mode replica.Mode) {
+	m.office.waitUntil(fmt.Sprintf("mode %s on %s", mode, m.name), func() bool {
+		return m.isRunning() && m.tenure != nil && m.tenure.mode == mode && m.tenure.State().Mode == mode
+	})
+}
+
+func (m *testMachine) isRunning() bool { return m.process != nil && !m.process.IsKilled() }
+
+func (m *testMachine) getStatus() Status {
+	if !m.isRunning() {
+		return Status{}
+	}
+	return m.Status()
+}
+
+func (m *testMachine) waitForDisk() {
+	for m.process.Sleep(syncLatency); m.isDiskHung; {
+		m.process.Sleep(100 * time.Millisecond)
+	}
+}
+
+func (m *testMachine) wipeDisk() { m.disk = testDisk{memkv.New(m.waitForDisk), simcontent.NewDisk()} }
+
+// copyDisk returns what a power loss would leave of the disk.
+func (m *testMachine) copyDisk() testDisk {
+	random := m.office.world.Random()
+	return testDisk{m.disk.store.CloneAfterCrash(random, m.waitForDisk), m.disk.segments.CloneAfterCrash(random)}
+}
+
+// crash cuts the machine's power, so that its partner gets no resets.
+func (m *testMachine) crash() {
+	m.disk, m.host.IsSilent = m.copyDisk(), true
+	m.clock.Reboot()
+}
+
+// kill ends the process. Its connections are reset, and the machine keeps its boot ID.
+func (m *testMachine) kill() {
+	m.disk = m.copyDisk()
+	m.process.Kill()
+}
+
+func (m *testMachine) start() {
+	o := m.office
+	process := m.clock.StartProcess()
+	host := o.network.Attach(m.name, process)
+	store := &testContent{machine: m, Store: simcontent.NewStore(o.universe, m.disk.segments, simcontent.Environment{
+		Scheduler: process, WaitForDisk: m.waitForDisk,
+		TransferWithHub: func() error {
+			_, err := host.Call(hubName, hubTimeout, func(any) any { return nil })
+			return err
+		},
+		CallPartner: func(serve func(*simcontent.Store) error) error {
+			result, err := host.Call(m.partner.name, 3*time.Second, func(server any) any { return serve(server.(testServer).content.Store) })
+			if result != nil {
+				return fmt.Errorf("partner: %s", result)
+			}
+			return err
+		},
+	})}
+	m.process, m.host, m.content = process, host, store
+	machine, err := New(Config{
+		Machine: m.name, Partner: m.partner.name, Scheduler: process, Store: m.disk.store, Content: store,
+		Peer: testPeer{host, m.partner.name}, Hub: testHubCaller{host}, Logger: o.newLogger(m.name),
+		Salvage: func(records []replica.Record) error { return o.uploadRecords(store, records, o.salvaged) },
+	})
+	require.NoError(o.t, err)
+	m.Machine, host.Server = machine, testServer{machine, store}
+	process.Go(func() {
+		for tenure := machine.WaitForTenure(); tenure != nil; tenure = machine.WaitForTenure() {
+			if o.onTenure != nil {
+				o.onTenure(m, tenure)
+			}
+			tenure.WaitForEnd()
+		}
+	})
+}
+
+// uploadRecords adds the content of each record's draft to contents. It skips drafts whose bytes are lost.
+func (o *testOffice) uploadRecords(store *testContent, records []replica.Record, contents map[string]bool) error {
+	for _, record := range records {
+		stored, err := store.Upload(record.Draft, &content.Transfer{})
+		if err == nil {
+			contents[string(o.universe.GetBytes(stored))] = true
+		} else if !errors.Is(err, content.ErrCorrupt) {
+			return err
+		}
+	}
+	return nil
+}
+
+// newLogger prints with simulated time if LEASEFS_TEST_LOG is set.
+func (o *testOffice) newLogger(name string) *slog.Logger {
+	if os.Getenv("LEASEFS_TEST_LOG") == "" {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(o.t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Duration(slog.TimeKey, o.world.Now())
+		}
+		return attribute
+	}})).With("machine", name)
+}
+
+// newDraft returns a retained draft that holds data.
+func (c *testContent) newDraft(data string) *api.Draft {
+	file := c.Open(nil)
+	defer file.Close()
+	_, _ = file.WriteAt([]byte(data), 0)
+	return file.Snapshot()
+}
+
+// saveInTenure stores a record whose key and content are both name, as the file system would.
+func saveInTenure(store *testContent, tenure *Tenure, name string) error {
+	draft := store.newDraft(name)
+	defer store.Release(draft)
+	if err := tenure.Protect(draft); err != nil {
+		return err
+	}
+	return tenure.WaitDurable(tenure.Apply(replica.Record{Key: replica.PrefixSave + name, Value: []byte(name), Draft: draft}))
+}
+
+func (m *testMachine) trySave(name string) error {
+	if !m.isRunning() || m.tenure == nil {
+		return replica.ErrNoQuorum
+	}
+	return saveInTenure(m.content, m.tenure, name)
+}
+
+func (m *testMachine) save(name string) { require.NoError(m.office.t, m.trySave(name)) }
+
+// requireSaves checks that the machine serves exactly these saves, with their bytes.
+func (m *testMachine) requireSaves(expected ...string) {
+	var names []string
+	require.NotNil(m.office.t, m.tenure)
+	replica.ScanPrefix(m.tenure, replica.PrefixSave, func(record replica.Record) {
+		file := m.content.Open(record.Draft)
+		defer file.Close()
+		data, err := io.ReadAll(io.NewSectionReader(file, 0, int64(file.Size())))
+		require.NoError(m.office.t, err)
+		require.Equal(m.office.t, record.Value, data)
+		names = append(names, string(data))
+	})
+	require.ElementsMatch(m.office.t, expected, names)
+}
+
+func (m *testMachine) putRecord(key string) uint64 {
+	return m.tenure.Apply(replica.Record{Key: key, Value: []byte(key)})
+}
+
+func (m *testMachine) hasRecord(key string) bool {
+	return m.records.readRecord(m.disk.store, key) != nil
+}
+
+func (m *testMachine) listRecords() (records []string) {
+	m.records.scanValues(m.disk.store, "", keyLimit, func(key string, value []byte) bool {
+		records = append(records, fmt.Sprintf("%s %x %x", key, value, encodeMessage(m.records.getDraft(key))))
+		return true
+	})
+	return records
+}
+
+// requireEqualRecords waits until the standby has all batches, and compares the two machines.
+func (o *testOffice) requireEqualRecords() {
+	require.NoError(o.t, o.waitForAnyPair().tenure.WaitDurable(max(o.a.getPositionLocked(), o.b.getPositionLocked())))
+	require.Equal(o.t, o.a.listRecords(), o.b.listRecords())
+}
+
+func (o *testOffice) measure(action func()) time.Duration {
+	startTime := o.world.Now()
+	action()
+	return o.world.Now() - startTime
+}

@@ -1,0 +1,238 @@
+package pair
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/api"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/kv"
+)
+
+// Durations in these tests are simulated, so they do not depend on the speed of the machine.
+
+func TestNewPairWaitsForFirstMachine(t *testing.T) {
+	runOffice(t, 1, func(o *testOffice) {
+		o.b.start()
+		o.sleep(firstStartDelay)
+		require.Equal(t, RoleWaiting, o.b.getStatus().Role)
+		o.a.start()
+		require.Less(t, o.measure(func() { o.waitForPair(o.a) }), time.Second)
+	})
+}
+
+func TestFirstMachineStartsWithoutPartner(t *testing.T) {
+	runOffice(t, 1, func(o *testOffice) {
+		o.a.start()
+		o.a.waitForMode(replica.ModeWriteThrough)
+		require.Equal(t, PartnerUnreachable, o.a.getStatus().Partner)
+		o.a.save("x")
+	})
+}
+
+func TestNewRejectsInvalidInput(t *testing.T) {
+	runOffice(t, 1, func(o *testOffice) {
+		config := Config{Machine: "a", Partner: "a", Scheduler: o.world.Root(), Store: o.a.disk.store}
+		_, err := New(config)
+		require.ErrorContains(t, err, "two distinct machine names")
+		config.Partner = "b"
+		config.Store.Apply([]kv.Write{{Key: stateKey, Value: encodeMessage(&api.PairState{FormatVersion: formatVersion + 1})}})
+		_, err = New(config)
+		require.ErrorContains(t, err, "format version 2")
+	})
+}
+
+func TestCostOfPairedOperations(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		const maxRoundTrip = 4 * lanDelay
+		require.LessOrEqual(t, o.measure(func() { require.NoError(t, a.tenure.WaitDurable(a.putRecord("s/x"))) }), maxRoundTrip+syncLatency)
+
+		a.putRecord("s/session")
+		require.LessOrEqual(t, o.measure(func() { require.NoError(t, a.tenure.Confirm(replica.ClockReading{}, 0)) }), maxRoundTrip)
+		require.True(t, b.hasRecord("s/session"))
+
+		require.LessOrEqual(t, o.measure(func() {
+			var position uint64
+			for index := range 1000 {
+				position = a.putRecord(fmt.Sprint("s/", index))
+			}
+			require.NoError(t, a.tenure.WaitDurable(position))
+		}), 2*(maxRoundTrip+syncLatency))
+	})
+}
+
+func TestPowerLossKeepsAcknowledgedSave(t *testing.T) {
+	for survivorIndex := range 2 {
+		runPair(t, func(o *testOffice, a, b *testMachine) {
+			leaseSessionID := a.tenure.LeaseSessionID()
+			o.sleep(time.Duration(o.world.Random().Int64N(int64(time.Second))))
+			a.save("x")
+			a.crash()
+			b.crash()
+			survivor := []*testMachine{a, b}[survivorIndex]
+			survivor.start()
+			survivor.waitForMode(replica.ModeWriteThrough)
+			survivor.requireSaves("x")
+			require.Equal(t, leaseSessionID, survivor.tenure.LeaseSessionID())
+		})
+	}
+}
+
+func TestStandbyConfirmsByItsOwnClock(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		const term = time.Minute
+		renewal := a.tenure.ReadStandbyClock()
+		require.NoError(t, a.tenure.Confirm(renewal, term))
+		a.clock.SetClockRate(0)
+		o.sleep(term)
+		require.ErrorIs(t, a.tenure.Confirm(renewal, term), replica.ErrTermExpired)
+		a.clock.SetClockRate(1)
+
+		renewal = a.tenure.ReadStandbyClock()
+		require.NoError(t, a.tenure.Confirm(renewal, term))
+		b.crash()
+		b.start()
+		o.sleep(time.Second)
+		o.waitForPair(a)
+		require.ErrorIs(t, a.tenure.Confirm(renewal, term), replica.ErrTermExpired)
+		require.NoError(t, a.tenure.Confirm(a.tenure.ReadStandbyClock(), term))
+	})
+}
+
+func TestRecordsReadLikeTheyWereApplied(t *testing.T) {
+	runPair(t, func(o *testOffice, a, _ *testMachine) {
+		for _, key := range []string{"c/1", "c/2", "c/\xff", "l/1"} {
+			a.putRecord(key)
+		}
+		a.tenure.Apply(replica.Record{Key: "c/1", End: "c/2", Delete: true}, replica.NewDeletion("l/1"))
+		var keys []string
+		a.tenure.Scan("c/", "m", func(record replica.Record) bool {
+			found, _ := a.tenure.Get(record.Key)
+			require.Equal(t, record, found)
+			keys = append(keys, record.Key)
+			return true
+		})
+		require.Equal(t, []string{"c/2", "c/\xff"}, keys)
+		o.requireEqualRecords()
+	})
+}
+
+func TestEndedTenureIsHarmless(t *testing.T) {
+	runPair(t, func(_ *testOffice, a, _ *testMachine) {
+		tenure := a.tenure
+		a.Close()
+		require.Nil(t, a.WaitForTenure())
+		require.NoError(t, a.Err())
+		require.ErrorIs(t, tenure.WaitDurable(tenure.Apply(replica.Record{Key: "s/x"})), replica.ErrNoQuorum)
+		require.False(t, a.hasRecord("s/x"))
+		require.ErrorIs(t, saveInTenure(a.content, tenure, "y"), replica.ErrNoQuorum)
+		require.ErrorIs(t, tenure.Confirm(replica.ClockReading{}, 0), replica.ErrNoQuorum)
+		require.Equal(t, replica.State{}, tenure.State())
+	})
+}
+
+func TestCatchUpDoesNotStallSaves(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		b.kill()
+		b.wipeDisk()
+		a.waitForMode(replica.ModeWriteThrough)
+		for index := range 100 {
+			a.tenure.Apply(replica.Record{Key: fmt.Sprint("c/", index), Value: make([]byte, maxPageBytes/4)})
+		}
+		for _, link := range o.listLinks("a", "b") {
+			link.Delay = 80 * time.Millisecond
+		}
+		b.start()
+		saveCount := 0
+		for ; !a.isPairedPrimary(); saveCount++ {
+			require.Less(t, o.measure(func() { a.save(fmt.Sprint(saveCount)) }), 7*wanDelay)
+		}
+		require.Greater(t, saveCount, 4)
+		o.requireEqualRecords()
+	})
+}
+
+func TestInterruptedCatchUpKeepsOldRecords(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		o.cutWAN()
+		a.save("x")
+		b.kill()
+		for index := range 2 * maxLogBytes / maxPageBytes {
+			a.tenure.Apply(replica.Record{Key: fmt.Sprint("c/", index%8), Value: make([]byte, maxPageBytes)})
+		}
+		require.LessOrEqual(t, a.tenure.log.byteCount, maxLogBytes)
+		for _, link := range o.listLinks("a", "b") {
+			link.Delay = 50 * time.Millisecond
+		}
+		b.start()
+		o.waitUntil("a partial snapshot", func() bool { return b.following != nil && b.following.incoming != nil })
+		a.crash()
+		b.waitForMode(replica.ModeAlone)
+		b.requireSaves("x")
+	})
+}
+
+func TestBacklogDoesNotDelayNewSaves(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		large := strings.Repeat("x", 100)
+		a.uploadDelay = func(draft *api.Draft) time.Duration { return time.Duration(draft.GetSize()-1) * time.Second }
+		a.save(large)
+		b.kill()
+		require.Less(t, o.measure(func() { a.save("y") }), 2*time.Second)
+		leaseSessionID := a.tenure.LeaseSessionID()
+
+		o.sleep(2 * time.Minute)
+		a.crash()
+		b.start()
+		b.waitForMode(replica.ModeWriteThrough)
+		b.requireSaves(large, "y")
+		require.Equal(t, leaseSessionID, b.tenure.LeaseSessionID())
+	})
+}
+
+func TestWriteThroughStoresManyPages(t *testing.T) {
+	runPair(t, func(_ *testOffice, a, b *testMachine) {
+		b.kill()
+		a.waitForMode(replica.ModeWriteThrough)
+		var position uint64
+		for index := range 12 {
+			position = a.tenure.Apply(replica.Record{Key: fmt.Sprintf("s/%02d", index), Value: make([]byte, maxPageBytes/2)})
+		}
+		require.NoError(t, a.tenure.WaitDurable(position))
+		require.NoError(t, a.tenure.WaitDurable(a.tenure.Apply(replica.NewPrefixDeletion("s/1"))))
+		a.crash()
+		b.start()
+		b.waitForMode(replica.ModeWriteThrough)
+		require.Len(t, b.records.listSaveRecords(b.disk.store), 10)
+	})
+}
+
+func TestFullDiskRefusesSaves(t *testing.T) {
+	runPair(t, func(o *testOffice, a, _ *testMachine) {
+		a.syncError = content.ErrNoSpace
+		require.ErrorIs(t, a.trySave("x"), content.ErrNoSpace)
+		a.syncError = nil
+		o.waitForPair(a)
+		a.save("y")
+	})
+}
+
+func TestMissingBytesAreRestoredFromPrimary(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		a.save("x")
+		b.kill()
+		store := b.disk.store
+		b.wipeDisk()
+		b.disk.store = store
+		b.start()
+		o.waitForPair(a)
+		a.crash()
+		b.waitForMode(replica.ModeWriteThrough)
+		b.requireSaves("x")
+	})
+}

@@ -1,0 +1,231 @@
+package pair
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/edge/replica"
+)
+
+var seedCount = flag.Uint64("seed-count", 100, "number of random schedules")
+
+// randomRun checks a random workload under random faults.
+type randomRun struct {
+	*testOffice
+	isStopping bool
+	saveCount  int
+	// acknowledged maps each acknowledged save to its lease session.
+	acknowledged map[string]string
+	committed    map[string]bool
+	// supersededTimes says when a later tenure first had a quorum.
+	supersededTimes map[*Tenure]time.Duration
+	lastTenure      *Tenure
+	// lostDisk is the machine whose disk was replaced since the pair was last in sync.
+	lostDisk *testMachine
+	// hasRestoredDisk weakens the checks: an old disk that no witness can expose may cost exclusion, but no save.
+	hasRestoredDisk bool
+	oldDisks        map[*testMachine]testDisk
+	heals           []func()
+}
+
+func TestRandomFaults(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runOffice(t, seed, func(o *testOffice) { runRandomFaults(o, seed%4 == 0) })
+		})
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	var digests [2]uint64
+	for index := range digests {
+		runOffice(t, 1, func(o *testOffice) {
+			runRandomFaults(o, true)
+			digests[index] = o.world.Digest()
+		})
+	}
+	require.Equal(t, digests[0], digests[1])
+}
+
+func runRandomFaults(o *testOffice, restoresDisks bool) {
+	r := &randomRun{
+		testOffice: o, acknowledged: map[string]string{}, committed: map[string]bool{},
+		supersededTimes: map[*Tenure]time.Duration{}, oldDisks: map[*testMachine]testDisk{},
+	}
+	o.onTenure = r.startWorkload
+	links := append(append(o.listLinks("a", "b"), o.listLinks("a", hubName)...), o.listLinks("b", hubName)...)
+	for _, link := range links {
+		link.DuplicateFraction, link.Jitter = 0.02, link.Delay
+	}
+	o.a.start()
+	o.b.start()
+	for range 40 {
+		o.sleep(r.drawDuration())
+		r.injectFault(restoresDisks)
+	}
+	for _, heal := range r.heals {
+		heal()
+	}
+	for _, m := range []*testMachine{o.a, o.b} {
+		if !m.isRunning() {
+			m.start()
+		}
+	}
+	o.sleep(time.Minute)
+	require.NoError(o.t, o.waitForAnyPair().trySave("last"))
+	r.isStopping = true
+	o.waitUntil("the backlog to drain", func() bool {
+		return len(o.a.heldDrafts)+len(o.b.heldDrafts)+len(o.a.salvage)+len(o.b.salvage) == 0
+	})
+	o.sleep(time.Second)
+	o.requireEqualRecords()
+	for name := range r.acknowledged {
+		require.True(o.t, r.committed[name] || o.salvaged[name], "acknowledged save %s is lost", name)
+	}
+}
+
+// drawDuration is spread over the time scales of an fsync, a round trip and each timeout.
+func (r *randomRun) drawDuration() time.Duration {
+	limits := []time.Duration{5 * time.Millisecond, 400 * time.Millisecond, 2 * time.Second, 6 * time.Second, 25 * time.Second}
+	return time.Duration(r.world.Random().Int64N(int64(limits[r.world.Random().IntN(len(limits))])))
+}
+
+func (r *randomRun) injectFault(restoresDisks bool) {
+	random := r.world.Random()
+	m := []*testMachine{r.a, r.b}[random.IntN(2)]
+	if r.isInSync() {
+		r.lostDisk = nil
+	}
+	switch choice := random.IntN(20); {
+	case choice < 5 && len(r.heals) > 0:
+		index := random.IntN(len(r.heals))
+		r.heals[index]()
+		r.heals = append(r.heals[:index], r.heals[index+1:]...)
+	case choice < 8:
+		for _, heal := range r.heals {
+			heal()
+		}
+		r.heals = nil
+	case !m.isRunning():
+		m.start()
+	case choice == 8:
+		r.heals = append(r.heals, r.cutLAN())
+	case choice == 9:
+		r.heals = append(r.heals, r.cutWAN())
+	case choice == 10:
+		r.heals = append(r.heals, cutLinks(append(r.listLinks(m.name, hubName), r.listLinks("a", "b")...)[random.IntN(4)]))
+	case choice == 11:
+		m.process.Pause()
+		r.heals = append(r.heals, m.process.Resume)
+	case choice == 12:
+		m.isDiskHung = true
+		r.heals = append(r.heals, func() { m.isDiskHung = false })
+	case choice == 13:
+		m.clock.SetClockRate([]float64{0, 0.9, 1.1}[random.IntN(3)])
+		r.heals = append(r.heals, func() { m.clock.SetClockRate(1) })
+	case choice == 14:
+		r.oldDisks[m] = m.copyDisk()
+	case choice == 15 && (r.lostDisk == nil || r.lostDisk == m) && len(m.salvage) == 0:
+		m.crash()
+		r.lostDisk = m
+		if m.wipeDisk(); restoresDisks && r.oldDisks[m].store != nil {
+			m.disk, r.hasRestoredDisk = r.oldDisks[m], true
+			delete(r.oldDisks, m)
+		}
+	case choice == 16:
+		m.kill()
+		m.start()
+	default:
+		m.crash()
+	}
+}
+
+// isInSync reports whether every acknowledged save that the hub lacks is on both disks.
+func (r *randomRun) isInSync() bool {
+	for _, m := range []*testMachine{r.a, r.b} {
+		if m.isPairedPrimary() && m.partner.following.streamID == m.stream.id {
+			return len(r.a.salvage)+len(r.b.salvage) == 0
+		}
+	}
+	return false
+}
+
+func (r *randomRun) startWorkload(m *testMachine, tenure *Tenure) {
+	process, store, random := m.process, m.content, r.world.Random()
+	repeat := func(maxDelay time.Duration, step func()) {
+		process.Go(func() {
+			for !tenure.HasEnded() {
+				step()
+				process.Sleep(time.Duration(random.Int64N(int64(maxDelay))))
+			}
+		})
+	}
+	for range 2 {
+		repeat(time.Second, func() {
+			r.saveCount++
+			name, startTime := fmt.Sprint("save", r.saveCount), r.world.Now()
+			if !r.isStopping && saveInTenure(store, tenure, name) == nil {
+				r.checkQuorum(tenure, startTime)
+				r.acknowledged[name] = tenure.LeaseSessionID()
+			}
+		})
+	}
+	repeat(time.Second, func() {
+		if startTime := r.world.Now(); tenure.Confirm(replica.ClockReading{}, 0) == nil {
+			r.checkQuorum(tenure, startTime)
+		}
+	})
+	repeat(time.Second, func() { r.applyUnawaitedBatch(store, tenure) })
+	repeat(4*time.Second, func() {
+		replica.ScanPrefix(tenure, replica.PrefixSave, func(record replica.Record) {
+			store.Retain(record.Draft)
+			process.Go(func() {
+				defer store.Release(record.Draft)
+				if r.uploadRecords(store, []replica.Record{record}, r.committed) == nil {
+					tenure.Apply(replica.NewDeletion(record.Key))
+				}
+			})
+		})
+	})
+}
+
+func (r *randomRun) applyUnawaitedBatch(store *testContent, tenure *Tenure) {
+	random := r.world.Random()
+	prefix := []string{replica.PrefixCache, replica.PrefixLease, replica.PrefixUser}[random.IntN(3)]
+	switch choice := random.IntN(10); {
+	case r.isStopping:
+	case choice == 0:
+		tenure.Apply(replica.NewPrefixDeletion(prefix))
+	case choice == 1:
+		draft := store.newDraft("recovery")
+		defer store.Release(draft)
+		tenure.Apply(replica.Record{Key: fmt.Sprint(replica.PrefixSave, "recovery", random.IntN(2)), Draft: draft})
+	default:
+		tenure.Apply(replica.Record{Key: fmt.Sprint(prefix, random.IntN(8)), Value: fmt.Append(nil, r.world.Now())})
+	}
+}
+
+// checkQuorum follows a call that began at startTime and found a second party.
+func (r *randomRun) checkQuorum(tenure *Tenure, startTime time.Duration) {
+	if r.hasRestoredDisk || tenure == r.lastTenure {
+		return
+	}
+	if supersededTime, isSuperseded := r.supersededTimes[tenure]; isSuperseded {
+		require.LessOrEqual(r.t, startTime, supersededTime, "two tenures had a quorum")
+		return
+	}
+	if tenure.HasEnded() {
+		return
+	}
+	r.supersededTimes[r.lastTenure], r.lastTenure = r.world.Now(), tenure
+	for name, leaseSessionID := range r.acknowledged {
+		if _, isFound := tenure.Get(replica.PrefixSave + name); leaseSessionID == tenure.LeaseSessionID() {
+			require.True(r.t, isFound || r.committed[name], "lease session continues without acknowledged save %s", name)
+		}
+	}
+}
