@@ -183,7 +183,7 @@ func newJoinCommand() *cobra.Command {
 	addNodeFlags(command, &edge.Node)
 	command.Flags().StringVar(&partner, "partner", "", "`NAME=HOST:PORT` of the office's other filer")
 	command.Flags().StringVar(&edge.MountPoint, "mount-point", defaultMountPoint, "the `directory` at which a filer mounts the share")
-	command.Flags().Var(&edge.CacheSize, "cache-size", "a filer's limit of cached and uncommitted data")
+	command.Flags().Var(&edge.CacheSize, "cache-size", "the limit of a filer's cache")
 	return command
 }
 

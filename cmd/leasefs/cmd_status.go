@@ -83,5 +83,5 @@ func printEdgeStatus(output *printer, edge *admin.EdgeStatus) {
 			edge.UncommittedCount, humanize.IBytes(edge.UncommittedBytes), formatTime(edge.OldestUncommittedTime))
 	}
 	output.printRow("Uncommitted:", backlog)
-	output.printRow("Disk:", fmt.Sprintf("%s of %s free for saves", humanize.IBytes(edge.CacheFreeBytes), humanize.IBytes(edge.CacheTotalBytes)))
+	output.printRow("Disk:", humanize.IBytes(edge.CacheFreeBytes)+" free for saves")
 }

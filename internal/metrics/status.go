@@ -32,7 +32,7 @@ func (s sink) addEdge(edge *admin.EdgeStatus) {
 	s.addFlag("edge_writable", "Whether this machine serves and has a second party for saves.", edge.IsMounted && edge.Mode != "alone")
 	s.addFlag("edge_paired", "Whether the standby is in sync.", edge.Mode == "paired")
 	s.addGauge("edge_epoch", "The pair epoch.", float64(edge.Epoch))
-	s.addGauge("edge_cache_limit_bytes", "The limit of cached and uncommitted data.", float64(edge.CacheTotalBytes))
+	s.addGauge("edge_cache_limit_bytes", "The limit of the cache, or the free bytes if those are more.", float64(edge.CacheTotalBytes))
 	s.addGauge("edge_cache_free_bytes", "Bytes that can still be saved.", float64(edge.CacheFreeBytes))
 	if !edge.IsMounted {
 		return
