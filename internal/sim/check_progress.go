@@ -18,8 +18,10 @@ import (
 
 const (
 	progressTimeout = 2 * time.Minute
-	auditorUID      = 800
-	maxTreeDepth    = 32
+	// salvageQuietTime exceeds the delay between two attempts to salvage.
+	salvageQuietTime = 1500 * time.Millisecond
+	auditorUID       = 800
+	maxTreeDepth     = 32
 )
 
 func (s *simulation) waitForPairs(phase string) {
@@ -44,6 +46,11 @@ func (s *simulation) runOnHealthyOffice(o *office, description string, activity 
 
 func (s *simulation) drainOffices() {
 	for _, o := range s.offices {
+		if !s.waitUntil(progressTimeout, func() bool {
+			return max(o.edges[0].salvageTime, o.edges[1].salvageTime) < s.world.Now()-salvageQuietTime
+		}) {
+			s.fail("progress", "%s does not finish salvaging saves", o.name)
+		}
 		s.runOnHealthyOffice(o, "draining the log", func(c *client) error { return c.mount.fs.WaitCommitted(progressTimeout / 2) })
 	}
 }

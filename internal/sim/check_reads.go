@@ -51,9 +51,11 @@ func (c *client) observeOpenFailure(observation *openObservation, err error) {
 func (e *editor) observeSaveFailure(err error) {
 	e.current.hasFailed = true
 	e.counts["failed saves"]++
-	_, isBusy := errors.AsType[*filesystem.BusyError](err)
 	// Another office may win the file between a finished save and the reopen.
-	isExcused := isBusy && e.current.acknowledgeTime != 0 || errors.Is(err, replica.ErrNoQuorum) || e.mount.hasEnded() || e.document.application.holdsNoHandle ||
+	grants := e.history.grants[e.history.keysByPath[e.document.path]]
+	isHandedOff := e.current.acknowledgeTime != 0 && len(grants) > 0 && grants[len(grants)-1].office != e.office
+	_, isBusy := errors.AsType[*filesystem.BusyError](err)
+	isExcused := isHandedOff || isBusy && e.current.acknowledgeTime != 0 || errors.Is(err, replica.ErrNoQuorum) || e.mount.hasEnded() || e.document.application.holdsNoHandle ||
 		e.office.clockStepTime > e.openTime || e.mount.edge.pauseTime > e.openTime || e.current.parent.isBlind
 	if !isExcused {
 		e.fail("save-refused", "%s cannot finish %s: %v", e.client, e.current, err)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"leasefs/api"
@@ -24,10 +25,11 @@ type office struct {
 
 type edge struct {
 	*machine
-	office  *office
-	partner *edge
-	pair    *pair.Machine
-	mount   *mount // nil while the machine does not serve
+	office      *office
+	partner     *edge
+	pair        *pair.Machine
+	mount       *mount        // nil while the machine does not serve
+	salvageTime time.Duration // when the last attempt ended; in the future during one
 }
 
 // mount is the file system of one tenure.
@@ -110,7 +112,11 @@ func (e *edge) startEdge() {
 	pairConfig := pair.Config{
 		Machine: e.name, Partner: e.partner.name, Scheduler: process, Store: fingerprintedStore{e.disk.store, e.disk.fingerprint},
 		Content: store, Peer: peer, Hub: caller, Logger: config.Logger,
-		Salvage: func(records []replica.Record) error { return vfs.Salvage(config, records) },
+		Salvage: func(records []replica.Record) error {
+			e.salvageTime = math.MaxInt64
+			defer func() { e.salvageTime = s.world.Now() }()
+			return vfs.Salvage(config, records)
+		},
 	}
 	process.Go(func() {
 		machine, err := pair.New(pairConfig)
