@@ -206,7 +206,8 @@ func (c *Cache) Put(ref *api.ChunkRef, data []byte, sketch chunk.Sketch, reader 
 	for hasEvicted := true; hasEvicted && c.GetSize()+size > c.config.Limit-c.slabSize; { // leaves room to move survivors
 		hasEvicted = c.evictSlab(true)
 	}
-	if !c.config.HasSpace(size) && (!c.evictSlab(false) || !c.config.HasSpace(size)) {
+	// On a full disk the newest slab stays, because it holds chunks that were fetched ahead of a reader.
+	if !c.config.HasSpace(size) && (c.GetSize() < 2*c.slabSize || !c.evictSlab(false) || !c.config.HasSpace(size)) {
 		return fmt.Errorf("no disk space to cache a chunk of %d bytes", len(data))
 	}
 	return c.appendRecord(&c.probation, chunk.GetPrefix(ref.Hash), header, data, sketch, location{lastReader: reader})
