@@ -14,10 +14,8 @@ const (
 	// retryGrace keeps an acquisition, its grant or its refusal for a caller that got ErrPending.
 	// Samba retries such an open every second.
 	retryGrace = 2 * time.Second
-	// A burst is burstLength acquisitions in one directory, each within burstGap of the last one's grant.
-	burstLength    = 3
-	burstGap       = 100 * time.Millisecond
-	maxBurstCounts = 1024
+	// acquireBurstGap is the longest time between a grant and the next acquisition of a burst.
+	acquireBurstGap = 100 * time.Millisecond
 )
 
 // acquisition is the request for one lease, shared by the operations that need it.
@@ -41,7 +39,7 @@ func (fs *FileSystem) acquireLease(op *operation, key namespace.Key, user *api.U
 		fs.acquisitions[key] = running
 		request := &api.AcquireRequest{Key: key.Encode(), User: user, Wait: int64(acquireWait)}
 		if op.user != nil {
-			request.DirectoryLease = fs.bursts.noteStart(key.DirectoryID, fs.now()) && fs.directoryLeases[key.DirectoryID] == nil
+			request.DirectoryLease = fs.continueBurst(key.DirectoryID)
 			request.OptionalNames = fs.config.Patterns.ListCompanions(key.Name)
 		}
 		fs.spawn(func() { fs.runAcquisition(running, request, op.user != nil) })
@@ -57,6 +55,17 @@ func (fs *FileSystem) acquireLease(op *operation, key namespace.Key, user *api.U
 	return running.err
 }
 
+// continueBurst counts an acquisition and reports whether it should ask for the directory lease.
+func (fs *FileSystem) continueBurst(directoryID string) bool {
+	count := fs.acquireBursts.noteStart(directoryID, fs.now())
+	held := fs.directoryLeases[directoryID]
+	// The burst is running through the exclusions of this lease. A new one omits those that are free by then.
+	if held != nil && count >= burstLength && count%burstLength == 0 {
+		fs.surrenderLeases(held.leaseRef)
+	}
+	return held == nil && count >= burstLength
+}
+
 func (fs *FileSystem) forgetAcquisition(key namespace.Key, finished *acquisition) {
 	if fs.acquisitions[key] == finished {
 		delete(fs.acquisitions, key)
@@ -68,7 +77,7 @@ func (fs *FileSystem) runAcquisition(running *acquisition, request *api.AcquireR
 	running.err = fs.requestGrant(running, request)
 	if held := fs.getLease(key); held != nil && isForUser {
 		held.reservedUntil = fs.now() + retryGrace
-		fs.bursts.noteGrant(key.DirectoryID, fs.now())
+		fs.acquireBursts.noteEnd(key.DirectoryID, fs.now())
 	}
 	running.isDone = true
 	running.finished.Broadcast()
@@ -132,35 +141,4 @@ func (fs *FileSystem) waitForDirectoryLease(directoryID string) error {
 		fs.coverLocalNames(directoryID)
 	}
 	return err
-}
-
-// burstDetector tells a program that works through a directory from people who happen to use it together.
-type burstDetector struct {
-	byDirectory map[string]burst
-}
-
-type burst struct {
-	count     int
-	grantTime time.Duration
-}
-
-// noteStart counts an acquisition and reports whether it belongs to a burst.
-func (d *burstDetector) noteStart(directoryID string, now time.Duration) bool {
-	if d.byDirectory == nil || len(d.byDirectory) > maxBurstCounts {
-		d.byDirectory = map[string]burst{}
-	}
-	current := d.byDirectory[directoryID]
-	if now-current.grantTime > burstGap {
-		current.count = 0
-	}
-	current.count++
-	d.byDirectory[directoryID] = current
-	return current.count >= burstLength
-}
-
-func (d *burstDetector) noteGrant(directoryID string, now time.Duration) {
-	if current, isCounted := d.byDirectory[directoryID]; isCounted {
-		current.grantTime = now
-		d.byDirectory[directoryID] = current
-	}
 }

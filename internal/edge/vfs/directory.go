@@ -70,13 +70,7 @@ func (fs *FileSystem) removeDirectory(op *operation, name *lockedName) error {
 	if removed := fs.directoryNodes[directoryID]; removed != nil {
 		fs.unlinkNode(removed, linkRemoved)
 	}
-	var unused []leaseRef
-	for _, held := range append(fs.listLeases(directoryID), fs.directoryLeases[directoryID]) {
-		if held != nil && fs.isNameIdle(held.key) {
-			unused = append(unused, held.leaseRef)
-		}
-	}
-	fs.surrenderLeases(unused...)
+	fs.surrenderLeases(fs.listIdleLeases(directoryID)...)
 	return nil
 }
 

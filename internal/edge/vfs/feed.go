@@ -89,7 +89,9 @@ func (fs *FileSystem) watchFeed(shard *shard) {
 	for _, entry := range watch.GetEntries() {
 		fs.vetoMove(shard, entry)
 	}
-	fs.queueNotifications(fs.catalog.Put(watch.GetEntries()...))
+	changes := fs.catalog.Put(watch.GetEntries()...)
+	fs.queueNotifications(changes)
+	fs.prefetchChanges(changes)
 	shard.cursor, shard.watchTime = watch.GetCursor(), fs.now()
 	fs.catalog.SetCursor(shard.index, shard.cursor)
 	fs.reachTargets(shard)

@@ -175,6 +175,7 @@ func (fs *FileSystem) newHandle(op *operation, opened *node) *handle {
 		}
 		opened.file = fs.config.Content.Open(draft)
 	}
+	fs.noteOpen(opened.key)
 	opened.handleCount++
 	fs.nextID++
 	created := &handle{id: filesystem.HandleID(fs.nextID), node: opened, uid: op.UID}
@@ -230,18 +231,18 @@ func (fs *FileSystem) runOnHandle(id filesystem.HandleID, call func(*handle) err
 }
 
 // Read implements filesystem.FileSystem.
-func (fs *FileSystem) Read(id filesystem.HandleID, buffer []byte, offset int64) (int, error) {
-	var file content.File
-	if err := fs.runOnHandle(id, func(reader *handle) error {
-		file = reader.node.file
+func (fs *FileSystem) Read(id filesystem.HandleID, buffer []byte, offset int64) (count int, err error) {
+	err = fs.runOnHandle(id, func(reader *handle) error {
+		file := reader.node.file
 		if !reader.isAppend {
 			fs.noteRead(reader)
 		}
-		return nil
-	}); err != nil {
-		return 0, err
-	}
-	count, err := file.ReadAt(buffer, offset)
+		defer fs.noteReadEnd(reader.node.key)
+		return fs.runUnlocked(func() (err error) {
+			count, err = file.ReadAt(buffer, offset)
+			return err
+		})
+	})
 	if errors.Is(err, io.EOF) {
 		return count, nil
 	}

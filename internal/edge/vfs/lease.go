@@ -31,7 +31,7 @@ type leaseTable struct {
 	acquisitions    map[namespace.Key]*acquisition
 	recalls         map[namespace.Key]*recall
 	pinCounts       map[namespace.Key]int
-	bursts          burstDetector
+	acquireBursts   burstDetector
 }
 
 type leaseRef struct {
@@ -58,7 +58,8 @@ func (l *lease) encode() replica.Record {
 
 func (fs *FileSystem) loadLeases() {
 	fs.leaseTable = leaseTable{
-		leases: map[string]map[string]*lease{}, directoryLeases: map[string]*lease{}, surrendered: map[leaseRef]struct{}{},
+		acquireBursts: burstDetector{maxGap: acquireBurstGap},
+		leases:        map[string]map[string]*lease{}, directoryLeases: map[string]*lease{}, surrendered: map[leaseRef]struct{}{},
 		acquisitions: map[namespace.Key]*acquisition{}, recalls: map[namespace.Key]*recall{}, pinCounts: map[namespace.Key]int{},
 	}
 	replica.ScanPrefix(fs.tenure, heldPrefix, func(record replica.Record) {

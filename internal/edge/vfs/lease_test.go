@@ -143,12 +143,11 @@ func TestBurstsTakeRoundTripsPerBatch(t *testing.T) {
 			}
 		}), 2*roundTrip)
 		f.requireTree(expected)
-		require.NoError(t, f.leeds.fs.ReturnLeases(time.Minute))
 		require.Less(t, f.measure(func() {
 			for index := range fileCount {
 				f.perth.as(2).unlink(fmt.Sprint("parts/", index))
 			}
-		}), 6*roundTrip)
+		}), 8*roundTrip, "another office holds every name")
 		require.NoError(t, f.perth.fs.RemoveDirectory(filesystem.Caller{UID: 2}, filesystem.RootNode, "parts"))
 		f.requireTree(map[string]string{})
 	})

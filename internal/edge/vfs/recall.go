@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"slices"
 	"time"
 
 	"leasefs/api"
@@ -23,6 +24,7 @@ const (
 // recall is the hand-off of one name to another office.
 type recall struct {
 	repeatTime time.Duration // when the hub last asked
+	isBurst    bool          // the waiter is a program that works through the directory
 	isAccepted bool          // new local operations queue behind the waiter
 }
 
@@ -57,7 +59,7 @@ func (fs *FileSystem) pollRecalls(shard *shard) {
 			fs.answerRecall(ref, &api.AnswerRecallRequest{Progress: fs.measureProgress(ref.key)})
 			continue
 		}
-		started := &recall{repeatTime: fs.now()}
+		started := &recall{repeatTime: fs.now(), isBurst: slices.Contains(response.GetWaitRecalls().GetBurstDirectoryIds(), ref.key.DirectoryID)}
 		fs.recalls[ref.key] = started
 		fs.spawn(func() {
 			fs.handleRecall(ref, started)
@@ -105,7 +107,11 @@ func (fs *FileSystem) handleRecall(ref leaseRef, running *recall) {
 		}
 		running.isAccepted = delay <= 0
 		if running.isAccepted && fs.pinCounts[key] == 0 && fs.drainForHandOff(key) {
-			fs.surrenderLeases(fs.listWithCompanions(held)...)
+			released := fs.listWithCompanions(held)
+			if running.isBurst {
+				released = append(released, fs.listIdleLeases(key.DirectoryID)...)
+			}
+			fs.surrenderLeases(released...)
 			return
 		}
 		if delay <= 0 {

@@ -141,6 +141,17 @@ func (fs *FileSystem) isNameIdle(key namespace.Key) bool {
 	return fs.getSession(key) == nil && fs.log.GetLast(key) == nil && fs.pinCounts[key] == 0 && fs.findDocumentSession(key) == nil
 }
 
+// listIdleLeases returns the leases of a directory that nothing depends on, the directory lease last.
+func (fs *FileSystem) listIdleLeases(directoryID string) []leaseRef {
+	var idle []leaseRef
+	for _, held := range append(fs.listLeases(directoryID), fs.directoryLeases[directoryID]) {
+		if held != nil && fs.isNameIdle(held.key) && held.reservedUntil < fs.now() {
+			idle = append(idle, held.leaseRef)
+		}
+	}
+	return idle
+}
+
 // returnIdleDirectoryLeases returns the directory leases whose burst has ended.
 func (fs *FileSystem) returnIdleDirectoryLeases() {
 	var idle []leaseRef

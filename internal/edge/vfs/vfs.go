@@ -71,6 +71,7 @@ type FileSystem struct {
 	leaseTable
 	sessionTable
 	nodeTable
+	prefetcher
 	catalog       *catalog.Catalog
 	listings      map[string]*listing // the directories being listed
 	resetCount    uint64              // counts catalog resets, which invalidate responses in flight
@@ -98,9 +99,10 @@ func New(config Config) (*FileSystem, error) {
 	}
 	fs := &FileSystem{
 		config: config, scheduler: config.Scheduler, tenure: config.Tenure,
-		catalog:  catalog.New(config.Tenure, shardCount),
-		listings: map[string]*listing{},
-		log:      oplog.Load(config.Tenure, config.Scheduler.Now()),
+		catalog:    catalog.New(config.Tenure, shardCount),
+		prefetcher: prefetcher{readBursts: burstDetector{maxGap: readBurstGap}},
+		listings:   map[string]*listing{},
+		log:        oplog.Load(config.Tenure, config.Scheduler.Now()),
 	}
 	fs.changed, fs.heartbeatDue, fs.workDue, fs.fillDue = fs.newCond(), fs.newCond(), fs.newCond(), fs.newCond()
 
