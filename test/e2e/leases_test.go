@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/admin"
@@ -115,4 +118,43 @@ func TestNamesCreatedDuringAnOutageCollideOrMerge(t *testing.T) {
 		f.requireContent(office, "project/parts/bolt.dwg", provisionalPart)
 		f.requireContent(office, "project/parts/nut.dwg", committedPart)
 	}
+}
+
+// The kernel knows the size of the previous version when the open brings a newer one.
+func TestWriteOpenReadsTheSizeOfTheNewVersion(t *testing.T) {
+	f := startCluster(t, harness.Options{RTT: 50 * time.Millisecond})
+	const fileCount = 40
+	for index := range fileCount {
+		f.writeFile(0, fmt.Sprint(index, ".dwg"), 1<<20)
+	}
+	f.WaitCommitted()
+	var handOffs sync.WaitGroup
+	for index := range fileCount {
+		handOffs.Go(func() {
+			name, expected := fmt.Sprint(index, ".dwg"), generateContent(1000+index*index*1000)
+			if !assert.NoError(t, os.WriteFile(f.Path(0, name), expected, 0o666)) {
+				return
+			}
+			actual, err := f.open(1, name, editor.InPlace, bob).Read()
+			assert.NoError(t, err)
+			assert.Equal(t, describeContent(expected), describeContent(actual))
+		})
+	}
+	handOffs.Wait()
+}
+
+func TestUserWhoEditsOneFileAfterAnotherCausesNoConflict(t *testing.T) {
+	f := startCluster(t, harness.Options{})
+	names := []string{"first.dwg", "second.dwg"}
+	expected := [][]byte{f.createDocument(names[0]), f.createDocument(names[1])}
+	for _, uid := range []int{alice, bob, alice, bob} {
+		for index, name := range names {
+			document := f.open(0, name, editor.AutoCAD, uid)
+			_, _ = os.ReadFile(f.Path(0, name)) // another user's read fills the kernel's cache
+			f.requireDocument(document, expected[index])
+			expected[index] = f.save(document)
+			require.NoError(t, document.Close())
+		}
+	}
+	f.requireConverged(names[1], expected[1])
 }
