@@ -289,6 +289,76 @@ func (x *ReadChunksResponse) GetFrame() []byte {
 	return nil
 }
 
+// DelayProbe's times are monotonic, and their origins are arbitrary but fixed for a stream.
+type DelayProbe struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FilerTime int64                  `protobuf:"varint,1,opt,name=filer_time,json=filerTime,proto3" json:"filer_time,omitempty"`
+	HubTime   int64                  `protobuf:"varint,2,opt,name=hub_time,json=hubTime,proto3" json:"hub_time,omitempty"`
+	// The filer's counts of the bytes that it had granted at filer_time.
+	UploadBytes   int64 `protobuf:"varint,3,opt,name=upload_bytes,json=uploadBytes,proto3" json:"upload_bytes,omitempty"`
+	DownloadBytes int64 `protobuf:"varint,4,opt,name=download_bytes,json=downloadBytes,proto3" json:"download_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelayProbe) Reset() {
+	*x = DelayProbe{}
+	mi := &file_blob_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelayProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelayProbe) ProtoMessage() {}
+
+func (x *DelayProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_blob_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelayProbe.ProtoReflect.Descriptor instead.
+func (*DelayProbe) Descriptor() ([]byte, []int) {
+	return file_blob_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DelayProbe) GetFilerTime() int64 {
+	if x != nil {
+		return x.FilerTime
+	}
+	return 0
+}
+
+func (x *DelayProbe) GetHubTime() int64 {
+	if x != nil {
+		return x.HubTime
+	}
+	return 0
+}
+
+func (x *DelayProbe) GetUploadBytes() int64 {
+	if x != nil {
+		return x.UploadBytes
+	}
+	return 0
+}
+
+func (x *DelayProbe) GetDownloadBytes() int64 {
+	if x != nil {
+		return x.DownloadBytes
+	}
+	return 0
+}
+
 var File_blob_proto protoreflect.FileDescriptor
 
 const file_blob_proto_rawDesc = "" +
@@ -312,11 +382,19 @@ const file_blob_proto_rawDesc = "" +
 	"\x12ReadChunksResponse\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\rR\n" +
 	"totalBytes\x12\x14\n" +
-	"\x05frame\x18\x02 \x01(\fR\x05frame2\x93\x01\n" +
+	"\x05frame\x18\x02 \x01(\fR\x05frame\"\x90\x01\n" +
+	"\n" +
+	"DelayProbe\x12\x1d\n" +
+	"\n" +
+	"filer_time\x18\x01 \x01(\x03R\tfilerTime\x12\x19\n" +
+	"\bhub_time\x18\x02 \x01(\x03R\ahubTime\x12!\n" +
+	"\fupload_bytes\x18\x03 \x01(\x03R\vuploadBytes\x12%\n" +
+	"\x0edownload_bytes\x18\x04 \x01(\x03R\rdownloadBytes2\xd1\x01\n" +
 	"\x04Blob\x12@\n" +
 	"\aPutPack\x12\x17.leasefs.PutPackRequest\x1a\x18.leasefs.PutPackResponse(\x010\x01\x12I\n" +
 	"\n" +
-	"ReadChunks\x12\x1a.leasefs.ReadChunksRequest\x1a\x1b.leasefs.ReadChunksResponse(\x010\x01B\rZ\vleasefs/apib\x06proto3"
+	"ReadChunks\x12\x1a.leasefs.ReadChunksRequest\x1a\x1b.leasefs.ReadChunksResponse(\x010\x01\x12<\n" +
+	"\fMeasureDelay\x12\x13.leasefs.DelayProbe\x1a\x13.leasefs.DelayProbe(\x010\x01B\rZ\vleasefs/apib\x06proto3"
 
 var (
 	file_blob_proto_rawDescOnce sync.Once
@@ -330,25 +408,28 @@ func file_blob_proto_rawDescGZIP() []byte {
 	return file_blob_proto_rawDescData
 }
 
-var file_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_blob_proto_goTypes = []any{
 	(*ChunkList)(nil),          // 0: leasefs.ChunkList
 	(*PutPackRequest)(nil),     // 1: leasefs.PutPackRequest
 	(*PutPackResponse)(nil),    // 2: leasefs.PutPackResponse
 	(*ReadChunksRequest)(nil),  // 3: leasefs.ReadChunksRequest
 	(*ReadChunksResponse)(nil), // 4: leasefs.ReadChunksResponse
-	(*EncodedChunk)(nil),       // 5: leasefs.EncodedChunk
-	(*ChunkRequest)(nil),       // 6: leasefs.ChunkRequest
+	(*DelayProbe)(nil),         // 5: leasefs.DelayProbe
+	(*EncodedChunk)(nil),       // 6: leasefs.EncodedChunk
+	(*ChunkRequest)(nil),       // 7: leasefs.ChunkRequest
 }
 var file_blob_proto_depIdxs = []int32{
-	5, // 0: leasefs.ChunkList.chunks:type_name -> leasefs.EncodedChunk
-	6, // 1: leasefs.ReadChunksRequest.chunks:type_name -> leasefs.ChunkRequest
+	6, // 0: leasefs.ChunkList.chunks:type_name -> leasefs.EncodedChunk
+	7, // 1: leasefs.ReadChunksRequest.chunks:type_name -> leasefs.ChunkRequest
 	1, // 2: leasefs.Blob.PutPack:input_type -> leasefs.PutPackRequest
 	3, // 3: leasefs.Blob.ReadChunks:input_type -> leasefs.ReadChunksRequest
-	2, // 4: leasefs.Blob.PutPack:output_type -> leasefs.PutPackResponse
-	4, // 5: leasefs.Blob.ReadChunks:output_type -> leasefs.ReadChunksResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
+	5, // 4: leasefs.Blob.MeasureDelay:input_type -> leasefs.DelayProbe
+	2, // 5: leasefs.Blob.PutPack:output_type -> leasefs.PutPackResponse
+	4, // 6: leasefs.Blob.ReadChunks:output_type -> leasefs.ReadChunksResponse
+	5, // 7: leasefs.Blob.MeasureDelay:output_type -> leasefs.DelayProbe
+	5, // [5:8] is the sub-list for method output_type
+	2, // [2:5] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -366,7 +447,7 @@ func file_blob_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_blob_proto_rawDesc), len(file_blob_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Blob_PutPack_FullMethodName    = "/leasefs.Blob/PutPack"
-	Blob_ReadChunks_FullMethodName = "/leasefs.Blob/ReadChunks"
+	Blob_PutPack_FullMethodName      = "/leasefs.Blob/PutPack"
+	Blob_ReadChunks_FullMethodName   = "/leasefs.Blob/ReadChunks"
+	Blob_MeasureDelay_FullMethodName = "/leasefs.Blob/MeasureDelay"
 )
 
 // BlobClient is the client API for Blob service.
@@ -36,6 +37,8 @@ type BlobClient interface {
 	PutPack(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PutPackRequest, PutPackResponse], error)
 	// The frames of the responses concatenate to an encoded ChunkList, in request order.
 	ReadChunks(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReadChunksRequest, ReadChunksResponse], error)
+	// Echoes each probe with the hub's time, from which the filer measures the link's queues.
+	MeasureDelay(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[DelayProbe, DelayProbe], error)
 }
 
 type blobClient struct {
@@ -72,6 +75,19 @@ func (c *blobClient) ReadChunks(ctx context.Context, opts ...grpc.CallOption) (g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Blob_ReadChunksClient = grpc.BidiStreamingClient[ReadChunksRequest, ReadChunksResponse]
 
+func (c *blobClient) MeasureDelay(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[DelayProbe, DelayProbe], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Blob_ServiceDesc.Streams[2], Blob_MeasureDelay_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[DelayProbe, DelayProbe]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Blob_MeasureDelayClient = grpc.BidiStreamingClient[DelayProbe, DelayProbe]
+
 // BlobServer is the server API for Blob service.
 // All implementations must embed UnimplementedBlobServer
 // for forward compatibility.
@@ -85,6 +101,8 @@ type BlobServer interface {
 	PutPack(grpc.BidiStreamingServer[PutPackRequest, PutPackResponse]) error
 	// The frames of the responses concatenate to an encoded ChunkList, in request order.
 	ReadChunks(grpc.BidiStreamingServer[ReadChunksRequest, ReadChunksResponse]) error
+	// Echoes each probe with the hub's time, from which the filer measures the link's queues.
+	MeasureDelay(grpc.BidiStreamingServer[DelayProbe, DelayProbe]) error
 	mustEmbedUnimplementedBlobServer()
 }
 
@@ -100,6 +118,9 @@ func (UnimplementedBlobServer) PutPack(grpc.BidiStreamingServer[PutPackRequest, 
 }
 func (UnimplementedBlobServer) ReadChunks(grpc.BidiStreamingServer[ReadChunksRequest, ReadChunksResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReadChunks not implemented")
+}
+func (UnimplementedBlobServer) MeasureDelay(grpc.BidiStreamingServer[DelayProbe, DelayProbe]) error {
+	return status.Error(codes.Unimplemented, "method MeasureDelay not implemented")
 }
 func (UnimplementedBlobServer) mustEmbedUnimplementedBlobServer() {}
 func (UnimplementedBlobServer) testEmbeddedByValue()              {}
@@ -136,6 +157,13 @@ func _Blob_ReadChunks_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Blob_ReadChunksServer = grpc.BidiStreamingServer[ReadChunksRequest, ReadChunksResponse]
 
+func _Blob_MeasureDelay_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(BlobServer).MeasureDelay(&grpc.GenericServerStream[DelayProbe, DelayProbe]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Blob_MeasureDelayServer = grpc.BidiStreamingServer[DelayProbe, DelayProbe]
+
 // Blob_ServiceDesc is the grpc.ServiceDesc for Blob service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -153,6 +181,12 @@ var Blob_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ReadChunks",
 			Handler:       _Blob_ReadChunks_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "MeasureDelay",
+			Handler:       _Blob_MeasureDelay_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

@@ -1,7 +1,8 @@
 // Package bulk moves chunks between a filer and the hub's blob service.
 //
 // One scheduler per direction grants the link to transfers frame by frame, so an urgent transfer
-// preempts the others. Each attempt of a transfer is one stream on one of several connections.
+// preempts the others. It paces the grants so that the router's queue stays short, because that queue
+// knows no priorities and control messages wait in it too. Each attempt of a transfer is one stream on one of several connections.
 //
 // Invariant: a call returns packstore.ErrUnavailable when the hub has sent nothing to any call for
 // stallTimeout, or when its own attempts have failed for that long. Waiting behind other transfers is not a stall.
@@ -44,7 +45,7 @@ type Options struct {
 	// Connections carry the transfers. There is at least one. Each detects a silent peer, fails its
 	// streams and reconnects by itself. The caller closes them.
 	Connections []grpc.ClientConnInterface
-	// Probe is a connection over the same link that carries no bulk data.
+	// Probe is a connection over the same link that carries nothing else.
 	Probe  grpc.ClientConnInterface
 	Logger *slog.Logger
 }
@@ -52,7 +53,9 @@ type Options struct {
 // Client implements packstore.Client.
 type Client struct {
 	logger             *slog.Logger
-	uploads, downloads scheduler
+	uploads, downloads *scheduler
+	startSignal        chan struct{} // wakes the prober
+	prober             sync.WaitGroup
 	responseCount      atomic.Uint64
 	lifetime           context.Context
 	endLifetime        context.CancelFunc
@@ -71,7 +74,7 @@ type connection struct {
 
 // NewClient returns a Client.
 func NewClient(options Options) *Client {
-	c := &Client{logger: options.Logger}
+	c := &Client{logger: options.Logger, uploads: newScheduler(), downloads: newScheduler(), startSignal: make(chan struct{}, 1)}
 	if c.logger == nil {
 		c.logger = slog.Default()
 	}
@@ -79,11 +82,15 @@ func NewClient(options Options) *Client {
 	for _, clientConn := range options.Connections {
 		c.connections = append(c.connections, &connection{blob: api.NewBlobClient(clientConn)})
 	}
+	c.prober.Go(func() { c.runProber(api.NewBlobClient(options.Probe)) })
 	return c
 }
 
 // Close fails the calls in progress and all later calls.
-func (c *Client) Close() { c.endLifetime() }
+func (c *Client) Close() {
+	c.endLifetime()
+	c.prober.Wait()
+}
 
 // transfer is the direction-specific part of a call.
 type transfer interface {
@@ -117,6 +124,7 @@ func (c *Client) runTransfer(ctx context.Context, direction *scheduler, getPrior
 	monitor.Go(func() { cancel(c.waitForStall(ctx)) })
 	f := direction.addFlow(getPriority)
 	defer f.close()
+	notify(c.startSignal)
 	var firstFailureAt time.Time
 	for failureCount := 1; ; failureCount++ {
 		err := c.runAttempt(ctx, f, t)
@@ -138,10 +146,8 @@ func (c *Client) runTransfer(ctx context.Context, direction *scheduler, getPrior
 			return fmt.Errorf("%w: %d attempts failed: %w", packstore.ErrUnavailable, failureCount, err)
 		}
 		c.logger.Debug("bulk transfer attempt failed", "failure_count", failureCount, "error", err)
-		select {
-		case <-time.After(min(time.Duration(failureCount)*retryDelay, openTimeout)):
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := sleep(ctx, min(time.Duration(failureCount)*retryDelay, openTimeout)); err != nil {
+			return err
 		}
 	}
 }

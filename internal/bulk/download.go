@@ -34,7 +34,7 @@ func (c *Client) ReadChunks(ctx context.Context, requests []*api.ChunkRequest, g
 				break
 			}
 		}
-		err := c.runTransfer(ctx, &c.downloads, getPriority, &download{requests: requests[:end], nextIndex: start, deliver: deliver})
+		err := c.runTransfer(ctx, c.downloads, getPriority, &download{requests: requests[:end], nextIndex: start, deliver: deliver})
 		if err != nil {
 			return fmt.Errorf("download %d chunks: %w", len(requests), err)
 		}

@@ -2,28 +2,64 @@ package bulk
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"leasefs/internal/packstore"
 )
 
 const (
-	// windowBytes bounds the bytes in flight in one direction.
-	windowBytes = 8 << 20
-	// quantumBytes is the largest single grant.
-	quantumBytes = 32 << 10
-	// maxUntakenBytes bounds the grants of a flow whose connection is blocked, so that others use the link.
-	maxUntakenBytes = 256 << 10
+	// A grant covers quantumTime at the present rate, within the bounds on its size.
+	quantumTime     = 3 * time.Millisecond
+	minQuantumBytes = 4 << 10
+	maxQuantumBytes = 256 << 10
+	// maxBurstTime is the unused rate that accumulates. It makes up for late timers.
+	maxBurstTime = 12 * time.Millisecond
+	// A flow is passed over while it has maxUntakenQuanta, so that a blocked connection does not idle the link.
+	maxUntakenQuanta = 8
 	// The oldest flow of the most urgent class receives one of every oldestShareDivisor grants.
 	oldestShareDivisor = 8
 )
 
-// scheduler grants the bytes of one direction of the link to flows, in priority order.
+// scheduler grants the bytes of one direction of the link to flows, in priority order, at its pacer's rate.
 type scheduler struct {
 	mutex      sync.Mutex // guards the fields below and the counters of every flow
 	flows      []*flow    // oldest first
 	grantCount int
+	pacer      *pacer
+	usage      linkUsage
+	tokenBytes float64 // negative after a grant that exceeded them
+	tokenTime  time.Duration
+	timer      *time.Timer
+}
+
+func newScheduler() *scheduler {
+	s := &scheduler{pacer: newPacer()}
+	s.timer = time.AfterFunc(math.MaxInt64, func() { s.update(func() {}) })
+	s.timer.Stop()
+	return s
+}
+
+func (s *scheduler) isIdle() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.flows) == 0
+}
+
+func (s *scheduler) resetDelays() { s.update(s.pacer.resetDelays) }
+
+func (s *scheduler) addSample(sample delaySample) { s.update(func() { s.pacer.addSample(sample) }) }
+
+// updateRate returns the cumulative granted bytes, for the next probe.
+func (s *scheduler) updateRate() (grantedBytes int64) {
+	s.update(func() {
+		s.pacer.update(readClock(), s.usage)
+		s.usage.isRateLimited, s.usage.isWindowLimited = false, false
+		grantedBytes = s.usage.grantedBytes
+	})
+	return grantedBytes
 }
 
 // flow is the scheduler's record of one transfer. The counters describe the present attempt, and
@@ -46,42 +82,57 @@ func (s *scheduler) addFlow(getPriority packstore.PriorityFunc) *flow {
 	return f
 }
 
-// update applies change under the mutex, then makes the grants that it permits.
+// update applies change under the mutex, then makes the grants that are due.
 func (s *scheduler) update(change func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	change()
-	inFlightBytes := 0
-	for _, f := range s.flows {
-		inFlightBytes += f.grantedBytes - f.deliveredBytes
+	now, rate := readClock(), s.pacer.rate
+	if maxTokenBytes := rate * maxBurstTime.Seconds(); s.tokenBytes < maxTokenBytes {
+		s.tokenBytes = min(maxTokenBytes, s.tokenBytes+rate*(now-s.tokenTime).Seconds())
 	}
-	if inFlightBytes >= windowBytes {
-		return
+	s.tokenTime = now
+	quantumBytes := min(maxQuantumBytes, max(minQuantumBytes, int(rate*quantumTime.Seconds())))
+	isEligible := func(f *flow) bool {
+		return f.grantedBytes < f.totalBytes && f.grantedBytes-f.takenBytes < maxUntakenQuanta*quantumBytes
 	}
+	freeWindowBytes := s.pacer.computeWindow()
 	for _, f := range s.flows {
-		if f.isEligibleLocked() {
+		freeWindowBytes -= f.grantedBytes - f.deliveredBytes
+		if s.tokenBytes > 0 && isEligible(f) {
 			f.priority = f.getPriority()
 		}
 	}
-	for inFlightBytes < windowBytes {
-		f := s.selectFlowLocked()
-		if f == nil {
+	for slices.ContainsFunc(s.flows, isEligible) {
+		if freeWindowBytes <= 0 {
+			s.usage.isWindowLimited = true
 			return
 		}
+		if s.tokenBytes <= 0 {
+			s.usage.isRateLimited = true
+			s.timer.Reset(time.Duration((1 - s.tokenBytes) / rate * float64(time.Second)))
+			return
+		}
+		f := s.selectFlowLocked(isEligible)
 		byteCount := min(quantumBytes, f.totalBytes-f.grantedBytes)
 		f.grantedBytes += byteCount
-		inFlightBytes += byteCount
-		select {
-		case f.wakeup <- struct{}{}:
-		default:
-		}
+		freeWindowBytes -= byteCount
+		s.chargeLocked(byteCount)
+		notify(f.wakeup)
 	}
+	// Refunds are for flows that wait now. Saved for later, they would make a burst.
+	s.tokenBytes = min(s.tokenBytes, rate*maxBurstTime.Seconds())
 }
 
-func (s *scheduler) selectFlowLocked() *flow {
+func (s *scheduler) chargeLocked(byteCount int) {
+	s.tokenBytes -= float64(byteCount)
+	s.usage.grantedBytes += int64(byteCount)
+}
+
+func (s *scheduler) selectFlowLocked(isEligible func(*flow) bool) *flow {
 	var mostUrgent, oldest *flow
 	for _, f := range s.flows {
-		if !f.isEligibleLocked() {
+		if !isEligible(f) {
 			continue
 		}
 		if mostUrgent == nil || f.priority.IsBefore(mostUrgent.priority) {
@@ -91,16 +142,10 @@ func (s *scheduler) selectFlowLocked() *flow {
 			oldest = f
 		}
 	}
-	if mostUrgent != nil {
-		if s.grantCount++; s.grantCount%oldestShareDivisor == 0 {
-			return oldest
-		}
+	if s.grantCount++; s.grantCount%oldestShareDivisor == 0 {
+		return oldest
 	}
 	return mostUrgent
-}
-
-func (f *flow) isEligibleLocked() bool {
-	return f.grantedBytes < f.totalBytes && f.grantedBytes-f.takenBytes < maxUntakenBytes
 }
 
 // restart discards the counters of the previous attempt. The flow keeps its age.
@@ -108,9 +153,12 @@ func (f *flow) restart(totalBytes int) {
 	f.scheduler.update(func() { f.totalBytes, f.grantedBytes, f.takenBytes, f.deliveredBytes = totalBytes, 0, 0, 0 })
 }
 
-// recordProgress records cumulative deliveredBytes. totalBytes corrects a download's estimated size.
+// recordProgress records cumulative deliveredBytes. totalBytes corrects a download's estimated size,
+// and grants beyond it are refunded.
 func (f *flow) recordProgress(deliveredBytes, totalBytes int) {
 	f.scheduler.update(func() {
+		f.scheduler.chargeLocked(min(0, totalBytes-f.grantedBytes))
+		f.scheduler.usage.deliveredBytes += int64(deliveredBytes - f.deliveredBytes)
 		f.totalBytes = totalBytes
 		f.grantedBytes = min(f.grantedBytes, totalBytes)
 		f.takenBytes = min(f.takenBytes, totalBytes)

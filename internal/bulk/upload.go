@@ -23,7 +23,7 @@ func (c *Client) PutPack(ctx context.Context, packID string, chunks []*api.Encod
 	}
 	message, err := proto.Marshal(&api.ChunkList{Chunks: chunks})
 	if err == nil {
-		err = c.runTransfer(ctx, &c.uploads, getPriority, &upload{packID: packID, message: message})
+		err = c.runTransfer(ctx, c.uploads, getPriority, &upload{packID: packID, message: message})
 	}
 	if err != nil {
 		return fmt.Errorf("upload pack %s: %w", packID, err)

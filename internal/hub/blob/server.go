@@ -151,6 +151,21 @@ func (s *Server) readChunks(stream api.Blob_ReadChunksServer) error {
 	}
 }
 
+// MeasureDelay echoes each probe with the time since the start of the stream.
+func (s *Server) MeasureDelay(stream api.Blob_MeasureDelayServer) error {
+	probes, startTime := newReceiver(stream), time.Now()
+	for {
+		probe, err := probes.receive()
+		if err != nil {
+			return err
+		}
+		probe.HubTime = int64(time.Since(startTime))
+		if err := stream.Send(probe); err != nil {
+			return err
+		}
+	}
+}
+
 func validateVersion(version uint32) error {
 	if version == 0 || version > api.FormatVersion {
 		return fmt.Errorf("%w: format_version %d is not between 1 and %d", errInvalidRequest, version, api.FormatVersion)

@@ -1,0 +1,93 @@
+package bulk
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"leasefs/api"
+)
+
+const (
+	probeInterval = 20 * time.Millisecond
+	// Probes continue for probeLinger after the last transfer, to see the queue that it caused.
+	probeLinger = time.Second
+)
+
+var clockOrigin = time.Now()
+
+func readClock() time.Duration { return time.Since(clockOrigin) }
+
+// notify sets a signal of capacity 1 without blocking.
+func notify(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// runProber measures the link's queues while there are transfers. Without replies the pacers keep their rates.
+func (c *Client) runProber(blob api.BlobClient) {
+	for {
+		select {
+		case <-c.lifetime.Done():
+			return
+		case <-c.startSignal:
+		}
+		if err := c.probeUntilIdle(blob); err != nil {
+			if !c.isIdle() {
+				notify(c.startSignal)
+			}
+			_ = sleep(c.lifetime, retryDelay) // the loop sees the end of the lifetime
+		}
+	}
+}
+
+func (c *Client) isIdle() bool { return c.uploads.isIdle() && c.downloads.isIdle() }
+
+func (c *Client) probeUntilIdle(blob api.BlobClient) error {
+	ctx, cancel := context.WithCancelCause(c.lifetime)
+	var receiver sync.WaitGroup
+	defer receiver.Wait()
+	defer cancel(nil)
+	stream, err := blob.MeasureDelay(ctx)
+	if err != nil {
+		return err
+	}
+	c.uploads.resetDelays()
+	c.downloads.resetDelays()
+	receiver.Go(func() {
+		for {
+			probe, err := stream.Recv()
+			if err != nil {
+				cancel(err)
+				return
+			}
+			now, sendTime, hubTime := readClock(), time.Duration(probe.FilerTime), time.Duration(probe.HubTime)
+			c.uploads.addSample(delaySample{sendTime, now, hubTime - sendTime, probe.UploadBytes})
+			c.downloads.addSample(delaySample{sendTime, now, now - hubTime, probe.DownloadBytes})
+		}
+	})
+	for busyTime := readClock(); readClock()-busyTime < probeLinger; {
+		probe := &api.DelayProbe{UploadBytes: c.uploads.updateRate(), DownloadBytes: c.downloads.updateRate(), FilerTime: int64(readClock())}
+		if err := stream.Send(probe); err != nil {
+			return err
+		}
+		if err := sleep(ctx, probeInterval); err != nil {
+			return err
+		}
+		if !c.isIdle() {
+			busyTime = readClock()
+		}
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
