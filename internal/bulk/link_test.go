@@ -104,6 +104,7 @@ func measureSaturatedLink(b *testing.B, f *fixture, direction wanem.Direction) {
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(100*float64(payloadBits)/measurementTime.Seconds()/float64(conditions.BitsPerSecond), "%link")
 	b.ReportMetric(getMilliseconds(roundTrips, 50)-conditions.RTT.Seconds()*1000, "growth-p50-ms")
+	b.ReportMetric(getMilliseconds(roundTrips, 90)-conditions.RTT.Seconds()*1000, "growth-p90-ms")
 	b.ReportMetric(getMilliseconds(roundTrips, 99)-conditions.RTT.Seconds()*1000, "growth-p99-ms")
 	b.ReportMetric(getMilliseconds(awaitedTimes, 50), "awaited-p50-ms")
 }

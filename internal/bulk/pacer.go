@@ -33,6 +33,8 @@ const (
 	// The capacity is measured over estimationTime of the link's time, if that covers minEstimationBytes.
 	estimationTime     = 300 * time.Millisecond
 	minEstimationBytes = 16 << 10
+	// averagingTime spans the stalls and bursts of TCP's loss recovery.
+	averagingTime = 1500 * time.Millisecond
 	// While the queue is empty the rate grows by initialGrowth per feedback delay, and the growth itself
 	// doubles per feedback delay up to maxGrowth.
 	initialGrowth = 0.03
@@ -54,6 +56,7 @@ type delaySample struct {
 
 // linkUsage is what the scheduler did since the previous update.
 type linkUsage struct {
+	time                           time.Duration
 	grantedBytes, deliveredBytes   int64 // cumulative
 	isRateLimited, isWindowLimited bool
 }
@@ -74,17 +77,15 @@ type pacer struct {
 	recent     []delaySample // those that arrived within filterTime
 	busyPeriod []delaySample // filtered; the queue was not empty at any but the first
 
-	updateTime    time.Duration
-	peakTime      time.Duration // start of the present measurement of the delivery rate
-	peakDelivered int64
+	history []linkUsage // of the updates within averagingTime, and one before
 }
 
 func newPacer() *pacer {
-	return &pacer{rate: initialRate, capacity: initialRate, growth: maxGrowth, roundTrip: 250 * time.Millisecond}
+	return &pacer{rate: initialRate, capacity: initialRate, growth: maxGrowth, roundTrip: 250 * time.Millisecond, history: []linkUsage{{}}}
 }
 
 func (p *pacer) computeWindow() int {
-	return int(min(maxWindowBytes, max(minWindowBytes, p.rate*(windowRoundTrips*p.roundTrip+windowSlack).Seconds())))
+	return int(min(maxWindowBytes, max(minWindowBytes, p.capacity*(windowRoundTrips*p.roundTrip+windowSlack).Seconds())))
 }
 
 // resetDelays discards the samples, because the next ones have another clock offset.
@@ -99,13 +100,15 @@ func (p *pacer) addSample(sample delaySample) {
 }
 
 // update is called once per probe.
-func (p *pacer) update(now time.Duration, usage linkUsage) {
-	elapsed := min(now-p.updateTime, filterTime)
-	p.updateTime = now
-	if span := now - p.peakTime; span >= time.Second {
-		p.peakRate = max(p.peakRate, float64(usage.deliveredBytes-p.peakDelivered)/span.Seconds())
-		p.peakTime, p.peakDelivered = now, usage.deliveredBytes
+func (p *pacer) update(usage linkUsage) {
+	now, elapsed := usage.time, min(usage.time-p.history[len(p.history)-1].time, filterTime)
+	for p.history = append(p.history, usage); now-p.history[1].time >= averagingTime; {
+		p.history = p.history[1:]
 	}
+	// Grants overstate the rate when TCP holds bytes back, and deliveries when it releases them.
+	oldest := p.history[0]
+	averageRate := float64(min(usage.grantedBytes-oldest.grantedBytes, usage.deliveredBytes-oldest.deliveredBytes)) /
+		max(averagingTime, now-oldest.time).Seconds()
 	p.recent = slices.DeleteFunc(p.recent, func(sample delaySample) bool { return now-sample.replyTime > filterTime })
 	if len(p.recent) == 0 {
 		return
@@ -113,10 +116,11 @@ func (p *pacer) update(now time.Duration, usage linkUsage) {
 	sample := slices.MinFunc(p.recent, func(a, b delaySample) int { return cmp.Compare(a.delay, b.delay) })
 	queue := sample.delay - p.minima[0].delay
 	if queue >= emptyQueue {
-		p.estimateCapacity(sample, queue, usage.isWindowLimited)
+		p.estimateCapacity(sample, queue, averageRate, usage.isWindowLimited)
 	} else {
+		p.peakRate = max(p.peakRate, averageRate)
 		p.busyPeriod = append(p.busyPeriod[:0], sample)
-		if usage.isRateLimited {
+		if usage.isRateLimited && !p.isDeliveryLate() {
 			feedbackCount := elapsed.Seconds() / (p.roundTrip + filterTime).Seconds()
 			p.capacity *= math.Pow(1+p.growth, feedbackCount)
 			p.growth = min(maxGrowth, p.growth*math.Exp2(feedbackCount))
@@ -134,7 +138,16 @@ func (p *pacer) update(now time.Duration, usage linkUsage) {
 	p.rate = max(floor, p.capacity*max(0.25, 1+(target.Seconds()-expectedQueue)/correctionTime.Seconds()))
 }
 
-func (p *pacer) estimateCapacity(sample delaySample, queue time.Duration, isWindowLimited bool) {
+// isDeliveryLate reports whether TCP or the hub, not the rate, limits the transfers. A higher rate would
+// only pile up bytes that later leave as a burst.
+func (p *pacer) isDeliveryLate() bool {
+	latest := p.history[len(p.history)-1]
+	return slices.ContainsFunc(p.history, func(usage linkUsage) bool {
+		return latest.time-usage.time > 2*p.roundTrip+windowSlack && usage.grantedBytes > latest.deliveredBytes
+	})
+}
+
+func (p *pacer) estimateCapacity(sample delaySample, queue time.Duration, averageRate float64, isWindowLimited bool) {
 	if count := len(p.busyPeriod); count > 0 && p.busyPeriod[count-1].sendTime >= sample.sendTime {
 		return
 	}
@@ -156,9 +169,12 @@ func (p *pacer) estimateCapacity(sample delaySample, queue time.Duration, isWind
 	if byteCount < minEstimationBytes || linkTime < filterTime || (sendRate < p.capacity/2 && queue < longQueue) {
 		return
 	}
-	p.capacity, p.growth = byteCount/linkTime.Seconds(), initialGrowth
+	// A burst of bytes that TCP held back makes a queue that the recent grants do not explain, so the
+	// estimate can be far too low. The link has certainly carried averageRate.
+	estimate := byteCount / linkTime.Seconds()
+	p.capacity, p.growth = max(estimate, averageRate), initialGrowth
 	// The peak is obsolete if the link cannot carry even the share of it.
-	if floor := minPeakShare * p.peakRate; queue >= longQueue && p.capacity < 0.8*floor && (sendRate > 0.8*floor || isWindowLimited) {
-		p.peakRate = p.capacity
+	if floor := minPeakShare * p.peakRate; queue >= longQueue && estimate < 0.8*floor && (sendRate > 0.8*floor || isWindowLimited) {
+		p.peakRate = estimate
 	}
 }

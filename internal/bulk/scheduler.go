@@ -55,7 +55,8 @@ func (s *scheduler) addSample(sample delaySample) { s.update(func() { s.pacer.ad
 // updateRate returns the cumulative granted bytes, for the next probe.
 func (s *scheduler) updateRate() (grantedBytes int64) {
 	s.update(func() {
-		s.pacer.update(readClock(), s.usage)
+		s.usage.time = readClock()
+		s.pacer.update(s.usage)
 		s.usage.isRateLimited, s.usage.isWindowLimited = false, false
 		grantedBytes = s.usage.grantedBytes
 	})
@@ -150,7 +151,10 @@ func (s *scheduler) selectFlowLocked(isEligible func(*flow) bool) *flow {
 
 // restart discards the counters of the previous attempt. The flow keeps its age.
 func (f *flow) restart(totalBytes int) {
-	f.scheduler.update(func() { f.totalBytes, f.grantedBytes, f.takenBytes, f.deliveredBytes = totalBytes, 0, 0, 0 })
+	f.scheduler.update(func() {
+		f.scheduler.usage.grantedBytes -= int64(f.grantedBytes - f.deliveredBytes)
+		f.totalBytes, f.grantedBytes, f.takenBytes, f.deliveredBytes = totalBytes, 0, 0, 0
+	})
 }
 
 // recordProgress records cumulative deliveredBytes. totalBytes corrects a download's estimated size,
@@ -158,11 +162,12 @@ func (f *flow) restart(totalBytes int) {
 func (f *flow) recordProgress(deliveredBytes, totalBytes int) {
 	f.scheduler.update(func() {
 		f.scheduler.chargeLocked(min(0, totalBytes-f.grantedBytes))
-		f.scheduler.usage.deliveredBytes += int64(deliveredBytes - f.deliveredBytes)
 		f.totalBytes = totalBytes
 		f.grantedBytes = min(f.grantedBytes, totalBytes)
 		f.takenBytes = min(f.takenBytes, totalBytes)
-		f.deliveredBytes = min(deliveredBytes, f.takenBytes)
+		deliveredBytes = min(deliveredBytes, f.takenBytes)
+		f.scheduler.usage.deliveredBytes += int64(deliveredBytes - f.deliveredBytes)
+		f.deliveredBytes = deliveredBytes
 	})
 }
 
