@@ -53,6 +53,7 @@ type Options struct {
 // Client implements packstore.Client.
 type Client struct {
 	logger             *slog.Logger
+	startTime          time.Time
 	uploads, downloads *scheduler
 	startSignal        chan struct{} // wakes the prober
 	prober             sync.WaitGroup
@@ -74,7 +75,8 @@ type connection struct {
 
 // NewClient returns a Client.
 func NewClient(options Options) *Client {
-	c := &Client{logger: options.Logger, uploads: newScheduler(), downloads: newScheduler(), startSignal: make(chan struct{}, 1)}
+	c := &Client{logger: options.Logger, startTime: time.Now(), startSignal: make(chan struct{}, 1)}
+	c.uploads, c.downloads = newScheduler(c.startTime), newScheduler(c.startTime)
 	if c.logger == nil {
 		c.logger = slog.Default()
 	}

@@ -16,17 +16,24 @@ const (
 	// fills the queue on purpose cannot starve the file system.
 	minPeakShare = 0.2
 
-	// targetQueue keeps the link busy despite errors in the estimate. A queue below emptyQueue is noise.
-	targetQueue = 10 * time.Millisecond
-	emptyQueue  = 4 * time.Millisecond
-	longQueue   = 60 * time.Millisecond
+	// minTargetQueue keeps the link busy despite errors in the estimate. A queue below emptyQueueShare of
+	// the target counts as empty.
+	minTargetQueue  = 10 * time.Millisecond
+	emptyQueueShare = 0.4
+	longQueue       = 60 * time.Millisecond
+	// On a lossy link TCP stalls and bursts whatever the rate, and only a longer queue keeps the link busy
+	// through the stalls. The target grows by the average stall beyond ordinaryStall.
+	ordinaryStall  = 80 * time.Millisecond
+	maxTargetQueue = 150 * time.Millisecond
 	// correctionTime is the time constant with which the queue approaches its target.
-	correctionTime = 200 * time.Millisecond
-	// The queue is emptied for drainTime in every drainPeriod, so that the base delay is measured again
-	// before it expires. The expiry follows clock drift and route changes.
-	drainPeriod  = 3 * time.Second
-	drainTime    = 150 * time.Millisecond
+	correctionTime   = 200 * time.Millisecond
+	minGain, maxGain = 0.25, 1.5
+	// The base delay expires, to follow clock drift and route changes. A rise above maxBaseRise may instead
+	// be this filer's own standing queue, so the rate is lowered until such a queue would be gone.
 	baseLifetime = 8 * time.Second
+	maxBaseRise  = 3 * time.Millisecond
+	minDrainTime = 80 * time.Millisecond
+	maxDrainTime = time.Second
 
 	// filterTime is the span of a minimum filter, which discards probes delayed by a retransmission or a busy CPU.
 	filterTime = 70 * time.Millisecond
@@ -43,7 +50,7 @@ const (
 	// The window covers retransmissions and the hub's object store. It binds only when the link stalls.
 	windowRoundTrips = 3
 	windowSlack      = 200 * time.Millisecond
-	minWindowBytes   = 512 << 10
+	minWindowBytes   = 256 << 10
 	maxWindowBytes   = 128 << 20
 )
 
@@ -65,13 +72,18 @@ type linkUsage struct {
 //
 // While the queue is not empty, the link transmits the bytes granted between two probes in the time
 // between those probes' arrivals, which gives its capacity. The rate is that capacity, corrected to move
-// the queue toward targetQueue. While the queue is empty, the capacity is unknown and the estimate grows.
+// the queue toward a target. While the queue is empty, the capacity is unknown and the estimate grows.
 type pacer struct {
 	rate      float64
 	capacity  float64
 	peakRate  float64
 	growth    float64
 	roundTrip time.Duration
+	stall     time.Duration // average time that a delivery takes beyond the round trip and the queue
+
+	isBacklogged  bool          // bytes wait in TCP because the router's queue is full
+	confirmedBase time.Duration // the base delay after the last drain, or a lower one since
+	drainTime     time.Duration // remaining
 
 	minima     []delaySample // ascending in time and delay; the first is the base delay
 	recent     []delaySample // those that arrived within filterTime
@@ -84,16 +96,23 @@ func newPacer() *pacer {
 	return &pacer{rate: initialRate, capacity: initialRate, growth: maxGrowth, roundTrip: 250 * time.Millisecond, history: []linkUsage{{}}}
 }
 
+func (p *pacer) computeWindowTime() time.Duration { return windowRoundTrips*p.roundTrip + windowSlack }
+
 func (p *pacer) computeWindow() int {
-	return int(min(maxWindowBytes, max(minWindowBytes, p.capacity*(windowRoundTrips*p.roundTrip+windowSlack).Seconds())))
+	return int(min(maxWindowBytes, max(minWindowBytes, p.capacity*p.computeWindowTime().Seconds())))
 }
 
 // resetDelays discards the samples, because the next ones have another clock offset.
-func (p *pacer) resetDelays() { p.minima, p.recent, p.busyPeriod = nil, nil, nil }
+func (p *pacer) resetDelays() {
+	p.minima, p.recent, p.busyPeriod, p.drainTime = nil, nil, nil, 0
+}
 
 func (p *pacer) addSample(sample delaySample) {
+	if len(p.minima) == 0 || sample.delay < p.confirmedBase {
+		p.confirmedBase = sample.delay
+	}
 	p.minima = append(slices.DeleteFunc(p.minima, func(older delaySample) bool {
-		return older.delay >= sample.delay || sample.replyTime-older.replyTime > baseLifetime
+		return older.delay >= sample.delay || (sample.replyTime-older.replyTime > baseLifetime && !p.isBacklogged)
 	}), sample)
 	p.recent = append(p.recent, sample)
 	p.roundTrip = p.minima[0].replyTime - p.minima[0].sendTime
@@ -107,47 +126,67 @@ func (p *pacer) update(usage linkUsage) {
 	}
 	// Grants overstate the rate when TCP holds bytes back, and deliveries when it releases them.
 	oldest := p.history[0]
-	averageRate := float64(min(usage.grantedBytes-oldest.grantedBytes, usage.deliveredBytes-oldest.deliveredBytes)) /
-		max(averagingTime, now-oldest.time).Seconds()
+	span := max(averagingTime, now-oldest.time).Seconds()
+	deliveryRate := float64(usage.deliveredBytes-oldest.deliveredBytes) / span
+	averageRate := min(deliveryRate, float64(usage.grantedBytes-oldest.grantedBytes)/span)
 	p.recent = slices.DeleteFunc(p.recent, func(sample delaySample) bool { return now-sample.replyTime > filterTime })
 	if len(p.recent) == 0 {
 		return
 	}
 	sample := slices.MinFunc(p.recent, func(a, b delaySample) int { return cmp.Compare(a.delay, b.delay) })
 	queue := sample.delay - p.minima[0].delay
-	if queue >= emptyQueue {
-		p.estimateCapacity(sample, queue, averageRate, usage.isWindowLimited)
+	deliveryTime := p.measureDeliveryTime()
+	stall := deliveryTime - p.roundTrip - queue
+	if p.isBacklogged = queue > maxTargetQueue+longQueue && stall > ordinaryStall; !p.isBacklogged {
+		p.stall += time.Duration(float64(max(0, stall)-p.stall) * float64(elapsed) / float64(averagingTime))
+	}
+	target := min(maxTargetQueue, minTargetQueue+max(0, p.stall-ordinaryStall))
+	if rise := p.minima[0].delay - p.confirmedBase; rise > maxBaseRise {
+		p.confirmedBase, p.drainTime = p.minima[0].delay, max(p.drainTime, min(maxDrainTime, minDrainTime+4*rise))
+	}
+	if queue.Seconds() >= emptyQueueShare*target.Seconds() {
+		p.estimateCapacity(sample, queue, averageRate)
 	} else {
 		p.peakRate = max(p.peakRate, averageRate)
 		p.busyPeriod = append(p.busyPeriod[:0], sample)
-		if usage.isRateLimited && !p.isDeliveryLate() {
+		// While TCP or the hub limits the transfers, a higher rate would only pile up bytes for a burst.
+		if usage.isRateLimited && stall < p.roundTrip+windowSlack {
 			feedbackCount := elapsed.Seconds() / (p.roundTrip + filterTime).Seconds()
 			p.capacity *= math.Pow(1+p.growth, feedbackCount)
 			p.growth = min(maxGrowth, p.growth*math.Exp2(feedbackCount))
 		}
+	}
+	// A router whose queue overflows shows no further delay, but the backlog fills the window.
+	if usage.isWindowLimited && deliveryTime >= min(averagingTime, p.computeWindowTime()*3/2) {
+		p.capacity, p.peakRate = min(p.capacity, deliveryRate), min(p.peakRate, deliveryRate/minPeakShare/2)
 	}
 	floor := max(minRate, minPeakShare*p.peakRate)
 	p.capacity = min(maxRate, max(floor, p.capacity))
 
 	// The sample is a round trip old, so the grants made since then are added to it.
 	expectedQueue := max(0, queue.Seconds()+float64(usage.grantedBytes-sample.grantedBytes)/p.capacity-(now-sample.sendTime).Seconds())
-	target := targetQueue
-	if now%drainPeriod < drainTime {
-		target = -targetQueue
+	p.rate = max(floor, p.capacity*min(maxGain, max(minGain, 1+(target.Seconds()-expectedQueue)/correctionTime.Seconds())))
+	if p.drainTime > 0 {
+		p.rate = floor
+		// The router's queue shrinks only once TCP holds nothing back.
+		if stall < ordinaryStall {
+			p.drainTime -= elapsed
+		}
 	}
-	p.rate = max(floor, p.capacity*max(0.25, 1+(target.Seconds()-expectedQueue)/correctionTime.Seconds()))
 }
 
-// isDeliveryLate reports whether TCP or the hub, not the rate, limits the transfers. A higher rate would
-// only pile up bytes that later leave as a burst.
-func (p *pacer) isDeliveryLate() bool {
+// measureDeliveryTime returns the age of the oldest undelivered grant, as if grants were delivered in order.
+func (p *pacer) measureDeliveryTime() time.Duration {
 	latest := p.history[len(p.history)-1]
-	return slices.ContainsFunc(p.history, func(usage linkUsage) bool {
-		return latest.time-usage.time > 2*p.roundTrip+windowSlack && usage.grantedBytes > latest.deliveredBytes
-	})
+	for _, usage := range p.history {
+		if usage.grantedBytes > latest.deliveredBytes {
+			return latest.time - usage.time
+		}
+	}
+	return 0
 }
 
-func (p *pacer) estimateCapacity(sample delaySample, queue time.Duration, averageRate float64, isWindowLimited bool) {
+func (p *pacer) estimateCapacity(sample delaySample, queue time.Duration, averageRate float64) {
 	if count := len(p.busyPeriod); count > 0 && p.busyPeriod[count-1].sendTime >= sample.sendTime {
 		return
 	}
@@ -174,7 +213,7 @@ func (p *pacer) estimateCapacity(sample delaySample, queue time.Duration, averag
 	estimate := byteCount / linkTime.Seconds()
 	p.capacity, p.growth = max(estimate, averageRate), initialGrowth
 	// The peak is obsolete if the link cannot carry even the share of it.
-	if floor := minPeakShare * p.peakRate; queue >= longQueue && estimate < 0.8*floor && (sendRate > 0.8*floor || isWindowLimited) {
+	if floor := minPeakShare * p.peakRate; queue >= longQueue && estimate < 0.8*floor && sendRate > 0.8*floor {
 		p.peakRate = estimate
 	}
 }

@@ -14,10 +14,6 @@ const (
 	probeLinger = time.Second
 )
 
-var clockOrigin = time.Now()
-
-func readClock() time.Duration { return time.Since(clockOrigin) }
-
 // notify sets a signal of capacity 1 without blocking.
 func notify(signal chan<- struct{}) {
 	select {
@@ -63,13 +59,13 @@ func (c *Client) probeUntilIdle(blob api.BlobClient) error {
 				cancel(err)
 				return
 			}
-			now, sendTime, hubTime := readClock(), time.Duration(probe.FilerTime), time.Duration(probe.HubTime)
+			now, sendTime, hubTime := time.Since(c.startTime), time.Duration(probe.FilerTime), time.Duration(probe.HubTime)
 			c.uploads.addSample(delaySample{sendTime, now, hubTime - sendTime, probe.UploadBytes})
 			c.downloads.addSample(delaySample{sendTime, now, now - hubTime, probe.DownloadBytes})
 		}
 	})
-	for busyTime := readClock(); readClock()-busyTime < probeLinger; {
-		probe := &api.DelayProbe{UploadBytes: c.uploads.updateRate(), DownloadBytes: c.downloads.updateRate(), FilerTime: int64(readClock())}
+	for busyTime := time.Since(c.startTime); time.Since(c.startTime)-busyTime < probeLinger; {
+		probe := &api.DelayProbe{UploadBytes: c.uploads.updateRate(), DownloadBytes: c.downloads.updateRate(), FilerTime: int64(time.Since(c.startTime))}
 		if err := stream.Send(probe); err != nil {
 			return err
 		}
@@ -77,7 +73,7 @@ func (c *Client) probeUntilIdle(blob api.BlobClient) error {
 			return err
 		}
 		if !c.isIdle() {
-			busyTime = readClock()
+			busyTime = time.Since(c.startTime)
 		}
 	}
 	return nil

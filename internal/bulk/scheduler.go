@@ -25,6 +25,8 @@ const (
 
 // scheduler grants the bytes of one direction of the link to flows, in priority order, at its pacer's rate.
 type scheduler struct {
+	startTime time.Time // the origin of all times
+
 	mutex      sync.Mutex // guards the fields below and the counters of every flow
 	flows      []*flow    // oldest first
 	grantCount int
@@ -35,8 +37,8 @@ type scheduler struct {
 	timer      *time.Timer
 }
 
-func newScheduler() *scheduler {
-	s := &scheduler{pacer: newPacer()}
+func newScheduler(startTime time.Time) *scheduler {
+	s := &scheduler{startTime: startTime, pacer: newPacer()}
 	s.timer = time.AfterFunc(math.MaxInt64, func() { s.update(func() {}) })
 	s.timer.Stop()
 	return s
@@ -55,7 +57,7 @@ func (s *scheduler) addSample(sample delaySample) { s.update(func() { s.pacer.ad
 // updateRate returns the cumulative granted bytes, for the next probe.
 func (s *scheduler) updateRate() (grantedBytes int64) {
 	s.update(func() {
-		s.usage.time = readClock()
+		s.usage.time = time.Since(s.startTime)
 		s.pacer.update(s.usage)
 		s.usage.isRateLimited, s.usage.isWindowLimited = false, false
 		grantedBytes = s.usage.grantedBytes
@@ -88,7 +90,7 @@ func (s *scheduler) update(change func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	change()
-	now, rate := readClock(), s.pacer.rate
+	now, rate := time.Since(s.startTime), s.pacer.rate
 	if maxTokenBytes := rate * maxBurstTime.Seconds(); s.tokenBytes < maxTokenBytes {
 		s.tokenBytes = min(maxTokenBytes, s.tokenBytes+rate*(now-s.tokenTime).Seconds())
 	}

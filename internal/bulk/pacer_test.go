@@ -1,0 +1,127 @@
+package bulk
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const megabit = 1e6 / 8
+
+// linkState describes a fluid model of one direction of a link at one time.
+type linkState struct {
+	capacity, otherRate float64
+	roundTrip           time.Duration
+	otherQueue          time.Duration // kept in the router by traffic that fills the queue on purpose
+	clockOffset         time.Duration
+}
+
+// simulatePacer runs an unlimited sender for 60 s, and returns its mean rate and its 95th percentile of
+// the queue in the last 30 s.
+func simulatePacer(getState func(now time.Duration) linkState) (float64, time.Duration) {
+	const step, duration, maxQueue = time.Millisecond, time.Minute, 0.25
+	type feedback struct {
+		delaySample
+		isProbe        bool
+		deliveredBytes int64
+	}
+	p := newPacer()
+	var usage linkUsage
+	var inFlight []feedback
+	var queues []time.Duration
+	var queue, heldBytes float64 // seconds in the router; bytes in TCP's buffers
+	var halfwayBytes int64
+	for now := step; now <= duration; now += step {
+		state := getState(now)
+		for ; len(inFlight) > 0 && inFlight[0].replyTime <= now; inFlight = inFlight[1:] {
+			if usage.deliveredBytes = inFlight[0].deliveredBytes; inFlight[0].isProbe {
+				p.addSample(inFlight[0].delaySample)
+			}
+		}
+		isProbe := now%probeInterval == step
+		if isProbe {
+			usage.time = now
+			p.update(usage)
+		}
+		usage.isWindowLimited = usage.grantedBytes-usage.deliveredBytes >= int64(p.computeWindow())
+		if usage.isRateLimited = !usage.isWindowLimited; usage.isRateLimited {
+			byteCount := int64(p.rate * step.Seconds())
+			usage.grantedBytes += byteCount
+			heldBytes += float64(byteCount)
+		}
+		queue += (state.otherRate/state.capacity - 1) * step.Seconds()
+		acceptedBytes := min(heldBytes, (maxQueue-queue)*state.capacity)
+		queue, heldBytes = max(0, queue+acceptedBytes/state.capacity), heldBytes-acceptedBytes
+		ownQueue := time.Duration(queue * float64(time.Second))
+		delay := ownQueue + state.otherQueue
+		inFlight = append(inFlight, feedback{
+			delaySample{now, now + state.roundTrip + delay, state.roundTrip/2 + delay + state.clockOffset, usage.grantedBytes},
+			isProbe, usage.grantedBytes - int64(heldBytes),
+		})
+		if now <= duration/2 {
+			halfwayBytes = usage.deliveredBytes
+		} else {
+			queues = append(queues, ownQueue)
+		}
+	}
+	slices.Sort(queues)
+	return float64(usage.deliveredBytes-halfwayBytes) / (duration / 2).Seconds(), queues[len(queues)*95/100]
+}
+
+func TestPacerFillsTheFreeCapacityWithAShortQueue(t *testing.T) {
+	const changeTime = 18 * time.Second
+	for name, change := range map[string]func(state *linkState, now time.Duration){
+		"steady":         func(*linkState, time.Duration) {},
+		"shared":         func(state *linkState, _ time.Duration) { state.otherRate = 0.6 * state.capacity },
+		"fast hub clock": func(state *linkState, now time.Duration) { state.clockOffset = time.Hour + now/2000 },
+		"slow hub clock": func(state *linkState, now time.Duration) { state.clockOffset = -time.Hour - now/2000 },
+		"capacity falls": func(state *linkState, now time.Duration) {
+			if now < changeTime {
+				state.capacity *= 10
+			}
+		},
+		"capacity rises": func(state *linkState, now time.Duration) {
+			if now < changeTime {
+				state.capacity /= 5
+			}
+		},
+		"other traffic starts": func(state *linkState, now time.Duration) {
+			if now > changeTime {
+				state.otherRate = state.capacity / 2
+			}
+		},
+		"route lengthens": func(state *linkState, now time.Duration) {
+			if now > changeTime {
+				state.roundTrip += 100 * time.Millisecond
+			}
+		},
+	} {
+		for _, capacity := range []float64{10 * megabit, 50 * megabit, 1000 * megabit} {
+			for _, roundTrip := range []time.Duration{30 * time.Millisecond, 250 * time.Millisecond} {
+				var state linkState
+				rate, queue := simulatePacer(func(now time.Duration) linkState {
+					state = linkState{capacity: capacity, roundTrip: roundTrip}
+					change(&state, now)
+					return state
+				})
+				share := rate / (state.capacity - state.otherRate)
+				t.Logf("%s, %.0f Mbit/s, %s: share %.2f, queue %s", name, capacity/megabit, roundTrip, share, queue)
+				require.Greater(t, share, 0.9)
+				require.Less(t, queue, 30*time.Millisecond)
+			}
+		}
+	}
+}
+
+func TestPacerIsNotStarvedByTrafficThatFillsTheQueue(t *testing.T) {
+	rate, _ := simulatePacer(func(now time.Duration) linkState {
+		state := linkState{capacity: 50 * megabit, roundTrip: 100 * time.Millisecond}
+		if now > 10*time.Second {
+			state.otherQueue = 50*time.Millisecond + now%(10*time.Second)/50
+		}
+		return state
+	})
+	require.Greater(t, rate, 0.15*50*megabit)
+}
