@@ -82,7 +82,7 @@ func (fs *FileSystem) runAcquisition(running *acquisition, request *api.AcquireR
 	running.isDone = true
 	running.finished.Broadcast()
 	fs.changed.Broadcast()
-	if _, isRefusal := running.err.(*filesystem.BusyError); isRefusal && running.waiterCount == 0 { //nolint:errorlint // never wrapped
+	if isRefusal(running.err) && running.waiterCount == 0 {
 		fs.sleep(retryGrace)
 	}
 	fs.forgetAcquisition(key, running)

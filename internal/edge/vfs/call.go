@@ -96,6 +96,11 @@ func (fs *FileSystem) call(op *operation, shard *shard, request *api.HubRequest,
 	}
 }
 
+func isRefusal(err error) bool {
+	_, isBusy := errors.AsType[*filesystem.BusyError](err)
+	return isBusy
+}
+
 // convertHubError returns the file system error for an error of the hub.
 func convertHubError(err error) error {
 	hubError, isHubError := errors.AsType[*control.Error](err)

@@ -132,7 +132,7 @@ func (fs *FileSystem) obtainFence(record *oplog.Record, mutation *api.Mutation) 
 // acquireForCommit blocks. A refusal is no error: the hub then keeps the save as a conflict copy.
 func (fs *FileSystem) acquireForCommit(key namespace.Key, user *api.User, maxWait time.Duration) error {
 	err := fs.acquireLease(&operation{Caller: filesystem.Caller{MaxWait: maxWait}, start: fs.now()}, key, user)
-	if _, isRefused := errors.AsType[*filesystem.BusyError](err); isRefused || errors.Is(err, filesystem.ErrPending) && fs.isFresh(fs.getShard(key.DirectoryID)) {
+	if isRefusal(err) || errors.Is(err, filesystem.ErrPending) && fs.isFresh(fs.getShard(key.DirectoryID)) {
 		return nil
 	}
 	return err

@@ -327,8 +327,7 @@ func (fs *FileSystem) Fsync(id filesystem.HandleID) error {
 // Abandon implements filesystem.FileSystem.
 func (fs *FileSystem) Abandon(id filesystem.HandleID) {
 	_ = fs.runOnHandle(id, func(abandoned *handle) error { // a closed handle has nothing to abandon
-		session := fs.getSession(abandoned.node.key)
-		abandoned.isAbandoned = session == nil || !session.isCompanion // an owner file is not worth a recovery copy
+		abandoned.isAbandoned = true
 		return nil
 	})
 }

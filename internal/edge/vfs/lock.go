@@ -153,6 +153,10 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 			err = fs.acquireForUser(op, key)
 			isGranted = err == nil
 		}
+		if session := fs.getSession(key); isRefusal(err) && session != nil && session.hasMember(op.UID) {
+			fs.markLost(session) // the name went to another office while she was waiting
+			continue
+		}
 		if errors.Is(err, filesystem.ErrCutOff) {
 			if fs.coverName(key) != nil && fs.isLeaseValid(key) && !fs.hasDoomedRecords(key) && name.fence == 0 {
 				continue
@@ -256,11 +260,7 @@ func (fs *FileSystem) isProvisional(key namespace.Key) bool {
 func (fs *FileSystem) lockWhileCutOff(op *operation, name *lockedName) error {
 	session := fs.getSession(name.key)
 	switch {
-	case session != nil && session.hasMember(op.UID):
-		if name.fence != 0 { // the lease is valid by this machine's clock only
-			fs.markLost(session)
-		}
-	case name.isCompanion:
+	case session != nil && session.hasMember(op.UID), name.isCompanion:
 	case !fs.isProvisional(name.key) || session != nil && session.fence != 0:
 		return filesystem.ErrCutOff
 	default:

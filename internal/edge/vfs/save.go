@@ -183,6 +183,9 @@ func (fs *FileSystem) publishFlushRecords() {
 
 // appendRecoveryCopy logs draft as a conflict copy of the node's name that never becomes the head.
 func (fs *FileSystem) appendRecoveryCopy(saved *node, draft *api.Draft) {
+	if fs.config.Patterns.IsOwnerFile(saved.key.Name) {
+		return // it holds nobody's work
+	}
 	if saved.orphanSessionID == "" {
 		saved.orphanSessionID = fs.generateID()
 	}
