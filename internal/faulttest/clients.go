@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -258,6 +259,9 @@ func (o *office) save(random *rand.Rand, document *editor.Document, session *his
 		return err
 	})
 	save.IsDisconnected = errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
+	// Only a drawing's backup is a companion. Any other backup is an ordinary name with its own lease.
+	isOrdinaryBackup := strings.Contains(save.Error, ".bak") && filepath.Ext(save.Document) != ".dwg"
+	save.IsRefused = errors.Is(err, unix.EACCES) && !isOrdinaryBackup
 	o.Recorder.Record(history.Event{Save: save})
 	if err != nil {
 		return ""

@@ -35,7 +35,7 @@ const (
 	RuleP5        Rule = "P5"        // a save under an expired lease is in a named conflict copy
 	RuleIntegrity Rule = "integrity" // a document is never missing, torn or made of bytes that nobody saved
 	RuleCause     Rule = "cause"     // no conflict copy without cause
-	RuleProgress  Rule = "progress"  // after the faults, all offices agree and can edit
+	RuleProgress  Rule = "progress"  // open files keep saving; after the faults, all offices agree and can edit
 )
 
 // Violation is one finding.
@@ -80,6 +80,7 @@ func Check(h *History) (violations []Violation, caseCounts map[Rule]int) {
 		d.checkExclusion()
 		d.checkCommitOrder()
 		d.checkWriteOpens()
+		d.checkRefusals()
 		d.checkLabels()
 		if d.checkProgress() {
 			d.checkSurvival()

@@ -113,9 +113,10 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			h.addSave("rejected", "late", "bob1", 300.5)
 			h.setFinal("bob1", newCopy("alice2"), newCopy("rejected"))
 		}, []Rule{RuleCause}},
-		"offices disagree": {func(h *History) { h.Finals[1].Head.Save = "second" }, []Rule{RuleProgress}},
-		"locked for good":  {func(h *History) { h.Finals[1].Error = "permission denied" }, []Rule{RuleProgress}},
-		"no final state":   {func(h *History) { h.Finals = nil }, []Rule{RuleProgress}},
+		"open file refuses a save": {func(h *History) { h.Saves["alice2"].IsRefused = true }, []Rule{RuleProgress}},
+		"offices disagree":         {func(h *History) { h.Finals[1].Head.Save = "second" }, []Rule{RuleProgress}},
+		"locked for good":          {func(h *History) { h.Finals[1].Error = "permission denied" }, []Rule{RuleProgress}},
+		"no final state":           {func(h *History) { h.Finals = nil }, []Rule{RuleProgress}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newLinkDrop()

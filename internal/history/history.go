@@ -94,6 +94,8 @@ type Save struct {
 	IsAcknowledged bool
 	// IsDisconnected reports that the save failed because its machine stopped serving.
 	IsDisconnected bool `json:",omitempty"`
+	// IsRefused reports that a step of the save was refused because the office lacked a lease.
+	IsRefused bool `json:",omitempty"`
 }
 
 // Read is a read-only open with a read of the whole document.

@@ -125,6 +125,16 @@ func (d *document) checkWriteOpens() {
 	}
 }
 
+// checkRefusals verifies that an open edit session keeps saving, whatever has become of its lease.
+func (d *document) checkRefusals() {
+	for _, save := range d.saves {
+		if session := d.Sessions[save.Session]; session != nil && session.HasLock {
+			d.verify(RuleProgress, !save.IsRefused, "%s had the file open, and its %s save at %s was refused: %s",
+				session.Client, session.Style, formatTime(save.Start), save.Error)
+		}
+	}
+}
+
 // checkLabels verifies that a label identifies the bytes, and that an old version says that it may be stale.
 func (d *document) checkLabels() {
 	savesByVersion := make(map[string]string)
