@@ -206,7 +206,7 @@ func (d *document) checkCauses() {
 	final := d.finals[0]
 	for index, conflictCopy := range final.Copies {
 		save := d.Saves[conflictCopy.Content.Save]
-		if save == nil || conflictCopy.Content.IsTorn {
+		if save == nil || conflictCopy.Content.IsTorn || d.isReplacedAfterOutage(save) {
 			continue
 		}
 		if !conflictCopy.IsApplied {
@@ -217,6 +217,15 @@ func (d *document) checkCauses() {
 		d.verify(RuleCause, d.hasUnlockedEditors && d.isReplacedUnseen(save) || d.mayHaveLostLease(save),
 			"%q holds save %s, made at %s, although %q lost neither its lease nor a machine", conflictCopy.Name, save.ID, formatTime(save.Start), d.getOffice(save.ID))
 	}
+}
+
+// isReplacedAfterOutage reports whether an editor without a lock modified save after a fault of its office.
+// Its read-only read then does not count as having seen save, because a preview pane reads in the same way.
+func (d *document) isReplacedAfterOutage(save *Save) bool {
+	return slices.ContainsFunc(d.saves, func(child *Save) bool {
+		session := d.Sessions[child.Session]
+		return child.Parent == save.ID && session != nil && !session.HasLock && d.hasOutage(session.Office, 0, 0, session.Open.End)
+	})
 }
 
 // isReplacedUnseen reports whether an editor that had not seen save may have saved after it.
