@@ -1,8 +1,8 @@
 // Package filesystem is the contract between the file system of an edge and the adapters that expose it.
 //
 // Names are matched without regard to case or Unicode normalization. The adapter checks permissions and
-// converts errors to errno values. Nothing returned here may be cached, except a file's bytes as
-// OpenResult allows. Every method is safe for concurrent use and may block.
+// converts errors to errno values. It may cache attributes and the names that exist for CacheLifetime,
+// and a file's bytes as OpenResult allows. Every method is safe for concurrent use and may block.
 package filesystem
 
 import (
@@ -17,6 +17,10 @@ type NodeID uint64
 
 // RootNode is the root directory, which is never forgotten.
 const RootNode NodeID = 1
+
+// CacheLifetime is how long an adapter may reuse the result of a successful Lookup or GetAttributes.
+// An Open or a change that comes by an outdated result returns ErrStale. A miss is never cached.
+const CacheLifetime = 100 * time.Millisecond
 
 // HandleID identifies an open file.
 type HandleID uint64

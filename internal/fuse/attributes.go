@@ -39,14 +39,15 @@ func convertTime(nanoseconds int64) gofuse.SxTime {
 
 func convertAttributes(attributes filesystem.Attributes) gofuse.Attr {
 	inode, size := attributes.Inode, attributes.Size
-	if inode.GetKind() == api.Kind_KIND_SYMLINK {
-		size = uint64(len(inode.GetSymlinkTarget()))
+	blockBytes := uint32(maxRequestBytes)
+	if inode.GetKind() != api.Kind_KIND_FILE {
+		blockBytes = statfsBlockBytes // readdir(3) reads this much ahead, and the entries must not expire before their use
 	}
 	access, modify := convertTime(inode.GetAccessTime()), convertTime(inode.GetModifyTime())
 	// A new root has no times, and Samba rounds every time to seconds if the root's have no fraction.
 	change := convertTime(cmp.Or(inode.GetChangeTime(), 1))
 	return gofuse.Attr{
-		Ino: computeInodeNumber(inode.GetFileId()), Size: size, Blocks: (size + 511) / 512, Blksize: maxRequestBytes,
+		Ino: computeInodeNumber(inode.GetFileId()), Size: size, Blocks: (size + 511) / 512, Blksize: blockBytes,
 		Atime: access.Sec, Atimensec: access.Nsec, Mtime: modify.Sec, Mtimensec: modify.Nsec, Ctime: change.Sec, Ctimensec: change.Nsec,
 		Mode: convertKind(inode.GetKind()) | inode.GetMode()&0o7777, Owner: gofuse.Owner{Uid: inode.GetUid(), Gid: inode.GetGid()},
 		Nlink: 1, // for a directory, 1 tells find(1) that subdirectories are not counted
@@ -59,6 +60,7 @@ func (a *adapter) GetAttr(cancel <-chan struct{}, in *gofuse.GetAttrIn, out *gof
 		return a.convertError(a.parseRequest(cancel, &in.InHeader), err)
 	}
 	out.Attr = convertAttributes(attributes)
+	out.SetTimeout(filesystem.CacheLifetime)
 	return gofuse.OK
 }
 
@@ -67,6 +69,7 @@ func (a *adapter) Statx(cancel <-chan struct{}, in *gofuse.StatxIn, out *gofuse.
 	if err != nil {
 		return a.convertError(a.parseRequest(cancel, &in.InHeader), err)
 	}
+	out.SetTimeout(filesystem.CacheLifetime)
 	basic, inode := convertAttributes(attributes), attributes.Inode
 	out.Statx = gofuse.Statx{
 		Mask: unix.STATX_BASIC_STATS | unix.STATX_BTIME, Ino: basic.Ino, Size: basic.Size, Blocks: basic.Blocks,
@@ -95,6 +98,7 @@ func (a *adapter) SetAttr(cancel <-chan struct{}, in *gofuse.SetAttrIn, out *gof
 		return a.convertError(origin, err)
 	}
 	out.Attr = convertAttributes(attributes)
+	out.SetTimeout(filesystem.CacheLifetime)
 	return gofuse.OK
 }
 

@@ -25,11 +25,31 @@ func (a *adapter) OpenDir(_ <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Open
 }
 
 func (a *adapter) ReadDir(cancel <-chan struct{}, in *gofuse.ReadIn, out *gofuse.DirEntryList) gofuse.Status {
+	return a.readEntries(a.parseRequest(cancel, &in.InHeader), in, out.AddDirEntry)
+}
+
+func (a *adapter) ReadDirPlus(cancel <-chan struct{}, in *gofuse.ReadIn, out *gofuse.DirEntryList) gofuse.Status {
+	origin := a.parseRequest(cancel, &in.InHeader)
+	return a.readEntries(origin, in, func(entry gofuse.DirEntry) bool {
+		added := out.AddDirLookupEntry(entry)
+		if added == nil || entry.Name == "." || entry.Name == ".." {
+			return added != nil
+		}
+		// The kernel looks up an entry without attributes itself, and then gets the error.
+		if attributes, err := a.fileSystem.Lookup(origin.caller, origin.node, entry.Name); err == nil {
+			fillEntry(attributes, entry.Name, added)
+			out.FixMode(added.Mode)
+		}
+		return true
+	})
+}
+
+// readEntries calls addEntry from the request's offset until it returns false.
+func (a *adapter) readEntries(origin request, in *gofuse.ReadIn, addEntry func(gofuse.DirEntry) bool) gofuse.Status {
 	directory := a.directories.get(in.Fh)
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
 	if in.Offset == 0 || directory.entries == nil {
-		origin := a.parseRequest(cancel, &in.InHeader)
 		entries, err := a.listDirectory(origin)
 		if err != nil {
 			return a.convertError(origin, err)
@@ -37,7 +57,7 @@ func (a *adapter) ReadDir(cancel <-chan struct{}, in *gofuse.ReadIn, out *gofuse
 		directory.entries = entries
 	}
 	for _, entry := range directory.entries[min(in.Offset, uint64(len(directory.entries))):] {
-		if !out.AddDirEntry(gofuse.DirEntry{Name: entry.Name, Mode: convertKind(entry.Kind), Ino: computeInodeNumber(entry.FileID)}) {
+		if !addEntry(gofuse.DirEntry{Name: entry.Name, Mode: convertKind(entry.Kind), Ino: computeInodeNumber(entry.FileID)}) {
 			break
 		}
 	}

@@ -46,7 +46,7 @@ func (a *adapter) Create(cancel <-chan struct{}, in *gofuse.CreateIn, name strin
 	if err == nil {
 		out.Fh = a.addFile(origin, result.Handle)
 	}
-	return a.replyWithEntry(origin, attributes, err, &out.EntryOut)
+	return a.replyWithEntry(origin, name, attributes, err, &out.EntryOut)
 }
 
 func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {
@@ -68,6 +68,8 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 	out.Fh = a.addFile(origin, result.Handle)
 	if result.IsReplaced {
 		a.connection.InodeNotify(in.NodeId, 0, 0)
+	} else if flags.Write { // the grant may have brought newer attributes
+		a.connection.InodeNotify(in.NodeId, -1, 0)
 	}
 	// A write-open drops the cached pages, because the FileSystem learns from its reads what the user has seen.
 	if !flags.Write {

@@ -3,7 +3,7 @@
 // The kernel checks permissions and arbitrates fcntl and flock locks between the programs of one
 // machine. This package converts errors to errno values and treats Samba's requests as Samba needs.
 //
-// Invariant: the kernel caches no name, so every path is resolved by the FileSystem.
+// Invariant: the kernel caches no miss, and no name or attribute beyond filesystem.CacheLifetime.
 //
 // Invariant: the serving process never accesses its own mount, and no child inherits the FUSE
 // descriptor. Either would keep the connection open after the process is killed, and hang every caller.
@@ -176,15 +176,13 @@ func monitorStatusFile(config Config, done <-chan struct{}) {
 
 func connectKernel(fileSystem gofuse.RawFileSystem, mountPoint string, logger *slog.Logger) (*gofuse.Server, error) {
 	options := &gofuse.MountOptions{
-		FsName:        fileSystemName,
-		Name:          fileSystemName,
-		Options:       []string{"default_permissions"},
-		MaxWrite:      maxRequestBytes,
-		MaxBackground: 1024, // reads that wait for the link must not delay RELEASE, which shares this limit
-		DisableSplice: true, // a request of maxRequestBytes does not fit a pipe
-		// Entries are not cached, so attributes sent with a listing would never be used.
-		DisableReadDirPlus:   true,
-		ExtraCapabilities:    gofuse.CAP_ATOMIC_O_TRUNC | gofuse.CAP_HANDLE_KILLPRIV_V2,
+		FsName:               fileSystemName,
+		Name:                 fileSystemName,
+		Options:              []string{"default_permissions"},
+		MaxWrite:             maxRequestBytes,
+		MaxBackground:        1024, // reads that wait for the link must not delay RELEASE, which shares this limit
+		DisableSplice:        true, // a request of maxRequestBytes does not fit a pipe
+		ExtraCapabilities:    gofuse.CAP_ATOMIC_O_TRUNC | gofuse.CAP_HANDLE_KILLPRIV_V2 | gofuse.CAP_READDIRPLUS_AUTO,
 		DisabledCapabilities: gofuse.CAP_AUTO_INVAL_DATA | gofuse.CAP_PASSTHROUGH,
 		Logger:               slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 		// A panic in the FileSystem leaves its state unknown, so the standby must take over.

@@ -1,22 +1,49 @@
 package fuse
 
 import (
+	"time"
+
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"leasefs/internal/filesystem"
+	"leasefs/internal/namespace"
 )
 
 // opcodeRename2 is the only rename request that has flags.
 const opcodeRename2 = 45
 
-func (a *adapter) replyWithEntry(origin request, attributes filesystem.Attributes, err error, out *gofuse.EntryOut) gofuse.Status {
+func (a *adapter) replyWithEntry(origin request, name string, attributes filesystem.Attributes, err error, out *gofuse.EntryOut) gofuse.Status {
 	if err != nil {
 		return a.convertError(origin, err)
 	}
-	out.NodeId, out.Attr = uint64(attributes.Node), convertAttributes(attributes)
+	fillEntry(attributes, name, out)
 	return gofuse.OK
 }
+
+// fillEntry lets the kernel cache a name under its stored spelling only, because the kernel would take
+// another spelling for another name, which outlives an unlink.
+func fillEntry(attributes filesystem.Attributes, name string, out *gofuse.EntryOut) {
+	out.NodeId, out.Attr = uint64(attributes.Node), convertAttributes(attributes)
+	out.SetAttrTimeout(filesystem.CacheLifetime)
+	if name == attributes.Inode.GetName() {
+		out.SetEntryTimeout(filesystem.CacheLifetime)
+	}
+}
+
+// isOtherSpelling reports whether name exists in parent and is stored with another spelling.
+func (a *adapter) isOtherSpelling(origin request, parent filesystem.NodeID, name string) bool {
+	attributes, err := a.fileSystem.Lookup(origin.caller, parent, name)
+	if err != nil {
+		return false
+	}
+	a.fileSystem.Forget(attributes.Node, 1)
+	return attributes.Inode.GetName() != name
+}
+
+// waitForCacheExpiry follows the removal of a name by another spelling than the one that the kernel has
+// cached. An invalidation would need the directory's lock, which this request holds.
+func waitForCacheExpiry() { time.Sleep(2 * filesystem.CacheLifetime) }
 
 // Lookup finds a name under any spelling, except for Samba, which asks for the stored spelling itself
 // (see realNamePrefix) and could not otherwise change a name's case.
@@ -30,7 +57,7 @@ func (a *adapter) Lookup(cancel <-chan struct{}, header *gofuse.InHeader, name s
 	if origin.isSamba {
 		a.recordSambaLookup(origin, name, err)
 	}
-	return a.replyWithEntry(origin, attributes, err, out)
+	return a.replyWithEntry(origin, name, attributes, err, out)
 }
 
 func (a *adapter) Forget(node, referenceCount uint64) {
@@ -53,14 +80,14 @@ func (a *adapter) Mkdir(cancel <-chan struct{}, in *gofuse.MkdirIn, name string,
 		mode |= unix.S_ISGID
 	}
 	attributes, err := a.fileSystem.MakeDirectory(origin.caller, origin.node, name, mode)
-	return a.replyWithEntry(origin, attributes, err, out)
+	return a.replyWithEntry(origin, name, attributes, err, out)
 }
 
 func (a *adapter) Symlink(cancel <-chan struct{}, header *gofuse.InHeader, target, name string, out *gofuse.EntryOut) gofuse.Status {
 	origin := a.parseRequest(cancel, header)
 	a.inheritGroup(&origin)
 	attributes, err := a.fileSystem.MakeSymlink(origin.caller, origin.node, name, target)
-	return a.replyWithEntry(origin, attributes, err, out)
+	return a.replyWithEntry(origin, name, attributes, err, out)
 }
 
 func (a *adapter) Readlink(cancel <-chan struct{}, header *gofuse.InHeader) ([]byte, gofuse.Status) {
@@ -81,7 +108,7 @@ func (a *adapter) Mknod(cancel <-chan struct{}, in *gofuse.MknodIn, name string,
 	if err == nil {
 		a.fileSystem.Release(result.Handle)
 	}
-	return a.replyWithEntry(origin, attributes, err, out)
+	return a.replyWithEntry(origin, name, attributes, err, out)
 }
 
 // Link fails because a lease belongs to a name, and two names for one file would be two locks.
@@ -91,11 +118,17 @@ func (a *adapter) Link(<-chan struct{}, *gofuse.LinkIn, string, *gofuse.EntryOut
 
 func (a *adapter) Unlink(cancel <-chan struct{}, header *gofuse.InHeader, name string) gofuse.Status {
 	origin := a.parseRequest(cancel, header)
+	if a.isOtherSpelling(origin, origin.node, name) {
+		defer waitForCacheExpiry()
+	}
 	return a.convertError(origin, a.fileSystem.Unlink(origin.caller, origin.node, name))
 }
 
 func (a *adapter) Rmdir(cancel <-chan struct{}, header *gofuse.InHeader, name string) gofuse.Status {
 	origin := a.parseRequest(cancel, header)
+	if a.isOtherSpelling(origin, origin.node, name) {
+		defer waitForCacheExpiry()
+	}
 	return a.convertError(origin, a.fileSystem.RemoveDirectory(origin.caller, origin.node, name))
 }
 
@@ -108,6 +141,11 @@ func (a *adapter) Rename(cancel <-chan struct{}, in *gofuse.RenameIn, name, newN
 		return gofuse.EINVAL
 	}
 	origin := a.parseRequest(cancel, &in.InHeader)
-	err := a.fileSystem.Rename(origin.caller, origin.node, name, filesystem.NodeID(in.Newdir), newName, flags != 0)
+	newParent := filesystem.NodeID(in.Newdir)
+	changesCase := newParent == origin.node && namespace.FoldName(name) == namespace.FoldName(newName)
+	if a.isOtherSpelling(origin, origin.node, name) || !changesCase && a.isOtherSpelling(origin, newParent, newName) {
+		defer waitForCacheExpiry()
+	}
+	err := a.fileSystem.Rename(origin.caller, origin.node, name, newParent, newName, flags != 0)
 	return a.convertError(origin, err)
 }

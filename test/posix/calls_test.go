@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -18,6 +19,7 @@ func TestSystemCalls(t *testing.T) {
 		"append": testAppend, "mmap": testMmap, "sparse": testSparse, "unlink-open": testUnlinkWhileOpen,
 		"rename": testRename, "attributes": testAttributes, "permissions": testPermissions, "locks": testLocalLocks,
 		"unsupported": testUnsupported, "case": testCase, "busy": testBusy, "pinned": testReadHandlePinsVersion,
+		"cached-path": testCachedPathAfterMove,
 	})
 }
 
@@ -194,6 +196,9 @@ func testCase(t *testing.T, w workspace) {
 	w.WaitCommitted()
 	require.Equal(t, []string{"Cafe\u0301.xlsx", "Plan.dwg"}, listNames(t, w.there))
 	require.Equal(t, "decomposed", readText(t, w.there+"/CAF\u00c9.xlsx"))
+	writeText(t, w.here+"/Gone", "text")
+	require.NoError(t, os.Remove(w.here+"/GONE"))
+	require.NoFileExists(t, w.here+"/Gone")
 	if os.Geteuid() != 0 {
 		t.Skip("recognizing a change of case needs root")
 	}
@@ -230,4 +235,33 @@ func testReadHandlePinsVersion(t *testing.T, w workspace) {
 	actual, err := io.ReadAll(reader)
 	require.NoError(t, err)
 	require.True(t, first == string(actual))
+}
+
+// testCachedPathAfterMove keeps a path in one office's kernel cache while the other moves the directory
+// and makes a new one. A write-open after that commit must not reach the moved file.
+func testCachedPathAfterMove(t *testing.T, w workspace) {
+	runShell(t, w.here, `mkdir current; echo -n 0 > current/plan`)
+	w.WaitCommitted()
+	for round := 1; round <= 5; round++ {
+		stopped, done := make(chan struct{}), make(chan struct{})
+		go func() {
+			defer close(done)
+			for {
+				select {
+				case <-stopped:
+					return
+				default:
+					_, _ = os.Stat(w.there + "/current/plan") // it is missing at times
+				}
+			}
+		}()
+		require.NoError(t, os.Rename(w.here+"/current", fmt.Sprint(w.here, "/archive", round)))
+		_, err := os.OpenFile(w.there+"/current/plan", os.O_RDWR, 0)
+		close(stopped)
+		<-done
+		require.ErrorIs(t, err, os.ErrNotExist)
+		runShell(t, w.here, `mkdir current; echo -n "$1" > current/plan`, fmt.Sprint(round))
+		w.WaitCommitted()
+		require.Equal(t, fmt.Sprint(round), readText(t, w.there+"/current/plan"))
+	}
 }

@@ -103,6 +103,7 @@ func (fs *FileSystem) moveDirectory(op *operation, source, destination *lockedNa
 		return err
 	}
 	if moved := fs.getLinkedNode(destination.directory, destination.key); moved != nil {
+		moved.formerNameUntil, moved.cachedUntil = 0, fs.now()+cacheTimeout // the adapter renames its own entry
 		fs.dropNodeIfUnused(moved)
 	}
 	return nil

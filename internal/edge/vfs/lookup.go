@@ -4,11 +4,18 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"leasefs/api"
 	"leasefs/internal/filesystem"
 	"leasefs/internal/namespace"
 )
+
+// cacheGranularity is two ticks of the slowest kernel clock.
+const cacheGranularity = 20 * time.Millisecond
+
+// cacheTimeout allows for the delay between a Lookup and the start of the adapter's timer.
+const cacheTimeout = filesystem.CacheLifetime + 400*time.Millisecond
 
 // Lookup implements filesystem.FileSystem.
 func (fs *FileSystem) Lookup(caller filesystem.Caller, parent filesystem.NodeID, spelling string) (attributes filesystem.Attributes, err error) {
@@ -24,6 +31,7 @@ func (fs *FileSystem) Lookup(caller filesystem.Caller, parent filesystem.NodeID,
 			return filesystem.ErrNotFound
 		}
 		found.referenceCount++
+		found.cachedUntil = fs.now() + cacheTimeout
 		attributes = found.getAttributes()
 		return nil
 	})
@@ -89,6 +97,10 @@ func (fs *FileSystem) isPartOfSave(uid uint32, key namespace.Key) bool {
 // about those whose shard is not fresh.
 func (fs *FileSystem) verifyPath(op *operation, directory *node, needsFresh bool) error {
 	for _, ancestor := range directory.listAncestors() {
+		if delay := ancestor.formerNameUntil - fs.now(); delay > 0 {
+			fs.sleep(delay) // the caller may have come by the former name, and cannot after this
+			return filesystem.ErrStale
+		}
 		if ancestor.link != linkCurrent {
 			return nil // reached through a working directory or a descriptor, not by this path
 		}
@@ -104,6 +116,7 @@ func (fs *FileSystem) verifyPath(op *operation, directory *node, needsFresh bool
 		}
 		if entry.GetInode().GetFileId() != ancestor.inode.GetFileId() {
 			fs.unlinkNode(ancestor, linkSuperseded)
+			fs.sleep(max(ancestor.formerNameUntil-fs.now(), 0))
 			return filesystem.ErrStale
 		}
 	}

@@ -78,6 +78,7 @@ func (fs *FileSystem) makeName(
 		position := fs.appendRecords([]*oplog.Record{record}, false)
 		made := fs.getLinkedNode(name.directory, name.key)
 		made.referenceCount++
+		made.cachedUntil = fs.now() + cacheTimeout
 		attributes = made.getAttributes()
 		return fs.waitDurable(position)
 	})

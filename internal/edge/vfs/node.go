@@ -3,6 +3,7 @@ package vfs
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -47,6 +48,9 @@ type node struct {
 	size           uint64     // while file is nil
 	versionID      string
 	versionNumber  uint64
+	// An adapter may reach the node by its present name until cachedUntil without a Lookup, and a
+	// directory by a name that another office has taken from it until formerNameUntil.
+	cachedUntil, formerNameUntil time.Duration
 
 	file           content.File // while handles are open
 	handleCount    int
@@ -238,7 +242,7 @@ func (fs *FileSystem) unlinkNode(unlinked *node, state linkState) {
 	if fs.linkedNodes[unlinked.key] == unlinked {
 		delete(fs.linkedNodes, unlinked.key)
 	}
-	unlinked.link = state
+	unlinked.link, unlinked.formerNameUntil = state, unlinked.cachedUntil
 }
 
 func (n *node) adoptView(current view) {

@@ -154,6 +154,7 @@ func (fs *FileSystem) WaitCurrent(timeout time.Duration) error {
 		if !sched.WaitUntil(fs.scheduler, fs.changed, timeout, func() bool { return fs.isClosed || !slices.ContainsFunc(fs.shards, isBehind) }) {
 			return fmt.Errorf("the catalog is not current after %s: %w", timeout, filesystem.ErrUnavailable)
 		}
+		fs.sleep(filesystem.CacheLifetime + cacheGranularity)
 		if fs.isClosed {
 			return filesystem.ErrClosed
 		}
