@@ -17,15 +17,18 @@ const statfsBlockBytes = 4096
 type adapter struct {
 	gofuse.RawFileSystem // answers ENOSYS, after which the kernel uses its generic implementation
 
-	fileSystem   filesystem.FileSystem
-	samba        Samba
-	adminSocket  string
-	logger       *slog.Logger
-	connection   *gofuse.Server
-	isUnmounting atomic.Bool
+	fileSystem        filesystem.FileSystem
+	samba             Samba
+	adminSocket       string
+	logger            *slog.Logger
+	connection        *gofuse.Server
+	canMapDirectFiles bool
+	isUnmounting      atomic.Bool
 
 	files       table[*openFile]
 	directories table[*openDirectory]
+	// openCounts counts the opens in progress, by node ID modulo its length.
+	openCounts [1024]atomic.Int32
 
 	pendingOpens    *pendingOpens
 	sambaUIDs       threadValues // the last UID other than root
@@ -45,7 +48,10 @@ func newAdapter(config Config) *adapter {
 
 func (a *adapter) String() string { return fileSystemName }
 
-func (a *adapter) Init(connection *gofuse.Server) { a.connection = connection }
+func (a *adapter) Init(connection *gofuse.Server) {
+	a.connection = connection
+	a.canMapDirectFiles = connection.KernelSettings().Flags64()&gofuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+}
 
 // request is the origin of one kernel request.
 type request struct {

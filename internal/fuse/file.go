@@ -44,7 +44,7 @@ func (a *adapter) Create(cancel <-chan struct{}, in *gofuse.CreateIn, name strin
 		err = filesystem.ErrStale
 	}
 	if err == nil {
-		out.Fh = a.addFile(origin, result.Handle)
+		out.Fh, out.OpenFlags = a.addFile(origin, result.Handle), a.selectWriterFlags(origin)
 	}
 	return a.replyWithEntry(origin, name, attributes, err, &out.EntryOut)
 }
@@ -52,7 +52,7 @@ func (a *adapter) Create(cancel <-chan struct{}, in *gofuse.CreateIn, name strin
 func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {
 	origin, flags := a.parseRequest(cancel, &in.InHeader), convertOpenFlags(in.Flags)
 	a.pendingOpens.limitWait(&origin, "")
-	result, err := a.fileSystem.Open(origin.caller, origin.node, flags)
+	result, err := a.openAndInvalidate(origin, flags)
 	if flags.Write {
 		a.pendingOpens.recordResult(origin, "", err)
 	}
@@ -60,22 +60,47 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 		return a.convertError(origin, err)
 	}
 	if in.Mode&gofuse.OPEN_KILL_SUIDGID != 0 {
-		if err := a.clearSetIDBits(origin); err != nil {
-			a.fileSystem.Release(result.Handle)
-			return a.convertError(origin, err)
-		}
+		err = a.clearSetIDBits(origin)
+	} else if result.IsReplaced && origin.isSamba && !flags.Truncate {
+		// Samba has checked the old version's ACL, and would report the old size to its client.
+		err = filesystem.ErrStale
 	}
-	out.Fh = a.addFile(origin, result.Handle)
-	if result.IsReplaced {
-		a.connection.InodeNotify(in.NodeId, 0, 0)
-	} else if flags.Write { // the grant may have brought newer attributes
-		a.connection.InodeNotify(in.NodeId, -1, 0)
+	if err != nil {
+		a.fileSystem.Release(result.Handle)
+		return a.convertError(origin, err)
 	}
-	// A write-open drops the cached pages, because the FileSystem learns from its reads what the user has seen.
-	if !flags.Write {
-		out.OpenFlags = gofuse.FOPEN_KEEP_CACHE | gofuse.FOPEN_NOFLUSH
+	out.Fh, out.OpenFlags = a.addFile(origin, result.Handle), gofuse.FOPEN_KEEP_CACHE|gofuse.FOPEN_NOFLUSH
+	if flags.Write {
+		out.OpenFlags = a.selectWriterFlags(origin)
 	}
 	return gofuse.OK
+}
+
+// openAndInvalidate returns after the kernel has dropped what it has of a version that the node no longer
+// holds. The next read then fetches the size first, because the mount has CAP_AUTO_INVAL_DATA.
+func (a *adapter) openAndInvalidate(origin request, flags filesystem.OpenFlags) (filesystem.OpenResult, error) {
+	openCount := &a.openCounts[origin.node%filesystem.NodeID(len(a.openCounts))]
+	openCount.Add(1)
+	defer openCount.Add(-1)
+	result, err := a.fileSystem.Open(origin.caller, origin.node, flags)
+	switch {
+	case err != nil:
+	case result.IsReplaced:
+		a.connection.InodeNotify(uint64(origin.node), 0, 0)
+	case flags.Write || openCount.Load() > 1:
+		// The grant may have brought newer attributes, or a concurrent open a newer version.
+		a.connection.InodeNotify(uint64(origin.node), -1, 0)
+	}
+	return result, err
+}
+
+// selectWriterFlags bypasses the page cache, because the FileSystem learns from a writer's reads what the
+// user has seen. Before Linux 6.6 such a handle cannot be mapped, so there it only starts with an empty cache.
+func (a *adapter) selectWriterFlags(origin request) uint32 {
+	if origin.isSamba || a.canMapDirectFiles {
+		return gofuse.FOPEN_DIRECT_IO
+	}
+	return 0
 }
 
 func (a *adapter) Read(cancel <-chan struct{}, in *gofuse.ReadIn, buffer []byte) (gofuse.ReadResult, gofuse.Status) {

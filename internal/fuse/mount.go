@@ -182,8 +182,8 @@ func connectKernel(fileSystem gofuse.RawFileSystem, mountPoint string, logger *s
 		MaxWrite:             maxRequestBytes,
 		MaxBackground:        1024, // reads that wait for the link must not delay RELEASE, which shares this limit
 		DisableSplice:        true, // a request of maxRequestBytes does not fit a pipe
-		ExtraCapabilities:    gofuse.CAP_ATOMIC_O_TRUNC | gofuse.CAP_HANDLE_KILLPRIV_V2 | gofuse.CAP_READDIRPLUS_AUTO,
-		DisabledCapabilities: gofuse.CAP_AUTO_INVAL_DATA | gofuse.CAP_PASSTHROUGH,
+		ExtraCapabilities:    gofuse.CAP_ATOMIC_O_TRUNC | gofuse.CAP_HANDLE_KILLPRIV_V2 | gofuse.CAP_READDIRPLUS_AUTO | gofuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		DisabledCapabilities: gofuse.CAP_PASSTHROUGH,
 		Logger:               slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 		// A panic in the FileSystem leaves its state unknown, so the standby must take over.
 		PanicHandler: func(value any) gofuse.Status { panic(value) },

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	roundCount     = 5
+	roundCount     = 3
 	largeFileBytes = 512 << 20
 	blockBytes     = 1 << 20
 	queueDepth     = 4 // Explorer keeps several requests outstanding
@@ -74,6 +74,7 @@ func BenchmarkBesideBareDisk(b *testing.B) {
 		require.NoError(b, group.Wait())
 	}
 	cluster.WaitCommitted()
+	b.Logf("set up after %s", b.Elapsed())
 
 	var content []byte
 	for _, workload := range []struct {

@@ -3,6 +3,7 @@ package smb
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"os"
 	"regexp"
@@ -37,6 +38,7 @@ func TestFeatures(t *testing.T) {
 		"busy": testBusyFile, "owner": testOwnerFile, "no-handle": testEditorWithoutHandle, "disconnect": testDisconnectInMidWrite,
 		"metadata": testWindowsMetadata, "share-modes": testShareModes, "notify": testRemoteCommit, "names": testNames,
 		"long-names": testLongNames, "versions": testPreviousVersions, "version-acl": testOldVersionPermissions, "revit": testRevit,
+		"size": testOpenReportsNewSize,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, connectOffices(t, cluster.ForTest(t), name)) })
 	}
@@ -171,6 +173,24 @@ func testRemoteCommit(t *testing.T, o offices) {
 	text, err := io.ReadAll(o.bob.openFile(path, os.O_RDWR))
 	require.NoError(t, err)
 	require.Equal(t, "version B", string(text))
+}
+
+// testOpenReportsNewSize does not wait for commits, so each open brings the other office's version.
+func testOpenReportsNewSize(t *testing.T, o offices) {
+	path := o.directory + "Plan.dwg"
+	o.alice.writeText(path, "")
+	o.WaitCommitted()
+	for index, size := range []int{2 << 20, 100, 3 << 20, 7} {
+		writer, reader := []*client{o.alice, o.bob}[index%2], []*client{o.bob, o.alice}[index%2]
+		writer.writeText(path, generateContent("v", size))
+		file := reader.openWhenFree(path)
+		end, err := file.Seek(0, io.SeekEnd)
+		require.NoError(t, err)
+		require.EqualValues(t, size, end)
+		data, err := io.ReadAll(io.NewSectionReader(file, 0, 4<<20))
+		require.NoError(t, errors.Join(err, file.Close()))
+		require.Equal(t, "v", identifyContent(string(data), size))
+	}
 }
 
 func testNames(t *testing.T, o offices) {
