@@ -159,8 +159,11 @@ type PairHistory struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Stamps         []*PairStamp           `protobuf:"bytes,1,rep,name=stamps,proto3" json:"stamps,omitempty"` // the last batch of each recent writer, oldest first
 	LeaseSessionId string                 `protobuf:"bytes,2,opt,name=lease_session_id,json=leaseSessionId,proto3" json:"lease_session_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The primary has written through, so its disk alone knows which leases it has surrendered since. After a
+	// restart only the registry can tell whether that disk is current, and until then no term is confirmed.
+	AreLeasesUnwitnessed bool `protobuf:"varint,3,opt,name=are_leases_unwitnessed,json=areLeasesUnwitnessed,proto3" json:"are_leases_unwitnessed,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PairHistory) Reset() {
@@ -205,6 +208,13 @@ func (x *PairHistory) GetLeaseSessionId() string {
 		return x.LeaseSessionId
 	}
 	return ""
+}
+
+func (x *PairHistory) GetAreLeasesUnwitnessed() bool {
+	if x != nil {
+		return x.AreLeasesUnwitnessed
+	}
+	return false
 }
 
 type PairRecord struct {
@@ -1462,10 +1472,11 @@ const file_pair_proto_rawDesc = "" +
 	"\x10resumed_position\x18\x05 \x01(\x04R\x0fresumedPosition\"?\n" +
 	"\tPairStamp\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"c\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x99\x01\n" +
 	"\vPairHistory\x12*\n" +
 	"\x06stamps\x18\x01 \x03(\v2\x12.leasefs.PairStampR\x06stamps\x12(\n" +
-	"\x10lease_session_id\x18\x02 \x01(\tR\x0eleaseSessionId\"\xd8\x01\n" +
+	"\x10lease_session_id\x18\x02 \x01(\tR\x0eleaseSessionId\x124\n" +
+	"\x16are_leases_unwitnessed\x18\x03 \x01(\bR\x14areLeasesUnwitnessed\"\xd8\x01\n" +
 	"\n" +
 	"PairRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +

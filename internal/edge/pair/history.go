@@ -26,7 +26,11 @@ func extendHistory(history *api.PairHistory, writer uint64) *api.PairHistory {
 		stamps = stamps[1:]
 	}
 	stamps = append(slices.Clip(stamps), &api.PairStamp{Writer: writer, Position: head.GetPosition() + 1})
-	return &api.PairHistory{Stamps: stamps, LeaseSessionId: history.GetLeaseSessionId()}
+	return &api.PairHistory{Stamps: stamps, LeaseSessionId: history.GetLeaseSessionId(), AreLeasesUnwitnessed: history.GetAreLeasesUnwitnessed()}
+}
+
+func markLeasesUnwitnessed(history *api.PairHistory, areUnwitnessed bool) *api.PairHistory {
+	return &api.PairHistory{Stamps: history.GetStamps(), LeaseSessionId: history.GetLeaseSessionId(), AreLeasesUnwitnessed: areUnwitnessed}
 }
 
 // includesBatch reports whether history descends from the batch with stamp.

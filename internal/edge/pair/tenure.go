@@ -88,6 +88,9 @@ func (t *Tenure) raiseRankLocked() {
 	default:
 		m.state.Rank = &api.PairRank{Epoch: t.epoch}
 	}
+	if t.epoch != 0 {
+		m.state.History = markLeasesUnwitnessed(m.state.GetHistory(), false)
+	}
 	m.state.Primary, t.ownsRank, t.writeThrough = m.config.Machine, true, nil
 	t.rankPosition = t.applyLocked(nil)
 	if m.stream == nil || m.stream.memberPosition == 0 {
@@ -323,7 +326,8 @@ func (t *Tenure) Confirm(renewal replica.ClockReading, term time.Duration) error
 			continue
 		}
 		isSameClock := renewal.Machine == m.config.Partner && renewal.BootID == response.GetBootId()
-		if term != 0 && (!isSameClock || time.Duration(response.GetClock()) >= renewal.Time+term) {
+		isTermValid := isSameClock && time.Duration(response.GetClock()) < renewal.Time+term
+		if term != 0 && (!isTermValid || m.state.GetHistory().GetAreLeasesUnwitnessed()) {
 			return replica.ErrTermExpired
 		}
 		return nil

@@ -189,7 +189,13 @@ func (t *Tenure) newUpdateLocked(position uint64, records []*api.PairRecord, his
 
 // sendWriteThroughLocked first waits for the local disk, so that a restart never finds it below the floor.
 func (t *Tenure) sendWriteThroughLocked(w *writeThrough, update *api.RegistryUpdate) bool {
-	return t.machine.waitForSyncLocked() && t.writeThrough == w && t.sendUpdateLocked(update) && t.writeThrough == w
+	m := t.machine
+	isAccepted := m.waitForSyncLocked() && t.writeThrough == w && t.sendUpdateLocked(update) && t.writeThrough == w
+	if isAccepted && !m.state.GetHistory().GetAreLeasesUnwitnessed() {
+		m.state.History = markLeasesUnwitnessed(m.state.GetHistory(), true)
+		m.commitLocked(nil)
+	}
+	return isAccepted
 }
 
 // sendUpdateLocked blocks for one update. A refusal ends the tenure's epoch.
