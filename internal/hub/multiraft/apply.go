@@ -45,10 +45,13 @@ func (r *replica) scheduleApplyLocked(message *raftpb.Message) {
 		}
 		states[index] = &raftpb.SnapshotMetadata{Index: entry.Index, Term: entry.Term, ConfState: r.confState}
 	}
-	statePrefix := r.group.keys.formatStatePrefix(r.slot)
+	if statePrefix := r.group.keys.formatStatePrefix(r.slot); r.transaction == nil || r.transaction.base.prefix != statePrefix {
+		r.transaction = newTransaction(prefixReader{r.host.config.Store, statePrefix})
+	}
+	t := r.transaction
 	r.host.enqueueLocked(job{runLocked: func() {
 		var results []any
-		sched.RunUnlocked(&r.host.mutex, func() { results = r.group.applyEntries(statePrefix, entries, states) })
+		sched.RunUnlocked(&r.host.mutex, func() { results = r.group.applyEntries(t, entries, states) })
 		r.log.applied = states[len(states)-1]
 		r.completeProposalsLocked(entries, results)
 		r.deliverLocked(message.GetResponses())
@@ -62,10 +65,9 @@ func isCommand(entry *raftpb.Entry) bool {
 }
 
 // applyEntries needs no fsync: after a crash the log is applied again from the stored index.
-func (g *Group) applyEntries(statePrefix string, entries []*raftpb.Entry, states []*raftpb.SnapshotMetadata) []any {
+func (g *Group) applyEntries(t *transaction, entries []*raftpb.Entry, states []*raftpb.SnapshotMetadata) []any {
 	store := g.host.config.Store
 	results := make([]any, len(entries))
-	t := newTransaction(prefixReader{store, statePrefix})
 	for index, entry := range entries {
 		if isCommand(entry) {
 			t.index, t.term = entry.GetIndex(), entry.GetTerm()

@@ -52,9 +52,10 @@ type replica struct {
 	campaignJitter int
 	campaignCount  int // consecutive elections without a leader
 
-	checkpoint checkpoint
-	placement  placementState
-	incoming   *incomingSnapshot
+	transaction *transaction // of slot; used outside the mutex, by one apply job at a time
+	checkpoint  checkpoint
+	placement   placementState
+	incoming    *incomingSnapshot
 }
 
 func (g *Group) startReplicaLocked(state storedState) {

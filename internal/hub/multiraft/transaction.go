@@ -29,15 +29,39 @@ type stateSnapshot struct {
 
 func (s stateSnapshot) Close() { s.snapshot.Close() }
 
-// transaction implements Transaction with an overlay of point writes.
+const (
+	maxCacheBytes      = 512 << 10
+	cacheOverheadBytes = 96 // for each key
+)
+
+// transaction implements Transaction with an overlay of point writes. It serves all entries of one state
+// prefix, and is the only writer there, so it can cache the keys that recent entries have read.
 type transaction struct {
 	base        prefixReader
 	overlay     *btree.BTreeG[kv.Write]
+	cache       map[string]cachedValue
+	cacheBytes  int
 	index, term uint64
 }
 
+type cachedValue struct {
+	value []byte
+	found bool
+}
+
 func newTransaction(base prefixReader) *transaction {
-	return &transaction{base: base, overlay: btree.NewG(8, func(a, b kv.Write) bool { return a.Key < b.Key })}
+	return &transaction{
+		base: base, overlay: btree.NewG(8, func(a, b kv.Write) bool { return a.Key < b.Key }), cache: map[string]cachedValue{},
+	}
+}
+
+func (t *transaction) cacheValue(key string, value []byte, found bool) {
+	if t.cacheBytes += len(key) + len(value) + cacheOverheadBytes; t.cacheBytes > maxCacheBytes {
+		clear(t.cache)
+		t.cacheBytes = 0
+		return
+	}
+	t.cache[key] = cachedValue{value, found}
 }
 
 func (t *transaction) Index() uint64 { return t.index }
@@ -61,7 +85,12 @@ func (t *transaction) Get(key string) ([]byte, bool) {
 	if write, found := t.overlay.Get(kv.Write{Key: key}); found {
 		return write.Value, !write.Delete
 	}
-	return t.base.Get(key)
+	cached, isCached := t.cache[key]
+	if !isCached {
+		cached.value, cached.found = t.base.Get(key)
+		t.cacheValue(key, cached.value, cached.found)
+	}
+	return cached.value, cached.found
 }
 
 // Scan reads the state at its start, so visit may write.
@@ -101,6 +130,9 @@ func (t *transaction) Scan(start, end string, visit func(key string, value []byt
 func (t *transaction) takeWrites() []kv.Write {
 	writes := make([]kv.Write, 0, t.overlay.Len()+1)
 	t.overlay.Ascend(func(write kv.Write) bool {
+		if _, isCached := t.cache[write.Key]; isCached {
+			t.cacheValue(write.Key, write.Value, !write.Delete)
+		}
 		write.Key = t.base.prefix + write.Key
 		writes = append(writes, write)
 		return true
