@@ -88,9 +88,8 @@ func (r *replica) completeProposalsLocked(entries []*raftpb.Entry, results []any
 		}
 		id := binary.BigEndian.Uint64(entry.GetData())
 		if proposal := r.proposals[id]; proposal != nil {
-			proposal.isDone, proposal.result = true, results[index]
+			proposal.finishLocked(results[index], nil)
 			delete(r.proposals, id)
-			r.group.cond.Broadcast()
 		}
 	}
 }

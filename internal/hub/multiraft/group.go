@@ -22,7 +22,7 @@ type Group struct {
 	nodes        []string // where the replicas belong, in order of preference for leadership
 
 	// Guarded by host.mutex.
-	cond     sched.Cond // signals status and the end of requests
+	cond     sched.Cond // signals status and servingTerm
 	replica  *replica   // nil outside phaseActive
 	status   Status
 	observed Status // the last value given to ObserveLeadership, without AppliedIndex
@@ -39,10 +39,20 @@ type leaderHint struct {
 // request is a proposal, or a round of leadership confirmation, that callers wait for.
 type request struct {
 	id     uint64
-	index  uint64 // of a confirmed round: the entry that must be applied
+	index  uint64     // of a confirmed round: the entry that must be applied
+	done   sched.Cond // signals isDone
 	isDone bool
 	result any
 	err    error
+}
+
+func (q *request) finishLocked(result any, err error) {
+	q.isDone, q.result, q.err = true, result, err
+	q.done.Broadcast()
+}
+
+func (g *Group) awaitRequestLocked(q *request, deadline time.Duration) bool {
+	return sched.WaitUntil(g.host.scheduler, q.done, deadline-g.host.scheduler.Now(), func() bool { return q.isDone })
 }
 
 func newGroup(h *Host, id GroupID, stateMachine StateMachine) *Group {
@@ -78,7 +88,7 @@ func (g *Group) Propose(command []byte, term uint64, timeout time.Duration) (any
 	}
 	r.proposals[proposal.id] = proposal
 	r.processReadyLocked()
-	if !g.waitUntilLocked(deadline, func() bool { return proposal.isDone }) {
+	if !g.awaitRequestLocked(proposal, deadline) {
 		delete(r.proposals, proposal.id)
 		return nil, ErrUnknown
 	}
@@ -103,7 +113,7 @@ func (g *Group) ConfirmLeadership(timeout time.Duration) (term uint64, err error
 	}
 	round := r.nextRound
 	r.processReadyLocked()
-	if !g.waitUntilLocked(deadline, func() bool { return round.isDone }) {
+	if !g.awaitRequestLocked(round, deadline) {
 		return 0, ErrUnknown
 	}
 	if round.err != nil {
@@ -144,13 +154,9 @@ func (g *Group) WaitForChange(previous Status, timeout time.Duration) Status {
 	return g.status
 }
 
-func (g *Group) waitUntilLocked(deadline time.Duration, isDone func() bool) bool {
-	return sched.WaitUntil(g.host.scheduler, g.cond, deadline-g.host.scheduler.Now(), isDone)
-}
-
 // awaitServingLocked waits for a new leader to apply its backlog. It returns nil on any other node.
 func (g *Group) awaitServingLocked(deadline time.Duration) *replica {
-	g.waitUntilLocked(deadline, func() bool {
+	sched.WaitUntil(g.host.scheduler, g.cond, deadline-g.host.scheduler.Now(), func() bool {
 		return g.replica == nil || g.replica.state != raft.StateLeader || g.replica.servingTerm != 0
 	})
 	if g.replica == nil || g.replica.servingTerm == 0 {

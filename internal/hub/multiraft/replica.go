@@ -3,6 +3,7 @@ package multiraft
 import (
 	"encoding/binary"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -86,7 +87,7 @@ func (r *replica) isStopped() bool { return r.group.replica != r }
 
 func (r *replica) newRequest() *request {
 	r.lastRequestID++
-	return &request{id: r.lastRequestID}
+	return &request{id: r.lastRequestID, done: r.host.scheduler.NewCond(&r.host.mutex)}
 }
 
 // tickLocked keeps the election timer outside Raft, whose own timer cannot be seeded.
@@ -172,8 +173,8 @@ func (r *replica) processReadyLocked() {
 		}
 	}
 	for len(r.awaitingApply) > 0 && r.awaitingApply[0].index <= r.log.applied.GetIndex() {
-		r.awaitingApply[0].isDone, r.awaitingApply = true, r.awaitingApply[1:]
-		r.group.cond.Broadcast()
+		r.awaitingApply[0].finishLocked(nil, nil)
+		r.awaitingApply = r.awaitingApply[1:]
 	}
 	r.group.publishStatusLocked()
 }
@@ -209,12 +210,12 @@ func (r *replica) trackStateLocked(ready raft.Ready) (isVoteChanged bool) {
 }
 
 func (r *replica) failRequestsLocked() {
-	for _, proposal := range r.proposals {
-		proposal.isDone, proposal.err = true, ErrUnknown
+	for _, id := range slices.Sorted(maps.Keys(r.proposals)) {
+		r.proposals[id].finishLocked(nil, ErrUnknown)
 	}
 	for _, round := range append(r.awaitingApply, r.sentRound, r.nextRound) {
 		if round != nil {
-			round.isDone, round.err = true, ErrNotLeader
+			round.finishLocked(nil, ErrNotLeader)
 		}
 	}
 	clear(r.proposals)
