@@ -49,7 +49,7 @@ func (r *replica) scheduleApplyLocked(message *raftpb.Message) {
 		r.transaction = newTransaction(prefixReader{r.host.config.Store, statePrefix})
 	}
 	t := r.transaction
-	r.host.enqueueLocked(job{runLocked: func() {
+	r.host.enqueueLocked(job{applier: &r.group.applier, runLocked: func() {
 		var results []any
 		sched.RunUnlocked(&r.host.mutex, func() { results = r.group.applyEntries(t, entries, states) })
 		r.log.applied = states[len(states)-1]

@@ -27,6 +27,7 @@ type Group struct {
 	status   Status
 	observed Status // the last value given to ObserveLeadership, without AppliedIndex
 	hint     leaderHint
+	applier  applier
 }
 
 // leaderHint is the leader of a group in which this node takes no part.
@@ -60,6 +61,7 @@ func newGroup(h *Host, id GroupID, stateMachine StateMachine) *Group {
 	return &Group{
 		host: h, id: id, keys: newGroupKeys(id), stateMachine: stateMachine, observer: observer,
 		nodes: selectReplicas(h.config.Nodes, id), cond: h.scheduler.NewCond(&h.mutex),
+		applier: applier{jobReady: h.scheduler.NewCond(&h.mutex)},
 	}
 }
 

@@ -70,6 +70,9 @@ func NewHost(config Config) (*Host, error) {
 	h.startTaskLocked(h.runWorkerLocked)
 	h.startTaskLocked(h.runSyncerLocked)
 	h.startTaskLocked(h.runTickerLocked)
+	for _, g := range h.groups {
+		h.startTaskLocked(func() { h.runApplierLocked(&g.applier) })
+	}
 	for _, p := range h.peers {
 		h.startTaskLocked(func() { h.runSenderLocked(p) })
 	}
@@ -99,6 +102,9 @@ func (h *Host) Close() {
 	h.lifecycle.Broadcast()
 	h.pipeline.jobReady.Broadcast()
 	h.pipeline.syncChanged.Broadcast()
+	for _, g := range h.groups {
+		g.applier.jobReady.Broadcast()
+	}
 	for _, p := range h.peers {
 		p.cond.Broadcast()
 	}

@@ -17,19 +17,29 @@ const (
 	maxQueuedJobs = 1 << 16
 )
 
-// job is a unit of the worker: either runLocked, or writes.
+// job is a unit of the worker: either runLocked, or writes. A job starts after all earlier jobs have
+// finished, except that applying entries delays neither log appends nor the entries of other groups.
 type job struct {
 	runLocked func()
+	applier   *applier // runs runLocked in place of the worker
 
 	writes   []kv.Write
+	isAppend bool // writes only log entries and the hard state
 	mustSync bool
 	// onDurableLocked is called, in order, once this and all earlier jobs with mustSync are durable.
 	onDurableLocked func()
 }
 
+// applier applies the committed entries of one group. Its reads may wait for the disk.
+type applier struct {
+	jobs     []func()
+	jobReady sched.Cond
+}
+
 type pipeline struct {
 	jobs        []job
 	jobReady    sched.Cond
+	applyCount  int        // unfinished jobs of all appliers
 	syncChanged sched.Cond // signals nextSync and the end of an fsync
 	nextSync    []func()   // wait for an fsync that has not begun
 	currentSync []func()   // wait for the fsync in progress
@@ -43,7 +53,7 @@ func (h *Host) enqueueLocked(next job) {
 }
 
 func (h *Host) isBackloggedLocked() bool {
-	return len(h.pipeline.jobs)+len(h.pipeline.nextSync) > maxQueuedJobs
+	return len(h.pipeline.jobs)+h.pipeline.applyCount+len(h.pipeline.nextSync) > maxQueuedJobs
 }
 
 func (h *Host) isDiskStalledLocked() bool { return h.isSyncSlowerLocked(diskStallTimeout) }
@@ -56,8 +66,14 @@ func (h *Host) runWorkerLocked() {
 	p := &h.pipeline
 	for !h.isClosed {
 		switch {
-		case len(p.jobs) == 0:
+		case len(p.jobs) == 0 || !p.canStart(p.jobs[0]):
 			p.jobReady.Wait()
+		case p.jobs[0].applier != nil:
+			a := p.jobs[0].applier
+			a.jobs = append(a.jobs, p.jobs[0].runLocked)
+			p.jobs[0], p.jobs = job{}, p.jobs[1:]
+			p.applyCount++
+			a.jobReady.Broadcast()
 		case p.jobs[0].runLocked != nil:
 			runLocked := p.jobs[0].runLocked
 			p.jobs[0], p.jobs = job{}, p.jobs[1:]
@@ -68,12 +84,31 @@ func (h *Host) runWorkerLocked() {
 	}
 }
 
+func (p *pipeline) canStart(next job) bool {
+	return p.applyCount == 0 || next.isAppend || next.applier != nil
+}
+
+func (h *Host) runApplierLocked(a *applier) {
+	for !h.isClosed {
+		if len(a.jobs) == 0 {
+			a.jobReady.Wait()
+			continue
+		}
+		runLocked := a.jobs[0]
+		a.jobs[0], a.jobs = nil, a.jobs[1:]
+		runLocked()
+		if h.pipeline.applyCount--; h.pipeline.applyCount == 0 && len(h.pipeline.jobs) > 0 {
+			h.pipeline.jobReady.Broadcast()
+		}
+	}
+}
+
 // writeBatchLocked writes the leading jobs of the queue as one batch.
 func (h *Host) writeBatchLocked() {
 	p := &h.pipeline
 	var writes []kv.Write
 	jobCount := 0
-	for ; jobCount < len(p.jobs) && p.jobs[jobCount].runLocked == nil; jobCount++ {
+	for ; jobCount < len(p.jobs) && p.jobs[jobCount].runLocked == nil && p.canStart(p.jobs[jobCount]); jobCount++ {
 		writes = append(writes, p.jobs[jobCount].writes...)
 	}
 	jobs := p.jobs[:jobCount:jobCount]
