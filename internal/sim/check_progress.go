@@ -44,11 +44,13 @@ func (s *simulation) runOnHealthyOffice(o *office, description string, activity 
 	s.fail("progress", "%s: %s fails without faults: %v", o.name, description, err)
 }
 
+func (o *office) hasFinishedSalvage() bool {
+	return max(o.edges[0].salvageTime, o.edges[1].salvageTime) < o.simulation.world.Now()-salvageQuietTime
+}
+
 func (s *simulation) drainOffices() {
 	for _, o := range s.offices {
-		if !s.waitUntil(progressTimeout, func() bool {
-			return max(o.edges[0].salvageTime, o.edges[1].salvageTime) < s.world.Now()-salvageQuietTime
-		}) {
+		if !s.waitUntil(progressTimeout, o.hasFinishedSalvage) {
 			s.fail("progress", "%s does not finish salvaging saves", o.name)
 		}
 		s.runOnHealthyOffice(o, "draining the log", func(c *client) error { return c.mount.fs.WaitCommitted(progressTimeout / 2) })

@@ -33,11 +33,12 @@ func (c *client) observeOpenFailure(observation *openObservation, err error) {
 			return unfinished.office == c.office || unfinished.hasFailed || c.world.Now()-unfinished.startTime > maxSaveDuration ||
 				unfinished.office.failoverTime > unfinished.startTime
 		})
-		if opened.isPermanent && !mayBeMissing {
+		isAlone := c.mount.tenure.State().Mode == replica.ModeAlone // it may have stopped in the middle of an old save
+		if opened.isPermanent && !mayBeMissing && !isAlone {
 			c.fail("missing", "%s does not find %s", c, opened.path)
 		}
 		// While it is cut off, an office may miss a new name and create it provisionally.
-		if observation.isWriter && c.mount.tenure.State().Mode != replica.ModeAlone && c.office.getOutageTime() < observation.startTime-minDisconnectGap {
+		if observation.isWriter && !isAlone && c.mount.fs.GetStatus().IsConnected && c.office.getOutageTime() < observation.startTime-minDisconnectGap {
 			c.history.opens = append(c.history.opens, observation)
 		}
 	case isBusy:

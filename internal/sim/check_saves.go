@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"leasefs/api"
+	"leasefs/internal/edge/companion"
 	"leasefs/internal/namespace"
 )
 
@@ -46,6 +47,9 @@ func (s *simulation) checkSavesSurvive(final *finalState) {
 func (s *simulation) checkConflictsHaveCause(final *finalState) {
 	for _, conflict := range final.conflicts {
 		s.counts["conflict "+conflict.GetCause().String()]++
+		if companion.NewDefaultTable().IsOwnerFile(conflict.GetOriginal().GetName()) {
+			s.fail("causeless-conflict", "an owner file became the conflict copy %s", conflict.GetCopyPath())
+		}
 		content := s.findSave(final.getHead(conflict.GetCopy()))
 		if content != nil && !s.hasCause(final, conflict, content) {
 			s.fail("causeless-conflict", "%s became the conflict copy %s with cause %s", content, conflict.GetCopyPath(), conflict.GetCause())

@@ -18,7 +18,7 @@ type office struct {
 	simulation *simulation
 	name       string
 	edges      [2]*edge
-	// hasLostDisk keeps a second disk from being lost until the pair is in sync again.
+	// hasLostDisk keeps a second disk from being lost until every save is in two places again.
 	hasLostDisk bool
 	disruptions
 }
@@ -99,7 +99,7 @@ func (s *simulation) listWANLinks(e *edge, includesUp, includesDown bool) (links
 func (e *edge) startEdge() {
 	s := e.simulation
 	e.startProcess()
-	e.mount, e.pair = nil, nil
+	e.mount, e.pair, e.office.restartTime = nil, nil, s.world.Now()
 	process, host := e.process, e.host
 	caller, peer := &hubCaller{edge: e, host: host, hubIndex: s.random.IntN(len(s.hubs))}, pairPeer{host, e.partner.name}
 	store := simcontent.NewStore(s.universe, e.disk.content, simcontent.Environment{

@@ -279,7 +279,7 @@ func (s *simulation) loseEdgeDisk() {
 		o.hasLostDisk = true
 		s.loseDisk(e.machine)
 		s.world.Sleep(time.Second)
-		s.waitUntil(time.Hour, func() bool { return !s.isLoadRunning || o.findPairedMount() != nil })
+		s.waitUntil(time.Hour, func() bool { return !s.isLoadRunning || o.findPairedMount() != nil && o.hasFinishedSalvage() })
 		o.hasLostDisk = !s.isLoadRunning
 	}
 }

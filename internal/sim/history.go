@@ -93,6 +93,7 @@ func (c *client) beginSave(name string, parent *save) *save {
 	now := c.world.Now()
 	begun := &save{id: len(c.history.saves), parent: parent, office: c.office, author: c.String(), path: name, openTime: now, startTime: now}
 	c.history.saves = append(c.history.saves, begun)
+	c.history.hasOpened[userPath{c.caller.UID, name}] = true
 	return begun
 }
 
@@ -169,6 +170,7 @@ func (c *client) beginOpen(opened *document, isWriter bool) *openObservation {
 	key := c.history.keysByPath[opened.path]
 	return &openObservation{
 		client: c.String(), office: c.office, document: opened, isWriter: isWriter, startTime: c.world.Now(), key: key, committed: c.history.heads[key],
+		mayContinueSession: c.history.hasOpened[userPath{c.caller.UID, opened.path}],
 	}
 }
 
@@ -181,10 +183,9 @@ func (c *client) observeOpen(observation *openObservation, file *openFile) (err 
 	}
 	if observation.isWriter {
 		c.counts["write-opens"]++
+		c.history.hasOpened[userPath{c.caller.UID, file.path}] = true
 		c.triggerFault(c.office)
 		c.checkLockIsExclusive("write-open", file, observation.startTime)
-		opener := userPath{c.caller.UID, file.path}
-		observation.mayContinueSession, c.history.hasOpened[opener] = c.history.hasOpened[opener], true
 	}
 	data, err := c.read(file)
 	if err != nil {
@@ -280,6 +281,7 @@ type disruptions struct {
 	renewalTimes                []time.Duration // by shard: when the last renewal that arrived was sent
 	disconnectTime, expiryTime  time.Duration
 	failoverTime, clockStepTime time.Duration
+	restartTime                 time.Duration // a restarted standby cannot vouch for the term until the next renewal
 	frozenEdge                  *edge
 }
 
@@ -311,7 +313,7 @@ func (o *office) getLeaseRiskTime() time.Duration {
 	if o.updateGaps(); o.frozenEdge != nil {
 		return o.simulation.world.Now()
 	}
-	return max(o.expiryTime, o.failoverTime, o.clockStepTime)
+	return max(o.expiryTime, o.failoverTime, o.clockStepTime, o.restartTime)
 }
 
 // getOutageTime returns the last time at which the office may have considered itself cut off.
