@@ -144,7 +144,7 @@ func (*SegmentRequest_CacheRead) isSegmentRequest_Operation() {}
 
 func (*SegmentRequest_Warm) isSegmentRequest_Operation() {}
 
-// SegmentWrite appends blocks. The receiver ignores them if first_block is beyond its end.
+// SegmentWrite carries blocks. The receiver ignores them if first_block is far beyond its end.
 type SegmentWrite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SegmentId     string                 `protobuf:"bytes,1,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
@@ -319,7 +319,7 @@ func (x *CacheRead) GetChunks() []*ChunkRef {
 
 type SegmentResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	BlockCount    uint64                 `protobuf:"varint,1,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"` // after a write: the blocks that the receiver has, all fsynced if sync was set
+	BlockCount    uint64                 `protobuf:"varint,1,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"` // after a write: the leading blocks that the receiver has, all fsynced if sync was set
 	Blocks        []byte                 `protobuf:"bytes,2,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	Chunks        [][]byte               `protobuf:"bytes,3,rep,name=chunks,proto3" json:"chunks,omitempty"`                // parallel to CacheRead.chunks; empty if not cached
 	IsFull        bool                   `protobuf:"varint,4,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"` // the write failed for lack of space

@@ -343,3 +343,28 @@ func FuzzCallSegment(f *testing.F) {
 		}
 	})
 }
+
+func TestStandbyCountsOnlyBlocksWithoutAGap(t *testing.T) {
+	t.Parallel()
+	primary, standby := newMachine(t, newFakeHub(), 0), newMachine(t, newFakeHub(), 0)
+	data := generateBytes(1, 4*segment.PayloadSize)
+	draft := stageBytes(t, primary, data)
+	require.NoError(t, primary.Sync(draft))
+	sendBlock := func(index uint64) (uint64, error) {
+		read := &api.SegmentRead{SegmentId: draft.Segments[0].Id, FirstBlock: index, BlockCount: 1}
+		blocks := must(primary.CallSegment(t.Context(), &api.SegmentRequest{Operation: &api.SegmentRequest_Read{Read: read}})).Blocks
+		write := &api.SegmentWrite{SegmentId: read.SegmentId, FirstBlock: index, Blocks: blocks, Sync: true}
+		response, err := standby.CallSegment(t.Context(), &api.SegmentRequest{Operation: &api.SegmentRequest_Write{Write: write}})
+		return response.GetBlockCount(), err
+	}
+	require.EqualValues(t, 0, must(sendBlock(1)))
+	require.EqualValues(t, 0, must(sendBlock(3)))
+	standby.disk.failingSyncCount.Store(1)
+	_, err := sendBlock(0)
+	require.Error(t, err)
+	require.EqualValues(t, 2, must(sendBlock(0)))
+	require.EqualValues(t, 3, must(sendBlock(2)), "the failed fsync may have lost block 3")
+	require.EqualValues(t, 4, must(sendBlock(3)))
+	standby.crash(t, 0, draft)
+	requireDraft(t, standby, draft, data)
+}

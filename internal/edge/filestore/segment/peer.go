@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"leasefs/api"
 	"leasefs/internal/edge/content"
@@ -20,9 +23,18 @@ const (
 	maxDropBatch      = 10_000
 	maxDroppedCount   = 1_000_000 // the partner frees any more at its next change of role
 	maxRewindCount    = 3
+
+	pushBlockCount     = 256 // blocks per call
+	maxParallelPushes  = 4   // per segment
+	maxRoundBatchCount = 16
 )
 
-var errNoPartner = errors.New("there is no partner")
+var (
+	errNoPartner = errors.New("there is no partner")
+	pushBuffers  = sync.Pool{New: func() any { return new(pushBuffer) }}
+)
+
+type pushBuffer = [pushBlockCount * BlockSize]byte
 
 // SetRole releases what the partner held here, and starts or stops streaming.
 func (s *Store) SetRole(role content.Role) {
@@ -86,29 +98,59 @@ func (s *Store) Replicate(refs []*api.SegmentRef) error {
 func (s *Segment) push(end uint64, shouldSync bool) error {
 	s.pushMutex.Lock()
 	defer s.pushMutex.Unlock()
-	s.updateState(func() { s.wasPushed = true })
 	for rewindCount := 0; rewindCount <= maxRewindCount; {
-		first := min(s.getState().pushedCount, end)
-		next := min(first+batchBlockCount, end)
-		// Not pooled: the transport may still read the request after a timeout.
-		write := &api.SegmentWrite{SegmentId: s.id, FirstBlock: first, Blocks: make([]byte, (next-first)*BlockSize), Sync: shouldSync && next == end}
-		if next > first {
-			if err := s.readBlocks(first, write.Blocks); err != nil {
-				return err
-			}
+		current := s.getState()
+		first := min(current.pushedCount, end)
+		next := min(first+maxRoundBatchCount*pushBlockCount, end)
+		if !current.wasPushed { // the partner may have most of it already
+			next = min(first+pushBlockCount, end)
+			s.updateState(func() { s.wasPushed = true })
 		}
-		response, err := s.store.CallPeer(&api.SegmentRequest{Operation: &api.SegmentRequest_Write{Write: write}})
+		// An fsync covers only what has arrived, so it travels in a round of its own or with the only batch.
+		isSyncRound := shouldSync && end-first <= pushBlockCount
+		blockCount, err := s.pushRound(first, next, isSyncRound)
 		if err != nil {
 			return fmt.Errorf("replicate segment %s from block %d: %w", s.id, first, err)
 		}
-		s.updateState(func() { s.pushedCount = response.GetBlockCount() })
-		if response.GetBlockCount() < next {
+		s.updateState(func() { s.pushedCount = blockCount })
+		if blockCount < next {
 			rewindCount++
-		} else if next == end {
+		} else if next == end && isSyncRound == shouldSync {
 			return nil
 		}
 	}
 	return fmt.Errorf("replicate segment %s: the partner lost its copy %d times", s.id, maxRewindCount)
+}
+
+// pushRound sends [first, end) in overlapping calls, at least one, and returns the partner's block count.
+func (s *Segment) pushRound(first, end uint64, shouldSync bool) (uint64, error) {
+	calls, ctx := errgroup.WithContext(context.Background())
+	calls.SetLimit(maxParallelPushes)
+	blockCounts := make([]uint64, max((end-first+pushBlockCount-1)/pushBlockCount, 1))
+	for index := range blockCounts {
+		start := first + uint64(index)*pushBlockCount
+		calls.Go(func() (err error) {
+			if ctx.Err() == nil {
+				blockCounts[index], err = s.pushBatch(start, min(start+pushBlockCount, end), shouldSync)
+			}
+			return err
+		})
+	}
+	err := calls.Wait()
+	return slices.Max(blockCounts), err
+}
+
+func (s *Segment) pushBatch(first, end uint64, shouldSync bool) (uint64, error) {
+	buffer := pushBuffers.Get().(*pushBuffer)
+	write := &api.SegmentWrite{SegmentId: s.id, FirstBlock: first, Blocks: buffer[:(end-first)*BlockSize], Sync: shouldSync}
+	if err := s.readBlocks(first, write.Blocks); err != nil {
+		return 0, err
+	}
+	response, err := s.store.CallPeer(&api.SegmentRequest{Operation: &api.SegmentRequest_Write{Write: write}})
+	if err == nil { // after a timeout the transport may still read the buffer
+		pushBuffers.Put(buffer)
+	}
+	return response.GetBlockCount(), err
 }
 
 func (s *Segment) startStreaming() {
@@ -173,108 +215,4 @@ func (s *Segment) repairBlocks(first uint64, blocks []byte) error {
 	}
 	s.store.config.Logger.Warn("read damaged blocks from the partner", "segment", s.id, "block", first, "rewrite_error", err)
 	return nil
-}
-
-// Serve handles the partner's drops, and its write or read if the request has one.
-func (s *Store) Serve(request *api.SegmentRequest) (*api.SegmentResponse, error) {
-	s.mutex.Lock()
-	for _, id := range request.GetDroppedSegmentIds() {
-		s.dropHoldLocked(id)
-	}
-	s.mutex.Unlock()
-	if write := request.GetWrite(); write != nil {
-		count, err := s.serveWrite(write)
-		if errors.Is(err, content.ErrNoSpace) {
-			return &api.SegmentResponse{IsFull: true}, nil
-		}
-		return &api.SegmentResponse{BlockCount: count}, err
-	}
-	if read := request.GetRead(); read != nil {
-		return s.serveRead(read)
-	}
-	return &api.SegmentResponse{}, nil
-}
-
-func validateRange(id string, first, count uint64) error {
-	if !validID.MatchString(id) || count > batchBlockCount || first > 1<<40 {
-		return fmt.Errorf("invalid range of %d blocks at block %d of segment %.40q", count, first, id)
-	}
-	return nil
-}
-
-// serveRead returns raw blocks, because the caller may need only the valid ones among them.
-func (s *Store) serveRead(read *api.SegmentRead) (*api.SegmentResponse, error) {
-	if err := validateRange(read.SegmentId, read.FirstBlock, read.BlockCount); err != nil {
-		return nil, err
-	}
-	segment := s.Acquire(read.SegmentId)
-	defer segment.Release()
-	blocks := make([]byte, read.BlockCount*BlockSize)
-	if validCount, err := segment.readLocalBlocks(read.FirstBlock, blocks); validCount == 0 && err != nil {
-		return nil, fmt.Errorf("read block %d of segment %s: %w", read.FirstBlock, read.SegmentId, err)
-	}
-	return &api.SegmentResponse{Blocks: blocks}, nil
-}
-
-func (s *Store) serveWrite(write *api.SegmentWrite) (blockCount uint64, err error) {
-	if err := validateRange(write.SegmentId, write.FirstBlock, uint64(len(write.Blocks)/BlockSize)); err != nil {
-		return 0, err
-	}
-	segment := s.Acquire(write.SegmentId)
-	defer segment.Release()
-	if validCount := segment.countValidBlocks(write.FirstBlock, write.Blocks); validCount*BlockSize != uint64(len(write.Blocks)) {
-		return 0, fmt.Errorf("received block %d of segment %s fails its checksum", write.FirstBlock+validCount, write.SegmentId)
-	}
-	s.mutex.Lock()
-	if !segment.isHeld {
-		segment.isHeld = true
-		segment.referenceCount++
-	}
-	s.mutex.Unlock()
-	if blockCount, err = segment.receiveBlocks(write.FirstBlock, write.Blocks); err != nil {
-		return 0, err
-	}
-	if write.Sync {
-		return blockCount, segment.sync(blockCount)
-	}
-	segment.startWriteback()
-	return blockCount, nil
-}
-
-// receiveBlocks appends the part of blocks that continues the local copy, and returns the copy's block count.
-func (s *Segment) receiveBlocks(first uint64, blocks []byte) (uint64, error) {
-	if err := s.flush(); err != nil {
-		return 0, err
-	}
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	s.scanOnce()
-	current, end := s.getState(), first+uint64(len(blocks)/BlockSize)
-	if current.isAppendable || first > current.writtenCount || end <= current.writtenCount {
-		return current.writtenCount, nil
-	}
-	blocks = blocks[(current.writtenCount-first)*BlockSize:]
-	if err := s.store.config.ReserveSpace(uint64(len(blocks))); err != nil {
-		return 0, err
-	}
-	if err := s.writeBlocks(current.writtenCount, blocks); err != nil {
-		return 0, err
-	}
-	s.advanceWrittenCount(end)
-	return end, nil
-}
-
-// scanOnce finds the valid prefix that an earlier process left. The partner sends the rest again, which
-// replaces a torn tail and flipped bits. It requires writeMutex.
-func (s *Segment) scanOnce() {
-	if s.getState().isScanned {
-		return
-	}
-	buffer := buffers.Get().(*batchBuffer)
-	defer buffers.Put(buffer)
-	count := uint64(0)
-	for validCount := uint64(batchBlockCount); validCount == batchBlockCount; count += validCount {
-		validCount, _ = s.readLocalBlocks(count, buffer[:]) // an unreadable block ends the prefix
-	}
-	s.updateState(func() { s.writtenCount, s.isScanned = max(s.writtenCount, count), true })
 }

@@ -32,7 +32,7 @@ const (
 	formatVersion       = "leasefs segment 1 "
 	flushThreshold      = 64 << 10
 	readBlockCount      = 64   // blocks per read of payload; they stay in the processor's cache
-	batchBlockCount     = 512  // blocks per call to the partner
+	batchBlockCount     = 512  // blocks per scan, and the limit of a call from the partner
 	writebackBlockCount = 2048 // unsynced blocks that start a background fsync
 )
 
@@ -66,15 +66,18 @@ type Segment struct {
 	state
 }
 
+type blockRange struct{ first, end uint64 }
+
 type state struct {
 	isAppendable bool
 	pending      []byte // the blocks after writtenCount; the last may be incomplete
 	writtenCount uint64 // leading blocks known to be valid in the file
 	syncedCount  uint64
-	pushedCount  uint64 // the partner's last reported block count; only a hint
-	isScanned    bool   // writtenCount covers all that an earlier process left
-	isLinked     bool   // the directory entry is durable
-	needsRewrite bool   // an fsync failed, so the kernel may have marked unsynced pages clean
+	earlyRanges  []blockRange // written beyond a gap, because calls from the partner overtake each other
+	pushedCount  uint64       // the partner's last reported block count; only a hint
+	isScanned    bool         // writtenCount covers all that an earlier process left
+	isLinked     bool         // the directory entry is durable
+	needsRewrite bool         // an fsync failed, so the kernel may have marked unsynced pages clean
 	wasPushed    bool
 	isSyncing    bool // in the background
 	isPushing    bool // in the background
@@ -223,6 +226,9 @@ func (s *Segment) readLocalBlocks(first uint64, blocks []byte) (validCount uint6
 
 // readBlocks fills blocks, at most one batch, and repairs the file from the partner where necessary.
 func (s *Segment) readBlocks(first uint64, blocks []byte) error {
+	if len(blocks) == 0 {
+		return nil
+	}
 	validCount, err := s.readLocalBlocks(first, blocks)
 	if blocks = blocks[validCount*BlockSize:]; len(blocks) == 0 {
 		return nil

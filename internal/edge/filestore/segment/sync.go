@@ -30,6 +30,11 @@ func (s *Segment) sync(blockCount uint64) error {
 	}); err != nil {
 		return err
 	}
+	if s.getState().needsRewrite {
+		s.writeMutex.Lock()
+		s.updateState(func() { s.earlyRanges = nil }) // the rewrite does not cover them
+		s.writeMutex.Unlock()
+	}
 	current := s.getState()
 	if current.needsRewrite {
 		if err := s.visitBatches(current.syncedCount, current.writtenCount, s.rewriteBlocks); err != nil {

@@ -1,0 +1,124 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"leasefs/api"
+	"leasefs/internal/edge/content"
+)
+
+// Serve handles the partner's drops, and its write or read if the request has one.
+func (s *Store) Serve(request *api.SegmentRequest) (*api.SegmentResponse, error) {
+	s.mutex.Lock()
+	for _, id := range request.GetDroppedSegmentIds() {
+		s.dropHoldLocked(id)
+	}
+	s.mutex.Unlock()
+	if write := request.GetWrite(); write != nil {
+		count, err := s.serveWrite(write)
+		if errors.Is(err, content.ErrNoSpace) {
+			return &api.SegmentResponse{IsFull: true}, nil
+		}
+		return &api.SegmentResponse{BlockCount: count}, err
+	}
+	if read := request.GetRead(); read != nil {
+		return s.serveRead(read)
+	}
+	return &api.SegmentResponse{}, nil
+}
+
+func validateRange(id string, first, count uint64) error {
+	if !validID.MatchString(id) || count > batchBlockCount || first > 1<<40 {
+		return fmt.Errorf("invalid range of %d blocks at block %d of segment %.40q", count, first, id)
+	}
+	return nil
+}
+
+// serveRead returns raw blocks, because the caller may need only the valid ones among them.
+func (s *Store) serveRead(read *api.SegmentRead) (*api.SegmentResponse, error) {
+	if err := validateRange(read.SegmentId, read.FirstBlock, read.BlockCount); err != nil {
+		return nil, err
+	}
+	segment := s.Acquire(read.SegmentId)
+	defer segment.Release()
+	blocks := make([]byte, read.BlockCount*BlockSize)
+	if validCount, err := segment.readLocalBlocks(read.FirstBlock, blocks); validCount == 0 && err != nil {
+		return nil, fmt.Errorf("read block %d of segment %s: %w", read.FirstBlock, read.SegmentId, err)
+	}
+	return &api.SegmentResponse{Blocks: blocks}, nil
+}
+
+func (s *Store) serveWrite(write *api.SegmentWrite) (blockCount uint64, err error) {
+	if err := validateRange(write.SegmentId, write.FirstBlock, uint64(len(write.Blocks)/BlockSize)); err != nil {
+		return 0, err
+	}
+	segment := s.Acquire(write.SegmentId)
+	defer segment.Release()
+	if validCount := segment.countValidBlocks(write.FirstBlock, write.Blocks); validCount*BlockSize != uint64(len(write.Blocks)) {
+		return 0, fmt.Errorf("received block %d of segment %s fails its checksum", write.FirstBlock+validCount, write.SegmentId)
+	}
+	s.mutex.Lock()
+	if !segment.isHeld {
+		segment.isHeld = true
+		segment.referenceCount++
+	}
+	s.mutex.Unlock()
+	if blockCount, err = segment.receiveBlocks(write.FirstBlock, write.Blocks); err != nil {
+		return 0, err
+	}
+	if write.Sync {
+		return blockCount, segment.sync(blockCount)
+	}
+	segment.startWriteback()
+	return blockCount, nil
+}
+
+// receiveBlocks writes the part of blocks that the local copy lacks, and returns the length of the copy's
+// prefix without gaps.
+func (s *Segment) receiveBlocks(first uint64, blocks []byte) (uint64, error) {
+	if err := s.flush(); err != nil {
+		return 0, err
+	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.scanOnce()
+	current, end := s.getState(), first+uint64(len(blocks)/BlockSize)
+	start := max(first, current.writtenCount)
+	if current.isAppendable || start >= end || start > current.writtenCount+maxRoundBatchCount*pushBlockCount {
+		return current.writtenCount, nil
+	}
+	blocks = blocks[(start-first)*BlockSize:]
+	if err := s.store.config.ReserveSpace(uint64(len(blocks))); err != nil {
+		return 0, err
+	}
+	if err := s.writeBlocks(start, blocks); err != nil {
+		return 0, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.earlyRanges = append(s.earlyRanges, blockRange{start, end})
+	slices.SortFunc(s.earlyRanges, func(a, b blockRange) int { return cmp.Compare(a.first, b.first) })
+	for len(s.earlyRanges) > 0 && s.earlyRanges[0].first <= s.writtenCount {
+		s.writtenCount, s.earlyRanges = max(s.writtenCount, s.earlyRanges[0].end), s.earlyRanges[1:]
+	}
+	s.earlyRanges = s.earlyRanges[:min(len(s.earlyRanges), 2*maxRoundBatchCount)]
+	return s.writtenCount, nil
+}
+
+// scanOnce finds the valid prefix that an earlier process left. The partner sends the rest again, which
+// replaces a torn tail and flipped bits. It requires writeMutex.
+func (s *Segment) scanOnce() {
+	if s.getState().isScanned {
+		return
+	}
+	buffer := buffers.Get().(*batchBuffer)
+	defer buffers.Put(buffer)
+	count := uint64(0)
+	for validCount := uint64(batchBlockCount); validCount == batchBlockCount; count += validCount {
+		validCount, _ = s.readLocalBlocks(count, buffer[:]) // an unreadable block ends the prefix
+	}
+	s.updateState(func() { s.writtenCount, s.isScanned = max(s.writtenCount, count), true })
+}
