@@ -1459,6 +1459,8 @@ type EditRecord struct {
 	Sequence          uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	ConflictId        string                 `protobuf:"bytes,2,opt,name=conflict_id,json=conflictId,proto3" json:"conflict_id,omitempty"`
 	OriginalVersionId string                 `protobuf:"bytes,3,opt,name=original_version_id,json=originalVersionId,proto3" json:"original_version_id,omitempty"` // the base of the first rejected save
+	CopiedFileId      string                 `protobuf:"bytes,4,opt,name=copied_file_id,json=copiedFileId,proto3" json:"copied_file_id,omitempty"`                // of the save in the conflict copy
+	CopiedContentId   string                 `protobuf:"bytes,5,opt,name=copied_content_id,json=copiedContentId,proto3" json:"copied_content_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1510,6 +1512,20 @@ func (x *EditRecord) GetConflictId() string {
 func (x *EditRecord) GetOriginalVersionId() string {
 	if x != nil {
 		return x.OriginalVersionId
+	}
+	return ""
+}
+
+func (x *EditRecord) GetCopiedFileId() string {
+	if x != nil {
+		return x.CopiedFileId
+	}
+	return ""
+}
+
+func (x *EditRecord) GetCopiedContentId() string {
+	if x != nil {
+		return x.CopiedContentId
 	}
 	return ""
 }
@@ -1824,13 +1840,15 @@ const file_shard_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x0e.leasefs.EntryR\aentries\"Q\n" +
 	"\rOutcomeRecord\x12\x1a\n" +
 	"\brejected\x18\x01 \x01(\bR\brejected\x12$\n" +
-	"\x06copies\x18\x02 \x03(\v2\f.leasefs.KeyR\x06copies\"y\n" +
+	"\x06copies\x18\x02 \x03(\v2\f.leasefs.KeyR\x06copies\"\xcb\x01\n" +
 	"\n" +
 	"EditRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vconflict_id\x18\x02 \x01(\tR\n" +
 	"conflictId\x12.\n" +
-	"\x13original_version_id\x18\x03 \x01(\tR\x11originalVersionId\"k\n" +
+	"\x13original_version_id\x18\x03 \x01(\tR\x11originalVersionId\x12$\n" +
+	"\x0ecopied_file_id\x18\x04 \x01(\tR\fcopiedFileId\x12*\n" +
+	"\x11copied_content_id\x18\x05 \x01(\tR\x0fcopiedContentId\"k\n" +
 	"\rDirectoryLink\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\tR\bparentId\x12\x1a\n" +

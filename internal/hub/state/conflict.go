@@ -35,15 +35,19 @@ func (g *group) keepSaves() (tookEffect bool) {
 	return tookEffect
 }
 
-// promoteRenames turns a rename into a save if a save takes the place of its source. Discarding that rename
-// would leave the renamed contents at neither name.
+// promoteRenames turns a rename into a save if a save takes the place of its source, as the head or in a
+// session's copy. Discarding that rename would leave the renamed contents at neither name.
 func (g *group) promoteRenames(keys []namespace.Key, byKey map[namespace.Key][]*mutation) {
-	heads := map[namespace.Key]*api.Inode{}
+	replaceable := map[namespace.Key][]*api.Inode{}
 	for _, key := range keys {
-		heads[key] = g.getName(key).Head.Inode
+		replaceable[key] = []*api.Inode{g.getName(key).Head.Inode}
+		for _, m := range byKey[key] {
+			replaceable[key] = append(replaceable[key], g.getCopiedInode(m))
+		}
 	}
 	isDisplaced := func(source namespace.Key, renamed *api.Inode) bool {
-		wasPresent, isReplaced := haveSameContents(heads[source], renamed), false
+		wasPresent := slices.ContainsFunc(replaceable[source], func(inode *api.Inode) bool { return haveSameContents(inode, renamed) })
+		isReplaced := false
 		for _, m := range byKey[source] {
 			if haveSameContents(m.Inode, renamed) {
 				wasPresent, isReplaced = true, isReplaced && !m.isSave
@@ -67,6 +71,25 @@ func (g *group) promoteRenames(keys []namespace.Key, byKey map[namespace.Key][]*
 	}
 }
 
+// getCopiedInode returns the identity of the contents in the copy of the edit session and key of m, or nil.
+func (g *group) getCopiedInode(m *mutation) *api.Inode {
+	edit := g.getEdit(m)
+	if edit.GetConflictId() == "" {
+		return nil
+	}
+	return &api.Inode{FileId: edit.CopiedFileId, ContentId: edit.CopiedContentId}
+}
+
+// freezeCopies makes the sessions of mutations start new copies, unless their copies hold kept.
+// The user has deleted the contents or renamed them, perhaps to another shard, so no save supersedes them.
+func (g *group) freezeCopies(mutations []*mutation, kept *api.Inode) {
+	for _, m := range mutations {
+		if copied := g.getCopiedInode(m); copied != nil && !haveSameContents(copied, kept) {
+			g.updateEdit(m, func(edit *api.EditRecord) { edit.ConflictId = "" })
+		}
+	}
+}
+
 func haveSameContents(a, b *api.Inode) bool {
 	return a.GetFileId() == b.GetFileId() && a.GetContentId() == b.GetContentId()
 }
@@ -77,8 +100,11 @@ func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLast
 	held, isHeld := lease.Find(g, key)
 	isUncontended := head.VersionId == base && (!isHeld || held.Holder == g.holder && !g.salvaged)
 	cause := api.Conflict_LEASE_LOST
-	if base == "" && head.Inode != nil {
-		cause = api.Conflict_NAME_COLLISION
+	if base == "" {
+		g.freezeCopies(mutations, nil)
+		if head.Inode != nil {
+			cause = api.Conflict_NAME_COLLISION
+		}
 	}
 	isAnyApplied := false
 	for _, m := range mutations {
@@ -102,6 +128,9 @@ func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLast
 			g.applyMutation(m, held.Fence)
 			isAnyApplied = true
 		}
+	}
+	if last := mutations[len(mutations)-1]; !last.isSave {
+		g.freezeCopies(mutations, last.Inode)
 	}
 	if isAnyApplied {
 		for _, m := range mutations {
@@ -138,7 +167,10 @@ func (g *group) writeSessionCopy(m *mutation, base string, cause api.Conflict_Ca
 	}
 	g.reportCopy(g.writeCopy(conflict, version))
 	if m.Mode != api.Mutation_RECOVERY {
-		g.updateEdit(m, func(edit *api.EditRecord) { edit.ConflictId, edit.OriginalVersionId = conflict.Id, originalID })
+		g.updateEdit(m, func(edit *api.EditRecord) {
+			edit.ConflictId, edit.OriginalVersionId = conflict.Id, originalID
+			edit.CopiedFileId, edit.CopiedContentId = m.Inode.FileId, m.Inode.ContentId
+		})
 	}
 }
 
