@@ -25,6 +25,7 @@ import (
 	"leasefs/internal/control"
 	"leasefs/internal/filesystem"
 	"leasefs/internal/fuse/overlay"
+	"leasefs/internal/smb/ntacl"
 )
 
 const (
@@ -40,6 +41,8 @@ const (
 type Samba interface {
 	// OwnsThread reports whether a thread belongs to the server.
 	OwnsThread(threadID uint32) bool
+	// FindUserSID returns the SID that the server has for uid.
+	FindUserSID(uid uint32) ntacl.SID
 	// NotifyChange passes another office's change on to SMB clients.
 	NotifyChange(change filesystem.RemoteChange)
 }

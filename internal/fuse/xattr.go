@@ -106,7 +106,7 @@ func (a *adapter) readXattr(origin request, name string) ([]byte, error) {
 		}
 	}
 	if inode := attributes.Inode; name == ntacl.XattrName && origin.isSamba {
-		return ntacl.ConvertMode(inode.GetMode(), inode.GetUid(), inode.GetGid()), nil
+		return ntacl.ConvertMode(inode.GetMode(), a.samba.FindUserSID(inode.GetUid()), inode.GetGid()), nil
 	}
 	return nil, filesystem.ErrNoXattr
 }

@@ -16,10 +16,12 @@ import (
 	"golang.org/x/crypto/md4" //nolint:staticcheck // NTLM defines the password hash as MD4
 )
 
+// localDomain identifies the SID that prefixes those of local users, whose RIDs follow from their UIDs. It
+// is the same on all filers so that a stored ACL means the same everywhere, and is part of the stored format.
+var localDomain = [3]uint32{1818583411, 1701213043, 1}
+
 const (
-	// localDomainSID prefixes the SID of every local user, whose RID follows from the UID. It is the same
-	// on all filers so that a stored ACL means the same everywhere, and is part of the stored format.
-	localDomainSID = "S-1-5-21-1818583411-1701213043-1"
+	domainSIDFormat = "S-1-5-21-%d-%d-%d"
 	// UserGID is the primary group of all local users.
 	UserGID = 61000
 

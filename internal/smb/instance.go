@@ -1,6 +1,7 @@
 package smb
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -27,8 +28,9 @@ const (
 type instance struct {
 	config    *Config
 	sandbox   *sandbox
-	sessionID atomic.Int64 // smbd's process ID, or -1 before it has started
-	exits     chan error   // has room for every daemon
+	sessionID atomic.Int64              // smbd's process ID, or -1 before it has started
+	domain    atomic.Pointer[[3]uint32] // identifies the joined domain's SID
+	exits     chan error                // has room for every daemon
 	daemons   sync.WaitGroup
 	notifier  notifier
 }
@@ -59,11 +61,15 @@ func newInstance(config *Config) (*instance, error) {
 func (i *instance) startDaemons(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if _, err := i.sandbox.runCommand(exec.CommandContext(ctx, "net", "--configfile", configPath, "setlocalsid", localDomainSID)); err != nil {
+	localSID := fmt.Sprintf(domainSIDFormat, localDomain[0], localDomain[1], localDomain[2])
+	if _, err := i.sandbox.runCommand(exec.CommandContext(ctx, "net", "--configfile", configPath, "setlocalsid", localSID)); err != nil {
 		return err
 	}
 	if i.config.Domain != nil {
 		if err := i.joinDomain(ctx); err != nil {
+			return err
+		}
+		if err := i.loadDomainSID(ctx); err != nil {
 			return err
 		}
 		if err := i.startDaemon("winbindd"); err != nil {
@@ -98,6 +104,20 @@ func (i *instance) joinDomain(ctx context.Context) error {
 		return err
 	}
 	return os.WriteFile(markerPath, []byte(domain.Realm), 0o600)
+}
+
+func (i *instance) loadDomainSID(ctx context.Context) error {
+	output, err := i.sandbox.runCommand(exec.CommandContext(ctx, "net", "--configfile", configPath, "getdomainsid"))
+	if err != nil {
+		return err
+	}
+	var domain [3]uint32
+	// The machine's own SID comes first.
+	if _, err := fmt.Sscanf(string(output[max(bytes.LastIndex(output, []byte("S-1-5-21-")), 0):]), domainSIDFormat, &domain[0], &domain[1], &domain[2]); err != nil {
+		return fmt.Errorf("find the domain's SID in %q: %w", output, err)
+	}
+	i.domain.Store(&domain)
+	return nil
 }
 
 func (i *instance) startDaemon(program string) error {

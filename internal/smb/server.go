@@ -13,8 +13,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,9 +22,8 @@ import (
 )
 
 const (
-	restartDelay    = time.Second
-	userNameTimeout = time.Second
-	maxCachedNames  = 10_000
+	restartDelay   = time.Second
+	maxCachedNames = 10_000
 )
 
 // Server supervises Samba. It can be started again after Stop.
@@ -152,29 +149,4 @@ func (s *Server) OwnsThread(threadID uint32) bool {
 	}
 	sessionID, err := unix.Getsid(int(threadID))
 	return err == nil && int64(sessionID) == current.sessionID.Load()
-}
-
-// FindUserName returns the name of a local or domain user, or "" if uid is neither.
-// The first call for a domain user waits for winbind, which has the name from the user's logon.
-func (s *Server) FindUserName(uid uint32) string {
-	for _, user := range s.config.Users {
-		if user.UID == uid {
-			return user.Name
-		}
-	}
-	current := s.current.Load()
-	name, isCached := s.domainNames.Get(uid)
-	if isCached || current == nil || s.config.Domain == nil || uid < firstDomainID {
-		return name
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), userNameTimeout)
-	defer cancel()
-	account, err := current.sandbox.runCommand(exec.CommandContext(ctx, "wbinfo", "--uid-info", strconv.FormatUint(uint64(uid), 10)))
-	if err != nil {
-		s.config.Logger.Warn("domain user has no name", "uid", uid, "error", err)
-	}
-	name, _, _ = strings.Cut(string(account), ":")
-	name = name[strings.LastIndexByte(name, '\\')+1:]
-	s.domainNames.Add(uid, name)
-	return name
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/smb"
+	"leasefs/internal/smb/ntacl"
 	"leasefs/test/harness"
 )
 
@@ -90,6 +91,11 @@ func TestDomainUsers(t *testing.T) {
 
 	domainSID, err := exec.Command("wbinfo", "--name-to-sid", `FIRM\carol`).Output()
 	require.NoError(t, err)
+	var domain [3]uint32
+	var rid uint32
+	_, err = fmt.Sscanf(string(domainSID), "S-1-5-21-%d-%d-%d-%d", &domain[0], &domain[1], &domain[2], &rid)
+	require.NoError(t, err)
+	require.Equal(t, ntacl.MakeAccountSID(domain, rid), servers[1].FindUserSID(uids["carol0"]))
 	getDomainAccount(0, "carol").connect(t).admitOnly("carol0", strings.Fields(string(domainSID))[0])
 	servers[1].Stop()
 	require.NoError(t, servers[1].Start()) // without joining again

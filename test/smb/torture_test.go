@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	quickSuites  = "sharemode lock read rw rename streams setinfo getinfo winattr dosmode delete-on-close-perms maximum_allowed sdread"
+	quickSuites  = "acls sharemode lock read rw rename streams setinfo getinfo winattr dosmode delete-on-close-perms maximum_allowed sdread"
 	suiteTimeout = 10 * time.Minute
 )
 

@@ -23,6 +23,9 @@ const (
 	aclHeaderBytes   = 8
 	entryHeaderBytes = 8
 
+	ntAuthority   = 5
+	unixAuthority = 22
+
 	entryAllow      = 0
 	flagInheritOnly = 0x08
 
@@ -36,7 +39,7 @@ var (
 	littleEndian = binary.LittleEndian
 	everyone     = encodeSID(1, 0)
 	// universalSIDs are the groups that every SMB user is in: Everyone and Authenticated Users.
-	universalSIDs = []string{everyone, encodeSID(5, 11)}
+	universalSIDs = []string{everyone, encodeSID(ntAuthority, 11)}
 )
 
 // entry is an ACE.
@@ -46,7 +49,7 @@ type entry struct {
 	body string // for an allowing entry, its SID
 }
 
-func encodeSID(authority byte, subauthorities ...uint32) string {
+func encodeSID(authority byte, subauthorities ...uint32) SID {
 	sid := []byte{1, byte(len(subauthorities)), 0, 0, 0, 0, 0, authority}
 	for _, subauthority := range subauthorities {
 		sid = littleEndian.AppendUint32(sid, subauthority)
@@ -54,11 +57,22 @@ func encodeSID(authority byte, subauthorities ...uint32) string {
 	return string(sid)
 }
 
+// SID is a security identifier in its binary form.
+type SID = string
+
+// MakeUnixUserSID returns the SID that Samba gives to a UID without an account.
+func MakeUnixUserSID(uid uint32) SID { return encodeSID(unixAuthority, 1, uid) }
+
+// MakeAccountSID returns the SID of an account in a domain, which the last three numbers of its SID identify.
+func MakeAccountSID(domain [3]uint32, rid uint32) SID {
+	return encodeSID(ntAuthority, 21, domain[0], domain[1], domain[2], rid)
+}
+
 // ConvertMode returns the descriptor of a file that has none. Samba's own lets only the owner delete or
 // rename a file, so nobody else could save it as applications do.
-func ConvertMode(mode, uid, gid uint32) []byte {
-	const unixAuthority, selfRelativeWithDACL = 22, 0x8004
-	owner, group := encodeSID(unixAuthority, 1, uid), encodeSID(unixAuthority, 2, gid)
+func ConvertMode(mode uint32, owner SID, gid uint32) []byte {
+	const selfRelativeWithDACL = 0x8004
+	group := encodeSID(unixAuthority, 2, gid)
 	blob := make([]byte, headerBytes+descriptorBytes)
 	// The version twice, two NDR pointers and the hash type. Samba is configured to ignore the hash.
 	copy(blob, []byte{formatVersion, 0, formatVersion, 0, 0, 0, 2, 0, 4, 0, 2, 0, 1, 0})

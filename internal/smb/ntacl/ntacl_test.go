@@ -28,11 +28,11 @@ func evaluateAccess(t require.TestingT, blob []byte, sids ...string) (granted ui
 }
 
 func TestConvertMode(t *testing.T) {
-	blob := ConvertMode(0o664, 2000, 3000)
+	blob := ConvertMode(0o664, MakeUnixUserSID(2000), 3000)
 	require.Equal(t, uint32(rightsAll), evaluateAccess(t, blob, encodeSID(22, 1, 2000)))
 	require.Equal(t, uint32(rightsRead|rightsWrite), evaluateAccess(t, blob, encodeSID(22, 2, 3000)))
 	require.Equal(t, uint32(rightsRead), evaluateAccess(t, blob))
-	require.Zero(t, evaluateAccess(t, ConvertMode(0o770, 2000, 3000)))
+	require.Zero(t, evaluateAccess(t, ConvertMode(0o770, MakeUnixUserSID(2000), 3000)))
 }
 
 func TestIntersectionGrantsNoMoreThanEither(t *testing.T) {
@@ -41,8 +41,8 @@ func TestIntersectionGrantsNoMoreThanEither(t *testing.T) {
 		return entry{rapid.ByteMax(entryDeny).Draw(t, "kind"), rapid.Uint32Max(7).Draw(t, "mask"), sids.Draw(t, "sid")}
 	}))
 	rapid.Check(t, func(t *rapid.T) {
-		first := appendPart(ConvertMode(0, 1, 1), daclOffsetIndex, encodeACL(entries.Draw(t, "first")))
-		second := appendPart(ConvertMode(0, 1, 1), daclOffsetIndex, encodeACL(entries.Draw(t, "second")))
+		first := appendPart(ConvertMode(0, MakeUnixUserSID(1), 1), daclOffsetIndex, encodeACL(entries.Draw(t, "first")))
+		second := appendPart(ConvertMode(0, MakeUnixUserSID(1), 1), daclOffsetIndex, encodeACL(entries.Draw(t, "second")))
 		intersection, isValid := Intersect(first, second)
 		require.True(t, isValid)
 		token := rapid.SliceOf(sids).Draw(t, "token")
@@ -51,13 +51,13 @@ func TestIntersectionGrantsNoMoreThanEither(t *testing.T) {
 }
 
 func TestIntersectionKeepsCommonRights(t *testing.T) {
-	intersection, isValid := Intersect(ConvertMode(0o666, 1, 3000), ConvertMode(0o640, 2, 3000))
+	intersection, isValid := Intersect(ConvertMode(0o666, MakeUnixUserSID(1), 3000), ConvertMode(0o640, MakeUnixUserSID(2), 3000))
 	require.True(t, isValid)
 	require.Equal(t, uint32(rightsRead), evaluateAccess(t, intersection, encodeSID(22, 2, 3000)))
 }
 
 func FuzzIntersect(f *testing.F) {
-	f.Add(ConvertMode(0o666, 1, 1), ConvertMode(0o640, 2, 2))
+	f.Add(ConvertMode(0o666, MakeUnixUserSID(1), 1), ConvertMode(0o640, MakeUnixUserSID(2), 2))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		if intersection, isValid := Intersect(first, second); isValid {
 			_, isValid := parseDACL(intersection)
