@@ -62,7 +62,10 @@ func (s *simulation) checkProgress() {
 	s.drainOffices()
 	for _, o := range s.offices {
 		edited := pick(s.random, s.history.documents...)
-		s.runOnHealthyOffice(o, "editing "+edited.path, func(c *client) error { return c.runEdit(&editState{}, edited, 1) })
+		s.runOnHealthyOffice(o, "editing "+edited.path, func(c *client) (err error) {
+			c.runExclusively(func() { err = c.runEdit(&editState{}, edited, 1) }, edited.path)
+			return err
+		})
 	}
 	s.drainOffices()
 }

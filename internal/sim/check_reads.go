@@ -5,6 +5,7 @@ package sim
 
 import (
 	"errors"
+	"path"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 // maxSaveDuration is how long a save may keep its document missing before other offices may see that.
 const maxSaveDuration = 20 * time.Second
 
+// maxLockLinger is how long a lock may outlast its user's last call in the directory.
+const maxLockLinger = 3 * time.Second
+
 func (c *client) checkIsWhole(name, data string) *save {
 	content := c.history.parseSave(data)
 	if content == nil {
@@ -26,7 +30,7 @@ func (c *client) checkIsWhole(name, data string) *save {
 
 func (c *client) observeOpenFailure(observation *openObservation, err error) {
 	opened := observation.document
-	_, isBusy := errors.AsType[*filesystem.BusyError](err)
+	busy, isBusy := errors.AsType[*filesystem.BusyError](err)
 	switch {
 	case errors.Is(err, filesystem.ErrNotFound):
 		mayBeMissing := slices.ContainsFunc(opened.unfinishedSaves, func(unfinished *save) bool {
@@ -43,8 +47,27 @@ func (c *client) observeOpenFailure(observation *openObservation, err error) {
 		}
 	case isBusy:
 		c.counts["refusals"]++
+		c.checkRefusalHasCause(observation, busy.Refusal)
 	case len(c.Faults) == 0 && opened.isPermanent:
 		c.fail("refusal", "%s cannot open %s although nothing has failed: %v", c, opened.path, err)
+	}
+}
+
+// checkPathIsCurrent requires that a write-open under a lease passes through no directory that had been moved away.
+func (c *client) checkPathIsCurrent(observation *openObservation) {
+	for _, link := range c.walk {
+		move := c.history.moves[link.directoryID]
+		if move != nil && move.source == link.key && move.finishTime != 0 && move.finishTime < observation.startTime && !observation.label.MayBeStale {
+			c.fail("P3", "%s opened %s for writing at %s, but %s had been moved at %s", c, observation.document.path, observation.startTime, link.key, move.finishTime)
+		}
+	}
+}
+
+// checkRefusalHasCause requires, in a run without faults, that the user named in a refusal was at work on the file.
+func (c *client) checkRefusalHasCause(observation *openObservation, refusal *api.Refusal) {
+	endTime, isFound := c.history.useEndTimes[userDirectory{refusal.GetUser().GetUid(), path.Dir(observation.document.path)}]
+	if len(c.Faults) == 0 && observation.document.isPermanent && (!isFound || endTime < observation.startTime-maxLockLinger) {
+		c.fail("refusal", "%s was refused %s at %s by {%v}, who had finished at %s", c, observation.document.path, observation.startTime, refusal, endTime)
 	}
 }
 

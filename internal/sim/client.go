@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"leasefs/internal/filesystem"
+	"leasefs/internal/namespace"
 	"leasefs/internal/sim/simcontent"
 )
 
@@ -27,6 +28,7 @@ type client struct {
 	caller     filesystem.Caller
 	references []filesystem.NodeID
 	files      []*openFile
+	walk       []directoryLink // of the last path that was resolved
 	// isDisconnected tells an activity that its user has timed out and gone to the other machine.
 	isDisconnected bool
 }
@@ -62,7 +64,8 @@ func (c *client) disconnect() {
 }
 
 func (c *client) lookUp(name string) (attributes filesystem.Attributes, err error) {
-	attributes.Node = filesystem.RootNode
+	attributes.Node, c.walk = filesystem.RootNode, nil
+	parentID := namespace.RootID
 	for component := range strings.SplitSeq(name, "/") {
 		if component == "." {
 			continue
@@ -71,6 +74,8 @@ func (c *client) lookUp(name string) (attributes filesystem.Attributes, err erro
 			return attributes, err
 		}
 		c.references = append(c.references, attributes.Node)
+		c.walk = append(c.walk, directoryLink{namespace.NewKey(parentID, component), attributes.Inode.GetFileId()})
+		parentID = attributes.Inode.GetFileId()
 	}
 	return attributes, nil
 }

@@ -82,11 +82,15 @@ func (s *simulation) runFaults() {
 	}
 }
 
-// triggerFault sometimes starts a fault in an office at the instant of an acknowledgement or a release.
+// triggerFault sometimes starts a fault in an office at or just after an acknowledgement or a release.
 // Faults at random times would seldom hit the milliseconds in which only one copy may be durable.
 func (s *simulation) triggerFault(target *office) {
 	if s.isLoadRunning && len(s.Faults) > 0 && s.faults.activeCount < maxTriggeredFaults && s.random.Float64() < s.TriggerFraction {
-		s.startRandomFault(target)
+		s.world.After(s.drawDuration(time.Second)*pick[time.Duration](s.random, 0, 1), func() {
+			if s.isLoadRunning {
+				s.startRandomFault(target)
+			}
+		})
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"leasefs/api"
 	"leasefs/internal/filesystem"
 	"leasefs/internal/namespace"
@@ -15,20 +17,22 @@ const saveBytes = 14
 
 // history is what clients did and saw, and what the hub answered. The checkers read only this and the final tree.
 type history struct {
-	documents []*document
-	saves     []*save // by ID
-	hasOpened map[userPath]bool
-	deleted   []*save // contents that a user read and then deleted
-	opens     []*openObservation
-	removals  map[removal]time.Duration // the first attempt to delete, move or replace a name
+	documents   []*document
+	saves       []*save // by ID
+	hasOpened   map[userPath]bool
+	useEndTimes map[userDirectory]time.Duration // in the future during an activity
+	deleted     []*save                         // contents that a user read and then deleted
+	opens       []*openObservation
+	removals    map[removal]time.Duration // the first attempt to delete, move or replace a name
 
-	keysByPath map[string]namespace.Key // for paths in the fixed directories
+	keysByPath map[string]namespace.Key  // for paths in the fixed directories
+	moves      map[string]*directoryMove // the last request for each directory ID
 	heads      map[namespace.Key]*api.Entry
 	grants     map[namespace.Key][]grant
 	releases   map[fencedKey]bool
 	renewals   map[renewalKey]time.Duration // when the last request that the hub accepted was sent
 	revivals   map[renewalKey]time.Duration // when the hub last accepted one after a whole term without any
-	operations map[string]time.Duration     // when each commit first reached the hub
+	operations map[string]time.Duration     // when each commit or move first reached the hub
 }
 
 func newHistory() history {
@@ -36,6 +40,7 @@ func newHistory() history {
 		keysByPath: map[string]namespace.Key{}, heads: map[namespace.Key]*api.Entry{}, grants: map[namespace.Key][]grant{},
 		releases: map[fencedKey]bool{}, renewals: map[renewalKey]time.Duration{}, operations: map[string]time.Duration{},
 		revivals: map[renewalKey]time.Duration{}, removals: map[removal]time.Duration{}, hasOpened: map[userPath]bool{},
+		moves: map[string]*directoryMove{}, useEndTimes: map[userDirectory]time.Duration{},
 	}
 }
 
@@ -140,6 +145,8 @@ type userPath struct {
 	path string
 }
 
+type userDirectory userPath
+
 type removal struct {
 	office *office
 	path   string
@@ -185,6 +192,7 @@ func (c *client) observeOpen(observation *openObservation, file *openFile) (err 
 		c.counts["write-opens"]++
 		c.history.hasOpened[userPath{c.caller.UID, file.path}] = true
 		c.triggerFault(c.office)
+		c.checkPathIsCurrent(observation)
 		c.checkLockIsExclusive("write-open", file, observation.startTime)
 	}
 	data, err := c.read(file)
@@ -192,6 +200,9 @@ func (c *client) observeOpen(observation *openObservation, file *openFile) (err 
 		return err
 	}
 	c.tracef(c.String(), "label %+v", observation.label)
+	if observation.document.isConflictCopy && c.history.parseSave(data) == nil {
+		return filesystem.ErrInvalid
+	}
 	observation.content = c.checkIsWhole(file.path, data)
 	c.history.opens = append(c.history.opens, observation)
 	return nil
@@ -203,6 +214,17 @@ type hubExchange struct {
 	sendTime time.Duration
 	request  *api.HubRequest
 	response *api.HubResponse
+}
+
+type directoryLink struct {
+	key         namespace.Key
+	directoryID string
+}
+
+type directoryMove struct {
+	operationID string
+	source      namespace.Key
+	finishTime  time.Duration // 0 until the hub reports success
 }
 
 type holder struct {
@@ -227,6 +249,10 @@ type renewalKey struct {
 }
 
 func (s *simulation) observeRequest(exchange *hubExchange) {
+	if move := exchange.request.GetMoveDirectory(); move != nil && s.history.operations[move.GetOperationId()] == 0 {
+		s.history.operations[move.GetOperationId()] = s.world.Now()
+		s.history.moves[move.GetDirectoryId()] = &directoryMove{operationID: move.GetOperationId(), source: namespace.DecodeKey(move.GetSource().GetKey())}
+	}
 	for _, release := range exchange.request.GetRelease().GetLeases() {
 		s.history.releases[fencedKey{namespace.DecodeKey(release.GetKey()), release.GetFence()}] = true
 	}
@@ -252,6 +278,12 @@ func (s *simulation) observeResponse(exchange *hubExchange) {
 			s.checkFenceRises(key, next, exchange.sendTime)
 			s.checkRegrantWait(key, next)
 			h.grants[key] = append(h.grants[key], next)
+		}
+	}
+	if moved := request.GetMoveDirectory(); moved != nil && response.GetError() == nil && !proto.Equal(moved.GetSource().GetKey(), moved.GetDestination().GetKey()) {
+		s.counts["directory moves"]++
+		if move := h.moves[moved.GetDirectoryId()]; move.operationID == moved.GetOperationId() && move.finishTime == 0 {
+			move.finishTime = s.world.Now()
 		}
 	}
 	if outcome := response.GetCommit(); outcome != nil {

@@ -3,7 +3,10 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"math"
 	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"leasefs/internal/filesystem"
@@ -21,6 +24,8 @@ type document struct {
 	application *application
 	// isPermanent: nobody deletes or moves it, so it is missing only in the middle of a save.
 	isPermanent bool
+	// isConflictCopy: it may be a recovery copy, which holds part of a save.
+	isConflictCopy bool
 	// unfinishedSaves have begun and were not acknowledged.
 	unfinishedSaves []*save
 }
@@ -43,9 +48,10 @@ var activities = map[string]func(c *client, state *editState){
 	"scratch": func(c *client, _ *editState) {
 		c.changeScratchFile(c.drawScratchPath(pick(c.random, fixedDirectories...)))
 	},
-	"burst":      func(c *client, _ *editState) { c.openManyFiles() },
-	"directory":  func(c *client, _ *editState) { c.changeDirectory() },
-	"disconnect": func(c *client, _ *editState) { c.disconnectInMidWrite(pick(c.random, c.history.documents...)) },
+	"burst":         func(c *client, _ *editState) { c.openManyFiles() },
+	"directory":     func(c *client, _ *editState) { c.changeDirectory() },
+	"conflict-copy": func(c *client, _ *editState) { c.editConflictCopy(pick(c.random, c.history.documents...)) },
+	"disconnect":    func(c *client, _ *editState) { c.disconnectInMidWrite(pick(c.random, c.history.documents...)) },
 }
 
 func (s *simulation) createDocuments() {
@@ -121,6 +127,9 @@ func (c *client) runExclusively(activity func(), paths ...string) {
 	for _, name := range paths {
 		c.mount.isPathInUse[name] = true
 		defer delete(c.mount.isPathInUse, name)
+		use := userDirectory{c.caller.UID, path.Dir(name)}
+		c.history.useEndTimes[use] = math.MaxInt64
+		defer func() { c.history.useEndTimes[use] = c.world.Now() }()
 	}
 	activity()
 }
@@ -161,7 +170,7 @@ func (c *client) runEdit(state *editState, edited *document, saveCount int) (err
 	state.document, state.openTime = edited, c.world.Now()
 	e := &editor{client: c, editState: state}
 	e.file, state.base, err = c.openAndRead(edited, !edited.application.holdsNoHandle)
-	if errors.Is(err, filesystem.ErrNotFound) {
+	if errors.Is(err, filesystem.ErrNotFound) && !edited.isConflictCopy {
 		return c.createFile(edited.path)
 	} else if err != nil {
 		return err
@@ -220,6 +229,21 @@ func (c *client) disconnectInMidWrite(edited *document) {
 	}, edited.path)
 }
 
+// editConflictCopy edits a copy beside a document, which its author's edit session may still be extending.
+func (c *client) editConflictCopy(original *document) {
+	directory, err := c.lookUp(path.Dir(original.path))
+	if err != nil {
+		return
+	}
+	entries, _ := c.mount.fs.ReadDirectory(c.caller, directory.Node)
+	entries = slices.DeleteFunc(entries, func(entry filesystem.DirectoryEntry) bool { return !strings.Contains(entry.Name, "(conflict") })
+	if len(entries) == 0 {
+		return
+	}
+	name := path.Join(path.Dir(original.path), pick(c.random, entries...).Name)
+	c.editDocument(&editState{}, &document{path: name, application: applications["microstation"], isConflictCopy: true})
+}
+
 func (c *client) drawScratchPath(directory string) string {
 	return fmt.Sprintf("%s/part%d.dgn", directory, c.random.IntN(3))
 }
@@ -267,17 +291,17 @@ func (c *client) openManyFiles() {
 func (c *client) changeDirectory() {
 	drawPath := func() string {
 		name := path.Join(pick(c.random, fixedDirectories[:2]...), pick(c.random, "x", "y"))
-		if c.isOneIn(4) {
+		if c.isOneIn(5) {
 			name = path.Join(name, pick(c.random, "x", "y"))
 		}
 		return name
 	}
 	// Paths beneath these directories change, so the users of one office take turns.
 	c.runExclusively(func() {
-		switch name := drawPath(); c.random.IntN(5) {
+		switch name := drawPath(); c.random.IntN(6) {
 		case 0:
 			_ = c.removeDirectory(name)
-		case 1:
+		case 1, 2:
 			_ = c.rename(name, drawPath(), true)
 		default:
 			if _ = c.makeDirectory(name); !c.isOneIn(3) {
