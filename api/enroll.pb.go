@@ -69,6 +69,7 @@ type CertificateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Certificate   []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`                       // DER
 	AuthorityKey  []byte                 `protobuf:"bytes,2,opt,name=authority_key,json=authorityKey,proto3" json:"authority_key,omitempty"` // Ed25519 seed, for a hub node that joins
+	Revocations   *RevocationList        `protobuf:"bytes,3,opt,name=revocations,proto3" json:"revocations,omitempty"`                       // for a node that joins
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,9 +118,17 @@ func (x *CertificateResponse) GetAuthorityKey() []byte {
 	return nil
 }
 
+func (x *CertificateResponse) GetRevocations() *RevocationList {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
 type RevocationList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By identity URI: the certificates of lower generations are revoked.
+	// Hub nodes also list the identities of generation 0, so that a mistyped one cannot be revoked.
 	Generations   map[string]uint64 `protobuf:"bytes,1,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -279,10 +288,11 @@ const file_enroll_proto_rawDesc = "" +
 	"\fenroll.proto\x12\aleasefs\"3\n" +
 	"\x12CertificateRequest\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x01 \x01(\fR\tpublicKey\"\\\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\"\x97\x01\n" +
 	"\x13CertificateResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12#\n" +
-	"\rauthority_key\x18\x02 \x01(\fR\fauthorityKey\"\x9c\x01\n" +
+	"\rauthority_key\x18\x02 \x01(\fR\fauthorityKey\x129\n" +
+	"\vrevocations\x18\x03 \x01(\v2\x17.leasefs.RevocationListR\vrevocations\"\x9c\x01\n" +
 	"\x0eRevocationList\x12J\n" +
 	"\vgenerations\x18\x01 \x03(\v2(.leasefs.RevocationList.GenerationsEntryR\vgenerations\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
@@ -332,19 +342,20 @@ var file_enroll_proto_goTypes = []any{
 	nil,                         // 5: leasefs.JoinToken.HubsEntry
 }
 var file_enroll_proto_depIdxs = []int32{
-	4, // 0: leasefs.RevocationList.generations:type_name -> leasefs.RevocationList.GenerationsEntry
-	5, // 1: leasefs.JoinToken.hubs:type_name -> leasefs.JoinToken.HubsEntry
-	0, // 2: leasefs.Enrollment.Join:input_type -> leasefs.CertificateRequest
-	0, // 3: leasefs.Certificates.Renew:input_type -> leasefs.CertificateRequest
-	2, // 4: leasefs.Certificates.ExchangeRevocations:input_type -> leasefs.RevocationList
-	1, // 5: leasefs.Enrollment.Join:output_type -> leasefs.CertificateResponse
-	1, // 6: leasefs.Certificates.Renew:output_type -> leasefs.CertificateResponse
-	2, // 7: leasefs.Certificates.ExchangeRevocations:output_type -> leasefs.RevocationList
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: leasefs.CertificateResponse.revocations:type_name -> leasefs.RevocationList
+	4, // 1: leasefs.RevocationList.generations:type_name -> leasefs.RevocationList.GenerationsEntry
+	5, // 2: leasefs.JoinToken.hubs:type_name -> leasefs.JoinToken.HubsEntry
+	0, // 3: leasefs.Enrollment.Join:input_type -> leasefs.CertificateRequest
+	0, // 4: leasefs.Certificates.Renew:input_type -> leasefs.CertificateRequest
+	2, // 5: leasefs.Certificates.ExchangeRevocations:input_type -> leasefs.RevocationList
+	1, // 6: leasefs.Enrollment.Join:output_type -> leasefs.CertificateResponse
+	1, // 7: leasefs.Certificates.Renew:output_type -> leasefs.CertificateResponse
+	2, // 8: leasefs.Certificates.ExchangeRevocations:output_type -> leasefs.RevocationList
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_enroll_proto_init() }

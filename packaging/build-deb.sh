@@ -7,7 +7,7 @@ cd "$(dirname "$0")/.."
 PACKAGE_STAGE=$(mktemp -d)
 trap 'rm -r "$PACKAGE_STAGE"' EXIT
 
-CGO_ENABLED=0 go build -trimpath -o "$PACKAGE_STAGE/leasefs" ./cmd/leasefs
+CGO_ENABLED=0 go build -buildvcs=true -trimpath -o "$PACKAGE_STAGE/leasefs" ./cmd/leasefs
 for shell in bash zsh; do
 	"$PACKAGE_STAGE/leasefs" completion "$shell" >"$PACKAGE_STAGE/$shell"
 done

@@ -170,6 +170,8 @@ func TestRevocation(t *testing.T) {
 	unusedToken := f.createToken("hub0", leedsA)
 	conn := f.connect(revoked, "hub1")
 
+	_, err := f.issuers["hub1"].Revoke(t.Context(), pki.NewIdentity("leds", "a"))
+	require.EqualError(t, err, `no reachable hub node knows edge node "a" of office "leds"`)
 	unreachableNodes, err := f.issuers["hub0"].Revoke(t.Context(), leedsA)
 	require.NoError(t, err)
 	require.Empty(t, unreachableNodes)
@@ -181,13 +183,14 @@ func TestRevocation(t *testing.T) {
 	require.ErrorContains(t, err, "is revoked")
 
 	replacement, replacementDirectory := f.enroll("hub1", leedsA)
+	require.True(t, replacement.IsRevoked(leedsA, 0), "a node knows the revocations from its first start")
 	_, err = partner.Verify(replacement.Certificate())
 	require.NoError(t, err)
 
 	// A filer's own list has no effect on the hub.
 	require.NoError(t, replacement.MergeRevocations(replacementDirectory, pki.Revocations{leedsB: 1}))
 	require.NoError(t, MaintainFiler(t.Context(), replacement, replacementDirectory, f.connect(replacement, "hub0")))
-	require.Equal(t, pki.Revocations{leedsA: 1}, f.issuers["hub0"].credentials.Revocations())
+	require.Equal(t, pki.Revocations{leedsA: 1}.Encode(), f.issuers["hub0"].listRevocations(pki.RoleEdge).GetGenerations())
 }
 
 func FuzzParseToken(f *testing.F) {

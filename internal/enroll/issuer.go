@@ -71,6 +71,9 @@ func (i *Issuer) loadAuthority() (*pki.Authority, error) {
 
 // CreateToken returns a token that enrolls identity until the returned time.
 func (i *Issuer) CreateToken(identity pki.Identity, lifetime time.Duration) (string, time.Time, error) {
+	if err := identity.Validate(); err != nil {
+		return "", time.Time{}, err
+	}
 	if lifetime < time.Second || lifetime > MaxTokenLifetime {
 		return "", time.Time{}, fmt.Errorf("lifetime %s is outside the range 1s to %s", lifetime, MaxTokenLifetime)
 	}
@@ -83,6 +86,9 @@ func (i *Issuer) CreateToken(identity pki.Identity, lifetime time.Duration) (str
 	}
 	if tokenCount := i.removeExpiredTokens(); tokenCount >= maxTokenCount {
 		return "", time.Time{}, fmt.Errorf("%d unused tokens have reached the limit", tokenCount)
+	}
+	if err := i.recordIdentity(identity); err != nil {
+		return "", time.Time{}, err
 	}
 	i.Synchronize(context.Background()) // the token must have the current generation
 	key := pki.GenerateKey()
@@ -139,10 +145,14 @@ func (i *Issuer) Join(ctx context.Context, request *api.CertificateRequest) (*ap
 		return nil, err
 	}
 	response, err := i.sign(authority, identity, pki.ReadGeneration(token), request)
-	if err == nil && identity.Role == pki.RoleHub {
+	if err != nil {
+		return nil, err
+	}
+	response.Revocations = i.listRevocations(identity.Role)
+	if identity.Role == pki.RoleHub {
 		response.AuthorityKey = authority.ExportKey()
 	}
-	return response, err
+	return response, nil
 }
 
 // Renew implements api.CertificatesServer.
@@ -176,12 +186,34 @@ func (i *Issuer) sign(authority *pki.Authority, identity pki.Identity, generatio
 
 // ExchangeRevocations implements api.CertificatesServer.
 func (i *Issuer) ExchangeRevocations(ctx context.Context, list *api.RevocationList) (*api.RevocationList, error) {
-	if transport.GetPeer(ctx).Role == pki.RoleHub {
-		if err := mergeRevocations(i.credentials, i.config.CredentialsDirectory, list); err != nil {
-			return nil, err
+	caller := transport.GetPeer(ctx)
+	err := i.recordIdentity(caller)
+	if err == nil && caller.Role == pki.RoleHub {
+		err = mergeRevocations(i.credentials, i.config.CredentialsDirectory, list)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return i.listRevocations(caller.Role), nil
+}
+
+// listRevocations spares a filer's link the identities that were never revoked.
+func (i *Issuer) listRevocations(role pki.Role) *api.RevocationList {
+	revocations := pki.Revocations{}
+	for identity, generation := range i.credentials.Revocations() {
+		if generation > 0 || role == pki.RoleHub {
+			revocations[identity] = generation
 		}
 	}
-	return &api.RevocationList{Generations: i.credentials.Revocations().Encode()}, nil
+	return &api.RevocationList{Generations: revocations.Encode()}
+}
+
+// recordIdentity makes identity known to Revoke.
+func (i *Issuer) recordIdentity(identity pki.Identity) error {
+	if _, isKnown := i.credentials.Revocations()[identity]; isKnown {
+		return nil
+	}
+	return i.credentials.MergeRevocations(i.config.CredentialsDirectory, pki.Revocations{identity: 0})
 }
 
 // Revoke revokes the certificates and tokens that identity has now. It returns the hub nodes that could
@@ -194,7 +226,11 @@ func (i *Issuer) Revoke(ctx context.Context, identity pki.Identity) (unreachable
 		return nil, fmt.Errorf("%q is not another node of the [hubs] table; a filer needs an office", identity.Node)
 	}
 	i.Synchronize(ctx)
-	revocation := pki.Revocations{identity: i.credentials.Revocations()[identity] + 1}
+	generation, isKnown := i.credentials.Revocations()[identity]
+	if !isKnown && identity.Role == pki.RoleEdge {
+		return nil, fmt.Errorf("no reachable hub node knows %s", identity)
+	}
+	revocation := pki.Revocations{identity: generation + 1}
 	if err := i.credentials.MergeRevocations(i.config.CredentialsDirectory, revocation); err != nil {
 		return nil, err
 	}

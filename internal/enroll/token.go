@@ -115,6 +115,9 @@ func (t *Token) Redeem(ctx context.Context, directory string) error {
 			return err
 		}
 	}
+	if err := mergeRevocations(credentials, directory, response.GetRevocations()); err != nil {
+		return err
+	}
 	return credentials.Save(directory)
 }
 

@@ -9,13 +9,16 @@ import (
 	"leasefs/internal/pki"
 )
 
-// certificateInterval bounds how long a connected node that missed a revocation remains unaware of it.
-const certificateInterval = 10 * time.Second
+const (
+	// certificateInterval bounds how long a connected node that missed a revocation remains unaware of it.
+	certificateInterval   = 10 * time.Second
+	firstCertificateDelay = 500 * time.Millisecond // lets the connections open
+)
 
 // maintainCertificates logs an error of maintain once, not at every repetition.
 func (p *process) maintainCertificates(maintain func(context.Context) error) {
 	isFailing := false
-	p.runPeriodically(certificateInterval, func() {
+	p.runPeriodically(firstCertificateDelay, certificateInterval, func() {
 		err := maintain(p.ctx)
 		if err != nil && !isFailing && p.ctx.Err() == nil {
 			p.logger.Warn("certificate maintenance failed", "error", err)

@@ -29,13 +29,14 @@ const bulkConnectionCount = 4
 // edge is the process of a filer.
 type edge struct {
 	*process
-	config      *config.Edge
-	controlConn *transport.Conn
-	hub         control.Caller
-	content     *filestore.Store
-	machine     *pair.Machine
-	samba       *smb.Server                    // nil without an SMB export
-	mounted     atomic.Pointer[vfs.FileSystem] // nil while the machine does not serve
+	config         *config.Edge
+	controlConn    *transport.Conn
+	hub            control.Caller
+	content        *filestore.Store
+	machine        *pair.Machine
+	samba          *smb.Server // nil without an SMB export
+	ownsMountPoint bool
+	mounted        atomic.Pointer[vfs.FileSystem] // nil while the machine does not serve
 }
 
 // RunEdge runs a filer until ctx ends.

@@ -75,7 +75,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 		Logger:    p.logger,
 	}))
 	p.serve(server, hubNode.Close)
-	p.runPeriodically(isolationCheckInterval, func() {
+	p.runPeriodically(0, isolationCheckInterval, func() {
 		server.SetDegraded(!slices.ContainsFunc(hubNode.GroupStatuses(), hasLeader))
 	})
 	p.maintainCertificates(issuer.Maintain)

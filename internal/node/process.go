@@ -210,7 +210,7 @@ func (p *process) openMetadata(isReplicated bool) (*pebblekv.Store, error) {
 	}
 	store, err := pebblekv.Open(directory, p.logger)
 	if errors.Is(err, pebblekv.ErrCorrupt) && isReplicated {
-		corruptDirectory := directory + ".corrupt-" + time.Now().UTC().Format("20060102T150405.000")
+		corruptDirectory := nameAside(directory, "corrupt")
 		p.logger.Error("metadata is corrupt; starting empty to catch up from other nodes", "error", err, "moved_to", corruptDirectory)
 		if err := os.Rename(directory, corruptDirectory); err != nil {
 			return nil, err
@@ -222,6 +222,11 @@ func (p *process) openMetadata(isReplicated bool) (*pebblekv.Store, error) {
 	}
 	p.pushClose("metadata", store.Close)
 	return store, nil
+}
+
+// nameAside returns a new name beside directory, under which it is kept for an administrator.
+func nameAside(directory, reason string) string {
+	return directory + "." + reason + "-" + time.Now().UTC().Format("20060102T150405.000")
 }
 
 func (p *process) pushClose(name string, closeResource func() error) {
@@ -263,12 +268,12 @@ func (p *process) serve(server *transport.Server, closeHandlers func()) {
 	})
 }
 
-// runPeriodically calls step every interval until the process ends.
-func (p *process) runPeriodically(interval time.Duration, step func()) {
+// runPeriodically calls step after firstDelay, and then every interval until the process ends.
+func (p *process) runPeriodically(firstDelay, interval time.Duration, step func()) {
 	var task sync.WaitGroup
 	p.undo.push(task.Wait)
 	task.Go(func() {
-		for p.sleep(interval) {
+		for delay := firstDelay; p.sleep(delay); delay = interval {
 			step()
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
@@ -131,8 +132,21 @@ func (l *tenureLoop) serveMount(ctx context.Context, fileSystem *vfs.FileSystem)
 }
 
 // removeMountPoint keeps programs from saving to the local disk while nothing is mounted.
+//
+// The bare directory exists for a moment around each mount, and root can then create files in it. They
+// are set aside, or the directory would stay and take more. One that was never empty is not this node's.
 func (e *edge) removeMountPoint() {
-	if err := unix.Rmdir(e.config.MountPoint); err != nil && !errors.Is(err, unix.ENOENT) {
-		e.logger.Warn("cannot remove the mount point", "mount_point", e.config.MountPoint, "error", err)
+	mountPoint := e.config.MountPoint
+	err := unix.Rmdir(mountPoint)
+	if errors.Is(err, unix.ENOTEMPTY) && e.ownsMountPoint {
+		strayDirectory := nameAside(mountPoint, "unmounted")
+		if err = os.Rename(mountPoint, strayDirectory); err == nil {
+			e.logger.Error("files were saved to the mount point while nothing was mounted; they are not in the share", "moved_to", strayDirectory)
+		}
 	}
+	if err == nil || errors.Is(err, unix.ENOENT) {
+		e.ownsMountPoint = true
+		return
+	}
+	e.logger.Warn("cannot remove the mount point", "mount_point", mountPoint, "error", err)
 }

@@ -12,7 +12,7 @@ import (
 	"strconv"
 )
 
-// Revocations has the current generation of each identity that has been revoked.
+// Revocations has the current generation of identities. An absent one has generation 0.
 //
 // A certificate carries the generation in which its node enrolled, and keeps it through renewals.
 // It is revoked once the identity's generation is higher. Lists merge by taking the maximum, so nodes

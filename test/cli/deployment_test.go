@@ -109,10 +109,14 @@ func (d *deployment) start(name string) {
 	d.waitForStatus(name, "answers", func(*admin.Status) bool { return true })
 }
 
+func (d *deployment) getStatus(name string) (*admin.Status, error) {
+	return admin.NewClient(d.getPath(name, "data", "admin.sock")).GetStatus(d.t.Context())
+}
+
 func (d *deployment) waitForStatus(name, description string, isExpected func(*admin.Status) bool) {
 	d.t.Helper()
 	harness.WaitUntil(d.t, name+" "+description, func() bool {
-		status, err := admin.NewClient(d.getPath(name, "data", "admin.sock")).GetStatus(d.t.Context())
+		status, err := d.getStatus(name)
 		return err == nil && isExpected(status)
 	})
 }
@@ -145,14 +149,18 @@ func (d *deployment) requireNothingLeft(name string) {
 // waitForPrimary returns the primary once its standby is in sync.
 func (d *deployment) waitForPrimary() (primary string) {
 	d.t.Helper()
-	d.waitForStatus("leeds-a", "is paired", func(status *admin.Status) bool {
-		primary = "leeds-b"
-		if status.Edge.PairRole == admin.PairRolePrimary {
-			primary = "leeds-a"
+	harness.WaitUntil(d.t, "the pair serves", func() bool {
+		var isServing, isFollowing bool
+		for name := range partners {
+			if status, err := d.getStatus(name); err == nil && status.Edge.Mode == "paired" {
+				isFollowing = isFollowing || status.Edge.PairRole == admin.PairRoleStandby
+				if status.Edge.IsConnected {
+					isServing, primary = true, name
+				}
+			}
 		}
-		return status.Edge.Mode == "paired"
+		return isServing && isFollowing
 	})
-	d.waitForStatus(primary, "serves", func(status *admin.Status) bool { return status.Edge.IsConnected && status.Edge.Mode == "paired" })
 	return primary
 }
 

@@ -114,6 +114,7 @@ func TestRestore(t *testing.T) {
 	require.EqualValues(t, len("old old/deep/deleted"), history.Versions[1].Size)
 	require.Contains(t, s.run("history", c.Path(1, "tree/changed"), "--limit", "1"), "There are older versions")
 	s.requireFailure("did not exist at that time", "restore", c.Path(1, "tree/created"), "--at", restoreTime)
+	s.requireFailure("did not exist at that time", "restore", c.Path(1, "tree"), "--at", "2h")
 	s.requireFailure("has no version 99", "restore", c.Path(1, "tree/created"), "--version", "99")
 
 	output := s.requireFailure("1 names were not restored", "restore", c.Path(1, "tree"), "--at", restoreTime)
@@ -144,6 +145,12 @@ func TestRestore(t *testing.T) {
 	c.WaitCommitted()
 	s.run("restore", c.Path(0, "tree/old/deep/deleted"), "--at", restoreTime)
 	require.Equal(t, "old old/deep/deleted", readFile(t, c.Path(0, "tree/old/deep/deleted")))
+
+	// A directory that had another name then is restored under its present one.
+	c.WaitCommitted()
+	harness.WaitUntil(t, "the directory moves", func() bool { return os.Rename(c.Path(0, "tree"), c.Path(0, "renamed")) == nil })
+	s.run("restore", c.Path(0, "renamed"), "--at", restoreTime)
+	require.Equal(t, "old changed", readFile(t, c.Path(0, "renamed/changed")))
 }
 
 func TestResolveConflicts(t *testing.T) {

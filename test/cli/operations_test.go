@@ -1,15 +1,21 @@
 package cli
 
 import (
+	"context"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"leasefs/internal/admin"
 	"leasefs/test/harness"
@@ -148,4 +154,89 @@ func TestMissingFUSEDevice(t *testing.T) {
 	require.EqualError(t, err, "exit status 1")
 	require.Contains(t, string(output), "/dev/fuse")
 	d.requireNothingLeft("leeds-b")
+}
+
+func TestForeignUnmountAndCorruptMetadata(t *testing.T) {
+	d := newDeployment(t)
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	d.startAll()
+	primary := d.waitForPrimary()
+	writeFile(t, d.getPath(primary, "mount", "plan"), "one")
+
+	// A copy of the parent's mount, without its submounts, reaches the bare mount point.
+	parent, err := unix.OpenTree(unix.AT_FDCWD, d.getPath(primary), unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	require.NoError(t, err)
+	writeFile(t, fmt.Sprintf("/proc/self/fd/%d/mount/stray", parent), "local")
+	require.NoError(t, unix.Close(parent))
+	require.NoError(t, unix.Unmount(d.getPath(primary, "mount"), unix.MNT_DETACH))
+	harness.WaitUntil(t, "a filer mounts again", func() bool {
+		_, err := os.Stat(d.getPath(d.waitForPrimary(), "mount", "plan"))
+		return err == nil
+	})
+	d.stop(primary)
+	strayPaths, err := filepath.Glob(d.getPath(primary, "mount.unmounted-*", "stray"))
+	require.NoError(t, err)
+	require.Len(t, strayPaths, 1)
+
+	manifestPaths, err := filepath.Glob(d.getPath(primary, "data", "metadata", "MANIFEST-*"))
+	require.NoError(t, err)
+	for _, path := range manifestPaths {
+		writeFile(t, path, strings.Repeat("corrupt", 10_000))
+	}
+	d.start(primary)
+	require.Contains(t, readFile(t, d.getPath(primary+".log")), "metadata is corrupt")
+	d.waitForPrimary()
+	d.stop(partners[primary])
+	d.waitForWriteThrough(primary)
+	require.Equal(t, "one", readFile(t, d.getPath(primary, "mount", "plan")))
+}
+
+// TestUpgradeUnderLoad stops each node with SIGTERM while files are being saved.
+func TestUpgradeUnderLoad(t *testing.T) {
+	d := newDeployment(t)
+	d.startAll()
+	require.NoError(t, os.Mkdir(d.getPath(d.waitForPrimary(), "mount", "project"), 0o755))
+	writeFile(t, d.getPath(d.waitForPrimary(), "mount", "project", "first"), "makes the directory durable")
+	const writerCount = 4
+	var savedCounts [writerCount]atomic.Int64
+	getPath := func(machine string, writer int, sequence int64) string {
+		return d.getPath(machine, "mount", "project", fmt.Sprintf("file-%d-%d", writer, sequence))
+	}
+	generateText := func(writer int, sequence int64) string { return strings.Repeat(fmt.Sprintln(writer, sequence), 10_000) }
+	ctx, stopWriters := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stopWriters()
+	for writer := range writerCount {
+		writers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				for machine := range partners {
+					sequence := savedCounts[writer].Load()
+					if os.WriteFile(getPath(machine, writer, sequence), []byte(generateText(writer, sequence)), 0o644) == nil {
+						savedCounts[writer].Add(1)
+					}
+				}
+			}
+		})
+	}
+	for _, name := range []string{"hub0", "hub1", "hub2", "leeds-b", "leeds-a", "leeds-b"} {
+		d.stop(name)
+		d.start(name)
+		d.waitForStatus(name, "is ready", func(status *admin.Status) bool { return status.Hub == nil || status.Hub.IsReady })
+		d.waitForPrimary()
+		savedCount := savedCounts[0].Load()
+		harness.WaitUntil(t, "saves resume", func() bool { return savedCounts[0].Load() > savedCount+1 })
+	}
+	stopWriters()
+	writers.Wait()
+	primary := d.waitForPrimary()
+	d.run("drain", d.getConfigFlag(primary))
+	for writer := range writerCount {
+		for sequence := range savedCounts[writer].Load() {
+			path := getPath(primary, writer, sequence)
+			require.True(t, readFile(t, path) == generateText(writer, sequence), "content of %s", path)
+		}
+	}
 }

@@ -107,7 +107,11 @@ func (r *restoration) findInodeAtTime(target *location) (*api.Inode, error) {
 		}
 	}
 	if errors.Is(err, errAbsentThen) && target.isDirectory() {
-		return target.attributes.Inode, nil // it was renamed since, or it is new and has nothing to restore
+		// The directory may have been renamed since.
+		page, pageErr := r.readHistory(&api.HistoryRequest{Key: &api.Key{DirectoryId: target.getDirectoryID()}, Limit: 1, AtTime: r.time})
+		if pageErr != nil || len(page.GetVersions()) > 0 || page.GetMore() {
+			return target.attributes.Inode, pageErr
+		}
 	}
 	if err != nil {
 		return nil, target.wrapError(err)
