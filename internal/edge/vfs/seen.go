@@ -45,7 +45,7 @@ func (fs *FileSystem) noteRead(reader *handle) {
 	if seen.GetContentId() == reader.seenContentID && seen.GetConnectionId() == fs.connectionID {
 		return
 	}
-	if seen != nil && seen.GetContentId() != reader.seenContentID {
+	if (seen != nil || fs.mayLackSeenVersions()) && seen.GetContentId() != reader.seenContentID {
 		// A save also reads the document, and so does a preview pane. After an outage her editor may
 		// still show the old version, so only opening the file for editing counts.
 		isSaving := fs.hasActiveTemporary(read.key.DirectoryID, reader.uid) ||
@@ -74,6 +74,10 @@ func (fs *FileSystem) noteSeenGap(epoch uint64) {
 	}
 }
 
+func (fs *FileSystem) mayLackSeenVersions() bool {
+	return fs.readWallTime()-replica.Load[wrapperspb.Int64Value](fs.tenure, seenGapKey).GetValue() < int64(seenGapRetention)
+}
+
 // noteDisplacement records that a user removes or overwrites what a name holds.
 func (fs *FileSystem) noteDisplacement(user *api.User, directory *node, key namespace.Key) {
 	current := fs.getView(key)
@@ -83,7 +87,7 @@ func (fs *FileSystem) noteDisplacement(user *api.User, directory *node, key name
 	}
 	seenKey := formatSeenKey(user.GetUid(), directory, key)
 	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
-	if seen == nil && fs.readWallTime()-replica.Load[wrapperspb.Int64Value](fs.tenure, seenGapKey).GetValue() < int64(seenGapRetention) {
+	if seen == nil && fs.mayLackSeenVersions() {
 		seen = &api.SeenVersion{Time: fs.readWallTime()}
 	}
 	if seen != nil && seen.GetContentId() != current.inode.GetContentId() {
