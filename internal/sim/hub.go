@@ -22,7 +22,7 @@ func (s *simulation) newHubNode(name string) *hubNode {
 			names = append(names, other.name)
 		}
 		node, err := hub.NewNode(hub.Config{
-			Node: name, Nodes: names, ShardCount: s.ShardCount, LeaseTerm: s.LeaseTerm, Scheduler: h.process,
+			Node: name, Nodes: names, ShardCount: s.ShardCount, LeaseTerm: s.LeaseTerm, FeedBytes: s.FeedBytes, Scheduler: h.process,
 			Store:         fingerprintedStore{h.disk.store, h.disk.fingerprint},
 			RaftTransport: hubTransport{h.host}, Forwarder: hubTransport{h.host}, Logger: s.newLogger(name),
 		})

@@ -9,6 +9,7 @@ import (
 // rare interaction is reached more often when few other things happen.
 type scenario struct {
 	HubCount, OfficeCount, UsersPerOffice int
+	FeedBytes                             uint64 // a short feed makes offices reset their catalogs
 	ShardCount                            uint32
 	LeaseTerm, LoadDuration               time.Duration
 	FaultInterval                         time.Duration // the mean
@@ -25,6 +26,7 @@ func drawScenario(random *rand.Rand) scenario {
 		OfficeCount:     pick(random, 2, 2, 2, 3),
 		UsersPerOffice:  pick(random, 1, 2, 2),
 		ShardCount:      pick[uint32](random, 1, 2, 3),
+		FeedBytes:       pick[uint64](random, 0, 0, 300, 3000),
 		LeaseTerm:       pick[time.Duration](random, 3, 6, 6, 12) * time.Second,
 		LoadDuration:    pick[time.Duration](random, 15, 30, 45) * time.Second,
 		FaultInterval:   pick[time.Duration](random, 1, 3, 8) * time.Second,
