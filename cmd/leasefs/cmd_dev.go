@@ -162,12 +162,16 @@ func (d *devCommands) newCutCommand(action devcluster.Action, defaultCut devclus
 func (d *devCommands) newLinkCommand() *cobra.Command {
 	request := &devcluster.Request{Action: devcluster.ActionLink}
 	command := d.newTargetCommand(request, "OFFICE", "Change an office's link; conditions that are not given stay")
-	var rate config.Rate
+	var rate, otherTraffic config.Rate
 	var loss float64
 	rtt := command.Flags().Duration("rtt", 0, "round trip to the hub")
 	command.Flags().Var(&rate, "link-rate", "rate in each direction, such as 50Mbit")
 	command.Flags().Var((*lossFlag)(&loss), "loss", lossUsage)
+	command.Flags().Var(&otherTraffic, "other-traffic", "constant foreign traffic that shares the link's queue, such as 25Mbit; 0Mbit ends it")
 	command.PreRun = func(command *cobra.Command, _ []string) {
+		if command.Flags().Changed("other-traffic") {
+			request.Link.OtherTraffic = &otherTraffic
+		}
 		if command.Flags().Changed("rtt") {
 			request.Link.RTT = rtt
 		}

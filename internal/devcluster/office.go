@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -216,9 +217,10 @@ func (o *office) setCutLocked(cut Cut, isCut bool) error {
 
 // LinkChange holds the conditions to change.
 type LinkChange struct {
-	RTT  *time.Duration
-	Rate *config.Rate
-	Loss *float64
+	RTT          *time.Duration
+	Rate         *config.Rate
+	Loss         *float64
+	OtherTraffic *config.Rate
 }
 
 func (o *office) changeLinkLocked(change LinkChange) error {
@@ -231,6 +233,9 @@ func (o *office) changeLinkLocked(change LinkChange) error {
 			return err
 		}
 		conditions.BitsPerSecond = int64(*change.Rate)
+	}
+	if change.OtherTraffic != nil {
+		conditions.OtherBitsPerSecond = int64(min(*change.OtherTraffic, math.MaxInt64))
 	}
 	if change.Loss != nil {
 		conditions.Loss = *change.Loss

@@ -40,6 +40,9 @@ type Conditions struct {
 	BitsPerSecond int64   // in each direction; 0 is unlimited
 	Loss          float64 // fraction of the packets dropped in each direction
 	IsCut         [2]bool // by Direction
+	// OtherBitsPerSecond is foreign traffic at a constant rate in each direction. It shares the queue,
+	// is dropped while the queue is full, and is not counted as delivered.
+	OtherBitsPerSecond int64
 }
 
 // Validate reports the first value that is out of range.
@@ -47,6 +50,8 @@ func (c Conditions) Validate() error {
 	switch {
 	case c.RTT < 0 || c.RTT > MaxRTT:
 		return fmt.Errorf("round-trip time %s is not between 0 and %s", c.RTT, MaxRTT)
+	case c.OtherBitsPerSecond != 0 && c.OtherBitsPerSecond >= c.BitsPerSecond:
+		return fmt.Errorf("other traffic of %d bit/s is not below the link rate of %d bit/s", c.OtherBitsPerSecond, c.BitsPerSecond)
 	case !(c.Loss >= 0 && c.Loss < 1):
 		return fmt.Errorf("loss %g%% is not at least 0%% and below 100%%", c.Loss*100)
 	}
@@ -65,25 +70,32 @@ func (c Conditions) computeByteCount(duration time.Duration) int {
 	return int(float64(c.BitsPerSecond) / 8 * duration.Seconds())
 }
 
-// queue is the bottleneck of one direction. It stores only the time at which it will be empty.
+// queue is the bottleneck of one direction. It stores only how long it needs to become empty.
 type queue struct {
-	mutex          sync.Mutex
-	emptyTime      time.Time
 	deliveredBytes atomic.Uint64
+
+	mutex      sync.Mutex // guards the fields below
+	backlog    time.Duration
+	updateTime time.Time
 }
 
-// reserve appends a transmission and returns the time at which it ends. It fails, and appends nothing,
-// if the transmission would wait longer than maxWait.
-func (q *queue) reserve(transmissionTime, maxWait time.Duration) (time.Time, bool) {
+// reserve appends byteCount bytes and returns the time at which their transmission ends. It fails, and
+// appends nothing, if they would wait longer than maxWait.
+func (q *queue) reserve(conditions Conditions, byteCount int, maxWait time.Duration) (time.Time, bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := time.Now()
-	wait := max(q.emptyTime.Sub(now), 0)
-	if wait > maxWait {
+	elapsed := min(now.Sub(q.updateTime), 24*time.Hour)
+	// Other traffic is a fluid that refills the queue while it drains, except above its capacity.
+	overflow := min(max(q.backlog-QueueDelay, 0), elapsed)
+	otherFraction := float64(conditions.OtherBitsPerSecond) / float64(max(conditions.BitsPerSecond, 1))
+	q.backlog = max(q.backlog-overflow-time.Duration(float64(elapsed-overflow)*(1-otherFraction)), 0)
+	q.updateTime = now
+	if q.backlog > maxWait {
 		return time.Time{}, false
 	}
-	q.emptyTime = now.Add(wait + transmissionTime)
-	return q.emptyTime, true
+	q.backlog += conditions.computeTransmissionTime(byteCount)
+	return now.Add(q.backlog), true
 }
 
 // Link is one emulated link. Its methods are safe for concurrent use.

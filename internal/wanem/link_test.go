@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -124,7 +125,18 @@ func TestUnpacedBulkDelaysAnotherConnection(t *testing.T) {
 	queue := &f.link.queues[Up]
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	require.Less(t, time.Until(queue.emptyTime), QueueDelay+3*segmentTime)
+	require.Less(t, queue.backlog, QueueDelay+3*segmentTime)
+}
+
+func TestOtherTrafficTakesItsShareOfTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conditions := Conditions{BitsPerSecond: 8_000_000, OtherBitsPerSecond: 6_000_000}
+		var q queue
+		q.reserve(conditions, 100_000, QueueDelay)
+		time.Sleep(200 * time.Millisecond)
+		departureTime, _ := q.reserve(conditions, 0, QueueDelay)
+		require.Equal(t, 50*time.Millisecond, time.Until(departureTime))
+	})
 }
 
 func TestCutIsSilentAndHeals(t *testing.T) {

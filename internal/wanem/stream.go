@@ -144,7 +144,7 @@ func (s *stream) readSegments(ctx context.Context) {
 		if len(data) > 0 && conditions.RTT == 0 && conditions.BitsPerSecond == 0 && s.writeDirectly(data) {
 			continue
 		}
-		departureTime, _ := s.link.queues[s.direction].reserve(conditions.computeTransmissionTime(len(data)), math.MaxInt64)
+		departureTime, _ := s.link.queues[s.direction].reserve(conditions, len(data), math.MaxInt64)
 		s.mutex.Lock()
 		s.segments = append(s.segments, segment{data, departureTime.Add(conditions.RTT / 2)})
 		s.inFlightBytes += len(data)

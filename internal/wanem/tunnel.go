@@ -135,7 +135,7 @@ func (t *tunnel) readPackets() {
 		if conditions.IsCut[direction] || rand.Float64() < conditions.Loss {
 			continue
 		}
-		departureTime, ok := t.link.queues[direction].reserve(conditions.computeTransmissionTime(size), QueueDelay)
+		departureTime, ok := t.link.queues[direction].reserve(conditions, size, QueueDelay)
 		if !ok {
 			continue
 		}
