@@ -156,6 +156,16 @@ func BenchmarkHub(b *testing.B) {
 			peers := startLocalHub(b)
 			peers.runClients(b, clientCount, func(index int64) { peers.acquireNewName(b, index) })
 		})
+		b.Run(fmt.Sprint("heartbeat/clients=", clientCount), func(b *testing.B) {
+			peers, heartbeat := startLocalHub(b), &api.HeartbeatRequest{}
+			for shard := range uint32(benchmarkShardCount) {
+				heartbeat.Shards = append(heartbeat.Shards, &api.ShardHeartbeat{Shard: shard, Generation: 1})
+			}
+			peers.runClients(b, clientCount, func(int64) {
+				response := peers.send(&api.HubRequest{Body: &api.HubRequest_Heartbeat{Heartbeat: heartbeat}})
+				require.Len(b, response.Heartbeat.Shards, benchmarkShardCount)
+			})
+		})
 		b.Run(fmt.Sprint("grant-and-commit/clients=", clientCount), func(b *testing.B) {
 			peers := startLocalHub(b)
 			peers.runClients(b, clientCount, func(index int64) { peers.commitFile(b, peers.acquireNewName(b, index)) })

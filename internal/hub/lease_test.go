@@ -210,9 +210,9 @@ func TestRepeatedElectionsStillAllowExpiry(t *testing.T) {
 			require.False(t, leeds.isLeaseValid(planKey))
 		})
 		for ; !isGranted; electionCount++ {
-			require.Less(t, electionCount, 30)
-			c.world.Sleep(6 * time.Second)
+			require.Less(t, electionCount, 120)
 			leader := c.waitForLeader(rootShard)
+			c.world.Sleep(time.Second)
 			leader.crash()
 			leader.start()
 		}

@@ -2,8 +2,12 @@ package lease
 
 import "time"
 
-// CheckpointInterval is the most time that one leader change can add to the wait for a silent session.
-const CheckpointInterval = 2 * time.Second
+const (
+	// checkpointInterval is the most counted time that a change of leader can lose.
+	checkpointInterval = 2 * time.Second
+	// firstCheckpointInterval lets even short-lived leaders bring a silent session closer to its expiry.
+	firstCheckpointInterval = 500 * time.Millisecond
+)
 
 // Timer is one leader's countdown for one unexpired session.
 //
@@ -12,13 +16,14 @@ const CheckpointInterval = 2 * time.Second
 type Timer struct {
 	deadline     time.Duration
 	recordedWait time.Duration
+	interval     time.Duration
 	serial       uint64
 	isLowering   bool // a checkpoint for serial has been proposed
 }
 
 // NewTimer starts a countdown from the logged state of a session.
 func NewTimer(now time.Duration, serial uint64, recordedWait time.Duration) Timer {
-	return Timer{deadline: now + recordedWait, recordedWait: recordedWait, serial: serial}
+	return Timer{deadline: now + recordedWait, recordedWait: recordedWait, interval: firstCheckpointInterval, serial: serial}
 }
 
 // Renew extends the deadline to now + regrantWait. If it returns false it has changed nothing, and the
@@ -27,7 +32,7 @@ func (t *Timer) Renew(now, regrantWait time.Duration) bool {
 	if t.isLowering || t.recordedWait < regrantWait {
 		return false
 	}
-	t.deadline = max(t.deadline, now+regrantWait)
+	t.deadline, t.interval = max(t.deadline, now+regrantWait), checkpointInterval
 	return true
 }
 
@@ -37,7 +42,7 @@ func (t *Timer) ObserveRecord(now time.Duration, serial uint64, recordedWait, re
 		t.serial, t.isLowering = serial, false
 		t.deadline = max(t.deadline, now+regrantWait)
 	}
-	t.recordedWait = recordedWait
+	t.recordedWait, t.interval = recordedWait, checkpointInterval
 }
 
 // ComputeRemainingWait returns the time until the session may expire.
@@ -46,7 +51,7 @@ func (t *Timer) ComputeRemainingWait(now time.Duration) time.Duration { return m
 // StartCheckpoint returns the checkpoint to propose, if one is due.
 func (t *Timer) StartCheckpoint(now time.Duration) (serial uint64, remainingWait time.Duration, isDue bool) {
 	remainingWait = t.ComputeRemainingWait(now)
-	if remainingWait > 0 && t.recordedWait-remainingWait < CheckpointInterval {
+	if remainingWait > 0 && t.recordedWait-remainingWait < t.interval {
 		return 0, 0, false
 	}
 	t.isLowering = true

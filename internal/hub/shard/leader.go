@@ -66,7 +66,7 @@ func startLeader(config Config, group *multiraft.Group, term uint64) *leader {
 		office := record.Holder.Office
 		l.epochs[office] = view.GetEpoch(office)
 		if record.RemainingWait > 0 {
-			l.observeSessionLocked(record, 0)
+			l.addSessionLocked(record)
 			// An earlier leader may have granted freshness just before this term began.
 			l.getReaderLocked(office, l.epochs[office]).Grant(now, 0, lease.MaxFreshnessTerm)
 		}

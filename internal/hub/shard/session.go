@@ -43,17 +43,22 @@ func (s *session) describeUnreachable(now time.Duration, key namespace.Key, user
 	return refusal
 }
 
+func (l *leader) addSessionLocked(record *api.SessionRecord) {
+	now := l.Scheduler.Now()
+	added := &session{
+		holder: lease.DecodeHolder(record.Holder), record: record, contactTime: now, recallsChanged: l.newCond(),
+		timer: lease.NewTimer(now, record.Serial, time.Duration(record.RemainingWait)),
+	}
+	l.sessions[added.holder], l.sessionList = added, append(l.sessionList, added)
+}
+
 func (l *leader) observeSessionLocked(record *api.SessionRecord, regrantWait time.Duration) {
 	now, holder := l.Scheduler.Now(), lease.DecodeHolder(record.Holder)
 	recordedWait := time.Duration(record.RemainingWait)
-	observed := l.sessions[holder]
-	if observed == nil {
-		observed = &session{
-			holder: holder, timer: lease.NewTimer(now, record.Serial, recordedWait),
-			contactTime: now, recallsChanged: l.newCond(),
-		}
-		l.sessions[holder], l.sessionList = observed, append(l.sessionList, observed)
+	if l.sessions[holder] == nil {
+		l.addSessionLocked(record)
 	}
+	observed := l.sessions[holder]
 	observed.record = record
 	observed.timer.ObserveRecord(now, record.Serial, recordedWait, regrantWait)
 	if regrantWait > 0 {
