@@ -42,7 +42,7 @@ func (w Workload) VerifyEditable(ctx context.Context, officeName, mount string) 
 				if err == nil {
 					err = document.Close()
 				}
-				if err == nil || isDocumentMissing(err) { // the final read reports a missing document
+				if err == nil {
 					return nil
 				}
 				if !sleep(ctx, 200*time.Millisecond) {

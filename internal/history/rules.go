@@ -4,44 +4,50 @@ import (
 	"slices"
 )
 
-// checkIntegrity verifies every read. Only an application whose own save failed halfway, on a machine
-// that kept serving, may leave a document torn or missing.
+// checkIntegrity verifies every read. A save by rename that failed halfway may leave the document missing
+// in its own office, where the application can still complete it. Only an application whose save in place
+// failed on a machine that kept serving may leave it torn.
 func (d *document) checkIntegrity() {
-	verifyContent := func(reader string, end Time, content *Content) {
+	verifyContent := func(reader, office string, end Time, content *Content) {
 		if content == nil {
 			return
 		}
-		hasFailedSave := func(isInPlace bool) bool {
-			return slices.ContainsFunc(d.saves, func(save *Save) bool {
-				return save.Error != "" && !save.IsAcknowledged && !save.IsDisconnected && save.IsInPlace == isInPlace && save.Start < end
-			})
+		hasFailedSave := func(isExcuse func(*Save) bool) bool {
+			return slices.ContainsFunc(d.saves, func(save *Save) bool { return !save.IsAcknowledged && save.Start < end && isExcuse(save) })
 		}
 		switch save := d.Saves[content.Save]; {
 		case content.IsMissing:
-			d.verify(RuleIntegrity, hasFailedSave(false), "%s found no such file at %s", reader, formatTime(end))
+			d.verify(RuleIntegrity, hasFailedSave(func(save *Save) bool { return !save.IsInPlace && d.getOffice(save.ID) == office }),
+				"%s found no such file at %s", reader, formatTime(end))
 		case content.IsTorn:
-			d.verify(RuleIntegrity, hasFailedSave(true), "%s read a torn version of save %q at %s", reader, content.Save, formatTime(end))
+			d.verify(RuleIntegrity, hasFailedSave(func(save *Save) bool { return save.mayHaveTorn(*content) }),
+				"%s read a torn version of save %q at %s", reader, content.Save, formatTime(end))
 		default:
 			d.verify(RuleIntegrity, save != nil && save.Document == d.name && save.Start < end+d.Settings.ClockSkew,
 				"%s read save %s at %s, which nobody had made", reader, content.Save, formatTime(end))
 		}
 	}
 	for _, session := range d.sessions {
-		verifyContent(session.Client.String(), session.Open.End, session.Content)
+		verifyContent(session.Client.String(), session.Office, session.Open.End, session.Content)
 	}
 	for _, read := range d.reads {
-		verifyContent(read.Client.String(), read.End, read.Content)
+		verifyContent(read.Client.String(), read.Office, read.End, read.Content)
 	}
 	for _, final := range d.finals {
 		if final.Error == "" {
-			verifyContent("the final read in "+final.Office, never, &final.Head)
+			verifyContent("the final read in "+final.Office, "", never, &final.Head)
 		}
 		for _, conflictCopy := range final.Copies {
 			if !conflictCopy.IsRecovery {
-				verifyContent("the final read of "+conflictCopy.Name, never, &conflictCopy.Content)
+				verifyContent("the final read of "+conflictCopy.Name, "", never, &conflictCopy.Content)
 			}
 		}
 	}
+}
+
+// mayHaveTorn reports whether the save failed in a way that explains the torn content.
+func (s *Save) mayHaveTorn(content Content) bool {
+	return s.IsInPlace && s.Error != "" && !s.IsAcknowledged && !s.IsDisconnected && slices.Contains([]string{"", s.ID, s.Parent}, content.Save)
 }
 
 // checkExclusion verifies each grant that another office got while a session surely had the file open.
@@ -195,8 +201,7 @@ func (d *document) preserves(content Content, save *Save) bool {
 		return d.includes(content.Save, save.ID)
 	}
 	return slices.ContainsFunc(d.saves, func(failed *Save) bool {
-		return failed.Error != "" && !failed.IsAcknowledged && !failed.IsDisconnected && d.includes(failed.Parent, save.ID) &&
-			content.IsTorn && failed.IsInPlace && slices.Contains([]string{"", failed.ID, failed.Parent}, content.Save)
+		return content.IsTorn && failed.mayHaveTorn(content) && d.includes(failed.Parent, save.ID)
 	})
 }
 
