@@ -38,7 +38,7 @@ func NewDefaultTable() *Table {
 			{Extensions: []string{".dwg", ".dxf", ".dwt"}, Owners: []string{"{stem}.dwl", "{stem}.dwl2"}, Backups: []string{"{stem}.bak"}},
 			{Extensions: []string{".xlsx", ".xlsm", ".xlsb", ".pptx"}, Owners: []string{"~${name}", libreOfficeOwner}},
 			{Extensions: []string{".docx", ".docm", ".doc"}, Owners: []string{"~${word}", libreOfficeOwner}},
-			{Extensions: []string{".ods", ".odt", ".odp", ".odg", ".xls", ".csv"}, Owners: []string{libreOfficeOwner}},
+			{Extensions: []string{".ods", ".odt", ".odp", ".odg", ".xls", ".csv", ".ppt", ".rtf"}, Owners: []string{libreOfficeOwner}},
 			{Extensions: []string{".sldprt", ".sldasm", ".slddrw"}, Owners: []string{"~${name}"}},
 		},
 		Temporary: []string{"*.tmp", strings.Repeat("[0-9a-f]", 8)},

@@ -88,6 +88,7 @@ func (fs *FileSystem) watchFeed(shard *shard) {
 	}
 	for _, entry := range watch.GetEntries() {
 		fs.vetoMove(shard, entry)
+		fs.excludeConflictCopy(entry)
 	}
 	changes := fs.catalog.Put(watch.GetEntries()...)
 	fs.queueNotifications(changes)

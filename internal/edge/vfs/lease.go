@@ -278,7 +278,8 @@ func (fs *FileSystem) coverName(key namespace.Key) *lease {
 	// A name that was changed under this fence is covered whatever the catalog lacks.
 	if !fs.isUsingFence(leaseRef{key, directory.fence}) {
 		entry := fs.catalog.Get(key)
-		if shard := fs.getShard(key.DirectoryID); !fs.isTermValid(shard) || shard.cursor < directory.feedPosition || entry == nil || entry.GetConflictId() != "" {
+		if shard := fs.getShard(key.DirectoryID); !fs.isTermValid(shard) || shard.cursor < directory.feedPosition || entry == nil ||
+			entry.GetConflictId() != "" || entry.GetFence() > directory.fence {
 			return nil
 		}
 	}
@@ -286,6 +287,14 @@ func (fs *FileSystem) coverName(key namespace.Key) *lease {
 	held = &lease{leaseRef: leaseRef{key, directory.fence}, isImplicit: true}
 	fs.addLease(held)
 	return held
+}
+
+// excludeConflictCopy keeps a conflict copy out of the directory lease for good. The hub grants its name
+// to other offices without a recall, and their changes clear the entry's mark.
+func (fs *FileSystem) excludeConflictCopy(entry *api.Entry) {
+	if key := namespace.DecodeKey(entry.GetKey()); entry.GetConflictId() != "" && fs.directoryLeases[key.DirectoryID] != nil {
+		fs.tenure.Apply(encodeExclusion(key))
+	}
 }
 
 func (fs *FileSystem) isUsingFence(ref leaseRef) bool {

@@ -203,3 +203,28 @@ func TestDirectoryMoveIsRefusedAboveAnEditSession(t *testing.T) {
 		f.requireTree(map[string]string{"current/plan.dwg": "new", "current/old.dwg": "old"})
 	})
 }
+
+func TestDirectoryLeaseNeverCoversAConflictCopy(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		for index := range 4 {
+			second.write(fmt.Sprint("burst", index), "text")
+		}
+		first.writeHandle(handle, "torn")
+		f.leeds.fs.Abandon(handle)
+		first.close(handle)
+		require.NoError(t, f.leeds.fs.WaitCommitted(time.Minute))
+		entries, err := f.leeds.fs.ReadDirectory(first.caller, filesystem.RootNode)
+		require.NoError(t, err)
+		copyName := entries[len(entries)-2].Name
+		require.Contains(t, copyName, "conflict")
+
+		handle, _ = first.edit(copyName)
+		first.writeHandle(handle, "mended")
+		require.NoError(t, f.leeds.fs.Fsync(handle))
+		require.NoError(t, f.leeds.fs.WaitCommitted(time.Minute))
+		require.NoError(t, f.perth.fs.WaitCurrent(time.Minute))
+		_, err = second.tryOpen(copyName, forWriting)
+		f.requireRefusal(err, "leeds")
+	})
+}

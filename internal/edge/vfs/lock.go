@@ -138,7 +138,9 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 		case fs.coverName(key) != nil && fs.isLeaseValid(key) && !fs.hasDoomedRecords(key):
 			name.fence = fs.getFence(key)
 			fs.pinName(op, key)
-			if err = fs.confirmLease(op, name, isGranted); !errors.Is(err, replica.ErrNotPaired) && !errors.Is(err, replica.ErrTermExpired) {
+			if err = fs.confirmLease(op, name, isGranted); errors.Is(err, filesystem.ErrCutOff) {
+				return fs.lockWhileCutOff(op, name)
+			} else if !errors.Is(err, replica.ErrNotPaired) && !errors.Is(err, replica.ErrTermExpired) {
 				return err
 			}
 			fs.unpinLastName(op)
@@ -292,6 +294,12 @@ func (fs *FileSystem) confirmLease(op *operation, name *lockedName, isGranted bo
 		shard := fs.getShard(name.key.DirectoryID)
 		standby, term := shard.standby, shard.term
 		if err := fs.runUnlocked(func() error { return fs.tenure.Confirm(standby, term) }); err != nil {
+			// A standby that has merely restarted cannot vouch for the term. One whose clock has passed
+			// the term's end shows that this machine's clock has been frozen.
+			latest := fs.tenure.ReadStandbyClock()
+			if standby == shard.standby && standby.BootID != "" && latest.BootID == standby.BootID && latest.Time >= standby.Time+term {
+				shard.renewalTime = min(shard.renewalTime, fs.now()-term)
+			}
 			return err
 		}
 	}
