@@ -122,10 +122,11 @@ func (h *fakeHub) ReadChunks(ctx context.Context, requests []*api.ChunkRequest, 
 // machine is a store on a faultyDisk that can crash and restart.
 type machine struct {
 	*Store
-	config      Config
-	disk        *faultyDisk
-	isReachable atomic.Bool
-	serving     atomic.Pointer[Store]
+	config          Config
+	disk            *faultyDisk
+	isReachable     atomic.Bool
+	firstBlockCount atomic.Int64 // how often it was sent the start of a segment
+	serving         atomic.Pointer[Store]
 }
 
 type testingT interface {
@@ -186,6 +187,9 @@ type partnerLink struct{ partner *machine }
 func (l partnerLink) CallSegment(ctx context.Context, request *api.SegmentRequest) (*api.SegmentResponse, error) {
 	if !l.partner.isReachable.Load() {
 		return nil, io.ErrClosedPipe
+	}
+	if write := request.GetWrite(); len(write.GetBlocks()) > 0 && write.FirstBlock == 0 {
+		l.partner.firstBlockCount.Add(1)
 	}
 	return l.partner.serving.Load().CallSegment(ctx, request)
 }

@@ -76,6 +76,7 @@ func TestReplicateResumesAfterTheStandbyCrashes(t *testing.T) {
 
 		require.NoError(t, primary.Replicate(second))
 		require.Less(t, standby.disk.writtenBytes.Load(), int64(3<<20+100_000))
+		require.EqualValues(t, 1, standby.firstBlockCount.Load())
 		primary.isReachable.Store(false)
 		standby.crash(t, 0, second)
 		requireDraft(t, standby, second, data)

@@ -98,23 +98,27 @@ func (s *Store) Replicate(refs []*api.SegmentRef) error {
 func (s *Segment) push(end uint64, shouldSync bool) error {
 	s.pushMutex.Lock()
 	defer s.pushMutex.Unlock()
+	var gapEnd uint64 // the partner may have kept what a round sent beyond the end of its copy
 	for rewindCount := 0; rewindCount <= maxRewindCount; {
 		current := s.getState()
 		first := min(current.pushedCount, end)
 		next := min(first+maxRoundBatchCount*pushBlockCount, end)
+		if first < gapEnd {
+			next = min(next, gapEnd)
+		}
 		if !current.wasPushed { // the partner may have most of it already
 			next = min(first+pushBlockCount, end)
 			s.updateState(func() { s.wasPushed = true })
 		}
 		// An fsync covers only what has arrived, so it travels in a round of its own or with the only batch.
-		isSyncRound := shouldSync && end-first <= pushBlockCount
+		isSyncRound := shouldSync && next == end && end-first <= pushBlockCount
 		blockCount, err := s.pushRound(first, next, isSyncRound)
 		if err != nil {
 			return fmt.Errorf("replicate segment %s from block %d: %w", s.id, first, err)
 		}
 		s.updateState(func() { s.pushedCount = blockCount })
 		if blockCount < next {
-			rewindCount++
+			rewindCount, gapEnd = rewindCount+1, first
 		} else if next == end && isSyncRound == shouldSync {
 			return nil
 		}

@@ -87,10 +87,17 @@ func (s *Segment) receiveBlocks(first uint64, blocks []byte) (uint64, error) {
 	s.scanOnce()
 	current, end := s.getState(), first+uint64(len(blocks)/BlockSize)
 	start := max(first, current.writtenCount)
+	for _, early := range current.earlyRanges { // a round that failed in part is sent again
+		if early.first <= start {
+			start = max(start, early.end)
+		} else if early.end >= end {
+			end = min(end, early.first)
+		}
+	}
 	if current.isAppendable || start >= end || start > current.writtenCount+maxRoundBatchCount*pushBlockCount {
 		return current.writtenCount, nil
 	}
-	blocks = blocks[(start-first)*BlockSize:]
+	blocks = blocks[(start-first)*BlockSize : (end-first)*BlockSize]
 	if err := s.store.config.ReserveSpace(uint64(len(blocks))); err != nil {
 		return 0, err
 	}
