@@ -146,10 +146,13 @@ func (x *ChunkRef) GetSimilar() []uint64 {
 // Content is the root of a manifest whose chunks are all durable in the object store.
 // At depth 0 the chunks are file data; at depth n each is an encoded Content of depth n-1.
 type Content struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Size          uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
-	Depth         uint32                 `protobuf:"varint,2,opt,name=depth,proto3" json:"depth,omitempty"`
-	Chunks        []*ChunkRef            `protobuf:"bytes,3,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Size   uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Depth  uint32                 `protobuf:"varint,2,opt,name=depth,proto3" json:"depth,omitempty"`
+	Chunks []*ChunkRef            `protobuf:"bytes,3,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	// In a root above depth 0: copies of some of the manifest's data references, new ones first. A reader
+	// fetches them together with the index chunks, so that the link is busy during that round trip.
+	Shortcuts     []*ChunkRef `protobuf:"bytes,4,rep,name=shortcuts,proto3" json:"shortcuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +204,13 @@ func (x *Content) GetDepth() uint32 {
 func (x *Content) GetChunks() []*ChunkRef {
 	if x != nil {
 		return x.Chunks
+	}
+	return nil
+}
+
+func (x *Content) GetShortcuts() []*ChunkRef {
+	if x != nil {
+		return x.Shortcuts
 	}
 	return nil
 }
@@ -615,11 +625,12 @@ const file_content_proto_rawDesc = "" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x17\n" +
 	"\apack_id\x18\x03 \x01(\tR\x06packId\x12\x18\n" +
-	"\asimilar\x18\x04 \x03(\x06R\asimilar\"^\n" +
+	"\asimilar\x18\x04 \x03(\x06R\asimilar\"\x8f\x01\n" +
 	"\aContent\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12)\n" +
-	"\x06chunks\x18\x03 \x03(\v2\x11.leasefs.ChunkRefR\x06chunks\"\xab\x01\n" +
+	"\x06chunks\x18\x03 \x03(\v2\x11.leasefs.ChunkRefR\x06chunks\x12/\n" +
+	"\tshortcuts\x18\x04 \x03(\v2\x11.leasefs.ChunkRefR\tshortcuts\"\xab\x01\n" +
 	"\fEncodedChunk\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x122\n" +
@@ -687,20 +698,21 @@ var file_content_proto_goTypes = []any{
 }
 var file_content_proto_depIdxs = []int32{
 	1,  // 0: leasefs.Content.chunks:type_name -> leasefs.ChunkRef
-	0,  // 1: leasefs.EncodedChunk.encoding:type_name -> leasefs.ChunkEncoding
-	1,  // 2: leasefs.EncodedChunk.bases:type_name -> leasefs.ChunkRef
-	1,  // 3: leasefs.ChunkRequest.chunk:type_name -> leasefs.ChunkRef
-	1,  // 4: leasefs.ChunkRequest.bases:type_name -> leasefs.ChunkRef
-	2,  // 5: leasefs.Draft.base:type_name -> leasefs.Content
-	6,  // 6: leasefs.Draft.extents:type_name -> leasefs.Extent
-	6,  // 7: leasefs.Draft.extent_log:type_name -> leasefs.Extent
-	7,  // 8: leasefs.Draft.segments:type_name -> leasefs.SegmentRef
-	6,  // 9: leasefs.ExtentLogRecord.previous:type_name -> leasefs.Extent
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 1: leasefs.Content.shortcuts:type_name -> leasefs.ChunkRef
+	0,  // 2: leasefs.EncodedChunk.encoding:type_name -> leasefs.ChunkEncoding
+	1,  // 3: leasefs.EncodedChunk.bases:type_name -> leasefs.ChunkRef
+	1,  // 4: leasefs.ChunkRequest.chunk:type_name -> leasefs.ChunkRef
+	1,  // 5: leasefs.ChunkRequest.bases:type_name -> leasefs.ChunkRef
+	2,  // 6: leasefs.Draft.base:type_name -> leasefs.Content
+	6,  // 7: leasefs.Draft.extents:type_name -> leasefs.Extent
+	6,  // 8: leasefs.Draft.extent_log:type_name -> leasefs.Extent
+	7,  // 9: leasefs.Draft.segments:type_name -> leasefs.SegmentRef
+	6,  // 10: leasefs.ExtentLogRecord.previous:type_name -> leasefs.Extent
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_content_proto_init() }

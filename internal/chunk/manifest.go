@@ -106,6 +106,11 @@ func ValidateNode(node *api.Content) error {
 		}
 		remaining -= length
 	}
+	for index, ref := range node.GetShortcuts() {
+		if index >= maxNodeChunkCount || len(ref.GetHash()) != sha256.Size || ref.Length > MaxSize || len(ref.Similar) > MaxBaseCount {
+			return fmt.Errorf("%w: manifest shortcut %d is {%v}", ErrCorrupt, index, ref)
+		}
+	}
 	if remaining != 0 {
 		return fmt.Errorf("%w: manifest node of size %d lacks %d bytes", ErrCorrupt, node.Size, remaining)
 	}

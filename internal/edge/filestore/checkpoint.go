@@ -19,8 +19,9 @@ const (
 // the same location hold the same bytes for good, so a later upload skips every range that still resolves
 // as in view. A lost checkpoint costs only the time to hash those ranges again.
 type checkpoint struct {
-	view    view
-	content *api.Content
+	view      view
+	content   *api.Content
+	newChunks []uint64 // see shortcutSelector.earlierChunks
 }
 
 // checkpointTable holds the newest checkpoint of each recent lineage.

@@ -89,6 +89,9 @@ func (p *prefetcher) fetchRange(root *api.Content, start, end uint64, class pack
 		return nil
 	}
 	source := &contentSource{getPriority: getPriorityAt(0)}
+	if start == 0 {
+		p.startShortcuts(root, source.getPriority, getPriorityAt(1))
+	}
 	err := p.store.fetcher.walk(root, start, end, source, func(offset uint64, ref *api.ChunkRef) error {
 		if p.store.fetcher.isLocal(ref) {
 			return nil
@@ -105,6 +108,17 @@ func (p *prefetcher) fetchRange(root *api.Content, start, end uint64, class pack
 		err = startBatch()
 	}
 	return err
+}
+
+// startShortcuts fetches the missing index chunks of root and, without waiting for them, its shortcuts.
+func (p *prefetcher) startShortcuts(root *api.Content, getIndexPriority, getDataPriority packstore.PriorityFunc) {
+	if root.Depth == 0 || chunk.ValidateNode(root) != nil {
+		return
+	}
+	if missing := p.store.fetcher.selectMissing(root.Chunks); len(missing) > 0 {
+		p.store.fetcher.start(missing, getIndexPriority, nil)
+		p.store.fetcher.start(root.Shortcuts, getDataPriority, nil)
+	}
 }
 
 // readAheadState follows one sequential pass over a file's base. file.mutex guards it.

@@ -33,7 +33,8 @@ var (
 type step struct {
 	changedBytes uint64
 	partial      *api.Content // the manifest up to the end of the step, or nil
-	isDurable    bool         // guarded by upload.mutex
+	newChunks    []uint64
+	isDurable    bool // guarded by upload.mutex
 }
 
 // stepChunk is a reference in the making. After prepare, either ref or encoded is set.
@@ -78,9 +79,14 @@ func (u *upload) runStep(isFinal bool) (*api.Content, error) {
 	storeIndex := submission.addIndexChunk
 	for _, next := range chunks {
 		u.builder.Add(next.ref, storeIndex)
+		u.shortcuts.add(next.ref, next.encoded != nil)
 	}
 	if isFinal || hasData {
-		current.partial = u.builder.BuildRoot(storeIndex)
+		current.partial, current.newChunks = u.builder.BuildRoot(storeIndex), u.shortcuts.listNewChunks()
+	}
+	if isFinal && u.shouldStop == nil {
+		u.shortcuts.attachTo(current.partial)
+		current.newChunks = nil // the next upload is another version
 	}
 	u.chunkedBytes += current.changedBytes
 	granted.shrink(max(submission.size, minStepCost))
@@ -182,7 +188,7 @@ func (u *upload) finishStep(finished *step, err error) {
 	}
 	for len(u.unfinished) > 0 && u.unfinished[0].isDurable {
 		if partial := u.unfinished[0].partial; partial != nil {
-			u.store.checkpoints.put(u.lineageID, &checkpoint{u.view, partial})
+			u.store.checkpoints.put(u.lineageID, &checkpoint{u.view, partial, u.unfinished[0].newChunks})
 		}
 		u.unfinished = slices.Delete(u.unfinished, 0, 1)
 	}

@@ -195,6 +195,24 @@ func TestRoundTripsOfAnUncachedRead(t *testing.T) {
 	})
 }
 
+func TestFirstRoundTripBringsDataWithTheIndex(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
+		writer, reader, data := newMachine(t, hub, 0), newMachine(t, hub, 0), generateBytes(1, 9<<20)
+		root := uploadBytes(t, writer, data)
+		hub.delay()
+		reader.Prefetch(root, true)
+		time.Sleep(roundTripTime * 3 / 2)
+		require.Greater(t, hub.bytesDown.Load(), int64(1_500_000), "fills 50 Mbit/s")
+		requireDraft(t, reader, content.NewDraft(root), data)
+
+		data = editBytes(data, 2, 5, 1000)
+		root = uploadBytes(t, writer, data)
+		startTime := time.Now()
+		requireDraft(t, reader, content.NewDraft(root), data)
+		require.Equal(t, roundTripTime, time.Since(startTime))
+	})
+}
+
 func TestReadDuringAnOutage(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
 		data := generateBytes(1, 3<<20)
@@ -272,6 +290,7 @@ func TestInvalidManifestIsAnError(t *testing.T) {
 		valid := uploadBytes(t, m, generateBytes(1, 1000)).Chunks[0]
 		for _, root := range []*api.Content{
 			{Size: 1000},
+			{Size: 1000, Chunks: []*api.ChunkRef{valid}, Shortcuts: []*api.ChunkRef{{}}},
 			{Size: 1000, Chunks: []*api.ChunkRef{{Hash: []byte{1}, Length: 1000}}},
 			{Size: 1000, Depth: 1, Chunks: []*api.ChunkRef{valid}},
 			{Size: 2000, Chunks: []*api.ChunkRef{{Hash: valid.Hash, Length: 2000, PackId: valid.PackId}}},

@@ -29,6 +29,7 @@ type upload struct {
 
 	// Used only by the goroutine that calls run.
 	builder      chunk.Builder
+	shortcuts    shortcutSelector
 	items        []planItem // not yet in a step
 	changedBytes uint64     // in items
 	chunkedBytes uint64     // in earlier steps
@@ -71,7 +72,7 @@ func (s *Store) newUpload(state view, lineageID string, transfer *content.Transf
 	u := &upload{store: s, view: state, lineageID: lineageID, transfer: transfer, progress: make(chan struct{}, 1)}
 	u.source = &contentSource{base: state.base, lineageID: lineageID, reader: cache.NoReader, getPriority: u.getPriority}
 	if previous := s.checkpoints.get(lineageID); previous != nil && proto.Equal(previous.view.base, state.base) {
-		u.previous = previous
+		u.previous, u.shortcuts.earlierChunks = previous, previous.newChunks
 	}
 	return u
 }
