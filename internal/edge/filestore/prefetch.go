@@ -12,7 +12,7 @@ import (
 
 const (
 	minReadAhead       = 4 << 20
-	maxReadAhead       = largePoolSize
+	maxReadAhead       = maxPoolSize
 	sequentialDistance = 2 << 20 // the kernel issues the reads of one pass slightly out of order
 	maxPrefetchCount   = 1024    // per class; more are ignored
 )

@@ -36,9 +36,10 @@ func (p *sharedPriority) get() packstore.Priority {
 
 const (
 	smallTransferSize = 4 << 20
-	smallPoolSize     = 16 << 20
-	largePoolSize     = 48 << 20 // above the bandwidth-delay product of 1 Gbit/s at 250 ms
-	oldestGrantPeriod = 8        // every such grant of a pool goes to its oldest waiter
+	minPoolSize       = 16 << 20
+	maxPoolSize       = 48 << 20 // above the bandwidth-delay product of 1 Gbit/s at 250 ms
+	targetHoldTime    = 1500 * time.Millisecond
+	oldestGrantPeriod = 8 // every such grant of a pool goes to its oldest waiter
 	priorityPollTime  = 20 * time.Millisecond
 )
 
@@ -56,6 +57,7 @@ type limiter struct {
 type pool struct {
 	usedBytes  uint64
 	grantCount int
+	extraBytes uint64 // grows while the link empties the pool within targetHoldTime, so a slow link costs little memory
 }
 
 // grant is a share of a pool.
@@ -64,6 +66,7 @@ type grant struct {
 	getPriority packstore.PriorityFunc
 	size        uint64
 	pool        *pool
+	grantTime   time.Time
 	ready       chan struct{}
 }
 
@@ -108,12 +111,12 @@ func (l *limiter) dispatchLocked() {
 		}
 		for index, head := range heads {
 			target := &l.pools[index]
-			if head == nil || target.usedBytes > 0 && target.usedBytes+head.size > []uint64{smallPoolSize, largePoolSize}[index%2] {
+			if head == nil || target.usedBytes > 0 && target.usedBytes+head.size > minPoolSize+target.extraBytes {
 				continue
 			}
 			target.usedBytes += head.size
 			target.grantCount++
-			head.pool, hasGranted = target, true
+			head.pool, head.grantTime, hasGranted = target, time.Now(), true
 			l.waiters = slices.DeleteFunc(l.waiters, func(waiter *grant) bool { return waiter == head })
 			close(head.ready)
 		}
@@ -130,4 +133,13 @@ func (g *grant) shrink(size uint64) {
 	g.limiter.dispatchLocked()
 }
 
-func (g *grant) release() { g.shrink(0) }
+func (g *grant) release() {
+	g.limiter.mutex.Lock()
+	if time.Since(g.grantTime) > targetHoldTime {
+		g.pool.extraBytes -= min(g.pool.extraBytes, g.size)
+	} else if 2*g.pool.usedBytes > minPoolSize+g.pool.extraBytes {
+		g.pool.extraBytes = min(g.pool.extraBytes+g.size, maxPoolSize-minPoolSize)
+	}
+	g.limiter.mutex.Unlock()
+	g.shrink(0)
+}

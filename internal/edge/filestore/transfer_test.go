@@ -131,8 +131,8 @@ func TestSmallAndAwaitedUploadsOvertakeLargeOnes(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
 		m := newMachine(t, hub, 0)
 		var drafts []*api.Draft
-		for seed := range uint64(8) {
-			drafts = append(drafts, stageWhileCut(t, hub, m, generateBytes(seed, 8<<20)))
+		for seed := range uint64(5) {
+			drafts = append(drafts, stageWhileCut(t, hub, m, generateBytes(seed, 5<<20)))
 		}
 		var blockedCount atomic.Int64
 		hub.intercept(func(ctx context.Context, getPriority packstore.PriorityFunc) error {
@@ -151,13 +151,13 @@ func TestSmallAndAwaitedUploadsOvertakeLargeOnes(t *testing.T) {
 			}()
 			synctest.Wait()
 		}
-		require.LessOrEqual(t, blockedCount.Load(), int64(largePoolSize/(minStepSize-chunk.MaxSize)))
+		require.LessOrEqual(t, blockedCount.Load(), int64(minPoolSize/(minStepSize-chunk.MaxSize)))
 
 		uploadBytes(t, m, generateBytes(100, 1<<20))
 		transfers[len(drafts)-1].IsAwaited.Store(true)
 		root := <-roots
 		hub.heal()
-		requireDraft(t, m, content.NewDraft(root), generateBytes(uint64(len(drafts)-1), 8<<20))
+		requireDraft(t, m, content.NewDraft(root), generateBytes(uint64(len(drafts)-1), 5<<20))
 		require.NoError(t, m.Close())
 		m.start(t, m.disk.MemFS)
 		time.Sleep(time.Second)
