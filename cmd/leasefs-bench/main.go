@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"leasefs/internal/bench"
 )
@@ -58,7 +59,7 @@ func newRootCommand() *cobra.Command {
 }
 
 // addCommand adds a subcommand that runs scenario, which points to the values of its flags.
-func (r *runner) addCommand(root *cobra.Command, name, description string, scenario bench.Scenario) *cobra.Command {
+func (r *runner) addCommand(root *cobra.Command, name, description string, scenario bench.Scenario) *pflag.FlagSet {
 	command := &cobra.Command{
 		Use: name, Short: description, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -75,7 +76,7 @@ func (r *runner) addCommand(root *cobra.Command, name, description string, scena
 		},
 	}
 	root.AddCommand(command)
-	return command
+	return command.Flags()
 }
 
 func (r *runner) saveReport(name string, report *bench.Report) error {

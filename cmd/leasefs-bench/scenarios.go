@@ -1,31 +1,127 @@
 package main
 
 import (
+	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"leasefs/internal/bench"
 )
 
+const (
+	megabyte = 1_000_000
+	gigabyte = 1000 * megabyte
+)
+
 func (r *runner) addScenarioCommands(root *cobra.Command) {
 	peak := &bench.MorningPeak{}
-	flags := r.addCommand(root, "morning-peak", "Open, edit and save files in every office on a fixed schedule", peak).Flags()
-	flags.IntVar(&peak.OfficeCount, "offices", 40, "number of offices")
-	flags.IntVar(&peak.WriteOpenCount, "opens", 30_000, "number of write-opens; there are as many read-only opens")
+	addPeakFlags(r.addCommand(root, "morning-peak", "Open, edit and save files in every office on a fixed schedule", peak), peak)
+
+	busyPeak := &bench.MorningPeak{}
+	flags := r.addCommand(root, "busy-peak", "Run the morning peak while one office reconnects and another uploads large files", busyPeak)
+	addPeakFlags(flags, busyPeak)
+	addBacklogFlags(flags, &busyPeak.Backlog)
+	addSizeFlag(flags, &busyPeak.LargeUploadBytes, "size", 2*gigabyte, "size of each of the three large files")
+
+	failover := &bench.MorningPeak{}
+	flags = r.addCommand(root, "failover", "Run the morning peak and kill a node halfway", failover)
+	addPeakFlags(flags, failover)
+	flags.StringVar(&failover.Victim, "victim", bench.VictimFiler, "filer (the busiest office's primary) or hub (a leader of some shards)")
+
+	reconnect := &bench.Reconnect{}
+	flags = r.addCommand(root, "reconnect", "Heal the links of offices that have many leases and modified files", reconnect)
+	addBacklogFlags(flags, &reconnect.Backlog)
+	addCountFlag(flags, &reconnect.OfficeCount, "offices", 1, "number of offices that reconnect at once")
+	flags.DurationVar(&reconnect.Outage, "outage", 20*time.Minute, "length of the outage")
+	flags.DurationVar(&reconnect.LeaseTerm, "lease-term", 30*time.Minute, "lease term")
+
+	uploads := &bench.LargeUploads{}
+	flags = r.addCommand(root, "large-uploads", "Hand off small files while three large ones upload on the same link", uploads)
+	addSizeFlag(flags, &uploads.FileBytes, "size", 2*gigabyte, "size of each large file")
+
+	handOff := &bench.HandOff{}
+	flags = r.addCommand(root, "hand-off", "Save a file with every byte changed, and open it in another office", handOff)
+	addSizeFlag(flags, &handOff.FileBytes, "size", 2*gigabyte, "file size")
+	addCountFlag(flags, &handOff.RoundCount, "rounds", 1, "number of hand-offs")
+
+	delta := &bench.HandOff{IsDelta: true}
+	flags = r.addCommand(root, "delta-hand-off", "Save a file with 1% changed, and open it in another office", delta)
+	addSizeFlag(flags, &delta.FileBytes, "size", 200*megabyte, "file size")
+	addCountFlag(flags, &delta.RoundCount, "rounds", 5, "number of hand-offs")
+
+	r.addCommand(root, "repeat-open", "Write-open files whose leases the office holds", bench.RepeatOpen{})
+	r.addCommand(root, "first-open", "Write-open uncached files at depth 8, and move leases", bench.FirstOpen{})
+
+	saves := &bench.Saves{}
+	flags = r.addCommand(root, "save", "Save files while the link is idle, saturated and cut", saves)
+	addSizeFlag(flags, &saves.LargeBytes, "size", gigabyte, "size of the large file")
+
+	bursts := &bench.Bursts{}
+	flags = r.addCommand(root, "bursts", "Copy, open, probe and list many names at a round trip of 250 ms", bursts)
+	addCountFlag(flags, &bursts.CopyCount, "copies", 5000, "number of small files to copy in")
+	addCountFlag(flags, &bursts.PartCount, "parts", 500, "number of parts of the assembly")
+	addCountFlag(flags, &bursts.ProbeCount, "probes", 1000, "number of missing paths")
+	addCountFlag(flags, &bursts.EntryCount, "entries", 40_000, "number of entries to list")
+
+	r.addCommand(root, "lossy-link", "Transfer files at 250 ms with 1% packet loss; needs root", bench.LossyLink{})
+	r.addCommand(root, "link-rates", "Transfer files over slow, fast and shared links", bench.LinkRates{})
+}
+
+func addPeakFlags(flags *pflag.FlagSet, peak *bench.MorningPeak) {
+	addCountFlag(flags, &peak.OfficeCount, "offices", 40, "number of offices")
+	addCountFlag(flags, &peak.WriteOpenCount, "opens", 30_000, "number of write-opens; there are as many read-only opens")
 	flags.DurationVar(&peak.Duration, "duration", 10*time.Minute, "length of the schedule")
-	flags.Var((*sizeValue)(&peak.MeanBytes), "mean-size", "mean file size (default 2 MB, or less to keep the tree under 4 GB)")
+	addSizeFlag(flags, &peak.MeanBytes, "mean-size", 0, "mean file size (default 2 MB, or less to keep the tree under 4 GB)")
 	flags.StringArrayVar(&peak.UpFlags, "up-flag", nil, "further flag for 'leasefs dev up', such as --shards=1; repeatable")
 }
+
+func addBacklogFlags(flags *pflag.FlagSet, backlog *bench.Backlog) {
+	addCountFlag(flags, &backlog.LeaseCount, "leases", 25_000, "leases of a reconnecting office")
+	addCountFlag(flags, &backlog.ModifiedCount, "modified", 2500, "files of 100 kB that it saves during the outage")
+}
+
+func addCountFlag(flags *pflag.FlagSet, count *int, name string, defaultCount int, usage string) {
+	*count = defaultCount
+	flags.Var((*countValue)(count), name, usage)
+}
+
+func addSizeFlag(flags *pflag.FlagSet, size *int64, name string, defaultBytes int64, usage string) {
+	*size = defaultBytes
+	flags.Var((*sizeValue)(size), name, usage)
+}
+
+// countValue is a flag from 1 to maxCount.
+type countValue int
+
+const maxCount = 10_000_000
+
+func (c *countValue) Set(text string) error {
+	count, err := strconv.Atoi(text)
+	if err != nil || count < 1 || count > maxCount {
+		return fmt.Errorf("expected a number from 1 to %d", maxCount)
+	}
+	*c = countValue(count)
+	return nil
+}
+
+func (c *countValue) String() string { return strconv.Itoa(int(*c)) }
+
+func (*countValue) Type() string { return "count" }
 
 // sizeValue is a flag such as "200MB".
 type sizeValue int64
 
 func (s *sizeValue) Set(text string) error {
 	byteCount, err := humanize.ParseBytes(text)
+	if err != nil || byteCount < bench.MinFileBytes || byteCount > 1000*gigabyte {
+		return fmt.Errorf("expected a size from %s to 1 TB, such as 200MB", humanize.Bytes(bench.MinFileBytes))
+	}
 	*s = sizeValue(byteCount)
-	return err
+	return nil
 }
 
 func (s *sizeValue) String() string {

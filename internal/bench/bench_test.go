@@ -24,7 +24,7 @@ func generateBytes(g generator, content layout) []byte {
 func TestVerifyAcceptsOnlyWholeVersions(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		g, random := newGenerator(1, "file"), rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		size := rapid.SampledFrom([]int64{minFileBytes, blockBytes, blockBytes + 1}).Draw(t, "size")
+		size := rapid.SampledFrom([]int64{MinFileBytes, blockBytes, blockBytes + 1}).Draw(t, "size")
 		versions := []layout{{{0, 0, size}}}
 		for version := 1; version < 4; version++ {
 			versions = append(versions, versions[version-1].edit(version, 400, 4, version == 2, random))
@@ -60,7 +60,7 @@ func TestDocumentDetectsViolations(t *testing.T) {
 	first := &office{name: "first", mount: t.TempDir(), bitsPerSecond: 1}
 	sharing := &office{name: "sharing", mount: first.mount, bitsPerSecond: 1}
 	lagging := &office{name: "lagging", mount: t.TempDir(), bitsPerSecond: 1}
-	d := newDocument(1, "a/b.dwg", minFileBytes)
+	d := newDocument(1, "a/b.dwg", MinFileBytes)
 	require.NoError(t, errors.Join(d.create(lagging), d.create(first)))
 
 	for version, kind := range []saveKind{saveInPlace, saveInserted, saveReplaced} {
@@ -79,7 +79,7 @@ func TestDocumentDetectsViolations(t *testing.T) {
 
 	_, _, err = d.openForEditing(lagging)
 	requireViolation(t, violationStaleOpen, err)
-	require.NoError(t, os.Truncate(first.getPath(d.path), minFileBytes-1))
+	require.NoError(t, os.Truncate(first.getPath(d.path), MinFileBytes-1))
 	_, err = d.read(first)
 	requireViolation(t, violationCorruptRead, err)
 }

@@ -17,10 +17,11 @@ const (
 	setupBitsPerSecond = 1000 * megabit
 	minRTT             = 30 * time.Millisecond
 	maxRTT             = 250 * time.Millisecond
+	typicalRTT         = 100 * time.Millisecond
 	// nearbyRTT is the round trip of an office in the hub's building.
 	nearbyRTT = time.Millisecond
 
-	commitTimeout = 20 * time.Minute
+	commitTimeout = 60 * time.Minute
 )
 
 // cluster is a local cluster, controlled with the `leasefs dev` commands.
@@ -94,6 +95,32 @@ func (c *cluster) setLinkRate(ctx context.Context, bitsPerSecond int64, offices 
 		o.bitsPerSecond = bitsPerSecond
 	}
 	return nil
+}
+
+// setCut cuts or heals links without waiting for the offices to notice.
+func (c *cluster) setCut(ctx context.Context, isCut bool, offices ...*office) error {
+	return runForEach(ctx, offices, len(offices), func(o *office) error {
+		if isCut {
+			return c.runDev(ctx, "cut", o.name)
+		}
+		return c.runDev(ctx, "heal", o.name, "--no-wait")
+	})
+}
+
+// measureTraffic returns the bytes that crossed each office's link during work.
+func (c *cluster) measureTraffic(ctx context.Context, work func() error) (map[*office]officeStatus, error) {
+	before, err := c.readStatus(ctx)
+	if err == nil {
+		err = work()
+	}
+	if err != nil {
+		return nil, err
+	}
+	traffic, err := c.readStatus(ctx)
+	for o, status := range traffic {
+		traffic[o] = officeStatus{BytesUp: status.BytesUp - before[o].BytesUp, BytesDown: status.BytesDown - before[o].BytesDown}
+	}
+	return traffic, err
 }
 
 func (c *cluster) waitCommitted(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -16,6 +18,10 @@ import (
 type document struct {
 	path      string
 	generator generator
+	// replacementBytes, if not 0, is the size that saveReplaced writes. It spares seeding a large file.
+	replacementBytes int64
+	// isAbandoned is set when a failover has interrupted an edit session, whose lock is kept for its user.
+	isAbandoned atomic.Bool
 
 	mutex               sync.Mutex // guards the fields below and the counters of each view
 	versions            []layout   // includes a save in progress
@@ -205,6 +211,9 @@ func (s *editSession) getSiblingPath(extension string) string {
 	return s.office.getPath(strings.TrimSuffix(s.path, filepath.Ext(s.path)) + extension)
 }
 
+// largeSaveRegionCount is the number of changed regions outside the morning peak.
+const largeSaveRegionCount = 20
+
 // saveKind is how a save changes and writes a file.
 type saveKind int
 
@@ -221,7 +230,7 @@ func (s *editSession) save(kind saveKind, regionCount int, random *rand.Rand) (t
 	defer s.view.saveLock.Unlock()
 	s.mutex.Lock()
 	version, previous := len(s.versions), s.versions[s.acknowledgedVersion]
-	content := layout{{version, 0, previous.getSize()}}
+	content := layout{{version, 0, cmp.Or(s.replacementBytes, previous.getSize())}}
 	if kind != saveReplaced && !s.hasFailedSave {
 		content = previous.edit(version, previous.getSize()/100, regionCount, kind == saveInserted, random)
 	}
@@ -242,6 +251,25 @@ func (s *editSession) save(kind saveKind, regionCount int, random *rand.Rand) (t
 		s.acknowledgedVersion, s.view.seenVersion = version, version
 	}
 	return saveTime, err
+}
+
+// touch write-opens, verifies and closes the document.
+func (d *document) touch(o *office) (opening, error) {
+	session, result, err := d.openForEditing(o)
+	if err != nil {
+		return result, err
+	}
+	return result, session.close()
+}
+
+// edit write-opens, verifies, saves and closes the document, and returns the time of the save.
+func (d *document) edit(o *office, kind saveKind) (time.Duration, error) {
+	session, result, err := d.openForEditing(o)
+	if err != nil {
+		return 0, err
+	}
+	saveTime, err := session.save(kind, largeSaveRegionCount, rand.New(rand.NewPCG(uint64(result.version), 0)))
+	return saveTime, errors.Join(err, session.close())
 }
 
 func (s *editSession) writeInPlace(content layout, version int) error {

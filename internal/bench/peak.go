@@ -43,20 +43,31 @@ type MorningPeak struct {
 	Duration       time.Duration
 	MeanBytes      int64    // 0 selects defaultMeanBytes, or less to keep the tree under maxTreeBytes
 	UpFlags        []string // further flags of `leasefs dev up`
+
+	// LargeUploadBytes, if not 0, is the size of three files that an office saves at the start.
+	LargeUploadBytes int64
+	// Backlog, if it has leases, is that of a further office, which reconnects after a third of the schedule.
+	Backlog Backlog
+	// Victim, if not empty, is the node that is killed halfway: VictimFiler or VictimHub.
+	Victim string
 }
 
 // peakRun is the state of one run of MorningPeak.
 type peakRun struct {
 	*environment
+	MorningPeak
 	cluster   *cluster
 	offices   []*office // those with traffic
 	importer  *office
 	schedule  *schedule
 	documents []*document
 
-	inUseCount  atomic.Int64
-	mutex       sync.Mutex // guards officeWaits
-	officeWaits map[*office][]time.Duration
+	disturbances     []func(ctx context.Context, startTime time.Time) error
+	killTime         atomic.Pointer[time.Time]
+	interruptedCount atomic.Int64
+	inUseCount       atomic.Int64
+	mutex            sync.Mutex // guards officeWaits
+	officeWaits      map[*office][]time.Duration
 }
 
 func (p MorningPeak) run(ctx context.Context, e *environment) error {
@@ -64,22 +75,26 @@ func (p MorningPeak) run(ctx context.Context, e *environment) error {
 	if err != nil {
 		return err
 	}
-	if err := r.driveSchedule(ctx); err != nil {
+	traffic, err := r.cluster.measureTraffic(ctx, func() error { return r.driveSchedule(ctx) })
+	if err != nil {
 		return err
 	}
+	r.summarize(traffic)
 	return e.checkSaves(ctx, r.cluster, r.importer, r.documents)
 }
 
 // prepare returns a seeded cluster whose links have the offices' rate.
 func (p MorningPeak) prepare(ctx context.Context, e *environment) (*peakRun, error) {
-	if p.OfficeCount < 2 || p.WriteOpenCount < 1 || p.WriteOpenCount > 10_000_000 || p.Duration <= 0 || (p.MeanBytes != 0 && p.MeanBytes < minFileBytes) {
-		return nil, fmt.Errorf("--offices %d, --opens %d, --duration %s, --mean-size %d: expected at least 2 offices, 1 to 10 million opens, a positive duration and at least %d bytes",
-			p.OfficeCount, p.WriteOpenCount, p.Duration, p.MeanBytes, minFileBytes)
+	if p.OfficeCount < 2 || p.Duration <= 0 {
+		return nil, fmt.Errorf("--offices %d, --duration %s: expected at least 2 offices and a positive duration", p.OfficeCount, p.Duration)
 	}
-	r := &peakRun{environment: e, officeWaits: map[*office][]time.Duration{}}
+	if !slices.Contains([]string{"", VictimFiler, VictimHub}, p.Victim) {
+		return nil, fmt.Errorf("--victim %q is neither %q nor %q", p.Victim, VictimFiler, VictimHub)
+	}
+	r := &peakRun{environment: e, MorningPeak: p, officeWaits: map[*office][]time.Duration{}}
 	r.schedule = newSchedule(e.Seed, p.OfficeCount, p.WriteOpenCount, p.Duration)
 	if p.MeanBytes == 0 {
-		p.MeanBytes = max(minFileBytes, min(defaultMeanBytes, maxTreeBytes/int64(len(r.schedule.files))))
+		p.MeanBytes = max(MinFileBytes, min(defaultMeanBytes, maxTreeBytes/int64(len(r.schedule.files))))
 	}
 	var sizes []int64
 	totalBytes := int64(0)
@@ -95,12 +110,16 @@ func (p MorningPeak) prepare(ctx context.Context, e *environment) (*peakRun, err
 	e.addParameter("saves", "%.0f%% of write-opens: 1/4 in place (1%% changed), 1/2 by rename with insertions (1%%), 1/4 by rename (every byte)", 100*saveFraction)
 	e.addParameter("files", "%d, incompressible, log-normal: minimum %s, median %s, mean %s, maximum %s", len(sizes),
 		formatBytes(sizes[0]), formatBytes(sizes[len(sizes)/2]), formatBytes(totalBytes/int64(len(sizes))), formatBytes(sizes[len(sizes)-1]))
-	if err := e.checkFreeSpace(5 * totalBytes); err != nil {
+	if err := e.checkFreeSpace(5*totalBytes + 4*largeUploadCount*p.LargeUploadBytes); err != nil {
 		return nil, err
 	}
 
+	rtts := append(spreadRTTs(p.OfficeCount), nearbyRTT)
+	if p.Backlog.LeaseCount > 0 {
+		rtts = append(rtts, typicalRTT)
+	}
 	var err error
-	if r.cluster, err = e.startCluster(ctx, append(spreadRTTs(p.OfficeCount), nearbyRTT), p.UpFlags...); err != nil {
+	if r.cluster, err = e.startCluster(ctx, rtts, p.UpFlags...); err != nil {
 		return nil, err
 	}
 	r.offices, r.importer = r.cluster.offices[:p.OfficeCount], r.cluster.offices[p.OfficeCount]
@@ -120,18 +139,20 @@ func (p MorningPeak) prepare(ctx context.Context, e *environment) (*peakRun, err
 			e.addSamples(prefix + name)
 		}
 	}
+	if err := r.prepareDisturbances(ctx); err != nil {
+		return nil, err
+	}
 	return r, r.cluster.setLinkRate(ctx, officeBitsPerSecond, r.offices...)
 }
 
 // driveSchedule starts each open at its time, whatever the state of the earlier ones.
 func (r *peakRun) driveSchedule(ctx context.Context) error {
-	before, err := r.cluster.readStatus(ctx)
-	if err != nil {
-		return err
-	}
 	r.logProgress("running %d opens", len(r.schedule.arrivals))
 	var operations sync.WaitGroup
 	startTime, maxLag := time.Now(), time.Duration(0)
+	for _, disturb := range r.disturbances {
+		operations.Go(func() { r.recordError("disturbance", disturb(ctx, startTime)) })
+	}
 	for _, a := range r.schedule.arrivals {
 		if err := sleepUntil(ctx, startTime.Add(a.time)); err != nil {
 			return err
@@ -148,34 +169,43 @@ func (r *peakRun) driveSchedule(ctx context.Context) error {
 	case <-time.After(drainTimeout):
 		return fmt.Errorf("operations are still in progress %s after the last arrival; the figures omit them", drainTimeout)
 	}
-	after, err := r.cluster.readStatus(ctx)
-	if err != nil {
-		return err
-	}
+	r.addDuration("maximum lag behind the schedule", maxLag)
+	return nil
+}
+
+func (r *peakRun) summarize(traffic map[*office]officeStatus) {
 	var worstWait time.Duration
 	var bytesUp, bytesDown int64
 	for _, o := range r.offices {
 		worstWait = max(worstWait, computePercentile(r.officeWaits[o], 99))
-		bytesUp += after[o].BytesUp - before[o].BytesUp
-		bytesDown += after[o].BytesDown - before[o].BytesDown
+		bytesUp += traffic[o].BytesUp
+		bytesDown += traffic[o].BytesDown
 	}
 	r.addDuration("p99 open wait of the worst office", worstWait)
 	r.addMetric("refusals of files open in another office", float64(r.inUseCount.Load()), "")
 	r.addMetric("WAN bytes up", float64(bytesUp)/1e6, "MB")
 	r.addMetric("WAN bytes down", float64(bytesDown)/1e6, "MB")
-	r.addDuration("maximum lag behind the schedule", maxLag)
-	return nil
+	if r.Victim == VictimFiler {
+		r.addMetric("edit sessions interrupted by the failover", float64(r.interruptedCount.Load()), "")
+	}
 }
 
 func (r *peakRun) runArrival(a arrival) {
 	o, d := r.offices[a.officeIndex], a.file.document
 	label := fmt.Sprintf("%s at %.1fs: %s", o.name, a.time.Seconds(), d.path)
-	if !a.isWrite {
-		result, err := d.read(o)
-		r.recordOpening(label, result, err, seriesReads)
+	if d.isAbandoned.Load() {
 		return
 	}
-	session, result, err := d.openForEditing(o)
+	if !a.isWrite {
+		result, err := r.openAcrossFailover(o, func() (opening, error) { return d.read(o) })
+		r.recordOpening(label, o, result, err, seriesReads)
+		return
+	}
+	var session *editSession
+	result, err := r.openAcrossFailover(o, func() (result opening, err error) {
+		session, result, err = d.openForEditing(o)
+		return result, err
+	})
 	if errors.Is(err, errInUse) {
 		r.inUseCount.Add(1)
 		return
@@ -187,7 +217,7 @@ func (r *peakRun) runArrival(a arrival) {
 	case r.importer:
 		series = seriesFirst
 	}
-	waitTime := r.recordOpening(label, result, err, seriesWriteOpens, series)
+	waitTime := r.recordOpening(label, o, result, err, seriesWriteOpens, series)
 	r.mutex.Lock()
 	r.officeWaits[o] = append(r.officeWaits[o], waitTime)
 	r.mutex.Unlock()
@@ -195,23 +225,40 @@ func (r *peakRun) runArrival(a arrival) {
 		return
 	}
 	ownerPath := session.getSiblingPath(".dwl")
-	r.recordError(label, os.WriteFile(ownerPath, []byte(o.name), 0o644))
+	err = os.WriteFile(ownerPath, []byte(o.name), 0o644)
 	time.Sleep(a.holdTime)
-	if a.isSaved {
-		saveTime, err := session.save(a.saveKind, saveRegionCount, rand.New(rand.NewPCG(a.seed, 0)))
-		r.recordOperation(label, seriesSaves, saveTime, err)
+	if a.isSaved && err == nil {
+		var saveTime time.Duration
+		if saveTime, err = session.save(a.saveKind, saveRegionCount, rand.New(rand.NewPCG(a.seed, 0))); err == nil {
+			r.addSamples(seriesSaves, saveTime)
+		} else if !r.isFailingOver(o) {
+			r.addSamples(seriesSaves, infiniteDuration)
+		}
 	}
-	r.recordError(label, errors.Join(os.Remove(ownerPath), session.close()))
+	err = errors.Join(err, os.Remove(ownerPath), session.close())
+	if err != nil && r.isFailingOver(o) {
+		r.interruptedCount.Add(1)
+		d.isAbandoned.Store(true)
+	} else {
+		r.recordError(label, err)
+	}
 }
 
 // recordOpening returns the open wait, which is infinite after an error.
-func (r *peakRun) recordOpening(label string, result opening, err error, seriesNames ...string) time.Duration {
+func (r *peakRun) recordOpening(label string, o *office, result opening, err error, seriesNames ...string) time.Duration {
 	if r.recordError(label, err) {
 		result.waitTime, result.absoluteTime = infiniteDuration, infiniteDuration
 	}
 	for _, name := range seriesNames {
 		r.addSamples(prefixWait+name, result.waitTime)
 		r.addSamples(prefixAbsolute+name, result.absoluteTime)
+	}
+	if killTime := r.killTime.Load(); killTime != nil && time.Since(*killTime) < failoverTimeout {
+		name := seriesAfterKill
+		if r.isFailingOver(o) {
+			name = seriesVictimOffice
+		}
+		r.addSamples(prefixWait+name, result.waitTime)
 	}
 	r.noteSlowOperation(result.waitTime, fmt.Sprintf("%s (%s, open call %s, absolute %s)",
 		label, seriesNames[len(seriesNames)-1], formatDuration(result.openTime), formatDuration(result.absoluteTime)))

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -71,6 +72,7 @@ type metric struct {
 	Name  string `json:"name"`
 	Value number `json:"value"`
 	Unit  string `json:"unit"`
+	Note  string `json:"note,omitempty"` // the floor or the target
 }
 
 type slowOperation struct {
@@ -113,14 +115,14 @@ func (r *Report) addParameter(name, format string, arguments ...any) {
 	r.parameters = append(r.parameters, parameter{name, fmt.Sprintf(format, arguments...)})
 }
 
-func (r *Report) addMetric(name string, value float64, unit string) {
+func (r *Report) addMetric(name string, value float64, unit string, notes ...string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.metrics = append(r.metrics, metric{name, number(value), unit})
+	r.metrics = append(r.metrics, metric{name, number(value), unit, strings.Join(notes, ", ")})
 }
 
-func (r *Report) addDuration(name string, duration time.Duration) {
-	r.addMetric(name, float64(convertToSeconds(duration)), "s")
+func (r *Report) addDuration(name string, duration time.Duration, notes ...string) {
+	r.addMetric(name, float64(convertToSeconds(duration)), "s", notes...)
 }
 
 // addSamples creates the series at its first use, which fixes its position in the report.
@@ -176,6 +178,24 @@ func computePercentile(samples []time.Duration, percent float64) time.Duration {
 	return samples[max(0, int(math.Ceil(percent/100*float64(len(samples))-roundingTolerance))-1)]
 }
 
+func (r *Report) computeSeriesPercentile(name string, percent float64) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.series {
+		if s.name == name {
+			return computePercentile(s.samples, percent)
+		}
+	}
+	return 0
+}
+
+func formatFloor(floor time.Duration) string { return fmt.Sprintf("floor %.3g s", floor.Seconds()) }
+
+// addLinkShare reports the link time of byteCount as a percentage of elapsed.
+func (r *Report) addLinkShare(name string, o *office, byteCount int64, elapsed time.Duration, notes ...string) {
+	r.addMetric(name, math.Round(1000*o.computeLinkTime(byteCount).Seconds()/elapsed.Seconds())/10, "% of the link", notes...)
+}
+
 type seriesSummary struct {
 	Name    string `json:"name"`
 	Count   int    `json:"count"`
@@ -225,7 +245,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	}
 	fmt.Fprintln(table)
 	for _, m := range r.metrics {
-		fmt.Fprintf(table, "%s\t%s %s\n", m.Name, strconv.FormatFloat(math.Round(float64(m.Value)*1000)/1000, 'f', -1, 64), m.Unit)
+		fmt.Fprintf(table, "%s\t%s %s\t%s\n", m.Name, strconv.FormatFloat(math.Round(float64(m.Value)*1000)/1000, 'f', -1, 64), m.Unit, m.Note)
 	}
 	fmt.Fprintln(table)
 	for _, kind := range violationKinds {

@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// MinFileBytes is the size of the smallest file that is edited.
+const MinFileBytes = 50_000
+
 // The traffic mix. Changing a value makes results incomparable with recorded ones.
 const (
 	sharedOpenFraction   = 0.2 // of opens, to projects that three offices edit
@@ -19,7 +22,6 @@ const (
 	ownProjectCount      = 4 // per office
 	filesPerDirectory    = 20
 	saveRegionCount      = 4
-	minFileBytes         = 50_000
 	maxFileBytes         = 2_000_000_000
 	fileSizeSigma        = 1.5
 	maxHoldTime          = time.Second     // between the read and the save or close
@@ -152,5 +154,5 @@ func (s *schedule) getFile(p *project, rank int, random *rand.Rand) *plannedFile
 }
 
 func (f *plannedFile) computeSize(meanBytes int64) int64 {
-	return min(maxFileBytes, minFileBytes+int64(f.relativeSize*float64(meanBytes-minFileBytes)))
+	return min(maxFileBytes, MinFileBytes+int64(f.relativeSize*float64(meanBytes-MinFileBytes)))
 }

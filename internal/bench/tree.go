@@ -28,6 +28,24 @@ func runForEach[Item any](ctx context.Context, items []Item, concurrency int, wo
 	return group.Wait()
 }
 
+// newDocuments returns count documents. pathFormat formats an index divided by filesPerDirectory with
+// %[1]d, and the index with %[2]d.
+func (e *environment) newDocuments(pathFormat string, count int, size int64) []*document {
+	documents := make([]*document, count)
+	for index := range documents {
+		documents[index] = newDocument(e.Seed, fmt.Sprintf(pathFormat, index/filesPerDirectory, index), size)
+	}
+	return documents
+}
+
+// cacheDocuments reads documents in o, which takes no lease.
+func cacheDocuments(ctx context.Context, o *office, documents []*document) error {
+	return runForEach(ctx, documents, treeConcurrency, func(d *document) error {
+		_, err := d.read(o)
+		return err
+	})
+}
+
 // seedTree creates documents in their offices, which then hold their leases and cache their bytes.
 // The first office creates the top-level directories, so that no two offices create one directory.
 func (e *environment) seedTree(ctx context.Context, c *cluster, documents map[*office][]*document) error {

@@ -1,0 +1,173 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	modifiedFileBytes = 100_000
+	leasedFileBytes   = 1000
+	// A file of the backlog is opened elsewhere awaitedDelay after the link's return.
+	awaitedDelay   = 3 * time.Second
+	recoveryLimit  = time.Minute
+	calmTime       = 20 * time.Second
+	moveInterval   = 50 * time.Millisecond
+	movedFileCount = 60
+)
+
+// Backlog is what an office brings back from an outage.
+type Backlog struct {
+	LeaseCount    int // including those of the modified files
+	ModifiedCount int
+}
+
+// outage is the state of a cut-off office.
+type outage struct {
+	office               *office
+	modified, unmodified []*document
+}
+
+// startOutages gives each office its leases, cuts its link, and modifies its files.
+func (e *environment) startOutages(ctx context.Context, c *cluster, backlog Backlog, offices ...*office) ([]outage, error) {
+	if backlog.ModifiedCount >= backlog.LeaseCount {
+		return nil, fmt.Errorf("--modified %d is not below --leases %d", backlog.ModifiedCount, backlog.LeaseCount)
+	}
+	e.addParameter("backlog", "%d offices, each with %d leases and %d modified files of %s",
+		len(offices), backlog.LeaseCount, backlog.ModifiedCount, formatBytes(modifiedFileBytes))
+	var outages []outage
+	documents := map[*office][]*document{}
+	for _, o := range offices {
+		modified := e.newDocuments("backlog/"+o.name+"/modified/%d/%d.dwg", backlog.ModifiedCount, leasedFileBytes)
+		for _, d := range modified {
+			d.replacementBytes = modifiedFileBytes
+		}
+		unmodified := e.newDocuments("backlog/"+o.name+"/unmodified/%d/%d.dwg", backlog.LeaseCount-backlog.ModifiedCount, leasedFileBytes)
+		outages, documents[o] = append(outages, outage{o, modified, unmodified}), slices.Concat(modified, unmodified)
+	}
+	if err := e.seedTree(ctx, c, documents); err != nil {
+		return nil, err
+	}
+	if err := c.setLinkRate(ctx, officeBitsPerSecond, offices...); err != nil {
+		return nil, err
+	}
+	if err := c.setCut(ctx, true, offices...); err != nil {
+		return nil, err
+	}
+	e.logProgress("saving during the outage")
+	return outages, runForEach(ctx, outages, len(outages), func(u outage) error { return replaceDocuments(ctx, u.office, u.modified) })
+}
+
+// Reconnect heals the links of offices with a backlog, while two other offices move leases between them.
+// The files are saved at the start of the outage, within the lease term.
+type Reconnect struct {
+	Backlog
+	OfficeCount int
+	Outage      time.Duration
+	LeaseTerm   time.Duration
+}
+
+func (r Reconnect) run(ctx context.Context, e *environment) error {
+	e.addParameter("outage", "%s, with a lease term of %s; links of %s and %s", r.Outage, r.LeaseTerm, typicalRTT, formatRate(officeBitsPerSecond))
+	if err := e.checkFreeSpace(int64(r.OfficeCount) * 5 * (int64(r.ModifiedCount)*modifiedFileBytes + int64(r.LeaseCount)*8000)); err != nil {
+		return err
+	}
+	c, err := e.startCluster(ctx, slices.Repeat([]time.Duration{typicalRTT}, 3+r.OfficeCount), "--lease-term", r.LeaseTerm.String())
+	if err != nil {
+		return err
+	}
+	waiter, bystanders, offices := c.offices[0], c.offices[1:3], c.offices[3:]
+	moved := e.newDocuments("moved/%[2]d/sheet.dwg", movedFileCount, MinFileBytes)
+	if err := e.seedTree(ctx, c, map[*office][]*document{bystanders[0]: moved}); err != nil {
+		return err
+	}
+	if err := cacheDocuments(ctx, bystanders[1], moved); err != nil {
+		return err
+	}
+	outages, err := e.startOutages(ctx, c, r.Backlog, offices...)
+	if err != nil {
+		return err
+	}
+	healTime := time.Now().Add(r.Outage)
+	if err := c.setLinkRate(ctx, officeBitsPerSecond, c.offices[:3]...); err != nil {
+		return err
+	}
+	const calmSeries, busySeries = "other offices' lease moves, calm", "other offices' lease moves, during the drain"
+	if err := e.moveLeases(ctx, calmSeries, bystanders, moved, func() error { return sleepUntil(ctx, time.Now().Add(calmTime)) }); err != nil {
+		return err
+	}
+	if err := sleepUntil(ctx, healTime); err != nil {
+		return err
+	}
+	if err := e.moveLeases(ctx, busySeries, bystanders, moved, func() error { return e.endOutages(ctx, c, waiter, outages) }); err != nil {
+		return err
+	}
+	e.addMetric("other offices' p99 over the calm p99",
+		e.computeSeriesPercentile(busySeries, 99).Seconds()/e.computeSeriesPercentile(calmSeries, 99).Seconds(), "x", "target 1.1")
+	var modified []*document
+	for _, u := range outages {
+		modified = append(modified, u.modified...)
+	}
+	return e.checkSaves(ctx, c, waiter, modified)
+}
+
+// moveLeases write-opens documents in the one of two offices that was not their last writer, until work returns.
+func (e *environment) moveLeases(ctx context.Context, seriesName string, offices []*office, documents []*document, work func() error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var movers errgroup.Group
+	startTime := time.Now()
+	for index, d := range documents {
+		movers.Go(func() error {
+			for turn := index; sleepUntil(ctx, startTime.Add(time.Duration(turn)*moveInterval)) == nil; turn += len(documents) {
+				result, err := d.touch(offices[1-slices.Index(offices, d.lastWriter)])
+				e.recordOperation(d.path, seriesName, result.absoluteTime, err)
+			}
+			return nil
+		})
+	}
+	movers.Go(func() error { defer cancel(); return work() })
+	return movers.Wait()
+}
+
+// endOutages heals the links and returns when every backlog is committed.
+func (e *environment) endOutages(ctx context.Context, c *cluster, waiter *office, outages []outage) error {
+	e.logProgress("healing")
+	healTime := time.Now()
+	if err := runForEach(ctx, outages, len(outages), func(u outage) error { return c.setCut(ctx, false, u.office) }); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	for _, u := range outages {
+		group.Go(func() error {
+			// The lease may have expired, so refusals are right until the office has reached the hub.
+			_, err := u.unmodified[0].touch(u.office)
+			for err != nil && time.Since(healTime) < recoveryLimit && sleepUntil(ctx, time.Now().Add(pollInterval)) == nil {
+				_, err = u.unmodified[0].touch(u.office)
+			}
+			e.recordOperation(u.office.name, "from the heal until a lease is usable", time.Since(healTime), err)
+			return nil
+		})
+		group.Go(func() error {
+			if err := sleepUntil(ctx, healTime.Add(awaitedDelay)); err != nil {
+				return err
+			}
+			result, err := u.modified[len(u.modified)-1].touch(waiter)
+			e.recordOperation(u.office.name, "write-open elsewhere of the file saved last", result.absoluteTime, err)
+			return nil
+		})
+	}
+	group.Go(func() error {
+		if err := c.waitCommitted(ctx); err != nil {
+			return err
+		}
+		backlogBytes, o := int64(len(outages[0].modified))*modifiedFileBytes, outages[0].office
+		e.addDuration("from the heal until all is committed", time.Since(healTime), formatFloor(o.computeLinkTime(backlogBytes)))
+		e.addLinkShare("drain rate", o, backlogBytes, time.Since(healTime), "target 90")
+		return nil
+	})
+	return group.Wait()
+}
