@@ -50,7 +50,8 @@ func (s *simulation) checkConflictsHaveCause(final *finalState) {
 		if companion.NewDefaultTable().IsOwnerFile(conflict.GetOriginal().GetName()) {
 			s.fail("causeless-conflict", "an owner file became the conflict copy %s", conflict.GetCopyPath())
 		}
-		content := s.findSave(final.getHead(conflict.GetCopy()))
+		versions := final.getHistory(namespace.DecodeKey(conflict.GetCopy())) // users may have edited the copy since
+		content := s.findSave(versions[slices.IndexFunc(versions, func(version *api.Entry) bool { return version.GetConflictId() == conflict.GetId() })])
 		if content != nil && !s.hasCause(final, conflict, content) {
 			s.fail("causeless-conflict", "%s became the conflict copy %s with cause %s", content, conflict.GetCopyPath(), conflict.GetCause())
 		}
