@@ -405,7 +405,8 @@ type Entry struct {
 	// The shard's feed position of the last change. For a name without a record, the current position.
 	// Of two entries for one key, the one with the higher position is newer.
 	Position uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
-	// A creation or a directory move is about to commit here. A connected edge asks the hub.
+	// A creation, a change of kind or symlink target, or a directory move is about to commit here.
+	// A connected edge asks the hub.
 	Announced bool `protobuf:"varint,6,opt,name=announced,proto3" json:"announced,omitempty"`
 	// Rises when the directory whose ID was derived from it is removed, moved away or linked under a
 	// conflict name; see namespace.DeriveDirectoryID.

@@ -40,23 +40,24 @@ type interruption func(o *testOffice, directoryIDs []string) (request *api.HubRe
 // It returns the number of runs by whether the interrupted attempt took effect.
 func runInterrupted(t *testing.T, prepare interruption) map[bool]int {
 	outcomes := map[bool]int{}
-	runOnce := func(interrupt func(c *testCluster) (wasReached func() bool)) (wasReached bool) {
-		runCluster(t, func(c *testCluster) {
-			leeds := c.addOffice("leeds")
-			request, hasTakenEffect := prepare(leeds, leeds.makeDirectories())
-			checkReached := interrupt(c)
-			leeds.send(request, 5*time.Second)
-			wasReached = checkReached()
-			c.world.Sleep(10 * time.Second) // recovery needs no retry
-			outcomes[hasTakenEffect()]++
-			leeds.mustCall(request)
-			leeds.mustCall(request)
-			require.True(t, hasTakenEffect())
-		})
-		return wasReached
+	runSteps := func(interrupt func(c *testCluster, step int) (wasReached func() bool)) {
+		for step, wasReached := 0, true; wasReached; step++ {
+			runCluster(t, func(c *testCluster) {
+				leeds := c.addOffice("leeds")
+				request, hasTakenEffect := prepare(leeds, leeds.makeDirectories())
+				checkReached := interrupt(c, step)
+				leeds.send(request, 5*time.Second)
+				wasReached = checkReached()
+				c.world.Sleep(10 * time.Second) // recovery needs no retry
+				outcomes[hasTakenEffect()]++
+				leeds.mustCall(request)
+				leeds.mustCall(request)
+				require.True(t, hasTakenEffect())
+			})
+		}
 	}
-	for step := uint64(0); runOnce(func(c *testCluster) func() bool {
-		isFinished, wasReached, entryCount := false, false, c.countAppliedEntries()+step
+	runSteps(func(c *testCluster, step int) func() bool {
+		isFinished, wasReached, entryCount := false, false, c.countAppliedEntries()+uint64(step)
 		c.startTask(func() {
 			for c.world.Sleep(testOneWay); !isFinished && !wasReached; c.world.Sleep(200 * time.Microsecond) {
 				if wasReached = c.countAppliedEntries() >= entryCount; wasReached {
@@ -68,9 +69,8 @@ func runInterrupted(t *testing.T, prepare interruption) map[bool]int {
 			isFinished = true
 			return wasReached
 		}
-	}); step++ {
-	}
-	for step := 0; runOnce(func(c *testCluster) func() bool {
+	})
+	runSteps(func(c *testCluster, step int) func() bool {
 		remaining := step
 		c.interceptForward = func(sender *testNode, request *api.ForwardRequest, _ bool) {
 			if request.GetRequest() != nil {
@@ -88,8 +88,7 @@ func runInterrupted(t *testing.T, prepare interruption) map[bool]int {
 			c.interceptForward = nil
 			return remaining < 0
 		}
-	}); step++ {
-	}
+	})
 	require.Positive(t, outcomes[true])
 	return outcomes
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -104,6 +105,13 @@ type nameChange struct {
 	before, after *api.Entry
 }
 
+// needsAnnouncement reports whether a stale catalog would make a write-open fail or reach another file.
+// Other changes need none, because the grant of a write-open carries the head.
+func (n *nameChange) needsAnnouncement() bool {
+	before, after := n.before.Inode, n.after.Inode
+	return after != nil && (before.GetKind() != after.Kind || !bytes.Equal(before.SymlinkTarget, after.SymlinkTarget))
+}
+
 // updateHead replaces the head of key with the one that update leaves in record, and queues it for the feed.
 // update gets its own copy of the head, and must not modify the messages that the head refers to.
 func (c *change) updateHead(key namespace.Key, update func(record *api.NameRecord)) *api.NameRecord {
@@ -144,7 +152,7 @@ func (c *change) writeHead(key namespace.Key, version *api.Entry) {
 		version.DirectoryGeneration = max(version.DirectoryGeneration, previous.DirectoryGeneration)
 		if namespace.IsDirectory(previous.Inode) && previous.Inode.FileId != version.GetInode().GetFileId() {
 			c.deleteKey(joinParts(prefixLink, previous.Inode.FileId))
-			// A generation passes only with its own directory. Otherwise an office that created that
+			// A generation passes only with its own directory. Otherwise an office that unannounced that
 			// directory during an outage would find the generation used up and its files without a link.
 			if namespace.IsDerivedDirectory(key, previous.Inode, previous.DirectoryGeneration) {
 				version.DirectoryGeneration++
@@ -196,19 +204,18 @@ func (c *change) clearUnusedAnnouncement(key namespace.Key) {
 	}
 }
 
-// runBehindBarrier runs work as a trial. If work creates a name whose announcement has not passed the
+// runBehindBarrier runs work as a trial. If work needs an announcement that has not passed the
 // barrier, it is reverted, the names are announced instead, and the returned function is nil.
 func (c *change) runBehindBarrier(work func()) (revert func()) {
 	revert = c.runTrial(work)
-	created := slices.DeleteFunc(slices.Clone(c.names), func(name *nameChange) bool {
-		return name.before.Inode != nil || name.after.Inode == nil ||
-			name.before.Announced && name.before.Position <= c.command.BarrierPosition
+	unannounced := slices.DeleteFunc(slices.Clone(c.names), func(name *nameChange) bool {
+		return !name.needsAnnouncement() || name.before.Announced && name.before.Position <= c.command.BarrierPosition
 	})
-	if len(created) == 0 {
+	if len(unannounced) == 0 {
 		return revert
 	}
 	revert()
-	for _, name := range created {
+	for _, name := range unannounced {
 		if !name.before.Announced {
 			c.setAnnounced(name.key, true)
 		}

@@ -32,7 +32,7 @@ func (s memoryStore) Delete(key string)            { s.Apply([]kv.Write{{Key: ke
 //	release SESSION NAME fence=N [keep=(NAME,...)]
 //	commit SESSION [operation=ID] [salvaged] [barrier=POSITION]   with one mutation on each input line:
 //	    put|mkdir|delete NAME [version=] [base=] [fence=] [edit=] [sequence=] [mode=] [preserve=]
-//	        [file=] [permissions=] [generation=] [companion] [nosave]
+//	        [file=] [permissions=] [generation=] [target=] [companion] [nosave]
 //	advance DURATION
 //	list | leases | conflicts | history NAME
 //
@@ -205,6 +205,9 @@ func (s *scenario) parseMutation(office, line string) *api.Mutation {
 		mutation.Inode = &api.Inode{
 			Kind: api.Kind_KIND_FILE, Name: parseSpelling(parsed[0].Key), FileId: cmp.Or(args.getText("file"), "file"), Mode: uint32(args.getNumber("permissions")),
 		}
+	}
+	if args.hasFlag("target") {
+		mutation.Inode.Kind, mutation.Inode.SymlinkTarget = api.Kind_KIND_SYMLINK, []byte(args.getText("target"))
 	}
 	if verb == "mkdir" {
 		mutation.Inode.Kind, mutation.Inode.FileId = api.Kind_KIND_DIRECTORY, namespace.DeriveDirectoryID(key, mutation.DirectoryGeneration)

@@ -1,0 +1,42 @@
+# Shards by directory ID
+
+## Problem
+
+One Raft group would be one arbiter and one apply loop for 50 million names. Whatever splits them must keep a save by
+rename (delete `x`, rename `tmp` to `x`, write `x.bak`, with their fences) inside one log entry.
+
+## Options
+
+These were compared by reasoning; only the chosen one was built.
+
+| Shard by | A save | A listing | A directory move | Load |
+|---|---|---|---|---|
+| Hash of the name | Several shards | All shards | Cheap | Even |
+| Path range or subtree | One shard | One shard | Moves the subtree's data | A busy project is one shard, and needs splitting |
+| Hash of the directory ID | One shard | One shard | Two names | Even, except for one very busy directory |
+
+The shard count is fixed, and stored, so a node refuses to start with another. Sessions are per shard, so that no
+shard depends on another's clock or availability; the edge batches their renewals in one message.
+
+## The reverse index
+
+Cycle checks and the paths in `locks` and `conflicts` need a directory's parent. Storing that in the directory's own
+shard makes the lookup one call, and makes every `mkdir` a two-phase transaction. Storing it beside the name keeps
+`mkdir` one entry, and makes each level of a lookup a call to all shards. Creations are common and those lookups are
+rare and batched, so it is stored beside the name.
+
+## A generation that passed without its directory
+
+A new directory's ID is derived from its parent, name and a generation, and a `mkdir` whose generation has passed changes
+nothing, because its directory was linked before. The first rule raised the generation whenever a directory left the
+name. But if another directory is moved to the name and away again while a cut-off office creates its own there, that
+generation passes without ever having been linked, and the office's files end up in a directory without a name. The
+generation now rises only when the directory derived from it leaves.
+
+## Storage
+
+The leader keeps only sessions, waiters and the last megabyte of the feed in memory. The head is stored once, and moves
+to the history when it is replaced. With 200,000 files of one chunk, each granted and committed, a node held 1,309 bytes
+of keys and values per file and 783 bytes of compressed tables. That includes the file's lease, its outcome record, two
+feed records and the uncompacted Raft log, so 50 million files need at most about 40 GB on a node that holds every shard.
+The feed is capped at 256 MiB per shard. History, outcomes and transaction decisions are not pruned yet.
