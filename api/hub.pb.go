@@ -2041,7 +2041,7 @@ func (x *RecallProgress) GetPartial() *Content {
 // copy is also applied as the head if the head is still the base of the key's first mutation in the
 // group and no other lease session holds the name. A rename counts as a save if a save or a new directory
 // replaces its source. A copy stops growing once its contents are deleted or renamed away. A RECOVERY save
-// gets a copy of its own.
+// replaces only another RECOVERY save.
 //
 // A put of a directory whose file_id is already at the name changes nothing if its base is empty (the
 // two merge), nor does one whose directory_generation has passed. Any other rejected new directory is

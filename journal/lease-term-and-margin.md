@@ -15,7 +15,7 @@ clocks within ±ρ of true speed, W = T(1+ρ)/(1−ρ) + ε. Offsets and round t
 | 0.05% (the kernel's NTP limit) | 30 min 2 s | Unsafe while chrony slews, which it does at up to 8.3% by default |
 | 10% (the most Linux allows) | 36 min 40 s | Chosen |
 
-ε is 250 ms. It was first 1 s. That is invisible beside a margin of 400 s, but the same formula bounds the wait for
+ε is 250 ms. 1 s would be invisible beside a margin of 400 s, but the same formula bounds the wait for
 an office's 3 s of freshness, where each creation pays it after a cut: 4.7 s instead of 3.9 s.
 
 A long term is a choice about users, not safety. An office works through a 20-minute outage without conflict copies,

@@ -100,7 +100,7 @@ func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLast
 	held, isHeld := lease.Find(g, key)
 	isUncontended := head.VersionId == base && (!isHeld || held.Holder == g.holder && !g.salvaged)
 	cause := api.Conflict_LEASE_LOST
-	if base == "" {
+	if base == "" && mutations[0].Mode != api.Mutation_RECOVERY {
 		g.freezeCopies(mutations, nil)
 		if head.Inode != nil {
 			cause = api.Conflict_NAME_COLLISION
@@ -111,7 +111,7 @@ func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLast
 		current := g.getName(key).Head
 		isLastApplied = false
 		isNewDirectory := m.isNewDirectory(current.Inode) && m.DirectoryGeneration >= current.DirectoryGeneration
-		if !isNewDirectory && !m.isSave {
+		if !isNewDirectory && (!m.isSave || g.isAlreadyKept(m)) {
 			continue
 		}
 		isLastApplied = isUncontended && m.Mode != api.Mutation_RECOVERY && m.canReplace(current.Inode)
@@ -140,20 +140,33 @@ func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLast
 	return isLastApplied
 }
 
+func (g *group) deriveConflictID(m *mutation) string {
+	return identifier.Derive("save", g.holder.Office, m.key.String(), m.VersionId)
+}
+
+// isAlreadyKept reports whether the version of m has been the head or has started a conflict copy.
+// Both machines of a pair can send one save, under different operation and edit session IDs.
+func (g *group) isAlreadyKept(m *mutation) bool {
+	return g.getConflict(g.deriveConflictID(m)) != nil || g.findVersion(m.key, m.VersionId) != nil
+}
+
 // writeSessionCopy creates or updates the conflict copy of the edit session and key of m.
-// A possibly incomplete save gets a copy of its own, so that it replaces no complete one.
+// A possibly incomplete save replaces no complete one.
 func (g *group) writeSessionCopy(m *mutation, base string, cause api.Conflict_Cause, isApplied bool) {
 	edit := g.getEdit(m)
+	conflict := g.findGrowingConflict(edit.GetConflictId())
+	isSeparate := m.Mode == api.Mutation_RECOVERY && conflict != nil && conflict.Cause != api.Conflict_RECOVERY
 	if m.Mode == api.Mutation_RECOVERY {
-		edit, cause = nil, api.Conflict_RECOVERY
+		cause = api.Conflict_RECOVERY
 	}
 	originalID := base
 	if edit.GetConflictId() != "" {
 		originalID = edit.OriginalVersionId
 	}
-	conflict := g.findGrowingConflict(edit.GetConflictId())
-	if conflict == nil {
-		conflict = &api.Conflict{Id: identifier.Derive("save", g.holder.Office, m.key.String(), m.VersionId), Original: m.Key, Cause: cause}
+	if conflict == nil || isSeparate {
+		conflict = &api.Conflict{Id: g.deriveConflictID(m), Original: m.Key, Cause: cause}
+	} else if conflict.Cause == api.Conflict_RECOVERY {
+		conflict.Cause = cause
 	}
 	conflict.User, conflict.SaveTime, conflict.Applied, conflict.Resolved = m.User, m.SaveTime, isApplied, false
 	version := m.newVersion(0)
@@ -166,7 +179,7 @@ func (g *group) writeSessionCopy(m *mutation, base string, cause api.Conflict_Ca
 		}
 	}
 	g.reportCopy(g.writeCopy(conflict, version))
-	if m.Mode != api.Mutation_RECOVERY {
+	if !isSeparate {
 		g.updateEdit(m, func(edit *api.EditRecord) {
 			edit.ConflictId, edit.OriginalVersionId = conflict.Id, originalID
 			edit.CopiedFileId, edit.CopiedContentId = m.Inode.FileId, m.Inode.ContentId
