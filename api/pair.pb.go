@@ -421,6 +421,7 @@ type PairRequest struct {
 	//	*PairRequest_Join
 	//	*PairRequest_Copy
 	//	*PairRequest_Append
+	//	*PairRequest_Collect
 	Body          isPairRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -504,6 +505,15 @@ func (x *PairRequest) GetAppend() *PairAppend {
 	return nil
 }
 
+func (x *PairRequest) GetCollect() *PairCollect {
+	if x != nil {
+		if x, ok := x.Body.(*PairRequest_Collect); ok {
+			return x.Collect
+		}
+	}
+	return nil
+}
+
 type isPairRequest_Body interface {
 	isPairRequest_Body()
 }
@@ -520,18 +530,26 @@ type PairRequest_Append struct {
 	Append *PairAppend `protobuf:"bytes,12,opt,name=append,proto3,oneof"`
 }
 
+type PairRequest_Collect struct {
+	Collect *PairCollect `protobuf:"bytes,13,opt,name=collect,proto3,oneof"`
+}
+
 func (*PairRequest_Join) isPairRequest_Body() {}
 
 func (*PairRequest_Copy) isPairRequest_Body() {}
 
 func (*PairRequest_Append) isPairRequest_Body() {}
 
+func (*PairRequest_Collect) isPairRequest_Body() {}
+
 type PairResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	Member        *PairMember            `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"` // the responder, after the request took effect
 	BootId        string                 `protobuf:"bytes,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	Clock         int64                  `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"` // the responder's monotonic clock
+	Clock         int64                  `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`                   // the responder's monotonic clock
+	Records       []*PairRecord          `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`                // for PairCollect
+	NextKey       []byte                 `protobuf:"bytes,6,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"` // for PairCollect; empty after the last page
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +610,20 @@ func (x *PairResponse) GetClock() int64 {
 		return x.Clock
 	}
 	return 0
+}
+
+func (x *PairResponse) GetRecords() []*PairRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *PairResponse) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
 }
 
 // PairMember describes a machine to its partner.
@@ -740,6 +772,59 @@ func (x *PairJoin) GetSender() *PairMember {
 	return nil
 }
 
+// PairCollect precedes a snapshot. It reads a page of the standby's user records that history lacks.
+type PairCollect struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	History       *PairHistory           `protobuf:"bytes,1,opt,name=history,proto3" json:"history,omitempty"`
+	StartKey      []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PairCollect) Reset() {
+	*x = PairCollect{}
+	mi := &file_pair_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PairCollect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PairCollect) ProtoMessage() {}
+
+func (x *PairCollect) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PairCollect.ProtoReflect.Descriptor instead.
+func (*PairCollect) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PairCollect) GetHistory() *PairHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *PairCollect) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
 // PairCopy is one page of a snapshot. The last page replaces the standby's records atomically.
 type PairCopy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -752,7 +837,7 @@ type PairCopy struct {
 
 func (x *PairCopy) Reset() {
 	*x = PairCopy{}
-	mi := &file_pair_proto_msgTypes[9]
+	mi := &file_pair_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +849,7 @@ func (x *PairCopy) String() string {
 func (*PairCopy) ProtoMessage() {}
 
 func (x *PairCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[9]
+	mi := &file_pair_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +862,7 @@ func (x *PairCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairCopy.ProtoReflect.Descriptor instead.
 func (*PairCopy) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{9}
+	return file_pair_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PairCopy) GetPageIndex() uint64 {
@@ -816,7 +901,7 @@ type PairAppend struct {
 
 func (x *PairAppend) Reset() {
 	*x = PairAppend{}
-	mi := &file_pair_proto_msgTypes[10]
+	mi := &file_pair_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +913,7 @@ func (x *PairAppend) String() string {
 func (*PairAppend) ProtoMessage() {}
 
 func (x *PairAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[10]
+	mi := &file_pair_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +926,7 @@ func (x *PairAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairAppend.ProtoReflect.Descriptor instead.
 func (*PairAppend) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{10}
+	return file_pair_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PairAppend) GetPreviousPosition() uint64 {
@@ -905,7 +990,7 @@ type RegistryEntry struct {
 
 func (x *RegistryEntry) Reset() {
 	*x = RegistryEntry{}
-	mi := &file_pair_proto_msgTypes[11]
+	mi := &file_pair_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1002,7 @@ func (x *RegistryEntry) String() string {
 func (*RegistryEntry) ProtoMessage() {}
 
 func (x *RegistryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[11]
+	mi := &file_pair_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1015,7 @@ func (x *RegistryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryEntry.ProtoReflect.Descriptor instead.
 func (*RegistryEntry) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{11}
+	return file_pair_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RegistryEntry) GetFormatVersion() uint32 {
@@ -1018,7 +1103,7 @@ type RegistryRequest struct {
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_pair_proto_msgTypes[12]
+	mi := &file_pair_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1115,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[12]
+	mi := &file_pair_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1128,7 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{12}
+	return file_pair_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegistryRequest) GetBody() isRegistryRequest_Body {
@@ -1116,7 +1201,7 @@ type RegistryClaim struct {
 
 func (x *RegistryClaim) Reset() {
 	*x = RegistryClaim{}
-	mi := &file_pair_proto_msgTypes[13]
+	mi := &file_pair_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1213,7 @@ func (x *RegistryClaim) String() string {
 func (*RegistryClaim) ProtoMessage() {}
 
 func (x *RegistryClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[13]
+	mi := &file_pair_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1226,7 @@ func (x *RegistryClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryClaim.ProtoReflect.Descriptor instead.
 func (*RegistryClaim) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{13}
+	return file_pair_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegistryClaim) GetMachine() string {
@@ -1190,7 +1275,7 @@ type RegistryUpdate struct {
 
 func (x *RegistryUpdate) Reset() {
 	*x = RegistryUpdate{}
-	mi := &file_pair_proto_msgTypes[14]
+	mi := &file_pair_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1287,7 @@ func (x *RegistryUpdate) String() string {
 func (*RegistryUpdate) ProtoMessage() {}
 
 func (x *RegistryUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[14]
+	mi := &file_pair_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1300,7 @@ func (x *RegistryUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryUpdate.ProtoReflect.Descriptor instead.
 func (*RegistryUpdate) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{14}
+	return file_pair_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RegistryUpdate) GetEpoch() uint64 {
@@ -1285,7 +1370,7 @@ type RegistryList struct {
 
 func (x *RegistryList) Reset() {
 	*x = RegistryList{}
-	mi := &file_pair_proto_msgTypes[15]
+	mi := &file_pair_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1382,7 @@ func (x *RegistryList) String() string {
 func (*RegistryList) ProtoMessage() {}
 
 func (x *RegistryList) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[15]
+	mi := &file_pair_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1395,7 @@ func (x *RegistryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryList.ProtoReflect.Descriptor instead.
 func (*RegistryList) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{15}
+	return file_pair_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RegistryList) GetEpoch() uint64 {
@@ -1339,7 +1424,7 @@ type RegistryResponse struct {
 
 func (x *RegistryResponse) Reset() {
 	*x = RegistryResponse{}
-	mi := &file_pair_proto_msgTypes[16]
+	mi := &file_pair_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1436,7 @@ func (x *RegistryResponse) String() string {
 func (*RegistryResponse) ProtoMessage() {}
 
 func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[16]
+	mi := &file_pair_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1449,7 @@ func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
 func (*RegistryResponse) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{16}
+	return file_pair_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RegistryResponse) GetIsAccepted() bool {
@@ -1407,7 +1492,7 @@ type RegistryCommand struct {
 
 func (x *RegistryCommand) Reset() {
 	*x = RegistryCommand{}
-	mi := &file_pair_proto_msgTypes[17]
+	mi := &file_pair_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1504,7 @@ func (x *RegistryCommand) String() string {
 func (*RegistryCommand) ProtoMessage() {}
 
 func (x *RegistryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[17]
+	mi := &file_pair_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1517,7 @@ func (x *RegistryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryCommand.ProtoReflect.Descriptor instead.
 func (*RegistryCommand) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{17}
+	return file_pair_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RegistryCommand) GetFormatVersion() uint32 {
@@ -1494,20 +1579,23 @@ const file_pair_proto_rawDesc = "" +
 	"\aprimary\x18\x05 \x01(\tR\aprimary\x12.\n" +
 	"\ahistory\x18\x06 \x01(\v2\x14.leasefs.PairHistoryR\ahistory\x124\n" +
 	"\fpartner_rank\x18\a \x01(\v2\x11.leasefs.PairRankR\vpartnerRank\x12&\n" +
-	"\x0fpartner_disk_id\x18\b \x01(\x06R\rpartnerDiskId\"\xda\x01\n" +
+	"\x0fpartner_disk_id\x18\b \x01(\x06R\rpartnerDiskId\"\x8c\x02\n" +
 	"\vPairRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tstream_id\x18\x02 \x01(\x06R\bstreamId\x12'\n" +
 	"\x04join\x18\n" +
 	" \x01(\v2\x11.leasefs.PairJoinH\x00R\x04join\x12'\n" +
 	"\x04copy\x18\v \x01(\v2\x11.leasefs.PairCopyH\x00R\x04copy\x12-\n" +
-	"\x06append\x18\f \x01(\v2\x13.leasefs.PairAppendH\x00R\x06appendB\x06\n" +
-	"\x04body\"\x80\x01\n" +
+	"\x06append\x18\f \x01(\v2\x13.leasefs.PairAppendH\x00R\x06append\x120\n" +
+	"\acollect\x18\r \x01(\v2\x14.leasefs.PairCollectH\x00R\acollectB\x06\n" +
+	"\x04body\"\xca\x01\n" +
 	"\fPairResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.leasefs.PairMemberR\x06member\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\tR\x06bootId\x12\x14\n" +
-	"\x05clock\x18\x04 \x01(\x03R\x05clock\"\xe0\x01\n" +
+	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12-\n" +
+	"\arecords\x18\x05 \x03(\v2\x13.leasefs.PairRecordR\arecords\x12\x19\n" +
+	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\xe0\x01\n" +
 	"\n" +
 	"PairMember\x12%\n" +
 	"\x04rank\x18\x01 \x01(\v2\x11.leasefs.PairRankR\x04rank\x12\x18\n" +
@@ -1520,7 +1608,10 @@ const file_pair_proto_rawDesc = "" +
 	"\x04head\x18\a \x01(\v2\x12.leasefs.PairStampR\x04head\"M\n" +
 	"\bPairJoin\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12+\n" +
-	"\x06sender\x18\x02 \x01(\v2\x13.leasefs.PairMemberR\x06sender\"\x88\x01\n" +
+	"\x06sender\x18\x02 \x01(\v2\x13.leasefs.PairMemberR\x06sender\"Z\n" +
+	"\vPairCollect\x12.\n" +
+	"\ahistory\x18\x01 \x01(\v2\x14.leasefs.PairHistoryR\ahistory\x12\x1b\n" +
+	"\tstart_key\x18\x02 \x01(\fR\bstartKey\"\x88\x01\n" +
 	"\bPairCopy\x12\x1d\n" +
 	"\n" +
 	"page_index\x18\x01 \x01(\x04R\tpageIndex\x12-\n" +
@@ -1594,7 +1685,7 @@ func file_pair_proto_rawDescGZIP() []byte {
 	return file_pair_proto_rawDescData
 }
 
-var file_pair_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_pair_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_pair_proto_goTypes = []any{
 	(*PairRank)(nil),         // 0: leasefs.PairRank
 	(*PairStamp)(nil),        // 1: leasefs.PairStamp
@@ -1605,54 +1696,58 @@ var file_pair_proto_goTypes = []any{
 	(*PairResponse)(nil),     // 6: leasefs.PairResponse
 	(*PairMember)(nil),       // 7: leasefs.PairMember
 	(*PairJoin)(nil),         // 8: leasefs.PairJoin
-	(*PairCopy)(nil),         // 9: leasefs.PairCopy
-	(*PairAppend)(nil),       // 10: leasefs.PairAppend
-	(*RegistryEntry)(nil),    // 11: leasefs.RegistryEntry
-	(*RegistryRequest)(nil),  // 12: leasefs.RegistryRequest
-	(*RegistryClaim)(nil),    // 13: leasefs.RegistryClaim
-	(*RegistryUpdate)(nil),   // 14: leasefs.RegistryUpdate
-	(*RegistryList)(nil),     // 15: leasefs.RegistryList
-	(*RegistryResponse)(nil), // 16: leasefs.RegistryResponse
-	(*RegistryCommand)(nil),  // 17: leasefs.RegistryCommand
-	(*Draft)(nil),            // 18: leasefs.Draft
+	(*PairCollect)(nil),      // 9: leasefs.PairCollect
+	(*PairCopy)(nil),         // 10: leasefs.PairCopy
+	(*PairAppend)(nil),       // 11: leasefs.PairAppend
+	(*RegistryEntry)(nil),    // 12: leasefs.RegistryEntry
+	(*RegistryRequest)(nil),  // 13: leasefs.RegistryRequest
+	(*RegistryClaim)(nil),    // 14: leasefs.RegistryClaim
+	(*RegistryUpdate)(nil),   // 15: leasefs.RegistryUpdate
+	(*RegistryList)(nil),     // 16: leasefs.RegistryList
+	(*RegistryResponse)(nil), // 17: leasefs.RegistryResponse
+	(*RegistryCommand)(nil),  // 18: leasefs.RegistryCommand
+	(*Draft)(nil),            // 19: leasefs.Draft
 }
 var file_pair_proto_depIdxs = []int32{
 	1,  // 0: leasefs.PairHistory.stamps:type_name -> leasefs.PairStamp
-	18, // 1: leasefs.PairRecord.draft:type_name -> leasefs.Draft
+	19, // 1: leasefs.PairRecord.draft:type_name -> leasefs.Draft
 	1,  // 2: leasefs.PairRecord.stamp:type_name -> leasefs.PairStamp
 	0,  // 3: leasefs.PairState.rank:type_name -> leasefs.PairRank
 	2,  // 4: leasefs.PairState.history:type_name -> leasefs.PairHistory
 	0,  // 5: leasefs.PairState.partner_rank:type_name -> leasefs.PairRank
 	8,  // 6: leasefs.PairRequest.join:type_name -> leasefs.PairJoin
-	9,  // 7: leasefs.PairRequest.copy:type_name -> leasefs.PairCopy
-	10, // 8: leasefs.PairRequest.append:type_name -> leasefs.PairAppend
-	7,  // 9: leasefs.PairResponse.member:type_name -> leasefs.PairMember
-	0,  // 10: leasefs.PairMember.rank:type_name -> leasefs.PairRank
-	1,  // 11: leasefs.PairMember.head:type_name -> leasefs.PairStamp
-	7,  // 12: leasefs.PairJoin.sender:type_name -> leasefs.PairMember
-	3,  // 13: leasefs.PairCopy.records:type_name -> leasefs.PairRecord
-	2,  // 14: leasefs.PairCopy.history:type_name -> leasefs.PairHistory
-	3,  // 15: leasefs.PairAppend.records:type_name -> leasefs.PairRecord
-	2,  // 16: leasefs.PairAppend.history:type_name -> leasefs.PairHistory
-	0,  // 17: leasefs.PairAppend.rank:type_name -> leasefs.PairRank
-	0,  // 18: leasefs.PairAppend.synced_rank:type_name -> leasefs.PairRank
-	0,  // 19: leasefs.RegistryEntry.floor:type_name -> leasefs.PairRank
-	2,  // 20: leasefs.RegistryEntry.history:type_name -> leasefs.PairHistory
-	13, // 21: leasefs.RegistryRequest.claim:type_name -> leasefs.RegistryClaim
-	14, // 22: leasefs.RegistryRequest.update:type_name -> leasefs.RegistryUpdate
-	15, // 23: leasefs.RegistryRequest.list:type_name -> leasefs.RegistryList
-	0,  // 24: leasefs.RegistryClaim.rank:type_name -> leasefs.PairRank
-	0,  // 25: leasefs.RegistryUpdate.floor:type_name -> leasefs.PairRank
-	3,  // 26: leasefs.RegistryUpdate.records:type_name -> leasefs.PairRecord
-	2,  // 27: leasefs.RegistryUpdate.history:type_name -> leasefs.PairHistory
-	11, // 28: leasefs.RegistryResponse.entry:type_name -> leasefs.RegistryEntry
-	3,  // 29: leasefs.RegistryResponse.records:type_name -> leasefs.PairRecord
-	12, // 30: leasefs.RegistryCommand.request:type_name -> leasefs.RegistryRequest
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	10, // 7: leasefs.PairRequest.copy:type_name -> leasefs.PairCopy
+	11, // 8: leasefs.PairRequest.append:type_name -> leasefs.PairAppend
+	9,  // 9: leasefs.PairRequest.collect:type_name -> leasefs.PairCollect
+	7,  // 10: leasefs.PairResponse.member:type_name -> leasefs.PairMember
+	3,  // 11: leasefs.PairResponse.records:type_name -> leasefs.PairRecord
+	0,  // 12: leasefs.PairMember.rank:type_name -> leasefs.PairRank
+	1,  // 13: leasefs.PairMember.head:type_name -> leasefs.PairStamp
+	7,  // 14: leasefs.PairJoin.sender:type_name -> leasefs.PairMember
+	2,  // 15: leasefs.PairCollect.history:type_name -> leasefs.PairHistory
+	3,  // 16: leasefs.PairCopy.records:type_name -> leasefs.PairRecord
+	2,  // 17: leasefs.PairCopy.history:type_name -> leasefs.PairHistory
+	3,  // 18: leasefs.PairAppend.records:type_name -> leasefs.PairRecord
+	2,  // 19: leasefs.PairAppend.history:type_name -> leasefs.PairHistory
+	0,  // 20: leasefs.PairAppend.rank:type_name -> leasefs.PairRank
+	0,  // 21: leasefs.PairAppend.synced_rank:type_name -> leasefs.PairRank
+	0,  // 22: leasefs.RegistryEntry.floor:type_name -> leasefs.PairRank
+	2,  // 23: leasefs.RegistryEntry.history:type_name -> leasefs.PairHistory
+	14, // 24: leasefs.RegistryRequest.claim:type_name -> leasefs.RegistryClaim
+	15, // 25: leasefs.RegistryRequest.update:type_name -> leasefs.RegistryUpdate
+	16, // 26: leasefs.RegistryRequest.list:type_name -> leasefs.RegistryList
+	0,  // 27: leasefs.RegistryClaim.rank:type_name -> leasefs.PairRank
+	0,  // 28: leasefs.RegistryUpdate.floor:type_name -> leasefs.PairRank
+	3,  // 29: leasefs.RegistryUpdate.records:type_name -> leasefs.PairRecord
+	2,  // 30: leasefs.RegistryUpdate.history:type_name -> leasefs.PairHistory
+	12, // 31: leasefs.RegistryResponse.entry:type_name -> leasefs.RegistryEntry
+	3,  // 32: leasefs.RegistryResponse.records:type_name -> leasefs.PairRecord
+	13, // 33: leasefs.RegistryCommand.request:type_name -> leasefs.RegistryRequest
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_pair_proto_init() }
@@ -1665,8 +1760,9 @@ func file_pair_proto_init() {
 		(*PairRequest_Join)(nil),
 		(*PairRequest_Copy)(nil),
 		(*PairRequest_Append)(nil),
+		(*PairRequest_Collect)(nil),
 	}
-	file_pair_proto_msgTypes[12].OneofWrappers = []any{
+	file_pair_proto_msgTypes[13].OneofWrappers = []any{
 		(*RegistryRequest_Claim)(nil),
 		(*RegistryRequest_Update)(nil),
 		(*RegistryRequest_List)(nil),
@@ -1677,7 +1773,7 @@ func file_pair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pair_proto_rawDesc), len(file_pair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

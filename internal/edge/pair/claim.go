@@ -104,6 +104,9 @@ func (m *Machine) claimEpochLocked() {
 		m.sleepLocked(hubRetryDelay)
 		return
 	}
+	if !m.mayClaimLocked() {
+		return // the partner has appeared, with saves that the registry may not know of
+	}
 	entry := response.GetEntry()
 	if m.hub.isOutOfSync = claim.GetRank().Compare(entry.GetFloor()) < 0; m.hub.isOutOfSync {
 		m.endTenureLocked(errOutOfSync)

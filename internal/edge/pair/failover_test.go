@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -178,6 +179,7 @@ func TestWritesOfLoneMachineDoNotRaiseItsRank(t *testing.T) {
 		}
 		a.tenure.Apply(replica.Record{Key: "s/failed", Draft: a.content.newDraft("failed")})
 		b.start()
+		o.waitUntil("the old disk to yield", func() bool { return a.tenure == nil })
 		heal()
 		o.waitForPair(b)
 		b.requireSaves("x")
@@ -193,9 +195,13 @@ func TestReaderYieldsToReturningPrimary(t *testing.T) {
 		b.waitForMode(replica.ModeAlone)
 		reader := b.tenure
 		b.putRecord("c/entry")
+		for index := range 3 {
+			b.tenure.Apply(replica.Record{Key: fmt.Sprint("u/seen", index), Value: make([]byte, maxPageBytes)})
+		}
 		a.start()
 		o.waitForPair(a)
 		require.True(t, reader.HasEnded())
+		require.Equal(t, []bool{false, true, true}, []bool{b.hasRecord("c/entry"), a.hasRecord("u/seen0"), a.hasRecord("u/seen2")})
 		o.requireEqualRecords()
 	})
 }

@@ -64,6 +64,21 @@ func (s *recordSet) scanValues(reader kv.Reader, start, end string, visit func(k
 	reader.Scan(prefix+start, prefix+end, func(key string, value []byte) bool { return visit(key[len(prefix):], value) })
 }
 
+// readPage returns the first records in [start, end), and the start of the next page, which is end after the last.
+func (s *recordSet) readPage(reader kv.Reader, start, end string) (records []*api.PairRecord, next string) {
+	pageBytes, next := 0, end
+	s.scanValues(reader, start, end, func(key string, value []byte) bool {
+		if pageBytes >= maxPageBytes {
+			next = key
+			return false
+		}
+		records = append(records, s.decodeRecord(key, value))
+		pageBytes += estimateSize(records[len(records)-1])
+		return true
+	})
+	return records, next
+}
+
 func (s *recordSet) listSaveRecords(reader kv.Reader) (records []*api.PairRecord) {
 	s.scanValues(reader, replica.PrefixSave, kv.ComputePrefixEnd(replica.PrefixSave), func(key string, value []byte) bool {
 		records = append(records, s.decodeRecord(key, value))

@@ -2,12 +2,18 @@ package pair
 
 import (
 	"maps"
+	"slices"
 
 	"leasefs/api"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/kv"
 )
 
 // copyRecordsLocked blocks until a snapshot has replaced the standby's records, or s ends.
 func (m *Machine) copyRecordsLocked(s *stream) {
+	if !m.collectUserRecordsLocked(s) {
+		return
+	}
 	// The bytes go first, so that the log has to cover only the time that the records take.
 	_, release, isReplicated := m.replicateCurrentDraftsLocked(s)
 	if release(); !isReplicated {
@@ -22,18 +28,12 @@ func (m *Machine) copyRecordsLocked(s *stream) {
 		return
 	}
 	for pageIndex, start := uint64(0), ""; start != keyLimit; pageIndex++ {
-		page, pageBytes, next := &api.PairCopy{PageIndex: pageIndex}, 0, keyLimit
-		records.scanValues(s.snapshot, start, keyLimit, func(key string, value []byte) bool {
-			if pageBytes >= maxPageBytes {
-				next = key
-				return false
-			}
-			record := records.decodeRecord(key, value)
-			record.IsDraftMissing = record.GetDraft() != nil && records.drafts[key].isCorrupt
-			page.Records, pageBytes = append(page.Records, record), pageBytes+estimateSize(record)
-			return true
-		})
-		if start = next; start == keyLimit {
+		page := &api.PairCopy{PageIndex: pageIndex}
+		page.Records, start = records.readPage(s.snapshot, start, keyLimit)
+		for _, record := range page.GetRecords() {
+			record.IsDraftMissing = record.GetDraft() != nil && records.drafts[string(record.GetKey())].isCorrupt
+		}
+		if start == keyLimit {
 			page.History = history
 		}
 		if m.callStandbyLocked(s, &api.PairRequest{Body: &api.PairRequest_Copy{Copy: page}}, standbySyncTimeout) == nil {
@@ -51,4 +51,36 @@ func (m *Machine) replicateCurrentDraftsLocked(s *stream) (records *recordSet, r
 		drafts = append(drafts, records.drafts[key])
 	}
 	return records, func() { m.releaseDraftsLocked(drafts...) }, m.replicateDraftsLocked(s, drafts)
+}
+
+// collectUserRecordsLocked blocks to adopt the replica.PrefixUser records that only the standby has, such as
+// those of reads that it served alone, so that the snapshot keeps them. It returns false if s ends.
+func (m *Machine) collectUserRecordsLocked(s *stream) bool {
+	for startKey := []byte(replica.PrefixUser); len(startKey) > 0; {
+		collect := &api.PairCollect{History: m.state.GetHistory(), StartKey: startKey}
+		response := m.callStandbyLocked(s, &api.PairRequest{Body: &api.PairRequest_Collect{Collect: collect}}, standbySyncTimeout)
+		if response == nil {
+			return false
+		}
+		var adopted []replica.Record
+		for _, record := range response.GetRecords() {
+			if key := string(record.GetKey()); m.records.readRecord(m.config.Store, key) == nil {
+				adopted = append(adopted, replica.Record{Key: key, Value: record.GetValue()})
+			}
+		}
+		if len(adopted) > 0 {
+			m.tenure.applyLocked(adopted)
+		}
+		startKey = response.GetNextKey()
+	}
+	return true
+}
+
+func (m *Machine) listUnmatchedUserRecordsLocked(collect *api.PairCollect) (records []*api.PairRecord, nextKey []byte) {
+	end := kv.ComputePrefixEnd(replica.PrefixUser)
+	records, next := m.records.readPage(m.config.Store, min(max(string(collect.GetStartKey()), replica.PrefixUser), end), end)
+	if next != end {
+		nextKey = []byte(next)
+	}
+	return slices.DeleteFunc(records, func(record *api.PairRecord) bool { return includesBatch(collect.GetHistory(), record.GetStamp()) }), nextKey
 }

@@ -27,7 +27,11 @@ func (m *Machine) Handle(request *api.PairRequest) *api.PairResponse {
 	if err := m.handleLocked(request); err != nil {
 		return &api.PairResponse{Error: err.Error()}
 	}
-	return &api.PairResponse{Member: m.describeLocked(), BootId: m.config.Scheduler.BootID(), Clock: int64(m.now())}
+	response := &api.PairResponse{Member: m.describeLocked(), BootId: m.config.Scheduler.BootID(), Clock: int64(m.now())}
+	if collect := request.GetCollect(); collect != nil {
+		response.Records, response.NextKey = m.listUnmatchedUserRecordsLocked(collect)
+	}
+	return response
 }
 
 func (m *Machine) handleLocked(request *api.PairRequest) error {
@@ -48,10 +52,13 @@ func (m *Machine) handleLocked(request *api.PairRequest) error {
 		return errUnknownStream
 	}
 	f.contactTime = m.now()
-	if request.GetCopy() != nil {
+	switch {
+	case request.GetCopy() != nil:
 		return m.handleCopyLocked(f, request.GetCopy())
+	case request.GetAppend() != nil:
+		return m.handleAppendLocked(f, request.GetAppend())
 	}
-	return m.handleAppendLocked(f, request.GetAppend())
+	return nil
 }
 
 func (m *Machine) handleJoinLocked(streamID uint64, join *api.PairJoin) error {
