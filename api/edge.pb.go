@@ -193,6 +193,7 @@ type EditSession struct {
 	Path          string                 `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
 	AncestorIds   []string               `protobuf:"bytes,10,rep,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
 	MemberUids    []uint32               `protobuf:"varint,11,rep,packed,name=member_uids,json=memberUids,proto3" json:"member_uids,omitempty"`
+	Interrupted   bool                   `protobuf:"varint,12,opt,name=interrupted,proto3" json:"interrupted,omitempty"` // a failover came between the two renames of a save
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +303,13 @@ func (x *EditSession) GetMemberUids() []uint32 {
 		return x.MemberUids
 	}
 	return nil
+}
+
+func (x *EditSession) GetInterrupted() bool {
+	if x != nil {
+		return x.Interrupted
+	}
+	return false
 }
 
 type HeldLease struct {
@@ -602,7 +610,7 @@ const file_edge_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1c\n" +
 	"\ttemporary\x18\x03 \x01(\bR\ttemporary\"0\n" +
 	"\vSealedGroup\x12!\n" +
-	"\foperation_id\x18\x01 \x01(\tR\voperationId\"\xcf\x02\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\"\xf1\x02\n" +
 	"\vEditSession\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12!\n" +
 	"\x04user\x18\x02 \x01(\v2\r.leasefs.UserR\x04user\x12\x14\n" +
@@ -617,7 +625,8 @@ const file_edge_proto_rawDesc = "" +
 	"\fancestor_ids\x18\n" +
 	" \x03(\tR\vancestorIds\x12\x1f\n" +
 	"\vmember_uids\x18\v \x03(\rR\n" +
-	"memberUids\"\x9a\x01\n" +
+	"memberUids\x12 \n" +
+	"\vinterrupted\x18\f \x01(\bR\vinterrupted\"\x9a\x01\n" +
 	"\tHeldLease\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x16\n" +

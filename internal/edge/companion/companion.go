@@ -15,7 +15,8 @@ import (
 	"leasefs/internal/namespace"
 )
 
-// Rule gives the companions of the documents with certain extensions. In a template, {name} is the
+// Rule gives the companions of the documents with certain extensions, or of all documents if it has none.
+// In a template, {name} is the
 // document's name, {stem} its name without the extension, and {word} its name shortened as Word does.
 type Rule struct {
 	Extensions []string `toml:"extensions"`
@@ -40,6 +41,7 @@ func NewDefaultTable() *Table {
 			{Extensions: []string{".docx", ".docm", ".doc"}, Owners: []string{"~${word}", libreOfficeOwner}},
 			{Extensions: []string{".ods", ".odt", ".odp", ".odg", ".xls", ".csv", ".ppt", ".rtf"}, Owners: []string{libreOfficeOwner}},
 			{Extensions: []string{".sldprt", ".sldasm", ".slddrw"}, Owners: []string{"~${name}"}},
+			{Owners: []string{libreOfficeOwner}},
 		},
 		Temporary: []string{"*.tmp", strings.Repeat("[0-9a-f]", 8)},
 	}
@@ -64,18 +66,28 @@ func (t *Table) Validate() error {
 }
 
 // ListCompanions returns the owner files and backups of document.
-func (t *Table) ListCompanions(document string) []string {
+func (t *Table) ListCompanions(document string) []string { return t.expandRules(document, true) }
+
+// ListLikelyCompanions returns the companions that rules give for the document's own extension.
+// They are worth a lease before they are used.
+func (t *Table) ListLikelyCompanions(document string) []string { return t.expandRules(document, false) }
+
+func (t *Table) expandRules(document string, includesUniversal bool) []string {
+	if t.IsOwnerFile(document) {
+		return nil
+	}
 	extension := path.Ext(document)
 	stem := strings.TrimSuffix(document, extension)
+	values := map[string]string{"{name}": document, "{stem}": stem, "{word}": shortenLikeWord(stem) + extension}
 	var companions []string
 	for _, rule := range t.Rules {
-		if !slices.ContainsFunc(rule.Extensions, func(candidate string) bool { return strings.EqualFold(candidate, extension) }) ||
-			t.IsOwnerFile(document) {
+		isMatch := slices.ContainsFunc(rule.Extensions, func(candidate string) bool { return strings.EqualFold(candidate, extension) })
+		if !isMatch && (len(rule.Extensions) > 0 || !includesUniversal) {
 			continue
 		}
-		replacer := strings.NewReplacer("{name}", document, "{stem}", stem, "{word}", shortenLikeWord(stem)+extension)
 		for _, template := range slices.Concat(rule.Owners, rule.Backups) {
-			name := replacer.Replace(namespace.FoldName(template))
+			prefix, suffix, _ := splitTemplate(template)
+			name := namespace.FoldName(prefix + values[template[len(prefix):len(template)-len(suffix)]] + suffix)
 			if namespace.ValidateName(name) == nil && !slices.Contains(companions, name) {
 				companions = append(companions, name)
 			}

@@ -22,8 +22,9 @@ func TestListCompanions(t *testing.T) {
 		// The companions of this name would exceed the length limit.
 		strings.Repeat("a", 250) + ".xlsx": nil,
 	} {
-		require.Equal(t, expected, table.ListCompanions(document), document)
+		require.Equal(t, expected, table.ListLikelyCompanions(document), document)
 	}
+	require.Equal(t, []string{".~lock.notes.txt#"}, table.ListCompanions("notes.txt"))
 }
 
 func TestClassifyNames(t *testing.T) {

@@ -40,7 +40,7 @@ func (fs *FileSystem) acquireLease(op *operation, key namespace.Key, user *api.U
 		request := &api.AcquireRequest{Key: key.Encode(), User: user, Wait: int64(acquireWait)}
 		if op.user != nil {
 			request.DirectoryLease = fs.continueBurst(key.DirectoryID)
-			request.OptionalNames = fs.config.Patterns.ListCompanions(key.Name)
+			request.OptionalNames = fs.config.Patterns.ListLikelyCompanions(key.Name)
 		}
 		fs.spawn(func() { fs.runAcquisition(running, request, op.user != nil) })
 	}

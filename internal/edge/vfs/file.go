@@ -200,6 +200,10 @@ func (fs *FileSystem) attachHandle(writer *handle, session *session) {
 		return
 	}
 	writer.sessions = append(writer.sessions, session)
+	if !session.hasMember(writer.uid) { // a colleague has renamed her open file
+		session.members = append(session.members, &member{uid: writer.uid})
+	}
+	session.getMember(writer.uid).handleCount++
 	session.isRecovered = session.isRecovered && session.user.GetUid() != writer.uid
 	if session.handleCount++; session.handleCount == 1 {
 		if !session.isRecovered {
@@ -212,7 +216,8 @@ func (fs *FileSystem) attachHandle(writer *handle, session *session) {
 // detachHandle lets the handle's edit sessions end.
 func (fs *FileSystem) detachHandle(writer *handle) {
 	for _, session := range writer.sessions {
-		session.activityTime = fs.now()
+		fs.touchSession(session, writer.uid)
+		session.getMember(writer.uid).handleCount--
 		if session.handleCount--; session.handleCount == 0 {
 			fs.storeSession(session)
 		}

@@ -228,3 +228,36 @@ func TestDirectoryLeaseNeverCoversAConflictCopy(t *testing.T) {
 		f.requireRefusal(err, "leeds")
 	})
 }
+
+func TestDelayedRenewalExtendsTheTermOnlyFromWhenItWasSent(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		const delay = 2 * time.Second
+		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+			if request.GetHeartbeat() != nil {
+				return delay
+			}
+			return 0
+		}
+		f.world.Sleep(10 * time.Second)
+		for range 50 {
+			f.world.Sleep(roundTrip)
+			require.InDelta(t, leaseTerm-delay-time.Second, f.leeds.fs.GetStatus().LeaseRemaining, float64(time.Second))
+		}
+	})
+}
+
+func TestSaveUnderAFrozenClockIsFencedAndKept(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		f.leeds.isCut = true
+		f.leeds.machine.SetClockRate(0)
+		f.world.Sleep(regrantWait)
+		second.write("plan.dwg", "theirs")
+		require.Positive(t, f.leeds.fs.GetStatus().LeaseRemaining)
+		first.writeHandle(handle, "hers")
+		first.close(handle)
+		f.leeds.machine.SetClockRate(1)
+		f.leeds.isCut = false
+		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "hers"})
+	})
+}

@@ -65,27 +65,6 @@ func (fs *FileSystem) lockNames(op *operation, names ...*lockedName) error {
 	}
 }
 
-// sustainSessions keeps the user's edit sessions in use until op returns, if op may be a step of their save.
-func (fs *FileSystem) sustainSessions(op *operation, key namespace.Key) {
-	isTemporary := fs.config.Patterns.IsTemporary(key.Name)
-	for _, own := range fs.sessions[key.DirectoryID] {
-		isStep := own.key == key || slices.Contains(own.companions, key.Name) || isTemporary && !own.isTemporary && !own.isCompanion
-		if isStep && own.hasMember(op.UID) && !slices.Contains(op.sustained, own) && !op.endsSessions {
-			own.waiterCount++
-			op.sustained = append(op.sustained, own)
-		}
-	}
-}
-
-// finishOperation releases what op has held.
-func (fs *FileSystem) finishOperation(op *operation) {
-	fs.unpinNames(op)
-	for _, sustained := range op.sustained {
-		sustained.waiterCount--
-		sustained.activityTime = fs.now()
-	}
-}
-
 // hasLockLapsed reports whether the grounds for a lock vanished while the mutex was released.
 func (fs *FileSystem) hasLockLapsed(name *lockedName) bool {
 	return fs.getSession(name.key) == nil && !name.isTemporary && !name.isCompanion && fs.getFence(name.key) != name.fence

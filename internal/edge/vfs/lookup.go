@@ -67,7 +67,7 @@ func (fs *FileSystem) resolveKey(op *operation, directory *node, key namespace.K
 		return nil
 	case entry == nil || entry.GetAnnounced() && !fs.isCoveredByDirectoryLease(key) || !fs.isFresh(fs.getShard(key.DirectoryID)):
 		err := fs.fetchEntry(op, key)
-		if errors.Is(err, filesystem.ErrCutOff) && (fs.catalog.Get(key) != nil || fs.isPartOfSave(op.UID, key)) {
+		if errors.Is(err, filesystem.ErrCutOff) && (fs.catalog.Get(key) != nil || fs.linkedNodes[key] != nil || fs.isPartOfSave(op.UID, key)) {
 			return nil
 		} else if err != nil {
 			return convertReadError(err)

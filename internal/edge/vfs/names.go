@@ -246,6 +246,7 @@ func (fs *FileSystem) releaseSession(released *session, writers []*handle) {
 	for _, writer := range writers {
 		if index := slices.Index(writer.sessions, released); index >= 0 {
 			writer.sessions = slices.Delete(writer.sessions, index, index+1)
+			released.getMember(writer.uid).handleCount--
 			released.handleCount--
 		}
 	}

@@ -123,7 +123,8 @@ func (fs *FileSystem) waitForRenewal(directoryID string) error {
 // newRecord returns the mutation that puts inode, or nothing if it is nil, under the session's name.
 func (fs *FileSystem) newRecord(session *session, user *api.User, inode *api.Inode, draft *api.Draft) *oplog.Record {
 	fs.updateLoss(session, true)
-	session.activityTime = fs.now()
+	fs.touchSession(session, user.GetUid())
+	session.isInterrupted = session.isInterrupted && inode == nil
 	mutation := &api.Mutation{
 		Key: session.key.Encode(), Fence: session.fence, BaseVersionId: fs.getView(session.key).versionID, Inode: inode,
 		EditSessionId: session.id, User: user, SaveTime: fs.readWallTime(), Companion: session.isCompanion,

@@ -48,7 +48,7 @@ func (fs *FileSystem) noteRead(reader *handle) {
 	if (seen != nil || fs.mayLackSeenVersions()) && seen.GetContentId() != reader.seenContentID {
 		// A save also reads the document, and so does a preview pane. After an outage her editor may
 		// still show the old version, so only opening the file for editing counts.
-		isSaving := fs.hasActiveTemporary(read.key.DirectoryID, reader.uid) ||
+		isSaving := fs.hasActiveTemporary(read.key.DirectoryID, reader.uid, fs.now()) ||
 			!reader.isWriter() && fs.log.HasTemporary(read.key.DirectoryID, reader.uid)
 		isAfterOutage := seen.GetConnectionId() != fs.connectionID || !fs.isConnected(fs.getShard(read.key.DirectoryID))
 		if isSaving || isAfterOutage && !reader.isWriter() {

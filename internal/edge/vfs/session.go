@@ -5,7 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"leasefs/api"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/namespace"
 )
@@ -30,14 +34,13 @@ type sessionTable struct {
 type session struct {
 	// id is new in each tenure. The hub orders a session's saves by sequence number, and two machines
 	// that continued the same ID could each make the other's saves look like duplicates.
-	id   string
-	key  namespace.Key
-	user *api.User
-	// memberUIDs are the users who have joined. Users of one office may have a file open together.
-	memberUIDs []uint32
-	fence      uint64 // 0: provisional, temporary or a companion without a lease
-	isLost     bool
-	hasSaved   bool
+	id       string
+	key      namespace.Key
+	user     *api.User
+	members  []*member // users of one office may have a file open together
+	fence    uint64    // 0: provisional, temporary or a companion without a lease
+	isLost   bool
+	hasSaved bool
 	// head is what the name holds for this session, apart from uncommitted records. The feed does not change it.
 	head *api.Entry
 	// replaced is the document that this session last removed from the name.
@@ -46,16 +49,15 @@ type session struct {
 	isTemporary, isCompanion bool
 	companions               []string // of this document
 	handleCount              int
-	waiterCount              int // operations of its user that wait for the hub or the standby
 	// isRecovered keeps the lock of a user whose handle was lost in a failover, until she is back.
-	isRecovered  bool
-	openTime     int64
-	activityTime time.Duration
-	path         string
-	ancestorIDs  []string
+	isRecovered   bool
+	isInterrupted bool // a failover came between the two renames of a save
+	startTime     time.Duration
+	openTime      int64
+	activityTime  time.Duration
+	path          string
+	ancestorIDs   []string
 }
-
-func (s *session) hasMember(uid uint32) bool { return slices.Contains(s.memberUIDs, uid) }
 
 func (s *session) newRefusal() *api.Refusal { return &api.Refusal{User: s.user, OpenTime: s.openTime} }
 
@@ -92,17 +94,20 @@ func (fs *FileSystem) joinSession(op *operation, name *lockedName) *session {
 	joined := fs.getSession(name.key)
 	if joined == nil {
 		joined = &session{
-			id: fs.generateID(), key: name.key, user: op.user, fence: name.fence, openTime: fs.readWallTime(),
+			id: fs.generateID(), key: name.key, user: op.user, fence: name.fence, openTime: fs.readWallTime(), startTime: op.start,
 			head: fs.catalog.Get(name.key), isTemporary: name.isTemporary, isCompanion: name.isCompanion,
 			path: name.directory.joinPath(name.spelling), ancestorIDs: name.directory.listAncestorIDs(),
 		}
 		fs.indexSession(joined)
 	}
-	if !joined.hasMember(op.UID) && (name.intent != intentAttributes || len(joined.memberUIDs) == 0) {
-		joined.memberUIDs = append(joined.memberUIDs, op.UID)
+	if !joined.hasMember(op.UID) && (name.intent != intentAttributes || len(joined.members) == 0) {
+		joined.members = append(joined.members, &member{uid: op.UID})
 		fs.storeSession(joined)
 	}
-	joined.activityTime = fs.now()
+	if joined.isTemporary && joined.handleCount == 0 && fs.getView(name.key).inode == nil {
+		joined.startTime = op.start // the next save uses the same temporary name
+	}
+	fs.touchSession(joined, op.UID)
 	if held := fs.getLease(name.key); held != nil {
 		held.useTime, held.reservedUntil = fs.now(), 0
 		for _, companion := range joined.companions {
@@ -127,11 +132,12 @@ func (fs *FileSystem) storeSession(session *session) {
 	fs.tenure.Apply(replica.NewRecord(sessionPrefix+session.key.String(), &api.EditSession{
 		Key: session.key.Encode(), User: session.user, Fence: session.fence, Lost: session.isLost, HasSaved: session.hasSaved,
 		HasHandle: session.handleCount > 0 || session.isRecovered, OpenTime: session.openTime, Head: session.head,
-		Path: session.path, AncestorIds: session.ancestorIDs, MemberUids: session.memberUIDs,
+		Path: session.path, AncestorIds: session.ancestorIDs, MemberUids: session.listMemberUIDs(), Interrupted: session.isInterrupted,
 	}))
 }
 
 func (fs *FileSystem) endSession(session *session) {
+	fs.undoInterruptedSave(session)
 	deleteByKey(fs.sessions, session.key)
 	fs.getShard(session.key.DirectoryID).openFilesSerial++
 	fs.tenure.Apply(replica.NewDeletion(sessionPrefix + session.key.String()))
@@ -152,7 +158,8 @@ func (fs *FileSystem) recoverSessions() {
 			id: fs.generateID(), key: key, user: stored.GetUser(), fence: stored.GetFence(), isLost: stored.GetLost(),
 			hasSaved: stored.GetHasSaved(), head: stored.GetHead(), isRecovered: stored.GetHasHandle(),
 			isCompanion: fs.config.Patterns.IsOwnerFile(key.Name), openTime: stored.GetOpenTime(), activityTime: fs.now(),
-			path: stored.GetPath(), ancestorIDs: stored.GetAncestorIds(), memberUIDs: stored.GetMemberUids(),
+			path: stored.GetPath(), ancestorIDs: stored.GetAncestorIds(), members: newMembers(stored.GetMemberUids(), fs.now()),
+			isInterrupted: stored.GetInterrupted(),
 		})
 	})
 	fs.publishFlushRecords()
@@ -161,46 +168,47 @@ func (fs *FileSystem) recoverSessions() {
 		session.isTemporary = last != nil && last.IsTemporary || session.fence == 0 && fs.config.Patterns.IsTemporary(session.key.Name)
 		session.isCompanion = session.isCompanion || fs.findDocumentSession(session.key) != nil
 		if fs.isDocumentMissing(session) {
-			session.replaced = fs.findLastInode(session)
+			session.replaced = fs.findLastDocument(session).inode
+			session.isInterrupted = session.isInterrupted || fs.isMidSave(session)
+			fs.storeSession(session)
 		}
 		// A client reopens its document after a failover, but not the files beside it.
-		session.isRecovered = (session.isRecovered || fs.isMidSave(session)) && !session.isTemporary && !session.isCompanion
+		session.isRecovered = (session.isRecovered || session.isInterrupted && fs.isDocumentMissing(session)) && !session.isTemporary && !session.isCompanion
 	}
 }
 
-// findLastInode returns the last document that a session's name has held.
-func (fs *FileSystem) findLastInode(session *session) *api.Inode {
+// findLastDocument returns the last file that a session's name has held.
+func (fs *FileSystem) findLastDocument(session *session) view {
 	for _, record := range slices.Backward(fs.log.GetQueue(session.key)) {
 		if !record.IsDeletion() {
-			return record.Mutation.GetInode()
+			return view{inode: record.Mutation.GetInode(), draft: record.Draft}
 		}
 	}
-	return session.head.GetInode()
+	return view{inode: session.head.GetInode(), draft: content.NewDraft(session.head.GetInode().GetContent())}
+}
+
+// undoInterruptedSave puts the document back if its application never finished the save that a failover
+// interrupted. Her new version stays under its temporary name.
+func (fs *FileSystem) undoInterruptedSave(session *session) {
+	document := fs.findLastDocument(session)
+	if session.isInterrupted && fs.isDocumentMissing(session) && document.inode.GetKind() == api.Kind_KIND_FILE {
+		inode := proto.CloneOf(document.inode)
+		inode.Content = nil
+		fs.appendRecords([]*oplog.Record{fs.newRecord(session, session.user, inode, document.draft)}, false)
+	}
 }
 
 // isInUse reports whether a session refuses other offices.
 func (fs *FileSystem) isInUse(candidate *session) bool {
-	if candidate.handleCount > 0 || candidate.waiterCount > 0 || candidate.isRecovered {
+	if candidate.handleCount > 0 || candidate.isRecovered {
 		return true
-	}
-	if candidate.isTemporary || candidate.isCompanion {
-		return false
 	}
 	for _, name := range candidate.companions {
 		if open := fs.sessions[candidate.key.DirectoryID][name]; open != nil && open.isCompanion && open.handleCount > 0 {
 			return true
 		}
 	}
-	return slices.ContainsFunc(candidate.memberUIDs, func(uid uint32) bool { return fs.hasActiveTemporary(candidate.key.DirectoryID, uid) }) ||
-		fs.now()-candidate.activityTime < midSaveTimeout && fs.isMidSave(candidate)
-}
-
-// hasActiveTemporary reports whether a user has a temporary file open in a directory, or has just closed one.
-func (fs *FileSystem) hasActiveTemporary(directoryID string, uid uint32) bool {
-	return fs.hasSession(directoryID, func(other *session) bool {
-		last := fs.log.GetLast(other.key)
-		return other.isTemporary && other.hasMember(uid) && (other.handleCount > 0 || last != nil && !last.IsDeletion())
-	})
+	return slices.ContainsFunc(candidate.members, func(joined *member) bool { return fs.isMemberSaving(candidate, joined) })
 }
 
 // isDocumentMissing reports whether the session has renamed away or deleted its name, and not yet replaced it.
@@ -211,7 +219,7 @@ func (fs *FileSystem) isDocumentMissing(session *session) bool {
 
 func (fs *FileSystem) isMidSave(session *session) bool {
 	return fs.isDocumentMissing(session) &&
-		slices.ContainsFunc(session.memberUIDs, func(uid uint32) bool { return fs.log.HasTemporary(session.key.DirectoryID, uid) })
+		slices.ContainsFunc(session.members, func(joined *member) bool { return fs.log.HasTemporary(session.key.DirectoryID, joined.uid) })
 }
 
 func (fs *FileSystem) isUnpublishedTemporary(key namespace.Key) bool {
@@ -286,6 +294,9 @@ func (fs *FileSystem) markLost(session *session) {
 // expireSessions ends the edit sessions that have been unused for sessionLinger.
 func (fs *FileSystem) expireSessions() {
 	now := fs.now()
+	for _, session := range fs.listSessions(func(session *session) bool { return len(session.members) > 1 && !session.isRecovered }) {
+		fs.expireMembers(session)
+	}
 	for _, session := range fs.listSessions(func(session *session) bool {
 		linger := sessionLinger
 		if session.isTemporary {

@@ -262,3 +262,42 @@ func TestLockSurvivesAPauseBeforeTheRename(t *testing.T) {
 		require.Equal(t, "hers", text)
 	})
 }
+
+func TestSaveThatAFailoverInterruptsForGoodLeavesTheDocument(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, _, _ := f.startEdit()
+		first.write("sav1.tmp", "new")
+		first.rename("plan.dwg", "plan.bak")
+		f.leeds.restart()
+		f.world.Sleep(2 * leaseTerm)
+		f.requireTree(map[string]string{"plan.dwg": "base", "plan.bak": "base", "sav1.tmp": "new"})
+	})
+}
+
+func TestUserWhoHasClosedIsRefusedTheBranchOfHerColleague(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, _, handle := f.startEdit()
+		colleague := f.leeds.as(3)
+		colleague.edit("plan.dwg")
+		first.close(handle)
+		f.leeds.isCut = true
+		f.world.Sleep(regrantWait)
+		_, err := first.tryOpen("plan.dwg", forWriting)
+		require.Error(t, err)
+	})
+}
+
+func TestSavesOfAnotherDocumentDoNotProlongASession(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		first.write("other.dwg", "base")
+		first.close(handle)
+		for range 6 {
+			first.write("sav.tmp", "next")
+			f.world.Sleep(500 * time.Millisecond)
+			first.rename("sav.tmp", "other.dwg")
+		}
+		first.write("sav.tmp", "next")
+		second.edit("plan.dwg")
+	})
+}

@@ -193,7 +193,7 @@ type operation struct {
 	user         *api.User // nil for a background task, and for a call that changes nothing
 	start        time.Duration
 	readsContent bool // the file is worth fetching while its lease is acquired
-	sustained    []*session
+	sustained    []sustainedMember
 	endsSessions bool            // the call is no step of a save, and needs its names unused
 	pinned       []namespace.Key // the names that no recall may take until the call returns
 }
