@@ -159,7 +159,7 @@ func (fs *FileSystem) classifyName(op *operation, name *lockedName) (needsNoLeas
 		switch {
 		case !isSameUser && !fs.isInUse(session) && fs.pinCounts[key] == 0:
 			fs.endSession(session)
-		case !isSameUser && session.isLost:
+		case !isSameUser && (session.isLost || fs.isMidSave(session) || session.isInterrupted):
 			return false, &filesystem.BusyError{Refusal: session.newRefusal()}
 		case session.isTemporary || session.isCompanion || session.isLost:
 			name.isTemporary, name.isCompanion = session.isTemporary, session.isCompanion
