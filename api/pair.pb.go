@@ -311,17 +311,19 @@ func (x *PairRecord) GetIsDraftMissing() bool {
 
 // PairState is stored on each machine, atomically with its records.
 type PairState struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion  uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	DiskId         uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	UsesSecondCopy bool                   `protobuf:"varint,3,opt,name=uses_second_copy,json=usesSecondCopy,proto3" json:"uses_second_copy,omitempty"` // selects one of the two key ranges that hold records
-	Rank           *PairRank              `protobuf:"bytes,4,opt,name=rank,proto3" json:"rank,omitempty"`
-	Primary        string                 `protobuf:"bytes,5,opt,name=primary,proto3" json:"primary,omitempty"` // the machine whose tenure made the rank
-	History        *PairHistory           `protobuf:"bytes,6,opt,name=history,proto3" json:"history,omitempty"`
-	PartnerRank    *PairRank              `protobuf:"bytes,7,opt,name=partner_rank,json=partnerRank,proto3" json:"partner_rank,omitempty"` // the partner has fsynced at least this
-	PartnerDiskId  uint64                 `protobuf:"fixed64,8,opt,name=partner_disk_id,json=partnerDiskId,proto3" json:"partner_disk_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion   uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	DiskId          uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	UsesSecondCopy  bool                   `protobuf:"varint,3,opt,name=uses_second_copy,json=usesSecondCopy,proto3" json:"uses_second_copy,omitempty"` // selects one of the two key ranges that hold records
+	Rank            *PairRank              `protobuf:"bytes,4,opt,name=rank,proto3" json:"rank,omitempty"`
+	Primary         string                 `protobuf:"bytes,5,opt,name=primary,proto3" json:"primary,omitempty"` // the machine whose tenure made the rank
+	History         *PairHistory           `protobuf:"bytes,6,opt,name=history,proto3" json:"history,omitempty"`
+	PartnerRank     *PairRank              `protobuf:"bytes,7,opt,name=partner_rank,json=partnerRank,proto3" json:"partner_rank,omitempty"` // the partner has fsynced at least this
+	PartnerDiskId   uint64                 `protobuf:"fixed64,8,opt,name=partner_disk_id,json=partnerDiskId,proto3" json:"partner_disk_id,omitempty"`
+	DiskFingerprint string                 `protobuf:"bytes,9,opt,name=disk_fingerprint,json=diskFingerprint,proto3" json:"disk_fingerprint,omitempty"` // changes when the store's files are copied
+	IsDiskCopied    bool                   `protobuf:"varint,10,opt,name=is_disk_copied,json=isDiskCopied,proto3" json:"is_disk_copied,omitempty"`      // the fingerprint has changed since the machine last counted
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PairState) Reset() {
@@ -408,6 +410,20 @@ func (x *PairState) GetPartnerDiskId() uint64 {
 		return x.PartnerDiskId
 	}
 	return 0
+}
+
+func (x *PairState) GetDiskFingerprint() string {
+	if x != nil {
+		return x.DiskFingerprint
+	}
+	return ""
+}
+
+func (x *PairState) GetIsDiskCopied() bool {
+	if x != nil {
+		return x.IsDiskCopied
+	}
+	return false
 }
 
 // PairRequest goes from one machine of a pair to the other. Every request may be lost, delayed or
@@ -636,6 +652,7 @@ type PairMember struct {
 	Nonce         uint64                 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`                          // changes when the machine starts or stops following
 	StreamId      uint64                 `protobuf:"fixed64,6,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`    // the stream that it sends, or 0
 	Head          *PairStamp             `protobuf:"bytes,7,opt,name=head,proto3" json:"head,omitempty"`                              // its last batch; unset if it needs a copy of all records
+	IsDiskCopied  bool                   `protobuf:"varint,8,opt,name=is_disk_copied,json=isDiskCopied,proto3" json:"is_disk_copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +734,13 @@ func (x *PairMember) GetHead() *PairStamp {
 		return x.Head
 	}
 	return nil
+}
+
+func (x *PairMember) GetIsDiskCopied() bool {
+	if x != nil {
+		return x.IsDiskCopied
+	}
+	return false
 }
 
 // PairJoin makes the receiver the standby of a new stream, if the sender outranks it.
@@ -1195,6 +1219,7 @@ type RegistryClaim struct {
 	ClaimId          uint64                 `protobuf:"fixed64,2,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
 	Rank             *PairRank              `protobuf:"bytes,3,opt,name=rank,proto3" json:"rank,omitempty"`
 	ExpectedRevision uint64                 `protobuf:"varint,4,opt,name=expected_revision,json=expectedRevision,proto3" json:"expected_revision,omitempty"`
+	IsOutOfSync      bool                   `protobuf:"varint,5,opt,name=is_out_of_sync,json=isOutOfSync,proto3" json:"is_out_of_sync,omitempty"` // whatever the rank
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1255,6 +1280,13 @@ func (x *RegistryClaim) GetExpectedRevision() uint64 {
 		return x.ExpectedRevision
 	}
 	return 0
+}
+
+func (x *RegistryClaim) GetIsOutOfSync() bool {
+	if x != nil {
+		return x.IsOutOfSync
+	}
+	return false
 }
 
 // RegistryUpdate is accepted if epoch is current. One with an old sequence changes nothing.
@@ -1570,7 +1602,7 @@ const file_pair_proto_rawDesc = "" +
 	"\x05stamp\x18\x04 \x01(\v2\x12.leasefs.PairStampR\x05stamp\x12\x16\n" +
 	"\x06delete\x18\x05 \x01(\bR\x06delete\x12\x10\n" +
 	"\x03end\x18\x06 \x01(\fR\x03end\x12(\n" +
-	"\x10is_draft_missing\x18\a \x01(\bR\x0eisDraftMissing\"\xc4\x02\n" +
+	"\x10is_draft_missing\x18\a \x01(\bR\x0eisDraftMissing\"\x95\x03\n" +
 	"\tPairState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12(\n" +
@@ -1579,7 +1611,10 @@ const file_pair_proto_rawDesc = "" +
 	"\aprimary\x18\x05 \x01(\tR\aprimary\x12.\n" +
 	"\ahistory\x18\x06 \x01(\v2\x14.leasefs.PairHistoryR\ahistory\x124\n" +
 	"\fpartner_rank\x18\a \x01(\v2\x11.leasefs.PairRankR\vpartnerRank\x12&\n" +
-	"\x0fpartner_disk_id\x18\b \x01(\x06R\rpartnerDiskId\"\x8c\x02\n" +
+	"\x0fpartner_disk_id\x18\b \x01(\x06R\rpartnerDiskId\x12)\n" +
+	"\x10disk_fingerprint\x18\t \x01(\tR\x0fdiskFingerprint\x12$\n" +
+	"\x0eis_disk_copied\x18\n" +
+	" \x01(\bR\fisDiskCopied\"\x8c\x02\n" +
 	"\vPairRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tstream_id\x18\x02 \x01(\x06R\bstreamId\x12'\n" +
@@ -1595,7 +1630,7 @@ const file_pair_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\tR\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12-\n" +
 	"\arecords\x18\x05 \x03(\v2\x13.leasefs.PairRecordR\arecords\x12\x19\n" +
-	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\xe0\x01\n" +
+	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\x86\x02\n" +
 	"\n" +
 	"PairMember\x12%\n" +
 	"\x04rank\x18\x01 \x01(\v2\x11.leasefs.PairRankR\x04rank\x12\x18\n" +
@@ -1605,7 +1640,8 @@ const file_pair_proto_rawDesc = "" +
 	"process_id\x18\x04 \x01(\x06R\tprocessId\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x12\x1b\n" +
 	"\tstream_id\x18\x06 \x01(\x06R\bstreamId\x12&\n" +
-	"\x04head\x18\a \x01(\v2\x12.leasefs.PairStampR\x04head\"M\n" +
+	"\x04head\x18\a \x01(\v2\x12.leasefs.PairStampR\x04head\x12$\n" +
+	"\x0eis_disk_copied\x18\b \x01(\bR\fisDiskCopied\"M\n" +
 	"\bPairJoin\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12+\n" +
 	"\x06sender\x18\x02 \x01(\v2\x13.leasefs.PairMemberR\x06sender\"Z\n" +
@@ -1643,12 +1679,13 @@ const file_pair_proto_rawDesc = "" +
 	"\x05claim\x18\x01 \x01(\v2\x16.leasefs.RegistryClaimH\x00R\x05claim\x121\n" +
 	"\x06update\x18\x02 \x01(\v2\x17.leasefs.RegistryUpdateH\x00R\x06update\x12+\n" +
 	"\x04list\x18\x03 \x01(\v2\x15.leasefs.RegistryListH\x00R\x04listB\x06\n" +
-	"\x04body\"\x98\x01\n" +
+	"\x04body\"\xbd\x01\n" +
 	"\rRegistryClaim\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\x06R\aclaimId\x12%\n" +
 	"\x04rank\x18\x03 \x01(\v2\x11.leasefs.PairRankR\x04rank\x12+\n" +
-	"\x11expected_revision\x18\x04 \x01(\x04R\x10expectedRevision\"\xa1\x02\n" +
+	"\x11expected_revision\x18\x04 \x01(\x04R\x10expectedRevision\x12#\n" +
+	"\x0eis_out_of_sync\x18\x05 \x01(\bR\visOutOfSync\"\xa1\x02\n" +
 	"\x0eRegistryUpdate\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +

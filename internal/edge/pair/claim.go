@@ -25,7 +25,7 @@ const (
 	maxObservationGap = time.Second
 )
 
-var errOutOfSync = errors.New("the registry has a higher rank than this machine")
+var errOutOfSync = errors.New("this machine may lack acknowledged saves")
 
 // hubView is what a machine knows of the registry. It is reset when the machine starts to follow.
 type hubView struct {
@@ -91,6 +91,8 @@ func (m *Machine) claimEpochLocked() {
 		m.hub.claimID = m.generateID()
 	}
 	claim := &api.RegistryClaim{Machine: m.config.Machine, ClaimId: m.hub.claimID, Rank: m.state.GetRank()}
+	// The floor lags in paired mode, so only the partner can show that a copied disk lacks no save.
+	claim.IsOutOfSync = m.state.GetIsDiskCopied() && !m.isPartnerCurrentLocked()
 	if m.isHolderInactiveLocked() {
 		claim.ExpectedRevision = m.hub.refusal.GetRevision()
 	}
@@ -108,7 +110,7 @@ func (m *Machine) claimEpochLocked() {
 		return // the partner has appeared, with saves that the registry may not know of
 	}
 	entry := response.GetEntry()
-	if m.hub.isOutOfSync = claim.GetRank().Compare(entry.GetFloor()) < 0; m.hub.isOutOfSync {
+	if m.hub.isOutOfSync = claim.GetIsOutOfSync() || claim.GetRank().Compare(entry.GetFloor()) < 0; m.hub.isOutOfSync {
 		m.endTenureLocked(errOutOfSync)
 	}
 	if !response.GetIsAccepted() {
@@ -120,7 +122,7 @@ func (m *Machine) claimEpochLocked() {
 		return
 	}
 	m.logger.Info("claimed an epoch", "epoch", entry.GetEpoch())
-	m.hub, m.partner.verifiedProcessID = hubView{}, partnerProcessID
+	m.hub, m.partner.verifiedProcessID, m.state.IsDiskCopied = hubView{}, partnerProcessID, false
 	if m.tenure == nil {
 		m.startTenureLocked()
 	}

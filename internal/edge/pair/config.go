@@ -34,7 +34,7 @@ type Config struct {
 	// Machine and Partner are distinct node names. The lower name is the first primary of a new pair.
 	Machine, Partner string
 	Scheduler        sched.Scheduler
-	Store            kv.Store // owned entirely by the Machine
+	Store            kv.Store // owned entirely by the Machine; a method Fingerprint() string, if any, exposes copies
 	Content          Content
 	Peer             Peer
 	Hub              control.Caller

@@ -374,3 +374,41 @@ func TestResumptionDoesNotHideOldDisk(t *testing.T) {
 		a.requireSaves("x", "y")
 	})
 }
+
+func TestCopiedDiskDoesNotTakeOverAsInSync(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		leaseSessionID, oldDisk := a.tenure.LeaseSessionID(), b.copyDisk()
+		heal := o.cutWAN()
+		a.save("x")
+		a.crash()
+		b.crash()
+		b.disk = oldDisk
+		b.copyCount++
+		b.start()
+		o.sleep(time.Second)
+		b.crash()
+		b.start()
+		heal()
+		b.waitForMode(replica.ModeWriteThrough)
+		require.NotEqual(t, leaseSessionID, b.tenure.LeaseSessionID())
+	})
+}
+
+func TestPairOnCopiedDisksContinuesOnceTheHubAnswers(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		leaseSessionID := a.tenure.LeaseSessionID()
+		a.save("x")
+		heal := o.cutWAN()
+		for _, m := range []*testMachine{a, b} {
+			m.crash()
+			m.copyCount++
+			m.start()
+		}
+		o.sleep(time.Minute)
+		require.ErrorIs(t, a.trySave("y"), replica.ErrNoQuorum)
+		heal()
+		o.waitForPair(a)
+		a.requireSaves("x")
+		require.Equal(t, leaseSessionID, a.tenure.LeaseSessionID())
+	})
+}

@@ -51,6 +51,13 @@ type testDisk struct {
 	segments *simcontent.Disk
 }
 
+type fingerprintedStore struct {
+	*memkv.Store
+	fingerprint string
+}
+
+func (s fingerprintedStore) Fingerprint() string { return s.fingerprint }
+
 type testMachine struct {
 	*Machine
 	office      *testOffice
@@ -62,6 +69,7 @@ type testMachine struct {
 	disk        testDisk
 	content     *testContent
 	isDiskHung  bool
+	copyCount   int // of its data directory, by file
 	syncError   error
 	uploadDelay func(*api.Draft) time.Duration
 }
@@ -282,8 +290,9 @@ func (m *testMachine) start() {
 	})}
 	m.process, m.host, m.content = process, host, store
 	machine, err := New(Config{
-		Machine: m.name, Partner: m.partner.name, Scheduler: process, Store: m.disk.store, Content: store,
-		Peer: testPeer{host, m.partner.name}, Hub: testHubCaller{host}, Logger: o.newLogger(m.name),
+		Machine: m.name, Partner: m.partner.name, Scheduler: process, Content: store,
+		Store: fingerprintedStore{m.disk.store, fmt.Sprint(m.copyCount)},
+		Peer:  testPeer{host, m.partner.name}, Hub: testHubCaller{host}, Logger: o.newLogger(m.name),
 		Salvage: func(records []replica.Record) error { return o.uploadRecords(store, records, o.salvaged) },
 	})
 	require.NoError(o.t, err)

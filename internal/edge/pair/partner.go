@@ -54,6 +54,7 @@ func (m *Machine) getStartupDelayLocked() time.Duration {
 func (m *Machine) describeLocked() *api.PairMember {
 	member := &api.PairMember{
 		Rank: m.state.GetRank(), Primary: m.state.GetPrimary(), DiskId: m.state.GetDiskId(), ProcessId: m.processID, Nonce: m.nonce,
+		IsDiskCopied: m.state.GetIsDiskCopied(),
 	}
 	if m.stream != nil {
 		member.StreamId = m.stream.id
@@ -142,6 +143,11 @@ func (m *Machine) mayPairLocked() bool {
 	if partner.GetProcessId() == m.partner.verifiedProcessID {
 		return true
 	}
-	isIntact := partner.GetRank() != nil && partner.GetRank().Compare(m.state.GetPartnerRank()) >= 0
-	return isIntact && m.hub.isUnreachable
+	return m.hub.isUnreachable && m.isPartnerCurrentLocked() && !partner.GetIsDiskCopied() && !m.state.GetIsDiskCopied()
+}
+
+// isPartnerCurrentLocked reports whether the partner answers, and has all that it is known to have fsynced.
+func (m *Machine) isPartnerCurrentLocked() bool {
+	rank := m.partner.member.GetRank()
+	return rank != nil && rank.Compare(m.state.GetPartnerRank()) >= 0
 }

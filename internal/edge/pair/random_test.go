@@ -135,6 +135,7 @@ func (r *randomRun) injectFault(restoresDisks bool) {
 		r.lostDisk = m
 		if m.wipeDisk(); restoresDisks && r.oldDisks[m].store != nil {
 			m.disk, r.hasRestoredDisk = r.oldDisks[m], true
+			m.copyCount += random.IntN(2)
 			delete(r.oldDisks, m)
 		}
 	case choice == 16:

@@ -166,6 +166,13 @@ func (m *Machine) recoverLocked() error {
 	if version := m.state.GetFormatVersion(); version != formatVersion {
 		return fmt.Errorf("the pair state has format version %d; this program reads version %d", version, formatVersion)
 	}
+	if store, isFingerprinted := store.(interface{ Fingerprint() string }); isFingerprinted {
+		if previous := m.state.GetDiskFingerprint(); previous != "" && previous != store.Fingerprint() {
+			m.logger.Warn("the data directory is a copy, so it may be an old one")
+			m.state.IsDiskCopied, m.state.DiskId = true, m.generateID()
+		}
+		m.state.DiskFingerprint = store.Fingerprint()
+	}
 	m.records = newRecordSet(m.state.GetUsesSecondCopy())
 	draftPrefix := m.records.formatDraftKey("")
 	err := scanMessages(store, draftPrefix, func(key string, draft *api.Draft) {

@@ -139,7 +139,7 @@ func (m *Machine) handleAppendLocked(f *following, request *api.PairAppend) erro
 			m.state.History = request.GetHistory()
 			if request.GetRank() != nil {
 				m.state.Rank, m.state.Primary, m.state.PartnerRank = request.GetRank(), m.config.Partner, request.GetSyncedRank()
-				f.isMember = true
+				f.isMember, m.state.IsDiskCopied = true, false
 			}
 			m.commitLocked(m.stageRecordsLocked(m.records, request.GetRecords()))
 		}

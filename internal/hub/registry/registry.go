@@ -57,7 +57,7 @@ func applyClaim(entry *api.RegistryEntry, claim *api.RegistryClaim) (isAccepted 
 	}
 	// Two machines that are both in sync must not take the epoch from each other before either can use it.
 	knowsLastClaim := claim.GetMachine() == entry.GetHolder() || claim.GetRank().GetEpoch() >= entry.GetEpoch()
-	isUncontested := knowsLastClaim && claim.GetRank().Compare(entry.GetFloor()) >= 0
+	isUncontested := knowsLastClaim && !claim.GetIsOutOfSync() && claim.GetRank().Compare(entry.GetFloor()) >= 0
 	if !isUncontested && claim.GetExpectedRevision() != entry.GetRevision() {
 		return false
 	}
