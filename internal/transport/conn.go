@@ -21,8 +21,9 @@ const (
 	// probeInterval is the monitor's period, and the silence after which a connection with calls is probed.
 	probeInterval     = 200 * time.Millisecond
 	idleProbeInterval = 15 * time.Second
-	spareDialInterval = time.Second
-	dialTimeout       = 5 * time.Second
+	// idleDialInterval applies while no call needs the connection. It spares a returning hub most handshakes.
+	idleDialInterval = time.Second
+	dialTimeout      = 5 * time.Second
 	// After suspectTimeout and two round trips without an answer, any connection that does answer takes over.
 	suspectTimeout = 350 * time.Millisecond
 	// After deadTimeout and four round trips, the calls in progress fail even without a replacement.
@@ -45,13 +46,15 @@ type DialOptions struct {
 
 // Conn is a grpc.ClientConnInterface that stays connected to one working node. It never repeats a call.
 type Conn struct {
-	options    DialOptions
-	ctx        context.Context
-	cancel     context.CancelFunc
-	tasks      sync.WaitGroup
-	wakeSignal chan struct{}
-	callCount  atomic.Int64
-	isIdle     atomic.Bool // the monitor sleeps for longer than probeInterval
+	options          DialOptions
+	ctx              context.Context
+	cancel           context.CancelFunc
+	tasks            sync.WaitGroup
+	wakeSignal       chan struct{}
+	callCount        atomic.Int64
+	waiterCount      atomic.Int64 // calls that wait for a connection
+	isProbeRequested atomic.Bool
+	isIdle           atomic.Bool // the monitor sleeps for longer than probeInterval
 
 	mutex         sync.Mutex
 	active        *session      // written only by the monitor
@@ -106,9 +109,13 @@ func (c *Conn) Invoke(ctx context.Context, method string, request, response any,
 	if err != nil {
 		return err
 	}
-	c.startCall()
-	defer c.callCount.Add(-1)
-	return convertClosedError(ctx, session, session.client.Invoke(ctx, method, request, response, options...))
+	finishCall := c.startCall()
+	defer finishCall()
+	err = session.client.Invoke(ctx, method, request, response, options...)
+	if status.Code(err) == codes.DeadlineExceeded {
+		c.requestProbe()
+	}
+	return convertClosedError(ctx, session, err)
 }
 
 // NewStream implements grpc.ClientConnInterface.
@@ -121,8 +128,7 @@ func (c *Conn) NewStream(ctx context.Context, description *grpc.StreamDesc, meth
 	if err != nil {
 		return nil, convertClosedError(ctx, session, err)
 	}
-	c.startCall()
-	context.AfterFunc(stream.Context(), func() { c.callCount.Add(-1) })
+	context.AfterFunc(stream.Context(), c.startCall())
 	return stream, nil
 }
 
@@ -134,11 +140,22 @@ func convertClosedError(ctx context.Context, session *session, err error) error 
 	return err
 }
 
-func (c *Conn) startCall() {
+// startCall wakes an idle monitor only if the call lasts, so that a heartbeat costs no extra wake-up.
+func (c *Conn) startCall() (finishCall func()) {
 	c.callCount.Add(1)
-	if c.isIdle.Load() {
-		notify(c.wakeSignal)
+	if !c.isIdle.Load() {
+		return func() { c.callCount.Add(-1) }
 	}
+	timer := time.AfterFunc(probeInterval, c.requestProbe)
+	return func() {
+		c.callCount.Add(-1)
+		timer.Stop()
+	}
+}
+
+func (c *Conn) requestProbe() {
+	c.isProbeRequested.Store(true)
+	notify(c.wakeSignal)
 }
 
 func (c *Conn) waitForSession(ctx context.Context) (*session, error) {
@@ -156,6 +173,9 @@ func (c *Conn) waitForSession(ctx context.Context) (*session, error) {
 				connectWait = wideAreaConnectWait
 			}
 			timeout = time.After(connectWait)
+			c.waiterCount.Add(1)
+			defer c.waiterCount.Add(-1)
+			notify(c.wakeSignal)
 		}
 		select {
 		case <-connectSignal:
@@ -165,6 +185,6 @@ func (c *Conn) waitForSession(ctx context.Context) (*session, error) {
 		case <-ctx.Done():
 		case <-timeout:
 		}
-		return nil, status.Error(codes.Unavailable, fmt.Sprintf("no connection to a %s: %v", c.options.Peer, lastError))
+		return nil, status.Error(codes.Unavailable, fmt.Sprintf("no connection to %s: %v", c.options.Peer, lastError))
 	}
 }

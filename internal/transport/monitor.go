@@ -24,7 +24,6 @@ type monitor struct {
 	dialTime     time.Duration
 	errorLogTime time.Duration
 	checkTime    time.Duration
-	quietCount   int // consecutive checks without a call in progress
 }
 
 func (m *monitor) run() {
@@ -41,7 +40,6 @@ func (m *monitor) run() {
 		case result := <-m.dialResults:
 			m.acceptDialResult(result)
 		case <-m.wakeSignal:
-			m.quietCount = 0
 		case <-timer.C:
 		}
 		timer.Reset(m.check(readClock()))
@@ -64,22 +62,25 @@ func (m *monitor) check(now time.Duration) time.Duration {
 		}
 	}
 	if m.active == nil || m.isSuspect(now) {
-		m.dialAfter(now, probeInterval, "")
+		dialInterval := idleDialInterval
+		if m.callCount.Load()+m.waiterCount.Load() > 0 || m.isProbeRequested.Load() {
+			dialInterval = probeInterval
+		}
+		m.dialAfter(now, dialInterval, "")
 	} else if m.needsSpare() {
-		m.dialAfter(now, spareDialInterval, m.active.address)
+		m.dialAfter(now, idleDialInterval, m.active.address)
 	}
 	if m.active == nil {
+		m.isProbeRequested.Store(false)
 		m.isIdle.Store(false)
 		return probeInterval
 	}
 	m.sendProbes(now)
 
 	// isIdle is set before callCount is read, so a call that starts now is either counted or wakes the monitor.
-	m.quietCount++
-	isQuiet := m.quietCount > 10 && m.active.probeTime == 0 && (m.spare == nil || m.spare.probeTime == 0) && !m.needsSpare()
+	isQuiet := m.active.probeTime == 0 && (m.spare == nil || m.spare.probeTime == 0) && !m.needsSpare()
 	m.isIdle.Store(isQuiet)
 	if m.callCount.Load() > 0 {
-		m.quietCount = 0
 		m.isIdle.Store(false)
 	} else if isQuiet {
 		return idleProbeInterval
@@ -101,7 +102,7 @@ func (m *monitor) forgiveOwnPause(now time.Duration) {
 
 func (m *monitor) sendProbes(now time.Duration) {
 	activeSilence, spareSilence := idleProbeInterval, idleProbeInterval
-	if m.callCount.Load() > 0 {
+	if m.isProbeRequested.Swap(false) || m.callCount.Load() > 0 {
 		activeSilence = probeInterval
 	}
 	if m.active.measureOverdue(now) > m.active.roundTrip+probeInterval/2 || m.active.isDegraded.Load() {

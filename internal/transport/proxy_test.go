@@ -19,7 +19,7 @@ type proxy struct {
 	tasks   sync.WaitGroup
 }
 
-func startProxy(t *testing.T, target string, roundTrip time.Duration) *proxy {
+func startProxy(t testing.TB, target string, roundTrip time.Duration) *proxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	p := &proxy{address: listener.Addr().String(), delay: roundTrip / 2}

@@ -3,6 +3,7 @@ package transport_test
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -29,11 +30,11 @@ var (
 )
 
 type deployment struct {
-	t         *testing.T
+	t         testing.TB
 	authority *pki.Authority
 }
 
-func newDeployment(t *testing.T) deployment {
+func newDeployment(t testing.TB) deployment {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
 	return deployment{t, authority}
@@ -204,6 +205,22 @@ func TestRecoveryFromSilentCut(t *testing.T) {
 	}
 }
 
+func TestShortCallsDetectSilence(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	hubs := map[string]*testHub{"hub0": d.startHub("hub0", 0), "hub1": d.startHub("hub1", 0)}
+	conn := d.dial(leedsA, transport.AnyHub, hubs["hub0"].address, hubs["hub1"].address)
+	silentHub := hubs[waitForAnswer(t, conn)]
+	time.Sleep(2 * time.Second) // lets the connection go idle
+	silentHub.isCut.Store(true)
+	cutTime := time.Now()
+	require.Eventually(t, func() bool {
+		_, _ = transport.NewControlCaller(conn).Call(&api.HubRequest{}, 50*time.Millisecond)
+		return conn.Address() != silentHub.address
+	}, timeout, 100*time.Millisecond)
+	t.Logf("moved after %s", time.Since(cutTime))
+}
+
 func TestCloseFailsCalls(t *testing.T) {
 	t.Parallel()
 	d := newDeployment(t)
@@ -285,4 +302,20 @@ func TestPairAdmitsOnlyThePartner(t *testing.T) {
 		}, timeout, time.Millisecond, expectedError)
 		require.Empty(t, conn.Address())
 	}
+}
+
+// BenchmarkConcurrentCalls measures both ends and the proxy, with 1,024 callers on one connection.
+func BenchmarkConcurrentCalls(b *testing.B) {
+	d := newDeployment(b)
+	conn := d.dial(leedsA, transport.AnyHub, d.startHub("hub0", 0).address)
+	require.NoError(b, conn.WaitConnected(b.Context()))
+	b.SetParallelism(max(1, 1024/runtime.GOMAXPROCS(0)))
+	b.ResetTimer()
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			if _, err := callEcho(conn, &api.HubRequest{}); err != nil {
+				b.Error(err)
+			}
+		}
+	})
 }

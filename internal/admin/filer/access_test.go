@@ -1,0 +1,56 @@
+package filer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/api"
+	"leasefs/internal/admin"
+	"leasefs/internal/filesystem"
+)
+
+const alice, bob, team = 61001, 61002, 61100
+
+var accessControlList = []*api.Xattr{{Name: "security.NTACL", Value: []byte("present")}}
+
+func newAliceClient() *Client {
+	return &Client{caller: admin.Caller{UID: alice, GID: alice, Groups: []uint32{team}}}
+}
+
+func TestCheckAccess(t *testing.T) {
+	for name, test := range map[string]struct {
+		inode     *api.Inode
+		access    uint32
+		isAllowed bool
+	}{
+		"owner":                     {&api.Inode{Uid: alice, Mode: 0o600}, accessWrite, true},
+		"owner ignores other bits":  {&api.Inode{Uid: alice, Mode: 0o466}, accessWrite, false},
+		"supplementary group":       {&api.Inode{Uid: bob, Gid: team, Mode: 0o660}, accessWrite, true},
+		"group ignores other bits":  {&api.Inode{Uid: bob, Gid: team, Mode: 0o646}, accessWrite, false},
+		"other":                     {&api.Inode{Uid: bob, Gid: bob, Mode: 0o771}, accessSearch, true},
+		"every bit is needed":       {&api.Inode{Uid: bob, Gid: bob, Mode: 0o771}, accessRead | accessSearch, false},
+		"access control list":       {&api.Inode{Uid: bob, Mode: 0o666, Xattrs: accessControlList}, accessWrite, false},
+		"owner with a control list": {&api.Inode{Uid: alice, Mode: 0o666, Xattrs: accessControlList}, accessWrite, true},
+	} {
+		require.Equal(t, test.isAllowed, newAliceClient().checkAccess(test.inode, test.access) == nil, name)
+	}
+}
+
+func TestCheckLink(t *testing.T) {
+	check := func(directoryMode uint32, file *api.Inode) error {
+		directory := &location{attributes: &filesystem.Attributes{Inode: &api.Inode{Mode: directoryMode}}}
+		return newAliceClient().checkLink(&location{parent: directory, attributes: &filesystem.Attributes{Inode: file}})
+	}
+	require.NoError(t, check(0o777, &api.Inode{Uid: bob}))
+	require.NoError(t, check(0o1777, &api.Inode{Uid: alice}))
+	require.ErrorIs(t, check(0o755, &api.Inode{Uid: alice}), errPermission)
+	require.ErrorIs(t, check(0o1777, &api.Inode{Uid: bob}), errPermission)
+	require.ErrorIs(t, check(0o777, &api.Inode{Uid: bob, Xattrs: accessControlList}), errPermission)
+}
+
+func TestCopyPermissions(t *testing.T) {
+	restored := &api.Inode{Uid: alice, Mode: 0o666, Xattrs: []*api.Xattr{{Name: "system.posix_acl_access"}, {Name: "user.DOSATTRIB"}}}
+	copyPermissions(restored, &api.Inode{Uid: bob, Gid: team, Mode: 0o600, Xattrs: append(accessControlList, &api.Xattr{Name: "user.new"})})
+	require.EqualExportedValues(t, &api.Inode{Uid: bob, Gid: team, Mode: 0o600, Xattrs: append(accessControlList, &api.Xattr{Name: "user.DOSATTRIB"})}, restored)
+}
