@@ -76,8 +76,10 @@ func (e *editor) observeSaveFailure(err error) {
 	e.current.hasFailed = true
 	e.counts["failed saves"]++
 	// Another office may win the file between a finished save and the reopen.
-	grants := e.history.grants[e.history.keysByPath[e.document.path]]
-	isHandedOff := e.current.acknowledgeTime != 0 && len(grants) > 0 && grants[len(grants)-1].office != e.office
+	key := e.history.keysByPath[e.document.path]
+	grants := e.history.grants[key]
+	isHandedOff := e.current.acknowledgeTime != 0 &&
+		(e.history.recallTimes[key] > e.current.startTime || len(grants) > 0 && grants[len(grants)-1].office != e.office)
 	_, isBusy := errors.AsType[*filesystem.BusyError](err)
 	isExcused := isHandedOff || isBusy && e.current.acknowledgeTime != 0 || errors.Is(err, replica.ErrNoQuorum) || e.mount.hasEnded() || e.document.application.holdsNoHandle ||
 		e.office.clockStepTime > e.openTime || e.mount.edge.pauseTime > e.openTime || e.current.parent.isBlind

@@ -189,6 +189,9 @@ func (c *client) resumeEdit(state *editState) {
 	c.runExclusively(func() {
 		if state.isOpen = true; state.document.application.holdsNoHandle || e.reopenDocument() == nil {
 			state.base = c.markBlind(state.base)
+			if seen := c.history.staleReads[userPath{c.caller.UID, state.document.path}]; seen != nil && !state.base.contains(seen) {
+				c.history.deleted = append(c.history.deleted, seen)
+			}
 			_ = e.runSaves(1)
 		}
 	}, state.document.path)
