@@ -23,11 +23,11 @@ func restrictPermissions(inode, latest *api.Inode) {
 	}
 	others := latest.GetMode() & 0o007
 	allowed := others * 0o111
+	if inode.GetGid() == latest.GetGid() { // the former owner is taken to be in the file's group
+		allowed = others | (latest.GetMode()>>3&0o007)*0o110
+	}
 	if inode.GetUid() == latest.GetUid() {
 		allowed = allowed&^0o700 | latest.GetMode()&0o700
-	}
-	if inode.GetGid() == latest.GetGid() {
-		allowed = allowed&^0o070 | latest.GetMode()&0o070
 	}
 	inode.Mode &= allowed
 
