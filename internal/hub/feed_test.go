@@ -18,6 +18,7 @@ func (o *testOffice) newUnannouncedSave(key namespace.Key) *api.Mutation {
 }
 
 func TestCreationWaitsForAcknowledgementOfAnnouncement(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		save := leeds.newUnannouncedSave(planKey)
@@ -28,6 +29,7 @@ func TestCreationWaitsForAcknowledgementOfAnnouncement(t *testing.T) {
 }
 
 func TestAnnouncementAtGrantLeavesOneRoundTripForCommit(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		grant := leeds.acquire(planKey)
@@ -43,6 +45,7 @@ func TestAnnouncementAtGrantLeavesOneRoundTripForCommit(t *testing.T) {
 }
 
 func TestCreationWaitsOutFreshnessOfSilentOffice(t *testing.T) {
+	t.Parallel()
 	for _, isLeaderReplaced := range []bool{false, true} {
 		runCluster(t, func(c *testCluster) {
 			leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
@@ -65,6 +68,7 @@ func TestCreationWaitsOutFreshnessOfSilentOffice(t *testing.T) {
 }
 
 func TestOfficeThatRenewsButIgnoresFeedDelaysCreationOnlyOnce(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		perth.ignoresFeed = true
@@ -75,6 +79,7 @@ func TestOfficeThatRenewsButIgnoresFeedDelaysCreationOnlyOnce(t *testing.T) {
 }
 
 func TestAcknowledgementOfDeposedMachineDoesNotCountForItsPartner(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds := c.addOffice("leeds")
 		c.addOffice("perth")
@@ -85,6 +90,7 @@ func TestAcknowledgementOfDeposedMachineDoesNotCountForItsPartner(t *testing.T) 
 }
 
 func TestFeedIsDurableBoundedAndKeepsCommitsWhole(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		c.config.FeedBytes = 4096
 		c.restartAll()
@@ -113,6 +119,7 @@ func TestFeedIsDurableBoundedAndKeepsCommitsWhole(t *testing.T) {
 }
 
 func TestListPagesAndDescends(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds := c.addOffice("leeds")
 		for shard := range uint32(testShardCount) {
@@ -144,6 +151,7 @@ func TestListPagesAndDescends(t *testing.T) {
 }
 
 func TestHistoryListsVersionsAndHeadsAtTime(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds := c.addOffice("leeds")
 		first, second := leeds.writeFile(planKey), leeds.writeFile(planKey)

@@ -20,6 +20,7 @@ var (
 const hubLatency = 20 * time.Millisecond // forwarding and Raft commits, in virtual time
 
 func TestHandOffTakesTwoRoundTripsAndCarriesLatestCommit(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		require.Less(t, c.measure(func() { leeds.acquire(planKey) }), 2*testOneWay+hubLatency)
@@ -37,6 +38,7 @@ func TestHandOffTakesTwoRoundTripsAndCarriesLatestCommit(t *testing.T) {
 }
 
 func TestRefusalNamesUserAndLocksListWaiters(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		key := namespace.NewKey(leeds.makeDirectory(newRootKey("bridge")), "deck.dwg")
@@ -66,6 +68,7 @@ func TestRefusalNamesUserAndLocksListWaiters(t *testing.T) {
 }
 
 func TestWaiterHearsOfUploadedChunksAtOnceExceptNearTheEnd(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		leeds.writeFile(planKey)
@@ -84,6 +87,7 @@ func TestWaiterHearsOfUploadedChunksAtOnceExceptNearTheEnd(t *testing.T) {
 }
 
 func TestWaitersAreServedInOrderAcrossRetries(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		holder := c.addOffice("holder")
 		holder.writeFile(planKey)
@@ -104,6 +108,7 @@ func TestWaitersAreServedInOrderAcrossRetries(t *testing.T) {
 }
 
 func TestSlowHolderAndFastGrantorNeverOverlap(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		leeds.machine.SetClockRate(0.9)
@@ -128,6 +133,7 @@ func TestSlowHolderAndFastGrantorNeverOverlap(t *testing.T) {
 }
 
 func TestOldHolderCommitAfterRegrantBecomesConflictCopy(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		grant := leeds.writeFile(planKey)
@@ -154,6 +160,7 @@ func TestOldHolderCommitAfterRegrantBecomesConflictCopy(t *testing.T) {
 }
 
 func TestDeposedLeaderWithStalledDiskNeitherRenewsNorRevokes(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		grant := leeds.writeFile(planKey)
@@ -177,6 +184,7 @@ func TestDeposedLeaderWithStalledDiskNeitherRenewsNorRevokes(t *testing.T) {
 }
 
 func TestFailoverWithShortenedTermNeverRegrantsEarly(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		leeds.writeFile(planKey)
@@ -199,6 +207,7 @@ func TestFailoverWithShortenedTermNeverRegrantsEarly(t *testing.T) {
 }
 
 func TestRepeatedElectionsStillAllowExpiry(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		leeds.writeFile(planKey)
@@ -221,6 +230,7 @@ func TestRepeatedElectionsStillAllowExpiry(t *testing.T) {
 }
 
 func TestRenewalRacingExpiryHasOneWinner(t *testing.T) {
+	t.Parallel()
 	winners := map[bool]int{}
 	for step := range 16 {
 		runSeededCluster(t, uint64(step), func(c *testCluster) {
@@ -242,6 +252,7 @@ func TestRenewalRacingExpiryHasOneWinner(t *testing.T) {
 }
 
 func TestDeadWaiterHoldsNothing(t *testing.T) {
+	t.Parallel()
 	for _, silence := range []time.Duration{5 * time.Second, testWait + time.Second} {
 		runCluster(t, func(c *testCluster) {
 			leeds, perth, quito := c.addOffice("leeds"), c.addOffice("perth"), c.addOffice("quito")
@@ -260,6 +271,7 @@ func TestDeadWaiterHoldsNothing(t *testing.T) {
 }
 
 func TestLostRevocationReplyRevivesNothing(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		lost := leeds.writeFile(planKey)
@@ -282,6 +294,7 @@ func TestLostRevocationReplyRevivesNothing(t *testing.T) {
 }
 
 func TestRestartsResurrectNoLockAndRepeatNoFence(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		first := leeds.writeFile(planKey)
@@ -303,6 +316,7 @@ func TestRestartsResurrectNoLockAndRepeatNoFence(t *testing.T) {
 }
 
 func TestReconnectionWith25000LeasesLosesOnlyTheContendedOne(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		for batch := range 10 {
@@ -323,6 +337,7 @@ func TestReconnectionWith25000LeasesLosesOnlyTheContendedOne(t *testing.T) {
 }
 
 func TestStaleEpochChangesNothingAndOlderSessionConflicts(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		deposed := c.addOffice("leeds")
 		grant := deposed.acquire(planKey)
@@ -342,6 +357,7 @@ func TestStaleEpochChangesNothingAndOlderSessionConflicts(t *testing.T) {
 }
 
 func TestRecallCarvesOneNameOutOfDirectoryLease(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		directory := leeds.acquire(planKey.Directory())
@@ -359,6 +375,7 @@ func TestRecallCarvesOneNameOutOfDirectoryLease(t *testing.T) {
 }
 
 func TestReleaseForBurstGrantsDirectoryWithoutExclusions(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		recalled, idle := leeds.writeFile(planKey), leeds.writeFile(newRootKey("idle"))
@@ -376,6 +393,7 @@ func TestReleaseForBurstGrantsDirectoryWithoutExclusions(t *testing.T) {
 }
 
 func TestRequestsResumeSoonAfterLeaderIsPaused(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds := c.addOffice("leeds")
 		leader := c.waitForLeader(rootShard)
@@ -388,6 +406,7 @@ func TestRequestsResumeSoonAfterLeaderIsPaused(t *testing.T) {
 }
 
 func TestDescribeReportsRegrantWait(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		response := c.addOffice("leeds").mustCall(&api.HubRequest{Body: &api.HubRequest_Describe{Describe: &api.DescribeRequest{}}}).Describe
 		require.EqualValues(t, testShardCount, response.ShardCount)
@@ -396,6 +415,7 @@ func TestDescribeReportsRegrantWait(t *testing.T) {
 }
 
 func TestCloseEndsLongPollsAndTasks(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		c.addOffice("leeds")
 		for _, node := range c.nodes {

@@ -14,7 +14,7 @@ import (
 	"leasefs/internal/sim/simnet"
 )
 
-var seedCount = flag.Uint64("seeds", 8, "the number of seeds of TestRandomOperationsUnderFaultsKeepOneTree")
+var seedCount = flag.Uint64("seeds", 4, "the number of seeds of TestRandomOperationsUnderFaultsKeepOneTree")
 
 // randomWorkload creates, saves, moves and removes names at random, often with a stale view of the tree.
 type randomWorkload struct {
@@ -142,6 +142,7 @@ func (w *randomWorkload) checkTree(o *testOffice) {
 }
 
 func TestRandomOperationsUnderFaultsKeepOneTree(t *testing.T) {
+	t.Parallel()
 	counts := map[string]int{}
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

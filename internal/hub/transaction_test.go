@@ -94,6 +94,7 @@ func runInterrupted(t *testing.T, prepare interruption) map[bool]int {
 }
 
 func TestInterruptedCrossShardCommitLeavesOneLink(t *testing.T) {
+	t.Parallel()
 	outcomes := runInterrupted(t, func(o *testOffice, directoryIDs []string) (*api.HubRequest, func() bool) {
 		source, destination := namespace.NewKey(directoryIDs[2], "a"), namespace.NewKey(directoryIDs[1], "b")
 		return o.newCommit(o.newDeletion(o.writeFile(source)), o.newUnannouncedSave(destination)), func() bool {
@@ -107,6 +108,7 @@ func TestInterruptedCrossShardCommitLeavesOneLink(t *testing.T) {
 }
 
 func TestInterruptedDirectoryMoveLeavesOneLink(t *testing.T) {
+	t.Parallel()
 	outcomes := runInterrupted(t, func(o *testOffice, directoryIDs []string) (*api.HubRequest, func() bool) {
 		source, destination := namespace.NewKey(directoryIDs[2], "a"), namespace.NewKey(directoryIDs[1], "b")
 		o.makeDirectory(source)
@@ -121,6 +123,7 @@ func TestInterruptedDirectoryMoveLeavesOneLink(t *testing.T) {
 }
 
 func TestInterruptedRemovalUnlinksOrNot(t *testing.T) {
+	t.Parallel()
 	outcomes := runInterrupted(t, func(o *testOffice, _ []string) (*api.HubRequest, func() bool) {
 		key := findDirectoryKey("project", (rootShard+1)%testShardCount)
 		inside := namespace.NewKey(o.lookUp(key).Inode.FileId, "file")
@@ -133,6 +136,7 @@ func TestInterruptedRemovalUnlinksOrNot(t *testing.T) {
 }
 
 func TestInterruptedRestorationLinksEveryAncestorOnce(t *testing.T) {
+	t.Parallel()
 	runInterrupted(t, func(o *testOffice, directoryIDs []string) (*api.HubRequest, func() bool) {
 		shard := (rootShard + 1) % testShardCount
 		parentKey, childKey := findDirectoryKey("project", shard), namespace.NewKey(directoryIDs[shard], "child")
@@ -151,6 +155,7 @@ func TestInterruptedRestorationLinksEveryAncestorOnce(t *testing.T) {
 }
 
 func TestCrashWhileCreatingConflictCopyLeavesExactlyOne(t *testing.T) {
+	t.Parallel()
 	outcomes := runInterrupted(t, func(o *testOffice, _ []string) (*api.HubRequest, func() bool) {
 		save := o.newSave(o.writeFile(planKey))
 		o.writeFile(planKey)
@@ -165,6 +170,7 @@ func TestCrashWhileCreatingConflictCopyLeavesExactlyOne(t *testing.T) {
 }
 
 func TestCommitRetriedAfterLockMovedMakesOneVersion(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		request := leeds.newCommit(leeds.newSave(leeds.acquire(planKey)))
@@ -177,6 +183,7 @@ func TestCommitRetriedAfterLockMovedMakesOneVersion(t *testing.T) {
 }
 
 func TestCrossShardMoveWithStaleFenceKeepsSourceAndContents(t *testing.T) {
+	t.Parallel()
 	for staleIndex := range 2 {
 		runCluster(t, func(c *testCluster) {
 			leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
@@ -198,6 +205,7 @@ func TestCrossShardMoveWithStaleFenceKeepsSourceAndContents(t *testing.T) {
 }
 
 func TestConcurrentMovesFormNoCycle(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		runSeededCluster(t, seed, func(c *testCluster) {
 			offices := []*testOffice{c.addOffice("leeds"), c.addOffice("perth")}
@@ -221,6 +229,7 @@ func TestConcurrentMovesFormNoCycle(t *testing.T) {
 }
 
 func TestMoveIsRefusedByVetoOrUnreachableLeaseBeneath(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		source, destination := newRootKey("current"), newRootKey("archive")
@@ -246,6 +255,7 @@ func TestMoveIsRefusedByVetoOrUnreachableLeaseBeneath(t *testing.T) {
 }
 
 func TestLookupWaitsForAnnouncedMove(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth, quito := c.addOffice("leeds"), c.addOffice("perth"), c.addOffice("quito")
 		source := newRootKey("current")
@@ -259,6 +269,7 @@ func TestLookupWaitsForAnnouncedMove(t *testing.T) {
 }
 
 func TestMoveChangesSpelling(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, key := c.addOffice("leeds"), newRootKey("bridge")
 		leeds.makeDirectory(key)
@@ -270,6 +281,7 @@ func TestMoveChangesSpelling(t *testing.T) {
 }
 
 func TestRemovalRecallsLeasesInside(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		key := newRootKey("bridge")
@@ -292,6 +304,7 @@ func TestRemovalRecallsLeasesInside(t *testing.T) {
 }
 
 func TestWorkForRemovedDirectoryRestoresItBesideItsSuccessor(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		key := newRootKey("bridge")

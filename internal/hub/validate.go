@@ -16,7 +16,7 @@ import (
 
 // Limits on a request.
 const (
-	maxRequestBytes  = 48 << 20
+	maxRequestBytes  = 32 << 20
 	maxProgressBytes = 256 << 10
 	maxOptionalNames = 4096
 	maxListItems     = 1 << 16 // leases to release, names to keep, open files, vetoes, directories to list
