@@ -58,4 +58,4 @@ longer threshold would trade that for a slower failover, so it stayed.
   just returned. Connections that no call needs now dial once a second.
 - I expected an idle filer to stay under 1% of a core. On the loaded machine the primary took 1.35–1.8% and the standby 0.55–0.85%. An execution
   trace showed no hot spot: the pair's heartbeat every 150 ms, the control connection's probes, and the connection monitors' own timers, each waking several goroutines. The monitors now sleep through
-  short calls. The rest is the price of noticing a failure within a second.
+  short calls, which made no measurable difference (1.5% and 0.65% afterwards). The rest is the price of noticing a failure within a second.

@@ -19,6 +19,9 @@ type Method[Request, Response any] struct {
 	name string
 }
 
+// Name identifies the method in logs.
+func (m Method[Request, Response]) Name() string { return m.name }
+
 // Empty is a request or response without fields.
 type Empty struct{}
 

@@ -36,10 +36,10 @@ const (
 
 // Node holds the keys of both roles. Save leaves out zero values, which then take their defaults.
 type Node struct {
-	Role                 pki.Role   `toml:"role"` // set by Save
-	Name                 string     `toml:"name"`
-	Listen               string     `toml:"listen"`
-	DataDirectory        string     `toml:"data_directory"`
+	Role                 pki.Role   `toml:"role" comment:"Check changes with: leasefs config check"` // set by Save
+	Name                 string     `toml:"name" comment:"Must match the node's certificate."`
+	Listen               string     `toml:"listen" comment:"Other nodes connect here."`
+	DataDirectory        string     `toml:"data_directory" comment:"On a local disk."`
 	CredentialsDirectory string     `toml:"credentials_directory,omitempty"` // default: "credentials" beside the file
 	AdminSocket          string     `toml:"admin_socket,omitempty"`          // default: "admin.sock" in DataDirectory
 	MetricsListen        string     `toml:"metrics_listen,omitempty"`        // default: no metrics port
@@ -50,21 +50,21 @@ type Node struct {
 // Hub is the configuration of `leasefs hub`.
 type Hub struct {
 	Node
-	ObjectStore string            `toml:"object_store"` // a directory or a URL
-	ShardCount  uint32            `toml:"shard_count,omitempty"`
-	LeaseTerm   Duration          `toml:"lease_term,omitempty"`
-	Hubs        map[string]string `toml:"hubs"` // the address of every hub node by name, this one included
+	ObjectStore string            `toml:"object_store" comment:"A directory that all hub nodes share, or an s3:// URL."`
+	ShardCount  uint32            `toml:"shard_count,omitempty" comment:"The same on every hub node. It cannot change later."`
+	LeaseTerm   Duration          `toml:"lease_term,omitempty" comment:"An office works this long without its link."`
+	Hubs        map[string]string `toml:"hubs" comment:"Every hub node, including this one. The names cannot change later."`
 }
 
 // Edge is the configuration of `leasefs edge`. Listen is the address at which the partner reaches it.
 type Edge struct {
 	Node
 	Office         string           `toml:"office"`
-	PartnerName    string           `toml:"partner_name"`
+	PartnerName    string           `toml:"partner_name" comment:"The office's other filer."`
 	PartnerAddress string           `toml:"partner_address"`
 	HubAddresses   []string         `toml:"hub_addresses"`
-	MountPoint     string           `toml:"mount_point"`
-	CacheSize      Size             `toml:"cache_size,omitempty"`
+	MountPoint     string           `toml:"mount_point" comment:"Exists only while this machine serves."`
+	CacheSize      Size             `toml:"cache_size,omitempty" comment:"Uncommitted saves do not count."`
 	SMB            *SMB             `toml:"smb,omitempty"`        // nil: no SMB export
 	Companions     *companion.Table `toml:"companions,omitempty"` // nil: the built-in table
 }

@@ -13,12 +13,21 @@ func (e *edge) serveFileMethods() {
 	handleMounted(e, admin.StatFile, (*filer.Client).StatFile)
 	handleMounted(e, admin.ListHistory, (*filer.Client).ListHistory)
 	handleMounted(e, admin.ListConflicts, (*filer.Client).ListConflicts)
-	handleMounted(e, admin.ResolveConflict, (*filer.Client).ResolveConflict)
-	handleMounted(e, admin.Restore, (*filer.Client).Restore)
-	handleMounted(e, admin.EndSession, (*filer.Client).EndSession)
-	handleMounted(e, admin.Drain, (*filer.Client).Drain)
+	handleChange(e, admin.ResolveConflict, (*filer.Client).ResolveConflict)
+	handleChange(e, admin.Restore, (*filer.Client).Restore)
+	handleChange(e, admin.EndSession, (*filer.Client).EndSession)
+	handleChange(e, admin.Drain, (*filer.Client).Drain)
 	handleMounted(e, admin.WaitCommitted, (*filer.Client).WaitCommitted)
 	handleMounted(e, admin.WaitCurrent, (*filer.Client).WaitCurrent)
+}
+
+// handleChange serves a method that changes something, and logs who called it.
+func handleChange[Request, Response any](e *edge, method admin.Method[Request, Response], handle func(*filer.Client, Request) (Response, error)) {
+	handleMounted(e, method, func(client *filer.Client, request Request) (Response, error) {
+		response, err := handle(client, request)
+		e.logger.Info("administrative action", "method", method.Name(), "uid", client.Caller().UID, "request", request, "error", err)
+		return response, err
+	})
 }
 
 // handleMounted serves a method that needs the file system.

@@ -39,7 +39,8 @@ func TestEnrollAndWatch(t *testing.T) {
 	require.Equal(t, "leeds-a", d.waitForPrimary())
 	writeFile(t, d.getPath("leeds-a", "mount", "plan"), "one")
 	d.run("drain", d.getConfigFlag("leeds-a"))
-	require.Contains(t, d.run("config", "check", d.getConfigFlag("hub2")), "shard_count = 2\nlease_term = '20m0s'")
+	require.Regexp(t, "shard_count = 2\n#.*\nlease_term = '20m0s'", d.run("config", "check", d.getConfigFlag("hub2")))
+	require.Regexp(t, `msg="administrative action" .*method=drain uid=\d+ `, readFile(t, d.getPath("leeds-a.log")))
 	require.Equal(t, "leeds-a serves office leeds as primary\n", d.run("health", d.getConfigFlag("leeds-a")))
 	d.requireFailure("leeds-b does not serve", "health", d.getConfigFlag("leeds-b"))
 

@@ -58,6 +58,9 @@ func NewClient(ctx context.Context, fileSystem FileSystem, hub control.Caller, c
 	}
 }
 
+// Caller returns who made the request.
+func (c *Client) Caller() admin.Caller { return c.caller }
+
 // Close forgets the nodes that the request looked up.
 func (c *Client) Close() { c.forgetSince(0) }
 
