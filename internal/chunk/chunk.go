@@ -42,17 +42,21 @@ var (
 	sharedDecoder = newDecoder(zstd.WithDecoderConcurrency(min(runtime.GOMAXPROCS(0), 4)))
 )
 
-// A delta encoder retains up to 12 MB, so idle ones are left to the garbage collector.
+// A delta encoder retains several MB, so their number is fixed and each is made at its first use.
 var (
 	smallDeltaEncoders = newDeltaEncoderPool(zstd.SpeedDefault)
 	largeDeltaEncoders = newDeltaEncoderPool(zstd.SpeedBetterCompression)
 )
 
-func newDeltaEncoderPool(level zstd.EncoderLevel) *sync.Pool {
-	return &sync.Pool{New: func() any {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-			zstd.WithEncoderLevel(level), zstd.WithWindowSize(deltaWindowSize), zstd.WithLowerEncoderMem(true)))
-	}}
+func newDeltaEncoderPool(level zstd.EncoderLevel) chan func() *zstd.Encoder {
+	pool := make(chan func() *zstd.Encoder, min(runtime.GOMAXPROCS(0), 4))
+	for range cap(pool) {
+		pool <- sync.OnceValue(func() *zstd.Encoder {
+			return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+				zstd.WithEncoderLevel(level), zstd.WithWindowSize(deltaWindowSize), zstd.WithLowerEncoderMem(true)))
+		})
+	}
+	return pool
 }
 
 func newSharedEncoder() *zstd.Encoder {
@@ -99,8 +103,9 @@ func EncodeDelta(hash Hash, data []byte, bases []*api.ChunkRef, baseData [][]byt
 	if len(dictionary) > MaxSize {
 		encoders = largeDeltaEncoders // the default level's hash table loses matches in more
 	}
-	encoder := encoders.Get().(*zstd.Encoder)
-	defer encoders.Put(encoder)
+	getEncoder := <-encoders
+	defer func() { encoders <- getEncoder }()
+	encoder := getEncoder()
 	var output bytes.Buffer
 	resetErr := encoder.ResetWithOptions(&output, zstd.WithEncoderDictRaw(dictionaryID, dictionary))
 	_, writeErr := encoder.Write(data)

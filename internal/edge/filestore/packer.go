@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -18,14 +19,16 @@ import (
 const (
 	minOwnPackSize    = 256 << 10 // a step with fewer encoded bytes uses the shared pack
 	maxSharedPackSize = 1 << 20
+	maxWorkerCount    = 8
 	maxLingerTime     = 50 * time.Millisecond
 )
 
 // packer groups new chunks into packs and sends them. A chunk in flight is sent once, however many uploads
 // contain it.
 type packer struct {
-	store   *Store
-	limiter *limiter
+	store       *Store
+	limiter     *limiter
+	workerSlots chan struct{} // one value for each chunk that is being hashed and encoded
 
 	mutex    sync.Mutex // also guards every pack until it is sealed, and its waiters afterwards
 	inFlight map[chunk.Hash]packedChunk
@@ -64,7 +67,10 @@ type submission struct {
 }
 
 func newPacker(store *Store) *packer {
-	return &packer{store: store, limiter: &limiter{tasks: store.tasks}, inFlight: map[chunk.Hash]packedChunk{}}
+	return &packer{
+		store: store, limiter: &limiter{tasks: store.tasks}, inFlight: map[chunk.Hash]packedChunk{},
+		workerSlots: make(chan struct{}, min(runtime.GOMAXPROCS(0), maxWorkerCount)),
+	}
 }
 
 // begin sets the reference of each of chunks that lacks one.

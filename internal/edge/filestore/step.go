@@ -4,15 +4,13 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"leasefs/api"
 	"leasefs/internal/chunk"
 	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/edge/filestore/freelist"
 	"leasefs/internal/edge/filestore/task"
 )
 
@@ -21,12 +19,11 @@ const (
 	maxStepSize      = 4 << 20
 	maxStepItemCount = 4096
 	minStepCost      = 16 << 10 // bounds the number of tiny uploads in flight
-	maxStepWorkers   = 6
 )
 
 var (
 	errEarlyUploadStopped = errors.New("the early upload is no longer needed")
-	stepBuffers           = sync.Pool{New: func() any { return new([maxStepSize]byte) }}
+	stepBuffers           = freelist.New[[maxStepSize]byte](2)
 )
 
 // step is the part of an upload that waits for some packs.
@@ -57,7 +54,7 @@ func (u *upload) runStep(isFinal bool) (*api.Content, error) {
 	}
 	var buffer []byte
 	if u.changedBytes >= minStepSize {
-		pooled := stepBuffers.Get().(*[maxStepSize]byte)
+		pooled := stepBuffers.Get()
 		defer stepBuffers.Put(pooled)
 		buffer = pooled[:]
 	} else {
@@ -104,8 +101,8 @@ func (u *upload) runStep(isFinal bool) (*api.Content, error) {
 // chunk in u.items.
 func (u *upload) splitItems(buffer []byte, mayContinue bool) ([]*stepChunk, error) {
 	var chunks []*stepChunk
-	var workers errgroup.Group
-	workers.SetLimit(min(runtime.GOMAXPROCS(0), maxStepWorkers))
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	items := u.items
 	u.items, u.changedBytes = nil, 0
 	for index, item := range items {
@@ -116,7 +113,7 @@ func (u *upload) splitItems(buffer []byte, mayContinue bool) ([]*stepChunk, erro
 		data := buffer[:item.end-item.start]
 		buffer = buffer[len(data):]
 		if err := u.store.readExtents(data, u.view.resolveRange(item.start, item.end), u.source); err != nil {
-			return nil, errors.Join(err, workers.Wait())
+			return nil, err
 		}
 		for len(data) > 0 {
 			length := chunk.FindBoundary(data)
@@ -126,13 +123,14 @@ func (u *upload) splitItems(buffer []byte, mayContinue bool) ([]*stepChunk, erro
 			}
 			next := &stepChunk{data: data[:length]}
 			chunks, data = append(chunks, next), data[length:]
-			workers.Go(func() error {
+			u.store.packer.workerSlots <- struct{}{}
+			workers.Go(func() {
 				u.prepare(next)
-				return nil
+				<-u.store.packer.workerSlots
 			})
 		}
 	}
-	return chunks, workers.Wait()
+	return chunks, nil
 }
 
 // prepare finds next among the known chunks, or encodes it. Afterwards next.data aliases no step buffer.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +12,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/filestore/freelist"
 	"leasefs/internal/edge/filestore/task"
 )
 
@@ -31,7 +31,7 @@ const (
 
 var (
 	errNoPartner = errors.New("there is no partner")
-	pushBuffers  = sync.Pool{New: func() any { return new(pushBuffer) }}
+	pushBuffers  = freelist.New[pushBuffer](2 * maxParallelPushes)
 )
 
 type pushBuffer = [pushBlockCount * BlockSize]byte
@@ -145,7 +145,7 @@ func (s *Segment) pushRound(first, end uint64, shouldSync bool) (uint64, error) 
 }
 
 func (s *Segment) pushBatch(first, end uint64, shouldSync bool) (uint64, error) {
-	buffer := pushBuffers.Get().(*pushBuffer)
+	buffer := pushBuffers.Get()
 	write := &api.SegmentWrite{SegmentId: s.id, FirstBlock: first, Blocks: buffer[:(end-first)*BlockSize], Sync: shouldSync}
 	if err := s.readBlocks(first, write.Blocks); err != nil {
 		return 0, err

@@ -20,6 +20,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/filestore/freelist"
 )
 
 // Sizes of the format.
@@ -39,7 +40,7 @@ const (
 var (
 	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
 	readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
-	buffers     = sync.Pool{New: func() any { return new(batchBuffer) }}
+	buffers     = freelist.New[batchBuffer](2)
 )
 
 type (
@@ -106,7 +107,7 @@ func (s *Segment) Append(data []byte) (offset uint64) {
 	defer s.mutex.Unlock()
 	offset = s.getEndLocked()
 	if size := len(s.pending) + len(data); size > cap(s.pending) && len(data) >= flushThreshold && size <= len(batchBuffer{}) {
-		s.pending = append(buffers.Get().(*batchBuffer)[:0], s.pending...)
+		s.pending = append(buffers.Get()[:0], s.pending...)
 	}
 	s.appendLocked(data)
 	return offset

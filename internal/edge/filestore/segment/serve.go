@@ -121,7 +121,7 @@ func (s *Segment) scanOnce() {
 	if s.getState().isScanned {
 		return
 	}
-	buffer := buffers.Get().(*batchBuffer)
+	buffer := buffers.Get()
 	defer buffers.Put(buffer)
 	count := uint64(0)
 	for validCount := uint64(batchBlockCount); validCount == batchBlockCount; count += validCount {

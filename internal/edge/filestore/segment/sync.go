@@ -66,7 +66,7 @@ func (s *Segment) rewriteBlocks(first uint64, blocks []byte) error {
 // visitBatches reads the verified blocks in [first, end).
 func (s *Segment) visitBatches(first, end uint64, visit func(first uint64, blocks []byte) error) error {
 	for ; first < end; first += batchBlockCount {
-		buffer := buffers.Get().(*batchBuffer)
+		buffer := buffers.Get()
 		blocks := buffer[:min(end-first, batchBlockCount)*BlockSize]
 		err := s.readBlocks(first, blocks)
 		if err == nil {
