@@ -19,6 +19,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"leasefs/api"
@@ -30,17 +32,23 @@ import (
 const (
 	queuePrefix = replica.PrefixCache + "queue/"
 	countKey    = replica.PrefixCache + "count"
+
+	maxDecodedEntries = 4096
+	maxDecodedBytes   = 4096 // of one entry
 )
 
 // Catalog reads and writes the cache records of a store.
 type Catalog struct {
 	store         replica.Store
 	shardPrefixes []string
+	// decoded has recently read entries, which callers share and must not change.
+	decoded *simplelru.LRU[namespace.Key, *api.Entry]
 }
 
 // New returns the catalog in store.
 func New(store replica.Store, shardCount uint32) *Catalog {
-	catalog := &Catalog{store: store}
+	decoded, _ := simplelru.NewLRU[namespace.Key, *api.Entry](maxDecodedEntries, nil) // fails only for a size below 1
+	catalog := &Catalog{store: store, decoded: decoded}
 	for shard := range shardCount {
 		catalog.shardPrefixes = append(catalog.shardPrefixes, fmt.Sprintf("%s%d/", replica.PrefixCache, shard))
 	}
@@ -61,7 +69,13 @@ func (c *Catalog) formatListedKey(directoryID string) string {
 
 // Get returns the entry of key, or nil if the catalog cannot tell whether the name exists.
 func (c *Catalog) Get(key namespace.Key) *api.Entry {
+	if entry, isDecoded := c.decoded.Get(key); isDecoded {
+		return entry
+	}
 	if entry := replica.Load[api.Entry](c.store, c.formatEntryKey(key)); entry != nil {
+		if proto.Size(entry) <= maxDecodedBytes {
+			c.decoded.Add(key, entry)
+		}
 		return entry
 	}
 	if c.IsListed(key.DirectoryID) {
@@ -103,6 +117,7 @@ func (c *Catalog) Put(entries ...*api.Entry) []Change {
 			continue
 		}
 		newest[recordKey] = entry
+		c.decoded.Remove(namespace.DecodeKey(entry.GetKey()))
 		changes = append(changes, Change{Previous: previous, Entry: entry})
 		records = append(records, replica.NewRecord(recordKey, entry))
 		if inode := entry.GetInode(); inode.GetKind() == api.Kind_KIND_DIRECTORY && !c.IsListed(inode.GetFileId()) {
@@ -163,6 +178,7 @@ func (c *Catalog) SetCursor(shard uint32, cursor uint64) {
 
 // Reset forgets the entries of shard and queues its directories to be listed again.
 func (c *Catalog) Reset(shard uint32) {
+	c.decoded.Purge()
 	shardCount := uint64(len(c.shardPrefixes))
 	records := []replica.Record{
 		replica.NewPrefixDeletion(c.shardPrefixes[shard]),
