@@ -39,8 +39,8 @@ func (c *client) checkLockIsExclusive(operation string, file *openFile, startTim
 	}
 }
 
-func (s *simulation) checkFenceRises(key namespace.Key, next grant, sendTime time.Duration) {
-	if later, isFound := s.history.findLaterGrant(key, next.fence-1, sendTime); isFound {
+func (s *simulation) checkFenceRises(key namespace.Key, next grant) {
+	if later, isFound := s.history.findLaterGrant(key, next.fence-1, next.sendTime); isFound {
 		s.fail("P2", "%s was granted to %s with fence %d after fence %d went to %s", key, next.office.name, next.fence, later.fence, later.office.name)
 	}
 }
@@ -101,7 +101,7 @@ func (s *simulation) checkRegrantWait(key namespace.Key, next grant) {
 // wasExpired reports whether the holder's renewals have had a gap of a whole term since the grant.
 func (s *simulation) wasExpired(granted grant, shard uint32) bool {
 	key := renewalKey{granted.holder, shard}
-	return s.isExpired(key) || s.history.revivals[key] >= granted.time
+	return s.isExpired(key) || s.history.revivals[key] >= granted.sendTime
 }
 
 func (s *simulation) isExpired(key renewalKey) bool {

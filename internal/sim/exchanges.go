@@ -36,8 +36,8 @@ type holder struct {
 
 type grant struct {
 	holder
-	fence uint64
-	time  time.Duration // when the response left the hub; the grant itself is no later
+	fence          uint64
+	sendTime, time time.Duration // when the request was sent and the response left the hub; the grant lies between
 }
 
 type fencedKey struct {
@@ -79,8 +79,8 @@ func (s *simulation) observeResponse(exchange *hubExchange) {
 	for _, granted := range response.GetAcquire().GetGrants() {
 		key := namespace.DecodeKey(granted.GetKey())
 		if key.Name != "" && !slices.ContainsFunc(h.grants[key], func(known grant) bool { return known.fence == granted.GetFence() && known.holder == requester }) {
-			next := grant{requester, granted.GetFence(), s.world.Now()}
-			s.checkFenceRises(key, next, exchange.sendTime)
+			next := grant{requester, granted.GetFence(), exchange.sendTime, s.world.Now()}
+			s.checkFenceRises(key, next)
 			s.checkRegrantWait(key, next)
 			h.grants[key] = append(h.grants[key], next)
 		}
