@@ -38,7 +38,7 @@ func TestShortStallsCauseNoFailover(t *testing.T) {
 		tenure := a.tenure
 		for range 50 {
 			a.process.Pause()
-			o.sleep(1300 * time.Millisecond)
+			o.sleep(silenceTimeout - heartbeatInterval + partnerTimeout - 50*time.Millisecond)
 			a.process.Resume()
 			o.sleep(time.Duration(o.world.Random().Int64N(int64(time.Second))) + time.Millisecond)
 		}

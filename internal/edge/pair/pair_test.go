@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
 	"leasefs/internal/edge/content"
@@ -234,5 +235,32 @@ func TestMissingBytesAreRestoredFromPrimary(t *testing.T) {
 		a.crash()
 		b.waitForMode(replica.ModeWriteThrough)
 		b.requireSaves("x")
+	})
+}
+
+// FuzzHandle sends a standby one arbitrary request of its stream.
+func FuzzHandle(f *testing.F) {
+	history := &api.PairHistory{Stamps: []*api.PairStamp{{Writer: 1, Position: 1000}}}
+	records := []*api.PairRecord{{Key: []byte("s/x"), Value: []byte("x")}, {Key: []byte("s/y"), End: []byte("s/z")}}
+	f.Add(encodeMessage(newAppendRequest(&api.PairAppend{History: history, Records: records, WaitForSync: true})))
+	f.Add(encodeMessage(&api.PairRequest{Body: &api.PairRequest_Copy{Copy: &api.PairCopy{History: history, Records: records}}}))
+	f.Add(encodeMessage(&api.PairRequest{Body: &api.PairRequest_Collect{Collect: &api.PairCollect{StartKey: []byte("z")}}}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		request := &api.PairRequest{}
+		if proto.Unmarshal(encoded, request) != nil {
+			return
+		}
+		for _, record := range append(request.GetAppend().GetRecords(), request.GetCopy().GetRecords()...) {
+			record.Draft = nil // the simulated content store panics on an unknown segment
+		}
+		runOffice(t, 1, func(o *testOffice) {
+			o.b.start()
+			o.a.start()
+			o.waitForPair(o.a)
+			request.StreamId = o.a.stream.id
+			response := o.b.Handle(request)
+			require.NotEqual(t, response.GetError() == "", response.GetMember() == nil)
+			require.NotPanics(t, func() { o.b.records.readPage(o.b.disk.store, "", keyLimit) })
+		})
 	})
 }

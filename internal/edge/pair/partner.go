@@ -13,9 +13,9 @@ import (
 // When the LAN is cut, the primary notices within heartbeatInterval + partnerTimeout, and so reaches
 // the registry before the standby, which needs silenceTimeout - heartbeatInterval + partnerTimeout or more.
 const (
-	heartbeatInterval = 150 * time.Millisecond
+	heartbeatInterval = 200 * time.Millisecond
 	silenceTimeout    = 500 * time.Millisecond // then the standby asks the primary whether it still sends
-	partnerTimeout    = time.Second
+	partnerTimeout    = 900 * time.Millisecond
 )
 
 // After a start, a machine waits this long for its partner before it serves without it.

@@ -106,7 +106,7 @@ func (m *Machine) stageRecordsLocked(set *recordSet, records []*api.PairRecord) 
 	for _, record := range records {
 		key := string(record.GetKey())
 		write := kv.Write{Key: set.formatValueKey(key), Delete: record.GetDelete()}
-		if len(record.GetEnd()) > 0 {
+		if write.Delete && len(record.GetEnd()) > 0 {
 			write.End = set.formatValueKey(string(record.GetEnd()))
 			writes = append(writes, write)
 			continue
