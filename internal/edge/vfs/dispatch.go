@@ -33,6 +33,7 @@ func (fs *FileSystem) runDispatcher() {
 			sweepTime = fs.now()
 			fs.returnIdleLeases()
 			fs.sweepSeenVersions()
+			fs.notePartnerCursors()
 		}
 		timeout := leaseSweepInterval
 		if len(fs.sessions) > 0 || len(fs.directoryLeases) > 0 || fs.log.Len() > 0 {
@@ -85,11 +86,13 @@ func (fs *FileSystem) isHeldBack(record *oplog.Record) bool {
 		return false
 	}
 	age, uid := fs.now()-record.AppendTime, record.Mutation.GetUser().GetUid()
-	if age < temporaryLifetime {
+	if age < temporaryLifetime || fs.pinCounts[key] > 0 {
 		return !isAwaited
 	}
 	return age < temporaryLifetimeInUse && !isAwaited && fs.hasSession(key.DirectoryID, func(other *session) bool {
-		return other.hasMember(uid) && (fs.isDocumentMissing(other) || fs.drainCount == 0 && (other.handleCount > 0 || other.isRecovered))
+		joined := other.getMember(uid)
+		return joined != nil && (fs.isDocumentMissing(other) || joined.waiterCount > 0 ||
+			fs.drainCount == 0 && (!other.isTemporary || other.handleCount > 0))
 	})
 }
 

@@ -21,6 +21,8 @@ const (
 // feed is how far the catalog has followed one shard.
 type feed struct {
 	cursor uint64
+	// partnerCursors are two samples of cursor, older first. The partner's catalog has reached the first.
+	partnerCursors [2]uint64
 	// requiredCursor must be reached before the leases found at the hub may be used.
 	requiredCursor uint64
 	// The catalog has every commit made before currentTime, and misses none before freshUntil.

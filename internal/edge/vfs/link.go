@@ -69,6 +69,7 @@ func (fs *FileSystem) loadLink(shardCount uint32) {
 		// The hub is presumed reachable at first, so that operations wait for it instead of failing.
 		shard := &shard{index: index, contactTime: fs.now(), openFilesSerial: fs.scheduler.Uint64()>>1 + 1}
 		shard.cursor = fs.catalog.LoadCursor(index)
+		shard.partnerCursors = [2]uint64{shard.cursor, shard.cursor}
 		stored := replica.Load[api.ShardLease](fs.tenure, formatShardLeaseKey(index))
 		shard.revocationCursor = stored.GetRevocationCursor()
 		if primary := stored.GetPrimary(); primary.GetMachine() == fs.config.Machine && primary.GetBootId() == fs.scheduler.BootID() {

@@ -78,6 +78,22 @@ func (fs *FileSystem) mayLackSeenVersions() bool {
 	return fs.readWallTime()-replica.Load[wrapperspb.Int64Value](fs.tenure, seenGapKey).GetValue() < int64(seenGapRetention)
 }
 
+// isNewerThanPartner reports whether a partner that has left the pair may be showing users an older version.
+// Its records of that arrive only when it rejoins.
+func (fs *FileSystem) isNewerThanPartner(current view) bool {
+	return fs.tenure.State().Mode != replica.ModePaired &&
+		(current.isUncommitted || current.entry.GetPosition() > fs.getShard(current.entry.GetKey().GetDirectoryId()).partnerCursors[0])
+}
+
+// notePartnerCursors is called at intervals longer than a departure of the partner can go unnoticed.
+func (fs *FileSystem) notePartnerCursors() {
+	if fs.tenure.State().Mode == replica.ModePaired {
+		for _, shard := range fs.shards {
+			shard.partnerCursors = [2]uint64{shard.partnerCursors[1], shard.cursor}
+		}
+	}
+}
+
 // noteDisplacement records that a user removes or overwrites what a name holds.
 func (fs *FileSystem) noteDisplacement(user *api.User, directory *node, key namespace.Key) {
 	current := fs.getView(key)
@@ -87,7 +103,7 @@ func (fs *FileSystem) noteDisplacement(user *api.User, directory *node, key name
 	}
 	seenKey := formatSeenKey(user.GetUid(), directory, key)
 	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
-	if seen == nil && fs.mayLackSeenVersions() {
+	if seen == nil && (fs.mayLackSeenVersions() || fs.isNewerThanPartner(current)) {
 		seen = &api.SeenVersion{Time: fs.readWallTime()}
 	}
 	if seen != nil && seen.GetContentId() != current.inode.GetContentId() {
