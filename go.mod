@@ -42,6 +42,7 @@ require (
 	github.com/jcmturner/rpc/v2 v2.0.3 // indirect
 	github.com/klauspost/cpuid/v2 v2.0.12 // indirect
 	github.com/moby/sys/mountinfo v0.8.0 // indirect
+	github.com/pkg/xattr v0.4.12 // indirect
 	github.com/zeebo/blake3 v0.2.4 // indirect
 	golang.org/x/crypto v0.62.0 // indirect
 )
