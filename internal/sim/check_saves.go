@@ -62,8 +62,10 @@ func (s *simulation) hasCause(final *finalState, conflict *api.Conflict, content
 	if conflict.GetCause() == api.Conflict_UNSEEN_HEAD {
 		return s.wasReplacedUnseen(content, final.getHistory(namespace.DecodeKey(conflict.GetOriginal())))
 	}
-	if conflict.GetCause() == api.Conflict_NAME_COLLISION { // the other file may be the provisional one
-		return slices.ContainsFunc(s.offices, func(o *office) bool { return o.getOutageTime() > 0 })
+	// A new file can meet the same name, or the same directory, made by another office while that was cut off.
+	isNewFile := conflict.GetCause() == api.Conflict_NAME_COLLISION || len(splitPath(content.path)) > 2
+	if isNewFile && slices.ContainsFunc(s.offices, func(o *office) bool { return o.getOutageTime() > 0 }) {
+		return true
 	}
 	o := s.offices[slices.IndexFunc(s.offices, func(o *office) bool { return o.name == conflict.GetUser().GetOffice() })]
 	isAfterFailure := content.findAncestor(func(ancestor *save) bool {
