@@ -68,6 +68,7 @@ type mutation struct {
 	*api.Mutation
 	key            namespace.Key
 	isFenceCurrent bool
+	isCompanion    bool // never a directory, whose entries would be lost with it
 	isSave         bool // a file or symlink that must survive a rejection
 }
 
@@ -84,6 +85,11 @@ func (m *mutation) canReplace(head *api.Inode) bool {
 	return !namespace.IsDirectory(m.Inode) || m.isNewDirectory(head)
 }
 
+// isAuthorized reports whether m may replace head, whatever its base.
+func (m *mutation) isAuthorized(head *api.Inode) bool {
+	return m.isFenceCurrent && m.Mode != api.Mutation_RECOVERY && m.canReplace(head)
+}
+
 func (m *mutation) newVersion(fence uint64) *api.Entry {
 	return &api.Entry{Inode: m.Inode, VersionId: m.VersionId, Fence: fence, SaveTime: m.SaveTime, User: m.User}
 }
@@ -92,6 +98,7 @@ func (c *change) applyGroup(request *api.CommitRequest, mustReject bool) *api.Ou
 	g := &group{change: c, salvaged: request.Salvaged, outcome: &api.OutcomeRecord{}}
 	for _, requested := range request.Mutations {
 		m := &mutation{Mutation: requested, key: namespace.DecodeKey(requested.Key)}
+		m.isCompanion = m.Companion && !namespace.IsDirectory(m.Inode)
 		m.isSave = m.IsSave && m.Inode != nil && !namespace.IsDirectory(m.Inode)
 		m.isFenceCurrent = !g.salvaged && lease.Materialize(c, m.key, c.holder, m.Fence)
 		if !g.isSuperseded(m) && !g.isDirectoryKnown(m) {
@@ -102,13 +109,13 @@ func (c *change) applyGroup(request *api.CommitRequest, mustReject bool) *api.Ou
 	if g.outcome.Rejected {
 		tookEffect := g.keepSaves() && !mustReject
 		for _, m := range g.mutations {
-			if m.Companion {
+			if m.isCompanion {
 				g.applyCompanion(m, tookEffect)
 			}
 		}
 	} else {
 		for _, m := range g.mutations {
-			if m.Companion {
+			if m.isCompanion {
 				g.applyCompanion(m, true)
 			} else {
 				g.applyMutation(m, m.Fence)
@@ -163,17 +170,15 @@ func (g *group) isDirectoryKnown(m *mutation) bool {
 func (g *group) isAcceptable() bool {
 	heads := map[namespace.Key]*api.Entry{}
 	for _, m := range g.mutations {
-		if m.Companion {
-			continue
-		}
 		head := heads[m.key]
 		if head == nil {
 			head = g.getName(m.key).Head
 		}
-		if m.Mode != api.Mutation_NORMAL || !m.isFenceCurrent || m.BaseVersionId != head.VersionId || !m.canReplace(head.Inode) {
+		if m.isAuthorized(head.Inode) && (m.isCompanion || m.Mode == api.Mutation_NORMAL && m.BaseVersionId == head.VersionId) {
+			heads[m.key] = m.newVersion(m.Fence)
+		} else if !m.isCompanion {
 			return false
 		}
-		heads[m.key] = m.newVersion(m.Fence)
 	}
 	return true
 }
@@ -181,7 +186,7 @@ func (g *group) isAcceptable() bool {
 // isReplacedLater keeps the deletion in a save by rename out of the history.
 func (g *group) isReplacedLater(m *mutation) bool {
 	return slices.ContainsFunc(g.mutations[slices.Index(g.mutations, m)+1:], func(later *mutation) bool {
-		return later.key == m.key && later.Inode != nil && later.Companion == m.Companion && later.Fence == m.Fence && later.Mode == m.Mode
+		return later.key == m.key && later.Inode != nil && later.isCompanion == m.isCompanion && later.Fence == m.Fence && later.Mode == m.Mode
 	})
 }
 
@@ -197,7 +202,7 @@ func (g *group) applyMutation(m *mutation, fence uint64) {
 }
 
 func (g *group) applyCompanion(m *mutation, othersTookEffect bool) {
-	if othersTookEffect && m.isFenceCurrent && m.Mode != api.Mutation_RECOVERY && m.canReplace(g.getName(m.key).Head.Inode) {
+	if othersTookEffect && m.isAuthorized(g.getName(m.key).Head.Inode) {
 		g.applyMutation(m, m.Fence)
 	} else if m.Inode != nil {
 		g.appendHistory(m.key, m.newVersion(m.Fence))

@@ -20,7 +20,7 @@ func (g *group) keepSaves() (tookEffect bool) {
 	var keys []namespace.Key
 	byKey := map[namespace.Key][]*mutation{}
 	for _, m := range g.mutations {
-		if m.Companion {
+		if m.isCompanion {
 			continue
 		}
 		if byKey[m.key] == nil {
