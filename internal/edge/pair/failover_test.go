@@ -141,6 +141,21 @@ func TestRecordedTakeoverIsVoidAfterResumption(t *testing.T) {
 	}
 }
 
+func TestLateAnswerToAbandonedClaimIsIgnored(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		epoch := a.tenure.State().Epoch
+		cutLinks(o.listLinks("a", hubName)...)
+		o.network.Link(hubName, "b").Delay = hubTimeout - 2*wanDelay
+		healLAN := o.cutLAN()
+		o.waitUntil("a claim", func() bool { return b.hub.claimID != 0 })
+		healLAN()
+		o.waitForPair(a)
+		a.kill()
+		b.waitForMode(replica.ModeWriteThrough)
+		require.Equal(t, epoch+2, b.tenure.State().Epoch)
+	})
+}
+
 func TestBothRestartDuringOutage(t *testing.T) {
 	runPair(t, func(o *testOffice, a, b *testMachine) {
 		leaseSessionID, epoch := a.tenure.LeaseSessionID(), a.tenure.State().Epoch

@@ -105,6 +105,26 @@ func TestStandbyConfirmsByItsOwnClock(t *testing.T) {
 	})
 }
 
+func TestOldStandbyClockIsWithheld(t *testing.T) {
+	runPair(t, func(o *testOffice, a, _ *testMachine) {
+		require.NotZero(t, a.tenure.ReadStandbyClock())
+		o.cutLAN()
+		o.sleep(2 * time.Second)
+		require.Zero(t, a.tenure.ReadStandbyClock())
+	})
+}
+
+func TestAcknowledgementWaitsForBothDisks(t *testing.T) {
+	for slowIndex := range 2 {
+		runPair(t, func(o *testOffice, a, b *testMachine) {
+			slow := []*testMachine{a, b}[slowIndex]
+			slow.isDiskHung = true
+			o.world.After(time.Second, func() { slow.isDiskHung = false })
+			require.GreaterOrEqual(t, o.measure(func() { require.NoError(t, a.tenure.WaitDurable(a.putRecord("s/x"))) }), time.Second)
+		})
+	}
+}
+
 func TestRecordsReadLikeTheyWereApplied(t *testing.T) {
 	runPair(t, func(o *testOffice, a, _ *testMachine) {
 		for _, key := range []string{"c/1", "c/2", "c/\xff", "l/1"} {
@@ -193,6 +213,22 @@ func TestBacklogDoesNotDelayNewSaves(t *testing.T) {
 		b.waitForMode(replica.ModeWriteThrough)
 		b.requireSaves(large, "y")
 		require.Equal(t, leaseSessionID, b.tenure.LeaseSessionID())
+	})
+}
+
+func TestStandbyCountsOnlyAfterCatchingUp(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		b.kill()
+		a.save("x")
+		for _, link := range o.listLinks("a", "b") {
+			link.Delay = caughtUpRoundDuration
+		}
+		b.start()
+		oldRank := b.state.GetRank()
+		o.waitUntil("the save on the standby", func() bool { return b.hasRecord("s/x") })
+		require.Zero(t, oldRank.Compare(b.state.GetRank()))
+		require.Equal(t, PartnerCatchingUp, b.getStatus().Partner)
+		o.waitForPair(a)
 	})
 }
 

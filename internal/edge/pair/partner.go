@@ -33,6 +33,7 @@ type partnerView struct {
 	queryTime  time.Duration   // member was true at some time after this
 	absentTime time.Duration   // before this, a partner that does not answer may still be starting
 	clock      replica.ClockReading
+	clockTime  time.Duration // when clock arrived
 	// verifiedProcessID names a process of the partner that ran before the registry last found this machine
 	// in sync. A takeover since then would show in that process's rank, whatever happened to its disk before.
 	verifiedProcessID uint64
@@ -84,6 +85,7 @@ func (m *Machine) callPartnerLocked(request *api.PairRequest, timeout time.Durat
 		return nil, fmt.Errorf("refused by %s: %s", m.config.Partner, response.GetError())
 	}
 	m.partner.clock = replica.ClockReading{Machine: m.config.Partner, BootID: response.GetBootId(), Time: time.Duration(response.GetClock())}
+	m.partner.clockTime = m.now()
 	return response, nil
 }
 

@@ -302,10 +302,14 @@ func (t *Tenure) waitWithQuorumLocked(isDone func() bool) error {
 	return replica.ErrNoQuorum
 }
 
-// ReadStandbyClock implements replica.Tenure.
+// ReadStandbyClock implements replica.Tenure. It withholds an old reading, from which a later renewal
+// would look expired.
 func (t *Tenure) ReadStandbyClock() replica.ClockReading {
 	t.machine.mutex.Lock()
 	defer t.machine.mutex.Unlock()
+	if t.machine.now()-t.machine.partner.clockTime > heartbeatInterval+partnerTimeout {
+		return replica.ClockReading{}
+	}
 	return t.machine.partner.clock
 }
 
