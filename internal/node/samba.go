@@ -1,13 +1,36 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"path/filepath"
 	"strings"
+	"syscall"
+	"time"
 
 	"leasefs/internal/pki"
 	"leasefs/internal/smb"
 )
+
+// sambaExitTimeout lets the Samba of a killed predecessor release its port.
+const sambaExitTimeout = 5 * time.Second
+
+// checkSambaPort tolerates an address that the machine lacks, which may be the pair's virtual IP.
+func (e *edge) checkSambaPort() error {
+	for deadline := time.Now().Add(sambaExitTimeout); ; {
+		listener, err := net.Listen("tcp", e.config.SMB.Listen)
+		if err == nil {
+			return listener.Close()
+		}
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			return nil
+		}
+		if time.Now().After(deadline) || !e.sleep(openRetryInterval) {
+			return fmt.Errorf("smb.listen: %w", err)
+		}
+	}
+}
 
 func readPassword(userName, path string) (string, error) {
 	password, err := pki.ReadPrivateFile(path)
@@ -21,6 +44,9 @@ func (e *edge) prepareSamba() (err error) {
 	smbConfig := e.config.SMB
 	if smbConfig == nil {
 		return nil
+	}
+	if err := e.checkSambaPort(); err != nil {
+		return err
 	}
 	serverConfig := smb.Config{
 		StateDirectory: filepath.Join(e.config.DataDirectory, sambaDirectory),
