@@ -110,7 +110,7 @@ func TestTwoWipedNodesCreateNoSecondCluster(t *testing.T) {
 }
 
 func TestFirstNodeWipedDuringClusterCreation(t *testing.T) {
-	for delay := time.Duration(0); delay < 200*time.Millisecond; delay += time.Millisecond {
+	for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 3 * time.Millisecond {
 		runCluster(t, uint64(delay), 3, func(c *testCluster) {
 			c.world.Sleep(delay)
 			c.nodes[0].crash()

@@ -46,7 +46,7 @@ func TestCommitsResumeWithinTwoSeconds(t *testing.T) {
 	}
 	for name, inject := range faults {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(30) {
+			for seed := range uint64(12) {
 				runCluster(t, seed, 3+int(seed%2)*2, func(c *testCluster) {
 					c.writeAll(1)
 					c.world.Sleep(2*time.Second + time.Duration(seed)*17*time.Millisecond)

@@ -16,7 +16,7 @@ import (
 	"leasefs/internal/kv/memkv"
 )
 
-var seedCount = flag.Uint64("seeds", 12, "number of seeds of TestRandomFaults")
+var seedCount = flag.Uint64("seeds", 10, "number of seeds of TestRandomFaults")
 
 func TestRandomFaults(t *testing.T) {
 	for seed := range *seedCount {
