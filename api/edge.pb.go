@@ -186,7 +186,7 @@ type EditSession struct {
 	User          *User                  `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	Fence         uint64                 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"` // 0: provisional
 	Lost          bool                   `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
-	HasHandle     bool                   `protobuf:"varint,5,opt,name=has_handle,json=hasHandle,proto3" json:"has_handle,omitempty"`
+	HandleUids    []uint32               `protobuf:"varint,13,rep,packed,name=handle_uids,json=handleUids,proto3" json:"handle_uids,omitempty"` // the members who have it open
 	HasSaved      bool                   `protobuf:"varint,6,opt,name=has_saved,json=hasSaved,proto3" json:"has_saved,omitempty"`
 	OpenTime      int64                  `protobuf:"varint,7,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
 	Head          *Entry                 `protobuf:"bytes,8,opt,name=head,proto3" json:"head,omitempty"` // what the name holds for this session, apart from uncommitted mutations
@@ -256,11 +256,11 @@ func (x *EditSession) GetLost() bool {
 	return false
 }
 
-func (x *EditSession) GetHasHandle() bool {
+func (x *EditSession) GetHandleUids() []uint32 {
 	if x != nil {
-		return x.HasHandle
+		return x.HandleUids
 	}
-	return false
+	return nil
 }
 
 func (x *EditSession) GetHasSaved() bool {
@@ -610,14 +610,14 @@ const file_edge_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1c\n" +
 	"\ttemporary\x18\x03 \x01(\bR\ttemporary\"0\n" +
 	"\vSealedGroup\x12!\n" +
-	"\foperation_id\x18\x01 \x01(\tR\voperationId\"\xf1\x02\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\"\xf3\x02\n" +
 	"\vEditSession\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12!\n" +
 	"\x04user\x18\x02 \x01(\v2\r.leasefs.UserR\x04user\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12\x12\n" +
-	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x1d\n" +
-	"\n" +
-	"has_handle\x18\x05 \x01(\bR\thasHandle\x12\x1b\n" +
+	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x1f\n" +
+	"\vhandle_uids\x18\r \x03(\rR\n" +
+	"handleUids\x12\x1b\n" +
 	"\thas_saved\x18\x06 \x01(\bR\bhasSaved\x12\x1b\n" +
 	"\topen_time\x18\a \x01(\x03R\bopenTime\x12\"\n" +
 	"\x04head\x18\b \x01(\v2\x0e.leasefs.EntryR\x04head\x12\x12\n" +

@@ -51,8 +51,8 @@ func (w *Writer) Write(source io.Reader) (*api.Content, error) {
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
 		}
-		if len(data) == 0 || w.ctx.Err() != nil { // Close returns the cause
-			return manifest.BuildRoot(w.addChunk), nil
+		if len(data) == 0 || w.ctx.Err() != nil {
+			return manifest.BuildRoot(w.addChunk), w.ctx.Err()
 		}
 		data = data[:chunk.FindBoundary(data)]
 		ref := &api.ChunkRef{Length: uint64(len(data))}

@@ -76,7 +76,7 @@ func (e *exporter) exportEntry(path string, inode *api.Inode) error {
 		err = e.writeFile(path, inode.GetContent())
 	}
 	if err != nil {
-		e.progress.reportProblem(path, "not exported: "+err.Error())
+		e.progress.reportError(path, "not exported", err)
 		return nil
 	}
 	if namespace.IsDirectory(inode) {
@@ -85,7 +85,7 @@ func (e *exporter) exportEntry(path string, inode *api.Inode) error {
 		}
 	}
 	if err := writeAttributes(path, inode); err != nil {
-		e.progress.reportProblem(path, "exported without some attributes: "+err.Error())
+		e.progress.reportError(path, "exported without some attributes", err)
 	}
 	e.progress.CopiedCount.Add(1)
 	return nil

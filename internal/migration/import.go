@@ -68,7 +68,7 @@ func Import(ctx context.Context, store *central.Store, options ImportOptions, pr
 func (i *importer) importDirectory(path, directoryID string, isNew bool) error {
 	children, err := os.ReadDir(path)
 	if err != nil {
-		i.progress.reportProblem(path, "not imported: "+err.Error())
+		i.progress.reportError(path, "not imported", err)
 		return nil
 	}
 	var entries []*api.Entry
@@ -117,7 +117,7 @@ func isImported(entry *api.Entry) bool { return entry.GetUser().GetOffice() == c
 func (i *importer) planItem(planned *item, spelling string) (isPlanned bool, err error) {
 	inode, err := readInode(planned.path)
 	if err != nil {
-		i.progress.reportProblem(planned.path, "not imported: "+err.Error())
+		i.progress.reportError(planned.path, "not imported", err)
 		return false, nil
 	}
 	inode.Name = spelling
@@ -129,6 +129,9 @@ func (i *importer) planItem(planned *item, spelling string) (isPlanned bool, err
 		return isMerge, nil
 	case stored != nil && !isImported(planned.Base):
 		i.progress.reportProblem(planned.path, fmt.Sprintf("not imported: office %q has written this name", planned.Base.GetUser().GetOffice()))
+		return false, nil
+	case namespace.IsDirectory(stored) && !isMerge && !i.RemovesMissing:
+		i.progress.reportProblem(planned.path, "not imported: the share has a directory of this name, which only --delete replaces")
 		return false, nil
 	case stored != nil && namespace.IsDirectory(inode) != namespace.IsDirectory(stored):
 		if isRemoved, err := i.removeEntry(planned.path, planned.Base); !isRemoved {
@@ -163,11 +166,11 @@ func (i *importer) removeEntry(path string, entry *api.Entry) (isRemoved bool, e
 		return false, err
 	}
 	if removal.Err != nil {
-		i.progress.reportProblem(path, "not removed: "+removal.Err.Error())
-		return false, nil
+		i.progress.reportError(path, "not removed", removal.Err)
+	} else {
+		i.progress.RemovedCount.Add(1)
 	}
-	i.progress.RemovedCount.Add(1)
-	return true, nil
+	return removal.Err == nil, nil
 }
 
 // splitBatches puts directories apart from files, so that no subtree waits for an upload.
@@ -204,7 +207,7 @@ func (i *importer) importBatch(batch []*item) error {
 	var directories []*item
 	for _, next := range batch {
 		if next.Err != nil {
-			i.progress.reportProblem(next.path, "not imported: "+next.Err.Error())
+			i.progress.reportError(next.path, "not imported", next.Err)
 			continue
 		}
 		if next.Inode == nil {

@@ -37,6 +37,10 @@ func (p *Progress) reportProblem(path, reason string) {
 	p.OnProblem(Problem{Path: path, Reason: reason})
 }
 
+func (p *Progress) reportError(path, outcome string, err error) {
+	p.reportProblem(path, outcome+": "+err.Error())
+}
+
 // pool runs a recursive job on a bounded number of goroutines, with no queue.
 type pool struct {
 	ctx   context.Context

@@ -58,15 +58,16 @@ func TestImportAndExport(t *testing.T) {
 	writeText(t, cluster.Path(0, "site/parts/6.dwg"), "edited in the office")
 	writeText(t, cluster.Path(0, "site/own.dwg"), "created in the office")
 	cluster.WaitCommitted()
-	runShell(t, source, `cd site; echo upper > Plan.dwg; echo lower > plan.dwg; echo latin > $'caf\xe9.txt'; mkfifo pipe; echo stale > parts/6.dwg`)
-	output, err = run("import", source, "--delete")
-	require.ErrorContains(t, err, "4 names were not copied as they are")
+	runShell(t, source, `cd site; echo upper > Plan.dwg; echo lower > plan.dwg; echo latin > $'caf\xe9.txt'; mkfifo pipe; echo stale > parts/6.dwg
+		rm -r empty.txt; echo file > empty.txt`)
+	output, err = run("import", source)
+	require.ErrorContains(t, err, "5 names were not copied as they are")
 	for _, problem := range []string{`plan.dwg: imported as "plan (renamed 1).dwg"`, "pipe: not imported", `6.dwg: not imported: office "office0"`} {
 		require.Contains(t, output, problem)
 	}
 	for name, expected := range map[string]string{
 		"Plan.dwg": "upper\n", "plan (renamed 1).dwg": "lower\n", "caf_ (renamed 1).txt": "latin\n",
-		"parts/6.dwg": "edited in the office", "own.dwg": "created in the office",
+		"parts/6.dwg": "edited in the office", "own.dwg": "created in the office", "empty.txt/new": "new\n",
 	} {
 		require.Equal(t, expected, readText(t, cluster.Path(1, "site", name)))
 	}

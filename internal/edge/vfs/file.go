@@ -203,12 +203,12 @@ func (fs *FileSystem) attachHandle(writer *handle, session *session) {
 	if !session.hasMember(writer.uid) { // a colleague has renamed her open file
 		session.members = append(session.members, &member{uid: writer.uid})
 	}
-	session.getMember(writer.uid).handleCount++
-	session.isRecovered = session.isRecovered && session.user.GetUid() != writer.uid
-	if session.handleCount++; session.handleCount == 1 {
-		if !session.isRecovered {
-			session.user = writer.user // a refusal names whoever has the file open
-		}
+	joined := session.getMember(writer.uid)
+	joined.isRecovered = false
+	if session.handleCount++; session.handleCount == 1 && !session.isRecovered() {
+		session.user = writer.user // a refusal names whoever has the file open
+	}
+	if joined.handleCount++; joined.handleCount == 1 {
 		fs.storeSession(session)
 	}
 }
@@ -217,8 +217,9 @@ func (fs *FileSystem) attachHandle(writer *handle, session *session) {
 func (fs *FileSystem) detachHandle(writer *handle) {
 	for _, session := range writer.sessions {
 		fs.touchSession(session, writer.uid)
-		session.getMember(writer.uid).handleCount--
-		if session.handleCount--; session.handleCount == 0 {
+		session.handleCount--
+		joined := session.getMember(writer.uid)
+		if joined.handleCount--; joined.handleCount == 0 {
 			fs.storeSession(session)
 		}
 	}

@@ -1,9 +1,11 @@
 package vfs
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"leasefs/api"
 	"leasefs/internal/namespace"
 )
 
@@ -13,14 +15,25 @@ type member struct {
 	handleCount  int
 	waiterCount  int // her operations in progress that may be steps of a save
 	activityTime time.Duration
+	// isRecovered keeps the lock of a user whose handle was lost in a failover, until she is back or a term has passed.
+	isRecovered bool
 }
 
-func newMembers(uids []uint32, activityTime time.Duration) []*member {
+// defaultRecoveryTimeout bounds a recovered membership while the lease term is unknown.
+const defaultRecoveryTimeout = 30 * time.Minute
+
+func recoverMembers(stored *api.EditSession, now time.Duration) []*member {
 	var members []*member
-	for _, uid := range uids {
-		members = append(members, &member{uid: uid, activityTime: activityTime})
+	for _, uid := range stored.GetMemberUids() {
+		members = append(members, &member{uid: uid, activityTime: now, isRecovered: slices.Contains(stored.GetHandleUids(), uid)})
 	}
 	return members
+}
+
+func (m *member) hasFileOpen() bool { return m.handleCount > 0 || m.isRecovered }
+
+func (s *session) isRecovered() bool {
+	return slices.ContainsFunc(s.members, func(joined *member) bool { return joined.isRecovered })
 }
 
 // getMember returns nil for a user who is none.
@@ -33,10 +46,12 @@ func (s *session) getMember(uid uint32) *member {
 
 func (s *session) hasMember(uid uint32) bool { return s.getMember(uid) != nil }
 
-func (s *session) listMemberUIDs() []uint32 {
+func (s *session) listUIDs(isSelected func(*member) bool) []uint32 {
 	var uids []uint32
 	for _, joined := range s.members {
-		uids = append(uids, joined.uid)
+		if isSelected(joined) {
+			uids = append(uids, joined.uid)
+		}
 	}
 	return uids
 }
@@ -71,8 +86,12 @@ func (fs *FileSystem) hasActiveTemporary(directoryID string, uid uint32, latestS
 
 // expireMembers removes the users who have finished from a session that others continue.
 func (fs *FileSystem) expireMembers(shared *session) {
+	recoveryTimeout := cmp.Or(fs.getShard(shared.key.DirectoryID).term, defaultRecoveryTimeout)
+	for _, joined := range shared.members {
+		joined.isRecovered = joined.isRecovered && fs.now()-joined.activityTime < recoveryTimeout
+	}
 	remaining := slices.DeleteFunc(slices.Clone(shared.members), func(joined *member) bool {
-		return joined.handleCount == 0 && fs.now()-joined.activityTime > sessionLinger && !fs.isMemberSaving(shared, joined)
+		return !joined.hasFileOpen() && fs.now()-joined.activityTime > sessionLinger && !fs.isMemberSaving(shared, joined)
 	})
 	if len(remaining) > 0 && len(remaining) < len(shared.members) {
 		shared.members = remaining

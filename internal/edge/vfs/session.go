@@ -20,10 +20,8 @@ const (
 	// Safety does not depend on it: a save after the session's end is checked against the seen version.
 	sessionLinger = time.Second
 	// midSaveTimeout ends a session without handles whose document is missing and whose temporary file waits.
-	midSaveTimeout = 30 * time.Second
-	// defaultRecoveryTimeout bounds a recovered session while the lease term is unknown.
-	defaultRecoveryTimeout = 30 * time.Minute
-	maxOpenFilesPerShard   = 4096
+	midSaveTimeout       = 30 * time.Second
+	maxOpenFilesPerShard = 4096
 )
 
 type sessionTable struct {
@@ -49,14 +47,12 @@ type session struct {
 	isTemporary, isCompanion bool
 	companions               []string // of this document
 	handleCount              int
-	// isRecovered keeps the lock of a user whose handle was lost in a failover, until she is back.
-	isRecovered   bool
-	isInterrupted bool // a failover came between the two renames of a save
-	startTime     time.Duration
-	openTime      int64
-	activityTime  time.Duration
-	path          string
-	ancestorIDs   []string
+	isInterrupted            bool // a failover came between the two renames of a save
+	startTime                time.Duration
+	openTime                 int64
+	activityTime             time.Duration
+	path                     string
+	ancestorIDs              []string
 }
 
 func (s *session) newRefusal() *api.Refusal { return &api.Refusal{User: s.user, OpenTime: s.openTime} }
@@ -131,8 +127,8 @@ func (fs *FileSystem) storeSession(session *session) {
 	fs.getShard(session.key.DirectoryID).openFilesSerial++
 	fs.tenure.Apply(replica.NewRecord(sessionPrefix+session.key.String(), &api.EditSession{
 		Key: session.key.Encode(), User: session.user, Fence: session.fence, Lost: session.isLost, HasSaved: session.hasSaved,
-		HasHandle: session.handleCount > 0 || session.isRecovered, OpenTime: session.openTime, Head: session.head,
-		Path: session.path, AncestorIds: session.ancestorIDs, MemberUids: session.listMemberUIDs(), Interrupted: session.isInterrupted,
+		HandleUids: session.listUIDs((*member).hasFileOpen), OpenTime: session.openTime, Head: session.head,
+		Path: session.path, AncestorIds: session.ancestorIDs, MemberUids: session.listUIDs(func(*member) bool { return true }), Interrupted: session.isInterrupted,
 	}))
 }
 
@@ -156,9 +152,9 @@ func (fs *FileSystem) recoverSessions() {
 		key := namespace.DecodeKey(stored.GetKey())
 		fs.indexSession(&session{
 			id: fs.generateID(), key: key, user: stored.GetUser(), fence: stored.GetFence(), isLost: stored.GetLost(),
-			hasSaved: stored.GetHasSaved(), head: stored.GetHead(), isRecovered: stored.GetHasHandle(),
+			hasSaved: stored.GetHasSaved(), head: stored.GetHead(),
 			isCompanion: fs.config.Patterns.IsOwnerFile(key.Name), openTime: stored.GetOpenTime(), activityTime: fs.now(),
-			path: stored.GetPath(), ancestorIDs: stored.GetAncestorIds(), members: newMembers(stored.GetMemberUids(), fs.now()),
+			path: stored.GetPath(), ancestorIDs: stored.GetAncestorIds(), members: recoverMembers(stored, fs.now()),
 			isInterrupted: stored.GetInterrupted(),
 		})
 	})
@@ -173,7 +169,9 @@ func (fs *FileSystem) recoverSessions() {
 			fs.storeSession(session)
 		}
 		// A client reopens its document after a failover, but not the files beside it.
-		session.isRecovered = (session.isRecovered || session.isInterrupted && fs.isDocumentMissing(session)) && !session.isTemporary && !session.isCompanion
+		for _, joined := range session.members {
+			joined.isRecovered = (joined.isRecovered || session.isInterrupted && fs.isDocumentMissing(session)) && !session.isTemporary && !session.isCompanion
+		}
 	}
 }
 
@@ -200,7 +198,7 @@ func (fs *FileSystem) undoInterruptedSave(session *session) {
 
 // isInUse reports whether a session refuses other offices.
 func (fs *FileSystem) isInUse(candidate *session) bool {
-	if candidate.handleCount > 0 || candidate.isRecovered {
+	if candidate.handleCount > 0 || candidate.isRecovered() {
 		return true
 	}
 	for _, name := range candidate.companions {
@@ -294,7 +292,7 @@ func (fs *FileSystem) markLost(session *session) {
 // expireSessions ends the edit sessions that have been unused for sessionLinger.
 func (fs *FileSystem) expireSessions() {
 	now := fs.now()
-	for _, session := range fs.listSessions(func(session *session) bool { return len(session.members) > 1 && !session.isRecovered }) {
+	for _, session := range fs.listSessions(func(session *session) bool { return len(session.members) > 1 || session.isRecovered() }) {
 		fs.expireMembers(session)
 	}
 	for _, session := range fs.listSessions(func(session *session) bool {
@@ -304,11 +302,6 @@ func (fs *FileSystem) expireSessions() {
 		}
 		return session.handleCount == 0 && now-session.activityTime > linger
 	}) {
-		recoveryTimeout := fs.getShard(session.key.DirectoryID).term
-		if recoveryTimeout == 0 {
-			recoveryTimeout = defaultRecoveryTimeout
-		}
-		session.isRecovered = session.isRecovered && now-session.activityTime < recoveryTimeout
 		fs.endSessionIfUnused(session.key)
 	}
 }
@@ -321,7 +314,7 @@ func (fs *FileSystem) listLocalNames(directoryID string) []string {
 }
 
 func (fs *FileSystem) isOpenDocument(session *session) bool {
-	return !session.isTemporary && !session.isCompanion && (session.handleCount > 0 || session.isRecovered)
+	return !session.isTemporary && !session.isCompanion && (session.handleCount > 0 || session.isRecovered())
 }
 
 func (fs *FileSystem) listOpenFiles(shard *shard) []*api.OpenFile {

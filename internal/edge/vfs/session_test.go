@@ -301,3 +301,16 @@ func TestSavesOfAnotherDocumentDoNotProlongASession(t *testing.T) {
 		second.edit("plan.dwg")
 	})
 }
+
+func TestColleaguesDoNotProlongARecoveredSession(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		_, second, _ := f.startEdit()
+		f.leeds.restart()
+		for range 7 {
+			handle, _ := f.leeds.as(3).edit("plan.dwg")
+			f.leeds.as(3).close(handle)
+			f.world.Sleep(leaseTerm / 6)
+		}
+		second.edit("plan.dwg")
+	})
+}
