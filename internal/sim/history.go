@@ -20,7 +20,7 @@ type history struct {
 	saves                []*save // by ID
 	hasOpened            map[userPath]bool
 	useEndTimes          map[userDirectory]time.Duration // in the future during an activity
-	lastRead, staleReads map[userPath]*save
+	lastSeen, staleReads map[userPath]*save
 	deleted              []*save // contents that a user read and then deleted
 	opens                []*openObservation
 	removals             map[removal]time.Duration // the first attempt to delete, move or replace a name
@@ -42,7 +42,7 @@ func newHistory() history {
 		releases: map[fencedKey]bool{}, renewals: map[renewalKey]time.Duration{}, operations: map[string]time.Duration{},
 		revivals: map[renewalKey]time.Duration{}, removals: map[removal]time.Duration{}, hasOpened: map[userPath]bool{},
 		moves: map[string]*directoryMove{}, recallTimes: map[namespace.Key]time.Duration{},
-		lastRead: map[userPath]*save{}, staleReads: map[userPath]*save{}, useEndTimes: map[userDirectory]time.Duration{},
+		lastSeen: map[userPath]*save{}, staleReads: map[userPath]*save{}, useEndTimes: map[userDirectory]time.Duration{},
 	}
 }
 
@@ -114,6 +114,7 @@ func (c *client) markBlind(base *save) *save {
 func (c *client) acknowledgeSave(saved *save) {
 	saved.acknowledgeTime = c.world.Now()
 	c.counts["saves"]++
+	c.history.lastSeen[userPath{c.caller.UID, saved.path}] = saved
 	c.triggerFault(c.office)
 	c.tracef(c.String(), "ACKNOWLEDGED %s, parent: %s", saved, saved.parent)
 }
@@ -211,12 +212,12 @@ func (c *client) observeOpen(observation *openObservation, file *openFile) (err 
 	return nil
 }
 
-// noteSeen lets a user replace a version that she has read, if a lone machine then showed her an older one
+// noteSeen lets a user replace a version that she has read or saved, if a lone machine then showed her an older one
 // with a label. The machine that takes her save cannot know of that read.
 func (c *client) noteSeen(name string, content *save) {
 	reader := userPath{c.caller.UID, name}
-	if previous := c.history.lastRead[reader]; previous != content && previous.contains(content) && c.mount.tenure.State().Mode == replica.ModeAlone {
+	if previous := c.history.lastSeen[reader]; previous != content && previous.contains(content) && c.mount.tenure.State().Mode == replica.ModeAlone {
 		c.history.staleReads[reader] = previous
 	}
-	c.history.lastRead[reader] = content
+	c.history.lastSeen[reader] = content
 }
