@@ -128,6 +128,9 @@ func (m *Machine) Status() Status {
 		status.Role, status.Epoch = RoleStandby, m.state.GetRank().GetEpoch()
 	} else if t := m.tenure; t != nil {
 		status.Role, status.Mode, status.Epoch = RoleReader, t.mode, t.epoch
+		if t.mode == replica.ModeAlone && m.stream != nil && m.stream.memberPosition != 0 {
+			status.Mode = t.lastMode // for the one round trip in which the standby replaces the hub
+		}
 		if m.state.GetPrimary() == m.config.Machine && !m.hub.isOutOfSync && !m.disk.isHung {
 			status.Role = RolePrimary
 		}
