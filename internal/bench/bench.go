@@ -122,8 +122,7 @@ func runCommand(ctx context.Context, program string, arguments ...string) ([]byt
 func sleepUntil(ctx context.Context, deadline time.Time) error {
 	select {
 	case <-time.After(time.Until(deadline)):
-		return nil
 	case <-ctx.Done():
-		return ctx.Err()
 	}
+	return ctx.Err()
 }

@@ -40,6 +40,9 @@ func (b Bursts) run(ctx context.Context, e *environment) error {
 			err := work(index)
 			e.recordOperation(name, name+", each step", time.Since(operationTime), err)
 		}
+		if ctx.Err() != nil {
+			return
+		}
 		elapsed := time.Since(startTime)
 		e.addDuration(name, elapsed, fmt.Sprintf("%.1f round trips", elapsed.Seconds()/o.rtt.Seconds()), formatFloor(o.rtt+o.computeLinkTime(byteCount)))
 	}

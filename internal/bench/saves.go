@@ -36,27 +36,29 @@ func (s Saves) run(ctx context.Context, e *environment) error {
 		return err
 	}
 	for _, state := range []struct {
-		name              string
-		enter, beforeSave func() error
+		name  string
+		enter func() error
 	}{
-		{name: "idle", beforeSave: func() error { return c.waitCommitted(ctx) }},
-		{name: "saturated", enter: func() error { return replaceDocuments(ctx, o, saturating) }, beforeSave: ctx.Err},
-		{name: "cut", enter: func() error { return c.setCut(ctx, true, o) }, beforeSave: ctx.Err},
+		{"idle", ctx.Err},
+		{"saturated", func() error { return replaceDocuments(ctx, o, saturating) }},
+		{"cut", func() error { return c.setCut(ctx, true, o) }},
 	} {
 		e.logProgress("saving with the link %s", state.name)
-		if state.enter != nil {
-			if err := state.enter(); err != nil {
-				return err
-			}
+		if err := state.enter(); err != nil {
+			return err
 		}
 		for _, d := range documents {
-			if err := state.beforeSave(); err != nil {
-				return err
-			}
 			suffix, startTime := fmt.Sprintf("%s, link %s", formatBytes(d.versions[0].getSize()), state.name), time.Now()
 			saveTime, err := d.edit(o, saveReplaced)
 			e.recordOperation(d.path, "save of "+suffix, saveTime, err)
 			e.addSamples("edit cycle of "+suffix, time.Since(startTime))
+			uploadEnd := time.Now()
+			if state.name == "idle" {
+				uploadEnd = uploadEnd.Add(o.computeLinkTime(d.versions[0].getSize()) + o.rtt)
+			}
+			if err := sleepUntil(ctx, uploadEnd); err != nil {
+				return err
+			}
 		}
 	}
 	if err := errors.Join(c.setCut(ctx, false, o), c.setLinkRate(ctx, setupBitsPerSecond, o), c.waitCommitted(ctx),

@@ -19,7 +19,7 @@ import (
 const (
 	warmUpTime      = 8 * time.Second
 	measurementTime = 20 * time.Second
-	loadConcurrency = 32 // transfers of 1 MiB
+	loadBytes       = 32 << 20 // in uploads of 4 MiB or downloads of 1 MiB, as a filer makes them
 )
 
 // BenchmarkSaturatedLink keeps one direction of a link busy. It reports the share of the link that is
@@ -47,8 +47,16 @@ func BenchmarkSaturatedLink(b *testing.B) {
 }
 
 func measureSaturatedLink(b *testing.B, f *fixture, direction wanem.Direction) {
-	p, conditions := newTestPack(16), f.link.Conditions()
-	require.NoError(b, f.PutPack(b.Context(), p.id, p.chunks, ordinaryPriority))
+	awaited, conditions := newTestPack(16), f.link.Conditions()
+	require.NoError(b, f.PutPack(b.Context(), awaited.id, awaited.chunks, ordinaryPriority))
+	ordinary, s := awaited, f.downloads
+	if direction == wanem.Up {
+		ordinary, s = newTestPack(64), f.uploads
+	}
+	getDeliveredBytes := func() (deliveredBytes int64) {
+		s.update(func() { deliveredBytes = s.usage.deliveredBytes })
+		return deliveredBytes
+	}
 	ctx, cancel := context.WithCancel(b.Context())
 	var tasks sync.WaitGroup
 	var mutex sync.Mutex
@@ -68,7 +76,7 @@ func measureSaturatedLink(b *testing.B, f *fixture, direction wanem.Direction) {
 			}
 		})
 	}
-	newTransfer := func(class packstore.Class) func() error {
+	newTransfer := func(p *testPack, class packstore.Class) func() error {
 		return func() error {
 			if direction == wanem.Up {
 				return f.PutPack(ctx, p.id, p.chunks, fixPriority(class, 0))
@@ -77,10 +85,10 @@ func measureSaturatedLink(b *testing.B, f *fixture, direction wanem.Direction) {
 		}
 	}
 	var ordinaryTimes, awaitedTimes, roundTrips []time.Duration
-	for range loadConcurrency {
-		repeat(&ordinaryTimes, 0, newTransfer(packstore.ClassOrdinary))
+	for range loadBytes / (len(ordinary.chunks) * testChunkBytes) {
+		repeat(&ordinaryTimes, 0, newTransfer(ordinary, packstore.ClassOrdinary))
 	}
-	repeat(&awaitedTimes, 2*time.Second, newTransfer(packstore.ClassAwaited))
+	repeat(&awaitedTimes, 2*time.Second, newTransfer(awaited, packstore.ClassAwaited))
 	control := api.NewLivenessClient(f.dial(0))
 	repeat(&roundTrips, 10*time.Millisecond, func() error {
 		callCtx, endCall := context.WithCancel(ctx)
@@ -91,7 +99,10 @@ func measureSaturatedLink(b *testing.B, f *fixture, direction wanem.Direction) {
 		}
 		return err
 	})
-	time.Sleep(warmUpTime + measurementTime)
+	time.Sleep(warmUpTime)
+	warmUpBytes := getDeliveredBytes()
+	time.Sleep(measurementTime)
+	payloadBits := 8 * (getDeliveredBytes() - warmUpBytes)
 	cancel()
 	tasks.Wait()
 
@@ -100,7 +111,6 @@ func measureSaturatedLink(b *testing.B, f *fixture, direction wanem.Direction) {
 		slices.Sort(durations)
 		return durations[(len(durations)-1)*percent/100].Seconds() * 1000
 	}
-	payloadBits := 8 * (len(ordinaryTimes) + len(awaitedTimes)) * len(p.data) * testChunkBytes
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(100*float64(payloadBits)/measurementTime.Seconds()/float64(conditions.BitsPerSecond), "%link")
 	b.ReportMetric(getMilliseconds(roundTrips, 50)-conditions.RTT.Seconds()*1000, "growth-p50-ms")

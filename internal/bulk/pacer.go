@@ -158,7 +158,7 @@ func (p *pacer) update(usage linkUsage) {
 	}
 	// A router whose queue overflows shows no further delay, but the backlog fills the window.
 	if usage.isWindowLimited && deliveryTime >= min(averagingTime, p.computeWindowTime()*3/2) {
-		p.capacity, p.peakRate = min(p.capacity, deliveryRate), min(p.peakRate, deliveryRate/minPeakShare/2)
+		p.capacity, p.peakRate = min(p.capacity, deliveryRate), min(p.peakRate, deliveryRate)
 	}
 	floor := max(minRate, minPeakShare*p.peakRate)
 	p.capacity = min(maxRate, max(floor, p.capacity))
