@@ -148,8 +148,8 @@ func (f *fetcher) wait(ref *api.ChunkRef, started *download, source *contentSour
 	return started.data, started.err
 }
 
-// start joins or begins the downloads of refs and returns them, with nil for a local chunk. Unless onDone is
-// nil, it is called when the downloads that this call began have ended.
+// start joins or begins the downloads of refs and returns them, with nil for a local chunk. If it begins any,
+// it calls onDone, unless that is nil, when they have ended.
 func (f *fetcher) start(refs []*api.ChunkRef, getPriority packstore.PriorityFunc, onDone func(error)) (downloads []*download, hasBegun bool) {
 	downloads = make([]*download, len(refs))
 	var batches [][]*download
@@ -173,7 +173,9 @@ func (f *fetcher) start(refs []*api.ChunkRef, getPriority packstore.PriorityFunc
 		}
 	}
 	f.mutex.Unlock()
-	f.runBatches(batches, onDone)
+	if len(batches) > 0 {
+		f.runBatches(batches, onDone)
+	}
 	return downloads, len(batches) > 0
 }
 
@@ -234,7 +236,7 @@ func (f *fetcher) runBatch(batch []*download) (err error) {
 	return err
 }
 
-// readFromHub returns the downloads that did not end.
+// readFromHub returns the downloads that did not end, in the array of batch.
 func (f *fetcher) readFromHub(batch []*download, acceptsDeltas bool) ([]*download, error) {
 	requests := make([]*api.ChunkRequest, len(batch))
 	for index, next := range batch {
@@ -246,17 +248,17 @@ func (f *fetcher) readFromHub(batch []*download, acceptsDeltas bool) ([]*downloa
 			}
 		}
 	}
-	remaining := slices.Clone(batch)
+	remaining, priority := batch, batch[0].priority
 	var decodeErr error
-	err := f.store.config.Packs.ReadChunks(f.store.tasks.Context(), requests, batch[0].priority.get, func(index int, encoded *api.EncodedChunk) error {
+	err := f.store.config.Packs.ReadChunks(f.store.tasks.Context(), requests, priority.get, func(index int, encoded *api.EncodedChunk) error {
 		if index < 0 || index >= len(batch) || remaining[index] == nil {
 			return fmt.Errorf("%w: unexpected reply %d to %d requests", chunk.ErrCorrupt, index, len(batch))
 		}
 		if data, err := f.decode(requests[index], encoded); err != nil {
 			decodeErr = err
 		} else {
-			f.finish(batch[index], data)
-			remaining[index] = nil
+			f.finish(remaining[index], data)
+			remaining[index] = nil // frees the bytes unless a reader waits for them
 		}
 		return nil
 	})

@@ -79,12 +79,15 @@ func (p *prefetcher) fetchRange(root *api.Content, start, end uint64, class pack
 			granted.release()
 			return errPrefetchStopped
 		}
-		p.store.fetcher.start(batch, getPriorityAt(batchOffset), func(err error) {
+		_, hasBegun := p.store.fetcher.start(batch, getPriorityAt(batchOffset), func(err error) {
 			if err != nil {
 				hasFailed.Store(true)
 			}
-			granted.release()
+			granted.releaseAfterTransfer()
 		})
+		if !hasBegun {
+			granted.release()
+		}
 		batch, batchSize = nil, 0
 		return nil
 	}

@@ -38,7 +38,7 @@ const (
 	smallTransferSize = 4 << 20
 	minPoolSize       = 16 << 20
 	maxPoolSize       = 48 << 20 // above the bandwidth-delay product of 1 Gbit/s at 250 ms
-	targetHoldTime    = 1500 * time.Millisecond
+	maxHoldTime       = 1500 * time.Millisecond
 	oldestGrantPeriod = 8 // every such grant of a pool goes to its oldest waiter
 	priorityPollTime  = 20 * time.Millisecond
 )
@@ -57,7 +57,10 @@ type limiter struct {
 type pool struct {
 	usedBytes  uint64
 	grantCount int
-	extraBytes uint64 // grows while the link empties the pool within targetHoldTime, so a slow link costs little memory
+	// extraBytes grows only while a grant is held little longer than the shortest since the pool was empty.
+	// Beyond that, more bytes in flight only queue at the link or at a disk.
+	extraBytes  uint64
+	minHoldTime time.Duration
 }
 
 // grant is a share of a pool.
@@ -114,6 +117,9 @@ func (l *limiter) dispatchLocked() {
 			if head == nil || target.usedBytes > 0 && target.usedBytes+head.size > minPoolSize+target.extraBytes {
 				continue
 			}
+			if target.usedBytes == 0 {
+				target.minHoldTime = maxHoldTime
+			}
 			target.usedBytes += head.size
 			target.grantCount++
 			head.pool, head.grantTime, hasGranted = target, time.Now(), true
@@ -133,13 +139,18 @@ func (g *grant) shrink(size uint64) {
 	g.limiter.dispatchLocked()
 }
 
-func (g *grant) release() {
+// release returns a grant under which nothing was transferred.
+func (g *grant) release() { g.shrink(0) }
+
+// releaseAfterTransfer also adapts the size of the pool.
+func (g *grant) releaseAfterTransfer() {
 	g.limiter.mutex.Lock()
-	if time.Since(g.grantTime) > targetHoldTime {
+	holdTime := time.Since(g.grantTime)
+	if g.pool.minHoldTime = min(g.pool.minHoldTime, holdTime); holdTime > min(2*g.pool.minHoldTime, maxHoldTime) {
 		g.pool.extraBytes -= min(g.pool.extraBytes, g.size)
 	} else if 2*g.pool.usedBytes > minPoolSize+g.pool.extraBytes {
 		g.pool.extraBytes = min(g.pool.extraBytes+g.size, maxPoolSize-minPoolSize)
 	}
 	g.limiter.mutex.Unlock()
-	g.shrink(0)
+	g.release()
 }

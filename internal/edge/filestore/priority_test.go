@@ -29,7 +29,7 @@ func TestLimiterFillsFastLinksAndHoldsLittleForSlowOnes(t *testing.T) {
 				tasks.Go(func() {
 					tasks.Sleep(delay)
 					inFlightCount.Add(-1)
-					granted.release()
+					granted.releaseAfterTransfer()
 				})
 			}
 			return time.Since(startTime)

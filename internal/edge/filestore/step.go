@@ -92,7 +92,11 @@ func (u *upload) runStep(isFinal bool) (*api.Content, error) {
 	u.mutex.Unlock()
 	submission.end(func(err error) {
 		u.finishStep(current, err)
-		granted.release()
+		if hasData {
+			granted.releaseAfterTransfer()
+		} else {
+			granted.release()
+		}
 	})
 	return current.partial, nil
 }

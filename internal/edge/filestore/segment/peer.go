@@ -26,12 +26,13 @@ const (
 
 	pushBlockCount     = 256 // blocks per call
 	maxParallelPushes  = 4   // per segment
+	maxPushCount       = 8
 	maxRoundBatchCount = 16
 )
 
 var (
 	errNoPartner = errors.New("there is no partner")
-	pushBuffers  = freelist.New[pushBuffer](2 * maxParallelPushes)
+	pushBuffers  = freelist.New[pushBuffer](maxPushCount)
 )
 
 type pushBuffer = [pushBlockCount * BlockSize]byte
@@ -134,6 +135,10 @@ func (s *Segment) pushRound(first, end uint64, shouldSync bool) (uint64, error) 
 	for index := range blockCounts {
 		start := first + uint64(index)*pushBlockCount
 		calls.Go(func() (err error) {
+			if len(blockCounts) > 1 { // a small save does not queue behind large ones
+				s.store.pushSlots <- struct{}{}
+				defer func() { <-s.store.pushSlots }()
+			}
 			if ctx.Err() == nil {
 				blockCounts[index], err = s.pushBatch(start, min(start+pushBlockCount, end), shouldSync)
 			}

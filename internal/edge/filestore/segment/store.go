@@ -39,6 +39,7 @@ type Store struct {
 	directory    vfs.File
 	deleteSignal chan struct{}
 	dropSignal   chan struct{}
+	pushSlots    chan struct{} // one value for each call of a round with several
 
 	mutex        sync.Mutex
 	segments     map[string]*Segment
@@ -63,7 +64,8 @@ func Open(config Config) (*Store, error) {
 	store := &Store{
 		config: config, directory: directory,
 		deleteSignal: make(chan struct{}, 1), dropSignal: make(chan struct{}, 1),
-		segments: map[string]*Segment{}, unreferenced: map[*Segment]struct{}{},
+		pushSlots: make(chan struct{}, maxPushCount),
+		segments:  map[string]*Segment{}, unreferenced: map[*Segment]struct{}{},
 	}
 	store.peerContext, store.cancelPeer = context.WithCancel(config.Tasks.Context())
 	for _, name := range names {
