@@ -66,6 +66,7 @@ type Edge struct {
 	MountPoint     string           `toml:"mount_point" comment:"Exists only while this machine serves."`
 	CacheSize      Size             `toml:"cache_size,omitempty" comment:"Uncommitted saves do not count."`
 	SMB            *SMB             `toml:"smb,omitempty"`        // nil: no SMB export
+	Console        *Console         `toml:"console,omitempty"`    // nil: no web console
 	Companions     *companion.Table `toml:"companions,omitempty"` // nil: the built-in table
 }
 
@@ -154,6 +155,9 @@ func LoadEdge(path string) (*Edge, error) {
 	source.check("cache_size", checkRange(edge.CacheSize, MinCacheSize, 1<<60))
 	if edge.Companions != nil {
 		source.check("companions", edge.Companions.Validate())
+	}
+	if edge.Console != nil {
+		edge.Console.complete(source)
 	}
 	if edge.SMB != nil {
 		edge.SMB.complete(source)

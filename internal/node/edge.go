@@ -55,6 +55,10 @@ func (e *edge) start() error {
 	if err := e.prepareSamba(); err != nil {
 		return err
 	}
+	startConsole, err := e.prepareConsole()
+	if err != nil {
+		return err
+	}
 	store, err := e.openMetadata(true)
 	if err != nil {
 		return err
@@ -111,6 +115,7 @@ func (e *edge) start() error {
 	})
 	e.serveStatus(func(status *admin.Status) { status.Edge = e.describe() })
 	e.serveFileMethods()
+	startConsole()
 	e.maintainCertificates(func(ctx context.Context) error {
 		return enroll.MaintainFiler(ctx, e.credentials, e.config.CredentialsDirectory, e.controlConn)
 	})

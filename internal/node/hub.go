@@ -19,6 +19,7 @@ import (
 	"leasefs/internal/lease"
 	"leasefs/internal/objectstore"
 	"leasefs/internal/pki"
+	"leasefs/internal/report"
 	"leasefs/internal/transport"
 )
 
@@ -74,6 +75,9 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 		GetOffice: func(ctx context.Context) string { return transport.GetPeer(ctx).Office },
 		Logger:    p.logger,
 	}))
+	api.RegisterReportsServer(server.Allow(transport.AnyEdge, transport.AnyHub), &report.Server{
+		ListPeers: func() []grpc.ClientConnInterface { return slices.Collect(maps.Values(peerConns)) },
+	})
 	p.serve(server, hubNode.Close)
 	p.runPeriodically(0, isolationCheckInterval, func() {
 		server.SetDegraded(!slices.ContainsFunc(hubNode.GroupStatuses(), hasLeader))

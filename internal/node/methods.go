@@ -33,13 +33,20 @@ func handleChange[Request, Response any](e *edge, method admin.Method[Request, R
 // handleMounted serves a method that needs the file system.
 func handleMounted[Request, Response any](e *edge, method admin.Method[Request, Response], handle func(*filer.Client, Request) (Response, error)) {
 	method.Handle(e.admin, func(ctx context.Context, caller admin.Caller, request Request) (response Response, err error) {
-		fileSystem := e.mounted.Load()
-		if fileSystem == nil {
-			return response, fmt.Errorf("%s does not serve office %s: its role is %s; try its partner %s",
-				e.config.Name, e.config.Office, e.machine.Status().Role, e.config.PartnerName)
+		client, err := e.openClient(ctx, caller)
+		if err != nil {
+			return response, err
 		}
-		client := filer.NewClient(ctx, fileSystem, e.hub, caller)
 		defer client.Close()
 		return handle(client, request)
 	})
+}
+
+func (e *edge) openClient(ctx context.Context, caller admin.Caller) (*filer.Client, error) {
+	fileSystem := e.mounted.Load()
+	if fileSystem == nil {
+		return nil, fmt.Errorf("%s does not serve office %s: its role is %s; try its partner %s",
+			e.config.Name, e.config.Office, e.machine.Status().Role, e.config.PartnerName)
+	}
+	return filer.NewClient(ctx, fileSystem, e.hub, caller), nil
 }

@@ -146,10 +146,13 @@ func (p *process) claimResources(identity pki.Identity) (err error) {
 func (p *process) serveMetrics() {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", p.metrics.NewHandler())
-	server := &http.Server{Handler: mux, ReadTimeout: scrapeTimeout, WriteTimeout: scrapeTimeout}
+	p.serveHTTP("serve metrics", p.metricsListener, &http.Server{Handler: mux, ReadTimeout: scrapeTimeout, WriteTimeout: scrapeTimeout})
+}
+
+func (p *process) serveHTTP(taskName string, listener net.Listener, server *http.Server) {
 	p.undo.push(func() { server.Close() })
-	p.startTask("serve metrics", func() error {
-		if err := server.Serve(p.metricsListener); !errors.Is(err, http.ErrServerClosed) {
+	p.startTask(taskName, func() error {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil

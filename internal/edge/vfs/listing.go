@@ -154,7 +154,8 @@ func (fs *FileSystem) runCatalogFill() {
 				fs.startListing(getNextPageStart(page))
 			}
 		}
-		if err != nil {
+		// The fill must not outrun the standby.
+		if err != nil || fs.waitDurable(fs.tenure.Apply()) != nil {
 			fs.sleep(heartbeatInterval)
 		}
 	}

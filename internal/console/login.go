@@ -1,0 +1,75 @@
+package console
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"net/http"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+)
+
+const (
+	sessionLifetime = 12 * time.Hour
+	maxSessions     = 256
+	// Logins are limited to one a second after a burst of loginBurst.
+	loginBurst = 10
+)
+
+type authenticator struct {
+	passwordHash [sha256.Size]byte
+	// cookieName is unique, because browsers share cookies between the ports of a host.
+	cookieName  string
+	expiryTimes *lru.Cache[string, time.Time] // by session token
+	attempts    *rate.Limiter
+}
+
+func newAuthenticator(password string) *authenticator {
+	expiryTimes, _ := lru.New[string, time.Time](maxSessions) // the size is positive
+	return &authenticator{sha256.Sum256([]byte(password)), "leasefs-" + rand.Text()[:8], expiryTimes, rate.NewLimiter(1, loginBurst)}
+}
+
+func (a *authenticator) readToken(request *http.Request) string {
+	if cookie, err := request.Cookie(a.cookieName); err == nil {
+		return cookie.Value
+	}
+	return ""
+}
+
+func (a *authenticator) requireSession(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if expiryTime, _ := a.expiryTimes.Get(a.readToken(request)); time.Now().Before(expiryTime) {
+			next.ServeHTTP(writer, request)
+		} else {
+			http.Redirect(writer, request, "/login", http.StatusSeeOther)
+		}
+	})
+}
+
+func (c *console) logIn(writer http.ResponseWriter, request *http.Request) {
+	if !c.attempts.Allow() {
+		c.render(writer, http.StatusTooManyRequests, page{Title: "Login", Error: "Too many attempts. Wait a few seconds."})
+		return
+	}
+	hash := sha256.Sum256([]byte(request.PostFormValue("password")))
+	isCorrect := subtle.ConstantTimeCompare(hash[:], c.passwordHash[:]) == 1
+	c.Logger.Info("console login", "console_client", request.RemoteAddr, "accepted", isCorrect)
+	if !isCorrect {
+		c.render(writer, http.StatusUnauthorized, page{Title: "Login", Error: "Wrong password."})
+		return
+	}
+	token := rand.Text()
+	c.expiryTimes.Add(token, time.Now().Add(sessionLifetime))
+	http.SetCookie(writer, &http.Cookie{
+		Name: c.cookieName, Value: token, Path: "/", MaxAge: int(sessionLifetime.Seconds()),
+		HttpOnly: true, Secure: request.TLS != nil, SameSite: http.SameSiteStrictMode,
+	})
+	http.Redirect(writer, request, "/", http.StatusSeeOther)
+}
+
+func (a *authenticator) logOut(writer http.ResponseWriter, request *http.Request) {
+	a.expiryTimes.Remove(a.readToken(request))
+	http.Redirect(writer, request, "/login", http.StatusSeeOther)
+}

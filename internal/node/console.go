@@ -1,0 +1,119 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/admin"
+	"leasefs/internal/admin/filer"
+	"leasefs/internal/console"
+	"leasefs/internal/pki"
+	"leasefs/internal/report"
+	"leasefs/internal/transport"
+)
+
+const (
+	reportTimeout     = 3 * time.Second
+	firstReportDelay  = 2 * time.Second
+	minPasswordLength = 12
+)
+
+func (e *edge) takeSample() *api.FilerSample {
+	status := e.describe()
+	sample := &api.FilerSample{
+		Time: time.Now().UnixNano(), PairRole: status.PairRole, Mode: status.Mode, PartnerState: status.PartnerState, Connected: status.IsConnected,
+		UncommittedCount: uint64(status.UncommittedCount), UncommittedBytes: status.UncommittedBytes,
+		OpenFileCount: uint64(status.OpenFileCount), LeaseCount: uint64(status.LeaseCount),
+	}
+	sample.CacheUsedBytes, sample.CacheLimitBytes = e.content.GetCacheUsage()
+	if !status.OldestUncommittedTime.IsZero() {
+		sample.OldestUncommittedAge = int64(time.Since(status.OldestUncommittedTime))
+	}
+	return sample
+}
+
+// prepareConsole claims the console's port, if it has one, and returns the function that starts the
+// console and the filer's reports.
+func (e *edge) prepareConsole() (start func(), err error) {
+	var listener net.Listener
+	var password string
+	if e.config.Console != nil {
+		if password, err = loadConsolePassword(e.config.Console.PasswordFile); err != nil {
+			return nil, fmt.Errorf("console.password_file: %w", err)
+		}
+		if listener, err = e.listenForConsole(); err != nil {
+			return nil, fmt.Errorf("console: %w", err)
+		}
+		e.undo.push(func() { listener.Close() })
+	}
+	return func() {
+		history, reports := &report.History{}, api.NewReportsClient(e.controlConn)
+		e.runPeriodically(firstReportDelay, report.Interval, func() {
+			sample := e.takeSample()
+			history.Add(e.config.Identity(), sample)
+			_, _ = transport.CallWithTimeout(reports.PutReport, sample, reportTimeout) // a missing report shows as a gap
+		})
+		if listener != nil {
+			e.serveHTTP("serve console", listener, &http.Server{Handler: e.newConsole(password, history, reports), ReadTimeout: scrapeTimeout})
+		}
+	}, nil
+}
+
+func (e *edge) listenForConsole() (net.Listener, error) {
+	consoleConfig := e.config.Console
+	if consoleConfig.CertificateFile == "" {
+		return net.Listen("tcp", consoleConfig.Listen)
+	}
+	certificate, err := tls.LoadX509KeyPair(consoleConfig.CertificateFile, consoleConfig.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	return tls.Listen("tcp", consoleConfig.Listen, &tls.Config{Certificates: []tls.Certificate{certificate}})
+}
+
+func (e *edge) newConsole(password string, history *report.History, reports api.ReportsClient) http.Handler {
+	return console.NewHandler(console.Config{
+		Office: e.config.Office, Node: e.config.Name, Password: password, Logger: e.logger,
+		OpenClient: func(ctx context.Context) (*filer.Client, error) { return e.openClient(ctx, admin.Caller{}) },
+		ListReports: func(ctx context.Context) (*api.ListReportsResponse, error) {
+			ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+			defer cancel()
+			response, err := reports.ListReports(ctx, &api.ListReportsRequest{})
+			if err != nil {
+				return nil, errors.New("the hub does not answer")
+			}
+			return response, nil
+		},
+		GetOwnReport: func() *api.FilerReport {
+			own := &api.FilerReport{Office: e.config.Office, Node: e.config.Name}
+			for _, recorded := range history.List() {
+				own.Samples = append(own.Samples, recorded.GetSamples()...)
+			}
+			own.Samples = append(own.Samples, e.takeSample())
+			return own
+		},
+	})
+}
+
+// loadConsolePassword generates the file if it is missing.
+func loadConsolePassword(path string) (string, error) {
+	text, err := pki.ReadPrivateFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		text = []byte(rand.Text() + "\n")
+		err = pki.WritePrivateFile(path, text)
+	}
+	password := strings.TrimSpace(string(text))
+	if err == nil && len(password) < minPasswordLength {
+		err = fmt.Errorf("the password in %s has %d characters, expected at least %d", path, len(password), minPasswordLength)
+	}
+	return password, err
+}
