@@ -40,7 +40,8 @@ type LossyLink struct{}
 func (LossyLink) run(ctx context.Context, e *environment) error {
 	const leaseTerm, linkTime = 10 * time.Second, 40 * time.Second
 	e.addParameter("links", "%s, %s, 1%% loss each way, MTU 1500; lease term %s", maxRTT, formatRate(officeBitsPerSecond), leaseTerm)
-	c, err := e.startCluster(ctx, []time.Duration{maxRTT, maxRTT}, "--loss", "1%", "--lease-term", leaseTerm.String())
+	// The links have their delay from the start, because BBR would keep a shorter round trip for 10 s.
+	c, err := e.startCluster(ctx, []time.Duration{maxRTT, maxRTT}, "--rtt", maxRTT.String(), "--loss", "1%", "--lease-term", leaseTerm.String())
 	if err != nil {
 		return err
 	}

@@ -17,9 +17,10 @@ import (
 const (
 	// chunkOverheadBytes bounds the encoded size of a chunk's metadata, without its bases.
 	chunkOverheadBytes = 64
-	// A delta is estimated at 1/deltaSizeDivisor of its chunk. The rest, if any, is granted once the hub
-	// has announced the size.
-	deltaSizeDivisor = 4
+	// Until the hub announces the size, a delta is estimated at 1/deltaSizeDivisor of its chunk, and an index
+	// chunk, whose reference has the length of the file bytes beneath it, at indexChunkBytes.
+	deltaSizeDivisor = 8
+	indexChunkBytes  = 8 << 10
 	maxResponseBytes = 2 * chunk.MaxPackSize
 )
 
@@ -57,6 +58,9 @@ func (d *download) getSize() int {
 	size := 0
 	for _, request := range d.requests[d.nextIndex:] {
 		length := getMaxLength(request)
+		if request.GetChunk().GetLength() > chunk.MaxSize {
+			length = indexChunkBytes
+		}
 		if len(request.GetBases()) > 0 {
 			length /= deltaSizeDivisor
 		}

@@ -21,6 +21,7 @@ const (
 	maxUntakenQuanta = 8
 	// The oldest flow of the most urgent class receives one of every oldestShareDivisor grants.
 	oldestShareDivisor = 8
+	unlimitedGrant     = math.MaxInt32
 )
 
 // scheduler grants the bytes of one direction of the link to flows, in priority order, at its pacer's rate.
@@ -159,10 +160,14 @@ func (f *flow) restart(totalBytes int) {
 	})
 }
 
-// recordProgress records cumulative deliveredBytes. totalBytes corrects a download's estimated size,
-// and grants beyond it are refunded.
+// recordProgress records cumulative deliveredBytes. totalBytes corrects a download's estimated size:
+// grants beyond it are refunded, and bytes that an unlimited grant has released are charged.
 func (f *flow) recordProgress(deliveredBytes, totalBytes int) {
 	f.scheduler.update(func() {
+		if f.takenBytes == f.totalBytes {
+			f.scheduler.chargeLocked(totalBytes - f.grantedBytes)
+			f.grantedBytes, f.takenBytes = totalBytes, totalBytes
+		}
 		f.scheduler.chargeLocked(min(0, totalBytes-f.grantedBytes))
 		f.totalBytes = totalBytes
 		f.grantedBytes = min(f.grantedBytes, totalBytes)
@@ -173,13 +178,17 @@ func (f *flow) recordProgress(deliveredBytes, totalBytes int) {
 	})
 }
 
-// takeGrant waits for a new grant and returns the cumulative granted bytes.
+// takeGrant waits for a new grant and returns the cumulative granted bytes. The last grant is
+// unlimitedGrant, so that a download larger than its estimate needs no further round trip.
 func (f *flow) takeGrant(ctx context.Context) (int, error) {
 	for {
 		grantedBytes := 0
 		f.scheduler.update(func() {
 			if f.grantedBytes > f.takenBytes {
 				f.takenBytes, grantedBytes = f.grantedBytes, f.grantedBytes
+				if f.takenBytes == f.totalBytes {
+					grantedBytes = unlimitedGrant
+				}
 			}
 		})
 		if grantedBytes > 0 {

@@ -22,7 +22,7 @@ func startFlow(t *testing.T, s *scheduler, totalBytes int, getPriority packstore
 			if err != nil {
 				return
 			}
-			f.recordProgress(grantedBytes, totalBytes)
+			f.recordProgress(min(grantedBytes, totalBytes), totalBytes)
 			deliveredBytes.Store(int64(grantedBytes))
 		}
 	}()
@@ -70,4 +70,22 @@ func TestBlockedFlowDoesNotIdleTheLink(t *testing.T) {
 		s.addFlow(fixPriority(packstore.ClassAwaited, 0)).restart(1 << 30)
 		requireShares(t, []*atomic.Int64{startFlow(t, s, 1<<30, ordinaryPriority)}, 1)
 	})
+}
+
+func TestAnnouncedSizeCorrectsTheCharge(t *testing.T) {
+	const estimate = 1000
+	for _, actual := range []int{10, 50_000} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScheduler(time.Now())
+			f := s.addFlow(ordinaryPriority)
+			defer f.close()
+			f.restart(estimate)
+			grantedBytes, err := f.takeGrant(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, unlimitedGrant, grantedBytes)
+			f.recordProgress(actual, actual)
+			require.EqualValues(t, actual, s.usage.grantedBytes)
+			require.EqualValues(t, actual, s.usage.deliveredBytes)
+		})
+	}
 }

@@ -42,7 +42,7 @@ func (u *upload) runAttempt(a *attempt) error {
 	sentBytes := 0
 	err := runStream(a, a.blob.PutPack,
 		func(stream api.Blob_PutPackClient, grantedBytes int) error {
-			for sentBytes < grantedBytes {
+			for grantedBytes = min(grantedBytes, len(u.message)); sentBytes < grantedBytes; {
 				request := &api.PutPackRequest{Frame: u.message[sentBytes:min(grantedBytes, sentBytes+frameBytes)]}
 				if sentBytes == 0 {
 					request.FormatVersion, request.PackId, request.TotalBytes = api.FormatVersion, u.packID, uint32(len(u.message))
