@@ -29,9 +29,10 @@ var errOutOfSync = errors.New("this machine may lack acknowledged saves")
 
 // hubView is what a machine knows of the registry. It is reset when the machine starts to follow.
 type hubView struct {
-	isUnreachable bool // the last call failed
-	isOutOfSync   bool
-	claimID       uint64 // repeated until the claim takes effect here
+	isUnreachable   bool // the last call failed
+	isPackCollected bool // the last call named a pack that garbage collection has condemned
+	isOutOfSync     bool
+	claimID         uint64 // repeated until the claim takes effect here
 
 	refusal                           *api.RegistryEntry // the last one
 	firstRefusalTime, lastRefusalTime time.Duration      // at the refusal's revision
@@ -76,6 +77,9 @@ func (m *Machine) callRegistryLocked(request *api.RegistryRequest) *api.Registry
 		response, err = control.Call(m.config.Hub, &api.HubRequest{Body: &api.HubRequest_Registry{Registry: request}}, hubTimeout)
 	})
 	if m.nonce != nonce || m.isClosed || m.disk.isHung {
+		return nil
+	}
+	if m.hub.isPackCollected = control.GetCode(err) == api.HubError_UPLOAD_AGAIN; m.hub.isPackCollected {
 		return nil
 	}
 	if err != nil && !m.hub.isUnreachable {

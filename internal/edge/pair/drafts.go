@@ -37,6 +37,7 @@ type heldDraft struct {
 	isUploading                 bool
 	uploaded                    *api.Draft // an equivalent draft whose bytes are in the object store
 	uploadFailureCount          int
+	ignoresStored               bool // the next upload reuses no pack
 }
 
 func (m *Machine) holdDraftLocked(draft *api.Draft) *heldDraft {
@@ -134,6 +135,13 @@ func (m *Machine) replicateDraftsLocked(s *stream, drafts []*heldDraft) bool {
 	return m.stream == s
 }
 
+// forgetUpload has the draft uploaded again, because it may name a condemned pack. A draft without staged
+// bytes is given up the second time: it holds nothing that the hub did not have.
+func (h *heldDraft) forgetUpload() {
+	h.isCorrupt = h.isCorrupt || h.ignoresStored && len(h.draft.GetSegments()) == 0
+	h.uploaded, h.ignoresStored = nil, true
+}
+
 // startUploadLocked makes one attempt to upload the draft in the background.
 func (m *Machine) startUploadLocked(held *heldDraft, isAwaited bool) {
 	if held.uploaded != nil || held.isUploading || held.isCorrupt {
@@ -141,7 +149,7 @@ func (m *Machine) startUploadLocked(held *heldDraft, isAwaited bool) {
 	}
 	held.isUploading = true
 	held.referenceCount++
-	transfer := &content.Transfer{}
+	transfer := &content.Transfer{IgnoreStored: held.ignoresStored}
 	transfer.IsAwaited.Store(isAwaited)
 	m.spawn(func() {
 		var stored *api.Content

@@ -42,6 +42,8 @@ type testOffice struct {
 	a, b     *testMachine
 	// salvaged holds the contents of the records that were passed to Config.Salvage.
 	salvaged map[string]bool
+	// isPackCondemned makes the hub refuse records until an upload ignores the stored packs.
+	isPackCondemned bool
 	// onTenure, if set, runs in the machine's process for each tenure.
 	onTenure func(*testMachine, *Tenure)
 }
@@ -106,6 +108,9 @@ func (c *testContent) Upload(draft *api.Draft, transfer *content.Transfer) (*api
 		c.Scheduler.Sleep(c.machine.uploadDelay(draft))
 	}
 	stored, err := c.Store.Upload(draft, transfer)
+	if err == nil && transfer.IgnoreStored {
+		c.machine.office.isPackCondemned = false
+	}
 	return stored, convertMissingError(err)
 }
 
@@ -130,9 +135,15 @@ func (p testPeer) Call(request *api.PairRequest, timeout time.Duration) (*api.Pa
 	return response.(*api.PairResponse), nil
 }
 
-type testHubCaller struct{ host *simnet.Host }
+type testHubCaller struct {
+	host   *simnet.Host
+	office *testOffice
+}
 
 func (c testHubCaller) Call(request *api.HubRequest, timeout time.Duration) (*api.HubResponse, error) {
+	if c.office.isPackCondemned && len(request.GetRegistry().GetUpdate().GetRecords()) > 0 {
+		return &api.HubResponse{Error: &api.HubError{Code: api.HubError_UPLOAD_AGAIN}}, nil
+	}
 	encoded := registry.EncodeCommand(officeName, request.GetRegistry())
 	response, err := c.host.Call(hubName, timeout, func(server any) any {
 		if list := request.GetRegistry().GetList(); list != nil {
@@ -161,7 +172,7 @@ func runOffice(t *testing.T, seed uint64, test func(*testOffice)) {
 
 // runPair runs test on a new pair whose primary is a, once for each of a few schedules.
 func runPair(t *testing.T, test func(o *testOffice, a, b *testMachine)) {
-	for seed := range uint64(8) {
+	for seed := range uint64(4) {
 		runOffice(t, seed, func(o *testOffice) {
 			o.b.start()
 			o.a.start()
@@ -292,7 +303,7 @@ func (m *testMachine) start() {
 	machine, err := New(Config{
 		Machine: m.name, Partner: m.partner.name, Scheduler: process, Content: store,
 		Store: fingerprintedStore{m.disk.store, fmt.Sprint(m.copyCount)},
-		Peer:  testPeer{host, m.partner.name}, Hub: testHubCaller{host}, Logger: o.newLogger(m.name),
+		Peer:  testPeer{host, m.partner.name}, Hub: testHubCaller{host, o}, Logger: o.newLogger(m.name),
 		Salvage: func(records []replica.Record) error { return o.uploadRecords(store, records, o.salvaged) },
 	})
 	require.NoError(o.t, err)

@@ -249,6 +249,19 @@ func TestWriteThroughStoresManyPages(t *testing.T) {
 	})
 }
 
+func TestWriteThroughUploadsCondemnedPackAgain(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		b.kill()
+		o.isPackCondemned = true
+		a.save("x")
+		require.False(t, o.isPackCondemned)
+		a.crash()
+		b.start()
+		b.waitForMode(replica.ModeWriteThrough)
+		b.requireSaves("x")
+	})
+}
+
 func TestFullDiskRefusesSaves(t *testing.T) {
 	runPair(t, func(o *testOffice, a, _ *testMachine) {
 		a.syncError = content.ErrNoSpace

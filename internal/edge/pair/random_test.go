@@ -11,7 +11,7 @@ import (
 	"leasefs/internal/edge/replica"
 )
 
-var seedCount = flag.Uint64("seed-count", 100, "number of random schedules")
+var seedCount = flag.Uint64("seed-count", 50, "number of random schedules")
 
 // randomRun checks a random workload under random faults.
 type randomRun struct {

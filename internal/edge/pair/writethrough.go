@@ -154,6 +154,13 @@ func (t *Tenure) storeChangesLocked(w *writeThrough) (isStored bool) {
 		for _, key := range keys {
 			w.changedKeys[key] = struct{}{}
 		}
+		if m.hub.isPackCollected {
+			for _, record := range records {
+				if held := m.records.drafts[string(record.GetKey())]; held != nil && held.uploaded != nil {
+					held.forgetUpload()
+				}
+			}
+		}
 		return false
 	}
 	w.storedPosition, w.storedHistory = update.GetFloor().GetPosition(), update.GetHistory()
