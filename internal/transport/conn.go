@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,9 @@ import (
 
 const (
 	// probeInterval is the monitor's period, and the silence after which a connection with calls is probed.
-	probeInterval     = 200 * time.Millisecond
+	probeInterval = 200 * time.Millisecond
+	// pollProbeInterval applies while all calls are long polls, as on an idle filer.
+	pollProbeInterval = 500 * time.Millisecond
 	idleProbeInterval = 15 * time.Second
 	// idleDialInterval applies while no call needs the connection. It spares a returning hub most handshakes.
 	idleDialInterval = time.Second
@@ -51,7 +54,8 @@ type Conn struct {
 	cancel           context.CancelFunc
 	tasks            sync.WaitGroup
 	wakeSignal       chan struct{}
-	callCount        atomic.Int64
+	callCount        atomic.Int64 // without long polls
+	pollCount        atomic.Int64
 	waiterCount      atomic.Int64 // calls that wait for a connection
 	isProbeRequested atomic.Bool
 	isIdle           atomic.Bool // the monitor sleeps for longer than probeInterval
@@ -103,14 +107,23 @@ func (c *Conn) WaitConnected(ctx context.Context) error {
 	}
 }
 
+// longPoll marks a call that is expected to wait for a long time.
+type longPoll struct{ grpc.EmptyCallOption }
+
 // Invoke implements grpc.ClientConnInterface.
 func (c *Conn) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	session, err := c.waitForSession(ctx)
 	if err != nil {
 		return err
 	}
-	finishCall := c.startCall()
-	defer finishCall()
+	if slices.Contains(options, grpc.CallOption(longPoll{})) {
+		if c.pollCount.Add(1) == 1 {
+			notify(c.wakeSignal)
+		}
+		defer c.pollCount.Add(-1)
+	} else {
+		defer c.startCall()()
+	}
 	err = session.client.Invoke(ctx, method, request, response, options...)
 	if status.Code(err) == codes.DeadlineExceeded {
 		c.requestProbe()

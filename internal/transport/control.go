@@ -24,10 +24,11 @@ var (
 // CallWithTimeout calls a method of a generated client for code that uses no contexts.
 func CallWithTimeout[Request, Response any](
 	method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request, timeout time.Duration,
+	options ...grpc.CallOption,
 ) (Response, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	return method(ctx, request)
+	return method(ctx, request, options...)
 }
 
 // ControlCaller implements control.Caller.
@@ -44,6 +45,9 @@ func NewControlCaller(conn *Conn) *ControlCaller {
 func (c *ControlCaller) Call(request *api.HubRequest, timeout time.Duration) (*api.HubResponse, error) {
 	if refusal := refuseOversized(request); refusal != nil {
 		return refusal, nil
+	}
+	if request.GetWatch() != nil || request.GetWaitRecalls() != nil {
+		return CallWithTimeout(c.client.Call, request, timeout, longPoll{})
 	}
 	return CallWithTimeout(c.client.Call, request, timeout)
 }

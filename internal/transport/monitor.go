@@ -63,7 +63,7 @@ func (m *monitor) check(now time.Duration) time.Duration {
 	}
 	if m.active == nil || m.isSuspect(now) {
 		dialInterval := idleDialInterval
-		if m.callCount.Load()+m.waiterCount.Load() > 0 || m.isProbeRequested.Load() {
+		if m.callCount.Load()+m.pollCount.Load()+m.waiterCount.Load() > 0 || m.isProbeRequested.Load() {
 			dialInterval = probeInterval
 		}
 		m.dialAfter(now, dialInterval, "")
@@ -82,6 +82,8 @@ func (m *monitor) check(now time.Duration) time.Duration {
 	m.isIdle.Store(isQuiet)
 	if m.callCount.Load() > 0 {
 		m.isIdle.Store(false)
+	} else if isQuiet && m.pollCount.Load() > 0 {
+		return m.active.getReadTime() + pollProbeInterval - now
 	} else if isQuiet {
 		return idleProbeInterval
 	}
@@ -104,6 +106,8 @@ func (m *monitor) sendProbes(now time.Duration) {
 	activeSilence, spareSilence := idleProbeInterval, idleProbeInterval
 	if m.isProbeRequested.Swap(false) || m.callCount.Load() > 0 {
 		activeSilence = probeInterval
+	} else if m.pollCount.Load() > 0 {
+		activeSilence = pollProbeInterval
 	}
 	if m.active.measureOverdue(now) > m.active.roundTrip+probeInterval/2 || m.active.isDegraded.Load() {
 		spareSilence = probeInterval

@@ -125,6 +125,14 @@ type client struct {
 	generation       uint64
 	replySignal      chan struct{}
 	reportedDegraded atomic.Bool
+	socket           *observedConn
+}
+
+// replyIfSilentSince has a probe answered if nothing was sent for replySilence after startTime.
+func (c *client) replyIfSilentSince(startTime int64) {
+	if c.socket.readTime.Load()-max(startTime, c.socket.writeTime.Load()) >= int64(replySilence) {
+		notify(c.replySignal)
+	}
 }
 
 func getClient(ctx context.Context) *client {
@@ -138,15 +146,20 @@ type serverCredentials struct {
 }
 
 func (c serverCredentials) ServerHandshake(rawConn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	client := &client{replySignal: make(chan struct{}, 1)}
 	socket := &observedConn{Conn: rawConn}
+	client := &client{replySignal: make(chan struct{}, 1), socket: socket}
+	var firstUnansweredTime int64
 	socket.onRead = func() error {
 		if c.server.credentials.IsRevoked(client.identity, client.generation) {
 			return errRevoked
 		}
-		// Any received bytes count as a probe, because a real one may be queued behind a long upload.
-		isSilent := socket.readTime.Load()-socket.writeTime.Load() >= int64(replySilence)
-		if isSilent || client.reportedDegraded.Load() != c.server.isDegraded.Load() {
+		// Bytes that keep arriving count as a probe, because a real one may be queued behind a long upload.
+		// The first do not, because most are a call that is about to be answered.
+		if firstUnansweredTime <= socket.writeTime.Load() {
+			firstUnansweredTime = socket.readTime.Load()
+		}
+		client.replyIfSilentSince(firstUnansweredTime)
+		if client.reportedDegraded.Load() != c.server.isDegraded.Load() {
 			notify(client.replySignal)
 		}
 		return nil
@@ -169,7 +182,8 @@ type livenessService struct {
 func (s livenessService) Probe(stream api.Liveness_ProbeServer) error {
 	client := getClient(stream.Context())
 	go func() { // ends with the stream
-		for stream.RecvMsg(&api.ProbeMessage{}) == nil { //nolint:revive // onRead has already acted on the message
+		for stream.RecvMsg(&api.ProbeMessage{}) == nil {
+			client.replyIfSilentSince(0)
 		}
 	}()
 	for {
