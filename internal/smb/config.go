@@ -12,6 +12,7 @@ import (
 	"strings"
 	"text/template"
 	"unicode/utf16"
+	"unicode/utf8"
 
 	"golang.org/x/crypto/md4" //nolint:staticcheck // NTLM defines the password hash as MD4
 )
@@ -60,10 +61,10 @@ type Config struct {
 }
 
 // namePattern admits nothing that is syntax in smb.conf, passwd, smbpasswd or a command line.
-var namePattern = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.-]{0,63}$`)
+var namePattern = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.-]*$`)
 
 func validateName(role, name string) error {
-	if !namePattern.MatchString(name) {
+	if !namePattern.MatchString(name) || utf8.RuneCountInString(name) > 64 {
 		return fmt.Errorf("SMB %s %q must be 1 to 64 letters, digits, '_', '.' or '-', and not start with '.' or '-'", role, name)
 	}
 	return nil

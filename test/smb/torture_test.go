@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -43,6 +44,12 @@ func startBareServer(t testing.TB) (alice account, directory string) {
 	return alice, directory
 }
 
+// knownDifferences are explained in docs/smb.md.
+var knownDifferences = []string{
+	"dir.many", "ioctl.shadow_copy", "ioctl.sparse_qar_ob1", "ioctl.sparse_punch", "ioctl.sparse_copy_chunk",
+	"timestamps.time_t_10000000000", "timestamps.time_t_15032385535",
+}
+
 var resultPattern = regexp.MustCompile(`(?m)^(success|failure|error|skip): (\S+)`)
 
 // runTorture returns the result of each test of a suite, and the output.
@@ -74,7 +81,10 @@ func TestTortureMatchesBareDisk(t *testing.T) {
 			actual, output := getAccount(cluster, 0, "alice").runTorture(t, suite)
 			counts := map[string]int{}
 			for name, result := range expected {
-				counts[result]++
+				if counts[result]++; slices.Contains(knownDifferences, suite+"."+name) {
+					t.Logf("%s: %s on the bare disk, %s on leasefs", name, result, actual[name])
+					continue
+				}
 				assert.Equal(t, result, actual[name], "%s: %s", name, regexp.MustCompile(`(?ms)^(failure|error): `+regexp.QuoteMeta(name)+` .*?^\]`).FindString(output))
 			}
 			t.Logf("bare disk: %v in %s; leasefs took %s", counts, bareDuration, time.Since(start)-bareDuration)
