@@ -355,6 +355,7 @@ type Draft struct {
 	ExtentLog     *Extent                `protobuf:"bytes,4,opt,name=extent_log,json=extentLog,proto3" json:"extent_log,omitempty"` // locates the newest ExtentLogRecord, if the extents are too many to list
 	Segments      []*SegmentRef          `protobuf:"bytes,5,rep,name=segments,proto3" json:"segments,omitempty"`                    // every segment that the draft needs
 	LineageId     string                 `protobuf:"bytes,6,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"` // shared by drafts that descend from each other; lets an upload skip unchanged ranges
+	IsPinned      bool                   `protobuf:"varint,7,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`   // while the draft is retained, the machine fetches its base and never evicts it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +430,13 @@ func (x *Draft) GetLineageId() string {
 		return x.LineageId
 	}
 	return ""
+}
+
+func (x *Draft) GetIsPinned() bool {
+	if x != nil {
+		return x.IsPinned
+	}
+	return false
 }
 
 // Extent maps a range of a file to a range of a staging segment, or to zeros if segment_id is empty.
@@ -639,7 +647,7 @@ const file_content_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\"`\n" +
 	"\fChunkRequest\x12'\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x11.leasefs.ChunkRefR\x05chunk\x12'\n" +
-	"\x05bases\x18\x02 \x03(\v2\x11.leasefs.ChunkRefR\x05bases\"\xec\x01\n" +
+	"\x05bases\x18\x02 \x03(\v2\x11.leasefs.ChunkRefR\x05bases\"\x89\x02\n" +
 	"\x05Draft\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.leasefs.ContentR\x04base\x12)\n" +
@@ -648,7 +656,8 @@ const file_content_proto_rawDesc = "" +
 	"extent_log\x18\x04 \x01(\v2\x0f.leasefs.ExtentR\textentLog\x12/\n" +
 	"\bsegments\x18\x05 \x03(\v2\x13.leasefs.SegmentRefR\bsegments\x12\x1d\n" +
 	"\n" +
-	"lineage_id\x18\x06 \x01(\tR\tlineageId\"\x87\x01\n" +
+	"lineage_id\x18\x06 \x01(\tR\tlineageId\x12\x1b\n" +
+	"\tis_pinned\x18\a \x01(\bR\bisPinned\"\x87\x01\n" +
 	"\x06Extent\x12\x1f\n" +
 	"\vfile_offset\x18\x01 \x01(\x04R\n" +
 	"fileOffset\x12\x16\n" +

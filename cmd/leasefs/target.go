@@ -46,6 +46,8 @@ type query[Request, Response any] struct {
 	// newRequest receives the share's path of the argument, or "" without one.
 	newRequest func(sharePath string) (Request, error)
 	print      func(*printer, *Response)
+	// follow, if set, runs before the response is printed and may update it.
+	follow func(context.Context, *admin.Client, *Response) error
 	// check, if set, makes the command fail after it has printed the response.
 	check       func(*Response) error
 	isUnbounded bool // the method may run for longer than queryTimeout
@@ -76,6 +78,9 @@ func (q query[Request, Response]) attach(command *cobra.Command) *cobra.Command 
 			defer cancel()
 		}
 		response, err := q.method.Call(ctx, target.client, request)
+		if err == nil && q.follow != nil {
+			err = q.follow(ctx, target.client, response)
+		}
 		if err != nil {
 			return err
 		}

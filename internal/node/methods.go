@@ -17,6 +17,9 @@ func (e *edge) serveFileMethods() {
 	handleChange(e, admin.Restore, (*filer.Client).Restore)
 	handleChange(e, admin.EndSession, (*filer.Client).EndSession)
 	handleChange(e, admin.Drain, (*filer.Client).Drain)
+	handleChange(e, admin.PinDirectory, (*filer.Client).PinDirectory)
+	handleChange(e, admin.UnpinDirectory, (*filer.Client).UnpinDirectory)
+	handleMounted(e, admin.ListPins, (*filer.Client).ListPins)
 	handleMounted(e, admin.WaitCommitted, (*filer.Client).WaitCommitted)
 	handleMounted(e, admin.WaitCurrent, (*filer.Client).WaitCurrent)
 }

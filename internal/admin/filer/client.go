@@ -34,6 +34,7 @@ const (
 // FileSystem is what the methods need of an office.
 type FileSystem interface {
 	filesystem.FileSystem
+	filesystem.Pinner
 	// ReturnLeases gives up the leases that are not in use, and waits until the hub knows.
 	ReturnLeases(timeout time.Duration) error
 }

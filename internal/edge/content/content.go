@@ -37,6 +37,11 @@ type Store interface {
 	Prefetch(content *api.Content, isAwaited bool)
 	// GetUsage returns the limit of the cache and the bytes that can still be staged.
 	GetUsage() (totalBytes, freeBytes uint64)
+	// GetPinLimit returns the total size of the bases of pinned drafts that the cache can hold.
+	GetPinLimit() uint64
+	// GetPinProgress returns, without blocking, how much of the base of a retained, pinned draft is cached,
+	// and whether it is left out because the others fill the limit.
+	GetPinProgress(base *api.Content) (cachedBytes uint64, isOverLimit bool)
 }
 
 // File is a mutable file. It is safe for concurrent use.

@@ -50,7 +50,7 @@ func (s *Store) Open(draft *api.Draft) content.File {
 		view: view{size: draft.GetSize(), base: draft.GetBase()},
 		uses: map[string]*segmentUse{}, lineageID: draft.GetLineageId(),
 	}
-	s.pins.add(f.base, 1)
+	s.bases.add(f.base, 1)
 	for _, ref := range draft.GetSegments() {
 		f.addUseLocked(ref.Id, ref.BlockCount*segment.PayloadSize)
 	}
@@ -291,7 +291,7 @@ func (f *file) clearLocked() {
 		use.segment.Release()
 	}
 	clear(f.uses)
-	f.store.pins.add(f.base, -1)
+	f.store.bases.add(f.base, -1)
 	f.view, f.log, f.recent = view{extents: newExtentMap()}, extentLog{}, nil
 }
 

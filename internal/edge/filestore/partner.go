@@ -78,7 +78,13 @@ type warmer struct {
 func newWarmer(store *Store) *warmer {
 	w := &warmer{store, make(chan *api.Content, maxWarmQueueLength), make(chan *api.Content, maxWarmQueueLength)}
 	store.tasks.Go(func() { w.drain(w.announceQueue, w.sendAnnouncement) })
-	store.tasks.Go(func() { w.drain(w.copyQueue, w.copyContent) })
+	store.tasks.Go(func() {
+		w.drain(w.copyQueue, func(root *api.Content) {
+			if root.Size <= store.estimateCacheCapacity()/2 {
+				w.copyContent(root)
+			}
+		})
+	})
 	return w
 }
 
@@ -114,9 +120,6 @@ func (w *warmer) sendAnnouncement(root *api.Content) {
 
 // copyContent makes one pass per level of the manifest, because each reveals the next.
 func (w *warmer) copyContent(root *api.Content) {
-	if root.Size > w.store.estimateCacheCapacity()/2 {
-		return
-	}
 	for range min(root.Depth, chunk.MaxDepth) + 1 {
 		var batch []*api.ChunkRef
 		var batchSize uint64

@@ -54,7 +54,8 @@ type Store struct {
 	packer      *packer
 	prefetcher  *prefetcher
 	checkpoints *checkpointTable
-	pins        *pinTable
+	bases       *baseTable
+	pinner      *pinner
 	warmer      *warmer
 	readerCount atomic.Uint32
 
@@ -76,12 +77,12 @@ func Open(config Config) (*Store, error) {
 	if err := errors.Join(makeDurableDirectory(config.FS, segmentDirectory), config.FS.MkdirAll(cacheDirectory, 0o700)); err != nil {
 		return nil, fmt.Errorf("create the file store in %s: %w", config.Directory, err)
 	}
-	store := &Store{config: config, tasks: task.NewGroup(), checkpoints: newCheckpointTable(), pins: newPinTable()}
+	store := &Store{config: config, tasks: task.NewGroup(), checkpoints: newCheckpointTable(), bases: newBaseTable()}
 	var err error
 	store.cache, err = cache.Open(cache.Config{
 		FS: config.FS, Directory: cacheDirectory, Limit: config.CacheSize, Logger: config.Logger,
-		HasSpace:  func(length uint64) bool { return store.getAvailableSpace() >= length },
-		GetPinned: store.listPinnedChunks,
+		HasSpace:     func(length uint64) bool { return store.getAvailableSpace() >= length },
+		GetRetention: store.getRetention,
 	})
 	if err != nil {
 		return nil, err
@@ -96,6 +97,8 @@ func Open(config Config) (*Store, error) {
 	store.getAvailableSpace()
 	store.fetcher, store.packer = newFetcher(store), newPacker(store)
 	store.prefetcher, store.warmer = newPrefetcher(store), newWarmer(store)
+	store.pinner = newPinner(store)
+	store.tasks.Go(store.pinner.run)
 	return store, nil
 }
 
@@ -129,7 +132,7 @@ func (s *Store) Retain(draft *api.Draft) {
 	for _, ref := range draft.GetSegments() {
 		s.segments.Acquire(ref.Id)
 	}
-	s.pins.add(draft.GetBase(), 1)
+	s.countBase(draft, 1)
 }
 
 // Release implements content.Store.
@@ -137,7 +140,15 @@ func (s *Store) Release(draft *api.Draft) {
 	for _, ref := range draft.GetSegments() {
 		s.segments.Release(ref.Id)
 	}
-	s.pins.add(draft.GetBase(), -1)
+	s.countBase(draft, -1)
+}
+
+func (s *Store) countBase(draft *api.Draft, delta int) {
+	if draft.GetIsPinned() {
+		s.pinner.add(draft.GetBase(), delta)
+	} else {
+		s.bases.add(draft.GetBase(), delta)
+	}
 }
 
 // Sync implements content.Staging.

@@ -95,6 +95,7 @@ func (fs *FileSystem) watchFeed(shard *shard) {
 	changes := fs.catalog.Put(watch.GetEntries()...)
 	fs.queueNotifications(changes)
 	fs.prefetchChanges(changes)
+	fs.followPinnedChanges(watch)
 	shard.cursor, shard.watchTime = watch.GetCursor(), fs.now()
 	fs.catalog.SetCursor(shard.index, shard.cursor)
 	fs.reachTargets(shard)

@@ -72,6 +72,7 @@ type FileSystem struct {
 	sessionTable
 	nodeTable
 	prefetcher
+	cachePins     cachePinTable
 	catalog       *catalog.Catalog
 	listings      map[string]*listing // the directories being listed
 	resetCount    uint64              // counts catalog resets, which invalidate responses in flight
@@ -115,6 +116,7 @@ func New(config Config) (*FileSystem, error) {
 	fs.spawn(fs.runHeartbeats)
 	fs.spawn(fs.runDispatcher)
 	fs.spawn(fs.runCatalogFill)
+	fs.spawn(fs.runCachePins)
 	return fs, nil
 }
 

@@ -2,7 +2,7 @@
 // location at the hub this machine knows.
 //
 // Chunks are appended to slabs, and whole slabs are evicted. A new chunk enters the probation queue; it moves
-// to the protected queue only if a second reader used it or it is pinned, so a scan evicts only other scans.
+// to the protected queue only if a second reader used it, or it is pinned or in use, so a scan evicts only other scans.
 // Nothing is fsynced: after a crash a record is either valid or a miss.
 //
 // Invariants: every chunk that was put is durable at the hub. No byte is returned without verification.
@@ -47,10 +47,16 @@ type Config struct {
 	Limit     uint64
 	// HasSpace reports whether the disk can spare length more bytes.
 	HasSpace func(length uint64) bool
-	// GetPinned returns the hash prefixes of the chunks to keep, which fill at most half of Limit.
-	// It may read from the cache.
-	GetPinned func() map[uint64]struct{}
-	Logger    *slog.Logger
+	// GetRetention is called before an eviction. It may read from the cache.
+	GetRetention func() Retention
+	Logger       *slog.Logger
+}
+
+// Retention says which chunks an eviction keeps, by hash prefix. Together they fill at most 4/5 of the limit.
+type Retention struct {
+	IsPinned   func(prefix uint64) bool // kept even on a full disk
+	PinnedSize uint64
+	InUse      map[uint64]struct{}
 }
 
 type location struct {
@@ -213,31 +219,54 @@ func (c *Cache) Put(ref *api.ChunkRef, data []byte, sketch chunk.Sketch, reader 
 	return c.appendRecord(&c.probation, chunk.GetPrefix(ref.Hash), header, data, sketch, location{lastReader: reader})
 }
 
-// Shrink deletes one slab to free disk space, pinned chunks included. It returns false if the cache is empty.
+// Shrink frees disk space, at the cost of any chunk but the pinned. It returns false if it cannot.
 func (c *Cache) Shrink() bool {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	return c.evictSlab(false)
 }
 
-// evictSlab deletes the oldest slab of one queue. If keepsSurvivors is set, it first moves the pinned and
-// the used chunks to the protected queue. It requires writeMutex.
-func (c *Cache) evictSlab(keepsSurvivors bool) bool {
-	source := &c.protected
-	if c.probation.size > c.GetSize()/4 || len(c.protected.slabs) == 0 {
-		source = &c.probation
+// selectVictim passes over the slabs that pinned chunks nearly fill, because moving those frees little.
+func (c *Cache) selectVictim(retention Retention) *queue {
+	sources := []*queue{&c.protected, &c.probation}
+	if size := c.GetSize(); c.probation.size > (size-min(size, retention.PinnedSize))/4 {
+		slices.Reverse(sources)
 	}
-	if len(source.slabs) == 0 {
+	for _, source := range sources {
+		for range len(source.slabs) {
+			if oldest := source.slabs[0]; retention.PinnedSize == 0 || c.measurePinned(oldest, retention) < oldest.size/8*7 {
+				return source
+			}
+			c.protected.append(source.removeOldest())
+		}
+	}
+	return nil
+}
+
+func (c *Cache) measurePinned(candidate slab, retention Retention) (size uint64) {
+	for _, indexed := range c.readEntries(candidate.id) {
+		if found, isPresent := c.locate(indexed.Prefix, NoReader); isPresent && found.slab == candidate.id && retention.IsPinned(indexed.Prefix) {
+			size += uint64(indexed.Size) + entrySize
+		}
+	}
+	return size
+}
+
+// evictSlab deletes one slab after moving its pinned chunks to the protected queue, and if keepsUsed is set
+// also those in use and those used twice. It returns false if there is no such slab. It requires writeMutex.
+func (c *Cache) evictSlab(keepsUsed bool) bool {
+	retention := c.config.GetRetention()
+	source := c.selectVictim(retention)
+	if source == nil {
 		return false
 	}
-	victim := source.removeOldest()
-	pinned, buffer := c.config.GetPinned(), new(Buffer)
+	victim, buffer := source.removeOldest(), new(Buffer)
 	for _, indexed := range c.readEntries(victim.id) {
 		found, isPresent := c.locate(indexed.Prefix, NoReader)
 		if !isPresent || found.slab != victim.id || found.offset != indexed.Offset {
 			continue
 		}
-		if _, isPinned := pinned[indexed.Prefix]; keepsSurvivors && (isPinned || found.useCount > 0) {
+		if _, isInUse := retention.InUse[indexed.Prefix]; retention.IsPinned(indexed.Prefix) || keepsUsed && (isInUse || found.useCount > 0) {
 			c.moveRecord(indexed, found, buffer)
 		}
 		if c.forget(indexed.Prefix, found) {

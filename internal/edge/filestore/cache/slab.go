@@ -74,6 +74,12 @@ func (q *queue) removeOldest() slab {
 	return oldest
 }
 
+// append adds a slab that is not open for writing.
+func (q *queue) append(added slab) {
+	q.closeActive()
+	q.slabs, q.size = append(q.slabs, added), q.size+added.size
+}
+
 func (c *Cache) growLastSlab(target *queue, size uint64) {
 	target.slabs[len(target.slabs)-1].size += size
 	target.size += size

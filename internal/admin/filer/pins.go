@@ -1,0 +1,86 @@
+package filer
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"leasefs/internal/admin"
+	"leasefs/internal/filesystem"
+)
+
+// PinDirectory implements admin.PinDirectory.
+func (c *Client) PinDirectory(request admin.PathRequest) (admin.PinsResponse, error) {
+	if err := c.caller.RequireAdministrator(); err != nil {
+		return admin.PinsResponse{}, err
+	}
+	// Without the link, what the catalog knows is pinned, and fetched later.
+	if c.checkConnected() == nil {
+		if err := c.catchUp(); err != nil {
+			return admin.PinsResponse{}, err
+		}
+	}
+	target, err := c.locateExisting(request.Path)
+	if err != nil {
+		return admin.PinsResponse{}, err
+	}
+	if err := c.fileSystem.PinDirectory(c.fsCaller, target.attributes.Node); err != nil {
+		return admin.PinsResponse{}, target.wrapError(err)
+	}
+	response, _, err := c.selectPins(func(pin filesystem.Pin) bool { return pin.DirectoryID == target.getDirectoryID() })
+	return response, err
+}
+
+// UnpinDirectory implements admin.UnpinDirectory. The path is the directory's present one, or the one
+// that it had when it was pinned.
+func (c *Client) UnpinDirectory(request admin.PathRequest) (admin.PinsResponse, error) {
+	if err := c.caller.RequireAdministrator(); err != nil {
+		return admin.PinsResponse{}, err
+	}
+	target, locateErr := c.locate(request.Path)
+	response, directoryIDs, err := c.selectPins(func(pin filesystem.Pin) bool {
+		return isSamePath(pin.Path, request.Path) || locateErr == nil && target.isDirectory() && pin.DirectoryID == target.getDirectoryID()
+	})
+	if err == nil && len(directoryIDs) == 0 {
+		err = (&location{path: cleanPath(request.Path)}).wrapError(errors.New("not pinned; 'leasefs pins' lists the pinned directories"))
+	}
+	for index, directoryID := range directoryIDs {
+		err = errors.Join(err, c.fileSystem.UnpinDirectory(directoryID))
+		response.Pins[index].State = admin.PinRemoved
+	}
+	return response, err
+}
+
+// ListPins implements admin.ListPins.
+func (c *Client) ListPins(request admin.PathRequest) (admin.PinsResponse, error) {
+	response, _, err := c.selectPins(func(pin filesystem.Pin) bool { return isWithin(pin.Path, request.Path) && c.canSee(pin.Path) })
+	return response, err
+}
+
+func (c *Client) selectPins(isSelected func(filesystem.Pin) bool) (response admin.PinsResponse, directoryIDs []string, err error) {
+	pins, limitBytes, err := c.fileSystem.ListPins()
+	slices.SortStableFunc(pins, func(a, b filesystem.Pin) int { return cmp.Compare(a.Path, b.Path) })
+	response = admin.PinsResponse{Pins: []admin.Pin{}, LimitBytes: limitBytes}
+	for _, pin := range pins {
+		if isSelected(pin) {
+			directoryIDs = append(directoryIDs, pin.DirectoryID)
+			response.Pins = append(response.Pins, admin.Pin{
+				Path: pin.Path, FileCount: pin.FileCount, TotalBytes: pin.TotalBytes, CachedBytes: pin.CachedBytes, State: describePin(pin),
+			})
+		}
+	}
+	return response, directoryIDs, err
+}
+
+func describePin(pin filesystem.Pin) string {
+	switch {
+	case pin.IsListing:
+		return admin.PinListing
+	case pin.IsOverLimit:
+		return admin.PinOverLimit
+	case pin.CachedBytes < pin.TotalBytes:
+		return admin.PinFetching
+	default:
+		return admin.PinComplete
+	}
+}

@@ -1,0 +1,306 @@
+package vfs
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"leasefs/api"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/filesystem"
+	"leasefs/internal/namespace"
+)
+
+// Each file beneath a pinned directory has a record whose draft is pinned. The pair retains the drafts of
+// records on both machines and after every restart, and the content store does the rest.
+
+const (
+	// cachePinPrefix holds the path of each pinned directory by its ID. An unpinned one keeps an empty
+	// record, because the pair would adopt a deleted one from a returning machine.
+	cachePinPrefix   = replica.PrefixUser + "pin/"
+	pinnedFilePrefix = replica.PrefixUser + "pinned/"
+
+	maxCachePins = 1000
+	// maxPinnedFiles bounds the manifests that both machines hold in memory, a few KB each.
+	maxPinnedFiles      = 100_000
+	pinListingLookahead = 16
+	pinBatchRecords     = 256
+)
+
+// cachePinTable is what the last walks of the pinned directories found.
+type cachePinTable struct {
+	trees          map[string][]string      // the directories of each pin
+	directories    map[string]bool          // of all pins
+	subdirectories map[namespace.Key]string // the ID under each name that leads to one of those
+	fileCount      int
+	isOverLimit    bool
+	// The table is current when a walk has finished that started after the last change.
+	changeCount, walkedChangeCount uint64
+}
+
+var _ filesystem.Pinner = (*FileSystem)(nil)
+
+func (fs *FileSystem) loadCachePins() (paths map[string]string) {
+	paths = map[string]string{}
+	replica.ScanPrefix(fs.tenure, cachePinPrefix, func(record replica.Record) {
+		if path := replica.Decode[wrapperspb.BytesValue](record).GetValue(); len(path) > 0 {
+			paths[strings.TrimPrefix(record.Key, cachePinPrefix)] = string(path[1:])
+		}
+	})
+	return paths
+}
+
+// storeCachePin blocks until the change is durable. An empty absolutePath unpins.
+func (fs *FileSystem) storeCachePin(directoryID, absolutePath string) error {
+	position := fs.tenure.Apply(replica.NewRecord(cachePinPrefix+directoryID, wrapperspb.Bytes([]byte(absolutePath))))
+	fs.invalidateCachePins()
+	return fs.waitDurable(position)
+}
+
+func (fs *FileSystem) invalidateCachePins() {
+	fs.cachePins.changeCount++
+	fs.fillDue.Broadcast()
+}
+
+// PinDirectory implements filesystem.Pinner.
+func (fs *FileSystem) PinDirectory(caller filesystem.Caller, id filesystem.NodeID) error {
+	return fs.run(caller, func(op *operation) error {
+		directory, err := fs.getDirectory(id)
+		if err != nil {
+			return err
+		}
+		directoryID, paths := directory.inode.GetFileId(), fs.loadCachePins()
+		if _, isPinned := paths[directoryID]; !isPinned {
+			if len(paths) >= maxCachePins {
+				return fmt.Errorf("%d directories are pinned, which is the limit", len(paths))
+			}
+			if err := fs.checkPinLimits(op, append(slices.Sorted(maps.Keys(paths)), directoryID)); err != nil {
+				return err
+			}
+		}
+		return fs.storeCachePin(directoryID, "/"+strings.TrimSuffix(directory.joinPath(""), "/"))
+	})
+}
+
+// checkPinLimits blocks. It stops at the limit, so pinning a huge tree fails quickly.
+func (fs *FileSystem) checkPinLimits(op *operation, rootIDs []string) error {
+	fileCount, totalBytes, limitBytes := 0, uint64(0), fs.config.Content.GetPinLimit()
+	_, err := fs.walkDirectories(op, rootIDs, func(_ string, entries []*api.Entry) error {
+		for _, entry := range entries {
+			if draft := newPinnedDraft(entry); draft != nil {
+				fileCount, totalBytes = fileCount+1, totalBytes+min(draft.GetSize(), limitBytes+1)
+			}
+			if fileCount > maxPinnedFiles || totalBytes > limitBytes {
+				return fmt.Errorf("the pinned directories would exceed %d files or %d bytes, which is half of the cache size", maxPinnedFiles, limitBytes)
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// UnpinDirectory implements filesystem.Pinner.
+func (fs *FileSystem) UnpinDirectory(directoryID string) error {
+	return fs.run(filesystem.Caller{}, func(*operation) error { return fs.storeCachePin(directoryID, "") })
+}
+
+// ListPins implements filesystem.Pinner.
+func (fs *FileSystem) ListPins() (pins []filesystem.Pin, limitBytes uint64, err error) {
+	err = fs.run(filesystem.Caller{}, func(*operation) error {
+		table, paths := fs.cachePins, fs.loadCachePins()
+		return fs.runUnlocked(func() error { // table.trees is replaced, never changed
+			for _, directoryID := range slices.Sorted(maps.Keys(paths)) {
+				pin := filesystem.Pin{
+					DirectoryID: directoryID, Path: paths[directoryID], IsOverLimit: table.isOverLimit,
+					IsListing: table.trees[directoryID] == nil || table.walkedChangeCount != table.changeCount,
+				}
+				for _, memberID := range table.trees[directoryID] {
+					fs.addPinProgress(&pin, memberID)
+				}
+				pins = append(pins, pin)
+			}
+			return nil
+		})
+	})
+	return pins, fs.config.Content.GetPinLimit(), err
+}
+
+func (fs *FileSystem) addPinProgress(pin *filesystem.Pin, directoryID string) {
+	replica.ScanPrefix(fs.tenure, formatPinnedFileKey(namespace.Key{DirectoryID: directoryID}), func(record replica.Record) {
+		cachedBytes, isOverLimit := fs.config.Content.GetPinProgress(record.Draft.GetBase())
+		pin.FileCount++
+		pin.TotalBytes += record.Draft.GetSize()
+		pin.CachedBytes += cachedBytes
+		pin.IsOverLimit = pin.IsOverLimit || isOverLimit
+	})
+}
+
+func formatPinnedFileKey(key namespace.Key) string { return pinnedFilePrefix + key.String() }
+
+// newPinnedDraft returns nil for an entry without bytes to keep.
+func newPinnedDraft(entry *api.Entry) *api.Draft {
+	root := entry.GetInode().GetContent()
+	if root.GetSize() == 0 || entry.GetHidden() {
+		return nil
+	}
+	return &api.Draft{Size: root.GetSize(), IsPinned: true, Base: &api.Content{Size: root.GetSize(), Depth: root.GetDepth(), Chunks: root.GetChunks()}}
+}
+
+func getSubdirectoryID(entry *api.Entry) string {
+	if isDirectory(entry.GetInode()) {
+		return entry.GetInode().GetFileId()
+	}
+	return ""
+}
+
+// walkDirectories blocks. It visits each directory at or beneath rootIDs once, and returns their IDs.
+func (fs *FileSystem) walkDirectories(op *operation, rootIDs []string, visit func(directoryID string, entries []*api.Entry) error) ([]string, error) {
+	var queue []string
+	isQueued := map[string]bool{"": true}
+	enqueue := func(directoryID string) {
+		if !isQueued[directoryID] {
+			isQueued[directoryID], queue = true, append(queue, directoryID)
+		}
+	}
+	for _, rootID := range rootIDs {
+		enqueue(rootID)
+	}
+	for index := 0; index < len(queue); index++ {
+		if !fs.catalog.IsListed(queue[index]) {
+			for _, directoryID := range queue[index:min(index+pinListingLookahead, len(queue))] {
+				fs.startListing(namespace.Key{DirectoryID: directoryID})
+			}
+		}
+		if err := fs.loadDirectory(op, queue[index]); err != nil {
+			return nil, err
+		}
+		var entries []*api.Entry
+		fs.catalog.ScanDirectory(queue[index], func(entry *api.Entry) {
+			entries = append(entries, entry)
+			enqueue(getSubdirectoryID(entry))
+		})
+		if err := visit(queue[index], entries); err != nil {
+			return nil, err
+		}
+		if fs.sleep(0); fs.isClosed { // lets users' calls in
+			return nil, filesystem.ErrClosed
+		}
+	}
+	return queue, nil
+}
+
+// runCachePins walks the pinned directories at the start and after each change of their structure.
+func (fs *FileSystem) runCachePins() {
+	table := &fs.cachePins
+	table.directories, table.subdirectories = map[string]bool{}, map[namespace.Key]string{}
+	for table.changeCount++; !fs.isClosed; {
+		changeCount, startTime := table.changeCount, fs.now()
+		if changeCount == table.walkedChangeCount {
+			fs.fillDue.Wait()
+		} else if err := fs.reconcileCachePins(); err != nil {
+			fs.sleep(heartbeatInterval)
+		} else {
+			table.walkedChangeCount = changeCount
+			fs.sleep(min(4*(fs.now()-startTime), listTimeout))
+		}
+	}
+}
+
+// reconcileCachePins blocks until the records match the catalog.
+func (fs *FileSystem) reconcileCachePins() error {
+	table, trees := &fs.cachePins, map[string][]string{}
+	directories, subdirectories := map[string]bool{}, map[namespace.Key]string{}
+	table.fileCount, table.isOverLimit = 0, false
+	for _, rootID := range slices.Sorted(maps.Keys(fs.loadCachePins())) {
+		tree, err := fs.walkDirectories(&operation{}, []string{rootID}, func(directoryID string, entries []*api.Entry) error {
+			if !directories[directoryID] {
+				// followPinnedChanges takes over each directory at once.
+				directories[directoryID], table.directories[directoryID] = true, true
+				fs.reconcilePinnedDirectory(directoryID, entries, subdirectories)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		trees[rootID] = tree
+	}
+	table.trees, table.directories, table.subdirectories = trees, directories, subdirectories
+	var deletions []replica.Record
+	replica.ScanPrefix(fs.tenure, pinnedFilePrefix, func(record replica.Record) {
+		if directoryID, _, _ := strings.Cut(strings.TrimPrefix(record.Key, pinnedFilePrefix), "/"); !directories[directoryID] {
+			deletions = append(deletions, replica.NewDeletion(record.Key))
+		}
+	})
+	fs.applyPinRecords(deletions)
+	return nil
+}
+
+func (fs *FileSystem) reconcilePinnedDirectory(directoryID string, entries []*api.Entry, subdirectories map[namespace.Key]string) {
+	var records []replica.Record
+	isListed := map[string]bool{}
+	for _, entry := range entries {
+		key := namespace.DecodeKey(entry.GetKey())
+		if subdirectoryID := getSubdirectoryID(entry); subdirectoryID != "" {
+			subdirectories[key], fs.cachePins.subdirectories[key] = subdirectoryID, subdirectoryID
+		}
+		isListed[formatPinnedFileKey(key)] = true
+		records = append(records, fs.updatePinnedFile(key, entry, false)...)
+	}
+	replica.ScanPrefix(fs.tenure, formatPinnedFileKey(namespace.Key{DirectoryID: directoryID}), func(record replica.Record) {
+		if !isListed[record.Key] {
+			records = append(records, replica.NewDeletion(record.Key))
+		}
+	})
+	fs.applyPinRecords(records)
+}
+
+// updatePinnedFile returns the change that makes the record of key match entry, if any.
+// isCounted says whether an existing record is part of cachePinTable.fileCount.
+func (fs *FileSystem) updatePinnedFile(key namespace.Key, entry *api.Entry, isCounted bool) []replica.Record {
+	table, draft := &fs.cachePins, newPinnedDraft(entry)
+	stored, isStored := fs.tenure.Get(formatPinnedFileKey(key))
+	if isStored && isCounted {
+		table.fileCount--
+	}
+	if draft != nil && table.fileCount >= maxPinnedFiles {
+		draft, table.isOverLimit = nil, true
+	}
+	if draft == nil {
+		if isStored {
+			return []replica.Record{replica.NewDeletion(stored.Key)}
+		}
+		return nil
+	}
+	if table.fileCount++; proto.Equal(stored.Draft, draft) {
+		return nil
+	}
+	return []replica.Record{{Key: formatPinnedFileKey(key), Value: []byte{1}, Draft: draft}}
+}
+
+func (fs *FileSystem) applyPinRecords(records []replica.Record) {
+	for batch := range slices.Chunk(records, pinBatchRecords) {
+		fs.tenure.Apply(batch...)
+	}
+}
+
+// followPinnedChanges is called with each part of the feed, once the catalog has it.
+func (fs *FileSystem) followPinnedChanges(watch *api.WatchResponse) {
+	table := &fs.cachePins
+	if watch.GetResetCatalog() {
+		fs.invalidateCachePins()
+	}
+	for _, changed := range watch.GetEntries() {
+		if key := namespace.DecodeKey(changed.GetKey()); table.directories[key.DirectoryID] {
+			entry := fs.catalog.Get(key)
+			fs.applyPinRecords(fs.updatePinnedFile(key, entry, true))
+			if getSubdirectoryID(entry) != table.subdirectories[key] {
+				fs.invalidateCachePins()
+			}
+		}
+	}
+}
