@@ -70,6 +70,7 @@ type CertificateResponse struct {
 	Certificate   []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`                       // DER
 	AuthorityKey  []byte                 `protobuf:"bytes,2,opt,name=authority_key,json=authorityKey,proto3" json:"authority_key,omitempty"` // Ed25519 seed, for a hub node that joins
 	Revocations   *RevocationList        `protobuf:"bytes,3,opt,name=revocations,proto3" json:"revocations,omitempty"`                       // for a node that joins
+	BucketKey     []byte                 `protobuf:"bytes,4,opt,name=bucket_key,json=bucketKey,proto3" json:"bucket_key,omitempty"`          // the key file, for a hub node that joins
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +122,13 @@ func (x *CertificateResponse) GetAuthorityKey() []byte {
 func (x *CertificateResponse) GetRevocations() *RevocationList {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+func (x *CertificateResponse) GetBucketKey() []byte {
+	if x != nil {
+		return x.BucketKey
 	}
 	return nil
 }
@@ -288,11 +296,13 @@ const file_enroll_proto_rawDesc = "" +
 	"\fenroll.proto\x12\aleasefs\"3\n" +
 	"\x12CertificateRequest\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x01 \x01(\fR\tpublicKey\"\x97\x01\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\"\xb6\x01\n" +
 	"\x13CertificateResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12#\n" +
 	"\rauthority_key\x18\x02 \x01(\fR\fauthorityKey\x129\n" +
-	"\vrevocations\x18\x03 \x01(\v2\x17.leasefs.RevocationListR\vrevocations\"\x9c\x01\n" +
+	"\vrevocations\x18\x03 \x01(\v2\x17.leasefs.RevocationListR\vrevocations\x12\x1d\n" +
+	"\n" +
+	"bucket_key\x18\x04 \x01(\fR\tbucketKey\"\x9c\x01\n" +
 	"\x0eRevocationList\x12J\n" +
 	"\vgenerations\x18\x01 \x03(\v2(.leasefs.RevocationList.GenerationsEntryR\vgenerations\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"leasefs/internal/admin"
+	"leasefs/internal/bucket"
 	"leasefs/internal/config"
 	"leasefs/internal/enroll"
 	"leasefs/internal/pki"
@@ -81,6 +82,8 @@ func newHubInitCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Start this node, then run 'leasefs token create' for each other node.\n", configPath)
+		fmt.Fprintf(command.OutOrStdout(), "Keep a copy of %s elsewhere: without it the object store cannot be read.\n",
+			bucket.GetKeyPath(filepath.Join(filepath.Dir(configPath), "credentials")))
 		return nil
 	})
 	addNodeFlags(command, &hub.Node)
@@ -108,7 +111,7 @@ func createAuthority(nodeConfig *config.Node) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(authority.Save(directory), credentials.Save(directory))
+	return errors.Join(authority.Save(directory), credentials.Save(directory), bucket.GenerateKey().Save(directory))
 }
 
 // newIssuerCommand returns a command that asks a hub node about the node named by its argument.

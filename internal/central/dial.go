@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
+	"leasefs/internal/bucket"
 	"leasefs/internal/config"
 	"leasefs/internal/hub/blob"
-	"leasefs/internal/objectstore"
 	"leasefs/internal/pki"
 	"leasefs/internal/transport"
 )
@@ -22,9 +22,9 @@ func Dial(hubConfig *config.Hub) (store *Store, closeStore func(), err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	objects, err := objectstore.Open(hubConfig.ObjectStore)
+	objects, err := bucket.Open(hubConfig)
 	if err != nil {
-		return nil, nil, fmt.Errorf("open object store: %w", err)
+		return nil, nil, err
 	}
 	conn := transport.Dial(transport.DialOptions{Credentials: credentials, Addresses: slices.Sorted(maps.Values(hubConfig.Hubs)), Peer: transport.AnyHub})
 	return New(transport.NewControlCaller(conn), blob.NewLocal(objects)), conn.Close, nil

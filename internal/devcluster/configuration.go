@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 
+	"leasefs/internal/bucket"
 	"leasefs/internal/config"
 	"leasefs/internal/pki"
 )
@@ -34,6 +35,14 @@ func (c *Cluster) writeConfigurations() error {
 	if err != nil {
 		return err
 	}
+	bucketKey, err := bucket.LoadKey(authorityDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		bucketKey = bucket.GenerateKey()
+		err = bucketKey.Save(authorityDirectory)
+	}
+	if err != nil {
+		return err
+	}
 	if c.options.SMB {
 		c.smbPassword = rand.Text()
 		if err := os.WriteFile(c.layout.smbPasswordPath(), []byte(c.smbPassword), 0o600); err != nil {
@@ -53,7 +62,7 @@ func (c *Cluster) writeConfigurations() error {
 			Hubs:        hubAddresses,
 		})
 		// A hub node renews certificates, so it holds the authority's key.
-		if err := errors.Join(err, authority.Save(hub.getPath("credentials"))); err != nil {
+		if err := errors.Join(err, authority.Save(hub.getPath("credentials")), bucketKey.Save(hub.getPath("credentials"))); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"leasefs/api"
+	"leasefs/internal/bucket"
 	"leasefs/internal/config"
 	"leasefs/internal/pki"
 	"leasefs/internal/transport"
@@ -50,6 +51,7 @@ func startIssuers(t testing.TB) *fixture {
 		credentials, err := authority.Issue(hubConfig.Identity())
 		require.NoError(t, err)
 		require.NoError(t, authority.Save(hubConfig.CredentialsDirectory))
+		require.NoError(t, bucket.GenerateKey().Save(hubConfig.CredentialsDirectory))
 		conn := f.dial(credentials, peerName)
 		conns = append(conns, conn)
 		f.issuers[name] = NewIssuer(hubConfig, credentials, map[string]grpc.ClientConnInterface{peerName: conn}, slog.New(slog.DiscardHandler))

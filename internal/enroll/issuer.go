@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"leasefs/api"
+	"leasefs/internal/bucket"
 	"leasefs/internal/config"
 	"leasefs/internal/pki"
 	"leasefs/internal/transport"
@@ -150,7 +151,11 @@ func (i *Issuer) Join(ctx context.Context, request *api.CertificateRequest) (*ap
 	}
 	response.Revocations = i.listRevocations(identity.Role)
 	if identity.Role == pki.RoleHub {
-		response.AuthorityKey = authority.ExportKey()
+		bucketKey, err := bucket.LoadKey(i.config.CredentialsDirectory)
+		if err != nil {
+			return nil, err
+		}
+		response.AuthorityKey, response.BucketKey = authority.ExportKey(), bucketKey.Export()
 	}
 	return response, nil
 }

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
+	"leasefs/internal/bucket"
 	"leasefs/internal/pki"
 	"leasefs/internal/transport"
 )
@@ -111,7 +112,11 @@ func (t *Token) Redeem(ctx context.Context, directory string) error {
 		if err != nil {
 			return err
 		}
-		if err := authority.Save(directory); err != nil {
+		bucketKey, err := bucket.ParseKey(response.GetBucketKey())
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(authority.Save(directory), bucketKey.Save(directory)); err != nil {
 			return err
 		}
 	}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"leasefs/internal/hub/blob"
 	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/lease"
-	"leasefs/internal/objectstore"
 	"leasefs/internal/pki"
 	"leasefs/internal/report"
 	"leasefs/internal/transport"
@@ -31,9 +29,9 @@ func RunHub(ctx context.Context, hubConfig *config.Hub, trustDisk bool) error {
 }
 
 func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
-	objects, err := objectstore.Open(hubConfig.ObjectStore)
+	objects, err := openBucket(hubConfig)
 	if err != nil {
-		return fmt.Errorf("open object store: %w", err)
+		return err
 	}
 	store, err := p.openMetadata(len(hubConfig.Hubs) >= 3)
 	if err != nil {

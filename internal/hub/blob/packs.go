@@ -139,7 +139,7 @@ func (r *packRepository) verifyChunk(ctx context.Context, encoded *api.EncodedCh
 // replacePack handles a repeated upload. It repairs a corrupt pack, and refuses to drop a stored chunk.
 func (r *packRepository) replacePack(ctx context.Context, packID string, pack []byte, chunks []*api.EncodedChunk) error {
 	stored, err := r.store.Get(ctx, GetPackKey(packID), 0, int64(max(len(pack)+1, chunk.MaxPackIndexSize)))
-	if err != nil || bytes.Equal(stored, pack) {
+	if err != nil && !errors.Is(err, chunk.ErrCorrupt) || bytes.Equal(stored, pack) {
 		return err
 	}
 	entries, _ := chunk.DecodePackIndex(stored) // a corrupt index locates no chunk
