@@ -395,6 +395,7 @@ type ShardLease struct {
 	Term             int64                  `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Primary          *MachineClock          `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`
 	Standby          *MachineClock          `protobuf:"bytes,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	PartnerCursor    uint64                 `protobuf:"varint,5,opt,name=partner_cursor,json=partnerCursor,proto3" json:"partner_cursor,omitempty"` // a feed position that the other machine's catalog has reached
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -455,6 +456,13 @@ func (x *ShardLease) GetStandby() *MachineClock {
 		return x.Standby
 	}
 	return nil
+}
+
+func (x *ShardLease) GetPartnerCursor() uint64 {
+	if x != nil {
+		return x.PartnerCursor
+	}
+	return 0
 }
 
 type MachineClock struct {
@@ -632,13 +640,14 @@ const file_edge_proto_rawDesc = "" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x16\n" +
 	"\x06shared\x18\x03 \x01(\bR\x06shared\x12\x1a\n" +
 	"\bimplicit\x18\x04 \x01(\bR\bimplicit\x12#\n" +
-	"\rfeed_position\x18\x05 \x01(\x04R\ffeedPosition\"\xaf\x01\n" +
+	"\rfeed_position\x18\x05 \x01(\x04R\ffeedPosition\"\xd6\x01\n" +
 	"\n" +
 	"ShardLease\x12+\n" +
 	"\x11revocation_cursor\x18\x01 \x01(\x04R\x10revocationCursor\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x03R\x04term\x12/\n" +
 	"\aprimary\x18\x03 \x01(\v2\x15.leasefs.MachineClockR\aprimary\x12/\n" +
-	"\astandby\x18\x04 \x01(\v2\x15.leasefs.MachineClockR\astandby\"U\n" +
+	"\astandby\x18\x04 \x01(\v2\x15.leasefs.MachineClockR\astandby\x12%\n" +
+	"\x0epartner_cursor\x18\x05 \x01(\x04R\rpartnerCursor\"U\n" +
 	"\fMachineClock\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\tR\x06bootId\x12\x12\n" +

@@ -29,3 +29,22 @@ The directory lease lives in the new directory's shard, so it cannot ride on the
 it would cost a round trip per directory. Instead, names in a directory whose `mkdir` has not been sent are
 provisional, and the committer takes the directory lease before it sends the `mkdir`. No other office can learn of
 the directory before the lease covers its names, so exclusive creates stay exclusive.
+
+## Names that another office holds
+
+The first version helped only with free names. `rm -r` of a 470-file tree in an office other than the one that had
+copied it recalled every name separately, and had not finished after 30 s at a 100 ms round trip. Now a recall says
+that its waiter is in a burst, and the holder releases all its idle leases in that directory in one message, so
+the grant brings a directory lease without exclusions. Deleting 200 such files takes under 8 round trips
+(`TestBurstsTakeRoundTripsPerBatch`). The 470-file tree still took 26 s on a loaded machine: each of its
+directories costs three recalls before the burst is recognized, and a synchronous `rmdir`.
+
+Reading the same tree in the other office with `diff -r` took 49 s, one round trip per file. Prefetching a
+directory's small files once a program has opened three in a row brought that to 6.6 s.
+
+## A second holder
+
+The simulation found two offices holding one name (3 seeds in a few thousand). The hub wrote a conflict copy into a
+directory under A's lease, B acquired the copy without a recall and edited it, and that cleared the entry's
+conflict mark, which had been A's only reason not to treat the name as covered. A now records an exclusion when
+it sees a conflict copy, and never covers an entry whose fence is above its directory lease's.

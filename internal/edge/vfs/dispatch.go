@@ -33,7 +33,6 @@ func (fs *FileSystem) runDispatcher() {
 			sweepTime = fs.now()
 			fs.returnIdleLeases()
 			fs.sweepSeenVersions()
-			fs.notePartnerCursors()
 		}
 		timeout := leaseSweepInterval
 		if len(fs.sessions) > 0 || len(fs.directoryLeases) > 0 || fs.log.Len() > 0 {
@@ -77,7 +76,7 @@ func (fs *FileSystem) isHeldBack(record *oplog.Record) bool {
 	}
 	own, isAwaited := fs.getSession(key), record.Group().Transfer.IsAwaited.Load()
 	if record.IsDeletion() {
-		if own != nil && isAwaited && fs.now()-own.activityTime > handOffDelay {
+		if own != nil && isAwaited && fs.now()-own.activityTime > handOffDelay && !fs.isStalled(own) {
 			fs.endSessionIfUnused(key)
 		}
 		return fs.getSession(key) != nil

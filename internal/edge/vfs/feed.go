@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	longPollWait = 15 * time.Second
+	longPollWait = 50 * time.Second
 	// watchStallTimeout restarts a watch that has not delivered what a heartbeat said exists.
 	watchStallTimeout = 2 * time.Second
 	maxFeedTargets    = 8

@@ -31,6 +31,7 @@ type link struct {
 	// connectionID changes with each tenure and each outage; see seen.go.
 	connectionID      string
 	renewalRecordTime time.Duration
+	partnerSampleTime time.Duration
 	isRecordingLease  bool
 	blockingCallCount uint64
 }
@@ -69,9 +70,12 @@ func (fs *FileSystem) loadLink(shardCount uint32) {
 		// The hub is presumed reachable at first, so that operations wait for it instead of failing.
 		shard := &shard{index: index, contactTime: fs.now(), openFilesSerial: fs.scheduler.Uint64()>>1 + 1}
 		shard.cursor = fs.catalog.LoadCursor(index)
-		shard.partnerCursors = [2]uint64{shard.cursor, shard.cursor}
 		stored := replica.Load[api.ShardLease](fs.tenure, formatShardLeaseKey(index))
 		shard.revocationCursor = stored.GetRevocationCursor()
+		shard.partnerCursors = [2]uint64{stored.GetPartnerCursor(), stored.GetPartnerCursor()}
+		if stored.GetPrimary().GetMachine() != fs.config.Machine { // this catalog is a copy of the partner's
+			shard.partnerCursors = [2]uint64{shard.cursor, shard.cursor}
+		}
 		if primary := stored.GetPrimary(); primary.GetMachine() == fs.config.Machine && primary.GetBootId() == fs.scheduler.BootID() {
 			standby := stored.GetStandby()
 			shard.term, shard.renewalTime = time.Duration(stored.GetTerm()), time.Duration(primary.GetTime())
@@ -84,6 +88,7 @@ func (fs *FileSystem) loadLink(shardCount uint32) {
 func (fs *FileSystem) encodeShardLease(shard *shard) replica.Record {
 	return replica.NewRecord(formatShardLeaseKey(shard.index), &api.ShardLease{
 		RevocationCursor: shard.revocationCursor,
+		PartnerCursor:    shard.partnerCursors[0],
 		Term:             int64(shard.term),
 		Primary:          &api.MachineClock{Machine: fs.config.Machine, BootId: fs.scheduler.BootID(), Time: int64(shard.renewalTime)},
 		Standby:          &api.MachineClock{Machine: shard.standby.Machine, BootId: shard.standby.BootID, Time: int64(shard.standby.Time)},
@@ -114,6 +119,7 @@ func (fs *FileSystem) closeLeaseSession(shard *shard) {
 
 func (fs *FileSystem) runHeartbeats() {
 	for !fs.isClosed {
+		fs.notePartnerCursors()
 		interval := heartbeatInterval
 		var open []*shard
 		for _, shard := range fs.shards {

@@ -48,6 +48,7 @@ func (fs *FileSystem) resolveName(op *operation, parent filesystem.NodeID, spell
 		return nil, err
 	}
 	name := newName(directory, spelling, purpose)
+	fs.noteDirectoryLock(op, name.key.DirectoryID)
 	return name, fs.resolveKey(op, directory, name.key)
 }
 

@@ -11,10 +11,11 @@ import (
 
 // member is one user of an edit session. Only a member may continue it without a valid lease.
 type member struct {
-	uid          uint32
-	handleCount  int
-	waiterCount  int // her operations in progress that may be steps of a save
-	activityTime time.Duration
+	uid         uint32
+	handleCount int
+	waiterCount int // her operations in progress that may be steps of a save
+	// ownActivityTime is her last step. activityTime also restarts when another operation may have held her up.
+	activityTime, ownActivityTime time.Duration
 	// isRecovered keeps the lock of a user whose handle was lost in a failover, until she is back or a term has passed.
 	isRecovered bool
 }
@@ -25,7 +26,7 @@ const defaultRecoveryTimeout = 30 * time.Minute
 func recoverMembers(stored *api.EditSession, now time.Duration) []*member {
 	var members []*member
 	for _, uid := range stored.GetMemberUids() {
-		members = append(members, &member{uid: uid, activityTime: now, isRecovered: slices.Contains(stored.GetHandleUids(), uid)})
+		members = append(members, &member{uid: uid, activityTime: now, ownActivityTime: now, isRecovered: slices.Contains(stored.GetHandleUids(), uid)})
 	}
 	return members
 }
@@ -59,7 +60,7 @@ func (s *session) listUIDs(isSelected func(*member) bool) []uint32 {
 func (fs *FileSystem) touchSession(touched *session, uid uint32) {
 	touched.activityTime = fs.now()
 	if joined := touched.getMember(uid); joined != nil {
-		joined.activityTime = fs.now()
+		joined.activityTime, joined.ownActivityTime = fs.now(), fs.now()
 	}
 }
 
@@ -88,10 +89,11 @@ func (fs *FileSystem) hasActiveTemporary(directoryID string, uid uint32, latestS
 func (fs *FileSystem) expireMembers(shared *session) {
 	recoveryTimeout := cmp.Or(fs.getShard(shared.key.DirectoryID).term, defaultRecoveryTimeout)
 	for _, joined := range shared.members {
-		joined.isRecovered = joined.isRecovered && fs.now()-joined.activityTime < recoveryTimeout
+		joined.isRecovered = joined.isRecovered && fs.now()-joined.ownActivityTime < recoveryTimeout
 	}
 	remaining := slices.DeleteFunc(slices.Clone(shared.members), func(joined *member) bool {
-		return !joined.hasFileOpen() && fs.now()-joined.activityTime > sessionLinger && !fs.isMemberSaving(shared, joined)
+		return !joined.hasFileOpen() && fs.now()-joined.activityTime > sessionLinger && !fs.isMemberSaving(shared, joined) &&
+			!fs.isMemberStalled(shared, joined)
 	})
 	if len(remaining) > 0 && len(remaining) < len(shared.members) {
 		shared.members = remaining
@@ -122,6 +124,7 @@ func (fs *FileSystem) sustainSessions(op *operation, key namespace.Key) {
 // finishOperation releases what op has held.
 func (fs *FileSystem) finishOperation(op *operation) {
 	fs.unpinNames(op)
+	fs.noteDirectoryUnlocks(op)
 	for _, sustained := range op.sustained {
 		if sustained.member.waiterCount--; sustained.isStep {
 			fs.touchSession(sustained.session, op.UID)

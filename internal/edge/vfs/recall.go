@@ -104,6 +104,12 @@ func (fs *FileSystem) handleRecall(ref leaseRef, running *recall) {
 		delay := held.reservedUntil - fs.now()
 		if session := fs.getSession(key); session != nil {
 			delay = max(delay, min(session.activityTime+handOffDelay, start+maxHandOffDelay)-fs.now())
+			if fs.now()-start < maxStall {
+				delay = max(delay, session.stallEndTime+handOffDelay-fs.now())
+				if fs.isStalled(session) {
+					delay = max(delay, pollInterval)
+				}
+			}
 		}
 		running.isAccepted = delay <= 0
 		if running.isAccepted && fs.pinCounts[key] == 0 && fs.drainForHandOff(key) {

@@ -26,7 +26,9 @@ const (
 	// For seenGapRetention after it, a user without a record is not presumed to overwrite on purpose.
 	seenGapKey       = replica.PrefixUser + "seen-gap"
 	seenGapRetention = 7 * 24 * time.Hour
-	seenSweepRecords = 256
+	// partnerSampleInterval exceeds the time for which the departure of the partner can go unnoticed.
+	partnerSampleInterval = 8 * time.Second
+	seenSweepRecords      = 256
 )
 
 func formatSeenKey(uid uint32, directory *node, key namespace.Key) string {
@@ -36,7 +38,7 @@ func formatSeenKey(uid uint32, directory *node, key namespace.Key) string {
 // noteRead may block. It records that the user of a handle has read its node.
 func (fs *FileSystem) noteRead(reader *handle) {
 	read := reader.node
-	if reader.seenContentID == read.inode.GetContentId() || read.link != linkCurrent || read.hasUnpublishedChanges() {
+	if reader.seenContentID == read.inode.GetContentId() || read.link != linkCurrent || read.changeSerial != read.savedSerial {
 		return
 	}
 	reader.seenContentID = read.inode.GetContentId()
@@ -85,9 +87,9 @@ func (fs *FileSystem) isNewerThanPartner(current view) bool {
 		(current.isUncommitted || current.entry.GetPosition() > fs.getShard(current.entry.GetKey().GetDirectoryId()).partnerCursors[0])
 }
 
-// notePartnerCursors is called at intervals longer than a departure of the partner can go unnoticed.
 func (fs *FileSystem) notePartnerCursors() {
-	if fs.tenure.State().Mode == replica.ModePaired {
+	if fs.now()-fs.partnerSampleTime > partnerSampleInterval && fs.tenure.State().Mode == replica.ModePaired {
+		fs.partnerSampleTime = fs.now()
 		for _, shard := range fs.shards {
 			shard.partnerCursors = [2]uint64{shard.partnerCursors[1], shard.cursor}
 		}

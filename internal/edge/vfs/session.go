@@ -25,7 +25,8 @@ const (
 )
 
 type sessionTable struct {
-	sessions map[string]map[string]*session // by directory ID, then name
+	sessions         map[string]map[string]*session // by directory ID, then name
+	directoryLockers map[string][]*operation
 }
 
 // session is one user's edit of one name.
@@ -50,6 +51,7 @@ type session struct {
 	isInterrupted            bool // a failover came between the two renames of a save
 	startTime                time.Duration
 	openTime                 int64
+	stallEndTime             time.Duration
 	activityTime             time.Duration
 	path                     string
 	ancestorIDs              []string
@@ -146,7 +148,7 @@ func (fs *FileSystem) endSession(session *session) {
 // recoverSessions continues the edit sessions of the previous tenure and publishes what their handles
 // had acknowledged.
 func (fs *FileSystem) recoverSessions() {
-	fs.sessions = map[string]map[string]*session{}
+	fs.sessions, fs.directoryLockers = map[string]map[string]*session{}, map[string][]*operation{}
 	replica.ScanPrefix(fs.tenure, sessionPrefix, func(record replica.Record) {
 		stored := replica.Decode[api.EditSession](record)
 		key := namespace.DecodeKey(stored.GetKey())
@@ -300,7 +302,7 @@ func (fs *FileSystem) expireSessions() {
 		if session.isTemporary {
 			linger = temporaryLifetime
 		}
-		return session.handleCount == 0 && now-session.activityTime > linger
+		return session.handleCount == 0 && now-session.activityTime > linger && !fs.isStalled(session)
 	}) {
 		fs.endSessionIfUnused(session.key)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasefs/api"
 	"leasefs/internal/filesystem"
 )
 
@@ -312,5 +313,24 @@ func TestColleaguesDoNotProlongARecoveredSession(t *testing.T) {
 			f.world.Sleep(leaseTerm / 6)
 		}
 		second.edit("plan.dwg")
+	})
+}
+
+func TestSessionOutlastsAColleaguesWaitInTheSameDirectory(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+			if request.GetAcquire() != nil {
+				return 3 * time.Second
+			}
+			return 0
+		}
+		var err error
+		f.world.Root().Go(func() { _, err = second.tryOpen("plan.dwg", forWriting) })
+		first.close(handle)
+		f.leeds.as(3).write("unrelated.txt", "the kernel holds her reopen behind this create")
+		first.edit("plan.dwg")
+		f.world.Sleep(time.Second)
+		f.requireRefusal(err, "leeds")
 	})
 }

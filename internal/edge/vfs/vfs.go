@@ -192,12 +192,13 @@ func (fs *FileSystem) waitDurable(position uint64) error {
 // operation is the context of one call from an adapter, or of a background task.
 type operation struct {
 	filesystem.Caller
-	user         *api.User // nil for a background task, and for a call that changes nothing
-	start        time.Duration
-	readsContent bool // the file is worth fetching while its lease is acquired
-	sustained    []sustainedMember
-	endsSessions bool            // the call is no step of a save, and needs its names unused
-	pinned       []namespace.Key // the names that no recall may take until the call returns
+	user              *api.User // nil for a background task, and for a call that changes nothing
+	start             time.Duration
+	readsContent      bool // the file is worth fetching while its lease is acquired
+	sustained         []sustainedMember
+	lockedDirectories []string
+	endsSessions      bool            // the call is no step of a save, and needs its names unused
+	pinned            []namespace.Key // the names that no recall may take until the call returns
 }
 
 // run executes a call that changes nothing, with the mutex held.

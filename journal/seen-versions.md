@@ -1,0 +1,34 @@
+# Remembering what each user has seen
+
+## Problem
+
+An editor that keeps no handle has no edit session. It reads version 1, a colleague elsewhere commits version 2,
+and its save acquires the lease quite legally and replaces version 2.
+
+## Choice
+
+The pair stores, per user and path, the content ID that she last read or saved. If she replaces somebody else's
+head with another ID, the mutation tells the hub to keep that head as a conflict copy. A user without a record is
+taken to overwrite on purpose, as `cp new.dwg plan.dwg` does.
+
+The records go to the standby but not to the hub. Sending them would put about 100,000 records (an estimate, for
+150 users) in front of the first write-through save, which has to succeed within 3 s of a failure.
+
+## What that cost
+
+A missing record means a silent overwrite, where an outdated one only means a needless copy. The simulation found
+four ways to lose one:
+
+| Case | Fix |
+|---|---|
+| A failover came before the record of her first read had reached the standby. | The first read of a path waits for one round trip to the standby. |
+| A machine took over without being in sync. | For 7 days, no record counts as not having seen the head. |
+| She read through a machine that was serving alone, and its records were discarded when it rejoined. | The primary adopts the records that it lacks. |
+| The same, but her save reached the other machine before the rejoin. | Without a partner, no record counts as not having seen a head that is newer than the partner's catalog. |
+
+Treating every missing record as unseen would have closed all four at once. It would also make a conflict copy of
+each file that anybody overwrites by copying, for ever, so the stricter rule applies only where records can be missing.
+
+Two needless copies were also found. The kernel's page cache answered reads that the file system never saw, so
+write handles now use direct I/O. And any uncommitted temporary file of hers made her reads count as part of a
+save, for a whole outage; now only one that is open or was just closed does.
