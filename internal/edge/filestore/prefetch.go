@@ -126,45 +126,52 @@ func (p *prefetcher) startShortcuts(root *api.Content, getIndexPriority, getData
 
 // readAheadState follows one sequential pass over a file's base. file.mutex guards it.
 type readAheadState struct {
-	passStart, passEnd uint64 // what the pass has read
-	requestedEnd       uint64
-	pendingCount       int // ranges not yet handed to the fetcher
+	passStart, passEnd      uint64 // what the pass has read
+	requestedEnd, windowEnd uint64 // the range between them is not yet handed to the fetcher
+	isRunning               bool
 }
 
 // advanceReadAheadLocked keeps a window ahead of a sequential reader that grows with the bytes read.
 func (f *file) advanceReadAheadLocked(start, end uint64) {
 	state := &f.readAhead
 	if start > state.passEnd+sequentialDistance || end+sequentialDistance < state.passEnd {
-		state.passStart, state.passEnd, state.requestedEnd = start, end, end
+		state.passStart, state.passEnd, state.requestedEnd, state.windowEnd = start, end, end, end
 		return // a single read at a new offset may be a random one
 	}
 	state.passEnd = max(state.passEnd, end)
 	window := min(max(4*(state.passEnd-state.passStart), minReadAhead), maxReadAhead, f.store.estimateCacheCapacity()/8)
-	rangeStart, rangeEnd := max(state.requestedEnd, start), min(state.passEnd+window, f.base.Size)
-	if rangeStart >= rangeEnd || rangeEnd-rangeStart < window/8 && rangeEnd < f.base.Size || state.pendingCount >= 4 {
+	windowEnd := min(state.passEnd+window, f.base.Size)
+	if windowEnd <= max(state.windowEnd, end) || windowEnd-state.windowEnd < window/8 && windowEnd < f.base.Size {
 		return
 	}
-	state.requestedEnd = rangeEnd
-	if rangeStart >= start && rangeEnd <= end {
-		return // the read itself covers it
+	state.requestedEnd, state.windowEnd = max(state.requestedEnd, start), windowEnd
+	if !state.isRunning {
+		state.isRunning = true
+		f.store.tasks.Go(f.runReadAhead)
 	}
-	state.pendingCount++
-	root := f.base
-	f.store.tasks.Go(func() {
-		// After an error the reader fetches for itself, and gets the error if it persists.
-		_ = f.store.prefetcher.fetchRange(root, rangeStart, rangeEnd, packstore.ClassAwaited, f.isOpen)
+}
+
+func (f *file) runReadAhead() {
+	for state := &f.readAhead; ; {
 		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		state.pendingCount--
-	})
+		root, start, end := f.base, state.requestedEnd, state.windowEnd
+		isDue := start < end && root != nil
+		state.requestedEnd, state.isRunning = end, isDue
+		f.mutex.Unlock()
+		if !isDue {
+			return
+		}
+		// After an error the reader fetches for itself, and gets the error if it persists.
+		_ = f.store.prefetcher.fetchRange(root, start, end, packstore.ClassAwaited, f.isOpen)
+	}
 }
 
 // restartReadAhead requests the window again after a reader found a part of it neither cached nor in flight.
 func (f *file) restartReadAhead() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.readAhead.pendingCount == 0 {
-		f.readAhead.requestedEnd = f.readAhead.passEnd
+	if !f.readAhead.isRunning {
+		f.readAhead.requestedEnd, f.readAhead.windowEnd = f.readAhead.passEnd, f.readAhead.passEnd
 	}
 }
 
