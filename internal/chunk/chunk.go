@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -36,35 +35,7 @@ var ErrCorrupt = errors.New("corrupt content")
 // Hash is the SHA-256 of an uncompressed chunk.
 type Hash = [sha256.Size]byte
 
-// The shared coders are safe for concurrent use, and each unit of concurrency retains about 2 MB.
-var (
-	sharedEncoder = newSharedEncoder()
-	sharedDecoder = newDecoder(zstd.WithDecoderConcurrency(min(runtime.GOMAXPROCS(0), 4)))
-)
-
-// A delta encoder retains several MB, so their number is fixed and each is made at its first use.
-var (
-	smallDeltaEncoders = newDeltaEncoderPool(zstd.SpeedDefault)
-	largeDeltaEncoders = newDeltaEncoderPool(zstd.SpeedBetterCompression)
-)
-
-func newDeltaEncoderPool(level zstd.EncoderLevel) chan func() *zstd.Encoder {
-	pool := make(chan func() *zstd.Encoder, min(runtime.GOMAXPROCS(0), 4))
-	for range cap(pool) {
-		pool <- sync.OnceValue(func() *zstd.Encoder {
-			return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-				zstd.WithEncoderLevel(level), zstd.WithWindowSize(deltaWindowSize), zstd.WithLowerEncoderMem(true)))
-		})
-	}
-	return pool
-}
-
-func newSharedEncoder() *zstd.Encoder {
-	encoder := must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), 6)),
-		zstd.WithEncoderCRC(false), zstd.WithWindowSize(MaxSize), zstd.WithLowerEncoderMem(true)))
-	encoder.EncodeAll([]byte{0}, nil) // the first call makes a channel, which must belong to no synctest bubble
-	return encoder
-}
+var sharedDecoder = newDecoder(zstd.WithDecoderConcurrency(min(runtime.GOMAXPROCS(0), 4)))
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -81,7 +52,7 @@ func newDecoder(options ...zstd.DOption) *zstd.Decoder {
 // Encode compresses a copy of data, whose SHA-256 is hash. Incompressible data stays raw.
 func Encode(hash Hash, data []byte) *api.EncodedChunk {
 	encoded := &api.EncodedChunk{Hash: hash[:], Length: uint32(len(data))}
-	compressed := sharedEncoder.EncodeAll(data, make([]byte, 0, len(data)+32))
+	compressed := plainEncoders.compress(make([]byte, 0, len(data)+32), data)
 	if len(compressed) < len(data)-len(data)/32 {
 		encoded.Encoding, encoded.Data = api.ChunkEncoding_CHUNK_ENCODING_ZSTD, bytes.Clone(compressed)
 	} else {
@@ -103,13 +74,7 @@ func EncodeDelta(hash Hash, data []byte, bases []*api.ChunkRef, baseData [][]byt
 	if len(dictionary) > MaxSize {
 		encoders = largeDeltaEncoders // the default level's hash table loses matches in more
 	}
-	getEncoder := <-encoders
-	defer func() { encoders <- getEncoder }()
-	encoder := getEncoder()
-	var output bytes.Buffer
-	resetErr := encoder.ResetWithOptions(&output, zstd.WithEncoderDictRaw(dictionaryID, dictionary))
-	_, writeErr := encoder.Write(data)
-	delta := must(&output, errors.Join(resetErr, writeErr, encoder.Close())).Bytes()
+	delta := encoders.compress(nil, data, zstd.WithEncoderDictRaw(dictionaryID, dictionary))
 	if len(delta)+len(bases)*maxRefSize > len(full.Data)-len(full.Data)/16 {
 		return full
 	}
