@@ -21,8 +21,8 @@ const (
 // After a start, a machine waits this long for its partner before it serves without it.
 const (
 	restartDelay     = 1500 * time.Millisecond
-	firstStartDelay  = 5 * time.Second  // an empty disk, on the machine with the lower name
-	secondStartDelay = 10 * time.Second // an empty disk, on the other machine
+	firstStartDelay  = 3 * time.Second // an empty disk, on the machine with the lower name
+	secondStartDelay = 6 * time.Second // an empty disk, on the other machine
 )
 
 var errOutranked = errors.New("the partner has a higher rank")
