@@ -84,3 +84,18 @@ func TestHandOffUnderPacketLoss(t *testing.T) {
 	f.Heal(0)
 	f.requireConverged("plan.dwg", f.edit(1, "plan.dwg", bob, saved))
 }
+
+// The upload keeps the link busy for two terms. A lapse in the renewals would put the later saves on a branch.
+func TestLeaseSurvivesASaturatedLossyLink(t *testing.T) {
+	requireRoot(t)
+	const term = 10 * time.Second
+	f := startCluster(t, harness.Options{RTT: 250 * time.Millisecond, LinkRate: "10Mbit", LeaseTerm: term, Flags: []string{"--loss", "1%"}})
+	saved := f.createDocument("plan.dwg")
+	document := f.open(0, "plan.dwg", editor.InPlace, alice)
+	f.writeFile(0, "model.rvt", 24<<20)
+	for startTime := time.Now(); time.Since(startTime) < 2*term; time.Sleep(2 * time.Second) {
+		saved = f.save(document)
+		f.requireRefusal(1, "plan.dwg", bob)
+	}
+	f.requireConverged("plan.dwg", saved)
+}
