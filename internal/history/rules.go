@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 )
 
@@ -211,7 +212,7 @@ func (d *document) checkCauses() {
 	final := d.finals[0]
 	for index, conflictCopy := range final.Copies {
 		save := d.Saves[conflictCopy.Content.Save]
-		if save == nil || conflictCopy.Content.IsTorn || d.isReplacedAfterOutage(save) {
+		if save == nil || conflictCopy.Content.IsTorn || d.hasUnlockedEditors && (d.isReplacedUnseen(save) || d.isReplacedAfterOutage(save)) {
 			continue
 		}
 		if !conflictCopy.IsApplied {
@@ -219,7 +220,7 @@ func (d *document) checkCauses() {
 			d.verify(RuleCause, !slices.ContainsFunc(final.Copies[:index], func(other Copy) bool { return other.Content == conflictCopy.Content }),
 				"%q repeats another copy of save %s", conflictCopy.Name, save.ID)
 		}
-		d.verify(RuleCause, d.hasUnlockedEditors && d.isReplacedUnseen(save) || d.mayHaveLostLease(save),
+		d.verify(RuleCause, d.mayHaveLostLease(save),
 			"%q holds save %s, made at %s, although %q lost neither its lease nor a machine", conflictCopy.Name, save.ID, formatTime(save.Start), d.getOffice(save.ID))
 	}
 }
@@ -236,7 +237,7 @@ func (d *document) isReplacedAfterOutage(save *Save) bool {
 // isReplacedUnseen reports whether an editor that had not seen save may have saved after it.
 func (d *document) isReplacedUnseen(save *Save) bool {
 	return slices.ContainsFunc(d.saves, func(other *Save) bool {
-		return other != save && !d.includes(other.ID, save.ID) && !d.includes(save.ID, other.ID)
+		return cmp.Or(other.End, never)+d.Settings.ClockSkew > save.Start && !d.includes(other.ID, save.ID) && !d.includes(save.ID, other.ID)
 	})
 }
 
