@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"path"
 	"slices"
 )
 
@@ -212,7 +213,7 @@ func (d *document) checkCauses() {
 	final := d.finals[0]
 	for index, conflictCopy := range final.Copies {
 		save := d.Saves[conflictCopy.Content.Save]
-		if save == nil || conflictCopy.Content.IsTorn || d.hasUnlockedEditors && (d.isReplacedUnseen(save) || d.isReplacedAfterOutage(save)) {
+		if save == nil || conflictCopy.Content.IsTorn || d.isReadDuringSave(save) || d.hasUnlockedEditors && (d.isReplacedUnseen(save) || d.isReplacedAfterOutage(save)) {
 			continue
 		}
 		if !conflictCopy.IsApplied {
@@ -231,6 +232,25 @@ func (d *document) isReplacedAfterOutage(save *Save) bool {
 	return slices.ContainsFunc(d.saves, func(child *Save) bool {
 		session := d.Sessions[child.Session]
 		return child.Parent == save.ID && session != nil && !session.HasLock && d.hasOutage(session.Office, 0, 0, session.Open.End)
+	})
+}
+
+// isReadDuringSave reports whether a user who modified save had read it just after a save of hers by
+// rename had failed in the same directory. With her temporary file there, the read looks like a step of
+// that save, and so does not count as having seen the document.
+func (d *document) isReadDuringSave(save *Save) bool {
+	return slices.ContainsFunc(d.sessions, func(reader *Session) bool {
+		if reader.Content == nil || reader.Content.Save != save.ID {
+			return false
+		}
+		for _, failed := range d.Saves {
+			saver := d.Sessions[failed.Session]
+			if failed.Error != "" && !failed.IsInPlace && saver != nil && saver.Office == reader.Office && saver.User == reader.User &&
+				path.Dir(failed.Document) == path.Dir(d.name) && failed.Start < reader.Open.End && reader.Open.Start < failed.End+continuationDelay {
+				return true
+			}
+		}
+		return false
 	})
 }
 
