@@ -100,7 +100,7 @@ func TestDevInterface(t *testing.T) {
 	s.requireError("kill office0", `unknown node "office0"`)
 
 	content := generateContent(1 << 20)
-	require.NoError(t, editor.RunAs(alice, func() error { return os.WriteFile(s.getPath("offices/office0/plan.dwg"), content, 0o644) }))
+	require.NoError(t, editor.RunAs(alice, func() error { return saveFile(s.getPath("offices/office0/plan.dwg"), content) }))
 	s.run("wait-committed")
 	requireContent := func() {
 		actual, err := os.ReadFile(s.getPath("offices/office1/plan.dwg"))
@@ -119,7 +119,7 @@ func TestDevInterface(t *testing.T) {
 
 	s.run("link office1 --rtt 8ms")
 	s.run("cut office0")
-	require.NoError(t, os.WriteFile(s.getPath("offices/office0/plan.dwg"), nil, 0o644))
+	require.NoError(t, saveFile(s.getPath("offices/office0/plan.dwg"), nil))
 	s.run("wait-committed") // does not wait for the office that is cut
 	requireContent()
 	s.run("heal office0")
@@ -139,7 +139,7 @@ func TestDevInterface(t *testing.T) {
 
 	s.run("down")
 	requireNothingLeft(t, s.workingDirectory)
-	require.Error(t, os.WriteFile(s.getPath("offices/office0/lost.dwg"), nil, 0o644), "a write must not land on the local disk")
+	require.Error(t, saveFile(s.getPath("offices/office0/lost.dwg"), nil), "a write must not land on the local disk")
 	s.run("down")
 	s.requireError("status", "no cluster is running")
 	s.requireError("up --shards 3 --detach", "was created with --shards 2")
@@ -171,7 +171,7 @@ func TestDevRecoversFromAKilledSupervisor(t *testing.T) {
 		harness.WaitUntil(t, "the nodes end", func() bool { return len(findProcesses(t, s.workingDirectory)) == 0 })
 	}
 	s.run("up --offices 1 --hubs 1 --shards 1 --rtt 2ms --detach")
-	require.NoError(t, os.WriteFile(s.getPath("offices/office0/plan.dwg"), []byte("saved"), 0o644))
+	require.NoError(t, saveFile(s.getPath("offices/office0/plan.dwg"), []byte("saved")))
 	killSupervisor()
 	s.run("up --rtt 2ms --detach")
 	content, err := os.ReadFile(s.getPath("offices/office0/plan.dwg"))

@@ -170,7 +170,7 @@ func TestFullDiskRefusesSavesAndStillDrains(t *testing.T) {
 	for index := 0; ; index++ {
 		require.Less(t, index, 100)
 		name, data := fmt.Sprintf("project/%d.rvt", index), generateContent(8<<20)
-		if err := os.WriteFile(f.Path(0, name), data, 0o666); err != nil {
+		if err := saveFile(f.Path(0, name), data); err != nil {
 			require.ErrorIs(t, err, unix.ENOSPC)
 			break
 		}
@@ -182,7 +182,7 @@ func TestFullDiskRefusesSavesAndStillDrains(t *testing.T) {
 	for name, data := range saved {
 		f.requireContent(1, name, data)
 	}
-	harness.WaitUntil(t, "there is space again", func() bool { return os.WriteFile(f.Path(0, "new.rvt"), generateContent(8<<20), 0o666) == nil })
+	harness.WaitUntil(t, "there is space again", func() bool { return saveFile(f.Path(0, "new.rvt"), generateContent(8<<20)) == nil })
 }
 
 // The link is cut, so there is no second place for a save once one disk fails.

@@ -60,12 +60,25 @@ func describeContent(data []byte) string {
 	return fmt.Sprintf("%d bytes, SHA-256 %.8x", len(data), sha256.Sum256(data))
 }
 
+// saveFile is os.WriteFile with an fsync, which publishes the version. A close alone publishes only when the
+// last descriptor is gone, and a child process of a parallel test holds one until its exec has finished.
+func saveFile(path string, data []byte) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(data); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
 // writeFile saves new content under name, creating its directories, for every user to edit.
 func (f *fixture) writeFile(office int, name string, size int) []byte {
 	f.t.Helper()
 	f.makeDirectory(office, filepath.Dir(name))
 	data := generateContent(size)
-	require.NoError(f.t, os.WriteFile(f.Path(office, name), data, 0o666))
+	require.NoError(f.t, saveFile(f.Path(office, name), data))
 	require.NoError(f.t, os.Chmod(f.Path(office, name), 0o666))
 	return data
 }

@@ -132,7 +132,7 @@ func TestWriteOpenReadsTheSizeOfTheNewVersion(t *testing.T) {
 	for index := range fileCount {
 		handOffs.Go(func() {
 			name, expected := fmt.Sprint(index, ".dwg"), generateContent(1000+index*index*1000)
-			if !assert.NoError(t, os.WriteFile(f.Path(0, name), expected, 0o666)) {
+			if !assert.NoError(t, saveFile(f.Path(0, name), expected)) {
 				return
 			}
 			actual, err := f.open(1, name, editor.InPlace, bob).Read()

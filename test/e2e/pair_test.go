@@ -34,7 +34,7 @@ func (f *fixture) startWriter(office int) *writer {
 		saved := make(map[string][]byte)
 		for index := 0; !w.isStopping.Load(); index++ {
 			name, data := fmt.Sprintf("%s/%d.dwg", directory, index), generateContent(20_000)
-			if os.WriteFile(f.Path(office, name), data, 0o666) == nil {
+			if saveFile(f.Path(office, name), data) == nil {
 				saved[name] = data
 				w.savedCount.Add(1)
 			}
@@ -175,7 +175,7 @@ func (f *fixture) requireCannotOpen(path string) {
 // trySave saves through one machine's own mount, and returns the content if that was acknowledged.
 func (f *fixture) trySave(machine, name string) []byte {
 	data := generateContent(1000)
-	if os.WriteFile(filepath.Join(f.Node(machine).MountPoint, name), data, 0o666) != nil {
+	if saveFile(filepath.Join(f.Node(machine).MountPoint, name), data) != nil {
 		return nil
 	}
 	return data
@@ -244,7 +244,7 @@ func TestPausedPrimaryAcknowledgesNothingWhenItWakes(t *testing.T) {
 	path := filepath.Join(f.Node(primary).MountPoint, "plan.dwg")
 	f.Pause(primary)
 	lateOpen := make(chan error, 1)
-	go func() { lateOpen <- os.WriteFile(path, []byte("late"), 0o666) }()
+	go func() { lateOpen <- saveFile(path, []byte("late")) }()
 	f.waitForMode(0, "write-through")
 	latest := f.edit(1, "plan.dwg", bob, f.edit(0, "plan.dwg", alice, original))
 	f.WaitCommitted()

@@ -67,8 +67,8 @@ func TestP2OpenFileIsLockedForEveryKindOfChange(t *testing.T) {
 
 	path := f.Path(1, "plan.dwg")
 	for description, change := range map[string]func() error{
-		"overwrite":                   func() error { return os.WriteFile(path, nil, 0o666) },
-		"overwrite in other spelling": func() error { return os.WriteFile(f.Path(1, "PLAN.dwg"), nil, 0o666) },
+		"overwrite":                   func() error { return saveFile(path, nil) },
+		"overwrite in other spelling": func() error { return saveFile(f.Path(1, "PLAN.dwg"), nil) },
 		"truncate":                    func() error { return os.Truncate(path, 0) },
 		"unlink":                      func() error { return unix.Unlink(path) },
 		"rename away":                 func() error { return os.Rename(path, f.Path(1, "moved.dwg")) },
@@ -97,7 +97,7 @@ func TestP2OpenFileIsLockedForEveryKindOfChange(t *testing.T) {
 func TestP2OfficesIncrementACounterInTurn(t *testing.T) {
 	const officeCount, incrementCount = 3, 4
 	f := startCluster(t, harness.Options{Offices: officeCount})
-	require.NoError(t, os.WriteFile(f.Path(0, "counter"), []byte("0"), 0o666))
+	require.NoError(t, saveFile(f.Path(0, "counter"), []byte("0")))
 	f.WaitCommitted()
 	var writerCount atomic.Int32
 	increment := func(office int) error {
