@@ -14,7 +14,9 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -96,16 +98,14 @@ func (d *Document) Read() (data []byte, err error) {
 func (d *Document) Save(data []byte) (isAcknowledged bool, err error) {
 	err = RunAs(d.uid, func() error {
 		steps, cleanupSteps := d.planSave(data)
-		for _, step := range steps {
-			if err := step(); err != nil {
-				return err
+		var durations []time.Duration
+		for index, step := range slices.Concat(steps, cleanupSteps) {
+			startTime := time.Now()
+			err := step()
+			if durations = append(durations, time.Since(startTime).Round(time.Millisecond)); err != nil {
+				return fmt.Errorf("after steps of %v: %w", durations, err)
 			}
-		}
-		isAcknowledged = true
-		for _, step := range cleanupSteps {
-			if err := step(); err != nil {
-				return err
-			}
+			isAcknowledged = index+1 >= len(steps)
 		}
 		return nil
 	})
