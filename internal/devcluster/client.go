@@ -17,6 +17,7 @@ func (c *Cluster) listen() (err error) {
 	if c.server, err = admin.Listen(c.layout.socketPath()); err != nil {
 		return err
 	}
+	c.server.ServeProfiles()
 	executeMethod.Handle(c.server, func(ctx context.Context, caller admin.Caller, request Request) (Response, error) {
 		if err := caller.RequireAdministrator(); err != nil {
 			return Response{}, err
