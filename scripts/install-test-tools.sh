@@ -9,7 +9,7 @@ readonly minio_version=RELEASE.2025-01-20T14-49-07Z
 readonly packages=(attr fio fuse3 gcc git libc6-dev rsync shellcheck spin)
 # The suites that use these packages run only as root.
 readonly root_packages=(
-  e2fsprogs iproute2 keepalived libnss-winbind libreoffice-calc python3-uno samba samba-ad-provision
+  chromium iproute2 keepalived libnss-winbind libreoffice-calc python3-uno samba samba-ad-provision
   samba-dsdb-modules samba-testsuite samba-vfs-modules smbclient winbind
 )
 # Debian starts a service on installation. The tests start their own instances.

@@ -245,6 +245,7 @@ func printDevStatus(output io.Writer, status *devcluster.Status) {
 	table.Flush()
 	fmt.Fprintf(output, "\nLease term %s; regrant wait %s.\n", time.Duration(status.LeaseTermSeconds*float64(time.Second)),
 		time.Duration(status.RegrantWaitSeconds*float64(time.Second)).Round(100*time.Millisecond))
+	fmt.Fprintf(output, "Console: %s (password %s)\n", status.Offices[0].ConsoleURL, status.ConsolePassword)
 	for _, office := range status.Offices {
 		if office.SMBPort != 0 {
 			fmt.Fprintf(output, "%s: smbclient //127.0.0.1/projects -p %d -U %s%%%s\n", office.Name, office.SMBPort, status.SMBUser, status.SMBPassword)

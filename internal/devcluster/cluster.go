@@ -20,17 +20,18 @@ const startTimeout = 90 * time.Second
 
 // Cluster is the supervisor. It must run in the leasefs program, which it starts again for each node.
 type Cluster struct {
-	options     Options
-	layout      layout
-	lockFile    *os.File
-	addresses   *addressBlock
-	server      *admin.Server
-	hubs        []*node
-	offices     []*office
-	nodes       []*node
-	goroutines  sync.WaitGroup
-	closeOnce   sync.Once
-	smbPassword string
+	options         Options
+	layout          layout
+	lockFile        *os.File
+	addresses       *addressBlock
+	server          *admin.Server
+	hubs            []*node
+	offices         []*office
+	nodes           []*node
+	goroutines      sync.WaitGroup
+	closeOnce       sync.Once
+	consolePassword string
+	smbPassword     string
 
 	mutex              sync.Mutex // guards the fields below, and the mutable fields of nodes and offices
 	isStopping         bool

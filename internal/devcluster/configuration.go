@@ -43,6 +43,10 @@ func (c *Cluster) writeConfigurations() error {
 	if err != nil {
 		return err
 	}
+	c.consolePassword = rand.Text()
+	if err := os.WriteFile(c.layout.consolePasswordPath(), []byte(c.consolePassword), 0o600); err != nil {
+		return err
+	}
 	if c.options.SMB {
 		c.smbPassword = rand.Text()
 		if err := os.WriteFile(c.layout.smbPasswordPath(), []byte(c.smbPassword), 0o600); err != nil {
@@ -85,6 +89,7 @@ func (o *office) describeEdge(machineIndex int) *config.Edge {
 		PartnerAddress: o.getAddress(offsetLAN+1-machineIndex, 0).String(),
 		MountPoint:     machine.mountPoint,
 		CacheSize:      options.CacheSize,
+		Console:        &config.Console{Listen: o.getConsoleAddress(machineIndex).String(), PasswordFile: o.cluster.layout.consolePasswordPath()},
 	}
 	for index := range options.HubCount {
 		edge.HubAddresses = append(edge.HubAddresses, o.getAddress(offsetWAN, (o.index+index)%options.HubCount).String())

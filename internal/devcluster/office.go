@@ -81,6 +81,10 @@ func (o *office) getSMBAddress(machineIndex int) netip.AddrPort {
 	return o.getAddress(offsetMachine+machineIndex, 1)
 }
 
+func (o *office) getConsoleAddress(machineIndex int) netip.AddrPort {
+	return o.getAddress(offsetMachine+machineIndex, 2)
+}
+
 func (o *office) getPath() string { return o.cluster.layout.join("offices", o.name) }
 
 func (o *office) getPrimary() *node { return o.machines[o.primaryIndex.Load()] }

@@ -15,6 +15,7 @@ type Status struct {
 	RegrantWaitSeconds float64        `json:"regrant_wait_seconds"`
 	Offices            []OfficeStatus `json:"offices"`
 	Nodes              []NodeStatus   `json:"nodes"`
+	ConsolePassword    string         `json:"console_password"`
 	SMBUser            string         `json:"smb_user,omitempty"`
 	SMBPassword        string         `json:"smb_password,omitempty"`
 }
@@ -29,6 +30,7 @@ type OfficeStatus struct {
 	WANBytesUp   uint64 `json:"wan_bytes_up"`
 	WANBytesDown uint64 `json:"wan_bytes_down"`
 
+	ConsoleURL    string  `json:"console_url"` // of the primary
 	IsServing     bool    `json:"serving"`
 	IsPaired      bool    `json:"paired"`
 	IsConnected   bool    `json:"connected"`
@@ -64,6 +66,7 @@ func (c *Cluster) GetStatus() *Status {
 		Directory:          c.options.Directory,
 		LeaseTermSeconds:   time.Duration(c.options.LeaseTerm).Seconds(),
 		RegrantWaitSeconds: c.regrantWaitSeconds,
+		ConsolePassword:    c.consolePassword,
 	}
 	if c.options.SMB {
 		status.SMBUser, status.SMBPassword = SMBUserNames[0], c.smbPassword
@@ -73,7 +76,8 @@ func (c *Cluster) GetStatus() *Status {
 		officeStatus := OfficeStatus{
 			Name: o.name, Mount: o.getPath(), Primary: o.getPrimary().name, Standby: o.getStandby().name, SMBPort: o.smbPort,
 			WANBytesUp: o.wan.DeliveredBytes(wanem.Up), WANBytesDown: o.wan.DeliveredBytes(wanem.Down),
-			IsServing: o.isServing, IsPaired: o.isPairedLocked(),
+			ConsoleURL: "http://" + o.getConsoleAddress(int(o.primaryIndex.Load())).String(),
+			IsServing:  o.isServing, IsPaired: o.isPairedLocked(),
 			RTTSeconds: wan.RTT.Seconds(), BitsPerSecond: wan.BitsPerSecond, Loss: wan.Loss, UsesPackets: o.usesPackets,
 			IsCutUp: wan.IsCut[wanem.Up], IsCutDown: wan.IsCut[wanem.Down], IsCutLAN: o.lan.Conditions().IsCut[wanem.Up],
 		}

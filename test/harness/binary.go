@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -80,4 +81,24 @@ func AcquireSlot(t testing.TB) {
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
+}
+
+// startChild starts a process that gets deathSignal if the test process ends. The result is closed
+// when the child has ended.
+func startChild(t testing.TB, command *exec.Cmd, deathSignal syscall.Signal) <-chan struct{} {
+	t.Helper()
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: deathSignal}
+	started, exited := make(chan error), make(chan struct{})
+	go func() {
+		defer close(exited)
+		// The kernel sends the signal when the starting thread ends, and other tests may end threads.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := command.Start()
+		if started <- err; err == nil {
+			_ = command.Wait() // its log has the error
+		}
+	}()
+	require.NoError(t, <-started)
+	return exited
 }

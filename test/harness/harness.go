@@ -52,7 +52,7 @@ type Cluster struct {
 
 	t         testing.TB
 	arguments []string
-	exited    chan struct{}
+	exited    <-chan struct{}
 }
 
 // Start returns a cluster whose mounts serve and whose pairs are in sync.
@@ -90,15 +90,10 @@ func (c *Cluster) Up() {
 	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(c.t, err)
 	defer logFile.Close()
-	supervisor, exited := exec.Command(BuildBinary(c.t), c.arguments...), make(chan struct{})
+	supervisor := exec.Command(BuildBinary(c.t), c.arguments...)
 	supervisor.Stderr = logFile
-	supervisor.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
-	require.NoError(c.t, supervisor.Start())
+	exited := startChild(c.t, supervisor, syscall.SIGTERM)
 	c.exited = exited
-	go func() {
-		defer close(exited)
-		_ = supervisor.Wait() // its log has the error
-	}()
 	WaitUntil(c.t, "the cluster serves", func() bool {
 		select {
 		case <-exited:

@@ -31,10 +31,12 @@ func StartMinIO(t testing.TB) (location string, process *os.Process) {
 	require.NoError(t, os.WriteFile(credentialsPath, []byte("access_key_id = 'test-user'\nsecret_access_key = 'test-password'\n"), 0o600))
 	server := exec.Command(program, "server", "--quiet", "--address", address, "--certs-dir", directory, filepath.Join(directory, "data"))
 	server.Env = []string{"HOME=" + directory, "MINIO_ROOT_USER=test-user", "MINIO_ROOT_PASSWORD=test-password", "MINIO_UPDATE=off", "MINIO_BROWSER=off"}
-	server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(t, listener.Close())
-	require.NoError(t, server.Start())
-	t.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })
+	exited := startChild(t, server, syscall.SIGKILL)
+	t.Cleanup(func() {
+		_ = server.Process.Kill() // fails only if it has ended
+		<-exited
+	})
 	WaitUntil(t, "MinIO serves", func() bool {
 		response, err := http.Get("http://" + address + "/minio/health/cluster")
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
