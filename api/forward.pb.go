@@ -95,6 +95,7 @@ type ForwardRequest struct {
 	//	*ForwardRequest_FindLinks
 	//	*ForwardRequest_FindHeldDirectories
 	//	*ForwardRequest_ReadEntries
+	//	*ForwardRequest_Collect
 	Body          isForwardRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -278,6 +279,15 @@ func (x *ForwardRequest) GetReadEntries() *ReadEntriesRequest {
 	return nil
 }
 
+func (x *ForwardRequest) GetCollect() *CollectionRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ForwardRequest_Collect); ok {
+			return x.Collect
+		}
+	}
+	return nil
+}
+
 type isForwardRequest_Body interface {
 	isForwardRequest_Body()
 }
@@ -326,6 +336,10 @@ type ForwardRequest_ReadEntries struct {
 	ReadEntries *ReadEntriesRequest `protobuf:"bytes,20,opt,name=read_entries,json=readEntries,proto3,oneof"`
 }
 
+type ForwardRequest_Collect struct {
+	Collect *CollectionRequest `protobuf:"bytes,21,opt,name=collect,proto3,oneof"`
+}
+
 func (*ForwardRequest_Request) isForwardRequest_Body() {}
 
 func (*ForwardRequest_Commit) isForwardRequest_Body() {}
@@ -348,6 +362,8 @@ func (*ForwardRequest_FindHeldDirectories) isForwardRequest_Body() {}
 
 func (*ForwardRequest_ReadEntries) isForwardRequest_Body() {}
 
+func (*ForwardRequest_Collect) isForwardRequest_Body() {}
+
 type ForwardResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Retry           bool                   `protobuf:"varint,1,opt,name=retry,proto3" json:"retry,omitempty"`      // this node is not the leader, or has stopped being it
@@ -358,6 +374,7 @@ type ForwardResponse struct {
 	Links           []*DirectoryLink       `protobuf:"bytes,6,rep,name=links,proto3" json:"links,omitempty"`
 	HeldDirectories []*HeldDirectories     `protobuf:"bytes,7,rep,name=held_directories,json=heldDirectories,proto3" json:"held_directories,omitempty"`
 	Entries         []*Entry               `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"`
+	Collect         *CollectionResponse    `protobuf:"bytes,9,opt,name=collect,proto3" json:"collect,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -444,6 +461,13 @@ func (x *ForwardResponse) GetHeldDirectories() []*HeldDirectories {
 func (x *ForwardResponse) GetEntries() []*Entry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *ForwardResponse) GetCollect() *CollectionResponse {
+	if x != nil {
+		return x.Collect
 	}
 	return nil
 }
@@ -698,7 +722,7 @@ var File_forward_proto protoreflect.FileDescriptor
 
 const file_forward_proto_rawDesc = "" +
 	"\n" +
-	"\rforward.proto\x12\aleasefs\x1a\thub.proto\x1a\vshard.proto\x1a\vtypes.proto\"\xe0\x06\n" +
+	"\rforward.proto\x12\aleasefs\x1a\x10collection.proto\x1a\thub.proto\x1a\vshard.proto\x1a\vtypes.proto\"\x98\a\n" +
 	"\x0eForwardRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -719,8 +743,9 @@ const file_forward_proto_rawDesc = "" +
 	"\n" +
 	"find_links\x18\x12 \x01(\v2\x19.leasefs.FindLinksRequestH\x00R\tfindLinks\x12Y\n" +
 	"\x15find_held_directories\x18\x13 \x01(\v2#.leasefs.FindHeldDirectoriesRequestH\x00R\x13findHeldDirectories\x12@\n" +
-	"\fread_entries\x18\x14 \x01(\v2\x1b.leasefs.ReadEntriesRequestH\x00R\vreadEntriesB\x06\n" +
-	"\x04body\"\x9c\x03\n" +
+	"\fread_entries\x18\x14 \x01(\v2\x1b.leasefs.ReadEntriesRequestH\x00R\vreadEntries\x126\n" +
+	"\acollect\x18\x15 \x01(\v2\x1a.leasefs.CollectionRequestH\x00R\acollectB\x06\n" +
+	"\x04body\"\xd3\x03\n" +
 	"\x0fForwardResponse\x12\x14\n" +
 	"\x05retry\x18\x01 \x01(\bR\x05retry\x120\n" +
 	"\bresponse\x18\x02 \x01(\v2\x14.leasefs.HubResponseR\bresponse\x120\n" +
@@ -729,7 +754,8 @@ const file_forward_proto_rawDesc = "" +
 	"\facknowledged\x18\x05 \x03(\v2\x14.leasefs.LeaseHolderR\facknowledged\x12,\n" +
 	"\x05links\x18\x06 \x03(\v2\x16.leasefs.DirectoryLinkR\x05links\x12C\n" +
 	"\x10held_directories\x18\a \x03(\v2\x18.leasefs.HeldDirectoriesR\x0fheldDirectories\x12(\n" +
-	"\aentries\x18\b \x03(\v2\x0e.leasefs.EntryR\aentries\"\xb7\x01\n" +
+	"\aentries\x18\b \x03(\v2\x0e.leasefs.EntryR\aentries\x125\n" +
+	"\acollect\x18\t \x01(\v2\x1b.leasefs.CollectionResponseR\acollect\"\xb7\x01\n" +
 	"\rPrepareResult\x12/\n" +
 	"\x04vote\x18\x01 \x01(\x0e2\x1b.leasefs.PrepareResult.VoteR\x04vote\x12,\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x0e.leasefs.InodeR\tdirectory\"G\n" +
@@ -778,13 +804,15 @@ var file_forward_proto_goTypes = []any{
 	(*TransactionPart)(nil),            // 11: leasefs.TransactionPart
 	(*TransactionDecision)(nil),        // 12: leasefs.TransactionDecision
 	(*DirectoryRemoval)(nil),           // 13: leasefs.DirectoryRemoval
-	(*HubResponse)(nil),                // 14: leasefs.HubResponse
-	(*LeaseHolder)(nil),                // 15: leasefs.LeaseHolder
-	(*DirectoryLink)(nil),              // 16: leasefs.DirectoryLink
-	(*Entry)(nil),                      // 17: leasefs.Entry
-	(*Inode)(nil),                      // 18: leasefs.Inode
-	(*Refusal)(nil),                    // 19: leasefs.Refusal
-	(*Key)(nil),                        // 20: leasefs.Key
+	(*CollectionRequest)(nil),          // 14: leasefs.CollectionRequest
+	(*HubResponse)(nil),                // 15: leasefs.HubResponse
+	(*LeaseHolder)(nil),                // 16: leasefs.LeaseHolder
+	(*DirectoryLink)(nil),              // 17: leasefs.DirectoryLink
+	(*Entry)(nil),                      // 18: leasefs.Entry
+	(*CollectionResponse)(nil),         // 19: leasefs.CollectionResponse
+	(*Inode)(nil),                      // 20: leasefs.Inode
+	(*Refusal)(nil),                    // 21: leasefs.Refusal
+	(*Key)(nil),                        // 22: leasefs.Key
 }
 var file_forward_proto_depIdxs = []int32{
 	8,  // 0: leasefs.ForwardRequest.requester:type_name -> leasefs.Requester
@@ -796,23 +824,25 @@ var file_forward_proto_depIdxs = []int32{
 	4,  // 6: leasefs.ForwardRequest.find_links:type_name -> leasefs.FindLinksRequest
 	5,  // 7: leasefs.ForwardRequest.find_held_directories:type_name -> leasefs.FindHeldDirectoriesRequest
 	7,  // 8: leasefs.ForwardRequest.read_entries:type_name -> leasefs.ReadEntriesRequest
-	14, // 9: leasefs.ForwardResponse.response:type_name -> leasefs.HubResponse
-	3,  // 10: leasefs.ForwardResponse.prepare:type_name -> leasefs.PrepareResult
-	12, // 11: leasefs.ForwardResponse.decision:type_name -> leasefs.TransactionDecision
-	15, // 12: leasefs.ForwardResponse.acknowledged:type_name -> leasefs.LeaseHolder
-	16, // 13: leasefs.ForwardResponse.links:type_name -> leasefs.DirectoryLink
-	6,  // 14: leasefs.ForwardResponse.held_directories:type_name -> leasefs.HeldDirectories
-	17, // 15: leasefs.ForwardResponse.entries:type_name -> leasefs.Entry
-	0,  // 16: leasefs.PrepareResult.vote:type_name -> leasefs.PrepareResult.Vote
-	18, // 17: leasefs.PrepareResult.directory:type_name -> leasefs.Inode
-	15, // 18: leasefs.FindHeldDirectoriesRequest.excluded:type_name -> leasefs.LeaseHolder
-	19, // 19: leasefs.HeldDirectories.refusal:type_name -> leasefs.Refusal
-	20, // 20: leasefs.ReadEntriesRequest.keys:type_name -> leasefs.Key
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	14, // 9: leasefs.ForwardRequest.collect:type_name -> leasefs.CollectionRequest
+	15, // 10: leasefs.ForwardResponse.response:type_name -> leasefs.HubResponse
+	3,  // 11: leasefs.ForwardResponse.prepare:type_name -> leasefs.PrepareResult
+	12, // 12: leasefs.ForwardResponse.decision:type_name -> leasefs.TransactionDecision
+	16, // 13: leasefs.ForwardResponse.acknowledged:type_name -> leasefs.LeaseHolder
+	17, // 14: leasefs.ForwardResponse.links:type_name -> leasefs.DirectoryLink
+	6,  // 15: leasefs.ForwardResponse.held_directories:type_name -> leasefs.HeldDirectories
+	18, // 16: leasefs.ForwardResponse.entries:type_name -> leasefs.Entry
+	19, // 17: leasefs.ForwardResponse.collect:type_name -> leasefs.CollectionResponse
+	0,  // 18: leasefs.PrepareResult.vote:type_name -> leasefs.PrepareResult.Vote
+	20, // 19: leasefs.PrepareResult.directory:type_name -> leasefs.Inode
+	16, // 20: leasefs.FindHeldDirectoriesRequest.excluded:type_name -> leasefs.LeaseHolder
+	21, // 21: leasefs.HeldDirectories.refusal:type_name -> leasefs.Refusal
+	22, // 22: leasefs.ReadEntriesRequest.keys:type_name -> leasefs.Key
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_forward_proto_init() }
@@ -820,6 +850,7 @@ func file_forward_proto_init() {
 	if File_forward_proto != nil {
 		return
 	}
+	file_collection_proto_init()
 	file_hub_proto_init()
 	file_shard_proto_init()
 	file_types_proto_init()
@@ -835,6 +866,7 @@ func file_forward_proto_init() {
 		(*ForwardRequest_FindLinks)(nil),
 		(*ForwardRequest_FindHeldDirectories)(nil),
 		(*ForwardRequest_ReadEntries)(nil),
+		(*ForwardRequest_Collect)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

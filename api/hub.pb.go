@@ -34,7 +34,7 @@ const (
 	HubError_NOT_EMPTY        HubError_Code = 7
 	HubError_CYCLE            HubError_Code = 8
 	HubError_STALE_FENCE      HubError_Code = 9  // directory operations only
-	HubError_UPLOAD_AGAIN     HubError_Code = 10 // the commit names a condemned pack; no outcome was recorded
+	HubError_UPLOAD_AGAIN     HubError_Code = 10 // a manifest needs a collected chunk or a condemned pack; nothing was recorded
 	HubError_FORBIDDEN        HubError_Code = 11
 )
 
@@ -230,6 +230,7 @@ type HubRequest struct {
 	//	*HubRequest_ListConflicts
 	//	*HubRequest_ResolveConflict
 	//	*HubRequest_Registry
+	//	*HubRequest_ReportPins
 	Body          isHubRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -455,6 +456,15 @@ func (x *HubRequest) GetRegistry() *RegistryRequest {
 	return nil
 }
 
+func (x *HubRequest) GetReportPins() *ReportPinsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*HubRequest_ReportPins); ok {
+			return x.ReportPins
+		}
+	}
+	return nil
+}
+
 type isHubRequest_Body interface {
 	isHubRequest_Body()
 }
@@ -531,6 +541,10 @@ type HubRequest_Registry struct {
 	Registry *RegistryRequest `protobuf:"bytes,27,opt,name=registry,proto3,oneof"`
 }
 
+type HubRequest_ReportPins struct {
+	ReportPins *ReportPinsRequest `protobuf:"bytes,40,opt,name=report_pins,json=reportPins,proto3,oneof"`
+}
+
 func (*HubRequest_Describe) isHubRequest_Body() {}
 
 func (*HubRequest_OpenSession) isHubRequest_Body() {}
@@ -567,6 +581,8 @@ func (*HubRequest_ResolveConflict) isHubRequest_Body() {}
 
 func (*HubRequest_Registry) isHubRequest_Body() {}
 
+func (*HubRequest_ReportPins) isHubRequest_Body() {}
+
 // HubResponse has either an error or the field that matches the request.
 type HubResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -585,6 +601,7 @@ type HubResponse struct {
 	ListLocks     *ListLocksResponse     `protobuf:"bytes,24,opt,name=list_locks,json=listLocks,proto3" json:"list_locks,omitempty"`
 	ListConflicts *ListConflictsResponse `protobuf:"bytes,25,opt,name=list_conflicts,json=listConflicts,proto3" json:"list_conflicts,omitempty"`
 	Registry      *RegistryResponse      `protobuf:"bytes,27,opt,name=registry,proto3" json:"registry,omitempty"`
+	ReportPins    *ReportPinsResponse    `protobuf:"bytes,40,opt,name=report_pins,json=reportPins,proto3" json:"report_pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,13 +741,21 @@ func (x *HubResponse) GetRegistry() *RegistryResponse {
 	return nil
 }
 
+func (x *HubResponse) GetReportPins() *ReportPinsResponse {
+	if x != nil {
+		return x.ReportPins
+	}
+	return nil
+}
+
 type HubError struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          HubError_Code          `protobuf:"varint,1,opt,name=code,proto3,enum=leasefs.HubError_Code" json:"code,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Refusal       *Refusal               `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Code                 HubError_Code          `protobuf:"varint,1,opt,name=code,proto3,enum=leasefs.HubError_Code" json:"code,omitempty"`
+	Message              string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Refusal              *Refusal               `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	CollectionGeneration uint64                 `protobuf:"varint,4,opt,name=collection_generation,json=collectionGeneration,proto3" json:"collection_generation,omitempty"` // between hub nodes: verify the manifests again, in this generation
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HubError) Reset() {
@@ -782,6 +807,13 @@ func (x *HubError) GetRefusal() *Refusal {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *HubError) GetCollectionGeneration() uint64 {
+	if x != nil {
+		return x.CollectionGeneration
+	}
+	return 0
 }
 
 // Refusal says who has a name.
@@ -3597,12 +3629,142 @@ func (x *ResolveConflictRequest) GetId() string {
 	return ""
 }
 
+// ReportPins keeps the bases of a machine's open files and uncommitted saves from garbage collection,
+// until its next report. While a machine is silent, all that it could have learned of is kept.
+type ReportPinsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Machine       string                 `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	PreviousTime  int64                  `protobuf:"varint,2,opt,name=previous_time,json=previousTime,proto3" json:"previous_time,omitempty"` // from the last response before the bases were listed, or zero
+	HasBases      bool                   `protobuf:"varint,3,opt,name=has_bases,json=hasBases,proto3" json:"has_bases,omitempty"`             // false if there are too many; the earlier ones stay pinned
+	Bases         []*Content             `protobuf:"bytes,4,rep,name=bases,proto3" json:"bases,omitempty"`
+	IsCurrent     bool                   `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"` // the machine's catalog was fresh, or its partner's is in use
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportPinsRequest) Reset() {
+	*x = ReportPinsRequest{}
+	mi := &file_hub_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportPinsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportPinsRequest) ProtoMessage() {}
+
+func (x *ReportPinsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportPinsRequest.ProtoReflect.Descriptor instead.
+func (*ReportPinsRequest) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *ReportPinsRequest) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *ReportPinsRequest) GetPreviousTime() int64 {
+	if x != nil {
+		return x.PreviousTime
+	}
+	return 0
+}
+
+func (x *ReportPinsRequest) GetHasBases() bool {
+	if x != nil {
+		return x.HasBases
+	}
+	return false
+}
+
+func (x *ReportPinsRequest) GetBases() []*Content {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
+func (x *ReportPinsRequest) GetIsCurrent() bool {
+	if x != nil {
+		return x.IsCurrent
+	}
+	return false
+}
+
+type ReportPinsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Interval      int64                  `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"` // until the next report
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportPinsResponse) Reset() {
+	*x = ReportPinsResponse{}
+	mi := &file_hub_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportPinsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportPinsResponse) ProtoMessage() {}
+
+func (x *ReportPinsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportPinsResponse.ProtoReflect.Descriptor instead.
+func (*ReportPinsResponse) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *ReportPinsResponse) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *ReportPinsResponse) GetInterval() int64 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
+}
+
 var File_hub_proto protoreflect.FileDescriptor
 
 const file_hub_proto_rawDesc = "" +
 	"\n" +
 	"\thub.proto\x12\aleasefs\x1a\rcontent.proto\x1a\n" +
-	"pair.proto\x1a\vtypes.proto\"\xb5\t\n" +
+	"pair.proto\x1a\vtypes.proto\"\xf4\t\n" +
 	"\n" +
 	"HubRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
@@ -3627,8 +3789,10 @@ const file_hub_proto_rawDesc = "" +
 	"list_locks\x18\x18 \x01(\v2\x19.leasefs.ListLocksRequestH\x00R\tlistLocks\x12F\n" +
 	"\x0elist_conflicts\x18\x19 \x01(\v2\x1d.leasefs.ListConflictsRequestH\x00R\rlistConflicts\x12L\n" +
 	"\x10resolve_conflict\x18\x1a \x01(\v2\x1f.leasefs.ResolveConflictRequestH\x00R\x0fresolveConflict\x126\n" +
-	"\bregistry\x18\x1b \x01(\v2\x18.leasefs.RegistryRequestH\x00R\bregistryB\x06\n" +
-	"\x04body\"\xbf\x06\n" +
+	"\bregistry\x18\x1b \x01(\v2\x18.leasefs.RegistryRequestH\x00R\bregistry\x12=\n" +
+	"\vreport_pins\x18( \x01(\v2\x1a.leasefs.ReportPinsRequestH\x00R\n" +
+	"reportPinsB\x06\n" +
+	"\x04body\"\xfd\x06\n" +
 	"\vHubResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.leasefs.HubErrorR\x05error\x125\n" +
 	"\bdescribe\x18\n" +
@@ -3646,11 +3810,14 @@ const file_hub_proto_rawDesc = "" +
 	"\n" +
 	"list_locks\x18\x18 \x01(\v2\x1a.leasefs.ListLocksResponseR\tlistLocks\x12E\n" +
 	"\x0elist_conflicts\x18\x19 \x01(\v2\x1e.leasefs.ListConflictsResponseR\rlistConflicts\x125\n" +
-	"\bregistry\x18\x1b \x01(\v2\x19.leasefs.RegistryResponseR\bregistry\"\xbb\x02\n" +
+	"\bregistry\x18\x1b \x01(\v2\x19.leasefs.RegistryResponseR\bregistry\x12<\n" +
+	"\vreport_pins\x18( \x01(\v2\x1b.leasefs.ReportPinsResponseR\n" +
+	"reportPins\"\xf0\x02\n" +
 	"\bHubError\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.leasefs.HubError.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
-	"\arefusal\x18\x03 \x01(\v2\x10.leasefs.RefusalR\arefusal\"\xbc\x01\n" +
+	"\arefusal\x18\x03 \x01(\v2\x10.leasefs.RefusalR\arefusal\x123\n" +
+	"\x15collection_generation\x18\x04 \x01(\x04R\x14collectionGeneration\"\xbc\x01\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\x0f\n" +
@@ -3892,7 +4059,17 @@ const file_hub_proto_rawDesc = "" +
 	"\bRECOVERY\x10\x04\"K\n" +
 	"\x16ResolveConflictRequest\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02idB\rZ\vleasefs/apib\x06proto3"
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xb6\x01\n" +
+	"\x11ReportPinsRequest\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\tR\amachine\x12#\n" +
+	"\rprevious_time\x18\x02 \x01(\x03R\fpreviousTime\x12\x1b\n" +
+	"\thas_bases\x18\x03 \x01(\bR\bhasBases\x12&\n" +
+	"\x05bases\x18\x04 \x03(\v2\x10.leasefs.ContentR\x05bases\x12\x1d\n" +
+	"\n" +
+	"is_current\x18\x05 \x01(\bR\tisCurrent\"D\n" +
+	"\x12ReportPinsResponse\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1a\n" +
+	"\binterval\x18\x02 \x01(\x03R\bintervalB\rZ\vleasefs/apib\x06proto3"
 
 var (
 	file_hub_proto_rawDescOnce sync.Once
@@ -3907,7 +4084,7 @@ func file_hub_proto_rawDescGZIP() []byte {
 }
 
 var file_hub_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_hub_proto_goTypes = []any{
 	(HubError_Code)(0),             // 0: leasefs.HubError.Code
 	(Mutation_Mode)(0),             // 1: leasefs.Mutation.Mode
@@ -3958,13 +4135,15 @@ var file_hub_proto_goTypes = []any{
 	(*ListConflictsResponse)(nil),  // 46: leasefs.ListConflictsResponse
 	(*Conflict)(nil),               // 47: leasefs.Conflict
 	(*ResolveConflictRequest)(nil), // 48: leasefs.ResolveConflictRequest
-	(*RegistryRequest)(nil),        // 49: leasefs.RegistryRequest
-	(*RegistryResponse)(nil),       // 50: leasefs.RegistryResponse
-	(*User)(nil),                   // 51: leasefs.User
-	(*Key)(nil),                    // 52: leasefs.Key
-	(*Entry)(nil),                  // 53: leasefs.Entry
-	(*Content)(nil),                // 54: leasefs.Content
-	(*Inode)(nil),                  // 55: leasefs.Inode
+	(*ReportPinsRequest)(nil),      // 49: leasefs.ReportPinsRequest
+	(*ReportPinsResponse)(nil),     // 50: leasefs.ReportPinsResponse
+	(*RegistryRequest)(nil),        // 51: leasefs.RegistryRequest
+	(*RegistryResponse)(nil),       // 52: leasefs.RegistryResponse
+	(*User)(nil),                   // 53: leasefs.User
+	(*Key)(nil),                    // 54: leasefs.Key
+	(*Entry)(nil),                  // 55: leasefs.Entry
+	(*Content)(nil),                // 56: leasefs.Content
+	(*Inode)(nil),                  // 57: leasefs.Inode
 }
 var file_hub_proto_depIdxs = []int32{
 	7,  // 0: leasefs.HubRequest.describe:type_name -> leasefs.DescribeRequest
@@ -3984,87 +4163,90 @@ var file_hub_proto_depIdxs = []int32{
 	42, // 14: leasefs.HubRequest.list_locks:type_name -> leasefs.ListLocksRequest
 	45, // 15: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
 	48, // 16: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	49, // 17: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
-	5,  // 18: leasefs.HubResponse.error:type_name -> leasefs.HubError
-	8,  // 19: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
-	10, // 20: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
-	15, // 21: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
-	18, // 22: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
-	23, // 23: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
-	28, // 24: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
-	31, // 25: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
-	33, // 26: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
-	35, // 27: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
-	39, // 28: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
-	41, // 29: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
-	43, // 30: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
-	46, // 31: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
-	50, // 32: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
-	0,  // 33: leasefs.HubError.code:type_name -> leasefs.HubError.Code
-	6,  // 34: leasefs.HubError.refusal:type_name -> leasefs.Refusal
-	51, // 35: leasefs.Refusal.user:type_name -> leasefs.User
-	11, // 36: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
-	19, // 37: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
-	52, // 38: leasefs.LeaseRef.key:type_name -> leasefs.Key
-	13, // 39: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
-	14, // 40: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
-	52, // 41: leasefs.OpenFile.key:type_name -> leasefs.Key
-	51, // 42: leasefs.OpenFile.user:type_name -> leasefs.User
-	16, // 43: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
-	5,  // 44: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
-	52, // 45: leasefs.AcquireRequest.key:type_name -> leasefs.Key
-	51, // 46: leasefs.AcquireRequest.user:type_name -> leasefs.User
-	19, // 47: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
-	25, // 48: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
-	52, // 49: leasefs.Grant.key:type_name -> leasefs.Key
-	53, // 50: leasefs.Grant.entry:type_name -> leasefs.Entry
-	21, // 51: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
-	52, // 52: leasefs.LeaseRelease.key:type_name -> leasefs.Key
-	11, // 53: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
-	11, // 54: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
-	6,  // 55: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
-	25, // 56: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	54, // 57: leasefs.RecallProgress.partial:type_name -> leasefs.Content
-	27, // 58: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
-	52, // 59: leasefs.Mutation.key:type_name -> leasefs.Key
-	55, // 60: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	51, // 61: leasefs.Mutation.user:type_name -> leasefs.User
-	1,  // 62: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	53, // 63: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	30, // 64: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	52, // 65: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,  // 66: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	53, // 67: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	52, // 68: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	53, // 69: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	52, // 70: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	36, // 71: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	52, // 72: leasefs.ListPage.start:type_name -> leasefs.Key
-	53, // 73: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	11, // 74: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	51, // 75: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	11, // 76: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	11, // 77: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	51, // 78: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	53, // 79: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	52, // 80: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	53, // 81: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	52, // 82: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	44, // 83: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	52, // 84: leasefs.Lock.key:type_name -> leasefs.Key
-	51, // 85: leasefs.Lock.user:type_name -> leasefs.User
-	51, // 86: leasefs.Lock.waiters:type_name -> leasefs.User
-	25, // 87: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	47, // 88: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	52, // 89: leasefs.Conflict.original:type_name -> leasefs.Key
-	52, // 90: leasefs.Conflict.copy:type_name -> leasefs.Key
-	51, // 91: leasefs.Conflict.user:type_name -> leasefs.User
-	2,  // 92: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	51, // 17: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
+	49, // 18: leasefs.HubRequest.report_pins:type_name -> leasefs.ReportPinsRequest
+	5,  // 19: leasefs.HubResponse.error:type_name -> leasefs.HubError
+	8,  // 20: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
+	10, // 21: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
+	15, // 22: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
+	18, // 23: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
+	23, // 24: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
+	28, // 25: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
+	31, // 26: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
+	33, // 27: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
+	35, // 28: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
+	39, // 29: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
+	41, // 30: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
+	43, // 31: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
+	46, // 32: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
+	52, // 33: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
+	50, // 34: leasefs.HubResponse.report_pins:type_name -> leasefs.ReportPinsResponse
+	0,  // 35: leasefs.HubError.code:type_name -> leasefs.HubError.Code
+	6,  // 36: leasefs.HubError.refusal:type_name -> leasefs.Refusal
+	53, // 37: leasefs.Refusal.user:type_name -> leasefs.User
+	11, // 38: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
+	19, // 39: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
+	54, // 40: leasefs.LeaseRef.key:type_name -> leasefs.Key
+	13, // 41: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
+	14, // 42: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
+	54, // 43: leasefs.OpenFile.key:type_name -> leasefs.Key
+	53, // 44: leasefs.OpenFile.user:type_name -> leasefs.User
+	16, // 45: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
+	5,  // 46: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
+	54, // 47: leasefs.AcquireRequest.key:type_name -> leasefs.Key
+	53, // 48: leasefs.AcquireRequest.user:type_name -> leasefs.User
+	19, // 49: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
+	25, // 50: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
+	54, // 51: leasefs.Grant.key:type_name -> leasefs.Key
+	55, // 52: leasefs.Grant.entry:type_name -> leasefs.Entry
+	21, // 53: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
+	54, // 54: leasefs.LeaseRelease.key:type_name -> leasefs.Key
+	11, // 55: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
+	11, // 56: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
+	6,  // 57: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
+	25, // 58: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
+	56, // 59: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	27, // 60: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
+	54, // 61: leasefs.Mutation.key:type_name -> leasefs.Key
+	57, // 62: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	53, // 63: leasefs.Mutation.user:type_name -> leasefs.User
+	1,  // 64: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	55, // 65: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	30, // 66: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	54, // 67: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,  // 68: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	55, // 69: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	54, // 70: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	55, // 71: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	54, // 72: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	36, // 73: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	54, // 74: leasefs.ListPage.start:type_name -> leasefs.Key
+	55, // 75: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	11, // 76: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	53, // 77: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	11, // 78: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	11, // 79: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	53, // 80: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	55, // 81: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	54, // 82: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	55, // 83: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	54, // 84: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	44, // 85: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	54, // 86: leasefs.Lock.key:type_name -> leasefs.Key
+	53, // 87: leasefs.Lock.user:type_name -> leasefs.User
+	53, // 88: leasefs.Lock.waiters:type_name -> leasefs.User
+	25, // 89: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	47, // 90: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	54, // 91: leasefs.Conflict.original:type_name -> leasefs.Key
+	54, // 92: leasefs.Conflict.copy:type_name -> leasefs.Key
+	53, // 93: leasefs.Conflict.user:type_name -> leasefs.User
+	2,  // 94: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	56, // 95: leasefs.ReportPinsRequest.bases:type_name -> leasefs.Content
+	96, // [96:96] is the sub-list for method output_type
+	96, // [96:96] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }
@@ -4094,6 +4276,7 @@ func file_hub_proto_init() {
 		(*HubRequest_ListConflicts)(nil),
 		(*HubRequest_ResolveConflict)(nil),
 		(*HubRequest_Registry)(nil),
+		(*HubRequest_ReportPins)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4101,7 +4284,7 @@ func file_hub_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hub_proto_rawDesc), len(file_hub_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

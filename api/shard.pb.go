@@ -76,12 +76,13 @@ func (x *LeaseHolder) GetLeaseSessionId() string {
 
 // Requester is the authenticated sender of a HubRequest.
 type Requester struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Office         string                 `protobuf:"bytes,1,opt,name=office,proto3" json:"office,omitempty"`
-	LeaseSessionId string                 `protobuf:"bytes,2,opt,name=lease_session_id,json=leaseSessionId,proto3" json:"lease_session_id,omitempty"`
-	Epoch          uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Office               string                 `protobuf:"bytes,1,opt,name=office,proto3" json:"office,omitempty"`
+	LeaseSessionId       string                 `protobuf:"bytes,2,opt,name=lease_session_id,json=leaseSessionId,proto3" json:"lease_session_id,omitempty"`
+	Epoch                uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	CollectionGeneration uint64                 `protobuf:"varint,4,opt,name=collection_generation,json=collectionGeneration,proto3" json:"collection_generation,omitempty"` // in which the receiving node verified the request's manifests
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Requester) Reset() {
@@ -135,6 +136,13 @@ func (x *Requester) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Requester) GetCollectionGeneration() uint64 {
+	if x != nil {
+		return x.CollectionGeneration
+	}
+	return 0
+}
+
 // ShardCommand is one entry of a shard's Raft log.
 type ShardCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -158,6 +166,8 @@ type ShardCommand struct {
 	//	*ShardCommand_Relink
 	//	*ShardCommand_CompleteRestoration
 	//	*ShardCommand_ResolveConflict
+	//	*ShardCommand_Collect
+	//	*ShardCommand_ReportPins
 	Body          isShardCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -343,6 +353,24 @@ func (x *ShardCommand) GetResolveConflict() *ResolveConflictRequest {
 	return nil
 }
 
+func (x *ShardCommand) GetCollect() *CollectionCommand {
+	if x != nil {
+		if x, ok := x.Body.(*ShardCommand_Collect); ok {
+			return x.Collect
+		}
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetReportPins() *ReportPinsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ShardCommand_ReportPins); ok {
+			return x.ReportPins
+		}
+	}
+	return nil
+}
+
 type isShardCommand_Body interface {
 	isShardCommand_Body()
 }
@@ -395,6 +423,14 @@ type ShardCommand_ResolveConflict struct {
 	ResolveConflict *ResolveConflictRequest `protobuf:"bytes,21,opt,name=resolve_conflict,json=resolveConflict,proto3,oneof"`
 }
 
+type ShardCommand_Collect struct {
+	Collect *CollectionCommand `protobuf:"bytes,22,opt,name=collect,proto3,oneof"`
+}
+
+type ShardCommand_ReportPins struct {
+	ReportPins *ReportPinsRequest `protobuf:"bytes,23,opt,name=report_pins,json=reportPins,proto3,oneof"`
+}
+
 func (*ShardCommand_OpenSession) isShardCommand_Body() {}
 
 func (*ShardCommand_Renew) isShardCommand_Body() {}
@@ -418,6 +454,10 @@ func (*ShardCommand_Relink) isShardCommand_Body() {}
 func (*ShardCommand_CompleteRestoration) isShardCommand_Body() {}
 
 func (*ShardCommand_ResolveConflict) isShardCommand_Body() {}
+
+func (*ShardCommand_Collect) isShardCommand_Body() {}
+
+func (*ShardCommand_ReportPins) isShardCommand_Body() {}
 
 type OpenSessionCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -972,15 +1012,16 @@ func (x *TransactionDecision) GetChangesParent() bool {
 
 // ShardRecord holds a shard's counters.
 type ShardRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	LastFence     uint64                 `protobuf:"varint,2,opt,name=last_fence,json=lastFence,proto3" json:"last_fence,omitempty"`
-	FeedPosition  uint64                 `protobuf:"varint,3,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
-	FeedStart     uint64                 `protobuf:"varint,4,opt,name=feed_start,json=feedStart,proto3" json:"feed_start,omitempty"` // the feed holds the positions in (feed_start, feed_position]
-	FeedBytes     uint64                 `protobuf:"varint,5,opt,name=feed_bytes,json=feedBytes,proto3" json:"feed_bytes,omitempty"`
-	PreparedCount uint32                 `protobuf:"varint,6,opt,name=prepared_count,json=preparedCount,proto3" json:"prepared_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion        uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	LastFence            uint64                 `protobuf:"varint,2,opt,name=last_fence,json=lastFence,proto3" json:"last_fence,omitempty"`
+	FeedPosition         uint64                 `protobuf:"varint,3,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
+	FeedStart            uint64                 `protobuf:"varint,4,opt,name=feed_start,json=feedStart,proto3" json:"feed_start,omitempty"` // the feed holds the positions in (feed_start, feed_position]
+	FeedBytes            uint64                 `protobuf:"varint,5,opt,name=feed_bytes,json=feedBytes,proto3" json:"feed_bytes,omitempty"`
+	PreparedCount        uint32                 `protobuf:"varint,6,opt,name=prepared_count,json=preparedCount,proto3" json:"prepared_count,omitempty"`
+	CollectionGeneration uint64                 `protobuf:"varint,7,opt,name=collection_generation,json=collectionGeneration,proto3" json:"collection_generation,omitempty"` // odd while packs are condemned
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ShardRecord) Reset() {
@@ -1051,6 +1092,13 @@ func (x *ShardRecord) GetFeedBytes() uint64 {
 func (x *ShardRecord) GetPreparedCount() uint32 {
 	if x != nil {
 		return x.PreparedCount
+	}
+	return 0
+}
+
+func (x *ShardRecord) GetCollectionGeneration() uint64 {
+	if x != nil {
+		return x.CollectionGeneration
 	}
 	return 0
 }
@@ -1732,14 +1780,15 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\aleasefs\x1a\thub.proto\x1a\vtypes.proto\"O\n" +
+	"\vshard.proto\x12\aleasefs\x1a\x10collection.proto\x1a\thub.proto\x1a\vtypes.proto\"O\n" +
 	"\vLeaseHolder\x12\x16\n" +
 	"\x06office\x18\x01 \x01(\tR\x06office\x12(\n" +
-	"\x10lease_session_id\x18\x02 \x01(\tR\x0eleaseSessionId\"c\n" +
+	"\x10lease_session_id\x18\x02 \x01(\tR\x0eleaseSessionId\"\x98\x01\n" +
 	"\tRequester\x12\x16\n" +
 	"\x06office\x18\x01 \x01(\tR\x06office\x12(\n" +
 	"\x10lease_session_id\x18\x02 \x01(\tR\x0eleaseSessionId\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xa7\a\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x123\n" +
+	"\x15collection_generation\x18\x04 \x01(\x04R\x14collectionGeneration\"\x9e\b\n" +
 	"\fShardCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x120\n" +
@@ -1760,7 +1809,10 @@ const file_shard_proto_rawDesc = "" +
 	"\x06finish\x18\x12 \x01(\v2\x1c.leasefs.TransactionDecisionH\x00R\x06finish\x123\n" +
 	"\x06relink\x18\x13 \x01(\v2\x19.leasefs.DirectoryRemovalH\x00R\x06relink\x12N\n" +
 	"\x14complete_restoration\x18\x14 \x01(\v2\x19.leasefs.DirectoryRemovalH\x00R\x13completeRestoration\x12L\n" +
-	"\x10resolve_conflict\x18\x15 \x01(\v2\x1f.leasefs.ResolveConflictRequestH\x00R\x0fresolveConflictB\x06\n" +
+	"\x10resolve_conflict\x18\x15 \x01(\v2\x1f.leasefs.ResolveConflictRequestH\x00R\x0fresolveConflict\x126\n" +
+	"\acollect\x18\x16 \x01(\v2\x1a.leasefs.CollectionCommandH\x00R\acollect\x12=\n" +
+	"\vreport_pins\x18\x17 \x01(\v2\x1a.leasefs.ReportPinsRequestH\x00R\n" +
+	"reportPinsB\x06\n" +
 	"\x04body\"7\n" +
 	"\x12OpenSessionCommand\x12!\n" +
 	"\fregrant_wait\x18\x01 \x01(\x03R\vregrantWait\"Q\n" +
@@ -1799,7 +1851,7 @@ const file_shard_proto_rawDesc = "" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12,\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x0e.leasefs.InodeR\tdirectory\x12\"\n" +
 	"\fparticipants\x18\x04 \x03(\rR\fparticipants\x12%\n" +
-	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\"\xdd\x01\n" +
+	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\"\x92\x02\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1809,7 +1861,8 @@ const file_shard_proto_rawDesc = "" +
 	"feed_start\x18\x04 \x01(\x04R\tfeedStart\x12\x1d\n" +
 	"\n" +
 	"feed_bytes\x18\x05 \x01(\x04R\tfeedBytes\x12%\n" +
-	"\x0eprepared_count\x18\x06 \x01(\rR\rpreparedCount\"$\n" +
+	"\x0eprepared_count\x18\x06 \x01(\rR\rpreparedCount\x123\n" +
+	"\x15collection_generation\x18\a \x01(\x04R\x14collectionGeneration\"$\n" +
 	"\fOfficeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xc7\x01\n" +
 	"\rSessionRecord\x12,\n" +
@@ -1906,13 +1959,15 @@ var file_shard_proto_goTypes = []any{
 	(*Key)(nil),                    // 24: leasefs.Key
 	(*AcquireRequest)(nil),         // 25: leasefs.AcquireRequest
 	(*ResolveConflictRequest)(nil), // 26: leasefs.ResolveConflictRequest
-	(*LeaseRelease)(nil),           // 27: leasefs.LeaseRelease
-	(*CommitRequest)(nil),          // 28: leasefs.CommitRequest
-	(*RemoveDirectoryRequest)(nil), // 29: leasefs.RemoveDirectoryRequest
-	(*MoveDirectoryRequest)(nil),   // 30: leasefs.MoveDirectoryRequest
-	(*Inode)(nil),                  // 31: leasefs.Inode
-	(*User)(nil),                   // 32: leasefs.User
-	(*Entry)(nil),                  // 33: leasefs.Entry
+	(*CollectionCommand)(nil),      // 27: leasefs.CollectionCommand
+	(*ReportPinsRequest)(nil),      // 28: leasefs.ReportPinsRequest
+	(*LeaseRelease)(nil),           // 29: leasefs.LeaseRelease
+	(*CommitRequest)(nil),          // 30: leasefs.CommitRequest
+	(*RemoveDirectoryRequest)(nil), // 31: leasefs.RemoveDirectoryRequest
+	(*MoveDirectoryRequest)(nil),   // 32: leasefs.MoveDirectoryRequest
+	(*Inode)(nil),                  // 33: leasefs.Inode
+	(*User)(nil),                   // 34: leasefs.User
+	(*Entry)(nil),                  // 35: leasefs.Entry
 }
 var file_shard_proto_depIdxs = []int32{
 	1,  // 0: leasefs.ShardCommand.requester:type_name -> leasefs.Requester
@@ -1929,35 +1984,37 @@ var file_shard_proto_depIdxs = []int32{
 	22, // 11: leasefs.ShardCommand.relink:type_name -> leasefs.DirectoryRemoval
 	22, // 12: leasefs.ShardCommand.complete_restoration:type_name -> leasefs.DirectoryRemoval
 	26, // 13: leasefs.ShardCommand.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	6,  // 14: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
-	0,  // 15: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
-	27, // 16: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
-	8,  // 17: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
-	1,  // 18: leasefs.Successor.requester:type_name -> leasefs.Requester
-	25, // 19: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
-	28, // 20: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
-	28, // 21: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
-	29, // 22: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
-	30, // 23: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
-	31, // 24: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
-	0,  // 25: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
-	0,  // 26: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
-	32, // 27: leasefs.LeaseRecord.user:type_name -> leasefs.User
-	33, // 28: leasefs.NameRecord.head:type_name -> leasefs.Entry
-	33, // 29: leasefs.VersionRecord.version:type_name -> leasefs.Entry
-	33, // 30: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
-	24, // 31: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
-	24, // 32: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
-	31, // 33: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
-	32, // 34: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
-	10, // 35: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
-	1,  // 36: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
-	24, // 37: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	27, // 14: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
+	28, // 15: leasefs.ShardCommand.report_pins:type_name -> leasefs.ReportPinsRequest
+	6,  // 16: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
+	0,  // 17: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
+	29, // 18: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
+	8,  // 19: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
+	1,  // 20: leasefs.Successor.requester:type_name -> leasefs.Requester
+	25, // 21: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
+	30, // 22: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
+	30, // 23: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
+	31, // 24: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
+	32, // 25: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
+	33, // 26: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
+	0,  // 27: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
+	0,  // 28: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
+	34, // 29: leasefs.LeaseRecord.user:type_name -> leasefs.User
+	35, // 30: leasefs.NameRecord.head:type_name -> leasefs.Entry
+	35, // 31: leasefs.VersionRecord.version:type_name -> leasefs.Entry
+	35, // 32: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
+	24, // 33: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
+	24, // 34: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
+	33, // 35: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
+	34, // 36: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
+	10, // 37: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
+	1,  // 38: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
+	24, // 39: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -1965,6 +2022,7 @@ func file_shard_proto_init() {
 	if File_shard_proto != nil {
 		return
 	}
+	file_collection_proto_init()
 	file_hub_proto_init()
 	file_types_proto_init()
 	file_shard_proto_msgTypes[2].OneofWrappers = []any{
@@ -1980,6 +2038,8 @@ func file_shard_proto_init() {
 		(*ShardCommand_Relink)(nil),
 		(*ShardCommand_CompleteRestoration)(nil),
 		(*ShardCommand_ResolveConflict)(nil),
+		(*ShardCommand_Collect)(nil),
+		(*ShardCommand_ReportPins)(nil),
 	}
 	file_shard_proto_msgTypes[10].OneofWrappers = []any{
 		(*TransactionPart_Commit)(nil),

@@ -21,15 +21,19 @@ const DefaultPath = "/etc/leasefs/leasefs.toml"
 
 // Defaults and limits.
 const (
-	DefaultShardCount = 16
-	DefaultLeaseTerm  = Duration(30 * time.Minute)
-	DefaultCacheSize  = Size(10 << 30)
-	DefaultLinkRate   = Rate(50_000_000)
+	DefaultShardCount         = 16
+	DefaultLeaseTerm          = Duration(30 * time.Minute)
+	DefaultHistoryRetention   = Duration(30 * 24 * time.Hour)
+	DefaultHistoryMinVersions = 5
+	DefaultCollectionInterval = Duration(7 * 24 * time.Hour)
+	DefaultCacheSize          = Size(10 << 30)
+	DefaultLinkRate           = Rate(50_000_000)
 
 	MaxShardCount = 1024
 	MaxHubCount   = 9
 	MinLeaseTerm  = Duration(time.Second)
 	MaxLeaseTerm  = Duration(7 * 24 * time.Hour)
+	MaxRetention  = Duration(100 * 365 * 24 * time.Hour)
 	MinCacheSize  = Size(16 << 20)
 	MinLinkRate   = Rate(100_000)
 )
@@ -50,10 +54,13 @@ type Node struct {
 // Hub is the configuration of `leasefs hub`.
 type Hub struct {
 	Node
-	ObjectStore string            `toml:"object_store" comment:"A directory that all hub nodes share, or an s3:// URL."`
-	ShardCount  uint32            `toml:"shard_count,omitempty" comment:"The same on every hub node. It cannot change later."`
-	LeaseTerm   Duration          `toml:"lease_term,omitempty" comment:"An office works this long without its link."`
-	Hubs        map[string]string `toml:"hubs" comment:"Every hub node, including this one. The names cannot change later."`
+	ObjectStore        string            `toml:"object_store" comment:"A directory that all hub nodes share, or an s3:// URL."`
+	ShardCount         uint32            `toml:"shard_count,omitempty" comment:"The same on every hub node. It cannot change later."`
+	LeaseTerm          Duration          `toml:"lease_term,omitempty" comment:"An office works this long without its link."`
+	HistoryRetention   Duration          `toml:"history_retention,omitempty" comment:"A replaced or deleted version can be restored this long."`
+	HistoryMinVersions *uint32           `toml:"history_min_versions,omitempty"` // a pointer, because 0 is not the default
+	CollectionInterval Duration          `toml:"collection_interval,omitempty"`
+	Hubs               map[string]string `toml:"hubs" comment:"Every hub node, including this one. The names cannot change later."`
 }
 
 // Edge is the configuration of `leasefs edge`. Listen is the address at which the partner reaches it.
@@ -97,7 +104,10 @@ func (e Edge) Save(path string) error {
 
 // LoadHub reads the configuration of a hub node.
 func LoadHub(path string) (*Hub, error) {
-	hub := &Hub{ShardCount: DefaultShardCount, LeaseTerm: DefaultLeaseTerm}
+	hub := &Hub{
+		ShardCount: DefaultShardCount, LeaseTerm: DefaultLeaseTerm, HistoryRetention: DefaultHistoryRetention,
+		HistoryMinVersions: new(uint32(DefaultHistoryMinVersions)), CollectionInterval: DefaultCollectionInterval,
+	}
 	source, err := decodeFile(path, pki.RoleHub, hub)
 	if err != nil {
 		return nil, err
@@ -105,6 +115,8 @@ func LoadHub(path string) (*Hub, error) {
 	hub.complete(source)
 	source.check("shard_count", checkRange(hub.ShardCount, 1, MaxShardCount))
 	source.check("lease_term", checkRange(hub.LeaseTerm, MinLeaseTerm, MaxLeaseTerm))
+	source.check("history_retention", checkRange(hub.HistoryRetention, Duration(time.Second), MaxRetention))
+	source.check("collection_interval", checkRange(hub.CollectionInterval, Duration(time.Second), MaxRetention))
 	if !IsURL(hub.ObjectStore) {
 		source.resolvePath("object_store", &hub.ObjectStore)
 	}

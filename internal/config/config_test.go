@@ -70,6 +70,8 @@ func TestDefaultsAndRelativePaths(t *testing.T) {
 			CredentialsDirectory: directory + "/credentials", AdminSocket: directory + "/data/admin.sock",
 		},
 		ObjectStore: directory + "/objects", ShardCount: 16, LeaseTerm: Duration(30 * time.Minute),
+		HistoryRetention: Duration(720 * time.Hour), HistoryMinVersions: new(uint32(5)), CollectionInterval: Duration(168 * time.Hour),
+
 		Hubs: map[string]string{"hub0": "host:7400"},
 	}, hub)
 	_, err = LoadEdge(path)

@@ -7,6 +7,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/hub/shard"
+	"leasefs/internal/hub/state"
 	"leasefs/internal/lease"
 	"leasefs/internal/namespace"
 )
@@ -79,6 +80,8 @@ func (n *Node) dispatchRequest(requester *api.Requester, request *api.HubRequest
 		}}}
 	case *api.HubRequest_ResolveConflict:
 		group = n.selectShard(body.ResolveConflict.DirectoryId)
+	case *api.HubRequest_ReportPins:
+		group = state.PinShard
 	case *api.HubRequest_Registry:
 		group = n.config.ShardCount
 	}

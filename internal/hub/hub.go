@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"leasefs/api"
@@ -44,6 +45,11 @@ type Config struct {
 	RaftTransport multiraft.Transport
 	Forwarder     Forwarder
 	Logger        *slog.Logger
+
+	// The parts below are optional.
+	Audit       slog.Handler    // gets the grants, revocations and conflicts of this node's replicas
+	Verifier    ContentVerifier // required if garbage is ever collected
+	PinInterval time.Duration   // between a machine's reports of its pins
 }
 
 // Node is safe for concurrent use.
@@ -53,6 +59,8 @@ type Node struct {
 	router *router.Router
 	shards []*shard.Shard
 	tasks  *taskTracker
+	// collectionGeneration is the highest that a shard has reported.
+	collectionGeneration atomic.Uint64
 }
 
 // NewNode recovers the node's state and starts its tasks. It does not wait for other nodes.
@@ -77,6 +85,7 @@ func NewNode(config Config) (*Node, error) {
 		n.shards = append(n.shards, shard.New(shard.Config{
 			Machine:   state.Machine{Shard: index, ShardCount: config.ShardCount, FeedBytes: cmp.Or(config.FeedBytes, state.DefaultFeedBytes)},
 			LeaseTerm: config.LeaseTerm, Scheduler: n.tasks, Router: n.router, Logger: config.Logger,
+			Audit: config.Audit, PinInterval: config.PinInterval,
 		}))
 		machines = append(machines, routedMachine{n.shards[index], index, n.router})
 	}
@@ -136,7 +145,7 @@ func (n *Node) Handle(office string, request *api.HubRequest) *api.HubResponse {
 	if err != nil {
 		return &api.HubResponse{Error: err}
 	}
-	response, err := n.dispatchRequest(&api.Requester{Office: office, Epoch: request.Epoch, LeaseSessionId: request.LeaseSessionId}, request)
+	response, err := n.dispatchVerified(&api.Requester{Office: office, Epoch: request.Epoch, LeaseSessionId: request.LeaseSessionId}, request)
 	if err != nil {
 		return &api.HubResponse{Error: err}
 	}
@@ -161,13 +170,19 @@ func (n *Node) serveGroup(request *api.ForwardRequest) *api.ForwardResponse {
 	if request.Group < n.config.ShardCount {
 		return n.shards[request.Group].Serve(request)
 	}
-	response, err := registry.Serve(n.host.Group(multiraft.GroupID(request.Group)), request.Requester.GetOffice(),
-		request.GetRequest().GetRegistry(), time.Duration(request.Timeout))
+	group, timeout := n.host.Group(multiraft.GroupID(request.Group)), time.Duration(request.Timeout)
+	response := &api.ForwardResponse{Response: &api.HubResponse{}}
+	var err error
+	if collect := request.GetCollect(); collect != nil {
+		response.Collect, err = registry.ScanBases(group, collect.Cursor, timeout)
+	} else {
+		response.Response.Registry, err = registry.Serve(group, request.Requester.GetOffice(), request.GetRequest().GetRegistry(), timeout)
+	}
 	if err != nil {
 		shouldRetry, hubError := shard.ConvertRaftError(err)
 		return &api.ForwardResponse{Retry: shouldRetry, Response: &api.HubResponse{Error: hubError}}
 	}
-	return &api.ForwardResponse{Response: &api.HubResponse{Registry: response}}
+	return response
 }
 
 // HandleRaft serves a request from another hub node's RaftTransport. It may block.

@@ -1,7 +1,10 @@
 package hub
 
 import (
+	"encoding/json"
 	"fmt"
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -427,5 +430,37 @@ func TestCloseEndsLongPollsAndTasks(t *testing.T) {
 		for _, node := range c.nodes {
 			require.Zero(t, node.process.TaskCount())
 		}
+	})
+}
+
+func TestEveryReplicaAuditsGrantsRevocationsAndConflicts(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(c *testCluster) {
+		var log strings.Builder
+		c.config.Audit = slog.NewJSONHandler(&log, nil)
+		c.restartAll()
+		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
+		save := leeds.newSave(leeds.writeFile(planKey))
+		leeds.cut()
+		grant := perth.acquireWithRetries(planKey)
+		leeds.heal()
+		leeds.commit(save)
+		perth.mustCall(newRelease(&api.LeaseRelease{Key: grant.Key, Fence: grant.Fence}))
+		c.world.Sleep(time.Second)
+
+		var events []string
+		counts := map[string]int{}
+		for line := range strings.Lines(log.String()) {
+			var record struct{ Msg, Office, User, Name string }
+			require.NoError(t, json.Unmarshal([]byte(line), &record))
+			if counts[line]++; counts[line] == len(c.nodes) {
+				events = append(events, fmt.Sprint(record))
+			}
+		}
+		require.Equal(t, []string{
+			"{grant leeds alice plan.dwg}", "{revocation leeds alice plan.dwg}", "{grant perth alice plan.dwg}",
+			"{conflict leeds alice plan.dwg}", "{release perth  plan.dwg}",
+		}, events)
+		require.Len(t, counts, len(events))
 	})
 }

@@ -11,6 +11,8 @@ import (
 // maxRequestsPerOffice limits one office's requests in progress on one node, long polls included.
 const maxRequestsPerOffice = 8192
 
+var errShuttingDown = state.NewError(api.HubError_UNAVAILABLE, "the node is shutting down")
+
 // taskTracker counts the requests and tasks that use the Store. It is a Scheduler whose tasks are counted.
 type taskTracker struct {
 	sched.Scheduler
@@ -58,7 +60,7 @@ func (t *taskTracker) admitRequest(office string) *api.HubError {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isClosed {
-		return state.NewError(api.HubError_UNAVAILABLE, "the node is shutting down")
+		return errShuttingDown
 	}
 	if t.requestCounts[office] >= maxRequestsPerOffice {
 		return state.NewError(api.HubError_UNAVAILABLE, "office %q already has %d requests in progress", office, maxRequestsPerOffice)

@@ -198,6 +198,8 @@ func (v *validator) checkRequest(office string, request *api.HubRequest) {
 		if body.ListLocks.Key != nil {
 			v.checkKey(body.ListLocks.Key)
 		}
+	case *api.HubRequest_ReportPins:
+		v.checkID("machine", body.ReportPins.Machine)
 	case *api.HubRequest_ResolveConflict:
 		v.checkID("directory_id", body.ResolveConflict.DirectoryId)
 		v.checkID("id", body.ResolveConflict.Id)

@@ -39,6 +39,7 @@ var validRequests = []string{
 	`list_locks: {` + keyText + `}`,
 	`list_conflicts: {include_resolved: true}`,
 	`resolve_conflict: {directory_id: "root" id: "c"}`,
+	`report_pins: {machine: "a" has_bases: true previous_time: 1 bases: {chunks: {}}}`,
 }
 
 func parseRequest(t testing.TB, text string) *api.HubRequest {

@@ -105,6 +105,7 @@ func (e *edge) start() error {
 	server := transport.NewServer(e.credentials, e.config.PartnerIdentity())
 	server.ServePartner(e.config.PartnerIdentity(), e.machine.Handle, e.content.CallSegment)
 	tenures := e.startServingTenures()
+	e.startPinReports() // before serve, so that closing the connections ends its call
 	e.serve(server, func() {
 		tenures.waitForUnmount()
 		for _, conn := range e.conns {

@@ -14,6 +14,7 @@ import (
 	"leasefs/internal/enroll"
 	"leasefs/internal/hub"
 	"leasefs/internal/hub/blob"
+	"leasefs/internal/hub/collector"
 	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/lease"
 	"leasefs/internal/pki"
@@ -58,6 +59,9 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 		RaftTransport: peers,
 		Forwarder:     peers,
 		TrustDisk:     trustDisk,
+		Audit:         p.openAudit(hubConfig.DataDirectory),
+		Verifier:      collector.NewVerifier(p.ctx, objects),
+		PinInterval:   computeCollectionGrace(hubConfig) / pinReportsPerGrace,
 		Logger:        p.logger,
 	})
 	if err != nil {
@@ -76,6 +80,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	api.RegisterReportsServer(server.Allow(transport.AnyEdge, transport.AnyHub), &report.Server{
 		ListPeers: func() []grpc.ClientConnInterface { return slices.Collect(maps.Values(peerConns)) },
 	})
+	p.startCollector(hubConfig, hubNode, objects) // before serve, so that closing the node ends its calls
 	p.serve(server, hubNode.Close)
 	p.runPeriodically(0, isolationCheckInterval, func() {
 		server.SetDegraded(!slices.ContainsFunc(hubNode.GroupStatuses(), hasLeader))

@@ -22,11 +22,13 @@ import (
 
 // Config describes one replica of a shard.
 type Config struct {
-	Machine   state.Machine
-	LeaseTerm time.Duration
-	Scheduler sched.Scheduler
-	Router    *router.Router
-	Logger    *slog.Logger
+	Machine     state.Machine
+	LeaseTerm   time.Duration
+	Scheduler   sched.Scheduler
+	Router      *router.Router
+	Logger      *slog.Logger
+	Audit       slog.Handler // may be nil
+	PinInterval time.Duration
 }
 
 // Shard implements multiraft.StateMachine and multiraft.Observer.
@@ -65,9 +67,12 @@ func (s *Shard) Apply(transaction multiraft.Transaction, command []byte) any {
 }
 
 // ObserveApplied implements multiraft.Observer.
-func (s *Shard) ObserveApplied(_ uint64, result any) {
+func (s *Shard) ObserveApplied(index uint64, result any) {
 	if leader := s.getLeader(); leader != nil {
 		leader.observeResult(result.(*state.Result))
+	}
+	if s.config.Audit != nil {
+		s.writeAudit(index, result.(*state.Result))
 	}
 }
 
@@ -128,6 +133,8 @@ func (s *Shard) Serve(request *api.ForwardRequest) *api.ForwardResponse {
 		response.Links, err = c.findLinks(body.FindLinks)
 	case *api.ForwardRequest_FindHeldDirectories:
 		response.HeldDirectories, err = c.findHeldDirectories(body.FindHeldDirectories)
+	case *api.ForwardRequest_Collect:
+		response.Collect, err = c.runCollectionStep(body.Collect)
 	case *api.ForwardRequest_ReadEntries:
 		response.Entries, err = c.readOutcomeEntries(body.ReadEntries)
 	default:
@@ -175,6 +182,8 @@ func (c *call) serveRequest(request *api.HubRequest) (response *api.HubResponse,
 		response.ListLocks, err = c.listLocks(body.ListLocks)
 	case *api.HubRequest_ListConflicts:
 		response.ListConflicts, err = c.listConflicts(body.ListConflicts)
+	case *api.HubRequest_ReportPins:
+		response.ReportPins, err = c.reportPins(body.ReportPins)
 	case *api.HubRequest_ResolveConflict:
 		_, err = c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_ResolveConflict{ResolveConflict: body.ResolveConflict}})
 	default:

@@ -27,6 +27,9 @@ func (c *change) commitGroup(command *api.CommitCommand) *api.HubError {
 		if err := c.checkEpoch(); err != nil && !request.Salvaged {
 			return err
 		}
+		if err := c.checkVerified(request); err != nil {
+			return err
+		}
 		if c.blockIfLocked(keys...) || c.runBehindBarrier(func() { outcome = c.applyGroup(request, command.Reject) }) == nil {
 			return nil
 		}

@@ -245,7 +245,7 @@ func (c *change) writeCopy(conflict *api.Conflict, version *api.Entry) *api.Key 
 	}
 	version.Inode, version.ConflictId, version.Hidden, version.Fence = inode, conflict.Id, conflict.Applied, c.AllocateFence()
 	c.writeHead(namespace.DecodeKey(conflict.Copy), version)
-	c.putRecord(joinParts(prefixConflict, conflict.Id), conflict)
+	c.putConflict("conflict", conflict)
 	return conflict.Copy
 }
 
@@ -264,7 +264,14 @@ func (c *change) resolveConflict(conflictID string) (found bool) {
 	conflict := c.getConflict(conflictID)
 	if conflict != nil {
 		conflict.Resolved = true
-		c.putRecord(joinParts(prefixConflict, conflictID), conflict)
+		c.putConflict("resolution", conflict)
 	}
 	return conflict != nil
+}
+
+func (c *change) putConflict(eventKind string, conflict *api.Conflict) {
+	c.putRecord(joinParts(prefixConflict, conflict.Id), conflict)
+	c.result.Events = append(c.result.Events, Event{
+		Kind: eventKind, Key: namespace.DecodeKey(conflict.Original), Lease: lease.Lease{Holder: c.holder, User: conflict.User}, Conflict: conflict,
+	})
 }

@@ -39,7 +39,9 @@ import (
 //	t transaction ID                 PreparedRecord
 //	T transaction ID                 TransactionDecision, in the coordinator
 //	v key, ^version number           VersionRecord of a version other than the head
+//	w digest of the contents         RetainedRecord
 //	x key                            empty: excluded from the directory lease
+//	y office, machine                PinRecord, in shard 0
 const (
 	prefixConflict    = "c"
 	prefixLink        = "d"
@@ -60,7 +62,9 @@ const (
 	prefixPrepared    = "t"
 	prefixDecision    = "T"
 	prefixVersion     = "v"
+	prefixRetained    = "w"
 	prefixExclusion   = "x"
+	prefixPins        = "y"
 )
 
 // formatVersion is the version of the key layout, the records and the commands.
@@ -93,6 +97,10 @@ func joinHolder(prefix string, holder lease.Holder) string {
 
 func joinNumber(prefix string, number uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(prefix), number))
+}
+
+func formatVersionKey(key namespace.Key, versionNumber uint64) string {
+	return joinNumber(joinKey(prefixVersion, key), ^versionNumber)
 }
 
 // splitKey returns the key that follows prefix in storedKey.

@@ -54,6 +54,17 @@ type Result struct {
 	Released        []namespace.Key
 	Prepared        *api.TransactionPart
 	FinishedID      string
+
+	Time   int64 // of the command
+	Events []Event
+}
+
+// Event is a change for the audit log.
+type Event struct {
+	Kind     string
+	Key      namespace.Key
+	Lease    lease.Lease
+	Conflict *api.Conflict
 }
 
 // GrantedSuccessor is a waiter that got its name in the entry of the release.
@@ -90,7 +101,7 @@ func (m Machine) Apply(store Store, entry []byte) *Result {
 	view := NewView(store)
 	c := &change{View: view, machine: m, store: store, command: command, shard: view.getShard()}
 	c.setRequester(command.Requester)
-	c.result.Requester = command.Requester
+	c.result.Requester, c.result.Time = command.Requester, command.Time
 	c.result.Error = c.runCommand()
 	if !c.result.IsBlocked && c.result.Announced == nil {
 		for _, key := range command.AnnouncedKeys {
@@ -147,6 +158,10 @@ func (c *change) runCommand() *api.HubError {
 		c.relinkDirectory(body.Relink)
 	case *api.ShardCommand_CompleteRestoration:
 		c.completeRestoration(body.CompleteRestoration)
+	case *api.ShardCommand_Collect:
+		return c.runCollection(body.Collect)
+	case *api.ShardCommand_ReportPins:
+		return c.recordPins(body.ReportPins)
 	case *api.ShardCommand_ResolveConflict:
 		if !c.resolveConflict(body.ResolveConflict.Id) {
 			return NewError(api.HubError_NOT_FOUND, "conflict %q does not exist", body.ResolveConflict.Id)
@@ -190,7 +205,7 @@ func (c *change) runTrial(work func()) (revert func()) {
 				c.store.Set(write.Key, write.Value)
 			}
 		}
-		c.shard.LastFence, c.names, c.nameIndex, c.undoLog = lastFence, nil, nil, nil
+		c.shard.LastFence, c.names, c.nameIndex, c.undoLog, c.result.Events = lastFence, nil, nil, nil, nil
 	}
 }
 

@@ -180,12 +180,13 @@ func (c *change) appendHistory(key namespace.Key, version *api.Entry) {
 	record := c.getName(key)
 	record.LastVersionNumber++
 	version.VersionNumber, version.CommitTime = record.LastVersionNumber, c.command.Time
+	version.Position = c.shard.FeedPosition + 1
 	c.putRecord(joinKey(prefixName, key), record)
 	c.putVersion(key, &api.VersionRecord{Version: version, NeverHead: true})
 }
 
 func (c *change) putVersion(key namespace.Key, record *api.VersionRecord) {
-	c.putRecord(joinNumber(joinKey(prefixVersion, key), ^record.Version.VersionNumber), record)
+	c.putRecord(formatVersionKey(key, record.Version.VersionNumber), record)
 }
 
 func (c *change) setAnnounced(key namespace.Key, isAnnounced bool) *api.NameRecord {

@@ -105,6 +105,7 @@ func (v View) hasMoreLeasesThan(directoryID string, limit int) bool {
 func (c *change) PutLease(key namespace.Key, held lease.Lease) {
 	c.putRecord(joinKey(prefixLease, key), &api.LeaseRecord{Holder: held.Holder.Encode(), Fence: held.Fence, User: held.User})
 	c.setValue(joinKey(joinHolder(prefixHeld, held.Holder), key), nil)
+	c.result.Events = append(c.result.Events, Event{Kind: "grant", Key: key, Lease: held})
 }
 
 // DeleteLease implements lease.Table.
@@ -132,6 +133,7 @@ func (c *change) AddExclusion(key namespace.Key) { c.setValue(joinKey(prefixExcl
 func (c *change) AddRevocation(key namespace.Key, held lease.Lease) {
 	session := c.GetSession(held.Holder)
 	session.RevocationCount++
+	c.result.Events = append(c.result.Events, Event{Kind: "revocation", Key: key, Lease: held})
 	c.putRecord(joinHolder(prefixSession, held.Holder), session)
 	c.putRecord(joinNumber(joinHolder(prefixRevocation, held.Holder), session.RevocationCount),
 		&api.LeaseRef{Key: key.Encode(), Fence: held.Fence})

@@ -31,6 +31,9 @@ func (c *change) prepareTransaction(part *api.TransactionPart) *api.HubError {
 	if err := c.checkEpoch(); err != nil {
 		return err
 	}
+	if err := c.checkVerified(part.GetCommit()); err != nil {
+		return err
+	}
 	var lockedKeys []namespace.Key
 	var err *api.HubError
 	switch work := part.Work.(type) {

@@ -1,0 +1,63 @@
+package collector
+
+import "hash/maphash"
+
+const (
+	firstLayerCapacity = 1 << 20
+	filterBitsPerKey   = 12
+	filterProbeCount   = 8
+)
+
+// filterKey is a chunk, or with a zero prefix its pack.
+type filterKey struct {
+	packID     string
+	hashPrefix uint64
+}
+
+// filter is a Bloom filter that grows by layers, each with about 0.3% false positives when full. A false
+// positive keeps a dead chunk until a later round, which has another seed. Exact sets of the two billion
+// chunks in 120 TB would need over 16 GB.
+type filter struct {
+	seed      maphash.Seed
+	layers    [][]uint64
+	freeCount int // in the last layer
+}
+
+func newFilter() *filter { return &filter{seed: maphash.MakeSeed()} }
+
+func (f *filter) add(key filterKey) {
+	if f.contains(key) {
+		return
+	}
+	if f.freeCount == 0 {
+		f.freeCount = firstLayerCapacity << len(f.layers)
+		f.layers = append(f.layers, make([]uint64, f.freeCount*filterBitsPerKey/64))
+	}
+	f.freeCount--
+	f.visitBits(f.layers[len(f.layers)-1], key, func(word *uint64, mask uint64) bool {
+		*word |= mask
+		return true
+	})
+}
+
+func (f *filter) contains(key filterKey) bool {
+	for _, layer := range f.layers {
+		if f.visitBits(layer, key, func(word *uint64, mask uint64) bool { return *word&mask != 0 }) {
+			return true
+		}
+	}
+	return false
+}
+
+// visitBits returns false as soon as visit does.
+func (f *filter) visitBits(layer []uint64, key filterKey, visit func(word *uint64, mask uint64) bool) bool {
+	hash := maphash.Comparable(f.seed, key)
+	step := maphash.Comparable(f.seed, hash)
+	for range filterProbeCount {
+		if bit := hash % uint64(len(layer)*64); !visit(&layer[bit/64], 1<<(bit%64)) {
+			return false
+		}
+		hash += step
+	}
+	return true
+}

@@ -1,0 +1,122 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/objectstore"
+)
+
+// The state of collection is in the bucket, beside the packs, so that it survives a restore of the hub.
+//
+//	gc/ROUND.condemned   Sweep without dead chunks; the shards go to generation 2*ROUND-1
+//	gc/ROUND.plan        Sweep
+//	gc/ROUND.done        empty; the shards go to generation 2*ROUND
+//	gc/last-run          empty; rewritten by a run that finds nothing to condemn
+const (
+	ledgerPrefix    = "gc/"
+	lastRunKey      = ledgerPrefix + "last-run"
+	suffixCondemned = "condemned"
+	suffixPlan      = "plan"
+	suffixDone      = "done"
+
+	formatVersion = 1
+)
+
+func formatRoundKey(round uint64, suffix string) string {
+	return fmt.Sprintf("%s%020d.%s", ledgerPrefix, round, suffix)
+}
+
+type ledger struct {
+	round       uint64 // the latest, or 0
+	isSweeping  bool
+	lastRunTime time.Time
+	oldKeys     []string // of earlier rounds
+}
+
+func (l ledger) getGeneration() uint64 {
+	if l.isSweeping {
+		return 2*l.round - 1
+	}
+	return 2 * l.round
+}
+
+func readLedger(ctx context.Context, store objectstore.Store) (current ledger, err error) {
+	var roundKeys []string
+	err = listObjects(ctx, store, ledgerPrefix, func(page []objectstore.Object) error {
+		for _, object := range page {
+			number, suffix, _ := strings.Cut(strings.TrimPrefix(object.Key, ledgerPrefix), ".")
+			if round, err := strconv.ParseUint(number, 10, 64); err == nil {
+				if round > current.round {
+					current.round, current.isSweeping = round, true
+					current.oldKeys, roundKeys = append(current.oldKeys, roundKeys...), nil
+				}
+				current.isSweeping, roundKeys = current.isSweeping && suffix != suffixDone, append(roundKeys, object.Key)
+			}
+			if object.ModifiedAt.After(current.lastRunTime) {
+				current.lastRunTime = object.ModifiedAt
+			}
+		}
+		return nil
+	})
+	return current, err
+}
+
+func listObjects(ctx context.Context, store objectstore.Store, prefix string, visit func(page []objectstore.Object) error) error {
+	for startAfter := ""; ; {
+		page, err := store.List(ctx, prefix, startAfter, objectstore.MaxPageSize)
+		if err != nil {
+			return fmt.Errorf("list %s: %w", prefix, err)
+		}
+		if err := visit(page); err != nil || len(page) < objectstore.MaxPageSize {
+			return err
+		}
+		startAfter = page[len(page)-1].Key
+	}
+}
+
+// readObject returns the whole object at key, or objectstore.ErrNotFound.
+func readObject(ctx context.Context, store objectstore.Store, key string) ([]byte, error) {
+	objects, err := store.List(ctx, key, "", 1)
+	if err != nil {
+		return nil, fmt.Errorf("list %s: %w", key, err)
+	}
+	if len(objects) == 0 || objects[0].Key != key {
+		return nil, fmt.Errorf("%s: %w", key, objectstore.ErrNotFound)
+	}
+	return store.Get(ctx, key, 0, objects[0].Size+1)
+}
+
+func readSweep(ctx context.Context, store objectstore.Store, key string) ([]*api.PackSweep, error) {
+	data, err := readObject(ctx, store, key)
+	if err != nil {
+		return nil, err
+	}
+	sweep := &api.Sweep{}
+	if err := proto.Unmarshal(data, sweep); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", key, err)
+	}
+	if sweep.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("%s has format version %d, expected %d", key, sweep.FormatVersion, formatVersion)
+	}
+	return sweep.Packs, nil
+}
+
+// createSweep changes nothing if another collector has written key first.
+func createSweep(ctx context.Context, store objectstore.Store, key string, packs []*api.PackSweep) error {
+	data, err := proto.Marshal(&api.Sweep{FormatVersion: formatVersion, Packs: packs})
+	if err == nil {
+		err = store.Create(ctx, key, data)
+	}
+	if errors.Is(err, objectstore.ErrExists) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,42 @@
+package shard
+
+import (
+	"leasefs/api"
+	"leasefs/internal/hub/state"
+)
+
+func (c *call) reportPins(request *api.ReportPinsRequest) (*api.ReportPinsResponse, *api.HubError) {
+	result, err := c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_ReportPins{ReportPins: request}})
+	if err != nil {
+		return nil, err
+	}
+	return &api.ReportPinsResponse{Time: result.Time, Interval: int64(c.PinInterval)}, nil
+}
+
+// runCollectionStep scans outside the log, and proposes only what it finds.
+func (c *call) runCollectionStep(request *api.CollectionRequest) (*api.CollectionResponse, *api.HubError) {
+	response := &api.CollectionResponse{}
+	command := &api.CollectionCommand{
+		Generation: request.Generation, RaisesGeneration: request.GetRaiseGeneration(), Retain: request.GetRetain().GetContents(),
+	}
+	if !command.RaisesGeneration && command.Retain == nil {
+		now := c.Scheduler.WallTime().UnixNano()
+		err := c.readConfirmed(func(view state.View) {
+			switch step := request.Step.(type) {
+			case *api.CollectionRequest_RetireVersions:
+				command.Retire, response.Cursor = view.FindExpiredVersions(request.Cursor, step.RetireVersions, now)
+			case *api.CollectionRequest_ReleaseRetained:
+				command.Release, response.Cursor = view.FindReleasable(request.Cursor, step.ReleaseRetained, now)
+			case *api.CollectionRequest_ScanAfterPosition:
+				response = view.ScanContents(request.Cursor, step.ScanAfterPosition)
+			case *api.CollectionRequest_ListHorizons:
+				response.Horizons = view.ListHorizons(now)
+			}
+		})
+		if response.Count = uint32(len(command.Retire) + len(command.Release)); err != nil || response.Count == 0 {
+			return response, err
+		}
+	}
+	_, err := c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_Collect{Collect: command}})
+	return response, err
+}

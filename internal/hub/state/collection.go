@@ -1,0 +1,155 @@
+package state
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"leasefs/api"
+	"leasefs/internal/namespace"
+)
+
+const (
+	// PinShard holds the machines' pins, and retains the contents of the registry's records.
+	PinShard = 0
+
+	maxMachinesPerOffice = 64
+)
+
+// ListContents returns the manifests in request that refer to chunks.
+func ListContents(request *api.CommitRequest) (contents []*api.Content) {
+	for _, mutation := range request.GetMutations() {
+		contents = AppendContent(contents, mutation.Inode.GetContent())
+	}
+	return contents
+}
+
+// AppendContent appends content if it refers to chunks.
+func AppendContent(contents []*api.Content, content *api.Content) []*api.Content {
+	if len(content.GetChunks()) == 0 {
+		return contents
+	}
+	return append(contents, content)
+}
+
+// checkGeneration returns an error if packs may have been condemned since generation.
+func (c *change) checkGeneration(generation uint64) *api.HubError {
+	if generation >= c.shard.CollectionGeneration {
+		return nil
+	}
+	err := NewError(api.HubError_UNAVAILABLE, "garbage collection has advanced from generation %d to %d", generation, c.shard.CollectionGeneration)
+	err.CollectionGeneration = c.shard.CollectionGeneration
+	return err
+}
+
+func (c *change) checkVerified(request *api.CommitRequest) *api.HubError {
+	if ListContents(request) == nil {
+		return nil
+	}
+	return c.checkGeneration(c.requester.CollectionGeneration)
+}
+
+func (c *change) runCollection(command *api.CollectionCommand) *api.HubError {
+	if err := c.checkGeneration(command.Generation); err != nil {
+		return err
+	}
+	if command.RaisesGeneration {
+		c.shard.CollectionGeneration = command.Generation
+	}
+	for _, ref := range command.Retire {
+		key := formatVersionKey(namespace.DecodeKey(ref.Key), ref.VersionNumber)
+		if version := getRecord[api.VersionRecord](c.View, key).GetVersion(); version != nil {
+			c.deleteKey(key)
+			c.retainContent(version.Inode.GetContent(), version.CommitTime, c.command.Time)
+		}
+	}
+	for _, seen := range command.Release {
+		key := formatRetainedKey(seen.Content)
+		switch record := getRecord[api.RetainedRecord](c.View, key); {
+		case record == nil || record.RetireTime != seen.RetireTime:
+		case record.RetireTime == 0:
+			record.RetireTime = c.command.Time
+			c.putRecord(key, record)
+		default:
+			c.deleteKey(key)
+		}
+	}
+	for _, content := range command.Retain {
+		c.retainContent(content, c.command.Time, 0)
+	}
+	return nil
+}
+
+func formatRetainedKey(content *api.Content) string {
+	digest := sha256.New()
+	for _, ref := range content.Chunks {
+		digest.Write(ref.Hash)
+		digest.Write([]byte(ref.PackId))
+	}
+	return prefixRetained + string(digest.Sum(nil))
+}
+
+func (c *change) retainContent(content *api.Content, commitTime, retireTime int64) {
+	if len(content.GetChunks()) == 0 {
+		return
+	}
+	key := formatRetainedKey(content)
+	if earlier := getRecord[api.RetainedRecord](c.View, key); earlier != nil {
+		commitTime = min(commitTime, earlier.CommitTime)
+		if earlier.RetireTime == 0 {
+			retireTime = 0
+		}
+	}
+	c.putRecord(key, &api.RetainedRecord{Content: content, CommitTime: commitTime, RetireTime: retireTime})
+}
+
+// recordPins ignores the bases of a report that is older than the recorded one.
+func (c *change) recordPins(request *api.ReportPinsRequest) *api.HubError {
+	key := joinParts(prefixPins, c.holder.Office, request.Machine)
+	record := getRecord[api.PinRecord](c.View, key)
+	if record == nil {
+		machineCount := 0
+		c.scanKeys(joinParts(prefixPins, c.holder.Office), func(string) bool {
+			machineCount++
+			return true
+		})
+		if machineCount >= maxMachinesPerOffice {
+			return NewError(api.HubError_INVALID, "office %q already has the pins of %d machines", c.holder.Office, machineCount)
+		}
+		record = &api.PinRecord{Horizon: &api.PinHorizon{Machine: c.holder.Office + "/" + request.Machine}}
+	}
+	record.Horizon.ContactTime = max(record.Horizon.ContactTime, c.command.Time)
+	if listingTime := min(request.PreviousTime, c.command.Time); request.HasBases && listingTime > record.ListingTime {
+		record.ListingTime, record.Bases = listingTime, request.Bases
+		if request.IsCurrent {
+			record.Horizon.CurrentTime = listingTime
+		}
+	}
+	c.putRecord(key, record)
+	return nil
+}
+
+// ListHorizons returns the horizon of each machine. An office with an unexpired session that has not
+// reported yet may use anything.
+func (v View) ListHorizons(now int64) (horizons []*api.PinHorizon) {
+	scanRecords(v, prefixPins, prefixPins, func(_ string, record *api.PinRecord) bool {
+		horizons = append(horizons, record.Horizon)
+		return true
+	})
+	for _, session := range v.ListSessions() {
+		isKnown := session.RemainingWait == 0
+		v.scanKeys(joinParts(prefixPins, session.Holder.Office), func(string) bool {
+			isKnown = true
+			return false
+		})
+		if !isKnown {
+			horizons = append(horizons, &api.PinHorizon{Machine: session.Holder.Office, ContactTime: now})
+		}
+	}
+	return horizons
+}
+
+func isReleasable(record *api.RetainedRecord, pins *api.PinHorizons, now int64) bool {
+	return record.RetireTime+pins.Grace < now && !slices.ContainsFunc(pins.Horizons, func(horizon *api.PinHorizon) bool {
+		return record.RetireTime+pins.Grace >= horizon.CurrentTime && record.CommitTime <= horizon.ContactTime+pins.Grace
+	})
+}

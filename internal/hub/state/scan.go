@@ -1,0 +1,122 @@
+package state
+
+import (
+	"strings"
+
+	"leasefs/api"
+	"leasefs/internal/kv"
+	"leasefs/internal/namespace"
+)
+
+const (
+	maxPageBytes = 1 << 20
+	// maxPageChanges keeps a log entry of the collector short, because commits wait behind it.
+	maxPageChanges = 128
+)
+
+// contentPrefixes are scanned in this order, which is the order in which contents move between them.
+// A scan of several pages therefore finds all contents that exist throughout it.
+const contentPrefixes = prefixPrepared + prefixName + prefixVersion + prefixRetained + prefixPins
+
+// scanPage visits the keys under prefix from cursor on, until visit returns true or the page is full.
+// It returns the next cursor, which is nil at the end.
+func (v View) scanPage(prefix string, cursor []byte, visit func(key string, value []byte) (isFull bool)) (next []byte) {
+	byteCount, isFull := 0, false
+	v.reader.Scan(max(prefix, string(cursor)), kv.ComputePrefixEnd(prefix), func(key string, value []byte) bool {
+		if isFull || byteCount >= maxPageBytes {
+			next = []byte(key)
+			return false
+		}
+		byteCount += len(key) + len(value)
+		isFull = visit(key, value)
+		return true
+	})
+	return next
+}
+
+// ScanContents returns a page of the manifests that must stay readable.
+func (v View) ScanContents(cursor []byte, afterPosition uint64) *api.CollectionResponse {
+	page := &api.CollectionResponse{FeedPosition: v.GetFeedPosition()}
+	prefix := contentPrefixes[:1]
+	if len(cursor) > 0 {
+		prefix = string(cursor[:1])
+	}
+	addVersion := func(version *api.Entry) {
+		if afterPosition == 0 || version.Position > afterPosition {
+			page.Contents = AppendContent(page.Contents, version.Inode.GetContent())
+		}
+	}
+	page.Cursor = v.scanPage(prefix, cursor, func(key string, value []byte) bool {
+		switch prefix {
+		case prefixPrepared:
+			page.Contents = append(page.Contents, ListContents(decodeRecord[api.PreparedRecord](key, value).Part.GetCommit())...)
+		case prefixName:
+			addVersion(decodeRecord[api.NameRecord](key, value).Head)
+		case prefixVersion:
+			addVersion(decodeRecord[api.VersionRecord](key, value).Version)
+		case prefixRetained:
+			page.Contents = append(page.Contents, decodeRecord[api.RetainedRecord](key, value).Content)
+		case prefixPins:
+			page.PinnedBases = append(page.PinnedBases, decodeRecord[api.PinRecord](key, value).Bases...)
+		}
+		return false
+	})
+	if index := strings.Index(contentPrefixes, prefix) + 1; page.Cursor == nil && index < len(contentPrefixes) {
+		page.Cursor = []byte{contentPrefixes[index]}
+	}
+	return page
+}
+
+// FindExpiredVersions returns a page of the versions that policy no longer keeps. A head is never among them.
+func (v View) FindExpiredVersions(cursor []byte, policy *api.RetentionPolicy, now int64) (expired []*api.VersionRef, next []byte) {
+	var name namespace.Key
+	var firstExpiredNumber uint64
+	next = v.scanPage(prefixVersion, cursor, func(key string, value []byte) bool {
+		if scanned := splitKey(prefixVersion, key[:len(key)-8]); scanned != name {
+			name, firstExpiredNumber = scanned, v.findNewestExpired(scanned, policy, now)
+		}
+		if number := decodeRecord[api.VersionRecord](key, value).Version.VersionNumber; number <= firstExpiredNumber {
+			expired = append(expired, &api.VersionRef{Key: name.Encode(), VersionNumber: number})
+		}
+		return len(expired) == maxPageChanges
+	})
+	return expired, next
+}
+
+// findNewestExpired returns the number of the newest version of key that has expired with all before it, or 0.
+func (v View) findNewestExpired(key namespace.Key, policy *api.RetentionPolicy, now int64) (number uint64) {
+	head := v.getName(key).Head
+	keepCount := int(policy.MinVersions)
+	if head.Inode == nil {
+		keepCount = 0
+	}
+	replaceTime := head.CommitTime
+	v.ScanVersions(key, 0, func(version *api.Entry, wasHead bool) bool {
+		if version.VersionNumber == head.VersionNumber {
+			return true
+		}
+		if keepCount <= 0 && max(replaceTime, version.CommitTime)+policy.Retention < now {
+			number = version.VersionNumber
+			return false
+		}
+		if version.Inode != nil {
+			keepCount--
+		}
+		if wasHead {
+			replaceTime = version.CommitTime
+		}
+		return true
+	})
+	return number
+}
+
+// FindReleasable returns a page of the retained contents that no machine can need, or that lack a retire time.
+func (v View) FindReleasable(cursor []byte, pins *api.PinHorizons, now int64) (records []*api.RetainedRecord, next []byte) {
+	next = v.scanPage(prefixRetained, cursor, func(key string, value []byte) bool {
+		if record := decodeRecord[api.RetainedRecord](key, value); record.RetireTime == 0 || isReleasable(record, pins, now) {
+			records = append(records, record)
+		}
+		return len(records) == maxPageChanges
+	})
+	return records, next
+}

@@ -1,0 +1,90 @@
+package hub
+
+import (
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/hub/state"
+)
+
+// ContentVerifier checks manifests against garbage collection.
+type ContentVerifier interface {
+	// Verify blocks. It returns UPLOAD_AGAIN if one of contents needs a chunk that is missing, or in a pack
+	// that is condemned in generation, unless one of the retained manifests has that chunk.
+	Verify(generation uint64, contents, retained []*api.Content) *api.HubError
+}
+
+// dispatchVerified verifies the manifests of a request in the last generation that this node knows.
+// A shard that has a later one refuses the request and reports it.
+func (n *Node) dispatchVerified(requester *api.Requester, request *api.HubRequest) (*api.HubResponse, *api.HubError) {
+	contents := state.ListContents(request.GetCommit())
+	for _, record := range request.GetRegistry().GetUpdate().GetRecords() {
+		contents = state.AppendContent(contents, record.GetDraft().GetBase())
+	}
+	if n.config.Verifier == nil || contents == nil {
+		return n.dispatchRequest(requester, request)
+	}
+	for generation := n.collectionGeneration.Load(); ; {
+		verified := &api.Requester{Office: requester.Office, LeaseSessionId: requester.LeaseSessionId, Epoch: requester.Epoch, CollectionGeneration: generation}
+		response, err := n.verifyAndDispatch(verified, request, contents)
+		if err.GetCollectionGeneration() <= generation {
+			return response, err
+		}
+		// A racing store can lower the value, which costs the next request one more attempt.
+		generation = err.CollectionGeneration
+		n.collectionGeneration.Store(generation)
+	}
+}
+
+func (n *Node) verifyAndDispatch(requester *api.Requester, request *api.HubRequest, contents []*api.Content) (*api.HubResponse, *api.HubError) {
+	// In generation 0 nothing has ever been condemned.
+	if generation := requester.CollectionGeneration; generation > 0 {
+		heads, err := n.readHeadContents(request.GetCommit())
+		if err == nil {
+			err = n.config.Verifier.Verify(generation, contents, heads)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	// The registry's log knows no generation, so a shard retains the contents of its records.
+	if request.GetRegistry() != nil {
+		if _, err := n.Collect(state.PinShard, &api.CollectionRequest{
+			Generation: requester.CollectionGeneration, Step: &api.CollectionRequest_Retain{Retain: &api.ContentList{Contents: contents}},
+		}, requestTimeout); err != nil {
+			return nil, err
+		}
+	}
+	return n.dispatchRequest(requester, request)
+}
+
+// readHeadContents returns the manifests at the names of request, from which an edit or a rename takes most chunks.
+func (n *Node) readHeadContents(request *api.CommitRequest) (contents []*api.Content, err *api.HubError) {
+	var parts []*api.ForwardRequest
+	reads := map[uint32]*api.ReadEntriesRequest{}
+	for _, key := range state.ListMutationKeys(request.GetMutations()) {
+		group := n.selectShard(key.DirectoryID)
+		if reads[group] == nil {
+			reads[group] = &api.ReadEntriesRequest{}
+			parts = append(parts, &api.ForwardRequest{Group: group, Body: &api.ForwardRequest_ReadEntries{ReadEntries: reads[group]}})
+		}
+		reads[group].Keys = append(reads[group].Keys, key.Encode())
+	}
+	responses, err := n.router.CallAll(parts, requestTimeout)
+	for _, response := range responses {
+		for _, entry := range response.Entries {
+			contents = state.AppendContent(contents, entry.Inode.GetContent())
+		}
+	}
+	return contents, err
+}
+
+// Collect runs one step of garbage collection on the leader of a shard, or of the registry, which follows them.
+func (n *Node) Collect(group uint32, request *api.CollectionRequest, timeout time.Duration) (*api.CollectionResponse, *api.HubError) {
+	if !n.tasks.beginTask() {
+		return nil, errShuttingDown
+	}
+	defer n.tasks.endTask()
+	response, err := n.router.Call(&api.ForwardRequest{Group: group, Body: &api.ForwardRequest_Collect{Collect: request}}, timeout)
+	return response.Collect, err
+}

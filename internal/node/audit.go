@@ -1,0 +1,23 @@
+package node
+
+import (
+	"log/slog"
+	"path/filepath"
+
+	"gopkg.in/natefinch/lumberjack.v2"
+)
+
+const (
+	auditFileName      = "audit.jsonl"
+	auditFileMegabytes = 100
+	auditFileCount     = 100
+)
+
+// openAudit returns the handler of the node's audit log: JSON lines in the data directory, rotated by size.
+func (p *process) openAudit(dataDirectory string) slog.Handler {
+	file := &lumberjack.Logger{
+		Filename: filepath.Join(dataDirectory, auditFileName), MaxSize: auditFileMegabytes, MaxBackups: auditFileCount, Compress: true,
+	}
+	p.pushClose("audit log", file.Close)
+	return slog.NewJSONHandler(file, nil)
+}

@@ -1,0 +1,80 @@
+package node
+
+import (
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/config"
+	"leasefs/internal/control"
+	"leasefs/internal/edge/pair"
+	"leasefs/internal/hub"
+	"leasefs/internal/hub/collector"
+	"leasefs/internal/objectstore"
+)
+
+const (
+	minCollectionGrace     = 10 * time.Second
+	maxCollectionGrace     = 24 * time.Hour
+	pinReportsPerGrace     = 10
+	maxCollectionCheckTime = 10 * time.Minute
+
+	pinRetryDelay  = 5 * time.Second
+	pinTimeout     = time.Minute
+	maxPinnedBases = 10000 // fit in one request
+)
+
+func computeCollectionGrace(hubConfig *config.Hub) time.Duration {
+	return min(max(time.Duration(hubConfig.CollectionInterval), minCollectionGrace), maxCollectionGrace)
+}
+
+// startCollector collects garbage while this node leads shard 0.
+func (p *process) startCollector(hubConfig *config.Hub, hubNode *hub.Node, objects objectstore.Store) {
+	garbage := collector.New(collector.Config{
+		Hub: hubNode, ShardCount: hubConfig.ShardCount, Store: objects,
+		Retention: time.Duration(hubConfig.HistoryRetention), MinVersions: *hubConfig.HistoryMinVersions,
+		Grace: computeCollectionGrace(hubConfig), Now: time.Now, Logger: p.logger,
+	})
+	interval := time.Duration(hubConfig.CollectionInterval)
+	checkInterval := min(interval/2, maxCollectionCheckTime)
+	p.runPeriodically(checkInterval, checkInterval, func() {
+		if !hubNode.GroupStatuses()[0].IsLeader {
+			return
+		}
+		if err := garbage.RunIfDue(p.ctx, interval); err != nil && p.ctx.Err() == nil {
+			p.logger.Warn("garbage collection failed and will be retried", "error", err)
+		}
+	})
+}
+
+// pinReporter tells the hub which committed contents this machine still reads.
+type pinReporter struct {
+	*edge
+	previousTime int64
+	wasCurrent   bool
+	nextTime     time.Time
+}
+
+func (e *edge) startPinReports() {
+	reporter := &pinReporter{edge: e}
+	e.runPeriodically(0, time.Second, reporter.reportIfDue)
+}
+
+func (r *pinReporter) reportIfDue() {
+	if time.Now().Before(r.nextTime) {
+		return
+	}
+	fileSystem := r.mounted.Load()
+	isCurrent := r.machine.Status().Role == pair.RoleStandby || fileSystem != nil && fileSystem.GetStatus().IsConnected
+	// A filer that has just reconnected may still open versions from its old catalog.
+	request := &api.ReportPinsRequest{Machine: r.config.Name, PreviousTime: r.previousTime, IsCurrent: isCurrent && r.wasCurrent}
+	if bases := r.content.ListPinnedBases(); len(bases) <= maxPinnedBases {
+		request.HasBases, request.Bases = true, bases
+	}
+	response, err := control.Call(r.hub, &api.HubRequest{Body: &api.HubRequest_ReportPins{ReportPins: request}}, pinTimeout)
+	if r.wasCurrent = isCurrent && err == nil; err != nil {
+		r.logger.Debug("cannot report pinned contents", "error", err)
+		r.nextTime = time.Now().Add(pinRetryDelay)
+		return
+	}
+	r.previousTime, r.nextTime = response.ReportPins.GetTime(), time.Now().Add(time.Duration(response.ReportPins.GetInterval()))
+}
