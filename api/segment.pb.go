@@ -31,6 +31,7 @@ type SegmentRequest struct {
 	//	*SegmentRequest_Read
 	//	*SegmentRequest_CacheRead
 	//	*SegmentRequest_Warm
+	//	*SegmentRequest_CacheList
 	Operation     isSegmentRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -116,6 +117,15 @@ func (x *SegmentRequest) GetWarm() *Content {
 	return nil
 }
 
+func (x *SegmentRequest) GetCacheList() *CacheList {
+	if x != nil {
+		if x, ok := x.Operation.(*SegmentRequest_CacheList); ok {
+			return x.CacheList
+		}
+	}
+	return nil
+}
+
 type isSegmentRequest_Operation interface {
 	isSegmentRequest_Operation()
 }
@@ -136,6 +146,10 @@ type SegmentRequest_Warm struct {
 	Warm *Content `protobuf:"bytes,6,opt,name=warm,proto3,oneof"` // the receiver copies the chunks that it lacks from the sender's cache
 }
 
+type SegmentRequest_CacheList struct {
+	CacheList *CacheList `protobuf:"bytes,7,opt,name=cache_list,json=cacheList,proto3,oneof"`
+}
+
 func (*SegmentRequest_Write) isSegmentRequest_Operation() {}
 
 func (*SegmentRequest_Read) isSegmentRequest_Operation() {}
@@ -143,6 +157,8 @@ func (*SegmentRequest_Read) isSegmentRequest_Operation() {}
 func (*SegmentRequest_CacheRead) isSegmentRequest_Operation() {}
 
 func (*SegmentRequest_Warm) isSegmentRequest_Operation() {}
+
+func (*SegmentRequest_CacheList) isSegmentRequest_Operation() {}
 
 // SegmentWrite carries blocks. The receiver ignores them if first_block is far beyond its end.
 type SegmentWrite struct {
@@ -276,6 +292,7 @@ func (x *SegmentRead) GetBlockCount() uint64 {
 type CacheRead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Chunks        []*ChunkRef            `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	Prefixes      []uint64               `protobuf:"fixed64,2,rep,packed,name=prefixes,proto3" json:"prefixes,omitempty"` // of hashes; in place of chunks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,19 +334,74 @@ func (x *CacheRead) GetChunks() []*ChunkRef {
 	return nil
 }
 
+func (x *CacheRead) GetPrefixes() []uint64 {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+// CacheList asks for the chunks of the oldest slab whose number is at least first_slab.
+type CacheList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstSlab     uint32                 `protobuf:"varint,1,opt,name=first_slab,json=firstSlab,proto3" json:"first_slab,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheList) Reset() {
+	*x = CacheList{}
+	mi := &file_segment_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheList) ProtoMessage() {}
+
+func (x *CacheList) ProtoReflect() protoreflect.Message {
+	mi := &file_segment_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheList.ProtoReflect.Descriptor instead.
+func (*CacheList) Descriptor() ([]byte, []int) {
+	return file_segment_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CacheList) GetFirstSlab() uint32 {
+	if x != nil {
+		return x.FirstSlab
+	}
+	return 0
+}
+
 type SegmentResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BlockCount    uint64                 `protobuf:"varint,1,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"` // after a write: the leading blocks that the receiver has, all fsynced if sync was set
 	Blocks        []byte                 `protobuf:"bytes,2,opt,name=blocks,proto3" json:"blocks,omitempty"`
-	Chunks        [][]byte               `protobuf:"bytes,3,rep,name=chunks,proto3" json:"chunks,omitempty"`                // parallel to CacheRead.chunks; empty if not cached
-	IsFull        bool                   `protobuf:"varint,4,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"` // the write failed for lack of space
+	Chunks        [][]byte               `protobuf:"bytes,3,rep,name=chunks,proto3" json:"chunks,omitempty"`                      // parallel to CacheRead.chunks; empty if not cached
+	IsFull        bool                   `protobuf:"varint,4,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`       // the write failed for lack of space
+	Refs          []*ChunkRef            `protobuf:"bytes,5,rep,name=refs,proto3" json:"refs,omitempty"`                          // parallel to chunks, after a read by prefixes
+	Prefixes      []uint64               `protobuf:"fixed64,6,rep,packed,name=prefixes,proto3" json:"prefixes,omitempty"`         // after a list
+	NextSlab      uint32                 `protobuf:"varint,7,opt,name=next_slab,json=nextSlab,proto3" json:"next_slab,omitempty"` // after a list; 0 if there is no such slab
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentResponse) Reset() {
 	*x = SegmentResponse{}
-	mi := &file_segment_proto_msgTypes[4]
+	mi := &file_segment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +413,7 @@ func (x *SegmentResponse) String() string {
 func (*SegmentResponse) ProtoMessage() {}
 
 func (x *SegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_segment_proto_msgTypes[4]
+	mi := &file_segment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +426,7 @@ func (x *SegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentResponse.ProtoReflect.Descriptor instead.
 func (*SegmentResponse) Descriptor() ([]byte, []int) {
-	return file_segment_proto_rawDescGZIP(), []int{4}
+	return file_segment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SegmentResponse) GetBlockCount() uint64 {
@@ -385,18 +457,41 @@ func (x *SegmentResponse) GetIsFull() bool {
 	return false
 }
 
+func (x *SegmentResponse) GetRefs() []*ChunkRef {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+func (x *SegmentResponse) GetPrefixes() []uint64 {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *SegmentResponse) GetNextSlab() uint32 {
+	if x != nil {
+		return x.NextSlab
+	}
+	return 0
+}
+
 var File_segment_proto protoreflect.FileDescriptor
 
 const file_segment_proto_rawDesc = "" +
 	"\n" +
-	"\rsegment.proto\x12\aleasefs\x1a\rcontent.proto\"\x85\x02\n" +
+	"\rsegment.proto\x12\aleasefs\x1a\rcontent.proto\"\xba\x02\n" +
 	"\x0eSegmentRequest\x12.\n" +
 	"\x13dropped_segment_ids\x18\x02 \x03(\tR\x11droppedSegmentIds\x12-\n" +
 	"\x05write\x18\x03 \x01(\v2\x15.leasefs.SegmentWriteH\x00R\x05write\x12*\n" +
 	"\x04read\x18\x04 \x01(\v2\x14.leasefs.SegmentReadH\x00R\x04read\x123\n" +
 	"\n" +
 	"cache_read\x18\x05 \x01(\v2\x12.leasefs.CacheReadH\x00R\tcacheRead\x12&\n" +
-	"\x04warm\x18\x06 \x01(\v2\x10.leasefs.ContentH\x00R\x04warmB\v\n" +
+	"\x04warm\x18\x06 \x01(\v2\x10.leasefs.ContentH\x00R\x04warm\x123\n" +
+	"\n" +
+	"cache_list\x18\a \x01(\v2\x12.leasefs.CacheListH\x00R\tcacheListB\v\n" +
 	"\toperation\"z\n" +
 	"\fSegmentWrite\x12\x1d\n" +
 	"\n" +
@@ -411,15 +506,22 @@ const file_segment_proto_rawDesc = "" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
 	"firstBlock\x12\x1f\n" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
-	"blockCount\"6\n" +
+	"blockCount\"R\n" +
 	"\tCacheRead\x12)\n" +
-	"\x06chunks\x18\x01 \x03(\v2\x11.leasefs.ChunkRefR\x06chunks\"{\n" +
+	"\x06chunks\x18\x01 \x03(\v2\x11.leasefs.ChunkRefR\x06chunks\x12\x1a\n" +
+	"\bprefixes\x18\x02 \x03(\x06R\bprefixes\"*\n" +
+	"\tCacheList\x12\x1d\n" +
+	"\n" +
+	"first_slab\x18\x01 \x01(\rR\tfirstSlab\"\xdb\x01\n" +
 	"\x0fSegmentResponse\x12\x1f\n" +
 	"\vblock_count\x18\x01 \x01(\x04R\n" +
 	"blockCount\x12\x16\n" +
 	"\x06blocks\x18\x02 \x01(\fR\x06blocks\x12\x16\n" +
 	"\x06chunks\x18\x03 \x03(\fR\x06chunks\x12\x17\n" +
-	"\ais_full\x18\x04 \x01(\bR\x06isFull2R\n" +
+	"\ais_full\x18\x04 \x01(\bR\x06isFull\x12%\n" +
+	"\x04refs\x18\x05 \x03(\v2\x11.leasefs.ChunkRefR\x04refs\x12\x1a\n" +
+	"\bprefixes\x18\x06 \x03(\x06R\bprefixes\x12\x1b\n" +
+	"\tnext_slab\x18\a \x01(\rR\bnextSlab2R\n" +
 	"\x0eSegmentService\x12@\n" +
 	"\vCallSegment\x12\x17.leasefs.SegmentRequest\x1a\x18.leasefs.SegmentResponseB\rZ\vleasefs/apib\x06proto3"
 
@@ -435,29 +537,32 @@ func file_segment_proto_rawDescGZIP() []byte {
 	return file_segment_proto_rawDescData
 }
 
-var file_segment_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_segment_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_segment_proto_goTypes = []any{
 	(*SegmentRequest)(nil),  // 0: leasefs.SegmentRequest
 	(*SegmentWrite)(nil),    // 1: leasefs.SegmentWrite
 	(*SegmentRead)(nil),     // 2: leasefs.SegmentRead
 	(*CacheRead)(nil),       // 3: leasefs.CacheRead
-	(*SegmentResponse)(nil), // 4: leasefs.SegmentResponse
-	(*Content)(nil),         // 5: leasefs.Content
-	(*ChunkRef)(nil),        // 6: leasefs.ChunkRef
+	(*CacheList)(nil),       // 4: leasefs.CacheList
+	(*SegmentResponse)(nil), // 5: leasefs.SegmentResponse
+	(*Content)(nil),         // 6: leasefs.Content
+	(*ChunkRef)(nil),        // 7: leasefs.ChunkRef
 }
 var file_segment_proto_depIdxs = []int32{
 	1, // 0: leasefs.SegmentRequest.write:type_name -> leasefs.SegmentWrite
 	2, // 1: leasefs.SegmentRequest.read:type_name -> leasefs.SegmentRead
 	3, // 2: leasefs.SegmentRequest.cache_read:type_name -> leasefs.CacheRead
-	5, // 3: leasefs.SegmentRequest.warm:type_name -> leasefs.Content
-	6, // 4: leasefs.CacheRead.chunks:type_name -> leasefs.ChunkRef
-	0, // 5: leasefs.SegmentService.CallSegment:input_type -> leasefs.SegmentRequest
-	4, // 6: leasefs.SegmentService.CallSegment:output_type -> leasefs.SegmentResponse
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 3: leasefs.SegmentRequest.warm:type_name -> leasefs.Content
+	4, // 4: leasefs.SegmentRequest.cache_list:type_name -> leasefs.CacheList
+	7, // 5: leasefs.CacheRead.chunks:type_name -> leasefs.ChunkRef
+	7, // 6: leasefs.SegmentResponse.refs:type_name -> leasefs.ChunkRef
+	0, // 7: leasefs.SegmentService.CallSegment:input_type -> leasefs.SegmentRequest
+	5, // 8: leasefs.SegmentService.CallSegment:output_type -> leasefs.SegmentResponse
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_segment_proto_init() }
@@ -471,6 +576,7 @@ func file_segment_proto_init() {
 		(*SegmentRequest_Read)(nil),
 		(*SegmentRequest_CacheRead)(nil),
 		(*SegmentRequest_Warm)(nil),
+		(*SegmentRequest_CacheList)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -478,7 +584,7 @@ func file_segment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_segment_proto_rawDesc), len(file_segment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,7 +46,7 @@ type file struct {
 // Open implements content.Store.
 func (s *Store) Open(draft *api.Draft) content.File {
 	f := &file{
-		store: s, reader: cache.FirstReader + cache.Reader(s.readerCount.Add(1)),
+		store: s, reader: s.newReader(),
 		view: view{size: draft.GetSize(), base: draft.GetBase()},
 		uses: map[string]*segmentUse{}, lineageID: draft.GetLineageId(),
 	}

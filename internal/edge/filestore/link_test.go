@@ -132,3 +132,19 @@ func TestStandbyCopiesWhatThePrimaryUploadsOrReads(t *testing.T) {
 		requireDraft(t, standby, readDraft, read)
 	})
 }
+
+func TestJoiningStandbyCopiesThePrimarysCache(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
+		primary, standby := newPair(t, hub)
+		standby.isReachable.Store(false)
+		data := generateBytes(1, 3<<20)
+		draft := content.NewDraft(uploadBytes(t, primary, data))
+		time.Sleep(time.Minute)
+		standby.crash(t, 0)
+		hub.cut()
+		standby.SetRole(content.RoleStandby)
+		time.Sleep(time.Minute)
+		primary.isReachable.Store(false)
+		requireDraft(t, standby, draft, data)
+	})
+}

@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -9,21 +10,23 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/chunk"
-	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/filestore/cache"
 )
 
 const (
-	maxCacheReadSize    = 2<<20 - chunk.MaxSize
+	maxCacheReadSize    = maxBatchSize + chunk.MaxSize
 	partnerCacheTimeout = time.Second // adds to the time that an unavailable read takes
-	maxWarmQueueLength  = 4096        // more are ignored
-	warmPauseFactor     = 3           // copying takes at most a quarter of the time, so that saves keep the LAN and disk
 )
 
 // CallSegment implements content.Peer for the partner.
 func (s *Store) CallSegment(_ context.Context, request *api.SegmentRequest) (*api.SegmentResponse, error) {
 	if read := request.GetCacheRead(); read != nil {
-		return s.serveCacheRead(read.Chunks)
+		return s.serveCacheRead(read)
+	}
+	if list := request.GetCacheList(); list != nil {
+		response := &api.SegmentResponse{}
+		response.Prefixes, response.NextSlab = s.cache.ListSlab(list.FirstSlab)
+		return response, nil
 	}
 	if root := request.GetWarm(); root != nil {
 		enqueue(s.warmer.copyQueue, root)
@@ -31,17 +34,23 @@ func (s *Store) CallSegment(_ context.Context, request *api.SegmentRequest) (*ap
 	return s.segments.Serve(request)
 }
 
-func (s *Store) serveCacheRead(refs []*api.ChunkRef) (*api.SegmentResponse, error) {
-	if len(refs) > maxBatchChunkCount || slices.ContainsFunc(refs, func(ref *api.ChunkRef) bool { return len(ref.GetHash()) != sha256.Size }) {
-		return nil, fmt.Errorf("cache read of %d chunks exceeds the limit of %d or has an invalid hash", len(refs), maxBatchChunkCount)
+// serveCacheRead answers the leading requests whose chunks fit in one response.
+func (s *Store) serveCacheRead(read *api.CacheRead) (*api.SegmentResponse, error) {
+	count := len(read.Chunks) + len(read.Prefixes)
+	if count > maxBatchChunkCount || slices.ContainsFunc(read.Chunks, func(ref *api.ChunkRef) bool { return len(ref.GetHash()) != sha256.Size }) {
+		return nil, fmt.Errorf("cache read of %d chunks exceeds the limit of %d or has an invalid hash", count, maxBatchChunkCount)
 	}
-	response, size := &api.SegmentResponse{}, 0
-	for _, ref := range refs {
-		data := s.fetcher.getLocal(ref, cache.NoReader, nil)
-		response.Chunks = append(response.Chunks, data)
-		if size += len(data); size > maxCacheReadSize {
-			break
+	response := &api.SegmentResponse{}
+	for index, size := 0, 0; index < count && size <= maxCacheReadSize; index++ {
+		var data []byte
+		if index < len(read.Chunks) {
+			data = s.fetcher.getLocal(read.Chunks[index], cache.NoReader, nil)
+		} else {
+			var ref *api.ChunkRef
+			ref, data = s.cache.Get(read.Prefixes[index-len(read.Chunks)], cache.NoReader, nil)
+			response.Refs = append(response.Refs, cmp.Or(ref, &api.ChunkRef{}))
 		}
+		response.Chunks, size = append(response.Chunks, data), size+len(data)
 	}
 	return response, nil
 }
@@ -65,87 +74,4 @@ func (s *Store) readFromPartner(refs []*api.ChunkRef) [][]byte {
 		}
 	}
 	return chunks
-}
-
-// warmer keeps the standby's cache close to the primary's, without using the office's link, so that files
-// stay readable after a failover during an outage. The primary announces each manifest that it uploaded or
-// read, and the standby copies the chunks that it lacks. Anything may be skipped.
-type warmer struct {
-	store                    *Store
-	announceQueue, copyQueue chan *api.Content
-}
-
-func newWarmer(store *Store) *warmer {
-	w := &warmer{store, make(chan *api.Content, maxWarmQueueLength), make(chan *api.Content, maxWarmQueueLength)}
-	store.tasks.Go(func() { w.drain(w.announceQueue, w.sendAnnouncement) })
-	store.tasks.Go(func() {
-		w.drain(w.copyQueue, func(root *api.Content) {
-			if root.Size <= store.estimateCacheCapacity()/2 {
-				w.copyContent(root)
-			}
-		})
-	})
-	return w
-}
-
-func enqueue(queue chan<- *api.Content, root *api.Content) {
-	select {
-	case queue <- root:
-	default:
-	}
-}
-
-func (w *warmer) drain(queue <-chan *api.Content, handle func(*api.Content)) {
-	for {
-		select {
-		case root := <-queue:
-			handle(root)
-		case <-w.store.tasks.Context().Done():
-			return
-		}
-	}
-}
-
-func (w *warmer) announce(root *api.Content) {
-	if root.GetSize() > 0 && w.store.segments.GetRole() == content.RolePrimary {
-		enqueue(w.announceQueue, root)
-	}
-}
-
-func (w *warmer) sendAnnouncement(root *api.Content) {
-	if _, err := w.store.segments.CallPeer(&api.SegmentRequest{Operation: &api.SegmentRequest_Warm{Warm: root}}); err != nil {
-		w.store.config.Logger.Debug("cannot announce content to the standby", "error", err)
-	}
-}
-
-// copyContent makes one pass per level of the manifest, because each reveals the next.
-func (w *warmer) copyContent(root *api.Content) {
-	for range min(root.Depth, chunk.MaxDepth) + 1 {
-		var batch []*api.ChunkRef
-		var batchSize uint64
-		isPartnerUseful := true
-		w.store.visitLocalManifest(root, func(ref *api.ChunkRef) {
-			if !isPartnerUseful || w.store.fetcher.isLocal(ref) {
-				return
-			}
-			if batch, batchSize = append(batch, ref), batchSize+estimateSize(ref); batchSize >= maxBatchSize || len(batch) == maxBatchChunkCount {
-				isPartnerUseful = w.copyChunks(batch)
-				batch, batchSize = nil, 0
-			}
-		})
-		if len(batch) > 0 {
-			w.copyChunks(batch)
-		}
-	}
-}
-
-func (w *warmer) copyChunks(refs []*api.ChunkRef) (hasCopied bool) {
-	startTime := time.Now()
-	for index, data := range w.store.readFromPartner(refs) {
-		if data != nil {
-			w.store.fetcher.putLocal(refs[index], data, chunk.ComputeSketch(data), cache.NoReader)
-			hasCopied = true
-		}
-	}
-	return w.store.tasks.Sleep(warmPauseFactor*time.Since(startTime)) && hasCopied
 }

@@ -158,7 +158,11 @@ func (s *Store) Sync(draft *api.Draft) error { return s.segments.Sync(draft.GetS
 func (s *Store) Replicate(draft *api.Draft) error { return s.segments.Replicate(draft.GetSegments()) }
 
 // SetRole implements content.Staging.
-func (s *Store) SetRole(role content.Role) { s.segments.SetRole(role) }
+func (s *Store) SetRole(role content.Role) {
+	if s.segments.SetRole(role); role == content.RoleStandby {
+		task.Notify(s.warmer.joinSignal)
+	}
+}
 
 // Sweep implements content.Staging.
 func (s *Store) Sweep() { s.segments.Sweep() }
@@ -194,6 +198,10 @@ func (s *Store) reserveSpace(length uint64) error {
 		}
 	}
 	return nil
+}
+
+func (s *Store) newReader() cache.Reader {
+	return cache.FirstReader + cache.Reader(s.readerCount.Add(1))
 }
 
 type systemSource struct{}

@@ -182,6 +182,24 @@ func (c *Cache) forget(prefix uint64, expected location) bool {
 	return true
 }
 
+// ListSlab returns the hash prefixes of the chunks in the oldest slab whose number is at least first, and the
+// value of first that continues the list. That is 0 if there is no such slab.
+func (c *Cache) ListSlab(first uint32) (prefixes []uint64, next uint32) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	for _, candidate := range slices.Concat(c.probation.slabs, c.protected.slabs) {
+		if candidate.id >= first && (next == 0 || candidate.id < next) {
+			next = candidate.id + 1
+		}
+	}
+	if next > 0 {
+		for _, indexed := range c.readEntries(next - 1) {
+			prefixes = append(prefixes, indexed.Prefix)
+		}
+	}
+	return prefixes, next
+}
+
 // FindSimilar returns the hash prefixes of at most chunk.MaxBaseCount chunks that share a feature with
 // sketch, the most similar first.
 func (c *Cache) FindSimilar(sketch chunk.Sketch) []uint64 {

@@ -26,9 +26,10 @@ const (
 	slabSuffix  = ".slab1"
 	indexSuffix = ".index1"
 
-	fixedHeaderSize = 10
-	maxHeaderSize   = 256
-	entrySize       = 16 + 4*chunk.FeatureCount
+	maxSlabRecordCount = 64 << 10
+	fixedHeaderSize    = 10
+	maxHeaderSize      = 256
+	entrySize          = 16 + 4*chunk.FeatureCount
 )
 
 var (
@@ -54,6 +55,7 @@ type queue struct {
 	size                uint64
 	dataFile, indexFile vfs.File
 	dataSize            uint32
+	recordCount         int
 }
 
 func (q *queue) closeActive() {
@@ -62,7 +64,7 @@ func (q *queue) closeActive() {
 			file.Close()
 		}
 	}
-	q.dataFile, q.indexFile, q.dataSize = nil, nil, 0
+	q.dataFile, q.indexFile, q.dataSize, q.recordCount = nil, nil, 0, 0
 }
 
 func (q *queue) removeOldest() slab {
@@ -232,7 +234,7 @@ func (c *Cache) startSlab(target *queue) (err error) {
 
 // appendRecord requires writeMutex.
 func (c *Cache) appendRecord(target *queue, prefix uint64, header, data []byte, sketch chunk.Sketch, usage location) error {
-	if target.dataFile == nil || uint64(target.dataSize) >= c.slabSize {
+	if target.dataFile == nil || uint64(target.dataSize) >= c.slabSize || target.recordCount == maxSlabRecordCount {
 		if err := c.startSlab(target); err != nil {
 			return fmt.Errorf("create a cache slab: %w", err)
 		}
@@ -244,6 +246,7 @@ func (c *Cache) appendRecord(target *queue, prefix uint64, header, data []byte, 
 		return fmt.Errorf("write a cache record: %w", err)
 	}
 	target.dataSize += indexed.Size
+	target.recordCount++
 	c.growLastSlab(target, uint64(indexed.Size)+entrySize)
 	if err := binary.Write(target.indexFile, binary.LittleEndian, indexed); err != nil {
 		target.closeActive() // a partial entry would misalign the later ones
