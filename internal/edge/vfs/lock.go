@@ -67,7 +67,13 @@ func (fs *FileSystem) lockNames(op *operation, names ...*lockedName) error {
 
 // hasLockLapsed reports whether the grounds for a lock vanished while the mutex was released.
 func (fs *FileSystem) hasLockLapsed(name *lockedName) bool {
-	return fs.getSession(name.key) == nil && !name.isTemporary && !name.isCompanion && fs.getFence(name.key) != name.fence
+	switch {
+	case fs.getSession(name.key) != nil || name.isTemporary || name.isCompanion:
+		return false
+	case name.fence == 0:
+		return !fs.isProvisional(name.key)
+	}
+	return fs.getFence(name.key) != name.fence
 }
 
 func (fs *FileSystem) pinName(op *operation, key namespace.Key) {
