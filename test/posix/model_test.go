@@ -83,6 +83,10 @@ func runRandomOperations(t *testing.T, cluster *harness.Cluster, name string, ra
 			trace = append(trace, fmt.Sprintf("  %s: %v", description, findErrno(expectedError)))
 			require.Equal(t, findErrno(expectedError), findErrno(actualError), "%s: %v", description, actualError)
 			require.True(t, expected == actual, "%s: %d bytes differ from the expected %d", description, len(actual), len(expected))
+			if strings.HasPrefix(description, "rename directory") && expectedError == nil {
+				// Overwriting the other office's file would leave a conflict copy if it had not been read by its new path.
+				require.Equal(t, describeTree(t, model, false), describeTree(t, root, false))
+			}
 		}
 		closeAll()
 		expected := describeTree(t, model, false)
@@ -140,7 +144,11 @@ func drawOperation(random *rand.Rand, model string) (string, operation) {
 			kind = "directory"
 		}
 		return fmt.Sprintf("rename %s %s to %s", kind, path, otherPath), func(root string, _ *openFiles) (string, error) {
-			return "", unix.Rename(root+"/"+path, root+"/"+otherPath)
+			err := unix.Rename(root+"/"+path, root+"/"+otherPath)
+			if info, _ := os.Lstat(root + "/" + otherPath); err == nil && info.Mode().IsRegular() && strings.HasSuffix(path, ".tmp") {
+				err = os.Chmod(root+"/"+otherPath, mode) // a temporary file inherits the mode of the document that it replaces
+			}
+			return "", err
 		}
 	case 10:
 		return onPath(fmt.Sprint("truncate ", offset), func(path string) error { return os.Truncate(path, offset) })
