@@ -39,4 +39,4 @@ The leader keeps only sessions, waiters and the last megabyte of the feed in mem
 to the history when it is replaced. With 200,000 files of one chunk, each granted and committed, a node held 1,309 bytes
 of keys and values per file and 783 bytes of compressed tables. That includes the file's lease, its outcome record, two
 feed records and the uncompacted Raft log, so 50 million files need at most about 40 GB on a node that holds every shard.
-The feed is capped at 256 MiB per shard. History, outcomes and transaction decisions are not pruned yet.
+The feed is capped at 256 MiB per shard. Outcomes and transaction decisions are never pruned.
