@@ -289,6 +289,75 @@ func (x *JoinToken) GetLeaseTerm() int64 {
 	return 0
 }
 
+// HubList names the hub nodes. It is also stored in each node's credentials directory.
+type HubList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`                                                                              // 0: the [hubs] table of a configuration file
+	Addresses     map[string]string      `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by name
+	Leaving       []string               `protobuf:"bytes,4,rep,name=leaving,proto3" json:"leaving,omitempty"`                                                                               // nodes of addresses whose replicas move to the others
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HubList) Reset() {
+	*x = HubList{}
+	mi := &file_enroll_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HubList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HubList) ProtoMessage() {}
+
+func (x *HubList) ProtoReflect() protoreflect.Message {
+	mi := &file_enroll_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HubList.ProtoReflect.Descriptor instead.
+func (*HubList) Descriptor() ([]byte, []int) {
+	return file_enroll_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HubList) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *HubList) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *HubList) GetAddresses() map[string]string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *HubList) GetLeaving() []string {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
+}
+
 var File_enroll_proto protoreflect.FileDescriptor
 
 const file_enroll_proto_rawDesc = "" +
@@ -322,13 +391,22 @@ const file_enroll_proto_rawDesc = "" +
 	"lease_term\x18\t \x01(\x03R\tleaseTerm\x1a7\n" +
 	"\tHubsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe1\x01\n" +
+	"\aHubList\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12=\n" +
+	"\taddresses\x18\x03 \x03(\v2\x1f.leasefs.HubList.AddressesEntryR\taddresses\x12\x18\n" +
+	"\aleaving\x18\x04 \x03(\tR\aleaving\x1a<\n" +
+	"\x0eAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012O\n" +
 	"\n" +
 	"Enrollment\x12A\n" +
-	"\x04Join\x12\x1b.leasefs.CertificateRequest\x1a\x1c.leasefs.CertificateResponse2\x9b\x01\n" +
+	"\x04Join\x12\x1b.leasefs.CertificateRequest\x1a\x1c.leasefs.CertificateResponse2\xcf\x01\n" +
 	"\fCertificates\x12B\n" +
 	"\x05Renew\x12\x1b.leasefs.CertificateRequest\x1a\x1c.leasefs.CertificateResponse\x12G\n" +
-	"\x13ExchangeRevocations\x12\x17.leasefs.RevocationList\x1a\x17.leasefs.RevocationListB\rZ\vleasefs/apib\x06proto3"
+	"\x13ExchangeRevocations\x12\x17.leasefs.RevocationList\x1a\x17.leasefs.RevocationList\x122\n" +
+	"\fExchangeHubs\x12\x10.leasefs.HubList\x1a\x10.leasefs.HubListB\rZ\vleasefs/apib\x06proto3"
 
 var (
 	file_enroll_proto_rawDescOnce sync.Once
@@ -342,30 +420,35 @@ func file_enroll_proto_rawDescGZIP() []byte {
 	return file_enroll_proto_rawDescData
 }
 
-var file_enroll_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_enroll_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_enroll_proto_goTypes = []any{
 	(*CertificateRequest)(nil),  // 0: leasefs.CertificateRequest
 	(*CertificateResponse)(nil), // 1: leasefs.CertificateResponse
 	(*RevocationList)(nil),      // 2: leasefs.RevocationList
 	(*JoinToken)(nil),           // 3: leasefs.JoinToken
-	nil,                         // 4: leasefs.RevocationList.GenerationsEntry
-	nil,                         // 5: leasefs.JoinToken.HubsEntry
+	(*HubList)(nil),             // 4: leasefs.HubList
+	nil,                         // 5: leasefs.RevocationList.GenerationsEntry
+	nil,                         // 6: leasefs.JoinToken.HubsEntry
+	nil,                         // 7: leasefs.HubList.AddressesEntry
 }
 var file_enroll_proto_depIdxs = []int32{
 	2, // 0: leasefs.CertificateResponse.revocations:type_name -> leasefs.RevocationList
-	4, // 1: leasefs.RevocationList.generations:type_name -> leasefs.RevocationList.GenerationsEntry
-	5, // 2: leasefs.JoinToken.hubs:type_name -> leasefs.JoinToken.HubsEntry
-	0, // 3: leasefs.Enrollment.Join:input_type -> leasefs.CertificateRequest
-	0, // 4: leasefs.Certificates.Renew:input_type -> leasefs.CertificateRequest
-	2, // 5: leasefs.Certificates.ExchangeRevocations:input_type -> leasefs.RevocationList
-	1, // 6: leasefs.Enrollment.Join:output_type -> leasefs.CertificateResponse
-	1, // 7: leasefs.Certificates.Renew:output_type -> leasefs.CertificateResponse
-	2, // 8: leasefs.Certificates.ExchangeRevocations:output_type -> leasefs.RevocationList
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 1: leasefs.RevocationList.generations:type_name -> leasefs.RevocationList.GenerationsEntry
+	6, // 2: leasefs.JoinToken.hubs:type_name -> leasefs.JoinToken.HubsEntry
+	7, // 3: leasefs.HubList.addresses:type_name -> leasefs.HubList.AddressesEntry
+	0, // 4: leasefs.Enrollment.Join:input_type -> leasefs.CertificateRequest
+	0, // 5: leasefs.Certificates.Renew:input_type -> leasefs.CertificateRequest
+	2, // 6: leasefs.Certificates.ExchangeRevocations:input_type -> leasefs.RevocationList
+	4, // 7: leasefs.Certificates.ExchangeHubs:input_type -> leasefs.HubList
+	1, // 8: leasefs.Enrollment.Join:output_type -> leasefs.CertificateResponse
+	1, // 9: leasefs.Certificates.Renew:output_type -> leasefs.CertificateResponse
+	2, // 10: leasefs.Certificates.ExchangeRevocations:output_type -> leasefs.RevocationList
+	4, // 11: leasefs.Certificates.ExchangeHubs:output_type -> leasefs.HubList
+	8, // [8:12] is the sub-list for method output_type
+	4, // [4:8] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_enroll_proto_init() }
@@ -379,7 +462,7 @@ func file_enroll_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enroll_proto_rawDesc), len(file_enroll_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -127,6 +127,7 @@ var Enrollment_ServiceDesc = grpc.ServiceDesc{
 const (
 	Certificates_Renew_FullMethodName               = "/leasefs.Certificates/Renew"
 	Certificates_ExchangeRevocations_FullMethodName = "/leasefs.Certificates/ExchangeRevocations"
+	Certificates_ExchangeHubs_FullMethodName        = "/leasefs.Certificates/ExchangeHubs"
 )
 
 // CertificatesClient is the client API for Certificates service.
@@ -139,6 +140,8 @@ type CertificatesClient interface {
 	Renew(ctx context.Context, in *CertificateRequest, opts ...grpc.CallOption) (*CertificateResponse, error)
 	// ExchangeRevocations returns the server's list, after merging the caller's if that is a hub node.
 	ExchangeRevocations(ctx context.Context, in *RevocationList, opts ...grpc.CallOption) (*RevocationList, error)
+	// ExchangeHubs returns the server's list, after taking the caller's if that is newer and from a hub node.
+	ExchangeHubs(ctx context.Context, in *HubList, opts ...grpc.CallOption) (*HubList, error)
 }
 
 type certificatesClient struct {
@@ -169,6 +172,16 @@ func (c *certificatesClient) ExchangeRevocations(ctx context.Context, in *Revoca
 	return out, nil
 }
 
+func (c *certificatesClient) ExchangeHubs(ctx context.Context, in *HubList, opts ...grpc.CallOption) (*HubList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HubList)
+	err := c.cc.Invoke(ctx, Certificates_ExchangeHubs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CertificatesServer is the server API for Certificates service.
 // All implementations must embed UnimplementedCertificatesServer
 // for forward compatibility.
@@ -179,6 +192,8 @@ type CertificatesServer interface {
 	Renew(context.Context, *CertificateRequest) (*CertificateResponse, error)
 	// ExchangeRevocations returns the server's list, after merging the caller's if that is a hub node.
 	ExchangeRevocations(context.Context, *RevocationList) (*RevocationList, error)
+	// ExchangeHubs returns the server's list, after taking the caller's if that is newer and from a hub node.
+	ExchangeHubs(context.Context, *HubList) (*HubList, error)
 	mustEmbedUnimplementedCertificatesServer()
 }
 
@@ -194,6 +209,9 @@ func (UnimplementedCertificatesServer) Renew(context.Context, *CertificateReques
 }
 func (UnimplementedCertificatesServer) ExchangeRevocations(context.Context, *RevocationList) (*RevocationList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExchangeRevocations not implemented")
+}
+func (UnimplementedCertificatesServer) ExchangeHubs(context.Context, *HubList) (*HubList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeHubs not implemented")
 }
 func (UnimplementedCertificatesServer) mustEmbedUnimplementedCertificatesServer() {}
 func (UnimplementedCertificatesServer) testEmbeddedByValue()                      {}
@@ -252,6 +270,24 @@ func _Certificates_ExchangeRevocations_Handler(srv interface{}, ctx context.Cont
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Certificates_ExchangeHubs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HubList)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CertificatesServer).ExchangeHubs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Certificates_ExchangeHubs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CertificatesServer).ExchangeHubs(ctx, req.(*HubList))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Certificates_ServiceDesc is the grpc.ServiceDesc for Certificates service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -266,6 +302,10 @@ var Certificates_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExchangeRevocations",
 			Handler:    _Certificates_ExchangeRevocations_Handler,
+		},
+		{
+			MethodName: "ExchangeHubs",
+			Handler:    _Certificates_ExchangeHubs_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -6,6 +6,8 @@ import "time"
 var (
 	CreateToken = Method[TokenRequest, TokenResponse]{"create-token"}
 	Revoke      = Method[NodeRequest, RevokeResponse]{"revoke"}
+	AddHub      = Method[HubRequest, struct{}]{"add-hub"}
+	RemoveHub   = Method[HubRequest, struct{}]{"remove-hub"}
 	Drain       = Method[WaitRequest, DrainResponse]{"drain"}
 )
 
@@ -13,6 +15,12 @@ var (
 type NodeRequest struct {
 	Office string `json:"office"`
 	Node   string `json:"node"`
+}
+
+// HubRequest names a hub node to add or remove.
+type HubRequest struct {
+	Node    string `json:"node"`
+	Address string `json:"address"`
 }
 
 // TokenRequest asks for a token that enrolls one node.

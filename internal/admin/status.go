@@ -54,9 +54,12 @@ type EdgeStatus struct {
 
 // HubStatus describes a hub node.
 type HubStatus struct {
-	ShardCount         uint32  `json:"shard_count"`
-	LedShardCount      int     `json:"led_shard_count"` // shards that this node leads
-	IsReady            bool    `json:"ready"`           // this node has caught up and knows a leader of every shard
-	LeaseTermSeconds   float64 `json:"lease_term_seconds"`
-	RegrantWaitSeconds float64 `json:"regrant_wait_seconds"`
+	ShardCount         uint32   `json:"shard_count"`
+	LedShardCount      int      `json:"led_shard_count"` // shards that this node leads
+	IsReady            bool     `json:"ready"`           // this node has caught up and knows a leader of every shard
+	Nodes              []string `json:"nodes"`
+	LeavingNodes       []string `json:"leaving_nodes,omitempty"`
+	IsBalanced         bool     `json:"balanced"` // every replica is on the node where it belongs
+	LeaseTermSeconds   float64  `json:"lease_term_seconds"`
+	RegrantWaitSeconds float64  `json:"regrant_wait_seconds"`
 }

@@ -60,7 +60,7 @@ type Hub struct {
 	HistoryRetention   Duration          `toml:"history_retention,omitempty" comment:"A replaced or deleted version can be restored this long."`
 	HistoryMinVersions *uint32           `toml:"history_min_versions,omitempty"` // a pointer, because 0 is not the default
 	CollectionInterval Duration          `toml:"collection_interval,omitempty"`
-	Hubs               map[string]string `toml:"hubs" comment:"Every hub node, including this one. The names cannot change later."`
+	Hubs               map[string]string `toml:"hubs" comment:"Every hub node, including this one. Change it with: leasefs hub add, leasefs hub remove"`
 }
 
 // Edge is the configuration of `leasefs edge`. Listen is the address at which the partner reaches it.
@@ -122,20 +122,35 @@ func LoadHub(path string) (*Hub, error) {
 	}
 	if _, found := hub.Hubs[hub.Name]; !found {
 		source.check("hubs", fmt.Errorf("the table has no address for this node, %q", hub.Name))
-	} else if len(hub.Hubs) > MaxHubCount {
-		source.check("hubs", fmt.Errorf("%d hub nodes exceed the limit of %d", len(hub.Hubs), MaxHubCount))
+	}
+	checkHubs(hub.Hubs, source.check)
+	return hub, source.joinErrors()
+}
+
+// CheckHubs checks the names and addresses of hub nodes.
+func CheckHubs(addresses map[string]string) (firstErr error) {
+	checkHubs(addresses, func(key string, err error) {
+		if firstErr == nil && err != nil {
+			firstErr = fmt.Errorf("%s: %w", key, err)
+		}
+	})
+	return firstErr
+}
+
+func checkHubs(addresses map[string]string, check func(key string, err error)) {
+	if len(addresses) > MaxHubCount {
+		check("hubs", fmt.Errorf("%d hub nodes exceed the limit of %d", len(addresses), MaxHubCount))
 	}
 	namesByAddress := map[string]string{}
-	for _, name := range slices.Sorted(maps.Keys(hub.Hubs)) {
-		address := hub.Hubs[name]
-		source.check("hubs."+name, pki.ValidateName(name))
-		source.check("hubs."+name, checkAddress(address, true))
+	for _, name := range slices.Sorted(maps.Keys(addresses)) {
+		address := addresses[name]
+		check("hubs."+name, pki.ValidateName(name))
+		check("hubs."+name, checkAddress(address, true))
 		if otherName, found := namesByAddress[address]; found {
-			source.check("hubs."+name, fmt.Errorf("%q is also the address of %q", address, otherName))
+			check("hubs."+name, fmt.Errorf("%q is also the address of %q", address, otherName))
 		}
 		namesByAddress[address] = name
 	}
-	return hub, source.joinErrors()
 }
 
 // LoadEdge reads the configuration of a filer.

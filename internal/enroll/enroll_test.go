@@ -54,7 +54,10 @@ func startIssuers(t testing.TB) *fixture {
 		require.NoError(t, bucket.GenerateKey().Save(hubConfig.CredentialsDirectory))
 		conn := f.dial(credentials, peerName)
 		conns = append(conns, conn)
-		f.issuers[name] = NewIssuer(hubConfig, credentials, map[string]grpc.ClientConnInterface{peerName: conn}, slog.New(slog.DiscardHandler))
+		hubs, err := LoadHubs(hubConfig.CredentialsDirectory, f.addresses)
+		require.NoError(t, err)
+		getPeers := func() map[string]grpc.ClientConnInterface { return map[string]grpc.ClientConnInterface{peerName: conn} }
+		f.issuers[name] = NewIssuer(hubConfig, credentials, hubs, getPeers, slog.New(slog.DiscardHandler))
 		server := transport.NewServer(credentials, transport.AnyHub, transport.AnyEdge, AnyToken)
 		f.issuers[name].Register(server)
 		go server.Serve(listeners[name]) //nolint:errcheck // a failure shows as a failed call
@@ -103,7 +106,7 @@ func TestOnlyHubNodesGetTheAuthorityKey(t *testing.T) {
 	_, err := pki.LoadAuthority(directory)
 	require.NoError(t, err)
 	_, _, err = f.issuers["hub0"].CreateToken(pki.NewIdentity("", "leeds-a"), time.Hour)
-	require.ErrorContains(t, err, "not in the [hubs] table")
+	require.ErrorContains(t, err, "is not a hub node")
 }
 
 func TestTokenWorksOnce(t *testing.T) {

@@ -46,13 +46,14 @@ type Issuer struct {
 	api.UnimplementedCertificatesServer
 	config      *config.Hub
 	credentials *pki.Credentials
-	peers       map[string]grpc.ClientConnInterface
+	hubs        *Hubs
+	getPeers    func() map[string]grpc.ClientConnInterface
 	logger      *slog.Logger
 }
 
-// NewIssuer takes the connections to the other hub nodes by name.
-func NewIssuer(hubConfig *config.Hub, credentials *pki.Credentials, peers map[string]grpc.ClientConnInterface, logger *slog.Logger) *Issuer {
-	return &Issuer{config: hubConfig, credentials: credentials, peers: peers, logger: logger}
+// NewIssuer takes a function that returns the connections to the other hub nodes by name.
+func NewIssuer(hubConfig *config.Hub, credentials *pki.Credentials, hubs *Hubs, getPeers func() map[string]grpc.ClientConnInterface, logger *slog.Logger) *Issuer {
+	return &Issuer{config: hubConfig, credentials: credentials, hubs: hubs, getPeers: getPeers, logger: logger}
 }
 
 // Register adds the services to a server that admits AnyToken.
@@ -78,8 +79,8 @@ func (i *Issuer) CreateToken(identity pki.Identity, lifetime time.Duration) (str
 	if lifetime < time.Second || lifetime > MaxTokenLifetime {
 		return "", time.Time{}, fmt.Errorf("lifetime %s is outside the range 1s to %s", lifetime, MaxTokenLifetime)
 	}
-	if _, found := i.config.Hubs[identity.Node]; identity.Role == pki.RoleHub && !found {
-		return "", time.Time{}, fmt.Errorf("%q is not in the [hubs] table; the token of a filer needs an office", identity.Node)
+	if _, found := i.hubs.List().GetAddresses()[identity.Node]; identity.Role == pki.RoleHub && !found {
+		return "", time.Time{}, fmt.Errorf("%q is not a hub node; add it with 'leasefs hub add', or give a filer's office", identity.Node)
 	}
 	authority, err := i.loadAuthority()
 	if err != nil {
@@ -103,7 +104,7 @@ func (i *Issuer) CreateToken(identity pki.Identity, lifetime time.Duration) (str
 	}
 	token := &api.JoinToken{
 		FormatVersion: api.FormatVersion, Authority: authority.Certificate().Raw, Certificate: certificate.Raw, Key: key.Seed(),
-		Issuer: i.config.Name, Hubs: i.config.Hubs,
+		Issuer: i.config.Name, Hubs: i.hubs.List().GetAddresses(),
 	}
 	if identity.Role == pki.RoleHub {
 		token.ObjectStore, token.ShardCount, token.LeaseTerm = i.config.ObjectStore, i.config.ShardCount, int64(i.config.LeaseTerm)
@@ -227,8 +228,8 @@ func (i *Issuer) Revoke(ctx context.Context, identity pki.Identity) (unreachable
 	if err := identity.Validate(); err != nil {
 		return nil, err
 	}
-	if _, found := i.peers[identity.Node]; identity.Role == pki.RoleHub && !found {
-		return nil, fmt.Errorf("%q is not another node of the [hubs] table; a filer needs an office", identity.Node)
+	if _, found := i.getPeers()[identity.Node]; identity.Role == pki.RoleHub && !found {
+		return nil, fmt.Errorf("%q is not another hub node; a filer needs an office", identity.Node)
 	}
 	i.Synchronize(ctx)
 	generation, isKnown := i.credentials.Revocations()[identity]
@@ -243,13 +244,13 @@ func (i *Issuer) Revoke(ctx context.Context, identity pki.Identity) (unreachable
 	return slices.DeleteFunc(i.Synchronize(ctx), func(node string) bool { return pki.NewIdentity("", node) == identity }), nil
 }
 
-// Synchronize exchanges revocations with the other hub nodes, and returns those that did not answer.
+// Synchronize exchanges revocations and the list of hub nodes with the other hub nodes, and returns those that did not answer.
 func (i *Issuer) Synchronize(ctx context.Context) (unreachableNodes []string) {
 	var mutex sync.Mutex
 	var exchanges sync.WaitGroup
-	for name, conn := range i.peers {
+	for name, conn := range i.getPeers() {
 		exchanges.Go(func() {
-			if exchangeRevocations(ctx, i.credentials, i.config.CredentialsDirectory, conn) != nil {
+			if exchangeRevocations(ctx, i.credentials, i.config.CredentialsDirectory, conn) != nil || i.hubs.Exchange(ctx, conn) != nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				unreachableNodes = append(unreachableNodes, name)

@@ -36,6 +36,7 @@ type Forwarder = router.Forwarder
 type Config struct {
 	Node          string   // this node's name
 	Nodes         []string // all hub nodes, including Node
+	LeavingNodes  []string // see multiraft.Host.SetNodes
 	ShardCount    uint32   // fixed for the life of a deployment
 	LeaseTerm     time.Duration
 	FeedBytes     uint64 // retained per shard, equal on all nodes; 0 means state.DefaultFeedBytes
@@ -92,7 +93,7 @@ func NewNode(config Config) (*Node, error) {
 	machines = append(machines, routedMachine{registry.StateMachine{}, config.ShardCount, n.router})
 	var err error
 	if n.host, err = multiraft.NewHost(multiraft.Config{
-		Node: config.Node, Nodes: config.Nodes, Scheduler: config.Scheduler, Store: config.Store,
+		Node: config.Node, Nodes: config.Nodes, LeavingNodes: config.LeavingNodes, Scheduler: config.Scheduler, Store: config.Store,
 		Transport: config.RaftTransport, StateMachines: machines, Logger: config.Logger, TrustDisk: config.TrustDisk,
 	}); err != nil {
 		return nil, fmt.Errorf("start Raft groups: %w", err)

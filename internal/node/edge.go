@@ -30,6 +30,8 @@ const bulkConnectionCount = 4
 type edge struct {
 	*process
 	config         *config.Edge
+	hubs           *enroll.Hubs
+	hubConns       []hubConn
 	controlConn    *transport.Conn
 	hub            control.Caller
 	content        *filestore.Store
@@ -68,6 +70,9 @@ func (e *edge) start() error {
 		return err
 	}
 
+	if e.hubs, err = enroll.LoadHubs(e.config.CredentialsDirectory, nil); err != nil {
+		return err
+	}
 	e.controlConn = e.dialHub("control", 0, true)
 	e.hub = transport.NewControlCaller(e.controlConn)
 	// On the control connection, a lost pacing probe would delay the calls behind it.
@@ -117,22 +122,37 @@ func (e *edge) start() error {
 	e.serveStatus(func(status *admin.Status) { status.Edge = e.describe() })
 	e.serveFileMethods()
 	startConsole()
+	e.hubs.Watch(e.followHubs)
 	e.maintainCertificates(func(ctx context.Context) error {
-		return enroll.MaintainFiler(ctx, e.credentials, e.config.CredentialsDirectory, e.controlConn)
+		if err := enroll.MaintainFiler(ctx, e.credentials, e.config.CredentialsDirectory, e.controlConn); err != nil {
+			return err
+		}
+		return e.hubs.Exchange(ctx, e.controlConn)
 	})
 	return nil
 }
 
 // dialHub spreads the offices, and one office's connections, over the hub nodes.
 func (e *edge) dialHub(purpose string, index int, keepSpare bool) *transport.Conn {
-	addresses := e.config.HubAddresses
-	firstIndex := (uint64(crc32.ChecksumIEEE([]byte(e.config.Office))) + uint64(index)) % uint64(len(addresses))
-	return e.dial(purpose, transport.DialOptions{
-		Addresses:  slices.Concat(addresses[firstIndex:], addresses[:firstIndex]),
+	rotation := uint64(crc32.ChecksumIEEE([]byte(e.config.Office))) + uint64(index)
+	conn := e.dial(purpose, transport.DialOptions{
+		Addresses:  rotateAddresses(e.listHubAddresses(e.hubs.List()), rotation),
 		Peer:       transport.AnyHub,
 		IsWideArea: true,
 		KeepSpare:  keepSpare,
 	})
+	e.hubConns = append(e.hubConns, hubConn{conn, rotation})
+	return conn
+}
+
+type hubConn struct {
+	*transport.Conn
+	rotation uint64
+}
+
+func rotateAddresses(addresses []string, rotation uint64) []string {
+	firstIndex := rotation % uint64(len(addresses))
+	return slices.Concat(addresses[firstIndex:], addresses[:firstIndex])
 }
 
 func (e *edge) newFileSystemConfig(tenure replica.Tenure) vfs.Config {

@@ -17,7 +17,6 @@ import (
 	"leasefs/internal/hub/collector"
 	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/lease"
-	"leasefs/internal/pki"
 	"leasefs/internal/report"
 	"leasefs/internal/transport"
 )
@@ -34,24 +33,21 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	if err != nil {
 		return err
 	}
-	store, err := p.openMetadata(len(hubConfig.Hubs) >= 3)
+	hubs, err := enroll.LoadHubs(hubConfig.CredentialsDirectory, hubConfig.Hubs)
 	if err != nil {
 		return err
 	}
-	// Raft has connections of its own, so that a large forwarded listing delays no heartbeat.
-	peers := transport.NewHubPeers()
-	peerConns := map[string]grpc.ClientConnInterface{}
-	for name, address := range hubConfig.Hubs {
-		if name != hubConfig.Name {
-			options := transport.DialOptions{Addresses: []string{address}, Peer: pki.Identity{Role: pki.RoleHub, Node: name}}
-			forwardingConn := p.dial("forwarding", options)
-			peers.Add(name, p.dial("raft", options), forwardingConn)
-			peerConns[name] = forwardingConn
-		}
+	list := hubs.List()
+	store, err := p.openMetadata(len(list.GetAddresses()) >= 3)
+	if err != nil {
+		return err
 	}
+	peers := newHubLinks(p)
+	peers.update(list)
 	hubNode, err := hub.NewNode(hub.Config{
 		Node:          hubConfig.Name,
-		Nodes:         slices.Sorted(maps.Keys(hubConfig.Hubs)),
+		Nodes:         listHubNames(list),
+		LeavingNodes:  list.GetLeaving(),
 		ShardCount:    hubConfig.ShardCount,
 		LeaseTerm:     time.Duration(hubConfig.LeaseTerm),
 		Scheduler:     p.scheduler,
@@ -67,8 +63,14 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	if err != nil {
 		return err
 	}
+	hubs.Watch(func(list *api.HubList) {
+		peers.update(list)
+		if err := hubNode.SetNodes(listHubNames(list), list.GetLeaving()); err != nil {
+			p.logger.Error("cannot use the new list of hub nodes", "error", err)
+		}
+	})
 	server := transport.NewServer(p.credentials, transport.AnyHub, transport.AnyEdge, enroll.AnyToken)
-	issuer := enroll.NewIssuer(hubConfig, p.credentials, peerConns, p.logger)
+	issuer := enroll.NewIssuer(hubConfig, p.credentials, hubs, peers.getForwardingConns, p.logger)
 	issuer.Register(server)
 	server.ServeControl(p.metrics.ObserveControl(hubNode.Handle))
 	server.ServeHubPeers(hubNode.HandleRaft, hubNode.HandleForward)
@@ -78,7 +80,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 		Logger:    p.logger,
 	}))
 	api.RegisterReportsServer(server.Allow(transport.AnyEdge, transport.AnyHub), &report.Server{
-		ListPeers: func() []grpc.ClientConnInterface { return slices.Collect(maps.Values(peerConns)) },
+		ListPeers: func() []grpc.ClientConnInterface { return slices.Collect(maps.Values(peers.getForwardingConns())) },
 	})
 	p.startCollector(hubConfig, hubNode, objects) // before serve, so that closing the node ends its calls
 	p.serve(server, hubNode.Close)
@@ -87,7 +89,11 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	})
 	p.maintainCertificates(issuer.Maintain)
 	p.serveIssuerMethods(issuer)
-	p.serveStatus(func(status *admin.Status) { status.Hub = describeHub(hubConfig, hubNode.GroupStatuses()) })
+	p.serveMembershipMethods(issuer, hubNode)
+	p.serveStatus(func(status *admin.Status) {
+		status.Hub = describeHub(hubConfig, hubNode.GroupStatuses())
+		status.Hub.Nodes, status.Hub.LeavingNodes, status.Hub.IsBalanced = listHubNames(hubs.List()), hubs.List().GetLeaving(), hubNode.IsBalanced()
+	})
 	return nil
 }
 

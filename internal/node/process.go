@@ -242,11 +242,16 @@ func (p *process) pushClose(name string, closeResource func() error) {
 
 // dial connects to other nodes until the process ends.
 func (p *process) dial(purpose string, options transport.DialOptions) *transport.Conn {
-	options.Credentials, options.Logger = p.credentials, p.logger.With("connection", purpose)
-	conn := transport.Dial(options)
+	conn := p.newConn(purpose, options)
 	p.conns = append(p.conns, conn)
 	p.undo.push(conn.Close)
 	return conn
+}
+
+// newConn returns a connection that the caller closes.
+func (p *process) newConn(purpose string, options transport.DialOptions) *transport.Conn {
+	options.Credentials, options.Logger = p.credentials, p.logger.With("connection", purpose)
+	return transport.Dial(options)
 }
 
 // startTask runs task, which must return once p.ctx has ended and p.undo has run. Its error ends the process.

@@ -124,6 +124,11 @@ func (s *simulation) checkWriteOpenIsCurrent(observation *openObservation, versi
 
 // hasLocalRemoval reports whether the observer's own office had deleted or moved the name, perhaps without a commit yet.
 func (s *simulation) hasLocalRemoval(observation *openObservation) bool {
+	if slices.ContainsFunc(observation.document.unfinishedSaves, func(unfinished *save) bool {
+		return unfinished.office == observation.office && unfinished.startTime < observation.startTime && !observation.document.application.savesInPlace
+	}) {
+		return true // a save by rename stopped half-way
+	}
 	firstTime, isFound := s.history.removals[removal{observation.office, observation.document.path}]
 	return isFound && firstTime <= observation.startTime
 }

@@ -50,6 +50,7 @@ type DialOptions struct {
 // Conn is a grpc.ClientConnInterface that stays connected to one working node. It never repeats a call.
 type Conn struct {
 	options          DialOptions
+	addresses        atomic.Pointer[[]string] // replaces options.Addresses
 	ctx              context.Context
 	cancel           context.CancelFunc
 	tasks            sync.WaitGroup
@@ -77,6 +78,7 @@ func Dial(options DialOptions) *Conn {
 		connectSignal: make(chan struct{}),
 		lastError:     errors.New("no answer yet"),
 	}
+	c.addresses.Store(&options.Addresses)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.tasks.Go((&monitor{Conn: c, dialResults: make(chan dialResult)}).run)
 	return c
@@ -87,6 +89,9 @@ func (c *Conn) Close() {
 	c.cancel()
 	c.tasks.Wait()
 }
+
+// SetAddresses replaces the addresses of later dials, which must not be empty. It closes no connection.
+func (c *Conn) SetAddresses(addresses []string) { c.addresses.Store(&addresses) }
 
 // Address returns the address in use, or "" if there is no connection.
 func (c *Conn) Address() string {

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -13,6 +14,7 @@ import (
 
 // HubPeers implements multiraft.Transport and hub.Forwarder.
 type HubPeers struct {
+	mutex sync.RWMutex
 	peers map[string]hubPeer
 }
 
@@ -21,11 +23,13 @@ type hubPeer struct {
 	forwarding api.ForwardingClient
 }
 
-// NewHubPeers returns an empty set. Add every node before the first call.
+// NewHubPeers returns an empty set.
 func NewHubPeers() *HubPeers { return &HubPeers{peers: map[string]hubPeer{}} }
 
 // Add sets the connections to node.
 func (h *HubPeers) Add(node string, raftConn, forwardingConn *Conn) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	h.peers[node] = hubPeer{api.NewRaftClient(raftConn), api.NewForwardingClient(forwardingConn)}
 }
 
@@ -48,6 +52,8 @@ func (h *HubPeers) Forward(node string, request *api.ForwardRequest, timeout tim
 }
 
 func (h *HubPeers) findPeer(node string) (hubPeer, error) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
 	peer, found := h.peers[node]
 	if !found {
 		return hubPeer{}, fmt.Errorf("hub node %q is not in this node's configuration", node)

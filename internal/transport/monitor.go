@@ -136,7 +136,7 @@ func (m *monitor) isSuspect(now time.Duration) bool {
 }
 
 func (m *monitor) needsSpare() bool {
-	return m.options.KeepSpare && len(m.options.Addresses) > 1 && (m.spare == nil || m.spare.isDegraded.Load())
+	return m.options.KeepSpare && len(*m.addresses.Load()) > 1 && (m.spare == nil || m.spare.isDegraded.Load())
 }
 
 // dialAfter starts a dial to the next address other than skippedAddress, unless one started within interval.
@@ -145,7 +145,7 @@ func (m *monitor) dialAfter(now, interval time.Duration, skippedAddress string) 
 		return
 	}
 	m.dialTime = now
-	addresses := m.options.Addresses
+	addresses := *m.addresses.Load()
 	if addresses[m.addressIndex%len(addresses)] == skippedAddress {
 		m.addressIndex++
 	}

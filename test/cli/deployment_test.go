@@ -38,7 +38,7 @@ func newDeployment(t *testing.T) *deployment {
 	require.NoError(t, os.Chmod(filepath.Dir(d.workingDirectory), 0o755))
 	// Outgoing connections take their ports on 127.0.0.1, so a free port of another address stays free.
 	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(255), 1+rand.N(254))
-	for _, name := range []string{"hub0", "hub1", "hub2", "leeds-a", "leeds-b", "hub0-metrics", "leeds-a-metrics"} {
+	for _, name := range []string{"hub0", "hub1", "hub2", "hub3", "hub4", "hub5", "leeds-a", "leeds-b", "hub0-metrics", "leeds-a-metrics"} {
 		listener, err := net.Listen("tcp", host+":0")
 		require.NoError(t, err)
 		defer listener.Close()

@@ -97,7 +97,7 @@ func TestEnrollmentErrors(t *testing.T) {
 	d.requireFailure("no answer from the node", "token", "create", "hub1", d.getConfigFlag("hub0"))
 	d.start("hub0")
 	d.requireFailure("exists already", "hub", "init", d.getConfigFlag("hub0"), "--name", "x", "--hub", "x=x:1", "--object-store", "x")
-	d.requireFailure("not in the [hubs] table", "token", "create", "leeds-a", d.getConfigFlag("hub0"))
+	d.requireFailure("is not a hub node", "token", "create", "leeds-a", d.getConfigFlag("hub0"))
 	d.requireFailure("a token starts with", "join", d.getConfigFlag("leeds-a"))
 
 	withToken, joinArguments := d.withToken("leeds-a"), append(d.listNodeFlags("leeds-a"), "join")

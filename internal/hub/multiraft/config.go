@@ -82,9 +82,10 @@ type Transport interface {
 
 // Config describes one node.
 type Config struct {
-	Node      string   // this node's name
-	Nodes     []string // all hub nodes, including Node; the same set on every node
-	Scheduler sched.Scheduler
+	Node         string   // this node's name
+	Nodes        []string // all hub nodes, including Node; see Host.SetNodes
+	LeavingNodes []string
+	Scheduler    sched.Scheduler
 	// Store holds the groups under keys that start with "r". Other keys are left alone.
 	Store     kv.Store
 	Transport Transport

@@ -19,9 +19,9 @@ type Group struct {
 	keys         groupKeys
 	stateMachine StateMachine
 	observer     Observer // may be nil
-	nodes        []string // where the replicas belong, in order of preference for leadership
 
 	// Guarded by host.mutex.
+	nodes    []string   // where the replicas belong, in order of preference for leadership
 	cond     sched.Cond // signals status and servingTerm
 	replica  *replica   // nil outside phaseActive
 	status   Status
@@ -60,7 +60,7 @@ func newGroup(h *Host, id GroupID, stateMachine StateMachine) *Group {
 	observer, _ := stateMachine.(Observer)
 	return &Group{
 		host: h, id: id, keys: newGroupKeys(id), stateMachine: stateMachine, observer: observer,
-		nodes: selectReplicas(h.config.Nodes, id), cond: h.scheduler.NewCond(&h.mutex),
+		cond:    h.scheduler.NewCond(&h.mutex),
 		applier: applier{jobReady: h.scheduler.NewCond(&h.mutex)},
 	}
 }

@@ -158,11 +158,12 @@ func (h *Host) advanceIdentityLocked() {
 	switch {
 	case id.phase == phaseVerifying && h.isDiskVerifiedLocked():
 		h.saveIdentityLocked(nil)
-	case id.phase == phaseJoining && h.config.Node == h.config.Nodes[0]:
+	case id.phase == phaseJoining && h.config.Node == h.nodes[0] && len(h.peers) == len(h.nodes)-1:
 		// Only the first node creates a cluster, and only if every node reports having none. A node that
 		// merely lost its disk always finds a peer that has one, or waits for it.
-		genesis := &api.RaftGenesis{GroupCount: uint32(len(h.groups)), Nodes: h.config.Nodes, MemberIds: []uint64{id.record.GetMemberId()}}
-		for _, p := range h.peers {
+		genesis := &api.RaftGenesis{GroupCount: uint32(len(h.groups)), Nodes: h.nodes, MemberIds: []uint64{id.record.GetMemberId()}}
+		for _, node := range h.nodes[1:] {
+			p := h.findPeerByHash(hashNode(node))
 			if !h.isLiveLocked(p) || p.response.GetMemberId() == 0 || p.response.GetClusterId() != 0 || !h.hasSameNodes(p.response) {
 				return
 			}

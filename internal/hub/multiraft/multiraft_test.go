@@ -116,23 +116,30 @@ func TestLaggingNodeReceivesChunkedSnapshotAndLogIsCompacted(t *testing.T) {
 
 func TestNodesAreAddedAndRemoved(t *testing.T) {
 	runCluster(t, 1, 3, func(c *testCluster) {
-		restartAll := func() {
+		setNodes := func(leavingNodes ...string) {
 			for _, node := range c.nodes {
-				node.crash()
-				node.start()
+				if node.host != nil {
+					require.NoError(t, node.host.SetNodes(c.names, leavingNodes))
+				}
 				c.writeAll(5)
 			}
-			c.requireConvergence()
+			c.waitUntil(time.Minute, "balance", c.nodes[1].host.IsBalanced)
 		}
 		c.writeAll(20)
 		for range 4 {
-			c.addNode()
-			restartAll()
+			c.addNode().start()
+			setNodes()
+			c.requireConvergence()
 		}
-		for range 4 {
+		for step := range 4 {
+			if step%2 == 0 {
+				c.nodes[0].crash()
+			}
+			setNodes(c.names[0])
 			c.nodes[0].crash()
 			c.nodes, c.names = c.nodes[1:], c.names[1:]
-			restartAll()
+			setNodes()
+			c.requireConvergence()
 		}
 	})
 }
@@ -159,7 +166,7 @@ func TestNewHostRejectsMismatchedConfiguration(t *testing.T) {
 		for expected, change := range map[string]func(*Config){
 			"shard count cannot change": func(config *Config) { config.StateMachines = config.StateMachines[1:] },
 			"belongs to hub node":       func(config *Config) { config.Node = "hub1" },
-			"not among":                 func(config *Config) { config.Node = "other" },
+			"not among":                 func(config *Config) { config.Nodes = config.Nodes[1:] },
 			"are equal":                 func(config *Config) { config.Nodes = slices.Repeat(config.Nodes, 2) },
 		} {
 			config := c.nodes[0].newConfig()

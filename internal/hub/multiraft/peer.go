@@ -43,6 +43,7 @@ type peer struct {
 	response     *api.RaftResponse // the latest
 	respondedAt  time.Duration     // when the request of that response was sent
 	healthySince time.Duration     // the start of an unbroken series of responses from one member with a working disk
+	isRemoved    bool
 	isFailing    bool
 }
 
@@ -102,7 +103,7 @@ func (h *Host) hasSameNodes(response *api.RaftResponse) bool {
 
 // runSenderLocked keeps one call in flight, so messages arrive in order and batches grow with load.
 func (h *Host) runSenderLocked(p *peer) {
-	for !h.isClosed {
+	for !h.isClosed && !p.isRemoved {
 		request := h.newRequestLocked()
 		request.Hints = h.collectHintsLocked(p)
 		messages := p.queue
@@ -253,7 +254,7 @@ func (h *Host) serveRequest(request *api.RaftRequest) (*api.RaftResponse, error)
 	}
 	response := &api.RaftResponse{
 		MemberId: id.getMemberID(), ClusterId: id.getClusterID(), Witnessed: id.witnessed[request.GetStamp().GetMemberId()],
-		NodesDigest: h.nodesDigest, IsDiskSlow: h.isSyncSlowerLocked(diskSlowTimeout),
+		NodesDigest: h.nodesDigest, SettledGroups: h.listSettledGroupsLocked(), IsDiskSlow: h.isSyncSlowerLocked(diskSlowTimeout),
 	}
 	if request.GetClusterId() == 0 && id.phase == phaseActive {
 		response.Genesis = id.record.GetGenesis()

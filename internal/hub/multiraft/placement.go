@@ -1,6 +1,6 @@
 package multiraft
 
-// Each leader moves its group toward the placement that Config.Nodes implies, one change at a time.
+// Each leader moves its group toward the placement that the node list implies, one change at a time.
 // The same steps replace a member that lost its disk, and rebalance after nodes are added or removed.
 
 import (
@@ -114,7 +114,7 @@ func (r *replica) selectChangeLocked() (changeType raftpb.ConfChangeType, member
 	return 0, 0
 }
 
-// doPeersAgreeLocked is false during a rolling change of Config.Nodes, when leaders would undo each other's moves.
+// doPeersAgreeLocked is false while a new node list spreads, when leaders would undo each other's moves.
 func (h *Host) doPeersAgreeLocked() bool {
 	return !slices.ContainsFunc(h.peers, func(p *peer) bool { return h.isLiveLocked(p) && !h.hasSameNodes(p.response) })
 }

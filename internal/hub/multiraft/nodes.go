@@ -1,0 +1,87 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// SetNodes changes where replicas belong. Nodes in leavingNodes, a subset of nodes, stay peers while their
+// replicas move away. Leaders start to move replicas once all reachable nodes have the same lists. The lists
+// only steer that movement: each group's quorum comes from its own log, so no value here is unsafe.
+func (h *Host) SetNodes(nodes, leavingNodes []string) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.setNodesLocked(nodes, leavingNodes)
+}
+
+func (h *Host) setNodesLocked(nodes, leavingNodes []string) error {
+	nodes = slices.Sorted(slices.Values(nodes))
+	stayingNodes := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return slices.Contains(leavingNodes, node) })
+	if err := checkNodes(h.config.Node, nodes); err != nil {
+		return err
+	}
+	if len(stayingNodes) == 0 {
+		return errors.New("every hub node is leaving")
+	}
+	h.nodes, h.nodesDigest = stayingNodes, uint64(hashNode(strings.Join(stayingNodes, "\x00")))
+	for _, g := range h.groups {
+		g.nodes = selectReplicas(stayingNodes, g.id)
+	}
+	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool {
+		p.isRemoved = !slices.Contains(nodes, p.node)
+		p.cond.Broadcast()
+		return p.isRemoved
+	})
+	for _, node := range nodes {
+		if node != h.config.Node && !h.isClosed && h.findPeerByHash(hashNode(node)) == nil {
+			p := &peer{node: node, nodeHash: hashNode(node), cond: h.scheduler.NewCond(&h.mutex)}
+			h.peers = append(h.peers, p)
+			h.startTaskLocked(func() { h.runSenderLocked(p) })
+		}
+	}
+	return nil
+}
+
+func checkNodes(self string, nodes []string) error {
+	if !slices.Contains(nodes, self) {
+		return fmt.Errorf("node %q is not among the hub nodes %q", self, nodes)
+	}
+	nodesByHash := map[uint32]string{}
+	for _, node := range nodes {
+		if other, found := nodesByHash[hashNode(node)]; found {
+			return fmt.Errorf("hub node names %q and %q are equal or have the same hash; rename one", other, node)
+		}
+		nodesByHash[hashNode(node)] = node
+	}
+	return nil
+}
+
+// IsBalanced reports whether every group's voters are exactly the nodes on which it belongs.
+func (h *Host) IsBalanced() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	settled := h.listSettledGroupsLocked()
+	for _, p := range h.peers {
+		if h.isLiveLocked(p) && h.hasSameNodes(p.response) {
+			settled = append(settled, p.response.GetSettledGroups()...)
+		}
+	}
+	slices.Sort(settled)
+	return len(slices.Compact(settled)) == len(h.groups)
+}
+
+func (h *Host) listSettledGroupsLocked() (settled []uint32) {
+	for _, g := range h.groups {
+		if !g.status.IsLeader {
+			continue
+		}
+		applied := g.replica.log.applied.GetConfState()
+		isMisplaced := func(memberID uint64) bool { return !slices.Contains(g.nodes, h.findNodeName(memberID)) }
+		if len(applied.GetLearners()) == 0 && len(applied.GetVoters()) == len(g.nodes) && !slices.ContainsFunc(applied.GetVoters(), isMisplaced) {
+			settled = append(settled, uint32(g.id))
+		}
+	}
+	return settled
+}

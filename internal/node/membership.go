@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"leasefs/api"
+	"leasefs/internal/admin"
+	"leasefs/internal/enroll"
+	"leasefs/internal/hub"
+	"leasefs/internal/pki"
+	"leasefs/internal/transport"
+)
+
+const balanceCheckInterval = 250 * time.Millisecond
+
+func listHubNames(list *api.HubList) []string { return slices.Sorted(maps.Keys(list.GetAddresses())) }
+
+// hubLinks keeps the connections to the other hub nodes in step with their list.
+type hubLinks struct {
+	*transport.HubPeers
+	process *process
+
+	mutex sync.Mutex
+	links map[string]hubLink // nil once closed
+}
+
+// Raft has a connection of its own, so that a large forwarded listing delays no heartbeat.
+type hubLink struct{ raft, forwarding *transport.Conn }
+
+func newHubLinks(p *process) *hubLinks {
+	l := &hubLinks{HubPeers: transport.NewHubPeers(), process: p, links: map[string]hubLink{}}
+	p.undo.push(func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.closeUnlistedLocked(nil)
+		l.links = nil
+	})
+	return l
+}
+
+func (l *hubLinks) update(list *api.HubList) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.closeUnlistedLocked(list)
+	for name, address := range list.GetAddresses() {
+		if link, isConnected := l.links[name]; isConnected {
+			link.raft.SetAddresses([]string{address})
+			link.forwarding.SetAddresses([]string{address})
+		} else if name != l.process.config.Name && l.links != nil {
+			options := transport.DialOptions{Addresses: []string{address}, Peer: pki.NewIdentity("", name)}
+			link = hubLink{l.process.newConn("raft", options), l.process.newConn("forwarding", options)}
+			l.links[name] = link
+			l.Add(name, link.raft, link.forwarding)
+		}
+	}
+}
+
+func (l *hubLinks) closeUnlistedLocked(list *api.HubList) {
+	for name, link := range l.links {
+		if _, isListed := list.GetAddresses()[name]; !isListed {
+			link.raft.Close()
+			link.forwarding.Close()
+			delete(l.links, name)
+		}
+	}
+}
+
+func (l *hubLinks) getForwardingConns() map[string]grpc.ClientConnInterface {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	conns := map[string]grpc.ClientConnInterface{}
+	for name, link := range l.links {
+		conns[name] = link.forwarding
+	}
+	return conns
+}
+
+func (p *process) serveMembershipMethods(issuer *enroll.Issuer, hubNode *hub.Node) {
+	admin.AddHub.Handle(p.admin, func(ctx context.Context, caller admin.Caller, request admin.HubRequest) (response struct{}, err error) {
+		if err = caller.RequireAdministrator(); err == nil {
+			err = issuer.AddHub(ctx, request.Node, request.Address)
+		}
+		return response, err
+	})
+	admin.RemoveHub.Handle(p.admin, func(ctx context.Context, caller admin.Caller, request admin.HubRequest) (response struct{}, err error) {
+		if err := caller.RequireAdministrator(); err != nil {
+			return response, err
+		}
+		return response, issuer.RemoveHub(ctx, request.Node, func() error {
+			for !hubNode.IsBalanced() {
+				if !p.sleep(balanceCheckInterval) || ctx.Err() != nil {
+					return context.Canceled
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// listHubAddresses adds the addresses of a changed list to the configured ones, which stay because they
+// may be the only ones that this office can reach.
+func (e *edge) listHubAddresses(list *api.HubList) []string {
+	addresses := slices.Clone(e.config.HubAddresses)
+	for _, name := range listHubNames(list) {
+		if address := list.GetAddresses()[name]; !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+func (e *edge) followHubs(list *api.HubList) {
+	for _, conn := range e.hubConns {
+		conn.SetAddresses(rotateAddresses(e.listHubAddresses(list), conn.rotation))
+	}
+}
