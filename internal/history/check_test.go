@@ -114,9 +114,25 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			h.setFinal("bob1", newCopy("alice2"), newCopy("rejected"))
 		}, []Rule{RuleCause}},
 		"open file refuses a save": {func(h *History) { h.Saves["alice2"].IsRefused = true }, []Rule{RuleProgress}},
-		"offices disagree":         {func(h *History) { h.Finals[1].Head.Save = "second" }, []Rule{RuleProgress}},
-		"locked for good":          {func(h *History) { h.Finals[1].Error = "permission denied" }, []Rule{RuleProgress}},
-		"no final state":           {func(h *History) { h.Finals = nil }, []Rule{RuleProgress}},
+		"copy of a version read beside the user's own failed save": {func(h *History) {
+			h.addSession("retry", "leeds", 301.5, 302, "bob1").User = h.Sessions["late"].User
+			failed := h.addSave("failed", "late", "bob1", 300.5)
+			failed.Error, failed.IsAcknowledged = "failed", false
+			h.setFinal("bob1", newCopy("alice2"), newCopy("bob1"))
+		}, nil},
+		"editor without a lock replaces a version that is kept": {func(h *History) {
+			h.addSession("unlocked", "perth", 20, 400, "second").HasLock = false
+			h.addSave("replacement", "unlocked", "second", 399)
+			h.setFinal("replacement", newCopy("alice2"), newCopy("bob1"))
+		}, nil},
+		"editor without a lock replaces a version silently": {func(h *History) {
+			h.addSession("unlocked", "perth", 20, 400, "second").HasLock = false
+			h.addSave("replacement", "unlocked", "second", 399)
+			h.setFinal("replacement", newCopy("alice2"))
+		}, []Rule{RuleP1}},
+		"offices disagree": {func(h *History) { h.Finals[1].Head.Save = "second" }, []Rule{RuleProgress}},
+		"locked for good":  {func(h *History) { h.Finals[1].Error = "permission denied" }, []Rule{RuleProgress}},
+		"no final state":   {func(h *History) { h.Finals = nil }, []Rule{RuleProgress}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newLinkDrop()

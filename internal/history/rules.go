@@ -244,9 +244,12 @@ func (d *document) isReadDuringSave(save *Save) bool {
 			return false
 		}
 		for _, failed := range d.Saves {
-			saver := d.Sessions[failed.Session]
+			saver, leftUntil := d.Sessions[failed.Session], failed.End+continuationDelay
+			if failed.IsDisconnected { // the delay starts again on the machine that takes over
+				leftUntil += recoveryTime
+			}
 			if failed.Error != "" && !failed.IsInPlace && saver != nil && saver.Office == reader.Office && saver.User == reader.User &&
-				path.Dir(failed.Document) == path.Dir(d.name) && failed.Start < reader.Open.End && reader.Open.Start < failed.End+continuationDelay {
+				path.Dir(failed.Document) == path.Dir(d.name) && failed.Start < reader.Open.End && reader.Open.Start < leftUntil {
 				return true
 			}
 		}
