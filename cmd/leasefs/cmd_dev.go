@@ -116,6 +116,9 @@ func (d *devCommands) newUpCommand() *cobra.Command {
 	flags.Var(&options.LeaseTerm, "lease-term", "how long an office keeps its leases without reaching the hub")
 	flags.Var(&options.CacheSize, "cache-size", "disk space of each filer's cache")
 	flags.StringVar(&options.ObjectStore, "object-store", "", "URL or directory of the object store (default DIRECTORY/objects, or as last time)")
+	flags.Var(&options.HistoryRetention, "history-retention", "how long a replaced or deleted version can be restored")
+	flags.Uint32Var(&options.HistoryMinVersions, "history-min-versions", options.HistoryMinVersions, "versions of a file that are kept beyond the retention")
+	flags.Var(&options.CollectionInterval, "collection-interval", "time between two rounds of garbage collection")
 	flags.BoolVar(&options.SMB, "smb", false, "serve the share \"projects\" in each office through Samba; needs root")
 	flags.BoolVar(&isDetached, "detach", false, "run in the background, and return once all mounts serve")
 	return command

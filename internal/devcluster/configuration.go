@@ -64,6 +64,10 @@ func (c *Cluster) writeConfigurations() error {
 			ShardCount:  c.options.ShardCount,
 			LeaseTerm:   c.options.LeaseTerm,
 			Hubs:        hubAddresses,
+
+			HistoryRetention:   c.options.HistoryRetention,
+			HistoryMinVersions: &c.options.HistoryMinVersions,
+			CollectionInterval: c.options.CollectionInterval,
 		})
 		// A hub node renews certificates, so it holds the authority's key.
 		if err := errors.Join(err, authority.Save(hub.getPath("credentials")), bucketKey.Save(hub.getPath("credentials"))); err != nil {

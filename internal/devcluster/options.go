@@ -45,6 +45,10 @@ type Options struct {
 	LeaseTerm  config.Duration
 	CacheSize  config.Size
 	SMB        bool
+
+	HistoryRetention   config.Duration
+	HistoryMinVersions uint32
+	CollectionInterval config.Duration
 }
 
 // Topology holds the options that the data of a cluster depends on.
@@ -63,6 +67,10 @@ func NewOptions(directory string) Options {
 		LinkRate:  config.DefaultLinkRate,
 		LeaseTerm: config.DefaultLeaseTerm,
 		CacheSize: config.DefaultCacheSize,
+
+		HistoryRetention:   config.DefaultHistoryRetention,
+		HistoryMinVersions: config.DefaultHistoryMinVersions,
+		CollectionInterval: config.DefaultCollectionInterval,
 	}
 }
 
@@ -112,6 +120,8 @@ func (o *Options) Validate() error {
 		checkLinkRate(o.LinkRate),
 		checkFlag("lease-term", o.LeaseTerm, config.MinLeaseTerm, config.MaxLeaseTerm),
 		checkFlag("cache-size", o.CacheSize, config.MinCacheSize, 1<<60),
+		checkFlag("history-retention", o.HistoryRetention, config.Duration(time.Second), config.MaxRetention),
+		checkFlag("collection-interval", o.CollectionInterval, config.Duration(time.Second), config.MaxRetention),
 		wanem.Conditions{RTT: o.RTT.Max, Loss: o.Loss}.Validate(),
 	)
 }

@@ -125,7 +125,7 @@ func (d *document) verify(rule Rule, isSatisfied bool, format string, arguments 
 
 func formatTime(t Time) string { return time.Unix(0, int64(t)).UTC().Format("15:04:05.000") }
 
-func (c Client) String() string { return fmt.Sprintf("user %d on %s", c.User, c.Machine) }
+func (c Client) describe() string { return fmt.Sprintf("user %d on %s", c.User, c.Machine) }
 
 func (d *document) buildIndexes() {
 	slices.SortFunc(d.sessions, func(a, b *Session) int { return cmp.Compare(a.Open.Start, b.Open.Start) })

@@ -30,10 +30,10 @@ func (d *document) checkIntegrity() {
 		}
 	}
 	for _, session := range d.sessions {
-		verifyContent(session.Client.String(), session.Office, session.Open.End, session.Content)
+		verifyContent(session.describe(), session.Office, session.Open.End, session.Content)
 	}
 	for _, read := range d.reads {
-		verifyContent(read.Client.String(), read.Office, read.End, read.Content)
+		verifyContent(read.describe(), read.Office, read.End, read.Content)
 	}
 	for _, final := range d.finals {
 		if final.Error == "" {
@@ -71,7 +71,7 @@ func (d *document) checkExclusion() {
 				continue
 			}
 			const format = "%s got the file at %s, while %s had it open since %s"
-			arguments := []any{other.Client, formatTime(other.Open.End), holder.Client, formatTime(holder.Open.End)}
+			arguments := []any{other.describe(), formatTime(other.Open.End), holder.describe(), formatTime(holder.Open.End)}
 			if other.Open.Error != "" {
 				d.caseCounts[RuleP2]++
 				continue
@@ -121,7 +121,7 @@ func (d *document) checkWriteOpens() {
 		first := d.findContinued(session)
 		if d.isSurelyExpired(session.Office, session.Open) {
 			d.verify(RuleP2, session.Open.Error != "" || first != session,
-				"%s opened the file for writing at %s, after the lease had expired", session.Client, formatTime(session.Open.End))
+				"%s opened the file for writing at %s, after the lease had expired", session.describe(), formatTime(session.Open.End))
 		}
 		if session.Open.Error != "" || session.Content == nil || session.Content.Save == "" || d.hasUnlockedEditors {
 			continue
@@ -129,7 +129,7 @@ func (d *document) checkWriteOpens() {
 		newest := d.findNewestCommit(first.Open.Start)
 		d.verify(RuleP3, newest.save == "" || d.includes(session.Content.Save, newest.save),
 			"the write-open of %s at %s saw save %s, although %s was committed by %s",
-			session.Client, formatTime(session.Open.Start), session.Content.Save, newest.save, formatTime(newest.time))
+			session.describe(), formatTime(session.Open.Start), session.Content.Save, newest.save, formatTime(newest.time))
 	}
 }
 
@@ -138,7 +138,7 @@ func (d *document) checkRefusals() {
 	for _, save := range d.saves {
 		if session := d.Sessions[save.Session]; session != nil && session.HasLock {
 			d.verify(RuleProgress, !save.IsRefused, "%s had the file open, and its %s save at %s was refused: %s",
-				session.Client, session.Style, formatTime(save.Start), save.Error)
+				session.describe(), session.Style, formatTime(save.Start), save.Error)
 		}
 	}
 }
@@ -154,12 +154,12 @@ func (d *document) checkLabels() {
 		if !label.IsUncommitted && !label.IsBranch {
 			previous, isKnown := savesByVersion[label.VersionID]
 			d.verify(RuleP3, label.VersionID != "" && (!isKnown || previous == save),
-				"%s read save %s at %s with the label %q, which is that of save %q", read.Client, save, formatTime(read.End), label.VersionID, previous)
+				"%s read save %s at %s with the label %q, which is that of save %q", read.describe(), save, formatTime(read.End), label.VersionID, previous)
 			savesByVersion[label.VersionID] = save
 		}
 		if newest := d.findNewestCommit(read.Start - labelDelay); newest.save != "" && !d.hasUnlockedEditors && !d.includes(save, newest.save) {
 			d.verify(RuleP3, label.MayBeStale || label.IsBranch, "%s read save %s at %s without the stale label, although %s was committed by %s",
-				read.Client, save, formatTime(read.Start), newest.save, formatTime(newest.time))
+				read.describe(), save, formatTime(read.Start), newest.save, formatTime(newest.time))
 		}
 	}
 }

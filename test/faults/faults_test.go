@@ -27,7 +27,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	location, objectStore := harness.StartMinIO(t)
 	cluster := harness.Start(t, harness.Options{
 		Offices: *officeCount, Shards: 8, LeaseTerm: 10 * time.Second, LinkRate: "50Mbit", ObjectStore: location,
-		Flags: []string{"--rtt", "30ms..250ms"},
+		Flags: []string{"--rtt", "30ms..250ms", "--history-retention", "5s", "--history-min-versions", "0", "--collection-interval", "2s"},
 	})
 	recordPath := filepath.Join(cluster.Directory, "logs", "record.jsonl")
 	require.NoError(t, faulttest.Run(t.Context(), faulttest.Options{
