@@ -71,7 +71,9 @@ func (s *simulation) hasCause(final *finalState, conflict *api.Conflict, content
 	isAfterFailure := content.findAncestor(func(ancestor *save) bool {
 		return ancestor.hasFailed || ancestor.acknowledgeTime == 0 && !ancestor.isBlind
 	}) != nil
-	return isAfterFailure || o.getLeaseRiskTime() > 0 || o.getOutageTime() > 0 && (s.isProvisional(content) || content.office != o)
+	// A blind save may pass through a temporary name that was created provisionally.
+	isProvisional := s.isProvisional(content) || content.isBlind || content.office != o
+	return isAfterFailure || o.getLeaseRiskTime() > 0 || o.getOutageTime() > 0 && isProvisional
 }
 
 // wasReplacedUnseen reports whether a later version of the name lacks content. After an outage or a
