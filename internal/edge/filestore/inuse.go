@@ -11,13 +11,14 @@ import (
 	"leasefs/internal/edge/filestore/cache"
 )
 
-// contentKey identifies a manifest by the hashes in its root.
+// contentKey identifies a manifest by the chunk locations in its root.
 type contentKey = [sha256.Size]byte
 
 func getContentKey(root *api.Content) contentKey {
 	digest := sha256.New()
 	for _, ref := range root.GetChunks() {
 		digest.Write(ref.GetHash())
+		digest.Write([]byte(ref.GetPackId()))
 	}
 	return contentKey(digest.Sum(nil))
 }
