@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/test/harness"
+)
+
+// waitForPackBytes waits until garbage collection has left at most maxBytes of packs.
+func (f *fixture) waitForPackBytes(maxBytes int64) {
+	f.t.Helper()
+	harness.WaitUntil(f.t, fmt.Sprintf("the packs take at most %d bytes", maxBytes), func() bool {
+		var totalBytes int64
+		err := filepath.Walk(filepath.Join(f.Directory, "objects", "packs"), func(_ string, info fs.FileInfo, err error) error {
+			if err == nil && !info.IsDir() {
+				totalBytes += info.Size()
+			}
+			return err
+		})
+		return err == nil && totalBytes <= maxBytes
+	})
+}
+
+func TestCollectionSparesOpenReaderAndPendingSaveOfCutOffOffice(t *testing.T) {
+	const fileBytes, slackBytes = 6_000_000, 1_000_000
+	f := startCluster(t, harness.Options{Offices: 3, LeaseTerm: shortTerm, Flags: []string{
+		"--history-retention", "1s", "--history-min-versions", "0", "--collection-interval", "1s",
+	}})
+	opened, edited := f.writeFile(0, "opened.dwg", fileBytes), f.writeFile(0, "edited.dwg", fileBytes)
+	f.WaitCommitted()
+	reader, err := os.Open(f.Path(2, "opened.dwg"))
+	require.NoError(t, err)
+	defer reader.Close()
+
+	// The save overlays a version of which office1 has no bytes.
+	writer, err := os.OpenFile(f.Path(1, "edited.dwg"), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer writer.Close()
+	f.Cut(1)
+	patch := generateContent(8192)
+	copy(edited[1<<20:], patch)
+	_, err = writer.WriteAt(patch, 1<<20)
+	require.NoError(t, err)
+	require.NoError(t, writer.Sync())
+	require.NoError(t, writer.Close())
+
+	require.NoError(t, os.Remove(f.Path(0, "opened.dwg")))
+	harness.WaitUntil(t, "office0 replaces edited.dwg", func() bool { return saveFile(f.Path(0, "edited.dwg"), []byte("new")) == nil })
+	time.Sleep(12 * time.Second) // office1 can know nothing that is committed over a grace period after its last report
+	collected := f.writeFile(0, "collected.dwg", fileBytes)
+	f.WaitCommitted()
+	require.NoError(t, os.Remove(f.Path(0, "collected.dwg")))
+	f.waitForPackBytes(2*fileBytes + slackBytes)
+
+	f.Heal(1)
+	f.WaitCommitted()
+	copies, err := filepath.Glob(f.Path(0, "edited (conflict*"))
+	require.NoError(t, err)
+	require.Len(t, copies, 1)
+	f.requireContent(2, filepath.Base(copies[0]), edited)
+
+	// Only the reader's own pin is left once office1's pins are current again.
+	f.writeFile(0, "marker.dwg", fileBytes)
+	f.WaitCommitted()
+	require.NoError(t, os.Remove(f.Path(0, "marker.dwg")))
+	f.waitForPackBytes(2*fileBytes + slackBytes)
+	actual, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Equal(t, describeContent(opened), describeContent(actual))
+	require.NoError(t, reader.Close())
+	f.waitForPackBytes(fileBytes + slackBytes)
+
+	// office0 still has the collected chunks in its cache, and must not commit references to them.
+	require.NoError(t, saveFile(f.Path(0, "again.dwg"), collected))
+	f.WaitCommitted()
+	f.requireContent(2, "again.dwg", collected)
+}
