@@ -19,7 +19,7 @@ func (l *Log) Append(records []*Record, endsGroup bool, otherWrites ...replica.R
 	for _, group := range openGroups {
 		recordCount += len(group.Records)
 	}
-	if standsAlone || recordCount > namespace.MaxGroupMutations {
+	if standsAlone || slices.ContainsFunc(records, l.followsCompanion) || recordCount > namespace.MaxGroupMutations {
 		for _, group := range openGroups {
 			writes = append(writes, seal(group)...)
 		}
@@ -50,6 +50,13 @@ func (l *Log) Append(records []*Record, endsGroup bool, otherWrites ...replica.R
 		writes = append(writes, seal(group)...)
 	}
 	return l.store.Apply(slices.Concat(writes, deletions, otherWrites)...)
+}
+
+// followsCompanion reports whether an ordinary record builds on a companion's. The hub applies a group's
+// companions last, and only if it can, so the two cannot share a group.
+func (l *Log) followsCompanion(record *Record) bool {
+	last := l.GetLast(record.Key())
+	return last != nil && last.Mutation.GetCompanion() && !record.Mutation.GetCompanion()
 }
 
 // listOpenGroups returns the unsealed groups that touch the names of records.

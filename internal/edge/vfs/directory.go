@@ -117,6 +117,12 @@ func (n *lockedName) encodeLease() *api.LeaseRef {
 func (fs *FileSystem) commitName(op *operation, key namespace.Key) error {
 	isUnused := func() bool {
 		session := fs.getSession(key)
+		// Her own directory operation is no step of a save, whatever temporary files she has.
+		if session != nil && len(session.members) == 1 && session.hasMember(op.UID) && !session.members[0].hasFileOpen() &&
+			session.members[0].waiterCount == 0 && fs.pinCounts[key] == 0 {
+			fs.endSession(session)
+			return true
+		}
 		return session == nil || !fs.isInUse(session)
 	}
 	if !sched.WaitUntil(fs.scheduler, fs.changed, releaseGrace, isUnused) {

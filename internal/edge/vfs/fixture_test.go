@@ -80,10 +80,11 @@ type office struct {
 	firm *firm
 	name string
 	replicatest.Store
-	machine *simsched.Machine
-	process *simsched.Process
-	fs      *vfs.FileSystem
-	isCut   bool
+	machine    *simsched.Machine
+	process    *simsched.Process
+	fs         *vfs.FileSystem
+	isCut      bool
+	durableErr error // of WaitDurable
 	// delayResponse, if set, returns an extra delay for the response to a request.
 	delayResponse func(*api.HubRequest) time.Duration
 }
@@ -131,7 +132,7 @@ func (o *office) Call(request *api.HubRequest, timeout time.Duration) (*api.HubR
 func (o *office) LeaseSessionID() string                          { return o.name }
 func (*office) State() replica.State                              { return replica.State{Mode: replica.ModePaired, Epoch: 1} }
 func (*office) Protect(*api.Draft) error                          { return nil }
-func (*office) WaitDurable(uint64) error                          { return nil }
+func (o *office) WaitDurable(uint64) error                        { return o.durableErr }
 func (*office) ReadStandbyClock() replica.ClockReading            { return replica.ClockReading{} }
 func (*office) Confirm(replica.ClockReading, time.Duration) error { return nil }
 

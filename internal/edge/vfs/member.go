@@ -67,7 +67,7 @@ func (fs *FileSystem) touchSession(touched *session, uid uint32) {
 // isMemberSaving reports whether a member is in a save that may have the document closed. A temporary
 // file counts only if she created it while she was working on this document.
 func (fs *FileSystem) isMemberSaving(edited *session, joined *member) bool {
-	if joined.waiterCount > 0 || edited.isTemporary || edited.isCompanion {
+	if joined.waiterCount > 0 || edited.isTemporary || edited.isCompanion || edited.isDirectory {
 		return joined.waiterCount > 0
 	}
 	directoryID := edited.key.DirectoryID
@@ -114,9 +114,19 @@ func (fs *FileSystem) sustainSessions(op *operation, key namespace.Key) {
 	for _, own := range fs.sessions[key.DirectoryID] {
 		joined := own.getMember(op.UID)
 		isStep := own.key == key || slices.Contains(own.companions, key.Name)
-		if joined != nil && !op.endsSessions && (isStep || isTemporary && !own.isTemporary && !own.isCompanion) {
+		if joined != nil && !op.endsSessions && (isStep || isTemporary && !own.isTemporary && !own.isCompanion && !own.isDirectory) {
 			joined.waiterCount++
 			op.sustained = append(op.sustained, sustainedMember{own, joined, isStep})
+		}
+	}
+}
+
+// noteInterruption marks the saves that stop with their document missing because op has failed.
+func (fs *FileSystem) noteInterruption(op *operation) {
+	for _, sustained := range slices.SortedFunc(slices.Values(op.sustained), func(a, b sustainedMember) int { return a.session.key.Compare(b.session.key) }) {
+		if stopped := sustained.session; fs.getSession(stopped.key) == stopped && !stopped.isTemporary && !stopped.isCompanion && fs.isDocumentMissing(stopped) {
+			stopped.isInterrupted = true
+			fs.storeSession(stopped)
 		}
 	}
 }

@@ -75,6 +75,7 @@ func (fs *FileSystem) makeName(
 		record := fs.newRecord(fs.joinSession(op, name), op.user, &api.Inode{}, nil)
 		record.IsTemporary, record.Mutation.Companion = false, false
 		fill(op, name.key, record.Mutation)
+		fs.getSession(name.key).isDirectory = isDirectory(record.Mutation.GetInode())
 		position := fs.appendRecords([]*oplog.Record{record}, false)
 		made := fs.getLinkedNode(name.directory, name.key)
 		made.referenceCount++
@@ -217,7 +218,7 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 
 	fs.displaceName(op, destination, to)
 	fs.noteRemoval(op, source, from)
-	if from.isTemporary && to.replaced != nil && !moved.hasExplicitPermissions {
+	if from.isTemporary && to.replaced.GetKind() == api.Kind_KIND_FILE && !moved.hasExplicitPermissions {
 		inheritPermissions(inode, to.replaced)
 	}
 	fs.linkNode(moved, destination.directory, destination.key)

@@ -124,7 +124,7 @@ func (fs *FileSystem) waitForRenewal(directoryID string) error {
 func (fs *FileSystem) newRecord(session *session, user *api.User, inode *api.Inode, draft *api.Draft) *oplog.Record {
 	fs.updateLoss(session, true)
 	fs.touchSession(session, user.GetUid())
-	session.isInterrupted = session.isInterrupted && inode == nil
+	session.isInterrupted, session.isDirectory = session.isInterrupted && inode == nil, isDirectory(inode)
 	mutation := &api.Mutation{
 		Key: session.key.Encode(), Fence: session.fence, BaseVersionId: fs.getView(session.key).versionID, Inode: inode,
 		EditSessionId: session.id, User: user, SaveTime: fs.readWallTime(), Companion: session.isCompanion,

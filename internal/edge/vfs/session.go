@@ -45,16 +45,16 @@ type session struct {
 	// replaced is the document that this session last removed from the name.
 	replaced *api.Inode
 
-	isTemporary, isCompanion bool
-	companions               []string // of this document
-	handleCount              int
-	isInterrupted            bool // a failover came between the two renames of a save
-	startTime                time.Duration
-	openTime                 int64
-	stallEndTime             time.Duration
-	activityTime             time.Duration
-	path                     string
-	ancestorIDs              []string
+	isTemporary, isCompanion, isDirectory bool
+	companions                            []string // of this document
+	handleCount                           int
+	isInterrupted                         bool // a failover or a failure came between the two renames of a save
+	startTime                             time.Duration
+	openTime                              int64
+	stallEndTime                          time.Duration
+	activityTime                          time.Duration
+	path                                  string
+	ancestorIDs                           []string
 }
 
 func (s *session) newRefusal() *api.Refusal { return &api.Refusal{User: s.user, OpenTime: s.openTime} }
@@ -188,7 +188,7 @@ func (fs *FileSystem) findLastDocument(session *session) view {
 }
 
 // undoInterruptedSave puts the document back if its application never finished the save that a failover
-// interrupted. Her new version stays under its temporary name.
+// or a failure interrupted. Her new version stays under its temporary name.
 func (fs *FileSystem) undoInterruptedSave(session *session) {
 	document := fs.findLastDocument(session)
 	if session.isInterrupted && fs.isDocumentMissing(session) && document.inode.GetKind() == api.Kind_KIND_FILE {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/api"
+	"leasefs/internal/edge/replica"
 	"leasefs/internal/filesystem"
 )
 
@@ -332,5 +333,42 @@ func TestSessionOutlastsAColleaguesWaitInTheSameDirectory(t *testing.T) {
 		first.edit("plan.dwg")
 		f.world.Sleep(time.Second)
 		f.requireRefusal(err, "leeds")
+	})
+}
+
+func TestSaveThatFailsBetweenItsRenamesLeavesTheDocument(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, _, handle := f.startEdit()
+		first.write("sav1.tmp", "new")
+		f.leeds.durableErr = replica.ErrNoQuorum
+		require.ErrorIs(t, first.tryRename("plan.dwg", "plan.bak"), replica.ErrNoQuorum)
+		f.leeds.durableErr = nil
+		first.close(handle)
+		f.world.Sleep(leaseTerm)
+		f.requireTree(map[string]string{"plan.dwg": "base", "plan.bak": "base", "sav1.tmp": "new"})
+	})
+}
+
+func TestBackupCanBeEditedBeforeItsSaveHasCommitted(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, _, handle := f.startEdit()
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		first.saveLikeAutoCAD("plan", "new")
+		first.close(handle)
+		f.world.Sleep(5 * time.Second)
+		first.write("plan.bak", "edited")
+		f.leeds.isCut = false
+		f.requireTree(map[string]string{"plan.dwg": "new", "plan.bak": "edited"})
+	})
+}
+
+func TestNewDirectoryCanBeRenamedBesideAnOpenTemporaryFile(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		engineer := f.leeds.as(1)
+		engineer.edit("open.tmp")
+		engineer.mkdir("New folder")
+		engineer.rename("New folder", "site")
+		engineer.stat("site")
 	})
 }

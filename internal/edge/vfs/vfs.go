@@ -224,5 +224,9 @@ func (fs *FileSystem) runAs(caller filesystem.Caller, user *api.User, call func(
 	}
 	op := &operation{Caller: caller, user: user, start: fs.now()}
 	defer fs.finishOperation(op)
-	return call(op)
+	err := call(op)
+	if errors.Is(err, replica.ErrNoQuorum) {
+		fs.noteInterruption(op)
+	}
+	return err
 }
