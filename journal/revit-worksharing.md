@@ -2,8 +2,8 @@
 
 In file-based worksharing, every user keeps the model's `.slog` open for writing, and takes short exclusive opens and byte-range locks on the
 central file and on small files beside it. One office at a time may write a file, so the first office to open the log has the model. The
-others get a sharing violation on the log, before they have changed anything. `test/smb` replays this with two users in one office and one in
-another. The sequence comes from the vendor's documentation; Revit itself was not run.
+others get a sharing violation on the log, before they have changed anything. `test/smb` replays the opens and writes, without the locks, with two users
+in one office and one in another. The sequence comes from the vendor's documentation; Revit itself was not run.
 
 Two shortcuts were rejected. A private log for each office would let the second office in, and then two offices would each believe that they
 own an element between two lease moves. Merging appends would work for the log and for nothing else in the set, and a conflict copy of one member of the set is
