@@ -80,11 +80,12 @@ func (m *monitor) check(now time.Duration) time.Duration {
 	// isIdle is set before callCount is read, so a call that starts now is either counted or wakes the monitor.
 	isQuiet := m.active.probeTime == 0 && (m.spare == nil || m.spare.probeTime == 0) && !m.needsSpare()
 	m.isIdle.Store(isQuiet)
-	if m.callCount.Load() > 0 {
+	switch {
+	case m.callCount.Load() > 0:
 		m.isIdle.Store(false)
-	} else if isQuiet && m.pollCount.Load() > 0 {
+	case isQuiet && m.pollCount.Load() > 0:
 		return m.active.getReadTime() + pollProbeInterval - now
-	} else if isQuiet {
+	case isQuiet:
 		return idleProbeInterval
 	}
 	return probeInterval
