@@ -19,9 +19,10 @@ const (
 // the same location hold the same bytes for good, so a later upload skips every range that still resolves
 // as in view. A lost checkpoint costs only the time to hash those ranges again.
 type checkpoint struct {
-	view      view
-	content   *api.Content
-	newChunks []uint64 // see shortcutSelector.earlierChunks
+	view                 view
+	content              *api.Content
+	newChunks            []uint64 // see shortcutSelector.earlierChunks
+	isUnfinishedReupload bool     // no chunk of content was reused, so an upload that ignores stored chunks may continue it
 }
 
 // checkpointTable holds the newest checkpoint of each recent lineage.

@@ -25,7 +25,7 @@ type span struct {
 func (u *upload) classify(offset uint64) span {
 	current := u.view.resolve(offset, u.view.size)
 	result := span{start: offset, end: current.end, isZero: current.isZero()}
-	if u.transfer.IgnoreStored || result.isZero && current.getLength() >= minHoleSize {
+	if result.isZero && current.getLength() >= minHoleSize {
 		return result
 	}
 	if u.previous != nil && offset < u.previous.content.Size {
@@ -34,7 +34,7 @@ func (u *upload) classify(offset uint64) span {
 			return span{start: offset, end: uploaded.end, source: u.previous.content}
 		}
 	}
-	if current.isBase {
+	if current.isBase && !u.transfer.IgnoreStored {
 		result.source = u.view.base
 	}
 	return result

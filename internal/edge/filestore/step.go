@@ -190,7 +190,7 @@ func (u *upload) finishStep(finished *step, err error) {
 	}
 	for len(u.unfinished) > 0 && u.unfinished[0].isDurable {
 		if partial := u.unfinished[0].partial; partial != nil {
-			u.store.checkpoints.put(u.lineageID, &checkpoint{u.view, partial, u.unfinished[0].newChunks})
+			u.store.checkpoints.put(u.lineageID, &checkpoint{u.view, partial, u.unfinished[0].newChunks, u.transfer.IgnoreStored && partial.Size < u.view.size})
 		}
 		u.unfinished = slices.Delete(u.unfinished, 0, 1)
 	}

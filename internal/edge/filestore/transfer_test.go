@@ -76,23 +76,26 @@ func TestUploadReusesKnownChunksAfterARestart(t *testing.T) {
 
 func TestUploadResumesAFileLargerThanTheCache(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
-		m, data := newMachine(t, hub, cache.MinLimit), generateBytes(1, 16<<20)
+		m, data := newMachine(t, hub, cache.MinLimit), generateBytes(1, 10<<20)
 		draft := stageWhileCut(t, hub, m, data)
-		var callCount atomic.Int64
-		hub.intercept(func(context.Context, packstore.PriorityFunc) error {
-			if callCount.Add(1) > 10 {
-				time.Sleep(4 * time.Second)
-				return packstore.ErrUnavailable
-			}
-			return nil
-		})
-		_, err := m.Upload(draft, nil)
-		require.ErrorIs(t, err, content.ErrUnavailable)
-		time.Sleep(time.Minute)
-		hub.heal()
-		root := uploadDraft(t, m, draft)
-		require.Less(t, hub.bytesUp.Load(), int64(len(data)+1<<20))
-		requireDraft(t, newMachine(t, hub, cache.MinLimit), content.NewDraft(root), data)
+		for _, ignoreStored := range []bool{false, true} {
+			var callCount atomic.Int64
+			hub.intercept(func(context.Context, packstore.PriorityFunc) error {
+				if callCount.Add(1) > 7 {
+					time.Sleep(4 * time.Second)
+					return packstore.ErrUnavailable
+				}
+				return nil
+			})
+			_, err := m.Upload(draft, &content.Transfer{IgnoreStored: ignoreStored})
+			require.ErrorIs(t, err, content.ErrUnavailable)
+			time.Sleep(time.Minute)
+			hub.heal()
+			root := must(m.Upload(draft, &content.Transfer{IgnoreStored: ignoreStored}))
+			require.Less(t, hub.bytesUp.Swap(0), int64(len(data)+3<<20), "starting again would send 7 MiB twice")
+			requireDraft(t, newMachine(t, hub, cache.MinLimit), content.NewDraft(root), data)
+			hub.loseAllPacks()
+		}
 	})
 }
 

@@ -71,7 +71,8 @@ func (s *Store) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Conte
 func (s *Store) newUpload(state view, lineageID string, transfer *content.Transfer) *upload {
 	u := &upload{store: s, view: state, lineageID: lineageID, transfer: transfer, progress: make(chan struct{}, 1)}
 	u.source = &contentSource{base: state.base, lineageID: lineageID, reader: cache.NoReader, getPriority: u.getPriority}
-	if previous := s.checkpoints.get(lineageID); previous != nil && proto.Equal(previous.view.base, state.base) {
+	if previous := s.checkpoints.get(lineageID); previous != nil && proto.Equal(previous.view.base, state.base) &&
+		(!transfer.IgnoreStored || previous.isUnfinishedReupload) {
 		u.previous, u.shortcuts.earlierChunks = previous, previous.newChunks
 	}
 	return u
