@@ -261,3 +261,25 @@ func TestSaveUnderAFrozenClockIsFencedAndKept(t *testing.T) {
 		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "hers"})
 	})
 }
+
+func TestRevivedLeaseDoesNotOpenAFileByItsFormerPath(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second := f.leeds.as(1), f.perth.as(2)
+		first.mkdir("current")
+		first.write("current/plan.dwg", "old")
+		f.settle()
+		f.leeds.isCut = true
+		f.world.Sleep(regrantWait)
+		second.rename("current", "archive")
+		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+			if request.GetWatch() != nil {
+				return time.Minute
+			}
+			return 0
+		}
+		f.leeds.isCut = false
+		f.world.Sleep(3 * time.Second)
+		_, err := f.leeds.fs.Open(first.caller, first.stat("current/plan.dwg").Node, forWriting)
+		require.ErrorIs(t, err, filesystem.ErrStale)
+	})
+}

@@ -45,6 +45,7 @@ type shard struct {
 	openSerial       uint64
 	openAttemptCount int
 	openTime         time.Duration
+	revivalTime      time.Duration // when the last OpenSession succeeded
 	hasListedLeases  bool
 	revocationCursor uint64
 
@@ -168,7 +169,7 @@ func (fs *FileSystem) openLeaseSession(shard *shard) {
 		fs.reconcileLeases(shard, opened.GetLeases())
 	}
 	shard.generation, shard.revocationCursor = opened.GetGeneration(), opened.GetRevocationCursor()
-	shard.sentOpenFilesSerial = 0
+	shard.sentOpenFilesSerial, shard.revivalTime = 0, fs.now()
 	fs.extendTerm(shard, sendTime, standby, time.Duration(opened.GetLeaseTerm()))
 	fs.tenure.Apply(fs.encodeShardLease(shard))
 	fs.restartPolls(shard)

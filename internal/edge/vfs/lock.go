@@ -288,8 +288,12 @@ func (fs *FileSystem) confirmLease(op *operation, name *lockedName, isGranted bo
 			return err
 		}
 	}
-	// No directory moves above a lease unless its holder has acknowledged the announcement.
-	return fs.verifyPath(op, name.directory, isGranted)
+	// No directory moves above an unexpired lease unless its holder has acknowledged the announcement.
+	movableUntil := fs.getShard(name.key.DirectoryID).revivalTime
+	if isGranted {
+		movableUntil = fs.now()
+	}
+	return fs.verifyPath(op, name.directory, movableUntil)
 }
 
 // confirmEpoch may block. An operation that needs no lease still needs a second party.

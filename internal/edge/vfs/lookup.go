@@ -77,7 +77,7 @@ func (fs *FileSystem) resolveKey(op *operation, directory *node, key namespace.K
 	if fs.getView(key).inode != nil {
 		return nil
 	}
-	if err := fs.verifyPath(op, directory, true); !errors.Is(err, filesystem.ErrCutOff) {
+	if err := fs.verifyPath(op, directory, fs.now()); !errors.Is(err, filesystem.ErrCutOff) {
 		return err
 	}
 	return nil
@@ -94,9 +94,9 @@ func (fs *FileSystem) isPartOfSave(uid uint32, key namespace.Key) bool {
 }
 
 // verifyPath may block. It returns ErrStale if a directory on the path has been moved, so that the
-// caller walks the path again. It asks the hub about announced directories, and, if needsFresh is set,
-// about those whose shard is not fresh.
-func (fs *FileSystem) verifyPath(op *operation, directory *node, needsFresh bool) error {
+// caller walks the path again. It asks the hub about announced directories, and about those whose
+// shard is neither fresh nor current as of movableUntil, the last time at which a move could go unannounced.
+func (fs *FileSystem) verifyPath(op *operation, directory *node, movableUntil time.Duration) error {
 	for _, ancestor := range directory.listAncestors() {
 		if delay := ancestor.formerNameUntil - fs.now(); delay > 0 {
 			fs.sleep(delay) // the caller may have come by the former name, and cannot after this
@@ -108,8 +108,8 @@ func (fs *FileSystem) verifyPath(op *operation, directory *node, needsFresh bool
 		if fs.log.GetLast(ancestor.key) != nil {
 			continue
 		}
-		entry := fs.catalog.Get(ancestor.key)
-		if entry == nil || entry.GetAnnounced() || needsFresh && !fs.isFresh(fs.getShard(ancestor.key.DirectoryID)) {
+		entry, shard := fs.catalog.Get(ancestor.key), fs.getShard(ancestor.key.DirectoryID)
+		if entry == nil || entry.GetAnnounced() || shard.currentTime < movableUntil && !fs.isFresh(shard) {
 			if err := fs.fetchEntry(op, ancestor.key); err != nil {
 				return err
 			}
