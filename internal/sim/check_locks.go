@@ -107,3 +107,26 @@ func (s *simulation) wasExpired(granted grant, shard uint32) bool {
 func (s *simulation) isExpired(key renewalKey) bool {
 	return float64(s.world.Now()-s.history.renewals[key])*(1-maxDrift) >= float64(s.LeaseTerm)
 }
+
+type officeShard struct {
+	office *office
+	shard  uint32
+}
+
+type installedEpoch struct {
+	epoch uint64
+	time  time.Duration
+}
+
+// checkEpochIsCurrent requires that a shard renews nothing for a machine whose partner has installed a later epoch.
+func (s *simulation) checkEpochIsCurrent(exchange *hubExchange) {
+	epoch := exchange.request.GetEpoch()
+	for _, shard := range listRenewedShards(exchange.request, exchange.response) {
+		key := officeShard{exchange.office, shard}
+		if installed := s.history.epochs[key]; epoch > installed.epoch {
+			s.history.epochs[key] = installedEpoch{epoch, s.world.Now()}
+		} else if epoch < installed.epoch && installed.time < exchange.sendTime {
+			s.fail("P2", "shard %d renewed the leases of %s under epoch %d, after epoch %d was installed", shard, exchange.office.name, epoch, installed.epoch)
+		}
+	}
+}

@@ -73,6 +73,7 @@ func (s *simulation) observeResponse(exchange *hubExchange) {
 		}
 		h.renewals[key] = max(h.renewals[key], exchange.sendTime)
 	}
+	s.checkEpochIsCurrent(exchange)
 	for _, recall := range response.GetWaitRecalls().GetRecalls() {
 		h.recallTimes[namespace.DecodeKey(recall.GetKey())] = s.world.Now()
 	}

@@ -28,6 +28,7 @@ type history struct {
 	keysByPath  map[string]namespace.Key  // for paths in the fixed directories
 	moves       map[string]*directoryMove // the last request for each directory ID
 	recallTimes map[namespace.Key]time.Duration
+	epochs      map[officeShard]installedEpoch
 	heads       map[namespace.Key]*api.Entry
 	grants      map[namespace.Key][]grant
 	releases    map[fencedKey]bool
@@ -41,7 +42,7 @@ func newHistory() history {
 		keysByPath: map[string]namespace.Key{}, heads: map[namespace.Key]*api.Entry{}, grants: map[namespace.Key][]grant{},
 		releases: map[fencedKey]bool{}, renewals: map[renewalKey]time.Duration{}, operations: map[string]time.Duration{},
 		revivals: map[renewalKey]time.Duration{}, removals: map[removal]time.Duration{}, hasOpened: map[userPath]bool{},
-		moves: map[string]*directoryMove{}, recallTimes: map[namespace.Key]time.Duration{},
+		epochs: map[officeShard]installedEpoch{}, moves: map[string]*directoryMove{}, recallTimes: map[namespace.Key]time.Duration{},
 		lastSeen: map[userPath]*save{}, staleReads: map[userPath]*save{}, useEndTimes: map[userDirectory]time.Duration{},
 	}
 }
