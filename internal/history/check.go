@@ -142,7 +142,7 @@ func (d *document) buildIndexes() {
 		if content == nil || d.Saves[content.Save] == nil {
 			return
 		}
-		isLabeledCommitted := label != nil && !label.IsUncommitted && !label.IsBranch
+		isLabeledCommitted := label != nil && !label.IsUncommitted && !label.IsBranch && !label.MayBeStale
 		if d.getOffice(content.Save) != office || isLabeledCommitted {
 			d.commits = append(d.commits, commit{content.Save, end + d.Settings.ClockSkew})
 		}
