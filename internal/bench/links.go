@@ -77,19 +77,17 @@ func (LinkRates) run(ctx context.Context, e *environment) error {
 		bitsPerSecond, otherBitsPerSecond int64
 	}{
 		{"10Mbit", 10 * megabit, 0},
-		{"1000Mbit", 1000 * megabit, 0},
 		{"free half of 50Mbit", officeBitsPerSecond, officeBitsPerSecond / 2},
+		{"1000Mbit", 1000 * megabit, 0},
 	} {
 		if err := c.setLinkRate(ctx, link.bitsPerSecond, c.offices...); err != nil {
 			return err
 		}
 		for _, o := range c.offices {
-			if link.otherBitsPerSecond > 0 {
-				if err := c.runDev(ctx, "link", o.name, "--other-traffic", formatRate(link.otherBitsPerSecond)); err != nil {
-					return err
-				}
-				o.bitsPerSecond -= link.otherBitsPerSecond
+			if err := c.runDev(ctx, "link", o.name, "--other-traffic", formatRate(link.otherBitsPerSecond)); err != nil {
+				return err
 			}
+			o.bitsPerSecond -= link.otherBitsPerSecond
 		}
 		if err := e.measureTransfers(ctx, c, link.name, c.offices[0], c.offices[1], linkTime); err != nil {
 			return err
