@@ -55,6 +55,7 @@ func newRootCommand() *cobra.Command {
 	flags.BoolVar(&r.isJSON, "json", false, "print JSON instead of a table")
 	flags.StringVar(&r.outputDirectory, "output-directory", "bench-results", "directory for SCENARIO.txt, .json and .svg")
 	r.addScenarioCommands(root)
+	r.addPeersCommand(root)
 	return root
 }
 

@@ -1,0 +1,267 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	peerUploadBytes  = 300_000_000
+	peerHandOffBytes = 200_000_000
+	// staleTimeout bounds the wait for a system without locks to show another office's save.
+	staleTimeout = 5 * time.Minute
+)
+
+// The rows of the comparison.
+const (
+	rowRepeatOpen  = "repeat write-open"
+	rowMovedOpen   = "write-open after the other office's edit"
+	rowSmallCycle  = "edit cycle, 1 MB"
+	rowLargeCycle  = "edit cycle, 20 MB"
+	rowLoadedCycle = "edit cycle, 1 MB, during an upload"
+	rowHandOff     = "hand-off, 200 MB, 1% changed"
+)
+
+// peerFile and peerClient are what a mount and an SMB share have in common.
+type peerFile interface {
+	io.ReadWriteCloser
+	Sync() error
+}
+
+type peerClient interface {
+	openFile(name string, flags int) (peerFile, error)
+	Rename(oldName, newName string) error
+	Remove(name string) error
+}
+
+// peerSystem is one product as two offices see it.
+type peerSystem struct {
+	name          string
+	first, second peerClient
+	uploader      peerClient // another user of the first office
+	hasLocks      bool
+	setLinkRate   func(bitsPerSecond int64) error
+	waitUploaded  func() error
+}
+
+// Peers runs the same edits on leasefs, a central Samba server and rclone mount, each on links of its own.
+type Peers struct {
+	RoundCount int
+}
+
+func (p Peers) run(ctx context.Context, e *environment) error {
+	e.addParameter("offices", "two for each system, at %s, %s; incompressible files", typicalRTT, formatRate(officeBitsPerSecond))
+	var systems []*peerSystem
+	for _, start := range []func(context.Context) ([]*peerSystem, error){e.startLeasefsPeers, e.startCentralSamba, e.startRclone} {
+		started, err := start(ctx)
+		if err != nil {
+			return err
+		}
+		systems = append(systems, started...)
+	}
+	var runs errgroup.Group
+	for _, system := range systems {
+		runs.Go(func() error {
+			run := &peerRun{environment: e, peerSystem: system, roundCount: p.RoundCount, random: rand.NewChaCha8([32]byte{byte(e.Seed)}), contents: map[string][]byte{}}
+			if err := run.measureRows(); err != nil {
+				return fmt.Errorf("%s: %w", system.name, err)
+			}
+			return nil
+		})
+	}
+	if err := runs.Wait(); err != nil {
+		return err
+	}
+	for _, row := range []string{rowRepeatOpen, rowMovedOpen, rowSmallCycle, rowLargeCycle, rowLoadedCycle, rowHandOff} {
+		for _, own := range systems[:2] {
+			for _, peer := range systems[2:] {
+				ratio := float64(e.computeSeriesPercentile(row+": "+peer.name, 50)) / float64(e.computeSeriesPercentile(row+": "+own.name, 50))
+				e.addMetric(fmt.Sprintf("%s: %s over %s", row, peer.name, own.name), ratio, "x")
+			}
+		}
+	}
+	return nil
+}
+
+// peerRun measures one system. It keeps the expected bytes of each file.
+type peerRun struct {
+	*environment
+	*peerSystem
+	roundCount int
+	random     *rand.ChaCha8
+	contents   map[string][]byte
+}
+
+func (r *peerRun) generate(size int) []byte {
+	data := make([]byte, size)
+	_, _ = r.random.Read(data) // never fails
+	return data
+}
+
+// getPath keeps the files of systems that share a tree apart.
+func (r *peerRun) getPath(stem, extension string) string { return r.name + "-" + stem + extension }
+
+func (r *peerRun) measureRows() error {
+	if err := r.seed(); err != nil {
+		return err
+	}
+	for _, row := range []struct {
+		name    string
+		measure func() (time.Duration, error)
+	}{
+		{rowRepeatOpen, func() (time.Duration, error) { return r.touch(r.first, "small") }},
+		{rowSmallCycle, func() (time.Duration, error) { return r.cycle(r.first, "small", r.generate(smallFileBytes)) }},
+		{rowMovedOpen, r.measureMovedOpen},
+		{rowLargeCycle, func() (time.Duration, error) { return r.cycle(r.first, "large", r.generate(20*smallFileBytes)) }},
+		{rowHandOff, r.measureHandOff},
+	} {
+		r.logProgress("%s: %s", r.name, row.name)
+		for range r.roundCount {
+			elapsed, err := row.measure()
+			if err = errors.Join(err, r.waitUploaded()); err != nil {
+				return fmt.Errorf("%s: %w", row.name, err)
+			}
+			r.addSamples(row.name+": "+r.name, elapsed)
+		}
+	}
+	return r.measureLoadedCycles()
+}
+
+func (r *peerRun) seed() error {
+	for stem, size := range map[string]int{"small": smallFileBytes, "moved": smallFileBytes, "large": 20 * smallFileBytes, "model": peerHandOffBytes} {
+		r.contents[stem] = r.generate(size)
+		if err := writePeerFile(r.first, r.getPath(stem, ".dwg"), r.contents[stem]); err != nil {
+			return err
+		}
+	}
+	if err := r.waitUploaded(); err != nil {
+		return err
+	}
+	for _, stem := range []string{"moved", "model"} {
+		for _, client := range []peerClient{r.second, r.first} {
+			if _, err := r.touchCurrent(client, stem); err != nil {
+				return err
+			}
+		}
+	}
+	return r.setLinkRate(officeBitsPerSecond)
+}
+
+func writePeerFile(client peerClient, name string, data []byte) error {
+	file, err := client.openFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// open write-opens and verifies a file, and returns the time of the open call.
+func (r *peerRun) open(client peerClient, stem string) (peerFile, time.Duration, error) {
+	startTime := time.Now()
+	file, err := client.openFile(r.getPath(stem, ".dwg"), os.O_RDWR)
+	openTime := time.Since(startTime)
+	if err != nil {
+		return nil, 0, err
+	}
+	data := make([]byte, len(r.contents[stem]))
+	if _, err = io.ReadFull(file, data); err == nil && !bytes.Equal(data, r.contents[stem]) {
+		err = errMismatch
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, openTime, nil
+}
+
+func (r *peerRun) touch(client peerClient, stem string) (time.Duration, error) {
+	file, openTime, err := r.open(client, stem)
+	if err != nil {
+		return 0, err
+	}
+	return openTime, file.Close()
+}
+
+// touchCurrent is touch, repeated until a system without locks shows the last save.
+func (r *peerRun) touchCurrent(client peerClient, stem string) (time.Duration, error) {
+	for startTime := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		attemptTime := time.Now()
+		openTime, err := r.touch(client, stem)
+		if err == nil || r.hasLocks || time.Since(startTime) > staleTimeout {
+			return attemptTime.Sub(startTime) + openTime, err
+		}
+	}
+}
+
+// save follows AutoCAD's sequence and then deletes the backup. An SMB handle must close before the rename.
+func (r *peerRun) save(client peerClient, stem string, open peerFile, data []byte) error {
+	document, temporary, backup := r.getPath(stem, ".dwg"), r.getPath(stem, ".tmp"), r.getPath(stem, ".bak")
+	r.contents[stem] = data
+	return errors.Join(writePeerFile(client, temporary, data), open.Close(),
+		client.Rename(document, backup), client.Rename(temporary, document), client.Remove(backup))
+}
+
+func (r *peerRun) cycle(client peerClient, stem string, data []byte) (time.Duration, error) {
+	startTime := time.Now()
+	file, _, err := r.open(client, stem)
+	if err == nil {
+		err = r.save(client, stem, file, data)
+	}
+	return time.Since(startTime), err
+}
+
+// measureMovedOpen includes, for a system without locks, the time until an open shows the right bytes.
+func (r *peerRun) measureMovedOpen() (time.Duration, error) {
+	if _, err := r.cycle(r.first, "moved", r.generate(smallFileBytes)); err != nil {
+		return 0, err
+	}
+	if err := r.waitUploaded(); err != nil {
+		return 0, err
+	}
+	return r.touchCurrent(r.second, "moved")
+}
+
+// measureHandOff changes twenty regions, half of them by insertions.
+func (r *peerRun) measureHandOff() (time.Duration, error) {
+	previous := r.contents["model"]
+	var changed []byte
+	for index, part := range slices.Collect(slices.Chunk(previous, len(previous)/largeSaveRegionCount+1)) {
+		region := r.generate(len(part) / 100)
+		changed = append(append(changed, region...), part[index%2*len(region):]...)
+	}
+	file, _, err := r.open(r.first, "model")
+	if err != nil {
+		return 0, err
+	}
+	startTime := time.Now()
+	if err := r.save(r.first, "model", file, changed); err != nil {
+		return 0, err
+	}
+	_, err = r.touchCurrent(r.second, "model")
+	return time.Since(startTime), err
+}
+
+func (r *peerRun) measureLoadedCycles() error {
+	r.logProgress("%s: %s", r.name, rowLoadedCycle)
+	var upload errgroup.Group
+	data, startTime := r.generate(peerUploadBytes), time.Now()
+	upload.Go(func() error { return writePeerFile(r.uploader, r.getPath("upload", ".rvt"), data) })
+	time.Sleep(2 * settleTime)
+	var err error
+	linkTime := (&office{bitsPerSecond: officeBitsPerSecond}).computeLinkTime(peerUploadBytes)
+	for round := 0; round < r.roundCount && err == nil && time.Since(startTime) < linkTime; round++ {
+		var elapsed time.Duration
+		elapsed, err = r.cycle(r.first, "small", r.generate(smallFileBytes))
+		r.addSamples(rowLoadedCycle+": "+r.name, elapsed)
+	}
+	return errors.Join(err, r.setLinkRate(setupBitsPerSecond), upload.Wait(), r.waitUploaded())
+}
