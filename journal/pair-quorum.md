@@ -86,8 +86,9 @@ My own random test passed at once, which proved less than I thought. The simulat
 5. **Conflict copies without cause.** During a LAN cut, renewals recorded the standby's last clock reading from
    before the cut, which looked expired once the pair formed again. Old readings are now withheld.
 
-The random test's only failures (25 or more of 4,000 seeds) were its own: its committer uploaded serially, more
-slowly than its writers saved, and the backlog outlasted the wait.
+The random test's only failures were its own. In 25 or more of 4,000 seeds its committer uploaded serially, more
+slowly than its writers saved, and the backlog outlasted the wait. In 1 of 3,000 a primary was paused for 40 s
+between the hub's acceptance of its first save and the answer, and the checker took it for the newer tenure.
 
 ## Can the tests fail?
 

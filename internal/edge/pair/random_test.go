@@ -24,6 +24,7 @@ type randomRun struct {
 	// supersededTimes says when a later tenure first had a quorum.
 	supersededTimes map[*Tenure]time.Duration
 	lastTenure      *Tenure
+	lastTenureTime  time.Duration
 	// lostDisk is the machine whose disk was replaced since the pair was last in sync.
 	lostDisk *testMachine
 	// hasRestoredDisk weakens the checks: an old disk that no witness can expose may cost exclusion, but no save.
@@ -220,10 +221,11 @@ func (r *randomRun) checkQuorum(tenure *Tenure, startTime time.Duration) {
 		require.LessOrEqual(r.t, startTime, supersededTime, "two tenures had a quorum")
 		return
 	}
-	if tenure.HasEnded() {
+	// A call that overlaps the first quorum of the last tenure may be the late answer to an earlier one.
+	if tenure.HasEnded() || startTime < r.lastTenureTime {
 		return
 	}
-	r.supersededTimes[r.lastTenure], r.lastTenure = r.world.Now(), tenure
+	r.supersededTimes[r.lastTenure], r.lastTenure, r.lastTenureTime = r.world.Now(), tenure, r.world.Now()
 	for name, leaseSessionID := range r.acknowledged {
 		if _, isFound := tenure.Get(replica.PrefixSave + name); leaseSessionID == tenure.LeaseSessionID() {
 			require.True(r.t, isFound || r.committed[name], "lease session continues without acknowledged save %s", name)
