@@ -74,6 +74,22 @@ The emulator runs were too short to show these. `pacer_test.go` keeps each case.
 My first version of the last two rules fired on lossy links too, and cost 10 to 25 points of throughput
 there. All 48 cases now stay under 30 ms and over 90% of the free capacity.
 
+## Delay that is not a queue
+
+With 85 nodes on a machine at a load average of 300 to 450, first opens of small files took up to 50 s. Probes
+waited for CPUs, the pacer read that as a queue, and every cut "confirmed" a lower capacity, down to
+64 kB/s. An office that had never filled its link had no peak, and so no floor. Random delays with a mean of
+45 ms reproduce it in the fluid model, on a 50 Mbit/s link:
+
+| Change | Mbit/s |
+|---|---|
+| None | 0.7 |
+| The peak starts at the initial rate, and only a real backlog takes it lower; the target grows by the jitter | 24 |
+| The target grows by twice the jitter | 39 |
+
+Jitter is the second difference of the delay, which a growing queue does not raise. A wireless link should
+benefit in the same way.
+
 ## Downloads of unknown size
 
 The filer grants an estimate, and the hub's first reply corrects it. A manifest's index chunk was estimated

@@ -23,7 +23,10 @@ const (
 	longQueue       = 60 * time.Millisecond
 	// On a lossy link TCP stalls and bursts whatever the rate, and only a longer queue keeps the link busy
 	// through the stalls. The target grows by the average stall beyond ordinaryStall.
-	ordinaryStall  = 80 * time.Millisecond
+	ordinaryStall = 80 * time.Millisecond
+	// The target also grows with the jitter beyond ordinaryJitter, because a shorter queue cannot be told from it.
+	ordinaryJitter = 8 * time.Millisecond
+	jitterWeight   = 2
 	maxTargetQueue = 150 * time.Millisecond
 	// correctionTime is the time constant with which the queue approaches its target.
 	correctionTime   = 200 * time.Millisecond
@@ -77,6 +80,7 @@ type pacer struct {
 	rate      float64
 	capacity  float64
 	peakRate  float64
+	jitter    time.Duration // average second difference of the delay, which a steadily changing queue does not raise
 	growth    float64
 	roundTrip time.Duration
 	stall     time.Duration // average time that a delivery takes beyond the round trip and the queue
@@ -87,13 +91,14 @@ type pacer struct {
 
 	minima     []delaySample // ascending in time and delay; the first is the base delay
 	recent     []delaySample // those that arrived within filterTime
+	lastDelays []time.Duration
 	busyPeriod []delaySample // filtered; the queue was not empty at any but the first
 
 	history []linkUsage // of the updates within averagingTime, and one before
 }
 
 func newPacer() *pacer {
-	return &pacer{rate: initialRate, capacity: initialRate, growth: maxGrowth, roundTrip: 250 * time.Millisecond, history: []linkUsage{{}}}
+	return &pacer{rate: initialRate, capacity: initialRate, peakRate: initialRate, growth: maxGrowth, roundTrip: 250 * time.Millisecond, history: []linkUsage{{}}}
 }
 
 func (p *pacer) computeWindowTime() time.Duration { return windowRoundTrips*p.roundTrip + windowSlack }
@@ -104,7 +109,7 @@ func (p *pacer) computeWindow() int {
 
 // resetDelays discards the samples, because the next ones have another clock offset.
 func (p *pacer) resetDelays() {
-	p.minima, p.recent, p.busyPeriod, p.drainTime = nil, nil, nil, 0
+	p.minima, p.recent, p.lastDelays, p.busyPeriod, p.drainTime = nil, nil, nil, nil, 0
 }
 
 func (p *pacer) addSample(sample delaySample) {
@@ -115,6 +120,11 @@ func (p *pacer) addSample(sample delaySample) {
 		return older.delay >= sample.delay || (sample.replyTime-older.replyTime > baseLifetime && !p.isBacklogged)
 	}), sample)
 	p.recent = append(p.recent, sample)
+	if p.lastDelays = append(p.lastDelays, sample.delay); len(p.lastDelays) == 3 {
+		jitter := (p.lastDelays[2] - 2*p.lastDelays[1] + p.lastDelays[0]).Abs()
+		p.jitter += (min(jitter, maxTargetQueue) - p.jitter) / (averagingTime / probeInterval)
+		p.lastDelays = p.lastDelays[1:]
+	}
 	p.roundTrip = p.minima[0].replyTime - p.minima[0].sendTime
 }
 
@@ -140,7 +150,7 @@ func (p *pacer) update(usage linkUsage) {
 	if p.isBacklogged = queue > maxTargetQueue+longQueue && stall > ordinaryStall; !p.isBacklogged {
 		p.stall += time.Duration(float64(max(0, stall)-p.stall) * float64(elapsed) / float64(averagingTime))
 	}
-	target := min(maxTargetQueue, minTargetQueue+max(0, p.stall-ordinaryStall))
+	target := min(maxTargetQueue, minTargetQueue+max(0, p.stall-ordinaryStall)+jitterWeight*max(0, p.jitter-ordinaryJitter))
 	if rise := p.minima[0].delay - p.confirmedBase; rise > maxBaseRise {
 		p.confirmedBase, p.drainTime = p.minima[0].delay, max(p.drainTime, min(maxDrainTime, minDrainTime+4*rise))
 	}
@@ -157,7 +167,7 @@ func (p *pacer) update(usage linkUsage) {
 		}
 	}
 	// A router whose queue overflows shows no further delay, but the backlog fills the window.
-	if usage.isWindowLimited && deliveryTime >= min(averagingTime, p.computeWindowTime()*3/2) {
+	if usage.isWindowLimited && (p.isBacklogged || deliveryTime >= min(averagingTime, p.computeWindowTime()*3/2)) {
 		p.capacity, p.peakRate = min(p.capacity, deliveryRate), min(p.peakRate, deliveryRate)
 	}
 	floor := max(minRate, minPeakShare*p.peakRate)
@@ -205,15 +215,16 @@ func (p *pacer) estimateCapacity(sample delaySample, queue time.Duration, averag
 	byteCount, linkTime := float64(sample.grantedBytes-first.grantedBytes), measureLinkTime(first)
 	sendRate := byteCount / (sample.sendTime - first.sendTime).Seconds()
 	// A short queue while this filer sends little is caused by other traffic or a busy CPU.
-	if byteCount < minEstimationBytes || linkTime < filterTime || (sendRate < p.capacity/2 && queue < longQueue) {
+	if byteCount < minEstimationBytes || linkTime < filterTime || (sendRate < p.capacity/2 && queue < longQueue+2*p.jitter) {
 		return
 	}
 	// A burst of bytes that TCP held back makes a queue that the recent grants do not explain, so the
 	// estimate can be far too low. The link has certainly carried averageRate.
 	estimate := byteCount / linkTime.Seconds()
 	p.capacity, p.growth = max(estimate, averageRate), initialGrowth
-	// The peak is obsolete if the link cannot carry even the share of it.
+	// The peak is obsolete if the link cannot carry even the share of it. Noise can look the same, so only
+	// a backlog takes the peak below its initial value.
 	if floor := minPeakShare * p.peakRate; queue >= longQueue && estimate < 0.8*floor && sendRate > 0.8*floor {
-		p.peakRate = estimate
+		p.peakRate = max(estimate, min(p.peakRate, initialRate))
 	}
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -124,4 +125,19 @@ func TestPacerIsNotStarvedByTrafficThatFillsTheQueue(t *testing.T) {
 		return state
 	})
 	require.Greater(t, rate, 0.15*50*megabit)
+}
+
+func TestPacerToleratesDelaysThatItDoesNotCause(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var level float64
+	rate, _ := simulatePacer(func(now time.Duration) linkState {
+		if now%(200*time.Millisecond) == 0 {
+			level = random.ExpFloat64()
+		}
+		// Each process on the path of a probe waits for an overloaded CPU.
+		noise := level * (random.ExpFloat64() + random.ExpFloat64() + random.ExpFloat64()) * float64(15*time.Millisecond)
+		return linkState{capacity: 50 * megabit, roundTrip: 100 * time.Millisecond, otherQueue: time.Duration(noise)}
+	})
+	t.Logf("%.1f Mbit/s", rate/megabit)
+	require.Greater(t, rate, 0.7*50*megabit)
 }
