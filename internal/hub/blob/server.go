@@ -61,7 +61,13 @@ func NewServer(options Options) *Server {
 
 // PutPack receives, verifies and stores one pack.
 func (s *Server) PutPack(stream api.Blob_PutPackServer) error {
-	return s.convertError(stream.Context(), s.putPack(stream))
+	err := s.putPack(stream)
+	// Garbage collection routinely deletes the base of a delta. The filer then sends whole chunks.
+	if errors.Is(err, errMissingChunk) {
+		s.options.Logger.Debug("the base of an uploaded delta is missing", "error", err)
+		return status.Error(codes.NotFound, err.Error())
+	}
+	return s.convertError(stream.Context(), err)
 }
 
 func (s *Server) putPack(stream api.Blob_PutPackServer) error {
