@@ -54,6 +54,11 @@ that follows. The two steps also protect a reader who opens an old version just 
 Write-through records in the registry are verified like commits. The registry's log has no generation, so their contents are retained in shard 0 first,
 which costs such a save one more Raft commit.
 
+The fault test, with a retention of 5 s and a round every 2 s, lost nothing in 404 faults, but one read failed before the kernel retried it. The download
+had begun before the file was opened, and downloads were shared by hash alone, so the likely cause is that the reader joined a prefetch of the same chunk
+from a collected pack. Looking for it showed a second gap: an edit session without an open file serves its own head, which the chunk store does not
+count. Those heads are now reported too.
+
 ## The mark
 
 Two billion chunks (120 TB) would take over 16 GB as an exact set. A Bloom filter errs toward keeping, and a new seed in each round frees what the last one

@@ -44,6 +44,7 @@ func (n *Node) verifyAndDispatch(requester *api.Requester, request *api.HubReque
 			err = n.config.Verifier.Verify(generation, contents, heads)
 		}
 		if err != nil {
+			n.config.Logger.Info("a manifest was not verified", "office", requester.Office, "code", err.Code, "cause", err.Message)
 			return nil, err
 		}
 	}

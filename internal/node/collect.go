@@ -67,7 +67,11 @@ func (r *pinReporter) reportIfDue() {
 	isCurrent := r.machine.Status().Role == pair.RoleStandby || fileSystem != nil && fileSystem.GetStatus().IsConnected
 	// A filer that has just reconnected may still open versions from its old catalog.
 	request := &api.ReportPinsRequest{Machine: r.config.Name, PreviousTime: r.previousTime, IsCurrent: isCurrent && r.wasCurrent}
-	if bases := r.content.ListPinnedBases(); len(bases) <= maxPinnedBases {
+	var bases []*api.Content
+	if fileSystem != nil {
+		bases = fileSystem.ListSessionContents() // first, because an open takes its base from there
+	}
+	if bases = append(bases, r.content.ListPinnedBases()...); len(bases) <= maxPinnedBases {
 		request.HasBases, request.Bases = true, bases
 	}
 	response, err := control.Call(r.hub, &api.HubRequest{Body: &api.HubRequest_ReportPins{ReportPins: request}}, pinTimeout)

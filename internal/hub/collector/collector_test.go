@@ -3,6 +3,7 @@ package collector
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasefs/api"
@@ -259,6 +261,38 @@ func TestPausedCollectorDeletesNothingThatLaterRoundsKept(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoHeadLosesAChunkWhileWritersReuseAnyOldChunk(t *testing.T) {
+	f := newFixture(t)
+	var writers sync.WaitGroup
+	var runningCount, refusedCount atomic.Int64
+	for writer := range uint64(4) {
+		runningCount.Add(1)
+		writers.Go(func() {
+			defer runningCount.Add(-1)
+			random, cached := rand.New(rand.NewPCG(writer, 0)), f.uploadChunks(4)
+			var head *api.Content
+			for range 25 {
+				// Eleven copies of two chunks need an index chunk.
+				refs := slices.Repeat([]*api.ChunkRef{cached[random.IntN(len(cached))], cached[len(cached)-1]}, 1+10*random.IntN(2))
+				content := f.newManifest(refs...)
+				if err := f.commit(f.newMutation(fmt.Sprint("directory", writer), "plan", content)); err == nil {
+					head = content
+				} else {
+					assert.Equal(t, api.HubError_UPLOAD_AGAIN, err.Code, err.Message)
+					refusedCount.Add(1)
+				}
+				assert.True(t, head == nil || f.isReadable(head))
+				cached = append(cached[max(0, len(cached)-12):], f.uploadChunks(2)...)
+			}
+		})
+	}
+	for runningCount.Load() > 0 {
+		f.collectLater()
+	}
+	writers.Wait()
+	t.Logf("%d of 100 commits were refused", refusedCount.Load())
 }
 
 func TestDamagedManifestStopsCollection(t *testing.T) {
