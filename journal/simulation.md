@@ -1,0 +1,63 @@
+# The seeded simulation
+
+## Problem
+
+The promises depend on how leases, the pair, the operation log and Raft interleave under faults. Whole-process tests run at
+the speed of real timeouts and do not repeat. We needed millions of faults and an exact replay of each failure.
+
+## Design
+
+| Choice | Reason |
+|---|---|
+| Production code on coroutines (`iter.Pull`), not a model | A model finds design errors. Nearly every bug below was in a detail that a model would have left out |
+| Not `testing/synctest` | Goroutine order still varies, and there is one clock, so no drift |
+| Raft's election timer is replaced by our own | The library draws it from `crypto/rand`. The alternative, `SetGlobalRandom`, works only in tests that are not parallel |
+| Checks use lineage, not expected states | Each save has unique bytes and a parent. "Every acknowledged save is an ancestor of something that survives" holds whatever is coalesced, renamed or copied |
+| Each seed enables a subset of faults | With all enabled, offices are down too often to do anything |
+| Some faults start at an acknowledgement | Random times seldom hit the milliseconds between two fsyncs |
+| Finished coroutines are reused | Growing a new stack for each request would be the main cost of a task. Not measured separately |
+
+A seed simulates about 45 s in about 0.13 s of CPU. The profile is flat: a fifth is garbage collection and a fifth protobuf.
+For 40 seeds, `GOGC=400` took 5.9 s of CPU, `GOGC=1000` 5.3 s, and no collection below 128 MiB 4.7 s, which the workers use.
+
+## Bugs found
+
+All were fixed. "Rate" is the share of seeds that showed the bug when it was found; seeds themselves change with every commit.
+
+| Kind | Bug | Rate |
+|---|---|---|
+| Lost data | A rejected group discarded the rename of `x` to `y`, but applied the new `x`, so the renamed file was nowhere | 1 in 3,000 |
+| Lost data | A session's conflict copy held a file that was then renamed away; an unrelated new file under the old name overwrote the copy | 1 in 10,000 |
+| Lost data | A filer returned with an old disk and resumed with its partner during an outage. Its rank then exceeded the registry's, which deleted the saves that it held | 1 in 6,000 |
+| Silent overwrite | The record of what a user had read did not reach the standby before a takeover | 1 in 3,000 |
+| Silent overwrite | With no such record, the read inside an AutoCAD save created one | 1 in 10,000 |
+| Silent overwrite | She read through the lone machine of a split pair and saved through the other: three variants (after the rejoin, before it, after a restart) | 1 in 10,000 to 15,000 each |
+| Silent overwrite | A restored disk passed as current while its partner was away | 1 in 8,000 |
+| Two holders | A directory lease appeared to cover a conflict copy once another office had edited it | 1 in 600 |
+| Wrong label | With a frozen clock on the primary, a reopen after expiry was not marked | 1 in 3,000 |
+| Stale path | After a revival, a write-open passed through a directory that had been moved during the expiry | 1 in 65,000 |
+| Torn head | A disconnected client's partial write was published by another handle's late release | 1 in 3,000 |
+| Hang | `mkdir` spun for ever, holding the file system's mutex, on a name whose lease existed but was not valid | 1 in 20,000 |
+| No progress | A recovery copy whose bytes were lost in a crash was retried for ever | 1 in 3,000 |
+| Refused save | The lock was lost in mid-save: a pause of 100 ms after closing the temporary file, a call that blocked, a second user in the session, an unreachable ancestor's shard, a catalog reset | 1 in 20 at first |
+| Needless copy | A stale reading of the standby's clock looked like an expiry after a LAN cut; any leftover temporary file made a read not count; so did a late release; an owner file became a recovery copy; one version got two copies | 1 in 1,500 to 10,000 |
+
+Two of these were caused by the fix of another: the wrong label, and the stale clock reading. The simulation found none in the
+Raft layer, which had passed 1,500 seeds of its own random test before.
+
+## Wrong guesses
+
+- I expected fences, margins and epochs to fail. They did not. The losses were in what happens after a rejection, and in the
+  memory of what a user has seen, which is the only state that is acknowledged without being in two places.
+- About a dozen reports were errors of the checks. Each became a stated exception, which is a weakening, so the mutations were run again
+  afterwards. The main ones: another office may win the file between a finished save and the reopen; a lone machine may answer from an
+  old catalog; a grant's response can be delayed inside the hub past the holder's next revival; and a second disk may be lost only after a salvage has finished.
+- The first mutation run "caught" all 24, but the base still failed 1 seed in 700, and some catches were probably such failures, which the
+  mutation had merely shifted. Without the epoch check, no check failed directly: the registry still fences a replaced machine's saves.
+  It now has a check of its own.
+
+## Accepted limit
+
+A user reads or saves a version, then gets an older one, labeled as possibly stale, from the lone machine of a split pair, and
+saves through the other machine. That machine knows her to have seen the newer version and keeps no conflict copy; the version stays in
+history. The checks allow this.
