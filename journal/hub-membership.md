@@ -31,3 +31,18 @@ create of 46 ms, which was too good: its four directories were under directory l
 Placement rotates the sorted names, which spreads leaders exactly but moves more replicas than consistent hashing would. A replica
 that has moved away is not deleted: a member that forgets its log can give its vote to a lagging node that still has the old
 configuration. Wiping the node is safe, because it then takes a new member ID.
+
+## A large namespace: not reached
+
+The goal was 50 million entries. Loading through leases and commits ran at about 1,500 entries a second on a machine with a load average of
+200, and 50 million would need 70 GB on each of three nodes. With 100,000 entries and a 30 ms round trip (`test/scale`, one run):
+
+| First write-open | p50 | p99 |
+|---|---|---|
+| 10,000 entries | 46 ms | 114 ms |
+| 100,000 entries | 46 ms | 71 ms |
+| A node is killed and restarts | 47 ms | 1,077 ms |
+| A node is killed, wiped and refilled | 49 ms | 917 ms |
+
+No open failed. The slow ones waited about one election timeout. A run with a million entries hit its 15-minute limit while still loading,
+partly because a stray `du` walked its mount. Its nodes were then at 219 to 237 MB, no more than with 100,000.
