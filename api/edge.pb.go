@@ -533,6 +533,10 @@ type SeenVersion struct {
 	Time               int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
 	DisplacedVersionId string                 `protobuf:"bytes,4,opt,name=displaced_version_id,json=displacedVersionId,proto3" json:"displaced_version_id,omitempty"` // a head that she removed or began to overwrite without having seen it
 	DisplacedTime      int64                  `protobuf:"varint,5,opt,name=displaced_time,json=displacedTime,proto3" json:"displaced_time,omitempty"`
+	// What she read through a write-open while she had these temporary files beside it. The read was part of
+	// a save, and does not count, if one of them still exists when she replaces the file.
+	TentativeContentId string           `protobuf:"bytes,6,opt,name=tentative_content_id,json=tentativeContentId,proto3" json:"tentative_content_id,omitempty"`
+	Temporaries        []*TemporaryFile `protobuf:"bytes,7,rep,name=temporaries,proto3" json:"temporaries,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -602,6 +606,72 @@ func (x *SeenVersion) GetDisplacedTime() int64 {
 	return 0
 }
 
+func (x *SeenVersion) GetTentativeContentId() string {
+	if x != nil {
+		return x.TentativeContentId
+	}
+	return ""
+}
+
+func (x *SeenVersion) GetTemporaries() []*TemporaryFile {
+	if x != nil {
+		return x.Temporaries
+	}
+	return nil
+}
+
+type TemporaryFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // folded
+	FileId        string                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TemporaryFile) Reset() {
+	*x = TemporaryFile{}
+	mi := &file_edge_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TemporaryFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TemporaryFile) ProtoMessage() {}
+
+func (x *TemporaryFile) ProtoReflect() protoreflect.Message {
+	mi := &file_edge_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TemporaryFile.ProtoReflect.Descriptor instead.
+func (*TemporaryFile) Descriptor() ([]byte, []int) {
+	return file_edge_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TemporaryFile) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TemporaryFile) GetFileId() string {
+	if x != nil {
+		return x.FileId
+	}
+	return ""
+}
+
 var File_edge_proto protoreflect.FileDescriptor
 
 const file_edge_proto_rawDesc = "" +
@@ -651,14 +721,19 @@ const file_edge_proto_rawDesc = "" +
 	"\fMachineClock\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\tR\x06bootId\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"\xbe\x01\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"\xaa\x02\n" +
 	"\vSeenVersion\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x01 \x01(\tR\tcontentId\x12#\n" +
 	"\rconnection_id\x18\x02 \x01(\tR\fconnectionId\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x120\n" +
 	"\x14displaced_version_id\x18\x04 \x01(\tR\x12displacedVersionId\x12%\n" +
-	"\x0edisplaced_time\x18\x05 \x01(\x03R\rdisplacedTimeB\rZ\vleasefs/apib\x06proto3"
+	"\x0edisplaced_time\x18\x05 \x01(\x03R\rdisplacedTime\x120\n" +
+	"\x14tentative_content_id\x18\x06 \x01(\tR\x12tentativeContentId\x128\n" +
+	"\vtemporaries\x18\a \x03(\v2\x16.leasefs.TemporaryFileR\vtemporaries\"<\n" +
+	"\rTemporaryFile\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\afile_id\x18\x02 \x01(\tR\x06fileIdB\rZ\vleasefs/apib\x06proto3"
 
 var (
 	file_edge_proto_rawDescOnce sync.Once
@@ -672,34 +747,36 @@ func file_edge_proto_rawDescGZIP() []byte {
 	return file_edge_proto_rawDescData
 }
 
-var file_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_edge_proto_goTypes = []any{
-	(*EdgeFormat)(nil),   // 0: leasefs.EdgeFormat
-	(*LogRecord)(nil),    // 1: leasefs.LogRecord
-	(*SealedGroup)(nil),  // 2: leasefs.SealedGroup
-	(*EditSession)(nil),  // 3: leasefs.EditSession
-	(*HeldLease)(nil),    // 4: leasefs.HeldLease
-	(*ShardLease)(nil),   // 5: leasefs.ShardLease
-	(*MachineClock)(nil), // 6: leasefs.MachineClock
-	(*SeenVersion)(nil),  // 7: leasefs.SeenVersion
-	(*Mutation)(nil),     // 8: leasefs.Mutation
-	(*Key)(nil),          // 9: leasefs.Key
-	(*User)(nil),         // 10: leasefs.User
-	(*Entry)(nil),        // 11: leasefs.Entry
+	(*EdgeFormat)(nil),    // 0: leasefs.EdgeFormat
+	(*LogRecord)(nil),     // 1: leasefs.LogRecord
+	(*SealedGroup)(nil),   // 2: leasefs.SealedGroup
+	(*EditSession)(nil),   // 3: leasefs.EditSession
+	(*HeldLease)(nil),     // 4: leasefs.HeldLease
+	(*ShardLease)(nil),    // 5: leasefs.ShardLease
+	(*MachineClock)(nil),  // 6: leasefs.MachineClock
+	(*SeenVersion)(nil),   // 7: leasefs.SeenVersion
+	(*TemporaryFile)(nil), // 8: leasefs.TemporaryFile
+	(*Mutation)(nil),      // 9: leasefs.Mutation
+	(*Key)(nil),           // 10: leasefs.Key
+	(*User)(nil),          // 11: leasefs.User
+	(*Entry)(nil),         // 12: leasefs.Entry
 }
 var file_edge_proto_depIdxs = []int32{
-	8,  // 0: leasefs.LogRecord.mutation:type_name -> leasefs.Mutation
-	9,  // 1: leasefs.EditSession.key:type_name -> leasefs.Key
-	10, // 2: leasefs.EditSession.user:type_name -> leasefs.User
-	11, // 3: leasefs.EditSession.head:type_name -> leasefs.Entry
-	9,  // 4: leasefs.HeldLease.key:type_name -> leasefs.Key
+	9,  // 0: leasefs.LogRecord.mutation:type_name -> leasefs.Mutation
+	10, // 1: leasefs.EditSession.key:type_name -> leasefs.Key
+	11, // 2: leasefs.EditSession.user:type_name -> leasefs.User
+	12, // 3: leasefs.EditSession.head:type_name -> leasefs.Entry
+	10, // 4: leasefs.HeldLease.key:type_name -> leasefs.Key
 	6,  // 5: leasefs.ShardLease.primary:type_name -> leasefs.MachineClock
 	6,  // 6: leasefs.ShardLease.standby:type_name -> leasefs.MachineClock
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 7: leasefs.SeenVersion.temporaries:type_name -> leasefs.TemporaryFile
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_edge_proto_init() }
@@ -715,7 +792,7 @@ func file_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edge_proto_rawDesc), len(file_edge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

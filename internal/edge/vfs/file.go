@@ -12,6 +12,9 @@ import (
 	"leasefs/internal/namespace"
 )
 
+// staleRetryGrace is how long a lease waits for the open that follows ErrStale.
+const staleRetryGrace = 500 * time.Millisecond
+
 // handle is an open file.
 type handle struct {
 	id   filesystem.HandleID
@@ -143,6 +146,10 @@ func (fs *FileSystem) lockNode(op *operation, id filesystem.NodeID, purpose inte
 		}
 	}
 	isReplaced, err = fs.bringUpToDate(locked)
+	if held := fs.getLease(name.key); err != nil && held != nil {
+		// The kernel walks the path again only once, so the lease must still be here then.
+		held.reservedUntil, op.keepsReservations = fs.now()+staleRetryGrace, true
+	}
 	return locked, name, isReplaced, err
 }
 
@@ -295,7 +302,8 @@ func (fs *FileSystem) truncateFile(writer *handle, size uint64) {
 // coordinate through share modes and byte-range locks instead.
 func (fs *FileSystem) noteFirstOverwrite(writer *handle) {
 	written := writer.node
-	if !writer.hasWritten && written.link == linkCurrent &&
+	isReplacedAlready := written.flushed != nil && written.flushed.Mutation.GetIsSave()
+	if !writer.hasWritten && written.link == linkCurrent && !isReplacedAlready &&
 		!slices.ContainsFunc(written.writers, func(other *handle) bool { return other.hasWritten }) {
 		fs.noteDisplacement(writer.user, written.parent, written.key)
 	}

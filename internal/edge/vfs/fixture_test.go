@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -33,24 +34,26 @@ const (
 
 // firm is two offices and a one-node hub in virtual time. Its pairs never fail.
 type firm struct {
-	*testing.T
+	testing.TB
 	world        *simsched.World
 	hub          *hub.Node
 	blobs        blobStore
 	leeds, perth *office
 }
 
-func runFirm(t *testing.T, scenario func(*firm)) {
+func runFirm(t *testing.T, scenario func(*firm)) { runFirmWithTerm(t, leaseTerm, scenario) }
+
+func runFirmWithTerm(t testing.TB, term time.Duration, scenario func(*firm)) {
 	world := simsched.NewWorld(1)
 	defer world.Close()
 	world.Run(func() {
 		node, err := hub.NewNode(hub.Config{
-			Node: "hub0", Nodes: []string{"hub0"}, ShardCount: 4, LeaseTerm: leaseTerm,
+			Node: "hub0", Nodes: []string{"hub0"}, ShardCount: 4, LeaseTerm: term,
 			Scheduler: world.Root(), Store: memkv.New(nil), Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(t, err)
 		world.Sleep(10 * time.Second)
-		f := &firm{T: t, world: world, hub: node, blobs: blobStore{}}
+		f := &firm{TB: t, world: world, hub: node, blobs: blobStore{}}
 		f.leeds, f.perth = f.newOffice("leeds"), f.newOffice("perth")
 		world.Sleep(2 * time.Second)
 		scenario(f)
@@ -110,14 +113,24 @@ func (o *office) restart() {
 	require.NoError(o.firm, err)
 }
 
+// callHub runs the hub in a task of its own, which survives the death of the caller's process.
+func (f *firm) callHub(officeName string, request *api.HubRequest) (response *api.HubResponse) {
+	var mutex sync.Mutex
+	answered := f.world.Root().NewCond(&mutex)
+	f.world.Root().Go(func() {
+		response = f.hub.Handle(officeName, request)
+		answered.Broadcast()
+	})
+	mutex.Lock()
+	defer mutex.Unlock()
+	answered.Wait()
+	return response
+}
+
 func (o *office) Call(request *api.HubRequest, timeout time.Duration) (*api.HubResponse, error) {
 	world, deadline := o.firm.world, o.firm.world.Now()+timeout
 	if world.Sleep(roundTrip / 2); !o.isCut {
-		var response *api.HubResponse
-		world.Root().Go(func() { response = o.firm.hub.Handle(o.name, request) })
-		for delay := time.Millisecond; response == nil; delay = min(2*delay, 16*time.Millisecond) {
-			world.Sleep(delay)
-		}
+		response := o.firm.callHub(o.name, request)
 		if o.delayResponse != nil {
 			world.Sleep(o.delayResponse(request))
 		}

@@ -88,7 +88,7 @@ func (fs *FileSystem) unpinLastName(op *operation) {
 		delete(fs.pinCounts, key)
 	}
 	if fs.recalls[key] != nil {
-		if held := fs.getLease(key); held != nil {
+		if held := fs.getLease(key); held != nil && !op.keepsReservations {
 			held.reservedUntil = 0
 		}
 		fs.changed.Broadcast()

@@ -1,6 +1,8 @@
 package vfs
 
 import (
+	"cmp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -53,6 +55,11 @@ func (fs *FileSystem) noteRead(reader *handle) {
 		isSaving := fs.hasActiveTemporary(read.key.DirectoryID, reader.uid, fs.now()) ||
 			!reader.isWriter() && fs.log.HasTemporary(read.key.DirectoryID, reader.uid)
 		isAfterOutage := seen.GetConnectionId() != fs.connectionID || !fs.isConnected(fs.getShard(read.key.DirectoryID))
+		if isSaving && reader.isWriter() {
+			seen = cmp.Or(seen, &api.SeenVersion{Time: fs.readWallTime()})
+			seen.TentativeContentId, seen.Temporaries = reader.seenContentID, fs.listTemporaries(read.key.DirectoryID, reader.uid)
+			fs.tenure.Apply(replica.NewRecord(seenKey, seen))
+		}
 		if isSaving || isAfterOutage && !reader.isWriter() {
 			return
 		}
@@ -78,6 +85,23 @@ func (fs *FileSystem) noteSeenGap(epoch uint64) {
 
 func (fs *FileSystem) mayLackSeenVersions() bool {
 	return fs.readWallTime()-replica.Load[wrapperspb.Int64Value](fs.tenure, seenGapKey).GetValue() < int64(seenGapRetention)
+}
+
+func (fs *FileSystem) listTemporaries(directoryID string, uid uint32) []*api.TemporaryFile {
+	var temporaries []*api.TemporaryFile
+	for _, session := range listByName(fs.sessions[directoryID]) {
+		if inode := fs.getLiveInode(session.key); inode != nil && session.isTemporary && session.hasMember(uid) {
+			temporaries = append(temporaries, &api.TemporaryFile{Name: session.key.Name, FileId: inode.GetFileId()})
+		}
+	}
+	return temporaries
+}
+
+func (fs *FileSystem) hasSeen(seen *api.SeenVersion, directoryID, contentID string) bool {
+	return seen.GetContentId() == contentID || seen.GetTentativeContentId() == contentID &&
+		!slices.ContainsFunc(seen.GetTemporaries(), func(temporary *api.TemporaryFile) bool {
+			return fs.getLiveInode(namespace.Key{DirectoryID: directoryID, Name: temporary.GetName()}).GetFileId() == temporary.GetFileId()
+		})
 }
 
 // isNewerThanPartner reports whether a partner that has left the pair may be showing users an older version.
@@ -108,7 +132,7 @@ func (fs *FileSystem) noteDisplacement(user *api.User, directory *node, key name
 	if seen == nil && (fs.mayLackSeenVersions() || fs.isNewerThanPartner(current)) {
 		seen = &api.SeenVersion{Time: fs.readWallTime()}
 	}
-	if seen != nil && seen.GetContentId() != current.inode.GetContentId() {
+	if seen != nil && !fs.hasSeen(seen, key.DirectoryID, current.inode.GetContentId()) {
 		seen.DisplacedVersionId, seen.DisplacedTime = current.versionID, fs.readWallTime()
 		fs.tenure.Apply(replica.NewRecord(seenKey, seen))
 	}

@@ -141,6 +141,13 @@ func TestEditorWithoutAHandleKeepsTheHeadThatItNeverSaw(t *testing.T) {
 			u.read("plan.dwg") // the save's own read does not count
 			u.rename("x.tmp", "plan.dwg")
 		},
+		"by rename, with a write-open in mid-save": func(u user) {
+			u.write("x.tmp", "hers")
+			handle, _ := u.edit("plan.dwg")
+			u.close(handle)
+			u.unlink("plan.dwg")
+			u.rename("x.tmp", "plan.dwg")
+		},
 		"after a deletion that has committed": func(u user) {
 			u.unlink("plan.dwg")
 			u.firm.settle()
@@ -370,5 +377,21 @@ func TestNewDirectoryCanBeRenamedBesideAnOpenTemporaryFile(t *testing.T) {
 		engineer.mkdir("New folder")
 		engineer.rename("New folder", "site")
 		engineer.stat("site")
+	})
+}
+
+func TestOpenDuringTheSaveOfAnotherDocumentMakesNoConflictCopy(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second := f.leeds.as(1), f.perth.as(2)
+		first.write("plan.dwg", "base")
+		f.settle()
+		second.write("plan.dwg", "theirs")
+		f.settle()
+		first.write("other.tmp", "other")
+		handle, _ := first.edit("plan.dwg")
+		first.rename("other.tmp", "other.dwg")
+		first.writeHandle(handle, "merged")
+		first.close(handle)
+		f.requireTree(map[string]string{"plan.dwg": "merged", "other.dwg": "other"})
 	})
 }

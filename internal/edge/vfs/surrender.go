@@ -13,16 +13,17 @@ import (
 
 const (
 	directoryLeaseIdleTime = 3 * time.Second
-	// sharedLeaseIdleTime returns the leases of files that several offices write, so that this office's
-	// outage does not block the others, and their next open costs one round trip.
-	sharedLeaseIdleTime = 2 * time.Minute
-	absentLeaseIdleTime = time.Minute
+	absentLeaseIdleTime    = time.Minute
 	// Above maxIdleLeases, the leases unused for surplusLeaseIdleTime are returned.
 	maxIdleLeases        = 200_000
 	surplusLeaseIdleTime = time.Hour
 	leaseSweepInterval   = 30 * time.Second
 	maxReleasesPerCall   = 1024
 )
+
+// sharedLeaseIdleTime returns the leases of files that several offices write, so that this office's outage
+// does not block the others, and their next open costs one round trip. Only BenchmarkOutage changes it.
+var sharedLeaseIdleTime = 2 * time.Minute
 
 func formatSurrenderedKey(ref leaseRef) string {
 	return fmt.Sprintf("%s%s/%d", surrenderedPrefix, ref.key, ref.fence)

@@ -1,0 +1,4 @@
+package vfs
+
+// SharedLeaseIdleTime lets BenchmarkOutage compare policies.
+var SharedLeaseIdleTime = &sharedLeaseIdleTime

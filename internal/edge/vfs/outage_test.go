@@ -1,0 +1,97 @@
+package vfs_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"leasefs/internal/edge/vfs"
+	"leasefs/internal/filesystem"
+)
+
+// BenchmarkOutage compares lease terms, and keeping shared leases against returning them, in virtual time.
+// Four offices edit for an hour, and then one is cut off for 20 minutes.
+func BenchmarkOutage(b *testing.B) {
+	defaultIdleTime := *vfs.SharedLeaseIdleTime
+	defer func() { *vfs.SharedLeaseIdleTime = defaultIdleTime }()
+	for _, term := range []time.Duration{time.Minute, 5 * time.Minute, 30 * time.Minute} {
+		for _, idleTime := range []time.Duration{defaultIdleTime, 24 * time.Hour} {
+			b.Run(fmt.Sprintf("term=%s/return=%s", term, idleTime), func(b *testing.B) {
+				*vfs.SharedLeaseIdleTime = idleTime
+				for b.Loop() {
+					runFirmWithTerm(b, term, func(f *firm) { measureOutage(b, f) })
+				}
+			})
+		}
+	}
+}
+
+// measureOutage opens a file every 4 s in each office. A fifth of the opens go to 300 shared files and the
+// others to the office's own 1,000, both Zipf-distributed. An edit lasts 90 s on average and ends in a save.
+func measureOutage(b *testing.B, f *firm) {
+	const ownCount, sharedCount, warmUp, outage = 1000, 300, time.Hour, 20 * time.Minute
+	offices := []*office{f.leeds, f.perth, f.newOffice("quito"), f.newOffice("riga")}
+	f.world.Sleep(2 * time.Second)
+	for index, o := range append(offices, f.perth) {
+		directory := o.name
+		if index == len(offices) {
+			directory = "shared"
+		}
+		o.as(0).mkdir(directory)
+		for number := range ownCount {
+			o.as(0).write(fmt.Sprintf("%s/%d", directory, number), "base")
+		}
+	}
+	f.world.Sleep(time.Minute)
+
+	random := rand.New(rand.NewPCG(1, 2))
+	own, shared := rand.NewZipf(random, 1.1, 50, ownCount-1), rand.NewZipf(random, 1.1, 50, sharedCount-1)
+	counts, isOpen := map[string]float64{}, map[string]bool{}
+	var sharedWait time.Duration
+	for step := 0; time.Duration(step)*time.Second < warmUp+outage; step++ {
+		f.leeds.isCut = time.Duration(step)*time.Second >= warmUp
+		engineer, editTime := offices[step%len(offices)].as(uint32(step+1)), time.Duration(random.ExpFloat64()*float64(90*time.Second))
+		path, isShared := fmt.Sprintf("%s/%d", engineer.name, own.Uint64()), random.IntN(5) == 0
+		if isShared {
+			path = fmt.Sprint("shared/", shared.Uint64())
+		}
+		if f.world.Sleep(time.Second); isOpen[engineer.name+path] { // Samba would refuse a second editor in one office
+			continue
+		}
+		isOpen[engineer.name+path] = true
+		f.world.Root().Go(func() {
+			defer delete(isOpen, engineer.name+path)
+			start, isOutage := f.world.Now(), f.leeds.isCut
+			handle, err := engineer.tryOpen(path, forWriting)
+			busy, isBusy := errors.AsType[*filesystem.BusyError](err)
+			switch {
+			case isBusy && busy.Refusal.GetUnreachable():
+				counts["refused-elsewhere"]++
+			case errors.Is(err, filesystem.ErrCutOff):
+				counts["refused-in-office"]++
+			case err == nil && isShared && !isOutage:
+				counts["shared-opens"]++
+				sharedWait += f.world.Now() - start
+			}
+			if err == nil {
+				f.world.Sleep(editTime)
+				engineer.writeHandle(handle, fmt.Sprint("edit ", step))
+				engineer.close(handle)
+			}
+		})
+	}
+	f.leeds.isCut = false
+	f.world.Sleep(20 * time.Minute)
+	for path := range f.perth.as(0).readTree("shared/") {
+		if strings.Contains(path, "(conflict") {
+			counts["conflict-copies"]++
+		}
+	}
+	for _, unit := range []string{"refused-in-office", "refused-elsewhere", "conflict-copies"} {
+		b.ReportMetric(counts[unit], unit)
+	}
+	b.ReportMetric(float64(sharedWait.Milliseconds())/counts["shared-opens"], "ms/shared-open")
+}
