@@ -131,21 +131,26 @@ func (f *fetcher) fetch(refs []*api.ChunkRef, source *contentSource, visit func(
 
 // wait returns the result of started, which is nil for a chunk that has just arrived in the cache.
 func (f *fetcher) wait(ref *api.ChunkRef, started *download, source *contentSource) ([]byte, error) {
-	for attempt := 0; started == nil; attempt++ {
-		if data := f.getLocal(ref, source.reader, nil); data != nil {
-			return data, nil
-		}
-		if attempt == maxFetchAttempts {
-			return nil, fmt.Errorf("%w: chunk %x is in the cache index but cannot be read", content.ErrCorrupt, ref.Hash)
+	for missCount := 0; missCount <= maxFetchAttempts; {
+		if started == nil {
+			if data := f.getLocal(ref, source.reader, nil); data != nil {
+				return data, nil
+			}
+			missCount++
+		} else {
+			if err := f.store.tasks.Wait(started.done); err != nil {
+				return nil, err
+			}
+			// A joined download may have named another pack, which the hub has since collected.
+			if !errors.Is(started.err, content.ErrCorrupt) || started.ref.PackId == ref.PackId {
+				f.store.cache.MarkUsed(chunk.GetPrefix(ref.Hash), source.reader)
+				return started.data, started.err
+			}
 		}
 		downloads, _ := f.start([]*api.ChunkRef{ref}, source.getPriority, nil)
 		started = downloads[0]
 	}
-	if err := f.store.tasks.Wait(started.done); err != nil {
-		return nil, err
-	}
-	f.store.cache.MarkUsed(chunk.GetPrefix(ref.Hash), source.reader)
-	return started.data, started.err
+	return nil, fmt.Errorf("%w: chunk %x is in the cache index but cannot be read", content.ErrCorrupt, ref.Hash)
 }
 
 // start joins or begins the downloads of refs and returns them, with nil for a local chunk. If it begins any,

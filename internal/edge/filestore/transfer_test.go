@@ -216,6 +216,20 @@ func TestFirstRoundTripBringsDataWithTheIndex(t *testing.T) {
 	})
 }
 
+func TestReaderThatJoinsADownloadFromACollectedPackUsesItsOwn(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
+		m, data := newMachine(t, hub, 0), generateBytes(1, 3<<20)
+		collected := uploadBytes(t, newMachine(t, hub, 0), data)
+		hub.loseAllPacks()
+		current := uploadBytes(t, newMachine(t, hub, 0), data)
+		hub.delay()
+		m.Prefetch(collected, false)
+		synctest.Wait()
+		requireDraft(t, m, content.NewDraft(current), data)
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestReadDuringAnOutage(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
 		data := generateBytes(1, 3<<20)
