@@ -35,6 +35,9 @@ of creation, which differs between filers.
 - Bob could not save Alice's drawing. For a file without an ACL, Samba's default gives `DELETE` to the owner only, whatever the mode, and every save by
   rename needs it. `default acl style = everyone` would let any user take ownership of a file of mode 0600. The mount now derives a descriptor from
   the mode. My first one named the owner by a Unix SID, and three tests of `smb2.acls` failed.
+- A save became a recovery copy although nobody had disconnected. Samba closes a disconnected client's files as root, and I took every such close for that. But listing
+  the server's shares, as Explorer does, makes the connection's process start `samba-dcerpcd`, which inherits the open files and closes them as root. No test had
+  browsed while editing; I found it by asking who else could send that request. Only the process that opened a file counts now.
 
 ## Change notification
 

@@ -12,8 +12,8 @@ import (
 // openFile is immutable.
 type openFile struct {
 	handle filesystem.HandleID
-	// sambaUID is the user for whom Samba opened the file, and 0 for any other open.
-	sambaUID uint32
+	// sambaProcessID is the connection's process if Samba opened the file for a user, and otherwise 0.
+	sambaProcessID uint32
 }
 
 func convertOpenFlags(flags uint32) filesystem.OpenFlags {
@@ -25,8 +25,8 @@ func convertOpenFlags(flags uint32) filesystem.OpenFlags {
 
 func (a *adapter) addFile(origin request, handle filesystem.HandleID) uint64 {
 	file := &openFile{handle: handle}
-	if origin.isSamba {
-		file.sambaUID = origin.caller.UID
+	if origin.isSamba && origin.caller.UID != 0 {
+		file.sambaProcessID = origin.threadID // Samba opens files on its main thread
 	}
 	return a.files.add(file)
 }
@@ -163,8 +163,7 @@ func (a *adapter) writeZeros(origin request, handle filesystem.HandleID, start, 
 
 func (a *adapter) Flush(cancel <-chan struct{}, in *gofuse.FlushIn) gofuse.Status {
 	origin, file := a.parseRequest(cancel, &in.InHeader), a.files.get(in.Fh)
-	// Samba closes a file as its user when the client asks, and as root when the client has disconnected.
-	if file.sambaUID != 0 && (origin.caller.UID == 0 || isExiting(origin.threadID)) {
+	if file.sambaProcessID != 0 && isDisconnectCleanup(origin, file.sambaProcessID) {
 		a.fileSystem.Abandon(file.handle)
 	}
 	return a.convertError(origin, a.fileSystem.Flush(file.handle))

@@ -21,6 +21,10 @@ func readThreadFile(threadID uint32, name string) (string, error) {
 	return string(data), err
 }
 
+func isThreadOf(threadID, processID uint32) bool {
+	return threadID == processID || unix.Access(fmt.Sprintf("/proc/%d/task/%d", processID, threadID), unix.F_OK) == nil
+}
+
 // isTerminating reports whether a signal that asks for termination is pending, or the thread is unknown.
 func isTerminating(threadID uint32) bool {
 	const terminationMask = 1<<(unix.SIGHUP-1) | 1<<(unix.SIGINT-1) | 1<<(unix.SIGQUIT-1) |

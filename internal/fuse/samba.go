@@ -108,3 +108,10 @@ func (a *adapter) takeLongMiss(in *gofuse.OpenIn) bool {
 	a.sambaLongMisses.set(in.Pid, 0)
 	return in.Flags&unix.O_DIRECTORY == 0
 }
+
+// isDisconnectCleanup reports whether a flush means that the client of a connection's process is gone.
+// The process closes a file as its user when the client asks, and otherwise as root or by ending.
+// A helper that it starts also closes the file as root, which means nothing.
+func isDisconnectCleanup(origin request, processID uint32) bool {
+	return isThreadOf(origin.threadID, processID) && (origin.caller.UID == 0 || isExiting(origin.threadID))
+}

@@ -19,7 +19,7 @@ func TestSystemCalls(t *testing.T) {
 		"append": testAppend, "mmap": testMmap, "sparse": testSparse, "unlink-open": testUnlinkWhileOpen,
 		"rename": testRename, "attributes": testAttributes, "permissions": testPermissions, "locks": testLocalLocks,
 		"unsupported": testUnsupported, "case": testCase, "busy": testBusy, "pinned": testReadHandlePinsVersion,
-		"cached-path": testCachedPathAfterMove,
+		"cached-path": testCachedPathAfterMove, "two-handles": testOverwriteThroughTwoHandles,
 	})
 }
 
@@ -264,4 +264,19 @@ func testCachedPathAfterMove(t *testing.T, w workspace) {
 		w.WaitCommitted()
 		require.Equal(t, fmt.Sprint(round), readText(t, w.there+"/current/plan"))
 	}
+}
+
+func testOverwriteThroughTwoHandles(t *testing.T, w workspace) {
+	writeText(t, w.here+"/file", "first")
+	w.WaitCommitted()
+	require.Equal(t, "first", readText(t, w.there+"/file"))
+	file := openFile(t, w.there+"/file", os.O_RDWR)
+	writeText(t, w.there+"/file", "second")
+	w.WaitCommitted()
+	_, err := file.WriteString("S")
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	w.requireReplicated(t)
+	require.Equal(t, []string{"file"}, listNames(t, w.here), "a user who has read a version makes no conflict copy")
+	require.Equal(t, "Second", readText(t, w.here+"/file"))
 }
