@@ -1,0 +1,47 @@
+# The cost of an idle filer
+
+## Problem
+
+The target is under 1% of a core and 60 MB. An idle primary used 1.3 to 1.8% of a core, and kept 200 MB of private
+memory after a 400 MB save. All figures here come from one 32-core machine with a load average of 150 to 250, which
+inflates CPU time; variants ran side by side.
+
+## CPU
+
+An idle process does almost no work in any one wake-up, so I counted wake-ups in an execution trace instead of
+reading a CPU profile. Each second the primary made 5 pair heartbeats and 4.5 hub calls, 3.2 of them renewals of 48 long
+polls. It received a second, needless answer to each pair heartbeat, because the server took any bytes after 150 ms
+of silence for a probe. And its long polls counted as calls in progress, so it probed the hub every 200 ms.
+
+| Change | Primary | Standby |
+|---|---|---|
+| Before | 1.30% | 0.56% |
+| No extra answer; probe every 500 ms while all calls are long polls | 1.16% | 0.54% |
+| Also long polls of 50 s instead of 15 s | 1.02% | 0.54% |
+
+A later run at a load average of 225 gave 1.14% and 0.58%. So the primary still misses the target on this machine.
+The figures include the local cluster's status request each second. What remains is mostly the pair's heartbeat, which
+cannot be much rarer: a silent failure already takes 2.9 s to repair at a 250 ms round trip. Not probing at all during
+long polls would save more, but would delay a recall by up to a second when a hub node falls silent.
+
+## Memory
+
+I expected garbage. It was live: 15.6 MB in free lists and 11 MB in compressors after one save, and 75 MB in
+compressors once deltas had been made. The runtime keeps twice the live heap, and forces a collection only every two
+minutes. A filer now notices an interval of 15 s with little allocation after a busy one, empties both, and returns the
+free heap.
+
+| Private memory | Fresh | After a 400 MB save, a tree copy and an edit | After the release |
+|---|---|---|---|
+| Primary | 12 MB | 200 to 250 MB | 50 MB |
+| Standby | 10 MB | 44 MB | 22 MB |
+
+The resident size is 35 MB more, which is the program's file, shared and reclaimable. The metadata store's block cache
+(64 MB) and memory tables are not released, so a filer with a large catalog idles above the target.
+
+## The hub's cost per office
+
+Three hub nodes together used 13% of a core with one idle office and 47% with 21: 1.7% per office. Each heartbeat
+renews 16 shards, and each shard confirms its leadership with a quorum. Concurrent confirmations share a round, so
+the cost per office should fall with their number. An idle office sends 550 and receives 660 bytes a second. Each commit in a
+directory costs every other office 383 bytes down and 88 up.
