@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -63,6 +64,7 @@ type client struct {
 	session    *smb2.Session
 	connection net.Conn
 	t          testing.TB
+	files      []*smb2.File // go-smb2 closes a file when it is garbage collected
 }
 
 func (a account) dial(t testing.TB) (*client, error) {
@@ -82,7 +84,9 @@ func (a account) dial(t testing.TB) (*client, error) {
 		return nil, err
 	}
 	share, err := session.Mount(shareName)
-	return &client{Share: share, session: session, connection: connection, t: t}, err
+	connected := &client{Share: share, session: session, connection: connection, t: t}
+	t.Cleanup(func() { runtime.KeepAlive(connected) })
+	return connected, err
 }
 
 // connect waits for the server, as a client does after a failover.
@@ -140,6 +144,7 @@ func (c *client) openFile(name string, flags int) *smb2.File {
 	c.t.Helper()
 	file, err := c.OpenFile(name, flags, 0o666)
 	require.NoError(c.t, err)
+	c.files = append(c.files, file)
 	return file
 }
 
@@ -152,6 +157,7 @@ func (c *client) openWhenFree(name string) (file *smb2.File) {
 		return !isSharingViolation(err)
 	})
 	require.NoError(c.t, err)
+	c.files = append(c.files, file)
 	return file
 }
 

@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
-	"regexp"
+	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -38,7 +40,7 @@ func TestFeatures(t *testing.T) {
 		"busy": testBusyFile, "owner": testOwnerFile, "no-handle": testEditorWithoutHandle, "disconnect": testDisconnectInMidWrite,
 		"metadata": testWindowsMetadata, "share-modes": testShareModes, "notify": testRemoteCommit, "names": testNames,
 		"long-names": testLongNames, "versions": testPreviousVersions, "version-acl": testOldVersionPermissions, "revit": testRevit,
-		"size": testOpenReportsNewSize,
+		"size": testOpenReportsNewSize, "browse": testBrowsingWhileEditing, "killed": testSambaKilledInMidWrite,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, connectOffices(t, cluster.ForTest(t), name)) })
 	}
@@ -95,15 +97,65 @@ func testEditorWithoutHandle(t *testing.T, o offices) {
 }
 
 func testDisconnectInMidWrite(t *testing.T, o offices) {
+	interruptWrite(t, o, func(string) { require.NoError(t, o.alice.connection.Close()) })
+}
+
+func testSambaKilledInMidWrite(t *testing.T, o offices) {
+	interruptWrite(t, o, func(path string) {
+		descriptors, _ := filepath.Glob("/proc/[0-9]*/fd/*") // the pattern is valid
+		edgeID := o.Node(o.Office(0).Primary).ProcessID
+		for _, descriptor := range descriptors {
+			var processID int
+			if target, _ := os.Readlink(descriptor); target == "/run/samba/share/"+path {
+				_, err := fmt.Sscanf(descriptor, "/proc/%d/", &processID)
+				require.NoError(t, err)
+				if findParent(findParent(processID)) == edgeID { // a connection of this cluster's smbd
+					require.NoError(t, syscall.Kill(processID, syscall.SIGKILL))
+					return
+				}
+			}
+		}
+		require.Fail(t, "no process of Samba has the file open")
+	})
+}
+
+// findParent returns 0 for a process that has ended.
+func findParent(processID int) (parentID int) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
+	_, field, _ := strings.Cut(string(status), "\nPPid:")
+	_, _ = fmt.Sscan(field, &parentID)
+	return parentID
+}
+
+func interruptWrite(t *testing.T, o offices, interrupt func(path string)) {
 	path := o.directory + "Bridge.dgn"
 	o.alice.writeText(path, "complete")
 	_, err := o.alice.openFile(path, os.O_RDWR).WriteString("torn")
 	require.NoError(t, err)
-	require.NoError(t, o.alice.connection.Close())
+	interrupt(path)
 	o.WaitCommitted()
-	harness.WaitUntil(t, "the recovery copy appears", func() bool { return len(o.bob.listConflictCopies(o.directory)) == 1 })
+	harness.WaitUntil(t, "the write is committed", func() bool {
+		return len(o.bob.listConflictCopies(o.directory)) == 1 || o.bob.readText(path) != "complete"
+	})
 	require.Equal(t, "complete", o.bob.readText(path))
 	require.Equal(t, "tornlete", o.bob.readText(o.bob.listConflictCopies(o.directory)[0]))
+}
+
+// testBrowsingWhileEditing makes the connection's process start Samba's RPC daemon, which inherits the open
+// file and closes it as root. That is not a disconnection.
+func testBrowsingWhileEditing(t *testing.T, o offices) {
+	path := o.directory + "Bridge.dgn"
+	o.alice.writeText(path, "old")
+	file := o.alice.openFile(path, os.O_RDWR)
+	shares, err := o.alice.session.ListSharenames()
+	require.NoError(t, err)
+	require.Equal(t, []string{shareName, "IPC$"}, shares)
+	_, err = file.WriteString("new")
+	require.NoError(t, errors.Join(err, file.Close()))
+	o.WaitCommitted()
+	require.NoError(t, o.bob.openWhenFree(path).Close())
+	require.Equal(t, "new", o.bob.readText(path))
+	require.Equal(t, []string{"Bridge.dgn"}, o.bob.listNames(o.directory))
 }
 
 func testWindowsMetadata(t *testing.T, o offices) {
@@ -232,91 +284,6 @@ func testLongNames(t *testing.T, o offices) {
 	require.Regexp(t, `/Я+[^<>:"/\\|?*]+\.dwg$`, copies[0])
 	require.Equal(t, "alice", o.bob.readText(copies[0]))
 	require.NoError(t, o.bob.Remove(copies[0]))
-}
-
-// listSnapshots returns what Previous Versions offers for path, newest first.
-func (a account) listSnapshots(t *testing.T, path string) []string {
-	return slices.Compact(regexp.MustCompile(`(?m)^@GMT-[0-9.-]+$`).FindAllString(a.runSmbclient(t, `allinfo "`+path+`"`), -1))
-}
-
-// readVersion returns the bytes of path in a snapshot, or the status with which that fails.
-// Unlike go-smb2, smbclient sends the snapshot's time as Windows does.
-func (a account) readVersion(t *testing.T, snapshot, path string) string {
-	localPath := t.TempDir() + "/version"
-	if status := regexp.MustCompile(`NT_STATUS_\w+`).FindString(a.runSmbclient(t, `get "`+snapshot+"/"+path+`" `+localPath)); status != "" {
-		return status
-	}
-	data, err := os.ReadFile(localPath)
-	require.NoError(t, err)
-	return string(data)
-}
-
-// readVersions returns the distinct earlier contents of path, newest first.
-func (a account) readVersions(t *testing.T, path string) (contents []string) {
-	for _, snapshot := range a.listSnapshots(t, path) {
-		if content := a.readVersion(t, snapshot, path); content != "NT_STATUS_OBJECT_NAME_NOT_FOUND" {
-			contents = append(contents, content)
-		}
-	}
-	return slices.Compact(contents)
-}
-
-// commitInOwnSecond makes the saves so far a snapshot of their own.
-func (o offices) commitInOwnSecond() {
-	o.WaitCommitted()
-	time.Sleep(time.Second)
-}
-
-func testPreviousVersions(t *testing.T, o offices) {
-	path, deleted, bob := o.directory+"Plan.dwg", o.directory+"old/deleted.txt", getAccount(o.Cluster, 1, "bob")
-	require.NoError(t, o.alice.Mkdir(o.directory+"old", 0o777))
-	o.alice.writeText(deleted, "deleted")
-	for _, text := range []string{"first", "second", "third"} {
-		o.alice.writeText(path, text)
-		o.commitInOwnSecond()
-	}
-	require.NoError(t, o.alice.RemoveAll(o.directory+"old"))
-	o.WaitCommitted()
-
-	require.Equal(t, []string{"third", "second", "first"}, bob.readVersions(t, strings.ToUpper(path)))
-	snapshot := bob.listSnapshots(t, path)[0]
-	require.Equal(t, []string{"Plan.dwg"}, o.bob.listNames(o.directory))
-	require.Regexp(t, `(?s)old +D.*Plan.dwg +A +5 `, bob.runSmbclient(t, "ls "+snapshot+"/"+o.directory+"*"))
-	require.Contains(t, bob.runSmbclient(t, "ls "+snapshot+"/"+o.directory+"old/*"), "deleted.txt")
-	require.Contains(t, bob.runSmbclient(t, "put /etc/hostname "+snapshot+"/"+path), "NT_STATUS_")
-
-	// Explorer restores by copying.
-	require.NoError(t, o.bob.Mkdir(o.directory+"old", 0o777))
-	o.bob.writeText(deleted, bob.readVersion(t, snapshot, deleted))
-	o.WaitCommitted()
-	require.Equal(t, "deleted", o.alice.readText(deleted))
-	require.Equal(t, "deleted", bob.readVersion(t, snapshot, deleted), "the directory of that time is found beside its successor")
-	require.Equal(t, "third", o.alice.readText(path))
-}
-
-func testOldVersionPermissions(t *testing.T, o offices) {
-	closed, opened, shared := o.directory+"closed.txt", o.directory+"opened.txt", o.directory+"shared.txt"
-	for _, path := range []string{closed, opened, shared} {
-		o.alice.writeText(path, "old")
-	}
-	o.alice.admitOnly(opened, aliceSID)
-	o.alice.admitOnly(shared, "WD")
-	o.commitInOwnSecond()
-	snapshot := getAccount(o.Cluster, 0, "alice").listSnapshots(t, closed)[0]
-	o.alice.admitOnly(closed, aliceSID)
-	o.alice.writeText(opened, "new")
-	o.alice.admitOnly(opened, aliceSID, bobSID)
-	o.alice.admitOnly(shared, aliceSID, bobSID)
-	o.WaitCommitted()
-
-	alice, bob := getAccount(o.Cluster, 1, "alice"), getAccount(o.Cluster, 1, "bob")
-	for _, path := range []string{closed, opened} {
-		require.Equal(t, "old", alice.readVersion(t, snapshot, path))
-		require.Equal(t, "NT_STATUS_ACCESS_DENIED", bob.readVersion(t, snapshot, path))
-		_, err := o.bob.ReadFile(overlay.SnapshotsName + "/" + snapshot + "/" + path)
-		require.ErrorIs(t, err, os.ErrPermission)
-	}
-	require.Equal(t, "old", bob.readVersion(t, snapshot, shared))
 }
 
 // testRevit replays file-based worksharing: every user keeps the log open for writing, and a
