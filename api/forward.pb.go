@@ -95,6 +95,7 @@ type ForwardRequest struct {
 	//	*ForwardRequest_FindLinks
 	//	*ForwardRequest_FindHeldDirectories
 	//	*ForwardRequest_ReadEntries
+	//	*ForwardRequest_AwaitCollectable
 	//	*ForwardRequest_Collect
 	Body          isForwardRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -279,6 +280,15 @@ func (x *ForwardRequest) GetReadEntries() *ReadEntriesRequest {
 	return nil
 }
 
+func (x *ForwardRequest) GetAwaitCollectable() bool {
+	if x != nil {
+		if x, ok := x.Body.(*ForwardRequest_AwaitCollectable); ok {
+			return x.AwaitCollectable
+		}
+	}
+	return false
+}
+
 func (x *ForwardRequest) GetCollect() *CollectionRequest {
 	if x != nil {
 		if x, ok := x.Body.(*ForwardRequest_Collect); ok {
@@ -336,6 +346,10 @@ type ForwardRequest_ReadEntries struct {
 	ReadEntries *ReadEntriesRequest `protobuf:"bytes,20,opt,name=read_entries,json=readEntries,proto3,oneof"`
 }
 
+type ForwardRequest_AwaitCollectable struct {
+	AwaitCollectable bool `protobuf:"varint,50,opt,name=await_collectable,json=awaitCollectable,proto3,oneof"` // waits for the archive, before packs are deleted
+}
+
 type ForwardRequest_Collect struct {
 	Collect *CollectionRequest `protobuf:"bytes,21,opt,name=collect,proto3,oneof"`
 }
@@ -361,6 +375,8 @@ func (*ForwardRequest_FindLinks) isForwardRequest_Body() {}
 func (*ForwardRequest_FindHeldDirectories) isForwardRequest_Body() {}
 
 func (*ForwardRequest_ReadEntries) isForwardRequest_Body() {}
+
+func (*ForwardRequest_AwaitCollectable) isForwardRequest_Body() {}
 
 func (*ForwardRequest_Collect) isForwardRequest_Body() {}
 
@@ -722,7 +738,7 @@ var File_forward_proto protoreflect.FileDescriptor
 
 const file_forward_proto_rawDesc = "" +
 	"\n" +
-	"\rforward.proto\x12\aleasefs\x1a\x10collection.proto\x1a\thub.proto\x1a\vshard.proto\x1a\vtypes.proto\"\x98\a\n" +
+	"\rforward.proto\x12\aleasefs\x1a\x10collection.proto\x1a\thub.proto\x1a\vshard.proto\x1a\vtypes.proto\"\xc7\a\n" +
 	"\x0eForwardRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -743,7 +759,8 @@ const file_forward_proto_rawDesc = "" +
 	"\n" +
 	"find_links\x18\x12 \x01(\v2\x19.leasefs.FindLinksRequestH\x00R\tfindLinks\x12Y\n" +
 	"\x15find_held_directories\x18\x13 \x01(\v2#.leasefs.FindHeldDirectoriesRequestH\x00R\x13findHeldDirectories\x12@\n" +
-	"\fread_entries\x18\x14 \x01(\v2\x1b.leasefs.ReadEntriesRequestH\x00R\vreadEntries\x126\n" +
+	"\fread_entries\x18\x14 \x01(\v2\x1b.leasefs.ReadEntriesRequestH\x00R\vreadEntries\x12-\n" +
+	"\x11await_collectable\x182 \x01(\bH\x00R\x10awaitCollectable\x126\n" +
 	"\acollect\x18\x15 \x01(\v2\x1a.leasefs.CollectionRequestH\x00R\acollectB\x06\n" +
 	"\x04body\"\xd3\x03\n" +
 	"\x0fForwardResponse\x12\x14\n" +
@@ -866,6 +883,7 @@ func file_forward_proto_init() {
 		(*ForwardRequest_FindLinks)(nil),
 		(*ForwardRequest_FindHeldDirectories)(nil),
 		(*ForwardRequest_ReadEntries)(nil),
+		(*ForwardRequest_AwaitCollectable)(nil),
 		(*ForwardRequest_Collect)(nil),
 	}
 	type x struct{}

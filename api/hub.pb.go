@@ -230,6 +230,7 @@ type HubRequest struct {
 	//	*HubRequest_ListConflicts
 	//	*HubRequest_ResolveConflict
 	//	*HubRequest_Registry
+	//	*HubRequest_ConfirmArchive
 	//	*HubRequest_ReportPins
 	Body          isHubRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -456,6 +457,15 @@ func (x *HubRequest) GetRegistry() *RegistryRequest {
 	return nil
 }
 
+func (x *HubRequest) GetConfirmArchive() *ConfirmArchiveRequest {
+	if x != nil {
+		if x, ok := x.Body.(*HubRequest_ConfirmArchive); ok {
+			return x.ConfirmArchive
+		}
+	}
+	return nil
+}
+
 func (x *HubRequest) GetReportPins() *ReportPinsRequest {
 	if x != nil {
 		if x, ok := x.Body.(*HubRequest_ReportPins); ok {
@@ -541,6 +551,10 @@ type HubRequest_Registry struct {
 	Registry *RegistryRequest `protobuf:"bytes,27,opt,name=registry,proto3,oneof"`
 }
 
+type HubRequest_ConfirmArchive struct {
+	ConfirmArchive *ConfirmArchiveRequest `protobuf:"bytes,50,opt,name=confirm_archive,json=confirmArchive,proto3,oneof"`
+}
+
 type HubRequest_ReportPins struct {
 	ReportPins *ReportPinsRequest `protobuf:"bytes,40,opt,name=report_pins,json=reportPins,proto3,oneof"`
 }
@@ -581,29 +595,32 @@ func (*HubRequest_ResolveConflict) isHubRequest_Body() {}
 
 func (*HubRequest_Registry) isHubRequest_Body() {}
 
+func (*HubRequest_ConfirmArchive) isHubRequest_Body() {}
+
 func (*HubRequest_ReportPins) isHubRequest_Body() {}
 
 // HubResponse has either an error or the field that matches the request.
 type HubResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Error         *HubError              `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	Describe      *DescribeResponse      `protobuf:"bytes,10,opt,name=describe,proto3" json:"describe,omitempty"`
-	OpenSession   *OpenSessionResponse   `protobuf:"bytes,11,opt,name=open_session,json=openSession,proto3" json:"open_session,omitempty"`
-	Heartbeat     *HeartbeatResponse     `protobuf:"bytes,12,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Acquire       *AcquireResponse       `protobuf:"bytes,13,opt,name=acquire,proto3" json:"acquire,omitempty"`
-	WaitRecalls   *WaitRecallsResponse   `protobuf:"bytes,15,opt,name=wait_recalls,json=waitRecalls,proto3" json:"wait_recalls,omitempty"`
-	Commit        *CommitResponse        `protobuf:"bytes,17,opt,name=commit,proto3" json:"commit,omitempty"`
-	Watch         *WatchResponse         `protobuf:"bytes,18,opt,name=watch,proto3" json:"watch,omitempty"`
-	Lookup        *LookupResponse        `protobuf:"bytes,19,opt,name=lookup,proto3" json:"lookup,omitempty"`
-	List          *ListResponse          `protobuf:"bytes,20,opt,name=list,proto3" json:"list,omitempty"`
-	Directory     *DirectoryResponse     `protobuf:"bytes,21,opt,name=directory,proto3" json:"directory,omitempty"` // RemoveDirectory and MoveDirectory
-	History       *HistoryResponse       `protobuf:"bytes,23,opt,name=history,proto3" json:"history,omitempty"`
-	ListLocks     *ListLocksResponse     `protobuf:"bytes,24,opt,name=list_locks,json=listLocks,proto3" json:"list_locks,omitempty"`
-	ListConflicts *ListConflictsResponse `protobuf:"bytes,25,opt,name=list_conflicts,json=listConflicts,proto3" json:"list_conflicts,omitempty"`
-	Registry      *RegistryResponse      `protobuf:"bytes,27,opt,name=registry,proto3" json:"registry,omitempty"`
-	ReportPins    *ReportPinsResponse    `protobuf:"bytes,40,opt,name=report_pins,json=reportPins,proto3" json:"report_pins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState  `protogen:"open.v1"`
+	Error          *HubError               `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	Describe       *DescribeResponse       `protobuf:"bytes,10,opt,name=describe,proto3" json:"describe,omitempty"`
+	OpenSession    *OpenSessionResponse    `protobuf:"bytes,11,opt,name=open_session,json=openSession,proto3" json:"open_session,omitempty"`
+	Heartbeat      *HeartbeatResponse      `protobuf:"bytes,12,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Acquire        *AcquireResponse        `protobuf:"bytes,13,opt,name=acquire,proto3" json:"acquire,omitempty"`
+	WaitRecalls    *WaitRecallsResponse    `protobuf:"bytes,15,opt,name=wait_recalls,json=waitRecalls,proto3" json:"wait_recalls,omitempty"`
+	Commit         *CommitResponse         `protobuf:"bytes,17,opt,name=commit,proto3" json:"commit,omitempty"`
+	Watch          *WatchResponse          `protobuf:"bytes,18,opt,name=watch,proto3" json:"watch,omitempty"`
+	Lookup         *LookupResponse         `protobuf:"bytes,19,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	List           *ListResponse           `protobuf:"bytes,20,opt,name=list,proto3" json:"list,omitempty"`
+	Directory      *DirectoryResponse      `protobuf:"bytes,21,opt,name=directory,proto3" json:"directory,omitempty"` // RemoveDirectory and MoveDirectory
+	History        *HistoryResponse        `protobuf:"bytes,23,opt,name=history,proto3" json:"history,omitempty"`
+	ListLocks      *ListLocksResponse      `protobuf:"bytes,24,opt,name=list_locks,json=listLocks,proto3" json:"list_locks,omitempty"`
+	ListConflicts  *ListConflictsResponse  `protobuf:"bytes,25,opt,name=list_conflicts,json=listConflicts,proto3" json:"list_conflicts,omitempty"`
+	Registry       *RegistryResponse       `protobuf:"bytes,27,opt,name=registry,proto3" json:"registry,omitempty"`
+	ConfirmArchive *ConfirmArchiveResponse `protobuf:"bytes,50,opt,name=confirm_archive,json=confirmArchive,proto3" json:"confirm_archive,omitempty"`
+	ReportPins     *ReportPinsResponse     `protobuf:"bytes,40,opt,name=report_pins,json=reportPins,proto3" json:"report_pins,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HubResponse) Reset() {
@@ -737,6 +754,13 @@ func (x *HubResponse) GetListConflicts() *ListConflictsResponse {
 func (x *HubResponse) GetRegistry() *RegistryResponse {
 	if x != nil {
 		return x.Registry
+	}
+	return nil
+}
+
+func (x *HubResponse) GetConfirmArchive() *ConfirmArchiveResponse {
+	if x != nil {
+		return x.ConfirmArchive
 	}
 	return nil
 }
@@ -1051,10 +1075,14 @@ type OpenSessionResponse struct {
 	Revocations      []*LeaseRef            `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"` // all after the request's cursor
 	RevocationCursor uint64                 `protobuf:"varint,4,opt,name=revocation_cursor,json=revocationCursor,proto3" json:"revocation_cursor,omitempty"`
 	// If list_leases: every lease of the session, directory leases with their exclusions.
-	Leases        []*Grant `protobuf:"bytes,5,rep,name=leases,proto3" json:"leases,omitempty"` // without entries
-	FeedPosition  uint64   `protobuf:"varint,6,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leases       []*Grant `protobuf:"bytes,5,rep,name=leases,proto3" json:"leases,omitempty"` // without entries
+	FeedPosition uint64   `protobuf:"varint,6,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
+	// The shard has been restored from the archive, and lists the leases. See ConfirmArchiveRequest. Until every
+	// office has resynchronized or the regrant wait has passed, it grants nothing and lease_term is zero.
+	MustResynchronize bool `protobuf:"varint,50,opt,name=must_resynchronize,json=mustResynchronize,proto3" json:"must_resynchronize,omitempty"`
+	HasArchive        bool `protobuf:"varint,51,opt,name=has_archive,json=hasArchive,proto3" json:"has_archive,omitempty"` // the office keeps each commit until ConfirmArchive has returned
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OpenSessionResponse) Reset() {
@@ -1127,6 +1155,20 @@ func (x *OpenSessionResponse) GetFeedPosition() uint64 {
 		return x.FeedPosition
 	}
 	return 0
+}
+
+func (x *OpenSessionResponse) GetMustResynchronize() bool {
+	if x != nil {
+		return x.MustResynchronize
+	}
+	return false
+}
+
+func (x *OpenSessionResponse) GetHasArchive() bool {
+	if x != nil {
+		return x.HasArchive
+	}
+	return false
 }
 
 type LeaseRef struct {
@@ -2083,7 +2125,9 @@ type CommitRequest struct {
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	Mutations   []*Mutation            `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// The saves come from a machine that has left the pair. No epoch is checked and no fence is valid.
-	Salvaged      bool `protobuf:"varint,3,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	Salvaged bool `protobuf:"varint,3,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	// The group, of one shard, was accepted before a restore. Fences are not checked until the office has resynchronized.
+	Resent        bool `protobuf:"varint,50,opt,name=resent,proto3" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2135,6 +2179,13 @@ func (x *CommitRequest) GetMutations() []*Mutation {
 func (x *CommitRequest) GetSalvaged() bool {
 	if x != nil {
 		return x.Salvaged
+	}
+	return false
+}
+
+func (x *CommitRequest) GetResent() bool {
+	if x != nil {
+		return x.Resent
 	}
 	return false
 }
@@ -3763,8 +3814,9 @@ var File_hub_proto protoreflect.FileDescriptor
 
 const file_hub_proto_rawDesc = "" +
 	"\n" +
-	"\thub.proto\x12\aleasefs\x1a\rcontent.proto\x1a\n" +
-	"pair.proto\x1a\vtypes.proto\"\xf4\t\n" +
+	"\thub.proto\x12\aleasefs\x1a\rarchive.proto\x1a\rcontent.proto\x1a\n" +
+	"pair.proto\x1a\vtypes.proto\"\xbf\n" +
+	"\n" +
 	"\n" +
 	"HubRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
@@ -3789,10 +3841,11 @@ const file_hub_proto_rawDesc = "" +
 	"list_locks\x18\x18 \x01(\v2\x19.leasefs.ListLocksRequestH\x00R\tlistLocks\x12F\n" +
 	"\x0elist_conflicts\x18\x19 \x01(\v2\x1d.leasefs.ListConflictsRequestH\x00R\rlistConflicts\x12L\n" +
 	"\x10resolve_conflict\x18\x1a \x01(\v2\x1f.leasefs.ResolveConflictRequestH\x00R\x0fresolveConflict\x126\n" +
-	"\bregistry\x18\x1b \x01(\v2\x18.leasefs.RegistryRequestH\x00R\bregistry\x12=\n" +
+	"\bregistry\x18\x1b \x01(\v2\x18.leasefs.RegistryRequestH\x00R\bregistry\x12I\n" +
+	"\x0fconfirm_archive\x182 \x01(\v2\x1e.leasefs.ConfirmArchiveRequestH\x00R\x0econfirmArchive\x12=\n" +
 	"\vreport_pins\x18( \x01(\v2\x1a.leasefs.ReportPinsRequestH\x00R\n" +
 	"reportPinsB\x06\n" +
-	"\x04body\"\xfd\x06\n" +
+	"\x04body\"\xc7\a\n" +
 	"\vHubResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.leasefs.HubErrorR\x05error\x125\n" +
 	"\bdescribe\x18\n" +
@@ -3810,7 +3863,8 @@ const file_hub_proto_rawDesc = "" +
 	"\n" +
 	"list_locks\x18\x18 \x01(\v2\x1a.leasefs.ListLocksResponseR\tlistLocks\x12E\n" +
 	"\x0elist_conflicts\x18\x19 \x01(\v2\x1e.leasefs.ListConflictsResponseR\rlistConflicts\x125\n" +
-	"\bregistry\x18\x1b \x01(\v2\x19.leasefs.RegistryResponseR\bregistry\x12<\n" +
+	"\bregistry\x18\x1b \x01(\v2\x19.leasefs.RegistryResponseR\bregistry\x12H\n" +
+	"\x0fconfirm_archive\x182 \x01(\v2\x1f.leasefs.ConfirmArchiveResponseR\x0econfirmArchive\x12<\n" +
 	"\vreport_pins\x18( \x01(\v2\x1b.leasefs.ReportPinsResponseR\n" +
 	"reportPins\"\xf0\x02\n" +
 	"\bHubError\x12*\n" +
@@ -3849,7 +3903,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x11revocation_cursor\x18\x02 \x01(\x04R\x10revocationCursor\x12\x1f\n" +
 	"\vlist_leases\x18\x03 \x01(\bR\n" +
-	"listLeases\"\x83\x02\n" +
+	"listLeases\"\xd3\x02\n" +
 	"\x13OpenSessionResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3859,7 +3913,10 @@ const file_hub_proto_rawDesc = "" +
 	"\vrevocations\x18\x03 \x03(\v2\x11.leasefs.LeaseRefR\vrevocations\x12+\n" +
 	"\x11revocation_cursor\x18\x04 \x01(\x04R\x10revocationCursor\x12&\n" +
 	"\x06leases\x18\x05 \x03(\v2\x0e.leasefs.GrantR\x06leases\x12#\n" +
-	"\rfeed_position\x18\x06 \x01(\x04R\ffeedPosition\"@\n" +
+	"\rfeed_position\x18\x06 \x01(\x04R\ffeedPosition\x12-\n" +
+	"\x12must_resynchronize\x182 \x01(\bR\x11mustResynchronize\x12\x1f\n" +
+	"\vhas_archive\x183 \x01(\bR\n" +
+	"hasArchive\"@\n" +
 	"\bLeaseRef\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\"C\n" +
@@ -3929,11 +3986,12 @@ const file_hub_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x01(\v2\x17.leasefs.RecallProgressR\bprogress\"e\n" +
 	"\x0eRecallProgress\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x04R\x0eremainingBytes\x12*\n" +
-	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\x7f\n" +
+	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\x97\x01\n" +
 	"\rCommitRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12/\n" +
 	"\tmutations\x18\x02 \x03(\v2\x11.leasefs.MutationR\tmutations\x12\x1a\n" +
-	"\bsalvaged\x18\x03 \x01(\bR\bsalvaged\"\xa5\x04\n" +
+	"\bsalvaged\x18\x03 \x01(\bR\bsalvaged\x12\x16\n" +
+	"\x06resent\x182 \x01(\bR\x06resent\"\xa5\x04\n" +
 	"\bMutation\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12&\n" +
@@ -4138,12 +4196,14 @@ var file_hub_proto_goTypes = []any{
 	(*ReportPinsRequest)(nil),      // 49: leasefs.ReportPinsRequest
 	(*ReportPinsResponse)(nil),     // 50: leasefs.ReportPinsResponse
 	(*RegistryRequest)(nil),        // 51: leasefs.RegistryRequest
-	(*RegistryResponse)(nil),       // 52: leasefs.RegistryResponse
-	(*User)(nil),                   // 53: leasefs.User
-	(*Key)(nil),                    // 54: leasefs.Key
-	(*Entry)(nil),                  // 55: leasefs.Entry
-	(*Content)(nil),                // 56: leasefs.Content
-	(*Inode)(nil),                  // 57: leasefs.Inode
+	(*ConfirmArchiveRequest)(nil),  // 52: leasefs.ConfirmArchiveRequest
+	(*RegistryResponse)(nil),       // 53: leasefs.RegistryResponse
+	(*ConfirmArchiveResponse)(nil), // 54: leasefs.ConfirmArchiveResponse
+	(*User)(nil),                   // 55: leasefs.User
+	(*Key)(nil),                    // 56: leasefs.Key
+	(*Entry)(nil),                  // 57: leasefs.Entry
+	(*Content)(nil),                // 58: leasefs.Content
+	(*Inode)(nil),                  // 59: leasefs.Inode
 }
 var file_hub_proto_depIdxs = []int32{
 	7,  // 0: leasefs.HubRequest.describe:type_name -> leasefs.DescribeRequest
@@ -4164,89 +4224,91 @@ var file_hub_proto_depIdxs = []int32{
 	45, // 15: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
 	48, // 16: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
 	51, // 17: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
-	49, // 18: leasefs.HubRequest.report_pins:type_name -> leasefs.ReportPinsRequest
-	5,  // 19: leasefs.HubResponse.error:type_name -> leasefs.HubError
-	8,  // 20: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
-	10, // 21: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
-	15, // 22: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
-	18, // 23: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
-	23, // 24: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
-	28, // 25: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
-	31, // 26: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
-	33, // 27: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
-	35, // 28: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
-	39, // 29: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
-	41, // 30: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
-	43, // 31: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
-	46, // 32: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
-	52, // 33: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
-	50, // 34: leasefs.HubResponse.report_pins:type_name -> leasefs.ReportPinsResponse
-	0,  // 35: leasefs.HubError.code:type_name -> leasefs.HubError.Code
-	6,  // 36: leasefs.HubError.refusal:type_name -> leasefs.Refusal
-	53, // 37: leasefs.Refusal.user:type_name -> leasefs.User
-	11, // 38: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
-	19, // 39: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
-	54, // 40: leasefs.LeaseRef.key:type_name -> leasefs.Key
-	13, // 41: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
-	14, // 42: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
-	54, // 43: leasefs.OpenFile.key:type_name -> leasefs.Key
-	53, // 44: leasefs.OpenFile.user:type_name -> leasefs.User
-	16, // 45: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
-	5,  // 46: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
-	54, // 47: leasefs.AcquireRequest.key:type_name -> leasefs.Key
-	53, // 48: leasefs.AcquireRequest.user:type_name -> leasefs.User
-	19, // 49: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
-	25, // 50: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
-	54, // 51: leasefs.Grant.key:type_name -> leasefs.Key
-	55, // 52: leasefs.Grant.entry:type_name -> leasefs.Entry
-	21, // 53: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
-	54, // 54: leasefs.LeaseRelease.key:type_name -> leasefs.Key
-	11, // 55: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
-	11, // 56: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
-	6,  // 57: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
-	25, // 58: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	56, // 59: leasefs.RecallProgress.partial:type_name -> leasefs.Content
-	27, // 60: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
-	54, // 61: leasefs.Mutation.key:type_name -> leasefs.Key
-	57, // 62: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	53, // 63: leasefs.Mutation.user:type_name -> leasefs.User
-	1,  // 64: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	55, // 65: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	30, // 66: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	54, // 67: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,  // 68: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	55, // 69: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	54, // 70: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	55, // 71: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	54, // 72: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	36, // 73: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	54, // 74: leasefs.ListPage.start:type_name -> leasefs.Key
-	55, // 75: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	11, // 76: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	53, // 77: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	11, // 78: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	11, // 79: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	53, // 80: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	55, // 81: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	54, // 82: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	55, // 83: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	54, // 84: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	44, // 85: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	54, // 86: leasefs.Lock.key:type_name -> leasefs.Key
-	53, // 87: leasefs.Lock.user:type_name -> leasefs.User
-	53, // 88: leasefs.Lock.waiters:type_name -> leasefs.User
-	25, // 89: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	47, // 90: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	54, // 91: leasefs.Conflict.original:type_name -> leasefs.Key
-	54, // 92: leasefs.Conflict.copy:type_name -> leasefs.Key
-	53, // 93: leasefs.Conflict.user:type_name -> leasefs.User
-	2,  // 94: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	56, // 95: leasefs.ReportPinsRequest.bases:type_name -> leasefs.Content
-	96, // [96:96] is the sub-list for method output_type
-	96, // [96:96] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	52, // 18: leasefs.HubRequest.confirm_archive:type_name -> leasefs.ConfirmArchiveRequest
+	49, // 19: leasefs.HubRequest.report_pins:type_name -> leasefs.ReportPinsRequest
+	5,  // 20: leasefs.HubResponse.error:type_name -> leasefs.HubError
+	8,  // 21: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
+	10, // 22: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
+	15, // 23: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
+	18, // 24: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
+	23, // 25: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
+	28, // 26: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
+	31, // 27: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
+	33, // 28: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
+	35, // 29: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
+	39, // 30: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
+	41, // 31: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
+	43, // 32: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
+	46, // 33: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
+	53, // 34: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
+	54, // 35: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
+	50, // 36: leasefs.HubResponse.report_pins:type_name -> leasefs.ReportPinsResponse
+	0,  // 37: leasefs.HubError.code:type_name -> leasefs.HubError.Code
+	6,  // 38: leasefs.HubError.refusal:type_name -> leasefs.Refusal
+	55, // 39: leasefs.Refusal.user:type_name -> leasefs.User
+	11, // 40: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
+	19, // 41: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
+	56, // 42: leasefs.LeaseRef.key:type_name -> leasefs.Key
+	13, // 43: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
+	14, // 44: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
+	56, // 45: leasefs.OpenFile.key:type_name -> leasefs.Key
+	55, // 46: leasefs.OpenFile.user:type_name -> leasefs.User
+	16, // 47: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
+	5,  // 48: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
+	56, // 49: leasefs.AcquireRequest.key:type_name -> leasefs.Key
+	55, // 50: leasefs.AcquireRequest.user:type_name -> leasefs.User
+	19, // 51: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
+	25, // 52: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
+	56, // 53: leasefs.Grant.key:type_name -> leasefs.Key
+	57, // 54: leasefs.Grant.entry:type_name -> leasefs.Entry
+	21, // 55: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
+	56, // 56: leasefs.LeaseRelease.key:type_name -> leasefs.Key
+	11, // 57: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
+	11, // 58: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
+	6,  // 59: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
+	25, // 60: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
+	58, // 61: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	27, // 62: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
+	56, // 63: leasefs.Mutation.key:type_name -> leasefs.Key
+	59, // 64: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	55, // 65: leasefs.Mutation.user:type_name -> leasefs.User
+	1,  // 66: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	57, // 67: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	30, // 68: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	56, // 69: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,  // 70: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	57, // 71: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	56, // 72: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	57, // 73: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	56, // 74: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	36, // 75: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	56, // 76: leasefs.ListPage.start:type_name -> leasefs.Key
+	57, // 77: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	11, // 78: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	55, // 79: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	11, // 80: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	11, // 81: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	55, // 82: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	57, // 83: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	56, // 84: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	57, // 85: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	56, // 86: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	44, // 87: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	56, // 88: leasefs.Lock.key:type_name -> leasefs.Key
+	55, // 89: leasefs.Lock.user:type_name -> leasefs.User
+	55, // 90: leasefs.Lock.waiters:type_name -> leasefs.User
+	25, // 91: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	47, // 92: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	56, // 93: leasefs.Conflict.original:type_name -> leasefs.Key
+	56, // 94: leasefs.Conflict.copy:type_name -> leasefs.Key
+	55, // 95: leasefs.Conflict.user:type_name -> leasefs.User
+	2,  // 96: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	58, // 97: leasefs.ReportPinsRequest.bases:type_name -> leasefs.Content
+	98, // [98:98] is the sub-list for method output_type
+	98, // [98:98] is the sub-list for method input_type
+	98, // [98:98] is the sub-list for extension type_name
+	98, // [98:98] is the sub-list for extension extendee
+	0,  // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }
@@ -4254,6 +4316,7 @@ func file_hub_proto_init() {
 	if File_hub_proto != nil {
 		return
 	}
+	file_archive_proto_init()
 	file_content_proto_init()
 	file_pair_proto_init()
 	file_types_proto_init()
@@ -4276,6 +4339,7 @@ func file_hub_proto_init() {
 		(*HubRequest_ListConflicts)(nil),
 		(*HubRequest_ResolveConflict)(nil),
 		(*HubRequest_Registry)(nil),
+		(*HubRequest_ConfirmArchive)(nil),
 		(*HubRequest_ReportPins)(nil),
 	}
 	type x struct{}

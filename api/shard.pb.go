@@ -166,6 +166,8 @@ type ShardCommand struct {
 	//	*ShardCommand_Relink
 	//	*ShardCommand_CompleteRestoration
 	//	*ShardCommand_ResolveConflict
+	//	*ShardCommand_RegisterOffice
+	//	*ShardCommand_ResynchronizedGeneration
 	//	*ShardCommand_Collect
 	//	*ShardCommand_ReportPins
 	Body          isShardCommand_Body `protobuf_oneof:"body"`
@@ -353,6 +355,24 @@ func (x *ShardCommand) GetResolveConflict() *ResolveConflictRequest {
 	return nil
 }
 
+func (x *ShardCommand) GetRegisterOffice() *OfficeRegistration {
+	if x != nil {
+		if x, ok := x.Body.(*ShardCommand_RegisterOffice); ok {
+			return x.RegisterOffice
+		}
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetResynchronizedGeneration() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*ShardCommand_ResynchronizedGeneration); ok {
+			return x.ResynchronizedGeneration
+		}
+	}
+	return 0
+}
+
 func (x *ShardCommand) GetCollect() *CollectionCommand {
 	if x != nil {
 		if x, ok := x.Body.(*ShardCommand_Collect); ok {
@@ -423,6 +443,14 @@ type ShardCommand_ResolveConflict struct {
 	ResolveConflict *ResolveConflictRequest `protobuf:"bytes,21,opt,name=resolve_conflict,json=resolveConflict,proto3,oneof"`
 }
 
+type ShardCommand_RegisterOffice struct {
+	RegisterOffice *OfficeRegistration `protobuf:"bytes,50,opt,name=register_office,json=registerOffice,proto3,oneof"`
+}
+
+type ShardCommand_ResynchronizedGeneration struct {
+	ResynchronizedGeneration uint64 `protobuf:"varint,51,opt,name=resynchronized_generation,json=resynchronizedGeneration,proto3,oneof"`
+}
+
 type ShardCommand_Collect struct {
 	Collect *CollectionCommand `protobuf:"bytes,22,opt,name=collect,proto3,oneof"`
 }
@@ -454,6 +482,10 @@ func (*ShardCommand_Relink) isShardCommand_Body() {}
 func (*ShardCommand_CompleteRestoration) isShardCommand_Body() {}
 
 func (*ShardCommand_ResolveConflict) isShardCommand_Body() {}
+
+func (*ShardCommand_RegisterOffice) isShardCommand_Body() {}
+
+func (*ShardCommand_ResynchronizedGeneration) isShardCommand_Body() {}
 
 func (*ShardCommand_Collect) isShardCommand_Body() {}
 
@@ -1019,6 +1051,7 @@ type ShardRecord struct {
 	FeedStart            uint64                 `protobuf:"varint,4,opt,name=feed_start,json=feedStart,proto3" json:"feed_start,omitempty"` // the feed holds the positions in (feed_start, feed_position]
 	FeedBytes            uint64                 `protobuf:"varint,5,opt,name=feed_bytes,json=feedBytes,proto3" json:"feed_bytes,omitempty"`
 	PreparedCount        uint32                 `protobuf:"varint,6,opt,name=prepared_count,json=preparedCount,proto3" json:"prepared_count,omitempty"`
+	RestoreTime          int64                  `protobuf:"varint,50,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
 	CollectionGeneration uint64                 `protobuf:"varint,7,opt,name=collection_generation,json=collectionGeneration,proto3" json:"collection_generation,omitempty"` // odd while packs are condemned
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -1092,6 +1125,13 @@ func (x *ShardRecord) GetFeedBytes() uint64 {
 func (x *ShardRecord) GetPreparedCount() uint32 {
 	if x != nil {
 		return x.PreparedCount
+	}
+	return 0
+}
+
+func (x *ShardRecord) GetRestoreTime() int64 {
+	if x != nil {
+		return x.RestoreTime
 	}
 	return 0
 }
@@ -1780,7 +1820,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\aleasefs\x1a\x10collection.proto\x1a\thub.proto\x1a\vtypes.proto\"O\n" +
+	"\vshard.proto\x12\aleasefs\x1a\rarchive.proto\x1a\x10collection.proto\x1a\thub.proto\x1a\vtypes.proto\"O\n" +
 	"\vLeaseHolder\x12\x16\n" +
 	"\x06office\x18\x01 \x01(\tR\x06office\x12(\n" +
 	"\x10lease_session_id\x18\x02 \x01(\tR\x0eleaseSessionId\"\x98\x01\n" +
@@ -1788,7 +1828,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06office\x18\x01 \x01(\tR\x06office\x12(\n" +
 	"\x10lease_session_id\x18\x02 \x01(\tR\x0eleaseSessionId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x123\n" +
-	"\x15collection_generation\x18\x04 \x01(\x04R\x14collectionGeneration\"\x9e\b\n" +
+	"\x15collection_generation\x18\x04 \x01(\x04R\x14collectionGeneration\"\xa5\t\n" +
 	"\fShardCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x120\n" +
@@ -1809,7 +1849,9 @@ const file_shard_proto_rawDesc = "" +
 	"\x06finish\x18\x12 \x01(\v2\x1c.leasefs.TransactionDecisionH\x00R\x06finish\x123\n" +
 	"\x06relink\x18\x13 \x01(\v2\x19.leasefs.DirectoryRemovalH\x00R\x06relink\x12N\n" +
 	"\x14complete_restoration\x18\x14 \x01(\v2\x19.leasefs.DirectoryRemovalH\x00R\x13completeRestoration\x12L\n" +
-	"\x10resolve_conflict\x18\x15 \x01(\v2\x1f.leasefs.ResolveConflictRequestH\x00R\x0fresolveConflict\x126\n" +
+	"\x10resolve_conflict\x18\x15 \x01(\v2\x1f.leasefs.ResolveConflictRequestH\x00R\x0fresolveConflict\x12F\n" +
+	"\x0fregister_office\x182 \x01(\v2\x1b.leasefs.OfficeRegistrationH\x00R\x0eregisterOffice\x12=\n" +
+	"\x19resynchronized_generation\x183 \x01(\x04H\x00R\x18resynchronizedGeneration\x126\n" +
 	"\acollect\x18\x16 \x01(\v2\x1a.leasefs.CollectionCommandH\x00R\acollect\x12=\n" +
 	"\vreport_pins\x18\x17 \x01(\v2\x1a.leasefs.ReportPinsRequestH\x00R\n" +
 	"reportPinsB\x06\n" +
@@ -1851,7 +1893,7 @@ const file_shard_proto_rawDesc = "" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12,\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x0e.leasefs.InodeR\tdirectory\x12\"\n" +
 	"\fparticipants\x18\x04 \x03(\rR\fparticipants\x12%\n" +
-	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\"\x92\x02\n" +
+	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\"\xb5\x02\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1861,7 +1903,8 @@ const file_shard_proto_rawDesc = "" +
 	"feed_start\x18\x04 \x01(\x04R\tfeedStart\x12\x1d\n" +
 	"\n" +
 	"feed_bytes\x18\x05 \x01(\x04R\tfeedBytes\x12%\n" +
-	"\x0eprepared_count\x18\x06 \x01(\rR\rpreparedCount\x123\n" +
+	"\x0eprepared_count\x18\x06 \x01(\rR\rpreparedCount\x12!\n" +
+	"\frestore_time\x182 \x01(\x03R\vrestoreTime\x123\n" +
 	"\x15collection_generation\x18\a \x01(\x04R\x14collectionGeneration\"$\n" +
 	"\fOfficeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xc7\x01\n" +
@@ -1959,15 +2002,16 @@ var file_shard_proto_goTypes = []any{
 	(*Key)(nil),                    // 24: leasefs.Key
 	(*AcquireRequest)(nil),         // 25: leasefs.AcquireRequest
 	(*ResolveConflictRequest)(nil), // 26: leasefs.ResolveConflictRequest
-	(*CollectionCommand)(nil),      // 27: leasefs.CollectionCommand
-	(*ReportPinsRequest)(nil),      // 28: leasefs.ReportPinsRequest
-	(*LeaseRelease)(nil),           // 29: leasefs.LeaseRelease
-	(*CommitRequest)(nil),          // 30: leasefs.CommitRequest
-	(*RemoveDirectoryRequest)(nil), // 31: leasefs.RemoveDirectoryRequest
-	(*MoveDirectoryRequest)(nil),   // 32: leasefs.MoveDirectoryRequest
-	(*Inode)(nil),                  // 33: leasefs.Inode
-	(*User)(nil),                   // 34: leasefs.User
-	(*Entry)(nil),                  // 35: leasefs.Entry
+	(*OfficeRegistration)(nil),     // 27: leasefs.OfficeRegistration
+	(*CollectionCommand)(nil),      // 28: leasefs.CollectionCommand
+	(*ReportPinsRequest)(nil),      // 29: leasefs.ReportPinsRequest
+	(*LeaseRelease)(nil),           // 30: leasefs.LeaseRelease
+	(*CommitRequest)(nil),          // 31: leasefs.CommitRequest
+	(*RemoveDirectoryRequest)(nil), // 32: leasefs.RemoveDirectoryRequest
+	(*MoveDirectoryRequest)(nil),   // 33: leasefs.MoveDirectoryRequest
+	(*Inode)(nil),                  // 34: leasefs.Inode
+	(*User)(nil),                   // 35: leasefs.User
+	(*Entry)(nil),                  // 36: leasefs.Entry
 }
 var file_shard_proto_depIdxs = []int32{
 	1,  // 0: leasefs.ShardCommand.requester:type_name -> leasefs.Requester
@@ -1984,37 +2028,38 @@ var file_shard_proto_depIdxs = []int32{
 	22, // 11: leasefs.ShardCommand.relink:type_name -> leasefs.DirectoryRemoval
 	22, // 12: leasefs.ShardCommand.complete_restoration:type_name -> leasefs.DirectoryRemoval
 	26, // 13: leasefs.ShardCommand.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	27, // 14: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
-	28, // 15: leasefs.ShardCommand.report_pins:type_name -> leasefs.ReportPinsRequest
-	6,  // 16: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
-	0,  // 17: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
-	29, // 18: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
-	8,  // 19: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
-	1,  // 20: leasefs.Successor.requester:type_name -> leasefs.Requester
-	25, // 21: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
-	30, // 22: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
-	30, // 23: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
-	31, // 24: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
-	32, // 25: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
-	33, // 26: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
-	0,  // 27: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
-	0,  // 28: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
-	34, // 29: leasefs.LeaseRecord.user:type_name -> leasefs.User
-	35, // 30: leasefs.NameRecord.head:type_name -> leasefs.Entry
-	35, // 31: leasefs.VersionRecord.version:type_name -> leasefs.Entry
-	35, // 32: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
-	24, // 33: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
-	24, // 34: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
-	33, // 35: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
-	34, // 36: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
-	10, // 37: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
-	1,  // 38: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
-	24, // 39: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	27, // 14: leasefs.ShardCommand.register_office:type_name -> leasefs.OfficeRegistration
+	28, // 15: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
+	29, // 16: leasefs.ShardCommand.report_pins:type_name -> leasefs.ReportPinsRequest
+	6,  // 17: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
+	0,  // 18: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
+	30, // 19: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
+	8,  // 20: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
+	1,  // 21: leasefs.Successor.requester:type_name -> leasefs.Requester
+	25, // 22: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
+	31, // 23: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
+	31, // 24: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
+	32, // 25: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
+	33, // 26: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
+	34, // 27: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
+	0,  // 28: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
+	0,  // 29: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
+	35, // 30: leasefs.LeaseRecord.user:type_name -> leasefs.User
+	36, // 31: leasefs.NameRecord.head:type_name -> leasefs.Entry
+	36, // 32: leasefs.VersionRecord.version:type_name -> leasefs.Entry
+	36, // 33: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
+	24, // 34: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
+	24, // 35: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
+	34, // 36: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
+	35, // 37: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
+	10, // 38: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
+	1,  // 39: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
+	24, // 40: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -2022,6 +2067,7 @@ func file_shard_proto_init() {
 	if File_shard_proto != nil {
 		return
 	}
+	file_archive_proto_init()
 	file_collection_proto_init()
 	file_hub_proto_init()
 	file_types_proto_init()
@@ -2038,6 +2084,8 @@ func file_shard_proto_init() {
 		(*ShardCommand_Relink)(nil),
 		(*ShardCommand_CompleteRestoration)(nil),
 		(*ShardCommand_ResolveConflict)(nil),
+		(*ShardCommand_RegisterOffice)(nil),
+		(*ShardCommand_ResynchronizedGeneration)(nil),
 		(*ShardCommand_Collect)(nil),
 		(*ShardCommand_ReportPins)(nil),
 	}

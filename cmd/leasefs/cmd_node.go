@@ -33,7 +33,7 @@ func newHubCommand() *cobra.Command {
 	})
 	command.Flags().BoolVar(&trustDisk, "trust-disk", false,
 		"vote although no other node can confirm that this disk is current; for one start, when those nodes are lost for good")
-	command.AddCommand(newHubInitCommand(), newHubAddCommand(), newHubRemoveCommand())
+	command.AddCommand(newHubInitCommand(), newHubRestoreCommand(), newHubAddCommand(), newHubRemoveCommand())
 	return command
 }
 

@@ -14,11 +14,12 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/control"
+	"leasefs/internal/hub/state"
 	"leasefs/internal/namespace"
 )
 
 // Office is the office name under which administrative programs act.
-const Office = "central-import"
+const Office = state.ImportOffice
 
 const (
 	callTimeout   = 40 * time.Second

@@ -53,6 +53,8 @@ func (n *Node) dispatchRequest(requester *api.Requester, request *api.HubRequest
 		return n.listConflicts(requester, body.ListConflicts)
 	case *api.HubRequest_OpenSession:
 		group = body.OpenSession.Shard
+	case *api.HubRequest_ConfirmArchive:
+		group = body.ConfirmArchive.Shard
 	case *api.HubRequest_Acquire:
 		group, timeout = n.selectShard(body.Acquire.Key.DirectoryId), timeout+time.Duration(body.Acquire.Wait)
 	case *api.HubRequest_Release:

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/hub/archive"
 	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/hub/registry"
 	"leasefs/internal/hub/router"
@@ -21,6 +22,7 @@ import (
 	"leasefs/internal/hub/state"
 	"leasefs/internal/kv"
 	"leasefs/internal/lease"
+	"leasefs/internal/objectstore"
 	"leasefs/internal/sched"
 )
 
@@ -48,18 +50,20 @@ type Config struct {
 	Logger        *slog.Logger
 
 	// The parts below are optional.
-	Audit       slog.Handler    // gets the grants, revocations and conflicts of this node's replicas
-	Verifier    ContentVerifier // required if garbage is ever collected
-	PinInterval time.Duration   // between a machine's reports of its pins
+	Objects     objectstore.Store // holds the archive
+	Audit       slog.Handler      // gets the grants, revocations and conflicts of this node's replicas
+	Verifier    ContentVerifier   // required if garbage is ever collected
+	PinInterval time.Duration     // between a machine's reports of its pins
 }
 
 // Node is safe for concurrent use.
 type Node struct {
-	config Config
-	host   *multiraft.Host
-	router *router.Router
-	shards []*shard.Shard
-	tasks  *taskTracker
+	config    Config
+	host      *multiraft.Host
+	router    *router.Router
+	shards    []*shard.Shard
+	archivers []*archive.Archiver // by group; nil without Config.Objects
+	tasks     *taskTracker
 	// collectionGeneration is the highest that a shard has reported.
 	collectionGeneration atomic.Uint64
 }
@@ -81,16 +85,17 @@ func NewNode(config Config) (*Node, error) {
 		Node: config.Node, ShardCount: config.ShardCount, Scheduler: config.Scheduler,
 		Forwarder: config.Forwarder, ServeLocal: n.serveGroup,
 	})
+	n.createArchivers()
 	var machines []multiraft.StateMachine
 	for index := range config.ShardCount {
 		n.shards = append(n.shards, shard.New(shard.Config{
 			Machine:   state.Machine{Shard: index, ShardCount: config.ShardCount, FeedBytes: cmp.Or(config.FeedBytes, state.DefaultFeedBytes)},
 			LeaseTerm: config.LeaseTerm, Scheduler: n.tasks, Router: n.router, Logger: config.Logger,
-			Audit: config.Audit, PinInterval: config.PinInterval,
+			Archive: n.getArchive(index), Audit: config.Audit, PinInterval: config.PinInterval,
 		}))
-		machines = append(machines, routedMachine{n.shards[index], index, n.router})
+		machines = append(machines, n.wrapMachine(index, n.shards[index]))
 	}
-	machines = append(machines, routedMachine{registry.StateMachine{}, config.ShardCount, n.router})
+	machines = append(machines, n.wrapMachine(config.ShardCount, registry.StateMachine{}))
 	var err error
 	if n.host, err = multiraft.NewHost(multiraft.Config{
 		Node: config.Node, Nodes: config.Nodes, LeavingNodes: config.LeavingNodes, Scheduler: config.Scheduler, Store: config.Store,
@@ -98,9 +103,7 @@ func NewNode(config Config) (*Node, error) {
 	}); err != nil {
 		return nil, fmt.Errorf("start Raft groups: %w", err)
 	}
-	for index, replica := range n.shards {
-		replica.Start(n.host.Group(multiraft.GroupID(index)))
-	}
+	n.startGroups()
 	return n, nil
 }
 
@@ -168,13 +171,18 @@ func (n *Node) HandleForward(request *api.ForwardRequest) *api.ForwardResponse {
 }
 
 func (n *Node) serveGroup(request *api.ForwardRequest) *api.ForwardResponse {
+	if !n.isLoaded(request.Group) {
+		return &api.ForwardResponse{Retry: true}
+	}
 	if request.Group < n.config.ShardCount {
 		return n.shards[request.Group].Serve(request)
 	}
 	group, timeout := n.host.Group(multiraft.GroupID(request.Group)), time.Duration(request.Timeout)
 	response := &api.ForwardResponse{Response: &api.HubResponse{}}
 	var err error
-	if collect := request.GetCollect(); collect != nil {
+	if request.GetAwaitCollectable() {
+		err = n.archivers[request.Group].AwaitListed(timeout)
+	} else if collect := request.GetCollect(); collect != nil {
 		response.Collect, err = registry.ScanBases(group, collect.Cursor, timeout)
 	} else {
 		response.Response.Registry, err = registry.Serve(group, request.Requester.GetOffice(), request.GetRequest().GetRegistry(), timeout)
@@ -194,6 +202,9 @@ func (n *Node) GroupStatuses() []multiraft.Status {
 	statuses := make([]multiraft.Status, n.config.ShardCount+1)
 	for index := range statuses {
 		statuses[index] = n.host.Group(multiraft.GroupID(index)).Status()
+		if statuses[index].IsLeader && !n.isLoaded(uint32(index)) {
+			statuses[index].HasJoined = false
+		}
 	}
 	return statuses
 }
@@ -204,6 +215,9 @@ func (n *Node) Close() {
 	n.router.Close()
 	for _, replica := range n.shards {
 		replica.Close()
+	}
+	for _, archiver := range n.archivers {
+		archiver.Close()
 	}
 	n.host.Close()
 	n.tasks.waitIdle()

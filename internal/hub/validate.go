@@ -176,6 +176,12 @@ func (v *validator) checkRequest(office string, request *api.HubRequest) {
 		v.checkCount("the answer's size in bytes", proto.Size(body.AnswerRecall), 0, maxProgressBytes)
 	case *api.HubRequest_Commit:
 		v.checkCommit(body.Commit)
+	case *api.HubRequest_ConfirmArchive:
+		v.checkShard(body.ConfirmArchive.Shard)
+		v.checkCount("the number of operation_ids", len(body.ConfirmArchive.OperationIds), 0, maxListItems)
+		for _, operationID := range body.ConfirmArchive.OperationIds {
+			v.checkID("operation_id", operationID)
+		}
 	case *api.HubRequest_Watch:
 		v.checkWatch(body.Watch)
 	case *api.HubRequest_Lookup:
@@ -247,7 +253,9 @@ func (v *validator) checkCommit(request *api.CommitRequest) {
 		v.keepError(namespace.ValidateMutation(mutation))
 	}
 	if v.err == nil {
-		v.checkCount("the number of shards in the group", len(shard.ListCommitShards(request, v.shardCount)), 1, 2)
+		shardCount := len(shard.ListCommitShards(request, v.shardCount))
+		v.checkCount("the number of shards in the group", shardCount, 1, 2)
+		v.require(!request.Resent || shardCount == 1, "a resent group spans more than one shard")
 	}
 }
 

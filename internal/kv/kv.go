@@ -48,3 +48,21 @@ func ComputePrefixEnd(prefix string) string {
 	end[len(end)-1]++
 	return string(end)
 }
+
+// PrefixReader exposes the keys under Prefix without it. An empty end in Scan means no upper bound.
+type PrefixReader struct {
+	Source Reader
+	Prefix string
+}
+
+// Get implements Reader.
+func (r PrefixReader) Get(key string) ([]byte, bool) { return r.Source.Get(r.Prefix + key) }
+
+// Scan implements Reader.
+func (r PrefixReader) Scan(start, end string, visit func(key string, value []byte) bool) {
+	fullEnd := r.Prefix + end
+	if end == "" {
+		fullEnd = ComputePrefixEnd(r.Prefix)
+	}
+	r.Source.Scan(r.Prefix+start, fullEnd, func(key string, value []byte) bool { return visit(key[len(r.Prefix):], value) })
+}

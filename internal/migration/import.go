@@ -62,7 +62,10 @@ func Import(ctx context.Context, store *central.Store, options ImportOptions, pr
 		return err
 	}
 	run := &importer{options, newPool(ctx), store, progress, make(chan struct{}, 2*runtime.GOMAXPROCS(0))}
-	return run.importDirectory(source, directoryID, false)
+	if err := run.importDirectory(source, directoryID, false); err != nil {
+		return err
+	}
+	return store.CloseForWriting(ctx)
 }
 
 func (i *importer) importDirectory(path, directoryID string, isNew bool) error {

@@ -8,9 +8,14 @@ import (
 
 	"leasefs/internal/bucket"
 	"leasefs/internal/config"
+	"leasefs/internal/deployment"
 )
 
-const keyCheckTimeout = 2 * time.Second
+const (
+	keyCheckTimeout = 2 * time.Second
+	backupInterval  = 5 * time.Second
+	backupTimeout   = time.Minute
+)
 
 // openBucket refuses a wrong key. An unreachable store does not stop the node, and is checked on first use.
 func openBucket(hubConfig *config.Hub) (*bucket.Store, error) {
@@ -24,4 +29,18 @@ func openBucket(hubConfig *config.Hub) (*bucket.Store, error) {
 		return nil, fmt.Errorf("%s: %w", bucket.GetKeyPath(hubConfig.CredentialsDirectory), err)
 	}
 	return objects, nil
+}
+
+// startBackups keeps the node's configuration and credentials in the bucket.
+func (p *process) startBackups(hubConfig *config.Hub, objects *bucket.Store) {
+	backup, hasFailed := &deployment.Backup{Config: hubConfig, Objects: objects}, false
+	p.runPeriodically(0, backupInterval, func() {
+		ctx, cancel := context.WithTimeout(p.ctx, backupTimeout)
+		defer cancel()
+		err := backup.StoreIfChanged(ctx)
+		if err != nil && !hasFailed && p.ctx.Err() == nil {
+			p.logger.Warn("cannot store the node's configuration in the object store; retrying", "error", err)
+		}
+		hasFailed = err != nil
+	})
 }

@@ -32,7 +32,7 @@ func (p *process) startCollector(hubConfig *config.Hub, hubNode *hub.Node, objec
 	garbage := collector.New(collector.Config{
 		Hub: hubNode, ShardCount: hubConfig.ShardCount, Store: objects,
 		Retention: time.Duration(hubConfig.HistoryRetention), MinVersions: *hubConfig.HistoryMinVersions,
-		Grace: computeCollectionGrace(hubConfig), Now: time.Now, Logger: p.logger,
+		Grace: computeCollectionGrace(hubConfig), AwaitArchive: hubNode.AwaitCollectable, Now: time.Now, Logger: p.logger,
 	})
 	interval := time.Duration(hubConfig.CollectionInterval)
 	checkInterval := min(interval/2, maxCollectionCheckTime)

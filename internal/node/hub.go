@@ -54,6 +54,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 		Store:         store,
 		RaftTransport: peers,
 		Forwarder:     peers,
+		Objects:       objects,
 		TrustDisk:     trustDisk,
 		Audit:         p.openAudit(hubConfig.DataDirectory),
 		Verifier:      collector.NewVerifier(p.ctx, objects),
@@ -87,6 +88,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	p.runPeriodically(0, isolationCheckInterval, func() {
 		server.SetDegraded(!slices.ContainsFunc(hubNode.GroupStatuses(), hasLeader))
 	})
+	p.startBackups(hubConfig, objects)
 	p.maintainCertificates(issuer.Maintain)
 	p.serveIssuerMethods(issuer)
 	p.serveMembershipMethods(issuer, hubNode)

@@ -41,7 +41,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	keyPath := filepath.Join(directory, nodeKeyFile)
+	keyPath := filepath.Join(directory, NodeKeyFile)
 	keyPair, err := readKeyPair(keyPath)
 	if err != nil {
 		return nil, err
@@ -63,7 +63,7 @@ func (c *Credentials) Save(directory string) error {
 	if err := WritePrivateFile(filepath.Join(directory, authorityCertificateFile), encodeCertificate(c.authority)); err != nil {
 		return err
 	}
-	return writeKeyPair(filepath.Join(directory, nodeKeyFile), c.keyPair.Load())
+	return writeKeyPair(filepath.Join(directory, NodeKeyFile), c.keyPair.Load())
 }
 
 // Replace saves a renewed certificate in directory and uses it for later connections.
@@ -78,7 +78,7 @@ func (c *Credentials) Replace(directory string, certificate *x509.Certificate, k
 	c.saveMutex.Lock()
 	defer c.saveMutex.Unlock()
 	keyPair := newKeyPair(certificate, key)
-	if err := writeKeyPair(filepath.Join(directory, nodeKeyFile), keyPair); err != nil {
+	if err := writeKeyPair(filepath.Join(directory, NodeKeyFile), keyPair); err != nil {
 		return err
 	}
 	c.keyPair.Store(keyPair)

@@ -14,8 +14,9 @@ import (
 const (
 	authorityCertificateFile = "authority.crt"
 	authorityKeyFile         = "authority.pem"
-	nodeKeyFile              = "node.pem"
-	revocationFile           = "revocations.json"
+	// NodeKeyFile holds the only secret that belongs to one node.
+	NodeKeyFile    = "node.pem"
+	revocationFile = "revocations.json"
 )
 
 func encodeCertificate(certificate *x509.Certificate) []byte {

@@ -98,6 +98,7 @@ func (fs *FileSystem) attemptCommit(group *oplog.Group) error {
 	}
 	response, err := fs.call(op, shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout)
 	if err == nil {
+		fs.keepUntilArchived(request, response.GetCommit())
 		fs.applyOutcome(group, request.GetMutations(), response.GetCommit())
 	}
 	return err

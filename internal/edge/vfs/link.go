@@ -55,6 +55,7 @@ type shard struct {
 	contactTime time.Duration // when that renewal's response arrived
 
 	feed
+	unarchived
 	recallPollSerial uint64
 	// openFilesSerial changes with the edit sessions; the hub has acknowledged sentOpenFilesSerial.
 	openFilesSerial, sentOpenFilesSerial uint64
@@ -164,7 +165,7 @@ func (fs *FileSystem) openLeaseSession(shard *shard) {
 	for _, revocation := range opened.GetRevocations() {
 		fs.applyRevocation(namespace.DecodeKey(revocation.GetKey()), revocation.GetFence())
 	}
-	if request.GetListLeases() {
+	if request.GetListLeases() || opened.GetMustResynchronize() {
 		shard.hasListedLeases, shard.requiredCursor = true, opened.GetFeedPosition()
 		fs.reconcileLeases(shard, opened.GetLeases())
 	}
@@ -172,6 +173,8 @@ func (fs *FileSystem) openLeaseSession(shard *shard) {
 	shard.sentOpenFilesSerial, shard.revivalTime = 0, fs.now()
 	fs.extendTerm(shard, sendTime, standby, time.Duration(opened.GetLeaseTerm()))
 	fs.tenure.Apply(fs.encodeShardLease(shard))
+	shard.hasArchive, shard.mustResynchronize = opened.GetHasArchive(), opened.GetMustResynchronize()
+	fs.startConfirmations(shard)
 	fs.restartPolls(shard)
 	fs.changed.Broadcast()
 	fs.spawn(func() { fs.sendHeartbeat(fs.shards[shard.index : shard.index+1]) })
@@ -230,6 +233,9 @@ func (fs *FileSystem) applyRenewal(shard *shard, renewal *api.ShardRenewal, send
 		fs.restartPolls(shard)
 	}
 	shard.sentOpenFilesSerial = renewal.GetOpenFilesSerial()
+	if shard.term == 0 { // while a restored hub gave no term, other offices may have resent changes of this one's names
+		shard.requiredCursor = max(shard.requiredCursor, renewal.GetFeedPosition())
+	}
 	fs.extendTerm(shard, sendTime, standby, time.Duration(renewal.GetLeaseTerm()))
 	fs.noteFeedPosition(shard, sendTime, renewal)
 }

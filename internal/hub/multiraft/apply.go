@@ -45,8 +45,8 @@ func (r *replica) scheduleApplyLocked(message *raftpb.Message) {
 		}
 		states[index] = &raftpb.SnapshotMetadata{Index: entry.Index, Term: entry.Term, ConfState: r.confState}
 	}
-	if statePrefix := r.group.keys.formatStatePrefix(r.slot); r.transaction == nil || r.transaction.base.prefix != statePrefix {
-		r.transaction = newTransaction(prefixReader{r.host.config.Store, statePrefix})
+	if statePrefix := r.group.keys.formatStatePrefix(r.slot); r.transaction == nil || r.transaction.base.Prefix != statePrefix {
+		r.transaction = newTransaction(kv.PrefixReader{Source: r.host.config.Store, Prefix: statePrefix})
 	}
 	t := r.transaction
 	r.host.enqueueLocked(job{applier: &r.group.applier, runLocked: func() {

@@ -46,8 +46,8 @@ func (k groupKeys) formatLogKey(index uint64) string { return appendUint64(k.log
 func (k groupKeys) formatStatePrefix(slot uint64) string { return appendUint64(k.slotsPrefix, slot) }
 
 // newStateReader returns the applied state in snapshot.
-func (k groupKeys) newStateReader(snapshot kv.Reader) prefixReader {
-	return prefixReader{snapshot, k.formatStatePrefix(readUint64(snapshot, k.slot))}
+func (k groupKeys) newStateReader(snapshot kv.Reader) kv.PrefixReader {
+	return kv.PrefixReader{Source: snapshot, Prefix: k.formatStatePrefix(readUint64(snapshot, k.slot))}
 }
 
 // initialize returns the state with which every founding voter starts.

@@ -6,24 +6,8 @@ import (
 	"leasefs/internal/kv"
 )
 
-// prefixReader exposes the keys under prefix without it.
-type prefixReader struct {
-	source kv.Reader
-	prefix string
-}
-
-func (r prefixReader) Get(key string) ([]byte, bool) { return r.source.Get(r.prefix + key) }
-
-func (r prefixReader) Scan(start, end string, visit func(key string, value []byte) bool) {
-	fullEnd := r.prefix + end
-	if end == "" {
-		fullEnd = kv.ComputePrefixEnd(r.prefix)
-	}
-	r.source.Scan(r.prefix+start, fullEnd, func(key string, value []byte) bool { return visit(key[len(r.prefix):], value) })
-}
-
 type stateSnapshot struct {
-	prefixReader
+	kv.PrefixReader
 	snapshot kv.Snapshot
 }
 
@@ -37,7 +21,7 @@ const (
 // transaction implements Transaction with an overlay of point writes. It serves all entries of one state
 // prefix, and is the only writer there, so it can cache the keys that recent entries have read.
 type transaction struct {
-	base        prefixReader
+	base        kv.PrefixReader
 	overlay     *btree.BTreeG[kv.Write]
 	cache       map[string]cachedValue
 	cacheBytes  int
@@ -49,7 +33,7 @@ type cachedValue struct {
 	found bool
 }
 
-func newTransaction(base prefixReader) *transaction {
+func newTransaction(base kv.PrefixReader) *transaction {
 	return &transaction{
 		base: base, overlay: btree.NewG(8, func(a, b kv.Write) bool { return a.Key < b.Key }), cache: map[string]cachedValue{},
 	}
@@ -133,7 +117,7 @@ func (t *transaction) takeWrites() []kv.Write {
 		if _, isCached := t.cache[write.Key]; isCached {
 			t.cacheValue(write.Key, write.Value, !write.Delete)
 		}
-		write.Key = t.base.prefix + write.Key
+		write.Key = t.base.Prefix + write.Key
 		writes = append(writes, write)
 		return true
 	})

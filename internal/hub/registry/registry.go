@@ -9,6 +9,7 @@
 // Keys:
 //
 //	"e" office                            RegistryEntry
+//	"g"                                   the last Restoration
 //	"r" office NUL epoch round key        PairRecord; epoch and round are 8 bytes each, big-endian
 package registry
 
@@ -40,7 +41,7 @@ func (StateMachine) Apply(transaction multiraft.Transaction, encoded []byte) any
 	office := command.GetOffice()
 	entry, response := loadEntry(transaction, office), &api.RegistryResponse{}
 	if claim := command.GetRequest().GetClaim(); claim != nil {
-		response.IsAccepted, response.Entry = applyClaim(entry, claim), entry
+		response.IsAccepted, response.Entry = applyClaim(entry, claim, loadEpochBase(transaction)), entry
 	} else {
 		response.IsAccepted = applyUpdate(transaction, office, entry, command.GetRequest().GetUpdate())
 	}
@@ -51,7 +52,7 @@ func (StateMachine) Apply(transaction multiraft.Transaction, encoded []byte) any
 	return response
 }
 
-func applyClaim(entry *api.RegistryEntry, claim *api.RegistryClaim) (isAccepted bool) {
+func applyClaim(entry *api.RegistryEntry, claim *api.RegistryClaim, epochBase uint64) (isAccepted bool) {
 	if claim.GetClaimId() == entry.GetClaimId() {
 		return true
 	}
@@ -62,7 +63,7 @@ func applyClaim(entry *api.RegistryEntry, claim *api.RegistryClaim) (isAccepted 
 		return false
 	}
 	// The machine's own epoch is the higher one if the hub was restored from a backup.
-	entry.Epoch = max(entry.GetEpoch(), claim.GetRank().GetEpoch()) + 1
+	entry.Epoch = max(entry.GetEpoch(), claim.GetRank().GetEpoch(), epochBase) + 1
 	entry.Holder, entry.ClaimId, entry.Sequence = claim.GetMachine(), claim.GetClaimId(), 0
 	return true
 }

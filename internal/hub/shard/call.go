@@ -104,6 +104,9 @@ func (c *call) executeCommand(command *api.ShardCommand) (result *state.Result, 
 		result = applied.(*state.Result)
 		return result.IsBlocked, result.Error
 	})
+	if err == nil {
+		err = c.awaitArchiveIfShared(command, result)
+	}
 	return result, err
 }
 

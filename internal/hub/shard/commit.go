@@ -19,6 +19,9 @@ func ListCommitShards(request *api.CommitRequest, shardCount uint32) []uint32 {
 }
 
 func (c *call) commitGroup(request *api.CommitRequest) (*api.CommitResponse, *api.HubError) {
+	if request.Resent {
+		return c.recommitGroup(request)
+	}
 	shards := ListCommitShards(request, c.Machine.ShardCount)
 	if len(shards) == 1 {
 		return c.commitLocally(&api.CommitCommand{Request: request})

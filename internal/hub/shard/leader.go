@@ -30,13 +30,14 @@ type leader struct {
 	isClosed bool
 	closed   sched.Cond
 
-	epochs      map[string]uint64 // by office
-	sessions    map[lease.Holder]*session
-	sessionList []*session // the same unexpired sessions, in a reproducible order
-	contentions map[namespace.Key]*contention
-	feed        feed
-	readers     map[readerKey]*reader
-	readerList  []*reader
+	epochs            map[string]uint64 // by office
+	sessions          map[lease.Holder]*session
+	sessionList       []*session // the same unexpired sessions, in a reproducible order
+	contentions       map[namespace.Key]*contention
+	isRestoreWaitOver bool
+	feed              feed
+	readers           map[readerKey]*reader
+	readerList        []*reader
 
 	prepared        map[string]*preparedTransaction // by transaction ID
 	coordinating    map[string]bool                 // the transactions that a call may still commit

@@ -117,18 +117,21 @@ func (c *call) confirmErrorLocked(err *api.HubError) *api.HubError {
 }
 
 func (c *call) openSession(request *api.OpenSessionRequest) (*api.OpenSessionResponse, *api.HubError) {
+	if err := c.registerOffice(); err != nil {
+		return nil, err
+	}
 	result, err := c.executeCommand(&api.ShardCommand{
 		Body: &api.ShardCommand_OpenSession{OpenSession: &api.OpenSessionCommand{RegrantWait: int64(c.regrantWait)}},
 	})
 	if err != nil {
 		return nil, err
 	}
-	response := &api.OpenSessionResponse{Generation: result.Sessions[0].Generation, LeaseTerm: int64(c.LeaseTerm)}
+	response := &api.OpenSessionResponse{Generation: result.Sessions[0].Generation, LeaseTerm: c.getLeaseTerm(), HasArchive: c.Archive != nil}
 	return response, c.readState(func(view state.View) {
 		response.Revocations = view.ListRevocations(c.holder, request.RevocationCursor)
 		response.RevocationCursor = view.GetSession(c.holder).RevocationCount
 		response.FeedPosition = view.GetFeedPosition()
-		if request.ListLeases {
+		if response.MustResynchronize = view.MustResynchronize(c.holder.Office); request.ListLeases || response.MustResynchronize {
 			response.Leases = view.ListGrants(c.holder)
 		}
 	})
@@ -165,7 +168,7 @@ func (c *call) renewSession(request *api.ShardHeartbeat) (*api.HeartbeatResponse
 			}
 		}
 		c.getReaderLocked(c.holder.Office, c.requester.Epoch).Grant(now, c.feed.position, freshnessTerm)
-		renewal.LeaseTerm, renewal.OpenFilesSerial = int64(c.LeaseTerm), session.openFilesSerial
+		renewal.LeaseTerm, renewal.OpenFilesSerial = c.getLeaseTermLocked(), session.openFilesSerial
 		renewal.FeedPosition, renewal.FreshnessTerm = c.feed.position, int64(freshnessTerm)
 	}
 	return &api.HeartbeatResponse{Shards: []*api.ShardRenewal{renewal}}, nil

@@ -25,6 +25,7 @@ type Config struct {
 	Machine     state.Machine
 	LeaseTerm   time.Duration
 	Scheduler   sched.Scheduler
+	Archive     Archive // nil: the shard is not archived
 	Router      *router.Router
 	Logger      *slog.Logger
 	Audit       slog.Handler // may be nil
@@ -110,8 +111,13 @@ func (s *Shard) Serve(request *api.ForwardRequest) *api.ForwardResponse {
 	c := leader.newCall(request.Requester, time.Duration(request.Timeout))
 	c.waitStart -= time.Duration(request.Elapsed)
 	response := &api.ForwardResponse{}
-	var err *api.HubError
+	err := c.checkRestoreWait(request)
+	if err != nil {
+		return convertResponse(nil, err)
+	}
 	switch body := request.Body.(type) {
+	case *api.ForwardRequest_AwaitCollectable:
+		err = c.awaitCollectable()
 	case *api.ForwardRequest_Request:
 		response.Response, err = c.serveRequest(body.Request)
 	case *api.ForwardRequest_Commit:
@@ -140,6 +146,10 @@ func (s *Shard) Serve(request *api.ForwardRequest) *api.ForwardResponse {
 	default:
 		err = state.NewError(api.HubError_INVALID, "unknown forwarded request %T", body)
 	}
+	return convertResponse(response, err)
+}
+
+func convertResponse(response *api.ForwardResponse, err *api.HubError) *api.ForwardResponse {
 	if err == errRetry {
 		return &api.ForwardResponse{Retry: true}
 	}
@@ -166,6 +176,8 @@ func (c *call) serveRequest(request *api.HubRequest) (response *api.HubResponse,
 		err = c.answerRecall(body.AnswerRecall)
 	case *api.HubRequest_Commit:
 		response.Commit, err = c.commitGroup(body.Commit)
+	case *api.HubRequest_ConfirmArchive:
+		response.ConfirmArchive, err = c.confirmArchive(body.ConfirmArchive)
 	case *api.HubRequest_Watch:
 		response.Watch, err = c.watchFeed(body.Watch)
 	case *api.HubRequest_Lookup:

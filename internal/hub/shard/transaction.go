@@ -97,6 +97,9 @@ func (c *call) resolveTransaction(transactionID string) (*api.TransactionDecisio
 	c.mutex.Lock()
 	isCoordinating := c.coordinating[transactionID]
 	c.mutex.Unlock()
+	if decision.GetCommitted() {
+		return decision, c.awaitArchive()
+	}
 	if decision != nil || isCoordinating {
 		return decision, nil
 	}

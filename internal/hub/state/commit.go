@@ -103,7 +103,7 @@ func (c *change) applyGroup(request *api.CommitRequest, mustReject bool) *api.Ou
 		m := &mutation{Mutation: requested, key: namespace.DecodeKey(requested.Key)}
 		m.isCompanion = m.Companion && !namespace.IsDirectory(m.Inode)
 		m.isSave = m.IsSave && m.Inode != nil && !namespace.IsDirectory(m.Inode)
-		m.isFenceCurrent = !g.salvaged && lease.Materialize(c, m.key, c.holder, m.Fence)
+		m.isFenceCurrent = request.Resent && m.Fence != 0 || !g.salvaged && lease.Materialize(c, m.key, c.holder, m.Fence)
 		if !g.isSuperseded(m) && !g.isDirectoryKnown(m) {
 			g.mutations = append(g.mutations, m)
 		}

@@ -20,6 +20,7 @@ import (
 // The key layout. Each part ends with a NUL byte, except numbers, which are 8 bytes, big-endian.
 // A key is (directory ID, folded name), and a holder is (office, lease session ID).
 //
+//	A                                see package archive
 //	c conflict ID                    Conflict
 //	d directory ID                   DirectoryLink, if the directory's name is in this shard
 //	e office, edit session ID, key   EditRecord
@@ -33,6 +34,7 @@ import (
 //	M                                TransactionDecision of the last move to another parent
 //	n key                            NameRecord
 //	o office                         OfficeRecord
+//	O office                         OfficeRegistration
 //	p office, operation ID           OutcomeRecord
 //	r holder, ordinal                LeaseRef of a revocation
 //	s holder                         SessionRecord
@@ -43,28 +45,29 @@ import (
 //	x key                            empty: excluded from the directory lease
 //	y office, machine                PinRecord, in shard 0
 const (
-	prefixConflict    = "c"
-	prefixLink        = "d"
-	prefixEdit        = "e"
-	prefixFeed        = "f"
-	prefixRemoval     = "g"
-	prefixRestoration = "G"
-	prefixHeld        = "h"
-	prefixLock        = "k"
-	prefixLease       = "l"
-	keyShard          = "m"
-	keyLastMove       = "M"
-	prefixName        = "n"
-	prefixOffice      = "o"
-	prefixOutcome     = "p"
-	prefixRevocation  = "r"
-	prefixSession     = "s"
-	prefixPrepared    = "t"
-	prefixDecision    = "T"
-	prefixVersion     = "v"
-	prefixRetained    = "w"
-	prefixExclusion   = "x"
-	prefixPins        = "y"
+	prefixConflict     = "c"
+	prefixLink         = "d"
+	prefixEdit         = "e"
+	prefixFeed         = "f"
+	prefixRemoval      = "g"
+	prefixRestoration  = "G"
+	prefixHeld         = "h"
+	prefixLock         = "k"
+	prefixLease        = "l"
+	keyShard           = "m"
+	keyLastMove        = "M"
+	prefixName         = "n"
+	prefixOffice       = "o"
+	prefixRegistration = "O"
+	prefixOutcome      = "p"
+	prefixRevocation   = "r"
+	prefixSession      = "s"
+	prefixPrepared     = "t"
+	prefixDecision     = "T"
+	prefixVersion      = "v"
+	prefixRetained     = "w"
+	prefixExclusion    = "x"
+	prefixPins         = "y"
 )
 
 // formatVersion is the version of the key layout, the records and the commands.

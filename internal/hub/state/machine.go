@@ -150,6 +150,10 @@ func (c *change) runCommand() *api.HubError {
 		return c.commitGroup(body.Commit)
 	case *api.ShardCommand_Prepare:
 		return c.prepareTransaction(body.Prepare)
+	case *api.ShardCommand_RegisterOffice:
+		c.registerOffice(body.RegisterOffice)
+	case *api.ShardCommand_ResynchronizedGeneration:
+		return c.resynchronizeOffice(body.ResynchronizedGeneration)
 	case *api.ShardCommand_Decide:
 		c.decideTransaction(body.Decide)
 	case *api.ShardCommand_Finish:

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"leasefs/internal/bucket"
+	"leasefs/internal/central"
+	"leasefs/internal/config"
+	"leasefs/internal/deployment"
+	"leasefs/internal/fsck"
+)
+
+const maxKeyFileBytes = 1024
+
+func init() { commandConstructors = append(commandConstructors, newFsckCommand) }
+
+// openBucketWithInput opens location with the key on standard input.
+func openBucketWithInput(command *cobra.Command, location string) (objects *bucket.Store, key bucket.Key, err error) {
+	text, err := io.ReadAll(io.LimitReader(command.InOrStdin(), maxKeyFileBytes))
+	if err == nil {
+		key, err = bucket.ParseKey(text)
+	}
+	if err != nil {
+		return nil, key, fmt.Errorf("read the bucket key from standard input: %w", err)
+	}
+	if _, err := os.Stat(location); err != nil && !config.IsURL(location) {
+		return nil, key, fmt.Errorf("open object store: %w", err)
+	}
+	objects, err = bucket.OpenWithKey(location, key)
+	return objects, key, err
+}
+
+func newHubRestoreCommand() *cobra.Command {
+	var flags config.Hub
+	command := newNodeCommand("restore", "Rebuild a hub node from the object store and the bucket key on standard input", func(command *cobra.Command, configPath string) error {
+		objects, key, err := openBucketWithInput(command, flags.ObjectStore)
+		if err != nil {
+			return err
+		}
+		record, err := deployment.Load(command.Context(), objects, flags.Name)
+		if err != nil {
+			return err
+		}
+		hub := record.Config
+		hub.ObjectStore, hub.DataDirectory, hub.Listen = flags.ObjectStore, flags.DataDirectory, cmp.Or(flags.Listen, hub.Listen)
+		hub.CredentialsDirectory, hub.AdminSocket = "", ""
+		if err := completeHub(&hub); err != nil {
+			return err
+		}
+		if err := createNode(configPath, hub.Save, func(nodeConfig *config.Node) error {
+			for _, directory := range []string{nodeConfig.DataDirectory, nodeConfig.CredentialsDirectory} {
+				if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+					return fmt.Errorf("%s is not empty", directory)
+				}
+			}
+			return record.SaveCredentials(nodeConfig.CredentialsDirectory, key)
+		}); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Restore and start every hub node; together they load the archive.\n", configPath)
+		return nil
+	})
+	addNodeFlags(command, &flags.Node)
+	command.Flags().StringVar(&flags.Name, "name", "", "the `name` of the hub node that this machine replaces")
+	command.Flags().StringVar(&flags.ObjectStore, "object-store", "", "the deployment's s3:// `URL` or directory")
+	for _, name := range []string{"name", "object-store"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+func newFsckCommand() *cobra.Command {
+	var location string
+	var isJSON bool
+	command := newNodeCommand("fsck", "Verify the metadata and the contents in the object store", func(command *cobra.Command, configPath string) error {
+		objects, shardCount, err := openForCheck(command, configPath, location)
+		if err != nil {
+			return err
+		}
+		report, err := fsck.Check(command.Context(), objects, shardCount)
+		if err != nil {
+			return err
+		}
+		if isJSON {
+			err = printJSON(command.OutOrStdout(), report)
+		} else {
+			err = printText(command.OutOrStdout(), func(p *printer) { printCheckReport(p, report) })
+		}
+		if count := len(report.Problems); count > 0 {
+			return errors.Join(err, fmt.Errorf("problems found: %d", count))
+		}
+		return err
+	})
+	command.Long = command.Short + ".\nIt reads every retained version, changes nothing, and names the files that any damage affects."
+	command.Flags().StringVar(&location, "object-store", "", "check this s3:// `URL` or directory with the bucket key on standard input, without a hub node")
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	command.MarkFlagsMutuallyExclusive("config", "object-store")
+	return command
+}
+
+func openForCheck(command *cobra.Command, configPath, location string) (objects *bucket.Store, shardCount uint32, err error) {
+	if location == "" {
+		hubConfig, err := config.LoadHub(configPath)
+		if err != nil {
+			return nil, 0, err
+		}
+		if objects, err = bucket.Open(hubConfig); err == nil {
+			err = objects.CheckKey(command.Context())
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		if err := central.AwaitArchive(command.Context(), hubConfig); err != nil {
+			command.PrintErrf("The hub has not confirmed that the archive is current, so recent commits may be left out: %v\n", err)
+		}
+		return objects, hubConfig.ShardCount, nil
+	}
+	if objects, _, err = openBucketWithInput(command, location); err != nil {
+		return nil, 0, err
+	}
+	names, err := deployment.ListNodes(command.Context(), objects)
+	if err != nil {
+		return nil, 0, err
+	}
+	record, err := deployment.Load(command.Context(), objects, names[0])
+	if err != nil {
+		return nil, 0, err
+	}
+	command.PrintErrf("Hub nodes: %s\n", strings.Join(names, ", "))
+	return objects, record.Config.ShardCount, nil
+}
+
+func printCheckReport(p *printer, report *fsck.Report) {
+	for _, problem := range report.Problems {
+		switch {
+		case problem.Path == "":
+			p.printLine("%s", problem.Reason)
+		case problem.IsHead:
+			p.printLine("%s (version %d, current): %s", problem.Path, problem.Version, problem.Reason)
+		default:
+			p.printLine("%s (version %d): %s", problem.Path, problem.Version, problem.Reason)
+		}
+	}
+	p.printLine("Checked %d files, %d versions and %s of chunks.", report.FileCount, report.VersionCount, humanize.IBytes(report.ChunkBytes))
+}

@@ -1,0 +1,152 @@
+package vfs
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/control"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/kv"
+)
+
+// The hub answers a commit before it has archived it. The office keeps the request, whose chunks are already
+// in the object store, until the hub confirms the archive, and resends it if a restore has lost it.
+//
+// Key layout, below replica.PrefixUser, which outlives a takeover:
+//
+//	unarchived/<shard>/<order>/<operation ID>    api.CommitRequest, as it would be resent
+const (
+	unarchivedPrefix = replica.PrefixUser + "unarchived/"
+	// confirmInterval lets one call confirm many commits.
+	confirmInterval     = 5 * time.Second
+	maxConfirmedPerCall = 4096
+)
+
+// unarchived is the work of one shard that a restore of the hub could undo.
+type unarchived struct {
+	hasArchive        bool
+	isConfirming      bool
+	mustResynchronize bool
+	lastOrder         int64
+}
+
+func formatUnarchivedPrefix(shard *shard) string {
+	return fmt.Sprintf("%s%d/", unarchivedPrefix, shard.index)
+}
+
+// keepUntilArchived stores the part of a committed request that belongs to each shard.
+func (fs *FileSystem) keepUntilArchived(request *api.CommitRequest, outcome *api.CommitResponse) {
+	parts := map[*shard]*api.CommitRequest{}
+	var shards []*shard
+	for _, mutation := range request.GetMutations() {
+		shard := fs.getShard(mutation.GetKey().GetDirectoryId())
+		if !shard.hasArchive {
+			continue
+		}
+		if parts[shard] == nil {
+			parts[shard] = &api.CommitRequest{OperationId: request.GetOperationId(), Salvaged: outcome.GetRejected(), Resent: !outcome.GetRejected()}
+			shards = append(shards, shard)
+		}
+		parts[shard].Mutations = append(parts[shard].Mutations, mutation)
+	}
+	for _, shard := range shards {
+		shard.lastOrder = max(shard.lastOrder+1, fs.readWallTime())
+		fs.tenure.Apply(replica.NewRecord(fmt.Sprintf("%s%020d/%s", formatUnarchivedPrefix(shard), shard.lastOrder, request.GetOperationId()), parts[shard]))
+		fs.startConfirmations(shard)
+	}
+}
+
+func (fs *FileSystem) listUnarchived(shard *shard, limit int) (records []replica.Record) {
+	prefix := formatUnarchivedPrefix(shard)
+	fs.tenure.Scan(prefix, kv.ComputePrefixEnd(prefix), func(record replica.Record) bool {
+		record.Value = slices.Clone(record.Value)
+		records = append(records, record)
+		return len(records) < limit
+	})
+	return records
+}
+
+// startConfirmations runs a task until the archive has all of the shard's commits.
+func (fs *FileSystem) startConfirmations(shard *shard) {
+	if shard.isConfirming {
+		return
+	}
+	shard.isConfirming = true
+	fs.spawn(func() {
+		dueTime := fs.now() + confirmInterval
+		for !fs.isClosed && (shard.mustResynchronize || fs.listUnarchived(shard, 1) != nil) {
+			for !fs.isClosed && (!fs.isOpen(shard) || !fs.isConnected(shard) || !shard.mustResynchronize && fs.now() < dueTime) {
+				fs.sleep(reconnectInterval)
+			}
+			if fs.isClosed {
+				return
+			}
+			hasMore, err := fs.confirmArchive(shard)
+			if err != nil {
+				fs.config.Logger.Debug("archive not confirmed", "shard", shard.index, "error", err)
+				fs.sleep(reconnectInterval)
+			}
+			if !hasMore {
+				dueTime = fs.now() + confirmInterval
+			}
+		}
+		shard.isConfirming = false
+	})
+}
+
+// confirmArchive blocks. It forgets the oldest commits if the archive has them, and otherwise resends the missing ones.
+func (fs *FileSystem) confirmArchive(shard *shard) (hasMore bool, err error) {
+	generation, records := shard.generation, fs.listUnarchived(shard, maxConfirmedPerCall)
+	confirm := &api.ConfirmArchiveRequest{Shard: shard.index}
+	var requests []*api.CommitRequest
+	var deletions []replica.Record
+	for _, record := range records {
+		request := replica.Decode[api.CommitRequest](record)
+		requests, deletions = append(requests, request), append(deletions, replica.NewDeletion(record.Key))
+		confirm.OperationIds = append(confirm.OperationIds, request.GetOperationId())
+	}
+	if records == nil {
+		if !shard.mustResynchronize {
+			return false, nil
+		}
+		// After a crash this machine and its partner must not return to a term or a lease from before the restore.
+		if err := fs.waitDurable(fs.tenure.Apply(fs.encodeShardLease(shard))); err != nil {
+			return false, err
+		}
+		confirm.ResynchronizedGeneration = generation
+	}
+	response, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_ConfirmArchive{ConfirmArchive: confirm}}, commitTimeout)
+	if err != nil {
+		return false, err
+	}
+	if missing := response.GetConfirmArchive().GetMissingOperationIds(); len(missing) > 0 {
+		return true, fs.resendCommits(shard, generation, records, requests, missing)
+	}
+	if records != nil {
+		fs.tenure.Apply(deletions...)
+	} else if shard.generation == generation {
+		shard.mustResynchronize = false
+		fs.config.Logger.Warn("resynchronized with the restored hub", "shard", shard.index)
+		fs.workDue.Broadcast()
+	}
+	return len(records) == maxConfirmedPerCall, nil
+}
+
+// resendCommits blocks. It keeps the order of the commits, because each may build on the one before.
+func (fs *FileSystem) resendCommits(shard *shard, generation uint64, records []replica.Record, requests []*api.CommitRequest, missing []string) error {
+	for index, request := range requests {
+		if !slices.Contains(missing, request.GetOperationId()) || shard.generation != generation {
+			continue
+		}
+		_, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout)
+		if control.GetCode(err) == api.HubError_UPLOAD_AGAIN {
+			fs.config.Logger.Error("a commit that the archive lacks has lost its chunks", "name", request.GetMutations()[0].GetKey().GetName(), "error", err)
+			fs.tenure.Apply(replica.NewDeletion(records[index].Key))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+package hub
+
+import (
+	"context"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/control"
+	"leasefs/internal/hub/archive"
+	"leasefs/internal/hub/multiraft"
+	"leasefs/internal/hub/registry"
+	"leasefs/internal/hub/shard"
+	"leasefs/internal/hub/state"
+	"leasefs/internal/lease"
+)
+
+// createArchivers makes one Archiver for each group, if the node has an object store.
+func (n *Node) createArchivers() {
+	for group := uint32(0); n.config.Objects != nil && group <= n.config.ShardCount; group++ {
+		config := archive.Config{
+			Group: group, GroupCount: n.config.ShardCount + 1, RegrantWait: lease.ComputeRegrantWait(n.config.LeaseTerm),
+			Restore: registry.Restore, OnLoaded: func(*multiraft.Group) {},
+			Objects: n.config.Objects, Scheduler: n.tasks, Logger: n.config.Logger,
+		}
+		if group < n.config.ShardCount {
+			config.OmittedPrefix = state.FeedPrefix
+			config.Restore = func(transaction multiraft.Transaction, restoration *api.Restoration) {
+				state.Restore(transaction, restoration)
+			}
+			config.OnLoaded = func(raftGroup *multiraft.Group) { n.shards[group].Start(raftGroup) }
+		}
+		n.archivers = append(n.archivers, archive.New(config))
+	}
+}
+
+func (n *Node) getArchive(group uint32) shard.Archive {
+	if n.archivers == nil {
+		return nil
+	}
+	return n.archivers[group]
+}
+
+// wrapMachine returns the state machine that Raft runs for a group.
+func (n *Node) wrapMachine(group uint32, machine multiraft.StateMachine) multiraft.StateMachine {
+	routed := routedMachine{machine, group, n.router}
+	if n.archivers == nil {
+		return routed
+	}
+	return n.archivers[group].Wrap(routed)
+}
+
+// startGroups lets the shards serve, each once it has loaded its archive.
+func (n *Node) startGroups() {
+	for index, archiver := range n.archivers {
+		archiver.Start(n.host.Group(multiraft.GroupID(index)))
+	}
+	for index := 0; n.archivers == nil && index < len(n.shards); index++ {
+		n.shards[index].Start(n.host.Group(multiraft.GroupID(index)))
+	}
+}
+
+func (n *Node) isLoaded(group uint32) bool {
+	return n.archivers == nil || n.archivers[group].IsLoaded()
+}
+
+// AwaitCollectable returns once the archive has all that the shards have applied, and no office can still
+// resend a commit that a restore has lost. It requires Config.Objects.
+func (n *Node) AwaitCollectable(context.Context) error {
+	if !n.tasks.beginTask() {
+		return &control.Error{HubError: errShuttingDown}
+	}
+	defer n.tasks.endTask()
+	var requests []*api.ForwardRequest
+	for group := range n.config.ShardCount + 1 {
+		requests = append(requests, &api.ForwardRequest{Group: group, Body: &api.ForwardRequest_AwaitCollectable{AwaitCollectable: true}})
+	}
+	if _, err := n.router.CallAll(requests, time.Minute); err != nil {
+		return &control.Error{HubError: err}
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"leasefs/api"
+	"leasefs/internal/objectstore"
+)
+
+// chain is the newest snapshot of a group, and the increments that continue it.
+type chain struct {
+	snapshot       objectName // its generation is 0 if there is none
+	increments     []objectName
+	sequence       uint64 // of the last state
+	hasGap         bool   // a later increment does not continue the chain
+	partCount      uint32
+	snapshotBytes  int64
+	incrementBytes int64
+	lastGeneration uint64 // the highest that has been claimed
+}
+
+func findChain(listed []listedObject) (found chain) {
+	for _, object := range listed {
+		if found.lastGeneration = object.generation; object.kind == kindSnapshot {
+			found.snapshot, found.sequence = object.objectName, object.sequence
+		}
+	}
+	for _, object := range listed {
+		switch {
+		case object.generation != found.snapshot.generation:
+		case object.kind == kindPart && object.sequence == found.snapshot.sequence:
+			found.partCount++
+			found.snapshotBytes += object.byteCount
+		case object.kind == kindIncrement && object.sequence > found.sequence:
+			if found.hasGap = object.number > found.sequence; !found.hasGap {
+				found.increments, found.sequence = append(found.increments, object.objectName), object.sequence
+				found.incrementBytes += object.byteCount
+			}
+		}
+	}
+	return found
+}
+
+// loadChain returns a chain without a snapshot only for a group that has never had one.
+func (s groupStore) loadChain() (chain, error) {
+	// The marker is read first, because it is written last.
+	_, markerErr := s.getObject(s.formatMarkerKey())
+	listed, err := s.listObjects()
+	found := findChain(listed)
+	switch {
+	case err != nil:
+	case found.hasGap:
+		err = fmt.Errorf("%w: %s%06d lacks the increment after sequence %d", ErrDamaged, s.formatPrefix(), found.snapshot.generation, found.sequence)
+	case found.snapshot.generation > 0:
+	case markerErr == nil:
+		err = fmt.Errorf("%w: %s has no snapshot", ErrDamaged, s.formatPrefix())
+	case !errors.Is(markerErr, objectstore.ErrNotFound):
+		err = markerErr
+	}
+	return found, err
+}
+
+// readChain calls apply with the writes that turn an empty state into the chain's last one.
+func (s groupStore) readChain(found chain, apply func([]*api.ArchiveWrite) error) error {
+	if found.snapshot.generation == 0 {
+		return nil
+	}
+	manifest, err := s.getObject(s.formatKey(found.snapshot))
+	if err != nil {
+		return err
+	}
+	var names []objectName
+	for index := range manifest.PartCount {
+		names = append(names, objectName{found.snapshot.generation, kindPart, found.snapshot.sequence, uint64(index)})
+	}
+	for _, name := range append(names, found.increments...) {
+		object, err := s.getObject(s.formatKey(name))
+		if err == nil {
+			err = apply(object.Writes)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Read calls apply with the writes that turn an empty state into the last archived state of group.
+// It can fail if a hub prunes the archive meanwhile.
+func Read(ctx context.Context, objects objectstore.Store, group, groupCount uint32, apply func([]*api.ArchiveWrite) error) error {
+	store := groupStore{ctx, objects, group, groupCount}
+	found, err := store.loadChain()
+	if err == nil && found.snapshot.generation == 0 {
+		err = fmt.Errorf("%w: %s has no snapshot", ErrDamaged, store.formatPrefix())
+	}
+	if err != nil {
+		return err
+	}
+	return store.readChain(found, apply)
+}

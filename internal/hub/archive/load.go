@@ -1,0 +1,52 @@
+package archive
+
+import (
+	"time"
+
+	"leasefs/api"
+)
+
+const (
+	loadBatchBytes = 1 << 20
+	proposeTimeout = 30 * time.Second
+)
+
+func (w *writer) proposeCommand(command *api.ArchiveCommand) error {
+	command.FormatVersion = formatVersion
+	_, err := w.group.Propose(append([]byte{commandPrefix}, encodeMessage(command)...), w.term, proposeTimeout)
+	return err
+}
+
+// loadGroup blocks. It sends the archived state through the log of a group that has no generation yet.
+// An interrupted attempt starts again from an empty state.
+func (w *writer) loadGroup() error {
+	found, err := w.store.loadChain()
+	if err != nil {
+		return err
+	}
+	isRestore := found.snapshot.generation > 0
+	if isRestore {
+		w.config.Logger.Warn("restoring from the archive", "generation", found.snapshot.generation, "sequence", found.sequence)
+	}
+	command, byteCount := &api.ArchiveCommand{Clear: isRestore}, 0
+	if err := w.store.readChain(found, func(writes []*api.ArchiveWrite) error {
+		for _, write := range writes {
+			command.Writes, byteCount = append(command.Writes, write), byteCount+len(write.Key)+len(write.Value)
+			if byteCount >= loadBatchBytes {
+				if err := w.proposeCommand(command); err != nil {
+					return err
+				}
+				command, byteCount = &api.ArchiveCommand{}, 0
+			}
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	generation := found.lastGeneration + 1
+	if _, err := w.store.putObject(w.store.formatKey(objectName{generation: generation, kind: kindClaim}), &api.ArchiveObject{}); err != nil {
+		return err
+	}
+	command.Finish = &api.Restoration{Generation: generation, Time: w.config.Scheduler.WallTime().UnixNano(), RegrantWait: int64(w.config.RegrantWait)}
+	return w.proposeCommand(command)
+}
