@@ -2126,7 +2126,8 @@ type CommitRequest struct {
 	Mutations   []*Mutation            `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// The saves come from a machine that has left the pair. No epoch is checked and no fence is valid.
 	Salvaged bool `protobuf:"varint,3,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
-	// The group, of one shard, was accepted before a restore. Fences are not checked until the office has resynchronized.
+	// The group, of one shard, had an outcome before a restore; with salvaged, a rejection. Each fence is the
+	// one under which the name changed, or zero if it did not, and is trusted while the shard waits for the office.
 	Resent        bool `protobuf:"varint,50,opt,name=resent,proto3" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -38,7 +38,8 @@ func (c *client) observeOpenFailure(observation *openObservation, err error) {
 				unfinished.office.failoverTime > unfinished.startTime
 		})
 		isAlone := c.mount.tenure.State().Mode == replica.ModeAlone // it may have stopped in the middle of an old save
-		if opened.isPermanent && !mayBeMissing && !isAlone {
+		// A restored hub lacks its last commits until they are resent.
+		if opened.isPermanent && !mayBeMissing && !isAlone && !c.mayLackCommits(observation.startTime) {
 			c.fail("missing", "%s does not find %s", c, opened.path)
 		}
 		// While it is cut off, an office may miss a new name and create it provisionally.
@@ -90,7 +91,7 @@ func (e *editor) observeSaveFailure(err error) {
 
 func (s *simulation) checkOpens(final *finalState) {
 	for _, observation := range s.history.opens {
-		if observation.committed == nil {
+		if observation.committed == nil || s.faults.hasLateOffice {
 			continue
 		}
 		if observation.isWriter {

@@ -74,6 +74,10 @@ func (s *simulation) observeResponse(exchange *hubExchange) {
 		h.renewals[key] = max(h.renewals[key], exchange.sendTime)
 	}
 	s.checkEpochIsCurrent(exchange)
+	s.observeResynchronization(exchange)
+	if opened := response.GetOpenSession(); opened.GetMustResynchronize() {
+		s.releaseLostGrants(requester, request.GetOpenSession().GetShard(), opened.GetLeases())
+	}
 	for _, recall := range response.GetWaitRecalls().GetRecalls() {
 		h.recallTimes[namespace.DecodeKey(recall.GetKey())] = s.world.Now()
 	}
@@ -151,7 +155,7 @@ func (o *office) getLeaseRiskTime() time.Duration {
 	if o.updateGaps(); o.frozenEdge != nil {
 		return o.simulation.world.Now()
 	}
-	return max(o.expiryTime, o.failoverTime, o.clockStepTime, o.restartTime)
+	return max(o.expiryTime, o.failoverTime, o.clockStepTime, o.restartTime, o.simulation.faults.destroyTime)
 }
 
 // getOutageTime returns the last time at which the office may have considered itself cut off.

@@ -10,9 +10,13 @@ import (
 const maxTriggeredFaults = 4
 
 type faultState struct {
-	target         *office // valid until the fault that is starting first blocks
-	activeCount    int
-	hasHubLostDisk bool
+	target                         *office // valid until the fault that is starting first blocks
+	activeCount                    int
+	hasHubLostDisk                 bool
+	unsynchronized                 map[officeShard]bool
+	restartTime, resynchronizeTime time.Duration
+	hasLateOffice                  bool          // a restored shard may have stopped waiting for an office
+	destroyTime                    time.Duration // of the last loss of every hub node
 }
 
 // faultKinds inject one fault, block while it lasts, and undo it.
@@ -43,6 +47,8 @@ var faultKinds = map[string]func(s *simulation){
 	"hub-pause":      func(s *simulation) { s.pauseMachine(s.pickHub()) },
 	"hub-disk-stall": func(s *simulation) { s.stallDisk(s.pickHub()) },
 	"hub-disk-loss":  (*simulation).loseHubDisk,
+	"hub-destroy":    (*simulation).destroyHub,
+	"store-outage":   (*simulation).stopObjectStore,
 	"hub-freeze":     func(s *simulation) { s.freezeClock(s.pickHub()) },
 	"hub-partition":  (*simulation).partitionHub,
 	"hub-power":      func(s *simulation) { s.crashTogether(s.listMachines()[:len(s.hubs)]...) },

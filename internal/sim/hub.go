@@ -24,6 +24,7 @@ func (s *simulation) newHubNode(name string) *hubNode {
 		node, err := hub.NewNode(hub.Config{
 			Node: name, Nodes: names, ShardCount: s.ShardCount, LeaseTerm: s.LeaseTerm, FeedBytes: s.FeedBytes, Scheduler: h.process,
 			Store:         fingerprintedStore{h.disk.store, h.disk.fingerprint},
+			Objects:       s.objects,
 			RaftTransport: hubTransport{h.host}, Forwarder: hubTransport{h.host}, Logger: s.newLogger(name),
 		})
 		if err != nil {

@@ -43,6 +43,7 @@ type simulation struct {
 	random   *rand.Rand
 	network  *simnet.Network
 	universe *simcontent.Universe
+	objects  *objectStore
 	trace    io.Writer // nil unless tracing
 	counts   map[string]int
 
@@ -61,6 +62,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		scenario: drawScenario(world.Random()), world: world, random: world.Random(), network: simnet.New(world),
 		universe: &simcontent.Universe{}, trace: trace, counts: map[string]int{}, history: newHistory(),
 	}
+	s.objects = &objectStore{simulation: s, objects: map[string][]byte{}}
 	defer func() {
 		violation := s.convertPanic(recover())
 		result = Result{Seed: seed, Violation: violation, SimulatedTime: world.Now(), Digest: world.Digest(), Counts: s.counts}

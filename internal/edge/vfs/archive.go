@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"fmt"
+	"google.golang.org/protobuf/proto"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"leasefs/internal/control"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/kv"
+	"leasefs/internal/namespace"
 )
 
 // The hub answers a commit before it has archived it. The office keeps the request, whose chunks are already
@@ -46,8 +48,12 @@ func (fs *FileSystem) keepUntilArchived(request *api.CommitRequest, outcome *api
 			continue
 		}
 		if parts[shard] == nil {
-			parts[shard] = &api.CommitRequest{OperationId: request.GetOperationId(), Salvaged: outcome.GetRejected(), Resent: !outcome.GetRejected()}
+			parts[shard] = &api.CommitRequest{OperationId: request.GetOperationId(), Salvaged: outcome.GetRejected(), Resent: true}
 			shards = append(shards, shard)
+		}
+		if outcome.GetRejected() || mutation.GetCompanion() {
+			mutation = proto.CloneOf(mutation)
+			mutation.Fence = findAppliedFence(request, outcome, mutation.GetKey())
 		}
 		parts[shard].Mutations = append(parts[shard].Mutations, mutation)
 	}
@@ -58,6 +64,18 @@ func (fs *FileSystem) keepUntilArchived(request *api.CommitRequest, outcome *api
 	}
 }
 
+// findAppliedFence returns the fence of the head at key if that is a version of request, and otherwise zero.
+func findAppliedFence(request *api.CommitRequest, outcome *api.CommitResponse, key *api.Key) uint64 {
+	for _, entry := range outcome.GetEntries() {
+		if proto.Equal(entry.GetKey(), key) && slices.ContainsFunc(request.GetMutations(), func(mutation *api.Mutation) bool {
+			return proto.Equal(mutation.GetKey(), key) && mutation.GetVersionId() == entry.GetVersionId()
+		}) {
+			return entry.GetFence()
+		}
+	}
+	return 0
+}
+
 func (fs *FileSystem) listUnarchived(shard *shard, limit int) (records []replica.Record) {
 	prefix := formatUnarchivedPrefix(shard)
 	fs.tenure.Scan(prefix, kv.ComputePrefixEnd(prefix), func(record replica.Record) bool {
@@ -66,6 +84,34 @@ func (fs *FileSystem) listUnarchived(shard *shard, limit int) (records []replica
 		return len(records) < limit
 	})
 	return records
+}
+
+// reconcileRestoredLeases keeps only the name leases that both this office and the archive have. It may have
+// released any other, or a name of any directory lease, and the name may since have had a higher fence.
+func (fs *FileSystem) reconcileRestoredLeases(shard *shard, grants []*api.Grant) {
+	var held []*api.Grant
+	var doubtful []leaseRef
+	for _, grant := range grants {
+		ref := leaseRef{namespace.DecodeKey(grant.GetKey()), grant.GetFence()}
+		isHeld := fs.getFence(ref.key) == ref.fence
+		if isHeld {
+			held = append(held, grant)
+		}
+		if !isHeld || ref.key.Name == "" {
+			doubtful = append(doubtful, ref)
+		}
+	}
+	fs.reconcileLeases(shard, held)
+	fs.surrenderLeases(doubtful...)
+}
+
+func (fs *FileSystem) hasSurrendered(shard *shard) bool {
+	for ref := range fs.surrendered {
+		if fs.getShard(ref.key.DirectoryID) == shard {
+			return true
+		}
+	}
+	return false
 }
 
 // startConfirmations runs a task until the archive has all of the shard's commits.
@@ -110,6 +156,9 @@ func (fs *FileSystem) confirmArchive(shard *shard) (hasMore bool, err error) {
 	if records == nil {
 		if !shard.mustResynchronize {
 			return false, nil
+		}
+		if err := fs.waitUntil(&operation{}, shard, fs.changed, func() bool { return !fs.hasSurrendered(shard) }); err != nil {
+			return false, err
 		}
 		// After a crash this machine and its partner must not return to a term or a lease from before the restore.
 		if err := fs.waitDurable(fs.tenure.Apply(fs.encodeShardLease(shard))); err != nil {

@@ -167,7 +167,11 @@ func (fs *FileSystem) openLeaseSession(shard *shard) {
 	}
 	if request.GetListLeases() || opened.GetMustResynchronize() {
 		shard.hasListedLeases, shard.requiredCursor = true, opened.GetFeedPosition()
-		fs.reconcileLeases(shard, opened.GetLeases())
+		if opened.GetMustResynchronize() {
+			fs.reconcileRestoredLeases(shard, opened.GetLeases())
+		} else {
+			fs.reconcileLeases(shard, opened.GetLeases())
+		}
 	}
 	shard.generation, shard.revocationCursor = opened.GetGeneration(), opened.GetRevocationCursor()
 	shard.sentOpenFilesSerial, shard.revivalTime = 0, fs.now()

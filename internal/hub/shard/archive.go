@@ -9,8 +9,12 @@ import (
 	"leasefs/internal/namespace"
 )
 
-// resendRetention is how long after a restore garbage collection waits for an office's missing commits.
-const resendRetention = 90 * 24 * time.Hour
+const (
+	// resendRetention is how long after a restore garbage collection waits for an office's missing commits.
+	resendRetention = 90 * 24 * time.Hour
+	// expiryArchiveTimeout bounds how long an object store outage holds up the leader's other maintenance.
+	expiryArchiveTimeout = time.Second
+)
 
 // Archive holds a copy of the shard's state. Both methods block until it has all that the leader has applied.
 type Archive interface {
@@ -45,6 +49,28 @@ func (c *call) awaitArchiveIfShared(command *api.ShardCommand, result *state.Res
 		return c.awaitArchive()
 	}
 	return nil
+}
+
+// commitCheckpoints blocks. A session expires only once the archive has it as about to expire, so that a
+// restore knows whose leases may have been revoked. After a failure the checkpoints are due again.
+func (l *leader) commitCheckpoints(checkpoints []*api.SessionCheckpoint) {
+	commit := func(checkpoints []*api.SessionCheckpoint) *api.HubError {
+		_, err := l.newCall(nil, backgroundTimeout).executeCommand(&api.ShardCommand{
+			Body: &api.ShardCommand_Checkpoint{Checkpoint: &api.CheckpointCommand{Sessions: checkpoints}},
+		})
+		return err
+	}
+	var announced, expiries []*api.SessionCheckpoint
+	for _, checkpoint := range checkpoints {
+		if l.Archive != nil && checkpoint.RemainingWait == 0 && checkpoint.Holder.LeaseSessionId != state.RestoreSessionID {
+			expiries = append(expiries, checkpoint)
+			checkpoint = &api.SessionCheckpoint{Holder: checkpoint.Holder, Serial: checkpoint.Serial, RemainingWait: state.ExpiringWait}
+		}
+		announced = append(announced, checkpoint)
+	}
+	if commit(announced) == nil && expiries != nil && l.Archive.Await(expiryArchiveTimeout) == nil {
+		_ = commit(expiries)
+	}
 }
 
 // awaitCollectable returns once the archive names no pack that the shard does not, and no commit is missing.
@@ -151,15 +177,14 @@ func (c *call) confirmArchive(request *api.ConfirmArchiveRequest) (*api.ConfirmA
 	return response, c.awaitArchive()
 }
 
-// recommitGroup applies a group that this shard had accepted before a restore. Its fences may be lost, so it
-// is trusted only while the shard waits for the office and has granted nothing; later it is salvaged.
+// recommitGroup applies a group that this shard had applied before a restore. Its fences may be lost, so they
+// are trusted only while the shard waits for the office and has granted nothing. Later they are checked.
 func (c *call) recommitGroup(request *api.CommitRequest) (*api.CommitResponse, *api.HubError) {
 	c.mutex.Lock()
 	awaited := c.listRestoreSessionsLocked()
 	c.mutex.Unlock()
-	resent := &api.CommitRequest{OperationId: request.OperationId, Mutations: request.Mutations}
+	resent := &api.CommitRequest{OperationId: request.OperationId, Mutations: request.Mutations, Salvaged: request.Salvaged}
 	if !slices.ContainsFunc(awaited, func(session *session) bool { return session.holder.Office == c.holder.Office }) {
-		resent.Salvaged = true
 		return c.commitLocally(&api.CommitCommand{Request: resent})
 	}
 	var lacksBase bool
@@ -181,7 +206,7 @@ func hasBases(view state.View, mutations []*api.Mutation) bool {
 		key := namespace.DecodeKey(mutation.Key)
 		head := view.GetEntry(key)
 		isMerge := mutation.BaseVersionId == "" && namespace.IsDirectory(mutation.Inode) && head.Inode.GetFileId() == mutation.Inode.FileId
-		if !isChanged[key] && !mutation.Companion && !isMerge && head.VersionId != mutation.BaseVersionId {
+		if !isChanged[key] && mutation.Fence != 0 && !mutation.Companion && !isMerge && head.VersionId != mutation.BaseVersionId {
 			return false
 		}
 		isChanged[key] = true

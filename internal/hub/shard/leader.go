@@ -154,12 +154,7 @@ func (l *leader) runMaintenance() {
 			l.dropIfUnusedLocked(name)
 		}
 		if checkpoints := l.startCheckpointsLocked(now); checkpoints != nil {
-			// After a failure the checkpoints are due again.
-			sched.RunUnlocked(&l.mutex, func() {
-				_, _ = l.newCall(nil, backgroundTimeout).executeCommand(&api.ShardCommand{
-					Body: &api.ShardCommand_Checkpoint{Checkpoint: &api.CheckpointCommand{Sessions: checkpoints}},
-				})
-			})
+			sched.RunUnlocked(&l.mutex, func() { l.commitCheckpoints(checkpoints) })
 		}
 		sched.WaitUntil(l.Scheduler, l.closed, maintenanceInterval, func() bool { return l.isClosed })
 	}

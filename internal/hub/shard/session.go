@@ -160,6 +160,9 @@ func (c *call) renewSession(request *api.ShardHeartbeat) (*api.HeartbeatResponse
 	renewal := &api.ShardRenewal{Shard: c.Machine.Shard, Error: err}
 	if err == nil {
 		now, freshnessTerm := c.Scheduler.Now(), min(lease.MaxFreshnessTerm, c.LeaseTerm)
+		if c.getLeaseTermLocked() == 0 {
+			freshnessTerm = 0 // the shard may lack commits, so reads are labeled as possibly stale
+		}
 		session.contactTime = now
 		if request.HasOpenFiles {
 			session.openFiles, session.openFilesSerial = map[namespace.Key]*api.OpenFile{}, request.OpenFilesSerial

@@ -64,6 +64,7 @@ type group struct {
 	*change
 	mutations []*mutation // without the skipped ones
 	salvaged  bool
+	isResent  bool
 	outcome   *api.OutcomeRecord
 }
 
@@ -98,17 +99,17 @@ func (m *mutation) newVersion(fence uint64) *api.Entry {
 }
 
 func (c *change) applyGroup(request *api.CommitRequest, mustReject bool) *api.OutcomeRecord {
-	g := &group{change: c, salvaged: request.Salvaged, outcome: &api.OutcomeRecord{}}
+	g := &group{change: c, salvaged: request.Salvaged, isResent: request.Resent, outcome: &api.OutcomeRecord{}}
 	for _, requested := range request.Mutations {
 		m := &mutation{Mutation: requested, key: namespace.DecodeKey(requested.Key)}
 		m.isCompanion = m.Companion && !namespace.IsDirectory(m.Inode)
 		m.isSave = m.IsSave && m.Inode != nil && !namespace.IsDirectory(m.Inode)
-		m.isFenceCurrent = request.Resent && m.Fence != 0 || !g.salvaged && lease.Materialize(c, m.key, c.holder, m.Fence)
+		m.isFenceCurrent = g.isResent && m.Fence != 0 || !g.salvaged && lease.Materialize(c, m.key, c.holder, m.Fence)
 		if !g.isSuperseded(m) && !g.isDirectoryKnown(m) {
 			g.mutations = append(g.mutations, m)
 		}
 	}
-	g.outcome.Rejected = mustReject || !g.isAcceptable()
+	g.outcome.Rejected = mustReject || g.isResent && g.salvaged || !g.isAcceptable()
 	if g.outcome.Rejected {
 		tookEffect := g.keepSaves() && !mustReject
 		for _, m := range g.mutations {

@@ -99,6 +99,10 @@ func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLast
 	head := g.getName(key).Head
 	held, isHeld := lease.Find(g, key)
 	isUncontended := head.VersionId == base && (!isHeld || held.Holder == g.holder && !g.salvaged)
+	if g.isResent { // the lease table may be older than the first outcome
+		held.Fence, isHeld = mutations[0].Fence, true
+		isUncontended = head.VersionId == base && held.Fence != 0
+	}
 	cause := api.Conflict_LEASE_LOST
 	if base == "" && mutations[0].Mode != api.Mutation_RECOVERY {
 		g.freezeCopies(mutations, nil)

@@ -6,6 +6,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/lease"
+	"leasefs/internal/namespace"
 )
 
 const (
@@ -17,6 +18,9 @@ const (
 	// this ID, which stands for the leases that the archive lacks. It expires like any other, and is deleted
 	// when the office has resynchronized.
 	RestoreSessionID = "restore\x00"
+
+	// ExpiringWait is the remaining wait with which a session is archived before it expires.
+	ExpiringWait = 1
 
 	// generationShift separates the counters of two generations by more than one can use.
 	generationShift = 40
@@ -33,6 +37,11 @@ func Restore(store Store, restoration *api.Restoration) {
 	for _, session := range c.ListSessions() {
 		session.Generation, regrantWait = base, max(regrantWait, session.RemainingWait)
 		c.putSession(session)
+		if holder := lease.DecodeHolder(session.Holder); session.RemainingWait <= ExpiringWait { // a lost entry may have revoked any of them
+			for _, grant := range c.ListGrants(holder) {
+				c.DeleteLease(namespace.DecodeKey(grant.Key), holder)
+			}
+		}
 	}
 	c.scanKeys(prefixRegistration, func(key string) bool {
 		holder := &api.LeaseHolder{Office: strings.TrimSuffix(key[len(prefixRegistration):], terminator), LeaseSessionId: RestoreSessionID}
