@@ -43,7 +43,7 @@ func (c *client) observeOpenFailure(observation *openObservation, err error) {
 			c.fail("missing", "%s does not find %s", c, opened.path)
 		}
 		// While it is cut off, an office may miss a new name and create it provisionally.
-		if observation.isWriter && !isAlone && c.mount.fs.GetStatus().IsConnected && c.office.getOutageTime() < observation.startTime-minDisconnectGap {
+		if observation.isWriter && !isAlone && !c.mayLackCommits(observation.startTime) && c.mount.fs.GetStatus().IsConnected && c.office.getOutageTime() < observation.startTime-minDisconnectGap {
 			c.history.opens = append(c.history.opens, observation)
 		}
 	case isBusy:

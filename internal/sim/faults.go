@@ -285,7 +285,7 @@ func (s *simulation) loseDisk(m *machine) {
 
 func (s *simulation) loseEdgeDisk() {
 	e := s.pickEdge()
-	if o := e.office; !o.hasLostDisk && !e.isFaulty {
+	if o := e.office; !o.hasLostDisk && !e.isFaulty && !s.mayLackCommits(s.world.Now()) {
 		o.hasLostDisk = true
 		s.loseDisk(e.machine)
 		s.world.Sleep(time.Second)

@@ -69,9 +69,10 @@ func (s *simulation) stopObjectStore() {
 }
 
 // destroyHub empties the disks of all hub nodes at once. They restore the archive when they start.
+// It never overlaps the loss of a filer's disk: together they can erase both copies of a write-through save.
 func (s *simulation) destroyHub() {
 	machines := s.listMachines()[:len(s.hubs)]
-	if slices.ContainsFunc(machines, func(m *machine) bool { return m.isFaulty }) {
+	if slices.ContainsFunc(machines, func(m *machine) bool { return m.isFaulty }) || slices.ContainsFunc(s.offices, func(o *office) bool { return o.hasLostDisk }) {
 		return
 	}
 	s.faults.destroyTime, s.faults.hasHubLostDisk = s.world.Now(), true

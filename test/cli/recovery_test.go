@@ -61,8 +61,9 @@ func TestRebuildEveryHubNodeFromTheBucketAndItsKey(t *testing.T) {
 
 	// The filers keep their certificates.
 	harness.WaitUntil(t, "the filer commits", func() bool { return strings.Contains(d.run("fsck", d.getConfigFlag("hub0")), "Checked 2 files") })
-	d.run("export", "export", d.getConfigFlag("hub2"))
-	require.Equal(t, secret, readFile(t, d.getPath("export", "confidential-name")))
-	require.Equal(t, "saved", readFile(t, d.getPath("export", "during the outage")))
+	exported := harness.CreateMemoryDirectory(t)
+	d.run("export", exported, d.getConfigFlag("hub2"))
+	require.Equal(t, secret, readFile(t, filepath.Join(exported, "confidential-name")))
+	require.Equal(t, "saved", readFile(t, filepath.Join(exported, "during the outage")))
 	d.run("revoke", "leeds-b", "--office=leeds", d.getConfigFlag("hub1"))
 }

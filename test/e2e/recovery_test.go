@@ -73,7 +73,7 @@ func hashTree(t *testing.T, root string) map[string]string {
 
 func (f *fixture) hashExport(sharePath string) map[string]string {
 	f.t.Helper()
-	directory := filepath.Join(f.t.TempDir(), "export")
+	directory := harness.CreateMemoryDirectory(f.t)
 	_, err := harness.Run(f.t, "export", "--from", sharePath, directory, f.getHubConfigFlag())
 	require.NoError(f.t, err)
 	return hashTree(f.t, directory)
@@ -182,7 +182,7 @@ func TestFsckNamesTheDamagedVersions(t *testing.T) {
 	f.makeDirectory(0, "bridge")
 	saveInNewPacks := func(name string) (paths []string) {
 		before, _ := filepath.Glob(filepath.Join(packDirectory, "*", "*"))
-		f.writeFile(0, name, 100_000)
+		require.NoError(t, saveFile(f.Path(0, name), generateContent(100_000)))
 		f.WaitCommitted()
 		after, _ := filepath.Glob(filepath.Join(packDirectory, "*", "*"))
 		return slices.DeleteFunc(after, func(path string) bool { return slices.Contains(before, path) })

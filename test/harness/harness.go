@@ -282,3 +282,12 @@ func WaitUntil(t testing.TB, description string, isDone func() bool) {
 		require.True(t, time.Now().Before(deadline), "timed out after %s waiting until %s", Timeout, description)
 	}
 }
+
+// CreateMemoryDirectory returns a temporary directory on a tmpfs. An export ends by syncing its whole file
+// system, which on a disk would wait for every other test's writes.
+func CreateMemoryDirectory(t testing.TB) string {
+	directory, err := os.MkdirTemp("/dev/shm", "leasefs-test-")
+	require.NoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(directory) })
+	return directory
+}
