@@ -182,7 +182,10 @@ func (s *Store) Replicate(draft *api.Draft) error {
 		if partner.checkPresent(id) != nil {
 			partner.disk.isSynced[id] = false
 		}
-		return partner.Sync(draft)
+		if partner.Sync(draft) != nil { // not ErrCorrupt, which would describe the sender's copy
+			return fmt.Errorf("simcontent: the partner deleted segment %s after a change of role", id)
+		}
+		return nil
 	})
 }
 
