@@ -20,9 +20,25 @@ the speed of real timeouts and do not repeat. We needed millions of faults and a
 A seed simulates about 45 s in about 0.13 s of CPU. The profile is flat: a fifth is garbage collection and a fifth protobuf.
 For 40 seeds, `GOGC=400` took 5.9 s of CPU, `GOGC=1000` 5.3 s, and no collection below 128 MiB 4.7 s, which the workers use.
 
+## Runs
+
+| Commit | Seeds | Simulated hours | Failed |
+|---|---|---|---|
+| `7ad65fd` | 0 to 99,999 | 1,254 | 22 |
+| `eb4b91e`, after the fixes for those | 300,000 to 311,999 | 151 | 1 |
+
+The first run had 2.2 million faults, 3.3 million acknowledged saves and 52,447 regrants after an expiry, and took 4 CPU hours. It was not
+clean, and has not been repeated in full. Of its 22 failures, 13 traced to five bugs, or looked like them: the hang (4), the overwrite after a restart (3), a
+refused reopen (3), the late release (2, one not traced), and the stale path (1). Seven were errors of the checks or the model (two of them not traced). Two LibreOffice saves, refused as in use
+by another office, were not examined. The later failure is the accepted limit below, in a form that the checks do not excuse.
+
+At `ccc7f20`, 22 of the 24 mutations were caught, 16 of them within 25 seeds and all within 1,200. `release-before-durable` survived 3,000
+seeds, and `standby-skips-fsync` was not caught in the same budget. Both need a crash within milliseconds together with a second
+fault, and both had been reported as caught in the first run, whose catches are doubtful. The simulation is weak there.
+
 ## Bugs found
 
-All were fixed. "Rate" is the share of seeds that showed the bug when it was found; seeds themselves change with every commit.
+Each got a fix. "Rate" is the share of seeds that showed the bug when it was found; seeds themselves change with every commit.
 
 | Kind | Bug | Rate |
 |---|---|---|
