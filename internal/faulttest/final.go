@@ -96,7 +96,8 @@ func readFinalState(mount string, final *history.Final, conflicts []admin.Confli
 		content, _, readErr := readDocument(final.Document, filepath.Join(mount, conflict.CopyPath))
 		if err = errors.Join(err, readErr); content != nil {
 			final.Copies = append(final.Copies, history.Copy{
-				Name: name, Content: *content, IsApplied: conflict.IsApplied, IsRecovery: strings.Contains(conflict.Cause, "recovery"),
+				Name: name, Content: *content, IsApplied: conflict.IsApplied,
+				IsRecovery: conflict.Cause == "recovery", IsDisplaced: conflict.Cause == "unseen-head",
 			})
 		}
 	}

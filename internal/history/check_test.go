@@ -130,6 +130,11 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			h.addSave("replacement", "unlocked", "second", 399)
 			h.setFinal("replacement", newCopy("alice2"))
 		}, []Rule{RuleP1}},
+		"copy for an unseen head among editors with locks": {func(h *History) { h.Finals[0].Copies[0].IsDisplaced = true }, []Rule{RuleCause}},
+		"returning machine sends a superseded save": {func(h *History) {
+			h.Add(Event{Fault: &Fault{Kind: FaultFiler, Office: "perth", Start: toTime(12), End: toTime(13)}})
+			h.setFinal("bob1", newCopy("alice2"), newCopy("second"))
+		}, nil},
 		"offices disagree": {func(h *History) { h.Finals[1].Head.Save = "second" }, []Rule{RuleProgress}},
 		"locked for good":  {func(h *History) { h.Finals[1].Error = "permission denied" }, []Rule{RuleProgress}},
 		"no final state":   {func(h *History) { h.Finals = nil }, []Rule{RuleProgress}},

@@ -140,10 +140,11 @@ type Final struct {
 
 // Copy is a conflict copy or a recovery copy.
 type Copy struct {
-	Name       string
-	Content    Content
-	IsRecovery bool `json:",omitempty"`
-	IsApplied  bool `json:",omitempty"`
+	Name        string
+	Content     Content
+	IsRecovery  bool `json:",omitempty"`
+	IsApplied   bool `json:",omitempty"`
+	IsDisplaced bool `json:",omitempty"` // it is listed as a head that somebody replaced without having seen it
 }
 
 // History is a record in memory.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"path"
 	"slices"
+	"time"
 )
 
 // checkIntegrity verifies every read. A save by rename that failed halfway may leave the document missing
@@ -216,14 +217,25 @@ func (d *document) checkCauses() {
 		if save == nil || conflictCopy.Content.IsTorn || d.isReadDuringSave(save) || d.hasUnlockedEditors && (d.isReplacedUnseen(save) || d.isReplacedAfterOutage(save)) {
 			continue
 		}
+		if conflictCopy.IsDisplaced {
+			d.verify(RuleCause, false, "%q holds save %s as a head that was replaced unseen, although every editor had read the file", conflictCopy.Name, save.ID)
+			continue
+		}
+		hasLostMachine, hasLostLease := d.findLosses(save)
+		d.verify(RuleCause, hasLostMachine || hasLostLease, "%q holds save %s, made at %s, although %q lost neither its lease nor a machine",
+			conflictCopy.Name, save.ID, formatTime(save.Start), d.getOffice(save.ID))
 		if !conflictCopy.IsApplied {
-			d.verify(RuleCause, final.Head.IsTorn || !d.includes(final.Head.Save, save.ID), "%q holds save %s, which the head already includes", conflictCopy.Name, save.ID)
+			// A returning machine cannot tell that its partner committed a later save in place of this one.
+			d.verify(RuleCause, hasLostMachine || !d.isRedundant(conflictCopy), "%q holds save %s, which the head already includes", conflictCopy.Name, save.ID)
 			d.verify(RuleCause, !slices.ContainsFunc(final.Copies[:index], func(other Copy) bool { return other.Content == conflictCopy.Content }),
 				"%q repeats another copy of save %s", conflictCopy.Name, save.ID)
 		}
-		d.verify(RuleCause, d.mayHaveLostLease(save),
-			"%q holds save %s, made at %s, although %q lost neither its lease nor a machine", conflictCopy.Name, save.ID, formatTime(save.Start), d.getOffice(save.ID))
 	}
+}
+
+func (d *document) isRedundant(conflictCopy Copy) bool {
+	head := d.finals[0].Head
+	return !head.IsTorn && d.includes(head.Save, conflictCopy.Content.Save)
 }
 
 // isReplacedAfterOutage reports whether an editor without a lock modified save after a fault of its office.
@@ -264,23 +276,27 @@ func (d *document) isReplacedUnseen(save *Save) bool {
 	})
 }
 
-// mayHaveLostLease reports whether a fault can explain why save did not simply become the head.
-func (d *document) mayHaveLostLease(save *Save) bool {
+// findLosses reports which faults can explain why save did not simply become the head.
+func (d *document) findLosses(save *Save) (hasLostMachine, hasLostLease bool) {
 	session := d.Sessions[save.Session]
 	if session == nil {
-		return false
+		return false, false
 	}
-	start, end := d.findContinued(session).Open.Start, max(save.End, save.Start)
-	// The commit is due within recoveryTime, unless faults follow one another until then.
-	for isExtended := true; isExtended; {
-		isExtended = false
-		for _, fault := range d.Faults {
-			isRelevant := fault.Office == session.Office || fault.Office == ""
-			if isRelevant && fault.Start <= end+recoveryTime && fault.End > end {
-				end, isExtended = fault.End, true
+	start := d.findContinued(session).Open.Start
+	// findCommitDeadline returns delay after the save, or after the faults that follow it without a break.
+	findCommitDeadline := func(delay time.Duration) Time {
+		end := max(save.End, save.Start)
+		for isExtended := true; isExtended; {
+			isExtended = false
+			for _, fault := range d.Faults {
+				isRelevant := fault.Office == session.Office || fault.Office == ""
+				if isRelevant && fault.Start <= end+recoveryTime && fault.End > end {
+					end, isExtended = fault.End, true
+				}
 			}
 		}
+		return end + delay
 	}
-	end += recoveryTime
-	return d.hasFault(FaultFiler, session.Office, start, end) || d.hasOutage(session.Office, d.Settings.LeaseTerm, start, end)
+	return d.hasFault(FaultFiler, session.Office, start, findCommitDeadline(recoveryTime)),
+		d.hasOutage(session.Office, d.Settings.LeaseTerm, start, findCommitDeadline(commitDelay))
 }
