@@ -16,6 +16,7 @@ import (
 
 	"leasefs/internal/sim/simcontent"
 	"leasefs/internal/sim/simnet"
+	"leasefs/internal/sim/simobjects"
 	"leasefs/internal/sim/simsched"
 )
 
@@ -43,7 +44,7 @@ type simulation struct {
 	random   *rand.Rand
 	network  *simnet.Network
 	universe *simcontent.Universe
-	objects  *objectStore
+	objects  *simobjects.Store
 	trace    io.Writer // nil unless tracing
 	counts   map[string]int
 
@@ -62,7 +63,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		scenario: drawScenario(world.Random()), world: world, random: world.Random(), network: simnet.New(world),
 		universe: &simcontent.Universe{}, trace: trace, counts: map[string]int{}, history: newHistory(),
 	}
-	s.objects = &objectStore{simulation: s, objects: map[string][]byte{}}
+	s.objects = simobjects.New(func() { world.Sleep(s.drawDuration(100 * time.Millisecond)) })
 	defer func() {
 		violation := s.convertPanic(recover())
 		result = Result{Seed: seed, Violation: violation, SimulatedTime: world.Now(), Digest: world.Digest(), Counts: s.counts}

@@ -1,71 +1,17 @@
 package sim
 
 import (
-	"context"
-	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"leasefs/api"
 	"leasefs/internal/namespace"
-	"leasefs/internal/objectstore"
 )
 
-var errStoreDown = errors.New("the object store is down")
-
-// objectStore holds the hub's archive.
-type objectStore struct {
-	objectstore.Store // Create is not used
-	simulation        *simulation
-	objects           map[string][]byte
-	outageCount       int
-}
-
-// serveCall runs effect between two delays, so that a caller can die on either side of it.
-func (o *objectStore) serveCall(effect func()) error {
-	s := o.simulation
-	s.world.Sleep(s.drawDuration(100 * time.Millisecond))
-	if o.outageCount == 0 {
-		effect()
-		s.world.Sleep(s.drawDuration(100 * time.Millisecond))
-	}
-	if o.outageCount > 0 {
-		return errStoreDown
-	}
-	return nil
-}
-
-func (o *objectStore) Put(_ context.Context, key string, data []byte) error {
-	return o.serveCall(func() { o.objects[key] = data })
-}
-
-func (o *objectStore) Delete(_ context.Context, key string) error {
-	return o.serveCall(func() { delete(o.objects, key) })
-}
-
-func (o *objectStore) Get(_ context.Context, key string, _, _ int64) (data []byte, err error) {
-	if err = o.serveCall(func() { data = o.objects[key] }); err == nil && data == nil {
-		err = objectstore.ErrNotFound
-	}
-	return data, err
-}
-
-func (o *objectStore) List(_ context.Context, prefix, startAfter string, pageSize int) (listed []objectstore.Object, err error) {
-	err = o.serveCall(func() {
-		for _, key := range listNames(o.objects) {
-			if strings.HasPrefix(key, prefix) && key > startAfter && len(listed) < pageSize {
-				listed = append(listed, objectstore.Object{Key: key, Size: int64(len(o.objects[key]))})
-			}
-		}
-	})
-	return listed, err
-}
-
 func (s *simulation) stopObjectStore() {
-	s.objects.outageCount++
+	s.objects.OutageCount++
 	s.world.Sleep(s.drawFaultDuration())
-	s.objects.outageCount--
+	s.objects.OutageCount--
 }
 
 // destroyHub empties the disks of all hub nodes at once. They restore the archive when they start.
