@@ -42,6 +42,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.node }} is catching up or lacks a leader for some shard."}
+      - alert: LeasefsArchiveFailing
+        expr: leasefs_hub_archive_failing == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} cannot copy its metadata to the object store, or restore it."}
       - alert: LeasefsConflictCopies
         expr: sum(increase(leasefs_hub_rejected_commits_total[15m])) > 0
         labels: {severity: info}

@@ -51,6 +51,9 @@ func printNodeStatus(output *printer, status *admin.Status) {
 			state = "catching up, or some shards have no leader"
 		}
 		output.printRow("Hub:", fmt.Sprintf("%s; this node leads %d of %d", state, hub.LedShardCount, hub.ShardCount))
+		if hub.ArchiveError != "" {
+			output.printRow("Archive:", hub.ArchiveError)
+		}
 		output.printRow("Hub nodes:", describeHubNodes(hub))
 		output.printRow("Leases:", fmt.Sprintf("term %s, regrant wait %s", formatSeconds(hub.LeaseTermSeconds), formatSeconds(hub.RegrantWaitSeconds)))
 	}

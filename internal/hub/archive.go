@@ -79,3 +79,13 @@ func (n *Node) AwaitCollectable(context.Context) error {
 	}
 	return nil
 }
+
+// FindArchiveError returns why one of the groups that this node leads cannot use its archive, or nil.
+func (n *Node) FindArchiveError() error {
+	for _, archiver := range n.archivers {
+		if err := archiver.LastError(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

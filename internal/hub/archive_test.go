@@ -215,5 +215,6 @@ func TestReplacedHubCollectsNothing(t *testing.T) {
 			objects.Objects[strings.Replace(key, "/000001/", "/000002/", 1)] = objects.Objects[key]
 		}
 		require.Error(t, c.nodes[0].node.AwaitCollectable(t.Context()))
+		require.ErrorContains(t, c.waitForLeader(rootShard).node.FindArchiveError(), "another hub has been restored")
 	})
 }

@@ -18,6 +18,7 @@ func (getStatus statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	output.addGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(status.CertificateExpiryTime.Unix()))
 	if hub := status.Hub; hub != nil {
 		output.addFlag("hub_ready", "Whether this node has caught up and knows a leader of every shard.", hub.IsReady)
+		output.addFlag("hub_archive_failing", "Whether a shard that this node leads cannot write or load its archive.", hub.ArchiveError != "")
 		output.addGauge("hub_led_shards", "Shards that this node leads.", float64(hub.LedShardCount))
 	}
 	if status.Edge != nil {

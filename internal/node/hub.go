@@ -94,6 +94,9 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	p.serveMembershipMethods(issuer, hubNode)
 	p.serveStatus(func(status *admin.Status) {
 		status.Hub = describeHub(hubConfig, hubNode.GroupStatuses())
+		if err := hubNode.FindArchiveError(); err != nil {
+			status.Hub.ArchiveError = err.Error()
+		}
 		status.Hub.Nodes, status.Hub.LeavingNodes, status.Hub.IsBalanced = listHubNames(hubs.List()), hubs.List().GetLeaving(), hubNode.IsBalanced()
 	})
 	return nil

@@ -95,6 +95,16 @@ func (a *Archiver) Close() { a.updateWriter(func() { a.isClosed = true }) }
 // IsLoaded reports whether Config.OnLoaded has been called.
 func (a *Archiver) IsLoaded() bool { return a.isLoaded.Load() }
 
+// LastError returns the error of the leader's last attempt to load or write the archive, or nil.
+func (a *Archiver) LastError() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.writer == nil {
+		return nil
+	}
+	return a.writer.lastError
+}
+
 // ObserveLeadership implements multiraft.Observer.
 func (a *Archiver) ObserveLeadership(status multiraft.Status) {
 	a.machine.ObserveLeadership(status)
