@@ -137,7 +137,8 @@ type FileSystem interface {
 	EndSession(node NodeID) error
 
 	GetStatus() Status
-	// WaitCommitted waits until the office has no uncommitted saves.
+	// WaitCommitted waits until the office has no uncommitted saves, apart from the renames and deletions
+	// of files that are still open, which commit with their replacement or on close.
 	WaitCommitted(timeout time.Duration) error
 	// WaitCurrent waits until the catalog has every commit made before the call.
 	WaitCurrent(timeout time.Duration) error

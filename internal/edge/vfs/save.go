@@ -3,6 +3,7 @@ package vfs
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"leasefs/api"
@@ -161,8 +162,19 @@ func (fs *FileSystem) publishFlushed(saved *node) {
 	if record := saved.flushed; record != nil {
 		saved.flushed, saved.versionID = nil, record.Mutation.GetVersionId()
 		record.AppendTime = fs.now()
-		saved.savedPosition = fs.appendRecords([]*oplog.Record{record}, false, replica.NewDeletion(formatFlushKey(record)))
+		// A file that is saved under its new name has been renamed for good, so the old name needs no replacement.
+		last := fs.log.GetLast(record.Key())
+		endsGroup := last != nil && !record.IsTemporary && !record.Mutation.GetCompanion() && record.Mutation.GetIsSave() &&
+			slices.ContainsFunc(last.Group().Records, func(other *oplog.Record) bool { return fs.isRenamedAwayWith(other, saved) })
+		saved.savedPosition = fs.appendRecords([]*oplog.Record{record}, endsGroup, replica.NewDeletion(formatFlushKey(record)))
 	}
+}
+
+// isRenamedAwayWith reports whether record removes a former name of an open node, outside a save.
+func (fs *FileSystem) isRenamedAwayWith(record *oplog.Record, moved *node) bool {
+	former := fs.getSession(record.Key())
+	return former != nil && record.Key() != moved.key && fs.isDocumentMissing(former) && !fs.isMidSave(former) &&
+		slices.ContainsFunc(moved.writers, func(writer *handle) bool { return slices.Contains(writer.sessions, former) })
 }
 
 // publishFlushRecords publishes the last acknowledged state of each handle of the previous tenure.

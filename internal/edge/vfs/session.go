@@ -194,7 +194,9 @@ func (fs *FileSystem) undoInterruptedSave(session *session) {
 	if session.isInterrupted && fs.isDocumentMissing(session) && document.inode.GetKind() == api.Kind_KIND_FILE {
 		inode := proto.CloneOf(document.inode)
 		inode.Content = nil
-		fs.appendRecords([]*oplog.Record{fs.newRecord(session, session.user, inode, document.draft)}, false)
+		record := fs.newRecord(session, session.user, inode, document.draft)
+		record.Mutation.IsSave = false // an earlier record or the hub has these bytes
+		fs.appendRecords([]*oplog.Record{record}, false)
 	}
 }
 

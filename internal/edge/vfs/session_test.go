@@ -104,8 +104,10 @@ func TestRenameExtendsTheSessionToTheDestination(t *testing.T) {
 		f.world.Sleep(5 * time.Second)
 		_, err := second.tryOpen("final.dwg", forWriting)
 		f.requireRefusal(err, "leeds")
+		f.settle()
+		require.Equal(t, map[string]string{"plan.dwg": "base"}, second.readTree(""))
 		first.writeHandle(handle, "hers")
-		first.close(handle)
+		require.NoError(t, f.leeds.fs.Fsync(handle))
 		f.requireTree(map[string]string{"final.dwg": "hers"})
 	})
 }
@@ -393,5 +395,19 @@ func TestOpenDuringTheSaveOfAnotherDocumentMakesNoConflictCopy(t *testing.T) {
 		first.writeHandle(handle, "merged")
 		first.close(handle)
 		f.requireTree(map[string]string{"plan.dwg": "merged", "other.dwg": "other"})
+	})
+}
+
+func TestWaitCurrentEndsAClosedBranch(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		f.leeds.isCut = true
+		f.world.Sleep(regrantWait)
+		second.write("plan.dwg", "theirs")
+		f.leeds.isCut = false
+		f.settle()
+		first.close(handle)
+		require.NoError(t, f.leeds.fs.WaitCurrent(time.Minute))
+		require.Equal(t, "theirs", first.read("plan.dwg"))
 	})
 }

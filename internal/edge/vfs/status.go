@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/filesystem"
 	"leasefs/internal/namespace"
@@ -135,7 +136,7 @@ func (fs *FileSystem) WaitCommitted(timeout time.Duration) error {
 			return open.node.hasUnpublishedChanges() && open.node.link == linkCurrent &&
 				(open.node.releasingCount > 0 || open.flushTime > 0 && fs.now()-open.flushTime < sessionLinger)
 		}
-		isCommitted := func() bool { return fs.log.Len() == 0 && len(fs.listHandles(isReleaseDue)) == 0 }
+		isCommitted := func() bool { return !fs.hasCommitsDue() && len(fs.listHandles(isReleaseDue)) == 0 }
 		if err := fs.waitUntil(op, nil, fs.changed, func() bool { return isCommitted() || fs.now()-op.start > timeout }); err != nil {
 			return err
 		}
@@ -146,6 +147,22 @@ func (fs *FileSystem) WaitCommitted(timeout time.Duration) error {
 	})
 }
 
+// hasCommitsDue reports whether the log has more than the steps of saves that open applications have yet to finish.
+func (fs *FileSystem) hasCommitsDue() bool {
+	isAwaitingApplication := func(record *oplog.Record) bool {
+		return fs.hasSession(record.Key().DirectoryID, func(open *session) bool {
+			isOwnStep := open.key == record.Key() || record.IsTemporary && open.hasMember(record.Mutation.GetUser().GetUid())
+			return isOwnStep && !open.isCompanion && fs.isDocumentMissing(open) && (open.handleCount > 0 || open.isRecovered())
+		})
+	}
+	for group := range fs.log.Waiting {
+		if group.IsSealed || !slices.ContainsFunc(group.Records, isAwaitingApplication) {
+			return true
+		}
+	}
+	return fs.commitCount > 0
+}
+
 // WaitCurrent implements filesystem.FileSystem.
 func (fs *FileSystem) WaitCurrent(timeout time.Duration) error {
 	return fs.run(filesystem.Caller{}, func(op *operation) error {
@@ -153,6 +170,12 @@ func (fs *FileSystem) WaitCurrent(timeout time.Duration) error {
 		isBehind := func(shard *shard) bool { return shard.currentTime < op.start }
 		if !sched.WaitUntil(fs.scheduler, fs.changed, timeout, func() bool { return fs.isClosed || !slices.ContainsFunc(fs.shards, isBehind) }) {
 			return fmt.Errorf("the catalog is not current after %s: %w", timeout, filesystem.ErrUnavailable)
+		}
+		// A session that lingers after its close would still show its own version.
+		for _, session := range fs.listSessions(func(session *session) bool {
+			return session.isLost || session.head.GetVersionId() != fs.catalog.Get(session.key).GetVersionId()
+		}) {
+			fs.endSessionIfUnused(session.key)
 		}
 		fs.sleep(filesystem.CacheLifetime + cacheGranularity)
 		if fs.isClosed {
