@@ -15,8 +15,6 @@ const (
 	renewalAge = 2500 * time.Millisecond
 	// recoveryTime bounds how long after the end of a fault an office may still be unable to renew.
 	recoveryTime = 6 * time.Second
-	// commitDelay bounds how long a save may stay uncommitted while no fault is in effect.
-	commitDelay = 30 * time.Second
 	// continuationDelay bounds how long after a close the same user's open continues the edit session.
 	continuationDelay = 3 * time.Second
 	// labelDelay bounds how long an office may serve an old version without the stale label.

@@ -132,9 +132,15 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		}, []Rule{RuleP1}},
 		"copy for an unseen head among editors with locks": {func(h *History) { h.Finals[0].Copies[0].IsDisplaced = true }, []Rule{RuleCause}},
 		"returning machine sends a superseded save": {func(h *History) {
+			h.Add(Event{Fault: &Fault{Kind: FaultFiler, Office: "leeds", Start: toTime(301), End: toTime(302)}})
+			h.addSave("superseded", "late", "bob1", 300.3)
+			h.addSave("last", "late", "superseded", 300.6)
+			h.setFinal("last", newCopy("alice2"), newCopy("superseded"))
+		}, nil},
+		"copy of a session's last committed save after a failover": {func(h *History) {
 			h.Add(Event{Fault: &Fault{Kind: FaultFiler, Office: "perth", Start: toTime(12), End: toTime(13)}})
 			h.setFinal("bob1", newCopy("alice2"), newCopy("second"))
-		}, nil},
+		}, []Rule{RuleCause}},
 		"offices disagree": {func(h *History) { h.Finals[1].Head.Save = "second" }, []Rule{RuleProgress}},
 		"locked for good":  {func(h *History) { h.Finals[1].Error = "permission denied" }, []Rule{RuleProgress}},
 		"no final state":   {func(h *History) { h.Finals = nil }, []Rule{RuleProgress}},

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"path"
 	"slices"
-	"time"
 )
 
 // checkIntegrity verifies every read. A save by rename that failed halfway may leave the document missing
@@ -226,11 +225,19 @@ func (d *document) checkCauses() {
 			conflictCopy.Name, save.ID, formatTime(save.Start), d.getOffice(save.ID))
 		if !conflictCopy.IsApplied {
 			// A returning machine cannot tell that its partner committed a later save in place of this one.
-			d.verify(RuleCause, hasLostMachine || !d.isRedundant(conflictCopy), "%q holds save %s, which the head already includes", conflictCopy.Name, save.ID)
+			d.verify(RuleCause, hasLostMachine && d.isSuperseded(save) || !d.isRedundant(conflictCopy),
+				"%q holds save %s, which the head already includes", conflictCopy.Name, save.ID)
 			d.verify(RuleCause, !slices.ContainsFunc(final.Copies[:index], func(other Copy) bool { return other.Content == conflictCopy.Content }),
 				"%q repeats another copy of save %s", conflictCopy.Name, save.ID)
 		}
 	}
+}
+
+// isSuperseded reports whether the same session went on to another save that was acknowledged.
+func (d *document) isSuperseded(save *Save) bool {
+	return slices.ContainsFunc(d.saves, func(next *Save) bool {
+		return next.Parent == save.ID && next.Session == save.Session && next.IsAcknowledged
+	})
 }
 
 func (d *document) isRedundant(conflictCopy Copy) bool {
@@ -282,21 +289,17 @@ func (d *document) findLosses(save *Save) (hasLostMachine, hasLostLease bool) {
 	if session == nil {
 		return false, false
 	}
-	start := d.findContinued(session).Open.Start
-	// findCommitDeadline returns delay after the save, or after the faults that follow it without a break.
-	findCommitDeadline := func(delay time.Duration) Time {
-		end := max(save.End, save.Start)
-		for isExtended := true; isExtended; {
-			isExtended = false
-			for _, fault := range d.Faults {
-				isRelevant := fault.Office == session.Office || fault.Office == ""
-				if isRelevant && fault.Start <= end+recoveryTime && fault.End > end {
-					end, isExtended = fault.End, true
-				}
+	start, end := d.findContinued(session).Open.Start, max(save.End, save.Start)
+	// The commit is due within recoveryTime, unless faults follow one another until then.
+	for isExtended := true; isExtended; {
+		isExtended = false
+		for _, fault := range d.Faults {
+			isRelevant := fault.Office == session.Office || fault.Office == ""
+			if isRelevant && fault.Start <= end+recoveryTime && fault.End > end {
+				end, isExtended = fault.End, true
 			}
 		}
-		return end + delay
 	}
-	return d.hasFault(FaultFiler, session.Office, start, findCommitDeadline(recoveryTime)),
-		d.hasOutage(session.Office, d.Settings.LeaseTerm, start, findCommitDeadline(commitDelay))
+	end += recoveryTime
+	return d.hasFault(FaultFiler, session.Office, start, end), d.hasOutage(session.Office, d.Settings.LeaseTerm, start, end)
 }
