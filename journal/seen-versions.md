@@ -21,7 +21,7 @@ four ways to lose one:
 
 | Case | Fix |
 |---|---|
-| A failover came before the record of her first read had reached the standby. | The first read of a path waits for one round trip to the standby. |
+| A failover came before the record of her first read had reached the standby. | The first read of a path waits until the record is fsynced on both machines. A round trip to the standby's memory was tried first; 1 seed in 100,000 then cut the power of both. |
 | A machine took over without being in sync. | For 7 days, no record counts as not having seen the head. |
 | She read through a machine that was serving alone, and its records were discarded when it rejoined. | The primary adopts the records that it lacks. |
 | The same, but her save reached the other machine before the rejoin. | Without a partner, no record counts as not having seen a head that is newer than the partner's catalog. |

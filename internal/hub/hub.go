@@ -50,10 +50,10 @@ type Config struct {
 	Logger        *slog.Logger
 
 	// The parts below are optional.
-	Objects     objectstore.Store // holds the archive
-	Audit       slog.Handler      // gets the grants, revocations and conflicts of this node's replicas
-	Verifier    ContentVerifier   // required if garbage is ever collected
-	PinInterval time.Duration     // between a machine's reports of its pins
+	Objects     objectstore.Store       // holds the archive
+	Audit       func(slog.Record) error // gets the grants, revocations and conflicts of this node's replicas
+	Verifier    ContentVerifier         // required if garbage is ever collected
+	PinInterval time.Duration           // between a machine's reports of its pins
 }
 
 // Node is safe for concurrent use.

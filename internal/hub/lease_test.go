@@ -437,7 +437,7 @@ func TestEveryReplicaAuditsGrantsRevocationsAndConflicts(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		var log strings.Builder
-		c.config.Audit = slog.NewJSONHandler(&log, nil)
+		c.config.Audit = func(record slog.Record) error { return slog.NewJSONHandler(&log, nil).Handle(t.Context(), record) }
 		c.restartAll()
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		save := leeds.newSave(leeds.writeFile(planKey))

@@ -13,11 +13,12 @@ const (
 	auditFileCount     = 100
 )
 
-// openAudit returns the handler of the node's audit log: JSON lines in the data directory, rotated by size.
-func (p *process) openAudit(dataDirectory string) slog.Handler {
+// openAudit returns the writer of the node's audit log: JSON lines in the data directory, rotated by size.
+func (p *process) openAudit(dataDirectory string) func(slog.Record) error {
 	file := &lumberjack.Logger{
 		Filename: filepath.Join(dataDirectory, auditFileName), MaxSize: auditFileMegabytes, MaxBackups: auditFileCount, Compress: true,
 	}
 	p.pushClose("audit log", file.Close)
-	return slog.NewJSONHandler(file, nil)
+	handler := slog.NewJSONHandler(file, nil)
+	return func(record slog.Record) error { return handler.Handle(p.ctx, record) }
 }

@@ -64,16 +64,15 @@ func (fs *FileSystem) noteRead(reader *handle) {
 			return
 		}
 	}
-	fs.storeSeen(seenKey, reader.seenContentID)
-	if seen == nil {
-		// The standby must know of her before she has the bytes. An outdated record only errs towards a
+	if position := fs.storeSeen(seenKey, reader.seenContentID); seen == nil {
+		// The record must be durable before she has the bytes. An outdated record only errs towards a
 		// conflict copy, but a missing one would not. Reads are served without a second party too.
-		_ = fs.runUnlocked(func() error { return fs.tenure.Confirm(replica.ClockReading{}, 0) })
+		_ = fs.waitDurable(position)
 	}
 }
 
-func (fs *FileSystem) storeSeen(seenKey, contentID string) {
-	fs.tenure.Apply(replica.NewRecord(seenKey, &api.SeenVersion{ContentId: contentID, ConnectionId: fs.connectionID, Time: fs.readWallTime()}))
+func (fs *FileSystem) storeSeen(seenKey, contentID string) (position uint64) {
+	return fs.tenure.Apply(replica.NewRecord(seenKey, &api.SeenVersion{ContentId: contentID, ConnectionId: fs.connectionID, Time: fs.readWallTime()}))
 }
 
 // noteSeenGap records a takeover without the lease table, unless epoch shows it to be the office's first start.

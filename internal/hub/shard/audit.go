@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"context"
 	"log/slog"
 	"time"
 
@@ -24,7 +23,7 @@ func (s *Shard) writeAudit(index uint64, result *state.Result) {
 			record.Add("fence", event.Lease.Fence, "lease_session_id", event.Lease.Holder.SessionID)
 		}
 		record.Add("shard", s.config.Machine.Shard, "index", index, "ordinal", ordinal)
-		if err := s.config.Audit.Handle(context.Background(), record); err != nil {
+		if err := s.config.Audit(record); err != nil {
 			s.config.Logger.Error("cannot write the audit log", "shard", s.config.Machine.Shard, "index", index, "error", err)
 			return
 		}

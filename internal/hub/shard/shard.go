@@ -28,7 +28,7 @@ type Config struct {
 	Archive     Archive // nil: the shard is not archived
 	Router      *router.Router
 	Logger      *slog.Logger
-	Audit       slog.Handler // may be nil
+	Audit       func(slog.Record) error // may be nil
 	PinInterval time.Duration
 }
 
