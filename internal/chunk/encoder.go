@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"runtime"
+	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -16,30 +18,44 @@ var (
 
 // encoderPool bounds the number of encoders, each of which retains several MB.
 type encoderPool struct {
-	slots   chan *zstd.Encoder // nil until the slot is used
-	options []zstd.EOption
+	slots     []encoderSlot
+	waitCount atomic.Uint64
+	options   []zstd.EOption
+}
+
+type encoderSlot struct {
+	mutex   sync.Mutex
+	encoder *zstd.Encoder // nil until the slot is used
 }
 
 func newEncoderPool(maxCount int, level zstd.EncoderLevel, windowSize int) *encoderPool {
-	pool := &encoderPool{slots: make(chan *zstd.Encoder, min(runtime.GOMAXPROCS(0), maxCount)), options: []zstd.EOption{
+	return &encoderPool{slots: make([]encoderSlot, min(runtime.GOMAXPROCS(0), maxCount)), options: []zstd.EOption{
 		zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true),
 		zstd.WithEncoderLevel(level), zstd.WithWindowSize(windowSize),
 	}}
-	for range cap(pool.slots) {
-		pool.slots <- nil
+}
+
+// lockSlot prefers the first free slot, so that a lightly loaded process makes few encoders.
+func (p *encoderPool) lockSlot() *encoderSlot {
+	for index := range p.slots {
+		if p.slots[index].mutex.TryLock() {
+			return &p.slots[index]
+		}
 	}
-	return pool
+	slot := &p.slots[p.waitCount.Add(1)%uint64(len(p.slots))]
+	slot.mutex.Lock()
+	return slot
 }
 
 // compress appends a frame to output. It avoids EncodeAll, whose channel would tie the encoder to one
 // testing/synctest bubble.
 func (p *encoderPool) compress(output, data []byte, options ...zstd.EOption) []byte {
-	encoder := <-p.slots
-	defer func() { p.slots <- encoder }()
-	if encoder == nil {
-		encoder = must(zstd.NewWriter(nil, p.options...))
+	slot := p.lockSlot()
+	defer slot.mutex.Unlock()
+	if slot.encoder == nil {
+		slot.encoder = must(zstd.NewWriter(nil, p.options...))
 	}
-	buffer := bytes.NewBuffer(output)
+	encoder, buffer := slot.encoder, bytes.NewBuffer(output)
 	resetErr := encoder.ResetWithOptions(buffer, options...)
 	_, writeErr := encoder.Write(data)
 	return must(buffer, errors.Join(resetErr, writeErr, encoder.Close())).Bytes()
@@ -48,9 +64,11 @@ func (p *encoderPool) compress(output, data []byte, options ...zstd.EOption) []b
 // ReleaseEncoders frees the memory of the encoders. Call it when the process is idle.
 func ReleaseEncoders() {
 	for _, pool := range []*encoderPool{plainEncoders, smallDeltaEncoders, largeDeltaEncoders} {
-		for range cap(pool.slots) {
-			<-pool.slots
-			pool.slots <- nil
+		for index := range pool.slots {
+			slot := &pool.slots[index]
+			slot.mutex.Lock()
+			slot.encoder = nil
+			slot.mutex.Unlock()
 		}
 	}
 }
