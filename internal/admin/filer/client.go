@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	hubTimeout = 10 * time.Second
+	hubTimeout    = 10 * time.Second
+	retryInterval = 200 * time.Millisecond
 	// maxListLength bounds the locks, conflicts or versions in one response.
 	maxListLength = 10000
 	maxPathDepth  = 2048
@@ -130,11 +131,17 @@ func (c *Client) catchUp() error {
 	return c.fileSystem.WaitCurrent(hubTimeout)
 }
 
+// callHub repeats request, which must be idempotent, while the connection moves to another hub node.
 func (c *Client) callHub(request *api.HubRequest) (*api.HubResponse, error) {
 	if err := c.checkConnected(); err != nil {
 		return nil, err
 	}
-	return control.Call(c.hub, request, hubTimeout)
+	for deadline := time.Now().Add(hubTimeout); ; time.Sleep(retryInterval) {
+		response, err := control.Call(c.hub, &api.HubRequest{Body: request.GetBody()}, hubTimeout)
+		if err == nil || control.GetCode(err) != api.HubError_UNAVAILABLE || time.Now().After(deadline) || !c.fileSystem.GetStatus().IsConnected {
+			return response, err
+		}
+	}
 }
 
 // location is a path of the share, whose last components need not exist.
