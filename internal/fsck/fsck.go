@@ -132,12 +132,13 @@ func (p *pass) run(ctx context.Context, shardCount uint32) (err error) {
 			store.Apply(batch)
 			return nil
 		})
-		if isDamage(err) {
+		switch {
+		case isDamage(err):
 			p.tree.isIncomplete = p.tree.isIncomplete || group < shardCount
 			p.addProblem(subject{group: group}, Problem{Reason: fmt.Sprintf("the metadata of group %d cannot be restored: %v", group, err)})
-		} else if err != nil {
+		case err != nil:
 			return err
-		} else if group < shardCount {
+		case group < shardCount:
 			views = append(views, state.NewView(reader))
 			p.tree.addLinks(state.NewView(reader))
 		}

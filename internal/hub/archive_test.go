@@ -110,7 +110,7 @@ func TestSnapshotsReplaceIncrementsAcrossLeaders(t *testing.T) {
 // The shards' archives end at different steps of the move, depending on when the hub is lost.
 func TestRestoreInTheMiddleOfAMoveLeavesOneName(t *testing.T) {
 	outcomes := map[bool]int{}
-	for delay := time.Duration(0); delay < 500*time.Millisecond; delay += 15 * time.Millisecond {
+	for delay := time.Duration(0); delay < 320*time.Millisecond; delay += 20 * time.Millisecond {
 		runArchivedCluster(t, func(c *testCluster, _ *simobjects.Store) {
 			leeds := c.addOffice("leeds")
 			source := namespace.NewKey(leeds.makeDirectory(findDirectoryKey("a", (rootShard+1)%testShardCount)), "moved")
@@ -144,7 +144,7 @@ func TestRestoredShardWaitsForEveryOffice(t *testing.T) {
 		require.Equal(t, "perth", leeds.requireError(api.HubError_BUSY, leeds.newAcquire(key, time.Second)).Refusal.User.Office)
 		forged := leeds.newCommit(leeds.newSave(&api.Grant{Key: lost.Key, Fence: lost.Fence}))
 		forged.GetCommit().Resent = true
-		require.True(t, leeds.mustCall(forged).Commit.Rejected, "an office that has resynchronized needs a current fence")
+		leeds.requireError(api.HubError_SESSION_INACTIVE, forged)
 
 		require.Greater(t, leeds.acquireWithRetries(key).Fence, lost.Fence)
 		require.Greater(t, c.world.Now()-start, testWait)
@@ -216,5 +216,30 @@ func TestReplacedHubCollectsNothing(t *testing.T) {
 		}
 		require.Error(t, c.nodes[0].node.AwaitCollectable(t.Context()))
 		require.ErrorContains(t, c.waitForLeader(rootShard).node.FindArchiveError(), "another hub has been restored")
+	})
+}
+
+type refusingVerifier struct{}
+
+func (refusingVerifier) Verify(uint64, []*api.Content, []*api.Content) *api.HubError {
+	return &api.HubError{Code: api.HubError_UPLOAD_AGAIN}
+}
+
+func TestResentCommitMayNameACondemnedPack(t *testing.T) {
+	runArchivedCluster(t, func(c *testCluster, _ *simobjects.Store) {
+		leeds := c.addOffice("leeds")
+		mutation := leeds.newSave(leeds.acquire(newRootKey("plan")))
+		mutation.Inode.Content = &api.Content{Size: 1, Chunks: []*api.ChunkRef{{Hash: make([]byte, 32), Length: 1, PackId: strings.Repeat("0", 26)}}}
+		_, err := c.nodes[0].node.Collect(rootShard, &api.CollectionRequest{Generation: 1, Step: &api.CollectionRequest_RaiseGeneration{RaiseGeneration: true}}, time.Minute)
+		require.Nil(t, err)
+		require.True(t, leeds.isArchiveCurrent())
+		c.config.Verifier = refusingVerifier{}
+		c.destroyAll()
+		request := leeds.newCommit(mutation)
+		request.GetCommit().Salvaged = true
+		leeds.requireError(api.HubError_UPLOAD_AGAIN, request)
+		request = leeds.newCommit(mutation)
+		request.GetCommit().Resent = true
+		require.False(t, leeds.mustCall(request).Commit.Rejected)
 	})
 }

@@ -214,3 +214,15 @@ func TestFsckNamesTheDamagedVersions(t *testing.T) {
 	f.Up()
 	harness.WaitUntil(t, "the archive is repaired", func() bool { return len(f.checkBucket().Problems) == 2 })
 }
+
+func TestHubIsRestoredFromS3(t *testing.T) {
+	location, _ := harness.StartMinIO(t)
+	f := startCluster(t, harness.Options{ObjectStore: location})
+	original := f.createDocument("bridge/plan.dwg")
+	for _, name := range hubNames {
+		f.Wipe(name)
+	}
+	f.startNodes(hubNames...)
+	f.requireConverged("bridge/plan.dwg", f.edit(1, "bridge/plan.dwg", bob, original))
+	require.Empty(t, f.checkBucket().Problems)
+}

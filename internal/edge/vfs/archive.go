@@ -48,7 +48,7 @@ func (fs *FileSystem) keepUntilArchived(request *api.CommitRequest, outcome *api
 			continue
 		}
 		if parts[shard] == nil {
-			parts[shard] = &api.CommitRequest{OperationId: request.GetOperationId(), Salvaged: outcome.GetRejected(), Resent: true}
+			parts[shard] = &api.CommitRequest{OperationId: request.GetOperationId(), Salvaged: outcome.GetRejected()}
 			shards = append(shards, shard)
 		}
 		if outcome.GetRejected() || mutation.GetCompanion() {
@@ -189,6 +189,7 @@ func (fs *FileSystem) resendCommits(shard *shard, generation uint64, records []r
 		if !slices.Contains(missing, request.GetOperationId()) || shard.generation != generation {
 			continue
 		}
+		request.Resent = shard.mustResynchronize
 		_, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout)
 		if control.GetCode(err) == api.HubError_UPLOAD_AGAIN {
 			fs.config.Logger.Error("a commit that the archive lacks has lost its chunks", "name", request.GetMutations()[0].GetKey().GetName(), "error", err)

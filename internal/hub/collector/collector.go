@@ -44,7 +44,8 @@ type Config struct {
 	MinVersions uint32        // earlier versions of an existing file that are kept at any age
 	// Grace is the least age of a condemned pack, and the margin on the times of the machines' pins.
 	Grace time.Duration
-	// AwaitArchive, if set, returns once the archive has all that the shards have applied.
+	// AwaitArchive, if set, returns once the archive has all that the shards have applied, and no office
+	// can still resend a commit that a restore has lost.
 	AwaitArchive func(context.Context) error
 	Now          func() time.Time
 	Logger       *slog.Logger
@@ -85,6 +86,12 @@ func (c *Collector) RunRound(ctx context.Context) (report Report, err error) {
 	ledger, err := readLedger(ctx, c.config.Store)
 	if err != nil {
 		return report, err
+	}
+	// The marks must include the commits that offices resend after a restore.
+	if c.config.AwaitArchive != nil {
+		if err := c.config.AwaitArchive(ctx); err != nil {
+			return report, err
+		}
 	}
 	marks := newMarker(c)
 	if !ledger.isSweeping {

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -355,4 +356,23 @@ func TestFilterHasNoFalseNegativesAcrossLayers(t *testing.T) {
 		}
 	}
 	require.Less(t, falseCount, keyCount/10/100)
+}
+
+func TestRoundWaitsForTheArchiveBeforeItMarksAndBeforeItDeletes(t *testing.T) {
+	f := newFixture(t)
+	unreferenced := f.uploadFile()
+	f.advance(2 * testRetention)
+	for allowedCount := range 2 {
+		collector, callCount := f.newCollector(nil), 0
+		collector.config.AwaitArchive = func(context.Context) error {
+			if callCount++; callCount > allowedCount {
+				return context.DeadlineExceeded
+			}
+			return nil
+		}
+		_, err := collector.RunRound(t.Context())
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Equal(t, allowedCount, f.countObjects("gc/"), "the list of condemned packs")
+		require.True(t, f.isReadable(unreferenced))
+	}
 }

@@ -123,6 +123,16 @@ func (c *call) checkRestoreWait(forwarded *api.ForwardRequest) *api.HubError {
 	if !isChange && request.GetAcquire() == nil {
 		return nil
 	}
+	// However late an office is, its new commits follow the ones that it resends.
+	mustResynchronize := false
+	if isChange && c.hasUnsynchronizedOffice {
+		if err := c.readState(func(view state.View) { mustResynchronize = view.MustResynchronize(c.holder.Office) }); err != nil {
+			return err
+		}
+	}
+	if mustResynchronize {
+		return state.NewError(api.HubError_UNAVAILABLE, "the hub has been restored, and office %q has yet to resend its commits", c.holder.Office)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	awaited := c.listRestoreSessionsLocked()
@@ -183,21 +193,23 @@ func (c *call) recommitGroup(request *api.CommitRequest) (*api.CommitResponse, *
 	c.mutex.Lock()
 	awaited := c.listRestoreSessionsLocked()
 	c.mutex.Unlock()
-	resent := &api.CommitRequest{OperationId: request.OperationId, Mutations: request.Mutations, Salvaged: request.Salvaged}
-	if !slices.ContainsFunc(awaited, func(session *session) bool { return session.holder.Office == c.holder.Office }) {
-		return c.commitLocally(&api.CommitCommand{Request: resent})
-	}
-	var lacksBase bool
+	var isExpected, lacksBase bool
 	if err := c.readState(func(view state.View) {
+		isExpected = view.MustResynchronize(c.holder.Office)
 		lacksBase = view.GetOutcome(c.holder.Office, request.OperationId) == nil && !hasBases(view, request.Mutations)
 	}); err != nil {
 		return nil, err
 	}
-	if lacksBase && len(awaited) > 1 {
+	isTrusted := slices.ContainsFunc(awaited, func(session *session) bool { return session.holder.Office == c.holder.Office })
+	switch {
+	case !isExpected:
+		return nil, state.NewError(api.HubError_SESSION_INACTIVE, "office %q resends a group although it has resynchronized", c.holder.Office)
+	case isTrusted && lacksBase && len(awaited) > 1:
 		return nil, state.NewError(api.HubError_UNAVAILABLE, "the group builds on a version that another office has yet to resend")
 	}
-	resent.Resent = true
-	return c.commitLocally(&api.CommitCommand{Request: resent})
+	return c.commitLocally(&api.CommitCommand{Request: &api.CommitRequest{
+		OperationId: request.OperationId, Mutations: request.Mutations, Salvaged: request.Salvaged, Resent: isTrusted,
+	}})
 }
 
 func hasBases(view state.View, mutations []*api.Mutation) bool {

@@ -22,9 +22,10 @@ const (
 // leader is the memory of one term.
 type leader struct {
 	Config
-	group       *multiraft.Group
-	term        uint64
-	regrantWait time.Duration
+	group                   *multiraft.Group
+	term                    uint64
+	regrantWait             time.Duration
+	hasUnsynchronizedOffice bool // at the start of the term
 
 	mutex    sync.Mutex // guards the fields below, and all that they refer to
 	isClosed bool
@@ -66,6 +67,7 @@ func startLeader(config Config, group *multiraft.Group, term uint64) *leader {
 	for _, record := range view.ListSessions() {
 		office := record.Holder.Office
 		l.epochs[office] = view.GetEpoch(office)
+		l.hasUnsynchronizedOffice = l.hasUnsynchronizedOffice || record.Holder.LeaseSessionId == state.RestoreSessionID
 		if record.RemainingWait > 0 {
 			l.addSessionLocked(record)
 			// An earlier leader may have granted freshness just before this term began.

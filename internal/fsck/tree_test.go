@@ -1,0 +1,27 @@
+package fsck
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/api"
+	"leasefs/internal/namespace"
+)
+
+func TestExactlyOnePathLeadsToEachName(t *testing.T) {
+	checked := tree{links: map[string]link{
+		"bridge": {namespace.RootID, "Bridge", 1}, "removed": {"bridge", "Old", 0}, "twice": {"bridge", "Twice", 2},
+		"first": {"second", "a", 1}, "second": {"first", "b", 1},
+	}}
+	newHead := func(directoryID, fileID string) *api.Entry {
+		return &api.Entry{Key: &api.Key{DirectoryId: directoryID, Name: "plan"}, Inode: &api.Inode{Name: "Plan", FileId: fileID}}
+	}
+	require.NoError(t, checked.checkHead(newHead("bridge", "file")))
+	require.ErrorContains(t, checked.checkHead(newHead("bridge", "twice")), "2 names")
+	for _, directoryID := range []string{"removed", "unknown", "first"} {
+		require.ErrorContains(t, checked.checkHead(newHead(directoryID, "file")), "no path", directoryID)
+	}
+	require.Equal(t, "/Bridge/Old/Plan", checked.formatPath(newHead("removed", "file")))
+	require.Equal(t, "<unknown>/Plan", checked.formatPath(newHead("unknown", "file")))
+}
