@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"leasefs/internal/admin"
 	"leasefs/internal/admin/filer"
+	"leasefs/internal/filesystem"
 )
 
 func (e *edge) serveFileMethods() {
@@ -29,6 +31,7 @@ func handleChange[Request, Response any](e *edge, method admin.Method[Request, R
 	handleMounted(e, method, func(client *filer.Client, request Request) (Response, error) {
 		response, err := handle(client, request)
 		e.logger.Info("administrative action", "method", method.Name(), "uid", client.Caller().UID, "request", request, "error", err)
+		time.Sleep(2 * filesystem.CacheLifetime) // the change bypassed the kernel, whose cache must lapse
 		return response, err
 	})
 }

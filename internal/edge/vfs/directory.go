@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"path"
 	"slices"
 	"time"
 
@@ -104,6 +105,12 @@ func (fs *FileSystem) moveDirectory(op *operation, source, destination *lockedNa
 	}
 	if moved := fs.getLinkedNode(destination.directory, destination.key); moved != nil {
 		moved.formerNameUntil, moved.cachedUntil = 0, fs.now()+cacheTimeout // the adapter renames its own entry
+		for _, session := range fs.listSessions(func(session *session) bool { return slices.Contains(session.ancestorIDs, directoryID) }) {
+			if directory := fs.directoryNodes[session.key.DirectoryID]; directory != nil {
+				session.path, session.ancestorIDs = directory.joinPath(path.Base(session.path)), directory.listAncestorIDs()
+				fs.storeSession(session)
+			}
+		}
 		fs.dropNodeIfUnused(moved)
 	}
 	return nil

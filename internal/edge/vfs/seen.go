@@ -49,7 +49,7 @@ func (fs *FileSystem) noteRead(reader *handle) {
 	if seen.GetContentId() == reader.seenContentID && seen.GetConnectionId() == fs.connectionID {
 		return
 	}
-	if (seen != nil || fs.mayLackSeenVersions()) && seen.GetContentId() != reader.seenContentID {
+	if (seen != nil || fs.mayLackSeenVersions() && read.versionNumber > 1) && seen.GetContentId() != reader.seenContentID {
 		// A save also reads the document, and so does a preview pane. After an outage her editor may
 		// still show the old version, so only opening the file for editing counts.
 		isSaving := fs.hasActiveTemporary(read.key.DirectoryID, reader.uid, fs.now()) ||
@@ -128,7 +128,8 @@ func (fs *FileSystem) noteDisplacement(user *api.User, directory *node, key name
 	}
 	seenKey := formatSeenKey(user.GetUid(), directory, key)
 	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
-	if seen == nil && (fs.mayLackSeenVersions() || fs.isNewerThanPartner(current)) {
+	if hasOlderVersion := current.isUncommitted || current.entry.GetVersionNumber() > 1; seen == nil && hasOlderVersion &&
+		(fs.mayLackSeenVersions() || fs.isNewerThanPartner(current)) {
 		seen = &api.SeenVersion{Time: fs.readWallTime()}
 	}
 	if seen != nil && !fs.hasSeen(seen, key.DirectoryID, current.inode.GetContentId()) {

@@ -3,6 +3,7 @@ package vfs
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -96,6 +97,10 @@ func (fs *FileSystem) joinSession(op *operation, name *lockedName) *session {
 			head: fs.catalog.Get(name.key), isTemporary: name.isTemporary, isCompanion: name.isCompanion,
 			path: name.directory.joinPath(name.spelling), ancestorIDs: name.directory.listAncestorIDs(),
 		}
+		if former := fs.findSessionAtPath(op.UID, joined.path); former != nil && name.intent != intentOpen && !name.isTemporary && !name.isCompanion {
+			// Her document's directory has been moved away, so this save is not for the file that has its path now.
+			joined.isLost, joined.head = true, former.head
+		}
 		fs.indexSession(joined)
 	}
 	if !joined.hasMember(op.UID) && (name.intent != intentAttributes || len(joined.members) == 0) {
@@ -115,6 +120,18 @@ func (fs *FileSystem) joinSession(op *operation, name *lockedName) *session {
 		}
 	}
 	return joined
+}
+
+// findSessionAtPath returns the session of a document that a user opened by path and still has open, or nil.
+func (fs *FileSystem) findSessionAtPath(uid uint32, path string) *session {
+	found := fs.listSessions(func(other *session) bool {
+		joined := other.getMember(uid)
+		return joined != nil && joined.hasFileOpen() && other.head.GetInode() != nil && strings.EqualFold(other.path, path)
+	})
+	if len(found) == 0 {
+		return nil
+	}
+	return found[0]
 }
 
 func (fs *FileSystem) indexSession(session *session) {

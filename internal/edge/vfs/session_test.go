@@ -411,3 +411,23 @@ func TestWaitCurrentEndsAClosedBranch(t *testing.T) {
 		require.Equal(t, "theirs", first.read("plan.dwg"))
 	})
 }
+
+func TestSaveToAPathThatLeadsToAnotherEntryBecomesAConflictCopy(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second := f.leeds.as(1), f.perth.as(2)
+		first.mkdir("current")
+		first.write("current/plan.dwg", "old")
+		f.settle()
+		handle, _ := first.edit("current/plan.dwg")
+		f.leeds.isCut = true
+		f.world.Sleep(regrantWait)
+		second.rename("current", "archive")
+		second.mkdir("current")
+		second.write("current/plan.dwg", "fresh")
+		f.leeds.isCut = false
+		f.settle()
+		first.saveLikeAutoCAD("current/plan", "hers")
+		first.close(handle)
+		f.requireTree(map[string]string{"archive/plan.dwg": "old", "current/plan.dwg": "fresh", "current/" + leedsCopy: "hers"})
+	})
+}
