@@ -24,6 +24,7 @@ const (
 func (fs *FileSystem) runDispatcher() {
 	timerTime, sweepTime := fs.now(), fs.now()
 	for !fs.isClosed {
+		fs.notePause()
 		if fs.now()-timerTime >= pollInterval {
 			timerTime = fs.now()
 			fs.expireSessions()

@@ -82,6 +82,7 @@ func (fs *FileSystem) handleRecall(ref leaseRef, running *recall) {
 	key, start := ref.key, fs.now()
 	shard := fs.getShard(key.DirectoryID)
 	for !fs.isClosed && fs.isConnected(shard) && fs.now()-running.repeatTime < recallTimeout {
+		fs.notePause()
 		held := fs.getLease(key)
 		if held == nil && key.Name != "" && !fs.isUnpublishedTemporary(key) {
 			held = fs.coverName(key)

@@ -27,6 +27,7 @@ const (
 
 type sessionTable struct {
 	sessions         map[string]map[string]*session // by directory ID, then name
+	runTime          time.Duration                  // of the last notePause
 	directoryLockers map[string][]*operation
 }
 
@@ -137,6 +138,7 @@ func (fs *FileSystem) findSessionAtPath(uid uint32, path string) *session {
 func (fs *FileSystem) indexSession(session *session) {
 	session.companions = fs.config.Patterns.ListCompanions(session.key.Name)
 	if len(fs.sessions) == 0 {
+		fs.runTime = fs.now()
 		fs.workDue.Broadcast()
 	}
 	setByKey(fs.sessions, session.key, session)

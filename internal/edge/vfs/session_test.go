@@ -428,6 +428,21 @@ func TestSaveToAPathThatLeadsToAnotherEntryBecomesAConflictCopy(t *testing.T) {
 		f.settle()
 		first.saveLikeAutoCAD("current/plan", "hers")
 		first.close(handle)
-		f.requireTree(map[string]string{"archive/plan.dwg": "old", "current/plan.dwg": "fresh", "current/" + leedsCopy: "hers"})
+		f.requireTree(map[string]string{
+			"archive/plan.dwg": "old", "current/plan.dwg": "fresh", "current/plan.bak": "old", "current/" + leedsCopy: "hers",
+		})
+	})
+}
+
+func TestSessionOutlastsAPauseOfTheFiler(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, _, handle := f.startEdit()
+		f.leeds.isCut = true
+		first.close(handle)
+		f.leeds.process.Pause()
+		f.world.Sleep(regrantWait)
+		f.leeds.process.Resume()
+		f.world.Sleep(50 * time.Millisecond)
+		first.edit("plan.dwg")
 	})
 }

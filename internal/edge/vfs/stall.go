@@ -50,7 +50,7 @@ func (fs *FileSystem) noteDirectoryUnlocks(op *operation) {
 		for _, session := range fs.sessions[directoryID] {
 			for _, joined := range session.members {
 				if fs.mayBeHeldUp(joined, op) {
-					session.activityTime, session.stallEndTime, joined.activityTime = fs.now(), fs.now(), fs.now()
+					fs.restartIdleTime(session, joined)
 				}
 			}
 		}
@@ -58,4 +58,21 @@ func (fs *FileSystem) noteDirectoryUnlocks(op *operation) {
 	if len(op.lockedDirectories) > 0 && len(fs.recalls) > 0 {
 		fs.changed.Broadcast()
 	}
+}
+
+func (fs *FileSystem) restartIdleTime(idle *session, joined *member) {
+	idle.activityTime, idle.stallEndTime, joined.activityTime = fs.now(), fs.now(), fs.now()
+}
+
+// notePause restarts all idle times if this process has not run for a while, since the applications
+// could not reach it either. While there are sessions it is called every pollInterval.
+func (fs *FileSystem) notePause() {
+	if fs.now()-fs.runTime > sessionLinger {
+		for _, session := range fs.listSessions(func(*session) bool { return true }) {
+			for _, joined := range session.members {
+				fs.restartIdleTime(session, joined)
+			}
+		}
+	}
+	fs.runTime = fs.now()
 }
