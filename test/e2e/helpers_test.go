@@ -95,7 +95,9 @@ func (f *fixture) makeDirectory(office int, name string) {
 // createDocument commits a file, and has both offices cache it and its directory.
 func (f *fixture) createDocument(name string) []byte {
 	f.t.Helper()
+	openFileCount := f.getEdgeStatus(0).OpenFileCount
 	data := f.writeFile(0, name, 200_000)
+	f.waitForRelease(0, openFileCount)
 	f.WaitCommitted()
 	for office := range 2 {
 		f.listNames(office, filepath.Dir(name))
@@ -167,8 +169,20 @@ func (f *fixture) edit(office int, name string, uid int, expected []byte) []byte
 	document := f.open(office, name, editor.InPlace, uid)
 	f.requireDocument(document, expected)
 	data := f.save(document)
+	openFileCount := f.getEdgeStatus(office).OpenFileCount
 	require.NoError(f.t, document.Close())
+	f.waitForRelease(office, openFileCount-1)
 	return data
+}
+
+// waitForRelease waits until the filer has seen the last close of a file. That can be late, because a child
+// process of a parallel test holds every descriptor until its exec has finished. A failover before then
+// would keep the file locked for a whole term.
+func (f *fixture) waitForRelease(office, remainingCount int) {
+	f.t.Helper()
+	harness.WaitUntil(f.t, fmt.Sprintf("office%d has at most %d open files", office, remainingCount), func() bool {
+		return f.getEdgeStatus(office).OpenFileCount <= remainingCount
+	})
 }
 
 func (f *fixture) listNames(office int, directory string) (names []string) {
