@@ -39,9 +39,38 @@ reported 121 violations. Most of the bugs need load rather than faults.
 | 8 | An open file's save was refused, or displaced another office's commit into a conflict copy, about once in 2,000 saves | The kernel locks a directory for each create, unlink and rename. A colleague's operation that waited on the WAN stalled her next step where the filer could not see it, and her session's delay ran out | The delay does not run while another operation holds the directory |
 | 9 | As 5, without a failover | The first rename was applied, then failed with `EROFS` for lack of a quorum | That also counts as an interruption |
 | 10 | LibreOffice's save of a file with an unusual extension lost its lock | Its owner file was a companion only for listed extensions | It is one for all |
+| 11 | A write-open failed with `ESTALE`, 14 times in about 8,000 | The lease moved on again before the kernel's only retry | The lease is reserved for the retry. It still happened 5 times in 23,000 opens |
+| 12 | A conflict copy of a version that was already committed, after an interrupted save | Probably bug 5's undo, which under a lost lease writes the old document as a save | Found in the long runs below |
+| 13 | A read failed once in the filer's log with a collected pack; the kernel's retry hid it | It probably joined another download of the same chunk from a dead pack | A joined download that fails is retried with the reader's own pack |
 
 The directed tests found two more. A machine that was alone labeled files as current while its partner could
 have been committing. Write-through mode had no back-pressure: a write of 64 MiB returned with 28 KB uploaded.
+
+## The long runs
+
+Local runs used five offices per cluster, a 10 s term, MinIO and seeds 1 to 6. They shared a 32-core machine
+whose load average was 350 to 950, and some system calls took 20 s.
+
+| Commit | Run | Saves | Result |
+|---|---|---|---|
+| 5d35c9d | Ten machines, 44 power losses, 3 cuts | 3,852 | One refused save (bug 8) |
+| b159ea3 | The same plan, with garbage collection | 4,248 | No violation |
+| b159ea3 | 1,026 faults | 19,770 | 4 copies from bug 12; 3 redundant copies of superseded saves; 1 false copy of an unseen head; 1 refused save; 2 copies whose commit was over 10 s late before a real lease loss |
+| 2e8b764 | 1,026 faults | 30,581 | 5 copies from bug 12; 4 refused saves; 2 saves that displaced another office's commit into a conflict copy |
+
+None of these runs lost a save. Neither 1,000-fault run was free of findings, and none was made after the last fixes.
+
+The last six findings are the rest of bug 8. At that commit the filer waited 8 s for a stalled save, and the stalls
+were 7 to 21 s. In one, the primary had been paused for 17 s, and its timers apparently ended the session on waking,
+before her next step. The checker reports the two displacements under P2 and P3, because from the outside two offices
+edited the file at once. Both versions survived. Any bound on that wait leaves this case, and without a bound an
+application that has crashed could keep a file.
+
+I did not find why commits were sometimes over 10 s late on a healthy link. Goroutine dumps showed uploads, fsyncs,
+lease requests and commit calls all waiting, which fits the machine's overload but does not prove it.
+
+In the first long run a lone machine with an old disk also returned `EIO` for versions that a retention of 5 s had
+let the hub collect.
 
 ## My wrong guesses
 
@@ -50,11 +79,11 @@ have been committing. Write-through mode had no back-pressure: a write of 64 MiB
   have sustained it, so the call had not reached the filer yet.
 - I reported refused deletions of `x.bak` as a bug. The workload had saved `.xlsx` files in AutoCAD's style,
   and there the backup is an ordinary name. I kept the mixed workload, which found bug 10, and exempted that step.
-- I suspected a third cause of false conflict copies. My script had counted the documents of handleless editors.
+- I suspected a third cause of false conflict copies. Most were on documents with handleless editors, where they are expected.
 
 ## Changes to the checker after a failed run
 
-The workload, the faults and the seeds stayed as they were. These rules changed:
+The workload, the faults and the seeds stayed as they were, except that garbage collection was added. These rules changed:
 
 | Change | Reason |
 |---|---|
@@ -63,6 +92,9 @@ The workload, the faults and the seeds stayed as they were. These rules changed:
 | Looser: a copy is accepted if a handleless editor modified that version after an outage of its office, or saved without having seen it | The design counts only write-opens as "seen" after an outage. A later editor can also bring a replaced version back. |
 | Looser: a copy is accepted if the user read the version within seconds of her own failed save in that directory | Beside her temporary file, the read cannot be told from a step of that save. The filer errs toward a copy. |
 | Looser: a label shows a commit only if it is not stale | A handle on a version that has just been superseded is labeled stale and nothing else, even if the bytes are those of a conflict copy. |
+| Stricter: no outage excuses a copy listed as an unseen head when every editor held a lock | An outage is no cause for that kind of copy. |
+| Looser: a copy that the head includes is accepted if its own session superseded it and a filer failed | A returning machine cannot match a save that was coalesced. My first version accepted any redundant copy after a filer's fault, which would have hidden bug 12; a second reading caught that. |
+| Reverted: 30 s instead of 6 s for a commit | It changed a limit to make two findings pass. They are listed above instead. |
 
 ## Blind spots
 
