@@ -42,6 +42,5 @@ Each wake-up sorted all keys of the backlog, and each failed update re-encoded a
 the mutex that `Apply` needs. The backlog is now a queue, and after a failure only a heartbeat is tried. I found
 both by reading, and did not measure them.
 
-## Left open
-
-The registry's records refer to packs that no commit names yet. Garbage collection must treat them as roots.
+The registry's records refer to packs that no commit names yet. When garbage collection arrived, an update could be
+refused for naming a condemned pack; its drafts are then uploaded again without reusing any pack.
