@@ -34,6 +34,20 @@ cores, so only the time that the link determines is reliable.
 held only about 85% of the link and ended 50 s after the upload. I did not isolate the cause; it went away with changes to
 the bulk client's estimates and to the transfer pools.
 
+2 GB with 1% changed, against a target of 12 s. These runs did not alternate, and the load differed, so only the wait
+from the close to the open is a fair comparison. None of the hand-offs here was timed on an idle machine.
+
+| Variant | Load | Total | From the close to the open |
+|---|---|---|---|
+| Everything, in memory | 92 to 150 | 10.0, 11.2, 12.8 s | 1.3 to 1.5 s |
+| No upload during the write, in memory | 64 to 474 | 23.2, 25.9, 28.1 s | 7.4 to 8.0 s |
+| Everything, on one shared disk | 268, 332 | 11.5, 16.0 s | 0.6, 1.4 s |
+
+The rest is the save (4.7 to 9.5 s) and the read through the mount (3.8 to 5.8 s), during which 20 MB download. Before
+the calls to the standby overlapped and the root had shortcuts, two runs on disk at a load of about 55 took 17 s. The
+200 MB hand-off, whose target is 4 s, took 2.2 to 2.5 s in memory at a load of 110, up to 4.2 s at 275, and 4.2 to 4.7 s
+on disk at 550.
+
 The upload during the write gains nothing when the link is the bottleneck, because the write is over in a moment. It
 pays when hashing is.
 
