@@ -89,3 +89,20 @@ func (n *Node) FindArchiveError() error {
 	}
 	return nil
 }
+
+type floorRound struct{ epoch, round uint64 }
+
+// archiveFloor blocks on the first write-through update of a round, so that a restored registry still knows
+// that the other machine is out of sync. It reports whether the update may be acknowledged.
+func (n *Node) archiveFloor(request *api.ForwardRequest) bool {
+	office, update := request.Requester.GetOffice(), request.GetRequest().GetRegistry().GetUpdate()
+	floor := floorRound{update.GetFloor().GetEpoch(), update.GetFloor().GetRound()}
+	if archived, _ := n.archivedFloors.Load(office); n.archivers == nil || update == nil || update.IsPaired || archived == floor {
+		return true
+	}
+	if n.archivers[request.Group].Await(time.Duration(request.Timeout)) != nil {
+		return false
+	}
+	n.archivedFloors.Store(office, floor)
+	return true
+}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,12 +59,13 @@ type Config struct {
 
 // Node is safe for concurrent use.
 type Node struct {
-	config    Config
-	host      *multiraft.Host
-	router    *router.Router
-	shards    []*shard.Shard
-	archivers []*archive.Archiver // by group; nil without Config.Objects
-	tasks     *taskTracker
+	config         Config
+	host           *multiraft.Host
+	router         *router.Router
+	shards         []*shard.Shard
+	archivers      []*archive.Archiver // by group; nil without Config.Objects
+	tasks          *taskTracker
+	archivedFloors sync.Map // by office: the last floorRound that is known to be archived
 	// collectionGeneration is the highest that a shard has reported.
 	collectionGeneration atomic.Uint64
 }
@@ -186,6 +188,9 @@ func (n *Node) serveGroup(request *api.ForwardRequest) *api.ForwardResponse {
 		response.Collect, err = registry.ScanBases(group, collect.Cursor, timeout)
 	} else {
 		response.Response.Registry, err = registry.Serve(group, request.Requester.GetOffice(), request.GetRequest().GetRegistry(), timeout)
+		if response.Response.Registry.GetIsAccepted() && !n.archiveFloor(request) {
+			err = multiraft.ErrUnknown
+		}
 	}
 	if err != nil {
 		shouldRetry, hubError := shard.ConvertRaftError(err)

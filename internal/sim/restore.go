@@ -23,6 +23,7 @@ func (s *simulation) destroyHub() {
 	}
 	s.faults.destroyTime, s.faults.hasHubLostDisk = s.world.Now(), true
 	s.counts["restores"]++
+	clear(s.history.epochs) // an epoch that is lost with its claim has acknowledged nothing in write-through mode
 	s.faults.unsynchronized = map[officeShard]bool{}
 	for _, o := range s.offices {
 		for shard := range s.ShardCount {

@@ -145,7 +145,7 @@ func TestRestoredHubGrantsNothingWhileAnOfficeMayHoldALostLease(t *testing.T) {
 	f.WaitCommitted()
 	destroyHub := f.freezeArchive()
 	document := f.open(0, "plan.dwg", editor.InPlace, alice)
-	committed := f.save(document)
+	f.save(document)
 	f.WaitCommitted()
 	f.Cut(0)
 	destroyHub()
@@ -154,10 +154,6 @@ func TestRestoredHubGrantsNothingWhileAnOfficeMayHoldALostLease(t *testing.T) {
 	restoreTime := time.Now()
 	f.startNodes(hubNames...)
 	// The archive says that office1 holds the lease.
-	harness.WaitUntil(t, "office1 sees the archived version", func() bool {
-		data, _ := os.ReadFile(f.Path(1, "plan.dwg"))
-		return len(data) > 0 && string(data) != string(committed)
-	})
 	other := f.open(1, "plan.dwg", editor.InPlace, bob)
 	require.Greater(t, time.Since(restoreTime).Seconds(), f.Status().RegrantWaitSeconds)
 	head := f.save(other)

@@ -116,7 +116,7 @@ func (fs *FileSystem) hasSurrendered(shard *shard) bool {
 
 // startConfirmations runs a task until the archive has all of the shard's commits.
 func (fs *FileSystem) startConfirmations(shard *shard) {
-	if shard.isConfirming {
+	if shard.isConfirming || !shard.mustResynchronize && fs.listUnarchived(shard, 1) == nil {
 		return
 	}
 	shard.isConfirming = true

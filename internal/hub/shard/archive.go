@@ -116,22 +116,29 @@ func (l *leader) getLeaseTerm() int64 {
 
 // checkRestoreWait refuses the requests that need a lease during the wait after a restore.
 func (c *call) checkRestoreWait(forwarded *api.ForwardRequest) *api.HubError {
+	if !c.hasUnsynchronizedOffice {
+		return nil
+	}
 	request := forwarded.GetRequest()
 	commit := request.GetCommit()
 	isChange := commit != nil && !commit.Resent && !commit.Salvaged ||
 		request.GetRemoveDirectory() != nil || request.GetMoveDirectory() != nil || forwarded.GetPrepare() != nil
-	if !isChange && request.GetAcquire() == nil {
+	isRead := request.GetLookup() != nil || request.GetList() != nil || request.GetWatch() != nil
+	if !isChange && !isRead && request.GetAcquire() == nil {
 		return nil
 	}
-	// However late an office is, its new commits follow the ones that it resends.
+	// However late an office is, it first resends its commits. A user who read the version before her own
+	// last save would later replace that save unnoticed.
 	mustResynchronize := false
-	if isChange && c.hasUnsynchronizedOffice {
-		if err := c.readState(func(view state.View) { mustResynchronize = view.MustResynchronize(c.holder.Office) }); err != nil {
-			return err
-		}
+	if err := c.readState(func(view state.View) { mustResynchronize = view.MustResynchronize(c.holder.Office) }); err != nil {
+		return err
 	}
 	if mustResynchronize {
 		return state.NewError(api.HubError_UNAVAILABLE, "the hub has been restored, and office %q has yet to resend its commits", c.holder.Office)
+	}
+	// Without the feed an office keeps its catalog, which has the commits that others have yet to resend.
+	if isRead && request.GetWatch().GetCursor() == 0 {
+		return nil
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -145,7 +152,7 @@ func (c *call) checkRestoreWait(forwarded *api.ForwardRequest) *api.HubError {
 		}
 	}
 	err := state.NewError(api.HubError_UNAVAILABLE, "the hub has been restored and waits for office %q", awaited[0].holder.Office)
-	if now := c.Scheduler.Now(); !isChange && !awaited[0].isReachable(now-unreachableTimeout) {
+	if now := c.Scheduler.Now(); request.GetAcquire() != nil && !awaited[0].isReachable(now-unreachableTimeout) {
 		err.Code, err.Refusal = api.HubError_BUSY, awaited[0].describeUnreachable(now, namespace.Key{}, nil)
 	}
 	return err

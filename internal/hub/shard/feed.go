@@ -87,7 +87,6 @@ func (c *call) watchFeed(request *api.WatchRequest) (response *api.WatchResponse
 		return response, err
 	}
 	response = &api.WatchResponse{Cursor: request.Cursor}
-	mustResynchronize := false
 	err = c.readConfirmed(func(view state.View) {
 		byteCount := 0
 		if !view.ScanFeed(request.Cursor, func(record *api.FeedRecord) bool {
@@ -97,13 +96,8 @@ func (c *call) watchFeed(request *api.WatchRequest) (response *api.WatchResponse
 			return byteCount < MaxResponseBytes
 		}) {
 			response.Cursor, response.ResetCatalog = view.GetFeedPosition(), true
-			mustResynchronize = view.MustResynchronize(c.holder.Office)
 		}
 	})
-	if err == nil && mustResynchronize {
-		// A user who read the version before her own last save would later replace that save unnoticed.
-		return nil, state.NewError(api.HubError_UNAVAILABLE, "the office keeps its catalog until it has resent its commits")
-	}
 	return response, err
 }
 
