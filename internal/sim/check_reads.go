@@ -38,8 +38,8 @@ func (c *client) observeOpenFailure(observation *openObservation, err error) {
 				unfinished.office.failoverTime > unfinished.startTime
 		})
 		isAlone := c.mount.tenure.State().Mode == replica.ModeAlone // it may have stopped in the middle of an old save
-		// A restored hub lacks its last commits until they are resent.
-		if opened.isPermanent && !mayBeMissing && !isAlone && !c.mayLackCommits(observation.startTime) {
+		// A restored hub lacks its last commits until they are resent, and a late one can become a conflict copy.
+		if opened.isPermanent && !mayBeMissing && !isAlone && !c.mayLackCommits(observation.startTime) && !c.faults.hasReorderedCommits {
 			c.fail("missing", "%s does not find %s", c, opened.path)
 		}
 		// While it is cut off, an office may miss a new name and create it provisionally.
@@ -84,14 +84,15 @@ func (e *editor) observeSaveFailure(err error) {
 	_, isBusy := errors.AsType[*filesystem.BusyError](err)
 	isExcused := isHandedOff || isBusy && e.current.acknowledgeTime != 0 || errors.Is(err, replica.ErrNoQuorum) || e.mount.hasEnded() || e.document.application.holdsNoHandle ||
 		e.office.clockStepTime > e.openTime || e.mount.edge.pauseTime > e.openTime || e.current.parent.isBlind
-	if !isExcused {
+	isRolledBack := errors.Is(err, filesystem.ErrNotFound) && e.mayLackCommits(e.openTime) // the document or its directory
+	if !isExcused && !isRolledBack {
 		e.fail("save-refused", "%s cannot finish %s: %v", e.client, e.current, err)
 	}
 }
 
 func (s *simulation) checkOpens(final *finalState) {
 	for _, observation := range s.history.opens {
-		if observation.committed == nil || s.faults.hasLateOffice {
+		if observation.committed == nil || s.faults.hasReorderedCommits {
 			continue
 		}
 		if observation.isWriter {

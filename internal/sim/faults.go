@@ -15,7 +15,7 @@ type faultState struct {
 	hasHubLostDisk                 bool
 	unsynchronized                 map[officeShard]bool
 	restartTime, resynchronizeTime time.Duration
-	hasLateOffice                  bool          // a restored shard may have stopped waiting for an office
+	hasReorderedCommits            bool          // a restored shard may have granted a name before it had the name's last commit
 	destroyTime                    time.Duration // of the last loss of every hub node
 }
 

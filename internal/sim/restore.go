@@ -68,11 +68,15 @@ func (s *simulation) observeResynchronization(exchange *hubExchange) {
 	if exchange.sendTime < f.destroyTime {
 		return
 	}
+	// The office never learned the first outcome, so it repeats the group as an ordinary commit, after the wait.
+	if commit := exchange.request.GetCommit(); exchange.response.GetCommit() != nil && !commit.GetResent() && s.history.operations[commit.GetOperationId()] < f.destroyTime {
+		f.hasReorderedCommits = true
+	}
 	if confirm.GetResynchronizedGeneration() != 0 && exchange.response.GetError() == nil {
 		delete(f.unsynchronized, officeShard{exchange.office, confirm.GetShard()})
 		f.resynchronizeTime = s.world.Now()
 	}
 	if len(f.unsynchronized) > 0 && s.world.Now()-f.restartTime > s.LeaseTerm && f.restartTime > f.destroyTime {
-		f.hasLateOffice = true
+		f.hasReorderedCommits = true
 	}
 }
