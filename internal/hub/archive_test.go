@@ -100,6 +100,7 @@ func TestSnapshotsReplaceIncrementsAcrossLeaders(t *testing.T) {
 		require.Len(t, listRootObjects(objects, "snapshot"), 1)
 		require.Greater(t, len(listRootObjects(objects, "part")), 1)
 		c.destroyAll()
+		leeds.resynchronize()
 		for name, value := range expected {
 			require.Equal(t, value, leeds.lookUp(newRootKey(name)).Inode.Xattrs[0].Value)
 		}
@@ -121,6 +122,7 @@ func TestRestoreInTheMiddleOfAMoveLeavesOneName(t *testing.T) {
 			c.startTask(func() { isAcknowledged = leeds.send(request, time.Second).Error == nil })
 			c.world.Sleep(delay)
 			c.destroyAll()
+			leeds.resynchronize()
 			isMoved := leeds.lookUp(destination).Inode != nil
 			require.Equal(t, isMoved, leeds.lookUp(source).Inode == nil, "after %s", delay)
 			require.True(t, isMoved || !isAcknowledged, "after %s", delay)
@@ -173,13 +175,13 @@ func TestDamagedArchiveIsRepairedOrRefused(t *testing.T) {
 			deleteObjects()
 			c.world.Sleep(2 * time.Minute)
 			c.destroyAll()
+			leeds.resynchronize()
 			require.Len(t, leeds.listNames(namespace.RootID), 3, "a running hub replaces a missing %s", kind)
 
-			leeds.resynchronize()
 			deleteObjects()
 			c.destroyAll()
-			lookup := &api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: &api.LookupRequest{Key: newRootKey("file").Encode()}}}
-			require.True(t, isUnavailable(leeds.send(lookup, time.Minute)), "a shard with a missing %s must not serve", kind)
+			opening := &api.HubRequest{Body: &api.HubRequest_OpenSession{OpenSession: &api.OpenSessionRequest{Shard: rootShard}}}
+			require.True(t, isUnavailable(leeds.send(opening, time.Minute)), "a shard with a missing %s must not serve", kind)
 		})
 	}
 }
@@ -204,6 +206,7 @@ func TestOldDisksNeverContinueTheArchive(t *testing.T) {
 		c.world.Sleep(10 * time.Second)
 		require.False(t, leeds.isArchiveCurrent())
 		c.destroyAll()
+		leeds.resynchronize()
 		require.Equal(t, []string{"archived"}, leeds.listNames(namespace.RootID))
 	})
 }
