@@ -27,12 +27,14 @@ with the number of faults, by about 3 KB a minute here.
 
 The checker was not told of these faults, so most of its rules could not judge the run, and it reported 755 violations,
 nearly all of the form "although the office was healthy". It found no lost acknowledged save and no corrupt read. Two
-kinds do not depend on knowing the faults:
+kinds looked independent of the faults:
 
 - Six stale labels, of which I traced three to one event. A LibreOffice save closes its document for a moment. That save
   stalled for 3 s while a hub node was silent, another office got the lock and committed, and the stalled save then
   replaced that head, which was kept as a conflict copy.
-- At least 27 conflict copies of a save that the head already includes. I did not trace them.
+- At least 27 conflict copies of a save that the head already includes. In each of the four that I sampled, an
+  editor that holds no handle had read that save. After an outage such a read does not count as having seen it, so the
+  copy is intended, and the checker allows it only when it knows of the outage.
 
 ## Not run
 
