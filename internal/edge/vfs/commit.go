@@ -19,7 +19,7 @@ import (
 
 const (
 	commitTimeout = 15 * time.Second
-	// A record made without a lease waits this long for one, then commits without it.
+	// A record made without a lease waits this long for one at a time; see acquireForCommit.
 	provisionalWait = 10 * time.Second
 	companionWait   = time.Second
 	// damagedSaveTimeout is how long a damaged save waits for its bytes to be repaired.
@@ -110,7 +110,7 @@ func (fs *FileSystem) attemptCommit(group *oplog.Group) error {
 func (fs *FileSystem) obtainFence(record *oplog.Record, mutation *api.Mutation) error {
 	key := record.Key()
 	if record.IsNewDirectory() && record.Group().OperationID == "" {
-		if err := fs.acquireForCommit(namespace.Key{DirectoryID: mutation.GetInode().GetFileId()}, mutation.GetUser(), provisionalWait); err != nil {
+		if err := fs.acquireForCommit(namespace.Key{DirectoryID: mutation.GetInode().GetFileId()}, record, provisionalWait); err != nil {
 			return err
 		}
 	}
@@ -122,7 +122,7 @@ func (fs *FileSystem) obtainFence(record *oplog.Record, mutation *api.Mutation) 
 		if mutation.GetCompanion() {
 			maxWait = companionWait
 		}
-		if err := fs.acquireForCommit(key, mutation.GetUser(), maxWait); err != nil {
+		if err := fs.acquireForCommit(key, record, maxWait); err != nil {
 			return err
 		}
 	}
@@ -130,10 +130,13 @@ func (fs *FileSystem) obtainFence(record *oplog.Record, mutation *api.Mutation) 
 	return nil
 }
 
-// acquireForCommit blocks. A refusal is no error: the hub then keeps the save as a conflict copy.
-func (fs *FileSystem) acquireForCommit(key namespace.Key, user *api.User, maxWait time.Duration) error {
-	err := fs.acquireLease(&operation{Caller: filesystem.Caller{MaxWait: maxWait}, start: fs.now()}, key, user)
-	if isRefusal(err) || errors.Is(err, filesystem.ErrPending) && fs.isFresh(fs.getShard(key.DirectoryID)) {
+// acquireForCommit blocks. A refusal is no error: the hub then keeps the save as a conflict copy. Neither is
+// a wait beyond maxWait if another office waits for a document of the group, since each may be waiting for the other.
+func (fs *FileSystem) acquireForCommit(key namespace.Key, record *oplog.Record, maxWait time.Duration) error {
+	err := fs.acquireLease(&operation{Caller: filesystem.Caller{MaxWait: maxWait}, start: fs.now()}, key, record.Mutation.GetUser())
+	group := record.Group()
+	isAwaited := group.Transfer.IsAwaited.Load() && slices.ContainsFunc(group.Records, func(other *oplog.Record) bool { return !other.Mutation.GetCompanion() })
+	if isRefusal(err) || errors.Is(err, filesystem.ErrPending) && isAwaited && fs.isFresh(fs.getShard(key.DirectoryID)) {
 		return nil
 	}
 	return err

@@ -283,3 +283,28 @@ func TestRevivedLeaseDoesNotOpenAFileByItsFormerPath(t *testing.T) {
 		require.ErrorIs(t, err, filesystem.ErrStale)
 	})
 }
+
+func TestRecallWaitsForTheReleaseOfAClosedFile(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		_, second, handle := f.startEdit()
+		require.NoError(t, f.leeds.fs.Flush(handle))
+		f.world.Root().Go(func() {
+			f.world.Sleep(500 * time.Millisecond)
+			f.leeds.fs.Release(handle)
+		})
+		second.edit("plan.dwg")
+	})
+}
+
+func TestOwnerFileWaitsForASlowGrant(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+			if request.GetAcquire() != nil {
+				return 3 * time.Second
+			}
+			return 0
+		}
+		f.leeds.as(1).write("plan.dwl", "owner")
+		f.requireTree(map[string]string{"plan.dwl": "owner"})
+	})
+}

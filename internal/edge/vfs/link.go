@@ -238,7 +238,7 @@ func (fs *FileSystem) applyRenewal(shard *shard, renewal *api.ShardRenewal, send
 	}
 	shard.sentOpenFilesSerial = renewal.GetOpenFilesSerial()
 	fs.startConfirmations(shard) // a partner that returns brings the commits that it made alone
-	if shard.term == 0 { // while a restored hub gave no term, other offices may have resent changes of this one's names
+	if shard.term == 0 {         // while a restored hub gave no term, other offices may have resent changes of this one's names
 		shard.requiredCursor = max(shard.requiredCursor, renewal.GetFeedPosition())
 	}
 	fs.extendTerm(shard, sendTime, standby, time.Duration(renewal.GetLeaseTerm()))

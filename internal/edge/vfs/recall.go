@@ -98,7 +98,10 @@ func (fs *FileSystem) handleRecall(ref leaseRef, running *recall) {
 			fs.surrenderLeases(ref)
 			return
 		}
-		if session := fs.findUserOfName(key); session != nil {
+		if session := fs.findUserOfName(key); session != nil && fs.now()-start < maxHandOffDelay && fs.isBeingClosed(session) {
+			fs.changed.WaitTimeout(pollInterval)
+			continue
+		} else if session != nil {
 			fs.answerRecall(ref, &api.AnswerRecallRequest{Refusal: session.newRefusal()})
 			return
 		}
@@ -126,6 +129,15 @@ func (fs *FileSystem) handleRecall(ref leaseRef, running *recall) {
 		}
 		fs.changed.WaitTimeout(min(delay, pollInterval))
 	}
+}
+
+// isBeingClosed reports whether each handle of a session has just been flushed. The kernel sends the
+// release after close(2) has returned, and a refusal in between would be wrong.
+func (fs *FileSystem) isBeingClosed(open *session) bool {
+	handles := fs.listHandles(func(writer *handle) bool { return slices.Contains(writer.sessions, open) })
+	return len(handles) > 0 && !slices.ContainsFunc(handles, func(writer *handle) bool {
+		return writer.flushTime == 0 || fs.now()-writer.flushTime > maxHandOffDelay
+	})
 }
 
 // drainForHandOff hastens the commits of key and its companions, and reports whether key has none left.
