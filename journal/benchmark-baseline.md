@@ -40,3 +40,13 @@ spot: the largest parts were Go's `sysmon` (21%) and the change feed (15%).
 
 With 8 offices, 600 opens and a mean of 2.1 MB, the links are busier. A commit shortly before the baseline,
 with a stand-in for the pair, had a p99 open wait of 1,679 ms there, on a loaded machine.
+
+## Overload, and one shard against sixteen
+
+Runs on a machine at a load average of 300 to 600 were useless for timing, and found what twelve quiet runs did
+not: the collapse of the pacer (`bulk-pacing.md`), a conflict copy without cause, wrong refusals, and an owner file
+that vanished before its deletion.
+
+One and sixteen shards ran side by side under that load, once, with 8 offices and 3,000 write-opens in a minute. The
+median open wait was 70 against 117 ms, and p99 2.1 against 2.4 s. Both had wrong refusals, so this decides nothing,
+except that one shard carries the peak's 50 write-opens a second. Prefetch was not compared with its absence.
