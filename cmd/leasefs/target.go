@@ -118,7 +118,7 @@ func (f *targetFlags) findTarget(arguments []string) (target, error) {
 	if !utf8.ValidString(sharePath) {
 		return target{}, fmt.Errorf("%q is not UTF-8", sharePath)
 	}
-	if socketPath == "" || f.configPath != "" || f.clusterDirectory != "" || f.office != "" {
+	if socketPath == "" || f.configPath != "" || f.office != "" || f.clusterDirectory != "" && len(arguments) == 0 {
 		if socketPath, err = f.findSocket(); err != nil {
 			return target{}, err
 		}

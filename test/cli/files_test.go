@@ -44,6 +44,7 @@ func TestFindingTheFiler(t *testing.T) {
 	require.Equal(t, "office0", runJSON[admin.Status](inside, "status", c.Path(0)).Office)
 	require.Equal(t, "office0", runJSON[admin.Status](inside, "status", "--directory", c.Directory).Office)
 	require.Equal(t, "office1", runJSON[admin.Status](s, "status", "--directory", c.Directory, "--office", "office1").Office)
+	require.Equal(t, "office1", runJSON[admin.Status](s, "status", "--directory", c.Directory, c.Path(1)).Office)
 	require.Equal(t, primary.Name, runJSON[admin.Status](s, "status", "--config", primary.Config).Node)
 	require.Contains(t, s.run("status", "--config", c.Node("hub0").Config), "every shard has a leader")
 	for _, file := range []admin.FileStatus{
