@@ -59,6 +59,9 @@ func (s *simulation) drainOffices() {
 
 func (s *simulation) checkProgress() {
 	s.waitForPairs("healing")
+	if s.faults.destroyTime > 0 {
+		s.world.Sleep(resendDelay)
+	}
 	s.drainOffices()
 	for _, o := range s.offices {
 		edited := pick(s.random, s.history.documents...)

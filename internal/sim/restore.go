@@ -8,6 +8,9 @@ import (
 	"leasefs/internal/namespace"
 )
 
+// resendDelay exceeds the time until an office asks about the commits that a returning machine has brought.
+const resendDelay = 8 * time.Second
+
 func (s *simulation) stopObjectStore() {
 	s.objects.OutageCount++
 	s.world.Sleep(s.drawFaultDuration())

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"fmt"
 	"google.golang.org/protobuf/proto"
 	"slices"
@@ -189,7 +190,12 @@ func (fs *FileSystem) resendCommits(shard *shard, generation uint64, records []r
 		if !slices.Contains(missing, request.GetOperationId()) || shard.generation != generation {
 			continue
 		}
-		request.Resent = shard.mustResynchronize
+		if request.Resent = shard.mustResynchronize; !request.Resent {
+			// A returning machine has brought it. Its edit sessions have gone on without it, and supersede nothing of it.
+			for _, mutation := range request.GetMutations() {
+				mutation.EditSessionId = cmp.Or(mutation.GetVersionId(), mutation.GetEditSessionId())
+			}
+		}
 		_, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout)
 		if control.GetCode(err) == api.HubError_UPLOAD_AGAIN {
 			fs.config.Logger.Error("a commit that the archive lacks has lost its chunks", "name", request.GetMutations()[0].GetKey().GetName(), "error", err)

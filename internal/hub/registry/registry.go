@@ -69,7 +69,7 @@ func applyClaim(entry *api.RegistryEntry, claim *api.RegistryClaim, epochBase ui
 }
 
 func applyUpdate(transaction multiraft.Transaction, office string, entry *api.RegistryEntry, update *api.RegistryUpdate) (isAccepted bool) {
-	if update.GetEpoch() != entry.GetEpoch() {
+	if update.GetEpoch() != entry.GetEpoch() || update.GetEpoch() < loadEpochBase(transaction) {
 		return false
 	}
 	if update.GetSequence() <= entry.GetSequence() {

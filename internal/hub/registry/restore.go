@@ -12,7 +12,8 @@ const (
 	generationShift = 32
 )
 
-// Restore makes later claims return epochs above all that the archive lacks. Pairs keep their present epochs.
+// Restore makes later claims return epochs above all that the archive lacks. It also fences
+// the present epochs, because a machine that writes through must store its records again.
 func Restore(transaction multiraft.Transaction, restoration *api.Restoration) {
 	transaction.Set(restorationKey, encode(restoration))
 }

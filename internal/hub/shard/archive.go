@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -120,7 +121,7 @@ func (c *call) checkRestoreWait(forwarded *api.ForwardRequest) *api.HubError {
 		return nil
 	}
 	request := forwarded.GetRequest()
-	commit := request.GetCommit()
+	commit := cmp.Or(request.GetCommit(), forwarded.GetCommit().GetRequest())
 	isChange := commit != nil && !commit.Resent && !commit.Salvaged ||
 		request.GetRemoveDirectory() != nil || request.GetMoveDirectory() != nil || forwarded.GetPrepare() != nil
 	isRead := request.GetLookup() != nil || request.GetList() != nil || request.GetWatch() != nil
