@@ -84,8 +84,8 @@ func (e *editor) observeSaveFailure(err error) {
 	_, isBusy := errors.AsType[*filesystem.BusyError](err)
 	isExcused := isHandedOff || isBusy && e.current.acknowledgeTime != 0 || errors.Is(err, replica.ErrNoQuorum) || e.mount.hasEnded() || e.document.application.holdsNoHandle ||
 		e.office.clockStepTime > e.openTime || e.mount.edge.pauseTime > e.openTime || e.current.parent.isBlind
-	isRolledBack := errors.Is(err, filesystem.ErrNotFound) && e.mayLackCommits(e.openTime) // the document or its directory
-	if !isExcused && !isRolledBack {
+	// A restore can take away the lease of a document that is closed in mid-save, or roll back its directory.
+	if !isExcused && !e.mayLackCommits(e.openTime) {
 		e.fail("save-refused", "%s cannot finish %s: %v", e.client, e.current, err)
 	}
 }
