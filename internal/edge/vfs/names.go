@@ -233,7 +233,9 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 	// A file that the hub has never seen under the old name need not appear there.
 	removal.DiscardsPrevious = last != nil && !last.Group().IsSealed && !to.isCompanion &&
 		(from.isTemporary || last.Mutation.GetBaseVersionId() == "" && last.Mutation.GetEditSessionId() == from.id)
-	if removal.DiscardsPrevious || to.replaced != nil || from.isLost && !to.isTemporary {
+	// A new file under the old name would supersede the save that these bytes came from.
+	carriesSave := last != nil && !last.Group().IsSealed && last.Mutation.GetIsSave() && !to.isTemporary && !to.isCompanion
+	if carriesSave || removal.DiscardsPrevious || to.replaced != nil || from.isLost && !to.isTemporary {
 		fs.markAsSave(placement, to, destination.directory)
 	} else if !to.isTemporary && !to.isCompanion {
 		fs.noteSave(op.user, destination.directory, destination.key, inode.GetContentId())

@@ -446,3 +446,19 @@ func TestSessionOutlastsAPauseOfTheFiler(t *testing.T) {
 		first.edit("plan.dwg")
 	})
 }
+
+func TestRenamedSaveSurvivesARejectionWhenItsOldNameIsReused(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		first.writeHandle(handle, "kept")
+		first.close(handle)
+		first.rename("plan.dwg", "issued.dwg")
+		first.write("plan.dwg", "next")
+		f.world.Sleep(regrantWait)
+		second.write("plan.dwg", "theirs")
+		f.leeds.isCut = false
+		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "next", "issued.dwg": "kept"})
+	})
+}
