@@ -49,12 +49,31 @@ Then the simulation got a fault that erases the whole hub. 23 of 400 seeds faile
 | An office adopted a lease that it had released in the lost tail, so a fence was used after a higher one (most of the 12 `P2` failures) | It keeps only the name leases that it also has, and returns the rest and all directory leases before it reports |
 | By reasoning from that: a lost revocation leaves the old holder and the archive in agreement | A session is archived as expiring before it expires, and a restore drops its leases. Expiry now needs the object store |
 | A rejected commit that had also become the head was resent as a plain salvage, and was no longer the head; or it got a new fence above its successors' | The office records under which fence each name changed, and the hub repeats that outcome |
-| Two saves in 1,500 seeds ended up only in the history. A user read the rolled-back file, her own commit was then resent, and she saved over it. The rule for unseen versions protects only other people's | An office's catalog is not reset until it has resent its commits |
+| Two saves in 1,500 seeds ended up only in the history. A user read the rolled-back file, her own commit was then resent, and she saved over it. The rule for unseen versions protects only other people's | An office reads nothing from the hub until it has resent its commits, and keeps its catalog until the wait ends |
 | A lone filer's disk and the hub were erased within 80 ms | None: those were both copies. The simulation no longer overlaps the two faults |
 
-Four checks had to learn about restores. A restore is a cause for a conflict copy; a grant that the hub tells its holder it lacks counts as
-released; a file may be missing while offices resend; and the versions in `P3` are not compared if an office came later than the term.
-The checks for lost saves and for exclusive locks are unchanged. Each of three mutations (no resend, no wait, trusting archived leases) is caught.
+That left 0 failures in 1,500 seeds, which proved too few: a run of 100,000 failed 113 times with a restore in it. Forcing the fault into
+every seed found the causes faster.
+
+| Finding | Fix |
+|---|---|
+| The registry lost a pair's switch to write-through, and the stale standby took over | The first write-through update of a round waits for the archive |
+| The registry lost a lone filer's stored records, while the filer went on reporting them as complete | A restore fences every epoch, so the filer stores them again |
+| A returning machine brought unarchived commits, and nothing asked the hub about them | Each heartbeat looks for some |
+| A late office's new commits, grants and the second half of a rejected rename overtook its resent commits; the rename then superseded the save | The hub refuses all of these until that office has resent |
+
+The checks had to learn about restores. A restore is a cause for a conflict copy; a grant that the hub tells its holder it lacks counts as
+released; a lost epoch is forgotten; a file may be missing and a save may fail while offices resend; and the versions in `P3` are not compared
+if an office came late or a commit's response was lost. The failed saves, about 1 in 1,000 forced seeds and mostly LibreOffice's, were not each
+analyzed. The checks for lost saves and for exclusive locks are unchanged. Each of three mutations (no resend, no wait, trusting archived
+leases) was caught.
+
+With the fault forced, 2 of 8,000 seeds (18,844 restores) still fail the check for lost saves, and both are documented limits. In one, a lone
+filer's disk was rolled back and the hub was then erased while the object store was down, which destroyed both copies. In the other, a late
+office's commit was rejected, so the version that it had replaced unseen stayed in the history instead of becoming a conflict copy.
+
+One lost save had nothing to do with the archive: the operation log coalesced away a save whose file had been renamed. A restore only made
+the rejection that exposes it more frequent.
 
 ## Garbage collection
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"leasefs/internal/bucket"
@@ -14,7 +15,7 @@ import (
 const (
 	keyCheckTimeout = 2 * time.Second
 	backupInterval  = 5 * time.Second
-	backupTimeout   = time.Minute
+	backupTimeout   = 5 * time.Second
 )
 
 // openBucket refuses a wrong key. An unreachable store does not stop the node, and is checked on first use.
@@ -31,16 +32,22 @@ func openBucket(hubConfig *config.Hub) (*bucket.Store, error) {
 	return objects, nil
 }
 
-// startBackups keeps the node's configuration and credentials in the bucket.
-func (p *process) startBackups(hubConfig *config.Hub, objects *bucket.Store) {
+// startBackups keeps the node's configuration and credentials in the bucket. The result stores them at once.
+// It only logs a failure, because a node must be revocable while the object store is down.
+func (p *process) startBackups(hubConfig *config.Hub, objects *bucket.Store) (storeBackup func()) {
+	var mutex sync.Mutex
 	backup, hasFailed := &deployment.Backup{Config: hubConfig, Objects: objects}, false
-	p.runPeriodically(0, backupInterval, func() {
+	storeBackup = func() {
 		ctx, cancel := context.WithTimeout(p.ctx, backupTimeout)
 		defer cancel()
+		mutex.Lock()
+		defer mutex.Unlock()
 		err := backup.StoreIfChanged(ctx)
 		if err != nil && !hasFailed && p.ctx.Err() == nil {
 			p.logger.Warn("cannot store the node's configuration in the object store; retrying", "error", err)
 		}
 		hasFailed = err != nil
-	})
+	}
+	p.runPeriodically(0, backupInterval, storeBackup)
+	return storeBackup
 }

@@ -27,16 +27,18 @@ func (p *process) maintainCertificates(maintain func(context.Context) error) {
 	})
 }
 
-func (p *process) serveIssuerMethods(issuer *enroll.Issuer) {
+func (p *process) serveIssuerMethods(issuer *enroll.Issuer, storeBackup func()) {
 	admin.CreateToken.Handle(p.admin, func(_ context.Context, caller admin.Caller, request admin.TokenRequest) (response admin.TokenResponse, err error) {
 		if err = caller.RequireAdministrator(); err == nil {
 			response.Token, response.ExpiryTime, err = issuer.CreateToken(pki.NewIdentity(request.Office, request.Node), request.Lifetime)
+			storeBackup()
 		}
 		return response, err
 	})
 	admin.Revoke.Handle(p.admin, func(ctx context.Context, caller admin.Caller, request admin.NodeRequest) (response admin.RevokeResponse, err error) {
 		if err = caller.RequireAdministrator(); err == nil {
 			response.UnreachableNodes, err = issuer.Revoke(ctx, pki.NewIdentity(request.Office, request.Node))
+			storeBackup()
 		}
 		return response, err
 	})

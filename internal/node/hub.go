@@ -88,9 +88,8 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	p.runPeriodically(0, isolationCheckInterval, func() {
 		server.SetDegraded(!slices.ContainsFunc(hubNode.GroupStatuses(), hasLeader))
 	})
-	p.startBackups(hubConfig, objects)
 	p.maintainCertificates(issuer.Maintain)
-	p.serveIssuerMethods(issuer)
+	p.serveIssuerMethods(issuer, p.startBackups(hubConfig, objects))
 	p.serveMembershipMethods(issuer, hubNode)
 	p.serveStatus(func(status *admin.Status) {
 		status.Hub = describeHub(hubConfig, hubNode.GroupStatuses())

@@ -65,9 +65,5 @@ func TestRebuildEveryHubNodeFromTheBucketAndItsKey(t *testing.T) {
 	d.run("export", exported, d.getConfigFlag("hub2"))
 	require.Equal(t, secret, readFile(t, filepath.Join(exported, "confidential-name")))
 	require.Equal(t, "saved", readFile(t, filepath.Join(exported, "during the outage")))
-	// The lost hub may not have stored the name of a filer that had just joined, which then reports it again.
-	harness.WaitUntil(t, "the hub can revoke a filer", func() bool {
-		_, _, err := d.tryRun("revoke", "leeds-b", "--office=leeds", d.getConfigFlag("hub1"))
-		return err == nil
-	})
+	d.run("revoke", "leeds-b", "--office=leeds", d.getConfigFlag("hub1"))
 }
