@@ -148,6 +148,11 @@ func (fs *FileSystem) markAsSave(record *oplog.Record, session *session, directo
 	if !session.isTemporary && !session.isCompanion {
 		mutation.PreserveVersionId = fs.noteSave(mutation.GetUser(), directory, session.key, mutation.GetInode().GetContentId())
 	}
+	// The hub keeps one conflict copy per session ID, and the displaced save may be a colleague's in this session.
+	if mutation.GetPreserveVersionId() != "" {
+		session.id = fs.generateID()
+		mutation.EditSessionId = session.id
+	}
 }
 
 // appendRecords adds the records of one operation to the log.

@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -460,5 +461,26 @@ func TestRenamedSaveSurvivesARejectionWhenItsOldNameIsReused(t *testing.T) {
 		second.write("plan.dwg", "theirs")
 		f.leeds.isCut = false
 		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "next", "issued.dwg": "kept"})
+	})
+}
+
+func TestRejectionKeepsASaveThatAColleagueReplacedUnseen(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, colleague := f.leeds.as(1), f.leeds.as(3)
+		first.write("plan.dwg", "base")
+		f.settle()
+		colleague.read("plan.dwg")
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		first.edit("plan.dwg")
+		for _, editor := range []user{first, colleague} {
+			editor.write("save.tmp", fmt.Sprint("user", editor.caller.UID))
+			editor.rename("save.tmp", "plan.dwg")
+		}
+		f.world.Sleep(regrantWait)
+		f.perth.as(2).write("plan.dwg", "theirs")
+		f.leeds.isCut = false
+		f.settle()
+		require.Equal(t, map[string]string{"plan.dwg": "theirs", leedsCopy: "user1", "plan (conflict, leeds, user3": "user3"}, f.perth.as(9).readTree(""))
 	})
 }

@@ -54,6 +54,7 @@ func (f *FileSystem) lookupInSnapshots(parent *node, name string) (filesystem.At
 	version = proto.CloneOf(version)
 	restrictPermissions(version.GetInode(), latest.GetInode())
 	inode := version.GetInode()
+	inode.Name = name // Samba asks for an earlier version by the present spelling, which a rename may have changed
 	if inode.GetKind() == api.Kind_KIND_DIRECTORY {
 		return f.referenceDirectory(inode, inode.GetName(), inode.GetFileId(), parent.second), nil
 	}
