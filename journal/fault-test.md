@@ -31,7 +31,7 @@ reported 121 violations. Most of the bugs need load rather than faults.
 |---|---|---|---|
 | 1 | A write-open read the file plus trailing zeros (50,000 bytes became 112,960), about once in 200 opens, with no fault | The open brought a smaller version into the same inode. The kernel kept the old size, and a read-ahead past the end seems to have answered first and masked the short read | The kernel revalidates the size, and write handles use direct I/O |
 | 2 | Dozens of conflict copies of versions that the user had read | Another user's read refilled the page cache between her open and her read, so the filer never saw her read | Direct I/O on write handles |
-| 3 | A committed save was replaced with no copy: the only lost save | An edit session ended while LibreOffice had the document closed in mid-save. With no record of what she had read (bug 2 is my inference), nothing was preserved | Operations that are steps of a save sustain the session; bug 2's fix |
+| 3 | A committed save was replaced with no copy | An edit session ended while LibreOffice had the document closed in mid-save. With no record of what she had read (bug 2 is my inference), nothing was preserved | Operations that are steps of a save sustain the session; bug 2's fix |
 | 4 | Users who had closed a file reopened a stale branch for 40 s, also after the link was back | Membership in a shared edit session never lapsed | Each member expires separately |
 | 5 | A document was missing in every office for good | The primary died between the two renames of a save, the client never retried, and the first rename committed when the session ended | An interrupted save is undone |
 | 6 | Another office found the document missing for a second | A save took 6 s during an election, and its first rename committed alone. Probably its temporary file had been published for lasting 2 s | The temporary file is held while its user has a session there |
@@ -40,8 +40,9 @@ reported 121 violations. Most of the bugs need load rather than faults.
 | 9 | As 5, without a failover | The first rename was applied, then failed with `EROFS` for lack of a quorum | That also counts as an interruption |
 | 10 | LibreOffice's save of a file with an unusual extension lost its lock | Its owner file was a companion only for listed extensions | It is one for all |
 | 11 | A write-open failed with `ESTALE`, 14 times in about 8,000 | The lease moved on again before the kernel's only retry | The lease is reserved for the retry. It still happened 5 times in 23,000 opens |
-| 12 | A conflict copy of a version that was already committed, after an interrupted save | Probably bug 5's undo, which under a lost lease writes the old document as a save | Found in the long runs below |
+| 12 | A conflict copy of a version that was already committed, after an interrupted save | Probably bug 5's undo, which under a lost lease writes the old document as a save | Fixed in 3bd0aa6; absent from the last long run |
 | 13 | A read failed once in the filer's log with a collected pack; the kernel's retry hid it | It probably joined another download of the same chunk from a dead pack | A joined download that fails is retried with the reader's own pack |
+| 14 | An acknowledged save was lost, once in 37,493 | A lock recovered in a failover made two handleless editors share one edit session. The second replaced the first's uncommitted save unseen, the lease was lost, and the session's one conflict copy took the later bytes | A save that displaces an unseen version starts a new session ID |
 
 The directed tests found two more. A machine that was alone labeled files as current while its partner could
 have been committing. Write-through mode had no back-pressure: a write of 64 MiB returned with 28 KB uploaded.
@@ -57,12 +58,15 @@ whose load average was 350 to 950, and some system calls took 20 s.
 | b159ea3 | The same plan, with garbage collection | 4,248 | No violation |
 | b159ea3 | 1,026 faults | 19,770 | 4 copies from bug 12; 3 redundant copies of superseded saves; 1 false copy of an unseen head; 1 refused save; 2 copies whose commit was over 10 s late before a real lease loss |
 | 2e8b764 | 1,026 faults | 30,581 | 5 copies from bug 12; 4 refused saves; 2 saves that displaced another office's commit into a conflict copy |
+| 55e2794 | 1,020 faults, seeds 1 to 10, one cluster on each of ten 6-core machines | 37,493 | 1 lost save (bug 14); 2 refused saves; 1 save that displaced another office's commit into a conflict copy |
 
-None of these runs lost a save. Neither 1,000-fault run was free of findings, and none was made after the last fixes.
+No 1,000-fault run was free of findings, and none was made after bug 14's fix. That bug took about 5,500 faults to
+show, so rarer ones may remain. My first directed test for it passed on the faulty code, because it lacked the
+recovered lock that makes two users share a session.
 
-The last six findings are the rest of bug 8. At that commit the filer waited 8 s for a stalled save, and the stalls
-were 7 to 21 s. In one, the primary had been paused for 17 s, and its timers apparently ended the session on waking,
-before her next step. The checker reports the two displacements under P2 and P3, because from the outside two offices
+The refused saves and displaced commits are the rest of bug 8. The filer waits 8 s for a stalled save, and the stalls
+were 7 to 21 s, except one of 3 s that I have not explained. In one, the primary had been paused for 17 s, and its timers apparently ended the session on waking,
+before her next step; waking now restarts the idle times. The checker reports the displacements under P2 and P3, because from the outside two offices
 edited the file at once. Both versions survived. Any bound on that wait leaves this case, and without a bound an
 application that has crashed could keep a file.
 

@@ -356,3 +356,35 @@ func TestP5EditorWithoutAHandleCannotReplaceANewerVersionSilently(t *testing.T) 
 	require.Len(t, copies, 1)
 	f.requireContent(0, copies[0], unseen)
 }
+
+// A lock recovered in a failover keeps one edit session open, so both saves join it. Both are rejected for their fence.
+func TestP5SaveThatAColleagueReplacedUnseenSurvivesALostLease(t *testing.T) {
+	requireRoot(t)
+	f := startCluster(t, harness.Options{LeaseTerm: 2 * shortTerm})
+	f.createDocument("notes.txt")
+	original := f.save(f.open(0, "notes.txt", editor.InPlace, bob))
+	f.WaitCommitted()
+	f.Kill(f.Office(0).Primary)
+	f.WaitServing(0)
+	f.StartNode(f.Office(0).Standby)
+	f.WaitPaired(0)
+	time.Sleep(2 * time.Second) // until a renewal counts on the new standby's clock too
+	require.NoError(t, f.open(0, "notes.txt", editor.InPlace, carol).Close())
+	f.Cut(0)
+	documents := []*editor.Document{f.open(0, "notes.txt", editor.Handleless, alice), f.open(0, "notes.txt", editor.Handleless, carol)}
+	for _, document := range documents {
+		f.requireDocument(document, original)
+	}
+	expected := []string{describeContent(f.save(documents[0])), describeContent(f.save(documents[1]))}
+	f.edit(1, "notes.txt", bob, original)
+	f.Heal(0)
+	f.WaitCommitted()
+
+	var actual []string
+	for _, path := range f.listCopies(1, ".") {
+		data, err := os.ReadFile(f.Path(1, path))
+		require.NoError(t, err)
+		actual = append(actual, describeContent(data))
+	}
+	require.ElementsMatch(t, expected, actual)
+}
