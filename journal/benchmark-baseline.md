@@ -38,6 +38,9 @@ The 85 nodes share one machine and one disk, and use about 9 cores during the sc
 repeat opens and saves, which touch no link and did not measurably change. A profile of a filer found no hot
 spot: the largest parts were Go's `sysmon` (21%) and the change feed (15%).
 
+A second comparison, against `47e35d4`, had three good runs of each commit: a p99 open wait of 578, 590 and 599 ms
+against 432, 427 and 430 ms. `docs/benchmarks.md` has its other figures.
+
 With 8 offices, 600 opens and a mean of 2.1 MB, the links are busier. A commit shortly before the baseline,
 with a stand-in for the pair, had a p99 open wait of 1,679 ms there, on a loaded machine.
 
@@ -45,7 +48,9 @@ with a stand-in for the pair, had a p99 open wait of 1,679 ms there, on a loaded
 
 Runs on a machine at a load average of 300 to 600 were useless for timing, and found what twelve quiet runs did
 not: the collapse of the pacer (`bulk-pacing.md`), a conflict copy without cause, wrong refusals, and an owner file
-that vanished before its deletion.
+that vanished before its deletion. A likely cause of each of the last three was then fixed. The overloaded runs were not
+repeated, so those fixes are unconfirmed by this benchmark. The pacer's fix is confirmed in its model only: the next
+overloaded run was worse loaded, lost its hub connections, and still had reads of a minute.
 
 One and sixteen shards ran side by side under that load, once, with 8 offices and 3,000 write-opens in a minute. The
 median open wait was 70 against 117 ms, and p99 2.1 against 2.4 s. Both had wrong refusals, so this decides nothing,
