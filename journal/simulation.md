@@ -26,11 +26,26 @@ For 40 seeds, `GOGC=400` took 5.9 s of CPU, `GOGC=1000` 5.3 s, and no collection
 |---|---|---|---|
 | `7ad65fd` | 0 to 99,999 | 1,254 | 22 |
 | `eb4b91e`, after the fixes for those | 300,000 to 311,999 | 151 | 1 |
+| `1c369a8`, with a new fault that erases the whole hub | 0 to 99,999 | 1,260 | 120 |
+| `5a5657a` | 0 to 99,999 | 1,292 | 11 |
 
 The first run had 2.2 million faults, 3.3 million acknowledged saves and 52,447 regrants after an expiry, and took 4 CPU hours. It was not
-clean, and has not been repeated in full. Of its 22 failures, 13 traced to five bugs, or looked like them: the hang (4), the overwrite after a restart (3), a
+clean. Of its 22 failures, 13 traced to five bugs, or looked like them: the hang (4), the overwrite after a restart (3), a
 refused reopen (3), the late release (2, one not traced), and the stale path (1). Seven were errors of the checks or the model (two of them not traced). Two LibreOffice saves, refused as in use
 by another office, were not examined. The later failure is the accepted limit below, in a form that the checks do not excuse.
+
+Of the 120 failures at `1c369a8`, 113 were in seeds that erase the hub; `hub-archive.md` has their fixes, and the checks that were
+loosened around a restore. Two of the other seven were silent overwrites after the record of a first read was lost. One (a power
+loss 4 ms after the read) is fixed. In the other the lone machine that held the record got an old disk, which no rule can repair.
+
+The 11 at `5a5657a` are open:
+
+| Seeds | Hub erased | Finding |
+|---|---|---|
+| 35574, 41813, 70475, 79546, 80768, 94826 | yes | A save of an editor without a handle is in no file and no conflict copy. In 80768, the only one traced, another office had replaced it unseen in the last half second before the hub was erased. The likely cause is that the resent commit does not make the copy again. |
+| 83670, 87058, 97706 | yes | A version that was resent late has a lower fence than the one before it. Not traced. |
+| 30161 | no | A write-open through a directory that the office had created and not yet committed, after another office had moved the directory that it merges with. |
+| 30268 | no | A write-open did not find a committed new name. Not traced; earlier reports of this form came from a machine that was cut off. |
 
 At `ccc7f20`, 22 of the 24 mutations were caught, 16 of them within 25 seeds and all within 1,200. `release-before-durable` survived 3,000
 seeds, and `standby-skips-fsync` was not caught in the same budget. Both need a crash within milliseconds together with a second
