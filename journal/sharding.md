@@ -40,3 +40,19 @@ to the history when it is replaced. With 200,000 files of one chunk, each grante
 of keys and values per file and 783 bytes of compressed tables. That includes the file's lease, its outcome record, two
 feed records and the uncompacted Raft log, so 50 million files need at most about 40 GB on a node that holds every shard.
 The feed is capped at 256 MiB per shard. Outcomes and transaction decisions are never pruned.
+
+## One shard against sixteen
+
+`leasefs-bench morning-peak --offices 8 --opens 1500 --duration 30s --mean-size 200KB --up-flag=--shards=N`, which is the whole
+firm's arrival rate, at `5a5657a`. The runs alternated on an otherwise idle 8-core machine that ran all 21 nodes.
+
+| Milliseconds, each run | 1 shard | 16 shards |
+|---|---|---|
+| p99 open wait | 408, 395, 430 | 465, 571, 477 |
+| p99 open wait, lease moves | 539, 529, 531 | 675, 738, 648 |
+| p99 save time | 274, 229, 248 | 312, 455, 371 |
+
+One shard was faster in every run, and so were its saves, which never reach the hub. So the difference is the machine's CPU: each
+office keeps three long polls on every shard, and a busy feed returns them sixteen times as often. At 50 opens a second no shard is
+near its limit, and sharding buys nothing. The default stays 16, because the count cannot be changed later and a tree of 50 million
+files needs the smaller snapshots. One poll per office for all shards would remove the cost; it has not been built.

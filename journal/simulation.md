@@ -42,7 +42,7 @@ The 11 at `5a5657a` are open:
 
 | Seeds | Hub erased | Finding |
 |---|---|---|
-| 35574, 41813, 70475, 79546, 80768, 94826 | yes | A save of an editor without a handle is in no file and no conflict copy. In 80768, the only one traced, another office had replaced it unseen in the last half second before the hub was erased. The likely cause is that the resent commit does not make the copy again. |
+| 35574, 41813, 70475, 79546, 80768, 94826 | yes | A save of an editor without a handle is in no file and no conflict copy. In 80768, the only one traced, another office had replaced it just before the hub was erased and came back after the wait, so the head fell back to that save. Its author, who had read the other office's version, then saved over it. The rule for unseen versions protects only other people's, and hers stayed in the history. My first guess, that a resent commit makes no copy, was wrong. |
 | 83670, 87058, 97706 | yes | A version that was resent late has a lower fence than the one before it. Not traced. |
 | 30161 | no | A write-open through a directory that the office had created and not yet committed, after another office had moved the directory that it merges with. |
 | 30268 | no | A write-open did not find a committed new name. Not traced; earlier reports of this form came from a machine that was cut off. |
