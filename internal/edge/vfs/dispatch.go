@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// maxCommits bounds the groups in flight. Awaited groups and new directories may exceed it.
-	maxCommits = 1024
+	// maxCommits bounds the groups in flight, and so what a reconnecting office can put on the hub at once.
+	// Awaited groups and new directories may exceed it.
+	maxCommits = 96
 	// commitDelay lets the chmod and utimes that follow a save join its version.
 	commitDelay = 10 * time.Millisecond
 	// A temporary file is published once it has lasted for temporaryLifetime, or, while it or a document
@@ -17,7 +18,9 @@ const (
 	temporaryLifetime      = 2 * time.Second
 	temporaryLifetimeInUse = time.Minute
 	// dispatchPause bounds the share of time that the dispatcher holds the mutex under a large backlog.
-	dispatchPause = 2 * time.Millisecond
+	dispatchPause   = 2 * time.Millisecond
+	minPausedGroups = 128
+	groupsPerPause  = 1024
 )
 
 // runDispatcher starts the commits that are ready and runs the timers of sessions and leases.
@@ -49,8 +52,8 @@ func (fs *FileSystem) runDispatcher() {
 				fs.claimGroup(group)
 			}
 		}
-		if visitedCount > maxCommits/8 {
-			fs.sleep(dispatchPause * time.Duration(1+visitedCount/maxCommits))
+		if visitedCount > minPausedGroups {
+			fs.sleep(dispatchPause * time.Duration(1+visitedCount/groupsPerPause))
 			timeout = min(timeout, commitDelay)
 		}
 		fs.workDue.WaitTimeout(timeout)
