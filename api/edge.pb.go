@@ -537,6 +537,7 @@ type SeenVersion struct {
 	// a save, and does not count, if one of them still exists when she replaces the file.
 	TentativeContentId string           `protobuf:"bytes,6,opt,name=tentative_content_id,json=tentativeContentId,proto3" json:"tentative_content_id,omitempty"`
 	Temporaries        []*TemporaryFile `protobuf:"bytes,7,rep,name=temporaries,proto3" json:"temporaries,omitempty"`
+	OtherAuthor        bool             `protobuf:"varint,8,opt,name=other_author,json=otherAuthor,proto3" json:"other_author,omitempty"` // somebody else wrote content_id
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -618,6 +619,13 @@ func (x *SeenVersion) GetTemporaries() []*TemporaryFile {
 		return x.Temporaries
 	}
 	return nil
+}
+
+func (x *SeenVersion) GetOtherAuthor() bool {
+	if x != nil {
+		return x.OtherAuthor
+	}
+	return false
 }
 
 type TemporaryFile struct {
@@ -721,7 +729,7 @@ const file_edge_proto_rawDesc = "" +
 	"\fMachineClock\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\tR\x06bootId\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"\xaa\x02\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"\xcd\x02\n" +
 	"\vSeenVersion\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x01 \x01(\tR\tcontentId\x12#\n" +
@@ -730,7 +738,8 @@ const file_edge_proto_rawDesc = "" +
 	"\x14displaced_version_id\x18\x04 \x01(\tR\x12displacedVersionId\x12%\n" +
 	"\x0edisplaced_time\x18\x05 \x01(\x03R\rdisplacedTime\x120\n" +
 	"\x14tentative_content_id\x18\x06 \x01(\tR\x12tentativeContentId\x128\n" +
-	"\vtemporaries\x18\a \x03(\v2\x16.leasefs.TemporaryFileR\vtemporaries\"<\n" +
+	"\vtemporaries\x18\a \x03(\v2\x16.leasefs.TemporaryFileR\vtemporaries\x12!\n" +
+	"\fother_author\x18\b \x01(\bR\votherAuthor\"<\n" +
 	"\rTemporaryFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\tR\x06fileIdB\rZ\vleasefs/apib\x06proto3"

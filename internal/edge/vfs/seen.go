@@ -64,15 +64,21 @@ func (fs *FileSystem) noteRead(reader *handle) {
 			return
 		}
 	}
-	if position := fs.storeSeen(seenKey, reader.seenContentID); seen == nil {
+	if position := fs.storeSeen(seenKey, reader.seenContentID, !fs.isAuthor(reader.uid, read.inode)); seen == nil {
 		// The record must be durable before she has the bytes. An outdated record only errs towards a
 		// conflict copy, but a missing one would not. Reads are served without a second party too.
 		_ = fs.waitDurable(position)
 	}
 }
 
-func (fs *FileSystem) storeSeen(seenKey, contentID string) (position uint64) {
-	return fs.tenure.Apply(replica.NewRecord(seenKey, &api.SeenVersion{ContentId: contentID, ConnectionId: fs.connectionID, Time: fs.readWallTime()}))
+func (fs *FileSystem) isAuthor(uid uint32, inode *api.Inode) bool {
+	return inode.GetAuthor().GetOffice() == fs.config.Office && inode.GetAuthor().GetUid() == uid
+}
+
+func (fs *FileSystem) storeSeen(seenKey, contentID string, hasOtherAuthor bool) (position uint64) {
+	return fs.tenure.Apply(replica.NewRecord(seenKey, &api.SeenVersion{
+		ContentId: contentID, OtherAuthor: hasOtherAuthor, ConnectionId: fs.connectionID, Time: fs.readWallTime(),
+	}))
 }
 
 // noteSeenGap records a takeover without the lease table, unless epoch shows it to be the office's first start.
@@ -122,12 +128,12 @@ func (fs *FileSystem) notePartnerCursors() {
 // noteDisplacement records that a user removes or overwrites what a name holds.
 func (fs *FileSystem) noteDisplacement(user *api.User, directory *node, key namespace.Key) {
 	current := fs.getView(key)
-	author := current.inode.GetAuthor()
-	if current.draft.GetSize() == 0 || author.GetOffice() == user.GetOffice() && author.GetUid() == user.GetUid() {
-		return
-	}
 	seenKey := formatSeenKey(user.GetUid(), directory, key)
 	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
+	// She knows her own head, unless she has since read a colleague's version that was then rejected.
+	if current.draft.GetSize() == 0 || fs.isAuthor(user.GetUid(), current.inode) && !seen.GetOtherAuthor() {
+		return
+	}
 	if hasOlderVersion := current.isUncommitted || current.entry.GetVersionNumber() > 1; seen == nil && hasOlderVersion &&
 		(fs.mayLackSeenVersions() || fs.isNewerThanPartner(current)) {
 		seen = &api.SeenVersion{Time: fs.readWallTime()}
@@ -143,7 +149,7 @@ func (fs *FileSystem) noteDisplacement(user *api.User, directory *node, key name
 func (fs *FileSystem) noteSave(user *api.User, directory *node, key namespace.Key, contentID string) (displacedVersionID string) {
 	seenKey := formatSeenKey(user.GetUid(), directory, key)
 	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
-	fs.storeSeen(seenKey, contentID)
+	fs.storeSeen(seenKey, contentID, false)
 	if session := fs.getSession(key); session != nil && session.openTime <= seen.GetDisplacedTime() ||
 		fs.readWallTime()-seen.GetDisplacedTime() < int64(displacedRetention) {
 		return seen.GetDisplacedVersionId()

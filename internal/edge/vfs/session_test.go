@@ -484,3 +484,45 @@ func TestRejectionKeepsASaveThatAColleagueReplacedUnseen(t *testing.T) {
 		require.Equal(t, map[string]string{"plan.dwg": "theirs", leedsCopy: "user1", "plan (conflict, leeds, user3": "user3"}, f.perth.as(9).readTree(""))
 	})
 }
+
+func TestSessionOutlastsAColleaguesSlowLookupInTheSameDirectory(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		second.edit("announced.txt")
+		f.settle()
+		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+			if request.GetLookup() != nil {
+				return 2 * time.Second
+			}
+			return 0
+		}
+		var err error
+		f.world.Root().Go(func() { _, err = second.tryOpen("plan.dwg", forWriting) })
+		first.close(handle)
+		_, lookupErr := f.leeds.as(3).lookup("announced.txt")
+		require.ErrorIs(t, lookupErr, filesystem.ErrNotFound)
+		first.edit("plan.dwg")
+		f.world.Sleep(time.Second)
+		f.requireRefusal(err, "leeds")
+	})
+}
+
+func TestOwnHeadIsKeptWhenItsAuthorSavesFromARejectedVersion(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, colleague := f.leeds.as(1), f.leeds.as(3)
+		first.write("plan.dwg", "head")
+		f.settle()
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		colleague.write("plan.dwg", "rejected")
+		handle, _ := first.edit("plan.dwg")
+		first.close(handle)
+		f.world.Sleep(regrantWait)
+		handle, _ = f.perth.as(2).edit("plan.dwg")
+		f.perth.as(2).close(handle)
+		f.leeds.isCut = false
+		f.settle()
+		first.write("plan.dwg", "next")
+		f.requireTree(map[string]string{"plan.dwg": "next", leedsCopy: "head", "plan (conflict, leeds, user3": "rejected"})
+	})
+}

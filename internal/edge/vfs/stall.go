@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// The kernel locks a directory during each create, unlink and rename. While one of them waits for the
+// The kernel locks a directory during each lookup, create, unlink and rename. While one of them waits for the
 // WAN, the next step of a colleague's save is held in the kernel, and her session would look idle.
 
 const (
@@ -17,7 +17,7 @@ const (
 
 // noteDirectoryLock records that the adapter holds a directory's lock until op returns.
 func (fs *FileSystem) noteDirectoryLock(op *operation, directoryID string) {
-	if op.user != nil && !slices.Contains(op.lockedDirectories, directoryID) {
+	if !slices.Contains(op.lockedDirectories, directoryID) {
 		op.lockedDirectories = append(op.lockedDirectories, directoryID)
 		fs.directoryLockers[directoryID] = append(fs.directoryLockers[directoryID], op)
 	}
