@@ -38,3 +38,10 @@ offices, or a stale write-open.
 The design says that safety must not depend on the length of the delay, and it does not. I took that to mean
 that the delay hardly matters. Users experience a refused save as a failure all the same, and nearly all of the
 work went into liveness.
+
+## Lookups also lock the directory
+
+At `5a5657a` a LibreOffice save was refused although none of its steps took more than about 0.45 s. The filer counted a
+colleague's blocked create, unlink or rename as stalling her save, but not a blocked lookup, which holds the same kernel lock
+in shared mode. Lookups now count (`TestSessionOutlastsAColleaguesSlowLookupInTheSameDirectory`). That this caused the refusal
+is an inference from the timing.

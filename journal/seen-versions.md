@@ -32,3 +32,12 @@ each file that anybody overwrites by copying, for ever, so the stricter rule app
 Two needless copies were also found. The kernel's page cache answered reads that the file system never saw, so
 write handles now use direct I/O. And any uncommitted temporary file of hers made her reads count as part of a
 save, for a whole outage; now only one that is open or was just closed does.
+
+## Her own head
+
+The rule skipped a head that the saving user had written herself, on the ground that she knows it. The fault test at `5a5657a`
+and simulation seed 80768 showed the exception: she reads a colleague's newer version, that version is then rejected or lost
+with the hub, and the head falls back to hers. She saves from what she read, and her earlier save remains only in the history.
+Dropping the exemption would make a copy whenever a user overwrites her own file without reading it. The record instead notes
+whether the version that she last read has another author, and the exemption holds only if it has not
+(`TestOwnHeadIsKeptWhenItsAuthorSavesFromARejectedVersion`).

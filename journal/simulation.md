@@ -28,6 +28,7 @@ For 40 seeds, `GOGC=400` took 5.9 s of CPU, `GOGC=1000` 5.3 s, and no collection
 | `eb4b91e`, after the fixes for those | 300,000 to 311,999 | 151 | 1 |
 | `1c369a8`, with a new fault that erases the whole hub | 0 to 99,999 | 1,260 | 120 |
 | `5a5657a` | 0 to 99,999 | 1,292 | 11 |
+| `cea53b4` | 0 to 19,999 and 30,000 to 49,999 | 517 | 7 |
 
 The first run had 2.2 million faults, 3.3 million acknowledged saves and 52,447 regrants after an expiry, and took 4 CPU hours. It was not
 clean. Of its 22 failures, 13 traced to five bugs, or looked like them: the hang (4), the overwrite after a restart (3), a
@@ -38,7 +39,7 @@ Of the 120 failures at `1c369a8`, 113 were in seeds that erase the hub; `hub-arc
 loosened around a restore. Two of the other seven were silent overwrites after the record of a first read was lost. One (a power
 loss 4 ms after the read) is fixed. In the other the lone machine that held the record got an old disk, which no rule can repair.
 
-The 11 at `5a5657a` are open:
+The 11 at `5a5657a`; the first row's six pass at `cea53b4` (`seen-versions.md`), and the others are open:
 
 | Seeds | Hub erased | Finding |
 |---|---|---|
@@ -46,6 +47,16 @@ The 11 at `5a5657a` are open:
 | 83670, 87058, 97706 | yes | A version that was resent late has a lower fence than the one before it. Not traced. |
 | 30161 | no | A write-open through a directory that the office had created and not yet committed, after another office had moved the directory that it merges with. |
 | 30268 | no | A write-open did not find a committed new name. Not traced; earlier reports of this form came from a machine that was cut off. |
+
+Of the 7 at `cea53b4`, one is 30161. The other six passed before that commit and its parent, and all erase the hub. Neither commit touches
+fences, so I infer that they only changed the schedules; the rate, 18 per 100,000 against 11, is too small a sample to tell.
+
+| Seeds | Finding |
+|---|---|
+| 7885, 14677, 41839 | A lower fence after a higher one, as above. |
+| 14236 | A save in no file and no conflict copy. Not traced. |
+| 35332 | A write-open under an old fence, after three erasures within 5 s. Probably a late response to an acquire from before the last one. |
+| 14784 | A write-open under an old fence, on a primary whose clock had frozen, while its standby was stalled and the link was cut. The erasures came later and may be irrelevant. |
 
 At `ccc7f20`, 22 of the 24 mutations were caught, 16 of them within 25 seeds and all within 1,200. `release-before-durable` survived 3,000
 seeds, and `standby-skips-fsync` was not caught in the same budget. Both need a crash within milliseconds together with a second

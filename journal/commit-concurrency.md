@@ -1,0 +1,22 @@
+# How many commits an office has in flight
+
+## Problem
+
+With ten offices reconnecting at once, write-opens of closed files were refused. The limit of 1,024 commits in flight had been
+chosen with one office draining. My inference is that ten such backlogs delayed lease traffic until the holders looked unreachable.
+
+## Options
+
+13 offices shared one 8-core machine, and ten of them reconnected with 1,500 modified files each.
+
+| Limit | Runs | Wrong refusals | Drain, share of the link |
+|---|---|---|---|
+| 1,024 | 1 | 480 | 60% |
+| 256 | 2 | 127 and 0 | 62% and 76% |
+| 96 | 2 | 0 and 0 | 54% and 71% |
+
+## Choice
+
+96, because a wrong refusal is worse than a slow drain. Awaited groups and new directories may exceed it. At 250 ms, the commits of
+5,000 copied files still end 1.25 s after the copy (1.26 s before). The other offices' p99 during the drain remains 1.4 to 2.8 s, over six
+times their calm figure. A fixed limit per office does not bound the hub's total; admission control at the hub was not tried.
