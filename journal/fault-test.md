@@ -60,7 +60,7 @@ whose load average was 350 to 950, and some system calls took 20 s.
 | 2e8b764 | 1,026 faults | 30,581 | 5 copies from bug 12; 4 refused saves; 2 saves that displaced another office's commit into a conflict copy |
 | 55e2794 | 1,020 faults, seeds 1 to 10, one cluster on each of ten 6-core machines | 37,493 | 1 lost save (bug 14); 2 refused saves; 1 save that displaced another office's commit into a conflict copy |
 | 5a5657a | The same | 38,527 | Two saves left only in the history, in one incident (`seen-versions.md`); 1 refused save (`edit-session-lifetime.md`); 1 conflict copy without a cause, not traced |
-| cea53b4 | The same | 38,828 | No violation |
+| cea53b4 | The same, 1,030 faults | 38,828 | No violation |
 
 Only the last 1,000-fault run was free of findings. Bug 14 took about 5,500 faults to
 show, so rarer ones may remain. My first directed test for it passed on the faulty code, because it lacked the
