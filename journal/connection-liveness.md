@@ -59,3 +59,9 @@ longer threshold would trade that for a slower failover, so it stayed.
 - I expected an idle filer to stay under 1% of a core. On the loaded machine the primary took 1.35–1.8% and the standby 0.55–0.85%. An execution
   trace showed no hot spot: the pair's heartbeat every 150 ms, the control connection's probes, and the connection monitors' own timers, each waking several goroutines. The monitors now sleep through
   short calls, which made no measurable difference (1.5% and 0.65% afterwards). The rest is the price of noticing a failure within a second.
+
+## Reopening is not an outage
+
+On two cores, `TestHubIsRestoredFromS3` failed with "the hub has been unreachable for 0s". The office was claiming a new epoch after the
+restore, and commands treated any closed lease session as an outage. A wait in the test would have left that message for
+administrators. Commands now wait for up to 10 s while the hub has responded in the last 3 s, and still fail at once in an outage.

@@ -25,6 +25,8 @@ import (
 const (
 	hubTimeout    = 10 * time.Second
 	retryInterval = 200 * time.Millisecond
+	// outageThreshold is the time without contact after which a disconnected office is not merely reopening its lease sessions.
+	outageThreshold = 3 * time.Second
 	// maxListLength bounds the locks, conflicts or versions in one response.
 	maxListLength = 10000
 	maxPathDepth  = 2048
@@ -112,15 +114,27 @@ func (c *Client) waitInSlices(timeout time.Duration, wait func(time.Duration) er
 	}
 }
 
-// checkConnected lets a request fail at once during an outage. It reads the status once, which walks the whole backlog.
+// checkConnected lets a request fail at once during an outage, but waits while the hub responds and the office reopens
+// its lease sessions. A success is cached, because reading the status walks the whole backlog.
 func (c *Client) checkConnected() error {
-	if !c.isConnected {
+	for deadline := time.Now().Add(hubTimeout); !c.isConnected; {
 		status := c.fileSystem.GetStatus()
-		if c.isConnected = status.IsConnected; !c.isConnected {
+		switch {
+		case status.IsConnected:
+			c.isConnected = true
+		case isOutage(status):
 			return fmt.Errorf("the hub has been unreachable for %s", status.SinceContact.Round(time.Second))
+		case time.Now().After(deadline) || c.ctx.Err() != nil:
+			return errors.New("the office is still reopening its lease sessions with the hub")
+		default:
+			time.Sleep(retryInterval)
 		}
 	}
 	return nil
+}
+
+func isOutage(status filesystem.Status) bool {
+	return !status.IsConnected && status.SinceContact >= outageThreshold
 }
 
 // catchUp precedes a change, which must not rest on a catalog that lags behind the hub.
@@ -138,7 +152,7 @@ func (c *Client) callHub(request *api.HubRequest) (*api.HubResponse, error) {
 	}
 	for deadline := time.Now().Add(hubTimeout); ; time.Sleep(retryInterval) {
 		response, err := control.Call(c.hub, &api.HubRequest{Body: request.GetBody()}, hubTimeout)
-		if err == nil || control.GetCode(err) != api.HubError_UNAVAILABLE || time.Now().After(deadline) || !c.fileSystem.GetStatus().IsConnected {
+		if err == nil || control.GetCode(err) != api.HubError_UNAVAILABLE || time.Now().After(deadline) || isOutage(c.fileSystem.GetStatus()) {
 			return response, err
 		}
 	}
