@@ -74,6 +74,10 @@ func (m *Machine) outranksLocked(partner *api.PairMember) bool {
 	return m.state.GetPrimary() == m.config.Machine
 }
 
+func (m *Machine) decodePartnerClock(response *api.PairResponse) replica.ClockReading {
+	return replica.ClockReading{Machine: m.config.Partner, BootID: response.GetBootId(), Time: time.Duration(response.GetClock())}
+}
+
 // callPartnerLocked blocks for one call, and records the partner's clock.
 func (m *Machine) callPartnerLocked(request *api.PairRequest, timeout time.Duration) (response *api.PairResponse, err error) {
 	request.FormatVersion = formatVersion
@@ -84,7 +88,7 @@ func (m *Machine) callPartnerLocked(request *api.PairRequest, timeout time.Durat
 	if response.GetError() != "" {
 		return nil, fmt.Errorf("refused by %s: %s", m.config.Partner, response.GetError())
 	}
-	m.partner.clock = replica.ClockReading{Machine: m.config.Partner, BootID: response.GetBootId(), Time: time.Duration(response.GetClock())}
+	m.partner.clock = m.decodePartnerClock(response)
 	m.partner.clockTime = m.now()
 	return response, nil
 }

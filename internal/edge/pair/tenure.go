@@ -329,11 +329,21 @@ func (t *Tenure) Confirm(renewal replica.ClockReading, term time.Duration) error
 		if response == nil {
 			continue
 		}
-		isSameClock := renewal.Machine == m.config.Partner && renewal.BootID == response.GetBootId()
-		isTermValid := isSameClock && time.Duration(response.GetClock()) < renewal.Time+term
-		if term != 0 && (!isTermValid || m.state.GetHistory().GetAreLeasesUnwitnessed()) {
+		if term != 0 && !m.isTermConfirmedLocked(m.decodePartnerClock(response), renewal, term) {
 			return replica.ErrTermExpired
 		}
 		return nil
 	}
+}
+
+// IsTermConfirmed implements replica.Tenure.
+func (t *Tenure) IsTermConfirmed(renewal replica.ClockReading, term time.Duration) bool {
+	t.machine.mutex.Lock()
+	defer t.machine.mutex.Unlock()
+	return t.mode == replica.ModePaired && t.machine.isTermConfirmedLocked(t.machine.partner.clock, renewal, term)
+}
+
+func (m *Machine) isTermConfirmedLocked(latest, renewal replica.ClockReading, term time.Duration) bool {
+	isSameClock := renewal.Machine == m.config.Partner && renewal.BootID == latest.BootID
+	return isSameClock && latest.Time < renewal.Time+term && !m.state.GetHistory().GetAreLeasesUnwitnessed()
 }

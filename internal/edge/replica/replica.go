@@ -95,4 +95,6 @@ type Tenure interface {
 	// that its clock is before renewal.Time + term. A zero term confirms only the epoch.
 	// In ModeWriteThrough it returns ErrNotPaired.
 	Confirm(renewal ClockReading, term time.Duration) error
+	// IsTermConfirmed reports whether Confirm would have succeeded at the standby's latest response.
+	IsTermConfirmed(renewal ClockReading, term time.Duration) bool
 }

@@ -135,6 +135,11 @@ func (fs *FileSystem) commitName(op *operation, key namespace.Key) error {
 	if !sched.WaitUntil(fs.scheduler, fs.changed, releaseGrace, isUnused) {
 		return &filesystem.BusyError{Refusal: fs.getSession(key).newRefusal()}
 	}
+	return fs.waitUntilDrained(op, key)
+}
+
+// waitUntilDrained blocks until key has no uncommitted record.
+func (fs *FileSystem) waitUntilDrained(op *operation, key namespace.Key) error {
 	return fs.waitUntil(op, fs.getShard(key.DirectoryID), fs.changed, func() bool {
 		fs.drainName(key)
 		return fs.log.GetLast(key) == nil

@@ -88,6 +88,8 @@ type office struct {
 	fs         *vfs.FileSystem
 	isCut      bool
 	durableErr error // of WaitDurable
+	// hasStandbyRebooted leaves the standby without a clock reading from the last renewal.
+	hasStandbyRebooted bool
 	// delayResponse, if set, returns an extra delay for the response to a request.
 	delayResponse func(*api.HubRequest) time.Duration
 }
@@ -142,12 +144,22 @@ func (o *office) Call(request *api.HubRequest, timeout time.Duration) (*api.HubR
 	return nil, errors.New("timeout")
 }
 
-func (o *office) LeaseSessionID() string                          { return o.name }
-func (*office) State() replica.State                              { return replica.State{Mode: replica.ModePaired, Epoch: 1} }
-func (*office) Protect(*api.Draft) error                          { return nil }
-func (o *office) WaitDurable(uint64) error                        { return o.durableErr }
-func (*office) ReadStandbyClock() replica.ClockReading            { return replica.ClockReading{} }
-func (*office) Confirm(replica.ClockReading, time.Duration) error { return nil }
+func (o *office) LeaseSessionID() string               { return o.name }
+func (*office) State() replica.State                   { return replica.State{Mode: replica.ModePaired, Epoch: 1} }
+func (*office) Protect(*api.Draft) error               { return nil }
+func (o *office) WaitDurable(uint64) error             { return o.durableErr }
+func (*office) ReadStandbyClock() replica.ClockReading { return replica.ClockReading{} }
+
+func (o *office) IsTermConfirmed(replica.ClockReading, time.Duration) bool {
+	return !o.hasStandbyRebooted
+}
+
+func (o *office) Confirm(_ replica.ClockReading, term time.Duration) error {
+	if term != 0 && o.hasStandbyRebooted {
+		return replica.ErrTermExpired
+	}
+	return nil
+}
 
 // blobStore is a content.Store that all machines share, with one chunk per file.
 type blobStore map[string][]byte

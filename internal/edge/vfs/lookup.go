@@ -105,23 +105,39 @@ func (fs *FileSystem) verifyPath(op *operation, directory *node, movableUntil ti
 		if ancestor.link != linkCurrent {
 			return nil // reached through a working directory or a descriptor, not by this path
 		}
-		if fs.log.GetLast(ancestor.key) != nil {
-			continue
+		hasMoved, err := fs.detectMove(op, ancestor, movableUntil)
+		if err != nil {
+			return err
 		}
-		entry, shard := fs.catalog.Get(ancestor.key), fs.getShard(ancestor.key.DirectoryID)
-		if entry == nil || entry.GetAnnounced() || shard.currentTime < movableUntil && !fs.isFresh(shard) {
-			if err := fs.fetchEntry(op, ancestor.key); err != nil {
+		if hasMoved {
+			// Until the hub has answered them, uncommitted records keep the directory under its former name.
+			if err := fs.waitUntilDrained(op, ancestor.key); err != nil {
 				return err
 			}
-			entry = fs.catalog.Get(ancestor.key)
-		}
-		if entry.GetInode().GetFileId() != ancestor.inode.GetFileId() {
 			fs.unlinkNode(ancestor, linkSuperseded)
 			fs.sleep(max(ancestor.formerNameUntil-fs.now(), 0))
 			return filesystem.ErrStale
 		}
 	}
 	return nil
+}
+
+// detectMove may block. It reports whether a directory has left its name at the hub. That includes one
+// whose creation is uncommitted, since another office may have created and moved the same directory.
+func (fs *FileSystem) detectMove(op *operation, directory *node, movableUntil time.Duration) (bool, error) {
+	key, directoryID := directory.key, directory.inode.GetFileId()
+	entry, shard := fs.catalog.Get(key), fs.getShard(key.DirectoryID)
+	isAnnounced := entry.GetAnnounced() && (isDirectory(entry.GetInode()) || fs.log.GetNewDirectory(directoryID) == nil)
+	isOwn := fs.log.GetLast(key) != nil && fs.isLeaseValid(key)
+	if !isOwn && (entry == nil || isAnnounced || shard.currentTime < movableUntil && !fs.isFresh(shard)) {
+		if err := fs.fetchEntry(op, key); err != nil {
+			return false, err
+		}
+		entry = fs.catalog.Get(key)
+	}
+	creation := fs.log.GetNewDirectory(directoryID)
+	isNew := creation != nil && entry.GetDirectoryGeneration() <= creation.Mutation.GetDirectoryGeneration()
+	return !isNew && entry.GetInode().GetFileId() != directoryID, nil
 }
 
 // GetAttributes implements filesystem.FileSystem.

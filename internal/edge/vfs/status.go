@@ -32,8 +32,9 @@ func (fs *FileSystem) GetLabel(id filesystem.NodeID) (label filesystem.Label, er
 		}
 		label.IsUncommitted = labeled.hasUnpublishedChanges() || fs.log.GetLast(labeled.key) != nil
 		// A machine that is alone cannot know whether its partner has taken over.
+		shard := fs.getShard(labeled.key.DirectoryID)
 		isCurrent := fs.tenure.State().Mode != replica.ModeAlone &&
-			(fs.isLeaseValid(labeled.key) || fs.isFresh(fs.getShard(labeled.key.DirectoryID)))
+			(fs.isFresh(shard) || fs.isLeaseValid(labeled.key) && fs.tenure.IsTermConfirmed(shard.standby, shard.term))
 		label.MayBeStale = label.IsBranch || fs.hasDoomedRecords(labeled.key) || !isCurrent
 		return nil
 	})
