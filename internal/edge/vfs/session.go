@@ -182,6 +182,10 @@ func (fs *FileSystem) recoverSessions() {
 	fs.publishFlushRecords()
 	for _, session := range fs.listSessions(func(*session) bool { return true }) {
 		last := fs.log.GetLast(session.key)
+		if last == nil && session.head.GetInode() == nil {
+			fs.endSession(session) // its new file was never saved, and the session would hide a file that another office creates
+			continue
+		}
 		session.isTemporary = last != nil && last.IsTemporary || session.fence == 0 && fs.config.Patterns.IsTemporary(session.key.Name)
 		session.isCompanion = session.isCompanion || fs.findDocumentSession(session.key) != nil
 		if fs.isDocumentMissing(session) {

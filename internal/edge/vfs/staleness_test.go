@@ -57,3 +57,16 @@ func TestUncommittedMkdirDoesNotHideDirectoryMove(t *testing.T) {
 		f.requireTree(map[string]string{"issued/plan": "issued"})
 	})
 }
+
+func TestUnsavedFileHidesNoCommitAfterFailover(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		f.requireTree(map[string]string{})
+		f.leeds.isCut = true
+		f.leeds.as(1).edit("plan")
+		f.leeds.restart()
+		f.perth.as(2).write("plan", "committed")
+		f.settle()
+		f.leeds.isCut = false
+		f.requireTree(map[string]string{"plan": "committed"})
+	})
+}
