@@ -70,7 +70,7 @@ func Open(location string) (Store, error) {
 	case parsed.User != nil:
 		return nil, fmt.Errorf("%w: object store URL must not contain credentials", ErrInvalidArgument)
 	case parsed.Scheme == "s3":
-		return openS3(parsed)
+		return openS3(parsed, s3StallTimeout)
 	case parsed.Scheme == "file" && parsed.Host == "" && parsed.Path != "":
 		return openDirectory(parsed.Path)
 	}

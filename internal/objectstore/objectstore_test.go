@@ -252,7 +252,7 @@ func TestOpenRejectsInvalidLocations(t *testing.T) {
 func TestCredentialsFromEnvironment(t *testing.T) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "identifier")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	provider, err := loadCredentials("")
+	provider, err := newCredentialsProvider("", credentialsLifetime)
 	require.NoError(t, err)
 	keys, err := provider.Retrieve(t.Context())
 	require.NoError(t, err)

@@ -10,18 +10,19 @@ import (
 	"fmt"
 	"io"
 	"net/url"
-	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
-	"github.com/pelletier/go-toml/v2"
 )
 
 var s3Parameters = []string{"endpoint", "region", "credentials_file"}
+
+var errIncompleteBody = errors.New("the response body is incomplete")
 
 type s3Store struct {
 	client *s3.Client
@@ -31,7 +32,7 @@ type s3Store struct {
 
 // openS3 builds the client from explicit options. The SDK's default configuration would query
 // instance metadata.
-func openS3(location *url.URL) (Store, error) {
+func openS3(location *url.URL, stallTimeout time.Duration) (Store, error) {
 	query, err := url.ParseQuery(location.RawQuery)
 	if err != nil {
 		return nil, fmt.Errorf("%w: S3 URL query: %w", ErrInvalidArgument, err)
@@ -55,6 +56,8 @@ func openS3(location *url.URL) (Store, error) {
 		Region:                     cmp.Or(query.Get("region"), "us-east-1"),
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+		Retryer:                    newRetryer(),
+		HTTPClient:                 newHTTPClient(stallTimeout),
 	}
 	if endpoint := query.Get("endpoint"); endpoint != "" {
 		parsed, err := url.Parse(endpoint)
@@ -63,39 +66,11 @@ func openS3(location *url.URL) (Store, error) {
 		}
 		options.BaseEndpoint, options.UsePathStyle = &endpoint, true
 	}
-	if options.Credentials, err = loadCredentials(query.Get("credentials_file")); err != nil {
+	if options.Credentials, err = newCredentialsProvider(query.Get("credentials_file"), credentialsLifetime); err != nil {
 		return nil, err
 	}
 	store.client = s3.New(options)
 	return store, nil
-}
-
-// loadCredentials reads the TOML file at path, or the environment if path is empty.
-func loadCredentials(path string) (aws.CredentialsProvider, error) {
-	var keys struct {
-		AccessKeyID     string `toml:"access_key_id"`
-		SecretAccessKey string `toml:"secret_access_key"`
-		SessionToken    string `toml:"session_token"`
-	}
-	remedy := "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or the URL parameter credentials_file"
-	if path == "" {
-		keys.AccessKeyID = os.Getenv("AWS_ACCESS_KEY_ID")
-		keys.SecretAccessKey = os.Getenv("AWS_SECRET_ACCESS_KEY")
-		keys.SessionToken = os.Getenv("AWS_SESSION_TOKEN")
-	} else {
-		remedy = "set access_key_id and secret_access_key in " + path
-		text, err := os.ReadFile(path)
-		if err == nil {
-			err = toml.Unmarshal(text, &keys)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read S3 credentials_file %s: %w", path, err)
-		}
-	}
-	if keys.AccessKeyID == "" || keys.SecretAccessKey == "" {
-		return nil, fmt.Errorf("%w: no S3 credentials: %s", ErrInvalidArgument, remedy)
-	}
-	return credentials.NewStaticCredentialsProvider(keys.AccessKeyID, keys.SecretAccessKey, keys.SessionToken), nil
 }
 
 func (s *s3Store) Put(ctx context.Context, key string, data []byte) error {
@@ -122,6 +97,16 @@ func (s *s3Store) Get(ctx context.Context, key string, offset, length int64) ([]
 	if err := validateRange(key, offset, length); err != nil {
 		return nil, err
 	}
+	// The SDK's retries end when the response's header has arrived.
+	for attempt := 1; ; attempt++ {
+		data, err := s.readRange(ctx, key, offset, length)
+		if !errors.Is(err, errIncompleteBody) || attempt == retry.DefaultMaxAttempts {
+			return data, err
+		}
+	}
+}
+
+func (s *s3Store) readRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	output, err := s.client.GetObject(ctx, &s3.GetObjectInput{
 		Bucket: &s.bucket, Key: new(s.prefix + key), Range: new(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)),
 	})
@@ -136,9 +121,12 @@ func (s *s3Store) Get(ctx context.Context, key string, offset, length int64) ([]
 		return nil, s.convertError(key, fmt.Errorf("response to a range of %d bytes has length %d",
 			length, aws.ToInt64(output.ContentLength)))
 	}
+	if contentRange := aws.ToString(output.ContentRange); offset > 0 && !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)) {
+		return nil, s.convertError(key, fmt.Errorf("response to a range at offset %d has Content-Range %q", offset, contentRange))
+	}
 	data := make([]byte, *output.ContentLength)
 	if _, err := io.ReadFull(output.Body, data); err != nil {
-		return nil, s.convertError(key, err)
+		return nil, s.convertError(key, fmt.Errorf("%w: %w", errIncompleteBody, err))
 	}
 	return data, nil
 }
@@ -161,11 +149,18 @@ func (s *s3Store) List(ctx context.Context, prefix, startAfter string, pageSize 
 		if err != nil {
 			return nil, s.convertError(prefix, err)
 		}
+		if aws.ToBool(output.IsTruncated) && !paginator.HasMorePages() {
+			return nil, s.convertError(prefix, errors.New("a truncated listing has no continuation token"))
+		}
 		for _, object := range output.Contents {
-			page = append(page, Object{
-				Key:  strings.TrimPrefix(aws.ToString(object.Key), s.prefix),
-				Size: aws.ToInt64(object.Size), ModifiedAt: aws.ToTime(object.LastModified),
-			})
+			key := strings.TrimPrefix(aws.ToString(object.Key), s.prefix)
+			if validateKey(key) != nil {
+				continue // such as the empty "PREFIX/" with which web consoles represent a directory
+			}
+			if key <= startAfter {
+				return nil, s.convertError(prefix, fmt.Errorf("the listing is not in byte order: %q follows %q", key, startAfter))
+			}
+			page, startAfter = append(page, Object{Key: key, Size: aws.ToInt64(object.Size), ModifiedAt: aws.ToTime(object.LastModified)}), key
 		}
 	}
 	return page[:min(len(page), pageSize)], nil
@@ -176,6 +171,9 @@ func (s *s3Store) Delete(ctx context.Context, key string) error {
 		return err
 	}
 	_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: new(s.prefix + key)})
+	if getErrorCode(err) == "NoSuchKey" { // Amazon S3 reports success; other services need not
+		return nil
+	}
 	return s.convertError(key, err)
 }
 

@@ -1,0 +1,118 @@
+package objectstore
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// openScriptedStore returns a store whose service answers each request with the next of responses.
+func openScriptedStore(t *testing.T, responses ...http.HandlerFunc) Store {
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		responses[min(int(requestCount.Add(1)), len(responses))-1](writer, request)
+	}))
+	t.Cleanup(server.Close)
+	t.Setenv("AWS_ACCESS_KEY_ID", "identifier")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	store, err := openS3(&url.URL{Host: "bucket", Path: "/prefix", RawQuery: "endpoint=" + server.URL}, 2*time.Second)
+	require.NoError(t, err)
+	return store
+}
+
+func respondWithError(statusCode int, code string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(statusCode)
+		fmt.Fprintf(writer, "<Error><Code>%s</Code></Error>", code)
+	}
+}
+
+func respondWithBody(body string, headers ...string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		for ; len(headers) > 0; headers = headers[2:] {
+			writer.Header().Set(headers[0], headers[1])
+		}
+		fmt.Fprint(writer, body)
+	}
+}
+
+func respondWithListing(elements string, keys ...string) http.HandlerFunc {
+	for _, key := range keys {
+		elements += "<Contents><Key>prefix/" + key + "</Key></Contents>"
+	}
+	return respondWithBody("<ListBucketResult>" + elements + "</ListBucketResult>")
+}
+
+func TestS3RepeatsAWriteAfterATransientFailure(t *testing.T) {
+	for name, failure := range map[string]http.HandlerFunc{
+		"conflict":   respondWithError(http.StatusConflict, "ConditionalRequestConflict"),
+		"throttling": respondWithError(http.StatusServiceUnavailable, "SlowDown"),
+		"stall":      func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() },
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		require.NoError(t, openScriptedStore(t, failure, respondWithBody("")).Create(ctx, "a", nil), name)
+		cancel()
+	}
+}
+
+func TestS3RepeatsAReadWhoseBodyEndsEarly(t *testing.T) {
+	headers := []string{"Content-Length", "4", "Content-Range", "bytes 2-5/6"}
+	requireObject(t, openScriptedStore(t, respondWithBody("23", headers...), respondWithBody("2345", headers...)), "a", 2, 10, "2345")
+}
+
+func TestS3RefusesAResponseThatIgnoresTheRange(t *testing.T) {
+	_, err := openScriptedStore(t, respondWithBody("012345")).Get(t.Context(), "a", 2, 10)
+	require.ErrorContains(t, err, "Content-Range")
+}
+
+func TestS3DeletesAMissingObject(t *testing.T) {
+	require.NoError(t, openScriptedStore(t, respondWithError(http.StatusNotFound, "NoSuchKey")).Delete(t.Context(), "a"))
+	require.Error(t, openScriptedStore(t, respondWithError(http.StatusNotFound, "NoSuchBucket")).Delete(t.Context(), "a"))
+}
+
+func TestS3ListingIsCompleteOrFails(t *testing.T) {
+	const truncated = "<IsTruncated>true</IsTruncated>"
+	continueAt := func(token string) string {
+		return truncated + "<NextContinuationToken>" + token + "</NextContinuationToken>"
+	}
+	page, err := openScriptedStore(t, respondWithListing(continueAt("1"), "", "a/"), respondWithListing(continueAt("2")),
+		respondWithListing("", "a/b", "a/c", "a/d")).List(t.Context(), "", "", 2)
+	require.NoError(t, err)
+	require.Equal(t, []Object{{Key: "a/b"}, {Key: "a/c"}}, page)
+
+	for expected, response := range map[string]http.HandlerFunc{
+		"continuation token": respondWithListing(truncated, "a"),
+		"order":              respondWithListing("", "b", "a"),
+	} {
+		_, err := openScriptedStore(t, response).List(t.Context(), "", "", 5)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestCredentialsFileIsPrivateAndReadAgain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "credentials.toml")
+	writeToken := func(token string) {
+		require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "access_key_id = 'a'\nsecret_access_key = 'b'\nsession_token = %q", token), 0o600))
+	}
+	writeToken("")
+	provider, err := newCredentialsProvider(path, 0)
+	require.NoError(t, err)
+	for _, token := range []string{"first", "second"} {
+		writeToken(token)
+		credentials, err := provider.Retrieve(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, token, credentials.SessionToken)
+	}
+	require.NoError(t, os.Chmod(path, 0o644))
+	_, err = newCredentialsProvider(path, 0)
+	require.ErrorContains(t, err, "mode 0644")
+}
