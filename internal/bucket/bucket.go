@@ -8,17 +8,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 
 	"leasefs/internal/chunk"
 	"leasefs/internal/config"
 	"leasefs/internal/objectstore"
+	"leasefs/internal/pki"
 )
 
 const (
 	// keyCheckKey is the first object of a store. Of two keys that write to an empty store, one creates it.
 	keyCheckKey        = "key-check"
 	checkedObjectCount = 16
+	// usedMarkerName exists in the credentials directory of a node that knows that the store has been written.
+	usedMarkerName = "bucket.used"
 	// MaxObjectBytes is a length at which Get returns any whole object.
 	MaxObjectBytes = 1 << 30
 )
@@ -26,12 +31,19 @@ const (
 // ErrWrongKey reports an object store that another key has written.
 var ErrWrongKey = errors.New("the bucket key does not match the object store, which belongs to another deployment")
 
+// ErrEmptyStore reports an empty object store of a deployment that has written to its store. Packs written
+// there would be invisible to the other hub nodes, and hidden once the shared directory is mounted.
+var ErrEmptyStore = errors.New("the object store is empty although this deployment has written to it; " +
+	"check that object_store is mounted and that all hub nodes share it")
+
 // Store implements objectstore.Store. Offsets and sizes are those of the plaintext.
 // Damage is reported as chunk.ErrCorrupt.
 type Store struct {
-	objects   objectstore.Store
-	key       Key
-	isChecked atomic.Bool
+	objects         objectstore.Store
+	key             Key
+	isChecked       atomic.Bool
+	isUsed          bool // MarkUsed was called before Open
+	isCreateChecked atomic.Bool
 }
 
 // Open returns a hub node's object store without contacting it.
@@ -40,7 +52,24 @@ func Open(hubConfig *config.Hub) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return OpenWithKey(hubConfig.ObjectStore, key)
+	store, err := OpenWithKey(hubConfig.ObjectStore, key)
+	if err == nil {
+		store.isUsed = isMarkedUsed(hubConfig.CredentialsDirectory)
+	}
+	return store, err
+}
+
+func isMarkedUsed(credentialsDirectory string) bool {
+	_, err := os.Stat(filepath.Join(credentialsDirectory, usedMarkerName))
+	return err == nil
+}
+
+// MarkUsed makes the stores that this node opens afterwards return ErrEmptyStore while they are empty.
+func MarkUsed(credentialsDirectory string) error {
+	if isMarkedUsed(credentialsDirectory) {
+		return nil
+	}
+	return pki.WritePrivateFile(filepath.Join(credentialsDirectory, usedMarkerName), nil)
 }
 
 // OpenWithKey is Open for a machine that has no configuration yet. See objectstore.Open for location.
@@ -63,6 +92,9 @@ func (s *Store) CheckKey(ctx context.Context) error {
 		return err
 	}
 	var verdict error
+	if s.isUsed {
+		verdict = ErrEmptyStore
+	}
 	for _, object := range append([]objectstore.Object{{Key: keyCheckKey}}, objects...) {
 		switch _, err := s.read(ctx, object.Key, 0, 1); {
 		case err == nil:
@@ -86,6 +118,23 @@ func (s *Store) claimStore(ctx context.Context) error {
 		return err
 	}
 	return s.CheckKey(ctx)
+}
+
+// checkCreate refuses a service that ignores the condition of a write, on which two collectors could
+// each act on a different record of one round.
+func (s *Store) checkCreate(ctx context.Context) error {
+	if err := s.claimStore(ctx); err != nil || s.isCreateChecked.Load() {
+		return err
+	}
+	for range 2 { // the first write succeeds if the object has been deleted
+		if err := s.write(ctx, s.objects.Create, keyCheckKey, nil); errors.Is(err, objectstore.ErrExists) {
+			s.isCreateChecked.Store(true)
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the object store replaced %s despite If-None-Match; it must support conditional writes", keyCheckKey)
 }
 
 func (s *Store) write(ctx context.Context, store func(context.Context, string, []byte) error, key string, data []byte) error {
@@ -124,7 +173,7 @@ func (s *Store) Put(ctx context.Context, key string, data []byte) error {
 
 // Create implements objectstore.Store.
 func (s *Store) Create(ctx context.Context, key string, data []byte) error {
-	if err := s.claimStore(ctx); err != nil {
+	if err := s.checkCreate(ctx); err != nil {
 		return err
 	}
 	return s.write(ctx, s.objects.Create, key, data)

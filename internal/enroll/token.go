@@ -116,7 +116,8 @@ func (t *Token) Redeem(ctx context.Context, directory string) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(authority.Save(directory), bucketKey.Save(directory)); err != nil {
+		// The issuer is running, so it writes to the object store before this node has to.
+		if err := errors.Join(authority.Save(directory), bucketKey.Save(directory), bucket.MarkUsed(directory)); err != nil {
 			return err
 		}
 	}

@@ -43,6 +43,9 @@ func (p *process) startBackups(hubConfig *config.Hub, objects *bucket.Store) (st
 		mutex.Lock()
 		defer mutex.Unlock()
 		err := backup.StoreIfChanged(ctx)
+		if err == nil {
+			err = bucket.MarkUsed(hubConfig.CredentialsDirectory)
+		}
 		if err != nil && !hasFailed && p.ctx.Err() == nil {
 			p.logger.Warn("cannot store the node's configuration in the object store; retrying", "error", err)
 		}

@@ -73,6 +73,9 @@ func (e *edge) listenForConsole() (net.Listener, error) {
 	if consoleConfig.CertificateFile == "" {
 		return net.Listen("tcp", consoleConfig.Listen)
 	}
+	if _, err := pki.ReadPrivateFile(consoleConfig.KeyFile); err != nil {
+		return nil, fmt.Errorf("key_file: %w", err)
+	}
 	certificate, err := tls.LoadX509KeyPair(consoleConfig.CertificateFile, consoleConfig.KeyFile)
 	if err != nil {
 		return nil, err
