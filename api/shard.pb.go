@@ -1052,6 +1052,7 @@ type ShardRecord struct {
 	FeedBytes            uint64                 `protobuf:"varint,5,opt,name=feed_bytes,json=feedBytes,proto3" json:"feed_bytes,omitempty"`
 	PreparedCount        uint32                 `protobuf:"varint,6,opt,name=prepared_count,json=preparedCount,proto3" json:"prepared_count,omitempty"`
 	RestoreTime          int64                  `protobuf:"varint,50,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
+	RestoreFence         uint64                 `protobuf:"varint,51,opt,name=restore_fence,json=restoreFence,proto3" json:"restore_fence,omitempty"`                        // lower fences were granted before the last restore
 	CollectionGeneration uint64                 `protobuf:"varint,7,opt,name=collection_generation,json=collectionGeneration,proto3" json:"collection_generation,omitempty"` // odd while packs are condemned
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -1132,6 +1133,13 @@ func (x *ShardRecord) GetPreparedCount() uint32 {
 func (x *ShardRecord) GetRestoreTime() int64 {
 	if x != nil {
 		return x.RestoreTime
+	}
+	return 0
+}
+
+func (x *ShardRecord) GetRestoreFence() uint64 {
+	if x != nil {
+		return x.RestoreFence
 	}
 	return 0
 }
@@ -1893,7 +1901,7 @@ const file_shard_proto_rawDesc = "" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12,\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x0e.leasefs.InodeR\tdirectory\x12\"\n" +
 	"\fparticipants\x18\x04 \x03(\rR\fparticipants\x12%\n" +
-	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\"\xb5\x02\n" +
+	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\"\xda\x02\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1904,7 +1912,8 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"feed_bytes\x18\x05 \x01(\x04R\tfeedBytes\x12%\n" +
 	"\x0eprepared_count\x18\x06 \x01(\rR\rpreparedCount\x12!\n" +
-	"\frestore_time\x182 \x01(\x03R\vrestoreTime\x123\n" +
+	"\frestore_time\x182 \x01(\x03R\vrestoreTime\x12#\n" +
+	"\rrestore_fence\x183 \x01(\x04R\frestoreFence\x123\n" +
 	"\x15collection_generation\x18\a \x01(\x04R\x14collectionGeneration\"$\n" +
 	"\fOfficeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xc7\x01\n" +

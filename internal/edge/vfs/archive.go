@@ -90,6 +90,7 @@ func (fs *FileSystem) listUnarchived(shard *shard, limit int) (records []replica
 // reconcileRestoredLeases keeps only the name leases that both this office and the archive have. It may have
 // released any other, or a name of any directory lease, and the name may since have had a higher fence.
 func (fs *FileSystem) reconcileRestoredLeases(shard *shard, grants []*api.Grant) {
+	fs.resetCount++ // a delayed response of the lost hub would confirm a release or a commit that this one lacks
 	var held []*api.Grant
 	var doubtful []leaseRef
 	for _, grant := range grants {
@@ -167,7 +168,7 @@ func (fs *FileSystem) confirmArchive(shard *shard) (hasMore bool, err error) {
 		}
 		confirm.ResynchronizedGeneration = generation
 	}
-	response, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_ConfirmArchive{ConfirmArchive: confirm}}, commitTimeout)
+	response, err := fs.callOnce(shard, newConfirmation(confirm), commitTimeout)
 	if err != nil {
 		return false, err
 	}
@@ -205,4 +206,37 @@ func (fs *FileSystem) resendCommits(shard *shard, generation uint64, records []r
 		}
 	}
 	return nil
+}
+
+// awaitArchived blocks until the archive has committed groups of one mutation each, for a caller that cannot resend them later.
+func awaitArchived(hub control.Caller, committed []*api.CommitRequest) error {
+	if len(committed) == 0 {
+		return nil
+	}
+	response, err := control.Call(hub, &api.HubRequest{Body: &api.HubRequest_Describe{Describe: &api.DescribeRequest{}}}, callTimeout)
+	if err != nil {
+		return err
+	}
+	shardCount := response.GetDescribe().GetShardCount()
+	idsByShard := make([][]string, shardCount)
+	for _, request := range committed {
+		index := namespace.SelectShard(request.GetMutations()[0].GetKey().GetDirectoryId(), shardCount)
+		idsByShard[index] = append(idsByShard[index], request.GetOperationId())
+	}
+	for index := range shardCount {
+		for operationIDs := range slices.Chunk(idsByShard[index], maxConfirmedPerCall) {
+			response, err := control.Call(hub, newConfirmation(&api.ConfirmArchiveRequest{Shard: index, OperationIds: operationIDs}), commitTimeout)
+			if err != nil {
+				return err
+			}
+			if missing := response.GetConfirmArchive().GetMissingOperationIds(); len(missing) > 0 {
+				return fmt.Errorf("a restore of shard %d has lost %d operations", index, len(missing))
+			}
+		}
+	}
+	return nil
+}
+
+func newConfirmation(request *api.ConfirmArchiveRequest) *api.HubRequest {
+	return &api.HubRequest{Body: &api.HubRequest_ConfirmArchive{ConfirmArchive: request}}
 }

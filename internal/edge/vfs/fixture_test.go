@@ -37,6 +37,7 @@ type firm struct {
 	testing.TB
 	world        *simsched.World
 	hub          *hub.Node
+	hubConfig    hub.Config
 	blobs        blobStore
 	leeds, perth *office
 }
@@ -44,20 +45,29 @@ type firm struct {
 func runFirm(t *testing.T, scenario func(*firm)) { runFirmWithTerm(t, leaseTerm, scenario) }
 
 func runFirmWithTerm(t testing.TB, term time.Duration, scenario func(*firm)) {
+	runFirmWithHub(t, hub.Config{LeaseTerm: term}, scenario)
+}
+
+func runFirmWithHub(t testing.TB, config hub.Config, scenario func(*firm)) {
 	world := simsched.NewWorld(1)
 	defer world.Close()
 	world.Run(func() {
-		node, err := hub.NewNode(hub.Config{
-			Node: "hub0", Nodes: []string{"hub0"}, ShardCount: 4, LeaseTerm: term,
-			Scheduler: world.Root(), Store: memkv.New(nil), Logger: slog.New(slog.DiscardHandler),
-		})
-		require.NoError(t, err)
+		f := &firm{TB: t, world: world, hubConfig: config, blobs: blobStore{}}
+		f.startEmptyHub()
 		world.Sleep(10 * time.Second)
-		f := &firm{TB: t, world: world, hub: node, blobs: blobStore{}}
 		f.leeds, f.perth = f.newOffice("leeds"), f.newOffice("perth")
 		world.Sleep(2 * time.Second)
 		scenario(f)
 	})
+}
+
+func (f *firm) startEmptyHub() {
+	config := f.hubConfig
+	config.Node, config.Nodes, config.ShardCount = "hub0", []string{"hub0"}, 4
+	config.Scheduler, config.Store, config.Logger = f.world.Root(), memkv.New(nil), slog.New(slog.DiscardHandler)
+	var err error
+	f.hub, err = hub.NewNode(config)
+	require.NoError(f, err)
 }
 
 // settle waits until the connected offices have committed their saves and seen each other's.

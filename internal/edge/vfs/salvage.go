@@ -28,24 +28,25 @@ func Salvage(config Config, records []replica.Record) error {
 			flushed = append(flushed, record)
 		}
 	}
+	var committed []*api.CommitRequest
 	for _, record := range append(logged, flushed...) {
 		mutation := record.Mutation
 		if !record.IsNewDirectory() && !mutation.GetIsSave() || mutation.GetCompanion() {
 			continue
 		}
-		if err := salvageRecord(config, record); errors.Is(err, content.ErrCorrupt) {
+		request := &api.CommitRequest{OperationId: identifier.Derive("salvage", mutation.GetVersionId()), Mutations: []*api.Mutation{mutation}, Salvaged: true}
+		if err := salvageRecord(config, record, request); err == nil {
+			committed = append(committed, request)
+		} else if errors.Is(err, content.ErrCorrupt) {
 			config.Logger.Error("the only copy of an unmatched save is damaged", "name", mutation.GetInode().GetName(), "error", err)
-		} else if err != nil {
+		} else {
 			return fmt.Errorf("salvage %q: %w", mutation.GetInode().GetName(), err)
 		}
 	}
-	return nil
+	return awaitArchived(config.Hub, committed)
 }
 
-func salvageRecord(config Config, record *oplog.Record) error {
-	request := &api.CommitRequest{
-		OperationId: identifier.Derive("salvage", record.Mutation.GetVersionId()), Mutations: []*api.Mutation{record.Mutation}, Salvaged: true,
-	}
+func salvageRecord(config Config, record *oplog.Record, request *api.CommitRequest) error {
 	for transfer := (&content.Transfer{}); ; transfer.IgnoreStored = true {
 		err := uploadDrafts(config.Content, []*oplog.Record{record}, request.GetMutations(), transfer)
 		if err == nil {

@@ -75,7 +75,7 @@ type FileSystem struct {
 	cachePins     cachePinTable
 	catalog       *catalog.Catalog
 	listings      map[string]*listing // the directories being listed
-	resetCount    uint64              // counts catalog resets, which invalidate responses in flight
+	resetCount    uint64              // counts catalog resets and hub restores, which invalidate responses in flight
 	log           *oplog.Log
 	lastPosition  uint64 // of the newest log record
 	commitCount   int    // claimed groups

@@ -198,6 +198,9 @@ func (g *group) applyMutation(m *mutation, fence uint64) {
 	if m.Inode == nil && (g.getName(m.key).Head.Inode == nil || g.isReplacedLater(m)) {
 		return
 	}
+	if g.isResent { // its base may have been resent late, and applied under a new fence
+		fence = max(fence, g.getName(m.key).Head.Fence)
+	}
 	version := m.newVersion(fence)
 	if namespace.IsDerivedDirectory(m.key, m.Inode, m.DirectoryGeneration) {
 		version.DirectoryGeneration = m.DirectoryGeneration

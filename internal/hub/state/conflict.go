@@ -136,8 +136,9 @@ func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLast
 	if last := mutations[len(mutations)-1]; !last.isSave {
 		g.freezeCopies(mutations, last.Inode)
 	}
-	if isAnyApplied {
-		for _, m := range mutations {
+	for _, m := range mutations {
+		// A lost hub may have applied m, and the version's author may have gone on from there.
+		if isAnyApplied || g.precedesRestore(m.Fence) {
 			g.preserveVersion(m)
 		}
 	}

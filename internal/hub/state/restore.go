@@ -33,6 +33,7 @@ func Restore(store Store, restoration *api.Restoration) {
 	base, regrantWait := restoration.Generation<<generationShift, restoration.RegrantWait
 	shard := c.getShard()
 	shard.LastFence, shard.FeedPosition, shard.FeedStart, shard.FeedBytes, shard.RestoreTime = base, base, base, 0, restoration.Time
+	shard.RestoreFence = base
 	c.putRecord(keyShard, shard)
 	for _, session := range c.ListSessions() {
 		session.Generation, regrantWait = base, max(regrantWait, session.RemainingWait)
@@ -89,4 +90,9 @@ func (c *change) resynchronizeOffice(generation uint64) *api.HubError {
 		c.deleteKey(joinHolder(prefixSession, holder))
 	}
 	return nil
+}
+
+// precedesRestore reports whether fence was granted by a hub that has since been lost.
+func (c *change) precedesRestore(fence uint64) bool {
+	return fence != 0 && fence < c.shard.RestoreFence
 }
