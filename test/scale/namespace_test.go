@@ -1,84 +1,97 @@
-// Package scale measures a real cluster with a large namespace.
 package scale
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
-	"math"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
-	"leasefs/api"
 	"leasefs/internal/central"
-	"leasefs/internal/chunk"
 	"leasefs/internal/config"
 	"leasefs/internal/devcluster"
-	"leasefs/internal/identifier"
-	"leasefs/internal/namespace"
 	"leasefs/test/harness"
 )
 
-const (
-	filesPerDirectory     = 100
-	directoriesPerProject = 100
-	filesPerProject       = filesPerDirectory * directoriesPerProject
-	writerCount           = 24
-	meanChunkBytes        = 64 << 10
-)
-
 var (
-	entryCount = flag.Int("entries", 1_000_000, "files to create, a fifth of them (at most 200,000) in one directory")
+	entryCount = flag.Int("entries", 1_000_000, "size of the tree")
 	shardCount = flag.Int("shards", 16, "shards of the hub")
 )
 
-// BenchmarkLargeNamespace creates metadata without file contents, then times first write-opens through a
-// mount while a hub node restarts and while one receives snapshots.
-func BenchmarkLargeNamespace(b *testing.B) {
-	cluster := harness.Start(b, harness.Options{Offices: 1, Shards: *shardCount, RTT: 30 * time.Millisecond})
-	hubConfig, err := config.LoadHub(cluster.Node("hub0").Config)
-	require.NoError(b, err)
-	store, closeStore, err := central.Dial(hubConfig)
-	require.NoError(b, err)
+func loadHubConfig(t testing.TB, cluster *harness.Cluster, node string) *config.Hub {
+	hubConfig, err := config.LoadHub(cluster.Node(node).Config)
+	require.NoError(t, err)
+	return hubConfig
+}
+
+func fillTree(t testing.TB, cluster *harness.Cluster, tree Tree, progress *Progress) {
+	store, closeStore, err := central.Dial(loadHubConfig(t, cluster, "hub0"))
+	require.NoError(t, err)
 	defer closeStore()
-	require.NoError(b, store.OpenForWriting(b.Context()))
-	tree := &tree{ctx: b.Context(), store: store}
-	require.NoError(b, tree.addProjects(1))
-	tree.measureOpens(b, cluster, "small tree", func() { time.Sleep(10 * time.Second) })
+	require.NoError(t, tree.Fill(t.Context(), store, progress))
+	cluster.WaitCommitted()
+}
 
-	start, wideCount := time.Now(), min(*entryCount/5, 200_000)
-	var writers errgroup.Group
-	writers.Go(func() error { return tree.addDirectory(namespace.RootID, "wide", wideCount) })
-	require.NoError(b, tree.addProjects((*entryCount-wideCount)/filesPerProject-1))
-	require.NoError(b, writers.Wait())
-	fmt.Printf("created %d entries in %s\n", *entryCount, time.Since(start).Round(time.Second))
-	tree.measureOpens(b, cluster, "large tree", func() { time.Sleep(15 * time.Second) })
+// loadTree also empties the filers, whose catalogs would not learn of the new names.
+func loadTree(t testing.TB, cluster *harness.Cluster, tree Tree, progress *Progress) {
+	hubs, filers := []string{"hub0", "hub1", "hub2"}, []string{"office0-a", "office0-b"}
+	var hubConfigs []*config.Hub
+	for _, node := range hubs {
+		hubConfigs = append(hubConfigs, loadHubConfig(t, cluster, node))
+	}
+	for _, node := range filers {
+		cluster.Wipe(node)
+	}
+	cluster.Down()
+	for _, hubConfig := range hubConfigs {
+		progress.EntryCount.Store(0)
+		require.NoError(t, tree.Load(hubConfig, progress))
+	}
+	cluster.Up()
+}
+
+func TestTreeIsServedThroughMount(t *testing.T) {
+	for name, writeTree := range map[string]func(testing.TB, *harness.Cluster, Tree, *Progress){"fill": fillTree, "load": loadTree} {
+		t.Run(name, func(t *testing.T) {
+			cluster, tree, progress := harness.Start(t, harness.Options{Offices: 1}), Tree{ProjectCount: 1, WideCount: 300}, &Progress{}
+			writeTree(t, cluster, tree, progress)
+			measureOpens(t, cluster, tree, name, func() {})
+			foundCount := int64(-1) // without the root
+			require.NoError(t, filepath.WalkDir(cluster.Path(0)+"/", func(_ string, _ fs.DirEntry, err error) error {
+				foundCount++
+				return err
+			}))
+			require.Equal(t, progress.EntryCount.Load(), foundCount)
+		})
+	}
+}
+
+// BenchmarkLargeNamespace times write-opens through a mount, also while a hub node restarts and while one
+// receives snapshots.
+func BenchmarkLargeNamespace(b *testing.B) {
+	cluster := harness.Start(b, harness.Options{Offices: 1, Shards: *shardCount, RTT: 100 * time.Millisecond, LinkRate: "50Mbit"})
+	tree := NewTree(*entryCount)
+	loadTree(b, cluster, tree, &Progress{})
+	measureOpens(b, cluster, tree, "a new filer", func() { time.Sleep(30 * time.Second) })
+	measureOpens(b, cluster, tree, "30 s later", func() { time.Sleep(30 * time.Second) })
 	printUsage(b, cluster, "hub1")
-
-	start = time.Now()
-	entries, err := os.ReadDir(cluster.Path(0, "wide"))
-	require.NoError(b, err)
-	require.Len(b, entries, wideCount)
-	fmt.Printf("listed %d entries in %s\n", wideCount, time.Since(start).Round(time.Millisecond))
-
-	tree.measureOpens(b, cluster, "hub1 is killed and restarts", func() {
+	measureOpens(b, cluster, tree, fmt.Sprintf("%d entries are listed", tree.WideCount), func() {
+		entries, err := os.ReadDir(cluster.Path(0, WideName))
+		require.NoError(b, err)
+		require.Len(b, entries, tree.WideCount)
+	})
+	measureOpens(b, cluster, tree, "hub1 is killed and restarts", func() {
 		cluster.Kill("hub1")
 		cluster.StartNode("hub1")
 	})
-	tree.measureOpens(b, cluster, "hub2 is wiped and receives snapshots", func() {
-		cluster.Kill("hub2")
+	measureOpens(b, cluster, tree, "hub2 is wiped and receives snapshots", func() {
 		cluster.Wipe("hub2")
 		go func() { _, _ = cluster.Try(devcluster.Request{Action: devcluster.ActionStart, Target: "hub2"}) }() // may time out first
 		require.Eventually(b, func() bool { return cluster.Node("hub2").IsReady }, time.Hour, 200*time.Millisecond)
@@ -86,116 +99,20 @@ func BenchmarkLargeNamespace(b *testing.B) {
 	printUsage(b, cluster, "hub2")
 }
 
-type tree struct {
-	ctx          context.Context
-	store        *central.Store
-	projectCount int
-}
-
-func formatFileName(index int) string { return fmt.Sprintf("S-%06d general arrangement.dwg", index) }
-
-func (t *tree) addProjects(count int) error {
-	var writers errgroup.Group
-	writers.SetLimit(writerCount)
-	for range count {
-		projectID, err := t.makeDirectory(namespace.RootID, fmt.Sprint("project", t.projectCount))
-		if err != nil {
-			return err
-		}
-		t.projectCount++
-		for index := range directoriesPerProject {
-			writers.Go(func() error { return t.addDirectory(projectID, fmt.Sprint("drawings", index), filesPerDirectory) })
-		}
-	}
-	return writers.Wait()
-}
-
-func (t *tree) makeDirectory(parentID, name string) (directoryID string, err error) {
-	change := newChange(parentID, name, api.Kind_KIND_DIRECTORY)
-	err = t.commit([]*central.Change{change})
-	return change.Inode.GetFileId(), err
-}
-
-func (t *tree) addDirectory(parentID, name string, fileCount int) error {
-	directoryID, err := t.makeDirectory(parentID, name)
-	for first := 0; first < fileCount && err == nil; first += filesPerDirectory {
-		changes := make([]*central.Change, min(filesPerDirectory, fileCount-first))
-		for index := range changes {
-			changes[index] = newChange(directoryID, formatFileName(first+index), api.Kind_KIND_FILE)
-			changes[index].Inode.Content = drawContent()
-		}
-		err = t.commit(changes)
-	}
-	return err
-}
-
-func (t *tree) commit(changes []*central.Change) error {
-	err := t.store.Commit(t.ctx, changes)
-	for _, change := range changes {
-		err = errors.Join(err, change.Err)
-	}
-	return err
-}
-
-func newChange(directoryID, name string, kind api.Kind) *central.Change {
-	now := time.Now().UnixNano()
-	return &central.Change{
-		Key:   namespace.NewKey(directoryID, name),
-		Inode: &api.Inode{Kind: kind, Name: name, Mode: 0o777, AccessTime: now, ModifyTime: now, ChangeTime: now, BirthTime: now},
-	}
-}
-
-// drawContent returns the root of a manifest whose chunks do not exist. Sizes are log-normal with a mean of 2.4 MB.
-func drawContent() *api.Content {
-	const sigma, meanBytes, nodeFanOut = 1.8, 2.4e6, 63
-	size := uint64(min(max(meanBytes*math.Exp(sigma*mathrand.NormFloat64()-sigma*sigma/2), 50e3), 2e9))
-	content, refCount := &api.Content{Size: size}, size/meanChunkBytes+1
-	for ; refCount > chunk.MaxRootChunkCount; refCount = refCount/nodeFanOut + 1 {
-		content.Depth++
-	}
-	packID := identifier.Generate(mathrand.NewPCG(mathrand.Uint64(), 0))
-	for index := range refCount {
-		hash := make([]byte, 32)
-		rand.Read(hash)
-		content.Chunks = append(content.Chunks, &api.ChunkRef{Hash: hash, Length: size*(index+1)/refCount - size*index/refCount, PackId: packID})
-	}
-	return content
-}
-
-// measureOpens write-opens a random file every 50 ms while action runs. No open may fail.
-func (t *tree) measureOpens(b *testing.B, cluster *harness.Cluster, description string, action func()) {
-	ctx, cancel := context.WithCancel(b.Context())
+// measureOpens write-opens a file every 50 ms while action runs, and for one second more. No open may fail.
+func measureOpens(t testing.TB, cluster *harness.Cluster, tree Tree, description string, action func()) {
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	var opens errgroup.Group
-	var mutex sync.Mutex
-	var waits []time.Duration
-	opens.Go(func() error {
-		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-			path := cluster.Path(0, fmt.Sprint("project", mathrand.N(t.projectCount)),
-				fmt.Sprint("drawings", mathrand.N(directoriesPerProject)), formatFileName(mathrand.N(filesPerDirectory)))
-			opens.Go(func() error {
-				start := time.Now()
-				file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-				if err != nil {
-					return err
-				}
-				mutex.Lock()
-				waits = append(waits, time.Since(start).Round(time.Millisecond))
-				mutex.Unlock()
-				return file.Close()
-			})
-		}
-		return nil
-	})
+	samples := make(chan []Sample, 1)
+	go func() {
+		samples <- tree.MeasureOpens(ctx, Traffic{Mount: cluster.Path(0), Interval: 50 * time.Millisecond, Seed: rand.Uint64()})
+	}()
 	start := time.Now()
 	action()
-	duration := time.Since(start).Round(100 * time.Millisecond)
-	time.Sleep(2 * time.Second)
+	description = fmt.Sprintf("%s (%.1f s)", description, time.Since(start).Seconds())
+	time.Sleep(time.Second)
 	cancel()
-	require.NoError(b, opens.Wait(), description)
-	slices.Sort(waits)
-	fmt.Printf("%s (%s): %d opens, p50 %s, p99 %s, maximum %s\n",
-		description, duration, len(waits), waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])
+	require.NoError(t, PrintSamples(os.Stdout, description, <-samples))
 }
 
 func printUsage(b *testing.B, cluster *harness.Cluster, name string) {
