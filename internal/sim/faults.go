@@ -32,12 +32,18 @@ var faultKinds = map[string]func(s *simulation){
 	"lan-cut":     func(s *simulation) { s.cutLinks(s.pickLANLinks(), s.drawFaultDuration()) },
 	"lan-lossy":   func(s *simulation) { s.degradeLinks(s.pickLANLinks()) },
 
-	"edge-crash":      func(s *simulation) { s.crashMachine(s.pickEdge().machine, nil) },
-	"edge-pause":      func(s *simulation) { s.pauseMachine(s.pickEdge().machine) },
-	"edge-disk-stall": func(s *simulation) { s.stallDisk(s.pickEdge().machine) },
-	"edge-disk-loss":  (*simulation).loseEdgeDisk,
-	"edge-freeze":     (*simulation).freezeEdge,
-	"edge-clock-step": (*simulation).stepEdgeClock,
+	"edge-crash":          func(s *simulation) { s.crashMachine(s.pickEdge().machine, nil) },
+	"edge-pause":          func(s *simulation) { s.pauseMachine(s.pickEdge().machine) },
+	"edge-disk-stall":     func(s *simulation) { s.stallDisk(s.pickEdge().machine) },
+	"edge-disk-loss":      func(s *simulation) { s.loseEdgeDisk(s.pickEdge()) },
+	"edge-freeze":         (*simulation).freezeEdge,
+	"edge-clock-step":     (*simulation).stepEdgeClock,
+	"edge-isolated-crash": (*simulation).crashIsolatedEdge,
+	"office-power-disk-loss": func(s *simulation) {
+		e := s.pickEdge()
+		s.crashTogether(e.partner.machine)
+		s.loseEdgeDisk(e)
+	},
 	"office-power": func(s *simulation) {
 		o := s.faults.target
 		s.crashTogether(o.edges[0].machine, o.edges[1].machine)
@@ -227,6 +233,22 @@ func (s *simulation) crashTogether(machines ...*machine) {
 	}
 }
 
+// crashIsolatedEdge restarts a process whose last writes have reached neither its disk nor its partner,
+// although the hub may have heard of them, and then cuts the office off.
+func (s *simulation) crashIsolatedEdge() {
+	e, window := s.pickEdge(), time.Duration(s.random.Int64N(int64(time.Second)))
+	wanLinks := s.listOfficeLinks(e.office, true, true)
+	e.stallEnd = max(e.stallEnd, s.world.Now()+window)
+	s.noteFault("%s: no disk and no LAN", e.name)
+	s.cutLinks([]*simnet.Link{s.network.Link(e.name, e.partner.name)}, window-window/10)
+	if !e.isFaulty {
+		s.noteFault("%s: restarted", e.name)
+		e.stop(false)
+		e.start()
+	}
+	s.cutLinks(wanLinks, s.drawOutageDuration())
+}
+
 func (s *simulation) pauseMachine(m *machine) {
 	s.holdMachine(m, "paused", m.process.Pause, m.resume)
 }
@@ -283,8 +305,7 @@ func (s *simulation) loseDisk(m *machine) {
 	})
 }
 
-func (s *simulation) loseEdgeDisk() {
-	e := s.pickEdge()
+func (s *simulation) loseEdgeDisk(e *edge) {
 	if o := e.office; !o.hasLostDisk && !e.isFaulty && !s.mayLackCommits(s.world.Now()) {
 		o.hasLostDisk = true
 		s.loseDisk(e.machine)

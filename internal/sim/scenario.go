@@ -43,6 +43,10 @@ func drawScenario(random *rand.Rand) scenario {
 	if random.IntN(4) == 0 { // the pair's hardest cases need all of these together
 		drawn.Faults = append(drawSubset(random, listNames(faultKinds), 0.1), "edge-crash", "edge-disk-loss", "lan-cut", "wan-cut", "wan-machine")
 	}
+	if random.IntN(8) == 0 { // faults at the instants at which a missing fsync shows
+		drawn.Faults = append(drawSubset(random, listNames(faultKinds), 0.05), "edge-disk-stall", pick(random, "edge-isolated-crash", "office-power-disk-loss"))
+		drawn.TriggerFraction = 0.1
+	}
 	return drawn
 }
 
