@@ -680,6 +680,59 @@ func (x *TemporaryFile) GetFileId() string {
 	return ""
 }
 
+// DirectoryTime is what an office derives a directory's modification time from.
+type DirectoryTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LinkTime      int64                  `protobuf:"varint,1,opt,name=link_time,json=linkTime,proto3" json:"link_time,omitempty"`    // the latest creation, rename or removal of one of its names
+	LateCount     int64                  `protobuf:"varint,2,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"` // how often earlier ones have arrived since
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryTime) Reset() {
+	*x = DirectoryTime{}
+	mi := &file_edge_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryTime) ProtoMessage() {}
+
+func (x *DirectoryTime) ProtoReflect() protoreflect.Message {
+	mi := &file_edge_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryTime.ProtoReflect.Descriptor instead.
+func (*DirectoryTime) Descriptor() ([]byte, []int) {
+	return file_edge_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DirectoryTime) GetLinkTime() int64 {
+	if x != nil {
+		return x.LinkTime
+	}
+	return 0
+}
+
+func (x *DirectoryTime) GetLateCount() int64 {
+	if x != nil {
+		return x.LateCount
+	}
+	return 0
+}
+
 var File_edge_proto protoreflect.FileDescriptor
 
 const file_edge_proto_rawDesc = "" +
@@ -742,7 +795,11 @@ const file_edge_proto_rawDesc = "" +
 	"\fother_author\x18\b \x01(\bR\votherAuthor\"<\n" +
 	"\rTemporaryFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\afile_id\x18\x02 \x01(\tR\x06fileIdB\rZ\vleasefs/apib\x06proto3"
+	"\afile_id\x18\x02 \x01(\tR\x06fileId\"K\n" +
+	"\rDirectoryTime\x12\x1b\n" +
+	"\tlink_time\x18\x01 \x01(\x03R\blinkTime\x12\x1d\n" +
+	"\n" +
+	"late_count\x18\x02 \x01(\x03R\tlateCountB\rZ\vleasefs/apib\x06proto3"
 
 var (
 	file_edge_proto_rawDescOnce sync.Once
@@ -756,7 +813,7 @@ func file_edge_proto_rawDescGZIP() []byte {
 	return file_edge_proto_rawDescData
 }
 
-var file_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_edge_proto_goTypes = []any{
 	(*EdgeFormat)(nil),    // 0: leasefs.EdgeFormat
 	(*LogRecord)(nil),     // 1: leasefs.LogRecord
@@ -767,17 +824,18 @@ var file_edge_proto_goTypes = []any{
 	(*MachineClock)(nil),  // 6: leasefs.MachineClock
 	(*SeenVersion)(nil),   // 7: leasefs.SeenVersion
 	(*TemporaryFile)(nil), // 8: leasefs.TemporaryFile
-	(*Mutation)(nil),      // 9: leasefs.Mutation
-	(*Key)(nil),           // 10: leasefs.Key
-	(*User)(nil),          // 11: leasefs.User
-	(*Entry)(nil),         // 12: leasefs.Entry
+	(*DirectoryTime)(nil), // 9: leasefs.DirectoryTime
+	(*Mutation)(nil),      // 10: leasefs.Mutation
+	(*Key)(nil),           // 11: leasefs.Key
+	(*User)(nil),          // 12: leasefs.User
+	(*Entry)(nil),         // 13: leasefs.Entry
 }
 var file_edge_proto_depIdxs = []int32{
-	9,  // 0: leasefs.LogRecord.mutation:type_name -> leasefs.Mutation
-	10, // 1: leasefs.EditSession.key:type_name -> leasefs.Key
-	11, // 2: leasefs.EditSession.user:type_name -> leasefs.User
-	12, // 3: leasefs.EditSession.head:type_name -> leasefs.Entry
-	10, // 4: leasefs.HeldLease.key:type_name -> leasefs.Key
+	10, // 0: leasefs.LogRecord.mutation:type_name -> leasefs.Mutation
+	11, // 1: leasefs.EditSession.key:type_name -> leasefs.Key
+	12, // 2: leasefs.EditSession.user:type_name -> leasefs.User
+	13, // 3: leasefs.EditSession.head:type_name -> leasefs.Entry
+	11, // 4: leasefs.HeldLease.key:type_name -> leasefs.Key
 	6,  // 5: leasefs.ShardLease.primary:type_name -> leasefs.MachineClock
 	6,  // 6: leasefs.ShardLease.standby:type_name -> leasefs.MachineClock
 	8,  // 7: leasefs.SeenVersion.temporaries:type_name -> leasefs.TemporaryFile
@@ -801,7 +859,7 @@ func file_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edge_proto_rawDesc), len(file_edge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

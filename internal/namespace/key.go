@@ -34,6 +34,9 @@ const (
 // RootID is the directory ID of the root.
 const RootID = "root"
 
+// ImportOffice is the office of the user in the entries that an import writes.
+const ImportOffice = "central-import"
+
 // RootKey is the name that holds the root's attributes once they have been changed.
 var RootKey = Key{DirectoryID: "superblock", Name: "root"}
 

@@ -40,7 +40,7 @@ func makeSourceTree(t *testing.T) string {
 func testCopy(t *testing.T, w workspace) {
 	source, copied := makeSourceTree(t), t.TempDir()
 	runShell(t, w.here, `cp -a "$1" tree`, source)
-	require.Equal(t, describeTree(t, source, true), describeTree(t, w.here+"/tree", true))
+	w.requireCopyOf(t, source)
 	w.requireReplicated(t)
 
 	runShell(t, w.there, `cp -a tree/. "$1"; cp -a tree second; rm -r tree`, copied)
@@ -58,7 +58,7 @@ func testRsync(t *testing.T, w workspace) {
 	runShell(t, source, `rm -r "site 1"; mv "site 2" moved; echo end >> sparse; ln -sfn moved link`)
 	runShell(t, w.there, synchronize+` --no-whole-file`, source)
 	w.requireReplicated(t)
-	require.Equal(t, describeTree(t, source, true), describeTree(t, w.here+"/tree", true))
+	w.requireCopyOf(t, source)
 	require.Empty(t, runShell(t, w.here, `rsync -aXn --checksum --delete --itemize-changes "$1/" tree`, source))
 }
 
@@ -68,7 +68,7 @@ func testTar(t *testing.T, w workspace) {
 	w.WaitCommitted()
 	runShell(t, w.there, `tar --xattrs -xpf all.tar -C tree`)
 	w.requireReplicated(t)
-	require.Equal(t, describeTree(t, source, true), describeTree(t, w.here+"/tree", true))
+	w.requireCopyOf(t, source)
 	runShell(t, w.here, `tar --compare -f all.tar -C tree`)
 }
 
@@ -92,4 +92,13 @@ func testFio(t *testing.T, w workspace) {
 	runShell(t, w.here, jobs)
 	w.requireReplicated(t)
 	runShell(t, w.there, jobs, "--verify_only")
+}
+
+// requireCopyOf checks that "tree" equals source in both offices, with the times that were set on its directories.
+func (w workspace) requireCopyOf(t *testing.T, source string) {
+	t.Helper()
+	expected := describeTree(t, source, true)
+	require.Equal(t, expected, describeTree(t, w.here+"/tree", true))
+	w.WaitCommitted()
+	require.Equal(t, expected, describeTree(t, w.there+"/tree", true))
 }

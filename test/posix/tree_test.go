@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -40,11 +41,17 @@ func runInWorkspaces(t *testing.T, tests map[string]func(*testing.T, workspace))
 	}
 }
 
-// requireReplicated checks that both offices have the same tree, in every attribute.
+var directoryTimePattern = regexp.MustCompile(`( d\S+ \d+:\d+) mtime=\d+`)
+
+// requireReplicated checks that both offices have the same tree, in every attribute but the times of
+// directories, which each office derives for itself; see TestDirectoryTimes.
 func (w workspace) requireReplicated(t *testing.T) {
 	t.Helper()
 	w.WaitCommitted()
-	require.Equal(t, describeTree(t, w.here, true), describeTree(t, w.there, true))
+	describe := func(root string) string {
+		return directoryTimePattern.ReplaceAllString(strings.Join(describeTree(t, root, true), "\n"), "$1")
+	}
+	require.Equal(t, describe(w.here), describe(w.there))
 }
 
 func runShell(t *testing.T, directory, script string, arguments ...string) string {

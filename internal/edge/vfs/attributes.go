@@ -183,6 +183,7 @@ func (fs *FileSystem) applyEdit(changed *node, edit func(*api.Inode) error) (*ap
 	if err := edit(inode); err != nil || proto.Equal(inode, current) {
 		return nil, err
 	}
-	inode.ChangeTime = fs.readWallTime()
+	// A name from an office whose clock is ahead must not override the times that are set here.
+	inode.ChangeTime = max(fs.readWallTime(), changed.times.record.GetLinkTime())
 	return inode, nil
 }

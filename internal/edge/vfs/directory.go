@@ -184,5 +184,6 @@ func (fs *FileSystem) callDirectoryOperation(op *operation, name *lockedName, re
 		return convertHubError(err)
 	}
 	fs.catalog.Put(response.GetDirectory().GetEntries()...)
+	fs.noteCommittedLinks(response.GetDirectory().GetEntries(), nil)
 	return nil
 }

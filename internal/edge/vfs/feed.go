@@ -93,6 +93,7 @@ func (fs *FileSystem) watchFeed(shard *shard) {
 		fs.excludeConflictCopy(entry)
 	}
 	changes := fs.catalog.Put(watch.GetEntries()...)
+	fs.noteCommittedLinks(watch.GetEntries(), changes)
 	fs.queueNotifications(changes)
 	fs.prefetchChanges(changes)
 	fs.followPinnedChanges(watch)
@@ -134,8 +135,7 @@ func (fs *FileSystem) queueNotifications(changes []catalog.Change) {
 	for _, change := range changes {
 		before, after := change.Previous.GetInode(), change.Entry.GetInode()
 		directory := fs.directoryNodes[change.Entry.GetKey().GetDirectoryId()]
-		isOwnChange := change.Entry.GetUser().GetOffice() == fs.config.Office && change.Entry.GetConflictId() == ""
-		if queue.notify == nil || directory == nil || isOwnChange || change.Entry.GetHidden() ||
+		if queue.notify == nil || directory == nil || fs.isOwnChange(change.Entry) || change.Entry.GetHidden() ||
 			change.Previous.GetVersionId() == change.Entry.GetVersionId() || len(queue.changes) == maxNotifications {
 			continue
 		}

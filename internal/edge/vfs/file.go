@@ -51,6 +51,7 @@ func (fs *FileSystem) Create(
 		if opened == nil {
 			opened = fs.newNode(fs.newInode(op, api.Kind_KIND_FILE, spelling, mode))
 			fs.linkNode(opened, name.directory, name.key)
+			fs.advanceDirectoryTime(name.key.DirectoryID, opened.inode.GetLinkTime())
 			opened.changeSerial, opened.hasNewContent, opened.editor = 1, true, op.user
 		} else if err := checkExistingFile(opened.inode, flags); err != nil {
 			fs.dropNodeIfUnused(opened)
@@ -80,7 +81,7 @@ func (fs *FileSystem) newInode(op *operation, kind api.Kind, spelling string, mo
 	now := fs.readWallTime()
 	return &api.Inode{
 		Kind: kind, Name: spelling, FileId: fs.generateID(), Mode: mode & 0o7777, Uid: op.UID, Gid: op.GID,
-		AccessTime: now, ModifyTime: now, ChangeTime: now, BirthTime: now, Author: op.user,
+		AccessTime: now, ModifyTime: now, ChangeTime: now, BirthTime: now, LinkTime: now, Author: op.user,
 	}
 }
 

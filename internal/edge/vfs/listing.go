@@ -83,6 +83,9 @@ func getNextPageStart(page *api.ListPage) namespace.Key {
 func (fs *FileSystem) callList(request *api.ListRequest) ([]*api.ListPage, error) {
 	shard := fs.getShard(request.GetDirectories()[0].GetDirectoryId())
 	response, err := fs.call(&operation{}, shard, &api.HubRequest{Body: &api.HubRequest_List{List: request}}, listTimeout)
+	for _, page := range response.GetList().GetPages() {
+		fs.noteCommittedLinks(page.GetEntries(), nil)
+	}
 	return response.GetList().GetPages(), convertHubError(err)
 }
 

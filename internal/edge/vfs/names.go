@@ -213,6 +213,7 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 	inode := moved.editInode()
 	inode.Name, inode.ChangeTime, inode.Content = destination.spelling, fs.readWallTime(), nil
 	if from == to {
+		inode.LinkTime = inode.GetChangeTime()
 		return fs.appendRecords([]*oplog.Record{fs.newRecord(to, op.user, inode, current.draft)}, false)
 	}
 
@@ -230,6 +231,7 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 	}
 
 	removal, placement := fs.newRecord(from, op.user, nil, nil), fs.newRecord(to, op.user, inode, current.draft)
+	inode.LinkTime = placement.Mutation.GetSaveTime()
 	// A file that the hub has never seen under the old name need not appear there.
 	removal.DiscardsPrevious = last != nil && !last.Group().IsSealed && !to.isCompanion &&
 		(from.isTemporary || last.Mutation.GetBaseVersionId() == "" && last.Mutation.GetEditSessionId() == from.id)
@@ -291,7 +293,7 @@ func (fs *FileSystem) Restore(caller filesystem.Caller, parent filesystem.NodeID
 		}
 		inode := proto.CloneOf(version)
 		inode.Name, inode.ChangeTime, inode.Content, inode.Author = spelling, fs.readWallTime(), nil, op.user
-		inode.FileId, inode.ContentId = fs.generateID(), fs.generateID()
+		inode.FileId, inode.ContentId, inode.LinkTime = fs.generateID(), fs.generateID(), inode.GetChangeTime()
 		var draft *api.Draft
 		if inode.GetKind() == api.Kind_KIND_FILE {
 			draft = content.NewDraft(version.GetContent())

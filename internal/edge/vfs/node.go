@@ -48,6 +48,7 @@ type node struct {
 	size           uint64     // while file is nil
 	versionID      string
 	versionNumber  uint64
+	times          derivedTimes // of a directory
 	// An adapter may reach the node by its present name until cachedUntil without a Lookup, and a
 	// directory by a name that another office has taken from it until formerNameUntil.
 	cachedUntil, formerNameUntil time.Duration
@@ -100,7 +101,7 @@ func (n *node) getAttributes() filesystem.Attributes {
 	if n.writeTime != 0 {
 		n.editInode()
 	}
-	attributes := filesystem.Attributes{Node: n.id, Inode: n.inode, Size: n.size}
+	attributes := filesystem.Attributes{Node: n.id, Inode: n.times.apply(n.inode), Size: n.size}
 	if n.file != nil {
 		attributes.Size = n.file.Size()
 	}
@@ -193,6 +194,7 @@ func (fs *FileSystem) getLiveInode(key namespace.Key) *api.Inode {
 
 func (fs *FileSystem) initNodes() {
 	root := &node{id: filesystem.RootNode, key: namespace.RootKey, inode: newRootInode(), referenceCount: 1}
+	root.times.record = fs.loadDirectoryTime(namespace.RootID)
 	fs.nodeTable = nodeTable{
 		root: root, nextID: uint64(filesystem.RootNode),
 		nodes:          map[filesystem.NodeID]*node{root.id: root},
@@ -207,6 +209,7 @@ func (fs *FileSystem) newNode(inode *api.Inode) *node {
 	created := &node{id: filesystem.NodeID(fs.nextID), inode: inode}
 	fs.nodes[created.id] = created
 	if isDirectory(inode) {
+		created.times.record = fs.loadDirectoryTime(inode.GetFileId())
 		fs.directoryNodes[inode.GetFileId()] = created
 	}
 	return created

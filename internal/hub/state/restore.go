@@ -13,7 +13,7 @@ const (
 	// FeedPrefix starts the keys that a restore does not need.
 	FeedPrefix = prefixFeed
 	// ImportOffice holds a lease only for the commit that checks its fence, so a restore does not wait for it.
-	ImportOffice = "central-import"
+	ImportOffice = namespace.ImportOffice
 	// RestoreSessionID is no office's, because it has a NUL byte. A restore gives each office a session with
 	// this ID, which stands for the leases that the archive lacks. It expires like any other, and is deleted
 	// when the office has resynchronized.
