@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
+	"sync"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -27,25 +29,22 @@ const (
 // leaves the checksums valid. The server thus sees a client at the link's address, and its replies take
 // the same path back. Both endpoints run their own congestion control against the link's real queue.
 type tunnel struct {
-	link        *Link
-	device      *os.File
-	serverPorts map[uint16]bool
-	inFlight    [2]chan segment
+	link   *Link
+	device *os.File
+	// classify returns the direction of a packet read from the device, and may rewrite it.
+	classify func(packet []byte) (direction Direction, ok bool)
+	send     [2]func(packet []byte) (int, error)
+	inFlight [2]chan segment
 }
 
 // AttachTunnel switches the link from proxied streams to packets. Open connections are closed.
 // From then on, a connection to address at one of serverPorts reaches serverAddress at that port.
 // The tunnel closes with the link.
 func (l *Link) AttachTunnel(address, serverAddress netip.Addr, serverPorts []uint16) error {
-	t := &tunnel{link: l, serverPorts: make(map[uint16]bool)}
-	for _, port := range serverPorts {
-		t.serverPorts[port] = true
-	}
 	device, name, err := createDevice()
 	if err != nil {
-		return fmt.Errorf("create a TUN device (packet loss needs root): %w", err)
+		return err
 	}
-	t.device = device
 	// The proxy closes first, while its resets can still reach the clients.
 	l.closeProxy()
 	l.goroutines.Wait()
@@ -53,22 +52,38 @@ func (l *Link) AttachTunnel(address, serverAddress netip.Addr, serverPorts []uin
 		device.Close()
 		return fmt.Errorf("route %s through %s: %w", address, name, err)
 	}
+	t := &tunnel{link: l, device: device, send: [2]func([]byte) (int, error){device.Write, device.Write}}
+	t.classify = func(packet []byte) (Direction, bool) {
+		port, ok := reflectPacket(packet)
+		if slices.Contains(serverPorts, port) {
+			return Up, ok
+		}
+		return Down, ok
+	}
+	t.start(func() {})
+	return nil
+}
+
+// start carries packets until the link closes, and then calls cleanUp.
+func (t *tunnel) start(cleanUp func()) {
+	var goroutines sync.WaitGroup
 	for direction := range t.inFlight {
 		t.inFlight[direction] = make(chan segment, maxPacketsInFlight)
-		l.goroutines.Go(func() { t.deliverPackets(Direction(direction)) })
+		goroutines.Go(func() { t.deliverPackets(Direction(direction)) })
 	}
-	l.goroutines.Go(t.readPackets)
-	l.goroutines.Go(func() {
-		<-l.ctx.Done()
-		device.Close()
+	goroutines.Go(t.readPackets)
+	t.link.goroutines.Go(func() {
+		<-t.link.ctx.Done()
+		t.device.Close()
+		goroutines.Wait()
+		cleanUp()
 	})
-	return nil
 }
 
 func createDevice() (device *os.File, name string, err error) {
 	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
-		return nil, "", fmt.Errorf("open /dev/net/tun: %w", err)
+		return nil, "", fmt.Errorf("open /dev/net/tun (packet loss needs root): %w", err)
 	}
 	request, err := unix.NewIfreq("leasefs%d")
 	if err == nil {
@@ -76,21 +91,26 @@ func createDevice() (device *os.File, name string, err error) {
 		err = unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)
 	}
 	if err != nil {
-		return nil, "", errors.Join(err, unix.Close(descriptor))
+		return nil, "", errors.Join(fmt.Errorf("create a TUN device (packet loss needs root): %w", err), unix.Close(descriptor))
 	}
 	return os.NewFile(uintptr(descriptor), "/dev/net/tun"), request.Name(), nil
 }
 
-func routeThroughDevice(name string, address, serverAddress netip.Addr) error {
+func enableDevice(name string) (netlink.Link, error) {
 	device, err := netlink.LinkByName(name)
+	if err != nil {
+		return nil, err
+	}
+	return device, errors.Join(netlink.LinkSetMTU(device, MTU), netlink.LinkSetTxQLen(device, 10_000), netlink.LinkSetUp(device))
+}
+
+func routeThroughDevice(name string, address, serverAddress netip.Addr) error {
+	device, err := enableDevice(name)
 	if err != nil {
 		return err
 	}
 	return errors.Join(
 		os.WriteFile("/proc/sys/net/ipv4/conf/"+name+"/route_localnet", []byte("1"), 0),
-		netlink.LinkSetMTU(device, MTU),
-		netlink.LinkSetTxQLen(device, 10_000),
-		netlink.LinkSetUp(device),
 		// Only a route in the local table is more specific than the one for 127.0.0.0/8.
 		netlink.RouteAdd(&netlink.Route{
 			LinkIndex: device.Attrs().Index,
@@ -102,9 +122,13 @@ func routeThroughDevice(name string, address, serverAddress netip.Addr) error {
 	)
 }
 
+func isTCP(packet []byte) bool {
+	return len(packet) >= 20 && packet[0]>>4 == 4 && packet[9] == unix.IPPROTO_TCP
+}
+
 // reflectPacket exchanges the addresses of an IPv4 TCP packet and returns its destination port.
 func reflectPacket(packet []byte) (destinationPort uint16, ok bool) {
-	if len(packet) < 20 || packet[0]>>4 != 4 || packet[9] != unix.IPPROTO_TCP {
+	if !isTCP(packet) {
 		return 0, false
 	}
 	headerSize := int(packet[0]&0x0f) * 4
@@ -123,13 +147,9 @@ func (t *tunnel) readPackets() {
 		if err != nil {
 			return
 		}
-		port, ok := reflectPacket(buffer[:size])
+		direction, ok := t.classify(buffer[:size])
 		if !ok {
 			continue
-		}
-		direction := Down
-		if t.serverPorts[port] {
-			direction = Up
 		}
 		conditions := t.link.Conditions()
 		if conditions.IsCut[direction] || rand.Float64() < conditions.Loss {
@@ -157,7 +177,7 @@ func (t *tunnel) deliverPackets(direction Direction) {
 				continue
 			}
 			// A packet that the kernel refuses is one more lost packet.
-			size, _ := t.device.Write(packet.data)
+			size, _ := t.send[direction](packet.data)
 			t.link.queues[direction].deliveredBytes.Add(uint64(max(size, 0)))
 		case <-t.link.ctx.Done():
 			return
