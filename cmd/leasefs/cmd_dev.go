@@ -76,6 +76,8 @@ const lossUsage = "packets dropped in each direction, such as 1% or 0.01; needs 
 func (d *devCommands) newUpCommand() *cobra.Command {
 	options := devcluster.NewOptions("")
 	var isDetached bool
+	var machineListPath string
+	var machineIndex int
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Start a cluster, or resume the one in the directory",
@@ -87,6 +89,11 @@ func (d *devCommands) newUpCommand() *cobra.Command {
 				}
 			}
 			options.Directory = d.directory
+			if machineListPath != "" {
+				if err := options.Place(machineListPath, machineIndex); err != nil {
+					return err
+				}
+			}
 			if isDetached {
 				if err := devcluster.StartDetached(command.Context(), options); err != nil {
 					return err
@@ -120,6 +127,8 @@ func (d *devCommands) newUpCommand() *cobra.Command {
 	flags.Uint32Var(&options.HistoryMinVersions, "history-min-versions", options.HistoryMinVersions, "versions of a file that are kept beyond the retention")
 	flags.Var(&options.CollectionInterval, "collection-interval", "time between two rounds of garbage collection")
 	flags.BoolVar(&options.SMB, "smb", false, "serve the share \"projects\" in each office through Samba; needs root")
+	flags.StringVar(&machineListPath, "machines", "", "file of addresses and roles; run only one machine's nodes (used by leasefs-bench)")
+	flags.IntVar(&machineIndex, "machine-index", 0, "index of this machine in --machines")
 	flags.BoolVar(&isDetached, "detach", false, "run in the background, and return once all mounts serve")
 	return command
 }
@@ -248,7 +257,9 @@ func printDevStatus(output io.Writer, status *devcluster.Status) {
 	table.Flush()
 	fmt.Fprintf(output, "\nLease term %s; regrant wait %s.\n", time.Duration(status.LeaseTermSeconds*float64(time.Second)),
 		time.Duration(status.RegrantWaitSeconds*float64(time.Second)).Round(100*time.Millisecond))
-	fmt.Fprintf(output, "Console: %s (password %s)\n", status.Offices[0].ConsoleURL, status.ConsolePassword)
+	if len(status.Offices) > 0 {
+		fmt.Fprintf(output, "Console: %s (password %s)\n", status.Offices[0].ConsoleURL, status.ConsolePassword)
+	}
 	for _, office := range status.Offices {
 		if office.SMBPort != 0 {
 			fmt.Fprintf(output, "%s: smbclient //127.0.0.1/projects -p %d -U %s%%%s\n", office.Name, office.SMBPort, status.SMBUser, status.SMBPassword)

@@ -91,6 +91,9 @@ func (c *Cluster) changeNode(ctx context.Context, request Request) (warning stri
 			request.Target, c.hubs[len(c.hubs)-1].name, c.nodes[len(c.nodes)-1].name)
 	}
 	n := c.nodes[index]
+	if n.isRemote {
+		return "", fmt.Errorf("%s runs on another machine; run the command there", n.name)
+	}
 	switch request.Action {
 	case ActionKill:
 		n.stop(syscall.SIGKILL)
@@ -178,7 +181,7 @@ func (o *office) callUntilSuccess(ctx context.Context, wait func(*admin.Client, 
 		isReachable := false
 		waitErr := o.cluster.waitUntil(ctx, func() bool {
 			isRunning = o.machines[0].state == NodeRunning || o.machines[1].state == NodeRunning
-			isReachable = isRunning && !o.isCut()
+			isReachable = isRunning && !o.isCut() && !o.isServedRemotelyLocked()
 			return !isReachable || o.isServing && o.getPrimary().isReadyLocked()
 		})
 		if waitErr != nil {

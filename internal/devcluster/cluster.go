@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -74,6 +76,9 @@ func (c *Cluster) start(ctx context.Context) error {
 		c.hubs = append(c.hubs, c.addNode(FormatHubName(index), pki.RoleHub))
 	}
 	for index := range c.options.OfficeCount {
+		if p := c.options.Placement; p != nil && p.Machines[p.MachineIndex].CountFilers(index) == 0 {
+			continue
+		}
 		if err := c.addOffice(index); err != nil {
 			return err
 		}
@@ -90,12 +95,25 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.startNodes(ctx, c.nodes[len(c.hubs):]); err != nil {
 		return err
 	}
-	if !isResumed {
+	if !isResumed && c.isServingFirstOffice() {
 		if err := c.shareRootDirectory(ctx); err != nil {
 			return fmt.Errorf("make the root directory writable for all users: %w", err)
 		}
 	}
 	return c.listen()
+}
+
+func (c *Cluster) isServingFirstOffice() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.offices) > 0 && c.offices[0].index == 0 && c.offices[0].isServing
+}
+
+func (c *Cluster) getHubAddress(index int) netip.AddrPort {
+	if p := c.options.Placement; p != nil {
+		return p.getNodeAddress(FormatHubName(index))
+	}
+	return c.addresses.getHubAddress(index)
 }
 
 func (c *Cluster) shareRootDirectory(ctx context.Context) error {
@@ -113,8 +131,9 @@ func (c *Cluster) shareRootDirectory(ctx context.Context) error {
 	return err
 }
 
-// startNodes starts nodes and waits until all are ready.
+// startNodes starts those of nodes that belong on this machine, and waits until they are ready.
 func (c *Cluster) startNodes(ctx context.Context, nodes []*node) error {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.isRemote })
 	for _, n := range nodes {
 		if err := errors.Join(ctx.Err(), n.start()); err != nil {
 			return err
@@ -166,7 +185,7 @@ func (c *Cluster) waitUntil(ctx context.Context, isDoneLocked func() bool) error
 func (c *Cluster) hasHubQuorumLocked() bool {
 	runningCount := 0
 	for _, hub := range c.hubs {
-		if hub.state == NodeRunning {
+		if hub.state == NodeRunning || hub.isRemote {
 			runningCount++
 		}
 	}

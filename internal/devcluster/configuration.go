@@ -22,24 +22,33 @@ const (
 // SMBUserNames are the users of the share. They have consecutive UIDs and the same password.
 var SMBUserNames = []string{"alice", "bob"}
 
-// writeConfigurations writes the configuration and the certificate of every node. Addresses differ
-// from one start of the cluster to the next.
-func (c *Cluster) writeConfigurations() error {
-	authorityDirectory := c.layout.join("authority")
-	authority, err := pki.LoadAuthority(authorityDirectory)
-	if errors.Is(err, fs.ErrNotExist) {
+// CreateAuthority creates the keys of the cluster in directory unless they exist, and returns the
+// subdirectory that holds them.
+func CreateAuthority(directory string) (string, error) {
+	_, _, err := layout(directory).loadOrCreateKeys()
+	return layout(directory).authorityPath(), err
+}
+
+func (l layout) loadOrCreateKeys() (authority *pki.Authority, bucketKey bucket.Key, err error) {
+	if authority, err = pki.LoadAuthority(l.authorityPath()); errors.Is(err, fs.ErrNotExist) {
 		if authority, err = pki.NewAuthority(); err == nil {
-			err = authority.Save(authorityDirectory)
+			err = authority.Save(l.authorityPath())
 		}
 	}
 	if err != nil {
-		return err
+		return nil, bucketKey, err
 	}
-	bucketKey, err := bucket.LoadKey(authorityDirectory)
-	if errors.Is(err, fs.ErrNotExist) {
+	if bucketKey, err = bucket.LoadKey(l.authorityPath()); errors.Is(err, fs.ErrNotExist) {
 		bucketKey = bucket.GenerateKey()
-		err = bucketKey.Save(authorityDirectory)
+		err = bucketKey.Save(l.authorityPath())
 	}
+	return authority, bucketKey, err
+}
+
+// writeConfigurations writes the configuration and the certificate of every node. Addresses differ
+// from one start of the cluster to the next.
+func (c *Cluster) writeConfigurations() error {
+	authority, bucketKey, err := c.layout.loadOrCreateKeys()
 	if err != nil {
 		return err
 	}
@@ -55,11 +64,11 @@ func (c *Cluster) writeConfigurations() error {
 	}
 	hubAddresses := make(map[string]string)
 	for index, hub := range c.hubs {
-		hubAddresses[hub.name] = c.addresses.getHubAddress(index).String()
+		hubAddresses[hub.name] = c.getHubAddress(index).String()
 	}
 	for index, hub := range c.hubs {
 		err := hub.writeConfiguration(authority, &config.Hub{
-			Node:        hub.describeNode(c.addresses.getHubAddress(index)),
+			Node:        hub.describeNode(c.getHubAddress(index)),
 			ObjectStore: cmp.Or(c.options.ObjectStore, c.layout.join("objects")),
 			ShardCount:  c.options.ShardCount,
 			LeaseTerm:   c.options.LeaseTerm,
@@ -86,17 +95,19 @@ func (c *Cluster) writeConfigurations() error {
 
 func (o *office) describeEdge(machineIndex int) *config.Edge {
 	machine, options := o.machines[machineIndex], o.cluster.options
+	listenAddress, _ := o.getFilerAddresses(machineIndex)
+	_, partnerAddress := o.getFilerAddresses(1 - machineIndex)
 	edge := &config.Edge{
-		Node:           machine.describeNode(o.getAddress(offsetMachine+machineIndex, 0)),
+		Node:           machine.describeNode(listenAddress),
 		Office:         o.name,
 		PartnerName:    o.machines[1-machineIndex].name,
-		PartnerAddress: o.getAddress(offsetLAN+1-machineIndex, 0).String(),
+		PartnerAddress: partnerAddress.String(),
 		MountPoint:     machine.mountPoint,
 		CacheSize:      options.CacheSize,
 		Console:        &config.Console{Listen: o.getConsoleAddress(machineIndex).String(), PasswordFile: o.cluster.layout.consolePasswordPath()},
 	}
 	for index := range options.HubCount {
-		edge.HubAddresses = append(edge.HubAddresses, o.getAddress(offsetWAN, (o.index+index)%options.HubCount).String())
+		edge.HubAddresses = append(edge.HubAddresses, o.getHubAddress((o.index+index)%options.HubCount).String())
 	}
 	if options.SMB {
 		edge.SMB = &config.SMB{Listen: o.getSMBAddress(machineIndex).String(), Share: SMBShareName}

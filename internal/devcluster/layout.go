@@ -26,6 +26,8 @@ func (l layout) manifestPath() string { return l.join("cluster.json") }
 func (l layout) lockPath() string     { return l.join("run", "supervisor.lock") }
 func (l layout) socketPath() string   { return l.join("run", "supervisor.sock") }
 
+func (l layout) authorityPath() string { return l.join("authority") }
+
 func (l layout) consolePasswordPath() string { return l.join("run", "console-password") }
 
 func (l layout) smbPasswordPath() string { return l.join("run", "smb-password") }

@@ -28,6 +28,7 @@ const (
 	NodePaused  NodeState = "paused"
 	NodeStopped NodeState = "stopped"
 	NodeCrashed NodeState = "crashed" // it exited although the supervisor did not end it
+	NodeRemote  NodeState = "remote"  // another machine's supervisor runs it
 )
 
 const (
@@ -44,6 +45,7 @@ type node struct {
 	role       pki.Role
 	office     *office // nil for a hub node
 	mountPoint string  // empty for a hub node
+	isRemote   bool
 	admin      *admin.Client
 	pollNow    chan struct{}
 
@@ -62,6 +64,9 @@ type node struct {
 
 func (c *Cluster) addNode(name string, role pki.Role) *node {
 	n := &node{cluster: c, name: name, role: role, state: NodeStopped, pollNow: make(chan struct{}, 1)}
+	if n.isRemote = c.options.Placement.isRemote(name); n.isRemote {
+		n.state = NodeRemote
+	}
 	n.admin = admin.NewClient(n.getPath("admin.sock"))
 	c.nodes = append(c.nodes, n)
 	return n

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,17 +50,21 @@ func (c *Cluster) addOffice(index int) error {
 	}
 	c.offices = append(c.offices, o)
 	var errs []error
-	for machineIndex, suffix := range []string{"-a", "-b"} {
+	for machineIndex, suffix := range filerSuffixes {
 		machine := c.addNode(o.name+suffix, pki.RoleEdge)
 		machine.office, machine.mountPoint = o, c.layout.join("mounts", machine.name)
 		o.machines[machineIndex] = machine
 		errs = append(errs, o.lan.Forward(o.getAddress(offsetLAN+machineIndex, 0), o.getAddress(offsetMachine+machineIndex, 0)))
 	}
 	for hubIndex := range c.options.HubCount {
-		errs = append(errs, o.wan.Forward(o.getAddress(offsetWAN, hubIndex), c.addresses.getHubAddress(hubIndex)))
+		errs = append(errs, o.wan.Forward(o.getAddress(offsetWAN, hubIndex), c.getHubAddress(hubIndex)))
 	}
 	if c.options.UsePackets || c.options.Loss > 0 {
-		errs = append(errs, o.usePacketsLocked())
+		if c.options.Placement != nil {
+			errs = append(errs, o.useRemotePackets())
+		} else {
+			errs = append(errs, o.usePacketsLocked())
+		}
 	}
 	if c.options.SMB {
 		address, err := o.smb.ForwardToCurrent(netip.MustParseAddrPort("127.0.0.1:0"), func() netip.AddrPort {
@@ -97,6 +102,9 @@ func (o *office) usePacketsLocked() error {
 	if o.usesPackets {
 		return nil
 	}
+	if o.cluster.options.Placement != nil {
+		return errors.New("a cluster on several machines has packet loss only after 'up --packets' or 'up --loss'")
+	}
 	var ports []uint16
 	for hubIndex := range o.cluster.options.HubCount {
 		ports = append(ports, o.cluster.addresses.getHubAddress(hubIndex).Port())
@@ -104,6 +112,47 @@ func (o *office) usePacketsLocked() error {
 	err := o.wan.AttachTunnel(o.getAddress(offsetWAN, 0).Addr(), o.cluster.addresses.getHubAddress(0).Addr(), ports)
 	o.usesPackets = err == nil
 	return err
+}
+
+func (o *office) useRemotePackets() error {
+	p := o.cluster.options.Placement
+	if machine := p.Machines[p.MachineIndex]; machine.CountFilers(o.index) != len(machine.Nodes) || machine.Address.Addr().IsLoopback() {
+		return fmt.Errorf("packet emulation needs a separate machine for each office, but %s has the roles %v", machine.Address, machine.Nodes)
+	}
+	var servers []netip.AddrPort
+	for hubIndex := range p.HubCount {
+		servers = append(servers, o.cluster.getHubAddress(hubIndex))
+	}
+	o.usesPackets = true
+	return o.wan.AttachRemoteTunnel(servers)
+}
+
+// getHubAddress returns the address at which the office's filers dial a hub node.
+func (o *office) getHubAddress(hubIndex int) netip.AddrPort {
+	if o.cluster.options.Placement != nil && o.usesPackets {
+		return o.cluster.getHubAddress(hubIndex)
+	}
+	return o.getAddress(offsetWAN, hubIndex)
+}
+
+// getFilerAddresses returns where a filer listens, and where its partner dials it.
+func (o *office) getFilerAddresses(machineIndex int) (listenAddress, dialAddress netip.AddrPort) {
+	if o.isSplit() {
+		address := o.cluster.options.Placement.getNodeAddress(o.machines[machineIndex].name)
+		return address, address
+	}
+	return o.getAddress(offsetMachine+machineIndex, 0), o.getAddress(offsetLAN+machineIndex, 0)
+}
+
+// isSplit reports whether one of the filers runs on another machine.
+func (o *office) isSplit() bool { return o.machines[0].isRemote || o.machines[1].isRemote }
+
+// isServedRemotelyLocked reports whether this machine has only the office's standby.
+func (o *office) isServedRemotelyLocked() bool {
+	return o.isSplit() && slices.ContainsFunc(o.machines[:], func(machine *node) bool {
+		report := machine.getFreshReportLocked()
+		return report != nil && report.Edge != nil && report.Edge.PairRole == admin.PairRoleStandby
+	})
 }
 
 // setSymlink replaces the office's symlink atomically.
@@ -160,9 +209,12 @@ func (o *office) choosePrimaryLocked() {
 }
 
 func (o *office) isPairedLocked() bool {
+	if o.isServedRemotelyLocked() {
+		return true
+	}
 	report := o.getPrimary().getServingReportLocked()
 	return report != nil && report.Mode == replica.ModePaired.String() &&
-		o.getPrimary().getFreshReportLocked() != nil && o.getStandby().isReadyLocked()
+		o.getPrimary().getFreshReportLocked() != nil && (o.getStandby().isRemote || o.getStandby().isReadyLocked())
 }
 
 // hasRecoveredLocked reports whether the office has recovered as far as the remaining faults allow.
@@ -181,7 +233,7 @@ func (o *office) hasRecoveredLocked() bool {
 	if canPair && !o.isPairedLocked() {
 		return false
 	}
-	return !canConnect || o.isServing && o.getPrimary().isReadyLocked()
+	return !canConnect || o.isServedRemotelyLocked() || o.isServing && o.getPrimary().isReadyLocked()
 }
 
 // Cut selects what a cut affects.
@@ -212,6 +264,9 @@ func (o *office) setCutLocked(cut Cut, isCut bool) error {
 		lan.IsCut = wan.IsCut
 	default:
 		return fmt.Errorf("cut %q is none of wan, up, down, lan and all", cut)
+	}
+	if o.isSplit() && lan.IsCut != [2]bool{} {
+		return fmt.Errorf("the filers of %s are on two machines, so their LAN is not emulated", o.name)
 	}
 	o.wan.SetConditions(wan)
 	o.lan.SetConditions(lan)

@@ -1,7 +1,8 @@
 // Package devcluster runs a whole deployment on one machine: hub nodes, filer pairs and emulated links.
 //
 // Every node is a child process of one supervisor, with its own configuration, disk directory and
-// loopback address. The supervisor injects faults and answers Send on a Unix socket.
+// loopback address. The supervisor injects faults and answers Send on a Unix socket. With a Placement,
+// each of several machines has a supervisor for its own nodes.
 //
 // Invariants: no node outlives its supervisor. DIRECTORY/offices/OFFICE leads to the mount of the
 // serving machine or, while there is none, to a regular file, so that no write lands on the local disk.
@@ -45,6 +46,7 @@ type Options struct {
 	LeaseTerm  config.Duration
 	CacheSize  config.Size
 	SMB        bool
+	Placement  *Placement // nil runs every node on this machine
 
 	HistoryRetention   config.Duration
 	HistoryMinVersions uint32
