@@ -1,4 +1,4 @@
-// Command leasefs-bench measures leasefs through the mounts of a local cluster that it starts itself.
+// Command leasefs-bench measures leasefs through the mounts of a cluster that it starts itself.
 package main
 
 import (
@@ -43,7 +43,7 @@ func newRootCommand() *cobra.Command {
 	r := &runner{}
 	root := &cobra.Command{
 		Use:               "leasefs-bench",
-		Short:             "Measure leasefs on a local cluster, verifying every byte read",
+		Short:             "Measure leasefs on one or several machines, verifying every byte read",
 		SilenceUsage:      true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
@@ -52,6 +52,9 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&r.options.ScratchDirectory, "scratch-directory", os.TempDir(), "parent of the cluster's temporary directory")
 	flags.BoolVar(&r.options.KeepData, "keep-data", false, "keep the cluster's data and logs")
 	flags.Uint64Var(&r.options.Seed, "seed", 1, "seed of schedules and file contents")
+	flags.StringArrayVar(&r.options.UpFlags, "up-flag", nil, "further flag for 'leasefs dev up', such as --shards=1; repeatable")
+	flags.StringVar(&r.options.MachineListPath, "machines", "", "file of addresses and roles; run the same command on each of those machines")
+	flags.BoolVar(&r.options.HasNetworkDelay, "network-delay", false, "emulate no delay, because the network between the machines has it")
 	flags.BoolVar(&r.isJSON, "json", false, "print JSON instead of a table")
 	flags.StringVar(&r.outputDirectory, "output-directory", "bench-results", "directory for SCENARIO.txt, .json and .svg")
 	r.addScenarioCommands(root)

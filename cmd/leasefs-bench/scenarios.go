@@ -15,6 +15,8 @@ import (
 const (
 	megabyte = 1_000_000
 	gigabyte = 1000 * megabyte
+
+	victimUsage = "nodes that fail: filer (the busiest office's primary), hub (a leader of some shards), or filer,hub"
 )
 
 func (r *runner) addScenarioCommands(root *cobra.Command) {
@@ -26,11 +28,12 @@ func (r *runner) addScenarioCommands(root *cobra.Command) {
 	addPeakFlags(flags, busyPeak)
 	addBacklogFlags(flags, &busyPeak.Backlog)
 	addSizeFlag(flags, &busyPeak.LargeUploadBytes, "size", 2*gigabyte, "size of each of the three large files")
+	flags.StringSliceVar(&busyPeak.Victims, "victim", nil, victimUsage)
 
 	failover := &bench.MorningPeak{}
 	flags = r.addCommand(root, "failover", "Run the morning peak and kill a node halfway", failover)
 	addPeakFlags(flags, failover)
-	flags.StringVar(&failover.Victim, "victim", bench.VictimFiler, "filer (the busiest office's primary) or hub (a leader of some shards)")
+	flags.StringSliceVar(&failover.Victims, "victim", []string{bench.VictimFiler}, victimUsage)
 
 	reconnect := &bench.Reconnect{}
 	flags = r.addCommand(root, "reconnect", "Heal the links of offices that have many leases and modified files", reconnect)
@@ -76,7 +79,7 @@ func addPeakFlags(flags *pflag.FlagSet, peak *bench.MorningPeak) {
 	addCountFlag(flags, &peak.WriteOpenCount, "opens", 30_000, "number of write-opens; there are as many read-only opens")
 	flags.DurationVar(&peak.Duration, "duration", 10*time.Minute, "length of the schedule")
 	addSizeFlag(flags, &peak.MeanBytes, "mean-size", 0, "mean file size (default 2 MB, or less to keep the tree under 4 GB)")
-	flags.StringArrayVar(&peak.UpFlags, "up-flag", nil, "further flag for 'leasefs dev up', such as --shards=1; repeatable")
+	flags.DurationVar(&peak.IdleTime, "idle", 0, "also measure the change feed, and the idle cluster for this long at the end")
 }
 
 func addBacklogFlags(flags *pflag.FlagSet, backlog *bench.Backlog) {

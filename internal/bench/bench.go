@@ -3,6 +3,9 @@
 // A scenario starts its own cluster with the `leasefs dev` commands and uses only the mounts, so it can
 // measure any build of leasefs. File contents and schedules are functions of the seed.
 //
+// On several machines, each runs the whole scenario and skips the operations of the offices that it does
+// not serve. The machines meet at barriers, and the first one checks the records of all.
+//
 // Invariant: every byte read is compared with the version that it claims to be, and a mismatch, a stale
 // write-open, a lost save, a double grant or a wrong refusal fails the run.
 package bench
@@ -30,6 +33,12 @@ type Options struct {
 	KeepData         bool
 	Seed             uint64
 	Progress         io.Writer
+	UpFlags          []string // further flags of `leasefs dev up`
+
+	// MachineListPath, if not empty, spreads the run over the machines in that file. Each runs the same command.
+	MachineListPath string
+	// HasNetworkDelay makes the link emulator add no delay, because the network between the machines has it.
+	HasNetworkDelay bool
 }
 
 // Scenario is one benchmark.
@@ -41,9 +50,12 @@ type Scenario interface {
 type environment struct {
 	Options
 	*Report
-	directory string
-	startTime time.Time
-	cleanups  []func() error
+	directory       string
+	startTime       time.Time
+	cleanups        []func() error
+	group           *group               // nil on one machine
+	clockSkew       time.Duration        // bounds the difference between the machines' clocks
+	sharedDocuments map[string]*document // by path; those that other machines may also open
 }
 
 // Run runs scenario and removes what it started. The report is valid up to the point of an error.
@@ -67,6 +79,9 @@ func Run(ctx context.Context, name string, scenario Scenario, options Options) (
 			return report, fmt.Errorf("build leasefs (run in the repository, or pass --leasefs): %w", err)
 		}
 	}
+	if e.MachineListPath != "" {
+		return e.runInGroup(ctx, scenario)
+	}
 	err = scenario.run(ctx, e)
 	e.addParameter("load average at the end", "%.1f", readLoadAverage())
 	return report, err
@@ -89,7 +104,11 @@ func (e *environment) logProgress(format string, arguments ...any) {
 	fmt.Fprintf(e.Progress, "[%4.0fs] %s\n", time.Since(e.startTime).Seconds(), fmt.Sprintf(format, arguments...))
 }
 
+// checkFreeSpace takes the needs of the whole cluster. Of several machines, it expects an equal share of each.
 func (e *environment) checkFreeSpace(requiredBytes int64) error {
+	if e.group != nil {
+		requiredBytes /= int64(len(e.group.list.Machines))
+	}
 	var stat unix.Statfs_t
 	if err := unix.Statfs(e.directory, &stat); err != nil {
 		return err

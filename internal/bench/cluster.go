@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -24,11 +26,12 @@ const (
 	commitTimeout = 60 * time.Minute
 )
 
-// cluster is a local cluster, controlled with the `leasefs dev` commands.
+// cluster is controlled with the `leasefs dev` commands.
 type cluster struct {
 	executable string
 	directory  string
 	offices    []*office
+	group      *group
 }
 
 type office struct {
@@ -36,7 +39,12 @@ type office struct {
 	mount         string
 	rtt           time.Duration
 	bitsPerSecond int64
+	// remoteFilerCount of the two filers run on other machines. isRemote is set if the primary is one of them.
+	remoteFilerCount int
+	isRemote         bool
 }
+
+func (o *office) hasLocalFiler() bool { return o.remoteFilerCount < 2 }
 
 func (o *office) getPath(relativePath string) string { return filepath.Join(o.mount, relativePath) }
 
@@ -60,8 +68,15 @@ func spreadRTTs(officeCount int) []time.Duration {
 
 // startCluster starts one office for each of rtts, with links of setupBitsPerSecond.
 func (e *environment) startCluster(ctx context.Context, rtts []time.Duration, upFlags ...string) (*cluster, error) {
-	c := &cluster{executable: e.Executable, directory: filepath.Join(e.directory, "cluster")}
+	c := &cluster{executable: e.Executable, directory: filepath.Join(e.directory, "cluster"), group: e.group}
 	e.logProgress("starting a cluster with %d offices", len(rtts))
+	upFlags = slices.Concat(upFlags, e.UpFlags)
+	if e.group != nil {
+		if err := e.prepareMachine(c.directory, len(rtts)); err != nil {
+			return nil, err
+		}
+		upFlags = append(upFlags, "--machines", e.MachineListPath, "--machine-index", strconv.Itoa(e.group.index))
+	}
 	err := c.runDev(ctx, append([]string{
 		"up", "--detach", "--offices", strconv.Itoa(len(rtts)), "--rtt", nearbyRTT.String(), "--link-rate", formatRate(setupBitsPerSecond),
 	}, upFlags...)...)
@@ -71,7 +86,22 @@ func (e *environment) startCluster(ctx context.Context, rtts []time.Duration, up
 	e.cleanups = append(e.cleanups, func() error { return c.runDev(context.WithoutCancel(ctx), "down") })
 	for index, rtt := range rtts {
 		name := "office" + strconv.Itoa(index)
-		c.offices = append(c.offices, &office{name: name, mount: filepath.Join(c.directory, "offices", name), rtt: rtt})
+		if e.HasNetworkDelay {
+			rtt = 0
+		}
+		c.offices = append(c.offices, &office{
+			name: name, mount: filepath.Join(c.directory, "offices", name), rtt: rtt, remoteFilerCount: 2 - e.group.countLocalFilers(index),
+		})
+	}
+	if err := e.group.waitForAll("start the cluster"); err != nil {
+		return nil, err
+	}
+	statuses, err := c.readStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, o := range c.offices {
+		o.isRemote = o.remoteFilerCount > 0 && !statuses[o].IsServing
 	}
 	return c, c.setLinkRate(ctx, setupBitsPerSecond, c.offices...)
 }
@@ -88,18 +118,20 @@ func (c *cluster) runDev(ctx context.Context, arguments ...string) error {
 }
 
 func (c *cluster) setLinkRate(ctx context.Context, bitsPerSecond int64, offices ...*office) error {
-	for _, o := range offices {
-		if err := c.runDev(ctx, "link", o.name, "--rtt", o.rtt.String(), "--link-rate", formatRate(bitsPerSecond)); err != nil {
-			return err
+	return runForEach(ctx, offices, runtime.NumCPU(), func(o *office) error {
+		if o.bitsPerSecond = bitsPerSecond; !o.hasLocalFiler() {
+			return nil
 		}
-		o.bitsPerSecond = bitsPerSecond
-	}
-	return nil
+		return c.runDev(ctx, "link", o.name, "--rtt", o.rtt.String(), "--link-rate", formatRate(bitsPerSecond))
+	})
 }
 
 // setCut cuts or heals links without waiting for the offices to notice.
 func (c *cluster) setCut(ctx context.Context, isCut bool, offices ...*office) error {
 	return runForEach(ctx, offices, len(offices), func(o *office) error {
+		if !o.hasLocalFiler() {
+			return nil
+		}
 		if isCut {
 			return c.runDev(ctx, "cut", o.name)
 		}
@@ -126,32 +158,63 @@ func (c *cluster) measureTraffic(ctx context.Context, work func() error) (map[*o
 func (c *cluster) waitCommitted(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	return c.runDev(ctx, "wait-committed")
+	if c.group != nil {
+		// Only after every machine has committed can the second wait cover all commits.
+		if err := c.runDev(ctx, "wait-committed"); err != nil {
+			return err
+		}
+		if err := c.group.waitForAll("commit"); err != nil {
+			return err
+		}
+	}
+	if err := c.runDev(ctx, "wait-committed"); err != nil {
+		return err
+	}
+	return c.group.waitForAll("see all commits")
 }
 
 // officeStatus is an element of the offices in `leasefs dev status --json`.
 type officeStatus struct {
 	Name      string `json:"name"`
 	Primary   string `json:"primary"`
+	IsServing bool   `json:"serving"`
 	BytesUp   int64  `json:"wan_bytes_up"`
 	BytesDown int64  `json:"wan_bytes_down"`
 }
 
-// readStatus returns the status of each office.
-func (c *cluster) readStatus(ctx context.Context) (map[*office]officeStatus, error) {
+// machineStatus is the output of `leasefs dev status --json`.
+type machineStatus struct {
+	Offices []officeStatus `json:"offices"`
+	Nodes   []struct {
+		Name      string `json:"name"`
+		ProcessID int    `json:"process_id"`
+	} `json:"nodes"`
+}
+
+func (c *cluster) readMachineStatus(ctx context.Context) (status machineStatus, err error) {
 	output, err := c.readDev(ctx, "status", "--json")
+	if err != nil {
+		return status, err
+	}
+	if err := json.Unmarshal(output, &status); err != nil {
+		return status, fmt.Errorf("decode the status %q: %w", output, err)
+	}
+	return status, nil
+}
+
+// readStatus returns the status of each office that has a filer on this machine.
+func (c *cluster) readStatus(ctx context.Context) (map[*office]officeStatus, error) {
+	status, err := c.readMachineStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var status struct {
-		Offices []officeStatus `json:"offices"`
-	}
-	if err := json.Unmarshal(output, &status); err != nil || len(status.Offices) != len(c.offices) {
-		return nil, fmt.Errorf("decode the status of %d offices from %q: %w", len(c.offices), output, err)
-	}
 	statuses := map[*office]officeStatus{}
-	for index, o := range c.offices {
-		statuses[o] = status.Offices[index]
+	for _, o := range c.offices {
+		if index := slices.IndexFunc(status.Offices, func(s officeStatus) bool { return s.Name == o.name }); index >= 0 {
+			statuses[o] = status.Offices[index]
+		} else if o.hasLocalFiler() {
+			return nil, fmt.Errorf("the cluster's status lacks %s", o.name)
+		}
 	}
 	return statuses, nil
 }

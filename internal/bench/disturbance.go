@@ -3,10 +3,14 @@ package bench
 import (
 	"context"
 	"errors"
+	"slices"
+	"syscall"
 	"time"
+
+	"leasefs/internal/devcluster"
 )
 
-// The values of MorningPeak.Victim.
+// The values of MorningPeak.Victims.
 const (
 	VictimFiler = "filer"
 	VictimHub   = "hub"
@@ -14,16 +18,17 @@ const (
 
 const (
 	// For failoverTimeout after a filer is killed, its office's clients retry failed opens, as SMB clients do.
-	failoverTimeout    = 15 * time.Second
-	pollInterval       = 50 * time.Millisecond
-	seriesAfterKill    = "15 s after the kill"
-	seriesVictimOffice = "15 s after the kill, the filer's office"
+	failoverTimeout = 15 * time.Second
+	pollInterval    = 50 * time.Millisecond
+	// A machine that loses power sends no resets, so a victim on a machine of its own is frozen for
+	// silentTime before it is killed.
+	silentTime = 10 * time.Second
 )
 
 func (r *peakRun) prepareDisturbances(ctx context.Context) error {
 	addDisturbance := func(delay time.Duration, disturb func(ctx context.Context) error) {
-		r.disturbances = append(r.disturbances, func(ctx context.Context, startTime time.Time) error {
-			if err := sleepUntil(ctx, startTime.Add(delay)); err != nil {
+		r.disturbances = append(r.disturbances, func(ctx context.Context) error {
+			if err := sleepUntil(ctx, r.startTime.Add(delay)); err != nil {
 				return err
 			}
 			return disturb(ctx)
@@ -48,29 +53,63 @@ func (r *peakRun) prepareDisturbances(ctx context.Context) error {
 		r.documents = append(r.documents, outages[0].modified...)
 		addDisturbance(r.Duration/3, func(ctx context.Context) error { return r.cluster.setCut(ctx, false, o) })
 	}
-	if r.Victim != "" {
-		addDisturbance(r.Duration/2, r.killVictim)
+	for _, victim := range r.Victims {
+		r.addParameter("failure", "a %s node, after %s", victim, r.getFailureTime(victim))
+		addDisturbance(r.getFailureTime(victim), func(ctx context.Context) error { return r.killVictim(ctx, victim) })
 	}
 	return nil
 }
 
-func (r *peakRun) killVictim(ctx context.Context) error {
-	node := "hub0"
-	if r.Victim == VictimFiler {
-		statuses, err := r.cluster.readStatus(ctx)
-		if err != nil {
-			return err
-		}
-		node = statuses[r.offices[0]].Primary
+// getFailureTime returns the time in the schedule at which victim fails, or never.
+func (r *peakRun) getFailureTime(victim string) time.Duration {
+	if index := slices.Index(r.Victims, victim); index >= 0 {
+		return r.Duration * time.Duration(2+index) / 4
 	}
-	r.addParameter("killed", "%s, halfway", node)
-	r.killTime.Store(new(time.Now()))
-	return r.cluster.runDev(ctx, "kill", node)
+	return never
 }
 
-func (r *peakRun) isFailingOver(o *office) bool {
-	killTime := r.killTime.Load()
-	return r.Victim == VictimFiler && o == r.offices[0] && killTime != nil && time.Since(*killTime) < failoverTimeout
+func (r *peakRun) killVictim(ctx context.Context, victim string) error {
+	node, isLocal, isSilent := "hub0", r.group.hasLocalNode("hub0"), r.group != nil
+	if o := r.offices[0]; victim == VictimFiler {
+		if isLocal, isSilent = !o.isRemote, o.remoteFilerCount > 0; isLocal {
+			statuses, err := r.cluster.readStatus(ctx)
+			if err != nil {
+				return err
+			}
+			node = statuses[o].Primary
+		}
+	}
+	if !isLocal {
+		return nil
+	}
+	// A child process would close its copies of the open files, and so wait for the frozen filer.
+	sendAction := func(action devcluster.Action) error {
+		_, err := devcluster.Send(ctx, r.cluster.directory, devcluster.Request{Action: action, Target: node})
+		return err
+	}
+	if isSilent {
+		if err := errors.Join(sendAction(devcluster.ActionPause), sleepUntil(ctx, time.Now().Add(silentTime))); err != nil {
+			return err
+		}
+	}
+	return sendAction(devcluster.ActionKill)
+}
+
+// isRecovering reports whether victim has failed less than failoverTimeout before a time in the schedule.
+func (r *peakRun) isRecovering(victim string, scheduleTime time.Duration) bool {
+	elapsed := scheduleTime - r.getFailureTime(victim)
+	return elapsed >= 0 && elapsed < failoverTimeout
+}
+
+func (r *peakRun) isFailingOver(o *office, scheduleTime time.Duration) bool {
+	return o == r.offices[0] && r.isRecovering(VictimFiler, scheduleTime)
+}
+
+// hasClients reports whether o's clients run on this machine at a time in the schedule. They move to the
+// standby's machine when the primary's fails.
+func (r *peakRun) hasClients(o *office, scheduleTime time.Duration) bool {
+	hasMoved := o == r.offices[0] && o.remoteFilerCount == 1 && scheduleTime >= r.getFailureTime(VictimFiler)
+	return o.isRemote == hasMoved
 }
 
 // openAcrossFailover repeats open while o has no serving filer. The time of the failed attempts counts.
@@ -78,7 +117,9 @@ func (r *peakRun) openAcrossFailover(o *office, open func() (opening, error)) (o
 	for startTime := time.Now(); ; time.Sleep(pollInterval) {
 		lostTime := time.Since(startTime)
 		result, err := open()
-		if _, isViolation := errors.AsType[*violation](err); err == nil || isViolation || errors.Is(err, errInUse) || !r.isFailingOver(o) {
+		_, isViolation := errors.AsType[*violation](err)
+		isAnswered := err == nil || isViolation || errors.Is(err, errInUse) || errors.Is(err, syscall.EACCES)
+		if now := time.Since(r.startTime); isAnswered || !r.isFailingOver(o, now) || !r.hasClients(o, now) {
 			result.waitTime += lostTime
 			result.absoluteTime += lostTime
 			return result, err

@@ -23,12 +23,15 @@ type document struct {
 	// isAbandoned is set when a failover has interrupted an edit session, whose lock is kept for its user.
 	isAbandoned atomic.Bool
 
-	mutex               sync.Mutex // guards the fields below and the counters of each view
-	versions            []layout   // includes a save in progress
-	acknowledgedVersion int
-	hasFailedSave       bool    // the current version is unknown
-	lastWriter          *office // of the latest granted write-open
-	isOpen              bool    // lastWriter has not begun to close
+	// isPartial is set if other machines also open the document, so that sessions lacks their records.
+	isPartial bool
+
+	mutex               sync.Mutex // guards the fields below, the records, and the counter of each view
+	versions            []layout   // includes saves that are planned or in progress
+	acknowledgedVersion int        // by this machine
+	creator             *office
+	lastWriter          *office // of this machine's latest granted write-open
+	sessions            sessionLog
 	views               map[*office]*view
 }
 
@@ -38,9 +41,7 @@ type view struct {
 	editLock sync.Mutex
 	saveLock sync.RWMutex
 
-	seenVersion int       // -1 if the office has read none
-	isEditing   bool      // from the call of a write-open to its failure or the return of its close
-	editEndTime time.Time // when isEditing was last cleared
+	seenVersion int // -1 if the office has read none
 }
 
 func newDocument(seed uint64, path string, size int64) *document {
@@ -66,11 +67,14 @@ func (d *document) getVersions() []layout {
 
 // create writes version 0 in o, and its directory if that is missing.
 func (d *document) create(o *office) error {
+	d.getView(o).seenVersion, d.creator, d.lastWriter = 0, o, o
+	if o.isRemote {
+		return nil
+	}
 	path := o.getPath(d.path)
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	d.getView(o).seenVersion, d.lastWriter = 0, o
 	return d.writeFile(path, d.versions[0], false)
 }
 
@@ -88,11 +92,10 @@ func (d *document) writeFile(path string, content layout, isSynced bool) error {
 
 // opening is the measurement of one open.
 type opening struct {
-	version        int
-	openTime       time.Duration // of the open call alone
-	absoluteTime   time.Duration // to the last verified byte
-	waitTime       time.Duration // absoluteTime less the link time of the bytes that the office had never seen
-	previousWriter *office       // of a write-open
+	version      int
+	openTime     time.Duration // of the open call alone
+	absoluteTime time.Duration // to the last verified byte
+	waitTime     time.Duration // absoluteTime less the link time of the bytes that the office had never seen
 }
 
 // verify reads the whole of file, whose open was called at startTime when o had seen seenVersion.
@@ -129,24 +132,23 @@ func (d *document) read(o *office) (opening, error) {
 	return d.verify(file, o, startTime, seenVersion)
 }
 
-// errInUse is the refusal of a write-open while another office has the document open.
-var errInUse = errors.New("another office has the file open")
-
-// editSession is a granted write-open.
+// editSession is a write-open.
 type editSession struct {
 	*document
 	office *office
 	view   *view
 	file   *os.File
+	record *sessionRecord
 }
 
 // openForEditing write-opens the document and verifies that it has the last acknowledged version.
-// Even after an error, the opening's previousWriter is set.
+// After an error, the session is closed and only its record is of use.
 func (d *document) openForEditing(o *office) (*editSession, opening, error) {
 	s := &editSession{document: d, office: o, view: d.getView(o)}
 	s.view.editLock.Lock()
 	d.mutex.Lock()
-	s.view.isEditing = true
+	s.record = newSessionRecord(o.name)
+	d.sessions = append(d.sessions, s.record)
 	seenVersion := s.view.seenVersion
 	d.mutex.Unlock()
 
@@ -155,16 +157,9 @@ func (d *document) openForEditing(o *office) (*editSession, opening, error) {
 	s.file, err = os.OpenFile(o.getPath(d.path), os.O_RDWR, 0)
 
 	d.mutex.Lock()
-	previousWriter, expectedVersion, isVersionKnown := d.lastWriter, d.acknowledgedVersion, !d.hasFailedSave
-	switch {
-	case errors.Is(err, syscall.EACCES) && d.wasEditedElsewhereLocked(o, startTime):
-		err = errInUse
-	case errors.Is(err, syscall.EACCES):
-		err = &violation{violationWrongRefusal, err}
-	case err == nil && d.isOpen:
-		err = &violation{violationDoubleGrant, fmt.Errorf("%s has %s open", d.lastWriter.name, d.path)}
-	case err == nil:
-		d.lastWriter, d.isOpen = o, true
+	s.record.AnswerTime, s.record.IsGranted, s.record.IsRefused = readClock(), err == nil, errors.Is(err, syscall.EACCES)
+	if err == nil {
+		d.lastWriter = o
 	}
 	d.mutex.Unlock()
 
@@ -172,38 +167,49 @@ func (d *document) openForEditing(o *office) (*editSession, opening, error) {
 	if err == nil {
 		result, err = d.verify(s.file, o, startTime, seenVersion)
 	}
-	if err == nil && isVersionKnown && result.version != expectedVersion {
-		err = &violation{violationStaleOpen, fmt.Errorf("read version %d, expected %d", result.version, expectedVersion)}
-	}
-	result.previousWriter = previousWriter
-	if err != nil {
+	if err = s.checkOpening(result, err); err != nil {
 		_ = s.close() // err is the cause to report
-		return nil, result, err
 	}
-	return s, result, nil
+	return s, result, err
 }
 
-func (d *document) wasEditedElsewhereLocked(o *office, since time.Time) bool {
-	for other, v := range d.views {
-		if other != o && (v.isEditing || v.editEndTime.After(since)) {
-			return true
-		}
+// checkOpening applies the rules to the outcome of the write-open, unless they need other machines' records.
+func (s *editSession) checkOpening(result opening, err error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err == nil {
+		s.record.ReadVersion = result.version
 	}
-	return false
+	switch {
+	case s.isPartial:
+	case s.record.IsRefused:
+		return s.sessions.checkRefusal(s.record, 0)
+	case err == nil:
+		return s.sessions.checkGrant(s.record, 0)
+	}
+	return err
 }
 
 func (s *editSession) close() (err error) {
 	s.mutex.Lock()
-	s.isOpen = s.isOpen && s.lastWriter != s.office
+	s.record.CloseTime = readClock()
 	s.mutex.Unlock()
 	if s.file != nil {
 		err = s.file.Close()
 	}
 	s.mutex.Lock()
-	s.view.isEditing, s.view.editEndTime = false, time.Now()
+	s.record.EndTime = readClock()
 	s.mutex.Unlock()
 	s.view.editLock.Unlock()
 	return err
+}
+
+// abandon records that a failover has interrupted the closed session, so that its user keeps the lock.
+func (s *editSession) abandon() {
+	s.isAbandoned.Store(true)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.record.EndTime = never
 }
 
 // getSiblingPath returns the document's path in the session's office with another extension.
@@ -223,31 +229,40 @@ const (
 	saveReplaced                 // changes every byte, and replaces the file by renames
 )
 
-// save writes the next version, with changes in regionCount regions, and returns the time until it is
-// acknowledged. A session saves at most once.
-func (s *editSession) save(kind saveKind, regionCount int, random *rand.Rand) (time.Duration, error) {
-	s.view.saveLock.Lock()
-	defer s.view.saveLock.Unlock()
-	s.mutex.Lock()
-	version, previous := len(s.versions), s.versions[s.acknowledgedVersion]
-	content := layout{{version, 0, cmp.Or(s.replacementBytes, previous.getSize())}}
-	if kind != saveReplaced && !s.hasFailedSave {
+// planVersion adds a version that differs from version base in regionCount regions, and returns its number.
+func (d *document) planVersion(base int, kind saveKind, regionCount int, random *rand.Rand) int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	version, previous := len(d.versions), d.versions[base]
+	content := layout{{version, 0, cmp.Or(d.replacementBytes, previous.getSize())}}
+	if kind != saveReplaced {
 		content = previous.edit(version, previous.getSize()/100, regionCount, kind == saveInserted, random)
 	}
-	s.versions = append(s.versions, content)
-	s.mutex.Unlock()
+	d.versions = append(d.versions, content)
+	return version
+}
 
+// save writes a new version, with changes in regionCount regions, and returns the time until it is
+// acknowledged. A session saves at most once.
+func (s *editSession) save(kind saveKind, regionCount int, random *rand.Rand) (time.Duration, error) {
+	return s.saveVersion(s.planVersion(s.record.ReadVersion, kind, regionCount, random), kind)
+}
+
+// saveVersion is like save for a planned version.
+func (s *editSession) saveVersion(version int, kind saveKind) (time.Duration, error) {
+	s.view.saveLock.Lock()
+	defer s.view.saveLock.Unlock()
 	write := s.writeByRename
-	if kind == saveInPlace {
+	if kind == saveInPlace && s.record.ReadVersion == version-1 {
 		write = s.writeInPlace
 	}
-	startTime := time.Now()
+	content, startTime := s.getVersions()[version], time.Now()
 	err := write(content, version)
 	saveTime := time.Since(startTime)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.hasFailedSave = s.hasFailedSave || err != nil; err == nil {
+	if s.record.SavedVersion, s.record.IsAcknowledged = version, err == nil; err == nil {
 		s.acknowledgedVersion, s.view.seenVersion = version, version
 	}
 	return saveTime, err

@@ -26,6 +26,10 @@ func (e *environment) newLargeDocuments(size int64) []*document {
 // replaceDocuments saves documents with every byte changed.
 func replaceDocuments(ctx context.Context, o *office, documents []*document) error {
 	return runForEach(ctx, documents, treeConcurrency, func(d *document) error {
+		if o.isRemote {
+			d.planVersion(0, saveReplaced, 0, nil)
+			return nil
+		}
 		_, err := d.edit(o, saveReplaced)
 		return err
 	})

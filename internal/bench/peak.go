@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -41,16 +40,20 @@ type MorningPeak struct {
 	OfficeCount    int
 	WriteOpenCount int
 	Duration       time.Duration
-	MeanBytes      int64    // 0 selects defaultMeanBytes, or less to keep the tree under maxTreeBytes
-	UpFlags        []string // further flags of `leasefs dev up`
+	MeanBytes      int64 // 0 selects defaultMeanBytes, or less to keep the tree under maxTreeBytes
 
 	// LargeUploadBytes, if not 0, is the size of three files that an office saves at the start.
 	LargeUploadBytes int64
 	// Backlog, if it has leases, is that of a further office, which reconnects after a third of the schedule.
 	Backlog Backlog
-	// Victim, if not empty, is the node that is killed halfway: VictimFiler or VictimHub.
-	Victim string
+	// Victims are the nodes that fail, VictimFiler or VictimHub: the first halfway, the second after three quarters.
+	Victims []string
+	// IdleTime, if not 0, is how long the idle cluster is measured at the end. A further office then opens
+	// nothing, so that its link carries only heartbeats and the change feed.
+	IdleTime time.Duration
 }
+
+func (MorningPeak) allowSeveralMachines() {}
 
 // peakRun is the state of one run of MorningPeak.
 type peakRun struct {
@@ -62,12 +65,32 @@ type peakRun struct {
 	schedule  *schedule
 	documents []*document
 
-	disturbances     []func(ctx context.Context, startTime time.Time) error
-	killTime         atomic.Pointer[time.Time]
-	interruptedCount atomic.Int64
-	inUseCount       atomic.Int64
-	mutex            sync.Mutex // guards officeWaits
-	officeWaits      map[*office][]time.Duration
+	disturbances []func(ctx context.Context) error
+	startTime    time.Time
+	mutex        sync.Mutex // guards record
+	record       peakRecord
+}
+
+// peakRecord is what one machine has measured.
+type peakRecord struct {
+	Outcomes         []outcome
+	ArrivalCount     int
+	InterruptedCount int
+	MaxLag           time.Duration
+}
+
+// outcome is the result of one open.
+type outcome struct {
+	OfficeIndex                      int
+	Path                             string
+	ArrivalTime, EndTime             time.Duration // since the start of the schedule
+	OpenTime, AbsoluteTime, WaitTime time.Duration
+	IsFailed                         bool
+	Session                          *sessionRecord // nil for a read-only open
+}
+
+func (o outcome) formatLabel() string {
+	return fmt.Sprintf("office%d at %.1fs: %s", o.OfficeIndex, o.ArrivalTime.Seconds(), o.Path)
 }
 
 func (p MorningPeak) run(ctx context.Context, e *environment) error {
@@ -75,42 +98,37 @@ func (p MorningPeak) run(ctx context.Context, e *environment) error {
 	if err != nil {
 		return err
 	}
-	traffic, err := r.cluster.measureTraffic(ctx, func() error { return r.driveSchedule(ctx) })
+	if r.startTime, err = e.group.agreeOnStartTime("start the schedule"); err != nil {
+		return err
+	}
+	used, err := r.cluster.measureUsage(ctx, func() error { return r.driveSchedule(ctx) })
 	if err != nil {
 		return err
 	}
-	r.summarize(traffic)
-	return e.checkSaves(ctx, r.cluster, r.importer, r.documents)
+	if err := r.summarize(used); err != nil {
+		return err
+	}
+	if err := e.checkSaves(ctx, r.cluster, r.importer, r.documents); err != nil || p.IdleTime == 0 {
+		return err
+	}
+	return e.measureIdleCluster(ctx, r.cluster, p.IdleTime)
 }
 
 // prepare returns a seeded cluster whose links have the offices' rate.
 func (p MorningPeak) prepare(ctx context.Context, e *environment) (*peakRun, error) {
-	if p.OfficeCount < 2 || p.Duration <= 0 {
-		return nil, fmt.Errorf("--offices %d, --duration %s: expected at least 2 offices and a positive duration", p.OfficeCount, p.Duration)
+	if p.OfficeCount < 2 || p.Duration <= 0 || p.IdleTime < 0 {
+		return nil, fmt.Errorf("--offices %d, --duration %s, --idle %s: expected at least 2 offices and positive durations", p.OfficeCount, p.Duration, p.IdleTime)
 	}
-	if !slices.Contains([]string{"", VictimFiler, VictimHub}, p.Victim) {
-		return nil, fmt.Errorf("--victim %q is neither %q nor %q", p.Victim, VictimFiler, VictimHub)
+	for index, victim := range p.Victims {
+		if victim != VictimFiler && victim != VictimHub || slices.Index(p.Victims, victim) != index {
+			return nil, fmt.Errorf("--victim %q: expected %q, %q or both", p.Victims, VictimFiler, VictimHub)
+		}
 	}
-	r := &peakRun{environment: e, MorningPeak: p, officeWaits: map[*office][]time.Duration{}}
-	r.schedule = newSchedule(e.Seed, p.OfficeCount, p.WriteOpenCount, p.Duration)
+	r := &peakRun{environment: e, MorningPeak: p, schedule: newSchedule(e.Seed, p.OfficeCount, p.WriteOpenCount, p.Duration)}
 	if p.MeanBytes == 0 {
-		p.MeanBytes = max(MinFileBytes, min(defaultMeanBytes, maxTreeBytes/int64(len(r.schedule.files))))
+		r.MeanBytes = max(MinFileBytes, min(defaultMeanBytes, maxTreeBytes/int64(len(r.schedule.files))))
 	}
-	var sizes []int64
-	totalBytes := int64(0)
-	for _, file := range r.schedule.files {
-		size := file.computeSize(p.MeanBytes)
-		file.document = newDocument(e.Seed, file.path, size)
-		r.documents, sizes, totalBytes = append(r.documents, file.document), append(sizes, size), totalBytes+size
-	}
-	slices.Sort(sizes)
-	e.addParameter("offices", "%d, %s to %s, %s", p.OfficeCount, minRTT, maxRTT, formatRate(officeBitsPerSecond))
-	e.addParameter("opens", "%d write-opens and as many read-only opens in %s; %.0f%% to shared projects, %.0f%% to unseen files",
-		p.WriteOpenCount, p.Duration, 100*sharedOpenFraction, 100*archiveOpenFraction)
-	e.addParameter("saves", "%.0f%% of write-opens: 1/4 in place (1%% changed), 1/2 by rename with insertions (1%%), 1/4 by rename (every byte)", 100*saveFraction)
-	e.addParameter("files", "%d, incompressible, log-normal: minimum %s, median %s, mean %s, maximum %s", len(sizes),
-		formatBytes(sizes[0]), formatBytes(sizes[len(sizes)/2]), formatBytes(totalBytes/int64(len(sizes))), formatBytes(sizes[len(sizes)-1]))
-	if err := e.checkFreeSpace(5*totalBytes + 4*largeUploadCount*p.LargeUploadBytes); err != nil {
+	if err := e.checkFreeSpace(5*r.describeWorkload() + 4*largeUploadCount*p.LargeUploadBytes); err != nil {
 		return nil, err
 	}
 
@@ -118,20 +136,15 @@ func (p MorningPeak) prepare(ctx context.Context, e *environment) (*peakRun, err
 	if p.Backlog.LeaseCount > 0 {
 		rtts = append(rtts, typicalRTT)
 	}
+	if p.IdleTime > 0 {
+		rtts = append(rtts, typicalRTT)
+	}
 	var err error
-	if r.cluster, err = e.startCluster(ctx, rtts, p.UpFlags...); err != nil {
+	if r.cluster, err = e.startCluster(ctx, rtts); err != nil {
 		return nil, err
 	}
 	r.offices, r.importer = r.cluster.offices[:p.OfficeCount], r.cluster.offices[p.OfficeCount]
-	documents := map[*office][]*document{}
-	for _, file := range r.schedule.files {
-		owner := r.importer
-		if file.ownerIndex != archiveOwner {
-			owner = r.offices[file.ownerIndex]
-		}
-		documents[owner] = append(documents[owner], file.document)
-	}
-	if err := e.seedTree(ctx, r.cluster, documents); err != nil {
+	if err := e.seedTree(ctx, r.cluster, r.planDocuments()); err != nil {
 		return nil, err
 	}
 	for _, prefix := range []string{prefixWait, prefixAbsolute} {
@@ -145,19 +158,84 @@ func (p MorningPeak) prepare(ctx context.Context, e *environment) (*peakRun, err
 	return r, r.cluster.setLinkRate(ctx, officeBitsPerSecond, r.offices...)
 }
 
+// describeWorkload adds the parameters to the report and returns the size of the tree.
+func (r *peakRun) describeWorkload() (totalBytes int64) {
+	var sizes []int64
+	for _, file := range r.schedule.files {
+		size := file.computeSize(r.MeanBytes)
+		sizes, totalBytes = append(sizes, size), totalBytes+size
+	}
+	slices.Sort(sizes)
+	delay := fmt.Sprintf("%s to %s", minRTT, maxRTT)
+	if r.HasNetworkDelay {
+		delay = "the network's own delay"
+	}
+	r.addParameter("offices", "%d, %s, %s", r.OfficeCount, delay, formatRate(officeBitsPerSecond))
+	r.addParameter("opens", "%d write-opens and as many read-only opens in %s; %.0f%% to shared projects, %.0f%% to unseen files",
+		r.WriteOpenCount, r.Duration, 100*sharedOpenFraction, 100*archiveOpenFraction)
+	r.addParameter("saves", "%.0f%% of write-opens: 1/4 in place (1%% changed), 1/2 by rename with insertions (1%%), 1/4 by rename (every byte)", 100*saveFraction)
+	r.addParameter("files", "%d, incompressible, log-normal: minimum %s, median %s, mean %s, maximum %s", len(sizes),
+		formatBytes(sizes[0]), formatBytes(sizes[len(sizes)/2]), formatBytes(totalBytes/int64(len(sizes))), formatBytes(sizes[len(sizes)-1]))
+	return totalBytes
+}
+
+// planDocuments creates the documents that this machine needs, with every version that the schedule saves,
+// and returns them by owner. It reduces the schedule to the arrivals of offices with a filer on this machine.
+func (r *peakRun) planDocuments() map[*office][]*document {
+	isOpenedHere := map[*plannedFile]bool{}
+	for _, a := range r.schedule.arrivals {
+		if r.offices[a.officeIndex].hasLocalFiler() || a.isSaved && !r.importer.isRemote {
+			isOpenedHere[a.file] = true
+		}
+	}
+	documents := map[*office][]*document{}
+	for _, file := range r.schedule.files {
+		owner := r.importer
+		if file.ownerIndex != archiveOwner {
+			owner = r.offices[file.ownerIndex]
+		}
+		if r.group.isFirst() || !owner.isRemote || isOpenedHere[file] {
+			file.document = newDocument(r.Seed, file.path, file.computeSize(r.MeanBytes))
+			r.documents, documents[owner] = append(r.documents, file.document), append(documents[owner], file.document)
+		}
+	}
+	local := &schedule{}
+	for _, a := range r.schedule.arrivals {
+		if d := a.file.document; d != nil && a.isSaved {
+			a.version = d.planVersion(len(d.versions)-1, a.saveKind, saveRegionCount, rand.New(rand.NewPCG(a.seed, 0)))
+		}
+		if r.offices[a.officeIndex].hasLocalFiler() {
+			local.arrivals = append(local.arrivals, a)
+		}
+	}
+	r.schedule = local
+	return documents
+}
+
+func (r *peakRun) updateRecord(update func(*peakRecord)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(&r.record)
+}
+
 // driveSchedule starts each open at its time, whatever the state of the earlier ones.
 func (r *peakRun) driveSchedule(ctx context.Context) error {
-	r.logProgress("running %d opens", len(r.schedule.arrivals))
+	r.logProgress("running %d opens", 2*r.WriteOpenCount)
 	var operations sync.WaitGroup
-	startTime, maxLag := time.Now(), time.Duration(0)
 	for _, disturb := range r.disturbances {
-		operations.Go(func() { r.recordError("disturbance", disturb(ctx, startTime)) })
+		operations.Go(func() { r.recordError("disturbance", disturb(ctx)) })
 	}
 	for _, a := range r.schedule.arrivals {
-		if err := sleepUntil(ctx, startTime.Add(a.time)); err != nil {
+		if !r.hasClients(r.offices[a.officeIndex], a.time) {
+			continue
+		}
+		if err := sleepUntil(ctx, r.startTime.Add(a.time)); err != nil {
 			return err
 		}
-		maxLag = max(maxLag, time.Since(startTime)-a.time)
+		r.updateRecord(func(record *peakRecord) {
+			record.ArrivalCount++
+			record.MaxLag = max(record.MaxLag, time.Since(r.startTime)-a.time)
+		})
 		operations.Go(func() { r.runArrival(a) })
 	}
 	isDrained := make(chan struct{})
@@ -165,102 +243,63 @@ func (r *peakRun) driveSchedule(ctx context.Context) error {
 	select {
 	case <-isDrained:
 	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(drainTimeout):
-		return fmt.Errorf("operations are still in progress %s after the last arrival; the figures omit them", drainTimeout)
+	case <-time.After(time.Until(r.startTime.Add(r.Duration + drainTimeout))):
+		r.recordError("drain", fmt.Errorf("operations are still in progress %s after the last arrival; the figures omit them", drainTimeout))
 	}
-	r.addDuration("maximum lag behind the schedule", maxLag)
-	return nil
-}
-
-func (r *peakRun) summarize(traffic map[*office]officeStatus) {
-	var worstWait time.Duration
-	var bytesUp, bytesDown int64
-	for _, o := range r.offices {
-		worstWait = max(worstWait, computePercentile(r.officeWaits[o], 99))
-		bytesUp += traffic[o].BytesUp
-		bytesDown += traffic[o].BytesDown
-	}
-	r.addDuration("p99 open wait of the worst office", worstWait)
-	r.addMetric("refusals of files open in another office", float64(r.inUseCount.Load()), "")
-	r.addMetric("WAN bytes up", float64(bytesUp)/1e6, "MB")
-	r.addMetric("WAN bytes down", float64(bytesDown)/1e6, "MB")
-	if r.Victim == VictimFiler {
-		r.addMetric("edit sessions interrupted by the failover", float64(r.interruptedCount.Load()), "")
-	}
+	return sleepUntil(ctx, r.startTime.Add(r.Duration))
 }
 
 func (r *peakRun) runArrival(a arrival) {
 	o, d := r.offices[a.officeIndex], a.file.document
-	label := fmt.Sprintf("%s at %.1fs: %s", o.name, a.time.Seconds(), d.path)
 	if d.isAbandoned.Load() {
-		return
-	}
-	if !a.isWrite {
-		result, err := r.openAcrossFailover(o, func() (opening, error) { return d.read(o) })
-		r.recordOpening(label, o, result, err, seriesReads)
 		return
 	}
 	var session *editSession
 	result, err := r.openAcrossFailover(o, func() (result opening, err error) {
+		if !a.isWrite {
+			return d.read(o)
+		}
 		session, result, err = d.openForEditing(o)
 		return result, err
 	})
-	if errors.Is(err, errInUse) {
-		r.inUseCount.Add(1)
-		return
+	opened := outcome{
+		OfficeIndex: a.officeIndex, Path: d.path, ArrivalTime: a.time, EndTime: time.Since(r.startTime),
+		OpenTime: result.openTime, AbsoluteTime: result.absoluteTime, WaitTime: result.waitTime, IsFailed: err != nil,
 	}
-	series := seriesMoves
-	switch result.previousWriter {
-	case o:
-		series = seriesRepeat
-	case r.importer:
-		series = seriesFirst
+	// The clients of a failed machine end with it.
+	isInterrupted := err != nil && !r.hasClients(o, opened.EndTime)
+	if a.isWrite {
+		opened.Session = new(*session.record)
 	}
-	waitTime := r.recordOpening(label, o, result, err, seriesWriteOpens, series)
-	r.mutex.Lock()
-	r.officeWaits[o] = append(r.officeWaits[o], waitTime)
-	r.mutex.Unlock()
-	if err != nil {
-		return
+	if !isInterrupted {
+		r.updateRecord(func(record *peakRecord) { record.Outcomes = append(record.Outcomes, opened) })
 	}
-	ownerPath := session.getSiblingPath(".dwl")
-	err = os.WriteFile(ownerPath, []byte(o.name), 0o644)
-	time.Sleep(a.holdTime)
-	if a.isSaved && err == nil {
-		var saveTime time.Duration
-		if saveTime, err = session.save(a.saveKind, saveRegionCount, rand.New(rand.NewPCG(a.seed, 0))); err == nil {
-			r.addSamples(seriesSaves, saveTime)
-		} else if !r.isFailingOver(o) {
-			r.addSamples(seriesSaves, infiniteDuration)
+	if a.isWrite && err == nil {
+		err = r.editAndClose(session, a)
+		isInterrupted = err != nil && r.isFailingOver(o, time.Since(r.startTime))
+	}
+	switch {
+	case isInterrupted:
+		r.updateRecord(func(record *peakRecord) { record.InterruptedCount++ })
+		if a.isWrite {
+			session.abandon()
 		}
-	}
-	err = errors.Join(err, os.Remove(ownerPath), session.close())
-	if err != nil && r.isFailingOver(o) {
-		r.interruptedCount.Add(1)
-		d.isAbandoned.Store(true)
-	} else {
-		r.recordError(label, err)
+	case !a.isWrite || !opened.Session.IsRefused: // summarize judges refusals
+		r.recordError(opened.formatLabel(), err)
 	}
 }
 
-// recordOpening returns the open wait, which is infinite after an error.
-func (r *peakRun) recordOpening(label string, o *office, result opening, err error, seriesNames ...string) time.Duration {
-	if r.recordError(label, err) {
-		result.waitTime, result.absoluteTime = infiniteDuration, infiniteDuration
-	}
-	for _, name := range seriesNames {
-		r.addSamples(prefixWait+name, result.waitTime)
-		r.addSamples(prefixAbsolute+name, result.absoluteTime)
-	}
-	if killTime := r.killTime.Load(); killTime != nil && time.Since(*killTime) < failoverTimeout {
-		name := seriesAfterKill
-		if r.isFailingOver(o) {
-			name = seriesVictimOffice
+func (r *peakRun) editAndClose(session *editSession, a arrival) error {
+	ownerPath := session.getSiblingPath(".dwl")
+	err := os.WriteFile(ownerPath, []byte(session.office.name), 0o644)
+	time.Sleep(a.holdTime)
+	if a.isSaved && err == nil {
+		var saveTime time.Duration
+		if saveTime, err = session.saveVersion(a.version, a.saveKind); err == nil {
+			r.addSamples(seriesSaves, saveTime)
+		} else if !r.isFailingOver(session.office, time.Since(r.startTime)) {
+			r.addSamples(seriesSaves, infiniteDuration)
 		}
-		r.addSamples(prefixWait+name, result.waitTime)
 	}
-	r.noteSlowOperation(result.waitTime, fmt.Sprintf("%s (%s, open call %s, absolute %s)",
-		label, seriesNames[len(seriesNames)-1], formatDuration(result.openTime), formatDuration(result.absoluteTime)))
-	return result.waitTime
+	return errors.Join(err, os.Remove(ownerPath), session.close())
 }

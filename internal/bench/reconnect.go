@@ -71,6 +71,8 @@ type Reconnect struct {
 	LeaseTerm   time.Duration
 }
 
+func (Reconnect) allowSeveralMachines() {}
+
 func (r Reconnect) run(ctx context.Context, e *environment) error {
 	e.addParameter("outage", "%s, with a lease term of %s; links of %s and %s", r.Outage, r.LeaseTerm, typicalRTT, formatRate(officeBitsPerSecond))
 	if err := e.checkFreeSpace(int64(r.OfficeCount) * 5 * (int64(r.ModifiedCount)*modifiedFileBytes + int64(r.LeaseCount)*8000)); err != nil {
@@ -92,7 +94,10 @@ func (r Reconnect) run(ctx context.Context, e *environment) error {
 	if err != nil {
 		return err
 	}
-	healTime := time.Now().Add(r.Outage)
+	outageStartTime, err := e.group.agreeOnStartTime("start the outage")
+	if err != nil {
+		return err
+	}
 	if err := c.setLinkRate(ctx, officeBitsPerSecond, c.offices[:3]...); err != nil {
 		return err
 	}
@@ -100,10 +105,18 @@ func (r Reconnect) run(ctx context.Context, e *environment) error {
 	if err := e.moveLeases(ctx, calmSeries, bystanders, moved, func() error { return sleepUntil(ctx, time.Now().Add(calmTime)) }); err != nil {
 		return err
 	}
-	if err := sleepUntil(ctx, healTime); err != nil {
+	if !bystanders[0].isRemote {
+		if err := runForEach(ctx, moved, treeConcurrency, func(d *document) error { _, err := d.touch(bystanders[0]); return err }); err != nil {
+			return err
+		}
+	}
+	if err := sleepUntil(ctx, outageStartTime.Add(max(r.Outage, time.Since(outageStartTime)+movedFileCount*moveInterval))); err != nil {
 		return err
 	}
 	if err := e.moveLeases(ctx, busySeries, bystanders, moved, func() error { return e.endOutages(ctx, c, waiter, outages) }); err != nil {
+		return err
+	}
+	if err := e.mergeReports(); err != nil {
 		return err
 	}
 	e.addMetric("other offices' p99 over the calm p99",
@@ -115,22 +128,30 @@ func (r Reconnect) run(ctx context.Context, e *environment) error {
 	return e.checkSaves(ctx, c, waiter, modified)
 }
 
-// moveLeases write-opens documents in the one of two offices that was not their last writer, until work returns.
+// moveLeases write-opens documents in two offices by turns, until work returns. The first office holds the leases.
 func (e *environment) moveLeases(ctx context.Context, seriesName string, offices []*office, documents []*document, work func() error) error {
+	startTime, err := e.group.agreeOnStartTime(seriesName)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var movers errgroup.Group
-	startTime := time.Now()
 	for index, d := range documents {
 		movers.Go(func() error {
 			for turn := index; sleepUntil(ctx, startTime.Add(time.Duration(turn)*moveInterval)) == nil; turn += len(documents) {
-				result, err := d.touch(offices[1-slices.Index(offices, d.lastWriter)])
-				e.recordOperation(d.path, seriesName, result.absoluteTime, err)
+				if o := offices[1-turn/len(documents)%2]; !o.isRemote {
+					result, err := d.touch(o)
+					e.recordOperation(d.path, seriesName, result.absoluteTime, err)
+				}
 			}
 			return nil
 		})
 	}
 	movers.Go(func() error { defer cancel(); return work() })
-	return movers.Wait()
+	if err := movers.Wait(); err != nil {
+		return err
+	}
+	return e.group.waitForAll("end the lease moves")
 }
 
 // endOutages heals the links and returns when every backlog is committed.
@@ -143,6 +164,9 @@ func (e *environment) endOutages(ctx context.Context, c *cluster, waiter *office
 	var group errgroup.Group
 	for _, u := range outages {
 		group.Go(func() error {
+			if u.office.isRemote {
+				return nil
+			}
 			// The lease may have expired, so refusals are right until the office has reached the hub.
 			_, err := u.unmodified[0].touch(u.office)
 			for err != nil && time.Since(healTime) < recoveryLimit && sleepUntil(ctx, time.Now().Add(pollInterval)) == nil {
@@ -152,7 +176,7 @@ func (e *environment) endOutages(ctx context.Context, c *cluster, waiter *office
 			return nil
 		})
 		group.Go(func() error {
-			if err := sleepUntil(ctx, healTime.Add(awaitedDelay)); err != nil {
+			if err := sleepUntil(ctx, healTime.Add(awaitedDelay)); err != nil || waiter.isRemote {
 				return err
 			}
 			result, err := u.modified[len(u.modified)-1].touch(waiter)

@@ -67,6 +67,7 @@ type arrival struct {
 	saveKind    saveKind
 	holdTime    time.Duration
 	seed        uint64
+	version     int // that it saves; set with the file's document
 }
 
 // schedule is a fixed sequence of opens. Only the files that it opens exist.

@@ -3,9 +3,11 @@ package bench
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -40,6 +42,9 @@ func (e *environment) newDocuments(pathFormat string, count int, size int64) []*
 
 // cacheDocuments reads documents in o, which takes no lease.
 func cacheDocuments(ctx context.Context, o *office, documents []*document) error {
+	if o.isRemote {
+		return nil
+	}
 	return runForEach(ctx, documents, treeConcurrency, func(d *document) error {
 		_, err := d.read(o)
 		return err
@@ -57,9 +62,15 @@ func (e *environment) seedTree(ctx context.Context, c *cluster, documents map[*o
 			totalBytes += d.versions[0].getSize()
 			top, _, _ := strings.Cut(d.path, "/")
 			topDirectories[top] = true
+			if e.group != nil {
+				d.isPartial, e.sharedDocuments[d.path] = true, d
+			}
 		}
 	}
 	e.logProgress("seeding %d files, %s", fileCount, formatBytes(totalBytes))
+	if c.offices[0].isRemote {
+		clear(topDirectories)
+	}
 	for name := range topDirectories {
 		if err := os.MkdirAll(c.offices[0].getPath(name), 0o755); err != nil {
 			return err
@@ -94,6 +105,9 @@ func (e *environment) checkSaves(ctx context.Context, c *cluster, reader *office
 	if err := c.waitCommitted(ctx); err != nil {
 		return err
 	}
+	if reader.isRemote {
+		directories = nil
+	}
 	for directory := range directories {
 		entries, err := os.ReadDir(reader.getPath(directory))
 		e.recordError("list "+directory, err)
@@ -103,12 +117,46 @@ func (e *environment) checkSaves(ctx context.Context, c *cluster, reader *office
 			}
 		}
 	}
-	return runForEach(ctx, saved, treeConcurrency, func(d *document) error {
-		result, err := d.read(reader)
-		if err == nil && result.version < d.acknowledgedVersion {
-			err = &violation{violationLostSave, fmt.Errorf("read version %d, expected %d", result.version, d.acknowledgedVersion)}
+	finalVersions, err := e.readFinalVersions(ctx, reader, saved)
+	if err == nil {
+		err = e.mergeSessions()
+	}
+	if err != nil || !e.group.isFirst() {
+		return err
+	}
+	for _, d := range saved {
+		if version, isRead := finalVersions[d.path]; !isRead {
+			e.recordError("check "+d.path, fmt.Errorf("no machine read the file in %s", reader.name))
+		} else if version != unknownVersion {
+			e.recordError("check "+d.path, d.sessions.checkFinalVersion(version))
 		}
-		e.recordError("check "+d.path, err)
+	}
+	return nil
+}
+
+// readFinalVersions reads documents in reader, and returns their versions by path on the first machine.
+func (e *environment) readFinalVersions(ctx context.Context, reader *office, documents []*document) (map[string]int, error) {
+	if reader.isRemote {
+		documents = nil
+	}
+	var mutex sync.Mutex
+	versions := map[string]int{}
+	err := runForEach(ctx, documents, treeConcurrency, func(d *document) error {
+		result, err := d.read(reader)
+		if e.recordError("check "+d.path, err) {
+			result.version = unknownVersion
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		versions[d.path] = result.version
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	parts, err := gather(e.group, "read the final versions", versions)
+	for _, part := range parts {
+		maps.Copy(versions, part)
+	}
+	return versions, err
 }
