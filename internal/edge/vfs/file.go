@@ -8,6 +8,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/replica"
 	"leasefs/internal/filesystem"
 	"leasefs/internal/namespace"
 )
@@ -27,7 +28,9 @@ type handle struct {
 	hasWritten    bool
 	isAbandoned   bool
 	seenContentID string
-	flushTime     time.Duration
+	// formerSeen is the record that the user's seen version had before this handle advanced it.
+	formerSeen *replica.Record
+	flushTime  time.Duration
 }
 
 func (h *handle) isWriter() bool { return h.user != nil }
@@ -247,19 +250,24 @@ func (fs *FileSystem) runOnHandle(id filesystem.HandleID, call func(*handle) err
 // Read implements filesystem.FileSystem.
 func (fs *FileSystem) Read(id filesystem.HandleID, buffer []byte, offset int64) (count int, err error) {
 	err = fs.runOnHandle(id, func(reader *handle) error {
-		file := reader.node.file
-		if !reader.isAppend {
-			fs.noteRead(reader)
-		}
+		file, contentID := reader.node.file, reader.node.inode.GetContentId()
 		defer fs.noteReadEnd(reader.node.key)
-		return fs.runUnlocked(func() (err error) {
+		err := fs.runUnlocked(func() (err error) {
 			count, err = file.ReadAt(buffer, offset)
 			return err
 		})
+		if err != nil && !errors.Is(err, io.EOF) {
+			fs.undoRead(reader)
+			return err
+		}
+		if !reader.isAppend && reader.node.inode.GetContentId() == contentID {
+			fs.noteRead(reader)
+		}
+		if fs.isClosed { // the record of the read may be lost
+			return filesystem.ErrClosed
+		}
+		return nil
 	})
-	if errors.Is(err, io.EOF) {
-		return count, nil
-	}
 	return count, err
 }
 

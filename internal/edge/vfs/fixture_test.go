@@ -201,7 +201,15 @@ func (f *blobFile) Truncate(size uint64) {
 	f.data = append(f.data, make([]byte, size)...)[:size]
 }
 
+// unreadableText is content whose download fails with errUnreadable.
+const unreadableText = "unreadable"
+
+var errUnreadable = errors.New("download failed")
+
 func (f *blobFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if string(f.data) == unreadableText {
+		return 0, errUnreadable
+	}
 	return copy(buffer, f.data[offset:]), io.EOF
 }
 

@@ -64,10 +64,19 @@ func (fs *FileSystem) noteRead(reader *handle) {
 			return
 		}
 	}
+	reader.formerSeen = new(replica.NewRecord(seenKey, cmp.Or(seen, &api.SeenVersion{ConnectionId: fs.connectionID, Time: fs.readWallTime()})))
 	if position := fs.storeSeen(seenKey, reader.seenContentID, !fs.isAuthor(reader.uid, read.inode)); seen == nil {
 		// The record must be durable before she has the bytes. An outdated record only errs towards a
 		// conflict copy, but a missing one would not. Reads are served without a second party too.
 		_ = fs.waitDurable(position)
+	}
+}
+
+// undoRead reverts noteRead after a read through the handle has failed.
+func (fs *FileSystem) undoRead(reader *handle) {
+	if former := reader.formerSeen; former != nil && !fs.isClosed &&
+		replica.Load[api.SeenVersion](fs.tenure, former.Key).GetContentId() == reader.seenContentID {
+		fs.tenure.Apply(*former)
 	}
 }
 
