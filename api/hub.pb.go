@@ -2211,8 +2211,11 @@ type Mutation struct {
 	// A version of this name that the user replaces without having seen it. It is kept as a conflict copy.
 	PreserveVersionId   string `protobuf:"bytes,13,opt,name=preserve_version_id,json=preserveVersionId,proto3" json:"preserve_version_id,omitempty"`
 	DirectoryGeneration uint64 `protobuf:"varint,14,opt,name=directory_generation,json=directoryGeneration,proto3" json:"directory_generation,omitempty"` // a new directory: the generation that its ID was derived from
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A salvaged save has an edit_session_id of its own, so that it supersedes nothing in the partner's log.
+	// This is the session that it was made in, whose later mutations supersede it.
+	SalvagedSessionId string `protobuf:"bytes,15,opt,name=salvaged_session_id,json=salvagedSessionId,proto3" json:"salvaged_session_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -2341,6 +2344,13 @@ func (x *Mutation) GetDirectoryGeneration() uint64 {
 		return x.DirectoryGeneration
 	}
 	return 0
+}
+
+func (x *Mutation) GetSalvagedSessionId() string {
+	if x != nil {
+		return x.SalvagedSessionId
+	}
+	return ""
 }
 
 type CommitResponse struct {
@@ -3992,7 +4002,7 @@ const file_hub_proto_rawDesc = "" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12/\n" +
 	"\tmutations\x18\x02 \x03(\v2\x11.leasefs.MutationR\tmutations\x12\x1a\n" +
 	"\bsalvaged\x18\x03 \x01(\bR\bsalvaged\x12\x16\n" +
-	"\x06resent\x182 \x01(\bR\x06resent\"\xa5\x04\n" +
+	"\x06resent\x182 \x01(\bR\x06resent\"\xd5\x04\n" +
 	"\bMutation\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12&\n" +
@@ -4009,7 +4019,8 @@ const file_hub_proto_rawDesc = "" +
 	"\ais_save\x18\v \x01(\bR\x06isSave\x12\x1c\n" +
 	"\tcompanion\x18\f \x01(\bR\tcompanion\x12.\n" +
 	"\x13preserve_version_id\x18\r \x01(\tR\x11preserveVersionId\x121\n" +
-	"\x14directory_generation\x18\x0e \x01(\x04R\x13directoryGeneration\",\n" +
+	"\x14directory_generation\x18\x0e \x01(\x04R\x13directoryGeneration\x12.\n" +
+	"\x13salvaged_session_id\x18\x0f \x01(\tR\x11salvagedSessionId\",\n" +
 	"\x04Mode\x12\n" +
 	"\n" +
 	"\x06NORMAL\x10\x00\x12\n" +

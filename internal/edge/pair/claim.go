@@ -192,7 +192,11 @@ func (m *Machine) replaceRecordsLocked(entry *api.RegistryEntry) (isReplaced boo
 		writes = m.stageSalvageLocked(slices.DeleteFunc(stored, (*api.PairRecord).GetIsDraftMissing))
 		stored = nil
 	}
-	writes = append(writes, m.stageSalvageLocked(m.listUnmatchedLocked(history, nil))...)
+	storedByKey := map[string]*api.PairRecord{}
+	for _, record := range stored {
+		storedByKey[string(record.GetKey())] = record
+	}
+	writes = append(writes, m.stageSalvageLocked(m.listUnmatchedLocked(history, func(key string) *api.PairRecord { return storedByKey[key] }))...)
 	for _, prefix := range []string{replica.PrefixSave, replica.PrefixLease, replica.PrefixCache} {
 		writes = append(writes, m.stageClearLocked(m.records, prefix, kv.ComputePrefixEnd(prefix))...)
 	}

@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -26,18 +27,16 @@ type salvageSet struct {
 }
 
 // listUnmatchedLocked returns the machine's save records that history does not descend from.
-// A record is matched also if replacement, which may be nil, has its batch or its bytes under the same key.
-func (m *Machine) listUnmatchedLocked(history *api.PairHistory, replacement *recordSet) []*api.PairRecord {
+// A record is matched also if its replacement has the same batch, bytes or value.
+func (m *Machine) listUnmatchedLocked(history *api.PairHistory, findReplacement func(key string) *api.PairRecord) []*api.PairRecord {
 	return slices.DeleteFunc(m.records.listSaveRecords(m.config.Store), func(record *api.PairRecord) bool {
 		if includesBatch(history, record.GetStamp()) {
 			return true
 		}
-		if replacement == nil {
-			return false
-		}
-		other := replacement.readRecord(m.config.Store, string(record.GetKey()))
+		other := findReplacement(string(record.GetKey()))
+		hasSameValue := other != nil && !other.GetIsDraftMissing() && bytes.Equal(record.GetValue(), other.GetValue())
 		hasSameBytes := len(record.GetDraft().GetSegments()) > 0 && record.GetDraft() == other.GetDraft()
-		return hasSameBytes || proto.Equal(record.GetStamp(), other.GetStamp())
+		return hasSameBytes || hasSameValue || proto.Equal(record.GetStamp(), other.GetStamp())
 	})
 }
 

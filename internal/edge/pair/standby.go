@@ -115,7 +115,7 @@ func (m *Machine) handleCopyLocked(f *following, page *api.PairCopy) error {
 		return nil
 	}
 	// The rank stays until the primary waits for this machine, because the hub may hold later saves.
-	writes := m.stageSalvageLocked(m.listUnmatchedLocked(page.GetHistory(), f.incoming))
+	writes := m.stageSalvageLocked(m.listUnmatchedLocked(page.GetHistory(), func(key string) *api.PairRecord { return f.incoming.readRecord(m.config.Store, key) }))
 	writes = append(writes, m.stageClearLocked(m.records, "", keyLimit)...)
 	m.records, f.incoming, m.disk.lacksDrafts = f.incoming, nil, false
 	m.state.UsesSecondCopy, m.state.History = !m.state.GetUsesSecondCopy(), page.GetHistory()

@@ -20,6 +20,8 @@ func Salvage(config Config, records []replica.Record) error {
 	for _, stored := range records {
 		if oplog.IsRecordKey(stored.Key) {
 			record, _ := oplog.DecodeRecord(stored)
+			record.Mutation.SalvagedSessionId = record.Mutation.GetEditSessionId()
+			record.Mutation.EditSessionId = identifier.Derive("salvage", record.Mutation.GetEditSessionId())
 			logged = append(logged, record)
 		} else if strings.HasPrefix(stored.Key, flushPrefix) {
 			record, _ := oplog.DecodeRecord(stored)

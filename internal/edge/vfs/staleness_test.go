@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/api"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/edge/vfs"
 	"leasefs/internal/filesystem"
 )
 
@@ -69,4 +71,46 @@ func TestUnsavedFileHidesNoCommitAfterFailover(t *testing.T) {
 		f.leeds.isCut = false
 		f.requireTree(map[string]string{"plan": "committed"})
 	})
+}
+
+func TestSalvagedSaveDoesNotSupersedeThePartnersLog(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		alice := f.leeds.as(1)
+		alice.write("plan", "old")
+		f.settle()
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		alice.write("plan", "new")
+
+		var records []replica.Record
+		replica.ScanPrefix(f.leeds, replica.PrefixSave, func(record replica.Record) { records = append(records, record) })
+		require.NoError(t, vfs.Salvage(vfs.Config{Hub: &office{firm: f, name: "leeds"}, Content: f.blobs}, records))
+		f.leeds.isCut = false
+		f.settle()
+		require.Equal(t, "new", f.perth.as(2).read("plan"))
+	})
+}
+
+func TestFailedReadDoesNotCountAsSeen(t *testing.T) {
+	for _, flags := range []filesystem.OpenFlags{{}, forWriting} {
+		runFirm(t, func(f *firm) {
+			alice := f.leeds.as(1)
+			alice.write("plan", "old")
+			f.settle()
+			f.perth.as(2).write("plan", unreadableText)
+			f.settle()
+
+			handle, err := alice.tryOpen("plan", flags)
+			require.NoError(t, err)
+			_, err = alice.fs.Read(handle, make([]byte, 1), 0)
+			require.ErrorIs(t, err, errUnreadable)
+			alice.close(handle)
+			alice.write("plan", "blind")
+			f.settle()
+			entries, err := alice.fs.ReadDirectory(alice.caller, filesystem.RootNode)
+			require.NoError(t, err)
+			require.Len(t, entries, 2)
+			require.Contains(t, entries[1].Name, "plan (conflict, perth")
+		})
+	}
 }

@@ -133,13 +133,13 @@ func (c *change) applyGroup(request *api.CommitRequest, mustReject bool) *api.Ou
 	return g.outcome
 }
 
-func (g *group) formatEditKey(m *mutation) string {
-	return joinParts(prefixEdit, g.holder.Office, m.EditSessionId, m.key.DirectoryID, m.key.Name)
+func (g *group) formatEditKey(editSessionID string, key namespace.Key) string {
+	return joinParts(prefixEdit, g.holder.Office, editSessionID, key.DirectoryID, key.Name)
 }
 
 // getEdit returns nil if nothing is recorded for the edit session and key of m.
 func (g *group) getEdit(m *mutation) *api.EditRecord {
-	return getRecord[api.EditRecord](g.View, g.formatEditKey(m))
+	return getRecord[api.EditRecord](g.View, g.formatEditKey(m.EditSessionId, m.key))
 }
 
 func (g *group) updateEdit(m *mutation, update func(*api.EditRecord)) {
@@ -151,12 +151,17 @@ func (g *group) updateEdit(m *mutation, update func(*api.EditRecord)) {
 		edit = &api.EditRecord{}
 	}
 	update(edit)
-	g.putRecord(g.formatEditKey(m), edit)
+	g.putRecord(g.formatEditKey(m.EditSessionId, m.key), edit)
 }
 
 func (g *group) isSuperseded(m *mutation) bool {
-	edit := g.getEdit(m)
-	return edit != nil && m.Sequence <= edit.Sequence
+	return slices.ContainsFunc([]string{m.EditSessionId, m.SalvagedSessionId}, func(editSessionID string) bool {
+		if editSessionID == "" {
+			return false
+		}
+		edit := getRecord[api.EditRecord](g.View, g.formatEditKey(editSessionID, m.key))
+		return edit != nil && m.Sequence <= edit.Sequence
+	})
 }
 
 // isDirectoryKnown reports whether m creates a directory that has been linked before.
