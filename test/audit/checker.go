@@ -1,0 +1,211 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Tolerances, each derived from a figure in the documentation.
+const (
+	clockTolerance = 200 * time.Millisecond // Between machines, and for a fault to take effect.
+	renewalAge     = 2 * time.Second        // The last renewal before a fault: one heartbeat, a round trip and queueing.
+	reopenWindow   = 2 * time.Second        // "Within about a second of the same user's close."
+	recoveryTime   = 5 * time.Second        // From a repair until work resumes. The target is 3 s on an idle cluster.
+	labelDelay     = 10 * time.Second       // "A version that is 10 s out of date is labeled stale."
+)
+
+// checker indexes a record for the rules.
+type checker struct {
+	term, regrantWait time.Duration
+	byKind            map[string][]event // In order of Start.
+	writes            map[string]event   // By content: the save event, or the write event if the client was killed.
+	writesByPath      map[string][]event
+	opensByPath       map[string][]event
+	holds             map[string][]event // By path: write-opens, with Start and End set to the lifetime of the handle.
+	versions          map[string][]event // By path, in order of version, with Content set.
+}
+
+// verdict counts the cases to which a rule applied, and describes those that violate it.
+type verdict struct {
+	caseCount int
+	findings  []string
+}
+
+func (v *verdict) require(condition bool, message string, evidence ...event) {
+	v.caseCount++
+	if !condition {
+		for _, e := range evidence {
+			message += "\n    " + e.String()
+		}
+		v.findings = append(v.findings, message)
+	}
+}
+
+func newChecker(events []event, term time.Duration) *checker {
+	c := &checker{
+		term: term, regrantWait: term * 11 / 9, byKind: map[string][]event{}, writes: map[string]event{},
+		writesByPath: map[string][]event{}, opensByPath: map[string][]event{}, holds: map[string][]event{}, versions: map[string][]event{},
+	}
+	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Start, b.Start) })
+	holdIndexes := map[string]int{} // By session, while its handle is open.
+	for _, e := range events {
+		c.byKind[e.Kind] = append(c.byKind[e.Kind], e)
+		if index, isOpen := holdIndexes[e.Session]; isOpen {
+			c.holds[e.Path][index].End = e.Start
+		}
+		if e.Kind == kindClose {
+			delete(holdIndexes, e.Session)
+		} else if e.Kind == kindOpen && e.Error == "" {
+			e.Start, holdIndexes[e.Session] = e.End, len(c.holds[e.Path])
+			c.holds[e.Path] = append(c.holds[e.Path], e)
+		}
+	}
+	for _, e := range c.getEvents(kindWrite, kindSave) {
+		c.writes[e.Content] = e
+	}
+	for _, e := range c.byKind[kindOpen] {
+		c.opensByPath[e.Path] = append(c.opensByPath[e.Path], e)
+	}
+	for _, e := range c.writes {
+		c.writesByPath[e.Path] = append(c.writesByPath[e.Path], e)
+	}
+	slices.SortFunc(c.byKind[kindVersion], func(a, b event) int { return a.Label.Version - b.Label.Version })
+	for _, version := range c.byKind[kindVersion] {
+		version.Content = c.identifyVersion(version)
+		c.versions[version.Path] = append(c.versions[version.Path], version)
+	}
+	return c
+}
+
+// identifyVersion returns the content of the latest write with the office and size of version, or "".
+func (c *checker) identifyVersion(version event) string {
+	var latest event
+	for _, write := range c.writesByPath[version.Path] {
+		if write.Size == version.Size && write.Office == version.Office && write.Start <= version.Start+clockTolerance && write.Start >= latest.Start {
+			latest = write
+		}
+	}
+	return latest.Content
+}
+
+func (c *checker) getEvents(kinds ...string) (events []event) {
+	for _, kind := range kinds {
+		events = append(events, c.byKind[kind]...)
+	}
+	return events
+}
+
+func (c *checker) getSuccesses(kinds ...string) []event {
+	return slices.DeleteFunc(c.getEvents(kinds...), func(e event) bool { return e.Error != "" })
+}
+
+// getHead returns the last version of path that was committed before deadline.
+func (c *checker) getHead(path string, deadline time.Duration) (head event) {
+	for _, version := range c.versions[path] {
+		if version.End < deadline {
+			head = version
+		}
+	}
+	return head
+}
+
+// addAncestors adds content, and all saves from which it derives, to set.
+func (c *checker) addAncestors(set map[string]bool, content string) {
+	for ; content != "" && !set[content]; content = c.writes[content].Parent {
+		set[content] = true
+	}
+}
+
+// isAtLeast reports whether content is that of version or a later one, or derives from such content.
+func (c *checker) isAtLeast(content string, version event) bool {
+	later := c.versions[version.Path][slices.Index(c.versions[version.Path], version):]
+	for ; content != ""; content = c.writes[content].Parent {
+		if slices.ContainsFunc(later, func(e event) bool { return e.Content == content }) {
+			return true
+		}
+	}
+	return false
+}
+
+// getOutages returns the faults of the given types that affect office. It extends each by recoveryTime and merges those that overlap.
+func (c *checker) getOutages(office string, faultTypes ...string) (outages []event) {
+	for _, fault := range c.byKind[kindFault] {
+		if !slices.Contains(faultTypes, fault.Detail) || (office != "" && fault.Office != "" && fault.Office != office) {
+			continue
+		}
+		fault.End += recoveryTime
+		if last := len(outages) - 1; last >= 0 && fault.Start <= outages[last].End {
+			outages[last].End = max(outages[last].End, fault.End)
+		} else {
+			outages = append(outages, fault)
+		}
+	}
+	return outages
+}
+
+// disconnections are the fault types that can keep an office from renewing its leases.
+var disconnections = []string{faultCut, faultLink, faultFiler, faultHub}
+
+var allFaults = append([]string{faultHubNode, faultStore}, disconnections...)
+
+// hasFault reports whether a fault of the given types affected office, or any office if it is "", between start and end.
+func (c *checker) hasFault(office string, start, end time.Duration, faultTypes ...string) bool {
+	return slices.ContainsFunc(c.getOutages(office, faultTypes...), func(outage event) bool { return outage.overlaps(start, end) })
+}
+
+// mayHaveLostLease reports whether the lease under which e ran can have ended before e was committed.
+func (c *checker) mayHaveLostLease(e event) bool {
+	commitDeadline := e.End + recoveryTime
+	for _, outage := range c.getOutages(e.Office, allFaults...) {
+		if outage.overlaps(e.Start, commitDeadline) {
+			commitDeadline = max(commitDeadline, outage.End+recoveryTime)
+		}
+	}
+	return slices.ContainsFunc(c.getOutages(e.Office, disconnections...), func(outage event) bool {
+		return outage.overlaps(e.Start, commitDeadline) && outage.End-outage.Start >= c.term-renewalAge
+	})
+}
+
+func (e event) overlaps(start, end time.Duration) bool { return e.Start <= end && start <= e.End }
+
+func (e event) isAcknowledged() bool { return e.Kind == kindSave && e.Error == "" }
+
+func isConflictCopy(name string) bool { return strings.Contains(name, " (conflict, ") }
+
+// writeReport prints the counts of calls and the verdict of each rule. It fails if any rule has a finding.
+func writeReport(output io.Writer, c *checker) error {
+	counts := map[string]int{}
+	for kind, events := range c.byKind {
+		for _, e := range events {
+			result := cmp.Or(e.Error, "ok")
+			if e.Error == "" && (kind == kindFault || kind == kindConflict) {
+				result = e.Detail
+			}
+			counts[fmt.Sprintf("%-8s %-5s %s", kind, e.Transport, result)]++
+		}
+	}
+	var summary strings.Builder
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(&summary, "%-36s %7d\n", key, counts[key])
+	}
+	findingCount := 0
+	for _, name := range slices.Sorted(maps.Keys(rules)) {
+		var v verdict
+		rules[name](c, &v)
+		for _, finding := range v.findings {
+			fmt.Fprintf(output, "FINDING %s: %s\n", name, finding)
+		}
+		fmt.Fprintf(&summary, "rule %-16s %7d cases %5d findings\n", name, v.caseCount, len(v.findings))
+		findingCount += len(v.findings)
+	}
+	fmt.Fprint(output, &summary)
+	if findingCount > 0 {
+		return fmt.Errorf("the record has %d findings", findingCount)
+	}
+	return nil
+}

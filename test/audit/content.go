@@ -1,0 +1,42 @@
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"math/rand/v2"
+)
+
+// A file consists of the ID of its save, an incompressible payload and the SHA-256 of both.
+const (
+	idLength    = 16
+	minimumSize = 50_000
+	maximumSize = 8 << 20
+)
+
+func generateID() string { return fmt.Sprintf("i%015x", rand.Uint64()>>4) }
+
+// generateContent returns a file of log-normal size. Four of five files share a shifted part of their
+// payload with the other versions of path.
+func generateContent(id, path string) []byte {
+	size := min(minimumSize+int(20_000*math.Exp(1.4*rand.NormFloat64())), maximumSize)
+	body := make([]byte, size-sha256.Size, size)
+	sharedOffset := len(body)
+	if rand.N(5) > 0 {
+		sharedOffset = idLength + rand.N(len(body)/10)
+	}
+	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(id))).Read(body[:sharedOffset])
+	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(path))).Read(body[sharedOffset:])
+	copy(body, id)
+	checksum := sha256.Sum256(body)
+	return append(body, checksum[:]...)
+}
+
+// identifyContent sets the fields of e that describe data.
+func (e *event) identifyContent(data []byte) {
+	bodyLength := max(len(data)-sha256.Size, 0)
+	checksum := sha256.Sum256(data[:bodyLength])
+	e.Content, e.Size = string(data[:min(idLength, len(data))]), len(data)
+	e.Torn = !bytes.Equal(checksum[:], data[bodyLength:])
+}

@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"path"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	transportMount = "mount"
+	transportSMB   = "smb"
+	offlineMarker  = "OFFLINE - files may be stale.txt"
+
+	maximumConcurrency = 150 // Of each kind of operation, in each client. Further arrivals are dropped.
+	readerIndex        = 1   // The user who reads. She never edits without a handle, where a read counts as seeing a version.
+)
+
+// client generates one office's load through one transport.
+type client struct {
+	office, transport string
+	connect           connector
+	editing           [documentCount]sync.Mutex // Stands in for the share modes between the users of an office.
+}
+
+// createTree creates the directories and the first version of each document.
+func createTree(office string, mount mountShare) error {
+	defer syscall.Umask(syscall.Umask(0))
+	directories := []string{poolDirectory, claimDirectory}
+	for index := range projectCount {
+		directories = append(directories, path.Dir(getDocumentPath(index)))
+	}
+	for _, directory := range directories {
+		if err := os.MkdirAll(mount.resolvePath(directory), 0o777); err != nil {
+			return err
+		}
+	}
+	for index := range documentCount {
+		s := session{share: mount, identity: event{Office: office, Transport: transportMount, Path: getDocumentPath(index)}}
+		if err := s.createFile(generateID()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runLoad starts editRate edits and as many reads a second until ctx ends, and waits for them.
+func (c *client) runLoad(ctx context.Context, editRate float64) {
+	defer syscall.Umask(syscall.Umask(0))
+	var generators sync.WaitGroup
+	generators.Go(func() { generateArrivals(ctx, editRate, c.runEditor) })
+	generators.Go(func() { generateArrivals(ctx, editRate, c.runReader) })
+	generators.Go(func() {
+		generateArrivals(ctx, editRate/5, func() { c.runSession(0, "", (*session).changeNamespace) })
+	})
+	generators.Go(func() {
+		generateArrivals(ctx, 1, func() { c.runSession(readerIndex, offlineMarker, (*session).lookUpMarker) })
+	})
+	generators.Wait()
+}
+
+// generateArrivals calls operation on a Poisson schedule that does not wait for earlier calls.
+func generateArrivals(ctx context.Context, rate float64, operation func()) {
+	var group errgroup.Group
+	group.SetLimit(maximumConcurrency)
+	for next := time.Now(); ctx.Err() == nil; time.Sleep(time.Until(next)) {
+		group.TryGo(func() error { operation(); return nil })
+		next = next.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second)))
+	}
+	_ = group.Wait()
+}
+
+func (c *client) runSession(userIndex int, name string, operation func(*session) error) {
+	connected, err := c.connect(userIndex)
+	if err != nil {
+		recordEvent(event{Kind: kindConnect, Office: c.office, Transport: c.transport}, err)
+		return
+	}
+	identity := event{Office: c.office, Transport: c.transport, User: userNames[userIndex], Session: generateID(), Path: name}
+	connected.release(operation(&session{share: connected, identity: identity}))
+}
+
+// pickDocument draws from a Zipf distribution. Half of the draws use a ranking that all offices share.
+func (c *client) pickDocument() int {
+	rank := int(rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.1, 4, documentCount-1).Uint64())
+	return (rank + rand.N(2)*hashString(c.office)) % documentCount
+}
+
+func hashString(text string) int { return int(crc32.ChecksumIEEE([]byte(text)) % 1009) }
+
+// runEditor edits a document that nobody in the office is editing. An office's two clients share no memory, so each
+// document belongs to one of them.
+func (c *client) runEditor() {
+	for range 100 {
+		index := c.pickDocument()
+		name := getDocumentPath(index)
+		if (hashString(c.office+name)%2 == 0) != (c.transport == transportSMB) || !c.editing[index].TryLock() {
+			continue
+		}
+		userIndex, saveCount, interval := rand.N(len(userNames)), rand.N(3), 200*time.Millisecond
+		if path.Ext(name) == styleNoHandle {
+			userIndex = 0
+		}
+		if rand.N(50) == 0 { // A session that outlasts a lease term.
+			saveCount = 1 + rand.N(12)
+			interval = 25 * time.Second / time.Duration(saveCount)
+		}
+		c.runSession(userIndex, name, func(s *session) error { return s.editDocument(saveCount, interval) })
+		c.editing[index].Unlock()
+		return
+	}
+}
+
+func (c *client) runReader() {
+	var pause time.Duration
+	if rand.N(10) == 0 {
+		pause = 2 * time.Second
+	}
+	c.runSession(readerIndex, getDocumentPath(c.pickDocument()), func(s *session) error { return s.readDocument(pause) })
+}
+
+func (s *session) lookUpMarker() error {
+	e := s.beginEvent(kindMarker)
+	_, err := s.Stat(e.Path)
+	recordEvent(e, err)
+	return err
+}

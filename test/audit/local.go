@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// runLocalAudit records a whole audit of a new cluster in o.directory, which it leaves stopped.
+func runLocalAudit(ctx context.Context, o *options) (err error) {
+	directory, err := filepath.Abs(o.directory)
+	if err != nil {
+		return err
+	}
+	if err := os.Mkdir(directory, 0o755); err != nil {
+		return err
+	}
+	cluster := &localCluster{binary: o.binary, directory: filepath.Join(directory, "cluster")}
+	storeURL, err := cluster.createStore(o.minio, directory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.runSteps("down"), cluster.controlStore("kill")) }()
+	if _, err := runProgram(o.binary, "dev", "up", "--detach", "--smb", "--directory", cluster.directory,
+		"--offices", strconv.Itoa(o.officeCount), "--rtt", "30ms..250ms", "--lease-term", o.term.String(),
+		"--cache-size", "128MiB", "--collection-interval", "1m", "--object-store", storeURL); err != nil {
+		return err
+	}
+	status, err := cluster.getStatus()
+	if err != nil {
+		return err
+	}
+	if err := createTree(status.Offices[0].Name, mountShare(status.Offices[0].Mount)); err != nil {
+		return err
+	}
+	if err := cluster.runSteps("wait-committed"); err != nil {
+		return err
+	}
+	if err := cluster.runClients(ctx, o, status); err != nil {
+		return err
+	}
+	// A failed filer's locks last for one term, and a replaced lease session for one more and the margin.
+	if err := cluster.runSteps(fmt.Sprintf("sleep %s; wait-committed --timeout 3m", 3*o.term)); err != nil {
+		recordEvent(event{Kind: kindProbe}, err)
+	}
+	return cluster.surveyCluster(filepath.Join(directory, "export"))
+}
+
+// createStore starts MinIO on a loopback port, with one bucket below directory, and returns the bucket's URL.
+func (c *localCluster) createStore(minio, directory string) (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.77:0")
+	if err != nil {
+		return "", err
+	}
+	address := listener.Addr().String()
+	credentials, data := filepath.Join(directory, "store.toml"), filepath.Join(directory, "store")
+	c.storeSecret, c.storeCommand = rand.Text(), []string{minio, "server", "--address", address, data}
+	if err := errors.Join(
+		listener.Close(),
+		os.MkdirAll(filepath.Join(data, "audit"), 0o700),
+		os.WriteFile(credentials, fmt.Appendf(nil, "access_key_id = 'audit'\nsecret_access_key = '%s'\n", c.storeSecret), 0o600),
+	); err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("s3://audit/leasefs?endpoint=http://%s&credentials_file=%s", address, credentials), c.runSteps("store start; sleep 3s")
+}
+
+// runClients injects faults while a mount client and an SMB client work in each office. Clients are separate processes,
+// because starting a command closes the child's copies of all descriptors, and each close acknowledges a save.
+func (c *localCluster) runClients(ctx context.Context, o *options, status clusterStatus) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, office := range status.Offices {
+		for _, endpoint := range []string{"--mount=" + office.Mount, fmt.Sprint("--smb=127.0.0.1:", office.SMBPort)} {
+			command := exec.CommandContext(ctx, executable, "load", endpoint, "--office", office.Name,
+				"--duration", o.duration.String(), "--rate", fmt.Sprint(o.rate/float64(2*len(status.Offices))))
+			command.Env = append(os.Environ(), passwordVariable+"="+status.SMBPassword)
+			command.Stdout, command.Stderr = os.Stdout, os.Stderr
+			group.Go(command.Run)
+		}
+	}
+	if o.hasFaults {
+		ctx, cancel := context.WithTimeout(ctx, o.duration)
+		defer cancel()
+		group.Go(func() error { return c.injectFaults(ctx, o.term) })
+	}
+	return group.Wait()
+}
+
+func (c *localCluster) surveyCluster(exportDirectory string) error {
+	status, err := c.getStatus()
+	if err != nil {
+		return err
+	}
+	for _, node := range status.Nodes {
+		if node.State != "running" {
+			recordEvent(event{Kind: kindProbe}, fmt.Errorf("node %s is %s: %s", node.Name, node.State, node.ExitError))
+		}
+	}
+	var group errgroup.Group
+	for _, office := range status.Offices {
+		group.Go(func() error { return surveyTree(office.Name, mountShare(office.Mount)) })
+	}
+	for _, arguments := range [][]string{{"fsck"}, {"export", exportDirectory}} {
+		_, err := runProgram(c.binary, append(arguments, "--config", status.Nodes[0].Config)...)
+		recordEvent(event{Kind: kindProbe, Target: arguments[0]}, err)
+	}
+	return errors.Join(surveyTree("export", mountShare(exportDirectory)), group.Wait(), surveyHub(c.binary, mountShare(status.Offices[0].Mount)))
+}

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"time"
+)
+
+// Event kinds.
+const (
+	kindConnect = "connect" // A failed attempt to connect.
+	kindOpen    = "open"    // A write-open. End is the return of the open call; Content is set if the client read the file.
+	kindClose   = "close"   // The client is about to close its write handle.
+	kindWrite   = "write"   // The client is about to write Content, which it derived from Parent.
+	kindSave    = "save"    // The result of that write. Without Error, it is acknowledged.
+	kindRead    = "read"    // A read-only open, and the read of the whole file.
+	kindMkdir   = "mkdir"   // The creation of the pool directory whose ID is Content.
+	kindRename  = "rename"  // The move of a pool entry from Path to Target.
+	kindUnlink  = "unlink"  // The client is about to remove a pool entry.
+	kindRemove  = "remove"  // The result of that removal.
+	kindMarker  = "marker"  // A lookup of the offline marker.
+	kindFault   = "fault"   // A fault, from before its injection until after its repair. Detail is its type.
+
+	kindEntry    = "entry"    // A file or directory in an office's final tree.
+	kindVersion  = "version"  // A line of `leasefs history`. Start is the save time and End the commit time.
+	kindConflict = "conflict" // A line of `leasefs conflicts list --all`. Target is the copy and Detail the cause.
+	kindProbe    = "probe"    // A final check that must succeed, such as a write-open or `leasefs fsck`.
+)
+
+// Fault types.
+const (
+	faultCut     = "cut"      // Both directions of Office's link.
+	faultLink    = "link"     // One direction of Office's link, or a flapping link.
+	faultFiler   = "filer"    // One or both of Office's filers, or their LAN.
+	faultHubNode = "hub-node" // A minority of the hub.
+	faultHub     = "hub"      // A majority of the hub.
+	faultStore   = "store"    // The object store.
+)
+
+// event is one line of a record. Start and End are nanoseconds since the Unix epoch.
+type event struct {
+	Kind      string        `json:"kind"`
+	Start     time.Duration `json:"start"`
+	End       time.Duration `json:"end"`
+	Office    string        `json:"office,omitzero"`
+	Transport string        `json:"transport,omitzero"`
+	User      string        `json:"user,omitzero"`
+	Session   string        `json:"session,omitzero"`
+	Path      string        `json:"path,omitzero"`
+	Target    string        `json:"target,omitzero"`
+	Content   string        `json:"content,omitzero"`
+	Parent    string        `json:"parent,omitzero"`
+	Size      int           `json:"size,omitzero"`
+	Torn      bool          `json:"torn,omitzero"`
+	Label     label         `json:"label,omitzero"`
+	Fence     uint64        `json:"fence,omitzero"`
+	Error     string        `json:"error,omitzero"`
+	Detail    string        `json:"detail,omitzero"`
+}
+
+// label is what the filer says about the version that it served.
+type label struct {
+	Known       bool `json:"known,omitzero"`
+	Version     int  `json:"version,omitzero"`
+	Stale       bool `json:"stale,omitzero"`
+	Uncommitted bool `json:"uncommitted,omitzero"`
+	Branch      bool `json:"branch,omitzero"`
+}
+
+func (e event) String() string {
+	line, _ := json.Marshal(e)
+	return string(line)
+}
+
+func getTime() time.Duration { return time.Duration(time.Now().UnixNano()) }
+
+// recordEvent completes e with err and the current time, and writes it to standard output. The write is
+// unbuffered, so a killed client loses no event.
+func recordEvent(e event, err error) {
+	e.End = cmp.Or(e.End, getTime())
+	e.Start = cmp.Or(e.Start, e.End)
+	if err != nil {
+		e.Error, e.Detail = getErrorCode(err), err.Error()
+	}
+	if _, err := fmt.Println(e); err != nil {
+		log.Fatalf("write the record: %v", err)
+	}
+}
+
+// readRecords returns the events of all files in paths.
+func readRecords(paths []string) ([]event, error) {
+	var events []event
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		for decoder := json.NewDecoder(file); err == nil && decoder.More(); {
+			events = append(events, event{})
+			err = decoder.Decode(&events[len(events)-1])
+		}
+		file.Close()
+		if err != nil {
+			return nil, fmt.Errorf("decode %s: %w", path, err)
+		}
+	}
+	return events, nil
+}

@@ -1,0 +1,379 @@
+package main
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"time"
+)
+
+var rules = map[string]func(*checker, *verdict){
+	"P1-durable":       (*checker).checkDurability,
+	"P2-expiry":        (*checker).checkExpiry,
+	"P2-fence":         (*checker).checkFences,
+	"P2-create":        (*checker).checkExclusiveCreates,
+	"P2-P4-exclusion":  (*checker).checkExclusion,
+	"P3-write-open":    (*checker).checkWriteOpens,
+	"P3-stale-label":   (*checker).checkStaleLabels,
+	"P3-version-label": (*checker).checkVersionLabels,
+	"P4-idle-lease":    (*checker).checkIdleLeases,
+	"P5-copy":          (*checker).checkConflictCopies,
+	"conflict-cause":   (*checker).checkConflictCauses,
+	"integrity":        (*checker).checkIntegrity,
+	"presence":         (*checker).checkPresence,
+	"namespace":        (*checker).checkNamespace,
+	"convergence":      (*checker).checkConvergence,
+	"save-progress":    (*checker).checkSaveProgress,
+	"refusal":          (*checker).checkRefusals,
+	"offline-marker":   (*checker).checkOfflineMarker,
+}
+
+// checkDurability requires each acknowledged save and directory to be, or to be an ancestor of, a listed file. A backup or
+// temporary file does not count, and neither does the history.
+func (c *checker) checkDurability(v *verdict) {
+	kept := map[string]bool{}
+	for _, entry := range c.getSuccesses(kindEntry) {
+		write := c.writes[entry.Content]
+		if entry.Path != write.Path && !isConflictCopy(entry.Path) && getPoolID(entry.Path) == "" {
+			continue
+		}
+		if entry.Torn {
+			entry.Content = write.Parent
+		}
+		c.addAncestors(kept, entry.Content)
+	}
+	removalCounts := map[string]int{}
+	for _, e := range c.getEvents(kindUnlink, kindRemove) {
+		if e.Kind == kindUnlink {
+			removalCounts[e.Content]++
+		} else if slices.Contains([]string{"EACCES", "ENOENT", "ENOTEMPTY"}, e.Error) {
+			removalCounts[e.Content]--
+		}
+	}
+	for _, e := range c.getEvents(kindOpen, kindRead, kindProbe) {
+		if e.Error == "ENOENT" || (e.Kind == kindOpen && e.Torn) {
+			c.addAncestors(kept, c.findInterruptedSave(e).Parent) // The application itself removed or truncated that version.
+		}
+	}
+	for _, e := range c.getSuccesses(kindSave, kindMkdir) {
+		v.require(kept[e.Content] || removalCounts[e.Content] > 0, "an acknowledged change is in no file and no conflict copy", e)
+	}
+}
+
+// findInterruptedSave returns an unacknowledged save that can have left the document as observation found it: missing
+// or incomplete. A committed save that started after it, and long enough before observation, rules that out.
+func (c *checker) findInterruptedSave(observation event) (latest event) {
+	vulnerableStyles := []string{styleInPlace, styleTruncate}
+	if observation.Error == "ENOENT" {
+		vulnerableStyles = []string{styleAutoCAD, styleExcel, styleWord}
+	}
+	deadline := observation.Start - clockTolerance
+	if observation.Kind == kindRead {
+		deadline -= labelDelay
+	}
+	for _, outage := range c.getOutages(observation.Office, disconnections...) {
+		if outage.overlaps(observation.Start, observation.End) {
+			deadline = min(deadline, outage.Start-labelDelay)
+		}
+	}
+	repair := c.writes[c.getHead(observation.Path, deadline).Content]
+	for _, write := range c.writesByPath[observation.Path] {
+		isVulnerable := slices.Contains(vulnerableStyles, path.Ext(write.Path)) && write.Parent != "" || observation.Torn && write.Parent == ""
+		if isVulnerable && !write.isAcknowledged() && write.Start >= max(repair.Start, latest.Start) && write.Start < observation.End {
+			latest = write
+		}
+	}
+	return latest
+}
+
+// findExpiringCut returns a cut of e's office that had outlasted the term when e started, and lasted until it ended.
+func (c *checker) findExpiringCut(e event) (event, bool) {
+	for _, cut := range c.byKind[kindFault] {
+		if cut.Detail == faultCut && cut.Office == e.Office && e.Start > cut.Start+c.term+clockTolerance && e.End < cut.End-clockTolerance {
+			return cut, true
+		}
+	}
+	return event{}, false
+}
+
+// isReopen reports whether open continues an edit session of the same user.
+func (c *checker) isReopen(open event) bool {
+	return slices.ContainsFunc(slices.Concat(c.holds[open.Path], c.writesByPath[open.Path]), func(e event) bool {
+		return e.Office == open.Office && e.User == open.User && e.Start < open.Start && e.End > open.Start-reopenWindow
+	})
+}
+
+func (c *checker) checkExpiry(v *verdict) {
+	for _, open := range c.byKind[kindOpen] {
+		if cut, isExpired := c.findExpiringCut(open); isExpired {
+			isProvisional := slices.ContainsFunc(c.writesByPath[open.Path], func(write event) bool {
+				return write.Parent == "" && write.Office == open.Office && write.overlaps(cut.Start, open.Start)
+			})
+			v.require(open.Error != "" || isProvisional || c.isReopen(open), "a write-open succeeded after the office's leases had expired", open, cut)
+		}
+	}
+}
+
+func (c *checker) checkFences(v *verdict) {
+	for _, versions := range c.versions {
+		for index, version := range versions[1:] {
+			previous := versions[index]
+			v.require(version.Fence > previous.Fence || version.Fence == previous.Fence && version.Office == previous.Office,
+				"the hub accepted a commit with a stale fencing number", previous, version)
+		}
+	}
+}
+
+// checkExclusiveCreates allows a second O_EXCL create of a name only if one of the two can have been provisional.
+func (c *checker) checkExclusiveCreates(v *verdict) {
+	winners := map[string]event{}
+	for _, save := range c.getSuccesses(kindSave) {
+		if path.Dir(save.Path) == claimDirectory && !c.hasFault(save.Office, save.Start, save.End, disconnections...) && !c.mayHaveLostLease(save) {
+			winner, isTaken := winners[save.Path]
+			v.require(!isTaken, "two exclusive creates of one name succeeded", winner, save)
+			winners[save.Path] = save
+		}
+	}
+}
+
+// checkExclusion allows a grant of a file that another office has open only after an outage of that office that is as
+// long as the regrant wait. After a filer's failure, the lock lasts for one term, or until the office reopens the file.
+func (c *checker) checkExclusion(v *verdict) {
+	for _, open := range c.byKind[kindOpen] {
+		latestHolds := map[string]event{}
+		for _, hold := range c.holds[open.Path] {
+			if hold.Office != open.Office && hold.Start < open.End {
+				latestHolds[hold.Office] = hold
+			}
+		}
+		for _, hold := range latestHolds {
+			if hold.End < open.End+clockTolerance {
+				continue
+			}
+			isExpired := slices.ContainsFunc(c.getOutages(hold.Office, disconnections...), func(outage event) bool {
+				expiry := outage.Start + c.regrantWait - renewalAge
+				if c.hasFault(hold.Office, outage.Start, min(outage.End, open.End), faultFiler) {
+					expiry = outage.Start + c.term - renewalAge
+					outage.End = max(outage.End, expiry)
+				}
+				return expiry <= min(outage.End, open.End) && outage.End >= c.getSessionStart(hold)
+			})
+			v.require(open.Error != "" || isExpired, "two offices had a file open for writing before a lease could expire", hold, open)
+		}
+	}
+}
+
+// getSessionStart returns the start of the first handle of the edit session to which e belongs, across all its reopens.
+func (c *checker) getSessionStart(e event) time.Duration {
+	for _, hold := range slices.Backward(c.holds[e.Path]) {
+		if hold.Start < e.Start && hold.Office == e.Office && hold.User == e.User && (hold.Session == e.Session || hold.End > e.Start-reopenWindow) {
+			e = hold
+		}
+	}
+	return e.Start
+}
+
+func (c *checker) checkWriteOpens(v *verdict) {
+	for _, open := range c.getSuccesses(kindOpen) {
+		head := c.getHead(open.Path, open.Start-clockTolerance)
+		if open.Content != "" && head.Content != "" {
+			v.require(c.isAtLeast(open.Content, head) || (open.Label.Branch || !open.Label.Known) && c.isReopen(open),
+				"a write-open missed an earlier commit", open, head)
+		}
+	}
+}
+
+func (c *checker) checkStaleLabels(v *verdict) {
+	for _, read := range c.getSuccesses(kindRead) {
+		head := c.getHead(read.Path, read.Start-labelDelay)
+		if read.Label.Known && !read.Torn && head.Content != "" && !c.isAtLeast(read.Content, head) {
+			// The SMB stream describes the path and not the handle, so it can be that of a later version.
+			isLaterLabel := read.Transport == transportSMB && read.Label.Version >= head.Label.Version
+			v.require(read.Label.Stale || read.Label.Branch || isLaterLabel, "an outdated version was not labeled stale", read, head)
+		}
+	}
+}
+
+func (c *checker) checkVersionLabels(v *verdict) {
+	for _, e := range c.getSuccesses(kindOpen, kindRead) {
+		if !e.Label.Known || e.Label.Uncommitted || e.Label.Branch || e.Torn || (e.Kind == kindRead && e.Transport == transportSMB) {
+			continue
+		}
+		v.require(slices.ContainsFunc(c.versions[e.Path], func(version event) bool {
+			return version.Label.Version == e.Label.Version && version.Size == e.Size
+		}), "the label names a version with other bytes", e)
+	}
+}
+
+// checkIdleLeases uses a write-open that succeeded during a cut as proof that its office held the lease.
+func (c *checker) checkIdleLeases(v *verdict) {
+	for _, cut := range c.byKind[kindFault] {
+		if cut.Detail != faultCut || c.hasFault(cut.Office, cut.Start-renewalAge, cut.Start-1, disconnections...) {
+			continue
+		}
+		proofs := map[string]event{}
+		for _, open := range c.byKind[kindOpen] {
+			if open.Start < cut.Start+clockTolerance || open.End > min(cut.End-clockTolerance, cut.Start+c.regrantWait-renewalAge) {
+				continue
+			}
+			if proof, isHeld := proofs[open.Path]; isHeld && open.Office != cut.Office {
+				v.require(open.Error != "", "a cut-off office's lease was granted before the regrant wait had passed", cut, proof, open)
+			} else if open.Office == cut.Office && open.Error == "" && open.Label.Known && !open.Label.Branch {
+				proofs[open.Path] = open
+			}
+		}
+	}
+}
+
+func (c *checker) checkConflictCopies(v *verdict) {
+	copied := map[string]bool{}
+	for _, conflict := range c.byKind[kindConflict] {
+		c.addAncestors(copied, conflict.Content)
+		v.require(strings.Contains(conflict.Target, " (conflict, "+conflict.Office+", "+conflict.User),
+			"a conflict copy's name lacks its office or user", conflict)
+	}
+	for _, save := range c.getSuccesses(kindSave) {
+		if cut, isExpired := c.findExpiringCut(save); isExpired && save.Parent != "" {
+			v.require(copied[save.Content], "a save under an expired lease is in no conflict copy", save, cut)
+		}
+	}
+}
+
+// checkConflictCauses requires a lost lease, a failed filer or an editor without a handle for each conflict copy.
+func (c *checker) checkConflictCauses(v *verdict) {
+	hasCause := func(save event) bool {
+		save.Start = c.getSessionStart(save)
+		return c.mayHaveLostLease(save) || c.hasFault(save.Office, save.Start, save.End+recoveryTime, faultFiler) ||
+			save.Parent == "" && c.hasFault(save.Office, save.Start, save.End, disconnections...)
+	}
+	for _, conflict := range c.getSuccesses(kindConflict) {
+		if save := c.writes[conflict.Content]; save.Path == conflict.Path && path.Ext(save.Path) != styleNoHandle {
+			v.require(hasCause(save), "a conflict copy has no cause", conflict, save)
+		}
+	}
+}
+
+// checkIntegrity requires whole saves of the same document. As on a local disk, a reader can see her own office's
+// write in place, and an interrupted one can leave a partial file.
+func (c *checker) checkIntegrity(v *verdict) {
+	for _, e := range c.getSuccesses(kindOpen, kindRead, kindEntry) {
+		writes := c.writesByPath[e.Path]
+		if !isDocument(e.Path) || len(writes) == 0 || (e.Content == "" && !e.Torn) {
+			continue
+		}
+		if !e.Torn {
+			v.require(c.writes[e.Content].Path == e.Path, "a document has content that no client saved in it", e)
+			continue
+		}
+		isConcurrent := e.Kind == kindRead && slices.ContainsFunc(writes, func(write event) bool {
+			isInPlace := write.Parent == "" || path.Ext(e.Path) == styleInPlace || path.Ext(e.Path) == styleTruncate
+			return isInPlace && write.Office == e.Office && write.overlaps(e.Start-clockTolerance, e.End+clockTolerance)
+		})
+		v.require(isConcurrent || c.findInterruptedSave(e).Content != "", "a document is torn", e)
+	}
+}
+
+func (c *checker) checkPresence(v *verdict) {
+	for _, e := range c.getEvents(kindOpen, kindRead, kindProbe) {
+		if e.Error != "ENOENT" {
+			continue
+		}
+		hasGap := slices.Contains([]string{styleAutoCAD, styleExcel, styleWord}, path.Ext(e.Path))
+		isConcurrent := hasGap && slices.ContainsFunc(c.writesByPath[e.Path], func(write event) bool {
+			return write.Office == e.Office && write.Parent != "" && write.overlaps(e.Start-clockTolerance, e.End+clockTolerance)
+		})
+		v.require(isConcurrent || c.findInterruptedSave(e).Content != "", "a document is missing", e)
+	}
+}
+
+// checkNamespace requires that no acknowledged move or removal is undone, unless its lease can have expired.
+func (c *checker) checkNamespace(v *verdict) {
+	entries := map[string][]event{}
+	for _, entry := range c.getSuccesses(kindEntry) {
+		if !isConflictCopy(path.Base(entry.Path)) {
+			entries[getPoolID(entry.Path)] = append(entries[getPoolID(entry.Path)], entry)
+		}
+	}
+	changes := c.getSuccesses(kindRename, kindRemove)
+	isExempt := map[string]bool{}
+	for _, change := range changes {
+		isExempt[change.Content] = isExempt[change.Content] || c.writes[change.Content].Content != "" && c.mayHaveLostLease(change)
+	}
+	for _, change := range changes {
+		if remaining := entries[change.Content]; !isExempt[change.Content] {
+			v.require(!slices.ContainsFunc(remaining, func(entry event) bool {
+				return change.Kind == kindRemove || path.Base(entry.Path) == path.Base(change.Path) || entry.Path != remaining[0].Path
+			}), "a moved or removed entry is back, or exists twice", append([]event{change}, remaining...)...)
+		}
+	}
+}
+
+// checkConvergence requires a survey of each office, equal and readable final trees, and successful probes.
+func (c *checker) checkConvergence(v *verdict) {
+	offices := map[string]bool{}
+	for _, e := range c.getEvents(kindSave, kindEntry) {
+		offices[e.Office] = true
+	}
+	entries := map[string][]event{}
+	for _, entry := range c.byKind[kindEntry] {
+		entries[entry.Path] = append(entries[entry.Path], entry)
+	}
+	v.require(len(entries) > 0 && len(c.versions) > 0, "the record lacks the survey of a tree or of the hub")
+	for _, views := range entries {
+		v.require(len(views) == len(offices) && !slices.ContainsFunc(views, func(view event) bool {
+			return view.Error != "" || view.Content != views[0].Content || view.Size != views[0].Size || view.Torn != views[0].Torn
+		}), "the offices disagree on an entry, or cannot read it", views...)
+	}
+	for _, probe := range c.byKind[kindProbe] {
+		v.require(probe.Error == "" || probe.Error == "ENOENT", "a probe failed after all faults had ended", probe)
+	}
+}
+
+// checkSaveProgress requires that an open file keeps saving whatever happens outside its office.
+func (c *checker) checkSaveProgress(v *verdict) {
+	for _, save := range c.byKind[kindSave] {
+		if save.Parent != "" && path.Ext(save.Path) != styleNoHandle && !c.hasFault(save.Office, c.getSessionStart(save), save.End, faultFiler) {
+			v.require(save.Error == "", "the save of an open file failed on a healthy pair", save)
+		}
+	}
+}
+
+// checkRefusals requires a documented cause for each failed open.
+func (c *checker) checkRefusals(v *verdict) {
+	for _, e := range c.getEvents(kindConnect, kindOpen, kindRead) {
+		if e.Error == "" || e.Error == "ENOENT" || c.hasFault(e.Office, e.Start, e.End, faultFiler) {
+			continue
+		}
+		isCutOff := c.hasFault(e.Office, e.Start, e.End+recoveryTime, disconnections...)
+		hasCause := false
+		switch {
+		case e.Error == "EHOSTUNREACH":
+			hasCause = isCutOff || c.hasFault("", e.Start, e.End+recoveryTime, faultStore)
+		case e.Error == "EACCES" && e.Kind == kindOpen:
+			hasCause = isCutOff || c.mayBeLocked(e)
+		}
+		v.require(hasCause, "an open failed without a documented cause", e)
+	}
+}
+
+// mayBeLocked reports whether another session can have had the file of open in use, or its lease while unreachable.
+func (c *checker) mayBeLocked(open event) bool {
+	return slices.ContainsFunc(slices.Concat(c.holds[open.Path], c.writesByPath[open.Path], c.opensByPath[open.Path]), func(e event) bool {
+		if e.Start > open.End || e == open {
+			return false
+		}
+		isInUse := e.overlaps(open.Start-reopenWindow, open.End) && (e.Kind != kindOpen || e.Error != "EACCES")
+		return isInUse || c.hasFault(e.Office, open.Start, open.End, faultCut, faultLink, faultStore) ||
+			c.hasFault(e.Office, open.Start-c.regrantWait, open.End, faultFiler)
+	})
+}
+
+func (c *checker) checkOfflineMarker(v *verdict) {
+	for _, lookup := range c.byKind[kindMarker] {
+		if cut, isExpired := c.findExpiringCut(lookup); isExpired && !c.hasFault(lookup.Office, lookup.Start, lookup.End, faultFiler) {
+			v.require(lookup.Error == "", "a cut-off office lacks the offline marker", lookup, cut)
+		} else if !c.hasFault(lookup.Office, lookup.Start, lookup.End, allFaults...) {
+			v.require(lookup.Error != "", "a connected office shows the offline marker", lookup)
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package main
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	testTerm     = 10 * time.Second
+	testDrawing  = "documents/plan.dwg"
+	testInPlace  = "documents/plan.dgn"
+	testCopyName = "documents/plan (conflict, leeds, alice, 2027-01-08 0914).dwg"
+)
+
+// buildChecker reads the times of events as seconds. Path defaults to testDrawing, and Office to leeds.
+func buildChecker(events []event) *checker {
+	for index, e := range events {
+		e.Start, e.End = e.Start*time.Second, cmp.Or(e.End, e.Start)*time.Second
+		e.Path, e.Office = cmp.Or(e.Path, testDrawing), cmp.Or(e.Office, "leeds")
+		events[index] = e
+	}
+	return newChecker(events, testTerm)
+}
+
+func buildFault(faultType string, start, end time.Duration) event {
+	return event{Kind: kindFault, Detail: faultType, Start: start, End: end}
+}
+
+// Each case has two records that share the events in common. The rule must reject invalid and accept valid.
+func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
+	twoVersions := []event{
+		{Kind: kindSave, Start: 1, Content: "first", Size: 1},
+		{Kind: kindVersion, Start: 1, End: 2, Size: 1, Fence: 2, Label: label{Version: 1}},
+		{Kind: kindSave, Start: 3, Content: "second", Parent: "first", Size: 2, Office: "york"},
+		{Kind: kindVersion, Start: 3, End: 4, Size: 2, Fence: 3, Label: label{Version: 2}, Office: "york"},
+	}
+	openInLeeds := []event{{Kind: kindOpen, Start: 1, Session: "1"}, {Kind: kindClose, Start: 60, Session: "1"}}
+	cut, filerFailure := buildFault(faultCut, 10, 50), buildFault(faultFiler, 28, 40)
+	openInYork := event{Kind: kindOpen, Start: 30, Office: "york"}
+	lateSave := event{Kind: kindSave, Start: 30, Content: "late", Parent: "first"}
+	failedSave := event{Kind: kindSave, Start: 30, Content: "late", Parent: "first", Error: "EIO"}
+	conflict := event{Kind: kindConflict, User: "alice", Target: testCopyName, Content: "late"}
+	missing := event{Kind: kindOpen, Start: 40, Error: "ENOENT"}
+	torn := event{Kind: kindRead, Start: 30, Path: testInPlace, Torn: true}
+	refusal := event{Kind: kindOpen, Start: 30, Office: "york", Error: "EACCES"}
+	cases := []struct {
+		rule, name             string
+		common, invalid, valid []event
+	}{
+		{"P1-durable", "overwritten save", slices.Concat(twoVersions, []event{lateSave, {Kind: kindEntry, Content: "second"}}),
+			nil, []event{{Kind: kindEntry, Path: testCopyName, Content: "late"}}},
+		{"P1-durable", "save only in a backup", []event{lateSave},
+			[]event{{Kind: kindEntry, Path: "documents/plan.bak", Content: "late"}}, []event{{Kind: kindEntry, Content: "late"}}},
+		{"P1-durable", "torn copy", []event{lateSave},
+			[]event{{Kind: kindEntry, Path: testCopyName, Content: "late", Torn: true}}, []event{{Kind: kindEntry, Content: "late"}}},
+		{"P1-durable", "refused removal", []event{{Kind: kindMkdir, Content: "id"}, {Kind: kindUnlink, Content: "id"}},
+			[]event{{Kind: kindRemove, Content: "id", Error: "EACCES"}}, []event{{Kind: kindRemove, Content: "id"}}},
+		{"P2-expiry", "open after the term", []event{cut}, []event{{Kind: kindOpen, Start: 21}}, []event{{Kind: kindOpen, Start: 19}}},
+		{"P2-fence", "fence of another office", twoVersions,
+			[]event{{Kind: kindVersion, Fence: 3, Label: label{Version: 3}}}, []event{{Kind: kindVersion, Fence: 4, Label: label{Version: 3}}}},
+		{"P2-create", "two winners", []event{{Kind: kindSave, Start: 20, Path: "claims/x"}, {Kind: kindSave, Start: 20, Path: "claims/x", Office: "york"}},
+			nil, []event{cut}},
+		{"P2-P4-exclusion", "healthy holder", openInLeeds, []event{openInYork}, []event{refusal}},
+		{"P2-P4-exclusion", "early regrant", openInLeeds, []event{openInYork, buildFault(faultCut, 20, 50)}, []event{openInYork, cut}},
+		{"P2-P4-exclusion", "lock lost in a failover", openInLeeds,
+			[]event{openInYork, filerFailure}, []event{openInYork, buildFault(faultFiler, 19, 20)}},
+		{"P3-write-open", "old version", twoVersions,
+			[]event{{Kind: kindOpen, Start: 9, Content: "first"}}, []event{{Kind: kindOpen, Start: 9, Content: "second"}}},
+		{"P3-stale-label", "no label", twoVersions,
+			[]event{{Kind: kindRead, Start: 15, Content: "first", Label: label{Known: true}}},
+			[]event{{Kind: kindRead, Start: 15, Content: "first", Label: label{Known: true, Stale: true}}}},
+		{"P3-version-label", "wrong number", twoVersions,
+			[]event{{Kind: kindRead, Size: 1, Label: label{Known: true, Version: 2}}},
+			[]event{{Kind: kindRead, Size: 1, Label: label{Known: true, Version: 1}}}},
+		{"P4-idle-lease", "early regrant", []event{cut, {Kind: kindOpen, Start: 11, Label: label{Known: true}}},
+			[]event{{Kind: kindOpen, Start: 20, Office: "york"}}, []event{openInYork}},
+		{"P5-copy", "no copy", []event{cut, lateSave}, nil, []event{conflict}},
+		{"P5-copy", "wrong name", nil, []event{{Kind: kindConflict, User: "bob", Target: testCopyName}}, []event{conflict}},
+		{"conflict-cause", "short cut", []event{lateSave, conflict}, []event{buildFault(faultCut, 29, 31)}, []event{cut}},
+		{"integrity", "partial write of another office", []event{torn},
+			[]event{{Kind: kindSave, Start: 30, Path: testInPlace, Content: "x", Office: "york"}},
+			[]event{{Kind: kindSave, Start: 30, Path: testInPlace, Content: "x"}}},
+		{"integrity", "foreign content", twoVersions, []event{{Kind: kindRead, Content: "other"}}, []event{{Kind: kindRead, Content: "first"}}},
+		{"presence", "no interrupted save", []event{missing}, []event{lateSave}, []event{failedSave}},
+		{"namespace", "undone removal", []event{{Kind: kindRemove, Content: "id"}}, []event{{Kind: kindEntry, Path: "pool/id-1"}}, nil},
+		{"namespace", "undone move", []event{{Kind: kindRename, Content: "id", Path: "pool/id-1"}},
+			[]event{{Kind: kindEntry, Path: "pool/id-1"}}, []event{{Kind: kindEntry, Path: "pool/id-2"}}},
+		{"convergence", "different content", slices.Concat(twoVersions, []event{{Kind: kindEntry, Content: "second"}}),
+			[]event{{Kind: kindEntry, Content: "first", Office: "york"}}, []event{{Kind: kindEntry, Content: "second", Office: "york"}}},
+		{"convergence", "failed probe", slices.Concat(twoVersions, []event{{Kind: kindEntry}, {Kind: kindEntry, Office: "york"}}),
+			[]event{{Kind: kindProbe, Error: "EACCES"}}, []event{{Kind: kindProbe}}},
+		{"save-progress", "failure during a cut", []event{failedSave}, []event{cut}, []event{filerFailure}},
+		{"refusal", "free file", []event{refusal}, nil, openInLeeds},
+		{"offline-marker", "absent", []event{{Kind: kindMarker, Start: 30, Error: "ENOENT"}}, []event{cut}, nil},
+		{"offline-marker", "present", []event{{Kind: kindMarker, Start: 30}}, nil, []event{cut}},
+	}
+	testedRules := map[string]bool{}
+	for _, testCase := range cases {
+		testedRules[testCase.rule] = true
+		t.Run(testCase.rule+"/"+testCase.name, func(t *testing.T) {
+			var invalid, valid verdict
+			rules[testCase.rule](buildChecker(slices.Concat(testCase.common, testCase.invalid)), &invalid)
+			rules[testCase.rule](buildChecker(slices.Concat(testCase.common, testCase.valid)), &valid)
+			require.Len(t, invalid.findings, 1)
+			require.Empty(t, valid.findings)
+		})
+	}
+	require.Len(t, testedRules, len(rules))
+}
+
+func TestEmptyRecordFails(t *testing.T) {
+	require.Error(t, writeReport(io.Discard, buildChecker(nil)))
+}
+
+func TestIdentifyContentDetectsPartialWrites(t *testing.T) {
+	id := generateID()
+	data, other := generateContent(id, testDrawing), generateContent(generateID(), testDrawing)
+	var e event
+	e.identifyContent(data)
+	require.Equal(t, event{Content: id, Size: len(data)}, e)
+	for _, partial := range [][]byte{nil, data[:len(data)-1], slices.Concat(data[:4096], other[4096:])} {
+		e.identifyContent(partial)
+		require.True(t, e.Torn)
+	}
+}

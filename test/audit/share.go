@@ -1,0 +1,216 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cloudsoda/go-smb2"
+	"github.com/pkg/xattr"
+	"golang.org/x/sys/unix"
+)
+
+// userNames are the SMB accounts of `leasefs dev up --smb`.
+var userNames = [...]string{"alice", "bob"}
+
+type file interface {
+	io.ReadWriteCloser
+	io.WriterAt
+	Sync() error
+	Truncate(size int64) error
+}
+
+// share is one user's view of the tree, through a mount or an SMB connection.
+type share interface {
+	Mkdir(path string, mode fs.FileMode) error
+	Remove(path string) error
+	Rename(source, target string) error
+	Stat(path string) (fs.FileInfo, error)
+	openFile(path string, flags int) (file, error)
+	listDirectory(path string) ([]fs.DirEntry, error)
+	readLabel(path string, handle file) label
+	// release ends the use of the share, whose last operation returned err.
+	release(err error)
+}
+
+// connector returns a share that only the calling goroutine may use.
+type connector func(userIndex int) (share, error)
+
+type mountShare string
+
+// newMountConnector gives the calling goroutine's thread the user's ID. The thread exits with the goroutine.
+func newMountConnector(root string, firstUID int) connector {
+	return func(userIndex int) (share, error) {
+		runtime.LockOSThread()
+		return mountShare(root), unix.Setfsuid(firstUID + userIndex)
+	}
+}
+
+func (m mountShare) resolvePath(path string) string { return filepath.Join(string(m), path) }
+func (m mountShare) Remove(path string) error       { return os.Remove(m.resolvePath(path)) }
+func (m mountShare) release(error)                  {}
+
+func (m mountShare) Mkdir(path string, mode fs.FileMode) error {
+	return os.Mkdir(m.resolvePath(path), mode)
+}
+
+func (m mountShare) Rename(source, target string) error {
+	return os.Rename(m.resolvePath(source), m.resolvePath(target))
+}
+
+func (m mountShare) Stat(path string) (fs.FileInfo, error) { return os.Stat(m.resolvePath(path)) }
+
+func (m mountShare) openFile(path string, flags int) (file, error) {
+	handle, err := os.OpenFile(m.resolvePath(path), flags, 0o666)
+	if err != nil {
+		return nil, err
+	}
+	return handle, nil
+}
+
+func (m mountShare) listDirectory(path string) ([]fs.DirEntry, error) {
+	return os.ReadDir(m.resolvePath(path))
+}
+
+func (m mountShare) readLabel(_ string, handle file) label {
+	values := map[string]string{}
+	for _, name := range []string{"uncommitted", "branch", "stale", "version"} {
+		value, err := xattr.FGet(handle.(*os.File), "user.leasefs."+name)
+		if err != nil {
+			return label{}
+		}
+		values[name] = string(value)
+	}
+	version, err := strconv.Atoi(values["version"])
+	return label{
+		Known: err == nil, Version: version, Stale: values["stale"] == "true",
+		Uncommitted: values["uncommitted"] == "true", Branch: values["branch"] == "true",
+	}
+}
+
+type smbShare struct {
+	*smb2.Share
+	connection net.Conn
+	session    *smb2.Session
+	idle       chan *smbShare
+}
+
+const (
+	smbConnectTimeout = 3 * time.Second
+	smbSessionTimeout = 3 * time.Minute
+)
+
+// newSMBConnector gives each concurrent operation a connection of its own, to the first of addresses that answers.
+func newSMBConnector(addresses []string, password string) connector {
+	var idle [len(userNames)]chan *smbShare
+	for index := range idle {
+		idle[index] = make(chan *smbShare, 12)
+	}
+	return func(userIndex int) (_ share, err error) {
+		select {
+		case s := <-idle[userIndex]:
+			_ = s.connection.SetDeadline(time.Now().Add(smbConnectTimeout))
+			if s.session.Echo() == nil {
+				return s, s.connection.SetDeadline(time.Now().Add(smbSessionTimeout))
+			}
+			s.connection.Close()
+		default:
+		}
+		for _, address := range addresses {
+			s := &smbShare{idle: idle[userIndex]}
+			if err = s.dial(address, userNames[userIndex], password); err == nil {
+				return s, s.connection.SetDeadline(time.Now().Add(smbSessionTimeout))
+			}
+		}
+		return nil, err
+	}
+}
+
+func (s *smbShare) dial(address, user, password string) (err error) {
+	if s.connection, err = net.DialTimeout("tcp", address, smbConnectTimeout); err != nil {
+		return err
+	}
+	_ = s.connection.SetDeadline(time.Now().Add(smbConnectTimeout))
+	dialer := smb2.Dialer{Initiator: &smb2.NTLMInitiator{User: user, Password: password}}
+	if s.session, err = dialer.DialConn(context.Background(), s.connection, address); err == nil {
+		s.Share, err = s.session.Mount("projects")
+	}
+	if err != nil {
+		s.connection.Close()
+	}
+	return err
+}
+
+func (s *smbShare) release(err error) {
+	if err == nil || getErrorCode(err) == "EACCES" || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
+		select {
+		case s.idle <- s:
+			return
+		default:
+		}
+	}
+	s.connection.Close()
+}
+
+func (s *smbShare) openFile(path string, flags int) (file, error) {
+	handle, err := s.OpenFile(path, flags, 0o666)
+	if err != nil {
+		return nil, err
+	}
+	return handle, nil
+}
+
+func (s *smbShare) listDirectory(path string) ([]fs.DirEntry, error) {
+	return fs.ReadDir(s.DirFS("."), path)
+}
+
+func (s *smbShare) readLabel(path string, _ file) label {
+	data, err := s.ReadFile(path + ":version")
+	if err != nil {
+		return label{}
+	}
+	text := string(data)
+	result := label{
+		Stale: strings.Contains(text, "stale"), Uncommitted: strings.Contains(text, "cannot see yet"),
+		Branch: strings.Contains(text, "conflict"),
+	}
+	_, err = fmt.Sscanf(text, "Version %d", &result.Version)
+	result.Known = err == nil
+	return result
+}
+
+// statusCodes translates the NTSTATUS values that have an equivalent on the mount.
+var statusCodes = map[uint32]string{
+	0xC0000043: "EACCES", 0xC000023D: "EHOSTUNREACH", 0xC00000A2: "EROFS", 0xC000007F: "ENOSPC", 0xC0000101: "ENOTEMPTY",
+}
+
+// getErrorCode returns the errno name of err, or of the mount's equivalent of an SMB error.
+func getErrorCode(err error) string {
+	if response, ok := errors.AsType[*smb2.ResponseError](err); ok {
+		if code, ok := statusCodes[response.Code]; ok {
+			return code
+		}
+		return fmt.Sprintf("NTSTATUS %#x", response.Code)
+	}
+	if _, ok := errors.AsType[*smb2.TransportError](err); ok {
+		return "ENOTCONN"
+	}
+	if errno, ok := errors.AsType[unix.Errno](err); ok {
+		return unix.ErrnoName(errno)
+	}
+	for class, code := range map[error]string{fs.ErrNotExist: "ENOENT", fs.ErrExist: "EEXIST", fs.ErrPermission: "EPERM"} {
+		if errors.Is(err, class) {
+			return code
+		}
+	}
+	return "OTHER"
+}

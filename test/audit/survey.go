@@ -1,0 +1,118 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const surveyConcurrency = 32
+
+// runProgram returns the standard output of a command. Its error includes both outputs.
+func runProgram(program string, arguments ...string) ([]byte, error) {
+	var diagnostics bytes.Buffer
+	command := exec.Command(program, arguments...)
+	command.Stderr = &diagnostics
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("%s: %w: %s%s", command, err, output, &diagnostics)
+	}
+	return output, err
+}
+
+func queryJSON(result any, program string, arguments ...string) error {
+	output, err := runProgram(program, append(arguments, "--json")...)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(output, result)
+}
+
+// surveyTree records every file and directory below mount.
+func surveyTree(office string, mount mountShare) error {
+	var group errgroup.Group
+	group.SetLimit(surveyConcurrency)
+	defer func() { _ = group.Wait() }()
+	return fs.WalkDir(os.DirFS(string(mount)), ".", func(name string, entry fs.DirEntry, err error) error {
+		e := event{Kind: kindEntry, Office: office, Path: name}
+		if err != nil || entry.IsDir() {
+			e.Content = getPoolID(name)
+			recordEvent(e, err)
+		} else {
+			group.Go(func() error { recordFile(e, mount.resolvePath(name)); return nil })
+		}
+		return nil
+	})
+}
+
+func recordFile(e event, name string) {
+	data, err := os.ReadFile(name)
+	if err == nil {
+		e.identifyContent(data)
+	}
+	recordEvent(e, err)
+}
+
+// surveyHub records the conflict list and each document's history, and opens each document for writing.
+func surveyHub(binary string, mount mountShare) error {
+	var list struct {
+		Conflicts []struct {
+			OriginalPath string    `json:"original_path"`
+			CopyPath     string    `json:"copy_path"`
+			SaveTime     time.Time `json:"save_time"`
+			User         struct{ Office, Name string }
+			Cause        string
+		}
+	}
+	if err := queryJSON(&list, binary, "conflicts", "list", "--all", string(mount)); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(surveyConcurrency)
+	for _, conflict := range list.Conflicts {
+		e := event{
+			Kind: kindConflict, End: time.Duration(conflict.SaveTime.UnixNano()), Office: conflict.User.Office,
+			User: conflict.User.Name, Path: conflict.OriginalPath, Target: conflict.CopyPath, Detail: conflict.Cause,
+		}
+		group.Go(func() error { recordFile(e, mount.resolvePath(e.Target)); return nil })
+	}
+	for index := range documentCount {
+		group.Go(func() error { return surveyDocument(binary, mount, getDocumentPath(index)) })
+	}
+	return group.Wait()
+}
+
+func surveyDocument(binary string, mount mountShare, name string) error {
+	var history struct {
+		Versions []struct {
+			Version, Size int
+			Fence         uint64
+			Kind          string
+			User          struct{ Office string }
+			SaveTime      time.Time `json:"save_time"`
+			CommitTime    time.Time `json:"commit_time"`
+		}
+	}
+	if err := queryJSON(&history, binary, "history", "--limit", "10000", mount.resolvePath(name)); err != nil {
+		return err
+	}
+	for _, version := range history.Versions {
+		recordEvent(event{
+			Kind: kindVersion, Start: time.Duration(version.SaveTime.UnixNano()), End: time.Duration(version.CommitTime.UnixNano()),
+			Office: version.User.Office, Path: name, Size: version.Size, Fence: version.Fence,
+			Label: label{Version: version.Version}, Detail: version.Kind,
+		}, nil)
+	}
+	handle, err := mount.openFile(name, os.O_RDWR)
+	if err == nil {
+		err = handle.Close()
+	}
+	recordEvent(event{Kind: kindProbe, Path: name}, err)
+	return nil
+}
