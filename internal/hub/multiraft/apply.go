@@ -27,9 +27,7 @@ type checkpoint struct {
 
 func (c *checkpoint) count(entries []*raftpb.Entry) {
 	c.entryCount += len(entries)
-	for _, entry := range entries {
-		c.byteCount += len(entry.GetData())
-	}
+	c.byteCount += sumEntryBytes(entries)
 }
 
 // scheduleApplyLocked handles a MsgStorageApply. Configuration changes reach Raft now and not from the
@@ -53,6 +51,7 @@ func (r *replica) scheduleApplyLocked(message *raftpb.Message) {
 		var results []any
 		sched.RunUnlocked(&r.host.mutex, func() { results = r.group.applyEntries(t, entries, states) })
 		r.log.applied = states[len(states)-1]
+		r.reduceBacklogLocked(entries)
 		r.completeProposalsLocked(entries, results)
 		r.deliverLocked(message.GetResponses())
 		r.checkpoint.count(entries)

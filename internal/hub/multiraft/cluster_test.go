@@ -21,9 +21,12 @@ import (
 const testGroupCount = 3
 
 // appendMachine stores each command under the next position and returns that position.
-type appendMachine struct{}
+type appendMachine struct{ node *testNode }
 
-func (appendMachine) Apply(transaction Transaction, command []byte) any {
+func (m appendMachine) Apply(transaction Transaction, command []byte) any {
+	if m.node.applyDelay > 0 {
+		m.node.cluster.world.Sleep(m.node.applyDelay)
+	}
 	position := readUint64(transaction, "count") + 1
 	transaction.Set("count", binary.BigEndian.AppendUint64(nil, position))
 	transaction.Set(appendUint64("item", position), command)
@@ -46,6 +49,7 @@ type testNode struct {
 	fingerprint string
 	host        *Host // nil while stopped
 	stallEnd    time.Duration
+	applyDelay  time.Duration // of each command
 	trustDisk   bool
 }
 
@@ -108,7 +112,7 @@ func (n *testNode) newConfig() Config {
 	c := n.cluster
 	config := Config{
 		Node: n.name, Nodes: c.names, Scheduler: n.process, Store: fingerprintedStore{n.store, n.fingerprint},
-		StateMachines: slices.Repeat([]StateMachine{appendMachine{}}, testGroupCount), CheckpointEntryCount: 10, TrustDisk: n.trustDisk,
+		StateMachines: slices.Repeat([]StateMachine{appendMachine{n}}, testGroupCount), CheckpointEntryCount: 10, TrustDisk: n.trustDisk,
 	}
 	if os.Getenv("LEASEFS_TRACE") != "" {
 		config.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {

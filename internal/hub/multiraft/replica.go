@@ -55,6 +55,7 @@ type replica struct {
 
 	transaction *transaction // of slot; used outside the mutex, by one apply job at a time
 	checkpoint  checkpoint
+	backlog     applyBacklog
 	placement   placementState
 	incoming    *incomingSnapshot
 }
@@ -237,6 +238,7 @@ func (r *replica) appendLocked(message *raftpb.Message, isVoteChanged bool) {
 			writes = append(writes, kv.Write{Key: keys.formatLogKey(entries[0].GetIndex()), End: keys.formatLogKey(lastIndex + 1), Delete: true})
 		}
 		mustSucceed(r.log.Append(entries))
+		r.backlog.byteCount += sumEntryBytes(entries)
 		for _, entry := range entries {
 			writes = append(writes, newWrite(keys.formatLogKey(entry.GetIndex()), entry))
 		}
@@ -261,7 +263,7 @@ func (r *replica) deliverLocked(responses []*raftpb.Message) {
 		if response.GetTo() == r.memberID {
 			_ = r.node.Step(response) // fails only if this replica is no longer a member
 		} else {
-			r.sendLocked(response)
+			r.sendResponseLocked(response)
 		}
 	}
 	r.processReadyLocked()
