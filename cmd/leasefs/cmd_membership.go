@@ -54,6 +54,9 @@ func describeHubNodes(hub *admin.HubStatus) string {
 	if len(hub.LeavingNodes) > 0 {
 		description += "; leaving: " + strings.Join(hub.LeavingNodes, ", ")
 	}
+	if len(hub.UnreachableNodes) > 0 {
+		description += "; unreachable: " + strings.Join(hub.UnreachableNodes, ", ")
+	}
 	if !hub.IsBalanced {
 		return description + "; replicas are not yet where they belong"
 	}

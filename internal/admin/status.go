@@ -59,6 +59,7 @@ type HubStatus struct {
 	IsReady            bool     `json:"ready"`           // this node has caught up and knows a leader of every shard
 	Nodes              []string `json:"nodes"`
 	LeavingNodes       []string `json:"leaving_nodes,omitempty"`
+	UnreachableNodes   []string `json:"unreachable_nodes,omitempty"`
 	IsBalanced         bool     `json:"balanced"`                // every replica is on the node where it belongs
 	ArchiveError       string   `json:"archive_error,omitempty"` // of a shard that this node leads
 	LeaseTermSeconds   float64  `json:"lease_term_seconds"`

@@ -93,6 +93,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	p.serveMembershipMethods(issuer, hubNode)
 	p.serveStatus(func(status *admin.Status) {
 		status.Hub = describeHub(hubConfig, hubNode.GroupStatuses())
+		status.Hub.UnreachableNodes = peers.listUnreachable()
 		if err := hubNode.FindArchiveError(); err != nil {
 			status.Hub.ArchiveError = err.Error()
 		}

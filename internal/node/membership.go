@@ -81,6 +81,12 @@ func (l *hubLinks) getForwardingConns() map[string]grpc.ClientConnInterface {
 	return conns
 }
 
+func (l *hubLinks) listUnreachable() []string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.links)), func(name string) bool { return l.links[name].raft.Address() != "" })
+}
+
 func (p *process) serveMembershipMethods(issuer *enroll.Issuer, hubNode *hub.Node) {
 	admin.AddHub.Handle(p.admin, func(ctx context.Context, caller admin.Caller, request admin.HubRequest) (response struct{}, err error) {
 		if err = caller.RequireAdministrator(); err == nil {

@@ -19,6 +19,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/gofrs/flock"
 
 	"leasefs/internal/admin"
@@ -103,6 +104,9 @@ func runProcess(ctx context.Context, nodeConfig *config.Node, identity pki.Ident
 		p.serveMetrics()
 	}
 	logger.Info("started", "role", identity.Role, "listen", nodeConfig.Listen, "version", GetVersion())
+	if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
+		return fmt.Errorf("notify the service manager: %w", err)
+	}
 	<-p.ctx.Done()
 	logger.Info("stopping")
 	if failure, ok := errors.AsType[taskError](context.Cause(p.ctx)); ok {

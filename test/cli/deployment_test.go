@@ -104,9 +104,19 @@ func (d *deployment) start(name string) {
 	defer log.Close()
 	process := exec.Command(harness.BuildBinary(d.t), string(nodeConfig.Role), d.getConfigFlag(name))
 	process.Stderr, process.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	notifications, err := net.ListenPacket("unixgram", fmt.Sprint("@leasefs-", rand.Uint64()))
+	require.NoError(d.t, err)
+	defer notifications.Close()
+	process.Env = append(os.Environ(), "NOTIFY_SOCKET="+notifications.LocalAddr().String())
 	require.NoError(d.t, process.Start())
 	d.processes[name] = process
-	d.waitForStatus(name, "answers", func(*admin.Status) bool { return true })
+
+	// The next command of an administrator's script runs as soon as systemd has this notification.
+	require.NoError(d.t, notifications.SetDeadline(time.Now().Add(harness.Timeout)))
+	_, _, err = notifications.ReadFrom(make([]byte, len("READY=1")))
+	require.NoError(d.t, err, "readiness notification of %s", name)
+	_, err = d.getStatus(name)
+	require.NoError(d.t, err)
 }
 
 func (d *deployment) getStatus(name string) (*admin.Status, error) {

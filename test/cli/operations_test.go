@@ -96,6 +96,7 @@ func TestEnrollmentErrors(t *testing.T) {
 	d := newDeployment(t)
 	d.requireFailure("no answer from the node", "token", "create", "hub1", d.getConfigFlag("hub0"))
 	d.start("hub0")
+	require.Contains(t, d.run("status", d.getConfigFlag("hub0")), "unreachable: hub1, hub2")
 	d.requireFailure("exists already", "hub", "init", d.getConfigFlag("hub0"), "--name", "x", "--hub", "x=x:1", "--object-store", "x")
 	d.requireFailure("is not a hub node", "token", "create", "leeds-a", d.getConfigFlag("hub0"))
 	d.requireFailure("a token starts with", "join", d.getConfigFlag("leeds-a"))
