@@ -178,6 +178,36 @@ func TestCatchUpDoesNotStallSaves(t *testing.T) {
 	})
 }
 
+func TestStandbyJoinsAlthoughLogOverflowsDuringCopyOfCatalog(t *testing.T) {
+	const recordCount = 40
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		b.kill()
+		b.wipeDisk()
+		a.waitForMode(replica.ModeWriteThrough)
+		putRecord := func(index int) {
+			a.tenure.Apply(replica.Record{Key: fmt.Sprint("c/", index%recordCount), Value: make([]byte, maxPageBytes)})
+		}
+		for index := range recordCount {
+			putRecord(index)
+		}
+		for _, link := range o.listLinks("a", "b") {
+			link.Delay = 50 * time.Millisecond
+		}
+		b.start()
+		o.waitUntil("a partial snapshot", func() bool { return b.following != nil && b.following.incoming != nil })
+		firstStream, changeCount := a.stream, 0
+		for ; b.following != nil && b.following.incoming != nil; changeCount++ {
+			putRecord(changeCount)
+			a.putRecord(fmt.Sprint("c/+", changeCount+1))
+			a.tenure.Apply(replica.NewDeletion(fmt.Sprint("c/+", changeCount)))
+			o.sleep(50 * time.Millisecond)
+		}
+		require.Greater(t, changeCount*maxPageBytes, maxLogBytes)
+		o.requireEqualRecords()
+		require.True(t, firstStream == a.stream, "the copy was repeated")
+	})
+}
+
 func TestInterruptedCatchUpKeepsOldRecords(t *testing.T) {
 	runPair(t, func(o *testOffice, a, b *testMachine) {
 		o.cutWAN()

@@ -9,6 +9,9 @@ import (
 	"leasefs/internal/kv"
 )
 
+// cacheEnd separates the replica.PrefixCache records, which have no drafts, from all others.
+var cacheEnd = kv.ComputePrefixEnd(replica.PrefixCache)
+
 // copyRecordsLocked blocks until a snapshot has replaced the standby's records, or s ends.
 func (m *Machine) copyRecordsLocked(s *stream) {
 	if !m.collectUserRecordsLocked(s) {
@@ -19,6 +22,10 @@ func (m *Machine) copyRecordsLocked(s *stream) {
 	if release(); !isReplicated {
 		return
 	}
+	pageIndex, cacheRecords := m.copyCacheLocked(s)
+	if m.stream != s {
+		return
+	}
 	history := m.state.GetHistory()
 	s.snapshot, s.receivedPosition = m.config.Store.NewSnapshot(), m.getPositionLocked()
 	defer s.closeSnapshot()
@@ -27,18 +34,45 @@ func (m *Machine) copyRecordsLocked(s *stream) {
 	if !isReplicated {
 		return
 	}
-	for pageIndex, start := uint64(0), ""; start != keyLimit; pageIndex++ {
+	for start := cacheEnd; start != keyLimit; pageIndex++ {
 		page := &api.PairCopy{PageIndex: pageIndex}
 		page.Records, start = records.readPage(s.snapshot, start, keyLimit)
 		for _, record := range page.GetRecords() {
 			record.IsDraftMissing = record.GetDraft() != nil && records.drafts[string(record.GetKey())].isCorrupt
 		}
+		page.Records, cacheRecords = append(cacheRecords, page.Records...), nil
 		if start == keyLimit {
 			page.History = history
 		}
 		if m.callStandbyLocked(s, &api.PairRequest{Body: &api.PairRequest_Copy{Copy: page}}, standbySyncTimeout) == nil {
 			return
 		}
+	}
+}
+
+// copyCacheLocked blocks to send the records below cacheEnd, or until s ends. A catalog takes longer to copy than
+// the log lasts, so each page is read from the present records and preceded by the changes since the last page.
+// The unsent records make the copy current as of the return.
+func (m *Machine) copyCacheLocked(s *stream) (pageCount uint64, unsent []*api.PairRecord) {
+	for start := ""; ; pageCount++ {
+		records, next := m.records.readPage(m.config.Store, start, cacheEnd)
+		if unsent, start = append(unsent, records...), next; start == cacheEnd {
+			return pageCount, unsent
+		}
+		position, page := m.getPositionLocked(), &api.PairCopy{PageIndex: pageCount, Records: unsent}
+		if m.callStandbyLocked(s, &api.PairRequest{Body: &api.PairRequest_Copy{Copy: page}}, standbySyncTimeout) == nil {
+			return 0, nil
+		}
+		batches, isComplete := m.tenure.log.getBatchesAfter(position)
+		if !isComplete {
+			m.endStreamLocked(s, errLogTrimmed)
+			return 0, nil
+		}
+		unsent = nil
+		for _, batch := range batches {
+			unsent = append(unsent, batch.records...)
+		}
+		unsent = slices.DeleteFunc(unsent, func(record *api.PairRecord) bool { return string(record.GetKey()) >= cacheEnd })
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	PrefixSave = "s/"
 	// PrefixLease records hold the lease table. A machine that takes over without being in sync drops them.
 	PrefixLease = "l/"
-	// PrefixCache records can be fetched again. A machine that takes over without being in sync drops them.
+	// PrefixCache records can be fetched again, and have no drafts. A machine that takes over without being in sync drops them.
 	PrefixCache = "c/"
 	// PrefixUser records hold what each user has seen, and constants of the deployment. They are too many
 	// for the hub, and an old copy is better than none, so a machine that takes over keeps the ones it has.
