@@ -340,6 +340,27 @@ func TestRunIfDueWaitsForInterval(t *testing.T) {
 	}
 }
 
+func TestLiveSetAboveItsLimitSweepsOnlyDeadPacksOfRemainingParts(t *testing.T) {
+	const byteLimit = 2 << 20
+	f := newFixture(t)
+	marks := newMarker(f.newCollector(nil))
+	marks.live = newLiveSet(byteLimit)
+	var livePackIDs, deadPackIDs []string
+	for index := range 200 {
+		ref := f.putPack(fmt.Append(nil, index))[0]
+		marks.markRefs(&api.Content{Chunks: []*api.ChunkRef{ref}})
+		require.LessOrEqual(t, marks.live.byteCount, byteLimit)
+		livePackIDs, deadPackIDs = append(livePackIDs, ref.PackId), append(deadPackIDs, fmt.Sprint("dead", index))
+	}
+	plan, err := marks.planPacks(t.Context(), append(livePackIDs, deadPackIDs...))
+	require.NoError(t, err)
+	require.NotEmpty(t, plan)
+	require.Less(t, len(plan), len(deadPackIDs))
+	for _, sweep := range plan {
+		require.Contains(t, deadPackIDs, sweep.PackId)
+	}
+}
+
 func TestFilterHasNoFalseNegativesAcrossLayers(t *testing.T) {
 	t.Parallel()
 	const keyCount = firstLayerCapacity + 100000

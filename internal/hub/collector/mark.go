@@ -20,14 +20,14 @@ type marker struct {
 	positions []uint64 // by shard: the versions up to this feed position are marked
 
 	mutex   sync.Mutex // guards the fields below during markShards
-	live    *filter
+	live    *liveSet
 	visited map[chunkKey]bool
 }
 
 func newMarker(c *Collector) *marker {
 	return &marker{
 		collector: c, reader: newPackReader(c.config.Store), positions: make([]uint64, c.config.ShardCount),
-		live: newFilter(), visited: map[chunkKey]bool{},
+		live: newLiveSet(maxFilterBytes), visited: map[chunkKey]bool{},
 	}
 }
 
@@ -75,8 +75,7 @@ func (m *marker) markRefs(node *api.Content) (unvisited []*api.ChunkRef) {
 		if len(ref.Hash) != len(chunk.Hash{}) {
 			continue // a hole
 		}
-		m.live.add(filterKey{packID: ref.PackId})
-		m.live.add(filterKey{ref.PackId, chunk.GetPrefix(ref.Hash)})
+		m.live.addChunk(filterKey{ref.PackId, chunk.GetPrefix(ref.Hash)})
 		if key := getChunkKey(ref); node.Depth > 0 && !m.visited[key] {
 			m.visited[key], unvisited = true, append(unvisited, ref)
 		}
@@ -100,8 +99,11 @@ func (m *marker) planPacks(ctx context.Context, packIDs []string) (plan []*api.P
 }
 
 func (m *marker) planPack(ctx context.Context, packID string) (*api.PackSweep, error) {
-	sweep := &api.PackSweep{PackId: packID}
-	if !m.live.contains(filterKey{packID: packID}) {
+	sweep, live := &api.PackSweep{PackId: packID}, m.live.findFilter(packID)
+	if live == nil {
+		return nil, nil
+	}
+	if !live.contains(filterKey{packID: packID}) {
 		return sweep, nil
 	}
 	entries, err := m.reader.loadIndex(ctx, packID)
@@ -112,7 +114,7 @@ func (m *marker) planPack(ctx context.Context, packID string) (*api.PackSweep, e
 	var deadBytes, totalBytes uint32
 	for _, entry := range entries {
 		totalBytes += entry.StoredLength
-		if prefix := chunk.GetPrefix(entry.Hash[:]); !m.live.contains(filterKey{packID, prefix}) {
+		if prefix := chunk.GetPrefix(entry.Hash[:]); !live.contains(filterKey{packID, prefix}) {
 			deadBytes, sweep.DeadChunks = deadBytes+entry.StoredLength, append(sweep.DeadChunks, prefix)
 		}
 	}
