@@ -150,4 +150,7 @@ func printCheckReport(p *printer, report *fsck.Report) {
 		}
 	}
 	p.printLine("Checked %d files, %d versions and %s of chunks.", report.FileCount, report.VersionCount, humanize.IBytes(report.ChunkBytes))
+	if report.IsTruncated {
+		p.printLine("The check stopped at its limit of problems. Repair these, then run it again.")
+	}
 }

@@ -28,6 +28,10 @@ import (
 
 const (
 	maxConcurrentFiles = 64
+	// maxProblemCount bounds the memory of a check of a large, badly damaged bucket.
+	maxProblemCount = 1_000_000
+	// maxReadAttempts of one group's archive, which a running hub may prune during a reading.
+	maxReadAttempts = 3
 	// settleDelay outlasts the archive's lag and a cross-shard transaction.
 	settleDelay = 3 * time.Second
 )
@@ -46,6 +50,7 @@ type Report struct {
 	VersionCount int       `json:"version_count"` // of files, the current ones included
 	ChunkBytes   uint64    `json:"chunk_bytes"`   // verified
 	Problems     []Problem `json:"problems"`
+	IsTruncated  bool      `json:"is_truncated"` // the check stopped at maxProblemCount
 }
 
 // subject identifies what a Problem is about, whatever its path is by the next reading.
@@ -87,6 +92,9 @@ func Check(ctx context.Context, objects objectstore.Store, shardCount uint32) (*
 			return Check(ctx, objects, shardCount) // the hub pruned a group's archive while it was read
 		}
 	}
+	if report.IsTruncated && len(second.problems) == 0 {
+		return Check(ctx, objects, shardCount)
+	}
 	for _, problem := range second.problems {
 		report.Problems = append(report.Problems, problem)
 	}
@@ -109,13 +117,37 @@ func (p *pass) addProblem(about subject, problem Problem) {
 	}
 }
 
+func (p *pass) countProblems() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.problems)
+}
+
+// copyGroup replaces the keys under prefix with a group's archived state.
+func (p *pass) copyGroup(ctx context.Context, store kv.Store, prefix string, group, groupCount uint32) (err error) {
+	for range maxReadAttempts {
+		store.Apply([]kv.Write{{Key: prefix, End: kv.ComputePrefixEnd(prefix), Delete: true}})
+		if err = archive.Read(ctx, p.objects, group, groupCount, func(writes []*api.ArchiveWrite) error {
+			var batch []kv.Write
+			for _, write := range writes {
+				batch = append(batch, kv.Write{Key: prefix + string(write.Key), Value: write.Value, Delete: write.Delete})
+			}
+			store.Apply(batch)
+			return nil
+		}); !isDamage(err) {
+			break
+		}
+	}
+	return err
+}
+
 func (p *pass) run(ctx context.Context, shardCount uint32) (err error) {
 	directory, err := os.MkdirTemp("", "leasefs-fsck-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	store, err := pebblekv.Open(directory, slog.New(slog.DiscardHandler))
+	store, err := pebblekv.OpenLarge(directory, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
 	}
@@ -124,15 +156,7 @@ func (p *pass) run(ctx context.Context, shardCount uint32) (err error) {
 	var views []state.View
 	for group := range shardCount + 1 {
 		reader := kv.PrefixReader{Source: store, Prefix: fmt.Sprintf("%04d", group)}
-		err := archive.Read(ctx, p.objects, group, shardCount+1, func(writes []*api.ArchiveWrite) error {
-			var batch []kv.Write
-			for _, write := range writes {
-				batch = append(batch, kv.Write{Key: reader.Prefix + string(write.Key), Value: write.Value, Delete: write.Delete})
-			}
-			store.Apply(batch)
-			return nil
-		})
-		switch {
+		switch err := p.copyGroup(ctx, store, reader.Prefix, group, shardCount+1); {
 		case isDamage(err):
 			p.tree.isIncomplete = p.tree.isIncomplete || group < shardCount
 			p.addProblem(subject{group: group}, Problem{Reason: fmt.Sprintf("the metadata of group %d cannot be restored: %v", group, err)})
@@ -148,7 +172,8 @@ func (p *pass) run(ctx context.Context, shardCount uint32) (err error) {
 	for _, view := range views {
 		view.ScanAllVersions(func(version *api.Entry, isHead bool) bool {
 			p.checkVersion(checkCtx, checks, view, version, isHead)
-			return checkCtx.Err() == nil
+			p.report.IsTruncated = p.countProblems() >= maxProblemCount
+			return checkCtx.Err() == nil && !p.report.IsTruncated
 		})
 	}
 	err = cmp.Or(checks.Wait(), ctx.Err())
