@@ -28,7 +28,7 @@ const directoriesPerBatch = 64
 //
 // The keys are the stored formats of packages multiraft and state.
 func (t Tree) Load(hubConfig *config.Hub, progress *Progress) (err error) {
-	store, err := pebblekv.Open(filepath.Join(hubConfig.DataDirectory, "metadata"), slog.Default())
+	store, err := pebblekv.OpenLarge(filepath.Join(hubConfig.DataDirectory, "metadata"), slog.Default())
 	if err != nil {
 		return err
 	}

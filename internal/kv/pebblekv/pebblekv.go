@@ -13,7 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
 	"golang.org/x/sys/unix"
 
@@ -29,9 +28,6 @@ const (
 	// Table blocks are verified when they are read. The process that finds a bad one leaves this file
 	// and exits, so that the next Open reports ErrCorrupt and its caller can replace the database.
 	corruptionMarkerName = "CORRUPT"
-
-	cacheBytes    = 64 << 20
-	memTableBytes = 16 << 20
 )
 
 // Errors of Open.
@@ -49,8 +45,28 @@ type Store struct {
 	fingerprint string
 }
 
-// Open opens or creates the database in directory.
+// Open opens or creates the database in directory, with the small caches of a filer.
 func Open(directory string, logger *slog.Logger) (*Store, error) {
+	return openWithOptions(directory, logger, &pebble.Options{CacheSize: 64 << 20, MemTableSize: 16 << 20})
+}
+
+// OpenLarge is Open for a database that holds the whole tree and takes sustained writes. The format is the same.
+// See journal/large-namespace.md for the values.
+func OpenLarge(directory string, logger *slog.Logger) (*Store, error) {
+	options := &pebble.Options{
+		CacheSize:                   256 << 20, // includes the memtables
+		MemTableSize:                32 << 20,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       40,
+		LBaseMaxBytes:               512 << 20,
+		MaxOpenFiles:                8192,
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 2, 4 },
+	}
+	options.TargetFileSizes[0], options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 8<<20, 16<<10, 4<<10
+	return openWithOptions(directory, logger, options)
+}
+
+func openWithOptions(directory string, logger *slog.Logger, options *pebble.Options) (*Store, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create database directory: %w", err)
 	}
@@ -67,7 +83,7 @@ func Open(directory string, logger *slog.Logger) (*Store, error) {
 	if err := unix.Stat(lock.Path(), &status); err != nil {
 		return nil, errors.Join(fmt.Errorf("stat %s: %w", lock.Path(), err), lock.Unlock())
 	}
-	store, err := openDatabase(vfs.Default, directory, failStopLogger{logger.With("database", directory)})
+	store, err := openDatabase(options, directory, failStopLogger{logger.With("database", directory)})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open database %s: %w", directory, err), lock.Unlock())
 	}
@@ -75,24 +91,18 @@ func Open(directory string, logger *slog.Logger) (*Store, error) {
 	return store, nil
 }
 
-func openDatabase(fileSystem vfs.FS, directory string, logger failStopLogger) (*Store, error) {
+func openDatabase(options *pebble.Options, directory string, logger failStopLogger) (*Store, error) {
 	markerPath := filepath.Join(directory, corruptionMarkerName)
 	if description, err := os.ReadFile(markerPath); err == nil {
 		return nil, fmt.Errorf("%w: %s", ErrCorrupt, description)
 	}
-	options := &pebble.Options{
-		FS:                 fileSystem,
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize:          cacheBytes,
-		MemTableSize:       memTableBytes,
-		Logger:             logger,
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			logger.Fatalf("%v", errors.Join(info.Details, os.WriteFile(markerPath, []byte(info.String()), 0o600)))
-		}},
-	}
+	options.FormatMajorVersion, options.Logger = pebble.FormatTableFormatV6, logger
+	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+		logger.Fatalf("%v", errors.Join(info.Details, os.WriteFile(markerPath, []byte(info.String()), 0o600)))
+	}}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// The default scheduler polls every 100 ms, which is most of an idle node's CPU time. The poll only
-	// notices a raised concurrency limit; ours is constant, and each flush or compaction schedules the next.
+	// notices a raised concurrency limit, which each flush or compaction also does.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	database, err := pebble.Open(directory, options)
 	if err != nil {
