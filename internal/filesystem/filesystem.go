@@ -31,6 +31,8 @@ type Caller struct {
 	// MaxWait, if positive, bounds the wait for a hand-off. After it the operation returns ErrPending
 	// while the acquisition continues.
 	MaxWait time.Duration
+	// HasOtherWork, if set, is polled during the wait for a hand-off, and ends it as MaxWait does.
+	HasOtherWork func() bool
 	// IsInterrupted, if set, is polled during long waits. The operation then returns ErrInterrupted.
 	IsInterrupted func() bool
 }

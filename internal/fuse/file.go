@@ -34,7 +34,7 @@ func (a *adapter) addFile(origin request, handle filesystem.HandleID) uint64 {
 func (a *adapter) Create(cancel <-chan struct{}, in *gofuse.CreateIn, name string, out *gofuse.CreateOut) gofuse.Status {
 	origin, flags := a.parseRequest(cancel, &in.InHeader), convertOpenFlags(in.Flags)
 	a.inheritGroup(&origin)
-	a.pendingOpens.limitWait(&origin, name)
+	defer a.pendingOpens.limitWait(&origin, name)()
 	// The kernel has checked only the directory's permissions, so this request must not open a file that
 	// another office has just created. After ErrStale the kernel finds that file and checks its mode.
 	flags.Exclusive = true
@@ -51,7 +51,7 @@ func (a *adapter) Create(cancel <-chan struct{}, in *gofuse.CreateIn, name strin
 
 func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {
 	origin, flags := a.parseRequest(cancel, &in.InHeader), convertOpenFlags(in.Flags)
-	a.pendingOpens.limitWait(&origin, "")
+	defer a.pendingOpens.limitWait(&origin, "")()
 	result, err := a.openAndInvalidate(origin, flags)
 	if flags.Write {
 		a.pendingOpens.recordResult(origin, "", err)

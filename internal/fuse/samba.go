@@ -45,15 +45,18 @@ func newPendingOpens() *pendingOpens {
 	return &pendingOpens{lastAttempts: lastAttempts}
 }
 
-// limitWait sets how long a request from Samba may block.
-func (p *pendingOpens) limitWait(origin *request, name string) {
+// limitWait lets an open from Samba block briefly, and only until its connection has other work.
+// The caller calls finish after the open.
+func (p *pendingOpens) limitWait(origin *request, name string) (finish func()) {
 	if !origin.isSamba {
-		return
+		return func() {}
 	}
-	origin.caller.MaxWait = sambaOpenWait
+	probe := &eventLoopProbe{processID: origin.threadID} // Samba opens files on its main thread
+	origin.caller.MaxWait, origin.caller.HasOtherWork = sambaOpenWait, probe.hasEvents
 	if lastAttempt, _ := p.lastAttempts.Peek(openTarget{origin.node, name}); time.Since(lastAttempt) < retryInterval {
 		origin.caller.MaxWait = sambaRetryWait
 	}
+	return probe.close
 }
 
 func (p *pendingOpens) recordResult(origin request, name string, err error) {

@@ -27,7 +27,7 @@ type offices struct {
 	directory  string // ends with a slash
 }
 
-func connectOffices(t *testing.T, cluster *harness.Cluster, name string) offices {
+func connectOffices(t testing.TB, cluster *harness.Cluster, name string) offices {
 	o := offices{cluster, getAccount(cluster, 0, "alice").connect(t), getAccount(cluster, 1, "bob").connect(t), name + "/"}
 	require.NoError(t, o.alice.Mkdir(name, 0o777))
 	return o
@@ -362,21 +362,9 @@ func TestHandOffDoesNotStallConnection(t *testing.T) {
 	require.Equal(t, "text", o.bob.readText(other))
 	o.alice.writeText(path, generateContent("alice", size))
 
-	opened := make(chan error, 1)
-	var file io.Reader
-	go func() {
-		var err error
-		file, err = o.bob.OpenFile(path, os.O_RDWR, 0)
-		opened <- err
-	}()
-	start, longestDelay := time.Now(), time.Duration(0)
-	for len(opened) == 0 {
-		requestStart := time.Now()
-		require.NoError(t, o.bob.session.Echo())
-		longestDelay = max(longestDelay, time.Since(requestStart))
-		time.Sleep(10 * time.Millisecond)
-	}
-	require.NoError(t, <-opened)
+	start := time.Now()
+	file, delays := o.bob.openBesideEchoes(path)
+	longestDelay := slices.Max(delays)
 	t.Logf("the open took %s, and delayed another request by at most %s", time.Since(start), longestDelay)
 	require.Less(t, longestDelay, time.Since(start)/2)
 	text, err := io.ReadAll(file)

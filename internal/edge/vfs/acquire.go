@@ -45,7 +45,7 @@ func (fs *FileSystem) acquireLease(op *operation, key namespace.Key, user *api.U
 		fs.spawn(func() { fs.runAcquisition(running, request, op.user != nil) })
 	}
 	running.waiterCount++
-	err := fs.waitForHandOff(op, fs.getShard(key.DirectoryID), running.finished, func() bool { return running.isDone })
+	err := fs.waitForAcquisition(op, key, running)
 	running.waiterCount--
 	running.interestTime = fs.now()
 	if err != nil {
@@ -53,6 +53,16 @@ func (fs *FileSystem) acquireLease(op *operation, key namespace.Key, user *api.U
 	}
 	fs.forgetAcquisition(key, running)
 	return running.err
+}
+
+// waitForAcquisition blocks. The hub's confirmation of a lease that the office has is no hand-off: it serves
+// only the operation that waits for it, so a caller that gave up would ask again for ever.
+func (fs *FileSystem) waitForAcquisition(op *operation, key namespace.Key, running *acquisition) error {
+	shard := fs.getShard(key.DirectoryID)
+	if err := fs.waitUntil(op, shard, running.finished, func() bool { return running.isDone || op.user == nil || !fs.isLeaseValid(key) }); err != nil {
+		return err
+	}
+	return fs.waitForHandOff(op, shard, running.finished, func() bool { return running.isDone })
 }
 
 // continueBurst counts an acquisition and reports whether it should ask for the directory lease.
@@ -77,7 +87,11 @@ func (fs *FileSystem) runAcquisition(running *acquisition, request *api.AcquireR
 	running.err = fs.requestGrant(running, request)
 	if held := fs.getLease(key); held != nil && isForUser {
 		held.reservedUntil = fs.now() + retryGrace
-		fs.acquireBursts.noteEnd(key.DirectoryID, fs.now())
+		endTime := fs.now()
+		if running.waiterCount == 0 { // the step ends with the caller's retry
+			endTime = held.reservedUntil
+		}
+		fs.acquireBursts.noteEnd(key.DirectoryID, endTime)
 	}
 	running.isDone = true
 	running.finished.Broadcast()

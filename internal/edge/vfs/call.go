@@ -16,10 +16,16 @@ const (
 	retryInterval = 50 * time.Millisecond
 	// pollInterval is how often a waiting task looks for conditions that only time changes.
 	pollInterval = 100 * time.Millisecond
+	// otherWorkInterval replaces pollInterval for a caller whose other requests wait behind this one.
+	otherWorkInterval = 2 * time.Millisecond
 )
 
 // waitUntil blocks on cond until isDone. It returns ErrCutOff once shard, if not nil, is disconnected.
 func (fs *FileSystem) waitUntil(op *operation, shard *shard, cond sched.Cond, isDone func() bool) error {
+	interval := pollInterval
+	if op.HasOtherWork != nil {
+		interval = otherWorkInterval
+	}
 	for {
 		switch {
 		case fs.isClosed:
@@ -31,13 +37,15 @@ func (fs *FileSystem) waitUntil(op *operation, shard *shard, cond sched.Cond, is
 		case op.IsInterrupted != nil && op.IsInterrupted():
 			return filesystem.ErrInterrupted
 		}
-		cond.WaitTimeout(pollInterval)
+		cond.WaitTimeout(interval)
 	}
 }
 
-// waitForHandOff is waitUntil for waits that depend on another office, which op.MaxWait bounds.
+// waitForHandOff is waitUntil for waits that depend on another office, which op.MaxWait and op.HasOtherWork end.
 func (fs *FileSystem) waitForHandOff(op *operation, shard *shard, cond sched.Cond, isDone func() bool) error {
-	err := fs.waitUntil(op, shard, cond, func() bool { return isDone() || op.MaxWait > 0 && fs.now()-op.start >= op.MaxWait })
+	err := fs.waitUntil(op, shard, cond, func() bool {
+		return isDone() || op.MaxWait > 0 && fs.now()-op.start >= op.MaxWait || op.HasOtherWork != nil && op.HasOtherWork()
+	})
 	if err == nil && !isDone() {
 		return filesystem.ErrPending
 	}
