@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 )
 
@@ -20,6 +21,9 @@ type SMB struct {
 	Share  string     `toml:"share,omitempty"`
 	Users  []SMBUser  `toml:"users,omitempty"`
 	Domain *SMBDomain `toml:"domain,omitempty"`
+	// AdmitUnixAccounts opens the mount to every account of this machine. It is off because the files of
+	// SMB users have mode 0666; turn it on for local programs that cannot run as root. See journal/safe-defaults.md.
+	AdmitUnixAccounts bool `toml:"admit_unix_accounts,omitempty"`
 }
 
 // SMBUser is a local account, which must have the same UID in every office.
@@ -31,9 +35,10 @@ type SMBUser struct {
 
 // SMBDomain is the Active Directory domain of the filer.
 type SMBDomain struct {
-	Realm       string `toml:"realm"`
-	Workgroup   string `toml:"workgroup"`
-	MachineName string `toml:"machine_name,omitempty"` // default: the host name
+	Realm       string   `toml:"realm"`
+	Workgroup   string   `toml:"workgroup"`
+	Groups      []string `toml:"groups"`                 // names or SIDs; only their members are admitted
+	MachineName string   `toml:"machine_name,omitempty"` // default: the host name
 	// JoinUser creates the computer account at the first start.
 	JoinUser         string `toml:"join_user,omitempty"`
 	JoinPasswordFile string `toml:"join_password_file,omitempty"`
@@ -41,6 +46,11 @@ type SMBDomain struct {
 
 // Address returns Listen, which has been validated.
 func (s *SMB) Address() netip.AddrPort { return netip.MustParseAddrPort(s.Listen) }
+
+// AdmitsUnixAccount reports whether the programs of an ordinary account may use the mount and the commands that read it.
+func (e *Edge) AdmitsUnixAccount(uid uint32) bool {
+	return e.SMB == nil || e.SMB.AdmitUnixAccounts || slices.ContainsFunc(e.SMB.Users, func(user SMBUser) bool { return user.UID == uid })
+}
 
 func (s *SMB) complete(source *source) {
 	s.Listen, s.Share = cmp.Or(s.Listen, DefaultSMBListen), cmp.Or(s.Share, DefaultShareName)
@@ -52,6 +62,9 @@ func (s *SMB) complete(source *source) {
 	}
 	if s.Domain != nil && (s.Domain.Realm == "" || s.Domain.Workgroup == "") {
 		source.check("smb.domain", errors.New("needs both realm and workgroup"))
+	}
+	if s.Domain != nil && len(s.Domain.Groups) == 0 {
+		source.check("smb.domain", errors.New(`needs groups, whose members may use the share; groups = ["Domain Users"] admits every user`))
 	}
 	if s.Domain != nil && s.Domain.JoinUser != "" {
 		source.resolvePath("smb.domain.join_password_file", &s.Domain.JoinPasswordFile)

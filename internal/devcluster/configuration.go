@@ -110,7 +110,7 @@ func (o *office) describeEdge(machineIndex int) *config.Edge {
 		edge.HubAddresses = append(edge.HubAddresses, o.getHubAddress((o.index+index)%options.HubCount).String())
 	}
 	if options.SMB {
-		edge.SMB = &config.SMB{Listen: o.getSMBAddress(machineIndex).String(), Share: SMBShareName}
+		edge.SMB = &config.SMB{Listen: o.getSMBAddress(machineIndex).String(), Share: SMBShareName, AdmitUnixAccounts: true}
 		for index, name := range SMBUserNames {
 			edge.SMB.Users = append(edge.SMB.Users, config.SMBUser{
 				Name: name, UID: uint32(FirstSMBUID + index), PasswordFile: o.cluster.layout.smbPasswordPath(),

@@ -1,7 +1,7 @@
 // Package fuse exposes a filesystem.FileSystem as a Linux mount.
 //
-// The kernel checks permissions and arbitrates fcntl and flock locks between the programs of one
-// machine. This package converts errors to errno values and treats Samba's requests as Samba needs.
+// The kernel checks modes and arbitrates fcntl and flock locks between the programs of one machine.
+// This package checks Windows ACLs, converts errors to errno values and treats Samba's requests as Samba needs.
 //
 // Invariant: the kernel caches no miss, and no name or attribute beyond filesystem.CacheLifetime.
 //
@@ -51,10 +51,11 @@ type Samba interface {
 type Config struct {
 	MountPoint  string
 	FileSystem  filesystem.FileSystem
-	Hub         control.Caller // reads history; nil disables the snapshot directories
-	AdminSocket string         // the value of XattrAdminSocket
-	Samba       Samba          // nil if the mount is not exported
-	Logger      *slog.Logger   // nil selects the default
+	Hub         control.Caller        // reads history; nil disables the snapshot directories
+	AdminSocket string                // the value of XattrAdminSocket
+	Samba       Samba                 // nil if the mount is not exported
+	AdmitsUser  func(uid uint32) bool // for local programs of users other than root; nil admits all
+	Logger      *slog.Logger          // nil selects the default
 }
 
 // Server serves one mount.
@@ -147,7 +148,7 @@ func Mount(config Config) (*Server, error) {
 	}
 	server := &Server{mountPoint: mountPoint, adapter: newAdapter(config), done: make(chan struct{})}
 	server.unmount = sync.OnceValue(server.detachAndDrain)
-	connection, err := connectKernel(server.adapter, mountPoint, config.Logger)
+	connection, err := connectKernel(newAccessGuard(server.adapter, config.AdmitsUser), mountPoint, config.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("mount %s: %w", mountPoint, err)
 	}

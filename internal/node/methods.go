@@ -49,6 +49,9 @@ func handleMounted[Request, Response any](e *edge, method admin.Method[Request, 
 }
 
 func (e *edge) openClient(ctx context.Context, caller admin.Caller) (*filer.Client, error) {
+	if !caller.IsAdministrator() && !e.config.AdmitsUnixAccount(caller.UID) {
+		return nil, fmt.Errorf("permission denied: uid %d is not in smb.users, and smb.admit_unix_accounts is false", caller.UID)
+	}
 	fileSystem := e.mounted.Load()
 	if fileSystem == nil {
 		return nil, fmt.Errorf("%s does not serve office %s: its role is %s; try its partner %s",

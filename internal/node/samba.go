@@ -63,7 +63,9 @@ func (e *edge) prepareSamba() (err error) {
 		serverConfig.Users = append(serverConfig.Users, smb.User{Name: user.Name, UID: user.UID, Password: password})
 	}
 	if domain := smbConfig.Domain; domain != nil {
-		serverConfig.Domain = &smb.Domain{Realm: domain.Realm, Workgroup: domain.Workgroup, MachineName: domain.MachineName, JoinUser: domain.JoinUser}
+		serverConfig.Domain = &smb.Domain{
+			Realm: domain.Realm, Workgroup: domain.Workgroup, Groups: domain.Groups, MachineName: domain.MachineName, JoinUser: domain.JoinUser,
+		}
 		if domain.JoinUser != "" {
 			if serverConfig.Domain.JoinPassword, err = readPassword(domain.JoinUser, domain.JoinPasswordFile); err != nil {
 				return err

@@ -99,6 +99,7 @@ func (l *tenureLoop) serveMount(ctx context.Context, fileSystem *vfs.FileSystem)
 	}
 	mountConfig := fuse.Config{
 		MountPoint: l.config.MountPoint, FileSystem: fileSystem, Hub: l.hub, AdminSocket: l.config.AdminSocket, Logger: l.logger,
+		AdmitsUser: l.config.AdmitsUnixAccount,
 	}
 	if l.samba != nil {
 		mountConfig.Samba = l.samba

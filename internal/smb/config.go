@@ -17,10 +17,6 @@ import (
 	"golang.org/x/crypto/md4" //nolint:staticcheck // NTLM defines the password hash as MD4
 )
 
-// localDomain identifies the SID that prefixes those of local users, whose RIDs follow from their UIDs. It
-// is the same on all filers so that a stored ACL means the same everywhere, and is part of the stored format.
-var localDomain = [3]uint32{1818583411, 1701213043, 1}
-
 const (
 	domainSIDFormat = "S-1-5-21-%d-%d-%d"
 	// UserGID is the primary group of all local users.
@@ -43,6 +39,8 @@ type User struct {
 // Domain is an Active Directory domain.
 type Domain struct {
 	Realm, Workgroup string
+	// Groups are the names or SIDs of the groups whose members are admitted.
+	Groups []string
 	// MachineName is this filer's computer account. Empty selects the host name.
 	MachineName string
 	// JoinUser and JoinPassword create that account at the first start.
@@ -62,6 +60,9 @@ type Config struct {
 
 // namePattern admits nothing that is syntax in smb.conf, passwd, smbpasswd or a command line.
 var namePattern = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.-]*$`)
+
+// groupPattern also admits spaces, since a group is quoted.
+var groupPattern = regexp.MustCompile(`^[\pL\pN_][\pL\pN_. -]{0,255}$`)
 
 func validateName(role, name string) error {
 	if !namePattern.MatchString(name) || utf8.RuneCountInString(name) > 64 {
@@ -101,6 +102,14 @@ func (c *Config) validate() error {
 	}
 	if domain := c.Domain; domain != nil {
 		problems = append(problems, validateName("realm", domain.Realm), validateName("workgroup", domain.Workgroup))
+		if len(domain.Groups) == 0 {
+			problems = append(problems, errors.New("SMB domain needs a group to admit"))
+		}
+		for _, group := range domain.Groups {
+			if !groupPattern.MatchString(group) {
+				problems = append(problems, fmt.Errorf("SMB group %q must be a SID, or a name of letters, digits, spaces, '_', '.' or '-'", group))
+			}
+		}
 		for role, name := range map[string]string{"machine name": domain.MachineName, "join user": domain.JoinUser} {
 			if name != "" {
 				problems = append(problems, validateName(role, name))
@@ -115,11 +124,26 @@ var configText string
 
 var configTemplate = template.Must(template.New("smb.conf").Parse(configText))
 
+// formatValidUsers returns the accounts that a domain member admits, in the syntax of smb.conf.
+func formatValidUsers(config *Config) string {
+	if config.Domain == nil {
+		return ""
+	}
+	var accounts []string
+	for _, group := range config.Domain.Groups {
+		if !strings.HasPrefix(group, "S-1-") {
+			group = "+" + config.Domain.Workgroup + `\` + group
+		}
+		accounts = append(accounts, `"`+group+`"`)
+	}
+	return fmt.Sprintf("S-1-22-2-%d %s", UserGID, strings.Join(accounts, " "))
+}
+
 // formatSambaConfig needs a validated config.
 func formatSambaConfig(config *Config) []byte {
 	var text bytes.Buffer
 	err := configTemplate.Execute(&text, map[string]any{
-		"Config": config, "State": statePath, "Share": sharePath, "Run": runPath,
+		"Config": config, "State": statePath, "Share": sharePath, "Run": runPath, "ValidUsers": formatValidUsers(config),
 		"FirstBuiltinID": firstBuiltinID, "LastBuiltinID": firstDomainID - 1, "FirstDomainID": firstDomainID,
 	})
 	if err != nil {

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"leasefs/internal/smb/ntacl"
 )
 
 const (
@@ -61,7 +63,7 @@ func newInstance(config *Config) (*instance, error) {
 func (i *instance) startDaemons(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	localSID := fmt.Sprintf(domainSIDFormat, localDomain[0], localDomain[1], localDomain[2])
+	localSID := fmt.Sprintf(domainSIDFormat, ntacl.LocalDomain[0], ntacl.LocalDomain[1], ntacl.LocalDomain[2])
 	if _, err := i.sandbox.runCommand(exec.CommandContext(ctx, "net", "--configfile", configPath, "setlocalsid", localSID)); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -185,6 +186,8 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 		"empty password": func(c *Config) { c.Users[0].Password = "" },
 		"no guest":       func(c *Config) { c.Users = nil },
 		"realm":          func(c *Config) { c.Domain = &Domain{Realm: "%U", Workgroup: "FIRM"} },
+		"needs a group":  func(c *Config) { c.Domain = &Domain{Realm: "FIRM.TEST", Workgroup: "FIRM"} },
+		"must be a SID":  func(c *Config) { c.Domain = &Domain{Realm: "FIRM.TEST", Workgroup: "FIRM", Groups: []string{`a" "%U`}} },
 		"and a port":     func(c *Config) { c.Address = netip.AddrPort{} },
 	} {
 		config := makeConfig("state", "share", netip.MustParseAddrPort("127.0.0.1:445"))
@@ -192,4 +195,19 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 		modify(&config)
 		require.ErrorContains(t, config.validate(), expected)
 	}
+}
+
+func TestSigningIsRequired(t *testing.T) {
+	const securityModeIndex, signingRequired = 4 + headerBytes + 2, 2
+	config := makeTestConfig(t)
+	startServer(t, config)
+	connection, err := net.Dial("tcp", config.Address.String())
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = connection.Write(encodeNegotiateRequest())
+	require.NoError(t, err)
+	response := make([]byte, securityModeIndex+1)
+	_, err = io.ReadFull(connection, response)
+	require.NoError(t, err)
+	require.NotZero(t, response[securityModeIndex]&signingRequired)
 }

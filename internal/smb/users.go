@@ -24,7 +24,7 @@ func (s *Server) findLocalUser(uid uint32) *User {
 // FindUserSID returns the SID that Samba has for uid.
 func (s *Server) FindUserSID(uid uint32) ntacl.SID {
 	if s.findLocalUser(uid) != nil {
-		return ntacl.MakeAccountSID(localDomain, 2*uid+1000) // the rule of the smbpasswd backend
+		return ntacl.MakeLocalUserSID(uid)
 	}
 	if current := s.current.Load(); current != nil && current.domain.Load() != nil && uid >= firstDomainID {
 		return ntacl.MakeAccountSID(*current.domain.Load(), uid-firstDomainID)

@@ -32,7 +32,9 @@ const provisionScript = `samba-tool domain provision --configfile /dev/null --ta
 	--host-ip 192.0.2.1 --adminpass "$2" --server-role dc --dns-backend SAMBA_INTERNAL --option "interfaces = 192.0.2.1/24" \
 	--option "bind interfaces only = yes" --option "log file = $1/log" --option "dns forwarder = " \
 	--option "vfs objects = dfs_samba4 acl_xattr xattr_tdb"
-for user in carol dave; do samba-tool user create $user "$2" --configfile "$1/etc/smb.conf"; done`
+for user in carol dave erin; do samba-tool user create $user "$2" --configfile "$1/etc/smb.conf"; done
+samba-tool group add "Bridge Team" --configfile "$1/etc/smb.conf"
+samba-tool group addmembers "Bridge Team" carol,dave --configfile "$1/etc/smb.conf"`
 
 // TestDomainUsers joins two filers to a Samba domain controller. Both export one local directory,
 // which stands for the replicated tree.
@@ -59,20 +61,33 @@ func TestDomainUsers(t *testing.T) {
 
 	shareDirectory := t.TempDir()
 	require.NoError(t, os.Chmod(shareDirectory, 0o777))
+	group := "Bridge Team" // the second filer names it by its SID
 	var servers []*smb.Server
 	for index := range 2 {
 		server, err := smb.New(smb.Config{
 			StateDirectory: t.TempDir(), MountPoint: shareDirectory, ShareName: shareName,
 			Address: netip.MustParseAddrPort(fmt.Sprintf("127.0.0.1:%d", 1445+index)),
-			Domain:  &smb.Domain{Realm: "FIRM.TEST", Workgroup: "FIRM", MachineName: fmt.Sprint("filer", index), JoinUser: "Administrator", JoinPassword: domainPassword},
+			Users:   []smb.User{{Name: "alice", UID: 61001, Password: domainPassword}},
+			Domain: &smb.Domain{
+				Realm: "FIRM.TEST", Workgroup: "FIRM", Groups: []string{group},
+				MachineName: fmt.Sprint("filer", index), JoinUser: "Administrator", JoinPassword: domainPassword,
+			},
 		})
 		require.NoError(t, err)
 		require.NoError(t, server.Start())
 		t.Cleanup(server.Stop)
 		servers = append(servers, server)
+		groupSID, err := exec.Command("wbinfo", "--name-to-sid", `FIRM\Bridge Team`).Output()
+		require.NoError(t, err)
+		group = strings.Fields(string(groupSID))[0]
 	}
 	getDomainAccount := func(filer int, user string) account {
 		return account{port: uint16(1445 + filer), user: `FIRM\` + user, password: domainPassword}
+	}
+	for filer := range servers {
+		require.Contains(t, getDomainAccount(filer, "erin").runSmbclient(t, "ls"), "NT_STATUS_ACCESS_DENIED")
+		local := account{port: uint16(1445 + filer), user: fmt.Sprintf(`filer%d\alice`, filer), password: domainPassword}
+		require.NotContains(t, local.runSmbclient(t, "ls"), "NT_STATUS_")
 	}
 	// The users arrive in a different order at each filer, which would give them different allocated IDs.
 	uids := map[string]uint32{}

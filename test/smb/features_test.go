@@ -41,6 +41,7 @@ func TestFeatures(t *testing.T) {
 		"metadata": testWindowsMetadata, "share-modes": testShareModes, "notify": testRemoteCommit, "names": testNames,
 		"long-names": testLongNames, "versions": testPreviousVersions, "version-acl": testOldVersionPermissions, "revit": testRevit,
 		"size": testOpenReportsNewSize, "browse": testBrowsingWhileEditing, "killed": testSambaKilledInMidWrite,
+		"local-acl": testLocalProgramsObeyACLs,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, connectOffices(t, cluster.ForTest(t), name)) })
 	}

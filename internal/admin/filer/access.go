@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"leasefs/api"
+	"leasefs/internal/smb/ntacl"
 )
 
 // The bits of one class in a mode.
@@ -20,8 +21,8 @@ const (
 
 var errPermission = errors.New("permission denied")
 
-// checkAccess applies the mode bits. An access control list may deny what they allow, and only Samba
-// can evaluate one, so nobody but the owner may change an inode that has one.
+// checkAccess applies the mode bits and the access control list. Only Samba can evaluate a list
+// fully, so nobody but the owner may change an inode that has one.
 func (c *Client) checkAccess(inode *api.Inode, access uint32) error {
 	if c.caller.IsAdministrator() {
 		return nil
@@ -35,14 +36,14 @@ func (c *Client) checkAccess(inode *api.Inode, access uint32) error {
 	case inode.GetGid() == c.caller.GID || slices.Contains(c.caller.Groups, inode.GetGid()):
 		allowed >>= 3
 	}
-	if allowed&access != access {
+	if allowed&access != access || access&accessRead != 0 && !ntacl.Allows(inode, c.caller.UID, c.caller.GID, ntacl.ReadData) {
 		return errPermission
 	}
 	return nil
 }
 
 func isAccessControlList(xattr *api.Xattr) bool {
-	return xattr.GetName() == "security.NTACL" || xattr.GetName() == "system.posix_acl_access"
+	return xattr.GetName() == ntacl.XattrName || xattr.GetName() == "system.posix_acl_access"
 }
 
 func hasAccessControlList(inode *api.Inode) bool {

@@ -9,13 +9,6 @@ import (
 	"leasefs/internal/smb/ntacl"
 )
 
-func findACL(inode *api.Inode) *api.Xattr {
-	if index := slices.IndexFunc(inode.GetXattrs(), func(xattr *api.Xattr) bool { return xattr.GetName() == ntacl.XattrName }); index >= 0 {
-		return inode.GetXattrs()[index]
-	}
-	return nil
-}
-
 // restrictPermissions removes from inode the rights that latest does not grant.
 func restrictPermissions(inode, latest *api.Inode) {
 	if inode.GetKind() != latest.GetKind() {
@@ -31,7 +24,7 @@ func restrictPermissions(inode, latest *api.Inode) {
 	}
 	inode.Mode &= allowed
 
-	acl, latestACL := findACL(inode), findACL(latest)
+	acl, latestACL := ntacl.FindXattr(inode), ntacl.FindXattr(latest)
 	switch {
 	case latestACL == nil || bytes.Equal(acl.GetValue(), latestACL.GetValue()):
 	case acl == nil:

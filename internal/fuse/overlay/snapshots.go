@@ -11,6 +11,7 @@ import (
 	"leasefs/internal/filesystem"
 	"leasefs/internal/identifier"
 	"leasefs/internal/namespace"
+	"leasefs/internal/smb/ntacl"
 )
 
 const (
@@ -84,5 +85,5 @@ func (f *FileSystem) readSnapshots(caller filesystem.Caller, directory *node) ([
 
 // describePermissions is part of a node's identity, so that a change of permissions gives a new node.
 func describePermissions(inode *api.Inode) string {
-	return fmt.Sprintf("%o %d %d %x", inode.GetMode(), inode.GetUid(), inode.GetGid(), findACL(inode).GetValue())
+	return fmt.Sprintf("%o %d %d %x", inode.GetMode(), inode.GetUid(), inode.GetGid(), ntacl.FindXattr(inode).GetValue())
 }

@@ -1,4 +1,4 @@
-// Package ntacl makes and combines the security descriptors that Samba's acl_xattr module stores.
+// Package ntacl makes, combines and evaluates the security descriptors that Samba's acl_xattr module stores.
 //
 // Version 3 of that attribute is a header of 80 bytes and a self-relative descriptor ([MS-DTYP] 2.4.6)
 // whose offsets count from the start of the header.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"leasefs/api"
 	"pgregory.net/rapid"
 )
 
@@ -64,4 +66,24 @@ func FuzzIntersect(f *testing.F) {
 			require.True(t, isValid)
 		}
 	})
+}
+
+func TestAllows(t *testing.T) {
+	const owner, user, group = 1001, 1002, 1003
+	for name, test := range map[string]struct {
+		entries   []entry
+		isAllowed bool
+	}{
+		"nobody":       {nil, false},
+		"everyone":     {[]entry{{entryAllow, rightsRead, everyone}}, true},
+		"the user":     {[]entry{{entryAllow, rightsRead, MakeLocalUserSID(user)}}, true},
+		"another user": {[]entry{{entryAllow, rightsAll, MakeLocalUserSID(owner)}}, false},
+		"other rights": {[]entry{{entryAllow, WriteData, everyone}}, false},
+		"denied group": {[]entry{{1, ReadData, MakeAccountSID([3]uint32{1, 2, 3}, 513)}, {entryAllow, rightsAll, everyone}}, false},
+	} {
+		value := appendPart(ConvertMode(0, MakeLocalUserSID(owner), 0), daclOffsetIndex, encodeACL(test.entries))
+		inode := &api.Inode{Uid: owner, Xattrs: []*api.Xattr{{Name: XattrName, Value: value}}}
+		require.Equal(t, test.isAllowed, Allows(inode, user, group, ReadData), name)
+		require.True(t, Allows(inode, owner, group, ReadData), name)
+	}
 }
