@@ -7,11 +7,11 @@ import (
 	"io"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
 	"leasefs/internal/chunk"
 	"leasefs/internal/packstore"
+	"leasefs/internal/wire"
 )
 
 const (
@@ -110,7 +110,7 @@ func (d *download) deliverChunks(undecoded []byte) ([]byte, error) {
 			return nil, fmt.Errorf("decode chunk list: %w", err)
 		}
 		var list api.ChunkList
-		if err := proto.Unmarshal(undecoded[:fieldLength], &list); err != nil {
+		if err := wire.Unmarshal(undecoded[:fieldLength], &list); err != nil {
 			return nil, fmt.Errorf("decode chunk list: %w", err)
 		}
 		undecoded = undecoded[fieldLength:]

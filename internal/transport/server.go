@@ -47,6 +47,8 @@ func NewServer(nodeCredentials *pki.Credentials, peerPatterns ...pki.Identity) *
 		grpc.ConnectionTimeout(dialTimeout),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.MaxSendMsgSize(MaxMessageBytes),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.ForceServerCodecV2(codec),
 		grpc.MaxConcurrentStreams(maxCallsPerConnection),
 		grpc.InitialWindowSize(windowBytes),
 		grpc.InitialConnWindowSize(windowBytes),

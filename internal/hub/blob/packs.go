@@ -10,11 +10,11 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
 	"leasefs/internal/chunk"
 	"leasefs/internal/objectstore"
+	"leasefs/internal/wire"
 )
 
 // PackKeyPrefix starts the object key of every pack.
@@ -47,7 +47,7 @@ func validatePackID(packID string) error {
 
 func decodeChunkList(message []byte) ([]*api.EncodedChunk, error) {
 	var list api.ChunkList
-	if err := proto.Unmarshal(message, &list); err != nil {
+	if err := wire.Unmarshal(message, &list); err != nil {
 		return nil, fmt.Errorf("%w: decode chunk list: %w", errInvalidRequest, err)
 	}
 	return list.Chunks, nil

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
 	"leasefs/internal/sched"
+	"leasefs/internal/wire"
 )
 
 const (
@@ -277,7 +277,7 @@ func (h *Host) decodeMessage(group uint32, encoded []byte) (*raftpb.Message, err
 		return nil, fmt.Errorf("group %d does not exist; the group count is %d", group, len(h.groups))
 	}
 	message := &raftpb.Message{}
-	if err := proto.Unmarshal(encoded, message); err != nil {
+	if err := wire.Unmarshal(encoded, message); err != nil {
 		return nil, fmt.Errorf("decode message for group %d: %w", group, err)
 	}
 	return message, nil
