@@ -116,3 +116,16 @@ func TestCredentialsFileIsPrivateAndReadAgain(t *testing.T) {
 	_, err = newCredentialsProvider(path, 0)
 	require.ErrorContains(t, err, "mode 0644")
 }
+
+// FuzzOpenS3 sends no request.
+func FuzzOpenS3(f *testing.F) {
+	f.Setenv("AWS_ACCESS_KEY_ID", "identifier")
+	f.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	f.Add("/some/prefix", "http://127.0.0.1:1")
+	f.Fuzz(func(t *testing.T, path, endpoint string) {
+		location := &url.URL{Host: "bucket", Path: path, RawQuery: url.Values{"endpoint": {endpoint}}.Encode()}
+		if store, err := openS3(location, time.Second); err == nil {
+			require.Regexp(t, keyPattern, store.(*s3Store).prefix+"a")
+		}
+	})
+}

@@ -1,0 +1,20 @@
+package main
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func FuzzParseRestoreTime(f *testing.F) {
+	f.Add("2h")
+	f.Add("2027-01-08 09:00")
+	f.Fuzz(func(t *testing.T, text string) {
+		now := time.Unix(1_800_000_000, 0).UTC()
+		instant, err := parseRestoreTime(text, now)
+		if _, durationErr := time.ParseDuration(text); err == nil && durationErr == nil {
+			require.False(t, instant.After(now))
+		}
+	})
+}
