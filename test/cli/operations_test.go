@@ -133,6 +133,8 @@ func TestStartupErrorsLeaveNothing(t *testing.T) {
 	requireFailure("address already in use", strings.Replace(validText, d.addresses["leeds-b"], d.addresses["hub0"], 1))
 	requireFailure("metrics_listen: open port", "metrics_listen = '"+d.addresses["hub0"]+"'\n"+validText)
 	requireFailure("smb.listen: listen tcp", validText+"[smb]\nlisten = '"+d.addresses["hub0"]+"'\ndomain = {realm = 'r', workgroup = 'w', groups = ['g']}")
+	writeFile(t, d.getPath("console.key"), "")
+	requireFailure("expected 0600", validText+"[console]\nlisten = '"+d.addresses["hub5"]+"'\ncertificate_file = 'console.crt'\nkey_file = '../console.key'")
 	requireFailure("another process listens there", "admin_socket = '../hub0/data/admin.sock'\n"+validText)
 	requireFailure(`is for edge node "leeds-a"`, "credentials_directory = '../leeds-a/credentials'\n"+validText)
 	requireFailure("leasefs.toml", strings.Replace(validText, "leeds-b/mount", "leeds-b/leasefs.toml/mount", 1))

@@ -3,7 +3,6 @@ package vfs_test
 import (
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"slices"
@@ -120,7 +119,7 @@ func (o *office) restart() {
 	var err error
 	o.fs, err = vfs.New(vfs.Config{
 		Office: o.name, Machine: o.name, Scheduler: o.process, Hub: o, Tenure: o, Content: o.firm.blobs,
-		GetUserName: func(uid uint32) string { return fmt.Sprint("user", uid) },
+		GetUserName: getUserName,
 	})
 	require.NoError(o.firm, err)
 }

@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -211,7 +212,7 @@ func (fs *FileSystem) run(caller filesystem.Caller, call func(*operation) error)
 func (fs *FileSystem) runChange(caller filesystem.Caller, call func(*operation) error) error {
 	name, isKnown := fs.userNames.Load(caller.UID)
 	if !isKnown {
-		name = fs.config.GetUserName(caller.UID)
+		name = strings.ToValidUTF8(fs.config.GetUserName(caller.UID), "_") // protobuf encodes no other string
 		fs.userNames.Store(caller.UID, name)
 	}
 	return fs.runAs(caller, &api.User{Office: fs.config.Office, Uid: caller.UID, Name: name.(string)}, call)
