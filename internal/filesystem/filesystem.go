@@ -103,7 +103,8 @@ type FileSystem interface {
 	// ReadDirectory returns the whole listing, sorted by folded name.
 	ReadDirectory(caller Caller, node NodeID) ([]DirectoryEntry, error)
 
-	// Create opens the existing file if there is one, unless flags.Exclusive is set.
+	// Create opens no existing file, because the adapter has not checked its permissions. It returns
+	// ErrExists if flags.Exclusive is set, and otherwise ErrStale.
 	Create(caller Caller, parent NodeID, name string, mode uint32, flags OpenFlags) (Attributes, OpenResult, error)
 	MakeDirectory(caller Caller, parent NodeID, name string, mode uint32) (Attributes, error)
 	MakeSymlink(caller Caller, parent NodeID, name, target string) (Attributes, error)

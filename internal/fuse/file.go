@@ -1,8 +1,6 @@
 package fuse
 
 import (
-	"errors"
-
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -35,14 +33,9 @@ func (a *adapter) Create(cancel <-chan struct{}, in *gofuse.CreateIn, name strin
 	origin, flags := a.parseRequest(cancel, &in.InHeader), convertOpenFlags(in.Flags)
 	a.inheritGroup(&origin)
 	defer a.pendingOpens.limitWait(&origin, name)()
-	// The kernel has checked only the directory's permissions, so this request must not open a file that
-	// another office has just created. After ErrStale the kernel finds that file and checks its mode.
-	flags.Exclusive = true
+	flags.Exclusive = in.Flags&unix.O_EXCL != 0
 	attributes, result, err := a.fileSystem.Create(origin.caller, origin.node, name, in.Mode&0o7777, flags)
 	a.pendingOpens.recordResult(origin, name, err)
-	if errors.Is(err, filesystem.ErrExists) && in.Flags&unix.O_EXCL == 0 {
-		err = filesystem.ErrStale
-	}
 	if err == nil {
 		out.Fh, out.OpenFlags = a.addFile(origin, result.Handle), a.selectWriterFlags(origin)
 	}

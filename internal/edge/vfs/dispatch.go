@@ -23,14 +23,12 @@ const (
 	groupsPerPause  = 1024
 )
 
-// runDispatcher starts the commits that are ready and runs the timers of sessions and leases.
+// runDispatcher starts the commits that are ready and runs the timers of leases.
 func (fs *FileSystem) runDispatcher() {
 	timerTime, sweepTime := fs.now(), fs.now()
 	for !fs.isClosed {
-		fs.notePause()
 		if fs.now()-timerTime >= pollInterval {
 			timerTime = fs.now()
-			fs.expireSessions()
 			fs.returnIdleDirectoryLeases()
 		}
 		if fs.now()-sweepTime >= leaseSweepInterval {
@@ -39,7 +37,7 @@ func (fs *FileSystem) runDispatcher() {
 			fs.sweepSeenVersions()
 		}
 		timeout := leaseSweepInterval
-		if len(fs.sessions) > 0 || len(fs.directoryLeases) > 0 || fs.log.Len() > 0 {
+		if len(fs.directoryLeases) > 0 || fs.log.Len() > 0 {
 			timeout = pollInterval
 		}
 		visitedCount := 0
@@ -82,7 +80,7 @@ func (fs *FileSystem) isHeldBack(record *oplog.Record) bool {
 	}
 	own, isAwaited := fs.getSession(key), record.Group().Transfer.IsAwaited.Load()
 	if record.IsDeletion() {
-		if own != nil && isAwaited && fs.now()-own.activityTime > handOffDelay && !fs.isStalled(own) {
+		if own != nil && isAwaited && fs.measureSessionIdleTime(own) > handOffDelay {
 			fs.endSessionIfUnused(key)
 		}
 		return fs.getSession(key) != nil

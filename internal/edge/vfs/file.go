@@ -13,9 +13,6 @@ import (
 	"leasefs/internal/namespace"
 )
 
-// staleRetryGrace is how long a lease waits for the open that follows ErrStale.
-const staleRetryGrace = 500 * time.Millisecond
-
 // handle is an open file.
 type handle struct {
 	id   filesystem.HandleID
@@ -50,34 +47,23 @@ func (fs *FileSystem) Create(
 		if err := fs.lockNames(op, name); err != nil {
 			return err
 		}
-		opened := fs.getLinkedNode(name.directory, name.key)
-		if opened == nil {
-			opened = fs.newNode(fs.newInode(op, api.Kind_KIND_FILE, spelling, mode))
-			fs.linkNode(opened, name.directory, name.key)
-			fs.advanceDirectoryTime(name.key.DirectoryID, opened.inode.GetLinkTime())
-			opened.changeSerial, opened.hasNewContent, opened.editor = 1, true, op.user
-		} else if err := checkExistingFile(opened.inode, flags); err != nil {
-			fs.dropNodeIfUnused(opened)
-			return err
+		if existing := fs.getLinkedNode(name.directory, name.key); existing != nil {
+			if fs.dropNodeIfUnused(existing); flags.Exclusive {
+				return filesystem.ErrExists
+			}
+			return fs.expectRetry(op, name.key, 0)
 		}
+		fs.takeExpectedRetry(op, name.key)
+		opened := fs.newNode(fs.newInode(op, api.Kind_KIND_FILE, spelling, mode))
+		fs.linkNode(opened, name.directory, name.key)
+		fs.advanceDirectoryTime(name.key.DirectoryID, opened.inode.GetLinkTime())
+		opened.changeSerial, opened.hasNewContent, opened.editor = 1, true, op.user
 		opened.referenceCount++
 		result.Handle = fs.openForWriting(op, opened, name, flags).id
 		attributes = opened.getAttributes()
 		return nil
 	})
 	return attributes, result, err
-}
-
-func checkExistingFile(inode *api.Inode, flags filesystem.OpenFlags) error {
-	switch {
-	case flags.Exclusive:
-		return filesystem.ErrExists
-	case isDirectory(inode):
-		return filesystem.ErrIsDirectory
-	case inode.GetKind() != api.Kind_KIND_FILE:
-		return filesystem.ErrStale
-	}
-	return nil
 }
 
 func (fs *FileSystem) newInode(op *operation, kind api.Kind, spelling string, mode uint32) *api.Inode {
@@ -138,23 +124,25 @@ func (fs *FileSystem) lockNode(op *operation, id filesystem.NodeID, purpose inte
 		return nil, nil, false, err
 	}
 	for name == nil || name.key != locked.key { // a rename may overtake the wait
-		switch locked.link {
-		case linkHistoric:
+		isReplacedLocally := locked.link == linkRemoved || locked.link == linkOrphaned
+		switch {
+		case locked.link == linkHistoric:
 			return nil, nil, false, filesystem.ErrReadOnly
-		case linkRemoved, linkOrphaned:
+		case isReplacedLocally && (purpose != intentOpen || fs.getLiveInode(locked.key) == nil):
 			return nil, nil, false, filesystem.ErrStale
+		case isDirectory(locked.inode):
+			fs.noteDirectoryLock(op, locked.inode.GetFileId())
 		}
 		name = locked.newOwnName(purpose)
 		if err := fs.lockNames(op, name); err != nil {
 			return nil, nil, false, err
 		}
 	}
-	isReplaced, err = fs.bringUpToDate(locked)
-	if held := fs.getLease(name.key); err != nil && held != nil {
-		// The kernel walks the path again only once, so the lease must still be here then.
-		held.reservedUntil, op.keepsReservations = fs.now()+staleRetryGrace, true
+	if isReplaced, err = fs.bringUpToDate(locked); err != nil {
+		return nil, nil, false, fs.expectRetry(op, name.key, id)
 	}
-	return locked, name, isReplaced, err
+	fs.takeExpectedRetry(op, name.key)
+	return locked, name, isReplaced, nil
 }
 
 // bringUpToDate moves another office's newer version into a node that nobody has open.
@@ -200,6 +188,11 @@ func (fs *FileSystem) openForWriting(op *operation, opened *node, name *lockedNa
 	writer.user, writer.isAppend = op.user, flags.Append
 	opened.writers = append(opened.writers, writer)
 	fs.attachHandle(writer, session)
+	if session.isTemporary {
+		fs.noteTemporaryOpen(op.UID, opened)
+	} else if op.readsContent && !session.isCompanion {
+		session.getMember(op.UID).isEditor = true
+	}
 	if flags.Truncate {
 		fs.truncateFile(writer, 0)
 	}

@@ -92,11 +92,12 @@ type office struct {
 	firm *firm
 	name string
 	replicatest.Store
-	machine    *simsched.Machine
-	process    *simsched.Process
-	fs         *vfs.FileSystem
-	isCut      bool
-	durableErr error // of WaitDurable
+	machine      *simsched.Machine
+	process      *simsched.Process
+	fs           *vfs.FileSystem
+	isCut        bool
+	durableErr   error         // of WaitDurable
+	durableDelay time.Duration // of the next WaitDurable
 	// hasStandbyRebooted leaves the standby without a clock reading from the last renewal.
 	hasStandbyRebooted bool
 	// delayResponse, if set, returns an extra delay for the response to a request.
@@ -156,7 +157,6 @@ func (o *office) Call(request *api.HubRequest, timeout time.Duration) (*api.HubR
 func (o *office) LeaseSessionID() string               { return o.name }
 func (*office) State() replica.State                   { return replica.State{Mode: replica.ModePaired, Epoch: 1} }
 func (*office) Protect(*api.Draft) error               { return nil }
-func (o *office) WaitDurable(uint64) error             { return o.durableErr }
 func (*office) ReadStandbyClock() replica.ClockReading { return replica.ClockReading{} }
 
 func (o *office) IsTermConfirmed(replica.ClockReading, time.Duration) bool {
@@ -168,6 +168,14 @@ func (o *office) Confirm(_ replica.ClockReading, term time.Duration) error {
 		return replica.ErrTermExpired
 	}
 	return nil
+}
+
+func (o *office) WaitDurable(uint64) error {
+	if delay := o.durableDelay; delay > 0 {
+		o.durableDelay = 0
+		o.firm.world.Sleep(delay)
+	}
+	return o.durableErr
 }
 
 // blobStore is a content.Store that all machines share, with one chunk per file.

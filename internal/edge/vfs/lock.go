@@ -50,6 +50,9 @@ func (fs *FileSystem) lockNames(op *operation, names ...*lockedName) error {
 	}
 	names = slices.SortedFunc(slices.Values(names), func(a, b *lockedName) int { return a.key.Compare(b.key) })
 	for _, name := range names {
+		if name.intent == intentOpen {
+			fs.abandonUnfinishedSave(op.UID, name.key)
+		}
 		fs.sustainSessions(op, name.key)
 	}
 	for {
@@ -88,7 +91,7 @@ func (fs *FileSystem) unpinLastName(op *operation) {
 		delete(fs.pinCounts, key)
 	}
 	if fs.recalls[key] != nil {
-		if held := fs.getLease(key); held != nil && !op.keepsReservations {
+		if held := fs.getLease(key); held != nil {
 			held.reservedUntil = 0
 		}
 		fs.changed.Broadcast()

@@ -174,6 +174,7 @@ func (fs *FileSystem) ReadDirectory(caller filesystem.Caller, id filesystem.Node
 
 // listDirectory may block.
 func (fs *FileSystem) listDirectory(op *operation, directoryID string) ([]filesystem.DirectoryEntry, error) {
+	fs.noteDirectoryLock(op, directoryID)
 	if err := fs.loadDirectory(op, directoryID); err != nil {
 		return nil, err
 	}

@@ -13,9 +13,11 @@ import (
 type member struct {
 	uid         uint32
 	handleCount int
-	waiterCount int // her operations in progress that may be steps of a save
-	// ownActivityTime is her last step. activityTime also restarts when another operation may have held her up.
-	activityTime, ownActivityTime time.Duration
+	waiterCount int  // her operations in progress that may be steps of a save
+	idleTimer        // since her last step
+	isEditor    bool // she has opened the existing file for writing without truncating it, which a copy does not do
+	// temporary is the file that she has written beside the document since her last save of it.
+	temporary *api.TemporaryFile
 	// isRecovered keeps the lock of a user whose handle was lost in a failover, until she is back or a term has passed.
 	isRecovered bool
 }
@@ -23,10 +25,10 @@ type member struct {
 // defaultRecoveryTimeout bounds a recovered membership while the lease term is unknown.
 const defaultRecoveryTimeout = 30 * time.Minute
 
-func recoverMembers(stored *api.EditSession, now time.Duration) []*member {
+func (fs *FileSystem) recoverMembers(stored *api.EditSession) []*member {
 	var members []*member
 	for _, uid := range stored.GetMemberUids() {
-		members = append(members, &member{uid: uid, activityTime: now, ownActivityTime: now, isRecovered: slices.Contains(stored.GetHandleUids(), uid)})
+		members = append(members, &member{uid: uid, idleTimer: fs.newIdleTimer(), isRecovered: slices.Contains(stored.GetHandleUids(), uid)})
 	}
 	return members
 }
@@ -59,20 +61,69 @@ func (s *session) listUIDs(isSelected func(*member) bool) []uint32 {
 
 func (fs *FileSystem) touchSession(touched *session, uid uint32) {
 	touched.activityTime = fs.now()
+	if running := fs.recalls[touched.key]; running != nil {
+		running.stepCount++
+	}
 	if joined := touched.getMember(uid); joined != nil {
-		joined.activityTime, joined.ownActivityTime = fs.now(), fs.now()
+		joined.idleTimer = fs.newIdleTimer()
 	}
 }
 
-// isMemberSaving reports whether a member is in a save that may have the document closed. A temporary
-// file counts only if she created it while she was working on this document.
+// isMemberSaving reports whether a member is in a save that may have the document closed.
 func (fs *FileSystem) isMemberSaving(edited *session, joined *member) bool {
+	return fs.isSaveProgressing(edited, joined) || fs.hasUnfinishedSave(edited, joined)
+}
+
+// isSaveProgressing counts a temporary file only if the member created it while she was working on this document.
+func (fs *FileSystem) isSaveProgressing(edited *session, joined *member) bool {
 	if joined.waiterCount > 0 || edited.isTemporary || edited.isCompanion || edited.isDirectory {
 		return joined.waiterCount > 0
 	}
 	directoryID := edited.key.DirectoryID
-	return fs.hasActiveTemporary(directoryID, joined.uid, joined.activityTime+sessionLinger) ||
-		fs.now()-joined.activityTime < midSaveTimeout && fs.isDocumentMissing(edited) && fs.log.HasTemporary(directoryID, joined.uid)
+	idleTime := fs.measureIdleTime(&joined.idleTimer, directoryID)
+	return fs.hasActiveTemporary(directoryID, joined.uid, fs.now()-idleTime+sessionLinger) ||
+		idleTime < midSaveTimeout && fs.isDocumentMissing(edited) && fs.log.HasTemporary(directoryID, joined.uid)
+}
+
+// hasUnfinishedSave reports whether a member's temporary file may still replace the document. It covers the
+// stalls that this process cannot observe, such as one on her own computer.
+func (fs *FileSystem) hasUnfinishedSave(edited *session, joined *member) bool {
+	if joined.temporary == nil {
+		return false
+	}
+	key := namespace.Key{DirectoryID: edited.key.DirectoryID, Name: joined.temporary.GetName()}
+	return fs.isUnpublishedTemporary(key) && fs.isTemporaryPresent(key.DirectoryID, joined.temporary) &&
+		fs.measureIdleTime(&joined.idleTimer, key.DirectoryID) < midSaveTimeout
+}
+
+// noteTemporaryOpen records that a user writes a temporary file, which may be a save of any document that she edits there.
+func (fs *FileSystem) noteTemporaryOpen(uid uint32, temporary *node) {
+	directoryID := temporary.key.DirectoryID
+	for _, edited := range fs.sessions[directoryID] {
+		joined := edited.getMember(uid)
+		if joined != nil && joined.isEditor && (joined.hasFileOpen() || fs.measureIdleTime(&joined.idleTimer, directoryID) <= sessionLinger) {
+			joined.temporary = &api.TemporaryFile{Name: temporary.key.Name, FileId: temporary.inode.GetFileId()}
+		}
+	}
+}
+
+func (fs *FileSystem) isTemporaryPresent(directoryID string, temporary *api.TemporaryFile) bool {
+	return fs.getLiveInode(namespace.Key{DirectoryID: directoryID, Name: temporary.GetName()}).GetFileId() == temporary.GetFileId()
+}
+
+// abandonUnfinishedSave precedes a write-open of key. After a save that has stopped, the open may begin a
+// new edit, which needs a valid lease and the latest commit.
+func (fs *FileSystem) abandonUnfinishedSave(uid uint32, key namespace.Key) {
+	edited := fs.getSession(key)
+	if edited == nil {
+		return
+	}
+	if joined := edited.getMember(uid); joined != nil && fs.hasUnfinishedSave(edited, joined) && !fs.isSaveProgressing(edited, joined) {
+		joined.temporary = nil
+		if fs.expireMembers(edited); fs.hasLingerPassed(edited) {
+			fs.endSessionIfUnused(key)
+		}
+	}
 }
 
 // hasActiveTemporary reports whether a user has a temporary file open in a directory, or has just closed
@@ -89,11 +140,11 @@ func (fs *FileSystem) hasActiveTemporary(directoryID string, uid uint32, latestS
 func (fs *FileSystem) expireMembers(shared *session) {
 	recoveryTimeout := cmp.Or(fs.getShard(shared.key.DirectoryID).term, defaultRecoveryTimeout)
 	for _, joined := range shared.members {
-		joined.isRecovered = joined.isRecovered && fs.now()-joined.ownActivityTime < recoveryTimeout
+		joined.isRecovered = joined.isRecovered && fs.now()-joined.resetTime < recoveryTimeout
 	}
 	remaining := slices.DeleteFunc(slices.Clone(shared.members), func(joined *member) bool {
-		return !joined.hasFileOpen() && fs.now()-joined.activityTime > sessionLinger && !fs.isMemberSaving(shared, joined) &&
-			!fs.isMemberStalled(shared, joined)
+		return !joined.hasFileOpen() && fs.measureIdleTime(&joined.idleTimer, shared.key.DirectoryID) > sessionLinger &&
+			!fs.isMemberSaving(shared, joined)
 	})
 	if len(remaining) > 0 && len(remaining) < len(shared.members) {
 		shared.members = remaining

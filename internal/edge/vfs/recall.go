@@ -12,11 +12,16 @@ import (
 const (
 	// recallPollCount polls are outstanding, so that one waits at the hub while the other's response travels.
 	recallPollCount = 2
-	// handOffDelay is the quiet time after which a recall ends an edit session that has no open handle.
+	// handOffDelay is the idle time after which a recall ends an edit session that has no open handle.
 	// It spans the moment in which an application has closed the document in mid-save.
 	handOffDelay = 100 * time.Millisecond
-	// maxHandOffDelay stops a series of local edits from starving a recall.
+	// maxHandOffDelay stops a series of local edits from starving a recall, once it has had more
+	// than the maxSaveSteps of any single save.
 	maxHandOffDelay = time.Second
+	maxSaveSteps    = 64
+	// maxRecallStall refuses a recall for which this office still cannot tell whether the name is in use.
+	// Operations of two offices can each hold the directory lock that the other's recall waits for.
+	maxRecallStall = 8 * time.Second
 	// recallTimeout abandons a recall that the hub has stopped repeating.
 	recallTimeout = 4 * time.Second
 )
@@ -24,6 +29,7 @@ const (
 // recall is the hand-off of one name to another office.
 type recall struct {
 	repeatTime time.Duration // when the hub last asked
+	stepCount  int           // of the name's edit sessions since the recall arrived
 	isBurst    bool          // the waiter is a program that works through the directory
 	isAccepted bool          // new local operations queue behind the waiter
 }
@@ -80,9 +86,8 @@ func (fs *FileSystem) answerRecall(ref leaseRef, answer *api.AnswerRecallRequest
 // handleRecall blocks until the lease is surrendered, or the recall is refused or abandoned.
 func (fs *FileSystem) handleRecall(ref leaseRef, running *recall) {
 	key, start := ref.key, fs.now()
-	shard := fs.getShard(key.DirectoryID)
+	shard, stallTime := fs.getShard(key.DirectoryID), start
 	for !fs.isClosed && fs.isConnected(shard) && fs.now()-running.repeatTime < recallTimeout {
-		fs.notePause()
 		held := fs.getLease(key)
 		if held == nil && key.Name != "" && !fs.isUnpublishedTemporary(key) {
 			held = fs.coverName(key)
@@ -105,16 +110,14 @@ func (fs *FileSystem) handleRecall(ref leaseRef, running *recall) {
 			fs.answerRecall(ref, &api.AnswerRecallRequest{Refusal: session.newRefusal()})
 			return
 		}
-		delay := held.reservedUntil - fs.now()
-		if session := fs.getSession(key); session != nil {
-			delay = max(delay, min(session.activityTime+handOffDelay, start+maxHandOffDelay)-fs.now())
-			if fs.now()-start < maxStall {
-				delay = max(delay, session.stallEndTime+handOffDelay-fs.now())
-				if fs.isStalled(session) {
-					delay = max(delay, pollInterval)
-				}
-			}
+		delay, refusal := fs.computeHandOffDelay(key, start)
+		if delay <= 0 {
+			stallTime = fs.now()
+		} else if fs.now()-stallTime > maxRecallStall {
+			fs.answerRecall(ref, &api.AnswerRecallRequest{Refusal: refusal})
+			return
 		}
+		delay = max(delay, held.reservedUntil-fs.now())
 		running.isAccepted = delay <= 0
 		if running.isAccepted && fs.pinCounts[key] == 0 && fs.drainForHandOff(key) {
 			released := fs.listWithCompanions(held)
@@ -129,6 +132,19 @@ func (fs *FileSystem) handleRecall(ref leaseRef, running *recall) {
 		}
 		fs.changed.WaitTimeout(min(delay, pollInterval))
 	}
+}
+
+// computeHandOffDelay returns the least time until an application can be presumed to have finished with key,
+// and the refusal that names its user. recallTime is when the recall arrived.
+func (fs *FileSystem) computeHandOffDelay(key namespace.Key, recallTime time.Duration) (time.Duration, *api.Refusal) {
+	if retry := fs.findExpectedRetry(key); retry != nil {
+		return pollInterval, &api.Refusal{User: retry.user}
+	}
+	session := fs.getSession(key)
+	if session == nil || fs.now()-recallTime > maxHandOffDelay && fs.recalls[key].stepCount > maxSaveSteps {
+		return 0, nil
+	}
+	return handOffDelay - fs.measureSessionIdleTime(session), session.newRefusal()
 }
 
 // isBeingClosed reports whether each handle of a session has just been flushed. The kernel sends the

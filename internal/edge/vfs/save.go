@@ -145,6 +145,9 @@ func (fs *FileSystem) newRecord(session *session, user *api.User, inode *api.Ino
 func (fs *FileSystem) markAsSave(record *oplog.Record, session *session, directory *node) {
 	mutation := record.Mutation
 	mutation.IsSave, session.hasSaved = true, true
+	if joined := session.getMember(mutation.GetUser().GetUid()); joined != nil {
+		joined.temporary = nil
+	}
 	if !session.isTemporary && !session.isCompanion {
 		mutation.PreserveVersionId = fs.noteSave(mutation.GetUser(), directory, session.key, mutation.GetInode().GetContentId())
 	}

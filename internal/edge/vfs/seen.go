@@ -114,7 +114,7 @@ func (fs *FileSystem) listTemporaries(directoryID string, uid uint32) []*api.Tem
 func (fs *FileSystem) hasSeen(seen *api.SeenVersion, directoryID, contentID string) bool {
 	return seen.GetContentId() == contentID || seen.GetTentativeContentId() == contentID &&
 		!slices.ContainsFunc(seen.GetTemporaries(), func(temporary *api.TemporaryFile) bool {
-			return fs.getLiveInode(namespace.Key{DirectoryID: directoryID, Name: temporary.GetName()}).GetFileId() == temporary.GetFileId()
+			return fs.isTemporaryPresent(directoryID, temporary)
 		})
 }
 

@@ -20,15 +20,17 @@ const (
 	// sessionLinger continues an edit session across the moment in which a save has no file open.
 	// Safety does not depend on it: a save after the session's end is checked against the seen version.
 	sessionLinger = time.Second
-	// midSaveTimeout ends a session without handles whose document is missing and whose temporary file waits.
+	// midSaveTimeout ends a session without handles whose temporary file has not replaced the document.
 	midSaveTimeout       = 30 * time.Second
 	maxOpenFilesPerShard = 4096
 )
 
 type sessionTable struct {
-	sessions         map[string]map[string]*session // by directory ID, then name
-	runTime          time.Duration                  // of the last notePause
-	directoryLockers map[string][]*operation
+	sessions             map[string]map[string]*session // by directory ID, then name
+	runTime              time.Duration                  // of the last notePause
+	directoryLockers     map[string][]*operation
+	expectedRetries      map[string][]*expectedRetry // by directory ID
+	areIdleTimersRunning bool
 }
 
 // session is one user's edit of one name.
@@ -53,7 +55,6 @@ type session struct {
 	isInterrupted                         bool // a failover or a failure came between the two renames of a save
 	startTime                             time.Duration
 	openTime                              int64
-	stallEndTime                          time.Duration
 	activityTime                          time.Duration
 	path                                  string
 	ancestorIDs                           []string
@@ -137,10 +138,7 @@ func (fs *FileSystem) findSessionAtPath(uid uint32, path string) *session {
 
 func (fs *FileSystem) indexSession(session *session) {
 	session.companions = fs.config.Patterns.ListCompanions(session.key.Name)
-	if len(fs.sessions) == 0 {
-		fs.runTime = fs.now()
-		fs.workDue.Broadcast()
-	}
+	fs.startIdleTimers()
 	setByKey(fs.sessions, session.key, session)
 }
 
@@ -168,6 +166,7 @@ func (fs *FileSystem) endSession(session *session) {
 // had acknowledged.
 func (fs *FileSystem) recoverSessions() {
 	fs.sessions, fs.directoryLockers = map[string]map[string]*session{}, map[string][]*operation{}
+	fs.expectedRetries = map[string][]*expectedRetry{}
 	replica.ScanPrefix(fs.tenure, sessionPrefix, func(record replica.Record) {
 		stored := replica.Decode[api.EditSession](record)
 		key := namespace.DecodeKey(stored.GetKey())
@@ -175,7 +174,7 @@ func (fs *FileSystem) recoverSessions() {
 			id: fs.generateID(), key: key, user: stored.GetUser(), fence: stored.GetFence(), isLost: stored.GetLost(),
 			hasSaved: stored.GetHasSaved(), head: stored.GetHead(),
 			isCompanion: fs.config.Patterns.IsOwnerFile(key.Name), openTime: stored.GetOpenTime(), activityTime: fs.now(),
-			path: stored.GetPath(), ancestorIDs: stored.GetAncestorIds(), members: recoverMembers(stored, fs.now()),
+			path: stored.GetPath(), ancestorIDs: stored.GetAncestorIds(), members: fs.recoverMembers(stored),
 			isInterrupted: stored.GetInterrupted(),
 		})
 	})
@@ -318,19 +317,29 @@ func (fs *FileSystem) markLost(session *session) {
 
 // expireSessions ends the edit sessions that have been unused for sessionLinger.
 func (fs *FileSystem) expireSessions() {
-	now := fs.now()
 	for _, session := range fs.listSessions(func(session *session) bool { return len(session.members) > 1 || session.isRecovered() }) {
 		fs.expireMembers(session)
 	}
-	for _, session := range fs.listSessions(func(session *session) bool {
-		linger := sessionLinger
-		if session.isTemporary {
-			linger = temporaryLifetime
-		}
-		return session.handleCount == 0 && now-session.activityTime > linger && !fs.isStalled(session)
-	}) {
+	for _, session := range fs.listSessions(fs.hasLingerPassed) {
 		fs.endSessionIfUnused(session.key)
 	}
+}
+
+func (fs *FileSystem) hasLingerPassed(idle *session) bool {
+	linger := sessionLinger
+	if idle.isTemporary {
+		linger = temporaryLifetime
+	}
+	return idle.handleCount == 0 && fs.measureSessionIdleTime(idle) > linger
+}
+
+// measureSessionIdleTime returns the shortest idle time of a session and its members.
+func (fs *FileSystem) measureSessionIdleTime(idle *session) time.Duration {
+	idleTime := fs.now() - idle.activityTime
+	for _, joined := range idle.members {
+		idleTime = min(idleTime, fs.measureIdleTime(&joined.idleTimer, idle.key.DirectoryID))
+	}
+	return idleTime
 }
 
 // listLocalNames returns the sorted names of a directory that have an edit session or uncommitted records.

@@ -5,15 +5,63 @@ import (
 	"time"
 )
 
-// The kernel locks a directory during each lookup, create, unlink and rename. While one of them waits for the
-// WAN, the next step of a colleague's save is held in the kernel, and her session would look idle.
+// The kernel locks a directory during each lookup, listing, create, unlink and rename. While one of them
+// waits for the WAN, the next step of a colleague's save is queued in the kernel, where this process cannot
+// see it. Idle time therefore counts only while the directory is unlocked and this process is running.
 
 const (
-	// minStall is the duration above which an operation counts as having held others up.
-	minStall = handOffDelay / 2
-	// maxStall bounds how long other operations prolong a membership.
-	maxStall = 8 * time.Second
+	// minStall is the shortest operation that is subtracted from idle times.
+	minStall = 5 * time.Millisecond
+	// maxStallsPerUser lets idle time advance in a directory that a program keeps locked. The kernel's lock
+	// is fair, so a queued call would have run before this many later requests of one user.
+	maxStallsPerUser = 16
+	// minPause is how late a timer must fire to show that this process has not been running.
+	minPause = 50 * time.Millisecond
 )
+
+// idleTimer measures for how long an application could have made its next call in a directory, and has not.
+type idleTimer struct {
+	resetTime   time.Duration
+	idleTime    time.Duration // as of updateTime
+	updateTime  time.Duration
+	stallCounts map[uint32]int // by the UID of the operations that locked the directory
+}
+
+func (fs *FileSystem) newIdleTimer() idleTimer {
+	return idleTimer{resetTime: fs.now(), updateTime: fs.now()}
+}
+
+// measureIdleTime brings timer up to date and returns its idle time.
+func (fs *FileSystem) measureIdleTime(timer *idleTimer, directoryID string) time.Duration {
+	fs.notePause()
+	fs.advanceIdleTimer(timer, directoryID, fs.runTime)
+	return timer.idleTime
+}
+
+// advanceIdleTimer brings timer up to date. The time after stallTime does not count.
+func (fs *FileSystem) advanceIdleTimer(timer *idleTimer, directoryID string, stallTime time.Duration) {
+	for _, op := range fs.directoryLockers[directoryID] {
+		if timer.stallCounts[op.UID] < maxStallsPerUser {
+			stallTime = min(stallTime, op.start)
+		}
+	}
+	timer.idleTime += max(stallTime-timer.updateTime, 0)
+	timer.updateTime = fs.now()
+}
+
+// listIdleTimers returns the timers of a directory in no particular order.
+func (fs *FileSystem) listIdleTimers(directoryID string) []*idleTimer {
+	var timers []*idleTimer
+	for _, session := range fs.sessions[directoryID] {
+		for _, joined := range session.members {
+			timers = append(timers, &joined.idleTimer)
+		}
+	}
+	for _, retry := range fs.expectedRetries[directoryID] {
+		timers = append(timers, &retry.idleTimer)
+	}
+	return timers
+}
 
 // noteDirectoryLock records that the adapter holds a directory's lock until op returns.
 func (fs *FileSystem) noteDirectoryLock(op *operation, directoryID string) {
@@ -23,36 +71,19 @@ func (fs *FileSystem) noteDirectoryLock(op *operation, directoryID string) {
 	}
 }
 
-// mayBeHeldUp reports whether a member's next step may be waiting behind op.
-func (fs *FileSystem) mayBeHeldUp(joined *member, op *operation) bool {
-	return op.start-joined.activityTime <= sessionLinger && fs.now()-joined.ownActivityTime < maxStall
-}
-
-// isStalled reports whether a session's idle time must not count at present.
-func (fs *FileSystem) isStalled(idle *session) bool {
-	return slices.ContainsFunc(idle.members, func(joined *member) bool { return fs.isMemberStalled(idle, joined) })
-}
-
-func (fs *FileSystem) isMemberStalled(idle *session, joined *member) bool {
-	return slices.ContainsFunc(fs.directoryLockers[idle.key.DirectoryID], func(op *operation) bool { return fs.mayBeHeldUp(joined, op) })
-}
-
-// noteDirectoryUnlocks restarts the idle time of the sessions that op may have held up.
+// noteDirectoryUnlocks subtracts the duration of op from the idle times in its directories.
 func (fs *FileSystem) noteDirectoryUnlocks(op *operation) {
 	for _, directoryID := range op.lockedDirectories {
+		if fs.now()-op.start >= minStall {
+			fs.notePause()
+			for _, timer := range fs.listIdleTimers(directoryID) {
+				fs.advanceIdleTimer(timer, directoryID, fs.now())
+				fs.countStall(timer, op.UID)
+			}
+		}
 		fs.directoryLockers[directoryID] = slices.DeleteFunc(fs.directoryLockers[directoryID], func(other *operation) bool { return other == op })
 		if len(fs.directoryLockers[directoryID]) == 0 {
 			delete(fs.directoryLockers, directoryID)
-		}
-		if fs.now()-op.start < minStall {
-			continue
-		}
-		for _, session := range fs.sessions[directoryID] {
-			for _, joined := range session.members {
-				if fs.mayBeHeldUp(joined, op) {
-					fs.restartIdleTime(session, joined)
-				}
-			}
 		}
 	}
 	if len(op.lockedDirectories) > 0 && len(fs.recalls) > 0 {
@@ -60,19 +91,54 @@ func (fs *FileSystem) noteDirectoryUnlocks(op *operation) {
 	}
 }
 
-func (fs *FileSystem) restartIdleTime(idle *session, joined *member) {
-	idle.activityTime, idle.stallEndTime, joined.activityTime = fs.now(), fs.now(), fs.now()
+// countStall ignores the first sessionLinger, in which the application may not have made its call yet.
+func (fs *FileSystem) countStall(timer *idleTimer, uid uint32) {
+	if fs.now()-timer.resetTime > sessionLinger {
+		if timer.stallCounts == nil {
+			timer.stallCounts = map[uint32]int{}
+		}
+		timer.stallCounts[uid]++
+	}
 }
 
-// notePause restarts all idle times if this process has not run for a while, since the applications
-// could not reach it either. While there are sessions it is called every pollInterval.
+// notePause subtracts from all idle times a period in which this process has not run, since the applications
+// could not reach it either. While there are idle timers it is called every pollInterval.
 func (fs *FileSystem) notePause() {
-	if fs.now()-fs.runTime > sessionLinger {
-		for _, session := range fs.listSessions(func(*session) bool { return true }) {
-			for _, joined := range session.members {
-				fs.restartIdleTime(session, joined)
+	if fs.now()-fs.runTime > pollInterval+minPause {
+		subtractPause := func(directoryID string) {
+			for _, timer := range fs.listIdleTimers(directoryID) {
+				fs.advanceIdleTimer(timer, directoryID, fs.runTime)
 			}
+		}
+		for directoryID := range fs.sessions {
+			subtractPause(directoryID)
+		}
+		for directoryID := range fs.expectedRetries {
+			subtractPause(directoryID)
 		}
 	}
 	fs.runTime = fs.now()
+}
+
+func (fs *FileSystem) hasIdleTimers() bool {
+	return len(fs.sessions) > 0 || len(fs.expectedRetries) > 0
+}
+
+// runIdleTimers ends the edit sessions and the expected retries that have been idle for long enough.
+func (fs *FileSystem) runIdleTimers() {
+	for !fs.isClosed && fs.hasIdleTimers() {
+		fs.notePause()
+		fs.expireSessions()
+		fs.expireRetries()
+		fs.sleep(pollInterval)
+	}
+	fs.areIdleTimersRunning = false
+}
+
+// startIdleTimers must be called whenever an edit session or an expected retry is added.
+func (fs *FileSystem) startIdleTimers() {
+	if !fs.areIdleTimersRunning {
+		fs.areIdleTimersRunning, fs.runTime = true, fs.now()
+		fs.spawn(fs.runIdleTimers)
+	}
 }

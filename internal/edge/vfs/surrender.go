@@ -139,7 +139,8 @@ func (fs *FileSystem) markExplicit(ref leaseRef) []replica.Record {
 
 // isNameIdle reports whether nothing in this office depends on the lease on key.
 func (fs *FileSystem) isNameIdle(key namespace.Key) bool {
-	return fs.getSession(key) == nil && fs.log.GetLast(key) == nil && fs.pinCounts[key] == 0 && fs.findDocumentSession(key) == nil
+	return fs.getSession(key) == nil && fs.log.GetLast(key) == nil && fs.pinCounts[key] == 0 && fs.findDocumentSession(key) == nil &&
+		fs.findExpectedRetry(key) == nil
 }
 
 // listIdleLeases returns the leases of a directory that nothing depends on, the directory lease last.

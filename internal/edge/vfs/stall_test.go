@@ -1,0 +1,194 @@
+package vfs_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/filesystem"
+)
+
+// lockRootDirectory makes a call that holds the kernel's lock on the root directory for duration.
+func (u user) lockRootDirectory(duration time.Duration) {
+	u.write("slow.tmp", "")
+	u.durableDelay = duration
+	u.unlink("slow.tmp")
+}
+
+// startWriteOpen opens path in the background. The result is ErrPending until the call returns.
+func (u user) startWriteOpen(path string) *error {
+	err := filesystem.ErrPending
+	u.firm.world.Root().Go(func() { _, err = u.tryOpen(path, forWriting) })
+	return &err
+}
+
+func TestSaveKeepsItsLockThroughAStallOfAnyLength(t *testing.T) {
+	for name, stall := range map[string]func(*firm){
+		"one long call": func(f *firm) { f.leeds.as(3).lockRootDirectory(45 * time.Second) },
+		"a queue of calls": func(f *firm) {
+			for uid := range uint32(40) {
+				f.leeds.as(10 + uid).lockRootDirectory(time.Second)
+			}
+		},
+		"a queue of short calls": func(f *firm) {
+			for uid := range uint32(40) {
+				f.leeds.as(10 + uid).lockRootDirectory(30 * time.Millisecond)
+			}
+		},
+		"a short pause of the filer": func(f *firm) {
+			f.leeds.process.Pause()
+			f.world.Sleep(600 * time.Millisecond)
+			f.leeds.process.Resume()
+			f.world.Sleep(20 * time.Millisecond)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFirm(t, func(f *firm) {
+				first, second, handle := f.startEdit()
+				err := second.startWriteOpen("plan.dwg")
+				first.close(handle)
+				stall(f)
+				first.edit("plan.dwg")
+				f.world.Sleep(time.Second)
+				f.requireRefusal(*err, "leeds")
+			})
+		})
+	}
+}
+
+func TestRecallThatHasWaitedForAStallDoesNotInterruptTheSave(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		first.write("plan.dwl", "owner")
+		err := second.startWriteOpen("plan.dwg")
+		first.close(handle)
+		f.leeds.as(3).lockRootDirectory(2 * time.Second)
+		f.world.Sleep(70 * time.Millisecond)
+		first.unlink("plan.dwl")
+		f.world.Sleep(70 * time.Millisecond)
+		first.edit("plan.dwg")
+		f.world.Sleep(time.Second)
+		f.requireRefusal(*err, "leeds")
+	})
+}
+
+func TestProgramThatKeepsTheDirectoryLockedDoesNotKeepAClosedFile(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		err := second.startWriteOpen("plan.dwg")
+		first.close(handle)
+		for start := f.world.Now(); f.world.Now()-start < 5*time.Second; {
+			f.leeds.as(3).lockRootDirectory(roundTrip)
+		}
+		require.NoError(t, *err)
+	})
+}
+
+func TestTemporaryFileKeepsTheLockWhileTheApplicationStalls(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		first.write("sav.tmp", "hers")
+		first.close(handle)
+		f.world.Sleep(20 * time.Second)
+		_, err := second.tryOpen("plan.dwg", forWriting)
+		f.requireRefusal(err, "leeds")
+		first.rename("sav.tmp", "plan.dwg")
+		_, text := second.edit("plan.dwg")
+		require.Equal(t, "hers", text)
+	})
+}
+
+func TestLeftoverTemporaryFileDoesNotKeepTheLock(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		first.write("copied.dwg", "copy")
+		first.write("sav.tmp", "hers")
+		first.close(handle)
+		f.world.Sleep(3 * time.Second)
+		second.edit("copied.dwg")
+		f.world.Sleep(30 * time.Second)
+		second.edit("plan.dwg")
+	})
+}
+
+func TestStalledSaveUnderAnExpiredLeaseMayFinishButNotReopen(t *testing.T) {
+	for _, isReopen := range []bool{false, true} {
+		runFirm(t, func(f *firm) {
+			first, _, handle := f.startEdit()
+			f.leeds.isCut = true
+			f.world.Sleep(regrantWait)
+			first.write("sav.tmp", "hers")
+			first.close(handle)
+			f.world.Sleep(20 * time.Second)
+			if isReopen {
+				_, err := first.tryOpen("plan.dwg", forWriting)
+				require.ErrorIs(t, err, filesystem.ErrCutOff)
+			} else {
+				first.rename("sav.tmp", "plan.dwg")
+			}
+		})
+	}
+}
+
+// failFirstOpenAttempt returns after the first attempt of a write-open in Leeds has returned ErrStale,
+// because a reader has the previous version open.
+func (f *firm) failFirstOpenAttempt() (first user) {
+	first = f.leeds.as(1)
+	f.perth.as(2).write("plan.dwg", "base")
+	f.settle()
+	node := first.stat("plan.dwg").Node
+	_, err := f.leeds.as(9).tryOpen("plan.dwg", filesystem.OpenFlags{})
+	require.NoError(f, err)
+	f.perth.as(2).write("plan.dwg", "next")
+	_, err = f.leeds.fs.Open(first.caller, node, forWriting)
+	require.ErrorIs(f, err, filesystem.ErrStale)
+	return first
+}
+
+func TestLeaseWaitsForTheKernelsOnlyRetry(t *testing.T) {
+	for name, delayRetry := range map[string]func(*firm){
+		"behind the directory lock": func(f *firm) { f.leeds.as(3).lockRootDirectory(5 * time.Second) },
+		"after a colleague's open": func(f *firm) {
+			handle, _ := f.leeds.as(3).edit("plan.dwg")
+			f.leeds.as(3).close(handle)
+			f.world.Sleep(400 * time.Millisecond)
+		},
+		"after Samba's interval": func(f *firm) { f.world.Sleep(time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFirm(t, func(f *firm) {
+				first := f.failFirstOpenAttempt()
+				otherErr := f.perth.as(2).startWriteOpen("plan.dwg")
+				delayRetry(f)
+				_, err := f.leeds.fs.Open(first.caller, first.stat("plan.dwg").Node, forWriting)
+				require.NoError(t, err)
+				f.world.Sleep(time.Second)
+				f.requireRefusal(*otherErr, "leeds")
+			})
+		})
+	}
+}
+
+func TestRetryThatAColleaguesSaveOvertakesIsRefused(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first := f.failFirstOpenAttempt()
+		node := first.stat("plan.dwg").Node
+		f.leeds.as(3).write("sav.tmp", "theirs")
+		f.leeds.as(3).rename("sav.tmp", "plan.dwg")
+		_, err := f.leeds.fs.Open(first.caller, node, forWriting)
+		require.Equal(t, "user3", f.requireRefusal(err, "leeds").GetUser().GetName())
+	})
+}
+
+func TestCreateOfANameThatHasJustAppearedKeepsTheLeaseForTheRetry(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second := f.leeds.as(1), f.perth.as(2)
+		second.write("plan.dwg", "theirs")
+		_, _, err := f.leeds.fs.Create(first.caller, filesystem.RootNode, "plan.dwg", 0o644, forWriting)
+		require.ErrorIs(t, err, filesystem.ErrStale)
+		second.startWriteOpen("plan.dwg")
+		f.world.Sleep(time.Second)
+		require.Zero(t, f.measure(func() { first.edit("plan.dwg") }))
+	})
+}
