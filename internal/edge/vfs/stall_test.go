@@ -37,6 +37,7 @@ func TestSaveKeepsItsLockThroughAStallOfAnyLength(t *testing.T) {
 			}
 		},
 		"a short pause of the filer": func(f *firm) {
+			f.world.Sleep(70 * time.Millisecond) // until the recall has arrived
 			f.leeds.process.Pause()
 			f.world.Sleep(600 * time.Millisecond)
 			f.leeds.process.Resume()
@@ -47,6 +48,7 @@ func TestSaveKeepsItsLockThroughAStallOfAnyLength(t *testing.T) {
 			runFirm(t, func(f *firm) {
 				first, second, handle := f.startEdit()
 				err := second.startWriteOpen("plan.dwg")
+				f.world.Sleep(roundTrip / 2)
 				first.close(handle)
 				stall(f)
 				first.edit("plan.dwg")
