@@ -122,6 +122,7 @@ func (n *lockedName) encodeLease() *api.LeaseRef {
 
 // commitName blocks until key has no edit session and no uncommitted record.
 func (fs *FileSystem) commitName(op *operation, key namespace.Key) error {
+	op.endsSessions = true
 	isUnused := func() bool {
 		session := fs.getSession(key)
 		// Her own directory operation is no step of a save, whatever temporary files she has.

@@ -80,7 +80,8 @@ func (fs *FileSystem) isHeldBack(record *oplog.Record) bool {
 	}
 	own, isAwaited := fs.getSession(key), record.Group().Transfer.IsAwaited.Load()
 	if record.IsDeletion() {
-		if own != nil && isAwaited && fs.measureSessionIdleTime(own) > handOffDelay {
+		// The operation that awaits the group may be the one that stops the idle timer.
+		if own != nil && isAwaited && (fs.measureSessionIdleTime(own) > handOffDelay || fs.now()-own.activityTime > maxRecallStall) {
 			fs.endSessionIfUnused(key)
 		}
 		return fs.getSession(key) != nil

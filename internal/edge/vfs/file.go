@@ -205,7 +205,7 @@ func (fs *FileSystem) attachHandle(writer *handle, session *session) {
 	}
 	writer.sessions = append(writer.sessions, session)
 	if !session.hasMember(writer.uid) { // a colleague has renamed her open file
-		session.members = append(session.members, &member{uid: writer.uid})
+		session.members = append(session.members, &member{idleTimer: fs.newIdleTimer(writer.uid)})
 	}
 	joined := session.getMember(writer.uid)
 	joined.isRecovered = false

@@ -11,7 +11,6 @@ import (
 
 // member is one user of an edit session. Only a member may continue it without a valid lease.
 type member struct {
-	uid         uint32
 	handleCount int
 	waiterCount int  // her operations in progress that may be steps of a save
 	idleTimer        // since her last step
@@ -28,7 +27,7 @@ const defaultRecoveryTimeout = 30 * time.Minute
 func (fs *FileSystem) recoverMembers(stored *api.EditSession) []*member {
 	var members []*member
 	for _, uid := range stored.GetMemberUids() {
-		members = append(members, &member{uid: uid, idleTimer: fs.newIdleTimer(), isRecovered: slices.Contains(stored.GetHandleUids(), uid)})
+		members = append(members, &member{idleTimer: fs.newIdleTimer(uid), isRecovered: slices.Contains(stored.GetHandleUids(), uid)})
 	}
 	return members
 }
@@ -65,7 +64,7 @@ func (fs *FileSystem) touchSession(touched *session, uid uint32) {
 		running.stepCount++
 	}
 	if joined := touched.getMember(uid); joined != nil {
-		joined.idleTimer = fs.newIdleTimer()
+		joined.idleTimer = fs.newIdleTimer(uid)
 	}
 }
 

@@ -29,7 +29,7 @@ func (fs *FileSystem) expectRetry(op *operation, key namespace.Key, staleNode fi
 			return &filesystem.BusyError{Refusal: &api.Refusal{User: current.GetAuthor()}}
 		}
 	}
-	fs.expectedRetries[key.DirectoryID] = append(fs.expectedRetries[key.DirectoryID], &expectedRetry{fs.newIdleTimer(), key.Name, op.user, staleNode})
+	fs.expectedRetries[key.DirectoryID] = append(fs.expectedRetries[key.DirectoryID], &expectedRetry{fs.newIdleTimer(op.UID), key.Name, op.user, staleNode})
 	fs.startIdleTimers()
 	return filesystem.ErrStale
 }
@@ -37,7 +37,7 @@ func (fs *FileSystem) expectRetry(op *operation, key namespace.Key, staleNode fi
 // takeExpectedRetry removes and returns the retry that op is, or returns nil.
 func (fs *FileSystem) takeExpectedRetry(op *operation, key namespace.Key) (taken *expectedRetry) {
 	fs.removeRetries(key.DirectoryID, func(retry *expectedRetry) bool {
-		if retry.name == key.Name && retry.user.GetUid() == op.UID {
+		if retry.name == key.Name && retry.uid == op.UID {
 			taken = retry
 		}
 		return retry == taken

@@ -106,7 +106,7 @@ func (fs *FileSystem) joinSession(op *operation, name *lockedName) *session {
 		fs.indexSession(joined)
 	}
 	if !joined.hasMember(op.UID) && (name.intent != intentAttributes || len(joined.members) == 0) {
-		joined.members = append(joined.members, &member{uid: op.UID})
+		joined.members = append(joined.members, &member{idleTimer: fs.newIdleTimer(op.UID)})
 		fs.storeSession(joined)
 	}
 	if joined.isTemporary && joined.handleCount == 0 && fs.getView(name.key).inode == nil {

@@ -15,20 +15,23 @@ const (
 	// maxStallsPerUser lets idle time advance in a directory that a program keeps locked. The kernel's lock
 	// is fair, so a queued call would have run before this many later requests of one user.
 	maxStallsPerUser = 16
+	// maxStall is the timeout of an SMB request. It ends any deadlock in which an operation waits for an idle timer that it has stopped.
+	maxStall = time.Minute
 	// minPause is how late a timer must fire to show that this process has not been running.
 	minPause = 50 * time.Millisecond
 )
 
 // idleTimer measures for how long an application could have made its next call in a directory, and has not.
 type idleTimer struct {
+	uid         uint32
 	resetTime   time.Duration
 	idleTime    time.Duration // as of updateTime
 	updateTime  time.Duration
 	stallCounts map[uint32]int // by the UID of the operations that locked the directory
 }
 
-func (fs *FileSystem) newIdleTimer() idleTimer {
-	return idleTimer{resetTime: fs.now(), updateTime: fs.now()}
+func (fs *FileSystem) newIdleTimer(uid uint32) idleTimer {
+	return idleTimer{uid: uid, resetTime: fs.now(), updateTime: fs.now()}
 }
 
 // measureIdleTime brings timer up to date and returns its idle time.
@@ -41,7 +44,8 @@ func (fs *FileSystem) measureIdleTime(timer *idleTimer, directoryID string) time
 // advanceIdleTimer brings timer up to date. The time after stallTime does not count.
 func (fs *FileSystem) advanceIdleTimer(timer *idleTimer, directoryID string, stallTime time.Duration) {
 	for _, op := range fs.directoryLockers[directoryID] {
-		if timer.stallCounts[op.UID] < maxStallsPerUser {
+		isAwaitingTimer := op.endsSessions && op.UID == timer.uid
+		if !isAwaitingTimer && timer.stallCounts[op.UID] < maxStallsPerUser && timer.updateTime-op.start < maxStall {
 			stallTime = min(stallTime, op.start)
 		}
 	}
