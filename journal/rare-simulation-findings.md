@@ -1,0 +1,38 @@
+# The last findings of the simulation
+
+## Problem
+
+After the first fixes (`simulation.md`) about 1 seed in 6,000 still failed. Those that erase the whole hub are in
+`hub-archive.md`. This file has the others. I had guessed that several were errors of the checks. Each was a bug.
+
+Seeds change with every commit, so a seed that passes after a fix proves little. Each bug has a directed test in
+`internal/edge/vfs/staleness_test.go`, and I saw each test fail without its fix.
+
+## Bugs
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 14784 at `cea53b4` | A reopen was labeled current after another office had got the file | The primary's clock had frozen, and the standby had rebooted, so it could neither confirm nor refute the term. Write-opens were refused correctly, but the label trusted the primary's clock alone | A lease makes a label current only while the standby's latest response confirms the term |
+| 30161 at `cea53b4` | A write-open passed through a directory that had been moved | Two offices made the same directory, and one moved it. The other's uncommitted `mkdir` exempted that name from the path check | The check compares directory generations, and waits for the commit if the directory has left |
+| 30268 at `5a5657a` | A connected office did not find a committed file, for a whole term | A user had created that name during an outage, and the filer died before the first save. The recovered edit session kept showing "absent" | A session with no file and no record ends at the takeover |
+| 7639 at `c756df3`'s faults | The head stayed at an old save while the office showed the newest as committed | A returning machine salvaged a save that its partner also had. That raised the session's sequence number at the hub, which then skipped the partner's own commit | A salvaged save has a session ID of its own, and records that the partner has are not salvaged |
+| 62473, the same | A save was replaced with no conflict copy | A read that failed for lack of a link had counted as seeing the version | A read counts once it has succeeded, and a failure reverts what the open recorded |
+
+## Options not taken
+
+- For 14784, marking the session as lost whenever the standby cannot confirm. A standby that merely reboots during an
+  outage would then send every open file to a conflict copy, although the fence already protects the save.
+- For 7639, a second sequence number in the hub's record of the session. It would change how an existing kind of log entry is
+  applied, so old and new replicas would diverge during an upgrade. The chosen fix depends on a field that only new filers send.
+- Also for 7639, marking a session as lost whenever its commit does not become the head. After a takeover a retried commit
+  legitimately returns a later head.
+
+## Two mutations that survived
+
+`release-before-durable` and `standby-skips-fsync` each need two faults within milliseconds of one event. More seeds would not have
+helped much, so two compound faults now aim at those states, and one scenario in eight starts them at acknowledgements and releases.
+
+| Fault | Catches | First seed |
+|---|---|---|
+| Both filers lose power, and one also its disk | `standby-skips-fsync` | 65 |
+| A filer's disk stalls and its LAN fails, the process restarts, and the link is cut | `release-before-durable` | 1,884 |
