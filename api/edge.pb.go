@@ -528,13 +528,13 @@ func (x *MachineClock) GetTime() int64 {
 // SeenVersion is what one user last read or saved under one path.
 type SeenVersion struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
-	ContentId          string                 `protobuf:"bytes,1,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	ContentId          string                 `protobuf:"bytes,1,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`          // empty if her editor may show any of several versions
 	ConnectionId       string                 `protobuf:"bytes,2,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"` // changes with each outage and failover
 	Time               int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
 	DisplacedVersionId string                 `protobuf:"bytes,4,opt,name=displaced_version_id,json=displacedVersionId,proto3" json:"displaced_version_id,omitempty"` // a head that she removed or began to overwrite without having seen it
 	DisplacedTime      int64                  `protobuf:"varint,5,opt,name=displaced_time,json=displacedTime,proto3" json:"displaced_time,omitempty"`
-	// What she read through a write-open while she had these temporary files beside it. The read was part of
-	// a save, and does not count, if one of them still exists when she replaces the file.
+	// What she read while she had these temporary files beside it. The read was part of a save, and does not
+	// count, if one of them replaces the file.
 	TentativeContentId string           `protobuf:"bytes,6,opt,name=tentative_content_id,json=tentativeContentId,proto3" json:"tentative_content_id,omitempty"`
 	Temporaries        []*TemporaryFile `protobuf:"bytes,7,rep,name=temporaries,proto3" json:"temporaries,omitempty"`
 	OtherAuthor        bool             `protobuf:"varint,8,opt,name=other_author,json=otherAuthor,proto3" json:"other_author,omitempty"` // somebody else wrote content_id
@@ -630,7 +630,7 @@ func (x *SeenVersion) GetOtherAuthor() bool {
 
 type TemporaryFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // folded
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // folded; empty if the file had been unused for some time
 	FileId        string                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -143,6 +143,9 @@ func DecodeRecord(stored replica.Record) (record *Record, groupID uint64) {
 // Len returns the number of records.
 func (l *Log) Len() int { return l.recordCount }
 
+// GetNextSequence returns the sequence number that the next record will get.
+func (l *Log) GetNextSequence() uint64 { return l.nextSequence }
+
 // GetQueue returns the records of a name, oldest first.
 func (l *Log) GetQueue(key namespace.Key) []*Record { return l.queues[key.DirectoryID][key.Name] }
 

@@ -178,6 +178,11 @@ func (fs *FileSystem) applyOutcome(group *oplog.Group, mutations []*api.Mutation
 		fs.tenure.Apply(writes...)
 	}
 	fs.log.Remove(group)
+	for _, mutation := range mutations {
+		if linked := fs.linkedNodes[namespace.DecodeKey(mutation.GetKey())]; linked != nil && !isDirectory(linked.inode) {
+			fs.refreshNode(linked) // its label must show the outcome before another version supersedes it
+		}
+	}
 }
 
 // advanceSession makes a committed or rejected mutation the session's head.

@@ -307,6 +307,9 @@ func (fs *FileSystem) noteFirstOverwrite(writer *handle) {
 	isReplacedAlready := written.flushed != nil && written.flushed.Mutation.GetIsSave()
 	if !writer.hasWritten && written.link == linkCurrent && !isReplacedAlready &&
 		!slices.ContainsFunc(written.writers, func(other *handle) bool { return other.hasWritten }) {
+		if writer.seenContentID == "" {
+			fs.noteBlindWrite(writer)
+		}
 		fs.noteDisplacement(writer.user, written.parent, written.key)
 	}
 	writer.hasWritten = true

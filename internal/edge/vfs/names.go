@@ -240,7 +240,7 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 	if carriesSave || removal.DiscardsPrevious || to.replaced != nil || from.isLost && !to.isTemporary {
 		fs.markAsSave(placement, to, destination.directory)
 	} else if !to.isTemporary && !to.isCompanion {
-		fs.noteSave(op.user, destination.directory, destination.key, inode.GetContentId())
+		fs.noteSave(op.user, destination.directory, destination.key, inode)
 	}
 	isCrossShard := fs.getShard(source.key.DirectoryID) != fs.getShard(destination.key.DirectoryID)
 	return fs.appendRecords([]*oplog.Record{removal, placement}, isCrossShard)
@@ -300,7 +300,7 @@ func (fs *FileSystem) Restore(caller filesystem.Caller, parent filesystem.NodeID
 		}
 		record := fs.newRecord(fs.joinSession(op, name), op.user, inode, draft)
 		record.Mutation.IsSave = true
-		fs.noteSave(op.user, name.directory, name.key, inode.GetContentId())
+		fs.noteSave(op.user, name.directory, name.key, inode)
 		return fs.waitDurable(fs.appendRecords([]*oplog.Record{record}, false))
 	})
 }

@@ -48,7 +48,9 @@ type node struct {
 	size           uint64     // while file is nil
 	versionID      string
 	versionNumber  uint64
-	times          derivedTimes // of a directory
+	// The state of that version when the node last had its name, for the label of a superseded node.
+	isUncommitted, isRejected bool
+	times                     derivedTimes // of a directory
 	// An adapter may reach the node by its present name until cachedUntil without a Lookup, and a
 	// directory by a name that another office has taken from it until formerNameUntil.
 	cachedUntil, formerNameUntil time.Duration
@@ -147,6 +149,7 @@ type view struct {
 	versionID     string
 	entry         *api.Entry // the committed state that the view derives from; nil if it is unknown
 	isUncommitted bool
+	isRejected    bool // entry is a session's save that the hub has kept only as a conflict copy
 }
 
 func (v view) getSize() uint64 {
@@ -160,7 +163,7 @@ func (v view) getSize() uint64 {
 func (fs *FileSystem) getView(key namespace.Key) view {
 	var current view
 	if session := fs.getSession(key); session != nil {
-		current.entry = session.head
+		current.entry, current.isRejected = session.head, session.isLost && session.head.GetPosition() == 0
 	} else {
 		current.entry = fs.catalog.Get(key)
 	}
@@ -250,6 +253,7 @@ func (fs *FileSystem) unlinkNode(unlinked *node, state linkState) {
 
 func (n *node) adoptView(current view) {
 	n.inode, n.size, n.versionID, n.versionNumber = current.inode, current.getSize(), current.versionID, current.entry.GetVersionNumber()
+	n.isUncommitted, n.isRejected = current.isUncommitted, current.isRejected
 }
 
 // refreshNode takes the attributes of the node's name, or unlinks the node if the name has other content now.

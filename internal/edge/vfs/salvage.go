@@ -25,8 +25,12 @@ func Salvage(config Config, records []replica.Record) error {
 			logged = append(logged, record)
 		} else if strings.HasPrefix(stored.Key, flushPrefix) {
 			record, _ := oplog.DecodeRecord(stored)
-			// It was never given a sequence number in its session, so it counts as a session of its own.
-			record.Mutation.EditSessionId, record.Mutation.Sequence = record.Mutation.GetVersionId(), 1
+			// Any record of its session from this sequence number on is this save or supersedes it.
+			// A record of an older release has no sequence number.
+			if record.Mutation.GetSequence() != 0 {
+				record.Mutation.SalvagedSessionId = record.Mutation.GetEditSessionId()
+			}
+			record.Mutation.EditSessionId, record.Mutation.Sequence = record.Mutation.GetVersionId(), max(record.Mutation.GetSequence(), 1)
 			flushed = append(flushed, record)
 		}
 	}

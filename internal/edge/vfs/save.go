@@ -83,6 +83,7 @@ func (fs *FileSystem) recordChanges(saved *node, shouldPublish bool) error {
 		if shouldPublish {
 			fs.publishFlushed(saved)
 		} else {
+			record.Mutation.Sequence = fs.log.GetNextSequence() // see Salvage
 			saved.savedPosition = fs.tenure.Apply(record.Encode(formatFlushKey(record)))
 		}
 	}
@@ -149,7 +150,7 @@ func (fs *FileSystem) markAsSave(record *oplog.Record, session *session, directo
 		joined.temporary = nil
 	}
 	if !session.isTemporary && !session.isCompanion {
-		mutation.PreserveVersionId = fs.noteSave(mutation.GetUser(), directory, session.key, mutation.GetInode().GetContentId())
+		mutation.PreserveVersionId = fs.noteSave(mutation.GetUser(), directory, session.key, mutation.GetInode())
 	}
 	// The hub keeps one conflict copy per session ID, and the displaced save may be a colleague's in this session.
 	if mutation.GetPreserveVersionId() != "" {
@@ -169,7 +170,7 @@ func (fs *FileSystem) appendRecords(records []*oplog.Record, endsGroup bool, oth
 // publishFlushed moves the node's acknowledged state into the log.
 func (fs *FileSystem) publishFlushed(saved *node) {
 	if record := saved.flushed; record != nil {
-		saved.flushed, saved.versionID = nil, record.Mutation.GetVersionId()
+		saved.flushed, saved.versionID, saved.isUncommitted = nil, record.Mutation.GetVersionId(), true
 		record.AppendTime = fs.now()
 		// A file that is saved under its new name has been renamed for good, so the old name needs no replacement.
 		last := fs.log.GetLast(record.Key())
@@ -208,6 +209,7 @@ func (fs *FileSystem) appendRecoveryCopy(saved *node, draft *api.Draft) {
 	if fs.config.Patterns.IsOwnerFile(saved.key.Name) {
 		return // it holds nobody's work
 	}
+	saved.isRejected = true
 	if saved.orphanSessionID == "" {
 		saved.orphanSessionID = fs.generateID()
 	}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"leasefs/api"
@@ -40,43 +41,65 @@ func formatSeenKey(uid uint32, directory *node, key namespace.Key) string {
 // noteRead may block. It records that the user of a handle has read its node.
 func (fs *FileSystem) noteRead(reader *handle) {
 	read := reader.node
-	if reader.seenContentID == read.inode.GetContentId() || read.link != linkCurrent || read.changeSerial != read.savedSerial {
+	isBeingWritten := read.changeSerial != read.savedSerial
+	isHead := read.link == linkCurrent && !isBeingWritten
+	if reader.seenContentID == read.inode.GetContentId() || read.link == linkHistoric || reader.isWriter() && !isHead {
+		return
+	}
+	seenKey := formatSeenKey(reader.uid, read.parent, read.key)
+	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
+	if isBeingWritten && seen != nil {
 		return
 	}
 	reader.seenContentID = read.inode.GetContentId()
-	seenKey := formatSeenKey(reader.uid, read.parent, read.key)
-	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
-	if seen.GetContentId() == reader.seenContentID && seen.GetConnectionId() == fs.connectionID {
+	next := fs.advanceSeen(seen, reader, isHead)
+	if proto.Equal(next, seen) {
 		return
 	}
-	if (seen != nil || fs.mayLackSeenVersions() && read.versionNumber > 1) && seen.GetContentId() != reader.seenContentID {
-		// A save also reads the document, and so does a preview pane. After an outage her editor may
-		// still show the old version, so only opening the file for editing counts.
-		isSaving := fs.hasActiveTemporary(read.key.DirectoryID, reader.uid, fs.now()) ||
-			!reader.isWriter() && fs.log.HasTemporary(read.key.DirectoryID, reader.uid)
-		isAfterOutage := seen.GetConnectionId() != fs.connectionID || !fs.isConnected(fs.getShard(read.key.DirectoryID))
-		if isSaving && reader.isWriter() {
-			seen = cmp.Or(seen, &api.SeenVersion{Time: fs.readWallTime()})
-			seen.TentativeContentId, seen.Temporaries = reader.seenContentID, fs.listTemporaries(read.key.DirectoryID, reader.uid)
-			fs.tenure.Apply(replica.NewRecord(seenKey, seen))
-		}
-		if isSaving || isAfterOutage && !reader.isWriter() {
-			return
-		}
-	}
-	reader.formerSeen = new(replica.NewRecord(seenKey, cmp.Or(seen, &api.SeenVersion{ConnectionId: fs.connectionID, Time: fs.readWallTime()})))
-	if position := fs.storeSeen(seenKey, reader.seenContentID, !fs.isAuthor(reader.uid, read.inode)); seen == nil {
+	reader.formerSeen = new(replica.NewRecord(seenKey, cmp.Or(seen, fs.newSeen("", false))))
+	if position := fs.tenure.Apply(replica.NewRecord(seenKey, next)); seen == nil {
 		// The record must be durable before she has the bytes. An outdated record only errs towards a
 		// conflict copy, but a missing one would not. Reads are served without a second party too.
 		_ = fs.waitDurable(position)
 	}
 }
 
+// advanceSeen returns what seen, which may be nil, becomes by a read through reader.
+func (fs *FileSystem) advanceSeen(seen *api.SeenVersion, reader *handle, isHead bool) *api.SeenVersion {
+	read, directoryID := reader.node, reader.node.key.DirectoryID
+	advanced := fs.newSeen(reader.seenContentID, !fs.isAuthor(reader.uid, read.inode))
+	isSameVersion := seen.GetContentId() == reader.seenContentID
+	if isSameVersion && seen.GetConnectionId() == fs.connectionID {
+		return seen
+	} else if isSameVersion || seen == nil && (!fs.mayLackSeenVersions() || read.versionNumber <= 1) {
+		return advanced
+	}
+	// A save also reads the document, and so does a preview pane. After an outage her editor may
+	// still show the old version, so only opening the file for editing counts.
+	isAfterOutage := seen.GetConnectionId() != fs.connectionID || !fs.isConnected(fs.getShard(directoryID))
+	mayCount := isHead && (reader.isWriter() || !isAfterOutage)
+	temporaries := fs.listTemporaries(directoryID, reader.uid)
+	if mayCount && len(temporaries) == 0 {
+		return advanced
+	}
+	// Her editor may now show either version. The former one can become the head again, if this one is rejected.
+	next := proto.CloneOf(cmp.Or(seen, &api.SeenVersion{Time: advanced.GetTime()}))
+	next.ContentId, next.OtherAuthor = "", next.GetOtherAuthor() || advanced.GetOtherAuthor()
+	if next.GetTentativeContentId() != reader.seenContentID {
+		next.TentativeContentId, next.Temporaries = "", nil
+		if mayCount {
+			next.TentativeContentId, next.Temporaries = reader.seenContentID, temporaries
+		}
+	}
+	return next
+}
+
 // undoRead reverts noteRead after a read through the handle has failed.
 func (fs *FileSystem) undoRead(reader *handle) {
-	if former := reader.formerSeen; former != nil && !fs.isClosed &&
-		replica.Load[api.SeenVersion](fs.tenure, former.Key).GetContentId() == reader.seenContentID {
-		fs.tenure.Apply(*former)
+	if former := reader.formerSeen; former != nil && !fs.isClosed {
+		if seen := replica.Load[api.SeenVersion](fs.tenure, former.Key); cmp.Or(seen.GetContentId(), seen.GetTentativeContentId()) == reader.seenContentID {
+			fs.tenure.Apply(*former)
+		}
 	}
 }
 
@@ -84,10 +107,8 @@ func (fs *FileSystem) isAuthor(uid uint32, inode *api.Inode) bool {
 	return inode.GetAuthor().GetOffice() == fs.config.Office && inode.GetAuthor().GetUid() == uid
 }
 
-func (fs *FileSystem) storeSeen(seenKey, contentID string, hasOtherAuthor bool) (position uint64) {
-	return fs.tenure.Apply(replica.NewRecord(seenKey, &api.SeenVersion{
-		ContentId: contentID, OtherAuthor: hasOtherAuthor, ConnectionId: fs.connectionID, Time: fs.readWallTime(),
-	}))
+func (fs *FileSystem) newSeen(contentID string, hasOtherAuthor bool) *api.SeenVersion {
+	return &api.SeenVersion{ContentId: contentID, OtherAuthor: hasOtherAuthor, ConnectionId: fs.connectionID, Time: fs.readWallTime()}
 }
 
 // noteSeenGap records a takeover without the lease table, unless epoch shows it to be the office's first start.
@@ -101,21 +122,39 @@ func (fs *FileSystem) mayLackSeenVersions() bool {
 	return fs.readWallTime()-replica.Load[wrapperspb.Int64Value](fs.tenure, seenGapKey).GetValue() < int64(seenGapRetention)
 }
 
+// listTemporaries returns a user's unpublished temporary files in a directory.
 func (fs *FileSystem) listTemporaries(directoryID string, uid uint32) []*api.TemporaryFile {
+	if !fs.log.HasTemporary(directoryID, uid) && !fs.hasActiveTemporary(directoryID, uid, fs.now()) {
+		return nil
+	}
 	var temporaries []*api.TemporaryFile
-	for _, session := range listByName(fs.sessions[directoryID]) {
-		if inode := fs.getLiveInode(session.key); inode != nil && session.isTemporary && session.hasMember(uid) {
-			temporaries = append(temporaries, &api.TemporaryFile{Name: session.key.Name, FileId: inode.GetFileId()})
+	for _, name := range fs.listLocalNames(directoryID) {
+		key := namespace.Key{DirectoryID: directoryID, Name: name}
+		if !fs.isUnpublishedTemporary(key) || fs.getLiveInode(key) == nil {
+			continue
+		}
+		fileID := fs.getLiveInode(key).GetFileId()
+		if session := fs.getSession(key); session != nil && session.hasMember(uid) {
+			temporaries = append(temporaries, &api.TemporaryFile{Name: name, FileId: fileID})
+		} else if session == nil && fs.log.GetLast(key).Mutation.GetUser().GetUid() == uid {
+			temporaries = append(temporaries, &api.TemporaryFile{FileId: fileID})
 		}
 	}
 	return temporaries
 }
 
-func (fs *FileSystem) hasSeen(seen *api.SeenVersion, directoryID, contentID string) bool {
-	return seen.GetContentId() == contentID || seen.GetTentativeContentId() == contentID &&
-		!slices.ContainsFunc(seen.GetTemporaries(), func(temporary *api.TemporaryFile) bool {
-			return fs.isTemporaryPresent(directoryID, temporary)
-		})
+// noteBlindWrite records a write through a handle that has not read the file. Beside a temporary file, it
+// may be copying that file over the document, and then her tentative read was a step of this save.
+func (fs *FileSystem) noteBlindWrite(writer *handle) {
+	key := writer.node.key
+	seenKey := formatSeenKey(writer.uid, writer.node.parent, key)
+	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
+	if slices.ContainsFunc(seen.GetTemporaries(), func(temporary *api.TemporaryFile) bool {
+		return temporary.GetName() != "" && fs.isTemporaryPresent(key.DirectoryID, temporary)
+	}) {
+		seen.TentativeContentId, seen.Temporaries = "", nil
+		fs.tenure.Apply(replica.NewRecord(seenKey, seen))
+	}
 }
 
 // isNewerThanPartner reports whether a partner that has left the pair may be showing users an older version.
@@ -147,18 +186,25 @@ func (fs *FileSystem) noteDisplacement(user *api.User, directory *node, key name
 		(fs.mayLackSeenVersions() || fs.isNewerThanPartner(current)) {
 		seen = &api.SeenVersion{Time: fs.readWallTime()}
 	}
-	if seen != nil && !fs.hasSeen(seen, key.DirectoryID, current.inode.GetContentId()) {
+	if seen != nil && seen.GetContentId() != current.inode.GetContentId() {
+		if seen.GetTentativeContentId() != current.inode.GetContentId() {
+			seen.TentativeContentId, seen.Temporaries = "", nil
+		}
 		seen.DisplacedVersionId, seen.DisplacedTime = current.versionID, fs.readWallTime()
 		fs.tenure.Apply(replica.NewRecord(seenKey, seen))
 	}
 }
 
-// noteSave records that a user has put contentID under a name. It returns the version that she
+// noteSave records that a user has put saved under a name. It returns the version that she
 // displaced without having seen it, if any.
-func (fs *FileSystem) noteSave(user *api.User, directory *node, key namespace.Key, contentID string) (displacedVersionID string) {
+func (fs *FileSystem) noteSave(user *api.User, directory *node, key namespace.Key, saved *api.Inode) (displacedVersionID string) {
 	seenKey := formatSeenKey(user.GetUid(), directory, key)
 	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
-	fs.storeSeen(seenKey, contentID, false)
+	fs.tenure.Apply(replica.NewRecord(seenKey, fs.newSeen(saved.GetContentId(), false)))
+	if seen.GetTentativeContentId() != "" &&
+		!slices.ContainsFunc(seen.GetTemporaries(), func(temporary *api.TemporaryFile) bool { return temporary.GetFileId() == saved.GetFileId() }) {
+		return "" // this save began after that read
+	}
 	if session := fs.getSession(key); session != nil && session.openTime <= seen.GetDisplacedTime() ||
 		fs.readWallTime()-seen.GetDisplacedTime() < int64(displacedRetention) {
 		return seen.GetDisplacedVersionId()

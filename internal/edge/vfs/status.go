@@ -22,7 +22,10 @@ func (fs *FileSystem) GetLabel(id filesystem.NodeID) (label filesystem.Label, er
 			return err
 		}
 		fs.refreshNode(labeled)
-		label = filesystem.Label{VersionID: labeled.versionID, VersionNumber: labeled.versionNumber, MayBeStale: true, IsBranch: labeled.link == linkOrphaned}
+		label = filesystem.Label{
+			VersionID: labeled.versionID, VersionNumber: labeled.versionNumber, MayBeStale: true,
+			IsUncommitted: labeled.isUncommitted || labeled.hasUnpublishedChanges(), IsBranch: labeled.isRejected || labeled.link == linkOrphaned,
+		}
 		if labeled.link != linkCurrent {
 			return nil
 		}

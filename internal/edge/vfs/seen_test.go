@@ -1,0 +1,145 @@
+package vfs_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/edge/vfs"
+	"leasefs/internal/filesystem"
+)
+
+func TestHeadIsKeptWhenAUserSavesFromARejectedVersionThatSheReadInAnOutage(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, colleague, second := f.leeds.as(1), f.leeds.as(3), f.perth.as(2)
+		f.leeds.as(4).write("plan.dwg", "head")
+		f.settle()
+		first.read("plan.dwg")
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		colleague.write("plan.dwg", "rejected")
+		first.read("plan.dwg")
+		f.world.Sleep(regrantWait)
+		handle, _ := second.edit("plan.dwg")
+		second.close(handle)
+		f.leeds.isCut = false
+		f.settle()
+		first.write("plan.dwg", "next")
+		f.requireTree(map[string]string{"plan.dwg": "next", "plan (conflict, leeds, user4": "head", "plan (conflict, leeds, user3": "rejected"})
+	})
+}
+
+func TestFirstReadOfASupersededVersionIsRemembered(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second := f.leeds.as(1), f.perth.as(2)
+		second.write("plan.dwg", "base")
+		f.settle()
+		node := first.stat("plan.dwg").Node
+		_, err := f.leeds.as(9).tryOpen("plan.dwg", filesystem.OpenFlags{})
+		require.NoError(t, err)
+		second.write("plan.dwg", "theirs")
+		f.settle()
+		f.leeds.as(9).stat("plan.dwg")
+		opened, err := f.leeds.fs.Open(first.caller, node, filesystem.OpenFlags{})
+		require.NoError(t, err)
+		require.Equal(t, "base", first.readHandle(opened.Handle))
+		first.write("plan.dwg", "hers")
+		f.requireTree(map[string]string{"plan.dwg": "hers", "plan (conflict, perth, user2": "theirs"})
+	})
+}
+
+func TestReadBesideAnUnrelatedTemporaryFileCounts(t *testing.T) {
+	for name, edit := range map[string]func(user){
+		"in place": func(u user) {
+			handle, _ := u.edit("plan.dwg")
+			u.writeHandle(handle, "merged")
+			u.close(handle)
+		},
+		"by rename": func(u user) {
+			handle, _ := u.edit("plan.dwg")
+			u.write("new.tmp", "merged")
+			u.close(handle)
+			u.unlink("plan.dwg")
+			u.rename("new.tmp", "plan.dwg")
+		},
+		"without a handle": func(u user) {
+			u.read("plan.dwg")
+			u.write("new.tmp", "merged")
+			u.rename("new.tmp", "plan.dwg")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFirm(t, func(f *firm) {
+				first := f.leeds.as(1)
+				first.write("plan.dwg", "base")
+				f.perth.as(2).write("plan.dwg", "theirs")
+				f.settle()
+				first.write("leftover.tmp", "other")
+				edit(first)
+				f.requireTree(map[string]string{"plan.dwg": "merged", "leftover.tmp": "other"})
+			})
+		})
+	}
+}
+
+func TestReadInASaveThatHasStalledDoesNotCount(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first := f.leeds.as(1)
+		first.write("plan.dwg", "base")
+		f.perth.as(2).write("plan.dwg", "theirs")
+		f.settle()
+		otherHandle, _ := first.edit("other.dwg")
+		first.write("new.tmp", "hers")
+		f.world.Sleep(10 * time.Second)
+		handle, _ := first.edit("plan.dwg")
+		first.close(handle)
+		first.rename("new.tmp", "plan.dwg")
+		first.close(otherHandle)
+		f.requireTree(map[string]string{"plan.dwg": "hers", "plan (conflict, perth, user2": "theirs", "other.dwg": ""})
+	})
+}
+
+func TestSalvagedFlushThatItsSessionSupersededMakesNoConflictCopy(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, _, handle := f.startEdit()
+		first.writeHandle(handle, "one.")
+		require.NoError(t, f.leeds.fs.Flush(handle))
+		var records []replica.Record
+		replica.ScanPrefix(f.leeds, replica.PrefixSave, func(record replica.Record) { records = append(records, record) })
+		first.writeHandle(handle, "two.")
+		first.close(handle)
+		f.settle()
+		require.NoError(t, vfs.Salvage(vfs.Config{Hub: &office{firm: f, name: "leeds"}, Content: f.blobs}, records))
+		f.requireTree(map[string]string{"plan.dwg": "two."})
+	})
+}
+
+func TestSupersededVersionKeepsItsLabel(t *testing.T) {
+	for _, outcome := range []string{"committed", "rejected after its close", "rejected while open"} {
+		t.Run(outcome, func(t *testing.T) {
+			runFirm(t, func(f *firm) {
+				first, second, handle := f.startEdit()
+				f.leeds.isCut = outcome != "committed"
+				f.world.Sleep(10 * time.Second)
+				first.writeHandle(handle, "hers")
+				require.NoError(t, f.leeds.fs.Fsync(handle))
+				node := first.stat("plan.dwg").Node
+				if outcome != "rejected while open" {
+					first.close(handle)
+				}
+				f.world.Sleep(regrantWait)
+				second.write("plan.dwg", "theirs")
+				f.leeds.isCut = false
+				f.settle()
+				f.leeds.fs.Release(handle)
+				f.settle()
+				label, err := f.leeds.fs.GetLabel(node)
+				require.NoError(t, err)
+				require.True(t, label.MayBeStale)
+				require.Equal(t, outcome != "committed", label.IsUncommitted || label.IsBranch)
+			})
+		})
+	}
+}
