@@ -224,6 +224,11 @@ func (fs *FileSystem) detachHandle(writer *handle) {
 		session.handleCount--
 		joined := session.getMember(writer.uid)
 		if joined.handleCount--; joined.handleCount == 0 {
+			for _, other := range writer.node.writers {
+				if session.user.GetUid() == writer.uid && slices.Contains(other.sessions, session) {
+					session.user = other.user
+				}
+			}
 			fs.storeSession(session)
 		}
 	}

@@ -114,3 +114,16 @@ func TestFailedReadDoesNotCountAsSeen(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalNamesTheUserWhoStillHasTheFileOpen(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		alice := f.leeds.as(1)
+		alice.write("plan", "old")
+		handle, _ := alice.edit("plan")
+		f.leeds.as(3).edit("plan")
+		alice.close(handle)
+		f.settle()
+		_, err := f.perth.as(2).tryOpen("plan", forWriting)
+		require.Equal(t, "user3", f.requireRefusal(err, "leeds").GetUser().GetName())
+	})
+}
