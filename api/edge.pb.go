@@ -395,7 +395,10 @@ type ShardLease struct {
 	Term             int64                  `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Primary          *MachineClock          `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`
 	Standby          *MachineClock          `protobuf:"bytes,4,opt,name=standby,proto3" json:"standby,omitempty"`
-	PartnerCursor    uint64                 `protobuf:"varint,5,opt,name=partner_cursor,json=partnerCursor,proto3" json:"partner_cursor,omitempty"` // a feed position that the other machine's catalog has reached
+	PartnerCursor    uint64                 `protobuf:"varint,5,opt,name=partner_cursor,json=partnerCursor,proto3" json:"partner_cursor,omitempty"`       // a feed position that the other machine's catalog has reached
+	Generation       uint64                 `protobuf:"varint,50,opt,name=generation,proto3" json:"generation,omitempty"`                                 // of the last OpenSession response that the lease table reflects
+	RequiredCursor   uint64                 `protobuf:"varint,51,opt,name=required_cursor,json=requiredCursor,proto3" json:"required_cursor,omitempty"`   // the catalog must reach this feed position before the leases are used
+	MayLackCommits   bool                   `protobuf:"varint,52,opt,name=may_lack_commits,json=mayLackCommits,proto3" json:"may_lack_commits,omitempty"` // only the other machine may know of commits that the archive lacks
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -463,6 +466,27 @@ func (x *ShardLease) GetPartnerCursor() uint64 {
 		return x.PartnerCursor
 	}
 	return 0
+}
+
+func (x *ShardLease) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ShardLease) GetRequiredCursor() uint64 {
+	if x != nil {
+		return x.RequiredCursor
+	}
+	return 0
+}
+
+func (x *ShardLease) GetMayLackCommits() bool {
+	if x != nil {
+		return x.MayLackCommits
+	}
+	return false
 }
 
 type MachineClock struct {
@@ -771,14 +795,19 @@ const file_edge_proto_rawDesc = "" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x16\n" +
 	"\x06shared\x18\x03 \x01(\bR\x06shared\x12\x1a\n" +
 	"\bimplicit\x18\x04 \x01(\bR\bimplicit\x12#\n" +
-	"\rfeed_position\x18\x05 \x01(\x04R\ffeedPosition\"\xd6\x01\n" +
+	"\rfeed_position\x18\x05 \x01(\x04R\ffeedPosition\"\xc9\x02\n" +
 	"\n" +
 	"ShardLease\x12+\n" +
 	"\x11revocation_cursor\x18\x01 \x01(\x04R\x10revocationCursor\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x03R\x04term\x12/\n" +
 	"\aprimary\x18\x03 \x01(\v2\x15.leasefs.MachineClockR\aprimary\x12/\n" +
 	"\astandby\x18\x04 \x01(\v2\x15.leasefs.MachineClockR\astandby\x12%\n" +
-	"\x0epartner_cursor\x18\x05 \x01(\x04R\rpartnerCursor\"U\n" +
+	"\x0epartner_cursor\x18\x05 \x01(\x04R\rpartnerCursor\x12\x1e\n" +
+	"\n" +
+	"generation\x182 \x01(\x04R\n" +
+	"generation\x12'\n" +
+	"\x0frequired_cursor\x183 \x01(\x04R\x0erequiredCursor\x12(\n" +
+	"\x10may_lack_commits\x184 \x01(\bR\x0emayLackCommits\"U\n" +
 	"\fMachineClock\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\tR\x06bootId\x12\x12\n" +

@@ -143,7 +143,7 @@ func (x Mutation_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Mutation_Mode.Descriptor instead.
 func (Mutation_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{24, 0}
+	return file_hub_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Conflict_Cause int32
@@ -198,7 +198,7 @@ func (x Conflict_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Conflict_Cause.Descriptor instead.
 func (Conflict_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{44, 0}
+	return file_hub_proto_rawDescGZIP(), []int{48, 0}
 }
 
 // HubRequest is the envelope of the control protocol. Any hub node accepts any request, routes it to
@@ -231,6 +231,7 @@ type HubRequest struct {
 	//	*HubRequest_ResolveConflict
 	//	*HubRequest_Registry
 	//	*HubRequest_ConfirmArchive
+	//	*HubRequest_Reclaim
 	//	*HubRequest_ReportPins
 	Body          isHubRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -466,6 +467,15 @@ func (x *HubRequest) GetConfirmArchive() *ConfirmArchiveRequest {
 	return nil
 }
 
+func (x *HubRequest) GetReclaim() *ReclaimRequest {
+	if x != nil {
+		if x, ok := x.Body.(*HubRequest_Reclaim); ok {
+			return x.Reclaim
+		}
+	}
+	return nil
+}
+
 func (x *HubRequest) GetReportPins() *ReportPinsRequest {
 	if x != nil {
 		if x, ok := x.Body.(*HubRequest_ReportPins); ok {
@@ -555,6 +565,10 @@ type HubRequest_ConfirmArchive struct {
 	ConfirmArchive *ConfirmArchiveRequest `protobuf:"bytes,50,opt,name=confirm_archive,json=confirmArchive,proto3,oneof"`
 }
 
+type HubRequest_Reclaim struct {
+	Reclaim *ReclaimRequest `protobuf:"bytes,51,opt,name=reclaim,proto3,oneof"`
+}
+
 type HubRequest_ReportPins struct {
 	ReportPins *ReportPinsRequest `protobuf:"bytes,40,opt,name=report_pins,json=reportPins,proto3,oneof"`
 }
@@ -597,6 +611,8 @@ func (*HubRequest_Registry) isHubRequest_Body() {}
 
 func (*HubRequest_ConfirmArchive) isHubRequest_Body() {}
 
+func (*HubRequest_Reclaim) isHubRequest_Body() {}
+
 func (*HubRequest_ReportPins) isHubRequest_Body() {}
 
 // HubResponse has either an error or the field that matches the request.
@@ -618,6 +634,7 @@ type HubResponse struct {
 	ListConflicts  *ListConflictsResponse  `protobuf:"bytes,25,opt,name=list_conflicts,json=listConflicts,proto3" json:"list_conflicts,omitempty"`
 	Registry       *RegistryResponse       `protobuf:"bytes,27,opt,name=registry,proto3" json:"registry,omitempty"`
 	ConfirmArchive *ConfirmArchiveResponse `protobuf:"bytes,50,opt,name=confirm_archive,json=confirmArchive,proto3" json:"confirm_archive,omitempty"`
+	Reclaim        *ReclaimResponse        `protobuf:"bytes,51,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
 	ReportPins     *ReportPinsResponse     `protobuf:"bytes,40,opt,name=report_pins,json=reportPins,proto3" json:"report_pins,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -761,6 +778,13 @@ func (x *HubResponse) GetRegistry() *RegistryResponse {
 func (x *HubResponse) GetConfirmArchive() *ConfirmArchiveResponse {
 	if x != nil {
 		return x.ConfirmArchive
+	}
+	return nil
+}
+
+func (x *HubResponse) GetReclaim() *ReclaimResponse {
+	if x != nil {
+		return x.Reclaim
 	}
 	return nil
 }
@@ -1009,12 +1033,13 @@ func (x *DescribeResponse) GetRegrantWait() int64 {
 // not lower than the office's installed one, increments the generation and counts as a renewal.
 // An office may have older lease sessions; they conflict with this one like another office's.
 type OpenSessionRequest struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Shard            uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	RevocationCursor uint64                 `protobuf:"varint,2,opt,name=revocation_cursor,json=revocationCursor,proto3" json:"revocation_cursor,omitempty"` // the edge has durably applied the revocations up to here
-	ListLeases       bool                   `protobuf:"varint,3,opt,name=list_leases,json=listLeases,proto3" json:"list_leases,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Shard              uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	RevocationCursor   uint64                 `protobuf:"varint,2,opt,name=revocation_cursor,json=revocationCursor,proto3" json:"revocation_cursor,omitempty"` // the edge has durably applied the revocations up to here
+	ListLeases         bool                   `protobuf:"varint,3,opt,name=list_leases,json=listLeases,proto3" json:"list_leases,omitempty"`
+	PreviousGeneration uint64                 `protobuf:"varint,50,opt,name=previous_generation,json=previousGeneration,proto3" json:"previous_generation,omitempty"` // of the last response that the edge's lease table reflects
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OpenSessionRequest) Reset() {
@@ -1068,6 +1093,13 @@ func (x *OpenSessionRequest) GetListLeases() bool {
 	return false
 }
 
+func (x *OpenSessionRequest) GetPreviousGeneration() uint64 {
+	if x != nil {
+		return x.PreviousGeneration
+	}
+	return 0
+}
+
 type OpenSessionResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Generation       uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -1077,12 +1109,16 @@ type OpenSessionResponse struct {
 	// If list_leases: every lease of the session, directory leases with their exclusions.
 	Leases       []*Grant `protobuf:"bytes,5,rep,name=leases,proto3" json:"leases,omitempty"` // without entries
 	FeedPosition uint64   `protobuf:"varint,6,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
-	// The shard has been restored from the archive, and lists the leases. See ConfirmArchiveRequest. Until every
-	// office has resynchronized or the regrant wait has passed, it grants nothing and lease_term is zero.
+	// The shard has been restored from the archive, and lists the leases. See ConfirmArchiveRequest.
 	MustResynchronize bool `protobuf:"varint,50,opt,name=must_resynchronize,json=mustResynchronize,proto3" json:"must_resynchronize,omitempty"`
 	HasArchive        bool `protobuf:"varint,51,opt,name=has_archive,json=hasArchive,proto3" json:"has_archive,omitempty"` // the office keeps each commit until ConfirmArchive has returned
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set after a restore until every office has resynchronized or the regrant wait has passed. The shard then
+	// renews leases, but grants none, and accepts no new commit and no read of an office.
+	AwaitedOffice    string `protobuf:"bytes,52,opt,name=awaited_office,json=awaitedOffice,proto3" json:"awaited_office,omitempty"`
+	MayReclaim       bool   `protobuf:"varint,53,opt,name=may_reclaim,json=mayReclaim,proto3" json:"may_reclaim,omitempty"`                   // the archive lacks no revocation made since previous_generation
+	ArchivedPosition uint64 `protobuf:"varint,54,opt,name=archived_position,json=archivedPosition,proto3" json:"archived_position,omitempty"` // with must_resynchronize: the shard may lack the changes after this feed position
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OpenSessionResponse) Reset() {
@@ -1171,6 +1207,194 @@ func (x *OpenSessionResponse) GetHasArchive() bool {
 	return false
 }
 
+func (x *OpenSessionResponse) GetAwaitedOffice() string {
+	if x != nil {
+		return x.AwaitedOffice
+	}
+	return ""
+}
+
+func (x *OpenSessionResponse) GetMayReclaim() bool {
+	if x != nil {
+		return x.MayReclaim
+	}
+	return false
+}
+
+func (x *OpenSessionResponse) GetArchivedPosition() uint64 {
+	if x != nil {
+		return x.ArchivedPosition
+	}
+	return 0
+}
+
+// Reclaim gives a restored shard the session's name leases that the archive lacks. It has an effect only
+// while the shard waits for the office. Of two leases on one name, the one with the higher fence stays.
+type ReclaimRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Leases        []*ReclaimedLease      `protobuf:"bytes,3,rep,name=leases,proto3" json:"leases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReclaimRequest) Reset() {
+	*x = ReclaimRequest{}
+	mi := &file_hub_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReclaimRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReclaimRequest) ProtoMessage() {}
+
+func (x *ReclaimRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReclaimRequest.ProtoReflect.Descriptor instead.
+func (*ReclaimRequest) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReclaimRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReclaimRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ReclaimRequest) GetLeases() []*ReclaimedLease {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+type ReclaimedLease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Fence uint64                 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The head at the lost hub, if the office knows it. A commit may build on it even if nobody resends it.
+	HeadVersionId *string `protobuf:"bytes,3,opt,name=head_version_id,json=headVersionId,proto3,oneof" json:"head_version_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReclaimedLease) Reset() {
+	*x = ReclaimedLease{}
+	mi := &file_hub_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReclaimedLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReclaimedLease) ProtoMessage() {}
+
+func (x *ReclaimedLease) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReclaimedLease.ProtoReflect.Descriptor instead.
+func (*ReclaimedLease) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReclaimedLease) GetKey() *Key {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ReclaimedLease) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *ReclaimedLease) GetHeadVersionId() string {
+	if x != nil && x.HeadVersionId != nil {
+		return *x.HeadVersionId
+	}
+	return ""
+}
+
+type ReclaimResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leases        []*Grant               `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"` // the requested ones that the session now has, without entries
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReclaimResponse) Reset() {
+	*x = ReclaimResponse{}
+	mi := &file_hub_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReclaimResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReclaimResponse) ProtoMessage() {}
+
+func (x *ReclaimResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReclaimResponse.ProtoReflect.Descriptor instead.
+func (*ReclaimResponse) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReclaimResponse) GetLeases() []*Grant {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
 type LeaseRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1181,7 +1405,7 @@ type LeaseRef struct {
 
 func (x *LeaseRef) Reset() {
 	*x = LeaseRef{}
-	mi := &file_hub_proto_msgTypes[8]
+	mi := &file_hub_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1417,7 @@ func (x *LeaseRef) String() string {
 func (*LeaseRef) ProtoMessage() {}
 
 func (x *LeaseRef) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[8]
+	mi := &file_hub_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1430,7 @@ func (x *LeaseRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRef.ProtoReflect.Descriptor instead.
 func (*LeaseRef) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{8}
+	return file_hub_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LeaseRef) GetKey() *Key {
@@ -1234,7 +1458,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_hub_proto_msgTypes[9]
+	mi := &file_hub_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1470,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[9]
+	mi := &file_hub_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1483,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{9}
+	return file_hub_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeartbeatRequest) GetShards() []*ShardHeartbeat {
@@ -1284,7 +1508,7 @@ type ShardHeartbeat struct {
 
 func (x *ShardHeartbeat) Reset() {
 	*x = ShardHeartbeat{}
-	mi := &file_hub_proto_msgTypes[10]
+	mi := &file_hub_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1520,7 @@ func (x *ShardHeartbeat) String() string {
 func (*ShardHeartbeat) ProtoMessage() {}
 
 func (x *ShardHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[10]
+	mi := &file_hub_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1533,7 @@ func (x *ShardHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardHeartbeat.ProtoReflect.Descriptor instead.
 func (*ShardHeartbeat) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{10}
+	return file_hub_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardHeartbeat) GetShard() uint32 {
@@ -1358,7 +1582,7 @@ type OpenFile struct {
 
 func (x *OpenFile) Reset() {
 	*x = OpenFile{}
-	mi := &file_hub_proto_msgTypes[11]
+	mi := &file_hub_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1594,7 @@ func (x *OpenFile) String() string {
 func (*OpenFile) ProtoMessage() {}
 
 func (x *OpenFile) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[11]
+	mi := &file_hub_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1607,7 @@ func (x *OpenFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenFile.ProtoReflect.Descriptor instead.
 func (*OpenFile) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{11}
+	return file_hub_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpenFile) GetKey() *Key {
@@ -1416,7 +1640,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_hub_proto_msgTypes[12]
+	mi := &file_hub_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1652,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[12]
+	mi := &file_hub_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1665,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{12}
+	return file_hub_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeartbeatResponse) GetShards() []*ShardRenewal {
@@ -1462,13 +1686,14 @@ type ShardRenewal struct {
 	FeedPosition    uint64 `protobuf:"varint,4,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
 	FreshnessTerm   int64  `protobuf:"varint,5,opt,name=freshness_term,json=freshnessTerm,proto3" json:"freshness_term,omitempty"`
 	OpenFilesSerial uint64 `protobuf:"varint,6,opt,name=open_files_serial,json=openFilesSerial,proto3" json:"open_files_serial,omitempty"`
+	AwaitedOffice   string `protobuf:"bytes,50,opt,name=awaited_office,json=awaitedOffice,proto3" json:"awaited_office,omitempty"` // as in OpenSessionResponse
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardRenewal) Reset() {
 	*x = ShardRenewal{}
-	mi := &file_hub_proto_msgTypes[13]
+	mi := &file_hub_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1705,7 @@ func (x *ShardRenewal) String() string {
 func (*ShardRenewal) ProtoMessage() {}
 
 func (x *ShardRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[13]
+	mi := &file_hub_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1718,7 @@ func (x *ShardRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRenewal.ProtoReflect.Descriptor instead.
 func (*ShardRenewal) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{13}
+	return file_hub_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardRenewal) GetShard() uint32 {
@@ -1538,6 +1763,13 @@ func (x *ShardRenewal) GetOpenFilesSerial() uint64 {
 	return 0
 }
 
+func (x *ShardRenewal) GetAwaitedOffice() string {
+	if x != nil {
+		return x.AwaitedOffice
+	}
+	return ""
+}
+
 // Acquire asks for the lease on key, recalling it if necessary. A name that this lease session already
 // holds is returned with its present fence. After wait, or earlier if there are new chunks to fetch, the
 // response is pending; a prompt retry keeps the caller's position in the queue. A refusal is the error BUSY.
@@ -1555,7 +1787,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_hub_proto_msgTypes[14]
+	mi := &file_hub_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1799,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[14]
+	mi := &file_hub_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1812,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{14}
+	return file_hub_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcquireRequest) GetKey() *Key {
@@ -1636,7 +1868,7 @@ type AcquireResponse struct {
 
 func (x *AcquireResponse) Reset() {
 	*x = AcquireResponse{}
-	mi := &file_hub_proto_msgTypes[15]
+	mi := &file_hub_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1880,7 @@ func (x *AcquireResponse) String() string {
 func (*AcquireResponse) ProtoMessage() {}
 
 func (x *AcquireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[15]
+	mi := &file_hub_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1893,7 @@ func (x *AcquireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireResponse.ProtoReflect.Descriptor instead.
 func (*AcquireResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{15}
+	return file_hub_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcquireResponse) GetGrants() []*Grant {
@@ -1705,7 +1937,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_hub_proto_msgTypes[16]
+	mi := &file_hub_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1949,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[16]
+	mi := &file_hub_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1962,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{16}
+	return file_hub_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Grant) GetKey() *Key {
@@ -1785,7 +2017,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_hub_proto_msgTypes[17]
+	mi := &file_hub_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +2029,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[17]
+	mi := &file_hub_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +2042,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{17}
+	return file_hub_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReleaseRequest) GetLeases() []*LeaseRelease {
@@ -1831,7 +2063,7 @@ type LeaseRelease struct {
 
 func (x *LeaseRelease) Reset() {
 	*x = LeaseRelease{}
-	mi := &file_hub_proto_msgTypes[18]
+	mi := &file_hub_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +2075,7 @@ func (x *LeaseRelease) String() string {
 func (*LeaseRelease) ProtoMessage() {}
 
 func (x *LeaseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[18]
+	mi := &file_hub_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2088,7 @@ func (x *LeaseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRelease.ProtoReflect.Descriptor instead.
 func (*LeaseRelease) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{18}
+	return file_hub_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeaseRelease) GetKey() *Key {
@@ -1892,7 +2124,7 @@ type WaitRecallsRequest struct {
 
 func (x *WaitRecallsRequest) Reset() {
 	*x = WaitRecallsRequest{}
-	mi := &file_hub_proto_msgTypes[19]
+	mi := &file_hub_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2136,7 @@ func (x *WaitRecallsRequest) String() string {
 func (*WaitRecallsRequest) ProtoMessage() {}
 
 func (x *WaitRecallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[19]
+	mi := &file_hub_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2149,7 @@ func (x *WaitRecallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRecallsRequest.ProtoReflect.Descriptor instead.
 func (*WaitRecallsRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{19}
+	return file_hub_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WaitRecallsRequest) GetShard() uint32 {
@@ -1948,7 +2180,7 @@ type WaitRecallsResponse struct {
 
 func (x *WaitRecallsResponse) Reset() {
 	*x = WaitRecallsResponse{}
-	mi := &file_hub_proto_msgTypes[20]
+	mi := &file_hub_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2192,7 @@ func (x *WaitRecallsResponse) String() string {
 func (*WaitRecallsResponse) ProtoMessage() {}
 
 func (x *WaitRecallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[20]
+	mi := &file_hub_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2205,7 @@ func (x *WaitRecallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRecallsResponse.ProtoReflect.Descriptor instead.
 func (*WaitRecallsResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{20}
+	return file_hub_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WaitRecallsResponse) GetRecalls() []*LeaseRef {
@@ -2003,7 +2235,7 @@ type AnswerRecallRequest struct {
 
 func (x *AnswerRecallRequest) Reset() {
 	*x = AnswerRecallRequest{}
-	mi := &file_hub_proto_msgTypes[21]
+	mi := &file_hub_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2247,7 @@ func (x *AnswerRecallRequest) String() string {
 func (*AnswerRecallRequest) ProtoMessage() {}
 
 func (x *AnswerRecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[21]
+	mi := &file_hub_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2260,7 @@ func (x *AnswerRecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerRecallRequest.ProtoReflect.Descriptor instead.
 func (*AnswerRecallRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{21}
+	return file_hub_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AnswerRecallRequest) GetLease() *LeaseRef {
@@ -2062,7 +2294,7 @@ type RecallProgress struct {
 
 func (x *RecallProgress) Reset() {
 	*x = RecallProgress{}
-	mi := &file_hub_proto_msgTypes[22]
+	mi := &file_hub_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2306,7 @@ func (x *RecallProgress) String() string {
 func (*RecallProgress) ProtoMessage() {}
 
 func (x *RecallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[22]
+	mi := &file_hub_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2319,7 @@ func (x *RecallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallProgress.ProtoReflect.Descriptor instead.
 func (*RecallProgress) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{22}
+	return file_hub_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecallProgress) GetRemainingBytes() uint64 {
@@ -2128,14 +2360,15 @@ type CommitRequest struct {
 	Salvaged bool `protobuf:"varint,3,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	// The group, of one shard, had an outcome before a restore; with salvaged, a rejection. Each fence is the
 	// one under which the name changed, or zero if it did not, and is trusted while the shard waits for the office.
-	Resent        bool `protobuf:"varint,50,opt,name=resent,proto3" json:"resent,omitempty"`
+	Resent        bool          `protobuf:"varint,50,opt,name=resent,proto3" json:"resent,omitempty"`
+	Outcome       *KnownOutcome `protobuf:"bytes,51,opt,name=outcome,proto3" json:"outcome,omitempty"` // with resent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_hub_proto_msgTypes[23]
+	mi := &file_hub_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2380,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[23]
+	mi := &file_hub_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2393,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{23}
+	return file_hub_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CommitRequest) GetOperationId() string {
@@ -2189,6 +2422,83 @@ func (x *CommitRequest) GetResent() bool {
 		return x.Resent
 	}
 	return false
+}
+
+func (x *CommitRequest) GetOutcome() *KnownOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+// KnownOutcome is what an office remembers of the outcome of a group that it resends.
+type KnownOutcome struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"` // in the feed; orders the groups of different offices
+	LastPosition  uint64                 `protobuf:"varint,2,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`    // higher if the group has been resent before
+	// The group waits for all earlier ones even if the shard has its bases, since all absent names look alike.
+	RequiresOrder bool   `protobuf:"varint,3,opt,name=requires_order,json=requiresOrder,proto3" json:"requires_order,omitempty"`
+	Copies        []*Key `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"` // the conflict copies that it wrote
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownOutcome) Reset() {
+	*x = KnownOutcome{}
+	mi := &file_hub_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownOutcome) ProtoMessage() {}
+
+func (x *KnownOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownOutcome.ProtoReflect.Descriptor instead.
+func (*KnownOutcome) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *KnownOutcome) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *KnownOutcome) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
+func (x *KnownOutcome) GetRequiresOrder() bool {
+	if x != nil {
+		return x.RequiresOrder
+	}
+	return false
+}
+
+func (x *KnownOutcome) GetCopies() []*Key {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
 }
 
 type Mutation struct {
@@ -2220,7 +2530,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_hub_proto_msgTypes[24]
+	mi := &file_hub_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2542,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[24]
+	mi := &file_hub_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2555,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{24}
+	return file_hub_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Mutation) GetKey() *Key {
@@ -2364,7 +2674,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_hub_proto_msgTypes[25]
+	mi := &file_hub_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2686,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[25]
+	mi := &file_hub_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2699,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{25}
+	return file_hub_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CommitResponse) GetRejected() bool {
@@ -2419,7 +2729,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_hub_proto_msgTypes[26]
+	mi := &file_hub_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2741,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[26]
+	mi := &file_hub_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2754,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{26}
+	return file_hub_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchRequest) GetShard() uint32 {
@@ -2487,7 +2797,7 @@ type MoveVeto struct {
 
 func (x *MoveVeto) Reset() {
 	*x = MoveVeto{}
-	mi := &file_hub_proto_msgTypes[27]
+	mi := &file_hub_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2809,7 @@ func (x *MoveVeto) String() string {
 func (*MoveVeto) ProtoMessage() {}
 
 func (x *MoveVeto) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[27]
+	mi := &file_hub_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2822,7 @@ func (x *MoveVeto) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveVeto.ProtoReflect.Descriptor instead.
 func (*MoveVeto) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{27}
+	return file_hub_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MoveVeto) GetKey() *Key {
@@ -2547,7 +2857,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_hub_proto_msgTypes[28]
+	mi := &file_hub_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2869,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[28]
+	mi := &file_hub_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2882,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{28}
+	return file_hub_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchResponse) GetEntries() []*Entry {
@@ -2606,7 +2916,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_hub_proto_msgTypes[29]
+	mi := &file_hub_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2928,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[29]
+	mi := &file_hub_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2941,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{29}
+	return file_hub_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LookupRequest) GetKey() *Key {
@@ -2650,7 +2960,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_hub_proto_msgTypes[30]
+	mi := &file_hub_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2972,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[30]
+	mi := &file_hub_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2985,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{30}
+	return file_hub_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LookupResponse) GetEntry() *Entry {
@@ -2698,7 +3008,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_hub_proto_msgTypes[31]
+	mi := &file_hub_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +3020,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[31]
+	mi := &file_hub_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +3033,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{31}
+	return file_hub_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListRequest) GetDirectories() []*Key {
@@ -2756,7 +3066,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_hub_proto_msgTypes[32]
+	mi := &file_hub_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +3078,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[32]
+	mi := &file_hub_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +3091,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{32}
+	return file_hub_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListResponse) GetPages() []*ListPage {
@@ -2803,7 +3113,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_hub_proto_msgTypes[33]
+	mi := &file_hub_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +3125,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[33]
+	mi := &file_hub_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +3138,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{33}
+	return file_hub_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListPage) GetStart() *Key {
@@ -2873,7 +3183,7 @@ type RemoveDirectoryRequest struct {
 
 func (x *RemoveDirectoryRequest) Reset() {
 	*x = RemoveDirectoryRequest{}
-	mi := &file_hub_proto_msgTypes[34]
+	mi := &file_hub_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +3195,7 @@ func (x *RemoveDirectoryRequest) String() string {
 func (*RemoveDirectoryRequest) ProtoMessage() {}
 
 func (x *RemoveDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[34]
+	mi := &file_hub_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +3208,7 @@ func (x *RemoveDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{34}
+	return file_hub_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RemoveDirectoryRequest) GetOperationId() string {
@@ -2946,7 +3256,7 @@ type MoveDirectoryRequest struct {
 
 func (x *MoveDirectoryRequest) Reset() {
 	*x = MoveDirectoryRequest{}
-	mi := &file_hub_proto_msgTypes[35]
+	mi := &file_hub_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3268,7 @@ func (x *MoveDirectoryRequest) String() string {
 func (*MoveDirectoryRequest) ProtoMessage() {}
 
 func (x *MoveDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[35]
+	mi := &file_hub_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3281,7 @@ func (x *MoveDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*MoveDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{35}
+	return file_hub_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MoveDirectoryRequest) GetOperationId() string {
@@ -3025,7 +3335,7 @@ type DirectoryResponse struct {
 
 func (x *DirectoryResponse) Reset() {
 	*x = DirectoryResponse{}
-	mi := &file_hub_proto_msgTypes[36]
+	mi := &file_hub_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3347,7 @@ func (x *DirectoryResponse) String() string {
 func (*DirectoryResponse) ProtoMessage() {}
 
 func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[36]
+	mi := &file_hub_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3360,7 @@ func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResponse.ProtoReflect.Descriptor instead.
 func (*DirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{36}
+	return file_hub_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DirectoryResponse) GetEntries() []*Entry {
@@ -3075,7 +3385,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_hub_proto_msgTypes[37]
+	mi := &file_hub_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3397,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[37]
+	mi := &file_hub_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3410,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{37}
+	return file_hub_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HistoryRequest) GetKey() *Key {
@@ -3148,7 +3458,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_hub_proto_msgTypes[38]
+	mi := &file_hub_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3470,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[38]
+	mi := &file_hub_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3483,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{38}
+	return file_hub_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HistoryResponse) GetVersions() []*Entry {
@@ -3201,7 +3511,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_hub_proto_msgTypes[39]
+	mi := &file_hub_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3213,7 +3523,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[39]
+	mi := &file_hub_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3536,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{39}
+	return file_hub_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListLocksRequest) GetKey() *Key {
@@ -3260,7 +3570,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_hub_proto_msgTypes[40]
+	mi := &file_hub_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3582,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[40]
+	mi := &file_hub_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3595,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{40}
+	return file_hub_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListLocksResponse) GetLocks() []*Lock {
@@ -3320,7 +3630,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_hub_proto_msgTypes[41]
+	mi := &file_hub_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3642,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[41]
+	mi := &file_hub_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3655,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{41}
+	return file_hub_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Lock) GetKey() *Key {
@@ -3428,7 +3738,7 @@ type ListConflictsRequest struct {
 
 func (x *ListConflictsRequest) Reset() {
 	*x = ListConflictsRequest{}
-	mi := &file_hub_proto_msgTypes[42]
+	mi := &file_hub_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3750,7 @@ func (x *ListConflictsRequest) String() string {
 func (*ListConflictsRequest) ProtoMessage() {}
 
 func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[42]
+	mi := &file_hub_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3763,7 @@ func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsRequest.ProtoReflect.Descriptor instead.
 func (*ListConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{42}
+	return file_hub_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListConflictsRequest) GetIncludeResolved() bool {
@@ -3480,7 +3790,7 @@ type ListConflictsResponse struct {
 
 func (x *ListConflictsResponse) Reset() {
 	*x = ListConflictsResponse{}
-	mi := &file_hub_proto_msgTypes[43]
+	mi := &file_hub_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3802,7 @@ func (x *ListConflictsResponse) String() string {
 func (*ListConflictsResponse) ProtoMessage() {}
 
 func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[43]
+	mi := &file_hub_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3815,7 @@ func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsResponse.ProtoReflect.Descriptor instead.
 func (*ListConflictsResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{43}
+	return file_hub_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListConflictsResponse) GetConflicts() []*Conflict {
@@ -3540,7 +3850,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_hub_proto_msgTypes[44]
+	mi := &file_hub_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3862,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[44]
+	mi := &file_hub_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3875,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{44}
+	return file_hub_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Conflict) GetId() string {
@@ -3649,7 +3959,7 @@ type ResolveConflictRequest struct {
 
 func (x *ResolveConflictRequest) Reset() {
 	*x = ResolveConflictRequest{}
-	mi := &file_hub_proto_msgTypes[45]
+	mi := &file_hub_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3971,7 @@ func (x *ResolveConflictRequest) String() string {
 func (*ResolveConflictRequest) ProtoMessage() {}
 
 func (x *ResolveConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[45]
+	mi := &file_hub_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3984,7 @@ func (x *ResolveConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveConflictRequest.ProtoReflect.Descriptor instead.
 func (*ResolveConflictRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{45}
+	return file_hub_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ResolveConflictRequest) GetDirectoryId() string {
@@ -3706,7 +4016,7 @@ type ReportPinsRequest struct {
 
 func (x *ReportPinsRequest) Reset() {
 	*x = ReportPinsRequest{}
-	mi := &file_hub_proto_msgTypes[46]
+	mi := &file_hub_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3718,7 +4028,7 @@ func (x *ReportPinsRequest) String() string {
 func (*ReportPinsRequest) ProtoMessage() {}
 
 func (x *ReportPinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[46]
+	mi := &file_hub_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3731,7 +4041,7 @@ func (x *ReportPinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPinsRequest.ProtoReflect.Descriptor instead.
 func (*ReportPinsRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{46}
+	return file_hub_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReportPinsRequest) GetMachine() string {
@@ -3779,7 +4089,7 @@ type ReportPinsResponse struct {
 
 func (x *ReportPinsResponse) Reset() {
 	*x = ReportPinsResponse{}
-	mi := &file_hub_proto_msgTypes[47]
+	mi := &file_hub_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +4101,7 @@ func (x *ReportPinsResponse) String() string {
 func (*ReportPinsResponse) ProtoMessage() {}
 
 func (x *ReportPinsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[47]
+	mi := &file_hub_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +4114,7 @@ func (x *ReportPinsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPinsResponse.ProtoReflect.Descriptor instead.
 func (*ReportPinsResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{47}
+	return file_hub_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReportPinsResponse) GetTime() int64 {
@@ -3826,7 +4136,7 @@ var File_hub_proto protoreflect.FileDescriptor
 const file_hub_proto_rawDesc = "" +
 	"\n" +
 	"\thub.proto\x12\aleasefs\x1a\rarchive.proto\x1a\rcontent.proto\x1a\n" +
-	"pair.proto\x1a\vtypes.proto\"\xbf\n" +
+	"pair.proto\x1a\vtypes.proto\"\xf4\n" +
 	"\n" +
 	"\n" +
 	"HubRequest\x12%\n" +
@@ -3853,10 +4163,11 @@ const file_hub_proto_rawDesc = "" +
 	"\x0elist_conflicts\x18\x19 \x01(\v2\x1d.leasefs.ListConflictsRequestH\x00R\rlistConflicts\x12L\n" +
 	"\x10resolve_conflict\x18\x1a \x01(\v2\x1f.leasefs.ResolveConflictRequestH\x00R\x0fresolveConflict\x126\n" +
 	"\bregistry\x18\x1b \x01(\v2\x18.leasefs.RegistryRequestH\x00R\bregistry\x12I\n" +
-	"\x0fconfirm_archive\x182 \x01(\v2\x1e.leasefs.ConfirmArchiveRequestH\x00R\x0econfirmArchive\x12=\n" +
+	"\x0fconfirm_archive\x182 \x01(\v2\x1e.leasefs.ConfirmArchiveRequestH\x00R\x0econfirmArchive\x123\n" +
+	"\areclaim\x183 \x01(\v2\x17.leasefs.ReclaimRequestH\x00R\areclaim\x12=\n" +
 	"\vreport_pins\x18( \x01(\v2\x1a.leasefs.ReportPinsRequestH\x00R\n" +
 	"reportPinsB\x06\n" +
-	"\x04body\"\xc7\a\n" +
+	"\x04body\"\xfb\a\n" +
 	"\vHubResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.leasefs.HubErrorR\x05error\x125\n" +
 	"\bdescribe\x18\n" +
@@ -3875,7 +4186,8 @@ const file_hub_proto_rawDesc = "" +
 	"list_locks\x18\x18 \x01(\v2\x1a.leasefs.ListLocksResponseR\tlistLocks\x12E\n" +
 	"\x0elist_conflicts\x18\x19 \x01(\v2\x1e.leasefs.ListConflictsResponseR\rlistConflicts\x125\n" +
 	"\bregistry\x18\x1b \x01(\v2\x19.leasefs.RegistryResponseR\bregistry\x12H\n" +
-	"\x0fconfirm_archive\x182 \x01(\v2\x1f.leasefs.ConfirmArchiveResponseR\x0econfirmArchive\x12<\n" +
+	"\x0fconfirm_archive\x182 \x01(\v2\x1f.leasefs.ConfirmArchiveResponseR\x0econfirmArchive\x122\n" +
+	"\areclaim\x183 \x01(\v2\x18.leasefs.ReclaimResponseR\areclaim\x12<\n" +
 	"\vreport_pins\x18( \x01(\v2\x1b.leasefs.ReportPinsResponseR\n" +
 	"reportPins\"\xf0\x02\n" +
 	"\bHubError\x12*\n" +
@@ -3909,12 +4221,13 @@ const file_hub_proto_rawDesc = "" +
 	"shardCount\x12\x1d\n" +
 	"\n" +
 	"lease_term\x18\x02 \x01(\x03R\tleaseTerm\x12!\n" +
-	"\fregrant_wait\x18\x03 \x01(\x03R\vregrantWait\"x\n" +
+	"\fregrant_wait\x18\x03 \x01(\x03R\vregrantWait\"\xa9\x01\n" +
 	"\x12OpenSessionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x11revocation_cursor\x18\x02 \x01(\x04R\x10revocationCursor\x12\x1f\n" +
 	"\vlist_leases\x18\x03 \x01(\bR\n" +
-	"listLeases\"\xd3\x02\n" +
+	"listLeases\x12/\n" +
+	"\x13previous_generation\x182 \x01(\x04R\x12previousGeneration\"\xc8\x03\n" +
 	"\x13OpenSessionResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3927,7 +4240,24 @@ const file_hub_proto_rawDesc = "" +
 	"\rfeed_position\x18\x06 \x01(\x04R\ffeedPosition\x12-\n" +
 	"\x12must_resynchronize\x182 \x01(\bR\x11mustResynchronize\x12\x1f\n" +
 	"\vhas_archive\x183 \x01(\bR\n" +
-	"hasArchive\"@\n" +
+	"hasArchive\x12%\n" +
+	"\x0eawaited_office\x184 \x01(\tR\rawaitedOffice\x12\x1f\n" +
+	"\vmay_reclaim\x185 \x01(\bR\n" +
+	"mayReclaim\x12+\n" +
+	"\x11archived_position\x186 \x01(\x04R\x10archivedPosition\"w\n" +
+	"\x0eReclaimRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12/\n" +
+	"\x06leases\x18\x03 \x03(\v2\x17.leasefs.ReclaimedLeaseR\x06leases\"\x87\x01\n" +
+	"\x0eReclaimedLease\x12\x1e\n" +
+	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
+	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
+	"\x0fhead_version_id\x18\x03 \x01(\tH\x00R\rheadVersionId\x88\x01\x01B\x12\n" +
+	"\x10_head_version_id\"9\n" +
+	"\x0fReclaimResponse\x12&\n" +
+	"\x06leases\x18\x01 \x03(\v2\x0e.leasefs.GrantR\x06leases\"@\n" +
 	"\bLeaseRef\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\"C\n" +
@@ -3947,7 +4277,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\v2\r.leasefs.UserR\x04user\x12\x1b\n" +
 	"\topen_time\x18\x03 \x01(\x03R\bopenTime\"B\n" +
 	"\x11HeartbeatResponse\x12-\n" +
-	"\x06shards\x18\x01 \x03(\v2\x15.leasefs.ShardRenewalR\x06shards\"\xe4\x01\n" +
+	"\x06shards\x18\x01 \x03(\v2\x15.leasefs.ShardRenewalR\x06shards\"\x8b\x02\n" +
 	"\fShardRenewal\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.leasefs.HubErrorR\x05error\x12\x1d\n" +
@@ -3955,7 +4285,8 @@ const file_hub_proto_rawDesc = "" +
 	"lease_term\x18\x03 \x01(\x03R\tleaseTerm\x12#\n" +
 	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPosition\x12%\n" +
 	"\x0efreshness_term\x18\x05 \x01(\x03R\rfreshnessTerm\x12*\n" +
-	"\x11open_files_serial\x18\x06 \x01(\x04R\x0fopenFilesSerial\"\xd7\x01\n" +
+	"\x11open_files_serial\x18\x06 \x01(\x04R\x0fopenFilesSerial\x12%\n" +
+	"\x0eawaited_office\x182 \x01(\tR\rawaitedOffice\"\xd7\x01\n" +
 	"\x0eAcquireRequest\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x1e\n" +
 	"\n" +
@@ -3997,12 +4328,18 @@ const file_hub_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x01(\v2\x17.leasefs.RecallProgressR\bprogress\"e\n" +
 	"\x0eRecallProgress\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x04R\x0eremainingBytes\x12*\n" +
-	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\x97\x01\n" +
+	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\xc8\x01\n" +
 	"\rCommitRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12/\n" +
 	"\tmutations\x18\x02 \x03(\v2\x11.leasefs.MutationR\tmutations\x12\x1a\n" +
 	"\bsalvaged\x18\x03 \x01(\bR\bsalvaged\x12\x16\n" +
-	"\x06resent\x182 \x01(\bR\x06resent\"\xd5\x04\n" +
+	"\x06resent\x182 \x01(\bR\x06resent\x12/\n" +
+	"\aoutcome\x183 \x01(\v2\x15.leasefs.KnownOutcomeR\aoutcome\"\xa7\x01\n" +
+	"\fKnownOutcome\x12%\n" +
+	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
+	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12%\n" +
+	"\x0erequires_order\x18\x03 \x01(\bR\rrequiresOrder\x12$\n" +
+	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xd5\x04\n" +
 	"\bMutation\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12&\n" +
@@ -4154,7 +4491,7 @@ func file_hub_proto_rawDescGZIP() []byte {
 }
 
 var file_hub_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_hub_proto_goTypes = []any{
 	(HubError_Code)(0),             // 0: leasefs.HubError.Code
 	(Mutation_Mode)(0),             // 1: leasefs.Mutation.Mode
@@ -4167,160 +4504,171 @@ var file_hub_proto_goTypes = []any{
 	(*DescribeResponse)(nil),       // 8: leasefs.DescribeResponse
 	(*OpenSessionRequest)(nil),     // 9: leasefs.OpenSessionRequest
 	(*OpenSessionResponse)(nil),    // 10: leasefs.OpenSessionResponse
-	(*LeaseRef)(nil),               // 11: leasefs.LeaseRef
-	(*HeartbeatRequest)(nil),       // 12: leasefs.HeartbeatRequest
-	(*ShardHeartbeat)(nil),         // 13: leasefs.ShardHeartbeat
-	(*OpenFile)(nil),               // 14: leasefs.OpenFile
-	(*HeartbeatResponse)(nil),      // 15: leasefs.HeartbeatResponse
-	(*ShardRenewal)(nil),           // 16: leasefs.ShardRenewal
-	(*AcquireRequest)(nil),         // 17: leasefs.AcquireRequest
-	(*AcquireResponse)(nil),        // 18: leasefs.AcquireResponse
-	(*Grant)(nil),                  // 19: leasefs.Grant
-	(*ReleaseRequest)(nil),         // 20: leasefs.ReleaseRequest
-	(*LeaseRelease)(nil),           // 21: leasefs.LeaseRelease
-	(*WaitRecallsRequest)(nil),     // 22: leasefs.WaitRecallsRequest
-	(*WaitRecallsResponse)(nil),    // 23: leasefs.WaitRecallsResponse
-	(*AnswerRecallRequest)(nil),    // 24: leasefs.AnswerRecallRequest
-	(*RecallProgress)(nil),         // 25: leasefs.RecallProgress
-	(*CommitRequest)(nil),          // 26: leasefs.CommitRequest
-	(*Mutation)(nil),               // 27: leasefs.Mutation
-	(*CommitResponse)(nil),         // 28: leasefs.CommitResponse
-	(*WatchRequest)(nil),           // 29: leasefs.WatchRequest
-	(*MoveVeto)(nil),               // 30: leasefs.MoveVeto
-	(*WatchResponse)(nil),          // 31: leasefs.WatchResponse
-	(*LookupRequest)(nil),          // 32: leasefs.LookupRequest
-	(*LookupResponse)(nil),         // 33: leasefs.LookupResponse
-	(*ListRequest)(nil),            // 34: leasefs.ListRequest
-	(*ListResponse)(nil),           // 35: leasefs.ListResponse
-	(*ListPage)(nil),               // 36: leasefs.ListPage
-	(*RemoveDirectoryRequest)(nil), // 37: leasefs.RemoveDirectoryRequest
-	(*MoveDirectoryRequest)(nil),   // 38: leasefs.MoveDirectoryRequest
-	(*DirectoryResponse)(nil),      // 39: leasefs.DirectoryResponse
-	(*HistoryRequest)(nil),         // 40: leasefs.HistoryRequest
-	(*HistoryResponse)(nil),        // 41: leasefs.HistoryResponse
-	(*ListLocksRequest)(nil),       // 42: leasefs.ListLocksRequest
-	(*ListLocksResponse)(nil),      // 43: leasefs.ListLocksResponse
-	(*Lock)(nil),                   // 44: leasefs.Lock
-	(*ListConflictsRequest)(nil),   // 45: leasefs.ListConflictsRequest
-	(*ListConflictsResponse)(nil),  // 46: leasefs.ListConflictsResponse
-	(*Conflict)(nil),               // 47: leasefs.Conflict
-	(*ResolveConflictRequest)(nil), // 48: leasefs.ResolveConflictRequest
-	(*ReportPinsRequest)(nil),      // 49: leasefs.ReportPinsRequest
-	(*ReportPinsResponse)(nil),     // 50: leasefs.ReportPinsResponse
-	(*RegistryRequest)(nil),        // 51: leasefs.RegistryRequest
-	(*ConfirmArchiveRequest)(nil),  // 52: leasefs.ConfirmArchiveRequest
-	(*RegistryResponse)(nil),       // 53: leasefs.RegistryResponse
-	(*ConfirmArchiveResponse)(nil), // 54: leasefs.ConfirmArchiveResponse
-	(*User)(nil),                   // 55: leasefs.User
-	(*Key)(nil),                    // 56: leasefs.Key
-	(*Entry)(nil),                  // 57: leasefs.Entry
-	(*Content)(nil),                // 58: leasefs.Content
-	(*Inode)(nil),                  // 59: leasefs.Inode
+	(*ReclaimRequest)(nil),         // 11: leasefs.ReclaimRequest
+	(*ReclaimedLease)(nil),         // 12: leasefs.ReclaimedLease
+	(*ReclaimResponse)(nil),        // 13: leasefs.ReclaimResponse
+	(*LeaseRef)(nil),               // 14: leasefs.LeaseRef
+	(*HeartbeatRequest)(nil),       // 15: leasefs.HeartbeatRequest
+	(*ShardHeartbeat)(nil),         // 16: leasefs.ShardHeartbeat
+	(*OpenFile)(nil),               // 17: leasefs.OpenFile
+	(*HeartbeatResponse)(nil),      // 18: leasefs.HeartbeatResponse
+	(*ShardRenewal)(nil),           // 19: leasefs.ShardRenewal
+	(*AcquireRequest)(nil),         // 20: leasefs.AcquireRequest
+	(*AcquireResponse)(nil),        // 21: leasefs.AcquireResponse
+	(*Grant)(nil),                  // 22: leasefs.Grant
+	(*ReleaseRequest)(nil),         // 23: leasefs.ReleaseRequest
+	(*LeaseRelease)(nil),           // 24: leasefs.LeaseRelease
+	(*WaitRecallsRequest)(nil),     // 25: leasefs.WaitRecallsRequest
+	(*WaitRecallsResponse)(nil),    // 26: leasefs.WaitRecallsResponse
+	(*AnswerRecallRequest)(nil),    // 27: leasefs.AnswerRecallRequest
+	(*RecallProgress)(nil),         // 28: leasefs.RecallProgress
+	(*CommitRequest)(nil),          // 29: leasefs.CommitRequest
+	(*KnownOutcome)(nil),           // 30: leasefs.KnownOutcome
+	(*Mutation)(nil),               // 31: leasefs.Mutation
+	(*CommitResponse)(nil),         // 32: leasefs.CommitResponse
+	(*WatchRequest)(nil),           // 33: leasefs.WatchRequest
+	(*MoveVeto)(nil),               // 34: leasefs.MoveVeto
+	(*WatchResponse)(nil),          // 35: leasefs.WatchResponse
+	(*LookupRequest)(nil),          // 36: leasefs.LookupRequest
+	(*LookupResponse)(nil),         // 37: leasefs.LookupResponse
+	(*ListRequest)(nil),            // 38: leasefs.ListRequest
+	(*ListResponse)(nil),           // 39: leasefs.ListResponse
+	(*ListPage)(nil),               // 40: leasefs.ListPage
+	(*RemoveDirectoryRequest)(nil), // 41: leasefs.RemoveDirectoryRequest
+	(*MoveDirectoryRequest)(nil),   // 42: leasefs.MoveDirectoryRequest
+	(*DirectoryResponse)(nil),      // 43: leasefs.DirectoryResponse
+	(*HistoryRequest)(nil),         // 44: leasefs.HistoryRequest
+	(*HistoryResponse)(nil),        // 45: leasefs.HistoryResponse
+	(*ListLocksRequest)(nil),       // 46: leasefs.ListLocksRequest
+	(*ListLocksResponse)(nil),      // 47: leasefs.ListLocksResponse
+	(*Lock)(nil),                   // 48: leasefs.Lock
+	(*ListConflictsRequest)(nil),   // 49: leasefs.ListConflictsRequest
+	(*ListConflictsResponse)(nil),  // 50: leasefs.ListConflictsResponse
+	(*Conflict)(nil),               // 51: leasefs.Conflict
+	(*ResolveConflictRequest)(nil), // 52: leasefs.ResolveConflictRequest
+	(*ReportPinsRequest)(nil),      // 53: leasefs.ReportPinsRequest
+	(*ReportPinsResponse)(nil),     // 54: leasefs.ReportPinsResponse
+	(*RegistryRequest)(nil),        // 55: leasefs.RegistryRequest
+	(*ConfirmArchiveRequest)(nil),  // 56: leasefs.ConfirmArchiveRequest
+	(*RegistryResponse)(nil),       // 57: leasefs.RegistryResponse
+	(*ConfirmArchiveResponse)(nil), // 58: leasefs.ConfirmArchiveResponse
+	(*User)(nil),                   // 59: leasefs.User
+	(*Key)(nil),                    // 60: leasefs.Key
+	(*Entry)(nil),                  // 61: leasefs.Entry
+	(*Content)(nil),                // 62: leasefs.Content
+	(*Inode)(nil),                  // 63: leasefs.Inode
 }
 var file_hub_proto_depIdxs = []int32{
-	7,  // 0: leasefs.HubRequest.describe:type_name -> leasefs.DescribeRequest
-	9,  // 1: leasefs.HubRequest.open_session:type_name -> leasefs.OpenSessionRequest
-	12, // 2: leasefs.HubRequest.heartbeat:type_name -> leasefs.HeartbeatRequest
-	17, // 3: leasefs.HubRequest.acquire:type_name -> leasefs.AcquireRequest
-	20, // 4: leasefs.HubRequest.release:type_name -> leasefs.ReleaseRequest
-	22, // 5: leasefs.HubRequest.wait_recalls:type_name -> leasefs.WaitRecallsRequest
-	24, // 6: leasefs.HubRequest.answer_recall:type_name -> leasefs.AnswerRecallRequest
-	26, // 7: leasefs.HubRequest.commit:type_name -> leasefs.CommitRequest
-	29, // 8: leasefs.HubRequest.watch:type_name -> leasefs.WatchRequest
-	32, // 9: leasefs.HubRequest.lookup:type_name -> leasefs.LookupRequest
-	34, // 10: leasefs.HubRequest.list:type_name -> leasefs.ListRequest
-	37, // 11: leasefs.HubRequest.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
-	38, // 12: leasefs.HubRequest.move_directory:type_name -> leasefs.MoveDirectoryRequest
-	40, // 13: leasefs.HubRequest.history:type_name -> leasefs.HistoryRequest
-	42, // 14: leasefs.HubRequest.list_locks:type_name -> leasefs.ListLocksRequest
-	45, // 15: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
-	48, // 16: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	51, // 17: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
-	52, // 18: leasefs.HubRequest.confirm_archive:type_name -> leasefs.ConfirmArchiveRequest
-	49, // 19: leasefs.HubRequest.report_pins:type_name -> leasefs.ReportPinsRequest
-	5,  // 20: leasefs.HubResponse.error:type_name -> leasefs.HubError
-	8,  // 21: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
-	10, // 22: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
-	15, // 23: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
-	18, // 24: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
-	23, // 25: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
-	28, // 26: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
-	31, // 27: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
-	33, // 28: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
-	35, // 29: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
-	39, // 30: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
-	41, // 31: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
-	43, // 32: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
-	46, // 33: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
-	53, // 34: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
-	54, // 35: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
-	50, // 36: leasefs.HubResponse.report_pins:type_name -> leasefs.ReportPinsResponse
-	0,  // 37: leasefs.HubError.code:type_name -> leasefs.HubError.Code
-	6,  // 38: leasefs.HubError.refusal:type_name -> leasefs.Refusal
-	55, // 39: leasefs.Refusal.user:type_name -> leasefs.User
-	11, // 40: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
-	19, // 41: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
-	56, // 42: leasefs.LeaseRef.key:type_name -> leasefs.Key
-	13, // 43: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
-	14, // 44: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
-	56, // 45: leasefs.OpenFile.key:type_name -> leasefs.Key
-	55, // 46: leasefs.OpenFile.user:type_name -> leasefs.User
-	16, // 47: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
-	5,  // 48: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
-	56, // 49: leasefs.AcquireRequest.key:type_name -> leasefs.Key
-	55, // 50: leasefs.AcquireRequest.user:type_name -> leasefs.User
-	19, // 51: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
-	25, // 52: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
-	56, // 53: leasefs.Grant.key:type_name -> leasefs.Key
-	57, // 54: leasefs.Grant.entry:type_name -> leasefs.Entry
-	21, // 55: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
-	56, // 56: leasefs.LeaseRelease.key:type_name -> leasefs.Key
-	11, // 57: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
-	11, // 58: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
-	6,  // 59: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
-	25, // 60: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	58, // 61: leasefs.RecallProgress.partial:type_name -> leasefs.Content
-	27, // 62: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
-	56, // 63: leasefs.Mutation.key:type_name -> leasefs.Key
-	59, // 64: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	55, // 65: leasefs.Mutation.user:type_name -> leasefs.User
-	1,  // 66: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	57, // 67: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	30, // 68: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	56, // 69: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,  // 70: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	57, // 71: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	56, // 72: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	57, // 73: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	56, // 74: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	36, // 75: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	56, // 76: leasefs.ListPage.start:type_name -> leasefs.Key
-	57, // 77: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	11, // 78: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	55, // 79: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	11, // 80: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	11, // 81: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	55, // 82: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	57, // 83: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	56, // 84: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	57, // 85: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	56, // 86: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	44, // 87: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	56, // 88: leasefs.Lock.key:type_name -> leasefs.Key
-	55, // 89: leasefs.Lock.user:type_name -> leasefs.User
-	55, // 90: leasefs.Lock.waiters:type_name -> leasefs.User
-	25, // 91: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	47, // 92: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	56, // 93: leasefs.Conflict.original:type_name -> leasefs.Key
-	56, // 94: leasefs.Conflict.copy:type_name -> leasefs.Key
-	55, // 95: leasefs.Conflict.user:type_name -> leasefs.User
-	2,  // 96: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	58, // 97: leasefs.ReportPinsRequest.bases:type_name -> leasefs.Content
-	98, // [98:98] is the sub-list for method output_type
-	98, // [98:98] is the sub-list for method input_type
-	98, // [98:98] is the sub-list for extension type_name
-	98, // [98:98] is the sub-list for extension extendee
-	0,  // [0:98] is the sub-list for field type_name
+	7,   // 0: leasefs.HubRequest.describe:type_name -> leasefs.DescribeRequest
+	9,   // 1: leasefs.HubRequest.open_session:type_name -> leasefs.OpenSessionRequest
+	15,  // 2: leasefs.HubRequest.heartbeat:type_name -> leasefs.HeartbeatRequest
+	20,  // 3: leasefs.HubRequest.acquire:type_name -> leasefs.AcquireRequest
+	23,  // 4: leasefs.HubRequest.release:type_name -> leasefs.ReleaseRequest
+	25,  // 5: leasefs.HubRequest.wait_recalls:type_name -> leasefs.WaitRecallsRequest
+	27,  // 6: leasefs.HubRequest.answer_recall:type_name -> leasefs.AnswerRecallRequest
+	29,  // 7: leasefs.HubRequest.commit:type_name -> leasefs.CommitRequest
+	33,  // 8: leasefs.HubRequest.watch:type_name -> leasefs.WatchRequest
+	36,  // 9: leasefs.HubRequest.lookup:type_name -> leasefs.LookupRequest
+	38,  // 10: leasefs.HubRequest.list:type_name -> leasefs.ListRequest
+	41,  // 11: leasefs.HubRequest.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
+	42,  // 12: leasefs.HubRequest.move_directory:type_name -> leasefs.MoveDirectoryRequest
+	44,  // 13: leasefs.HubRequest.history:type_name -> leasefs.HistoryRequest
+	46,  // 14: leasefs.HubRequest.list_locks:type_name -> leasefs.ListLocksRequest
+	49,  // 15: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
+	52,  // 16: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
+	55,  // 17: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
+	56,  // 18: leasefs.HubRequest.confirm_archive:type_name -> leasefs.ConfirmArchiveRequest
+	11,  // 19: leasefs.HubRequest.reclaim:type_name -> leasefs.ReclaimRequest
+	53,  // 20: leasefs.HubRequest.report_pins:type_name -> leasefs.ReportPinsRequest
+	5,   // 21: leasefs.HubResponse.error:type_name -> leasefs.HubError
+	8,   // 22: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
+	10,  // 23: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
+	18,  // 24: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
+	21,  // 25: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
+	26,  // 26: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
+	32,  // 27: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
+	35,  // 28: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
+	37,  // 29: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
+	39,  // 30: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
+	43,  // 31: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
+	45,  // 32: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
+	47,  // 33: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
+	50,  // 34: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
+	57,  // 35: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
+	58,  // 36: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
+	13,  // 37: leasefs.HubResponse.reclaim:type_name -> leasefs.ReclaimResponse
+	54,  // 38: leasefs.HubResponse.report_pins:type_name -> leasefs.ReportPinsResponse
+	0,   // 39: leasefs.HubError.code:type_name -> leasefs.HubError.Code
+	6,   // 40: leasefs.HubError.refusal:type_name -> leasefs.Refusal
+	59,  // 41: leasefs.Refusal.user:type_name -> leasefs.User
+	14,  // 42: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
+	22,  // 43: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
+	12,  // 44: leasefs.ReclaimRequest.leases:type_name -> leasefs.ReclaimedLease
+	60,  // 45: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
+	22,  // 46: leasefs.ReclaimResponse.leases:type_name -> leasefs.Grant
+	60,  // 47: leasefs.LeaseRef.key:type_name -> leasefs.Key
+	16,  // 48: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
+	17,  // 49: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
+	60,  // 50: leasefs.OpenFile.key:type_name -> leasefs.Key
+	59,  // 51: leasefs.OpenFile.user:type_name -> leasefs.User
+	19,  // 52: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
+	5,   // 53: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
+	60,  // 54: leasefs.AcquireRequest.key:type_name -> leasefs.Key
+	59,  // 55: leasefs.AcquireRequest.user:type_name -> leasefs.User
+	22,  // 56: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
+	28,  // 57: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
+	60,  // 58: leasefs.Grant.key:type_name -> leasefs.Key
+	61,  // 59: leasefs.Grant.entry:type_name -> leasefs.Entry
+	24,  // 60: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
+	60,  // 61: leasefs.LeaseRelease.key:type_name -> leasefs.Key
+	14,  // 62: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
+	14,  // 63: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
+	6,   // 64: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
+	28,  // 65: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
+	62,  // 66: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	31,  // 67: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
+	30,  // 68: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
+	60,  // 69: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
+	60,  // 70: leasefs.Mutation.key:type_name -> leasefs.Key
+	63,  // 71: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	59,  // 72: leasefs.Mutation.user:type_name -> leasefs.User
+	1,   // 73: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	61,  // 74: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	34,  // 75: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	60,  // 76: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 77: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	61,  // 78: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	60,  // 79: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	61,  // 80: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	60,  // 81: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	40,  // 82: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	60,  // 83: leasefs.ListPage.start:type_name -> leasefs.Key
+	61,  // 84: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	14,  // 85: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	59,  // 86: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	14,  // 87: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	14,  // 88: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	59,  // 89: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	61,  // 90: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	60,  // 91: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	61,  // 92: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	60,  // 93: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	48,  // 94: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	60,  // 95: leasefs.Lock.key:type_name -> leasefs.Key
+	59,  // 96: leasefs.Lock.user:type_name -> leasefs.User
+	59,  // 97: leasefs.Lock.waiters:type_name -> leasefs.User
+	28,  // 98: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	51,  // 99: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	60,  // 100: leasefs.Conflict.original:type_name -> leasefs.Key
+	60,  // 101: leasefs.Conflict.copy:type_name -> leasefs.Key
+	59,  // 102: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 103: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	62,  // 104: leasefs.ReportPinsRequest.bases:type_name -> leasefs.Content
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }
@@ -4352,15 +4700,17 @@ func file_hub_proto_init() {
 		(*HubRequest_ResolveConflict)(nil),
 		(*HubRequest_Registry)(nil),
 		(*HubRequest_ConfirmArchive)(nil),
+		(*HubRequest_Reclaim)(nil),
 		(*HubRequest_ReportPins)(nil),
 	}
+	file_hub_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hub_proto_rawDesc), len(file_hub_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   48,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -168,6 +168,7 @@ type ShardCommand struct {
 	//	*ShardCommand_ResolveConflict
 	//	*ShardCommand_RegisterOffice
 	//	*ShardCommand_ResynchronizedGeneration
+	//	*ShardCommand_Reclaim
 	//	*ShardCommand_Collect
 	//	*ShardCommand_ReportPins
 	Body          isShardCommand_Body `protobuf_oneof:"body"`
@@ -373,6 +374,15 @@ func (x *ShardCommand) GetResynchronizedGeneration() uint64 {
 	return 0
 }
 
+func (x *ShardCommand) GetReclaim() *ReclaimRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ShardCommand_Reclaim); ok {
+			return x.Reclaim
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetCollect() *CollectionCommand {
 	if x != nil {
 		if x, ok := x.Body.(*ShardCommand_Collect); ok {
@@ -451,6 +461,10 @@ type ShardCommand_ResynchronizedGeneration struct {
 	ResynchronizedGeneration uint64 `protobuf:"varint,51,opt,name=resynchronized_generation,json=resynchronizedGeneration,proto3,oneof"`
 }
 
+type ShardCommand_Reclaim struct {
+	Reclaim *ReclaimRequest `protobuf:"bytes,52,opt,name=reclaim,proto3,oneof"`
+}
+
 type ShardCommand_Collect struct {
 	Collect *CollectionCommand `protobuf:"bytes,22,opt,name=collect,proto3,oneof"`
 }
@@ -486,6 +500,8 @@ func (*ShardCommand_ResolveConflict) isShardCommand_Body() {}
 func (*ShardCommand_RegisterOffice) isShardCommand_Body() {}
 
 func (*ShardCommand_ResynchronizedGeneration) isShardCommand_Body() {}
+
+func (*ShardCommand_Reclaim) isShardCommand_Body() {}
 
 func (*ShardCommand_Collect) isShardCommand_Body() {}
 
@@ -1052,7 +1068,7 @@ type ShardRecord struct {
 	FeedBytes            uint64                 `protobuf:"varint,5,opt,name=feed_bytes,json=feedBytes,proto3" json:"feed_bytes,omitempty"`
 	PreparedCount        uint32                 `protobuf:"varint,6,opt,name=prepared_count,json=preparedCount,proto3" json:"prepared_count,omitempty"`
 	RestoreTime          int64                  `protobuf:"varint,50,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
-	RestoreFence         uint64                 `protobuf:"varint,51,opt,name=restore_fence,json=restoreFence,proto3" json:"restore_fence,omitempty"`                        // lower fences were granted before the last restore
+	RestoreFence         uint64                 `protobuf:"varint,51,opt,name=restore_fence,json=restoreFence,proto3" json:"restore_fence,omitempty"`                        // lower fences and session generations precede the last restore
 	CollectionGeneration uint64                 `protobuf:"varint,7,opt,name=collection_generation,json=collectionGeneration,proto3" json:"collection_generation,omitempty"` // odd while packs are condemned
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -1203,8 +1219,11 @@ type SessionRecord struct {
 	// Counted from any later time, this wait outlasts every term granted. Zero: the session has expired.
 	RemainingWait   int64  `protobuf:"varint,4,opt,name=remaining_wait,json=remainingWait,proto3" json:"remaining_wait,omitempty"`
 	RevocationCount uint64 `protobuf:"varint,5,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A lease table from an earlier generation may hold names that a lost hub gave to other sessions.
+	MinReclaimGeneration uint64 `protobuf:"varint,50,opt,name=min_reclaim_generation,json=minReclaimGeneration,proto3" json:"min_reclaim_generation,omitempty"`
+	ArchivedPosition     uint64 `protobuf:"varint,51,opt,name=archived_position,json=archivedPosition,proto3" json:"archived_position,omitempty"` // of the first restore since the office last resynchronized
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SessionRecord) Reset() {
@@ -1272,13 +1291,28 @@ func (x *SessionRecord) GetRevocationCount() uint64 {
 	return 0
 }
 
+func (x *SessionRecord) GetMinReclaimGeneration() uint64 {
+	if x != nil {
+		return x.MinReclaimGeneration
+	}
+	return 0
+}
+
+func (x *SessionRecord) GetArchivedPosition() uint64 {
+	if x != nil {
+		return x.ArchivedPosition
+	}
+	return 0
+}
+
 type LeaseRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holder        *LeaseHolder           `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	Fence         uint64                 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
-	User          *User                  `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	Holder                 *LeaseHolder           `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Fence                  uint64                 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	User                   *User                  `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	ReclaimedHeadVersionId *string                `protobuf:"bytes,50,opt,name=reclaimed_head_version_id,json=reclaimedHeadVersionId,proto3,oneof" json:"reclaimed_head_version_id,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *LeaseRecord) Reset() {
@@ -1330,6 +1364,13 @@ func (x *LeaseRecord) GetUser() *User {
 		return x.User
 	}
 	return nil
+}
+
+func (x *LeaseRecord) GetReclaimedHeadVersionId() string {
+	if x != nil && x.ReclaimedHeadVersionId != nil {
+		return *x.ReclaimedHeadVersionId
+	}
+	return ""
 }
 
 type NameRecord struct {
@@ -1836,7 +1877,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06office\x18\x01 \x01(\tR\x06office\x12(\n" +
 	"\x10lease_session_id\x18\x02 \x01(\tR\x0eleaseSessionId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x123\n" +
-	"\x15collection_generation\x18\x04 \x01(\x04R\x14collectionGeneration\"\xa5\t\n" +
+	"\x15collection_generation\x18\x04 \x01(\x04R\x14collectionGeneration\"\xda\t\n" +
 	"\fShardCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x120\n" +
@@ -1859,7 +1900,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x14complete_restoration\x18\x14 \x01(\v2\x19.leasefs.DirectoryRemovalH\x00R\x13completeRestoration\x12L\n" +
 	"\x10resolve_conflict\x18\x15 \x01(\v2\x1f.leasefs.ResolveConflictRequestH\x00R\x0fresolveConflict\x12F\n" +
 	"\x0fregister_office\x182 \x01(\v2\x1b.leasefs.OfficeRegistrationH\x00R\x0eregisterOffice\x12=\n" +
-	"\x19resynchronized_generation\x183 \x01(\x04H\x00R\x18resynchronizedGeneration\x126\n" +
+	"\x19resynchronized_generation\x183 \x01(\x04H\x00R\x18resynchronizedGeneration\x123\n" +
+	"\areclaim\x184 \x01(\v2\x17.leasefs.ReclaimRequestH\x00R\areclaim\x126\n" +
 	"\acollect\x18\x16 \x01(\v2\x1a.leasefs.CollectionCommandH\x00R\acollect\x12=\n" +
 	"\vreport_pins\x18\x17 \x01(\v2\x1a.leasefs.ReportPinsRequestH\x00R\n" +
 	"reportPinsB\x06\n" +
@@ -1916,7 +1958,7 @@ const file_shard_proto_rawDesc = "" +
 	"\rrestore_fence\x183 \x01(\x04R\frestoreFence\x123\n" +
 	"\x15collection_generation\x18\a \x01(\x04R\x14collectionGeneration\"$\n" +
 	"\fOfficeRecord\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xc7\x01\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xaa\x02\n" +
 	"\rSessionRecord\x12,\n" +
 	"\x06holder\x18\x01 \x01(\v2\x14.leasefs.LeaseHolderR\x06holder\x12\x1e\n" +
 	"\n" +
@@ -1924,11 +1966,15 @@ const file_shard_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12%\n" +
 	"\x0eremaining_wait\x18\x04 \x01(\x03R\rremainingWait\x12)\n" +
-	"\x10revocation_count\x18\x05 \x01(\x04R\x0frevocationCount\"t\n" +
+	"\x10revocation_count\x18\x05 \x01(\x04R\x0frevocationCount\x124\n" +
+	"\x16min_reclaim_generation\x182 \x01(\x04R\x14minReclaimGeneration\x12+\n" +
+	"\x11archived_position\x183 \x01(\x04R\x10archivedPosition\"\xd2\x01\n" +
 	"\vLeaseRecord\x12,\n" +
 	"\x06holder\x18\x01 \x01(\v2\x14.leasefs.LeaseHolderR\x06holder\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12!\n" +
-	"\x04user\x18\x03 \x01(\v2\r.leasefs.UserR\x04user\"\xb8\x01\n" +
+	"\x04user\x18\x03 \x01(\v2\r.leasefs.UserR\x04user\x12>\n" +
+	"\x19reclaimed_head_version_id\x182 \x01(\tH\x00R\x16reclaimedHeadVersionId\x88\x01\x01B\x1c\n" +
+	"\x1a_reclaimed_head_version_id\"\xb8\x01\n" +
 	"\n" +
 	"NameRecord\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.leasefs.EntryR\x04head\x12.\n" +
@@ -2012,15 +2058,16 @@ var file_shard_proto_goTypes = []any{
 	(*AcquireRequest)(nil),         // 25: leasefs.AcquireRequest
 	(*ResolveConflictRequest)(nil), // 26: leasefs.ResolveConflictRequest
 	(*OfficeRegistration)(nil),     // 27: leasefs.OfficeRegistration
-	(*CollectionCommand)(nil),      // 28: leasefs.CollectionCommand
-	(*ReportPinsRequest)(nil),      // 29: leasefs.ReportPinsRequest
-	(*LeaseRelease)(nil),           // 30: leasefs.LeaseRelease
-	(*CommitRequest)(nil),          // 31: leasefs.CommitRequest
-	(*RemoveDirectoryRequest)(nil), // 32: leasefs.RemoveDirectoryRequest
-	(*MoveDirectoryRequest)(nil),   // 33: leasefs.MoveDirectoryRequest
-	(*Inode)(nil),                  // 34: leasefs.Inode
-	(*User)(nil),                   // 35: leasefs.User
-	(*Entry)(nil),                  // 36: leasefs.Entry
+	(*ReclaimRequest)(nil),         // 28: leasefs.ReclaimRequest
+	(*CollectionCommand)(nil),      // 29: leasefs.CollectionCommand
+	(*ReportPinsRequest)(nil),      // 30: leasefs.ReportPinsRequest
+	(*LeaseRelease)(nil),           // 31: leasefs.LeaseRelease
+	(*CommitRequest)(nil),          // 32: leasefs.CommitRequest
+	(*RemoveDirectoryRequest)(nil), // 33: leasefs.RemoveDirectoryRequest
+	(*MoveDirectoryRequest)(nil),   // 34: leasefs.MoveDirectoryRequest
+	(*Inode)(nil),                  // 35: leasefs.Inode
+	(*User)(nil),                   // 36: leasefs.User
+	(*Entry)(nil),                  // 37: leasefs.Entry
 }
 var file_shard_proto_depIdxs = []int32{
 	1,  // 0: leasefs.ShardCommand.requester:type_name -> leasefs.Requester
@@ -2038,37 +2085,38 @@ var file_shard_proto_depIdxs = []int32{
 	22, // 12: leasefs.ShardCommand.complete_restoration:type_name -> leasefs.DirectoryRemoval
 	26, // 13: leasefs.ShardCommand.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
 	27, // 14: leasefs.ShardCommand.register_office:type_name -> leasefs.OfficeRegistration
-	28, // 15: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
-	29, // 16: leasefs.ShardCommand.report_pins:type_name -> leasefs.ReportPinsRequest
-	6,  // 17: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
-	0,  // 18: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
-	30, // 19: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
-	8,  // 20: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
-	1,  // 21: leasefs.Successor.requester:type_name -> leasefs.Requester
-	25, // 22: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
-	31, // 23: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
-	31, // 24: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
-	32, // 25: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
-	33, // 26: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
-	34, // 27: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
-	0,  // 28: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
-	0,  // 29: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
-	35, // 30: leasefs.LeaseRecord.user:type_name -> leasefs.User
-	36, // 31: leasefs.NameRecord.head:type_name -> leasefs.Entry
-	36, // 32: leasefs.VersionRecord.version:type_name -> leasefs.Entry
-	36, // 33: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
-	24, // 34: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
-	24, // 35: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
-	34, // 36: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
-	35, // 37: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
-	10, // 38: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
-	1,  // 39: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
-	24, // 40: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	28, // 15: leasefs.ShardCommand.reclaim:type_name -> leasefs.ReclaimRequest
+	29, // 16: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
+	30, // 17: leasefs.ShardCommand.report_pins:type_name -> leasefs.ReportPinsRequest
+	6,  // 18: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
+	0,  // 19: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
+	31, // 20: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
+	8,  // 21: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
+	1,  // 22: leasefs.Successor.requester:type_name -> leasefs.Requester
+	25, // 23: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
+	32, // 24: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
+	32, // 25: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
+	33, // 26: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
+	34, // 27: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
+	35, // 28: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
+	0,  // 29: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
+	0,  // 30: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
+	36, // 31: leasefs.LeaseRecord.user:type_name -> leasefs.User
+	37, // 32: leasefs.NameRecord.head:type_name -> leasefs.Entry
+	37, // 33: leasefs.VersionRecord.version:type_name -> leasefs.Entry
+	37, // 34: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
+	24, // 35: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
+	24, // 36: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
+	35, // 37: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
+	36, // 38: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
+	10, // 39: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
+	1,  // 40: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
+	24, // 41: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -2095,6 +2143,7 @@ func file_shard_proto_init() {
 		(*ShardCommand_ResolveConflict)(nil),
 		(*ShardCommand_RegisterOffice)(nil),
 		(*ShardCommand_ResynchronizedGeneration)(nil),
+		(*ShardCommand_Reclaim)(nil),
 		(*ShardCommand_Collect)(nil),
 		(*ShardCommand_ReportPins)(nil),
 	}
@@ -2103,6 +2152,7 @@ func file_shard_proto_init() {
 		(*TransactionPart_RemoveDirectory)(nil),
 		(*TransactionPart_MoveDirectory)(nil),
 	}
+	file_shard_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -70,9 +70,12 @@ func printEdgeStatus(output *printer, edge *admin.EdgeStatus) {
 		return
 	}
 	output.printRow("Mount:", edge.MountPoint)
-	if edge.IsConnected {
+	switch {
+	case edge.IsConnected:
 		output.printRow("Link:", "connected to "+edge.HubAddress)
-	} else {
+	case edge.AwaitedOffice != "":
+		output.printRow("Link:", fmt.Sprintf("the restored hub waits for office %s; files may be stale", edge.AwaitedOffice))
+	default:
 		output.printRow("Link:", fmt.Sprintf("cut off for %s; files may be stale", formatSeconds(edge.SinceContactSeconds)))
 	}
 	validity := "expired"

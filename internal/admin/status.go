@@ -41,6 +41,7 @@ type EdgeStatus struct {
 
 	IsConnected           bool      `json:"connected"` // every shard has answered recently
 	SinceContactSeconds   float64   `json:"since_contact_seconds"`
+	AwaitedOffice         string    `json:"awaited_office,omitempty"` // by a restored hub
 	LeaseRemainingSeconds float64   `json:"lease_remaining_seconds"`
 	LeaseCount            int       `json:"lease_count"`
 	OpenFileCount         int       `json:"open_file_count"`

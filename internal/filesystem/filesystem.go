@@ -160,6 +160,7 @@ type RemoteChange struct {
 type Status struct {
 	IsConnected           bool          // every shard has answered recently
 	SinceContact          time.Duration // since the last renewal of the least recently renewed shard
+	AwaitedOffice         string        // an office that a restored hub waits for, or ""
 	LeaseRemaining        time.Duration // until the first shard's term ends
 	LeaseCount            int
 	OpenFiles             []OpenFile

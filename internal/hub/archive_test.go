@@ -141,9 +141,11 @@ func TestRestoredShardWaitsForEveryOffice(t *testing.T) {
 		start := c.world.Now()
 		c.world.After(time.Second, func() { objects.OutageCount-- })
 		c.destroyAll()
-		require.Zero(t, leeds.openSession(rootShard, 0).LeaseTerm)
 		leeds.resynchronize()
-		require.Equal(t, "perth", leeds.requireError(api.HubError_BUSY, leeds.newAcquire(key, time.Second)).Refusal.User.Office)
+		require.Equal(t, "perth", leeds.openSession(rootShard, 0).AwaitedOffice)
+		require.Contains(t, leeds.send(leeds.newAcquire(key, time.Second), time.Minute).Error.GetMessage(), `waits for office "perth"`)
+		reclaim := &api.ReclaimRequest{Shard: rootShard, Generation: leeds.generations[rootShard], Leases: []*api.ReclaimedLease{{Key: lost.Key, Fence: lost.Fence}}}
+		require.Empty(t, leeds.mustCall(&api.HubRequest{Body: &api.HubRequest_Reclaim{Reclaim: reclaim}}).Reclaim.Leases)
 		forged := leeds.newCommit(leeds.newSave(&api.Grant{Key: lost.Key, Fence: lost.Fence}))
 		forged.GetCommit().Resent = true
 		leeds.requireError(api.HubError_SESSION_INACTIVE, forged)
@@ -239,10 +241,23 @@ func TestResentCommitMayNameACondemnedPack(t *testing.T) {
 		c.config.Verifier = refusingVerifier{}
 		c.destroyAll()
 		request := leeds.newCommit(mutation)
-		request.GetCommit().Salvaged = true
-		leeds.requireError(api.HubError_UPLOAD_AGAIN, request)
-		request = leeds.newCommit(mutation)
 		request.GetCommit().Resent = true
 		require.False(t, leeds.mustCall(request).Commit.Rejected)
+		leeds.resynchronize()
+		request = leeds.newCommit(mutation)
+		request.GetCommit().Salvaged = true
+		leeds.requireError(api.HubError_UPLOAD_AGAIN, request)
+	})
+}
+
+func TestSessionThatTheArchiveLacksGetsANewGeneration(t *testing.T) {
+	runArchivedCluster(t, func(c *testCluster, objects *simobjects.Store) {
+		require.True(t, c.addOffice("leeds").isArchiveCurrent())
+		objects.OutageCount++
+		leeds := c.addSession("leeds", "unarchived", 2)
+		lostGeneration := leeds.generations[rootShard]
+		c.world.After(time.Second, func() { objects.OutageCount-- })
+		c.destroyAll()
+		require.Greater(t, leeds.openSession(rootShard, 0).Generation, lostGeneration)
 	})
 }

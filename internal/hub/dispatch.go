@@ -55,6 +55,8 @@ func (n *Node) dispatchRequest(requester *api.Requester, request *api.HubRequest
 		group = body.OpenSession.Shard
 	case *api.HubRequest_ConfirmArchive:
 		group = body.ConfirmArchive.Shard
+	case *api.HubRequest_Reclaim:
+		group = body.Reclaim.Shard
 	case *api.HubRequest_Acquire:
 		group, timeout = n.selectShard(body.Acquire.Key.DirectoryId), timeout+time.Duration(body.Acquire.Wait)
 	case *api.HubRequest_Release:

@@ -176,6 +176,8 @@ func (v *validator) checkRequest(office string, request *api.HubRequest) {
 		v.checkCount("the answer's size in bytes", proto.Size(body.AnswerRecall), 0, maxProgressBytes)
 	case *api.HubRequest_Commit:
 		v.checkCommit(body.Commit)
+	case *api.HubRequest_Reclaim:
+		v.checkReclaim(body.Reclaim)
 	case *api.HubRequest_ConfirmArchive:
 		v.checkShard(body.ConfirmArchive.Shard)
 		v.checkCount("the number of operation_ids", len(body.ConfirmArchive.OperationIds), 0, maxListItems)
@@ -233,6 +235,14 @@ func (v *validator) checkRelease(leases []*api.LeaseRelease) {
 		v.checkNames("keep_names", directoryID, release.KeepNames, maxListItems)
 		v.require(namespace.SelectShard(directoryID, v.shardCount) == namespace.SelectShard(leases[0].GetKey().GetDirectoryId(), v.shardCount),
 			"the leases belong to more than one shard")
+	}
+}
+
+func (v *validator) checkReclaim(request *api.ReclaimRequest) {
+	v.checkCount("the number of leases", len(request.Leases), 1, maxListItems)
+	for _, reclaimed := range request.Leases {
+		v.checkNameKey(reclaimed.GetKey())
+		v.require(namespace.SelectShard(reclaimed.GetKey().GetDirectoryId(), v.shardCount) == request.Shard, "a lease belongs to another shard")
 	}
 }
 

@@ -202,7 +202,7 @@ func (e *edge) describe() *admin.EdgeStatus {
 	}
 	office := fileSystem.GetStatus()
 	status.IsMounted = true
-	status.IsConnected = office.IsConnected
+	status.IsConnected, status.AwaitedOffice = office.IsConnected, office.AwaitedOffice
 	status.SinceContactSeconds = office.SinceContact.Seconds()
 	status.LeaseRemainingSeconds = office.LeaseRemaining.Seconds()
 	status.LeaseCount = office.LeaseCount

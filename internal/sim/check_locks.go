@@ -119,13 +119,14 @@ type installedEpoch struct {
 }
 
 // checkEpochIsCurrent requires that a shard renews nothing for a machine whose partner has installed a later epoch.
+// A restored shard can lack that epoch until the office has resynchronized, and accepts no grant or new commit before.
 func (s *simulation) checkEpochIsCurrent(exchange *hubExchange) {
 	epoch := exchange.request.GetEpoch()
 	for _, shard := range listRenewedShards(exchange.request, exchange.response) {
 		key := officeShard{exchange.office, shard}
 		if installed := s.history.epochs[key]; epoch > installed.epoch {
 			s.history.epochs[key] = installedEpoch{epoch, s.world.Now()}
-		} else if epoch < installed.epoch && installed.time < exchange.sendTime {
+		} else if epoch < installed.epoch && installed.time < exchange.sendTime && !s.history.mustResynchronize(key) {
 			s.fail("P2", "shard %d renewed the leases of %s under epoch %d, after epoch %d was installed", shard, exchange.office.name, epoch, installed.epoch)
 		}
 	}

@@ -59,7 +59,7 @@ func (s *simulation) drainOffices() {
 
 func (s *simulation) checkProgress() {
 	s.waitForPairs("healing")
-	if s.faults.destroyTime > 0 {
+	if len(s.history.restores) > 0 {
 		s.world.Sleep(resendDelay)
 	}
 	s.drainOffices()

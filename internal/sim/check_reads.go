@@ -38,12 +38,11 @@ func (c *client) observeOpenFailure(observation *openObservation, err error) {
 				unfinished.office.failoverTime > unfinished.startTime
 		})
 		isAlone := c.mount.tenure.State().Mode == replica.ModeAlone // it may have stopped in the middle of an old save
-		// A restored hub lacks its last commits until they are resent, and a late one can become a conflict copy.
-		if opened.isPermanent && !mayBeMissing && !isAlone && !c.mayLackCommits(observation.startTime) && !c.faults.hasReorderedCommits {
+		if opened.isPermanent && !mayBeMissing && !isAlone && !c.isCreationRolledBack(opened.path) {
 			c.fail("missing", "%s does not find %s", c, opened.path)
 		}
 		// While it is cut off, an office may miss a new name and create it provisionally.
-		if observation.isWriter && !isAlone && !c.mayLackCommits(observation.startTime) && c.mount.fs.GetStatus().IsConnected && c.office.getOutageTime() < observation.startTime-minDisconnectGap {
+		if observation.isWriter && !isAlone && c.mount.fs.GetStatus().IsConnected && c.office.getOutageTime() < observation.startTime-minDisconnectGap {
 			c.history.opens = append(c.history.opens, observation)
 		}
 	case isBusy:
@@ -84,15 +83,14 @@ func (e *editor) observeSaveFailure(err error) {
 	_, isBusy := errors.AsType[*filesystem.BusyError](err)
 	isExcused := isHandedOff || isBusy && e.current.acknowledgeTime != 0 || errors.Is(err, replica.ErrNoQuorum) || e.mount.hasEnded() || e.document.application.holdsNoHandle ||
 		e.office.clockStepTime > e.openTime || e.mount.edge.pauseTime > e.openTime || e.current.parent.isBlind
-	// A restore can take away the lease of a document that is closed in mid-save, or roll back its directory.
-	if !isExcused && !e.mayLackCommits(e.openTime) {
+	if !isExcused {
 		e.fail("save-refused", "%s cannot finish %s: %v", e.client, e.current, err)
 	}
 }
 
 func (s *simulation) checkOpens(final *finalState) {
 	for _, observation := range s.history.opens {
-		if observation.committed == nil || s.faults.hasReorderedCommits {
+		if observation.heads == nil {
 			continue
 		}
 		if observation.isWriter {
@@ -102,15 +100,38 @@ func (s *simulation) checkOpens(final *finalState) {
 	}
 }
 
+// listCurrentVersions returns the newest version that was committed before an open, or nil, and all that are no older.
+func (s *simulation) listCurrentVersions(observation *openObservation, versions []*api.Entry) (newest *api.Entry, current []*api.Entry) {
+	newestIndex := 0
+	for headIndex, head := range observation.heads {
+		if s.mayBeRolledBack(head) {
+			continue
+		}
+		index := slices.IndexFunc(versions, head.isVersion)
+		if index < 0 {
+			s.fail("P3", "the history of %s lacks %s, which was committed at %s", observation.document.path, s.findSave(head.entry), head.time)
+		}
+		if newest == nil || index+1 < len(current) {
+			newest, current, newestIndex = versions[index], slices.Clone(versions[:index+1]), headIndex
+		}
+	}
+	for _, head := range s.history.heads[observation.key][newestIndex:] {
+		if s.mayBeRolledBack(head) {
+			current = append(current, head.entry)
+		}
+	}
+	return newest, current
+}
+
 func (s *simulation) checkWriteOpenIsCurrent(observation *openObservation, versions []*api.Entry) {
-	content, committed := observation.content, s.findSave(observation.committed)
-	if observation.label.MayBeStale && observation.mayContinueSession {
+	newest, current := s.listCurrentVersions(observation, versions)
+	content, committed := observation.content, s.findSave(newest)
+	if newest == nil || observation.label.MayBeStale && observation.mayContinueSession {
 		return
 	}
 	isUncommitted := content != nil && content.office == observation.office && observation.label.IsUncommitted
-	for _, version := range versions {
-		candidate := s.findSave(version)
-		if version.GetVersionNumber() >= observation.committed.GetVersionNumber() && (candidate == content || isUncommitted && content.contains(candidate)) {
+	for _, version := range current {
+		if candidate := s.findSave(version); candidate == content || isUncommitted && content.contains(candidate) {
 			return
 		}
 	}
@@ -120,7 +141,7 @@ func (s *simulation) checkWriteOpenIsCurrent(observation *openObservation, versi
 	case observation.label.IsUncommitted && (s.hasLocalRemoval(observation) || s.isProvisional(content)):
 	default:
 		s.fail("P3", "%s opened %s for writing at %s and got %s with label %+v, after the commit of version %d, %s",
-			observation.client, observation.document.path, observation.startTime, content, observation.label, observation.committed.GetVersionNumber(), committed)
+			observation.client, observation.document.path, observation.startTime, content, observation.label, newest.GetVersionNumber(), committed)
 	}
 }
 
@@ -147,7 +168,10 @@ func (s *simulation) checkLabel(observation *openObservation, versions []*api.En
 		return
 	}
 	index := slices.IndexFunc(versions, func(version *api.Entry) bool { return version.GetVersionId() == label.VersionID })
-	if index < 0 && !label.MayBeStale || index >= 0 && s.findSave(versions[index]) != observation.content {
+	isRolledBack := slices.ContainsFunc(s.history.heads[observation.key], func(head observedHead) bool {
+		return head.entry.GetVersionId() == label.VersionID && s.mayBeRolledBack(head)
+	})
+	if index < 0 && !label.MayBeStale && !isRolledBack || index >= 0 && s.findSave(versions[index]) != observation.content {
 		s.fail("P3", "%s read %s from %s at %s, which is not the version in its label %+v",
 			observation.client, observation.content, observation.document.path, observation.startTime, label)
 	}

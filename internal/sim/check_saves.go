@@ -7,6 +7,8 @@ import (
 	"path"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"leasefs/api"
 	"leasefs/internal/edge/companion"
 	"leasefs/internal/namespace"
@@ -59,6 +61,9 @@ func (s *simulation) checkConflictsHaveCause(final *finalState) {
 }
 
 func (s *simulation) hasCause(final *finalState, conflict *api.Conflict, content *save) bool {
+	if s.hasRolledBackCommit(func(entry *api.Entry) bool { return proto.Equal(entry.GetKey(), conflict.GetOriginal()) }) {
+		return true
+	}
 	if conflict.GetCause() == api.Conflict_UNSEEN_HEAD {
 		return s.wasReplacedUnseen(content, final.getHistory(namespace.DecodeKey(conflict.GetOriginal())))
 	}
@@ -73,6 +78,10 @@ func (s *simulation) hasCause(final *finalState, conflict *api.Conflict, content
 	}) != nil
 	// A blind save may pass through a temporary name that was created provisionally.
 	isProvisional := s.isProvisional(content) || content.isBlind || content.office != o
+	// A save is rejected together with its rename to a provisional name.
+	isProvisional = isProvisional || slices.ContainsFunc(final.conflicts, func(other *api.Conflict) bool {
+		return other.GetCause() == api.Conflict_NAME_COLLISION && s.findSave(final.getHead(other.GetCopy())).contains(content)
+	})
 	return isAfterFailure || o.getLeaseRiskTime() > 0 || o.getOutageTime() > 0 && isProvisional
 }
 

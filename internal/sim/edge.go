@@ -19,7 +19,8 @@ type office struct {
 	name       string
 	edges      [2]*edge
 	// hasLostDisk keeps a second disk from being lost until every save is in two places again.
-	hasLostDisk bool
+	hasLostDisk      bool
+	unpairedLossTime time.Duration // when a disk was last lost while the pair was not in sync
 	disruptions
 }
 
@@ -70,7 +71,7 @@ func (p pairPeer) callContent(serve func(*simcontent.Store) error) error {
 }
 
 func (s *simulation) newOffice(name string) *office {
-	o := &office{simulation: s, name: name, disruptions: disruptions{renewalTimes: make([]time.Duration, s.ShardCount)}}
+	o := &office{simulation: s, name: name, disruptions: disruptions{renewalTimes: make([]time.Duration, s.ShardCount), contactTimes: make([]time.Duration, s.ShardCount)}}
 	delay := pick[time.Duration](s.random, 15, 50, 125) * time.Millisecond
 	for index, suffix := range []string{"-a", "-b"} {
 		e := &edge{machine: s.newMachine(name + suffix), office: o}

@@ -51,6 +51,7 @@ type renewalKey struct {
 }
 
 func (s *simulation) observeRequest(exchange *hubExchange) {
+	s.releaseDroppedGrants(exchange)
 	if move := exchange.request.GetMoveDirectory(); move != nil && s.history.operations[move.GetOperationId()] == 0 {
 		s.history.operations[move.GetOperationId()] = s.world.Now()
 		s.history.moves[move.GetDirectoryId()] = &directoryMove{operationID: move.GetOperationId(), source: namespace.DecodeKey(move.GetSource().GetKey())}
@@ -74,10 +75,7 @@ func (s *simulation) observeResponse(exchange *hubExchange) {
 		h.renewals[key] = max(h.renewals[key], exchange.sendTime)
 	}
 	s.checkEpochIsCurrent(exchange)
-	s.observeResynchronization(exchange)
-	if opened := response.GetOpenSession(); opened.GetMustResynchronize() {
-		s.releaseLostGrants(requester, request.GetOpenSession().GetShard(), opened.GetLeases())
-	}
+	s.observeRestore(exchange)
 	for _, recall := range response.GetWaitRecalls().GetRecalls() {
 		h.recallTimes[namespace.DecodeKey(recall.GetKey())] = s.world.Now()
 	}
@@ -99,11 +97,52 @@ func (s *simulation) observeResponse(exchange *hubExchange) {
 	if outcome := response.GetCommit(); outcome != nil {
 		s.checkStaleFenceIsRejected(request.GetCommit(), outcome)
 		for _, entry := range outcome.GetEntries() {
-			if key := namespace.DecodeKey(entry.GetKey()); entry.GetVersionNumber() > h.heads[key].GetVersionNumber() {
-				h.heads[key] = entry
+			if entry.GetVersionNumber() > 0 {
+				s.observeHead(exchange, entry)
 			}
 		}
 	}
+}
+
+// observedOutcome is the response to a commit.
+type observedOutcome struct {
+	requestTime, time time.Duration // when the group first reached the hub, and when the response left it
+	isRecorded        bool          // a filer has since asked whether the archive has it
+}
+
+// observedHead is an entry in the response to a commit.
+type observedHead struct {
+	officeShard
+	entry *api.Entry
+	*observedOutcome
+	isOwn      bool // the group wrote the entry; another group's is observed in that group's response too
+	isAccepted bool // the entry is a mutation of the group, which was accepted
+}
+
+func (h observedHead) isVersion(version *api.Entry) bool {
+	return h.entry.GetVersionId() == version.GetVersionId() && h.entry.GetSaveTime() == version.GetSaveTime()
+}
+
+func (s *simulation) observeHead(exchange *hubExchange, entry *api.Entry) {
+	key, request := namespace.DecodeKey(entry.GetKey()), exchange.request.GetCommit()
+	s.history.heads[key] = append(s.history.heads[key], observedHead{
+		officeShard: officeShard{exchange.office, namespace.SelectShard(key.DirectoryID, s.ShardCount)},
+		entry:       entry, observedOutcome: s.history.outcomes[request.GetOperationId()],
+		isOwn: slices.ContainsFunc(request.GetMutations(), func(mutation *api.Mutation) bool {
+			return mutation.GetVersionId() == entry.GetVersionId() && mutation.GetSaveTime() == entry.GetSaveTime() ||
+				entry.GetConflictId() != "" && mutation.GetPreserveVersionId() == entry.GetVersionId()
+		}),
+		isAccepted: !exchange.response.GetCommit().GetRejected() && slices.ContainsFunc(request.GetMutations(), func(mutation *api.Mutation) bool {
+			return namespace.DecodeKey(mutation.GetKey()) == key && mutation.GetVersionId() == entry.GetVersionId()
+		}),
+	})
+}
+
+// isAwaitingOffice reports whether a shard that has renewed a lease session waits for an office after a restore.
+func isAwaitingOffice(response *api.HubResponse, shard uint32) bool {
+	return response.GetOpenSession().GetAwaitedOffice() != "" || slices.ContainsFunc(response.GetHeartbeat().GetShards(), func(renewal *api.ShardRenewal) bool {
+		return renewal.GetShard() == shard && renewal.GetAwaitedOffice() != ""
+	})
 }
 
 func listRenewedShards(request *api.HubRequest, response *api.HubResponse) (shards []uint32) {
@@ -121,6 +160,7 @@ func listRenewedShards(request *api.HubRequest, response *api.HubResponse) (shar
 // disruptions holds the last time of each event that can justify a conflict copy or a refusal in an office.
 type disruptions struct {
 	renewalTimes                []time.Duration // by shard: when the last renewal that arrived was sent
+	contactTimes                []time.Duration // the same, without the renewals of a shard that is recovering
 	disconnectTime, expiryTime  time.Duration
 	failoverTime, clockStepTime time.Duration
 	restartTime                 time.Duration // a restarted standby cannot vouch for the term until the next renewal
@@ -130,19 +170,27 @@ type disruptions struct {
 // minDisconnectGap is the shortest gap between renewals after which an office may consider itself cut off.
 const minDisconnectGap = 4 * time.Second
 
-func (o *office) resetDisruptions() { o.disruptions = disruptions{renewalTimes: o.renewalTimes} }
+func (o *office) resetDisruptions() {
+	o.disruptions = disruptions{renewalTimes: o.renewalTimes, contactTimes: o.contactTimes}
+}
 
 func (o *office) observeRenewals(request *api.HubRequest, response *api.HubResponse, sendTime time.Duration) {
 	o.updateGaps()
 	for _, shard := range listRenewedShards(request, response) {
+		if response.GetOpenSession().GetMayReclaim() {
+			continue // its term counts only once the Reclaim calls have succeeded, and a heartbeat follows them at once
+		}
 		o.renewalTimes[shard] = max(o.renewalTimes[shard], sendTime)
+		if !isAwaitingOffice(response, shard) && !o.simulation.history.mustResynchronize(officeShard{o, shard}) {
+			o.contactTimes[shard] = max(o.contactTimes[shard], sendTime)
+		}
 	}
 }
 
 func (o *office) updateGaps() {
 	now := o.simulation.world.Now()
 	gap := now - slices.Min(o.renewalTimes)
-	if gap > minDisconnectGap {
+	if now-slices.Min(o.contactTimes) > minDisconnectGap {
 		o.disconnectTime = now
 	}
 	if float64(gap)*(1+maxDrift) >= float64(o.simulation.LeaseTerm) {
@@ -155,7 +203,7 @@ func (o *office) getLeaseRiskTime() time.Duration {
 	if o.updateGaps(); o.frozenEdge != nil {
 		return o.simulation.world.Now()
 	}
-	return max(o.expiryTime, o.failoverTime, o.clockStepTime, o.restartTime, o.simulation.faults.destroyTime)
+	return max(o.expiryTime, o.failoverTime, o.clockStepTime, o.restartTime)
 }
 
 // getOutageTime returns the last time at which the office may have considered itself cut off.

@@ -10,13 +10,9 @@ import (
 const maxTriggeredFaults = 4
 
 type faultState struct {
-	target                         *office // valid until the fault that is starting first blocks
-	activeCount                    int
-	hasHubLostDisk                 bool
-	unsynchronized                 map[officeShard]bool
-	restartTime, resynchronizeTime time.Duration
-	hasReorderedCommits            bool          // a restored shard may have granted a name before it had the name's last commit
-	destroyTime                    time.Duration // of the last loss of every hub node
+	target         *office // valid until the fault that is starting first blocks
+	activeCount    int
+	hasHubLostDisk bool
 }
 
 // faultKinds inject one fault, block while it lasts, and undo it.
@@ -306,7 +302,11 @@ func (s *simulation) loseDisk(m *machine) {
 }
 
 func (s *simulation) loseEdgeDisk(e *edge) {
-	if o := e.office; !o.hasLostDisk && !e.isFaulty && !s.mayLackCommits(s.world.Now()) {
+	isPaired := e.office.findPairedMount() != nil && e.office.hasFinishedSalvage()
+	if o := e.office; !o.hasLostDisk && !e.isFaulty && (isPaired || !s.isResynchronizing()) {
+		if !isPaired {
+			o.unpairedLossTime = s.world.Now()
+		}
 		o.hasLostDisk = true
 		s.loseDisk(e.machine)
 		s.world.Sleep(time.Second)

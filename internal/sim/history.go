@@ -29,21 +29,27 @@ type history struct {
 	moves       map[string]*directoryMove // the last request for each directory ID
 	recallTimes map[namespace.Key]time.Duration
 	epochs      map[officeShard]installedEpoch
-	heads       map[namespace.Key]*api.Entry
+	heads       map[namespace.Key][]observedHead
 	grants      map[namespace.Key][]grant
 	releases    map[fencedKey]bool
 	renewals    map[renewalKey]time.Duration // when the last request that the hub accepted was sent
 	revivals    map[renewalKey]time.Duration // when the hub last accepted one after a whole term without any
 	operations  map[string]time.Duration     // when each commit or move first reached the hub
+	restoreHistory
 }
 
 func newHistory() history {
 	return history{
-		keysByPath: map[string]namespace.Key{}, heads: map[namespace.Key]*api.Entry{}, grants: map[namespace.Key][]grant{},
+		keysByPath: map[string]namespace.Key{}, heads: map[namespace.Key][]observedHead{}, grants: map[namespace.Key][]grant{},
 		releases: map[fencedKey]bool{}, renewals: map[renewalKey]time.Duration{}, operations: map[string]time.Duration{},
 		revivals: map[renewalKey]time.Duration{}, removals: map[removal]time.Duration{}, hasOpened: map[userPath]bool{},
 		epochs: map[officeShard]installedEpoch{}, moves: map[string]*directoryMove{}, recallTimes: map[namespace.Key]time.Duration{},
 		lastSeen: map[userPath]*save{}, staleReads: map[userPath]*save{}, useEndTimes: map[userDirectory]time.Duration{},
+		restoreHistory: restoreHistory{
+			outcomes:     map[string]*observedOutcome{},
+			archiveTimes: map[uint32]time.Duration{}, takeoverTimes: map[officeShard][]time.Duration{},
+			openedSessions: map[renewalKey]*api.OpenSessionResponse{},
+		},
 	}
 }
 
@@ -170,7 +176,7 @@ type openObservation struct {
 	isWriter  bool
 	startTime time.Duration
 	key       namespace.Key
-	committed *api.Entry // the newest head that the hub had reported when the open began
+	heads     []observedHead // those that the hub had reported when the open began
 	label     filesystem.Label
 	// mayContinueSession: the user has had the path open before, so this may be the reopen of an edit session.
 	mayContinueSession bool
@@ -180,7 +186,7 @@ type openObservation struct {
 func (c *client) beginOpen(opened *document, isWriter bool) *openObservation {
 	key := c.history.keysByPath[opened.path]
 	return &openObservation{
-		client: c.String(), office: c.office, document: opened, isWriter: isWriter, startTime: c.world.Now(), key: key, committed: c.history.heads[key],
+		client: c.String(), office: c.office, document: opened, isWriter: isWriter, startTime: c.world.Now(), key: key, heads: c.history.heads[key],
 		mayContinueSession: c.history.hasOpened[userPath{c.caller.UID, opened.path}],
 	}
 }

@@ -1,15 +1,42 @@
 package sim
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
 	"leasefs/internal/namespace"
 )
 
-// resendDelay exceeds the time until an office asks about the commits that a returning machine has brought.
-const resendDelay = 8 * time.Second
+const (
+	// FirstRestoreSeed and the seeds above it all enable the fault that erases the hub.
+	FirstRestoreSeed = 1_000_000_000
+	// resendDelay exceeds the time until an office asks about the commits that a returning machine has brought.
+	resendDelay = 8 * time.Second
+)
+
+// restoreHistory is what the hub's API has shown of its archive and its restores.
+type restoreHistory struct {
+	restores     []*restore
+	archiveTimes map[uint32]time.Duration // the archive of each shard has all that it had applied by then
+	// takeoverTimes are when a machine that was not in sync, and so has no lease table, opened a lease session.
+	takeoverTimes map[officeShard][]time.Duration
+	outcomes      map[string]*observedOutcome // the last one of each operation ID
+	// openedSessions has each holder's last OpenSession response, with the leases that it has reclaimed since.
+	openedSessions map[renewalKey]*api.OpenSessionResponse
+}
+
+// restore is one loss of every hub node.
+type restore struct {
+	destroyTime, restartTime time.Duration
+	endTime                  time.Duration // of the next loss, or 0
+	archiveTimes             map[uint32]time.Duration
+	resynchronizeTimes       map[officeShard]time.Duration
+}
 
 func (s *simulation) stopObjectStore() {
 	s.objects.OutageCount++
@@ -18,68 +45,151 @@ func (s *simulation) stopObjectStore() {
 }
 
 // destroyHub empties the disks of all hub nodes at once. They restore the archive when they start.
-// It never overlaps the loss of a filer's disk: together they can erase both copies of a write-through save.
+// It never overlaps the loss of an unpaired filer's disk: together they erase both copies of a write-through save.
 func (s *simulation) destroyHub() {
 	machines := s.listMachines()[:len(s.hubs)]
-	if slices.ContainsFunc(machines, func(m *machine) bool { return m.isFaulty }) || slices.ContainsFunc(s.offices, func(o *office) bool { return o.hasLostDisk }) {
+	if slices.ContainsFunc(machines, func(m *machine) bool { return m.isFaulty }) || slices.ContainsFunc(s.offices, s.hasOnlyCopyAtHub) {
 		return
 	}
-	s.faults.destroyTime, s.faults.hasHubLostDisk = s.world.Now(), true
-	s.counts["restores"]++
-	clear(s.history.epochs) // an epoch that is lost with its claim has acknowledged nothing in write-through mode
-	s.faults.unsynchronized = map[officeShard]bool{}
-	for _, o := range s.offices {
-		for shard := range s.ShardCount {
-			s.faults.unsynchronized[officeShard{o, shard}] = true
-		}
+	h := &s.history
+	started := &restore{destroyTime: s.world.Now(), archiveTimes: maps.Clone(h.archiveTimes), resynchronizeTimes: map[officeShard]time.Duration{}}
+	if previous := h.getLastRestore(); previous != nil {
+		previous.endTime = started.destroyTime
 	}
+	h.restores, s.faults.hasHubLostDisk = append(h.restores, started), true
+	s.counts["restores"]++
 	for _, m := range machines {
 		m.isFaulty = true
 		m.stop(true)
 		m.wipeDisk()
 	}
-	s.world.Sleep(s.drawFaultDuration())
-	s.faults.restartTime = s.world.Now()
+	duration := s.drawFaultDuration()
+	started.restartTime = s.world.Now() + duration
+	s.world.Sleep(duration)
 	for _, m := range machines {
 		m.start()
 		m.isFaulty = false
 	}
 }
 
-// releaseLostGrants counts as released the grants that a restored shard tells their holder it does not have.
-func (s *simulation) releaseLostGrants(requester holder, shard uint32, listed []*api.Grant) {
+// hasOnlyCopyAtHub reports whether an unpaired filer has lost its disk, and its saves may not be archived yet.
+func (s *simulation) hasOnlyCopyAtHub(o *office) bool {
+	if o.unpairedLossTime == 0 {
+		return false
+	}
+	for shard := range s.ShardCount {
+		if s.history.archiveTimes[shard] < o.unpairedLossTime {
+			return true
+		}
+	}
+	return o.hasLostDisk
+}
+
+func (h *restoreHistory) getLastRestore() *restore {
+	if len(h.restores) == 0 {
+		return nil
+	}
+	return h.restores[len(h.restores)-1]
+}
+
+// isResynchronizing reports whether some office has yet to resend its commits.
+func (s *simulation) isResynchronizing() bool {
+	last := s.history.getLastRestore()
+	return last != nil && len(last.resynchronizeTimes) < len(s.offices)*int(s.ShardCount)
+}
+
+func (h *restoreHistory) mustResynchronize(key officeShard) bool {
+	last := h.getLastRestore()
+	return last != nil && last.resynchronizeTimes[key] == 0
+}
+
+func (s *simulation) observeRestore(exchange *hubExchange) {
+	h, request, response := &s.history, exchange.request, exchange.response
+	requester, confirm := holder{exchange.office, request.GetLeaseSessionId()}, request.GetConfirmArchive()
+	for _, operationID := range confirm.GetOperationIds() {
+		if outcome := h.outcomes[operationID]; outcome != nil && requester.leaseSessionID != "" { // a salvage resends nothing
+			outcome.isRecorded = true
+		}
+	}
+	switch {
+	case response.GetCommit() != nil:
+		operationID := request.GetCommit().GetOperationId()
+		h.outcomes[operationID] = &observedOutcome{requestTime: h.operations[operationID], time: s.world.Now(), isRecorded: request.GetCommit().GetResent()}
+	case response.GetOpenSession() != nil:
+		key := officeShard{exchange.office, request.GetOpenSession().GetShard()}
+		if request.GetOpenSession().GetPreviousGeneration() == 0 {
+			h.takeoverTimes[key] = append(h.takeoverTimes[key], s.world.Now())
+		}
+		h.openedSessions[renewalKey{requester, key.shard}] = proto.CloneOf(response.GetOpenSession())
+	case response.GetReclaim() != nil:
+		opened := h.openedSessions[renewalKey{requester, request.GetReclaim().GetShard()}]
+		opened.Leases = append(opened.Leases, response.GetReclaim().GetLeases()...)
+	case response.GetConfirmArchive() == nil || response.GetConfirmArchive().GetMissingOperationIds() != nil:
+	case confirm.GetResynchronizedGeneration() == 0:
+		h.archiveTimes[confirm.GetShard()] = max(h.archiveTimes[confirm.GetShard()], exchange.sendTime)
+	case h.mustResynchronize(officeShard{exchange.office, confirm.GetShard()}):
+		h.getLastRestore().resynchronizeTimes[officeShard{exchange.office, confirm.GetShard()}] = s.world.Now()
+	}
+}
+
+// releaseDroppedGrants follows a holder's report that it has dropped the leases that a restored shard does not have.
+func (s *simulation) releaseDroppedGrants(exchange *hubExchange) {
+	report := exchange.request.GetConfirmArchive()
+	reporter := renewalKey{holder{exchange.office, exchange.request.GetLeaseSessionId()}, report.GetShard()}
+	opened := s.history.openedSessions[reporter]
+	if opened == nil || report.GetResynchronizedGeneration() != opened.GetGeneration() || !s.history.mustResynchronize(officeShard{exchange.office, reporter.shard}) {
+		return
+	}
 	for key, grants := range s.history.grants {
 		for _, granted := range grants {
-			if granted.holder == requester && namespace.SelectShard(key.DirectoryID, s.ShardCount) == shard && !slices.ContainsFunc(listed, func(kept *api.Grant) bool {
+			isKept := slices.ContainsFunc(opened.GetLeases(), func(kept *api.Grant) bool {
 				return namespace.DecodeKey(kept.GetKey()) == key && kept.GetFence() == granted.fence
-			}) {
+			})
+			if granted.holder == reporter.holder && namespace.SelectShard(key.DirectoryID, s.ShardCount) == reporter.shard && !isKept {
 				s.history.releases[fencedKey{key, granted.fence}] = true
 			}
 		}
 	}
 }
 
-// mayLackCommits reports whether, at some time after since, a shard waited for an office to resend its commits.
-func (s *simulation) mayLackCommits(since time.Duration) bool {
-	return len(s.faults.unsynchronized) > 0 || s.faults.resynchronizeTime > since
+// mayBeRolledBack reports whether a restored shard may go on without head. That requires that the hub had not
+// confirmed it as archived, and that no machine that knew of it resynchronized within the term.
+func (s *simulation) mayBeRolledBack(head observedHead) bool {
+	commitTime := head.time
+	for _, r := range s.history.restores {
+		if r.destroyTime < commitTime {
+			continue
+		}
+		if r.archiveTimes[head.shard] > commitTime {
+			return false
+		}
+		resendTime := cmp.Or(r.resynchronizeTimes[head.officeShard], r.endTime, s.world.Now())
+		isReplaced := slices.ContainsFunc(s.history.takeoverTimes[head.officeShard], func(takeoverTime time.Duration) bool {
+			return head.requestTime < takeoverTime && takeoverTime <= resendTime
+		})
+		// An office that has no record of the outcome repeats the group like any uncommitted one, which needs its lease.
+		hasLostLease := !head.isAccepted || isReplaced || head.office.expiryTime > r.destroyTime
+		if !head.isOwn || resendTime-r.restartTime > s.LeaseTerm || !head.isRecorded && hasLostLease {
+			return true
+		}
+		commitTime = resendTime
+	}
+	return false
 }
 
-// observeResynchronization also notes a shard that stops waiting for an office: until that
-// office's commits arrive, write-opens miss them, and they then become conflict copies.
-func (s *simulation) observeResynchronization(exchange *hubExchange) {
-	f, confirm := &s.faults, exchange.request.GetConfirmArchive()
-	if exchange.sendTime < f.destroyTime {
-		return
+// hasRolledBackCommit reports whether a restored shard may have gone on without an accepted commit for which isMatch is true.
+func (s *simulation) hasRolledBackCommit(isMatch func(*api.Entry) bool) bool {
+	for _, heads := range s.history.heads {
+		if slices.ContainsFunc(heads, func(head observedHead) bool { return head.isAccepted && isMatch(head.entry) && s.mayBeRolledBack(head) }) {
+			return true
+		}
 	}
-	// The office never learned the first outcome, so it repeats the group as an ordinary commit, after the wait.
-	if commit := exchange.request.GetCommit(); exchange.response.GetCommit() != nil && !commit.GetResent() && s.history.operations[commit.GetOperationId()] < f.destroyTime {
-		f.hasReorderedCommits = true
-	}
-	if confirm.GetResynchronizedGeneration() != 0 && exchange.response.GetError() == nil {
-		delete(f.unsynchronized, officeShard{exchange.office, confirm.GetShard()})
-		f.resynchronizeTime = s.world.Now()
-	}
-	if len(f.unsynchronized) > 0 && s.world.Now()-f.restartTime > s.LeaseTerm && f.restartTime > f.destroyTime {
-		f.hasReorderedCommits = true
-	}
+	return false
+}
+
+// isCreationRolledBack reports whether a restored shard may lack the first version of a component of name.
+func (s *simulation) isCreationRolledBack(name string) bool {
+	return s.hasRolledBackCommit(func(entry *api.Entry) bool {
+		return entry.GetVersionNumber() == 1 && slices.Contains(splitPath(name), entry.GetInode().GetName())
+	})
 }

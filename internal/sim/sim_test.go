@@ -10,10 +10,20 @@ import (
 	"leasefs/internal/sim"
 )
 
-const fixedSeedCount = 40
+const (
+	fixedSeedCount   = 40
+	restoreSeedCount = 10
+)
 
 func TestFixedSeedsKeepThePromises(t *testing.T) {
+	var seeds []uint64
 	for seed := range uint64(fixedSeedCount) {
+		seeds = append(seeds, seed)
+	}
+	for offset := range uint64(restoreSeedCount) {
+		seeds = append(seeds, sim.FirstRestoreSeed+offset)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			result := sim.Run(seed, nil)

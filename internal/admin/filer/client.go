@@ -124,6 +124,8 @@ func (c *Client) checkConnected() error {
 			c.isConnected = true
 		case isOutage(status):
 			return fmt.Errorf("the hub has been unreachable for %s", status.SinceContact.Round(time.Second))
+		case time.Now().After(deadline) && status.AwaitedOffice != "":
+			return fmt.Errorf("the hub has been restored and waits for office %q", status.AwaitedOffice)
 		case time.Now().After(deadline) || c.ctx.Err() != nil:
 			return errors.New("the office is still reopening its lease sessions with the hub")
 		default:
@@ -134,7 +136,7 @@ func (c *Client) checkConnected() error {
 }
 
 func isOutage(status filesystem.Status) bool {
-	return !status.IsConnected && status.SinceContact >= outageThreshold
+	return !status.IsConnected && status.AwaitedOffice == "" && status.SinceContact >= outageThreshold
 }
 
 // catchUp precedes a change, which must not rest on a catalog that lags behind the hub.

@@ -3,6 +3,7 @@ package pair
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"leasefs/api"
 	"leasefs/internal/edge/replica"
@@ -116,5 +117,8 @@ func (m *Machine) listUnmatchedUserRecordsLocked(collect *api.PairCollect) (reco
 	if next != end {
 		nextKey = []byte(next)
 	}
-	return slices.DeleteFunc(records, func(record *api.PairRecord) bool { return includesBatch(collect.GetHistory(), record.GetStamp()) }), nextKey
+	return slices.DeleteFunc(records, func(record *api.PairRecord) bool {
+		// A history that was taken over from the hub includes batches of which it lacks the PrefixUser records.
+		return includesBatch(collect.GetHistory(), record.GetStamp()) && !strings.HasPrefix(string(record.GetKey()), replica.PrefixUnarchived)
+	}), nextKey
 }

@@ -22,6 +22,9 @@ const (
 	// PrefixUser records hold what each user has seen, and constants of the deployment. They are too many
 	// for the hub, and an old copy is better than none, so a machine that takes over keeps the ones it has.
 	PrefixUser = "u/"
+	// PrefixUnarchived records are the PrefixUser records that hold commits until the hub has archived them.
+	// A needless one is harmless, so a pair that re-forms keeps those of both machines.
+	PrefixUnarchived = PrefixUser + "unarchived/"
 )
 
 // Errors of a Tenure.

@@ -3,9 +3,10 @@ package vfs
 import (
 	"cmp"
 	"fmt"
-	"google.golang.org/protobuf/proto"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
 	"leasefs/internal/control"
@@ -17,11 +18,10 @@ import (
 // The hub answers a commit before it has archived it. The office keeps the request, whose chunks are already
 // in the object store, until the hub confirms the archive, and resends it if a restore has lost it.
 //
-// Key layout, below replica.PrefixUser, which outlives a takeover:
+// Key layout, below replica.PrefixUnarchived, which outlives a takeover:
 //
-//	unarchived/<shard>/<order>/<operation ID>    api.CommitRequest, as it would be resent
+//	<shard>/<order>/<operation ID>    api.CommitRequest, as it would be resent
 const (
-	unarchivedPrefix = replica.PrefixUser + "unarchived/"
 	// confirmInterval lets one call confirm many commits.
 	confirmInterval     = 5 * time.Second
 	maxConfirmedPerCall = 4096
@@ -29,40 +29,77 @@ const (
 
 // unarchived is the work of one shard that a restore of the hub could undo.
 type unarchived struct {
-	hasArchive        bool
-	isConfirming      bool
-	mustResynchronize bool
-	lastOrder         int64
+	hasArchive           bool
+	isConfirming         bool
+	mustResynchronize    bool
+	awaitedOffice        string
+	lastOrder            int64
+	archivedPosition     uint64
+	hasQueuedDirectories bool
+	isPartnerUnconfirmed bool // see mayLackCommits
 }
 
 func formatUnarchivedPrefix(shard *shard) string {
-	return fmt.Sprintf("%s%d/", unarchivedPrefix, shard.index)
+	return fmt.Sprintf("%s%d/", replica.PrefixUnarchived, shard.index)
 }
 
 // keepUntilArchived stores the part of a committed request that belongs to each shard.
 func (fs *FileSystem) keepUntilArchived(request *api.CommitRequest, outcome *api.CommitResponse) {
-	parts := map[*shard]*api.CommitRequest{}
 	var shards []*shard
 	for _, mutation := range request.GetMutations() {
-		shard := fs.getShard(mutation.GetKey().GetDirectoryId())
-		if !shard.hasArchive {
-			continue
-		}
-		if parts[shard] == nil {
-			parts[shard] = &api.CommitRequest{OperationId: request.GetOperationId(), Salvaged: outcome.GetRejected()}
+		if shard := fs.getShard(mutation.GetKey().GetDirectoryId()); shard.hasArchive && !slices.Contains(shards, shard) {
 			shards = append(shards, shard)
+		}
+	}
+	for _, shard := range shards {
+		shard.lastOrder = max(shard.lastOrder+1, fs.readWallTime())
+		fs.storeUnarchived(shard, shard.lastOrder, fs.newResendRequest(shard, request, outcome))
+		fs.startConfirmations(shard)
+	}
+}
+
+func (fs *FileSystem) storeUnarchived(shard *shard, order int64, request *api.CommitRequest) {
+	fs.tenure.Apply(replica.NewRecord(fmt.Sprintf("%s%020d/%s", formatUnarchivedPrefix(shard), order, request.GetOperationId()), request))
+}
+
+func (fs *FileSystem) needsConfirmation(shard *shard) bool {
+	return shard.mustResynchronize || fs.mayLackCommits(shard) || fs.listUnarchived(shard, 1) != nil
+}
+
+// newResendRequest returns the request that repeats outcome in one shard.
+func (fs *FileSystem) newResendRequest(shard *shard, request *api.CommitRequest, outcome *api.CommitResponse) *api.CommitRequest {
+	part := &api.CommitRequest{OperationId: request.GetOperationId(), Salvaged: outcome.GetRejected(), Outcome: fs.summarizeOutcome(shard, request, outcome)}
+	for _, mutation := range request.GetMutations() {
+		if fs.getShard(mutation.GetKey().GetDirectoryId()) != shard {
+			continue
 		}
 		if outcome.GetRejected() || mutation.GetCompanion() {
 			mutation = proto.CloneOf(mutation)
 			mutation.Fence = findAppliedFence(request, outcome, mutation.GetKey())
 		}
-		parts[shard].Mutations = append(parts[shard].Mutations, mutation)
+		part.Mutations = append(part.Mutations, mutation)
 	}
-	for _, shard := range shards {
-		shard.lastOrder = max(shard.lastOrder+1, fs.readWallTime())
-		fs.tenure.Apply(replica.NewRecord(fmt.Sprintf("%s%020d/%s", formatUnarchivedPrefix(shard), shard.lastOrder, request.GetOperationId()), parts[shard]))
-		fs.startConfirmations(shard)
+	return part
+}
+
+func (fs *FileSystem) summarizeOutcome(shard *shard, request *api.CommitRequest, outcome *api.CommitResponse) *api.KnownOutcome {
+	known := &api.KnownOutcome{RequiresOrder: request.GetOutcome().GetRequiresOrder(), LastPosition: request.GetOutcome().GetLastPosition()}
+	for _, entry := range outcome.GetEntries() {
+		if fs.getShard(entry.GetKey().GetDirectoryId()) != shard {
+			continue
+		}
+		known.LastPosition = max(known.LastPosition, entry.GetPosition())
+		index := slices.IndexFunc(request.GetMutations(), func(mutation *api.Mutation) bool {
+			return namespace.DecodeKey(mutation.GetKey()) == namespace.DecodeKey(entry.GetKey())
+		})
+		if index < 0 {
+			known.Copies = append(known.Copies, entry.GetKey())
+		} else if first := request.GetMutations()[index]; first.GetBaseVersionId() == "" && !first.GetCompanion() && entry.GetVersionNumber() > 1 {
+			known.RequiresOrder = true
+		}
 	}
+	known.FirstPosition = cmp.Or(request.GetOutcome().GetFirstPosition(), known.LastPosition)
+	return known
 }
 
 // findAppliedFence returns the fence of the head at key if that is a version of request, and otherwise zero.
@@ -87,45 +124,16 @@ func (fs *FileSystem) listUnarchived(shard *shard, limit int) (records []replica
 	return records
 }
 
-// reconcileRestoredLeases keeps only the name leases that both this office and the archive have. It may have
-// released any other, or a name of any directory lease, and the name may since have had a higher fence.
-func (fs *FileSystem) reconcileRestoredLeases(shard *shard, grants []*api.Grant) {
-	fs.resetCount++ // a delayed response of the lost hub would confirm a release or a commit that this one lacks
-	var held []*api.Grant
-	var doubtful []leaseRef
-	for _, grant := range grants {
-		ref := leaseRef{namespace.DecodeKey(grant.GetKey()), grant.GetFence()}
-		isHeld := fs.getFence(ref.key) == ref.fence
-		if isHeld {
-			held = append(held, grant)
-		}
-		if !isHeld || ref.key.Name == "" {
-			doubtful = append(doubtful, ref)
-		}
-	}
-	fs.reconcileLeases(shard, held)
-	fs.surrenderLeases(doubtful...)
-}
-
-func (fs *FileSystem) hasSurrendered(shard *shard) bool {
-	for ref := range fs.surrendered {
-		if fs.getShard(ref.key.DirectoryID) == shard {
-			return true
-		}
-	}
-	return false
-}
-
 // startConfirmations runs a task until the archive has all of the shard's commits.
 func (fs *FileSystem) startConfirmations(shard *shard) {
-	if shard.isConfirming || !shard.mustResynchronize && fs.listUnarchived(shard, 1) == nil {
+	if shard.isConfirming || !fs.needsConfirmation(shard) {
 		return
 	}
 	shard.isConfirming = true
 	fs.spawn(func() {
 		dueTime := fs.now() + confirmInterval
-		for !fs.isClosed && (shard.mustResynchronize || fs.listUnarchived(shard, 1) != nil) {
-			for !fs.isClosed && (!fs.isOpen(shard) || !fs.isConnected(shard) || !shard.mustResynchronize && fs.now() < dueTime) {
+		for !fs.isClosed && fs.needsConfirmation(shard) {
+			for !fs.isClosed && !fs.isConfirmationDue(shard, dueTime) {
 				fs.sleep(reconnectInterval)
 			}
 			if fs.isClosed {
@@ -144,9 +152,24 @@ func (fs *FileSystem) startConfirmations(shard *shard) {
 	})
 }
 
+func (fs *FileSystem) isConfirmationDue(shard *shard, dueTime time.Duration) bool {
+	if !fs.isOpen(shard) || !fs.isRenewing(shard) {
+		return false
+	}
+	if shard.mustResynchronize { // the partner gets as much time to return as an office does
+		return shard.awaitedOffice == "" || !fs.mayLackCommits(shard)
+	}
+	return fs.now() >= dueTime
+}
+
 // confirmArchive blocks. It forgets the oldest commits if the archive has them, and otherwise resends the missing ones.
 func (fs *FileSystem) confirmArchive(shard *shard) (hasMore bool, err error) {
-	generation, records := shard.generation, fs.listUnarchived(shard, maxConfirmedPerCall)
+	generation, wasRecovering := shard.generation, shard.isRecovering()
+	if shard.mustResynchronize && !shard.hasQueuedDirectories {
+		shard.hasQueuedDirectories = true
+		fs.queueLostDirectories(shard)
+	}
+	records := fs.listUnarchived(shard, maxConfirmedPerCall)
 	confirm := &api.ConfirmArchiveRequest{Shard: shard.index}
 	var requests []*api.CommitRequest
 	var deletions []replica.Record
@@ -155,11 +178,8 @@ func (fs *FileSystem) confirmArchive(shard *shard) (hasMore bool, err error) {
 		requests, deletions = append(requests, request), append(deletions, replica.NewDeletion(record.Key))
 		confirm.OperationIds = append(confirm.OperationIds, request.GetOperationId())
 	}
-	if records == nil {
-		if !shard.mustResynchronize {
-			return false, nil
-		}
-		if err := fs.waitUntil(&operation{}, shard, fs.changed, func() bool { return !fs.hasSurrendered(shard) }); err != nil {
+	if records == nil && shard.mustResynchronize {
+		if err := fs.waitUntil(&operation{isPartOfRecovery: true}, shard, fs.changed, func() bool { return !fs.hasSurrendered(shard) }); err != nil {
 			return false, err
 		}
 		// After a crash this machine and its partner must not return to a term or a lease from before the restore.
@@ -175,12 +195,13 @@ func (fs *FileSystem) confirmArchive(shard *shard) (hasMore bool, err error) {
 	if missing := response.GetConfirmArchive().GetMissingOperationIds(); len(missing) > 0 {
 		return true, fs.resendCommits(shard, generation, records, requests, missing)
 	}
+	shard.isPartnerUnconfirmed = shard.isPartnerUnconfirmed && (wasRecovering || shard.generation != generation)
 	if records != nil {
 		fs.tenure.Apply(deletions...)
-	} else if shard.generation == generation {
+	} else if confirm.GetResynchronizedGeneration() != 0 && shard.generation == generation {
 		shard.mustResynchronize = false
 		fs.config.Logger.Warn("resynchronized with the restored hub", "shard", shard.index)
-		fs.workDue.Broadcast()
+		fs.heartbeatDue.Broadcast()
 	}
 	return len(records) == maxConfirmedPerCall, nil
 }
@@ -197,12 +218,15 @@ func (fs *FileSystem) resendCommits(shard *shard, generation uint64, records []r
 				mutation.EditSessionId = cmp.Or(mutation.GetVersionId(), mutation.GetEditSessionId())
 			}
 		}
-		_, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout)
-		if control.GetCode(err) == api.HubError_UPLOAD_AGAIN {
+		response, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout)
+		switch {
+		case control.GetCode(err) == api.HubError_UPLOAD_AGAIN:
 			fs.config.Logger.Error("a commit that the archive lacks has lost its chunks", "name", request.GetMutations()[0].GetKey().GetName(), "error", err)
 			fs.tenure.Apply(replica.NewDeletion(records[index].Key))
-		} else if err != nil {
+		case err != nil:
 			return err
+		default: // another restore must repeat this outcome, not the first
+			fs.tenure.Apply(replica.NewRecord(records[index].Key, fs.newResendRequest(shard, request, response.GetCommit())))
 		}
 	}
 	return nil

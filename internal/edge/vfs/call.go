@@ -32,7 +32,7 @@ func (fs *FileSystem) waitUntil(op *operation, shard *shard, cond sched.Cond, is
 			return filesystem.ErrClosed
 		case isDone():
 			return nil
-		case shard != nil && !fs.isConnected(shard):
+		case shard != nil && !fs.isConnected(shard) && (!op.isPartOfRecovery || !fs.isRenewing(shard)):
 			return filesystem.ErrCutOff
 		case op.IsInterrupted != nil && op.IsInterrupted():
 			return filesystem.ErrInterrupted

@@ -66,7 +66,7 @@ func (fs *FileSystem) isReadyToCommit(group *oplog.Group) bool {
 	// Nothing is sealed during an outage, so that the saves of one session coalesce.
 	if shard := fs.getShard(first.Key().DirectoryID); !fs.isFresh(shard) && fs.now()-shard.contactTime > heartbeatTimeout || !fs.isOpen(shard) {
 		return false
-	} else if shard.mustResynchronize || shard.term == 0 {
+	} else if shard.isRecovering() || shard.term == 0 {
 		return false // the hub has been restored, and grants nothing yet
 	}
 	return len(fs.log.ListPredecessors(group)) == 0 && (group.IsSealed || !slices.ContainsFunc(group.Records, fs.isHeldBack))

@@ -98,6 +98,7 @@ type office struct {
 	isCut        bool
 	durableErr   error         // of WaitDurable
 	durableDelay time.Duration // of the next WaitDurable
+	pairState    replica.State
 	// hasStandbyRebooted leaves the standby without a clock reading from the last renewal.
 	hasStandbyRebooted bool
 	// delayResponse, if set, returns an extra delay for the response to a request.
@@ -105,7 +106,7 @@ type office struct {
 }
 
 func (f *firm) newOffice(name string) *office {
-	created := &office{firm: f, name: name, machine: f.world.NewMachine(name)}
+	created := &office{firm: f, name: name, machine: f.world.NewMachine(name), pairState: replica.State{Mode: replica.ModePaired, Epoch: 1}}
 	created.restart()
 	return created
 }
@@ -155,7 +156,7 @@ func (o *office) Call(request *api.HubRequest, timeout time.Duration) (*api.HubR
 }
 
 func (o *office) LeaseSessionID() string               { return o.name }
-func (*office) State() replica.State                   { return replica.State{Mode: replica.ModePaired, Epoch: 1} }
+func (o *office) State() replica.State                 { return o.pairState }
 func (*office) Protect(*api.Draft) error               { return nil }
 func (*office) ReadStandbyClock() replica.ClockReading { return replica.ClockReading{} }
 

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"leasefs/api"
@@ -41,6 +42,8 @@ type shard struct {
 	index      uint32
 	epoch      uint64 // the epoch that the lease session was opened with
 	generation uint64 // 0 while the lease session is not open
+	// lastGeneration is that of the last OpenSession response, in any tenure.
+	lastGeneration uint64
 	// openSerial counts the OpenSession calls; only the response to the latest one is applied.
 	openSerial       uint64
 	openAttemptCount int
@@ -52,7 +55,7 @@ type shard struct {
 	term        time.Duration // 0 until the first renewal that this machine's clock can vouch for
 	renewalTime time.Duration // read before the last successful renewal was sent
 	standby     replica.ClockReading
-	contactTime time.Duration // when that renewal's response arrived
+	contactTime time.Duration // when that renewal's response arrived, unless the shard was recovering
 
 	feed
 	unarchived
@@ -73,7 +76,8 @@ func (fs *FileSystem) loadLink(shardCount uint32) {
 		shard := &shard{index: index, contactTime: fs.now(), openFilesSerial: fs.scheduler.Uint64()>>1 + 1}
 		shard.cursor = fs.catalog.LoadCursor(index)
 		stored := replica.Load[api.ShardLease](fs.tenure, formatShardLeaseKey(index))
-		shard.revocationCursor = stored.GetRevocationCursor()
+		shard.revocationCursor, shard.lastGeneration, shard.requiredCursor = stored.GetRevocationCursor(), stored.GetGeneration(), stored.GetRequiredCursor()
+		shard.isPartnerUnconfirmed = stored.GetMayLackCommits() || stored == nil && fs.tenure.State().Epoch > 1
 		shard.partnerCursors = [2]uint64{stored.GetPartnerCursor(), stored.GetPartnerCursor()}
 		if stored.GetPrimary().GetMachine() != fs.config.Machine { // this catalog is a copy of the partner's
 			shard.partnerCursors = [2]uint64{shard.cursor, shard.cursor}
@@ -90,6 +94,9 @@ func (fs *FileSystem) loadLink(shardCount uint32) {
 func (fs *FileSystem) encodeShardLease(shard *shard) replica.Record {
 	return replica.NewRecord(formatShardLeaseKey(shard.index), &api.ShardLease{
 		RevocationCursor: shard.revocationCursor,
+		Generation:       shard.lastGeneration,
+		RequiredCursor:   shard.requiredCursor,
+		MayLackCommits:   shard.isPartnerUnconfirmed,
 		PartnerCursor:    shard.partnerCursors[0],
 		Term:             int64(shard.term),
 		Primary:          &api.MachineClock{Machine: fs.config.Machine, BootId: fs.scheduler.BootID(), Time: int64(shard.renewalTime)},
@@ -154,7 +161,9 @@ func (fs *FileSystem) openLeaseSession(shard *shard) {
 	shard.generation, shard.epoch = 0, fs.tenure.State().Epoch
 	shard.openSerial++
 	serial, sendTime, standby := shard.openSerial, fs.now(), fs.tenure.ReadStandbyClock()
-	request := &api.OpenSessionRequest{Shard: shard.index, RevocationCursor: shard.revocationCursor, ListLeases: !shard.hasListedLeases}
+	request := &api.OpenSessionRequest{
+		Shard: shard.index, RevocationCursor: shard.revocationCursor, ListLeases: !shard.hasListedLeases, PreviousGeneration: shard.lastGeneration,
+	}
 	response, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_OpenSession{OpenSession: request}}, 3*callTimeout)
 	if err != nil || serial != shard.openSerial {
 		fs.config.Logger.Debug("lease session not opened", "shard", shard.index, "error", err)
@@ -165,19 +174,27 @@ func (fs *FileSystem) openLeaseSession(shard *shard) {
 	for _, revocation := range opened.GetRevocations() {
 		fs.applyRevocation(namespace.DecodeKey(revocation.GetKey()), revocation.GetFence())
 	}
-	if request.GetListLeases() || opened.GetMustResynchronize() {
-		shard.hasListedLeases, shard.requiredCursor = true, opened.GetFeedPosition()
-		if opened.GetMustResynchronize() {
-			fs.reconcileRestoredLeases(shard, opened.GetLeases())
-		} else {
-			fs.reconcileLeases(shard, opened.GetLeases())
+	if opened.GetMustResynchronize() {
+		if err := fs.reconcileRestoredLeases(shard, opened); err != nil {
+			fs.config.Logger.Debug("leases not reclaimed", "shard", shard.index, "error", err)
+			return
 		}
+	} else if request.GetListLeases() {
+		if slices.ContainsFunc(opened.GetLeases(), func(grant *api.Grant) bool { return !fs.isHeld(decodeGrant(grant)) }) || opened.GetAwaitedOffice() == "" {
+			shard.requiredCursor = opened.GetFeedPosition()
+			fs.tenure.Apply(fs.encodeShardLease(shard))
+		}
+		fs.reconcileLeases(shard, opened.GetLeases())
 	}
-	shard.generation, shard.revocationCursor = opened.GetGeneration(), opened.GetRevocationCursor()
-	shard.sentOpenFilesSerial, shard.revivalTime = 0, fs.now()
+	shard.hasArchive, shard.mustResynchronize, shard.awaitedOffice = opened.GetHasArchive(), opened.GetMustResynchronize(), opened.GetAwaitedOffice()
+	shard.generation, shard.lastGeneration, shard.revocationCursor = opened.GetGeneration(), opened.GetGeneration(), opened.GetRevocationCursor()
+	shard.sentOpenFilesSerial, shard.hasListedLeases = 0, true
+	// A shard that waits verifies no path, and none has moved above the leases unless their term has lapsed.
+	if shard.awaitedOffice == "" || !fs.isTermValid(shard) || !fs.tenure.IsTermConfirmed(shard.standby, shard.term) {
+		shard.revivalTime = fs.now()
+	}
 	fs.extendTerm(shard, sendTime, standby, time.Duration(opened.GetLeaseTerm()))
 	fs.tenure.Apply(fs.encodeShardLease(shard))
-	shard.hasArchive, shard.mustResynchronize = opened.GetHasArchive(), opened.GetMustResynchronize()
 	fs.startConfirmations(shard)
 	fs.restartPolls(shard)
 	fs.changed.Broadcast()
@@ -232,6 +249,10 @@ func (fs *FileSystem) applyRenewal(shard *shard, renewal *api.ShardRenewal, send
 		}
 		return
 	}
+	if shard.awaitedOffice = renewal.GetAwaitedOffice(); shard.isRecovering() {
+		fs.extendTerm(shard, sendTime, standby, time.Duration(renewal.GetLeaseTerm()))
+		return
+	}
 	// The polls of a shard that has been silent may be lost; do not wait for their timeouts.
 	if fs.now()-shard.contactTime > heartbeatTimeout {
 		fs.restartPolls(shard)
@@ -250,7 +271,9 @@ func (fs *FileSystem) extendTerm(shard *shard, sendTime time.Duration, standby r
 	if !fs.isConnected(shard) || shard.term > 0 && !fs.isTermValid(shard) {
 		fs.connectionID = fs.generateID()
 	}
-	shard.contactTime = fs.now()
+	if !shard.isRecovering() {
+		shard.contactTime = fs.now()
+	}
 	if shard.term == 0 || sendTime >= shard.renewalTime {
 		shard.renewalTime, shard.standby, shard.term = sendTime, standby, term
 	}

@@ -66,6 +66,8 @@ func (fs *FileSystem) resolveKey(op *operation, directory *node, key namespace.K
 		return nil
 	case entry != nil && fs.log.GetNewDirectory(key.DirectoryID) != nil:
 		return nil
+	case entry == nil && fs.isAboveOwnSession(op.UID, key):
+		return nil // the catalog has been reset, and the edit session would end while a step of her save waited here
 	case entry == nil || entry.GetAnnounced() && !fs.isCoveredByDirectoryLease(key) || !fs.isFresh(fs.getShard(key.DirectoryID)):
 		err := fs.fetchEntry(op, key)
 		if errors.Is(err, filesystem.ErrCutOff) && (fs.catalog.Get(key) != nil || fs.linkedNodes[key] != nil || fs.isPartOfSave(op.UID, key)) {
@@ -81,6 +83,14 @@ func (fs *FileSystem) resolveKey(op *operation, directory *node, key namespace.K
 		return err
 	}
 	return nil
+}
+
+// isAboveOwnSession reports whether key is a directory on the path of one of the user's edit sessions.
+func (fs *FileSystem) isAboveOwnSession(uid uint32, key namespace.Key) bool {
+	linked := fs.linkedNodes[key]
+	return linked != nil && isDirectory(linked.inode) && fs.listSessions(func(own *session) bool {
+		return own.hasMember(uid) && slices.Contains(own.ancestorIDs, linked.inode.GetFileId())
+	}) != nil
 }
 
 func (fs *FileSystem) isCoveredByDirectoryLease(key namespace.Key) bool {

@@ -11,6 +11,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs"
+	"leasefs/internal/filesystem"
 	"leasefs/internal/hub"
 	"leasefs/internal/namespace"
 	"leasefs/internal/sim/simobjects"
@@ -67,25 +68,6 @@ func (f archivedFirm) requireRisingFences() (fences []uint64) {
 	return fences
 }
 
-func TestDelayedResponseOfTheLostHubConfirmsNoRelease(t *testing.T) {
-	runArchivedFirm(t, func(f archivedFirm) {
-		f.freezeArchive()
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
-			// The catalog reset of another shard would also discard the response.
-			if request.GetRelease() != nil && f.objects.OutageCount > 0 || request.GetWatch() != nil {
-				return restoreDuration
-			}
-			return 0
-		}
-		f.commitEdit(f.perth.as(2), "v2")
-		f.restoreHub()
-		f.leeds.delayResponse = nil
-		f.settle()
-		f.commitEdit(f.leeds.as(1), "v3")
-		require.Len(t, f.requireRisingFences(), 3)
-	})
-}
-
 func TestResentVersionFollowsALateOneWithoutALowerFence(t *testing.T) {
 	runArchivedFirm(t, func(f archivedFirm) {
 		f.commitEdit(f.perth.as(2), "v1")
@@ -134,13 +116,191 @@ func TestSalvageSucceedsOnlyOnceItsSavesAreArchived(t *testing.T) {
 		f.leeds.isCut = false
 		var records []replica.Record
 		replica.ScanPrefix(f.leeds, replica.PrefixSave, func(record replica.Record) { records = append(records, record) })
+		f.leeds.Apply(replica.NewPrefixDeletion(replica.PrefixSave))
+		f.leeds.restart()
 		config := vfs.Config{Hub: f.leeds, Content: f.blobs, Logger: slog.New(slog.DiscardHandler)}
 		require.ErrorContains(t, vfs.Salvage(config, records), "archive")
 		f.restoreHub()
-		f.world.Sleep(regrantWait)
 		require.NoError(t, vfs.Salvage(config, records))
 		f.restoreHub()
-		f.world.Sleep(regrantWait)
 		require.Contains(t, f.perth.as(2).readTree(""), "plan (conflict, leeds, user1")
+	})
+}
+
+func (f archivedFirm) requireNoConflicts() {
+	f.Helper()
+	request := &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{IncludeResolved: true}}}
+	require.Empty(f, f.callHub("", request).GetListConflicts().GetConflicts())
+}
+
+func TestOfficeKeepsSavingUnderAnUnarchivedLeaseWhileTheHubWaitsForAnother(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		f.freezeArchive()
+		bob := f.perth.as(2)
+		handle, _ := bob.edit("plan")
+		f.leeds.isCut = true
+		f.restoreHub()
+		f.world.Sleep(leaseTerm)
+		require.Equal(t, "leeds", f.perth.fs.GetStatus().AwaitedOffice)
+		require.Less(t, f.measure(func() {
+			bob.writeHandle(handle, "v2")
+			bob.close(handle)
+			f.perth.as(3).write("plan", "v3")
+		}), time.Second)
+		f.leeds.isCut = false
+		f.requireTree(map[string]string{"plan": "v3"})
+		f.requireNoConflicts()
+		f.requireRisingFences()
+	})
+}
+
+func TestLeaseThatTheLostHubRevokedIsNotReclaimed(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		f.leeds.isCut = true
+		f.world.Sleep(regrantWait)
+		f.freezeArchive()
+		f.perth.as(2).edit("plan")
+		f.perth.isCut = true
+		f.restoreHub()
+		f.leeds.isCut = false
+		f.world.Sleep(restoreDuration)
+		require.Equal(t, "perth", f.leeds.fs.GetStatus().AwaitedOffice)
+		_, err := f.leeds.as(1).tryOpen("plan", forWriting)
+		require.ErrorIs(t, err, filesystem.ErrCutOff)
+	})
+}
+
+func TestCommitWhoseResponseArrivesAfterTheRestoreIsRepeated(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		f.freezeArchive()
+		f.perth.delayResponse = func(request *api.HubRequest) time.Duration {
+			// The catalog reset would also discard the response.
+			if request.GetCommit() != nil && f.objects.OutageCount > 0 || request.GetWatch() != nil {
+				return restoreDuration
+			}
+			return 0
+		}
+		f.perth.as(2).write("plan", "v2")
+		f.world.Sleep(time.Second)
+		require.Equal(t, "v2", f.leeds.as(1).read("plan"))
+		f.restoreHub()
+		_, text := f.leeds.as(1).edit("plan")
+		require.Equal(t, "v2", text)
+		f.requireNoConflicts()
+	})
+}
+
+func TestWorkThatBuildsOnAnAbsentOfficeKeepsItsPath(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		alice, bob := f.leeds.as(1), f.perth.as(2)
+		carol := f.newOffice("quito").as(4)
+		alice.write("notes", "v1")
+		alice.write("budget", "v1")
+		f.freezeArchive()
+		bob.mkdir("bridge")
+		bob.rename("notes", "old-notes")
+		bob.write("notes", "v2")
+		bob.write("budget", "v2")
+		f.commitEdit(bob, "v2")
+		alice.write("bridge/deck", "v1")
+		f.leeds.as(3).write("notes", "v3")
+		f.commitEdit(alice, "v3")
+		carol.edit("plan")
+		handle, _ := alice.edit("budget")
+		f.perth.isCut = true
+		f.restoreHub()
+		f.world.Sleep(regrantWait)
+		alice.writeHandle(handle, "v3")
+		alice.close(handle)
+		f.requireTree(map[string]string{"plan": "v3", "budget": "v3", "bridge/deck": "v1", "notes": "v3", "notes (conflict, leeds, user1": "v1"})
+		f.requireRisingFences()
+	})
+}
+
+func TestMachineThatWasNotInSyncWaitsForItsPartnersCommits(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		f.freezeArchive()
+		f.commitEdit(f.perth.as(2), "v2")
+		var partnerRecords []replica.Record
+		replica.ScanPrefix(f.perth, replica.PrefixUser, func(record replica.Record) { partnerRecords = append(partnerRecords, record) })
+		for _, prefix := range []string{replica.PrefixUser, replica.PrefixSave, replica.PrefixLease, replica.PrefixCache} {
+			f.perth.Apply(replica.NewPrefixDeletion(prefix))
+		}
+		f.perth.pairState = replica.State{Mode: replica.ModeWriteThrough, Epoch: 2}
+		f.perth.restart()
+		f.restoreHub()
+		require.Equal(t, "perth", f.leeds.fs.GetStatus().AwaitedOffice)
+		f.perth.Apply(partnerRecords...)
+		f.perth.pairState.Mode = replica.ModePaired
+		f.requireTree(map[string]string{"plan": "v2"})
+		f.requireNoConflicts()
+	})
+}
+
+func TestEditedConflictCopyIsRestoredUnderItsName(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		bob := f.perth.as(2)
+		bob.read("plan")
+		f.commitEdit(f.leeds.as(1), "v2")
+		f.freezeArchive()
+		bob.write("plan", "v3")
+		f.settle()
+		entries, err := f.leeds.fs.ReadDirectory(filesystem.Caller{}, filesystem.RootNode)
+		require.NoError(t, err)
+		f.leeds.as(1).write(entries[1].Name, "v4")
+		f.settle()
+		f.restoreHub()
+		f.requireTree(map[string]string{"plan": "v3", "plan (conflict, leeds, user1": "v4"})
+	})
+}
+
+func TestPathOfAnOpenFileResolvesWithoutTheHubAfterACatalogReset(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		alice := f.leeds.as(1)
+		alice.mkdir("bridge")
+		alice.edit("bridge/deck")
+		f.freezeArchive()
+		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+			if request.GetList() != nil {
+				return 2 * restoreDuration
+			}
+			return 0
+		}
+		f.restoreHub()
+		require.Zero(t, f.measure(func() { alice.stat("bridge/deck") }))
+	})
+}
+
+func TestOfficeThatMissedOneRestoreIsNotTrustedInTheNext(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		alice := f.leeds.as(1)
+		f.freezeArchive()
+		f.commitEdit(f.perth.as(2), "v2")
+		f.perth.isCut = true
+		f.restoreHub()
+		f.world.Sleep(regrantWait)
+		handle, _ := alice.edit("plan")
+		f.restoreHub()
+		f.perth.isCut = false
+		f.settle()
+		alice.writeHandle(handle, "v3")
+		alice.close(handle)
+		f.requireTree(map[string]string{"plan": "v3", "plan (conflict, perth, user2": "v2"})
+	})
+}
+
+func TestRecreationIsResentAfterTheEarlierFileOfThatName(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		f.freezeArchive()
+		f.perth.as(2).write("notes", "v1")
+		f.settle()
+		f.perth.as(2).rename("notes", "old-notes")
+		f.settle()
+		f.leeds.as(1).write("notes", "v2")
+		f.settle()
+		f.perth.isCut = true
+		f.restoreHub()
+		f.perth.isCut = false
+		f.requireTree(map[string]string{"plan": "v1", "old-notes": "v1", "notes": "v2"})
 	})
 }

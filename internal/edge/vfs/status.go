@@ -110,7 +110,11 @@ func (fs *FileSystem) GetStatus() filesystem.Status {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	for _, shard := range fs.shards {
-		status.IsConnected = status.IsConnected && fs.isOpen(shard) && (fs.isFresh(shard) || fs.now()-shard.contactTime < heartbeatTimeout) && shard.cursor != 0
+		status.IsConnected = status.IsConnected && fs.isOpen(shard) && !shard.isRecovering() &&
+			(fs.isFresh(shard) || fs.now()-shard.contactTime < heartbeatTimeout) && shard.cursor != 0
+		if fs.isRenewing(shard) {
+			status.AwaitedOffice = max(status.AwaitedOffice, shard.awaitedOffice)
+		}
 		status.SinceContact = max(status.SinceContact, fs.now()-shard.contactTime)
 		status.LeaseRemaining = min(status.LeaseRemaining, max(shard.renewalTime+shard.term-fs.now(), 0))
 	}

@@ -104,7 +104,7 @@ func (fs *FileSystem) sendReleases(shard *shard, releases []*api.LeaseRelease, p
 	for {
 		err := fs.waitDurable(position)
 		if err == nil {
-			_, err = fs.call(&operation{}, shard, request, callTimeout)
+			_, err = fs.call(&operation{isPartOfRecovery: true}, shard, request, callTimeout)
 		}
 		if fs.isClosed {
 			return

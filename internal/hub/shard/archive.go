@@ -1,13 +1,11 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"leasefs/api"
 	"leasefs/internal/hub/state"
-	"leasefs/internal/namespace"
 )
 
 const (
@@ -63,7 +61,7 @@ func (l *leader) commitCheckpoints(checkpoints []*api.SessionCheckpoint) {
 	}
 	var announced, expiries []*api.SessionCheckpoint
 	for _, checkpoint := range checkpoints {
-		if l.Archive != nil && checkpoint.RemainingWait == 0 && checkpoint.Holder.LeaseSessionId != state.RestoreSessionID {
+		if l.Archive != nil && checkpoint.RemainingWait == 0 {
 			expiries = append(expiries, checkpoint)
 			checkpoint = &api.SessionCheckpoint{Holder: checkpoint.Holder, Serial: checkpoint.Serial, RemainingWait: state.ExpiringWait}
 		}
@@ -86,77 +84,6 @@ func (c *call) awaitCollectable() *api.HubError {
 		return state.NewError(api.HubError_UNAVAILABLE, "office %q has not connected since the restore, and may resend commits", office)
 	}
 	return c.convertArchiveError(c.Archive.AwaitListed(c.getRemainingTime()))
-}
-
-// listRestoreSessionsLocked returns the sessions that a restored shard waits for before it grants anything.
-func (l *leader) listRestoreSessionsLocked() (awaited []*session) {
-	if !l.isRestoreWaitOver {
-		for _, session := range l.sessionList {
-			if session.holder.SessionID == state.RestoreSessionID {
-				awaited = append(awaited, session)
-			}
-		}
-		l.isRestoreWaitOver = awaited == nil
-	}
-	return awaited
-}
-
-// getLeaseTermLocked returns zero during the wait after a restore, when another office may hold any name.
-func (l *leader) getLeaseTermLocked() int64 {
-	if l.listRestoreSessionsLocked() != nil {
-		return 0
-	}
-	return int64(l.LeaseTerm)
-}
-
-func (l *leader) getLeaseTerm() int64 {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.getLeaseTermLocked()
-}
-
-// checkRestoreWait refuses the requests that need a lease during the wait after a restore.
-func (c *call) checkRestoreWait(forwarded *api.ForwardRequest) *api.HubError {
-	if !c.hasUnsynchronizedOffice {
-		return nil
-	}
-	request := forwarded.GetRequest()
-	commit := cmp.Or(request.GetCommit(), forwarded.GetCommit().GetRequest())
-	isChange := commit != nil && !commit.Resent && !commit.Salvaged ||
-		request.GetRemoveDirectory() != nil || request.GetMoveDirectory() != nil || forwarded.GetPrepare() != nil
-	isRead := request.GetLookup() != nil || request.GetList() != nil || request.GetWatch() != nil
-	if !isChange && !isRead && request.GetAcquire() == nil {
-		return nil
-	}
-	// However late an office is, it first resends its commits. A user who read the version before her own
-	// last save would later replace that save unnoticed.
-	mustResynchronize := false
-	if err := c.readState(func(view state.View) { mustResynchronize = view.MustResynchronize(c.holder.Office) }); err != nil {
-		return err
-	}
-	if mustResynchronize {
-		return state.NewError(api.HubError_UNAVAILABLE, "the hub has been restored, and office %q has yet to resend its commits", c.holder.Office)
-	}
-	// Without the feed an office keeps its catalog, which has the commits that others have yet to resend.
-	if isRead && request.GetWatch().GetCursor() == 0 {
-		return nil
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	awaited := c.listRestoreSessionsLocked()
-	if awaited == nil {
-		return nil
-	}
-	if acquire := request.GetAcquire(); acquire != nil {
-		if _, err := c.getGenerationLocked(acquire.Generation); err != nil {
-			return err
-		}
-	}
-	err := state.NewError(api.HubError_UNAVAILABLE, "the hub has been restored and waits for office %q", awaited[0].holder.Office)
-	if now := c.Scheduler.Now(); request.GetAcquire() != nil && !awaited[0].isReachable(now-unreachableTimeout) {
-		err.Code, err.Refusal = api.HubError_BUSY, awaited[0].describeUnreachable(now, namespace.Key{}, nil)
-	}
-	return err
 }
 
 // registerOffice archives the name of a new office before it gets a lease, so that a restore waits for it.
@@ -193,43 +120,4 @@ func (c *call) confirmArchive(request *api.ConfirmArchiveRequest) (*api.ConfirmA
 		return response, err
 	}
 	return response, c.awaitArchive()
-}
-
-// recommitGroup applies a group that this shard had applied before a restore. Its fences may be lost, so they
-// are trusted only while the shard waits for the office and has granted nothing. Later they are checked.
-func (c *call) recommitGroup(request *api.CommitRequest) (*api.CommitResponse, *api.HubError) {
-	c.mutex.Lock()
-	awaited := c.listRestoreSessionsLocked()
-	c.mutex.Unlock()
-	var isExpected, lacksBase bool
-	if err := c.readState(func(view state.View) {
-		isExpected = view.MustResynchronize(c.holder.Office)
-		lacksBase = view.GetOutcome(c.holder.Office, request.OperationId) == nil && !hasBases(view, request.Mutations)
-	}); err != nil {
-		return nil, err
-	}
-	isTrusted := slices.ContainsFunc(awaited, func(session *session) bool { return session.holder.Office == c.holder.Office })
-	switch {
-	case !isExpected:
-		return nil, state.NewError(api.HubError_SESSION_INACTIVE, "office %q resends a group although it has resynchronized", c.holder.Office)
-	case isTrusted && lacksBase && len(awaited) > 1:
-		return nil, state.NewError(api.HubError_UNAVAILABLE, "the group builds on a version that another office has yet to resend")
-	}
-	return c.commitLocally(&api.CommitCommand{Request: &api.CommitRequest{
-		OperationId: request.OperationId, Mutations: request.Mutations, Salvaged: request.Salvaged, Resent: isTrusted,
-	}})
-}
-
-func hasBases(view state.View, mutations []*api.Mutation) bool {
-	isChanged := map[namespace.Key]bool{}
-	for _, mutation := range mutations {
-		key := namespace.DecodeKey(mutation.Key)
-		head := view.GetEntry(key)
-		isMerge := mutation.BaseVersionId == "" && namespace.IsDirectory(mutation.Inode) && head.Inode.GetFileId() == mutation.Inode.FileId
-		if !isChanged[key] && mutation.Fence != 0 && !mutation.Companion && !isMerge && head.VersionId != mutation.BaseVersionId {
-			return false
-		}
-		isChanged[key] = true
-	}
-	return true
 }

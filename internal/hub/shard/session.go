@@ -20,6 +20,7 @@ type session struct {
 	record      *api.SessionRecord
 	timer       lease.Timer
 	contactTime time.Duration
+	resendProgress
 
 	openFiles       map[namespace.Key]*api.OpenFile
 	openFilesSerial uint64
@@ -75,6 +76,9 @@ func (l *leader) observeSessionLocked(record *api.SessionRecord, regrantWait tim
 
 func (l *leader) startCheckpointsLocked(now time.Duration) (checkpoints []*api.SessionCheckpoint) {
 	for _, session := range l.sessionList {
+		if now < session.resendDeadline {
+			continue
+		}
 		if serial, remainingWait, isDue := session.timer.StartCheckpoint(now); isDue {
 			checkpoints = append(checkpoints, &api.SessionCheckpoint{Holder: session.record.Holder, Serial: serial, RemainingWait: int64(remainingWait)})
 		}
@@ -126,7 +130,9 @@ func (c *call) openSession(request *api.OpenSessionRequest) (*api.OpenSessionRes
 	if err != nil {
 		return nil, err
 	}
-	response := &api.OpenSessionResponse{Generation: result.Sessions[0].Generation, LeaseTerm: c.getLeaseTerm(), HasArchive: c.Archive != nil}
+	response := &api.OpenSessionResponse{
+		Generation: result.Sessions[0].Generation, LeaseTerm: int64(c.LeaseTerm), HasArchive: c.Archive != nil, AwaitedOffice: c.getAwaitedOffice(),
+	}
 	return response, c.readState(func(view state.View) {
 		response.Revocations = view.ListRevocations(c.holder, request.RevocationCursor)
 		response.RevocationCursor = view.GetSession(c.holder).RevocationCount
@@ -134,6 +140,7 @@ func (c *call) openSession(request *api.OpenSessionRequest) (*api.OpenSessionRes
 		if response.MustResynchronize = view.MustResynchronize(c.holder.Office); request.ListLeases || response.MustResynchronize {
 			response.Leases = view.ListGrants(c.holder)
 		}
+		response.MayReclaim, response.ArchivedPosition = view.MayReclaim(c.holder, request.PreviousGeneration), view.GetArchivedPosition(c.holder.Office)
 	})
 }
 
@@ -160,7 +167,7 @@ func (c *call) renewSession(request *api.ShardHeartbeat) (*api.HeartbeatResponse
 	renewal := &api.ShardRenewal{Shard: c.Machine.Shard, Error: err}
 	if err == nil {
 		now, freshnessTerm := c.Scheduler.Now(), min(lease.MaxFreshnessTerm, c.LeaseTerm)
-		if c.getLeaseTermLocked() == 0 {
+		if renewal.AwaitedOffice = c.getAwaitedOfficeLocked(); renewal.AwaitedOffice != "" {
 			freshnessTerm = 0 // the shard may lack commits, so reads are labeled as possibly stale
 		}
 		session.contactTime = now
@@ -171,7 +178,7 @@ func (c *call) renewSession(request *api.ShardHeartbeat) (*api.HeartbeatResponse
 			}
 		}
 		c.getReaderLocked(c.holder.Office, c.requester.Epoch).Grant(now, c.feed.position, freshnessTerm)
-		renewal.LeaseTerm, renewal.OpenFilesSerial = c.getLeaseTermLocked(), session.openFilesSerial
+		renewal.LeaseTerm, renewal.OpenFilesSerial = int64(c.LeaseTerm), session.openFilesSerial
 		renewal.FeedPosition, renewal.FreshnessTerm = c.feed.position, int64(freshnessTerm)
 	}
 	return &api.HeartbeatResponse{Shards: []*api.ShardRenewal{renewal}}, nil

@@ -178,6 +178,8 @@ func (c *call) serveRequest(request *api.HubRequest) (response *api.HubResponse,
 		response.Commit, err = c.commitGroup(body.Commit)
 	case *api.HubRequest_ConfirmArchive:
 		response.ConfirmArchive, err = c.confirmArchive(body.ConfirmArchive)
+	case *api.HubRequest_Reclaim:
+		response.Reclaim, err = c.reclaimLeases(body.Reclaim)
 	case *api.HubRequest_Watch:
 		response.Watch, err = c.watchFeed(body.Watch)
 	case *api.HubRequest_Lookup:

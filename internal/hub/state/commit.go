@@ -64,16 +64,16 @@ type group struct {
 	*change
 	mutations []*mutation // without the skipped ones
 	salvaged  bool
-	isResent  bool
 	outcome   *api.OutcomeRecord
 }
 
 type mutation struct {
 	*api.Mutation
-	key            namespace.Key
-	isFenceCurrent bool
-	isCompanion    bool // never a directory, whose entries would be lost with it
-	isSave         bool // a file or symlink that must survive a rejection
+	key              namespace.Key
+	isFenceCurrent   bool
+	isCompanion      bool   // never a directory, whose entries would be lost with it
+	isSave           bool   // a file or symlink that must survive a rejection
+	skippedVersionID string // see skipLostVersions
 }
 
 func (m *mutation) isNewDirectory(head *api.Inode) bool {
@@ -99,16 +99,18 @@ func (m *mutation) newVersion(fence uint64) *api.Entry {
 }
 
 func (c *change) applyGroup(request *api.CommitRequest, mustReject bool) *api.OutcomeRecord {
-	g := &group{change: c, salvaged: request.Salvaged, isResent: request.Resent, outcome: &api.OutcomeRecord{}}
+	g := &group{change: c, salvaged: request.Salvaged, outcome: &api.OutcomeRecord{}}
+	g.isResent, g.resentCopies = c.IsTrusted(c.holder.Office, request), request.Outcome.GetCopies()
 	for _, requested := range request.Mutations {
 		m := &mutation{Mutation: requested, key: namespace.DecodeKey(requested.Key)}
 		m.isCompanion = m.Companion && !namespace.IsDirectory(m.Inode)
 		m.isSave = m.IsSave && m.Inode != nil && !namespace.IsDirectory(m.Inode)
-		m.isFenceCurrent = g.isResent && m.Fence != 0 || !g.salvaged && lease.Materialize(c, m.key, c.holder, m.Fence)
+		m.isFenceCurrent = g.checkFence(m)
 		if !g.isSuperseded(m) && !g.isDirectoryKnown(m) {
 			g.mutations = append(g.mutations, m)
 		}
 	}
+	g.skipLostVersions()
 	g.outcome.Rejected = mustReject || g.isResent && g.salvaged || !g.isAcceptable()
 	if g.outcome.Rejected {
 		tookEffect := g.keepSaves() && !mustReject
@@ -123,7 +125,7 @@ func (c *change) applyGroup(request *api.CommitRequest, mustReject bool) *api.Ou
 				g.applyCompanion(m, true)
 			} else {
 				g.applyMutation(m, m.Fence)
-				g.preserveVersion(m)
+				g.preserveVersions(m)
 			}
 		}
 	}
@@ -131,6 +133,15 @@ func (c *change) applyGroup(request *api.CommitRequest, mustReject bool) *api.Ou
 		g.updateEdit(m, func(edit *api.EditRecord) { edit.Sequence = max(edit.Sequence, m.Sequence) })
 	}
 	return g.outcome
+}
+
+// checkFence reports whether the fence of m is current, or was when the group was first applied or prepared.
+func (g *group) checkFence(m *mutation) bool {
+	if g.isResent { // companions are resent in any order
+		return m.Fence != 0 && (!m.isCompanion || m.Fence >= g.getName(m.key).Head.Fence)
+	}
+	// A restore can drop the leases of a prepared transaction.
+	return !g.salvaged && lease.Materialize(g, m.key, g.holder, m.Fence) || g.result.FinishedID != "" && !m.isCompanion
 }
 
 func (g *group) formatEditKey(editSessionID string, key namespace.Key) string {
@@ -203,7 +214,7 @@ func (g *group) applyMutation(m *mutation, fence uint64) {
 	if m.Inode == nil && (g.getName(m.key).Head.Inode == nil || g.isReplacedLater(m)) {
 		return
 	}
-	if g.isResent { // its base may have been resent late, and applied under a new fence
+	if g.precedesRestore(fence) { // its base may have been resent late, and applied under a new fence
 		fence = max(fence, g.getName(m.key).Head.Fence)
 	}
 	version := m.newVersion(fence)

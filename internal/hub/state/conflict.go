@@ -103,6 +103,8 @@ func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLast
 		held.Fence, isHeld = mutations[0].Fence, true
 		isUncontended = head.VersionId == base && held.Fence != 0
 	}
+	// Offices may have files in a directory that a lost hub linked here. If the holder makes it too, the two merge.
+	isUncontended = isUncontended || head.Inode == nil && g.precedesRestore(mutations[0].Fence) && mutations[0].isNewDirectory(nil)
 	cause := api.Conflict_LEASE_LOST
 	if base == "" && mutations[0].Mode != api.Mutation_RECOVERY {
 		g.freezeCopies(mutations, nil)
@@ -139,7 +141,7 @@ func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLast
 	for _, m := range mutations {
 		// A lost hub may have applied m, and the version's author may have gone on from there.
 		if isAnyApplied || g.precedesRestore(m.Fence) {
-			g.preserveVersion(m)
+			g.preserveVersions(m)
 		}
 	}
 	return isLastApplied
@@ -199,7 +201,8 @@ func (g *group) findGrowingConflict(conflictID string) *api.Conflict {
 		return nil
 	}
 	key := namespace.DecodeKey(conflict.Copy)
-	if _, isHeld := g.GetLease(key); isHeld || g.getName(key).Head.ConflictId != conflictID {
+	hadStopped := g.isResent && g.resentCopies != nil && !g.isResentCopy(key)
+	if hadStopped || g.isCopyNameLeased(key) || g.getName(key).Head.ConflictId != conflictID {
 		return nil
 	}
 	return conflict
@@ -213,13 +216,20 @@ func (g *group) linkUnderConflictName(m *mutation) {
 	g.updateHead(m.key, func(record *api.NameRecord) { record.Head.DirectoryGeneration = m.DirectoryGeneration + 1 })
 }
 
-// preserveVersion keeps the version that m has replaced unseen as a conflict copy of its author.
-func (g *group) preserveVersion(m *mutation) {
-	if m.PreserveVersionId == "" {
+func (g *group) preserveVersions(m *mutation) {
+	g.preserveVersion(m, m.PreserveVersionId)
+	if m.skippedVersionID != "" && m.skippedVersionID != g.getName(m.key).Head.VersionId {
+		g.preserveVersion(m, m.skippedVersionID)
+	}
+}
+
+// preserveVersion keeps a version that m has replaced unseen as a conflict copy of its author.
+func (g *group) preserveVersion(m *mutation, versionID string) {
+	if versionID == "" {
 		return
 	}
-	conflictID := identifier.Derive("unseen", m.key.String(), m.PreserveVersionId)
-	unseen := g.findVersion(m.key, m.PreserveVersionId)
+	conflictID := identifier.Derive("unseen", m.key.String(), versionID)
+	unseen := g.findVersion(m.key, versionID)
 	if unseen == nil || namespace.IsDirectory(unseen.Inode) || g.getConflict(conflictID) != nil {
 		return
 	}
@@ -248,10 +258,27 @@ func (c *change) writeCopy(conflict *api.Conflict, version *api.Entry) *api.Key 
 	if !namespace.IsDirectory(inode) {
 		inode.FileId = conflict.Id
 	}
-	version.Inode, version.ConflictId, version.Hidden, version.Fence = inode, conflict.Id, conflict.Applied, c.AllocateFence()
-	c.writeHead(namespace.DecodeKey(conflict.Copy), version)
+	version.Inode, version.ConflictId, version.Hidden = inode, conflict.Id, conflict.Applied
+	key := namespace.DecodeKey(conflict.Copy)
+	if c.isResent { // a new fence would exceed those that the lost hub granted on the copy
+		version.Fence = c.getName(key).Head.Fence
+	} else {
+		version.Fence = c.AllocateFence()
+	}
+	c.writeHead(key, version)
 	c.putConflict("conflict", conflict)
 	return conflict.Copy
+}
+
+// isResentCopy reports whether a resent group wrote a conflict copy at key.
+func (c *change) isResentCopy(key namespace.Key) bool {
+	return c.isResent && slices.ContainsFunc(c.resentCopies, func(other *api.Key) bool { return namespace.DecodeKey(other) == key })
+}
+
+// isCopyNameLeased ignores a reclaimed lease that was granted after a resent group first wrote the copy.
+func (c *change) isCopyNameLeased(key namespace.Key) bool {
+	_, isHeld := c.GetLease(key)
+	return isHeld && !c.isResentCopy(key)
 }
 
 func (c *change) chooseConflictName(conflict *api.Conflict, original *api.Inode) string {
@@ -259,7 +286,7 @@ func (c *change) chooseConflictName(conflict *api.Conflict, original *api.Inode)
 	for ordinal := 1; ; ordinal++ {
 		spelling := namespace.FormatConflictName(original, conflict.User, saveTime, ordinal)
 		key := namespace.NewKey(conflict.Original.DirectoryId, spelling)
-		if _, isHeld := c.GetLease(key); !isHeld && c.getName(key).Head.Inode == nil && !c.hasKey(joinKey(prefixLock, key)) {
+		if !c.isCopyNameLeased(key) && c.getName(key).Head.Inode == nil && !c.hasKey(joinKey(prefixLock, key)) {
 			return spelling
 		}
 	}

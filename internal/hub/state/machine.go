@@ -117,17 +117,19 @@ func (m Machine) Apply(store Store, entry []byte) *Result {
 // change is the state of a shard during one log entry.
 type change struct {
 	View
-	machine   Machine
-	store     Store
-	command   *api.ShardCommand
-	requester *api.Requester
-	holder    lease.Holder // of requester
-	shard     *api.ShardRecord
-	names     []*nameChange // in order of their first change
-	nameIndex map[namespace.Key]*nameChange
-	isTrial   bool
-	undoLog   []kv.Write
-	result    Result
+	machine      Machine
+	store        Store
+	command      *api.ShardCommand
+	requester    *api.Requester
+	holder       lease.Holder // of requester
+	shard        *api.ShardRecord
+	names        []*nameChange // in order of their first change
+	nameIndex    map[namespace.Key]*nameChange
+	isTrial      bool
+	isResent     bool       // the entry repeats an outcome that a restore has lost
+	resentCopies []*api.Key // the conflict copies of that outcome
+	undoLog      []kv.Write
+	result       Result
 }
 
 func (c *change) setRequester(requester *api.Requester) {
@@ -154,6 +156,8 @@ func (c *change) runCommand() *api.HubError {
 		c.registerOffice(body.RegisterOffice)
 	case *api.ShardCommand_ResynchronizedGeneration:
 		return c.resynchronizeOffice(body.ResynchronizedGeneration)
+	case *api.ShardCommand_Reclaim:
+		return c.reclaimLeases(body.Reclaim)
 	case *api.ShardCommand_Decide:
 		c.decideTransaction(body.Decide)
 	case *api.ShardCommand_Finish:

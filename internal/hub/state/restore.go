@@ -1,8 +1,12 @@
 package state
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
 	"leasefs/internal/lease"
@@ -32,23 +36,33 @@ func Restore(store Store, restoration *api.Restoration) {
 	c := &change{View: NewView(store), store: store}
 	base, regrantWait := restoration.Generation<<generationShift, restoration.RegrantWait
 	shard := c.getShard()
+	previousBase, archivedPosition := shard.LastFence>>generationShift<<generationShift, shard.FeedPosition
 	shard.LastFence, shard.FeedPosition, shard.FeedStart, shard.FeedBytes, shard.RestoreTime = base, base, base, 0, restoration.Time
 	shard.RestoreFence = base
 	c.putRecord(keyShard, shard)
 	for _, session := range c.ListSessions() {
-		session.Generation, regrantWait = base, max(regrantWait, session.RemainingWait)
-		c.putSession(session)
 		if holder := lease.DecodeHolder(session.Holder); session.RemainingWait <= ExpiringWait { // a lost entry may have revoked any of them
+			session.MinReclaimGeneration = max(session.Generation, previousBase) + 1
 			for _, grant := range c.ListGrants(holder) {
 				c.DeleteLease(namespace.DecodeKey(grant.Key), holder)
 			}
 		}
+		session.Generation, regrantWait = base, max(regrantWait, session.RemainingWait)
+		c.putSession(session)
 	}
 	c.scanKeys(prefixRegistration, func(key string) bool {
-		holder := &api.LeaseHolder{Office: strings.TrimSuffix(key[len(prefixRegistration):], terminator), LeaseSessionId: RestoreSessionID}
-		c.putSession(&api.SessionRecord{Holder: holder, RemainingWait: regrantWait})
+		holder := newRestoreHolder(strings.TrimSuffix(key[len(prefixRegistration):], terminator))
+		session := cmp.Or(c.GetSession(holder), &api.SessionRecord{
+			Holder: holder.Encode(), MinReclaimGeneration: previousBase + 1, ArchivedPosition: archivedPosition,
+		})
+		session.RemainingWait = regrantWait
+		c.putSession(session)
 		return true
 	})
+}
+
+func newRestoreHolder(office string) lease.Holder {
+	return lease.Holder{Office: office, SessionID: RestoreSessionID}
 }
 
 // IsOfficeArchived reports whether a restore would wait for office.
@@ -64,7 +78,7 @@ func (c *change) registerOffice(registration *api.OfficeRegistration) {
 
 // MustResynchronize reports whether office has yet to resynchronize after a restore.
 func (v View) MustResynchronize(office string) bool {
-	return v.GetSession(lease.Holder{Office: office, SessionID: RestoreSessionID}) != nil
+	return v.GetSession(newRestoreHolder(office)) != nil
 }
 
 // FindUnsynchronizedOffice returns an office that has yet to resynchronize after a restore later than since, or "".
@@ -83,7 +97,7 @@ func (c *change) resynchronizeOffice(generation uint64) *api.HubError {
 	if _, err := c.getActiveSession(generation); err != nil {
 		return err
 	}
-	holder := lease.Holder{Office: c.holder.Office, SessionID: RestoreSessionID}
+	holder := newRestoreHolder(c.holder.Office)
 	if session := c.GetSession(holder); session != nil {
 		session.RemainingWait = 0
 		c.result.Sessions = append(c.result.Sessions, session)
@@ -95,4 +109,73 @@ func (c *change) resynchronizeOffice(generation uint64) *api.HubError {
 // precedesRestore reports whether fence was granted by a hub that has since been lost.
 func (c *change) precedesRestore(fence uint64) bool {
 	return fence != 0 && fence < c.shard.RestoreFence
+}
+
+// GetArchivedPosition returns the feed position after which office may know of changes that the shard lacks.
+func (v View) GetArchivedPosition(office string) uint64 {
+	return v.GetSession(newRestoreHolder(office)).GetArchivedPosition()
+}
+
+// IsAwaited reports whether the shard has granted nothing since a restore, because it waits for office.
+func (v View) IsAwaited(office string) bool { return !v.IsExpired(newRestoreHolder(office)) }
+
+// IsTrusted reports whether request is resent with fences that need no check: no name can have been
+// granted since its last outcome without knowledge of that outcome.
+func (v View) IsTrusted(office string, request *api.CommitRequest) bool {
+	// Feed positions and session generations start from the same base after a restore.
+	return request.Resent && v.IsAwaited(office) &&
+		(request.Outcome == nil || request.Outcome.LastPosition >= v.GetSession(newRestoreHolder(office)).MinReclaimGeneration)
+}
+
+// MayReclaim reports whether holder's lease table, as of previousGeneration, is more current than the archive's.
+func (v View) MayReclaim(holder lease.Holder, previousGeneration uint64) bool {
+	return v.IsAwaited(holder.Office) && previousGeneration >= v.GetSession(holder).GetMinReclaimGeneration() &&
+		previousGeneration >= v.GetSession(newRestoreHolder(holder.Office)).GetMinReclaimGeneration()
+}
+
+// reclaimLeases replaces archived leases with lower fences, whose releases were lost.
+func (c *change) reclaimLeases(request *api.ReclaimRequest) *api.HubError {
+	if _, err := c.getActiveSession(request.Generation); err != nil || !c.IsAwaited(c.holder.Office) {
+		return err
+	}
+	for _, reclaimed := range request.Leases {
+		key := namespace.DecodeKey(reclaimed.Key)
+		held, _ := lease.Find(c, key)
+		isLatest := reclaimed.Fence > held.Fence || reclaimed.Fence == held.Fence && held.Holder == c.holder
+		if !isLatest || !c.precedesRestore(reclaimed.Fence) || reclaimed.Fence < c.getName(key).Head.Fence {
+			continue
+		}
+		lease.Release(c, key, held.Holder, held.Fence, nil)
+		c.PutLease(key, lease.Lease{Holder: c.holder, Fence: reclaimed.Fence, User: &api.User{Office: c.holder.Office}})
+		record := getRecord[api.LeaseRecord](c.View, joinKey(prefixLease, key))
+		record.ReclaimedHeadVersionId = reclaimed.HeadVersionId
+		c.putRecord(joinKey(prefixLease, key), record)
+		c.result.Grants = append(c.result.Grants, &api.Grant{Key: reclaimed.Key, Fence: reclaimed.Fence})
+	}
+	return nil
+}
+
+// skipLostVersions rebases each mutation whose base is a commit that the restored shard lacks. Its fence shows that
+// the head is older than that base. The head is kept as a conflict copy unless it is the same file,
+// because the missing commit may have renamed it.
+func (g *group) skipLostVersions() {
+	for index, m := range g.mutations {
+		if !g.precedesRestore(m.Fence) || !m.isFenceCurrent || m.isCompanion ||
+			slices.ContainsFunc(g.mutations[:index], func(earlier *mutation) bool { return earlier.key == m.key }) {
+			continue
+		}
+		head := g.getName(m.key).Head
+		if head.VersionId == m.BaseVersionId || head.Fence >= m.Fence || !g.isResent && !g.isBasedOnReclaimedHead(m) {
+			continue
+		}
+		m.Mutation = proto.CloneOf(m.Mutation)
+		if m.BaseVersionId = head.VersionId; head.Inode.GetFileId() != m.Inode.GetFileId() {
+			m.skippedVersionID = head.VersionId
+		}
+	}
+}
+
+func (g *group) isBasedOnReclaimedHead(m *mutation) bool {
+	record := getRecord[api.LeaseRecord](g.View, joinKey(prefixLease, m.key))
+	return record != nil && record.ReclaimedHeadVersionId != nil && record.GetReclaimedHeadVersionId() == m.BaseVersionId
 }

@@ -54,7 +54,7 @@ func (c *change) openSession(command *api.OpenSessionCommand) *api.HubError {
 		session = &api.SessionRecord{Holder: c.holder.Encode()}
 	}
 	c.putRecord(joinParts(prefixOffice, c.holder.Office), &api.OfficeRecord{Epoch: c.requester.Epoch})
-	session.Generation++
+	session.Generation = max(session.Generation, c.shard.RestoreFence) + 1 // the archive can lack the whole session
 	c.recordRenewal(session, command.RegrantWait)
 	return nil
 }

@@ -1,0 +1,154 @@
+package vfs
+
+// A restored shard recovers until every office has reclaimed its leases and resent its commits. Meanwhile
+// the office works as if it were cut off from the shard, except that its term is renewed.
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"leasefs/api"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/identifier"
+	"leasefs/internal/namespace"
+)
+
+const (
+	maxReclaimsPerCall = 1024
+	// scanPageEntries bounds the time for which the search for lost directories holds the mutex.
+	scanPageEntries = 4096
+)
+
+var errOpenOvertaken = errors.New("a later OpenSession call has started")
+
+func (s *shard) isRecovering() bool { return s.mustResynchronize || s.awaitedOffice != "" }
+
+// isRenewing is isConnected for a shard that may be recovering.
+func (fs *FileSystem) isRenewing(shard *shard) bool {
+	return fs.isConnected(shard) || shard.isRecovering() && fs.now()-shard.renewalTime < disconnectTimeout
+}
+
+func decodeGrant(grant *api.Grant) leaseRef {
+	return leaseRef{namespace.DecodeKey(grant.GetKey()), grant.GetFence()}
+}
+
+func (fs *FileSystem) isHeld(ref leaseRef) bool { return fs.getFence(ref.key) == ref.fence }
+
+// reconcileRestoredLeases may block. It keeps the name leases of this office that the shard has or takes back.
+// The office may have released any other, or a name of any directory lease, and the name may since have had a higher fence.
+func (fs *FileSystem) reconcileRestoredLeases(shard *shard, opened *api.OpenSessionResponse) error {
+	fs.resetCount++ // a delayed response of the lost hub would confirm a release or a commit that this one lacks
+	shard.archivedPosition, shard.hasQueuedDirectories = opened.GetArchivedPosition(), false
+	grants := opened.GetLeases()
+	if opened.GetMayReclaim() {
+		reclaimed, err := fs.reclaimLeases(shard, opened)
+		if err != nil {
+			return err
+		}
+		grants = slices.Concat(grants, reclaimed)
+	}
+	var held []*api.Grant
+	var doubtful []leaseRef
+	for _, grant := range grants {
+		ref := decodeGrant(grant)
+		isHeld := fs.isHeld(ref)
+		if isHeld {
+			held = append(held, grant)
+		}
+		if !isHeld || ref.key.Name == "" {
+			doubtful = append(doubtful, ref)
+		}
+	}
+	fs.reconcileLeases(shard, held)
+	fs.surrenderLeases(doubtful...)
+	return nil
+}
+
+// reclaimLeases may block. It offers the shard the name leases that opened does not list, and returns those that it takes.
+func (fs *FileSystem) reclaimLeases(shard *shard, opened *api.OpenSessionResponse) (reclaimed []*api.Grant, err error) {
+	// The directory leases end first, so that they cover no further name during the calls.
+	var directoryLeases []leaseRef
+	for _, held := range listByName(fs.directoryLeases) {
+		if fs.getShard(held.key.DirectoryID) == shard {
+			directoryLeases = append(directoryLeases, held.leaseRef)
+		}
+	}
+	fs.surrenderLeases(directoryLeases...)
+	isListed := map[leaseRef]bool{}
+	for _, grant := range opened.GetLeases() {
+		isListed[decodeGrant(grant)] = true
+	}
+	var missing []*api.ReclaimedLease
+	for _, held := range fs.listAllLeases(func(held *lease) bool { return !isListed[held.leaseRef] && fs.getShard(held.key.DirectoryID) == shard }) {
+		missing = append(missing, &api.ReclaimedLease{Key: held.key.Encode(), Fence: held.fence, HeadVersionId: fs.findCommittedHeadID(held.key)})
+	}
+	serial := shard.openSerial
+	for batch := range slices.Chunk(missing, maxReclaimsPerCall) {
+		shard.openTime = fs.now()
+		request := &api.ReclaimRequest{Shard: shard.index, Generation: opened.GetGeneration(), Leases: batch}
+		response, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_Reclaim{Reclaim: request}}, callTimeout)
+		if err != nil {
+			return nil, err
+		}
+		if serial != shard.openSerial {
+			return nil, errOpenOvertaken
+		}
+		reclaimed = append(reclaimed, response.GetReclaim().GetLeases()...)
+	}
+	return reclaimed, nil
+}
+
+// findCommittedHeadID returns the version that the next commit of key must build on, or nil if the catalog lacks key.
+func (fs *FileSystem) findCommittedHeadID(key namespace.Key) *string {
+	entry := fs.catalog.Get(key)
+	if entry == nil {
+		return nil
+	}
+	if fs.isUncommittedVersion(key, entry.GetVersionId()) {
+		return new(fs.log.GetQueue(key)[0].Mutation.GetBaseVersionId())
+	}
+	return new(entry.GetVersionId())
+}
+
+func (fs *FileSystem) hasSurrendered(shard *shard) bool {
+	for ref := range fs.surrendered {
+		if fs.getShard(ref.key.DirectoryID) == shard {
+			return true
+		}
+	}
+	return false
+}
+
+// queueLostDirectories may block. It adds the directories that the archive may lack to the commits to resend.
+// The office that made one may never return, and this office's files in it would have no path.
+func (fs *FileSystem) queueLostDirectories(shard *shard) {
+	for cursor := ""; !fs.isClosed; fs.sleep(dispatchPause) {
+		var entries []*api.Entry
+		entries, cursor = fs.catalog.ListShardPage(shard.index, cursor, scanPageEntries)
+		for _, entry := range entries {
+			key := namespace.DecodeKey(entry.GetKey())
+			if entry.GetPosition() <= shard.archivedPosition || !namespace.IsDerivedDirectory(key, entry.GetInode(), entry.GetDirectoryGeneration()) {
+				continue
+			}
+			fs.storeUnarchived(shard, math.MaxInt64, &api.CommitRequest{
+				OperationId: identifier.Derive("directory", entry.GetVersionId()),
+				Outcome:     &api.KnownOutcome{FirstPosition: math.MaxUint64, LastPosition: entry.GetPosition(), RequiresOrder: true}, // its maker goes first
+				Mutations: []*api.Mutation{{
+					Key: entry.GetKey(), Fence: entry.GetFence(), VersionId: entry.GetVersionId(), Inode: entry.GetInode(),
+					SaveTime: entry.GetSaveTime(), DirectoryGeneration: entry.GetDirectoryGeneration(),
+				}},
+			})
+		}
+		if cursor == "" {
+			return
+		}
+	}
+}
+
+// mayLackCommits reports whether this machine has taken over without being in sync, and since then neither the
+// archive nor the partner has accounted for the partner's last commits.
+func (fs *FileSystem) mayLackCommits(shard *shard) bool {
+	shard.isPartnerUnconfirmed = shard.isPartnerUnconfirmed && fs.tenure.State().Mode != replica.ModePaired
+	return shard.isPartnerUnconfirmed && shard.hasArchive
+}

@@ -1,0 +1,150 @@
+package shard
+
+// After a restore, a shard waits for each office to reclaim its leases and resend its commits.
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/hub/state"
+	"leasefs/internal/namespace"
+)
+
+// resendProgress belongs to a session with state.RestoreSessionID.
+type resendProgress struct {
+	resendPosition uint64        // the office has resent its groups below this first_position
+	resendDeadline time.Duration // the session does not expire while its office keeps resending
+}
+
+// listRestoreSessionsLocked returns the sessions that a restored shard waits for before it grants anything.
+func (l *leader) listRestoreSessionsLocked() (awaited []*session) {
+	if !l.isRestoreWaitOver {
+		for _, session := range l.sessionList {
+			if session.holder.SessionID == state.RestoreSessionID {
+				awaited = append(awaited, session)
+			}
+		}
+		l.isRestoreWaitOver = awaited == nil
+	}
+	return awaited
+}
+
+// getAwaitedOfficeLocked returns "" once the wait has ended. It prefers an office that is not resending.
+func (l *leader) getAwaitedOfficeLocked() string {
+	awaited := l.listRestoreSessionsLocked()
+	if awaited == nil {
+		return ""
+	}
+	return slices.MinFunc(awaited, func(a, b *session) int { return cmp.Compare(a.resendDeadline, b.resendDeadline) }).holder.Office
+}
+
+func (l *leader) getAwaitedOffice() string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getAwaitedOfficeLocked()
+}
+
+func (l *leader) checkNoOfficeIsAwaited() *api.HubError {
+	if office := l.getAwaitedOffice(); office != "" {
+		return state.NewError(api.HubError_UNAVAILABLE, "the hub has been restored and waits for office %q", office)
+	}
+	return nil
+}
+
+// checkRestoreWait refuses the requests whose outcome depends on leases or commits that the shard may still lack.
+func (c *call) checkRestoreWait(forwarded *api.ForwardRequest) *api.HubError {
+	if !c.hasUnsynchronizedOffice {
+		return nil
+	}
+	request := forwarded.GetRequest()
+	commit := cmp.Or(request.GetCommit(), forwarded.GetCommit().GetRequest())
+	isChange := commit != nil && !commit.Resent || request.GetAcquire() != nil || request.GetRemoveDirectory() != nil ||
+		request.GetMoveDirectory() != nil || forwarded.GetPrepare() != nil || forwarded.GetFindHeldDirectories() != nil
+	// An office keeps its catalog, which has the commits that others have yet to resend.
+	isRead := (request.GetLookup() != nil || request.GetList() != nil || request.GetWatch() != nil) &&
+		c.holder.Office != "" && c.holder.Office != state.ImportOffice
+	if !isChange && !isRead {
+		return nil
+	}
+	// However late an office is, it first resends its commits. A user who read the version before her own
+	// last save would later replace that save unnoticed.
+	mustResynchronize := false
+	if err := c.readState(func(view state.View) { mustResynchronize = view.MustResynchronize(c.holder.Office) }); err != nil {
+		return err
+	}
+	if mustResynchronize {
+		return state.NewError(api.HubError_UNAVAILABLE, "the hub has been restored, and office %q has yet to resend its commits", c.holder.Office)
+	}
+	return c.checkNoOfficeIsAwaited()
+}
+
+func (c *call) reclaimLeases(request *api.ReclaimRequest) (*api.ReclaimResponse, *api.HubError) {
+	result, err := c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_Reclaim{Reclaim: request}})
+	if err != nil {
+		return nil, err
+	}
+	return &api.ReclaimResponse{Leases: result.Grants}, nil
+}
+
+// recommitGroup applies a group that this shard had applied before a restore. It waits for the groups
+// of other offices that it may depend on.
+func (c *call) recommitGroup(request *api.CommitRequest) (*api.CommitResponse, *api.HubError) {
+	var isExpected, isAwaited, isTrusted, mustWait bool
+	err := c.readState(func(view state.View) {
+		office := c.holder.Office
+		isExpected, isAwaited, isTrusted = view.MustResynchronize(office), view.IsAwaited(office), view.IsTrusted(office, request)
+		mustWait = view.GetOutcome(office, request.OperationId) == nil && (!isTrusted || request.Outcome.GetRequiresOrder() || !hasBases(view, request.Mutations))
+	})
+	if err != nil {
+		return nil, err
+	}
+	position := max(request.Outcome.GetFirstPosition(), 1)
+	if !isTrusted {
+		position = math.MaxUint64 // its fences can be checked only after the other offices have reclaimed theirs
+	}
+	isOldest := c.noteResend(position)
+	switch {
+	case !isExpected:
+		err = state.NewError(api.HubError_SESSION_INACTIVE, "office %q resends a group although it has resynchronized", c.holder.Office)
+	case !isAwaited:
+		err = c.checkNoOfficeIsAwaited()
+	case mustWait && !isOldest:
+		err = state.NewError(api.HubError_UNAVAILABLE, "the group follows one that another office has yet to resend")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.commitLocally(&api.CommitCommand{Request: request})
+}
+
+// noteResend records the requester's progress, and reports whether no other awaited office can have an older group.
+func (c *call) noteResend(position uint64) (isOldest bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isOldest = true
+	for _, awaited := range c.listRestoreSessionsLocked() {
+		if awaited.holder.Office == c.holder.Office {
+			awaited.resendProgress = resendProgress{position, c.Scheduler.Now() + unreachableTimeout}
+		} else if awaited.resendPosition < position {
+			isOldest = false
+		}
+	}
+	return isOldest
+}
+
+func hasBases(view state.View, mutations []*api.Mutation) bool {
+	isChanged := map[namespace.Key]bool{}
+	for _, mutation := range mutations {
+		key := namespace.DecodeKey(mutation.Key)
+		head := view.GetEntry(key)
+		isMerge := mutation.BaseVersionId == "" && namespace.IsDirectory(mutation.Inode) && head.Inode.GetFileId() == mutation.Inode.FileId
+		if !isChanged[key] && mutation.Fence != 0 && !mutation.Companion && !isMerge && head.VersionId != mutation.BaseVersionId {
+			return false
+		}
+		isChanged[key] = true
+	}
+	return true
+}
