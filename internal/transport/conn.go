@@ -44,6 +44,8 @@ type DialOptions struct {
 	IsWideArea  bool
 	// KeepSpare keeps an idle connection to a second address, which saves three round trips in a failover.
 	KeepSpare bool
+	Path      *Path        // optional; gives the connection mirrors while the path loses packets
+	IsBulk    bool         // the mirrors copy only small writes
 	Logger    *slog.Logger // optional
 }
 
@@ -59,6 +61,7 @@ type Conn struct {
 	pollCount        atomic.Int64
 	waiterCount      atomic.Int64 // calls that wait for a connection
 	isProbeRequested atomic.Bool
+	hasBeenCalled    atomic.Bool
 	isIdle           atomic.Bool // the monitor sleeps for longer than probeInterval
 
 	mutex         sync.Mutex
@@ -101,6 +104,16 @@ func (c *Conn) Address() string {
 		return ""
 	}
 	return c.active.address
+}
+
+// CountBytes returns what the present TCP connection has carried, or zeros if there is none.
+func (c *Conn) CountBytes() (sentBytes, receivedBytes uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.active == nil {
+		return 0, 0
+	}
+	return c.active.mirrored.getOffsets()
 }
 
 // WaitConnected waits until there is a connection or ctx ends.
@@ -177,6 +190,7 @@ func (c *Conn) requestProbe() {
 }
 
 func (c *Conn) waitForSession(ctx context.Context) (*session, error) {
+	c.hasBeenCalled.Store(true)
 	var timeout <-chan time.Time
 	for {
 		c.mutex.Lock()

@@ -76,6 +76,7 @@ func (m *monitor) check(now time.Duration) time.Duration {
 		return probeInterval
 	}
 	m.sendProbes(now)
+	m.updateMirrors(now)
 
 	// isIdle is set before callCount is read, so a call that starts now is either counted or wakes the monitor.
 	isQuiet := m.active.probeTime == 0 && (m.spare == nil || m.spare.probeTime == 0) && !m.needsSpare()

@@ -13,10 +13,11 @@ import (
 // proxy delays bytes. A connection that loses bytes in a cut never recovers, like one whose
 // retransmission timer has backed off to minutes.
 type proxy struct {
-	address string
-	delay   time.Duration
-	isCut   atomic.Bool
-	tasks   sync.WaitGroup
+	address              string
+	delay                time.Duration
+	isCut                atomic.Bool
+	isFirstConnectionCut atomic.Bool
+	tasks                sync.WaitGroup
 }
 
 func startProxy(t testing.TB, target string, roundTrip time.Duration) *proxy {
@@ -28,7 +29,7 @@ func startProxy(t testing.TB, target string, roundTrip time.Duration) *proxy {
 		p.tasks.Wait()
 	})
 	p.tasks.Go(func() {
-		for {
+		for isFirst := true; ; isFirst = false {
 			client, err := listener.Accept()
 			if err != nil {
 				return
@@ -38,14 +39,14 @@ func startProxy(t testing.TB, target string, roundTrip time.Duration) *proxy {
 				client.Close()
 				continue
 			}
-			p.forward(client, server)
-			p.forward(server, client)
+			p.forward(client, server, isFirst)
+			p.forward(server, client, isFirst)
 		}
 	})
 	return p
 }
 
-func (p *proxy) forward(source, destination net.Conn) {
+func (p *proxy) forward(source, destination net.Conn, isFirst bool) {
 	type packet struct {
 		data        []byte
 		arrivalTime time.Time
@@ -59,7 +60,7 @@ func (p *proxy) forward(source, destination net.Conn) {
 			if err != nil {
 				return
 			}
-			if isStalled = isStalled || p.isCut.Load(); !isStalled {
+			if isStalled = isStalled || p.isCut.Load() || isFirst && p.isFirstConnectionCut.Load(); !isStalled {
 				packets <- packet{buffer[:byteCount], time.Now().Add(p.delay)}
 			}
 		}

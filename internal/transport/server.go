@@ -37,6 +37,7 @@ type Server struct {
 	credentials *pki.Credentials
 	patterns    map[string][]pki.Identity // by service name; fixed before Serve
 	isDegraded  atomic.Bool
+	mirrors     mirrorService
 }
 
 // NewServer returns a server that completes a handshake only with nodes that match one of peerPatterns.
@@ -69,6 +70,7 @@ func NewServer(nodeCredentials *pki.Credentials, peerPatterns ...pki.Identity) *
 		}),
 	)
 	api.RegisterLivenessServer(server.Allow(peerPatterns...), livenessService{server: server})
+	api.RegisterMirrorServer(server.Allow(peerPatterns...), &server.mirrors)
 	return server
 }
 
@@ -127,7 +129,9 @@ type client struct {
 	generation       uint64
 	replySignal      chan struct{}
 	reportedDegraded atomic.Bool
-	socket           *observedConn
+	mirrored         *mirroredConn
+	socket           *observedConn // wraps mirrored
+	connectionID     []byte
 }
 
 // replyIfSilentSince has a probe answered if nothing was sent for replySilence after startTime.
@@ -148,8 +152,9 @@ type serverCredentials struct {
 }
 
 func (c serverCredentials) ServerHandshake(rawConn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	socket := &observedConn{Conn: rawConn}
-	client := &client{replySignal: make(chan struct{}, 1), socket: socket}
+	mirrored := &mirroredConn{Conn: suppressProbeRTT(rawConn)}
+	socket := &observedConn{Conn: mirrored}
+	client := &client{replySignal: make(chan struct{}, 1), mirrored: mirrored, socket: socket}
 	var firstUnansweredTime int64
 	socket.onRead = func() error {
 		if c.server.credentials.IsRevoked(client.identity, client.generation) {
@@ -171,6 +176,9 @@ func (c serverCredentials) ServerHandshake(rawConn net.Conn) (net.Conn, credenti
 		return nil, nil, err
 	}
 	client.TLSInfo = info.(credentials.TLSInfo)
+	if client.connectionID, err = exportConnectionID(client.State); err != nil {
+		return nil, nil, err
+	}
 	client.generation = pki.ReadGeneration(client.State.PeerCertificates[0])
 	client.identity, err = pki.ReadIdentity(client.State.PeerCertificates[0])
 	return conn, client, err
@@ -183,6 +191,7 @@ type livenessService struct {
 
 func (s livenessService) Probe(stream api.Liveness_ProbeServer) error {
 	client := getClient(stream.Context())
+	defer s.server.mirrors.register(client)()
 	go func() { // ends with the stream
 		for stream.RecvMsg(&api.ProbeMessage{}) == nil {
 			client.replyIfSilentSince(0)

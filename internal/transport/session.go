@@ -22,7 +22,10 @@ const maxRoundTripEstimate = time.Second
 // session is one TLS connection. It never reconnects.
 type session struct {
 	address        string
-	socket         *observedConn
+	tcpConn        net.Conn
+	mirrored       *mirroredConn // wraps tcpConn
+	socket         *observedConn // wraps mirrored
+	connectionID   []byte
 	client         *grpc.ClientConn
 	roundTrip      time.Duration
 	peer           pki.Identity
@@ -33,8 +36,10 @@ type session struct {
 	isDegraded  atomic.Bool
 	tasks       sync.WaitGroup
 
-	// probeTime is when the oldest unanswered probe was sent, or 0. Only the Conn's monitor uses it.
-	probeTime time.Duration
+	// Only the Conn's monitor uses these.
+	probeTime   time.Duration // when the oldest unanswered probe was sent, or 0
+	lossCount   int64
+	stopMirrors context.CancelFunc // nil without mirrors
 }
 
 // dialSession returns once the peer has accepted this node's certificate and answered a probe.
@@ -47,7 +52,8 @@ func dialSession(ctx context.Context, options *DialOptions, address string, onCh
 	if err != nil {
 		return nil, err
 	}
-	s := &session{address: address, socket: &observedConn{Conn: rawConn}, probeSignal: make(chan struct{}, 1)}
+	s := &session{address: address, tcpConn: rawConn, mirrored: &mirroredConn{Conn: suppressProbeRTT(rawConn)}, probeSignal: make(chan struct{}, 1)}
+	s.socket = &observedConn{Conn: s.mirrored}
 	stopAbort := context.AfterFunc(ctx, func() { s.socket.Close() })
 	stream, err := s.shakeHands(options)
 	if !stopAbort() {
@@ -96,6 +102,9 @@ func (s *session) shakeHands(options *DialOptions) (api.Liveness_ProbeClient, er
 		return nil, err
 	}
 	s.peer, s.peerGeneration = peer, pki.ReadGeneration(certificate)
+	if s.connectionID, err = exportConnectionID(tlsConn.ConnectionState()); err != nil {
+		return nil, err
+	}
 
 	var isTaken atomic.Bool
 	s.client, err = grpc.NewClient("passthrough:///node",
@@ -157,6 +166,9 @@ func (s *session) close() {
 	s.socket.Close() // first, so that gRPC does not wait to write its farewell to a full socket
 	if s.client != nil {
 		s.client.Close()
+	}
+	if s.stopMirrors != nil {
+		s.stopMirrors()
 	}
 	s.tasks.Wait()
 }

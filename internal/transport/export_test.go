@@ -1,0 +1,30 @@
+package transport
+
+// RecordLoss makes the path lossy.
+func (p *Path) RecordLoss() { p.lossTime.Store(int64(readClock())) }
+
+// ForgetLosses has the effect of mirrorLinger without a loss.
+func (p *Path) ForgetLosses() { p.lossTime.Store(0) }
+
+func (c *Conn) getActive() *session {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.active
+}
+
+// CountMirrors requires a connection.
+func (c *Conn) CountMirrors() int { return c.getActive().mirrored.countMirrors() }
+
+// CountMirrors sums over all connections.
+func (s *Server) CountMirrors() (count int) {
+	for _, value := range s.mirrors.clients.Range {
+		count += value.(*client).mirrored.countMirrors()
+	}
+	return count
+}
+
+func (c *mirroredConn) countMirrors() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.mirrorQueues)
+}

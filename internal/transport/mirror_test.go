@@ -1,0 +1,51 @@
+package transport_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"leasefs/api"
+	"leasefs/internal/transport"
+)
+
+func dialLossyPath(t *testing.T) (hub *testHub, conn *transport.Conn, path *transport.Path, polls *errgroup.Group) {
+	d := newDeployment(t)
+	hub, path, polls = d.startHub("hub0", 0), &transport.Path{}, &errgroup.Group{}
+	conn = transport.Dial(transport.DialOptions{
+		Credentials: d.issue(leedsA), Addresses: []string{hub.address}, Peer: transport.AnyHub, IsWideArea: true, Path: path,
+	})
+	t.Cleanup(conn.Close)
+	waitForAnswer(t, conn)
+	startPoll(conn, polls, "1")
+	<-hub.pollSignals
+	path.RecordLoss()
+	require.Eventually(t, func() bool { return conn.CountMirrors() > 0 && hub.server.CountMirrors() > 0 }, timeout, time.Millisecond)
+	return hub, conn, path, polls
+}
+
+func TestCallsPassAStalledConnectionThroughItsMirrors(t *testing.T) {
+	t.Parallel()
+	hub, conn, _, polls := dialLossyPath(t)
+	hub.isFirstConnectionCut.Store(true)
+	for range 10 {
+		_, err := callEcho(conn, &api.HubRequest{})
+		require.NoError(t, err)
+	}
+	// A replaced connection would have failed the poll.
+	hub.releasePolls()
+	require.NoError(t, polls.Wait())
+}
+
+func TestMirrorsCloseAfterTheLossesEnd(t *testing.T) {
+	t.Parallel()
+	hub, conn, path, polls := dialLossyPath(t)
+	require.Eventually(t, func() bool {
+		path.ForgetLosses()
+		return conn.CountMirrors()+hub.server.CountMirrors() == 0
+	}, timeout, time.Millisecond)
+	hub.releasePolls()
+	require.NoError(t, polls.Wait())
+}
