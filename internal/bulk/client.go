@@ -25,6 +25,10 @@ import (
 	"leasefs/internal/packstore"
 )
 
+// ConnectionCount connections keep each download batch of a lossy link apart from the recovery of the previous
+// ones, and their default send buffers cover 1 Gbit/s at a round trip of 100 ms.
+const ConnectionCount = 8
+
 const (
 	stallTimeout       = 4 * time.Second
 	stallCheckInterval = 250 * time.Millisecond
@@ -33,6 +37,9 @@ const (
 	retryDelay  = 50 * time.Millisecond
 	// A connection is avoided for failurePenalty after an attempt on it fails.
 	failurePenalty = 5 * time.Second
+	// A new connection sends initialWindowBytes per round trip. After warmBytes it has left slow start.
+	initialWindowBytes = 14 << 10
+	warmBytes          = 1 << 20
 )
 
 var (
@@ -40,11 +47,18 @@ var (
 	errStalled = fmt.Errorf("%w: no response for %s", packstore.ErrUnavailable, stallTimeout)
 )
 
+// Connection is a TCP connection that reconnects by itself.
+type Connection interface {
+	grpc.ClientConnInterface
+	// CountBytes returns what has been carried since the last reconnection.
+	CountBytes() (sentBytes, receivedBytes uint64)
+}
+
 // Options configures a Client.
 type Options struct {
 	// Connections carry the transfers. There is at least one. Each detects a silent peer, fails its
 	// streams and reconnects by itself. The caller closes them.
-	Connections []grpc.ClientConnInterface
+	Connections []Connection
 	// Probe is a connection over the same link that carries nothing else.
 	Probe  grpc.ClientConnInterface
 	Logger *slog.Logger
@@ -68,6 +82,7 @@ type Client struct {
 var _ packstore.Client = (*Client)(nil)
 
 type connection struct {
+	Connection
 	blob        api.BlobClient
 	activeBytes int // total size of the attempts in progress
 	failedAt    time.Time
@@ -82,7 +97,7 @@ func NewClient(options Options) *Client {
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	for _, clientConn := range options.Connections {
-		c.connections = append(c.connections, &connection{blob: api.NewBlobClient(clientConn)})
+		c.connections = append(c.connections, &connection{Connection: clientConn, blob: api.NewBlobClient(clientConn)})
 	}
 	c.prober.Go(func() { c.runProber(api.NewBlobClient(options.Probe)) })
 	return c
@@ -183,7 +198,7 @@ func (c *Client) runAttempt(ctx context.Context, f *flow, t transfer) error {
 	if err != nil {
 		return err
 	}
-	chosen := c.acquireConnection(size)
+	chosen := c.acquireConnection(f, size)
 	attemptCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	err = t.runAttempt(&attempt{ctx: attemptCtx, cancel: cancel, client: c, blob: chosen.blob, flow: f, grantedBytes: grantedBytes})
@@ -198,12 +213,23 @@ func (c *Client) runAttempt(ctx context.Context, f *flow, t transfer) error {
 
 // acquireConnection returns the least loaded connection without a recent failure, or else the
 // connection whose failure is the oldest.
-func (c *Client) acquireConnection(size int) *connection {
+func (c *Client) acquireConnection(f *flow, size int) *connection {
+	isLatencyCritical := f.isLatencyCritical()
+	// TCP's congestion window grows by the bytes that it has carried, and a load is relative to that window.
+	computeLoad := func(candidate *connection) float64 {
+		carriedBytes := uint64(warmBytes)
+		if sentBytes, receivedBytes := candidate.CountBytes(); isLatencyCritical && f.scheduler == c.uploads {
+			carriedBytes = sentBytes
+		} else if isLatencyCritical {
+			carriedBytes = receivedBytes
+		}
+		return float64(candidate.activeBytes+size) / float64(initialWindowBytes+min(carriedBytes, warmBytes))
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	best := c.connections[0]
 	for _, candidate := range c.connections[1:] {
-		isBetter := candidate.activeBytes < best.activeBytes
+		isBetter := computeLoad(candidate) < computeLoad(best)
 		if min(time.Since(candidate.failedAt), time.Since(best.failedAt)) < failurePenalty {
 			isBetter = candidate.failedAt.Before(best.failedAt)
 		}

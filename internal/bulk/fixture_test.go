@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
 	"leasefs/api"
 	"leasefs/internal/chunk"
@@ -27,9 +26,8 @@ import (
 )
 
 const (
-	testChunkBytes      = 64 << 10
-	testHubCount        = 2
-	testConnectionCount = 4
+	testChunkBytes = 64 << 10
+	testHubCount   = 2
 )
 
 // fixture is a Client, an emulated link, and hub nodes that share a store.
@@ -38,7 +36,7 @@ type fixture struct {
 	link    *wanem.Link
 	servers []*transport.Server
 	store   *hookedStore
-	dial    func(firstHubIndex int) *transport.Conn
+	dial    func(firstHubIndex int, isBulk bool) *transport.Conn
 }
 
 // hookedStore calls a hook before each Create.
@@ -96,19 +94,20 @@ func newFixture(t testing.TB, conditions wanem.Conditions, usePackets bool) *fix
 	}
 	credentials, err := authority.Issue(pki.Identity{Role: pki.RoleEdge, Office: "leeds", Node: "leeds-a"})
 	require.NoError(t, err)
-	f.dial = func(firstHubIndex int) *transport.Conn {
+	path := &transport.Path{}
+	f.dial = func(firstHubIndex int, isBulk bool) *transport.Conn {
 		conn := transport.Dial(transport.DialOptions{
-			Credentials: credentials, Peer: transport.AnyHub, IsWideArea: true,
+			Credentials: credentials, Peer: transport.AnyHub, IsWideArea: true, Path: path, IsBulk: isBulk,
 			Addresses: slices.Concat(addresses[firstHubIndex:], addresses[:firstHubIndex]),
 		})
 		t.Cleanup(conn.Close)
 		return conn
 	}
-	var connections []grpc.ClientConnInterface
-	for index := range testConnectionCount {
-		connections = append(connections, f.dial(index%testHubCount))
+	var connections []Connection
+	for index := range ConnectionCount {
+		connections = append(connections, f.dial(index%testHubCount, true))
 	}
-	f.Client = NewClient(Options{Connections: connections, Probe: f.dial(0)})
+	f.Client = NewClient(Options{Connections: connections, Probe: f.dial(0, false)})
 	t.Cleanup(f.Close)
 	return f
 }

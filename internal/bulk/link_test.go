@@ -89,7 +89,7 @@ func measureSaturatedLink(b *testing.B, f *fixture, direction wanem.Direction) {
 		repeat(&ordinaryTimes, 0, newTransfer(ordinary, packstore.ClassOrdinary))
 	}
 	repeat(&awaitedTimes, 2*time.Second, newTransfer(awaited, packstore.ClassAwaited))
-	control := api.NewLivenessClient(f.dial(0))
+	control := api.NewLivenessClient(f.dial(0, false))
 	repeat(&roundTrips, 10*time.Millisecond, func() error {
 		callCtx, endCall := context.WithCancel(ctx)
 		defer endCall()

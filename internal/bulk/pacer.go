@@ -21,10 +21,9 @@ const (
 	minTargetQueue  = 10 * time.Millisecond
 	emptyQueueShare = 0.4
 	longQueue       = 60 * time.Millisecond
-	// On a lossy link TCP stalls and bursts whatever the rate, and only a longer queue keeps the link busy
-	// through the stalls. The target grows by the average stall beyond ordinaryStall.
+	// A delivery that is later than ordinaryStall has waited in TCP.
 	ordinaryStall = 80 * time.Millisecond
-	// The target also grows with the jitter beyond ordinaryJitter, because a shorter queue cannot be told from it.
+	// The target grows with the jitter beyond ordinaryJitter, because a shorter queue cannot be told from it.
 	ordinaryJitter = 8 * time.Millisecond
 	jitterWeight   = 2
 	maxTargetQueue = 150 * time.Millisecond
@@ -83,7 +82,6 @@ type pacer struct {
 	jitter    time.Duration // average second difference of the delay, which a steadily changing queue does not raise
 	growth    float64
 	roundTrip time.Duration
-	stall     time.Duration // average time that a delivery takes beyond the round trip and the queue
 
 	isBacklogged  bool          // bytes wait in TCP because the router's queue is full
 	confirmedBase time.Duration // the base delay after the last drain, or a lower one since
@@ -147,10 +145,8 @@ func (p *pacer) update(usage linkUsage) {
 	queue := sample.delay - p.minima[0].delay
 	deliveryTime := p.measureDeliveryTime()
 	stall := deliveryTime - p.roundTrip - queue
-	if p.isBacklogged = queue > maxTargetQueue+longQueue && stall > ordinaryStall; !p.isBacklogged {
-		p.stall += time.Duration(float64(max(0, stall)-p.stall) * float64(elapsed) / float64(averagingTime))
-	}
-	target := min(maxTargetQueue, minTargetQueue+max(0, p.stall-ordinaryStall)+jitterWeight*max(0, p.jitter-ordinaryJitter))
+	p.isBacklogged = queue > maxTargetQueue+longQueue && stall > ordinaryStall
+	target := min(maxTargetQueue, minTargetQueue+jitterWeight*max(0, p.jitter-ordinaryJitter))
 	if rise := p.minima[0].delay - p.confirmedBase; rise > maxBaseRise {
 		p.confirmedBase, p.drainTime = p.minima[0].delay, max(p.drainTime, min(maxDrainTime, minDrainTime+4*rise))
 	}

@@ -11,17 +11,20 @@ import (
 )
 
 const (
-	// A grant covers quantumTime at the present rate, within the bounds on its size.
-	quantumTime     = 3 * time.Millisecond
+	// A grant covers quantumTime at the present rate, within the bounds on its size. Each grant of a download
+	// is a packet, whose loss delays the later ones, so a shorter quantum stalls more often on a lossy link.
+	quantumTime     = 8 * time.Millisecond
 	minQuantumBytes = 4 << 10
 	maxQuantumBytes = 256 << 10
 	// maxBurstTime is the unused rate that accumulates. It makes up for late timers.
 	maxBurstTime = 12 * time.Millisecond
 	// A flow is passed over while it has maxUntakenQuanta, so that a blocked connection does not idle the link.
-	maxUntakenQuanta = 8
+	maxUntakenQuanta = 3
 	// The oldest flow of the most urgent class receives one of every oldestShareDivisor grants.
 	oldestShareDivisor = 8
-	unlimitedGrant     = math.MaxInt32
+	// slowStartQueueBytes take about as long at 50 Mbit/s as the slow start of a connection at 250 ms.
+	slowStartQueueBytes = 8 << 20
+	unlimitedGrant      = math.MaxInt32
 )
 
 // scheduler grants the bytes of one direction of the link to flows, in priority order, at its pacer's rate.
@@ -49,6 +52,20 @@ func (s *scheduler) isIdle() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return len(s.flows) == 0
+}
+
+// isLatencyCritical reports whether somebody waits for f, and too little is queued to hide a slow start.
+func (f *flow) isLatencyCritical() bool {
+	s := f.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queuedBytes := 0
+	for _, other := range s.flows {
+		if other.priority.Class == packstore.ClassAwaited {
+			queuedBytes += other.totalBytes - other.grantedBytes
+		}
+	}
+	return f.priority.Class == packstore.ClassAwaited && queuedBytes < slowStartQueueBytes
 }
 
 func (s *scheduler) resetDelays() { s.update(s.pacer.resetDelays) }

@@ -89,3 +89,34 @@ func TestAnnouncedSizeCorrectsTheCharge(t *testing.T) {
 		})
 	}
 }
+
+type countingConnection struct {
+	Connection
+	receivedBytes uint64
+}
+
+func (c countingConnection) CountBytes() (sentBytes, receivedBytes uint64) { return 0, c.receivedBytes }
+
+func TestOnlyShortAwaitedTransfersAvoidSlowStart(t *testing.T) {
+	for _, test := range []struct {
+		class               packstore.Class
+		size, expectedIndex int
+	}{
+		{packstore.ClassAwaited, warmBytes, 1},
+		{packstore.ClassAwaited, 2 * slowStartQueueBytes, 0},
+		{packstore.ClassPrefetch, warmBytes, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &Client{downloads: newScheduler(time.Now()), connections: []*connection{
+				{Connection: countingConnection{}},
+				{Connection: countingConnection{receivedBytes: warmBytes}, activeBytes: warmBytes},
+			}}
+			f := c.downloads.addFlow(fixPriority(test.class, 0))
+			defer f.close()
+			f.restart(test.size)
+			_, err := f.takeGrant(t.Context())
+			require.NoError(t, err)
+			require.Same(t, c.connections[test.expectedIndex], c.acquireConnection(f, test.size))
+		})
+	}
+}

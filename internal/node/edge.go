@@ -23,15 +23,13 @@ import (
 	"leasefs/internal/transport"
 )
 
-// bulkConnectionCount is what fills a long link that loses packets; one BBR connection does not.
-const bulkConnectionCount = 4
-
 // edge is the process of a filer.
 type edge struct {
 	*process
 	config         *config.Edge
 	hubs           *enroll.Hubs
 	hubConns       []hubConn
+	hubPath        transport.Path
 	controlConn    *transport.Conn
 	hub            control.Caller
 	content        *filestore.Store
@@ -73,12 +71,12 @@ func (e *edge) start() error {
 	if e.hubs, err = enroll.LoadHubs(e.config.CredentialsDirectory, nil); err != nil {
 		return err
 	}
-	e.controlConn = e.dialHub("control", 0, true)
+	e.controlConn = e.dialHub("control", 0, transport.DialOptions{KeepSpare: true})
 	e.hub = transport.NewControlCaller(e.controlConn)
 	// On the control connection, a lost pacing probe would delay the calls behind it.
-	bulkOptions := bulk.Options{Probe: e.dialHub("pacing", 0, false), Logger: e.logger}
-	for index := range bulkConnectionCount {
-		bulkOptions.Connections = append(bulkOptions.Connections, e.dialHub("bulk", index, false))
+	bulkOptions := bulk.Options{Probe: e.dialHub("pacing", 0, transport.DialOptions{}), Logger: e.logger}
+	for index := range bulk.ConnectionCount {
+		bulkOptions.Connections = append(bulkOptions.Connections, e.dialHub("bulk", index, transport.DialOptions{IsBulk: true}))
 	}
 	packs := bulk.NewClient(bulkOptions)
 	e.undo.push(packs.Close)
@@ -134,14 +132,11 @@ func (e *edge) start() error {
 }
 
 // dialHub spreads the offices, and one office's connections, over the hub nodes.
-func (e *edge) dialHub(purpose string, index int, keepSpare bool) *transport.Conn {
+func (e *edge) dialHub(purpose string, index int, options transport.DialOptions) *transport.Conn {
 	rotation := uint64(crc32.ChecksumIEEE([]byte(e.config.Office))) + uint64(index)
-	conn := e.dial(purpose, transport.DialOptions{
-		Addresses:  rotateAddresses(e.listHubAddresses(e.hubs.List()), rotation),
-		Peer:       transport.AnyHub,
-		IsWideArea: true,
-		KeepSpare:  keepSpare,
-	})
+	options.Addresses = rotateAddresses(e.listHubAddresses(e.hubs.List()), rotation)
+	options.Peer, options.IsWideArea, options.Path = transport.AnyHub, true, &e.hubPath
+	conn := e.dial(purpose, options)
 	e.hubConns = append(e.hubConns, hubConn{conn, rotation})
 	return conn
 }
