@@ -5,7 +5,7 @@
 After the first fixes (`simulation.md`) about 1 seed in 6,000 still failed. Those that erase the whole hub are in
 `hub-archive.md`. This file has the others. I had guessed that several were errors of the checks. Each was a bug.
 
-Seeds change with every commit, so a seed that passes after a fix proves little. Each bug has a directed test in
+Seeds change with every commit, so a seed that passes after a fix proves little. Each bug has a directed test, most in
 `internal/edge/vfs/staleness_test.go`, and I saw each test fail without its fix.
 
 ## Bugs
@@ -17,6 +17,8 @@ Seeds change with every commit, so a seed that passes after a fix proves little.
 | 30268 at `5a5657a` | A connected office did not find a committed file, for a whole term | A user had created that name during an outage, and the filer died before the first save. The recovered edit session kept showing "absent" | A session with no file and no record ends at the takeover |
 | 7639 at `c756df3`'s faults | The head stayed at an old save while the office showed the newest as committed | A returning machine salvaged a save that its partner also had. That raised the session's sequence number at the hub, which then skipped the partner's own commit | A salvaged save has a session ID of its own, and records that the partner has are not salvaged |
 | 62473, the same | A save was replaced with no conflict copy | A read that failed for lack of a link had counted as seeing the version | A read counts once it has succeeded, and a failure reverts what the open recorded |
+| 376488 at `8c1d471` | A refusal named a user who had closed the file | Her release arrived after a colleague's open, and the session kept her name | The name passes to a remaining writer |
+| 29895 at `dd43f58` | A save was replaced with no conflict copy | The record of a first read was on one disk only, in write-through mode. That disk came back as an older copy with every save, so it counted as in sync | A copied disk drops its lease table, which also makes users without a record count as not having seen newer versions |
 
 ## Options not taken
 

@@ -126,10 +126,15 @@ func (m *Machine) claimEpochLocked() {
 		return
 	}
 	m.logger.Info("claimed an epoch", "epoch", entry.GetEpoch())
-	m.hub, m.partner.verifiedProcessID, m.state.IsDiskCopied = hubView{}, partnerProcessID, false
-	if m.tenure == nil {
+	if m.state.GetIsDiskCopied() {
+		// The copy has every save, but may lack records that write-through mode keeps on one disk only.
+		m.endTenureLocked(errOutOfSync)
+		m.startTenureLocked()
+		m.tenure.applyLocked([]replica.Record{replica.NewPrefixDeletion(replica.PrefixLease)})
+	} else if m.tenure == nil {
 		m.startTenureLocked()
 	}
+	m.hub, m.partner.verifiedProcessID, m.state.IsDiskCopied = hubView{}, partnerProcessID, false
 	t := m.tenure
 	if t.epoch = entry.GetEpoch(); t.mode == replica.ModeAlone {
 		t.lastMode, t.quorumDeadline = replica.ModeWriteThrough, m.now()+quorumTimeout

@@ -412,6 +412,7 @@ func TestCopiedDiskDoesNotTakeOverAsInSync(t *testing.T) {
 func TestPairOnCopiedDisksContinuesOnceTheHubAnswers(t *testing.T) {
 	runPair(t, func(o *testOffice, a, b *testMachine) {
 		leaseSessionID := a.tenure.LeaseSessionID()
+		a.putRecord(replica.PrefixLease + "x")
 		a.save("x")
 		heal := o.cutWAN()
 		for _, m := range []*testMachine{a, b} {
@@ -424,6 +425,7 @@ func TestPairOnCopiedDisksContinuesOnceTheHubAnswers(t *testing.T) {
 		heal()
 		o.waitForPair(a)
 		a.requireSaves("x")
+		require.False(t, a.hasRecord(replica.PrefixLease+"x"), "the lease table of a copied disk")
 		require.Equal(t, leaseSessionID, a.tenure.LeaseSessionID())
 	})
 }

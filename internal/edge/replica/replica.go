@@ -15,7 +15,7 @@ import (
 const (
 	// PrefixSave records hold the operation log and edit sessions. Without a standby the hub stores them.
 	PrefixSave = "s/"
-	// PrefixLease records hold the lease table. A machine that takes over without being in sync drops them.
+	// PrefixLease records hold the lease table. A machine that takes over without being in sync, or with a copied disk, drops them.
 	PrefixLease = "l/"
 	// PrefixCache records can be fetched again, and have no drafts. A machine that takes over without being in sync drops them.
 	PrefixCache = "c/"
