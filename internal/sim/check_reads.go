@@ -102,8 +102,7 @@ func (s *simulation) checkOpens(final *finalState) {
 
 // listCurrentVersions returns the newest version that was committed before an open, or nil, and all that are no older.
 func (s *simulation) listCurrentVersions(observation *openObservation, versions []*api.Entry) (newest *api.Entry, current []*api.Entry) {
-	newestIndex := 0
-	for headIndex, head := range observation.heads {
+	for _, head := range observation.heads {
 		if s.mayBeRolledBack(head) {
 			continue
 		}
@@ -112,10 +111,11 @@ func (s *simulation) listCurrentVersions(observation *openObservation, versions 
 			s.fail("P3", "the history of %s lacks %s, which was committed at %s", observation.document.path, s.findSave(head.entry), head.time)
 		}
 		if newest == nil || index+1 < len(current) {
-			newest, current, newestIndex = versions[index], slices.Clone(versions[:index+1]), headIndex
+			newest, current = versions[index], slices.Clone(versions[:index+1])
 		}
 	}
-	for _, head := range s.history.heads[observation.key][newestIndex:] {
+	newestIndex := slices.IndexFunc(observation.heads, func(head observedHead) bool { return head.isVersion(newest) })
+	for _, head := range s.history.heads[observation.key][newestIndex+1:] {
 		if s.mayBeRolledBack(head) {
 			current = append(current, head.entry)
 		}

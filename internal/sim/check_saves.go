@@ -65,7 +65,7 @@ func (s *simulation) hasCause(final *finalState, conflict *api.Conflict, content
 		return true
 	}
 	if conflict.GetCause() == api.Conflict_UNSEEN_HEAD {
-		return s.wasReplacedUnseen(content, final.getHistory(namespace.DecodeKey(conflict.GetOriginal())))
+		return s.isPreservedForLostHub(conflict) || s.wasReplacedUnseen(content, final.getHistory(namespace.DecodeKey(conflict.GetOriginal())))
 	}
 	// A new file can meet the same name, or the same directory, made by another office while that was cut off.
 	isNewFile := conflict.GetCause() == api.Conflict_NAME_COLLISION || len(splitPath(content.path)) > 2

@@ -51,7 +51,12 @@ type renewalKey struct {
 }
 
 func (s *simulation) observeRequest(exchange *hubExchange) {
-	s.releaseDroppedGrants(exchange)
+	for _, heartbeat := range exchange.request.GetHeartbeat().GetShards() {
+		s.releaseDroppedGrants(exchange, heartbeat.GetShard(), heartbeat.GetGeneration())
+	}
+	if report := exchange.request.GetConfirmArchive(); report != nil {
+		s.releaseDroppedGrants(exchange, report.GetShard(), report.GetResynchronizedGeneration())
+	}
 	if move := exchange.request.GetMoveDirectory(); move != nil && s.history.operations[move.GetOperationId()] == 0 {
 		s.history.operations[move.GetOperationId()] = s.world.Now()
 		s.history.moves[move.GetDirectoryId()] = &directoryMove{operationID: move.GetOperationId(), source: namespace.DecodeKey(move.GetSource().GetKey())}
@@ -76,9 +81,6 @@ func (s *simulation) observeResponse(exchange *hubExchange) {
 	}
 	s.checkEpochIsCurrent(exchange)
 	s.observeRestore(exchange)
-	for _, recall := range response.GetWaitRecalls().GetRecalls() {
-		h.recallTimes[namespace.DecodeKey(recall.GetKey())] = s.world.Now()
-	}
 	for _, granted := range response.GetAcquire().GetGrants() {
 		key := namespace.DecodeKey(granted.GetKey())
 		if key.Name != "" && !slices.ContainsFunc(h.grants[key], func(known grant) bool { return known.fence == granted.GetFence() && known.holder == requester }) {
@@ -104,10 +106,18 @@ func (s *simulation) observeResponse(exchange *hubExchange) {
 	}
 }
 
+// observeRecalls is called when response reaches an office, which can be long after it left the hub.
+func (s *simulation) observeRecalls(response *api.HubResponse) {
+	for _, recall := range response.GetWaitRecalls().GetRecalls() {
+		s.history.recallTimes[namespace.DecodeKey(recall.GetKey())] = s.world.Now()
+	}
+}
+
 // observedOutcome is the response to a commit.
 type observedOutcome struct {
 	requestTime, time time.Duration // when the group first reached the hub, and when the response left it
-	isRecorded        bool          // a filer has since asked whether the archive has it
+	isRejected        bool
+	isRecorded        bool // a filer has since asked whether the archive has it
 }
 
 // observedHead is an entry in the response to a commit.

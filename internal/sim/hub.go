@@ -74,6 +74,7 @@ func (c *hubCaller) Call(request *api.HubRequest, timeout time.Duration) (respon
 		return err
 	})
 	if err == nil {
+		s.observeRecalls(response)
 		c.edge.office.observeRenewals(request, response, sendTime)
 	}
 	return response, err

@@ -114,7 +114,9 @@ func (s *simulation) observeRestore(exchange *hubExchange) {
 	switch {
 	case response.GetCommit() != nil:
 		operationID := request.GetCommit().GetOperationId()
-		h.outcomes[operationID] = &observedOutcome{requestTime: h.operations[operationID], time: s.world.Now(), isRecorded: request.GetCommit().GetResent()}
+		h.outcomes[operationID] = &observedOutcome{
+			requestTime: h.operations[operationID], time: s.world.Now(), isRecorded: request.GetCommit().GetResent(), isRejected: response.GetCommit().GetRejected(),
+		}
 	case response.GetOpenSession() != nil:
 		key := officeShard{exchange.office, request.GetOpenSession().GetShard()}
 		if request.GetOpenSession().GetPreviousGeneration() == 0 {
@@ -132,14 +134,15 @@ func (s *simulation) observeRestore(exchange *hubExchange) {
 	}
 }
 
-// releaseDroppedGrants follows a holder's report that it has dropped the leases that a restored shard does not have.
-func (s *simulation) releaseDroppedGrants(exchange *hubExchange) {
-	report := exchange.request.GetConfirmArchive()
-	reporter := renewalKey{holder{exchange.office, exchange.request.GetLeaseSessionId()}, report.GetShard()}
+// releaseDroppedGrants follows the first use of a generation that a restored shard has opened. The holder
+// has then dropped the leases that the shard neither listed nor took back.
+func (s *simulation) releaseDroppedGrants(exchange *hubExchange, shard uint32, generation uint64) {
+	reporter := renewalKey{holder{exchange.office, exchange.request.GetLeaseSessionId()}, shard}
 	opened := s.history.openedSessions[reporter]
-	if opened == nil || report.GetResynchronizedGeneration() != opened.GetGeneration() || !s.history.mustResynchronize(officeShard{exchange.office, reporter.shard}) {
+	if !opened.GetMustResynchronize() || opened.GetGeneration() != generation {
 		return
 	}
+	opened.MustResynchronize = false
 	for key, grants := range s.history.grants {
 		for _, granted := range grants {
 			isKept := slices.ContainsFunc(opened.GetLeases(), func(kept *api.Grant) bool {
@@ -191,5 +194,13 @@ func (s *simulation) hasRolledBackCommit(isMatch func(*api.Entry) bool) bool {
 func (s *simulation) isCreationRolledBack(name string) bool {
 	return s.hasRolledBackCommit(func(entry *api.Entry) bool {
 		return entry.GetVersionNumber() == 1 && slices.Contains(splitPath(name), entry.GetInode().GetName())
+	})
+}
+
+// isPreservedForLostHub reports whether a restored shard wrote conflict for a group that it rejected.
+// The shard cannot know whether the lost hub had applied that group.
+func (s *simulation) isPreservedForLostHub(conflict *api.Conflict) bool {
+	return len(s.history.restores) > 0 && slices.ContainsFunc(s.history.heads[namespace.DecodeKey(conflict.GetCopy())], func(head observedHead) bool {
+		return head.entry.GetConflictId() == conflict.GetId() && head.isOwn && head.isRejected && head.time > s.history.restores[0].destroyTime
 	})
 }

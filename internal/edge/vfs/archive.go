@@ -3,6 +3,7 @@ package vfs
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,10 @@ const (
 	// confirmInterval lets one call confirm many commits.
 	confirmInterval     = 5 * time.Second
 	maxConfirmedPerCall = 4096
+	// orderShift leaves room between the orders of two feed positions.
+	orderShift = 8
+	// directoryOrder follows the order of every commit; see queueLostDirectories.
+	directoryOrder = math.MaxInt64
 )
 
 // unarchived is the work of one shard that a restore of the hub could undo.
@@ -34,9 +39,8 @@ type unarchived struct {
 	mustResynchronize    bool
 	awaitedOffice        string
 	lastOrder            int64
-	archivedPosition     uint64
-	hasQueuedDirectories bool
-	isPartnerUnconfirmed bool // see mayLackCommits
+	archivedPosition     uint64 // 0 unless queueLostDirectories is due
+	isPartnerUnconfirmed bool   // see mayLackCommits
 }
 
 func formatUnarchivedPrefix(shard *shard) string {
@@ -52,14 +56,26 @@ func (fs *FileSystem) keepUntilArchived(request *api.CommitRequest, outcome *api
 		}
 	}
 	for _, shard := range shards {
-		shard.lastOrder = max(shard.lastOrder+1, fs.readWallTime())
-		fs.storeUnarchived(shard, shard.lastOrder, fs.newResendRequest(shard, request, outcome))
+		// Positions order the records of both machines, but a group without an effect has an old one.
+		part := fs.newResendRequest(shard, request, outcome)
+		shard.lastOrder = max(shard.lastOrder+1, int64(part.GetOutcome().GetFirstPosition()<<orderShift))
+		fs.storeUnarchived(shard, shard.lastOrder, part)
 		fs.startConfirmations(shard)
 	}
 }
 
 func (fs *FileSystem) storeUnarchived(shard *shard, order int64, request *api.CommitRequest) {
 	fs.tenure.Apply(replica.NewRecord(fmt.Sprintf("%s%020d/%s", formatUnarchivedPrefix(shard), order, request.GetOperationId()), request))
+}
+
+func (fs *FileSystem) loadLastOrder(shard *shard) {
+	prefix := formatUnarchivedPrefix(shard)
+	replica.ScanPrefix(fs.tenure, prefix, func(record replica.Record) {
+		var order int64
+		if _, err := fmt.Sscanf(record.Key, prefix+"%d/", &order); err == nil && order != directoryOrder {
+			shard.lastOrder = order
+		}
+	})
 }
 
 func (fs *FileSystem) needsConfirmation(shard *shard) bool {
@@ -165,8 +181,7 @@ func (fs *FileSystem) isConfirmationDue(shard *shard, dueTime time.Duration) boo
 // confirmArchive blocks. It forgets the oldest commits if the archive has them, and otherwise resends the missing ones.
 func (fs *FileSystem) confirmArchive(shard *shard) (hasMore bool, err error) {
 	generation, wasRecovering := shard.generation, shard.isRecovering()
-	if shard.mustResynchronize && !shard.hasQueuedDirectories {
-		shard.hasQueuedDirectories = true
+	if shard.mustResynchronize && shard.archivedPosition != 0 {
 		fs.queueLostDirectories(shard)
 	}
 	records := fs.listUnarchived(shard, maxConfirmedPerCall)

@@ -87,6 +87,7 @@ func (fs *FileSystem) loadLink(shardCount uint32) {
 			shard.term, shard.renewalTime = time.Duration(stored.GetTerm()), time.Duration(primary.GetTime())
 			shard.standby = replica.ClockReading{Machine: standby.GetMachine(), BootID: standby.GetBootId(), Time: time.Duration(standby.GetTime())}
 		}
+		fs.loadLastOrder(shard)
 		fs.shards = append(fs.shards, shard)
 	}
 }

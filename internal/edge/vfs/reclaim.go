@@ -39,7 +39,7 @@ func (fs *FileSystem) isHeld(ref leaseRef) bool { return fs.getFence(ref.key) ==
 // The office may have released any other, or a name of any directory lease, and the name may since have had a higher fence.
 func (fs *FileSystem) reconcileRestoredLeases(shard *shard, opened *api.OpenSessionResponse) error {
 	fs.resetCount++ // a delayed response of the lost hub would confirm a release or a commit that this one lacks
-	shard.archivedPosition, shard.hasQueuedDirectories = opened.GetArchivedPosition(), false
+	shard.archivedPosition = opened.GetArchivedPosition()
 	grants := opened.GetLeases()
 	if opened.GetMayReclaim() {
 		reclaimed, err := fs.reclaimLeases(shard, opened)
@@ -123,15 +123,17 @@ func (fs *FileSystem) hasSurrendered(shard *shard) bool {
 // queueLostDirectories may block. It adds the directories that the archive may lack to the commits to resend.
 // The office that made one may never return, and this office's files in it would have no path.
 func (fs *FileSystem) queueLostDirectories(shard *shard) {
+	archivedPosition := shard.archivedPosition
+	shard.archivedPosition = 0
 	for cursor := ""; !fs.isClosed; fs.sleep(dispatchPause) {
 		var entries []*api.Entry
 		entries, cursor = fs.catalog.ListShardPage(shard.index, cursor, scanPageEntries)
 		for _, entry := range entries {
 			key := namespace.DecodeKey(entry.GetKey())
-			if entry.GetPosition() <= shard.archivedPosition || !namespace.IsDerivedDirectory(key, entry.GetInode(), entry.GetDirectoryGeneration()) {
+			if entry.GetPosition() <= archivedPosition || !namespace.IsDerivedDirectory(key, entry.GetInode(), entry.GetDirectoryGeneration()) {
 				continue
 			}
-			fs.storeUnarchived(shard, math.MaxInt64, &api.CommitRequest{
+			fs.storeUnarchived(shard, directoryOrder, &api.CommitRequest{
 				OperationId: identifier.Derive("directory", entry.GetVersionId()),
 				Outcome:     &api.KnownOutcome{FirstPosition: math.MaxUint64, LastPosition: entry.GetPosition(), RequiresOrder: true}, // its maker goes first
 				Mutations: []*api.Mutation{{

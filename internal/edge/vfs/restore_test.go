@@ -304,3 +304,39 @@ func TestRecreationIsResentAfterTheEarlierFileOfThatName(t *testing.T) {
 		f.requireTree(map[string]string{"plan": "v1", "old-notes": "v1", "notes": "v2"})
 	})
 }
+
+func TestCommitsAreResentInOrderAfterAStepOfTheWallClock(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		f.freezeArchive()
+		f.commitEdit(f.leeds.as(1), "v2")
+		f.leeds.machine.StepWallClock(-time.Hour)
+		f.leeds.restart()
+		f.commitEdit(f.leeds.as(1), "v3")
+		f.restoreHub()
+		f.requireTree(map[string]string{"plan": "v3"})
+	})
+}
+
+func TestConflictCopiesOfOneAuthorDoNotSwapNames(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		alice, bob, carol := f.leeds.as(1), f.perth.as(2), f.leeds.as(3)
+		bob.read("plan")
+		carol.read("plan")
+		f.commitEdit(alice, "v2")
+		f.freezeArchive()
+		bob.write("plan", "v3")
+		f.commitEdit(alice, "v4")
+		carol.write("plan", "v5")
+		f.settle()
+		entries, err := f.leeds.fs.ReadDirectory(filesystem.Caller{}, filesystem.RootNode)
+		require.NoError(t, err)
+		second := entries[len(entries)-1].Name
+		require.Equal(t, "v4", carol.read(second))
+		f.perth.isCut = true
+		f.restoreHub()
+		f.world.Sleep(regrantWait)
+		f.perth.isCut = false
+		f.settle()
+		require.Equal(t, "v4", carol.read(second))
+	})
+}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 	"leasefs/internal/lease"
 	"leasefs/internal/namespace"
 )
+
+// maxResentOrdinal bounds the search for the name that a conflict copy had before a restore.
+const maxResentOrdinal = 256
 
 // keepSaves turns the saves of a rejected group into conflict copies. It returns true if each key that
 // is not a companion ends as the group intended.
@@ -140,7 +144,7 @@ func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLast
 	}
 	for _, m := range mutations {
 		// A lost hub may have applied m, and the version's author may have gone on from there.
-		if isAnyApplied || g.precedesRestore(m.Fence) {
+		if isAnyApplied || g.precedesRestore(m.Fence) || g.isResent && len(g.outcome.Copies) < len(g.resentCopies) {
 			g.preserveVersions(m)
 		}
 	}
@@ -283,13 +287,22 @@ func (c *change) isCopyNameLeased(key namespace.Key) bool {
 
 func (c *change) chooseConflictName(conflict *api.Conflict, original *api.Inode) string {
 	saveTime := time.Unix(0, cmp.Or(conflict.SaveTime, original.ModifyTime))
-	for ordinal := 1; ; ordinal++ {
-		spelling := namespace.FormatConflictName(original, conflict.User, saveTime, ordinal)
-		key := namespace.NewKey(conflict.Original.DirectoryId, spelling)
-		if !c.isCopyNameLeased(key) && c.getName(key).Head.Inode == nil && !c.hasKey(joinKey(prefixLock, key)) {
+	findFreeName := func(maxOrdinal int, isEligible func(namespace.Key) bool) string {
+		for ordinal := 1; ordinal <= maxOrdinal; ordinal++ {
+			spelling := namespace.FormatConflictName(original, conflict.User, saveTime, ordinal)
+			key := namespace.NewKey(conflict.Original.DirectoryId, spelling)
+			if isEligible(key) && !c.isCopyNameLeased(key) && c.getName(key).Head.Inode == nil && !c.hasKey(joinKey(prefixLock, key)) {
+				return spelling
+			}
+		}
+		return ""
+	}
+	if c.isResent {
+		if spelling := findFreeName(maxResentOrdinal, c.isResentCopy); spelling != "" {
 			return spelling
 		}
 	}
+	return findFreeName(math.MaxInt, func(namespace.Key) bool { return true })
 }
 
 func (c *change) resolveConflict(conflictID string) (found bool) {
