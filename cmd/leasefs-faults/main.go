@@ -44,6 +44,7 @@ func newRunCommand() *cobra.Command {
 				options.Seed = rand.Uint64()
 			}
 			options.RecordPath, options.Progress = filepath.Join(options.Directory, "logs", "record.jsonl"), command.ErrOrStderr()
+			options.Samples = command.OutOrStdout()
 			command.Printf("seed %d, record %s\n", options.Seed, options.RecordPath)
 			if err := faulttest.Run(command.Context(), options); err != nil {
 				return err
@@ -58,6 +59,7 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&options.DocumentCount, "documents", defaultDocumentCount, "number of documents")
 	flags.DurationVar(&options.MeanGap, "mean-gap", 25*time.Second, "mean time between two faults of one link, or of one pair")
 	flags.IntVar(&options.ObjectStoreProcessID, "object-store-process", 0, "process ID of the S3 server, to pause it for outages")
+	flags.DurationVar(&options.SoakDuration, "soak", 0, "run for this long instead, end no process, and print each node's use of resources every minute")
 	flags.BoolVar(&options.UsesLoss, "loss", false, "also inject packet loss; needs root")
 	return command
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -59,7 +60,11 @@ func newMountCommand() *cobra.Command {
 	create.Flags().DurationVar(&settings.ClockSkew, "clock-skew", 200*time.Millisecond, "bound on the difference between the machines' clocks")
 	cobra.CheckErr(create.MarkFlagRequired("regrant-wait"))
 	addStep("load", "Edit and read, on every filer, while faults are injected", func(ctx context.Context) error {
-		workload.RunClients(ctx, *office, rand.New(rand.NewPCG(rand.Uint64(), 0)), func(*rand.Rand) faulttest.Machine { return machine })
+		chooseMachine := func(*rand.Rand) faulttest.Machine { return machine }
+		var clients sync.WaitGroup
+		clients.Go(func() { workload.RunClients(ctx, *office, rand.New(rand.NewPCG(rand.Uint64(), 0)), chooseMachine) })
+		clients.Go(func() { workload.RunTreeClients(ctx, *office, rand.New(rand.NewPCG(rand.Uint64(), 0)), chooseMachine) })
+		clients.Wait()
 		return nil
 	})
 	addStep("open", "After the faults, wait until every document opens for writing", func(ctx context.Context) error {

@@ -50,6 +50,17 @@ func formatDocumentName(index int) string {
 	return fmt.Sprintf("fault-test/project%d/document%03d.%s", index/documentsPerProject, index, extension)
 }
 
+// listDocuments returns the documents that exist from the start.
+func (w Workload) listDocuments() (names []string) {
+	for index := range w.DocumentCount {
+		names = append(names, formatDocumentName(index))
+	}
+	for index := range movingDirectoryCount {
+		names = append(names, formatMovingDocumentName(index))
+	}
+	return names
+}
+
 func generateID() string { return cryptorand.Text()[:10] }
 
 // CreateDocuments writes the first version of every document. The caller makes waitCommitted wait until
@@ -58,11 +69,14 @@ func (w Workload) CreateDocuments(mount string, waitCommitted func() error) erro
 	if err := os.Mkdir(filepath.Join(mount, "fault-test"), 0o755); err != nil {
 		return fmt.Errorf("the test needs a tree that it has not used before: %w", err)
 	}
+	if err := errors.Join(makeSharedDirectory(filepath.Join(mount, newRoot)), makeSharedDirectory(filepath.Join(mount, movingRoot))); err != nil {
+		return err
+	}
 	var saves []*history.Save
-	for index := range w.DocumentCount {
-		save := &history.Save{Call: history.Call{Start: history.Now()}, ID: generateID(), Document: formatDocumentName(index), IsAcknowledged: true}
+	for _, name := range w.listDocuments() {
+		save := &history.Save{Call: history.Call{Start: history.Now()}, ID: generateID(), Document: name, IsAcknowledged: true}
 		path := filepath.Join(mount, save.Document)
-		err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o777), os.Chmod(filepath.Dir(path), 0o777),
+		err := errors.Join(makeSharedDirectory(filepath.Dir(path)),
 			os.WriteFile(path, history.GenerateContent(save.Document, save.ID, 50_000), 0o666), os.Chmod(path, 0o666))
 		if err != nil {
 			return err
@@ -77,6 +91,10 @@ func (w Workload) CreateDocuments(mount string, waitCommitted func() error) erro
 		w.Recorder.Record(history.Event{Save: save})
 	}
 	return nil
+}
+
+func makeSharedDirectory(path string) error {
+	return errors.Join(os.MkdirAll(path, 0o777), os.Chmod(path, 0o777))
 }
 
 // Machine is a filer that clients can connect to.
@@ -100,15 +118,7 @@ type office struct {
 // A client whose call blocks does not delay the next arrival.
 func (w Workload) RunClients(ctx context.Context, name string, random *rand.Rand, chooseMachine func(*rand.Rand) Machine) {
 	o := &office{Workload: w, name: name}
-	firstUID := 100_000 + 100*rand.N(1_000_000) // another process of the same office has other users
-	idleUsers, readerSlots := make(chan int, usersPerOffice), make(chan struct{}, maxReadersPerOffice)
-	for index := range usersPerOffice {
-		if os.Geteuid() == 0 {
-			idleUsers <- firstUID + index
-		} else {
-			idleUsers <- os.Geteuid()
-		}
-	}
+	idleUsers, readerSlots := newUserPool(), make(chan struct{}, maxReadersPerOffice)
 	// Half of the arrivals go to documents that are busy in all offices, and half to this office's own.
 	popularity, ownOffset := rand.NewZipf(random, 1.2, 2, uint64(w.DocumentCount-1)), random.IntN(w.DocumentCount)
 
@@ -144,6 +154,19 @@ func (w Workload) RunClients(ctx context.Context, name string, random *rand.Rand
 		default:
 		}
 	}
+}
+
+// newUserPool returns UIDs that no other pool has, or the process's own without root.
+func newUserPool() chan int {
+	users, firstUID := make(chan int, usersPerOffice), 100_000+100*rand.N(1_000_000)
+	for index := range usersPerOffice {
+		if os.Geteuid() == 0 {
+			users <- firstUID + index
+		} else {
+			users <- os.Geteuid()
+		}
+	}
+	return users
 }
 
 func drawExponential(random *rand.Rand, mean time.Duration) time.Duration {

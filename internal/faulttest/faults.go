@@ -154,7 +154,7 @@ func (i *injector) drawLinkFault(*devcluster.Status) fault {
 // newProcessFault kills or pauses nodes, at different times if there are several.
 func (i *injector) newProcessFault(kind history.FaultKind, subject string, nodes ...string) fault {
 	action, undo := devcluster.ActionKill, devcluster.ActionStart
-	if i.random.IntN(5) < 2 {
+	if i.random.IntN(5) < 2 || i.isSoak() {
 		action, undo = devcluster.ActionPause, devcluster.ActionResume
 	}
 	result := fault{kind: kind, description: fmt.Sprintf("%s %s: %s", action, subject, strings.Join(nodes, " ")), duration: i.drawDuration()}
@@ -172,6 +172,9 @@ func (i *injector) newProcessFault(kind history.FaultKind, subject string, nodes
 // newDiskFault empties a node's disk, or puts back a copy from an earlier crash. A node without such
 // a copy only crashes, and gets one.
 func (i *injector) newDiskFault(kind history.FaultKind, subject string, node devcluster.NodeStatus) fault {
+	if i.isSoak() {
+		return i.newProcessFault(kind, subject, node.Name)
+	}
 	result := fault{
 		kind, fmt.Sprintf("wipe %s: %s", subject, node.Name),
 		i.newNodeSteps(devcluster.ActionWipe, node.Name), i.newNodeSteps(devcluster.ActionStart, node.Name), i.drawDuration(),
@@ -198,15 +201,19 @@ func (i *injector) drawFilerFault(status *devcluster.Status) fault {
 	if i.random.IntN(3) == 0 {
 		subject, node = "standby", office.Standby
 	}
+	kind := history.FaultFiler
+	if office.IsPaired {
+		kind = history.FaultFailover
+	}
 	switch choice := i.random.IntN(10); {
 	case choice < 3 && office.IsPaired:
-		return i.newDiskFault(history.FaultFiler, subject, findNode(status, node))
+		return i.newDiskFault(kind, subject, findNode(status, node))
 	case choice == 3 || choice == 4:
-		return i.newCut(history.FaultFiler, devcluster.CutLAN)
+		return i.newCut(kind, devcluster.CutLAN)
 	case choice == 5:
 		return i.newProcessFault(history.FaultFiler, "both filers", office.Primary, office.Standby)
 	default:
-		return i.newProcessFault(history.FaultFiler, subject, node)
+		return i.newProcessFault(kind, subject, node)
 	}
 }
 

@@ -34,11 +34,10 @@ func ConnectToFiler(mount string) (*admin.Client, error) {
 func (w Workload) VerifyEditable(ctx context.Context, officeName, mount string) {
 	var group errgroup.Group
 	group.SetLimit(32)
-	for index := range w.DocumentCount {
+	for _, name := range w.listDocuments() {
 		group.Go(func() error {
-			name := formatDocumentName(index)
 			for {
-				document, err := editor.Open(filepath.Join(mount, name), editor.InPlace, 0)
+				document, err := editor.Open(filepath.Join(mount, locateDocument(mount, name)), editor.InPlace, 0)
 				if err == nil {
 					err = document.Close()
 				}
@@ -68,8 +67,12 @@ func (w Workload) RecordFinalState(ctx context.Context, officeName, mount string
 	if response.HubError != "" || response.IsTruncated {
 		return fmt.Errorf("the list of %d conflicts is incomplete: %s", len(response.Conflicts), response.HubError)
 	}
-	for index := range w.DocumentCount {
-		final := &history.Final{Document: formatDocumentName(index), Office: officeName}
+	newDocuments, err := listNewDocuments(mount)
+	if err != nil {
+		return err
+	}
+	for _, name := range append(w.listDocuments(), newDocuments...) {
+		final := &history.Final{Document: name, Path: locateDocument(mount, name), Office: officeName}
 		if err := readFinalState(mount, final, response.Conflicts); err != nil {
 			final.Error = err.Error()
 		}
@@ -79,14 +82,14 @@ func (w Workload) RecordFinalState(ctx context.Context, officeName, mount string
 }
 
 func readFinalState(mount string, final *history.Final, conflicts []admin.Conflict) error {
-	head, _, err := readDocument(final.Document, filepath.Join(mount, final.Document))
+	head, _, err := readDocument(final.Document, filepath.Join(mount, final.Path))
 	if head == nil {
 		return err
 	}
 	final.Head = *head
-	entries, err := os.ReadDir(filepath.Join(mount, filepath.Dir(final.Document)))
+	entries, err := os.ReadDir(filepath.Join(mount, filepath.Dir(final.Path)))
 	for _, conflict := range conflicts {
-		if conflict.OriginalPath != final.Document {
+		if conflict.OriginalPath != final.Path {
 			continue
 		}
 		name := filepath.Base(conflict.CopyPath)

@@ -41,7 +41,13 @@ type Options struct {
 	ObjectStoreProcessID int
 	UsesLoss             bool // needs root
 	Progress             io.Writer
+	// SoakDuration, if positive, replaces FaultCount. No fault then ends a process, so that leaks
+	// accumulate, and Samples receives each node's use of resources as CSV.
+	SoakDuration time.Duration
+	Samples      io.Writer
 }
+
+func (o Options) isSoak() bool { return o.SoakDuration > 0 }
 
 type run struct {
 	Options
@@ -66,8 +72,8 @@ func (r *run) getStatus() (*devcluster.Status, error) {
 
 func (r *run) countFault(description string) {
 	count := r.faultCount.Add(1)
-	fmt.Fprintf(r.Progress, "%s fault %d of %d: %s\n", time.Now().Format(time.TimeOnly), count, r.FaultCount, description)
-	if count > int64(r.FaultCount) { // the last fault that counts has had time to act
+	fmt.Fprintf(r.Progress, "%s fault %d: %s\n", time.Now().Format(time.TimeOnly), count, description)
+	if count > int64(r.FaultCount) && !r.isSoak() { // the last fault that counts has had time to act
 		r.stopFaults()
 	}
 }
@@ -180,16 +186,15 @@ func (r *run) runUnderFaults(ctx context.Context, workload Workload, status *dev
 		startInjector(index, r.MeanGap, (*injector).drawLinkFault)
 		startInjector(index, r.MeanGap, (*injector).drawFilerFault)
 		random := newRandom()
-		clients.Go(func() {
-			workload.RunClients(ctx, office.Name, random, func(random *rand.Rand) Machine {
-				target, _ := os.Readlink(office.Mount)
-				name := filepath.Base(target)
-				if !strings.HasPrefix(name, office.Name) || random.Float64() < strayFraction {
-					name = []string{office.Primary, office.Standby}[random.IntN(2)]
-				}
-				return Machine{name, findNode(status, name).MountPoint}
-			})
-		})
+		clients.Go(func() { workload.RunClients(ctx, office.Name, random, newMachineChooser(status, office)) })
+	}
+	for _, office := range status.Offices {
+		random := newRandom()
+		clients.Go(func() { workload.RunTreeClients(ctx, office.Name, random, newMachineChooser(status, office)) })
+	}
+	if r.isSoak() {
+		defer time.AfterFunc(r.SoakDuration, r.stopFaults).Stop()
+		clients.Go(func() { r.sampleResources(ctx, status.Nodes) })
 	}
 	if err := injectors.Wait(); err != nil {
 		return err
@@ -204,6 +209,17 @@ func (r *run) runUnderFaults(ctx context.Context, workload Workload, status *dev
 		return nil
 	case <-time.After(settleTimeout):
 		return fmt.Errorf("a client's system call has not returned %s after the last fault", settleTimeout)
+	}
+}
+
+func newMachineChooser(status *devcluster.Status, office devcluster.OfficeStatus) func(*rand.Rand) Machine {
+	return func(random *rand.Rand) Machine {
+		target, _ := os.Readlink(office.Mount)
+		name := filepath.Base(target)
+		if !strings.HasPrefix(name, office.Name) || random.Float64() < strayFraction {
+			name = []string{office.Primary, office.Standby}[random.IntN(2)]
+		}
+		return Machine{name, findNode(status, name).MountPoint}
 	}
 }
 
@@ -252,7 +268,7 @@ func countOutcomes(h *history.History) map[string]int {
 	countCall := func(operation string, call history.Call) {
 		outcome := "ok"
 		if call.Error != "" {
-			outcome = strings.TrimSpace(call.Error[strings.LastIndex(call.Error, ":")+1:])
+			outcome, _, _ = strings.Cut(strings.TrimSpace(call.Error[strings.LastIndex(call.Error, ":")+1:]), "\n")
 		}
 		counts[operation+": "+outcome]++
 	}
@@ -268,6 +284,14 @@ func countOutcomes(h *history.History) map[string]int {
 	}
 	for _, read := range h.Reads {
 		countCall("reads", read.Call)
+	}
+	for _, creation := range h.Creations {
+		if creation.Save != "" {
+			countCall("creates", creation.Call)
+		}
+	}
+	for _, move := range h.Moves {
+		countCall("directory moves", move.Call)
 	}
 	for _, final := range h.Finals {
 		if final.Office == h.Finals[0].Office {

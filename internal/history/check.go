@@ -50,10 +50,10 @@ func (v Violation) String() string { return fmt.Sprintf("%s: %s: %s", v.Rule, v.
 // Check returns the violations in h, and how many cases each rule was applied to.
 func Check(h *History) (violations []Violation, caseCounts map[Rule]int) {
 	caseCounts = make(map[Rule]int)
-	documents := make(map[string]*document)
+	documents, outages := make(map[string]*document), make(map[string][]interval)
 	getDocument := func(name string) *document {
 		if documents[name] == nil {
-			documents[name] = &document{History: h, name: name, caseCounts: caseCounts}
+			documents[name] = &document{History: h, name: name, outages: outages, caseCounts: caseCounts}
 		}
 		return documents[name]
 	}
@@ -69,12 +69,29 @@ func Check(h *History) (violations []Violation, caseCounts map[Rule]int) {
 		d := getDocument(read.Document)
 		d.reads = append(d.reads, read)
 	}
+	for _, creation := range h.Creations {
+		d := getDocument(creation.Document)
+		d.creations = append(d.creations, creation)
+	}
+	for _, move := range h.Moves {
+		d := getDocument(move.Document)
+		d.moves = append(d.moves, move)
+	}
 	for _, final := range h.Finals {
 		d := getDocument(final.Document)
 		d.finals = append(d.finals, final)
 	}
 	for _, name := range slices.Sorted(maps.Keys(documents)) {
 		d := documents[name]
+		d.checkErrors()
+		if len(d.creations) > 0 {
+			isCreated := len(d.finals) > 0 || slices.ContainsFunc(d.creations, func(creation *Creation) bool { return creation.IsAcknowledged })
+			if isCreated && d.checkProgress() {
+				d.checkCreations()
+			}
+			violations = append(violations, d.violations...)
+			continue
+		}
 		d.buildIndexes()
 		d.checkIntegrity()
 		d.checkExclusion()
@@ -85,6 +102,7 @@ func Check(h *History) (violations []Violation, caseCounts map[Rule]int) {
 		if d.checkProgress() {
 			d.checkSurvival()
 			d.checkCauses()
+			d.checkMoves()
 		}
 		violations = append(violations, d.violations...)
 	}
@@ -94,11 +112,14 @@ func Check(h *History) (violations []Violation, caseCounts map[Rule]int) {
 // document is the part of a history that concerns one name.
 type document struct {
 	*History
-	name     string
-	sessions []*Session // by start of the open
-	saves    []*Save    // by start
-	reads    []*Read
-	finals   []*Final
+	name      string
+	sessions  []*Session // by start of the open
+	saves     []*Save    // by start
+	reads     []*Read
+	creations []*Creation
+	moves     []*Move
+	finals    []*Final
+	outages   map[string][]interval // by office; a cache that all documents share
 
 	// hasUnlockedEditors is set if editors replace the file without a write-open, so that heads form no chain.
 	hasUnlockedEditors bool
@@ -142,7 +163,7 @@ func (d *document) buildIndexes() {
 		if content == nil || d.Saves[content.Save] == nil {
 			return
 		}
-		isLabeledCommitted := label != nil && !label.IsUncommitted && !label.IsBranch && !label.MayBeStale
+		isLabeledCommitted := label != nil && !label.IsUncommitted && !label.IsBranch
 		if d.getOffice(content.Save) != office || isLabeledCommitted {
 			d.commits = append(d.commits, commit{content.Save, end + d.Settings.ClockSkew})
 		}
@@ -205,12 +226,17 @@ func (d *document) findNewestCommit(deadline Time) (newest commit) {
 type interval struct{ start, end Time }
 
 func (d *document) listOutages(office string) (outages []interval) {
+	if cached, isCached := d.outages[office]; isCached {
+		return cached
+	}
 	var intervals []interval
 	for _, fault := range d.Faults {
 		switch {
 		case fault.Kind == FaultHubMinority:
 			intervals = append(intervals,
 				interval{fault.Start - renewalAge, fault.Injected + recoveryTime}, interval{fault.Removed - renewalAge, fault.End + recoveryTime})
+		case fault.Kind == FaultFailover && fault.Office == office:
+			intervals = append(intervals, interval{fault.Start - renewalAge, fault.Injected + recoveryTime})
 		case fault.Office == office || fault.Kind == FaultHub:
 			intervals = append(intervals, interval{cmp.Or(fault.RenewalTime, fault.Start-renewalAge), fault.End + recoveryTime})
 		}
@@ -223,6 +249,7 @@ func (d *document) listOutages(office string) (outages []interval) {
 			outages = append(outages, next)
 		}
 	}
+	d.outages[office] = outages
 	return outages
 }
 
@@ -253,7 +280,7 @@ func (d *document) findContinued(session *Session) *Session {
 		end := cmp.Or(earlier.End, never)
 		mayBeRecovered := slices.ContainsFunc(d.listOutages(session.Office), func(outage interval) bool {
 			return outage.start <= end+continuationDelay && first.Open.Start <= outage.end+d.Settings.LeaseTerm &&
-				d.hasFault(FaultFiler, session.Office, earlier.Open.Start, end+continuationDelay)
+				d.hasFault(session.Office, earlier.Open.Start, end+continuationDelay, FaultFiler, FaultFailover)
 		})
 		if earlier.Open.Error == "" && first.Open.Start <= end+continuationDelay || mayBeRecovered {
 			first = earlier
@@ -262,9 +289,10 @@ func (d *document) findContinued(session *Session) *Session {
 	return first
 }
 
-// hasFault reports whether a fault of an office, or the recovery from it, overlaps a period.
-func (d *document) hasFault(kind FaultKind, office string, start, end Time) bool {
+// hasFault reports whether a fault of an office or of the hub, or the recovery from it, overlaps a period.
+func (d *document) hasFault(office string, start, end Time, kinds ...FaultKind) bool {
 	return slices.ContainsFunc(d.Faults, func(fault *Fault) bool {
-		return fault.Kind == kind && fault.Office == office && fault.Start <= end+d.Settings.ClockSkew && start <= fault.End+recoveryTime
+		return slices.Contains(kinds, fault.Kind) && cmp.Or(fault.Office, office) == office &&
+			fault.Start <= end+d.Settings.ClockSkew && start <= fault.End+recoveryTime
 	})
 }

@@ -39,6 +39,31 @@ func (h *History) setFinal(head string, copies ...Copy) {
 
 func newCopy(save string) Copy { return Copy{Name: "copy of " + save, Content: Content{Save: save}} }
 
+func newDisplacedCopy(save string) Copy {
+	return Copy{Name: "copy of " + save, Content: Content{Save: save}, IsDisplaced: true}
+}
+
+// addCreation adds an acknowledged create of the document "new", or a probe if save is empty.
+func (h *History) addCreation(office, save string, seconds float64) *Creation {
+	h.Creations = append(h.Creations, &Creation{Client: Client{Document: "new", Office: office}, Call: newCall(seconds), Save: save, IsAcknowledged: save != ""})
+	return h.Creations[len(h.Creations)-1]
+}
+
+// addCollision lets both offices create "new", and keeps both files.
+func (h *History) addCollision(seconds float64) {
+	h.addCreation("leeds", "hers", seconds)
+	h.addCreation("perth", "theirs", seconds+1)
+	h.Add(Event{Final: &Final{Document: "new", Head: Content{Save: "theirs"}, Copies: []Copy{newCopy("hers")}}})
+}
+
+// addUnlockedEdit lets a user of an earlier session modify "bob1" without a lock, and keeps that head as a copy.
+func (h *History) addUnlockedEdit(earlier *Session) {
+	session := h.addSession("unlocked", earlier.Office, 398, 400, "bob1")
+	session.HasLock, session.User = false, earlier.User
+	h.addSave("next", "unlocked", "bob1", 399)
+	h.setFinal("next", newCopy("alice2"), newDisplacedCopy("bob1"))
+}
+
 // newLinkDrop returns a correct history. Leeds is cut off from 100 s to 200 s with the file open, and
 // saves before and after its lease expires. Perth is refused at 120 s and edits at 140 s.
 func newLinkDrop() *History {
@@ -118,12 +143,12 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			h.addSession("retry", "leeds", 301.5, 302, "bob1").User = h.Sessions["late"].User
 			failed := h.addSave("failed", "late", "bob1", 300.5)
 			failed.Error, failed.IsAcknowledged = "failed", false
-			h.setFinal("bob1", newCopy("alice2"), newCopy("bob1"))
-		}, nil},
+			h.setFinal("bob1", newCopy("alice2"), newDisplacedCopy("bob1"))
+		}, []Rule{RuleCause}},
 		"editor without a lock replaces a version that is kept": {func(h *History) {
 			h.addSession("unlocked", "perth", 20, 400, "second").HasLock = false
 			h.addSave("replacement", "unlocked", "second", 399)
-			h.setFinal("replacement", newCopy("alice2"), newCopy("bob1"))
+			h.setFinal("replacement", newCopy("alice2"), newDisplacedCopy("bob1"))
 		}, nil},
 		"editor without a lock replaces a version silently": {func(h *History) {
 			h.addSession("unlocked", "perth", 20, 400, "second").HasLock = false
@@ -136,11 +161,38 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			h.addSave("superseded", "late", "bob1", 300.3)
 			h.addSave("last", "late", "superseded", 300.6)
 			h.setFinal("last", newCopy("alice2"), newCopy("superseded"))
-		}, nil},
+		}, []Rule{RuleCause}},
 		"copy of a session's last committed save after a failover": {func(h *History) {
 			h.Add(Event{Fault: &Fault{Kind: FaultFiler, Office: "perth", Start: toTime(12), End: toTime(13)}})
 			h.setFinal("bob1", newCopy("alice2"), newCopy("second"))
 		}, []Rule{RuleCause}},
+		"copy of a version read without a lock after an outage": {func(h *History) { h.addUnlockedEdit(h.Sessions["alice"]) }, nil},
+		"copy of a version read without a lock, with an outage before her previous save": {func(h *History) {
+			h.Add(Event{Fault: &Fault{Kind: FaultCut, Office: "perth", Start: toTime(50), End: toTime(51)}})
+			h.addUnlockedEdit(h.Sessions["bob"])
+		}, []Rule{RuleCause}},
+		"copy of an acknowledged save after a failover": {func(h *History) {
+			h.Add(Event{Fault: &Fault{Kind: FaultFailover, Office: "leeds", Start: toTime(301), Injected: toTime(301), End: toTime(400)}})
+			h.addSave("rejected", "late", "bob1", 300.5)
+			h.setFinal("bob1", newCopy("alice2"), newCopy("rejected"))
+		}, []Rule{RuleCause}},
+		"stale file handle":                   {func(h *History) { h.Sessions["refused"].Open.Error = "openat plan: stale file handle" }, []Rule{RuleProgress}},
+		"new files collide in an outage":      {func(h *History) { h.addCollision(150) }, nil},
+		"new files collide without an outage": {func(h *History) { h.addCollision(50) }, []Rule{RuleP2, RuleCause}},
+		"new file lost": {func(h *History) {
+			h.addCollision(150)
+			h.Finals[2].Copies = nil
+		}, []Rule{RuleP1}},
+		"stale miss": {func(h *History) {
+			h.addCreation("perth", "theirs", 50)
+			h.addCreation("york", "", 51).IsPresent = true
+			h.addCreation("leeds", "", 52).IsMissing = true
+			h.Add(Event{Final: &Final{Document: "new", Head: Content{Save: "theirs"}}})
+		}, []Rule{RuleP3}},
+		"move undone": {func(h *History) {
+			h.Moves = []*Move{{newClient("perth", 9), newCall(20), "older"}, {newClient("leeds", 9), newCall(30), "newer"}}
+			h.Finals[0].Path, h.Finals[1].Path = "older/plan", "older/plan"
+		}, []Rule{RuleP1}},
 		"offices disagree": {func(h *History) { h.Finals[1].Head.Save = "second" }, []Rule{RuleProgress}},
 		"locked for good":  {func(h *History) { h.Finals[1].Error = "permission denied" }, []Rule{RuleProgress}},
 		"no final state":   {func(h *History) { h.Finals = nil }, []Rule{RuleProgress}},

@@ -33,6 +33,8 @@ type Event struct {
 	Session  *Session  `json:"session,omitempty"`
 	Save     *Save     `json:"save,omitempty"`
 	Read     *Read     `json:"read,omitempty"`
+	Creation *Creation `json:"creation,omitempty"`
+	Move     *Move     `json:"move,omitempty"`
 	Fault    *Fault    `json:"fault,omitempty"`
 	Final    *Final    `json:"final,omitempty"`
 }
@@ -113,7 +115,8 @@ type FaultKind string
 const (
 	FaultCut         FaultKind = "cut"          // nothing passes between the office and the hub
 	FaultLink        FaultKind = "link"         // a one-way, flapping or lossy link
-	FaultFiler       FaultKind = "filer"        // one of the office's machines, or their LAN
+	FaultFiler       FaultKind = "filer"        // any of the office's machines, or their LAN
+	FaultFailover    FaultKind = "failover"     // one machine or the LAN of a pair that was in sync; excuses only the takeover
 	FaultHub         FaultKind = "hub"          // a majority of the hub nodes
 	FaultHubMinority FaultKind = "hub-minority" // excuses only an election at its start and at its end
 	FaultObjectStore FaultKind = "object-store" // the object store does not answer
@@ -133,6 +136,7 @@ type Fault struct {
 type Final struct {
 	Document string
 	Office   string
+	Path     string `json:",omitempty"` // differs from Document after a move
 	Head     Content
 	Copies   []Copy `json:",omitempty"`
 	Error    string `json:",omitempty"` // why the document could not be read or opened for writing
@@ -149,12 +153,14 @@ type Copy struct {
 
 // History is a record in memory.
 type History struct {
-	Settings Settings
-	Sessions map[string]*Session
-	Saves    map[string]*Save
-	Reads    []*Read
-	Faults   []*Fault
-	Finals   []*Final
+	Settings  Settings
+	Sessions  map[string]*Session
+	Saves     map[string]*Save
+	Reads     []*Read
+	Creations []*Creation
+	Moves     []*Move
+	Faults    []*Fault
+	Finals    []*Final
 }
 
 // New returns an empty history.
@@ -173,6 +179,10 @@ func (h *History) Add(event Event) {
 		h.Saves[event.Save.ID] = event.Save
 	case event.Read != nil:
 		h.Reads = append(h.Reads, event.Read)
+	case event.Creation != nil:
+		h.Creations = append(h.Creations, event.Creation)
+	case event.Move != nil:
+		h.Moves = append(h.Moves, event.Move)
 	case event.Fault != nil:
 		h.Faults = append(h.Faults, event.Fault)
 	case event.Final != nil:

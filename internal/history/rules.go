@@ -2,8 +2,9 @@ package history
 
 import (
 	"cmp"
-	"path"
 	"slices"
+	"strings"
+	"syscall"
 )
 
 // checkIntegrity verifies every read. A save by rename that failed halfway may leave the document missing
@@ -143,6 +144,32 @@ func (d *document) checkRefusals() {
 	}
 }
 
+// checkErrors verifies that no call fails with ESTALE, which applications do not retry.
+func (d *document) checkErrors() {
+	verifyCall := func(client Client, call Call) {
+		if call.Error != "" {
+			d.verify(RuleProgress, !strings.Contains(call.Error, syscall.ESTALE.Error()), "%s at %s: %s", client.describe(), formatTime(call.End), call.Error)
+		}
+	}
+	for _, session := range d.sessions {
+		verifyCall(session.Client, session.Open)
+	}
+	for _, save := range d.saves {
+		if session := d.Sessions[save.Session]; session != nil {
+			verifyCall(session.Client, save.Call)
+		}
+	}
+	for _, read := range d.reads {
+		verifyCall(read.Client, read.Call)
+	}
+	for _, creation := range d.creations {
+		verifyCall(creation.Client, creation.Call)
+	}
+	for _, move := range d.moves {
+		verifyCall(move.Client, move.Call)
+	}
+}
+
 // checkLabels verifies that a label identifies the bytes, and that an old version says that it may be stale.
 func (d *document) checkLabels() {
 	savesByVersion := make(map[string]string)
@@ -173,8 +200,8 @@ func (d *document) checkProgress() bool {
 	first := d.finals[0]
 	for _, final := range d.finals {
 		d.verify(RuleProgress, final.Error == "", "%s: %s", final.Office, final.Error)
-		d.verify(RuleProgress, final.Head == first.Head && slices.Equal(final.Copies, first.Copies),
-			"%s serves %+v with the copies %+v, but %s serves %+v with %+v", final.Office, final.Head, final.Copies, first.Office, first.Head, first.Copies)
+		d.verify(RuleProgress, final.Path == first.Path && final.Head == first.Head && slices.Equal(final.Copies, first.Copies),
+			"offices disagree: %+v and %+v", *final, *first)
 	}
 	return true
 }
@@ -213,73 +240,68 @@ func (d *document) checkCauses() {
 	final := d.finals[0]
 	for index, conflictCopy := range final.Copies {
 		save := d.Saves[conflictCopy.Content.Save]
-		if save == nil || conflictCopy.Content.IsTorn || d.isReadDuringSave(save) || d.hasUnlockedEditors && (d.isReplacedUnseen(save) || d.isReplacedAfterOutage(save)) {
+		if save == nil || conflictCopy.Content.IsTorn {
 			continue
 		}
 		if conflictCopy.IsDisplaced {
-			d.verify(RuleCause, false, "%q holds save %s as a head that was replaced unseen, although every editor had read the file", conflictCopy.Name, save.ID)
+			d.verify(RuleCause, d.isReplacedUnseen(save) || d.isReplacedAfterOutage(save),
+				"%q holds save %s, made at %s, as a head that was replaced unseen, although every editor had read it", conflictCopy.Name, save.ID, formatTime(save.Start))
 			continue
 		}
 		hasLostMachine, hasLostLease := d.findLosses(save)
 		d.verify(RuleCause, hasLostMachine || hasLostLease, "%q holds save %s, made at %s, although %q lost neither its lease nor a machine",
 			conflictCopy.Name, save.ID, formatTime(save.Start), d.getOffice(save.ID))
 		if !conflictCopy.IsApplied {
-			// A returning machine cannot tell that its partner committed a later save in place of this one.
-			d.verify(RuleCause, hasLostMachine && d.isSuperseded(save) || !d.isRedundant(conflictCopy),
-				"%q holds save %s, which the head already includes", conflictCopy.Name, save.ID)
+			d.verify(RuleCause, !d.isRedundant(conflictCopy), "%q holds save %s, made at %s, which the head already includes", conflictCopy.Name, save.ID, formatTime(save.Start))
 			d.verify(RuleCause, !slices.ContainsFunc(final.Copies[:index], func(other Copy) bool { return other.Content == conflictCopy.Content }),
 				"%q repeats another copy of save %s", conflictCopy.Name, save.ID)
 		}
 	}
 }
 
-// isSuperseded reports whether the same session went on to another save that was acknowledged.
-func (d *document) isSuperseded(save *Save) bool {
-	return slices.ContainsFunc(d.saves, func(next *Save) bool {
-		return next.Parent == save.ID && next.Session == save.Session && next.IsAcknowledged
-	})
-}
-
+// isRedundant reports whether the head includes a copy's save through editors with locks. One without
+// a lock can read a save before its rejection, and bring it back afterwards.
 func (d *document) isRedundant(conflictCopy Copy) bool {
-	head := d.finals[0].Head
-	return !head.IsTorn && d.includes(head.Save, conflictCopy.Content.Save)
+	head, copied := d.finals[0].Head, conflictCopy.Content.Save
+	if head.IsTorn || !d.includes(head.Save, copied) {
+		return false
+	}
+	// Until that editor's commit, the line of descent cannot leave the office.
+	isBroughtBack := false
+	for save := d.Saves[head.Save]; save.ID != copied; save = d.Saves[save.Parent] {
+		isBroughtBack = d.getOffice(save.ID) == d.getOffice(copied) && (isBroughtBack || d.isUnlocked(save))
+	}
+	return !isBroughtBack
 }
 
-// isReplacedAfterOutage reports whether an editor without a lock modified save after a fault of its office.
-// Its read-only read then does not count as having seen save, because a preview pane reads in the same way.
+func (d *document) isUnlocked(save *Save) bool {
+	session := d.Sessions[save.Session]
+	return session != nil && !session.HasLock
+}
+
+// isReplacedAfterOutage reports whether an editor without a lock modified save, and its office had a fault since
+// the user's previous save. Her read-only read then does not count, because a preview pane reads in the same way.
 func (d *document) isReplacedAfterOutage(save *Save) bool {
 	return slices.ContainsFunc(d.saves, func(child *Save) bool {
-		session := d.Sessions[child.Session]
-		return child.Parent == save.ID && session != nil && !session.HasLock && d.hasOutage(session.Office, 0, 0, session.Open.End)
-	})
-}
-
-// isReadDuringSave reports whether a user who modified save had read it just after a save of hers by
-// rename had failed in the same directory. With her temporary file there, the read looks like a step of
-// that save, and so does not count as having seen the document.
-func (d *document) isReadDuringSave(save *Save) bool {
-	return slices.ContainsFunc(d.sessions, func(reader *Session) bool {
-		if reader.Content == nil || reader.Content.Save != save.ID {
+		if child.Parent != save.ID || !d.isUnlocked(child) {
 			return false
 		}
-		for _, failed := range d.Saves {
-			saver, leftUntil := d.Sessions[failed.Session], failed.End+continuationDelay
-			if failed.IsDisconnected { // the delay starts again on the machine that takes over
-				leftUntil += recoveryTime
-			}
-			if failed.Error != "" && !failed.IsInPlace && saver != nil && saver.Office == reader.Office && saver.User == reader.User &&
-				path.Dir(failed.Document) == path.Dir(d.name) && failed.Start < reader.Open.End && reader.Open.Start < leftUntil {
-				return true
+		session, since := d.Sessions[child.Session], Time(0)
+		for _, earlier := range d.saves {
+			if saver := d.Sessions[earlier.Session]; saver != nil && saver.Office == session.Office && saver.User == session.User &&
+				earlier.IsAcknowledged && earlier.End <= session.Open.Start {
+				since = earlier.Start
 			}
 		}
-		return false
+		return d.hasOutage(session.Office, 0, since, child.End)
 	})
 }
 
-// isReplacedUnseen reports whether an editor that had not seen save may have saved after it.
+// isReplacedUnseen reports whether an editor without a lock that had not seen save may have saved after it.
 func (d *document) isReplacedUnseen(save *Save) bool {
 	return slices.ContainsFunc(d.saves, func(other *Save) bool {
-		return cmp.Or(other.End, never)+d.Settings.ClockSkew > save.Start && !d.includes(other.ID, save.ID) && !d.includes(save.ID, other.ID)
+		return d.isUnlocked(other) && !other.IsRefused && cmp.Or(other.End, never)+d.Settings.ClockSkew > save.Start &&
+			!d.includes(other.ID, save.ID) && !d.includes(save.ID, other.ID)
 	})
 }
 
@@ -289,17 +311,24 @@ func (d *document) findLosses(save *Save) (hasLostMachine, hasLostLease bool) {
 	if session == nil {
 		return false, false
 	}
-	start, end := d.findContinued(session).Open.Start, max(save.End, save.Start)
-	// The commit is due within recoveryTime, unless faults follow one another until then.
+	office := session.Office
+	start, end := d.findContinued(session).Open.Start, d.findCommitDeadline(office, max(save.End, save.Start))
+	// A partner that was in sync has every acknowledged save, and keeps the leases if it reaches the hub.
+	hasLostMachine = d.hasFault(office, start, end, FaultFiler) ||
+		d.hasFault(office, start, end, FaultFailover) && (!save.IsAcknowledged || d.hasFault(office, start, end, FaultCut, FaultLink, FaultHub))
+	return hasLostMachine, d.hasOutage(office, d.Settings.LeaseTerm, start, end)
+}
+
+// findCommitDeadline returns recoveryTime after saveTime, or after the faults that follow one another from then on.
+func (d *document) findCommitDeadline(office string, saveTime Time) Time {
+	end := saveTime
 	for isExtended := true; isExtended; {
 		isExtended = false
 		for _, fault := range d.Faults {
-			isRelevant := fault.Office == session.Office || fault.Office == ""
-			if isRelevant && fault.Start <= end+recoveryTime && fault.End > end {
+			if cmp.Or(fault.Office, office) == office && fault.Start <= end+recoveryTime && fault.End > end {
 				end, isExtended = fault.End, true
 			}
 		}
 	}
-	end += recoveryTime
-	return d.hasFault(FaultFiler, session.Office, start, end), d.hasOutage(session.Office, d.Settings.LeaseTerm, start, end)
+	return end + recoveryTime
 }
