@@ -8,10 +8,10 @@ import (
 )
 
 // checkIntegrity verifies every read. A save by rename that failed halfway may leave the document missing
-// in its own office, where the application can still complete it. Only an application whose save in place
+// for its own user, whose application can still complete it. Only an application whose save in place
 // failed on a machine that kept serving may leave it torn.
 func (d *document) checkIntegrity() {
-	verifyContent := func(reader, office string, end Time, content *Content) {
+	verifyContent := func(reader string, client Client, end Time, content *Content) {
 		if content == nil {
 			return
 		}
@@ -20,7 +20,7 @@ func (d *document) checkIntegrity() {
 		}
 		switch save := d.Saves[content.Save]; {
 		case content.IsMissing:
-			d.verify(RuleIntegrity, hasFailedSave(func(save *Save) bool { return !save.IsInPlace && d.getOffice(save.ID) == office }),
+			d.verify(RuleIntegrity, hasFailedSave(func(save *Save) bool { return !save.IsInPlace && d.isSavedBy(save, client) }),
 				"%s found no such file at %s", reader, formatTime(end))
 		case content.IsTorn:
 			d.verify(RuleIntegrity, hasFailedSave(func(save *Save) bool { return save.mayHaveTorn(*content) }),
@@ -31,18 +31,18 @@ func (d *document) checkIntegrity() {
 		}
 	}
 	for _, session := range d.sessions {
-		verifyContent(session.describe(), session.Office, session.Open.End, session.Content)
+		verifyContent(session.describe(), session.Client, session.Open.End, session.Content)
 	}
 	for _, read := range d.reads {
-		verifyContent(read.describe(), read.Office, read.End, read.Content)
+		verifyContent(read.describe(), read.Client, read.End, read.Content)
 	}
 	for _, final := range d.finals {
 		if final.Error == "" {
-			verifyContent("the final read in "+final.Office, "", never, &final.Head)
+			verifyContent("the final read in "+final.Office, Client{}, never, &final.Head)
 		}
 		for _, conflictCopy := range final.Copies {
 			if !conflictCopy.IsRecovery {
-				verifyContent("the final read of "+conflictCopy.Name, "", never, &conflictCopy.Content)
+				verifyContent("the final read of "+conflictCopy.Name, Client{}, never, &conflictCopy.Content)
 			}
 		}
 	}
@@ -274,6 +274,11 @@ func (d *document) isRedundant(conflictCopy Copy) bool {
 	return !isBroughtBack
 }
 
+func (d *document) isSavedBy(save *Save, client Client) bool {
+	saver := d.Sessions[save.Session]
+	return saver != nil && saver.Office == client.Office && saver.User == client.User
+}
+
 func (d *document) isUnlocked(save *Save) bool {
 	session := d.Sessions[save.Session]
 	return session != nil && !session.HasLock
@@ -288,8 +293,7 @@ func (d *document) isReplacedAfterOutage(save *Save) bool {
 		}
 		session, since := d.Sessions[child.Session], Time(0)
 		for _, earlier := range d.saves {
-			if saver := d.Sessions[earlier.Session]; saver != nil && saver.Office == session.Office && saver.User == session.User &&
-				earlier.IsAcknowledged && earlier.End <= session.Open.Start {
+			if d.isSavedBy(earlier, session.Client) && earlier.IsAcknowledged && earlier.End <= session.Open.Start {
 				since = earlier.Start
 			}
 		}

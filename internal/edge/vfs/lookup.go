@@ -28,7 +28,7 @@ func (fs *FileSystem) Lookup(caller filesystem.Caller, parent filesystem.NodeID,
 		}
 		found := fs.getLinkedNode(name.directory, name.key)
 		if found == nil {
-			return filesystem.ErrNotFound
+			return fs.explainMiss(op, name.key)
 		}
 		found.referenceCount++
 		found.cachedUntil = fs.now() + cacheTimeout

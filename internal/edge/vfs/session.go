@@ -12,6 +12,7 @@ import (
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
+	"leasefs/internal/filesystem"
 	"leasefs/internal/namespace"
 )
 
@@ -244,6 +245,15 @@ func (fs *FileSystem) isDocumentMissing(session *session) bool {
 func (fs *FileSystem) isMidSave(session *session) bool {
 	return fs.isDocumentMissing(session) &&
 		slices.ContainsFunc(session.members, func(joined *member) bool { return fs.log.HasTemporary(session.key.DirectoryID, joined.uid) })
+}
+
+// explainMiss returns the error for a lookup of a name that has no file. The document of a save that has
+// stopped between its renames exists in all other offices, so a colleague is told that it is in use.
+func (fs *FileSystem) explainMiss(op *operation, key namespace.Key) error {
+	if stopped := fs.getSession(key); stopped != nil && stopped.isInterrupted && !stopped.hasMember(op.UID) && fs.isDocumentMissing(stopped) {
+		return &filesystem.BusyError{Refusal: stopped.newRefusal()}
+	}
+	return filesystem.ErrNotFound
 }
 
 func (fs *FileSystem) isUnpublishedTemporary(key namespace.Key) bool {

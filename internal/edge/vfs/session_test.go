@@ -354,6 +354,8 @@ func TestSaveThatFailsBetweenItsRenamesLeavesTheDocument(t *testing.T) {
 		require.ErrorIs(t, first.tryRename("plan.dwg", "plan.bak"), replica.ErrNoQuorum)
 		f.leeds.durableErr = nil
 		first.close(handle)
+		_, err := f.leeds.as(3).lookup("plan.dwg")
+		f.requireRefusal(err, "leeds")
 		f.world.Sleep(leaseTerm)
 		f.requireTree(map[string]string{"plan.dwg": "base", "plan.bak": "base", "sav1.tmp": "new"})
 	})
