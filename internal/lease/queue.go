@@ -96,10 +96,13 @@ func (q *Queue) Grant(successor *api.Successor, grants []*api.Grant) {
 	})
 }
 
-// Refuse passes the holder's refusal to the present waiters and empties the queue.
-func (q *Queue) Refuse(refusal *api.Refusal) {
-	for _, waiter := range q.waiters {
-		waiter.Refusal = refusal
-	}
-	q.waiters = nil
+// Refuse passes the holder's refusal to the other waiters and removes them. A machine without a partner
+// asks for a lease that it holds in order to confirm it, and would take a refusal for the loss of that lease.
+func (q *Queue) Refuse(holder Holder, refusal *api.Refusal) {
+	q.waiters = slices.DeleteFunc(q.waiters, func(waiter *Waiter) bool {
+		if waiter.Holder != holder {
+			waiter.Refusal = refusal
+		}
+		return waiter.Holder != holder
+	})
 }

@@ -85,7 +85,7 @@ func TestQueueScenario(t *testing.T) {
 			queue.Grant(successor, []*api.Grant{{}})
 			require.Len(t, waiters[office].Grants, 1)
 		case "refuse":
-			queue.Refuse(&api.Refusal{})
+			queue.Refuse(Holder{Office: "holder"}, &api.Refusal{})
 			require.NotNil(t, waiters[office].Refusal)
 		}
 		unreachable := scanArgument[string](t, data, "unreachable")
@@ -94,4 +94,14 @@ func TestQueueScenario(t *testing.T) {
 		}
 		return "empty"
 	})
+}
+
+func TestHolderDoesNotRefuseItsOwnRequest(t *testing.T) {
+	var queue Queue
+	holder := Holder{Office: "leeds"}
+	own, _ := queue.Join(0, holder, nil)
+	other, _ := queue.Join(0, Holder{Office: "perth"}, nil)
+	queue.Refuse(holder, &api.Refusal{})
+	require.Nil(t, own.Refusal)
+	require.NotNil(t, other.Refusal)
 }

@@ -98,7 +98,7 @@ func (c *call) answerRecall(request *api.AnswerRecallRequest) *api.HubError {
 		return nil
 	}
 	if name.progress = request.Progress; request.Refusal != nil {
-		name.Refuse(request.Refusal)
+		name.Refuse(c.holder, request.Refusal)
 		name.cancelRecall()
 	} else {
 		name.recallTime = min(name.recallTime, session.contactTime+progressInterval)
