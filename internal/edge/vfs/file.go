@@ -134,7 +134,9 @@ func (fs *FileSystem) lockNode(op *operation, id filesystem.NodeID, purpose inte
 			fs.noteDirectoryLock(op, locked.inode.GetFileId())
 		}
 		name = locked.newOwnName(purpose)
-		if err := fs.lockNames(op, name); err != nil {
+		if err := fs.lockNames(op, name); errors.Is(err, filesystem.ErrStale) { // a directory on the path has moved
+			return nil, nil, false, fs.expectRetry(op, name.key, 0)
+		} else if err != nil {
 			return nil, nil, false, err
 		}
 	}

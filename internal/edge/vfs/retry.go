@@ -16,16 +16,16 @@ type expectedRetry struct {
 	idleTimer
 	name      string
 	user      *api.User
-	staleNode filesystem.NodeID // 0 if the caller had found no such name
+	staleNode filesystem.NodeID // 0 if the caller had found no such name, or its path was outdated
 }
 
 // expectRetry returns the error for an operation that has locked key, and came by a node that key no longer leads to.
 func (fs *FileSystem) expectRetry(op *operation, key namespace.Key, staleNode filesystem.NodeID) error {
 	previous := fs.takeExpectedRetry(op, key)
 	if current := fs.getLiveInode(key); previous != nil && previous.staleNode != staleNode && current != nil {
-		// A colleague has replaced the file between the two attempts, or the lease has expired between them.
-		// Either way somebody else had the file during the system call.
-		if !fs.isAuthor(op.UID, current) {
+		// Between the two attempts a colleague has replaced the file, the lease has expired, or a directory
+		// has moved. In each case somebody else was using the path during the system call.
+		if staleNode == 0 || !fs.isAuthor(op.UID, current) {
 			return &filesystem.BusyError{Refusal: &api.Refusal{User: current.GetAuthor()}}
 		}
 	}

@@ -135,14 +135,14 @@ func TestStalledSaveUnderAnExpiredLeaseMayFinishButNotReopen(t *testing.T) {
 
 // failFirstOpenAttempt returns after the first attempt of a write-open in Leeds has returned ErrStale,
 // because a reader has the previous version open.
-func (f *firm) failFirstOpenAttempt() (first user) {
+func (f *firm) failFirstOpenAttempt(path string) (first user) {
 	first = f.leeds.as(1)
-	f.perth.as(2).write("plan.dwg", "base")
+	f.perth.as(2).write(path, "base")
 	f.settle()
-	node := first.stat("plan.dwg").Node
-	_, err := f.leeds.as(9).tryOpen("plan.dwg", filesystem.OpenFlags{})
+	node := first.stat(path).Node
+	_, err := f.leeds.as(9).tryOpen(path, filesystem.OpenFlags{})
 	require.NoError(f, err)
-	f.perth.as(2).write("plan.dwg", "next")
+	f.perth.as(2).write(path, "next")
 	_, err = f.leeds.fs.Open(first.caller, node, forWriting)
 	require.ErrorIs(f, err, filesystem.ErrStale)
 	return first
@@ -160,7 +160,7 @@ func TestLeaseWaitsForTheKernelsOnlyRetry(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFirm(t, func(f *firm) {
-				first := f.failFirstOpenAttempt()
+				first := f.failFirstOpenAttempt("plan.dwg")
 				otherErr := f.perth.as(2).startWriteOpen("plan.dwg")
 				delayRetry(f)
 				_, err := f.leeds.fs.Open(first.caller, first.stat("plan.dwg").Node, forWriting)
@@ -174,7 +174,7 @@ func TestLeaseWaitsForTheKernelsOnlyRetry(t *testing.T) {
 
 func TestRetryThatAColleaguesSaveOvertakesIsRefused(t *testing.T) {
 	runFirm(t, func(f *firm) {
-		first := f.failFirstOpenAttempt()
+		first := f.failFirstOpenAttempt("plan.dwg")
 		node := first.stat("plan.dwg").Node
 		f.leeds.as(3).write("sav.tmp", "theirs")
 		f.leeds.as(3).rename("sav.tmp", "plan.dwg")
@@ -192,5 +192,25 @@ func TestCreateOfANameThatHasJustAppearedKeepsTheLeaseForTheRetry(t *testing.T) 
 		second.startWriteOpen("plan.dwg")
 		f.world.Sleep(time.Second)
 		require.Zero(t, f.measure(func() { first.edit("plan.dwg") }))
+	})
+}
+
+func TestRetryThatADirectoryMoveOvertakesIsRefused(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		f.perth.as(2).mkdir("current")
+		first := f.failFirstOpenAttempt("current/plan.dwg")
+		directory := first.stat("current").Node
+		isMoved := false
+		f.world.Root().Go(func() {
+			f.perth.as(2).rename("current", "archive")
+			isMoved = true
+		})
+		for ; !isMoved; f.world.Sleep(10 * time.Millisecond) {
+			_, _ = first.lookup("current") // the kernel may have the former name
+		}
+		current, err := f.leeds.fs.Lookup(first.caller, directory, "plan.dwg")
+		require.NoError(t, err)
+		_, err = f.leeds.fs.Open(first.caller, current.Node, forWriting)
+		f.requireRefusal(err, "perth")
 	})
 }
