@@ -67,18 +67,14 @@ func (w Workload) RecordFinalState(ctx context.Context, officeName, mount string
 	if response.HubError != "" || response.IsTruncated {
 		return fmt.Errorf("the list of %d conflicts is incomplete: %s", len(response.Conflicts), response.HubError)
 	}
-	newDocuments, err := listNewDocuments(mount)
-	if err != nil {
-		return err
-	}
-	for _, name := range append(w.listDocuments(), newDocuments...) {
+	for _, name := range w.listDocuments() {
 		final := &history.Final{Document: name, Path: locateDocument(mount, name), Office: officeName}
 		if err := readFinalState(mount, final, response.Conflicts); err != nil {
 			final.Error = err.Error()
 		}
 		w.Recorder.Record(history.Event{Final: final})
 	}
-	return nil
+	return w.recordNewDocuments(officeName, mount)
 }
 
 func readFinalState(mount string, final *history.Final, conflicts []admin.Conflict) error {

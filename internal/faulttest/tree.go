@@ -142,7 +142,31 @@ func (o *office) probeDocument(client history.Client, mount string) {
 	o.Recorder.Record(history.Event{Creation: &history.Creation{Client: client, Call: call, IsPresent: err == nil, IsMissing: isDocumentMissing(err)}})
 }
 
-// listNewDocuments returns the documents that were created during the faults, without their conflict copies.
-func listNewDocuments(mount string) ([]string, error) {
-	return fs.Glob(os.DirFS(mount), newRoot+"/*/new*[0-9].dgn")
+// recordNewDocuments records the final state of the documents that were created during the faults.
+// A file in the conflict copy of a directory counts as a conflict copy.
+func (w Workload) recordNewDocuments(officeName, mount string) error {
+	paths, err := fs.Glob(os.DirFS(mount), newRoot+"/*/*")
+	finals := make(map[string]*history.Final)
+	for _, found := range paths {
+		var index int64
+		if _, err := fmt.Sscanf(path.Base(found), "new%d", &index); err != nil {
+			return fmt.Errorf("no client created %q: %w", found, err)
+		}
+		document := formatNewDocumentName(history.Time(index) * newNameInterval)
+		if finals[document] == nil {
+			finals[document] = &history.Final{Document: document, Office: officeName, Head: history.Content{IsMissing: true}}
+		}
+		switch content, _, err := readDocument(document, filepath.Join(mount, found)); {
+		case err != nil:
+			finals[document].Error = err.Error()
+		case found == document:
+			finals[document].Head = *content
+		default:
+			finals[document].Copies = append(finals[document].Copies, history.Copy{Name: found, Content: *content})
+		}
+	}
+	for _, final := range finals {
+		w.Recorder.Record(history.Event{Final: final})
+	}
+	return err
 }

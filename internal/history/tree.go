@@ -40,17 +40,21 @@ func (d *document) checkCreations() {
 				d.verify(RuleP2, d.hasOutage(other.Office, 0, other.Start, creation.End), "the exclusive creates of %s at %s and %s at %s both succeeded",
 					other.describe(), formatTime(other.End), creation.describe(), formatTime(creation.End))
 			}
-			if creation.IsMissing && other.IsPresent && other.End+d.Settings.ClockSkew < creation.Start {
+			// A machine that has been replaced answers lookups like an office that is cut off.
+			if creation.IsMissing && !d.hasFault(creation.Office, creation.Start, creation.End, FaultFailover) && other.IsPresent && other.End+d.Settings.ClockSkew < creation.Start {
 				// A name leaves its office only by a commit.
 				d.verify(RuleP3, d.hasTriedToCreate(other.Office), "%s found no such file at %s, although it was committed by %s",
 					creation.describe(), formatTime(creation.Start), formatTime(other.End))
 			}
 		}
 	}
+	// Any unreachable office may hold the lease on the name, or on its directory.
 	for _, kept := range final.Copies {
 		d.verify(RuleCause, slices.ContainsFunc(d.creations, func(creation *Creation) bool {
-			return creation.Save != "" && d.hasOutage(creation.Office, 0, creation.Start, d.findCommitDeadline(creation.Office, creation.End))
-		}), "%q exists, although the offices that created the file were healthy", kept.Name)
+			return creation.Save != "" && slices.ContainsFunc(d.Faults, func(fault *Fault) bool {
+				return d.hasOutage(fault.Office, 0, creation.Start, d.findCommitDeadline(creation.Office, creation.End))
+			})
+		}), "%q exists, although all offices were healthy when the file was created", kept.Name)
 	}
 }
 
