@@ -34,23 +34,23 @@ func (c *checkpoint) count(entries []*raftpb.Entry) {
 // worker, because a snapshot could replace the configuration in between.
 func (r *replica) scheduleApplyLocked(message *raftpb.Message) {
 	entries := message.GetEntries()
-	states := make([]*raftpb.SnapshotMetadata, len(entries))
-	for index, entry := range entries {
+	for _, entry := range entries {
 		if entry.GetType() == raftpb.EntryConfChange {
 			change := &raftpb.ConfChange{}
 			decodeStored(r.group.keys.formatLogKey(entry.GetIndex()), entry.GetData(), change)
 			r.confState = r.node.ApplyConfChange(change)
 		}
-		states[index] = &raftpb.SnapshotMetadata{Index: entry.Index, Term: entry.Term, ConfState: r.confState}
 	}
+	last := entries[len(entries)-1]
+	applied := &raftpb.SnapshotMetadata{Index: last.Index, Term: last.Term, ConfState: r.confState}
 	if statePrefix := r.group.keys.formatStatePrefix(r.slot); r.transaction == nil || r.transaction.base.Prefix != statePrefix {
 		r.transaction = newTransaction(kv.PrefixReader{Source: r.host.config.Store, Prefix: statePrefix})
 	}
 	t := r.transaction
 	r.host.enqueueLocked(job{applier: &r.group.applier, runLocked: func() {
 		var results []any
-		sched.RunUnlocked(&r.host.mutex, func() { results = r.group.applyEntries(t, entries, states) })
-		r.log.applied = states[len(states)-1]
+		sched.RunUnlocked(&r.host.mutex, func() { results = r.group.applyEntries(t, entries, applied) })
+		r.log.applied = applied
 		r.reduceBacklogLocked(entries)
 		r.completeProposalsLocked(entries, results)
 		r.deliverLocked(message.GetResponses())
@@ -63,16 +63,18 @@ func isCommand(entry *raftpb.Entry) bool {
 	return entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) >= requestIDBytes
 }
 
-// applyEntries needs no fsync: after a crash the log is applied again from the stored index.
-func (g *Group) applyEntries(t *transaction, entries []*raftpb.Entry, states []*raftpb.SnapshotMetadata) []any {
-	store := g.host.config.Store
+// applyEntries stores the writes of all entries in one batch, in which a key that each of them changes appears once.
+// It needs no fsync: after a crash the log is applied again from the stored index.
+func (g *Group) applyEntries(t *transaction, entries []*raftpb.Entry, applied *raftpb.SnapshotMetadata) []any {
 	results := make([]any, len(entries))
 	for index, entry := range entries {
 		if isCommand(entry) {
 			t.index, t.term = entry.GetIndex(), entry.GetTerm()
 			results[index] = g.stateMachine.Apply(t, entry.GetData()[requestIDBytes:])
 		}
-		store.Apply(append(t.takeWrites(), newWrite(g.keys.applied, states[index])))
+	}
+	g.host.config.Store.Apply(append(t.takeWrites(), newWrite(g.keys.applied, applied)))
+	for index, entry := range entries {
 		if isCommand(entry) && g.observer != nil {
 			g.observer.ObserveApplied(entry.GetIndex(), results[index])
 		}

@@ -57,7 +57,8 @@ type StateMachine interface {
 // block. They may call Status and NewSnapshot. Calls can begin before NewHost returns.
 type Observer interface {
 	// ObserveApplied is called on every replica in log order, after the writes of the entry are visible
-	// and before Propose returns. Entries that arrive inside a snapshot are not reported.
+	// and before Propose returns. The writes of later entries may be visible too. Entries that arrive
+	// inside a snapshot are not reported.
 	ObserveApplied(index uint64, result any)
 	// ObserveLeadership is called when IsLeader, Term or Leader changes. A call with IsLeader follows
 	// all entries of earlier terms, and precedes every entry that Propose accepts in that term.
