@@ -82,14 +82,9 @@ func (g *Group) Propose(command []byte, term uint64, timeout time.Duration) (any
 	proposal := r.newRequest()
 	// The term in the entry and this ID together identify the proposal, because a term has one leader.
 	data := append(binary.BigEndian.AppendUint64(make([]byte, 0, requestIDBytes+len(command)), proposal.id), command...)
-	if err := r.node.Propose(data); err != nil {
-		if r.node.BasicStatus().LeadTransferee != raft.None {
-			return nil, ErrNotLeader
-		}
-		return nil, ErrOverloaded
+	if err := r.queueProposalLocked(proposal, data); err != nil {
+		return nil, err
 	}
-	r.proposals[proposal.id] = proposal
-	r.processReadyLocked()
 	if !g.awaitRequestLocked(proposal, deadline) {
 		delete(r.proposals, proposal.id)
 		return nil, ErrUnknown

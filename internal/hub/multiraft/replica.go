@@ -46,6 +46,7 @@ type replica struct {
 	servingTerm    uint64 // nonzero while this leader accepts requests
 	lastRequestID  uint64
 	proposals      map[uint64]*request
+	queue          proposalQueue
 	nextRound      *request   // collects callers while sentRound is in flight
 	sentRound      *request   // awaits a quorum
 	awaitingApply  []*request // confirmed rounds, by index
@@ -153,7 +154,11 @@ func (r *replica) stepLocked(message *raftpb.Message) {
 
 // processReadyLocked hands all of Raft's output to the worker and the senders.
 func (r *replica) processReadyLocked() {
-	for r.startRound(); r.node.HasReady(); r.startRound() {
+	for {
+		r.submitProposalsLocked()
+		if r.startRound(); !r.node.HasReady() {
+			break
+		}
 		ready := r.node.Ready()
 		isVoteChanged := r.trackStateLocked(ready)
 		for _, message := range ready.Messages {
@@ -220,6 +225,7 @@ func (r *replica) failRequestsLocked() {
 		}
 	}
 	clear(r.proposals)
+	r.queue = proposalQueue{}
 	r.servingTerm, r.awaitingApply, r.sentRound, r.nextRound, r.placement = 0, nil, nil, nil, placementState{}
 	r.group.cond.Broadcast()
 }
