@@ -8,6 +8,7 @@ package hub
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"log/slog"
 	"strconv"
 	"sync"
@@ -51,10 +52,10 @@ type Config struct {
 	Logger        *slog.Logger
 
 	// The parts below are optional.
-	Objects     objectstore.Store       // holds the archive
-	Audit       func(slog.Record) error // gets the grants, revocations and conflicts of this node's replicas
-	Verifier    ContentVerifier         // required if garbage is ever collected
-	PinInterval time.Duration           // between a machine's reports of its pins
+	Objects     objectstore.Store // holds the archive
+	Audit       io.Writer         // gets JSON lines of this node's grants, revocations and conflicts, concurrently
+	Verifier    ContentVerifier   // required if garbage is ever collected
+	PinInterval time.Duration     // between a machine's reports of its pins
 }
 
 // Node is safe for concurrent use.

@@ -3,7 +3,6 @@ package hub
 import (
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -437,7 +436,7 @@ func TestEveryReplicaAuditsGrantsRevocationsAndConflicts(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(c *testCluster) {
 		var log strings.Builder
-		c.config.Audit = func(record slog.Record) error { return slog.NewJSONHandler(&log, nil).Handle(t.Context(), record) }
+		c.config.Audit = &log
 		c.restartAll()
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
 		save := leeds.newSave(leeds.writeFile(planKey))

@@ -1,7 +1,7 @@
 package node
 
 import (
-	"log/slog"
+	"io"
 	"path/filepath"
 
 	"gopkg.in/natefinch/lumberjack.v2"
@@ -14,11 +14,10 @@ const (
 )
 
 // openAudit returns the writer of the node's audit log: JSON lines in the data directory, rotated by size.
-func (p *process) openAudit(dataDirectory string) func(slog.Record) error {
+func (p *process) openAudit(dataDirectory string) io.Writer {
 	file := &lumberjack.Logger{
 		Filename: filepath.Join(dataDirectory, auditFileName), MaxSize: auditFileMegabytes, MaxBackups: auditFileCount, Compress: true,
 	}
 	p.pushClose("audit log", file.Close)
-	handler := slog.NewJSONHandler(file, nil)
-	return func(record slog.Record) error { return handler.Handle(p.ctx, record) }
+	return file
 }

@@ -8,6 +8,7 @@
 package shard
 
 import (
+	"io"
 	"log/slog"
 	"sync"
 	"time"
@@ -28,13 +29,14 @@ type Config struct {
 	Archive     Archive // nil: the shard is not archived
 	Router      *router.Router
 	Logger      *slog.Logger
-	Audit       func(slog.Record) error // may be nil
+	Audit       io.Writer // may be nil
 	PinInterval time.Duration
 }
 
 // Shard implements multiraft.StateMachine and multiraft.Observer.
 type Shard struct {
 	config Config
+	audit  auditBuffer
 
 	mutex    sync.Mutex // guards the fields below; taken before leader.mutex
 	group    *multiraft.Group
@@ -64,6 +66,7 @@ func (s *Shard) Close() {
 
 // Apply implements multiraft.StateMachine.
 func (s *Shard) Apply(transaction multiraft.Transaction, command []byte) any {
+	s.audit.unobservedCount++
 	return s.config.Machine.Apply(transaction, command)
 }
 
@@ -72,7 +75,7 @@ func (s *Shard) ObserveApplied(index uint64, result any) {
 	if leader := s.getLeader(); leader != nil {
 		leader.observeResult(result.(*state.Result))
 	}
-	if s.config.Audit != nil {
+	if s.audit.unobservedCount--; s.config.Audit != nil {
 		s.writeAudit(index, result.(*state.Result))
 	}
 }
