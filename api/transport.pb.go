@@ -22,10 +22,11 @@ const (
 )
 
 type ProbeMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Degraded      bool                   `protobuf:"varint,1,opt,name=degraded,proto3" json:"degraded,omitempty"` // from a hub node that is cut off from the others; its filers should move
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Degraded       bool                   `protobuf:"varint,1,opt,name=degraded,proto3" json:"degraded,omitempty"`                                    // from a hub node that is cut off from the others; its filers should move
+	HasMultiplexer bool                   `protobuf:"varint,10,opt,name=has_multiplexer,json=hasMultiplexer,proto3" json:"has_multiplexer,omitempty"` // from a server
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProbeMessage) Reset() {
@@ -65,16 +66,166 @@ func (x *ProbeMessage) GetDegraded() bool {
 	return false
 }
 
+func (x *ProbeMessage) GetHasMultiplexer() bool {
+	if x != nil {
+		return x.HasMultiplexer
+	}
+	return false
+}
+
+type CallBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parts         []*CallPart            `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallBatch) Reset() {
+	*x = CallBatch{}
+	mi := &file_transport_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallBatch) ProtoMessage() {}
+
+func (x *CallBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_transport_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
+func (*CallBatch) Descriptor() ([]byte, []int) {
+	return file_transport_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CallBatch) GetParts() []*CallPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// CallPart is a whole request, or a part of a response.
+type CallPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Method        string                 `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"` // request: the full gRPC name
+	Payload       []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	HasMore       bool                   `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`       // response: a later part continues the payload
+	ErrorCode     uint32                 `protobuf:"varint,5,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"` // response: a gRPC status
+	ErrorMessage  string                 `protobuf:"bytes,6,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallPart) Reset() {
+	*x = CallPart{}
+	mi := &file_transport_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallPart) ProtoMessage() {}
+
+func (x *CallPart) ProtoReflect() protoreflect.Message {
+	mi := &file_transport_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallPart.ProtoReflect.Descriptor instead.
+func (*CallPart) Descriptor() ([]byte, []int) {
+	return file_transport_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CallPart) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CallPart) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *CallPart) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *CallPart) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+func (x *CallPart) GetErrorCode() uint32 {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return 0
+}
+
+func (x *CallPart) GetErrorMessage() string {
+	if x != nil {
+		return x.ErrorMessage
+	}
+	return ""
+}
+
 var File_transport_proto protoreflect.FileDescriptor
 
 const file_transport_proto_rawDesc = "" +
 	"\n" +
 	"\x0ftransport.proto\x12\aleasefs\x1a\rforward.proto\x1a\thub.proto\x1a\n" +
-	"pair.proto\"*\n" +
+	"pair.proto\"S\n" +
 	"\fProbeMessage\x12\x1a\n" +
-	"\bdegraded\x18\x01 \x01(\bR\bdegraded2E\n" +
+	"\bdegraded\x18\x01 \x01(\bR\bdegraded\x12'\n" +
+	"\x0fhas_multiplexer\x18\n" +
+	" \x01(\bR\x0ehasMultiplexer\"4\n" +
+	"\tCallBatch\x12'\n" +
+	"\x05parts\x18\x01 \x03(\v2\x11.leasefs.CallPartR\x05parts\"\xab\x01\n" +
+	"\bCallPart\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06method\x18\x02 \x01(\tR\x06method\x12\x18\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\x12\x19\n" +
+	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12\x1d\n" +
+	"\n" +
+	"error_code\x18\x05 \x01(\rR\terrorCode\x12#\n" +
+	"\rerror_message\x18\x06 \x01(\tR\ferrorMessage2E\n" +
 	"\bLiveness\x129\n" +
-	"\x05Probe\x12\x15.leasefs.ProbeMessage\x1a\x15.leasefs.ProbeMessage(\x010\x012<\n" +
+	"\x05Probe\x12\x15.leasefs.ProbeMessage\x1a\x15.leasefs.ProbeMessage(\x010\x012E\n" +
+	"\vMultiplexer\x126\n" +
+	"\bExchange\x12\x12.leasefs.CallBatch\x1a\x12.leasefs.CallBatch(\x010\x012<\n" +
 	"\aControl\x121\n" +
 	"\x04Call\x12\x13.leasefs.HubRequest\x1a\x14.leasefs.HubResponse2G\n" +
 	"\n" +
@@ -95,30 +246,35 @@ func file_transport_proto_rawDescGZIP() []byte {
 	return file_transport_proto_rawDescData
 }
 
-var file_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_transport_proto_goTypes = []any{
 	(*ProbeMessage)(nil),    // 0: leasefs.ProbeMessage
-	(*HubRequest)(nil),      // 1: leasefs.HubRequest
-	(*ForwardRequest)(nil),  // 2: leasefs.ForwardRequest
-	(*PairRequest)(nil),     // 3: leasefs.PairRequest
-	(*HubResponse)(nil),     // 4: leasefs.HubResponse
-	(*ForwardResponse)(nil), // 5: leasefs.ForwardResponse
-	(*PairResponse)(nil),    // 6: leasefs.PairResponse
+	(*CallBatch)(nil),       // 1: leasefs.CallBatch
+	(*CallPart)(nil),        // 2: leasefs.CallPart
+	(*HubRequest)(nil),      // 3: leasefs.HubRequest
+	(*ForwardRequest)(nil),  // 4: leasefs.ForwardRequest
+	(*PairRequest)(nil),     // 5: leasefs.PairRequest
+	(*HubResponse)(nil),     // 6: leasefs.HubResponse
+	(*ForwardResponse)(nil), // 7: leasefs.ForwardResponse
+	(*PairResponse)(nil),    // 8: leasefs.PairResponse
 }
 var file_transport_proto_depIdxs = []int32{
-	0, // 0: leasefs.Liveness.Probe:input_type -> leasefs.ProbeMessage
-	1, // 1: leasefs.Control.Call:input_type -> leasefs.HubRequest
-	2, // 2: leasefs.Forwarding.Call:input_type -> leasefs.ForwardRequest
-	3, // 3: leasefs.Partner.Call:input_type -> leasefs.PairRequest
-	0, // 4: leasefs.Liveness.Probe:output_type -> leasefs.ProbeMessage
-	4, // 5: leasefs.Control.Call:output_type -> leasefs.HubResponse
-	5, // 6: leasefs.Forwarding.Call:output_type -> leasefs.ForwardResponse
-	6, // 7: leasefs.Partner.Call:output_type -> leasefs.PairResponse
-	4, // [4:8] is the sub-list for method output_type
-	0, // [0:4] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: leasefs.CallBatch.parts:type_name -> leasefs.CallPart
+	0, // 1: leasefs.Liveness.Probe:input_type -> leasefs.ProbeMessage
+	1, // 2: leasefs.Multiplexer.Exchange:input_type -> leasefs.CallBatch
+	3, // 3: leasefs.Control.Call:input_type -> leasefs.HubRequest
+	4, // 4: leasefs.Forwarding.Call:input_type -> leasefs.ForwardRequest
+	5, // 5: leasefs.Partner.Call:input_type -> leasefs.PairRequest
+	0, // 6: leasefs.Liveness.Probe:output_type -> leasefs.ProbeMessage
+	1, // 7: leasefs.Multiplexer.Exchange:output_type -> leasefs.CallBatch
+	6, // 8: leasefs.Control.Call:output_type -> leasefs.HubResponse
+	7, // 9: leasefs.Forwarding.Call:output_type -> leasefs.ForwardResponse
+	8, // 10: leasefs.Partner.Call:output_type -> leasefs.PairResponse
+	6, // [6:11] is the sub-list for method output_type
+	1, // [1:6] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_transport_proto_init() }
@@ -135,9 +291,9 @@ func file_transport_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transport_proto_rawDesc), len(file_transport_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   3,
 			NumExtensions: 0,
-			NumServices:   4,
+			NumServices:   5,
 		},
 		GoTypes:           file_transport_proto_goTypes,
 		DependencyIndexes: file_transport_proto_depIdxs,

@@ -123,6 +123,108 @@ var Liveness_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	Multiplexer_Exchange_FullMethodName = "/leasefs.Multiplexer/Exchange"
+)
+
+// MultiplexerClient is the client API for Multiplexer service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Multiplexer is served by every node. A connection has one Exchange stream, which carries small unary calls
+// of the other services. Responses come in any order.
+type MultiplexerClient interface {
+	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CallBatch, CallBatch], error)
+}
+
+type multiplexerClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewMultiplexerClient(cc grpc.ClientConnInterface) MultiplexerClient {
+	return &multiplexerClient{cc}
+}
+
+func (c *multiplexerClient) Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CallBatch, CallBatch], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Multiplexer_ServiceDesc.Streams[0], Multiplexer_Exchange_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CallBatch, CallBatch]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Multiplexer_ExchangeClient = grpc.BidiStreamingClient[CallBatch, CallBatch]
+
+// MultiplexerServer is the server API for Multiplexer service.
+// All implementations must embed UnimplementedMultiplexerServer
+// for forward compatibility.
+//
+// Multiplexer is served by every node. A connection has one Exchange stream, which carries small unary calls
+// of the other services. Responses come in any order.
+type MultiplexerServer interface {
+	Exchange(grpc.BidiStreamingServer[CallBatch, CallBatch]) error
+	mustEmbedUnimplementedMultiplexerServer()
+}
+
+// UnimplementedMultiplexerServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedMultiplexerServer struct{}
+
+func (UnimplementedMultiplexerServer) Exchange(grpc.BidiStreamingServer[CallBatch, CallBatch]) error {
+	return status.Error(codes.Unimplemented, "method Exchange not implemented")
+}
+func (UnimplementedMultiplexerServer) mustEmbedUnimplementedMultiplexerServer() {}
+func (UnimplementedMultiplexerServer) testEmbeddedByValue()                     {}
+
+// UnsafeMultiplexerServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to MultiplexerServer will
+// result in compilation errors.
+type UnsafeMultiplexerServer interface {
+	mustEmbedUnimplementedMultiplexerServer()
+}
+
+func RegisterMultiplexerServer(s grpc.ServiceRegistrar, srv MultiplexerServer) {
+	// If the following call panics, it indicates UnimplementedMultiplexerServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Multiplexer_ServiceDesc, srv)
+}
+
+func _Multiplexer_Exchange_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(MultiplexerServer).Exchange(&grpc.GenericServerStream[CallBatch, CallBatch]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Multiplexer_ExchangeServer = grpc.BidiStreamingServer[CallBatch, CallBatch]
+
+// Multiplexer_ServiceDesc is the grpc.ServiceDesc for Multiplexer service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Multiplexer_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "leasefs.Multiplexer",
+	HandlerType: (*MultiplexerServer)(nil),
+	Methods:     []grpc.MethodDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Exchange",
+			Handler:       _Multiplexer_Exchange_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+	},
+	Metadata: "transport.proto",
+}
+
+const (
 	Control_Call_FullMethodName = "/leasefs.Control/Call"
 )
 

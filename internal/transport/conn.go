@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"leasefs/internal/pki"
 )
@@ -142,7 +143,7 @@ func (c *Conn) Invoke(ctx context.Context, method string, request, response any,
 	} else {
 		defer c.startCall()()
 	}
-	err = session.client.Invoke(ctx, method, request, response, options...)
+	err = session.invoke(ctx, method, request.(proto.Message), response.(proto.Message), options)
 	if status.Code(err) == codes.DeadlineExceeded {
 		c.requestProbe()
 	}

@@ -47,9 +47,9 @@ func (c *ControlCaller) Call(request *api.HubRequest, timeout time.Duration) (*a
 		return refusal, nil
 	}
 	if request.GetWatch() != nil || request.GetWaitRecalls() != nil {
-		return CallWithTimeout(c.client.Call, request, timeout, longPoll{})
+		return CallWithTimeout(c.client.Call, request, timeout, multiplexed{}, longPoll{})
 	}
-	return CallWithTimeout(c.client.Call, request, timeout)
+	return CallWithTimeout(c.client.Call, request, timeout, multiplexed{})
 }
 
 // refuseOversized answers with INVALID, because a transport error would invite a retry.

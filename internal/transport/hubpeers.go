@@ -39,7 +39,7 @@ func (h *HubPeers) Call(node string, request *api.RaftRequest, timeout time.Dura
 	if err != nil {
 		return nil, err
 	}
-	return CallWithTimeout(peer.raft.Call, request, timeout)
+	return CallWithTimeout(peer.raft.Call, request, timeout, multiplexed{})
 }
 
 // Forward implements hub.Forwarder.
@@ -48,7 +48,7 @@ func (h *HubPeers) Forward(node string, request *api.ForwardRequest, timeout tim
 	if err != nil {
 		return nil, err
 	}
-	return CallWithTimeout(peer.forwarding.Call, request, timeout)
+	return CallWithTimeout(peer.forwarding.Call, request, timeout, multiplexed{})
 }
 
 func (h *HubPeers) findPeer(node string) (hubPeer, error) {

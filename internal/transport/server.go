@@ -36,13 +36,14 @@ type Server struct {
 	grpc        *grpc.Server
 	credentials *pki.Credentials
 	patterns    map[string][]pki.Identity // by service name; fixed before Serve
+	methods     map[string]unaryMethod    // by full name; fixed before Serve
 	isDegraded  atomic.Bool
 	mirrors     mirrorService
 }
 
 // NewServer returns a server that completes a handshake only with nodes that match one of peerPatterns.
 func NewServer(nodeCredentials *pki.Credentials, peerPatterns ...pki.Identity) *Server {
-	server := &Server{credentials: nodeCredentials, patterns: map[string][]pki.Identity{}}
+	server := &Server{credentials: nodeCredentials, patterns: map[string][]pki.Identity{}, methods: map[string]unaryMethod{}}
 	server.grpc = grpc.NewServer(
 		grpc.Creds(serverCredentials{credentials.NewTLS(nodeCredentials.NewTLSConfig(peerPatterns...)), server}),
 		grpc.ConnectionTimeout(dialTimeout),
@@ -69,6 +70,7 @@ func NewServer(nodeCredentials *pki.Credentials, peerPatterns ...pki.Identity) *
 			return handle(service, stream)
 		}),
 	)
+	api.RegisterMultiplexerServer(server.Allow(peerPatterns...), multiplexService{server: server})
 	api.RegisterLivenessServer(server.Allow(peerPatterns...), livenessService{server: server})
 	api.RegisterMirrorServer(server.Allow(peerPatterns...), &server.mirrors)
 	return server
@@ -119,6 +121,9 @@ type registrar struct {
 
 func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
 	r.server.patterns[description.ServiceName] = r.patterns
+	for _, method := range description.Methods {
+		r.server.methods["/"+description.ServiceName+"/"+method.MethodName] = unaryMethod{implementation, method.Handler}
+	}
 	r.server.grpc.RegisterService(description, implementation)
 }
 
@@ -132,6 +137,7 @@ type client struct {
 	mirrored         *mirroredConn
 	socket           *observedConn // wraps mirrored
 	connectionID     []byte
+	isMultiplexing   atomic.Bool
 }
 
 // replyIfSilentSince has a probe answered if nothing was sent for replySilence after startTime.
@@ -200,7 +206,7 @@ func (s livenessService) Probe(stream api.Liveness_ProbeServer) error {
 	for {
 		isDegraded := s.server.isDegraded.Load()
 		client.reportedDegraded.Store(isDegraded)
-		if err := stream.Send(&api.ProbeMessage{Degraded: isDegraded}); err != nil {
+		if err := stream.Send(&api.ProbeMessage{Degraded: isDegraded, HasMultiplexer: true}); err != nil {
 			return err
 		}
 		select {

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
 	"leasefs/internal/pki"
@@ -27,6 +29,8 @@ type session struct {
 	socket         *observedConn // wraps mirrored
 	connectionID   []byte
 	client         *grpc.ClientConn
+	exchange       api.Multiplexer_ExchangeClient // nil if the peer is of a release without the service
+	multiplexer    *multiplexClient
 	roundTrip      time.Duration
 	peer           pki.Identity
 	peerGeneration uint64
@@ -84,7 +88,23 @@ func dialSession(ctx context.Context, options *DialOptions, address string, onCh
 			}
 		}
 	})
+	if s.exchange != nil {
+		s.multiplexer = newMultiplexClient()
+		s.tasks.Go(func() { s.multiplexer.queue.sendBatches(s.exchange.Context().Done(), s.exchange.Send) })
+		s.tasks.Go(func() {
+			s.multiplexer.receiveResponses(s.exchange)
+			s.isBroken.Store(true)
+			onChange()
+		})
+	}
 	return s, nil
+}
+
+func (s *session) invoke(ctx context.Context, method string, request, response proto.Message, options []grpc.CallOption) error {
+	if s.exchange != nil && slices.Contains(options, grpc.CallOption(multiplexed{})) && proto.Size(request) <= maxPartBytes {
+		return s.multiplexer.invoke(ctx, method, request, response)
+	}
+	return s.client.Invoke(ctx, method, request, response, options...)
 }
 
 func (s *session) shakeHands(options *DialOptions) (api.Liveness_ProbeClient, error) {
@@ -135,7 +155,10 @@ func (s *session) shakeHands(options *DialOptions) (api.Liveness_ProbeClient, er
 	s.isDegraded.Store(message.GetDegraded())
 	// The handshake takes one round trip, and the HTTP/2 preface with the first probe takes two.
 	s.roundTrip = min(handshakeTime-startTime, (readClock()-handshakeTime)/2, maxRoundTripEstimate)
-	return stream, nil
+	if message.GetHasMultiplexer() {
+		s.exchange, err = api.NewMultiplexerClient(s.client).Exchange(context.Background())
+	}
+	return stream, err
 }
 
 func (s *session) getReadTime() time.Duration { return time.Duration(s.socket.readTime.Load()) }
