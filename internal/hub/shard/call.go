@@ -95,13 +95,9 @@ func (c *call) retryWhileBlocked(attempt func() (isBlocked bool, err *api.HubErr
 func (c *call) executeCommand(command *api.ShardCommand) (result *state.Result, err *api.HubError) {
 	command.Requester = c.requester
 	err = c.retryWhileBlocked(func() (bool, *api.HubError) {
-		command.Time = c.Scheduler.WallTime().UnixNano()
-		applied, raftErr := c.group.Propose(state.EncodeCommand(command), c.term, c.getRemainingTime())
-		if raftErr != nil {
-			_, hubError := ConvertRaftError(raftErr)
-			return false, hubError
+		if result, err = c.proposeWhenAdmitted(command); err != nil {
+			return false, err
 		}
-		result = applied.(*state.Result)
 		return result.IsBlocked, result.Error
 	})
 	if err == nil {

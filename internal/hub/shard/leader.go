@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/hub/admission"
 	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/hub/state"
 	"leasefs/internal/lease"
@@ -24,6 +25,7 @@ type leader struct {
 	Config
 	group                   *multiraft.Group
 	term                    uint64
+	foreground, background  *admission.Gate
 	regrantWait             time.Duration
 	hasUnsynchronizedOffice bool // at the start of the term
 
@@ -55,6 +57,7 @@ func startLeader(config Config, group *multiraft.Group, term uint64) *leader {
 		Config: config, group: group, term: term, regrantWait: lease.ComputeRegrantWait(config.LeaseTerm),
 		epochs: map[string]uint64{}, sessions: map[lease.Holder]*session{}, contentions: map[namespace.Key]*contention{},
 		readers: map[readerKey]*reader{}, prepared: map[string]*preparedTransaction{}, coordinating: map[string]bool{},
+		foreground: admission.NewGate(config.Scheduler, maxForegroundCost), background: admission.NewGate(config.Scheduler, maxBackgroundCost),
 		mayNeedRestore: true,
 	}
 	l.closed, l.transactionDone = l.newCond(), l.newCond()
