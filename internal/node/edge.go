@@ -161,6 +161,7 @@ func (e *edge) newFileSystemConfig(tenure replica.Tenure) vfs.Config {
 		Content:     e.content,
 		GetUserName: e.findUserName,
 		Patterns:    e.config.Companions,
+		CacheSize:   uint64(e.config.CacheSize),
 		Logger:      e.logger,
 	}
 }

@@ -11,13 +11,15 @@
 //	<shard>/cursor                 feed position
 //	<shard>/e/<directory>/<name>   api.Entry
 //	<shard>/l/<directory>          the directory's listing is complete
-//	queue/<directory>              the directory is known and has not been listed
-//	count                          entries received in listings
+//	<shard>/count                  entries received in listings
+//	unlisted/<number>/<directory>  the directory was not listed when it became known; numbers rise
+//	unlisted                       the last of those numbers
+//	queue/<directory>              the same without an order; only earlier versions write it
 package catalog
 
 import (
 	"fmt"
-	"strings"
+	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"google.golang.org/protobuf/proto"
@@ -25,14 +27,10 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/kv"
 	"leasefs/internal/namespace"
 )
 
 const (
-	queuePrefix = replica.PrefixCache + "queue/"
-	countKey    = replica.PrefixCache + "count"
-
 	maxDecodedEntries = 4096
 	maxDecodedBytes   = 4096 // of one entry
 )
@@ -43,14 +41,19 @@ type Catalog struct {
 	shardPrefixes []string
 	// decoded has recently read entries, which callers share and must not change.
 	decoded *simplelru.LRU[namespace.Key, *api.Entry]
+	// listedCounts has the stored count of each shard, by its prefix.
+	listedCounts map[string]uint64
+	queue        directoryQueue
 }
 
 // New returns the catalog in store.
 func New(store replica.Store, shardCount uint32) *Catalog {
 	decoded, _ := simplelru.NewLRU[namespace.Key, *api.Entry](maxDecodedEntries, nil) // fails only for a size below 1
-	catalog := &Catalog{store: store, decoded: decoded}
+	catalog := &Catalog{store: store, decoded: decoded, listedCounts: map[string]uint64{}, queue: loadDirectoryQueue(store)}
 	for shard := range shardCount {
-		catalog.shardPrefixes = append(catalog.shardPrefixes, fmt.Sprintf("%s%d/", replica.PrefixCache, shard))
+		prefix := fmt.Sprintf("%s%d/", replica.PrefixCache, shard)
+		catalog.shardPrefixes = append(catalog.shardPrefixes, prefix)
+		catalog.listedCounts[prefix] = replica.Load[wrapperspb.UInt64Value](store, prefix+"count").GetValue()
 	}
 	return catalog
 }
@@ -120,8 +123,8 @@ func (c *Catalog) Put(entries ...*api.Entry) []Change {
 		c.decoded.Remove(namespace.DecodeKey(entry.GetKey()))
 		changes = append(changes, Change{Previous: previous, Entry: entry})
 		records = append(records, replica.NewRecord(recordKey, entry))
-		if inode := entry.GetInode(); inode.GetKind() == api.Kind_KIND_DIRECTORY && !c.IsListed(inode.GetFileId()) {
-			records = append(records, newMarker(queuePrefix+inode.GetFileId()))
+		if id := entry.GetInode().GetFileId(); namespace.IsDirectory(entry.GetInode()) && id != previous.GetInode().GetFileId() && !c.IsListed(id) {
+			records = append(records, c.queue.stagePush(id)...)
 		}
 	}
 	if len(records) > 0 {
@@ -132,8 +135,10 @@ func (c *Catalog) Put(entries ...*api.Entry) []Change {
 
 // PutPage stores a page of a listing. The caller has stored the directory's earlier pages since the last Reset.
 func (c *Catalog) PutPage(page *api.ListPage) {
-	c.Put(page.GetEntries()...)
-	c.store.Apply(replica.NewRecord(countKey, wrapperspb.UInt64(c.CountListedEntries()+uint64(len(page.GetEntries())))))
+	changes := c.Put(page.GetEntries()...)
+	prefix := c.getShardPrefix(page.GetStart().GetDirectoryId())
+	c.listedCounts[prefix] += uint64(len(changes))
+	c.store.Apply(replica.NewRecord(prefix+"count", wrapperspb.UInt64(c.listedCounts[prefix])))
 	if page.GetLast() {
 		c.MarkListed(page.GetStart().GetDirectoryId())
 	}
@@ -141,29 +146,33 @@ func (c *Catalog) PutPage(page *api.ListPage) {
 
 // MarkListed records that the catalog has every name of a directory.
 func (c *Catalog) MarkListed(directoryID string) {
-	c.store.Apply(newMarker(c.formatListedKey(directoryID)), replica.NewDeletion(queuePrefix+directoryID))
+	c.store.Apply(newMarker(c.formatListedKey(directoryID)))
 }
 
-// CountListedEntries returns the number of entries received in listings.
-func (c *Catalog) CountListedEntries() uint64 {
-	return replica.Load[wrapperspb.UInt64Value](c.store, countKey).GetValue()
+// CountListedEntries returns the number of stored entries that came from listings.
+func (c *Catalog) CountListedEntries() (count uint64) {
+	for _, prefix := range c.shardPrefixes {
+		count += c.listedCounts[prefix]
+	}
+	return count
 }
 
-// ListUnlisted returns up to limit known directories whose listing is incomplete.
-func (c *Catalog) ListUnlisted(limit int) []string {
-	var directoryIDs []string
+// ListUnlisted returns up to limit known directories whose listing is incomplete, in the order in which they
+// became known. It examines a bounded part of the queue, and isPending is false only if the queue is empty.
+func (c *Catalog) ListUnlisted(limit int) (directoryIDs []string, isPending bool) {
 	for _, directoryID := range []string{namespace.RootKey.DirectoryID, namespace.RootID} {
 		if !c.IsListed(directoryID) {
 			directoryIDs = append(directoryIDs, directoryID)
 		}
 	}
-	c.store.Scan(queuePrefix, kv.ComputePrefixEnd(queuePrefix), func(record replica.Record) bool {
-		if directoryID := strings.TrimPrefix(record.Key, queuePrefix); directoryID != namespace.RootID {
+	isPending = c.queue.filterHead(limit, func(directoryID string) bool {
+		isUnlisted := !c.IsListed(directoryID)
+		if isUnlisted && !slices.Contains(directoryIDs, directoryID) {
 			directoryIDs = append(directoryIDs, directoryID)
 		}
-		return len(directoryIDs) < limit
+		return isUnlisted
 	})
-	return directoryIDs
+	return directoryIDs[:min(limit, len(directoryIDs))], isPending
 }
 
 // LoadCursor returns the feed position that a shard's entries have reached.
@@ -179,14 +188,11 @@ func (c *Catalog) SetCursor(shard uint32, cursor uint64) {
 // Reset forgets the entries of shard and queues its directories to be listed again.
 func (c *Catalog) Reset(shard uint32) {
 	c.decoded.Purge()
-	shardCount := uint64(len(c.shardPrefixes))
-	records := []replica.Record{
-		replica.NewPrefixDeletion(c.shardPrefixes[shard]),
-		replica.NewRecord(countKey, wrapperspb.UInt64(c.CountListedEntries()/shardCount*(shardCount-1))),
-	}
+	c.listedCounts[c.shardPrefixes[shard]] = 0
+	records := []replica.Record{replica.NewPrefixDeletion(c.shardPrefixes[shard])}
 	listedPrefix := c.shardPrefixes[shard] + "l/"
 	replica.ScanPrefix(c.store, listedPrefix, func(record replica.Record) {
-		records = append(records, newMarker(queuePrefix+strings.TrimPrefix(record.Key, listedPrefix)))
+		records = append(records, c.queue.stagePush(record.Key[len(listedPrefix):])...)
 	})
 	c.store.Apply(records...)
 }

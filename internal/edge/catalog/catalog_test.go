@@ -43,15 +43,59 @@ func TestResetForgetsOneShardAndQueuesItsDirectories(t *testing.T) {
 	subdirectory := &api.Entry{Key: planKey.Encode(), Position: 1, Inode: &api.Inode{Kind: api.Kind_KIND_DIRECTORY, FileId: "d1"}}
 	catalog.MarkListed(namespace.RootKey.DirectoryID)
 	catalog.PutPage(&api.ListPage{Start: &api.Key{DirectoryId: namespace.RootID}, Entries: []*api.Entry{subdirectory}, Last: true})
-	require.Equal(t, []string{"d1"}, catalog.ListUnlisted(10))
+	require.Equal(t, []string{"d1"}, listUnlisted(catalog))
 	catalog.MarkListed("d1")
-	require.Empty(t, catalog.ListUnlisted(10))
+	require.Empty(t, listUnlisted(catalog))
 
 	shard := namespace.SelectShard("d1", shardCount)
 	require.NotEqual(t, namespace.SelectShard(namespace.RootID, shardCount), shard)
 	catalog.SetCursor(shard, 7)
 	catalog.Reset(shard)
-	require.Contains(t, catalog.ListUnlisted(10), "d1")
+	require.Contains(t, listUnlisted(catalog), "d1")
 	require.Zero(t, catalog.LoadCursor(shard))
 	require.Equal(t, "d1", catalog.Get(planKey).GetInode().GetFileId())
+}
+
+func listUnlisted(catalog *Catalog) []string {
+	directoryIDs, _ := catalog.ListUnlisted(10)
+	return directoryIDs
+}
+
+func putDirectories(catalog *Catalog, parentID string, directoryIDs ...string) {
+	page := &api.ListPage{Start: &api.Key{DirectoryId: parentID}, Last: true}
+	for _, id := range directoryIDs {
+		page.Entries = append(page.Entries, &api.Entry{
+			Key: &api.Key{DirectoryId: parentID, Name: id}, Position: 1, Inode: &api.Inode{Kind: api.Kind_KIND_DIRECTORY, FileId: id},
+		})
+	}
+	catalog.PutPage(page)
+}
+
+func TestDirectoriesAreQueuedBreadthFirstAcrossRestartsAndUpgrade(t *testing.T) {
+	store := &replicatest.Store{}
+	store.Apply(newMarker("c/queue/old"))
+	catalog := New(store, 4)
+	putDirectories(catalog, namespace.RootKey.DirectoryID)
+	putDirectories(catalog, namespace.RootID, "y", "z")
+	require.Equal(t, []string{"old", "y", "z"}, listUnlisted(catalog))
+	catalog = New(store, 4)
+	putDirectories(catalog, "old")
+	putDirectories(catalog, "y", "a")
+	require.Equal(t, []string{"z", "a"}, listUnlisted(catalog))
+	putDirectories(catalog, "a")
+	require.Equal(t, []string{"z"}, listUnlisted(catalog))
+	putDirectories(catalog, "z")
+	require.Empty(t, listUnlisted(catalog))
+	_, isPending := New(store, 4).ListUnlisted(10)
+	require.False(t, isPending)
+}
+
+func TestResetOfAllShardsRestoresTheWholeBudget(t *testing.T) {
+	store := &replicatest.Store{}
+	putDirectories(New(store, 2), namespace.RootID, "a", "b", "c", "d", "e", "f", "g", "h")
+	catalog := New(store, 2)
+	require.EqualValues(t, 8, catalog.CountListedEntries())
+	catalog.Reset(0)
+	catalog.Reset(1)
+	require.Zero(t, catalog.CountListedEntries())
 }

@@ -12,32 +12,33 @@ import (
 const (
 	// firstPageEntries is small enough for a user to wait for, and usually reaches several levels down.
 	firstPageEntries = 256
-	laterPageEntries = 4096
-	fillPageEntries  = 1024
-	fillDirectories  = 256
-	// fillBudgetEntries stops the background fill; directories beyond it are listed on demand.
-	fillBudgetEntries = 5_000_000
-	listTimeout       = 30 * time.Second
+	// Later pages are large only while somebody waits for the whole listing, because the responses to other
+	// calls queue behind them on the link.
+	awaitedPageEntries   = 4096
+	unawaitedPageEntries = 64
+	// minProbeCount lookups show a program that probes many names, and so waits for the whole listing.
+	minProbeCount = 4
+	listTimeout   = 30 * time.Second
 )
 
 // listing is the fetch of one directory's pages.
 type listing struct {
-	hasFirstPage, isDone bool
-	err                  error
+	hasFirstPage, isAwaited, isDone bool
+	lookupCount                     int // of the names that were fetched singly meanwhile
+	err                             error
 }
 
-// startListing returns the fetch of a directory, starting it after the name start if there is none.
-func (fs *FileSystem) startListing(start namespace.Key) *listing {
-	if running := fs.listings[start.DirectoryID]; running != nil {
+// startListing returns the fetch of a directory, starting it if there is none.
+func (fs *FileSystem) startListing(directoryID string) *listing {
+	if running := fs.listings[directoryID]; running != nil {
 		return running
 	}
-	started := &listing{hasFirstPage: start.Name != ""}
-	fs.listings[start.DirectoryID] = started
-	resetCount := fs.resetCount
+	started := &listing{}
+	fs.listings[directoryID] = started
 	fs.spawn(func() {
-		started.err = fs.fetchPages(started, start, resetCount)
+		started.err = fs.fetchPages(started, directoryID)
 		started.isDone = true
-		delete(fs.listings, start.DirectoryID)
+		delete(fs.listings, directoryID)
 		fs.changed.Broadcast()
 		fs.fillDue.Broadcast()
 	})
@@ -45,11 +46,14 @@ func (fs *FileSystem) startListing(start namespace.Key) *listing {
 }
 
 // fetchPages blocks until the directory is listed. A catalog reset voids the pages before it.
-func (fs *FileSystem) fetchPages(progress *listing, start namespace.Key, resetCount uint64) error {
+func (fs *FileSystem) fetchPages(progress *listing, directoryID string) error {
+	start, resetCount := namespace.Key{DirectoryID: directoryID}, fs.resetCount
 	for !fs.catalog.IsListed(start.DirectoryID) {
-		request := &api.ListRequest{Directories: []*api.Key{start.Encode()}, EntryLimit: laterPageEntries}
+		request := &api.ListRequest{Directories: []*api.Key{start.Encode()}, EntryLimit: unawaitedPageEntries}
 		if !progress.hasFirstPage {
 			request.EntryLimit, request.Descend = firstPageEntries, true
+		} else if progress.isAwaited || progress.lookupCount >= minProbeCount {
+			request.EntryLimit = awaitedPageEntries
 		}
 		pages, err := fs.callList(request)
 		if err != nil {
@@ -93,7 +97,8 @@ func (fs *FileSystem) callList(request *api.ListRequest) ([]*api.ListPage, error
 func (fs *FileSystem) loadDirectory(op *operation, directoryID string) error {
 	for !fs.catalog.IsListed(directoryID) {
 		fs.blockingCallCount++
-		running := fs.startListing(namespace.Key{DirectoryID: directoryID})
+		running := fs.startListing(directoryID)
+		running.isAwaited = true
 		err := fs.waitUntil(op, fs.getShard(directoryID), fs.changed, func() bool { return running.isDone })
 		if err == nil {
 			err = running.err
@@ -111,13 +116,16 @@ func (fs *FileSystem) fetchEntry(op *operation, key namespace.Key) error {
 	fs.blockingCallCount++
 	if fs.catalog.Get(key) == nil && fs.listings[key.DirectoryID] == nil && fs.isConnected(shard) {
 		// The first page usually has the name, and answers the lookups that follow.
-		started := fs.startListing(namespace.Key{DirectoryID: key.DirectoryID})
+		started := fs.startListing(key.DirectoryID)
 		if err := fs.waitUntil(op, shard, fs.changed, func() bool { return started.hasFirstPage || started.isDone }); err != nil {
 			return err
 		}
 		if entry := fs.catalog.Get(key); entry != nil && !entry.GetAnnounced() && fs.isFresh(shard) {
 			return nil
 		}
+	}
+	if running := fs.listings[key.DirectoryID]; running != nil {
+		running.lookupCount++
 	}
 	request := &api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: &api.LookupRequest{Key: key.Encode()}}}
 	response, err := fs.call(op, shard, request, callTimeout)
@@ -133,33 +141,4 @@ func convertReadError(err error) error {
 		return filesystem.ErrUnavailable
 	}
 	return err
-}
-
-// runCatalogFill lists the known directories in the background, with one request in flight.
-func (fs *FileSystem) runCatalogFill() {
-	for !fs.isClosed && fs.catalog.CountListedEntries() < fillBudgetEntries {
-		request := &api.ListRequest{EntryLimit: fillPageEntries, Descend: true}
-		if len(fs.listings) == 0 {
-			for _, directoryID := range fs.catalog.ListUnlisted(fillDirectories) {
-				if shard := fs.getShard(directoryID); shard.cursor != 0 && fs.isConnected(shard) {
-					request.Directories = append(request.Directories, &api.Key{DirectoryId: directoryID})
-				}
-			}
-		}
-		if len(request.GetDirectories()) == 0 {
-			fs.fillDue.Wait()
-			continue
-		}
-		pages, err := fs.callList(request)
-		for _, page := range pages {
-			fs.catalog.PutPage(page)
-			if !page.GetLast() {
-				fs.startListing(getNextPageStart(page))
-			}
-		}
-		// The fill must not outrun the standby.
-		if err != nil || fs.waitDurable(fs.tenure.Apply()) != nil {
-			fs.sleep(heartbeatInterval)
-		}
-	}
 }

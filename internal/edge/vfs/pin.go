@@ -172,7 +172,7 @@ func (fs *FileSystem) walkDirectories(op *operation, rootIDs []string, visit fun
 	for index := 0; index < len(queue); index++ {
 		if !fs.catalog.IsListed(queue[index]) {
 			for _, directoryID := range queue[index:min(index+pinListingLookahead, len(queue))] {
-				fs.startListing(namespace.Key{DirectoryID: directoryID})
+				fs.startListing(directoryID)
 			}
 		}
 		if err := fs.loadDirectory(op, queue[index]); err != nil {

@@ -51,6 +51,7 @@ type Config struct {
 	Content         content.Store
 	GetUserName     func(uid uint32) string // may block; called without locks
 	Patterns        *companion.Table        // nil selects the defaults
+	CacheSize       uint64                  // of Content, in bytes; the catalog is filled in proportion
 	Logger          *slog.Logger
 }
 

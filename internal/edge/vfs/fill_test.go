@@ -1,0 +1,45 @@
+package vfs_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/api"
+)
+
+const wideFileCount = 600
+
+// startEmptyOffice returns a new office of a firm that has one large directory.
+func startEmptyOffice(f *firm) *office {
+	author := f.leeds.as(1)
+	author.mkdir("wide")
+	for index := range wideFileCount {
+		author.write(fmt.Sprint("wide/", index), "x")
+	}
+	f.settle()
+	return f.newOffice("quito")
+}
+
+func TestBusyOfficeFillsCatalogInSmallPages(t *testing.T) {
+	for _, isLookedUp := range []bool{false, true} {
+		runFirm(t, func(f *firm) {
+			quito, maxEntryLimit := startEmptyOffice(f), uint32(0)
+			quito.delayResponse = func(request *api.HubRequest) time.Duration {
+				maxEntryLimit = max(maxEntryLimit, request.GetList().GetEntryLimit())
+				return 0
+			}
+			if isLookedUp {
+				require.Equal(t, "x", quito.as(2).read("wide/99"))
+			}
+			f.world.Sleep(10 * time.Second)
+			require.LessOrEqual(t, maxEntryLimit, uint32(256))
+			quito.isCut = true
+			entries, err := quito.fs.ReadDirectory(quito.as(2).caller, quito.as(2).stat("wide").Node)
+			require.NoError(t, err)
+			require.Len(t, entries, wideFileCount)
+		})
+	}
+}
