@@ -58,7 +58,7 @@ func startLocalHub(b *testing.B) *localPeers {
 	require.NoError(b, err)
 	peers, names := &localPeers{directory: b.TempDir(), scheduler: scheduler}, []string{"hub0", "hub1", "hub2"}
 	for _, name := range names {
-		store, err := pebblekv.Open(filepath.Join(peers.directory, name), discardLogger)
+		store, err := pebblekv.OpenLarge(filepath.Join(peers.directory, name), discardLogger)
 		require.NoError(b, err)
 		node, err := NewNode(Config{
 			Node: name, Nodes: names, ShardCount: benchmarkShardCount, LeaseTerm: time.Hour,

@@ -19,6 +19,7 @@ import (
 	"leasefs/internal/edge/vfs"
 	"leasefs/internal/enroll"
 	"leasefs/internal/fuse"
+	"leasefs/internal/kv/pebblekv"
 	"leasefs/internal/smb"
 	"leasefs/internal/transport"
 )
@@ -59,7 +60,7 @@ func (e *edge) start() error {
 	if err != nil {
 		return err
 	}
-	store, err := e.openMetadata(true)
+	store, err := e.openMetadata(pebblekv.Open, true)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"leasefs/internal/hub/blob"
 	"leasefs/internal/hub/collector"
 	"leasefs/internal/hub/multiraft"
+	"leasefs/internal/kv/pebblekv"
 	"leasefs/internal/lease"
 	"leasefs/internal/report"
 	"leasefs/internal/transport"
@@ -38,7 +39,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 		return err
 	}
 	list := hubs.List()
-	store, err := p.openMetadata(len(list.GetAddresses()) >= 3)
+	store, err := p.openMetadata(pebblekv.OpenLarge, len(list.GetAddresses()) >= 3)
 	if err != nil {
 		return err
 	}

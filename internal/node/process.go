@@ -210,19 +210,19 @@ func (p *process) makePrivateDirectory(name string) (string, error) {
 }
 
 // openMetadata opens the key-value store. If other nodes can rebuild it, a corrupt one is set aside.
-func (p *process) openMetadata(isReplicated bool) (*pebblekv.Store, error) {
+func (p *process) openMetadata(open func(string, *slog.Logger) (*pebblekv.Store, error), isReplicated bool) (*pebblekv.Store, error) {
 	directory, err := p.makePrivateDirectory(metadataDirectory)
 	if err != nil {
 		return nil, err
 	}
-	store, err := pebblekv.Open(directory, p.logger)
+	store, err := open(directory, p.logger)
 	if errors.Is(err, pebblekv.ErrCorrupt) && isReplicated {
 		corruptDirectory := nameAside(directory, "corrupt")
 		p.logger.Error("metadata is corrupt; starting empty to catch up from other nodes", "error", err, "moved_to", corruptDirectory)
 		if err := os.Rename(directory, corruptDirectory); err != nil {
 			return nil, err
 		}
-		return p.openMetadata(false)
+		return p.openMetadata(open, false)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open metadata in %s: %w", directory, err)
