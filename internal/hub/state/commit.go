@@ -150,6 +150,9 @@ func (g *group) formatEditKey(editSessionID string, key namespace.Key) string {
 
 // getEdit returns nil if nothing is recorded for the edit session and key of m.
 func (g *group) getEdit(m *mutation) *api.EditRecord {
+	if m.EditSessionId == "" {
+		return nil
+	}
 	return getRecord[api.EditRecord](g.View, g.formatEditKey(m.EditSessionId, m.key))
 }
 
