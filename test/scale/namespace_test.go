@@ -115,14 +115,19 @@ func measureOpens(t testing.TB, cluster *harness.Cluster, tree Tree, description
 	require.NoError(t, PrintSamples(os.Stdout, description, <-samples))
 }
 
-func printUsage(b *testing.B, cluster *harness.Cluster, name string) {
-	node, diskBytes := cluster.Node(name), int64(0)
-	require.NoError(b, filepath.Walk(node.DataDirectory, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil { // compactions delete files meanwhile
-			diskBytes += info.Size()
+func sumFileBytes(root string) (byteCount int64) {
+	_ = filepath.Walk(root, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil { // the node deletes files meanwhile
+			byteCount += info.Size()
 		}
 		return nil
-	}))
+	})
+	return byteCount
+}
+
+func printUsage(b *testing.B, cluster *harness.Cluster, name string) {
+	node := cluster.Node(name)
+	diskBytes := sumFileBytes(node.DataDirectory)
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.ProcessID))
 	require.NoError(b, err)
 	fmt.Printf("%s: %d MB on disk, %d bytes per entry, memory %q\n",
