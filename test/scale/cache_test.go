@@ -70,6 +70,7 @@ func BenchmarkCache(b *testing.B) {
 	run.readFiles(drawReads(4 * len(working)))
 	b.ReportMetric(run.readFiles(pinned), "%unpinned")
 	b.ReportMetric(100*float64(run.peakDiskBytes)/float64(cacheBytes), "%peak-disk")
+	require.Positive(b, run.peakDiskBytes)
 	require.LessOrEqual(b, run.peakDiskBytes, int64(cacheBytes))
 }
 
@@ -105,7 +106,7 @@ func (r *cacheRun) readFiles(names []string) (hitPercent float64) {
 		require.True(r, bytes.Equal(expected, actual), name)
 		readBytes += len(actual)
 		for _, node := range status.Nodes {
-			r.peakDiskBytes = max(r.peakDiskBytes, sumFileBytes(filepath.Join(node.DataDirectory, "cache")))
+			r.peakDiskBytes = max(r.peakDiskBytes, sumFileBytes(filepath.Join(node.DataDirectory, "content", "cache")))
 		}
 	}
 	return 100 - 100*float64(r.cluster.Office(0).WANBytesDown-status.Offices[0].WANBytesDown)/float64(readBytes)

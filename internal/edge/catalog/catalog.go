@@ -27,6 +27,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/edge/replica"
+	"leasefs/internal/kv"
 	"leasefs/internal/namespace"
 )
 
@@ -93,11 +94,15 @@ func (c *Catalog) IsListed(directoryID string) bool {
 	return isListed
 }
 
-// ScanDirectory visits the stored entries of a directory in name order, absent names included.
-func (c *Catalog) ScanDirectory(directoryID string, visit func(*api.Entry)) {
-	replica.ScanPrefix(c.store, c.formatEntryKey(namespace.Key{DirectoryID: directoryID}), func(record replica.Record) {
-		visit(replica.Decode[api.Entry](record))
+// ListEntries returns up to limit stored entries of a directory whose names follow start.Name, in name order,
+// absent names included.
+func (c *Catalog) ListEntries(start namespace.Key, limit int) (entries []*api.Entry) {
+	end := kv.ComputePrefixEnd(c.formatEntryKey(start.Directory()))
+	c.store.Scan(c.formatEntryKey(start)+"\x00", end, func(record replica.Record) bool {
+		entries = append(entries, replica.Decode[api.Entry](record))
+		return len(entries) < limit
 	})
+	return entries
 }
 
 // Change is an entry that replaced an older one. Previous is nil if none was stored.

@@ -43,3 +43,19 @@ func TestBusyOfficeFillsCatalogInSmallPages(t *testing.T) {
 		})
 	}
 }
+
+func TestReadingLargeDirectoryAdmitsOtherCalls(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		startEmptyOffice(f)
+		reader, isLookedUp := f.perth.as(2), false
+		directory := reader.stat("wide").Node
+		f.perth.process.Go(func() {
+			reader.stat("wide/0")
+			isLookedUp = true
+		})
+		entries, err := f.perth.fs.ReadDirectory(reader.caller, directory)
+		require.NoError(t, err)
+		require.Len(t, entries, wideFileCount)
+		require.True(t, isLookedUp)
+	})
+}

@@ -2,6 +2,8 @@ package vfs
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"leasefs/api"
@@ -18,7 +20,9 @@ const (
 	unawaitedPageEntries = 64
 	// minProbeCount lookups show a program that probes many names, and so waits for the whole listing.
 	minProbeCount = 4
-	listTimeout   = 30 * time.Second
+	// scanPageEntries bounds the time for which reading a directory holds the mutex.
+	scanPageEntries = 512
+	listTimeout     = 30 * time.Second
 )
 
 // listing is the fetch of one directory's pages.
@@ -108,6 +112,59 @@ func (fs *FileSystem) loadDirectory(op *operation, directoryID string) error {
 		}
 	}
 	return nil
+}
+
+// listDirectory may block. A name that exists throughout the call is in the result.
+func (fs *FileSystem) listDirectory(op *operation, directoryID string) (entries []filesystem.DirectoryEntry, err error) {
+	fs.noteDirectoryLock(op, directoryID)
+	if err := fs.loadDirectory(op, directoryID); err != nil {
+		return nil, err
+	}
+	byName := map[string]filesystem.DirectoryEntry{}
+	setEntry := func(name string, inode *api.Inode) {
+		if delete(byName, name); inode != nil {
+			byName[name] = filesystem.DirectoryEntry{Name: inode.GetName(), Kind: inode.GetKind(), FileID: inode.GetFileId()}
+		}
+	}
+	// A local name may be committed into a part of the catalog that has been read.
+	localNames, resetCount := fs.listLocalNames(directoryID), fs.resetCount
+	start := namespace.Key{DirectoryID: directoryID}
+	for {
+		page := fs.catalog.ListEntries(start, scanPageEntries)
+		for _, entry := range page {
+			if !entry.GetHidden() {
+				setEntry(entry.GetKey().GetName(), entry.GetInode())
+			}
+		}
+		if len(page) < scanPageEntries {
+			break
+		}
+		start.Name = page[len(page)-1].GetKey().GetName()
+		if fs.sleep(time.Microsecond); fs.isClosed { // lets other calls in
+			return nil, filesystem.ErrClosed
+		} else if resetCount != fs.resetCount {
+			return fs.listDirectory(op, directoryID)
+		}
+	}
+	if start.Name != "" {
+		localNames = append(localNames, fs.listLocalNames(directoryID)...)
+	}
+	for _, name := range localNames {
+		setEntry(name, fs.getLiveInode(namespace.Key{DirectoryID: directoryID, Name: name}))
+	}
+	sortEntries := func() error {
+		entries = make([]filesystem.DirectoryEntry, 0, len(byName))
+		for _, name := range slices.Sorted(maps.Keys(byName)) {
+			entries = append(entries, byName[name])
+		}
+		return nil
+	}
+	if len(byName) < scanPageEntries {
+		err = sortEntries()
+	} else {
+		err = fs.runUnlocked(sortEntries)
+	}
+	return entries, err
 }
 
 // fetchEntry blocks until the catalog has an entry for key that was current during the call.

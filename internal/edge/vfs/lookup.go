@@ -2,11 +2,9 @@ package vfs
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
-	"leasefs/api"
 	"leasefs/internal/filesystem"
 	"leasefs/internal/namespace"
 )
@@ -180,31 +178,4 @@ func (fs *FileSystem) ReadDirectory(caller filesystem.Caller, id filesystem.Node
 		return err
 	})
 	return entries, err
-}
-
-// listDirectory may block.
-func (fs *FileSystem) listDirectory(op *operation, directoryID string) ([]filesystem.DirectoryEntry, error) {
-	fs.noteDirectoryLock(op, directoryID)
-	if err := fs.loadDirectory(op, directoryID); err != nil {
-		return nil, err
-	}
-	byName := map[string]filesystem.DirectoryEntry{}
-	setEntry := func(name string, inode *api.Inode) {
-		if delete(byName, name); inode != nil {
-			byName[name] = filesystem.DirectoryEntry{Name: inode.GetName(), Kind: inode.GetKind(), FileID: inode.GetFileId()}
-		}
-	}
-	fs.catalog.ScanDirectory(directoryID, func(entry *api.Entry) {
-		if !entry.GetHidden() {
-			setEntry(entry.GetKey().GetName(), entry.GetInode())
-		}
-	})
-	for _, name := range fs.listLocalNames(directoryID) {
-		setEntry(name, fs.getLiveInode(namespace.Key{DirectoryID: directoryID, Name: name}))
-	}
-	entries := make([]filesystem.DirectoryEntry, 0, len(byName))
-	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		entries = append(entries, byName[name])
-	}
-	return entries, nil
 }

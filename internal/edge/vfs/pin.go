@@ -3,6 +3,7 @@ package vfs
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -178,11 +179,10 @@ func (fs *FileSystem) walkDirectories(op *operation, rootIDs []string, visit fun
 		if err := fs.loadDirectory(op, queue[index]); err != nil {
 			return nil, err
 		}
-		var entries []*api.Entry
-		fs.catalog.ScanDirectory(queue[index], func(entry *api.Entry) {
-			entries = append(entries, entry)
+		entries := fs.catalog.ListEntries(namespace.Key{DirectoryID: queue[index]}, math.MaxInt)
+		for _, entry := range entries {
 			enqueue(getSubdirectoryID(entry))
-		})
+		}
 		if err := visit(queue[index], entries); err != nil {
 			return nil, err
 		}

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"leasefs/api"
 	"leasefs/internal/edge/catalog"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/namespace"
@@ -22,6 +21,9 @@ const (
 	// A program that reads through a directory gets its small files ahead, up to siblingBudgetBytes.
 	maxSiblingBytes    = 8 << 20
 	siblingBudgetBytes = 256 << 20
+	maxSiblingCount    = 4096
+	// siblingCacheDivisor keeps the files fetched ahead from evicting each other, and so being fetched again.
+	siblingCacheDivisor = 40
 )
 
 // prefetcher decides what to fetch before anybody asks. The content store gives it only idle link time.
@@ -43,14 +45,14 @@ func (fs *FileSystem) noteOpen(key namespace.Key) {
 		return
 	}
 	fs.walkDirectoryID = key.DirectoryID
-	budgetBytes := uint64(siblingBudgetBytes)
-	fs.catalog.ScanDirectory(key.DirectoryID, func(entry *api.Entry) {
+	budgetBytes := min(siblingBudgetBytes, fs.config.CacheSize/siblingCacheDivisor)
+	for _, entry := range fs.catalog.ListEntries(key.Directory(), maxSiblingCount) {
 		sibling := entry.GetInode().GetContent()
 		if size := sibling.GetSize(); size > 0 && size <= min(maxSiblingBytes, budgetBytes) {
 			budgetBytes -= size
 			fs.config.Content.Prefetch(sibling, false)
 		}
-	})
+	}
 }
 
 // noteReadEnd marks the moment after which a program would open its next file.
