@@ -111,14 +111,16 @@ type Change struct {
 }
 
 // Put stores the entries that are newer than the stored ones, atomically.
-func (c *Catalog) Put(entries ...*api.Entry) []Change {
+func (c *Catalog) Put(entries ...*api.Entry) []Change { return c.putEntries(entries, true) }
+
+func (c *Catalog) putEntries(entries []*api.Entry, mayBeStored bool) []Change {
 	var changes []Change
 	var records []replica.Record
 	newest := map[string]*api.Entry{}
 	for _, entry := range entries {
 		recordKey := c.formatEntryKey(namespace.DecodeKey(entry.GetKey()))
 		previous := newest[recordKey]
-		if previous == nil {
+		if previous == nil && mayBeStored {
 			previous = replica.Load[api.Entry](c.store, recordKey)
 		}
 		if previous != nil && previous.GetPosition() >= entry.GetPosition() {
@@ -140,7 +142,7 @@ func (c *Catalog) Put(entries ...*api.Entry) []Change {
 
 // PutPage stores a page of a listing. The caller has stored the directory's earlier pages since the last Reset.
 func (c *Catalog) PutPage(page *api.ListPage) {
-	changes := c.Put(page.GetEntries()...)
+	changes := c.putEntries(page.GetEntries(), len(c.ListEntries(namespace.DecodeKey(page.GetStart()), 1)) > 0)
 	prefix := c.getShardPrefix(page.GetStart().GetDirectoryId())
 	c.listedCounts[prefix] += uint64(len(changes))
 	c.store.Apply(replica.NewRecord(prefix+"count", wrapperspb.UInt64(c.listedCounts[prefix])))
