@@ -21,6 +21,14 @@ type chain struct {
 	lastGeneration uint64 // the highest that has been claimed
 }
 
+// isSnapshotDue reports whether the increments outweigh the snapshot, in bytes or in the time that a restore
+// takes. One more request costs a restore about as much as requestCostBytes.
+func (c *chain) isSnapshotDue() bool {
+	const minIncrementBytes, minIncrementCount, requestCostBytes = 1 << 20, 2000, 64 << 10
+	return c.incrementBytes > max(c.snapshotBytes, minIncrementBytes) ||
+		int64(len(c.increments)) >= max(c.snapshotBytes/requestCostBytes, minIncrementCount)
+}
+
 func findChain(listed []listedObject) (found chain) {
 	for _, object := range listed {
 		if found.lastGeneration = object.generation; object.kind == kindSnapshot {

@@ -33,3 +33,13 @@ func FuzzDecodeObject(f *testing.F) {
 		}
 	})
 }
+
+func TestLargeSnapshotIsReplacedLessOften(t *testing.T) {
+	isDue := func(snapshotBytes int64, incrementCount int) bool {
+		return (&chain{snapshotBytes: snapshotBytes, increments: make([]objectName, incrementCount)}).isSnapshotDue()
+	}
+	require.False(t, isDue(1<<20, 1999))
+	require.True(t, isDue(1<<20, 2000))
+	require.False(t, isDue(1<<30, 2000))
+	require.True(t, isDue(1<<30, 1<<14))
+}

@@ -25,9 +25,6 @@ const (
 
 	partBytes         = 4 << 20
 	maxIncrementBytes = 64 << 20
-	// A snapshot is due when the increments outweigh it and minSnapshotInterval, or number maxIncrementCount.
-	minSnapshotIntervalBytes = 1 << 20
-	maxIncrementCount        = 2000
 )
 
 var (
@@ -241,7 +238,7 @@ func (w *writer) writeIncrement(state kv.Reader, header *api.ArchiveHeader) erro
 	defer w.mutex.Unlock()
 	c := &w.chain
 	c.sequence, c.increments, c.incrementBytes = max(c.sequence, header.Sequence), append(c.increments, name), c.incrementBytes+byteCount
-	if !w.isSnapshotting && (len(c.increments) >= maxIncrementCount || c.incrementBytes > max(c.snapshotBytes, minSnapshotIntervalBytes)) {
+	if !w.isSnapshotting && c.isSnapshotDue() {
 		w.isSnapshotting = true
 		w.config.Scheduler.Go(w.compactArchive)
 	}
