@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,12 +23,14 @@ const (
 	readBatches    = 4
 )
 
+// readers has buffers that are far larger than most files.
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 4*chunk.MaxSize) }}
+
 // Writer chunks files into shared packs. It is not safe for concurrent use.
 type Writer struct {
 	ctx     context.Context
 	packs   Packs
 	uploads *errgroup.Group
-	reader  *bufio.Reader
 	packID  string
 	chunks  []*api.EncodedChunk
 	isAdded map[chunk.Hash]bool
@@ -36,7 +39,7 @@ type Writer struct {
 
 // NewWriter returns a Writer, which the caller closes.
 func (s *Store) NewWriter(ctx context.Context) *Writer {
-	writer := &Writer{packs: s.packs, reader: bufio.NewReaderSize(nil, 4*chunk.MaxSize)}
+	writer := &Writer{packs: s.packs}
 	writer.uploads, writer.ctx = errgroup.WithContext(ctx)
 	writer.uploads.SetLimit(packsInFlight)
 	writer.flushPack()
@@ -46,8 +49,10 @@ func (s *Store) NewWriter(ctx context.Context) *Writer {
 // Write returns the manifest of the bytes of source, which are durable once Close has succeeded.
 func (w *Writer) Write(source io.Reader) (*api.Content, error) {
 	var manifest chunk.Builder
-	for w.reader.Reset(source); ; {
-		data, err := w.reader.Peek(chunk.MaxSize)
+	reader := readers.Get().(*bufio.Reader)
+	defer readers.Put(reader)
+	for reader.Reset(source); ; {
+		data, err := reader.Peek(chunk.MaxSize)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
 		}
@@ -60,7 +65,7 @@ func (w *Writer) Write(source io.Reader) (*api.Content, error) {
 			ref = w.addChunk(data)
 		}
 		manifest.Add(ref, w.addChunk)
-		_, _ = w.reader.Discard(len(data)) // the bytes are buffered
+		_, _ = reader.Discard(len(data)) // the bytes are buffered
 	}
 }
 
