@@ -20,8 +20,8 @@ const (
 	unawaitedPageEntries = 64
 	// minProbeCount lookups show a program that probes many names, and so waits for the whole listing.
 	minProbeCount = 4
-	// scanPageEntries bounds the time for which reading a directory holds the mutex.
-	scanPageEntries = 512
+	// readPageEntries bounds the time for which reading a directory holds the mutex.
+	readPageEntries = 512
 	listTimeout     = 30 * time.Second
 )
 
@@ -130,13 +130,13 @@ func (fs *FileSystem) listDirectory(op *operation, directoryID string) (entries 
 	localNames, resetCount := fs.listLocalNames(directoryID), fs.resetCount
 	start := namespace.Key{DirectoryID: directoryID}
 	for {
-		page := fs.catalog.ListEntries(start, scanPageEntries)
+		page := fs.catalog.ListEntries(start, readPageEntries)
 		for _, entry := range page {
 			if !entry.GetHidden() {
 				setEntry(entry.GetKey().GetName(), entry.GetInode())
 			}
 		}
-		if len(page) < scanPageEntries {
+		if len(page) < readPageEntries {
 			break
 		}
 		start.Name = page[len(page)-1].GetKey().GetName()
@@ -159,7 +159,7 @@ func (fs *FileSystem) listDirectory(op *operation, directoryID string) (entries 
 		}
 		return nil
 	}
-	if len(byName) < scanPageEntries {
+	if len(byName) < readPageEntries {
 		err = sortEntries()
 	} else {
 		err = fs.runUnlocked(sortEntries)
