@@ -4,6 +4,7 @@ package sim
 // P4: an unreleased name is not granted again until the term and the clock margin have passed.
 
 import (
+	"slices"
 	"time"
 
 	"leasefs/api"
@@ -63,7 +64,7 @@ func (s *simulation) checkStaleFenceIsRejected(request *api.CommitRequest, outco
 func (s *simulation) isNewHead(key namespace.Key, mutation *api.Mutation, outcome *api.CommitResponse) bool {
 	for _, entry := range outcome.GetEntries() {
 		if namespace.DecodeKey(entry.GetKey()) == key && entry.GetVersionId() == mutation.GetVersionId() {
-			return entry.GetFence() == mutation.GetFence()
+			return entry.GetFence() == mutation.GetFence() && !slices.ContainsFunc(s.history.heads[key], func(head observedHead) bool { return head.isVersion(entry) })
 		}
 	}
 	return false
@@ -88,7 +89,7 @@ func (s *simulation) checkRegrantWait(key namespace.Key, next grant) {
 		if previous.fence >= next.fence || previous.holder == next.holder || s.history.releases[fencedKey{key, previous.fence}] {
 			continue
 		}
-		if s.wasExpired(previous, shard) {
+		if s.wasExpired(previous, shard) || s.hasExpiredUnreclaimed(key, previous) {
 			s.counts["regrants after expiry"]++
 			s.history.releases[fencedKey{key, previous.fence}] = true
 		} else if index == len(s.history.grants[key])-1 {

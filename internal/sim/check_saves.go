@@ -80,7 +80,7 @@ func (s *simulation) hasCause(final *finalState, conflict *api.Conflict, content
 	isProvisional := s.isProvisional(content) || content.isBlind || content.office != o
 	// A save is rejected together with its rename to a provisional name.
 	isProvisional = isProvisional || slices.ContainsFunc(final.conflicts, func(other *api.Conflict) bool {
-		return other.GetCause() == api.Conflict_NAME_COLLISION && s.findSave(final.getHead(other.GetCopy())).contains(content)
+		return other.GetOriginalPath() != "/"+content.path && s.findSave(final.getHead(other.GetCopy())).contains(content)
 	})
 	return isAfterFailure || o.getLeaseRiskTime() > 0 || o.getOutageTime() > 0 && isProvisional
 }

@@ -145,14 +145,25 @@ func (s *simulation) releaseDroppedGrants(exchange *hubExchange, shard uint32, g
 	opened.MustResynchronize = false
 	for key, grants := range s.history.grants {
 		for _, granted := range grants {
-			isKept := slices.ContainsFunc(opened.GetLeases(), func(kept *api.Grant) bool {
-				return namespace.DecodeKey(kept.GetKey()) == key && kept.GetFence() == granted.fence
-			})
-			if granted.holder == reporter.holder && namespace.SelectShard(key.DirectoryID, s.ShardCount) == reporter.shard && !isKept {
+			if granted.holder == reporter.holder && namespace.SelectShard(key.DirectoryID, s.ShardCount) == reporter.shard && !containsGrant(opened, key, granted) {
 				s.history.releases[fencedKey{key, granted.fence}] = true
 			}
 		}
 	}
+}
+
+func containsGrant(opened *api.OpenSessionResponse, key namespace.Key, granted grant) bool {
+	return slices.ContainsFunc(opened.GetLeases(), func(listed *api.Grant) bool {
+		return namespace.DecodeKey(listed.GetKey()) == key && listed.GetFence() == granted.fence
+	})
+}
+
+// hasExpiredUnreclaimed reports whether the lost hub's last term has passed for a grant that the restored shard
+// does not have. The term of an OpenSession response covers only the leases that the shard lists or takes back.
+func (s *simulation) hasExpiredUnreclaimed(key namespace.Key, granted grant) bool {
+	opened := s.history.openedSessions[renewalKey{granted.holder, namespace.SelectShard(key.DirectoryID, s.ShardCount)}]
+	return opened.GetMustResynchronize() && !containsGrant(opened, key, granted) &&
+		float64(s.world.Now()-s.history.getLastRestore().destroyTime)*(1-maxDrift) >= float64(s.LeaseTerm)
 }
 
 // mayBeRolledBack reports whether a restored shard may go on without head. That requires that the hub had not

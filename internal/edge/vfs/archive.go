@@ -37,6 +37,7 @@ type unarchived struct {
 	hasArchive           bool
 	isConfirming         bool
 	mustResynchronize    bool
+	hasReclaimed         bool
 	awaitedOffice        string
 	lastOrder            int64
 	archivedPosition     uint64 // 0 unless queueLostDirectories is due
@@ -199,6 +200,9 @@ func (fs *FileSystem) confirmArchive(shard *shard) (hasMore bool, err error) {
 		}
 		// After a crash this machine and its partner must not return to a term or a lease from before the restore.
 		if err := fs.waitDurable(fs.tenure.Apply(fs.encodeShardLease(shard))); err != nil {
+			return false, err
+		}
+		if err := fs.repeatUnansweredCreations(shard); err != nil {
 			return false, err
 		}
 		confirm.ResynchronizedGeneration = generation

@@ -4,11 +4,17 @@ package vfs
 // the office works as if it were cut off from the shard, except that its term is renewed.
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/identifier"
 	"leasefs/internal/namespace"
@@ -39,7 +45,7 @@ func (fs *FileSystem) isHeld(ref leaseRef) bool { return fs.getFence(ref.key) ==
 // The office may have released any other, or a name of any directory lease, and the name may since have had a higher fence.
 func (fs *FileSystem) reconcileRestoredLeases(shard *shard, opened *api.OpenSessionResponse) error {
 	fs.resetCount++ // a delayed response of the lost hub would confirm a release or a commit that this one lacks
-	shard.archivedPosition = opened.GetArchivedPosition()
+	shard.archivedPosition, shard.hasReclaimed = opened.GetArchivedPosition(), opened.GetMayReclaim()
 	grants := opened.GetLeases()
 	if opened.GetMayReclaim() {
 		reclaimed, err := fs.reclaimLeases(shard, opened)
@@ -146,6 +152,53 @@ func (fs *FileSystem) queueLostDirectories(shard *shard) {
 			return
 		}
 	}
+}
+
+// repeatUnansweredCreations may block. It commits the frozen groups that create a name, since the lost hub may have
+// accepted them. The lease makes other offices wait for any other change, but a lookup would miss a new name.
+// Each group's own task gets the recorded outcome later.
+func (fs *FileSystem) repeatUnansweredCreations(shard *shard) error {
+	if !shard.hasReclaimed || shard.awaitedOffice == "" {
+		return nil
+	}
+	var groups []*oplog.Group
+	for record := range fs.log.Records {
+		mutation, group := record.Mutation, record.Group()
+		isCreation := mutation.GetBaseVersionId() == "" && mutation.GetMode() == api.Mutation_NORMAL && !mutation.GetCompanion()
+		if isCreation && group.OperationID != "" && !slices.Contains(groups, group) {
+			groups = append(groups, group)
+		}
+	}
+	slices.SortFunc(groups, func(a, b *oplog.Group) int { return strings.Compare(a.OperationID, b.OperationID) })
+	for _, group := range groups {
+		if err := fs.repeatGroup(shard, group); isRetryable(err) && !errors.Is(err, content.ErrCorrupt) {
+			return err
+		}
+	}
+	return nil
+}
+
+// repeatGroup may block. It skips a group that lacks a lease, and one of two shards, which is archived before it takes effect.
+func (fs *FileSystem) repeatGroup(shard *shard, group *oplog.Group) error {
+	request := &api.CommitRequest{OperationId: group.OperationID, Resent: true, Outcome: &api.KnownOutcome{}}
+	for _, record := range group.Records {
+		mutation := proto.CloneOf(record.Mutation)
+		mutation.Fence = cmp.Or(mutation.GetFence(), fs.getFence(record.Key()))
+		if fs.getShard(record.Key().DirectoryID) != shard || mutation.GetFence() == 0 && !mutation.GetCompanion() {
+			return nil
+		}
+		request.Mutations = append(request.Mutations, mutation)
+	}
+	if err := fs.runUnlocked(func() error {
+		return uploadDrafts(fs.config.Content, group.Records, request.GetMutations(), &content.Transfer{})
+	}); err != nil {
+		return err
+	}
+	if err := fs.waitDurable(fs.tenure.Apply()); err != nil { // the group's operation ID
+		return err
+	}
+	_, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout)
+	return err
 }
 
 // mayLackCommits reports whether this machine has taken over without being in sync, and since then neither the

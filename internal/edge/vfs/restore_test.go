@@ -340,3 +340,25 @@ func TestConflictCopiesOfOneAuthorDoNotSwapNames(t *testing.T) {
 		require.Equal(t, "v4", carol.read(second))
 	})
 }
+
+func TestNewNameWhoseResponseWasLostIsNeverMissingAfterTheRestore(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		f.freezeArchive()
+		f.perth.delayResponse = func(request *api.HubRequest) time.Duration {
+			if request.GetCommit() != nil && f.objects.OutageCount > 0 {
+				return time.Minute
+			}
+			return 0
+		}
+		f.perth.as(2).write("notes", "v1")
+		f.world.Sleep(time.Second)
+		f.hub.Close()
+		f.objects.OutageCount = 0
+		f.startEmptyHub()
+		for range 1000 {
+			f.leeds.as(1).stat("notes")
+			f.world.Sleep(10 * time.Millisecond)
+		}
+		f.requireNoConflicts()
+	})
+}

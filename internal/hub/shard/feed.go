@@ -169,8 +169,8 @@ func (c *call) awaitBarrier(position uint64) (barrierPosition uint64, err *api.H
 	own := readerKey{c.requester.GetOffice(), c.requester.GetEpoch()}
 	// Freshness that is granted from now on includes the present position.
 	barrierPosition = c.feed.position
-	if c.getAwaitedOfficeLocked() != "" {
-		return barrierPosition, nil // the lost hub has announced the names of resent groups, and nobody may read the feed yet
+	if c.isTrustedResend {
+		return barrierPosition, nil // the lost hub has announced the group's names, and nobody may read the feed yet
 	}
 	now := c.Scheduler.Now()
 	for _, reader := range c.readerList {

@@ -117,6 +117,7 @@ func (c *call) recommitGroup(request *api.CommitRequest) (*api.CommitResponse, *
 	if err != nil {
 		return nil, err
 	}
+	c.isTrustedResend = isTrusted
 	return c.commitLocally(&api.CommitCommand{Request: request})
 }
 

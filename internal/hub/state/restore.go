@@ -119,6 +119,11 @@ func (v View) GetArchivedPosition(office string) uint64 {
 // IsAwaited reports whether the shard has granted nothing since a restore, because it waits for office.
 func (v View) IsAwaited(office string) bool { return !v.IsExpired(newRestoreHolder(office)) }
 
+// HasKnownOutcome reports whether request is resent by an office that knows a lost hub to have applied it.
+func HasKnownOutcome(request *api.CommitRequest) bool {
+	return request.GetResent() && (request.Outcome == nil || request.Outcome.LastPosition != 0)
+}
+
 // IsTrusted reports whether request is resent with fences that need no check: no name can have been
 // granted since its last outcome without knowledge of that outcome.
 func (v View) IsTrusted(office string, request *api.CommitRequest) bool {
