@@ -261,3 +261,24 @@ func TestSessionThatTheArchiveLacksGetsANewGeneration(t *testing.T) {
 		require.Greater(t, leeds.openSession(rootShard, 0).Generation, lostGeneration)
 	})
 }
+
+func TestResentCommitWithoutAPositionWaitsForItsBase(t *testing.T) {
+	runArchivedCluster(t, func(c *testCluster, _ *simobjects.Store) {
+		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
+		c.destroyAll()
+		grant := &api.Grant{Key: newRootKey("plan").Encode()}
+		var requests []*api.HubRequest
+		for _, author := range []*testOffice{leeds, leeds, perth} {
+			author.openSession(rootShard, 0)
+			grant.Fence++
+			mutation := author.newSave(grant)
+			request := author.newCommit(mutation)
+			request.GetCommit().Resent = true
+			requests, grant.Entry = append(requests, request), &api.Entry{VersionId: mutation.VersionId}
+		}
+		leeds.mustCall(requests[0])
+		require.True(t, isUnavailable(perth.send(requests[2], time.Minute)))
+		require.False(t, leeds.mustCall(requests[1]).Commit.Rejected)
+		require.False(t, perth.mustCall(requests[2]).Commit.Rejected)
+	})
+}

@@ -101,7 +101,7 @@ func (c *call) recommitGroup(request *api.CommitRequest) (*api.CommitResponse, *
 	if err != nil {
 		return nil, err
 	}
-	position := max(request.Outcome.GetFirstPosition(), 1)
+	position := request.Outcome.GetFirstPosition()
 	if !isTrusted {
 		position = math.MaxUint64 // its fences can be checked only after the other offices have reclaimed theirs
 	}
@@ -122,15 +122,16 @@ func (c *call) recommitGroup(request *api.CommitRequest) (*api.CommitResponse, *
 }
 
 // noteResend records the requester's progress, and reports whether no other awaited office can have an older group.
+// An office that sends no position waits for all others, and does not prolong the wait.
 func (c *call) noteResend(position uint64) (isOldest bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isOldest = true
 	for _, awaited := range c.listRestoreSessionsLocked() {
-		if awaited.holder.Office == c.holder.Office {
+		if awaited.holder.Office != c.holder.Office {
+			isOldest = isOldest && position != 0 && position <= awaited.resendPosition
+		} else if position != 0 {
 			awaited.resendProgress = resendProgress{position, c.Scheduler.Now() + unreachableTimeout}
-		} else if awaited.resendPosition < position {
-			isOldest = false
 		}
 	}
 	return isOldest
