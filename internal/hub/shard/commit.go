@@ -71,18 +71,29 @@ func (c *call) commitLocally(command *api.CommitCommand) (*api.CommitResponse, *
 	return result.Commit, c.restoreDirectories(result.Restoring)
 }
 
-// findAnnouncement returns the highest position at which a name that request creates is announced, or 0.
+// findAnnouncement returns the highest position at which a name that request creates is announced. It returns 0
+// if one is not announced yet, because the barrier of that announcement will cover the earlier ones.
 func (c *call) findAnnouncement(request *api.CommitRequest) (position uint64) {
-	for _, mutation := range request.GetMutations() {
-		if mutation.Inode != nil && mutation.BaseVersionId == "" {
-			// After a failure the command itself reports the position.
-			_ = c.readState(func(view state.View) {
-				if head := view.GetEntry(namespace.DecodeKey(mutation.Key)); head.Announced && head.Inode == nil {
-					position = max(position, head.Position)
-				}
-			})
-		}
+	isCreation := func(mutation *api.Mutation) bool { return mutation.Inode != nil && mutation.BaseVersionId == "" }
+	if !slices.ContainsFunc(request.GetMutations(), isCreation) {
+		return 0
 	}
+	// After a failure the command itself reports the position.
+	_ = c.readState(func(view state.View) {
+		for _, mutation := range request.GetMutations() {
+			if !isCreation(mutation) {
+				continue
+			}
+			switch head := view.GetEntry(namespace.DecodeKey(mutation.Key)); {
+			case head.Inode != nil:
+			case head.Announced:
+				position = max(position, head.Position)
+			default:
+				position = 0
+				return
+			}
+		}
+	})
 	return position
 }
 
