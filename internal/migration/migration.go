@@ -12,7 +12,7 @@ import (
 )
 
 // maxTasks is large because most tasks wait for the hub.
-const maxTasks = 256
+const maxTasks = 512
 
 // Problem is a name that was not copied, or was copied under another name.
 type Problem struct {
