@@ -48,13 +48,16 @@ func (d *document) checkCreations() {
 			}
 		}
 	}
-	// Any unreachable office may hold the lease on the name, or on its directory.
 	for _, kept := range final.Copies {
+		index := slices.IndexFunc(d.creations, func(creation *Creation) bool { return creation.IsAcknowledged && creation.Save == kept.Content.Save })
+		if index < 0 {
+			continue // a recovery copy
+		}
+		// Without a colliding head, only the creator's own loss of a lease or a machine explains a copy.
 		d.verify(RuleCause, slices.ContainsFunc(d.creations, func(creation *Creation) bool {
-			return creation.Save != "" && slices.ContainsFunc(d.Faults, func(fault *Fault) bool {
-				return d.hasOutage(fault.Office, 0, creation.Start, d.findCommitDeadline(creation.Office, creation.End))
-			})
-		}), "%q exists, although all offices were healthy when the file was created", kept.Name)
+			return creation.Save != "" && (creation == d.creations[index] || !final.Head.IsMissing) &&
+				d.hasOutage(creation.Office, 0, creation.Start, d.findCommitDeadline(creation.Office, creation.End))
+		}), "%q exists, although its office was healthy when it was created at %s", kept.Name, formatTime(d.creations[index].End))
 	}
 }
 

@@ -22,6 +22,10 @@ const (
 	// A record made without a lease waits this long for one at a time; see acquireForCommit.
 	provisionalWait = 10 * time.Second
 	companionWait   = time.Second
+	// A group whose new name is leased to an unreachable office asks again after deferredCommitInterval,
+	// and does not count against maxCommits meanwhile. Groups beyond maxDeferredCommits become conflict copies.
+	deferredCommitInterval = 3 * time.Second
+	maxDeferredCommits = 1024
 	// damagedSaveTimeout is how long a damaged save waits for its bytes to be repaired.
 	damagedSaveTimeout = time.Hour
 	maxRetryDelay      = 30 * time.Second
@@ -130,16 +134,33 @@ func (fs *FileSystem) obtainFence(record *oplog.Record, mutation *api.Mutation) 
 	return nil
 }
 
-// acquireForCommit blocks. A refusal is no error: the hub then keeps the save as a conflict copy. Neither is
-// a wait beyond maxWait if another office waits for a document of the group, since each may be waiting for the other.
+// acquireForCommit blocks. A refusal is no error if the name collides: the hub then keeps the save as a conflict copy.
+// Neither is any wait beyond maxWait if somebody waits for a document of the group, since each may be waiting for the other.
 func (fs *FileSystem) acquireForCommit(key namespace.Key, record *oplog.Record, maxWait time.Duration) error {
 	err := fs.acquireLease(&operation{Caller: filesystem.Caller{MaxWait: maxWait}, start: fs.now()}, key, record.Mutation.GetUser())
 	group := record.Group()
-	isAwaited := group.Transfer.IsAwaited.Load() && slices.ContainsFunc(group.Records, func(other *oplog.Record) bool { return !other.Mutation.GetCompanion() })
-	if isRefusal(err) || errors.Is(err, filesystem.ErrPending) && isAwaited && fs.isFresh(fs.getShard(key.DirectoryID)) {
+	isAwaited := func() bool {
+		return group.Transfer.IsAwaited.Load() && slices.ContainsFunc(group.Records, func(other *oplog.Record) bool { return !other.Mutation.GetCompanion() })
+	}
+	if busy, isBusy := errors.AsType[*filesystem.BusyError](err); isBusy && !isAwaited() && fs.shouldDeferCommit(record, busy.Refusal) {
+		fs.deferredCommitCount++
+		defer func() { fs.deferredCommitCount-- }()
+		fs.workDue.Broadcast()
+		for end := fs.now() + min(time.Duration(busy.Refusal.GetAvailableIn()), deferredCommitInterval); fs.now() < end && !isAwaited() && !fs.isClosed; {
+			fs.sleep(reconnectInterval)
+		}
+		return err
+	} else if isBusy || errors.Is(err, filesystem.ErrPending) && isAwaited() && fs.isFresh(fs.getShard(key.DirectoryID)) {
 		return nil
 	}
 	return err
+}
+
+// shouldDeferCommit reports whether a refused new name collides with nothing so far. An unreachable office
+// may hold it through a directory lease without using it, and two new directories of one name merge.
+func (fs *FileSystem) shouldDeferCommit(record *oplog.Record, refusal *api.Refusal) bool {
+	return (refusal.GetUnreachable() || record.IsNewDirectory()) && !record.Mutation.GetCompanion() && !record.IsDeletion() &&
+		fs.catalog.Get(record.Key()).GetInode() == nil && fs.deferredCommitCount < maxDeferredCommits
 }
 
 // uploadDrafts stores the bytes of each record in the object store and names them in its mutation.

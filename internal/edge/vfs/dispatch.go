@@ -60,7 +60,7 @@ func (fs *FileSystem) runDispatcher() {
 
 func (fs *FileSystem) isReadyToCommit(group *oplog.Group) bool {
 	first := group.Records[0]
-	if fs.commitCount >= maxCommits && !group.Transfer.IsAwaited.Load() && !first.IsNewDirectory() {
+	if fs.commitCount-fs.deferredCommitCount >= maxCommits && !group.Transfer.IsAwaited.Load() && !first.IsNewDirectory() {
 		return false
 	}
 	// Nothing is sealed during an outage, so that the saves of one session coalesce.

@@ -95,3 +95,19 @@ func measureOutage(b *testing.B, f *firm) {
 	}
 	b.ReportMetric(float64(sharedWait.Milliseconds())/counts["shared-opens"], "ms/shared-open")
 }
+
+func TestNewNameWaitsForTheDirectoryLeaseOfAnUnreachableOffice(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		f.perth.as(2).mkdir("site")
+		f.world.Sleep(time.Second)
+		f.leeds.as(1).readTree("")
+		f.leeds.isCut, f.perth.isCut = true, true
+		f.world.Sleep(10 * time.Second)
+		f.leeds.as(1).write("site/plan.dwg", "plan")
+		f.leeds.as(1).mkdir("site/drafts")
+		f.leeds.as(1).write("site/drafts/draft.dwg", "draft")
+		f.leeds.isCut = false
+		f.world.Sleep(regrantWait)
+		f.requireTree(map[string]string{"site/plan.dwg": "plan", "site/drafts/draft.dwg": "draft"})
+	})
+}

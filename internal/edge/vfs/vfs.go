@@ -83,6 +83,8 @@ type FileSystem struct {
 	commitCount   int    // claimed groups
 	drainCount    int    // callers of WaitCommitted
 	notifications notificationQueue
+
+	deferredCommitCount int // the claimed groups that wait for an unreachable office
 }
 
 var _ filesystem.FileSystem = (*FileSystem)(nil)
