@@ -25,7 +25,7 @@ const (
 	// A group whose new name is leased to an unreachable office asks again after deferredCommitInterval,
 	// and does not count against maxCommits meanwhile. Groups beyond maxDeferredCommits become conflict copies.
 	deferredCommitInterval = 3 * time.Second
-	maxDeferredCommits = 1024
+	maxDeferredCommits     = 1024
 	// damagedSaveTimeout is how long a damaged save waits for its bytes to be repaired.
 	damagedSaveTimeout = time.Hour
 	maxRetryDelay      = 30 * time.Second

@@ -54,6 +54,7 @@ type node struct {
 	// An adapter may reach the node by its present name until cachedUntil without a Lookup, and a
 	// directory by a name that another office has taken from it until formerNameUntil.
 	cachedUntil, formerNameUntil time.Duration
+	seenPaths                    []string // under which this directory may have seen versions, oldest first
 
 	file           content.File // while handles are open
 	handleCount    int

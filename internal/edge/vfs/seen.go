@@ -31,11 +31,29 @@ const (
 	seenGapRetention = 7 * 24 * time.Hour
 	// partnerSampleInterval exceeds the time for which the departure of the partner can go unnoticed.
 	partnerSampleInterval = 8 * time.Second
+	maxFormerSeenPaths    = 16
 	seenSweepRecords      = 256
 )
 
-func formatSeenKey(uid uint32, directory *node, key namespace.Key) string {
-	return seenPrefix + identifier.Derive(strconv.FormatUint(uint64(uid), 10), namespace.FoldName(directory.joinPath(key.Name)))
+func formatSeenKey(uid uint32, path string) string {
+	return seenPrefix + identifier.Derive(strconv.FormatUint(uint64(uid), 10), namespace.FoldName(path))
+}
+
+// loadSeen returns a user's record of a name, or nil. A program whose working directory is moved reaches the
+// name under a new path, so a record under a former path is copied to the present one.
+func (fs *FileSystem) loadSeen(uid uint32, directory *node, key namespace.Key) (seenKey string, seen *api.SeenVersion) {
+	prefix := directory.joinPath("")
+	seenKey = formatSeenKey(uid, prefix+key.Name)
+	seen = replica.Load[api.SeenVersion](fs.tenure, seenKey)
+	former := slices.DeleteFunc(directory.seenPaths, func(other string) bool { return other == prefix })
+	for index := len(former) - 1; index >= 0 && seen == nil; index-- {
+		if seen = replica.Load[api.SeenVersion](fs.tenure, formatSeenKey(uid, former[index]+key.Name)); seen != nil {
+			fs.tenure.Apply(replica.NewRecord(seenKey, seen))
+		}
+	}
+	directory.seenPaths = former[max(len(former)-maxFormerSeenPaths, 0):]
+	directory.seenPaths = append(directory.seenPaths, prefix)
+	return seenKey, seen
 }
 
 // noteRead may block. It records that the user of a handle has read its node.
@@ -46,8 +64,7 @@ func (fs *FileSystem) noteRead(reader *handle) {
 	if reader.seenContentID == read.inode.GetContentId() || read.link == linkHistoric || reader.isWriter() && !isHead {
 		return
 	}
-	seenKey := formatSeenKey(reader.uid, read.parent, read.key)
-	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
+	seenKey, seen := fs.loadSeen(reader.uid, read.parent, read.key)
 	if isBeingWritten && seen != nil {
 		return
 	}
@@ -147,8 +164,7 @@ func (fs *FileSystem) listTemporaries(directoryID string, uid uint32) []*api.Tem
 // may be copying that file over the document, and then her tentative read was a step of this save.
 func (fs *FileSystem) noteBlindWrite(writer *handle) {
 	key := writer.node.key
-	seenKey := formatSeenKey(writer.uid, writer.node.parent, key)
-	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
+	seenKey, seen := fs.loadSeen(writer.uid, writer.node.parent, key)
 	if slices.ContainsFunc(seen.GetTemporaries(), func(temporary *api.TemporaryFile) bool {
 		return temporary.GetName() != "" && fs.isTemporaryPresent(key.DirectoryID, temporary)
 	}) {
@@ -176,8 +192,7 @@ func (fs *FileSystem) notePartnerCursors() {
 // noteDisplacement records that a user removes or overwrites what a name holds.
 func (fs *FileSystem) noteDisplacement(user *api.User, directory *node, key namespace.Key) {
 	current := fs.getView(key)
-	seenKey := formatSeenKey(user.GetUid(), directory, key)
-	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
+	seenKey, seen := fs.loadSeen(user.GetUid(), directory, key)
 	// She knows her own head, unless she has since read a colleague's version that was then rejected.
 	if current.draft.GetSize() == 0 || fs.isAuthor(user.GetUid(), current.inode) && !seen.GetOtherAuthor() {
 		return
@@ -198,8 +213,7 @@ func (fs *FileSystem) noteDisplacement(user *api.User, directory *node, key name
 // noteSave records that a user has put saved under a name. It returns the version that she
 // displaced without having seen it, if any.
 func (fs *FileSystem) noteSave(user *api.User, directory *node, key namespace.Key, saved *api.Inode) (displacedVersionID string) {
-	seenKey := formatSeenKey(user.GetUid(), directory, key)
-	seen := replica.Load[api.SeenVersion](fs.tenure, seenKey)
+	seenKey, seen := fs.loadSeen(user.GetUid(), directory, key)
 	fs.tenure.Apply(replica.NewRecord(seenKey, fs.newSeen(saved.GetContentId(), false)))
 	if seen.GetTentativeContentId() != "" &&
 		!slices.ContainsFunc(seen.GetTemporaries(), func(temporary *api.TemporaryFile) bool { return temporary.GetFileId() == saved.GetFileId() }) {

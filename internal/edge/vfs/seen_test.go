@@ -143,3 +143,18 @@ func TestSupersededVersionKeepsItsLabel(t *testing.T) {
 		})
 	}
 }
+
+func TestSeenVersionFollowsAMovedWorkingDirectory(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second := f.leeds.as(1), f.perth.as(2)
+		second.mkdir("current")
+		second.write("current/plan.dwg", "base")
+		f.settle()
+		first.read("current/plan.dwg")
+		second.write("current/plan.dwg", "theirs")
+		second.rename("current", "archive")
+		f.settle()
+		first.write("archive/plan.dwg", "hers")
+		f.requireTree(map[string]string{"archive/plan.dwg": "hers", "archive/plan (conflict, perth, user2": "theirs"})
+	})
+}
