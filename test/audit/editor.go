@@ -102,7 +102,9 @@ func (s *session) openForWriting(shouldRead bool) (err error) {
 	s.handle, err = s.openDocument(os.O_RDWR)
 	e.End = getTime()
 	if err == nil && shouldRead {
-		err = s.readContent(s.handle, &e, 0)
+		if err = s.readContent(s.handle, &e, 0); err != nil {
+			e.End = getTime()
+		}
 	}
 	recordEvent(e, err)
 	return err

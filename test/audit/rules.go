@@ -333,9 +333,17 @@ func (c *checker) checkConvergence(v *verdict) {
 func (c *checker) checkSaveProgress(v *verdict) {
 	for _, save := range c.byKind[kindSave] {
 		if save.Parent != "" && path.Ext(save.Path) != styleNoHandle && !c.hasFault(save.Office, c.getSessionStart(save), save.End, faultFiler) {
-			v.require(save.Error == "", "the save of an open file failed on a healthy pair", save)
+			v.require(save.Error == "" || hasShareModeConflict(save, c.byKind[kindRead]), "the save of an open file failed on a healthy pair", save)
 		}
 	}
+}
+
+// hasShareModeConflict reports whether Samba can have refused e because of one of others. On any SMB server, a rename
+// or deletion excludes a reader who does not share delete access.
+func hasShareModeConflict(e event, others []event) bool {
+	return e.Error == "EACCES" && e.Transport == transportSMB && slices.ContainsFunc(others, func(other event) bool {
+		return other.Path == e.Path && other.Office == e.Office && other.Transport == transportSMB && other.overlaps(e.Start, e.End)
+	})
 }
 
 // checkRefusals requires a documented cause for each failed open.
@@ -345,12 +353,14 @@ func (c *checker) checkRefusals(v *verdict) {
 			continue
 		}
 		isCutOff := c.hasFault(e.Office, e.Start, e.End+recoveryTime, disconnections...)
-		hasCause := false
+		var hasCause bool
 		switch {
 		case e.Error == "EHOSTUNREACH":
 			hasCause = isCutOff || c.hasFault("", e.Start, e.End+recoveryTime, faultStore)
 		case e.Error == "EACCES" && e.Kind == kindOpen:
 			hasCause = isCutOff || c.mayBeLocked(e)
+		default:
+			hasCause = hasShareModeConflict(e, c.writesByPath[e.Path])
 		}
 		v.require(hasCause, "an open failed without a documented cause", e)
 	}

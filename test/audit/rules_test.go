@@ -95,6 +95,8 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{"convergence", "failed probe", slices.Concat(twoVersions, []event{{Kind: kindEntry}, {Kind: kindEntry, Office: "york"}}),
 			[]event{{Kind: kindProbe, Error: "EACCES"}}, []event{{Kind: kindProbe}}},
 		{"save-progress", "failure during a cut", []event{failedSave}, []event{cut}, []event{filerFailure}},
+		{"refusal", "reader beside a save in another office", []event{{Kind: kindRead, Transport: transportSMB, Error: "EACCES"}},
+			[]event{{Kind: kindSave, Transport: transportSMB, Office: "york"}}, []event{{Kind: kindSave, Transport: transportSMB}}},
 		{"refusal", "free file", []event{refusal}, nil, openInLeeds},
 		{"offline-marker", "absent", []event{{Kind: kindMarker, Start: 30, Error: "ENOENT"}}, []event{cut}, nil},
 		{"offline-marker", "present", []event{{Kind: kindMarker, Start: 30}}, nil, []event{cut}},
