@@ -198,13 +198,7 @@ func (s *session) saveDocument(data []byte) error {
 	document := s.identity.Path
 	switch path.Ext(document) {
 	case styleInPlace:
-		if _, err := s.handle.WriteAt(data, 0); err != nil {
-			return err
-		}
-		if err := s.handle.Truncate(int64(len(data))); err != nil {
-			return err
-		}
-		return s.handle.Sync()
+		return s.overwriteFile(data)
 	case styleTruncate:
 		return s.writeFile(document, os.O_TRUNC, data, false)
 	case styleAutoCAD:
@@ -225,6 +219,16 @@ func (s *session) saveDocument(data []byte) error {
 	}
 	s.closeHandle()
 	return s.replaceDocument("lu%08x.tmp", data, false, func() error { return nil })
+}
+
+func (s *session) overwriteFile(data []byte) error {
+	if _, err := s.handle.WriteAt(data, 0); err != nil {
+		return err
+	}
+	if err := s.handle.Truncate(int64(len(data))); err != nil {
+		return err
+	}
+	return s.handle.Sync()
 }
 
 func (s *session) generateSibling(format string) string {

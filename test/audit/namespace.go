@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path"
 	"strings"
 	"time"
@@ -71,10 +72,29 @@ func (s *session) changeNamespace() error {
 		return s.moveEntry(pickElement(files))
 	case percentile < 55 && len(files) > 0:
 		return s.removeEntry(pickElement(files))
+	case percentile >= 70 && percentile < 80:
+		return s.editNewFile(id)
 	case percentile >= 80:
 		s.identity.Path = fmt.Sprintf("%s/claim%d.dat", claimDirectory, getTime()/(2*time.Second))
 	}
 	return s.createFile(id)
+}
+
+// editNewFile creates a file and keeps saving it through one handle, while others move it and its directories.
+func (s *session) editNewFile(id string) error {
+	err := s.recordSave(id, func(data []byte) (err error) {
+		if s.handle, err = s.openFile(s.identity.Path, os.O_RDWR|os.O_CREATE|os.O_EXCL); err != nil {
+			return err
+		}
+		recordEvent(s.beginEvent(kindOpen), nil)
+		return s.overwriteFile(data)
+	})
+	defer s.closeHandle()
+	for remaining := rand.N(6); remaining > 0 && err == nil; remaining-- {
+		time.Sleep(rand.N(4 * time.Second))
+		err = s.recordSave(generateID(), s.overwriteFile)
+	}
+	return err
 }
 
 func (s *session) moveEntry(source string) error {

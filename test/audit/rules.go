@@ -56,7 +56,7 @@ func (c *checker) checkDurability(v *verdict) {
 		}
 	}
 	for _, e := range c.getSuccesses(kindSave, kindMkdir) {
-		v.require(kept[e.Content] || removalCounts[e.Content] > 0, "an acknowledged change is in no file and no conflict copy", e)
+		v.require(kept[e.Content] || removalCounts[getPoolID(e.Path)] > 0, "an acknowledged change is in no file and no conflict copy", e)
 	}
 }
 
@@ -233,7 +233,7 @@ func (c *checker) checkConflictCopies(v *verdict) {
 			"a conflict copy's name lacks its office or user", conflict)
 	}
 	for _, save := range c.getSuccesses(kindSave) {
-		if cut, isExpired := c.findExpiringCut(save); isExpired && save.Parent != "" {
+		if cut, isExpired := c.findExpiringCut(save); isExpired && save.Parent != "" && isDocument(save.Path) {
 			v.require(copied[save.Content], "a save under an expired lease is in no conflict copy", save, cut)
 		}
 	}

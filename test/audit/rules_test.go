@@ -58,7 +58,7 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 			[]event{{Kind: kindEntry, Path: "documents/plan.bak", Content: "late"}}, []event{{Kind: kindEntry, Content: "late"}}},
 		{"P1-durable", "torn copy", []event{lateSave},
 			[]event{{Kind: kindEntry, Path: testCopyName, Content: "late", Torn: true}}, []event{{Kind: kindEntry, Content: "late"}}},
-		{"P1-durable", "refused removal", []event{{Kind: kindMkdir, Content: "id"}, {Kind: kindUnlink, Content: "id"}},
+		{"P1-durable", "refused removal", []event{{Kind: kindMkdir, Content: "id", Path: "pool/id-1"}, {Kind: kindUnlink, Content: "id"}},
 			[]event{{Kind: kindRemove, Content: "id", Error: "EACCES"}}, []event{{Kind: kindRemove, Content: "id"}}},
 		{"P2-expiry", "open after the term", []event{cut}, []event{{Kind: kindOpen, Start: 21}}, []event{{Kind: kindOpen, Start: 19}}},
 		{"P2-fence", "fence of another office", twoVersions,
