@@ -222,6 +222,11 @@ func (l *Log) ListPredecessors(group *Group) []*Group {
 func (l *Log) Claim(group *Group) {
 	l.waiting.Remove(group.waiting)
 	group.waiting = nil
+	l.Seal(group)
+}
+
+// Seal makes later records start a new group.
+func (l *Log) Seal(group *Group) {
 	if writes := seal(group); writes != nil {
 		l.store.Apply(writes...)
 	}

@@ -122,6 +122,7 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 		switch {
 		case fs.isConnected(shard) && fs.isBehindOthers(key):
 			fs.drainName(key)
+			fs.sealGroupHeldByCaller(op, key)
 			err = fs.waitForHandOff(op, shard, fs.changed, func() bool { return !fs.isBehindOthers(key) })
 		case fs.coverName(key) != nil && fs.isLeaseValid(key) && !fs.hasDoomedRecords(key):
 			name.fence = fs.getFence(key)
@@ -205,6 +206,18 @@ func (fs *FileSystem) isTemporaryName(uid uint32, key namespace.Key) bool {
 func (fs *FileSystem) isBehindOthers(key namespace.Key) bool {
 	running := fs.recalls[key]
 	return running != nil && running.isAccepted || fs.hasDoomedRecords(key)
+}
+
+// sealGroupHeldByCaller precedes a wait of op for the commits of key. A group that also removes another name is
+// held back for the next step of that name's session, which its user cannot take until op returns.
+func (fs *FileSystem) sealGroupHeldByCaller(op *operation, key namespace.Key) {
+	last := fs.log.GetLast(key)
+	if last != nil && slices.ContainsFunc(last.Group().Records, func(record *oplog.Record) bool {
+		holder := fs.getSession(record.Key())
+		return record.IsDeletion() && record.Key() != key && holder != nil && holder.hasMember(op.UID)
+	}) {
+		fs.log.Seal(last.Group())
+	}
 }
 
 // hasDoomedRecords reports whether key has uncommitted records of an ended session that the hub will reject.

@@ -80,7 +80,7 @@ func (fs *FileSystem) isSaveProgressing(edited *session, joined *member) bool {
 	}
 	directoryID := edited.key.DirectoryID
 	idleTime := fs.measureIdleTime(&joined.idleTimer, directoryID)
-	return fs.hasActiveTemporary(directoryID, joined.uid, fs.now()-idleTime+sessionLinger) ||
+	return fs.hasActiveTemporary(directoryID, joined.uid, edited.startTime-sessionLinger, fs.now()-idleTime+sessionLinger) ||
 		idleTime < midSaveTimeout && fs.isDocumentMissing(edited) && fs.log.HasTemporary(directoryID, joined.uid)
 }
 
@@ -126,11 +126,11 @@ func (fs *FileSystem) abandonUnfinishedSave(uid uint32, key namespace.Key) {
 }
 
 // hasActiveTemporary reports whether a user has a temporary file open in a directory, or has just closed
-// one, that she created by latestStartTime.
-func (fs *FileSystem) hasActiveTemporary(directoryID string, uid uint32, latestStartTime time.Duration) bool {
+// one, that she created between earliestStartTime and latestStartTime.
+func (fs *FileSystem) hasActiveTemporary(directoryID string, uid uint32, earliestStartTime, latestStartTime time.Duration) bool {
 	return fs.hasSession(directoryID, func(other *session) bool {
 		last := fs.log.GetLast(other.key)
-		return other.isTemporary && other.hasMember(uid) && other.startTime <= latestStartTime &&
+		return other.isTemporary && other.hasMember(uid) && other.startTime >= earliestStartTime && other.startTime <= latestStartTime &&
 			(other.handleCount > 0 || last != nil && !last.IsDeletion())
 	})
 }

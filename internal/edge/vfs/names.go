@@ -240,7 +240,8 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 	if carriesSave || removal.DiscardsPrevious || to.replaced != nil || from.isLost && !to.isTemporary {
 		fs.markAsSave(placement, to, destination.directory)
 	} else if !to.isTemporary && !to.isCompanion {
-		fs.noteSave(op.user, destination.directory, destination.key, inode)
+		// She may have displaced the document in an earlier session, if her save has stalled between its renames.
+		placement.Mutation.PreserveVersionId = fs.noteSave(op.user, destination.directory, destination.key, inode)
 	}
 	isCrossShard := fs.getShard(source.key.DirectoryID) != fs.getShard(destination.key.DirectoryID)
 	return fs.appendRecords([]*oplog.Record{removal, placement}, isCrossShard)

@@ -141,7 +141,7 @@ func (fs *FileSystem) mayLackSeenVersions() bool {
 
 // listTemporaries returns a user's unpublished temporary files in a directory.
 func (fs *FileSystem) listTemporaries(directoryID string, uid uint32) []*api.TemporaryFile {
-	if !fs.log.HasTemporary(directoryID, uid) && !fs.hasActiveTemporary(directoryID, uid, fs.now()) {
+	if !fs.log.HasTemporary(directoryID, uid) && !fs.hasActiveTemporary(directoryID, uid, 0, fs.now()) {
 		return nil
 	}
 	var temporaries []*api.TemporaryFile
