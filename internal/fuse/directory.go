@@ -86,5 +86,5 @@ func (a *adapter) listDirectory(origin request) ([]filesystem.DirectoryEntry, er
 func (a *adapter) ReleaseDir(in *gofuse.ReleaseIn) { a.directories.remove(in.Fh) }
 
 func (a *adapter) FsyncDir(cancel <-chan struct{}, in *gofuse.FsyncIn) gofuse.Status {
-	return a.convertError(a.parseRequest(cancel, &in.InHeader), a.fileSystem.SyncMetadata())
+	return a.convertSyncError(a.parseRequest(cancel, &in.InHeader), a.fileSystem.SyncMetadata())
 }

@@ -163,7 +163,7 @@ func (a *adapter) Flush(cancel <-chan struct{}, in *gofuse.FlushIn) gofuse.Statu
 }
 
 func (a *adapter) Fsync(cancel <-chan struct{}, in *gofuse.FsyncIn) gofuse.Status {
-	return a.convertError(a.parseRequest(cancel, &in.InHeader), a.fileSystem.Fsync(a.files.get(in.Fh).handle))
+	return a.convertSyncError(a.parseRequest(cancel, &in.InHeader), a.fileSystem.Fsync(a.files.get(in.Fh).handle))
 }
 
 func (a *adapter) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {

@@ -118,3 +118,13 @@ func (a *adapter) takeLongMiss(in *gofuse.OpenIn) bool {
 func isDisconnectCleanup(origin request, processID uint32) bool {
 	return isThreadOf(origin.threadID, processID) && (origin.caller.UID == 0 || isExiting(origin.threadID))
 }
+
+// convertSyncError is convertError for fsync. Samba 4.17 may never answer a FLUSH whose fsync has failed, which leaves
+// the application waiting with its files locked. Ending the connection's process gives the client an error instead.
+func (a *adapter) convertSyncError(origin request, err error) gofuse.Status {
+	if err != nil && origin.isSamba {
+		a.logger.Warn("closing an SMB connection whose flush has failed", "uid", origin.caller.UID, "error", err)
+		_ = unix.Kill(int(origin.threadID), unix.SIGTERM) // fails only if the process has already exited
+	}
+	return a.convertError(origin, err)
+}
