@@ -125,7 +125,10 @@ func (c *checker) addAncestors(set map[string]bool, content string) {
 func (c *checker) isAtLeast(content string, version event) bool {
 	later := c.versions[version.Path][slices.Index(c.versions[version.Path], version):]
 	for ; content != ""; content = c.writes[content].Parent {
-		if slices.ContainsFunc(later, func(e event) bool { return e.Content == content }) {
+		creation := c.writes[content]
+		creation.Error = "ENOENT" // A client that creates a document has found it missing.
+		if slices.ContainsFunc(later, func(e event) bool { return e.Content == content }) ||
+			creation.Parent == "" && creation.Start > version.End && c.findInterruptedSave(creation).Content != "" {
 			return true
 		}
 	}

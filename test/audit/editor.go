@@ -53,13 +53,14 @@ func (s *session) beginEvent(kind string) event {
 	return e
 }
 
-// openDocument reports ENOTCONN for a mount point with nothing mounted on it, so ENOENT means a missing document.
+// openDocument returns ENOENT only for a missing document. Its directory appears to be missing below a mount point with
+// nothing mounted on it, and over SMB if the office is cut off and has not cached it.
 func (s *session) openDocument(flags int) (file, error) {
-	_, errBefore := s.Stat("documents")
+	_, errBefore := s.Stat(path.Dir(s.identity.Path))
 	handle, err := s.openFile(s.identity.Path, flags)
 	if errors.Is(err, fs.ErrNotExist) {
-		if _, errAfter := s.Stat("documents"); errBefore != nil || errAfter != nil {
-			return nil, syscall.ENOTCONN
+		if _, errAfter := s.Stat(path.Dir(s.identity.Path)); errBefore != nil || errAfter != nil {
+			return nil, syscall.EHOSTUNREACH
 		}
 	}
 	return handle, err

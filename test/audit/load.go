@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"hash/crc32"
 	"math/rand/v2"
 	"os"
@@ -78,7 +79,9 @@ func generateArrivals(ctx context.Context, rate float64, operation func()) {
 
 func (c *client) runSession(userIndex int, name string, operation func(*session) error) {
 	connected, err := c.connect(userIndex)
-	if err != nil {
+	if errors.Is(err, errNotMounted) {
+		return
+	} else if err != nil {
 		recordEvent(event{Kind: kindConnect, Office: c.office, Transport: c.transport}, err)
 		return
 	}

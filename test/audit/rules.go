@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"path"
 	"slices"
 	"strings"
@@ -99,8 +100,20 @@ func (c *checker) findExpiringCut(e event) (event, bool) {
 // isReopen reports whether open continues an edit session of the same user.
 func (c *checker) isReopen(open event) bool {
 	return slices.ContainsFunc(slices.Concat(c.holds[open.Path], c.writesByPath[open.Path]), func(e event) bool {
-		return e.Office == open.Office && e.User == open.User && e.Start < open.Start && e.End > open.Start-reopenWindow
+		return e.Office == open.Office && e.User == open.User && e.Start < open.Start && open.Start < c.getReopenDeadline(e)
 	})
+}
+
+// getReopenDeadline returns when the edit session of e ends. A file whose handle died with its filer counts as open
+// for one more term.
+func (c *checker) getReopenDeadline(e event) time.Duration {
+	deadline := e.End + reopenWindow
+	for _, fault := range c.byKind[kindFault] {
+		if fault.Detail == faultFiler && fault.Office == e.Office && fault.overlaps(e.Start, e.End+reopenWindow) {
+			deadline = max(deadline, fault.End+c.term)
+		}
+	}
+	return deadline
 }
 
 func (c *checker) checkExpiry(v *verdict) {
@@ -147,7 +160,7 @@ func (c *checker) checkExclusion(v *verdict) {
 			}
 		}
 		for _, hold := range latestHolds {
-			if hold.End < open.End+clockTolerance {
+			if hold.End < open.End+clockTolerance || c.isReopenedAfterFailover(hold, open.End) {
 				continue
 			}
 			isExpired := slices.ContainsFunc(c.getOutages(hold.Office, disconnections...), func(outage event) bool {
@@ -163,10 +176,18 @@ func (c *checker) checkExclusion(v *verdict) {
 	}
 }
 
+// isReopenedAfterFailover reports whether the handle of hold can have died with its filer, and its session has opened and
+// closed a second one by deadline.
+func (c *checker) isReopenedAfterFailover(hold event, deadline time.Duration) bool {
+	return path.Ext(hold.Path) == styleTruncate && slices.ContainsFunc(c.writesByPath[hold.Path], func(write event) bool {
+		return write.Session == hold.Session && write.End < deadline && c.hasFault(hold.Office, hold.Start, write.End, faultFiler)
+	})
+}
+
 // getSessionStart returns the start of the first handle of the edit session to which e belongs, across all its reopens.
 func (c *checker) getSessionStart(e event) time.Duration {
 	for _, hold := range slices.Backward(c.holds[e.Path]) {
-		if hold.Start < e.Start && hold.Office == e.Office && hold.User == e.User && (hold.Session == e.Session || hold.End > e.Start-reopenWindow) {
+		if hold.Start < e.Start && hold.Office == e.Office && hold.User == e.User && (hold.Session == e.Session || e.Start < c.getReopenDeadline(hold)) {
 			e = hold
 		}
 	}
@@ -239,9 +260,15 @@ func (c *checker) checkConflictCopies(v *verdict) {
 	}
 }
 
-// checkConflictCauses requires a lost lease, a failed filer or an editor without a handle for each conflict copy.
+// checkConflictCauses requires a lost lease, a failed filer, an editor without a handle or a colleague's removal
+// of the open file for each conflict copy.
 func (c *checker) checkConflictCauses(v *verdict) {
 	hasCause := func(save event) bool {
+		if slices.ContainsFunc(c.byKind[kindUnlink], func(e event) bool {
+			return e.Content == getPoolID(save.Path) && e.Office == save.Office && e.Start < save.End
+		}) {
+			return true
+		}
 		save.Start = c.getSessionStart(save)
 		return c.mayHaveLostLease(save) || c.hasFault(save.Office, save.Start, save.End+recoveryTime, faultFiler) ||
 			save.Parent == "" && c.hasFault(save.Office, save.Start, save.End, disconnections...)
@@ -287,6 +314,7 @@ func (c *checker) checkPresence(v *verdict) {
 }
 
 // checkNamespace requires that no acknowledged move or removal is undone, unless its lease can have expired.
+// Work that arrives for a removed directory restores it.
 func (c *checker) checkNamespace(v *verdict) {
 	entries := map[string][]event{}
 	for _, entry := range c.getSuccesses(kindEntry) {
@@ -299,8 +327,13 @@ func (c *checker) checkNamespace(v *verdict) {
 	for _, change := range changes {
 		isExempt[change.Content] = isExempt[change.Content] || c.writes[change.Content].Content != "" && c.mayHaveLostLease(change)
 	}
+	additions := c.getEvents(kindSave, kindMkdir, kindRename)
 	for _, change := range changes {
-		if remaining := entries[change.Content]; !isExempt[change.Content] {
+		isRestored := change.Kind == kindRemove && slices.ContainsFunc(additions, func(e event) bool {
+			return e.Error == "" && e.Office != change.Office && strings.Contains(path.Dir(cmp.Or(e.Target, e.Path)), change.Content) &&
+				(e.End > change.Start || c.hasFault(e.Office, e.Start, change.End, disconnections...))
+		})
+		if remaining := entries[change.Content]; !isExempt[change.Content] && !isRestored {
 			v.require(!slices.ContainsFunc(remaining, func(entry event) bool {
 				return change.Kind == kindRemove || path.Base(entry.Path) == path.Base(change.Path) || entry.Path != remaining[0].Path
 			}), "a moved or removed entry is back, or exists twice", append([]event{change}, remaining...)...)

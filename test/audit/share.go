@@ -47,9 +47,14 @@ type connector func(userIndex int) (share, error)
 
 type mountShare string
 
+var errNotMounted = errors.New("this filer does not serve the mount")
+
 // newMountConnector gives the calling goroutine's thread the user's ID. The thread exits with the goroutine.
 func newMountConnector(root string, firstUID int) connector {
 	return func(userIndex int) (share, error) {
+		if _, err := mountShare(root).Stat(poolDirectory); errors.Is(err, fs.ErrNotExist) {
+			return nil, errNotMounted
+		}
 		runtime.LockOSThread()
 		return mountShare(root), unix.Setfsuid(firstUID + userIndex)
 	}
