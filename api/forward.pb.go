@@ -70,7 +70,7 @@ func (x PrepareResult_Vote) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PrepareResult_Vote.Descriptor instead.
 func (PrepareResult_Vote) EnumDescriptor() ([]byte, []int) {
-	return file_forward_proto_rawDescGZIP(), []int{2, 0}
+	return file_forward_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // ForwardRequest goes from one hub node to the leader of a Raft group. Every body is idempotent.
@@ -97,6 +97,7 @@ type ForwardRequest struct {
 	//	*ForwardRequest_ReadEntries
 	//	*ForwardRequest_AwaitCollectable
 	//	*ForwardRequest_Collect
+	//	*ForwardRequest_AcknowledgeFeed
 	Body          isForwardRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -298,6 +299,15 @@ func (x *ForwardRequest) GetCollect() *CollectionRequest {
 	return nil
 }
 
+func (x *ForwardRequest) GetAcknowledgeFeed() *FeedAcknowledgements {
+	if x != nil {
+		if x, ok := x.Body.(*ForwardRequest_AcknowledgeFeed); ok {
+			return x.AcknowledgeFeed
+		}
+	}
+	return nil
+}
+
 type isForwardRequest_Body interface {
 	isForwardRequest_Body()
 }
@@ -354,6 +364,10 @@ type ForwardRequest_Collect struct {
 	Collect *CollectionRequest `protobuf:"bytes,21,opt,name=collect,proto3,oneof"`
 }
 
+type ForwardRequest_AcknowledgeFeed struct {
+	AcknowledgeFeed *FeedAcknowledgements `protobuf:"bytes,60,opt,name=acknowledge_feed,json=acknowledgeFeed,proto3,oneof"`
+}
+
 func (*ForwardRequest_Request) isForwardRequest_Body() {}
 
 func (*ForwardRequest_Commit) isForwardRequest_Body() {}
@@ -379,6 +393,8 @@ func (*ForwardRequest_ReadEntries) isForwardRequest_Body() {}
 func (*ForwardRequest_AwaitCollectable) isForwardRequest_Body() {}
 
 func (*ForwardRequest_Collect) isForwardRequest_Body() {}
+
+func (*ForwardRequest_AcknowledgeFeed) isForwardRequest_Body() {}
 
 type ForwardResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -488,6 +504,103 @@ func (x *ForwardResponse) GetCollect() *CollectionResponse {
 	return nil
 }
 
+// FeedAcknowledgements carries the cursors of offices' Follow requests to a shard's leader.
+type FeedAcknowledgements struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*FeedAcknowledgement `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedAcknowledgements) Reset() {
+	*x = FeedAcknowledgements{}
+	mi := &file_forward_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedAcknowledgements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedAcknowledgements) ProtoMessage() {}
+
+func (x *FeedAcknowledgements) ProtoReflect() protoreflect.Message {
+	mi := &file_forward_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedAcknowledgements.ProtoReflect.Descriptor instead.
+func (*FeedAcknowledgements) Descriptor() ([]byte, []int) {
+	return file_forward_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FeedAcknowledgements) GetItems() []*FeedAcknowledgement {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+type FeedAcknowledgement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requester     *Requester             `protobuf:"bytes,1,opt,name=requester,proto3" json:"requester,omitempty"`
+	Cursor        uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedAcknowledgement) Reset() {
+	*x = FeedAcknowledgement{}
+	mi := &file_forward_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedAcknowledgement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedAcknowledgement) ProtoMessage() {}
+
+func (x *FeedAcknowledgement) ProtoReflect() protoreflect.Message {
+	mi := &file_forward_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedAcknowledgement.ProtoReflect.Descriptor instead.
+func (*FeedAcknowledgement) Descriptor() ([]byte, []int) {
+	return file_forward_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FeedAcknowledgement) GetRequester() *Requester {
+	if x != nil {
+		return x.Requester
+	}
+	return nil
+}
+
+func (x *FeedAcknowledgement) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
 type PrepareResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vote          PrepareResult_Vote     `protobuf:"varint,1,opt,name=vote,proto3,enum=leasefs.PrepareResult_Vote" json:"vote,omitempty"`
@@ -498,7 +611,7 @@ type PrepareResult struct {
 
 func (x *PrepareResult) Reset() {
 	*x = PrepareResult{}
-	mi := &file_forward_proto_msgTypes[2]
+	mi := &file_forward_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +623,7 @@ func (x *PrepareResult) String() string {
 func (*PrepareResult) ProtoMessage() {}
 
 func (x *PrepareResult) ProtoReflect() protoreflect.Message {
-	mi := &file_forward_proto_msgTypes[2]
+	mi := &file_forward_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +636,7 @@ func (x *PrepareResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareResult.ProtoReflect.Descriptor instead.
 func (*PrepareResult) Descriptor() ([]byte, []int) {
-	return file_forward_proto_rawDescGZIP(), []int{2}
+	return file_forward_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PrepareResult) GetVote() PrepareResult_Vote {
@@ -549,7 +662,7 @@ type FindLinksRequest struct {
 
 func (x *FindLinksRequest) Reset() {
 	*x = FindLinksRequest{}
-	mi := &file_forward_proto_msgTypes[3]
+	mi := &file_forward_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +674,7 @@ func (x *FindLinksRequest) String() string {
 func (*FindLinksRequest) ProtoMessage() {}
 
 func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forward_proto_msgTypes[3]
+	mi := &file_forward_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +687,7 @@ func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLinksRequest.ProtoReflect.Descriptor instead.
 func (*FindLinksRequest) Descriptor() ([]byte, []int) {
-	return file_forward_proto_rawDescGZIP(), []int{3}
+	return file_forward_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FindLinksRequest) GetDirectoryIds() []string {
@@ -594,7 +707,7 @@ type FindHeldDirectoriesRequest struct {
 
 func (x *FindHeldDirectoriesRequest) Reset() {
 	*x = FindHeldDirectoriesRequest{}
-	mi := &file_forward_proto_msgTypes[4]
+	mi := &file_forward_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +719,7 @@ func (x *FindHeldDirectoriesRequest) String() string {
 func (*FindHeldDirectoriesRequest) ProtoMessage() {}
 
 func (x *FindHeldDirectoriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forward_proto_msgTypes[4]
+	mi := &file_forward_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +732,7 @@ func (x *FindHeldDirectoriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHeldDirectoriesRequest.ProtoReflect.Descriptor instead.
 func (*FindHeldDirectoriesRequest) Descriptor() ([]byte, []int) {
-	return file_forward_proto_rawDescGZIP(), []int{4}
+	return file_forward_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FindHeldDirectoriesRequest) GetExcluded() []*LeaseHolder {
@@ -639,7 +752,7 @@ type HeldDirectories struct {
 
 func (x *HeldDirectories) Reset() {
 	*x = HeldDirectories{}
-	mi := &file_forward_proto_msgTypes[5]
+	mi := &file_forward_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +764,7 @@ func (x *HeldDirectories) String() string {
 func (*HeldDirectories) ProtoMessage() {}
 
 func (x *HeldDirectories) ProtoReflect() protoreflect.Message {
-	mi := &file_forward_proto_msgTypes[5]
+	mi := &file_forward_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +777,7 @@ func (x *HeldDirectories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldDirectories.ProtoReflect.Descriptor instead.
 func (*HeldDirectories) Descriptor() ([]byte, []int) {
-	return file_forward_proto_rawDescGZIP(), []int{5}
+	return file_forward_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeldDirectories) GetRefusal() *Refusal {
@@ -692,7 +805,7 @@ type ReadEntriesRequest struct {
 
 func (x *ReadEntriesRequest) Reset() {
 	*x = ReadEntriesRequest{}
-	mi := &file_forward_proto_msgTypes[6]
+	mi := &file_forward_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +817,7 @@ func (x *ReadEntriesRequest) String() string {
 func (*ReadEntriesRequest) ProtoMessage() {}
 
 func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forward_proto_msgTypes[6]
+	mi := &file_forward_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +830,7 @@ func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ReadEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_forward_proto_rawDescGZIP(), []int{6}
+	return file_forward_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadEntriesRequest) GetKeys() []*Key {
@@ -738,7 +851,7 @@ var File_forward_proto protoreflect.FileDescriptor
 
 const file_forward_proto_rawDesc = "" +
 	"\n" +
-	"\rforward.proto\x12\aleasefs\x1a\x10collection.proto\x1a\thub.proto\x1a\vshard.proto\x1a\vtypes.proto\"\xc7\a\n" +
+	"\rforward.proto\x12\aleasefs\x1a\x10collection.proto\x1a\thub.proto\x1a\vshard.proto\x1a\vtypes.proto\"\x93\b\n" +
 	"\x0eForwardRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -761,7 +874,8 @@ const file_forward_proto_rawDesc = "" +
 	"\x15find_held_directories\x18\x13 \x01(\v2#.leasefs.FindHeldDirectoriesRequestH\x00R\x13findHeldDirectories\x12@\n" +
 	"\fread_entries\x18\x14 \x01(\v2\x1b.leasefs.ReadEntriesRequestH\x00R\vreadEntries\x12-\n" +
 	"\x11await_collectable\x182 \x01(\bH\x00R\x10awaitCollectable\x126\n" +
-	"\acollect\x18\x15 \x01(\v2\x1a.leasefs.CollectionRequestH\x00R\acollectB\x06\n" +
+	"\acollect\x18\x15 \x01(\v2\x1a.leasefs.CollectionRequestH\x00R\acollect\x12J\n" +
+	"\x10acknowledge_feed\x18< \x01(\v2\x1d.leasefs.FeedAcknowledgementsH\x00R\x0facknowledgeFeedB\x06\n" +
 	"\x04body\"\xd3\x03\n" +
 	"\x0fForwardResponse\x12\x14\n" +
 	"\x05retry\x18\x01 \x01(\bR\x05retry\x120\n" +
@@ -772,7 +886,12 @@ const file_forward_proto_rawDesc = "" +
 	"\x05links\x18\x06 \x03(\v2\x16.leasefs.DirectoryLinkR\x05links\x12C\n" +
 	"\x10held_directories\x18\a \x03(\v2\x18.leasefs.HeldDirectoriesR\x0fheldDirectories\x12(\n" +
 	"\aentries\x18\b \x03(\v2\x0e.leasefs.EntryR\aentries\x125\n" +
-	"\acollect\x18\t \x01(\v2\x1b.leasefs.CollectionResponseR\acollect\"\xb7\x01\n" +
+	"\acollect\x18\t \x01(\v2\x1b.leasefs.CollectionResponseR\acollect\"J\n" +
+	"\x14FeedAcknowledgements\x122\n" +
+	"\x05items\x18\x01 \x03(\v2\x1c.leasefs.FeedAcknowledgementR\x05items\"_\n" +
+	"\x13FeedAcknowledgement\x120\n" +
+	"\trequester\x18\x01 \x01(\v2\x12.leasefs.RequesterR\trequester\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xb7\x01\n" +
 	"\rPrepareResult\x12/\n" +
 	"\x04vote\x18\x01 \x01(\x0e2\x1b.leasefs.PrepareResult.VoteR\x04vote\x12,\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x0e.leasefs.InodeR\tdirectory\"G\n" +
@@ -805,61 +924,66 @@ func file_forward_proto_rawDescGZIP() []byte {
 }
 
 var file_forward_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_forward_proto_goTypes = []any{
 	(PrepareResult_Vote)(0),            // 0: leasefs.PrepareResult.Vote
 	(*ForwardRequest)(nil),             // 1: leasefs.ForwardRequest
 	(*ForwardResponse)(nil),            // 2: leasefs.ForwardResponse
-	(*PrepareResult)(nil),              // 3: leasefs.PrepareResult
-	(*FindLinksRequest)(nil),           // 4: leasefs.FindLinksRequest
-	(*FindHeldDirectoriesRequest)(nil), // 5: leasefs.FindHeldDirectoriesRequest
-	(*HeldDirectories)(nil),            // 6: leasefs.HeldDirectories
-	(*ReadEntriesRequest)(nil),         // 7: leasefs.ReadEntriesRequest
-	(*Requester)(nil),                  // 8: leasefs.Requester
-	(*HubRequest)(nil),                 // 9: leasefs.HubRequest
-	(*CommitCommand)(nil),              // 10: leasefs.CommitCommand
-	(*TransactionPart)(nil),            // 11: leasefs.TransactionPart
-	(*TransactionDecision)(nil),        // 12: leasefs.TransactionDecision
-	(*DirectoryRemoval)(nil),           // 13: leasefs.DirectoryRemoval
-	(*CollectionRequest)(nil),          // 14: leasefs.CollectionRequest
-	(*HubResponse)(nil),                // 15: leasefs.HubResponse
-	(*LeaseHolder)(nil),                // 16: leasefs.LeaseHolder
-	(*DirectoryLink)(nil),              // 17: leasefs.DirectoryLink
-	(*Entry)(nil),                      // 18: leasefs.Entry
-	(*CollectionResponse)(nil),         // 19: leasefs.CollectionResponse
-	(*Inode)(nil),                      // 20: leasefs.Inode
-	(*Refusal)(nil),                    // 21: leasefs.Refusal
-	(*Key)(nil),                        // 22: leasefs.Key
+	(*FeedAcknowledgements)(nil),       // 3: leasefs.FeedAcknowledgements
+	(*FeedAcknowledgement)(nil),        // 4: leasefs.FeedAcknowledgement
+	(*PrepareResult)(nil),              // 5: leasefs.PrepareResult
+	(*FindLinksRequest)(nil),           // 6: leasefs.FindLinksRequest
+	(*FindHeldDirectoriesRequest)(nil), // 7: leasefs.FindHeldDirectoriesRequest
+	(*HeldDirectories)(nil),            // 8: leasefs.HeldDirectories
+	(*ReadEntriesRequest)(nil),         // 9: leasefs.ReadEntriesRequest
+	(*Requester)(nil),                  // 10: leasefs.Requester
+	(*HubRequest)(nil),                 // 11: leasefs.HubRequest
+	(*CommitCommand)(nil),              // 12: leasefs.CommitCommand
+	(*TransactionPart)(nil),            // 13: leasefs.TransactionPart
+	(*TransactionDecision)(nil),        // 14: leasefs.TransactionDecision
+	(*DirectoryRemoval)(nil),           // 15: leasefs.DirectoryRemoval
+	(*CollectionRequest)(nil),          // 16: leasefs.CollectionRequest
+	(*HubResponse)(nil),                // 17: leasefs.HubResponse
+	(*LeaseHolder)(nil),                // 18: leasefs.LeaseHolder
+	(*DirectoryLink)(nil),              // 19: leasefs.DirectoryLink
+	(*Entry)(nil),                      // 20: leasefs.Entry
+	(*CollectionResponse)(nil),         // 21: leasefs.CollectionResponse
+	(*Inode)(nil),                      // 22: leasefs.Inode
+	(*Refusal)(nil),                    // 23: leasefs.Refusal
+	(*Key)(nil),                        // 24: leasefs.Key
 }
 var file_forward_proto_depIdxs = []int32{
-	8,  // 0: leasefs.ForwardRequest.requester:type_name -> leasefs.Requester
-	9,  // 1: leasefs.ForwardRequest.request:type_name -> leasefs.HubRequest
-	10, // 2: leasefs.ForwardRequest.commit:type_name -> leasefs.CommitCommand
-	11, // 3: leasefs.ForwardRequest.prepare:type_name -> leasefs.TransactionPart
-	12, // 4: leasefs.ForwardRequest.finish:type_name -> leasefs.TransactionDecision
-	13, // 5: leasefs.ForwardRequest.relink:type_name -> leasefs.DirectoryRemoval
-	4,  // 6: leasefs.ForwardRequest.find_links:type_name -> leasefs.FindLinksRequest
-	5,  // 7: leasefs.ForwardRequest.find_held_directories:type_name -> leasefs.FindHeldDirectoriesRequest
-	7,  // 8: leasefs.ForwardRequest.read_entries:type_name -> leasefs.ReadEntriesRequest
-	14, // 9: leasefs.ForwardRequest.collect:type_name -> leasefs.CollectionRequest
-	15, // 10: leasefs.ForwardResponse.response:type_name -> leasefs.HubResponse
-	3,  // 11: leasefs.ForwardResponse.prepare:type_name -> leasefs.PrepareResult
-	12, // 12: leasefs.ForwardResponse.decision:type_name -> leasefs.TransactionDecision
-	16, // 13: leasefs.ForwardResponse.acknowledged:type_name -> leasefs.LeaseHolder
-	17, // 14: leasefs.ForwardResponse.links:type_name -> leasefs.DirectoryLink
-	6,  // 15: leasefs.ForwardResponse.held_directories:type_name -> leasefs.HeldDirectories
-	18, // 16: leasefs.ForwardResponse.entries:type_name -> leasefs.Entry
-	19, // 17: leasefs.ForwardResponse.collect:type_name -> leasefs.CollectionResponse
-	0,  // 18: leasefs.PrepareResult.vote:type_name -> leasefs.PrepareResult.Vote
-	20, // 19: leasefs.PrepareResult.directory:type_name -> leasefs.Inode
-	16, // 20: leasefs.FindHeldDirectoriesRequest.excluded:type_name -> leasefs.LeaseHolder
-	21, // 21: leasefs.HeldDirectories.refusal:type_name -> leasefs.Refusal
-	22, // 22: leasefs.ReadEntriesRequest.keys:type_name -> leasefs.Key
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	10, // 0: leasefs.ForwardRequest.requester:type_name -> leasefs.Requester
+	11, // 1: leasefs.ForwardRequest.request:type_name -> leasefs.HubRequest
+	12, // 2: leasefs.ForwardRequest.commit:type_name -> leasefs.CommitCommand
+	13, // 3: leasefs.ForwardRequest.prepare:type_name -> leasefs.TransactionPart
+	14, // 4: leasefs.ForwardRequest.finish:type_name -> leasefs.TransactionDecision
+	15, // 5: leasefs.ForwardRequest.relink:type_name -> leasefs.DirectoryRemoval
+	6,  // 6: leasefs.ForwardRequest.find_links:type_name -> leasefs.FindLinksRequest
+	7,  // 7: leasefs.ForwardRequest.find_held_directories:type_name -> leasefs.FindHeldDirectoriesRequest
+	9,  // 8: leasefs.ForwardRequest.read_entries:type_name -> leasefs.ReadEntriesRequest
+	16, // 9: leasefs.ForwardRequest.collect:type_name -> leasefs.CollectionRequest
+	3,  // 10: leasefs.ForwardRequest.acknowledge_feed:type_name -> leasefs.FeedAcknowledgements
+	17, // 11: leasefs.ForwardResponse.response:type_name -> leasefs.HubResponse
+	5,  // 12: leasefs.ForwardResponse.prepare:type_name -> leasefs.PrepareResult
+	14, // 13: leasefs.ForwardResponse.decision:type_name -> leasefs.TransactionDecision
+	18, // 14: leasefs.ForwardResponse.acknowledged:type_name -> leasefs.LeaseHolder
+	19, // 15: leasefs.ForwardResponse.links:type_name -> leasefs.DirectoryLink
+	8,  // 16: leasefs.ForwardResponse.held_directories:type_name -> leasefs.HeldDirectories
+	20, // 17: leasefs.ForwardResponse.entries:type_name -> leasefs.Entry
+	21, // 18: leasefs.ForwardResponse.collect:type_name -> leasefs.CollectionResponse
+	4,  // 19: leasefs.FeedAcknowledgements.items:type_name -> leasefs.FeedAcknowledgement
+	10, // 20: leasefs.FeedAcknowledgement.requester:type_name -> leasefs.Requester
+	0,  // 21: leasefs.PrepareResult.vote:type_name -> leasefs.PrepareResult.Vote
+	22, // 22: leasefs.PrepareResult.directory:type_name -> leasefs.Inode
+	18, // 23: leasefs.FindHeldDirectoriesRequest.excluded:type_name -> leasefs.LeaseHolder
+	23, // 24: leasefs.HeldDirectories.refusal:type_name -> leasefs.Refusal
+	24, // 25: leasefs.ReadEntriesRequest.keys:type_name -> leasefs.Key
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_forward_proto_init() }
@@ -885,6 +1009,7 @@ func file_forward_proto_init() {
 		(*ForwardRequest_ReadEntries)(nil),
 		(*ForwardRequest_AwaitCollectable)(nil),
 		(*ForwardRequest_Collect)(nil),
+		(*ForwardRequest_AcknowledgeFeed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -892,7 +1017,7 @@ func file_forward_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forward_proto_rawDesc), len(file_forward_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -198,7 +198,7 @@ func (x Conflict_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Conflict_Cause.Descriptor instead.
 func (Conflict_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{48, 0}
+	return file_hub_proto_rawDescGZIP(), []int{51, 0}
 }
 
 // HubRequest is the envelope of the control protocol. Any hub node accepts any request, routes it to
@@ -221,6 +221,7 @@ type HubRequest struct {
 	//	*HubRequest_AnswerRecall
 	//	*HubRequest_Commit
 	//	*HubRequest_Watch
+	//	*HubRequest_Follow
 	//	*HubRequest_Lookup
 	//	*HubRequest_List
 	//	*HubRequest_RemoveDirectory
@@ -377,6 +378,15 @@ func (x *HubRequest) GetWatch() *WatchRequest {
 	return nil
 }
 
+func (x *HubRequest) GetFollow() *FollowRequest {
+	if x != nil {
+		if x, ok := x.Body.(*HubRequest_Follow); ok {
+			return x.Follow
+		}
+	}
+	return nil
+}
+
 func (x *HubRequest) GetLookup() *LookupRequest {
 	if x != nil {
 		if x, ok := x.Body.(*HubRequest_Lookup); ok {
@@ -525,6 +535,10 @@ type HubRequest_Watch struct {
 	Watch *WatchRequest `protobuf:"bytes,18,opt,name=watch,proto3,oneof"`
 }
 
+type HubRequest_Follow struct {
+	Follow *FollowRequest `protobuf:"bytes,60,opt,name=follow,proto3,oneof"`
+}
+
 type HubRequest_Lookup struct {
 	Lookup *LookupRequest `protobuf:"bytes,19,opt,name=lookup,proto3,oneof"`
 }
@@ -591,6 +605,8 @@ func (*HubRequest_Commit) isHubRequest_Body() {}
 
 func (*HubRequest_Watch) isHubRequest_Body() {}
 
+func (*HubRequest_Follow) isHubRequest_Body() {}
+
 func (*HubRequest_Lookup) isHubRequest_Body() {}
 
 func (*HubRequest_List) isHubRequest_Body() {}
@@ -626,6 +642,7 @@ type HubResponse struct {
 	WaitRecalls    *WaitRecallsResponse    `protobuf:"bytes,15,opt,name=wait_recalls,json=waitRecalls,proto3" json:"wait_recalls,omitempty"`
 	Commit         *CommitResponse         `protobuf:"bytes,17,opt,name=commit,proto3" json:"commit,omitempty"`
 	Watch          *WatchResponse          `protobuf:"bytes,18,opt,name=watch,proto3" json:"watch,omitempty"`
+	Follow         *FollowResponse         `protobuf:"bytes,60,opt,name=follow,proto3" json:"follow,omitempty"`
 	Lookup         *LookupResponse         `protobuf:"bytes,19,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	List           *ListResponse           `protobuf:"bytes,20,opt,name=list,proto3" json:"list,omitempty"`
 	Directory      *DirectoryResponse      `protobuf:"bytes,21,opt,name=directory,proto3" json:"directory,omitempty"` // RemoveDirectory and MoveDirectory
@@ -722,6 +739,13 @@ func (x *HubResponse) GetCommit() *CommitResponse {
 func (x *HubResponse) GetWatch() *WatchResponse {
 	if x != nil {
 		return x.Watch
+	}
+	return nil
+}
+
+func (x *HubResponse) GetFollow() *FollowResponse {
+	if x != nil {
+		return x.Follow
 	}
 	return nil
 }
@@ -2906,6 +2930,173 @@ func (x *WatchResponse) GetResetCatalog() bool {
 	return false
 }
 
+// Follow is one long poll on the feeds of several shards, which the hub node answers from its own copy of
+// their recent changes. Its cursors acknowledge as that of a Watch does, so a shard with a veto must be left out.
+type FollowRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursors       []uint64               `protobuf:"varint,1,rep,packed,name=cursors,proto3" json:"cursors,omitempty"` // by shard; 0 leaves the shard out
+	Wait          int64                  `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowRequest) Reset() {
+	*x = FollowRequest{}
+	mi := &file_hub_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowRequest) ProtoMessage() {}
+
+func (x *FollowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
+func (*FollowRequest) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *FollowRequest) GetCursors() []uint64 {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetWait() int64 {
+	if x != nil {
+		return x.Wait
+	}
+	return 0
+}
+
+type FollowResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*ShardChanges        `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	LaggingShards []uint32               `protobuf:"varint,2,rep,packed,name=lagging_shards,json=laggingShards,proto3" json:"lagging_shards,omitempty"` // they need a Watch to catch up
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowResponse) Reset() {
+	*x = FollowResponse{}
+	mi := &file_hub_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowResponse) ProtoMessage() {}
+
+func (x *FollowResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
+func (*FollowResponse) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *FollowResponse) GetChanges() []*ShardChanges {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *FollowResponse) GetLaggingShards() []uint32 {
+	if x != nil {
+		return x.LaggingShards
+	}
+	return nil
+}
+
+// ShardChanges has the meaning of a WatchResponse without a reset.
+type ShardChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Entries       []*Entry               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Cursor        uint64                 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardChanges) Reset() {
+	*x = ShardChanges{}
+	mi := &file_hub_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardChanges) ProtoMessage() {}
+
+func (x *ShardChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardChanges.ProtoReflect.Descriptor instead.
+func (*ShardChanges) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ShardChanges) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardChanges) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ShardChanges) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
 // Lookup reads one head. It waits while a directory move or a cross-shard commit is in progress there.
 type LookupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2916,7 +3107,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_hub_proto_msgTypes[33]
+	mi := &file_hub_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3119,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[33]
+	mi := &file_hub_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3132,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{33}
+	return file_hub_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LookupRequest) GetKey() *Key {
@@ -2960,7 +3151,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_hub_proto_msgTypes[34]
+	mi := &file_hub_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3163,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[34]
+	mi := &file_hub_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3176,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{34}
+	return file_hub_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LookupResponse) GetEntry() *Entry {
@@ -3008,7 +3199,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_hub_proto_msgTypes[35]
+	mi := &file_hub_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3211,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[35]
+	mi := &file_hub_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3224,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{35}
+	return file_hub_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRequest) GetDirectories() []*Key {
@@ -3066,7 +3257,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_hub_proto_msgTypes[36]
+	mi := &file_hub_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3269,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[36]
+	mi := &file_hub_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3282,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{36}
+	return file_hub_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListResponse) GetPages() []*ListPage {
@@ -3113,7 +3304,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_hub_proto_msgTypes[37]
+	mi := &file_hub_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3316,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[37]
+	mi := &file_hub_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3329,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{37}
+	return file_hub_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListPage) GetStart() *Key {
@@ -3183,7 +3374,7 @@ type RemoveDirectoryRequest struct {
 
 func (x *RemoveDirectoryRequest) Reset() {
 	*x = RemoveDirectoryRequest{}
-	mi := &file_hub_proto_msgTypes[38]
+	mi := &file_hub_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3386,7 @@ func (x *RemoveDirectoryRequest) String() string {
 func (*RemoveDirectoryRequest) ProtoMessage() {}
 
 func (x *RemoveDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[38]
+	mi := &file_hub_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3399,7 @@ func (x *RemoveDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{38}
+	return file_hub_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RemoveDirectoryRequest) GetOperationId() string {
@@ -3256,7 +3447,7 @@ type MoveDirectoryRequest struct {
 
 func (x *MoveDirectoryRequest) Reset() {
 	*x = MoveDirectoryRequest{}
-	mi := &file_hub_proto_msgTypes[39]
+	mi := &file_hub_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3459,7 @@ func (x *MoveDirectoryRequest) String() string {
 func (*MoveDirectoryRequest) ProtoMessage() {}
 
 func (x *MoveDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[39]
+	mi := &file_hub_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3472,7 @@ func (x *MoveDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*MoveDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{39}
+	return file_hub_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MoveDirectoryRequest) GetOperationId() string {
@@ -3335,7 +3526,7 @@ type DirectoryResponse struct {
 
 func (x *DirectoryResponse) Reset() {
 	*x = DirectoryResponse{}
-	mi := &file_hub_proto_msgTypes[40]
+	mi := &file_hub_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3538,7 @@ func (x *DirectoryResponse) String() string {
 func (*DirectoryResponse) ProtoMessage() {}
 
 func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[40]
+	mi := &file_hub_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3551,7 @@ func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResponse.ProtoReflect.Descriptor instead.
 func (*DirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{40}
+	return file_hub_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DirectoryResponse) GetEntries() []*Entry {
@@ -3385,7 +3576,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_hub_proto_msgTypes[41]
+	mi := &file_hub_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3588,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[41]
+	mi := &file_hub_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3601,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{41}
+	return file_hub_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HistoryRequest) GetKey() *Key {
@@ -3458,7 +3649,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_hub_proto_msgTypes[42]
+	mi := &file_hub_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3661,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[42]
+	mi := &file_hub_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3674,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{42}
+	return file_hub_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HistoryResponse) GetVersions() []*Entry {
@@ -3511,7 +3702,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_hub_proto_msgTypes[43]
+	mi := &file_hub_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +3714,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[43]
+	mi := &file_hub_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3727,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{43}
+	return file_hub_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListLocksRequest) GetKey() *Key {
@@ -3570,7 +3761,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_hub_proto_msgTypes[44]
+	mi := &file_hub_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3773,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[44]
+	mi := &file_hub_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3786,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{44}
+	return file_hub_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListLocksResponse) GetLocks() []*Lock {
@@ -3630,7 +3821,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_hub_proto_msgTypes[45]
+	mi := &file_hub_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3833,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[45]
+	mi := &file_hub_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3846,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{45}
+	return file_hub_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Lock) GetKey() *Key {
@@ -3738,7 +3929,7 @@ type ListConflictsRequest struct {
 
 func (x *ListConflictsRequest) Reset() {
 	*x = ListConflictsRequest{}
-	mi := &file_hub_proto_msgTypes[46]
+	mi := &file_hub_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3941,7 @@ func (x *ListConflictsRequest) String() string {
 func (*ListConflictsRequest) ProtoMessage() {}
 
 func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[46]
+	mi := &file_hub_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3954,7 @@ func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsRequest.ProtoReflect.Descriptor instead.
 func (*ListConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{46}
+	return file_hub_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListConflictsRequest) GetIncludeResolved() bool {
@@ -3790,7 +3981,7 @@ type ListConflictsResponse struct {
 
 func (x *ListConflictsResponse) Reset() {
 	*x = ListConflictsResponse{}
-	mi := &file_hub_proto_msgTypes[47]
+	mi := &file_hub_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +3993,7 @@ func (x *ListConflictsResponse) String() string {
 func (*ListConflictsResponse) ProtoMessage() {}
 
 func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[47]
+	mi := &file_hub_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +4006,7 @@ func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsResponse.ProtoReflect.Descriptor instead.
 func (*ListConflictsResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{47}
+	return file_hub_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListConflictsResponse) GetConflicts() []*Conflict {
@@ -3850,7 +4041,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_hub_proto_msgTypes[48]
+	mi := &file_hub_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3862,7 +4053,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[48]
+	mi := &file_hub_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3875,7 +4066,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{48}
+	return file_hub_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Conflict) GetId() string {
@@ -3959,7 +4150,7 @@ type ResolveConflictRequest struct {
 
 func (x *ResolveConflictRequest) Reset() {
 	*x = ResolveConflictRequest{}
-	mi := &file_hub_proto_msgTypes[49]
+	mi := &file_hub_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3971,7 +4162,7 @@ func (x *ResolveConflictRequest) String() string {
 func (*ResolveConflictRequest) ProtoMessage() {}
 
 func (x *ResolveConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[49]
+	mi := &file_hub_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3984,7 +4175,7 @@ func (x *ResolveConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveConflictRequest.ProtoReflect.Descriptor instead.
 func (*ResolveConflictRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{49}
+	return file_hub_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ResolveConflictRequest) GetDirectoryId() string {
@@ -4016,7 +4207,7 @@ type ReportPinsRequest struct {
 
 func (x *ReportPinsRequest) Reset() {
 	*x = ReportPinsRequest{}
-	mi := &file_hub_proto_msgTypes[50]
+	mi := &file_hub_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4028,7 +4219,7 @@ func (x *ReportPinsRequest) String() string {
 func (*ReportPinsRequest) ProtoMessage() {}
 
 func (x *ReportPinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[50]
+	mi := &file_hub_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4041,7 +4232,7 @@ func (x *ReportPinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPinsRequest.ProtoReflect.Descriptor instead.
 func (*ReportPinsRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{50}
+	return file_hub_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReportPinsRequest) GetMachine() string {
@@ -4089,7 +4280,7 @@ type ReportPinsResponse struct {
 
 func (x *ReportPinsResponse) Reset() {
 	*x = ReportPinsResponse{}
-	mi := &file_hub_proto_msgTypes[51]
+	mi := &file_hub_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4101,7 +4292,7 @@ func (x *ReportPinsResponse) String() string {
 func (*ReportPinsResponse) ProtoMessage() {}
 
 func (x *ReportPinsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[51]
+	mi := &file_hub_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4114,7 +4305,7 @@ func (x *ReportPinsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPinsResponse.ProtoReflect.Descriptor instead.
 func (*ReportPinsResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{51}
+	return file_hub_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReportPinsResponse) GetTime() int64 {
@@ -4136,8 +4327,7 @@ var File_hub_proto protoreflect.FileDescriptor
 const file_hub_proto_rawDesc = "" +
 	"\n" +
 	"\thub.proto\x12\aleasefs\x1a\rarchive.proto\x1a\rcontent.proto\x1a\n" +
-	"pair.proto\x1a\vtypes.proto\"\xf4\n" +
-	"\n" +
+	"pair.proto\x1a\vtypes.proto\"\xa6\v\n" +
 	"\n" +
 	"HubRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
@@ -4153,6 +4343,7 @@ const file_hub_proto_rawDesc = "" +
 	"\ranswer_recall\x18\x10 \x01(\v2\x1c.leasefs.AnswerRecallRequestH\x00R\fanswerRecall\x120\n" +
 	"\x06commit\x18\x11 \x01(\v2\x16.leasefs.CommitRequestH\x00R\x06commit\x12-\n" +
 	"\x05watch\x18\x12 \x01(\v2\x15.leasefs.WatchRequestH\x00R\x05watch\x120\n" +
+	"\x06follow\x18< \x01(\v2\x16.leasefs.FollowRequestH\x00R\x06follow\x120\n" +
 	"\x06lookup\x18\x13 \x01(\v2\x16.leasefs.LookupRequestH\x00R\x06lookup\x12*\n" +
 	"\x04list\x18\x14 \x01(\v2\x14.leasefs.ListRequestH\x00R\x04list\x12L\n" +
 	"\x10remove_directory\x18\x15 \x01(\v2\x1f.leasefs.RemoveDirectoryRequestH\x00R\x0fremoveDirectory\x12F\n" +
@@ -4167,7 +4358,7 @@ const file_hub_proto_rawDesc = "" +
 	"\areclaim\x183 \x01(\v2\x17.leasefs.ReclaimRequestH\x00R\areclaim\x12=\n" +
 	"\vreport_pins\x18( \x01(\v2\x1a.leasefs.ReportPinsRequestH\x00R\n" +
 	"reportPinsB\x06\n" +
-	"\x04body\"\xfb\a\n" +
+	"\x04body\"\xac\b\n" +
 	"\vHubResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.leasefs.HubErrorR\x05error\x125\n" +
 	"\bdescribe\x18\n" +
@@ -4178,6 +4369,7 @@ const file_hub_proto_rawDesc = "" +
 	"\fwait_recalls\x18\x0f \x01(\v2\x1c.leasefs.WaitRecallsResponseR\vwaitRecalls\x12/\n" +
 	"\x06commit\x18\x11 \x01(\v2\x17.leasefs.CommitResponseR\x06commit\x12,\n" +
 	"\x05watch\x18\x12 \x01(\v2\x16.leasefs.WatchResponseR\x05watch\x12/\n" +
+	"\x06follow\x18< \x01(\v2\x17.leasefs.FollowResponseR\x06follow\x12/\n" +
 	"\x06lookup\x18\x13 \x01(\v2\x17.leasefs.LookupResponseR\x06lookup\x12)\n" +
 	"\x04list\x18\x14 \x01(\v2\x15.leasefs.ListResponseR\x04list\x128\n" +
 	"\tdirectory\x18\x15 \x01(\v2\x1a.leasefs.DirectoryResponseR\tdirectory\x122\n" +
@@ -4379,7 +4571,17 @@ const file_hub_proto_rawDesc = "" +
 	"\rWatchResponse\x12(\n" +
 	"\aentries\x18\x01 \x03(\v2\x0e.leasefs.EntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12#\n" +
-	"\rreset_catalog\x18\x03 \x01(\bR\fresetCatalog\"/\n" +
+	"\rreset_catalog\x18\x03 \x01(\bR\fresetCatalog\"=\n" +
+	"\rFollowRequest\x12\x18\n" +
+	"\acursors\x18\x01 \x03(\x04R\acursors\x12\x12\n" +
+	"\x04wait\x18\x02 \x01(\x03R\x04wait\"h\n" +
+	"\x0eFollowResponse\x12/\n" +
+	"\achanges\x18\x01 \x03(\v2\x15.leasefs.ShardChangesR\achanges\x12%\n" +
+	"\x0elagging_shards\x18\x02 \x03(\rR\rlaggingShards\"f\n" +
+	"\fShardChanges\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12(\n" +
+	"\aentries\x18\x02 \x03(\v2\x0e.leasefs.EntryR\aentries\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\"/\n" +
 	"\rLookupRequest\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\"6\n" +
 	"\x0eLookupResponse\x12$\n" +
@@ -4491,7 +4693,7 @@ func file_hub_proto_rawDescGZIP() []byte {
 }
 
 var file_hub_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_hub_proto_goTypes = []any{
 	(HubError_Code)(0),             // 0: leasefs.HubError.Code
 	(Mutation_Mode)(0),             // 1: leasefs.Mutation.Mode
@@ -4529,34 +4731,37 @@ var file_hub_proto_goTypes = []any{
 	(*WatchRequest)(nil),           // 33: leasefs.WatchRequest
 	(*MoveVeto)(nil),               // 34: leasefs.MoveVeto
 	(*WatchResponse)(nil),          // 35: leasefs.WatchResponse
-	(*LookupRequest)(nil),          // 36: leasefs.LookupRequest
-	(*LookupResponse)(nil),         // 37: leasefs.LookupResponse
-	(*ListRequest)(nil),            // 38: leasefs.ListRequest
-	(*ListResponse)(nil),           // 39: leasefs.ListResponse
-	(*ListPage)(nil),               // 40: leasefs.ListPage
-	(*RemoveDirectoryRequest)(nil), // 41: leasefs.RemoveDirectoryRequest
-	(*MoveDirectoryRequest)(nil),   // 42: leasefs.MoveDirectoryRequest
-	(*DirectoryResponse)(nil),      // 43: leasefs.DirectoryResponse
-	(*HistoryRequest)(nil),         // 44: leasefs.HistoryRequest
-	(*HistoryResponse)(nil),        // 45: leasefs.HistoryResponse
-	(*ListLocksRequest)(nil),       // 46: leasefs.ListLocksRequest
-	(*ListLocksResponse)(nil),      // 47: leasefs.ListLocksResponse
-	(*Lock)(nil),                   // 48: leasefs.Lock
-	(*ListConflictsRequest)(nil),   // 49: leasefs.ListConflictsRequest
-	(*ListConflictsResponse)(nil),  // 50: leasefs.ListConflictsResponse
-	(*Conflict)(nil),               // 51: leasefs.Conflict
-	(*ResolveConflictRequest)(nil), // 52: leasefs.ResolveConflictRequest
-	(*ReportPinsRequest)(nil),      // 53: leasefs.ReportPinsRequest
-	(*ReportPinsResponse)(nil),     // 54: leasefs.ReportPinsResponse
-	(*RegistryRequest)(nil),        // 55: leasefs.RegistryRequest
-	(*ConfirmArchiveRequest)(nil),  // 56: leasefs.ConfirmArchiveRequest
-	(*RegistryResponse)(nil),       // 57: leasefs.RegistryResponse
-	(*ConfirmArchiveResponse)(nil), // 58: leasefs.ConfirmArchiveResponse
-	(*User)(nil),                   // 59: leasefs.User
-	(*Key)(nil),                    // 60: leasefs.Key
-	(*Entry)(nil),                  // 61: leasefs.Entry
-	(*Content)(nil),                // 62: leasefs.Content
-	(*Inode)(nil),                  // 63: leasefs.Inode
+	(*FollowRequest)(nil),          // 36: leasefs.FollowRequest
+	(*FollowResponse)(nil),         // 37: leasefs.FollowResponse
+	(*ShardChanges)(nil),           // 38: leasefs.ShardChanges
+	(*LookupRequest)(nil),          // 39: leasefs.LookupRequest
+	(*LookupResponse)(nil),         // 40: leasefs.LookupResponse
+	(*ListRequest)(nil),            // 41: leasefs.ListRequest
+	(*ListResponse)(nil),           // 42: leasefs.ListResponse
+	(*ListPage)(nil),               // 43: leasefs.ListPage
+	(*RemoveDirectoryRequest)(nil), // 44: leasefs.RemoveDirectoryRequest
+	(*MoveDirectoryRequest)(nil),   // 45: leasefs.MoveDirectoryRequest
+	(*DirectoryResponse)(nil),      // 46: leasefs.DirectoryResponse
+	(*HistoryRequest)(nil),         // 47: leasefs.HistoryRequest
+	(*HistoryResponse)(nil),        // 48: leasefs.HistoryResponse
+	(*ListLocksRequest)(nil),       // 49: leasefs.ListLocksRequest
+	(*ListLocksResponse)(nil),      // 50: leasefs.ListLocksResponse
+	(*Lock)(nil),                   // 51: leasefs.Lock
+	(*ListConflictsRequest)(nil),   // 52: leasefs.ListConflictsRequest
+	(*ListConflictsResponse)(nil),  // 53: leasefs.ListConflictsResponse
+	(*Conflict)(nil),               // 54: leasefs.Conflict
+	(*ResolveConflictRequest)(nil), // 55: leasefs.ResolveConflictRequest
+	(*ReportPinsRequest)(nil),      // 56: leasefs.ReportPinsRequest
+	(*ReportPinsResponse)(nil),     // 57: leasefs.ReportPinsResponse
+	(*RegistryRequest)(nil),        // 58: leasefs.RegistryRequest
+	(*ConfirmArchiveRequest)(nil),  // 59: leasefs.ConfirmArchiveRequest
+	(*RegistryResponse)(nil),       // 60: leasefs.RegistryResponse
+	(*ConfirmArchiveResponse)(nil), // 61: leasefs.ConfirmArchiveResponse
+	(*User)(nil),                   // 62: leasefs.User
+	(*Key)(nil),                    // 63: leasefs.Key
+	(*Entry)(nil),                  // 64: leasefs.Entry
+	(*Content)(nil),                // 65: leasefs.Content
+	(*Inode)(nil),                  // 66: leasefs.Inode
 }
 var file_hub_proto_depIdxs = []int32{
 	7,   // 0: leasefs.HubRequest.describe:type_name -> leasefs.DescribeRequest
@@ -4568,107 +4773,111 @@ var file_hub_proto_depIdxs = []int32{
 	27,  // 6: leasefs.HubRequest.answer_recall:type_name -> leasefs.AnswerRecallRequest
 	29,  // 7: leasefs.HubRequest.commit:type_name -> leasefs.CommitRequest
 	33,  // 8: leasefs.HubRequest.watch:type_name -> leasefs.WatchRequest
-	36,  // 9: leasefs.HubRequest.lookup:type_name -> leasefs.LookupRequest
-	38,  // 10: leasefs.HubRequest.list:type_name -> leasefs.ListRequest
-	41,  // 11: leasefs.HubRequest.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
-	42,  // 12: leasefs.HubRequest.move_directory:type_name -> leasefs.MoveDirectoryRequest
-	44,  // 13: leasefs.HubRequest.history:type_name -> leasefs.HistoryRequest
-	46,  // 14: leasefs.HubRequest.list_locks:type_name -> leasefs.ListLocksRequest
-	49,  // 15: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
-	52,  // 16: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	55,  // 17: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
-	56,  // 18: leasefs.HubRequest.confirm_archive:type_name -> leasefs.ConfirmArchiveRequest
-	11,  // 19: leasefs.HubRequest.reclaim:type_name -> leasefs.ReclaimRequest
-	53,  // 20: leasefs.HubRequest.report_pins:type_name -> leasefs.ReportPinsRequest
-	5,   // 21: leasefs.HubResponse.error:type_name -> leasefs.HubError
-	8,   // 22: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
-	10,  // 23: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
-	18,  // 24: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
-	21,  // 25: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
-	26,  // 26: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
-	32,  // 27: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
-	35,  // 28: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
-	37,  // 29: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
-	39,  // 30: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
-	43,  // 31: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
-	45,  // 32: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
-	47,  // 33: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
-	50,  // 34: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
-	57,  // 35: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
-	58,  // 36: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
-	13,  // 37: leasefs.HubResponse.reclaim:type_name -> leasefs.ReclaimResponse
-	54,  // 38: leasefs.HubResponse.report_pins:type_name -> leasefs.ReportPinsResponse
-	0,   // 39: leasefs.HubError.code:type_name -> leasefs.HubError.Code
-	6,   // 40: leasefs.HubError.refusal:type_name -> leasefs.Refusal
-	59,  // 41: leasefs.Refusal.user:type_name -> leasefs.User
-	14,  // 42: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
-	22,  // 43: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
-	12,  // 44: leasefs.ReclaimRequest.leases:type_name -> leasefs.ReclaimedLease
-	60,  // 45: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
-	22,  // 46: leasefs.ReclaimResponse.leases:type_name -> leasefs.Grant
-	60,  // 47: leasefs.LeaseRef.key:type_name -> leasefs.Key
-	16,  // 48: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
-	17,  // 49: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
-	60,  // 50: leasefs.OpenFile.key:type_name -> leasefs.Key
-	59,  // 51: leasefs.OpenFile.user:type_name -> leasefs.User
-	19,  // 52: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
-	5,   // 53: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
-	60,  // 54: leasefs.AcquireRequest.key:type_name -> leasefs.Key
-	59,  // 55: leasefs.AcquireRequest.user:type_name -> leasefs.User
-	22,  // 56: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
-	28,  // 57: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
-	60,  // 58: leasefs.Grant.key:type_name -> leasefs.Key
-	61,  // 59: leasefs.Grant.entry:type_name -> leasefs.Entry
-	24,  // 60: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
-	60,  // 61: leasefs.LeaseRelease.key:type_name -> leasefs.Key
-	14,  // 62: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
-	14,  // 63: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
-	6,   // 64: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
-	28,  // 65: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	62,  // 66: leasefs.RecallProgress.partial:type_name -> leasefs.Content
-	31,  // 67: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
-	30,  // 68: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
-	60,  // 69: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
-	60,  // 70: leasefs.Mutation.key:type_name -> leasefs.Key
-	63,  // 71: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	59,  // 72: leasefs.Mutation.user:type_name -> leasefs.User
-	1,   // 73: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	61,  // 74: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	34,  // 75: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	60,  // 76: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,   // 77: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	61,  // 78: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	60,  // 79: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	61,  // 80: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	60,  // 81: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	40,  // 82: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	60,  // 83: leasefs.ListPage.start:type_name -> leasefs.Key
-	61,  // 84: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	14,  // 85: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	59,  // 86: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	14,  // 87: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	14,  // 88: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	59,  // 89: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	61,  // 90: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	60,  // 91: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	61,  // 92: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	60,  // 93: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	48,  // 94: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	60,  // 95: leasefs.Lock.key:type_name -> leasefs.Key
-	59,  // 96: leasefs.Lock.user:type_name -> leasefs.User
-	59,  // 97: leasefs.Lock.waiters:type_name -> leasefs.User
-	28,  // 98: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	51,  // 99: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	60,  // 100: leasefs.Conflict.original:type_name -> leasefs.Key
-	60,  // 101: leasefs.Conflict.copy:type_name -> leasefs.Key
-	59,  // 102: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 103: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	62,  // 104: leasefs.ReportPinsRequest.bases:type_name -> leasefs.Content
-	105, // [105:105] is the sub-list for method output_type
-	105, // [105:105] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	36,  // 9: leasefs.HubRequest.follow:type_name -> leasefs.FollowRequest
+	39,  // 10: leasefs.HubRequest.lookup:type_name -> leasefs.LookupRequest
+	41,  // 11: leasefs.HubRequest.list:type_name -> leasefs.ListRequest
+	44,  // 12: leasefs.HubRequest.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
+	45,  // 13: leasefs.HubRequest.move_directory:type_name -> leasefs.MoveDirectoryRequest
+	47,  // 14: leasefs.HubRequest.history:type_name -> leasefs.HistoryRequest
+	49,  // 15: leasefs.HubRequest.list_locks:type_name -> leasefs.ListLocksRequest
+	52,  // 16: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
+	55,  // 17: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
+	58,  // 18: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
+	59,  // 19: leasefs.HubRequest.confirm_archive:type_name -> leasefs.ConfirmArchiveRequest
+	11,  // 20: leasefs.HubRequest.reclaim:type_name -> leasefs.ReclaimRequest
+	56,  // 21: leasefs.HubRequest.report_pins:type_name -> leasefs.ReportPinsRequest
+	5,   // 22: leasefs.HubResponse.error:type_name -> leasefs.HubError
+	8,   // 23: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
+	10,  // 24: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
+	18,  // 25: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
+	21,  // 26: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
+	26,  // 27: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
+	32,  // 28: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
+	35,  // 29: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
+	37,  // 30: leasefs.HubResponse.follow:type_name -> leasefs.FollowResponse
+	40,  // 31: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
+	42,  // 32: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
+	46,  // 33: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
+	48,  // 34: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
+	50,  // 35: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
+	53,  // 36: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
+	60,  // 37: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
+	61,  // 38: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
+	13,  // 39: leasefs.HubResponse.reclaim:type_name -> leasefs.ReclaimResponse
+	57,  // 40: leasefs.HubResponse.report_pins:type_name -> leasefs.ReportPinsResponse
+	0,   // 41: leasefs.HubError.code:type_name -> leasefs.HubError.Code
+	6,   // 42: leasefs.HubError.refusal:type_name -> leasefs.Refusal
+	62,  // 43: leasefs.Refusal.user:type_name -> leasefs.User
+	14,  // 44: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
+	22,  // 45: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
+	12,  // 46: leasefs.ReclaimRequest.leases:type_name -> leasefs.ReclaimedLease
+	63,  // 47: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
+	22,  // 48: leasefs.ReclaimResponse.leases:type_name -> leasefs.Grant
+	63,  // 49: leasefs.LeaseRef.key:type_name -> leasefs.Key
+	16,  // 50: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
+	17,  // 51: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
+	63,  // 52: leasefs.OpenFile.key:type_name -> leasefs.Key
+	62,  // 53: leasefs.OpenFile.user:type_name -> leasefs.User
+	19,  // 54: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
+	5,   // 55: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
+	63,  // 56: leasefs.AcquireRequest.key:type_name -> leasefs.Key
+	62,  // 57: leasefs.AcquireRequest.user:type_name -> leasefs.User
+	22,  // 58: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
+	28,  // 59: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
+	63,  // 60: leasefs.Grant.key:type_name -> leasefs.Key
+	64,  // 61: leasefs.Grant.entry:type_name -> leasefs.Entry
+	24,  // 62: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
+	63,  // 63: leasefs.LeaseRelease.key:type_name -> leasefs.Key
+	14,  // 64: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
+	14,  // 65: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
+	6,   // 66: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
+	28,  // 67: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
+	65,  // 68: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	31,  // 69: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
+	30,  // 70: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
+	63,  // 71: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
+	63,  // 72: leasefs.Mutation.key:type_name -> leasefs.Key
+	66,  // 73: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	62,  // 74: leasefs.Mutation.user:type_name -> leasefs.User
+	1,   // 75: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	64,  // 76: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	34,  // 77: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	63,  // 78: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 79: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	64,  // 80: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	38,  // 81: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
+	64,  // 82: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
+	63,  // 83: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	64,  // 84: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	63,  // 85: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	43,  // 86: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	63,  // 87: leasefs.ListPage.start:type_name -> leasefs.Key
+	64,  // 88: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	14,  // 89: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	62,  // 90: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	14,  // 91: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	14,  // 92: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	62,  // 93: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	64,  // 94: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	63,  // 95: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	64,  // 96: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	63,  // 97: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	51,  // 98: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	63,  // 99: leasefs.Lock.key:type_name -> leasefs.Key
+	62,  // 100: leasefs.Lock.user:type_name -> leasefs.User
+	62,  // 101: leasefs.Lock.waiters:type_name -> leasefs.User
+	28,  // 102: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	54,  // 103: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	63,  // 104: leasefs.Conflict.original:type_name -> leasefs.Key
+	63,  // 105: leasefs.Conflict.copy:type_name -> leasefs.Key
+	62,  // 106: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 107: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	65,  // 108: leasefs.ReportPinsRequest.bases:type_name -> leasefs.Content
+	109, // [109:109] is the sub-list for method output_type
+	109, // [109:109] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }
@@ -4690,6 +4899,7 @@ func file_hub_proto_init() {
 		(*HubRequest_AnswerRecall)(nil),
 		(*HubRequest_Commit)(nil),
 		(*HubRequest_Watch)(nil),
+		(*HubRequest_Follow)(nil),
 		(*HubRequest_Lookup)(nil),
 		(*HubRequest_List)(nil),
 		(*HubRequest_RemoveDirectory)(nil),
@@ -4710,7 +4920,7 @@ func file_hub_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hub_proto_rawDesc), len(file_hub_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   52,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,7 +42,7 @@ func (n *Node) getArchive(group uint32) shard.Archive {
 
 // wrapMachine returns the state machine that Raft runs for a group.
 func (n *Node) wrapMachine(group uint32, machine multiraft.StateMachine) multiraft.StateMachine {
-	routed := routedMachine{machine, group, n.router}
+	routed := routedMachine{machine, group, n.router, n.relay}
 	if n.archivers == nil {
 		return routed
 	}

@@ -45,6 +45,8 @@ func (n *Node) dispatchRequest(requester *api.Requester, request *api.HubRequest
 		}}, nil
 	case *api.HubRequest_Heartbeat:
 		return &api.HubResponse{Heartbeat: n.renewSessions(requester, body.Heartbeat)}, nil
+	case *api.HubRequest_Follow:
+		return &api.HubResponse{Follow: n.relay.Follow(requester, body.Follow)}, nil
 	case *api.HubRequest_List:
 		return n.listDirectories(requester, body.List)
 	case *api.HubRequest_ListLocks:

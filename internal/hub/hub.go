@@ -19,6 +19,7 @@ import (
 	"leasefs/internal/hub/archive"
 	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/hub/registry"
+	"leasefs/internal/hub/relay"
 	"leasefs/internal/hub/router"
 	"leasefs/internal/hub/shard"
 	"leasefs/internal/hub/state"
@@ -63,6 +64,7 @@ type Node struct {
 	config         Config
 	host           *multiraft.Host
 	router         *router.Router
+	relay          *relay.Relay
 	shards         []*shard.Shard
 	archivers      []*archive.Archiver // by group; nil without Config.Objects
 	tasks          *taskTracker
@@ -88,6 +90,7 @@ func NewNode(config Config) (*Node, error) {
 		Node: config.Node, ShardCount: config.ShardCount, Scheduler: config.Scheduler,
 		Forwarder: config.Forwarder, ServeLocal: n.serveGroup,
 	})
+	n.relay = relay.New(n.tasks, n.router, config.ShardCount)
 	n.createArchivers()
 	var machines []multiraft.StateMachine
 	for index := range config.ShardCount {
@@ -121,11 +124,12 @@ func recordShardCount(store kv.Store, shardCount uint32) error {
 	return nil
 }
 
-// routedMachine tells the router who leads the group of a state machine.
+// routedMachine tells the router and the relay who leads the group of a state machine.
 type routedMachine struct {
 	multiraft.StateMachine
 	group  uint32
 	router *router.Router
+	relay  *relay.Relay
 }
 
 func (m routedMachine) ObserveApplied(index uint64, result any) {
@@ -139,6 +143,7 @@ func (m routedMachine) ObserveLeadership(status multiraft.Status) {
 		observer.ObserveLeadership(status)
 	}
 	m.router.ObserveLeadership(m.group, status)
+	m.relay.ObserveLeaderChange(m.group)
 }
 
 // Handle serves a request of the authenticated office. It blocks for at most the request's wait plus 30 s.
@@ -218,6 +223,7 @@ func (n *Node) GroupStatuses() []multiraft.Status {
 // Close fails the calls in progress and waits for the tasks that use the Store.
 func (n *Node) Close() {
 	n.tasks.close()
+	n.relay.Close()
 	n.router.Close()
 	for _, replica := range n.shards {
 		replica.Close()

@@ -186,6 +186,9 @@ func (v *validator) checkRequest(office string, request *api.HubRequest) {
 		}
 	case *api.HubRequest_Watch:
 		v.checkWatch(body.Watch)
+	case *api.HubRequest_Follow:
+		v.checkCount("the number of cursors", len(body.Follow.Cursors), 0, int(v.shardCount))
+		v.checkWait(body.Follow.Wait)
 	case *api.HubRequest_Lookup:
 		v.checkNameKey(body.Lookup.Key)
 	case *api.HubRequest_List:

@@ -106,6 +106,7 @@ func (s *simulation) traceExchange(edgeName, hubName string, exchange *hubExchan
 	request, response := exchange.request, exchange.response
 	isIdle := request.GetHeartbeat() != nil ||
 		request.GetWatch() != nil && len(response.GetWatch().GetEntries()) == 0 ||
+		request.GetFollow() != nil && len(response.GetFollow().GetChanges()) == 0 ||
 		request.GetWaitRecalls() != nil && len(response.GetWaitRecalls().GetRecalls()) == 0
 	if s.trace != nil && !isIdle {
 		s.tracef(edgeName, "%s (sent %.4f) {%v} => {%v}", hubName, exchange.sendTime.Seconds(), request, response)

@@ -46,7 +46,7 @@ func (c *ControlCaller) Call(request *api.HubRequest, timeout time.Duration) (*a
 	if refusal := refuseOversized(request); refusal != nil {
 		return refusal, nil
 	}
-	if request.GetWatch() != nil || request.GetWaitRecalls() != nil {
+	if request.GetWatch() != nil || request.GetFollow() != nil || request.GetWaitRecalls() != nil {
 		return CallWithTimeout(c.client.Call, request, timeout, multiplexed{}, longPoll{})
 	}
 	return CallWithTimeout(c.client.Call, request, timeout, multiplexed{})

@@ -25,7 +25,7 @@ var (
 	// protocolPackages, with their subpackages, run in the seeded simulation; see package sched.
 	protocolPackages = []string{
 		"internal/control", "internal/edge/vfs", "internal/edge/oplog", "internal/edge/catalog", "internal/edge/pair", "internal/edge/replica",
-		"internal/hub/admission", "internal/hub/multiraft", "internal/hub/registry", "internal/hub/router", "internal/hub/shard",
+		"internal/hub/admission", "internal/hub/multiraft", "internal/hub/registry", "internal/hub/relay", "internal/hub/router", "internal/hub/shard",
 	}
 	inputOutputImports = []string{"os", "net", "syscall", "io/fs", "io/ioutil", "golang.org/x/sys", "google.golang.org/grpc", "crypto/rand"}
 	clockFunctions     = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}

@@ -31,6 +31,7 @@ type feed struct {
 	vetoes                  []*api.MoveVeto
 	watchSerial             uint64
 	watchTime               time.Duration // when the watch last started or delivered
+	isFollowed              bool          // by the poll for all shards, instead of a watch; never while there are vetoes
 }
 
 // feedTarget is a heartbeat's promise, which holds once the cursor reaches position.
@@ -60,32 +61,45 @@ func (fs *FileSystem) reachTargets(shard *shard) {
 	})
 }
 
-// restartWatch starts a new watch. The previous one ends after its call.
+// restartWatch starts a new watch. The previous one ends after its call. Once the watch has succeeded and
+// has no veto to send, the poll for all shards takes over.
 func (fs *FileSystem) restartWatch(shard *shard) {
 	shard.watchSerial++
-	shard.watchTime = fs.now()
+	shard.watchTime, shard.isFollowed = fs.now(), false
 	serial := shard.watchSerial
 	fs.spawn(func() {
 		for !fs.isClosed && serial == shard.watchSerial && fs.isConnected(shard) {
-			fs.watchFeed(shard)
+			if fs.watchFeed(shard) && serial == shard.watchSerial && len(shard.vetoes) == 0 && fs.canFollow() {
+				shard.isFollowed = true
+				fs.restartFollowing()
+				return
+			}
 		}
 	})
 }
 
-// watchFeed blocks on one long poll.
-func (fs *FileSystem) watchFeed(shard *shard) {
-	request := &api.WatchRequest{Shard: shard.index, Cursor: shard.cursor, Wait: int64(longPollWait), Vetoes: slices.Clone(shard.vetoes)}
+// watchFeed blocks on one poll, and reports whether the hub has answered it.
+func (fs *FileSystem) watchFeed(shard *shard) bool {
+	request := &api.WatchRequest{Shard: shard.index, Cursor: shard.cursor, Vetoes: slices.Clone(shard.vetoes)}
+	if !fs.canFollow() {
+		request.Wait = int64(longPollWait)
+	}
 	response, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_Watch{Watch: request}}, longPollWait+callTimeout)
 	if err != nil {
 		fs.sleep(reconnectInterval)
-		return
+		return false
 	}
 	shard.vetoes = slices.DeleteFunc(shard.vetoes, func(veto *api.MoveVeto) bool { return slices.Contains(request.GetVetoes(), veto) })
-	watch := response.GetWatch()
-	if watch.GetResetCatalog() && request.GetCursor() == shard.cursor {
+	fs.applyFeedChanges(shard, request.GetCursor(), response.GetWatch())
+	return true
+}
+
+// applyFeedChanges applies the answer to a poll for the changes after startCursor.
+func (fs *FileSystem) applyFeedChanges(shard *shard, startCursor uint64, watch *api.WatchResponse) {
+	if watch.GetResetCatalog() && startCursor == shard.cursor {
 		fs.catalog.Reset(shard.index)
 		fs.resetCount++
-	} else if watch.GetResetCatalog() || watch.GetCursor() <= shard.cursor {
+	} else if watch.GetResetCatalog() || startCursor > shard.cursor || watch.GetCursor() <= shard.cursor {
 		return
 	}
 	for _, entry := range watch.GetEntries() {
@@ -113,6 +127,7 @@ func (fs *FileSystem) vetoMove(shard *shard, entry *api.Entry) {
 	}
 	if session := fs.findSessionBeneath(entry.GetInode().GetFileId(), nil); session != nil {
 		shard.vetoes = append(shard.vetoes, &api.MoveVeto{Key: entry.GetKey(), Position: entry.GetPosition(), Refusal: session.newRefusal()})
+		fs.stopFollowing(shard.index)
 	}
 }
 

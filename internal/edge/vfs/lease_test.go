@@ -171,7 +171,7 @@ func TestCarvedOutNameNeverFallsUnderTheDirectoryLeaseAgain(t *testing.T) {
 func TestNewNameIsFoundDespiteALaggingFeed(t *testing.T) {
 	runFirm(t, func(f *firm) {
 		f.perth.delayResponse = func(request *api.HubRequest) time.Duration {
-			if request.GetWatch() != nil {
+			if request.GetWatch() != nil || request.GetFollow() != nil {
 				return time.Minute
 			}
 			return 0
@@ -272,7 +272,7 @@ func TestRevivedLeaseDoesNotOpenAFileByItsFormerPath(t *testing.T) {
 		f.world.Sleep(regrantWait)
 		second.rename("current", "archive")
 		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
-			if request.GetWatch() != nil {
+			if request.GetWatch() != nil || request.GetFollow() != nil {
 				return time.Minute
 			}
 			return 0

@@ -175,7 +175,7 @@ func TestCommitWhoseResponseArrivesAfterTheRestoreIsRepeated(t *testing.T) {
 		f.freezeArchive()
 		f.perth.delayResponse = func(request *api.HubRequest) time.Duration {
 			// The catalog reset would also discard the response.
-			if request.GetCommit() != nil && f.objects.OutageCount > 0 || request.GetWatch() != nil {
+			if request.GetCommit() != nil && f.objects.OutageCount > 0 || (request.GetWatch() != nil || request.GetFollow() != nil) {
 				return restoreDuration
 			}
 			return 0

@@ -74,6 +74,7 @@ type FileSystem struct {
 	sessionTable
 	nodeTable
 	prefetcher
+	follower
 	cachePins     cachePinTable
 	catalog       *catalog.Catalog
 	listings      map[string]*listing // the directories being listed

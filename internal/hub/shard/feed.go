@@ -112,12 +112,7 @@ func (c *call) awaitRecent(request *api.WatchRequest) (*api.WatchResponse, *api.
 	for _, veto := range request.Vetoes {
 		c.recordVetoLocked(veto)
 	}
-	if state.CheckEpoch(c.requester, c.epochs[c.holder.Office]) == nil {
-		reader := c.getReaderLocked(c.holder.Office, c.requester.Epoch)
-		reader.holder = c.holder
-		reader.Acknowledge(request.Cursor)
-		reader.acknowledged.Broadcast()
-	}
+	c.recordCursorLocked(c.requester, request.Cursor)
 	sched.WaitUntil(c.Scheduler, c.feed.advanced, c.computeWaitEnd(request.Wait)-c.Scheduler.Now(), func() bool {
 		return c.isClosed || c.feed.published > request.Cursor
 	})
@@ -125,6 +120,25 @@ func (c *call) awaitRecent(request *api.WatchRequest) (*api.WatchResponse, *api.
 		return nil, errRetry
 	}
 	return c.feed.readRecent(request.Cursor), nil
+}
+
+func (l *leader) acknowledgeFeed(batch *api.FeedAcknowledgements) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, item := range batch.Items {
+		if item.Cursor <= l.feed.position {
+			l.recordCursorLocked(item.Requester, item.Cursor)
+		}
+	}
+}
+
+func (l *leader) recordCursorLocked(requester *api.Requester, cursor uint64) {
+	if holder := lease.DecodeHolder(requester); holder.Office != "" && state.CheckEpoch(requester, l.epochs[holder.Office]) == nil {
+		reader := l.getReaderLocked(holder.Office, requester.Epoch)
+		reader.holder = holder
+		reader.Acknowledge(cursor)
+		reader.acknowledged.Broadcast()
+	}
 }
 
 // readerKey includes the epoch, so that a machine's acknowledgement never stands for its partner's catalog.

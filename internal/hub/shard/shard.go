@@ -144,6 +144,8 @@ func (s *Shard) Serve(request *api.ForwardRequest) *api.ForwardResponse {
 		response.HeldDirectories, err = c.findHeldDirectories(body.FindHeldDirectories)
 	case *api.ForwardRequest_Collect:
 		response.Collect, err = c.runCollectionStep(body.Collect)
+	case *api.ForwardRequest_AcknowledgeFeed:
+		c.acknowledgeFeed(body.AcknowledgeFeed)
 	case *api.ForwardRequest_ReadEntries:
 		response.Entries, err = c.readOutcomeEntries(body.ReadEntries)
 	default:
