@@ -2933,9 +2933,12 @@ func (x *WatchResponse) GetResetCatalog() bool {
 // Follow is one long poll on the feeds of several shards, which the hub node answers from its own copy of
 // their recent changes. Its cursors acknowledge as that of a Watch does, so a shard with a veto must be left out.
 type FollowRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursors       []uint64               `protobuf:"varint,1,rep,packed,name=cursors,proto3" json:"cursors,omitempty"` // by shard; 0 leaves the shard out
-	Wait          int64                  `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cursors []uint64               `protobuf:"varint,1,rep,packed,name=cursors,proto3" json:"cursors,omitempty"` // by shard; 0 leaves the shard out
+	Wait    int64                  `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	// The node sends each change to only one of the polls with the same stream_id, so several can be in
+	// flight. An edge that has missed a response starts a new stream.
+	StreamId      uint64 `protobuf:"varint,3,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2980,6 +2983,13 @@ func (x *FollowRequest) GetCursors() []uint64 {
 func (x *FollowRequest) GetWait() int64 {
 	if x != nil {
 		return x.Wait
+	}
+	return 0
+}
+
+func (x *FollowRequest) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
 	}
 	return 0
 }
@@ -3042,6 +3052,7 @@ type ShardChanges struct {
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Entries       []*Entry               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	Cursor        uint64                 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	StartCursor   uint64                 `protobuf:"varint,4,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"` // entries has the changes after this position
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3093,6 +3104,13 @@ func (x *ShardChanges) GetEntries() []*Entry {
 func (x *ShardChanges) GetCursor() uint64 {
 	if x != nil {
 		return x.Cursor
+	}
+	return 0
+}
+
+func (x *ShardChanges) GetStartCursor() uint64 {
+	if x != nil {
+		return x.StartCursor
 	}
 	return 0
 }
@@ -4571,17 +4589,19 @@ const file_hub_proto_rawDesc = "" +
 	"\rWatchResponse\x12(\n" +
 	"\aentries\x18\x01 \x03(\v2\x0e.leasefs.EntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12#\n" +
-	"\rreset_catalog\x18\x03 \x01(\bR\fresetCatalog\"=\n" +
+	"\rreset_catalog\x18\x03 \x01(\bR\fresetCatalog\"Z\n" +
 	"\rFollowRequest\x12\x18\n" +
 	"\acursors\x18\x01 \x03(\x04R\acursors\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\x03R\x04wait\"h\n" +
+	"\x04wait\x18\x02 \x01(\x03R\x04wait\x12\x1b\n" +
+	"\tstream_id\x18\x03 \x01(\x04R\bstreamId\"h\n" +
 	"\x0eFollowResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.leasefs.ShardChangesR\achanges\x12%\n" +
-	"\x0elagging_shards\x18\x02 \x03(\rR\rlaggingShards\"f\n" +
+	"\x0elagging_shards\x18\x02 \x03(\rR\rlaggingShards\"\x89\x01\n" +
 	"\fShardChanges\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.leasefs.EntryR\aentries\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\"/\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12!\n" +
+	"\fstart_cursor\x18\x04 \x01(\x04R\vstartCursor\"/\n" +
 	"\rLookupRequest\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\"6\n" +
 	"\x0eLookupResponse\x12$\n" +

@@ -11,8 +11,8 @@ import (
 	"leasefs/api"
 )
 
-func newFollow(rootCursor uint64, wait time.Duration) *api.HubRequest {
-	request := &api.FollowRequest{Cursors: make([]uint64, testShardCount), Wait: int64(wait)}
+func newFollow(streamID, rootCursor uint64, wait time.Duration) *api.HubRequest {
+	request := &api.FollowRequest{Cursors: make([]uint64, testShardCount), Wait: int64(wait), StreamId: streamID}
 	request.Cursors[rootShard] = rootCursor
 	return &api.HubRequest{Body: &api.HubRequest_Follow{Follow: request}}
 }
@@ -30,7 +30,7 @@ func (c *testCluster) addFollower(name string) (o *testOffice, gateway *testNode
 	cursor := o.readRootCursor()
 	o.process.Go(func() {
 		for {
-			for _, changes := range o.sendTo(gateway, newFollow(cursor, time.Minute), 2*time.Minute).GetFollow().GetChanges() {
+			for _, changes := range o.sendTo(gateway, newFollow(0, cursor, time.Minute), 2*time.Minute).GetFollow().GetChanges() {
 				cursor = changes.Cursor
 			}
 		}
@@ -85,7 +85,7 @@ func TestRelayServesOnlyWholeRecentChanges(t *testing.T) {
 		}
 		laggingCount := 0
 		for _, cursor := range cursors {
-			response := perth.sendTo(gateway, newFollow(cursor, 0), time.Minute).Follow
+			response := perth.sendTo(gateway, newFollow(cursor, cursor, 0), time.Minute).Follow
 			if laggingCount += len(response.LaggingShards); response.LaggingShards == nil {
 				expected := leeds.mustCall(newWatch(&api.WatchRequest{Shard: rootShard, Cursor: cursor})).Watch
 				require.Equal(t, expected.Cursor, response.Changes[0].Cursor)

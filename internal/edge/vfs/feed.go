@@ -71,7 +71,7 @@ func (fs *FileSystem) restartWatch(shard *shard) {
 		for !fs.isClosed && serial == shard.watchSerial && fs.isConnected(shard) {
 			if fs.watchFeed(shard) && serial == shard.watchSerial && len(shard.vetoes) == 0 && fs.canFollow() {
 				shard.isFollowed = true
-				fs.restartFollowing()
+				fs.restartFollowing(followStartDelay)
 				return
 			}
 		}

@@ -102,7 +102,8 @@ type office struct {
 	// hasStandbyRebooted leaves the standby without a clock reading from the last renewal.
 	hasStandbyRebooted bool
 	// delayResponse, if set, returns an extra delay for the response to a request.
-	delayResponse func(*api.HubRequest) time.Duration
+	delayResponse      func(*api.HubRequest) time.Duration
+	isHubWithoutFollow bool
 }
 
 func (f *firm) newOffice(name string) *office {
@@ -142,6 +143,9 @@ func (f *firm) callHub(officeName string, request *api.HubRequest) (response *ap
 
 func (o *office) Call(request *api.HubRequest, timeout time.Duration) (*api.HubResponse, error) {
 	world, deadline := o.firm.world, o.firm.world.Now()+timeout
+	if o.isHubWithoutFollow && request.GetFollow() != nil {
+		request = &api.HubRequest{}
+	}
 	if world.Sleep(roundTrip / 2); !o.isCut {
 		response := o.firm.callHub(o.name, request)
 		if o.delayResponse != nil {

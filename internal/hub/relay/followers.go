@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxForwardDelay is how long a cursor waits for those of slower offices. A creation needs them all.
-	maxForwardDelay = 100 * time.Millisecond
+	maxForwardDelay = 50 * time.Millisecond
 	// followerTimeout drops an office that has not acknowledged a change, so that others do not wait for it.
 	followerTimeout = 5 * time.Second
 )

@@ -23,6 +23,9 @@ const (
 	maxRecentBytes = 1 << 20 // per shard
 	// maxResponseBytes is the size at which a response stops taking shards.
 	maxResponseBytes = 2 << 20
+	// responseInterval is the least time between two responses of a stream. Each costs the office two fsyncs.
+	responseInterval    = 80 * time.Millisecond
+	maxStreamsPerOffice = 4
 
 	watchWait     = 50 * time.Second
 	callTimeout   = 5 * time.Second
@@ -43,7 +46,8 @@ type Relay struct {
 	mutex    sync.Mutex // guards the fields below and the feeds
 	isClosed bool
 	feeds    []*feed
-	advanced sched.Cond // a feed's position has changed
+	streams  map[string][]*stream // by office, oldest first
+	advanced sched.Cond           // a feed's position has changed
 }
 
 // feed is the end of one shard's change feed.
@@ -62,9 +66,18 @@ type recentEntry struct {
 	byteCount int
 }
 
+// stream is the state shared by the polls with one stream ID.
+type stream struct {
+	id               uint64
+	sentCursors      []uint64 // by shard
+	nextResponseTime time.Duration
+	hasWaitingPoll   bool
+	pollEnded        sched.Cond
+}
+
 // New returns a Relay that starts to follow a shard when an office first asks for it.
 func New(scheduler sched.Scheduler, router Router, shardCount uint32) *Relay {
-	r := &Relay{scheduler: scheduler, router: router}
+	r := &Relay{scheduler: scheduler, router: router, streams: map[string][]*stream{}}
 	r.advanced = scheduler.NewCond(&r.mutex)
 	for shard := range shardCount {
 		r.feeds = append(r.feeds, &feed{shard: shard, followerTable: followerTable{
@@ -100,28 +113,64 @@ func (r *Relay) Follow(requester *api.Requester, request *api.FollowRequest) *ap
 			}
 		}
 	}
-	var response *api.FollowResponse
-	sched.WaitUntil(r.scheduler, r.advanced, time.Duration(request.Wait), func() bool {
-		response = r.readChangesLocked(requester.Office, request.Cursors)
-		return r.isClosed || len(response.Changes)+len(response.LaggingShards) > 0
-	})
-	return response
+	s, deadline := r.getStreamLocked(requester.Office, request), now+time.Duration(request.Wait)
+	// Only one poll of a stream waits for changes, so that the others do not wake with each.
+	if !sched.WaitUntil(r.scheduler, s.pollEnded, deadline-now, func() bool { return !s.hasWaitingPoll }) {
+		return &api.FollowResponse{}
+	}
+	s.hasWaitingPoll = true
+	defer func() {
+		s.hasWaitingPoll = false
+		s.pollEnded.Broadcast()
+	}()
+	if delay := s.nextResponseTime - r.scheduler.Now(); delay > 0 {
+		sched.RunUnlocked(&r.mutex, func() { r.scheduler.Sleep(delay) })
+	}
+	for !r.isClosed {
+		now = r.scheduler.Now()
+		response := r.readChangesLocked(requester.Office, s, request.Cursors)
+		if len(response.Changes)+len(response.LaggingShards) > 0 {
+			s.nextResponseTime = now + responseInterval
+			return response
+		}
+		if now >= deadline {
+			break
+		}
+		r.advanced.WaitTimeout(deadline - now)
+	}
+	return &api.FollowResponse{}
 }
 
-func (r *Relay) readChangesLocked(office string, cursors []uint64) *api.FollowResponse {
+func (r *Relay) getStreamLocked(office string, request *api.FollowRequest) *stream {
+	streams := r.streams[office]
+	index := slices.IndexFunc(streams, func(s *stream) bool { return s.id == request.StreamId })
+	if index < 0 {
+		index = min(len(streams), maxStreamsPerOffice-1)
+		streams = append(streams[len(streams)-index:], &stream{
+			id: request.StreamId, sentCursors: make([]uint64, len(r.feeds)), pollEnded: r.scheduler.NewCond(&r.mutex),
+		})
+		r.streams[office] = streams
+	}
+	for shard, cursor := range request.Cursors {
+		streams[index].sentCursors[shard] = max(streams[index].sentCursors[shard], cursor)
+	}
+	return streams[index]
+}
+
+func (r *Relay) readChangesLocked(office string, s *stream, cursors []uint64) *api.FollowResponse {
 	response, byteCount, now := &api.FollowResponse{}, 0, r.scheduler.Now()
-	for shard, cursor := range cursors {
+	for shard, cursor := range s.sentCursors[:len(cursors)] {
 		switch f := r.feeds[shard]; {
-		case cursor == 0 || cursor >= f.position:
+		case cursors[shard] == 0 || cursor >= f.position:
 		case cursor < f.startPosition || byteCount >= maxResponseBytes:
 			response.LaggingShards = append(response.LaggingShards, f.shard)
 		default:
 			unread := f.recent[f.countEntriesThrough(cursor):]
-			changes := &api.ShardChanges{Shard: f.shard, Cursor: f.position, Entries: make([]*api.Entry, len(unread))}
+			changes := &api.ShardChanges{Shard: f.shard, StartCursor: cursor, Cursor: f.position, Entries: make([]*api.Entry, len(unread))}
 			for index, entry := range unread {
 				changes.Entries[index], byteCount = entry.Entry, byteCount+entry.byteCount
 			}
-			response.Changes = append(response.Changes, changes)
+			response.Changes, s.sentCursors[shard] = append(response.Changes, changes), f.position
 			if reader := f.followersByOffice[office]; reader != nil {
 				reader.contactTime = now
 			}
