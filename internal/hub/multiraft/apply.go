@@ -112,7 +112,7 @@ func (r *replica) compactLogLocked() {
 	mustSucceed(err)
 	mustSucceed(r.log.Compact(c.index))
 	keys := r.group.keys
-	r.host.enqueueLocked(job{writes: []kv.Write{
+	r.host.enqueueLocked(job{isLogOnly: true, writes: []kv.Write{
 		{Key: keys.formatLogKey(firstIndex), End: keys.formatLogKey(c.index + 1), Delete: true},
 		newWrite(keys.truncated, &raftpb.Entry{Index: new(c.index), Term: new(term)}),
 	}})

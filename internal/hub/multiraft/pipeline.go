@@ -18,14 +18,14 @@ const (
 )
 
 // job is a unit of the worker: either runLocked, or writes. A job starts after all earlier jobs have
-// finished, except that applying entries delays neither log appends nor the entries of other groups.
+// finished, except that applying entries delays neither writes to the log nor the entries of other groups.
 type job struct {
 	runLocked func()
 	applier   *applier // runs runLocked in place of the worker
 
-	writes   []kv.Write
-	isAppend bool // writes only log entries and the hard state
-	mustSync bool
+	writes    []kv.Write
+	isLogOnly bool // appends log entries or removes applied ones, and changes no applied state
+	mustSync  bool
 	// onDurableLocked is called, in order, once this and all earlier jobs with mustSync are durable.
 	onDurableLocked func()
 }
@@ -85,7 +85,7 @@ func (h *Host) runWorkerLocked() {
 }
 
 func (p *pipeline) canStart(next job) bool {
-	return p.applyCount == 0 || next.isAppend || next.applier != nil
+	return p.applyCount == 0 || next.isLogOnly || next.applier != nil
 }
 
 func (h *Host) runApplierLocked(a *applier) {

@@ -252,7 +252,7 @@ func (r *replica) appendLocked(message *raftpb.Message, isVoteChanged bool) {
 	if message.Term != nil {
 		writes = append(writes, newWrite(keys.hardState, &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}))
 	}
-	r.host.enqueueLocked(job{writes: writes, isAppend: snapshot == nil, mustSync: snapshot != nil || len(entries) > 0 || isVoteChanged, onDurableLocked: func() {
+	r.host.enqueueLocked(job{writes: writes, isLogOnly: snapshot == nil, mustSync: snapshot != nil || len(entries) > 0 || isVoteChanged, onDurableLocked: func() {
 		if snapshot != nil && snapshot.GetMetadata().GetIndex() > r.log.applied.GetIndex() {
 			r.log.applied = snapshot.GetMetadata()
 		}
