@@ -131,7 +131,7 @@ func TestTransactionMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		store, model := memkv.New(nil), map[string]string{}
 		store.Apply([]kv.Write{{Key: "o", Value: []byte("below")}, {Key: "q", Value: []byte("above")}})
-		transaction := newTransaction(kv.PrefixReader{Source: store, Prefix: "p"})
+		transaction := newTransaction(kv.PrefixReader{Source: store, Prefix: "p"}, 1000)
 		drawKey := func(t *rapid.T) string { return rapid.StringMatching("[a-c]{0,2}").Draw(t, "key") }
 		isInRange := func(key, start, end string) bool { return key >= start && (end == "" || key < end) }
 		t.Repeat(map[string]func(*rapid.T){

@@ -13,39 +13,19 @@ type stateSnapshot struct {
 
 func (s stateSnapshot) Close() { s.snapshot.Close() }
 
-const (
-	maxCacheBytes      = 512 << 10
-	cacheOverheadBytes = 96 // for each key
-)
-
 // transaction implements Transaction with an overlay of point writes. It serves all entries of one state
 // prefix, and is the only writer there, so it can cache the keys that recent entries have read.
 type transaction struct {
 	base        kv.PrefixReader
 	overlay     *btree.BTreeG[kv.Write]
-	cache       map[string]cachedValue
-	cacheBytes  int
+	cache       *valueCache
 	index, term uint64
 }
 
-type cachedValue struct {
-	value []byte
-	found bool
-}
-
-func newTransaction(base kv.PrefixReader) *transaction {
+func newTransaction(base kv.PrefixReader, cacheBytes int) *transaction {
 	return &transaction{
-		base: base, overlay: btree.NewG(8, func(a, b kv.Write) bool { return a.Key < b.Key }), cache: map[string]cachedValue{},
+		base: base, overlay: btree.NewG(8, func(a, b kv.Write) bool { return a.Key < b.Key }), cache: newValueCache(cacheBytes),
 	}
-}
-
-func (t *transaction) cacheValue(key string, value []byte, found bool) {
-	if t.cacheBytes += len(key) + len(value) + cacheOverheadBytes; t.cacheBytes > maxCacheBytes {
-		clear(t.cache)
-		t.cacheBytes = 0
-		return
-	}
-	t.cache[key] = cachedValue{value, found}
 }
 
 func (t *transaction) Index() uint64 { return t.index }
@@ -69,10 +49,10 @@ func (t *transaction) Get(key string) ([]byte, bool) {
 	if write, found := t.overlay.Get(kv.Write{Key: key}); found {
 		return write.Value, !write.Delete
 	}
-	cached, isCached := t.cache[key]
+	cached, isCached := t.cache.get(key)
 	if !isCached {
 		cached.value, cached.found = t.base.Get(key)
-		t.cacheValue(key, cached.value, cached.found)
+		t.cache.put(key, cached)
 	}
 	return cached.value, cached.found
 }
@@ -114,9 +94,7 @@ func (t *transaction) Scan(start, end string, visit func(key string, value []byt
 func (t *transaction) takeWrites() []kv.Write {
 	writes := make([]kv.Write, 0, t.overlay.Len()+1)
 	t.overlay.Ascend(func(write kv.Write) bool {
-		if _, isCached := t.cache[write.Key]; isCached {
-			t.cacheValue(write.Key, write.Value, !write.Delete)
-		}
+		t.cache.update(write.Key, cachedValue{write.Value, !write.Delete})
 		write.Key = t.base.Prefix + write.Key
 		writes = append(writes, write)
 		return true
