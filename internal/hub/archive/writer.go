@@ -54,14 +54,13 @@ type writer struct {
 
 func (w *writer) isStopped() bool { return w.store.ctx.Err() != nil }
 
-// readState calls read with the applied state. It fails after the term, when the replica may be in the
-// middle of a replacement.
+// readState calls read with the applied state. It fails after the term.
 func (w *writer) readState(read func(state kv.Reader, header *api.ArchiveHeader) error) error {
-	state := w.group.NewSnapshot()
-	defer state.Close()
-	if status := w.group.Status(); !status.IsLeader || status.Term != w.term {
-		return multiraft.ErrNotLeader
+	state, err := w.group.NewLeaderSnapshot(w.term)
+	if err != nil {
+		return err
 	}
+	defer state.Close()
 	return read(state, readHeader(state))
 }
 

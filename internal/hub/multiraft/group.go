@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -18,7 +19,8 @@ type Group struct {
 	id           GroupID
 	keys         groupKeys
 	stateMachine StateMachine
-	observer     Observer // may be nil
+	observer     Observer                   // may be nil
+	leadership   atomic.Pointer[leaderTerm] // nil unless status.IsLeader
 
 	// Guarded by host.mutex.
 	nodes    []string   // where the replicas belong, in order of preference for leadership
@@ -28,6 +30,12 @@ type Group struct {
 	observed Status // the last value given to ObserveLeadership, without AppliedIndex
 	hint     leaderHint
 	applier  applier
+}
+
+// leaderTerm is constant during a term, because a leader receives no snapshot.
+type leaderTerm struct {
+	term        uint64
+	statePrefix string
 }
 
 // leaderHint is the leader of a group in which this node takes no part.
@@ -135,6 +143,18 @@ func (g *Group) NewSnapshot() kv.Snapshot {
 	return stateSnapshot{g.keys.newStateReader(snapshot), snapshot}
 }
 
+// NewLeaderSnapshot is NewSnapshot for a caller that has seen this node lead in term. It returns ErrNotLeader
+// after that term, when the replica may be in the middle of a replacement.
+func (g *Group) NewLeaderSnapshot(term uint64) (kv.Snapshot, error) {
+	snapshot := g.host.config.Store.NewSnapshot()
+	leadership := g.leadership.Load()
+	if leadership == nil || leadership.term != term {
+		snapshot.Close()
+		return nil, ErrNotLeader
+	}
+	return stateSnapshot{kv.PrefixReader{Source: snapshot, Prefix: leadership.statePrefix}, snapshot}, nil
+}
+
 // Status does not block.
 func (g *Group) Status() Status {
 	g.host.mutex.Lock()
@@ -184,6 +204,11 @@ func (g *Group) publishStatusLocked() {
 	g.status = status
 	g.cond.Broadcast()
 	if previous.AppliedIndex = status.AppliedIndex; previous != status {
+		var leadership *leaderTerm
+		if status.IsLeader {
+			leadership = &leaderTerm{status.Term, g.keys.formatStatePrefix(g.replica.slot)}
+		}
+		g.leadership.Store(leadership)
 		h.enqueueLocked(job{runLocked: g.reportLeadershipLocked})
 	}
 }

@@ -104,13 +104,13 @@ func (l *leader) close() {
 }
 
 // readState reads the applied state, which may be ahead of the leader's memory by the entries in progress.
-// It does not call read after the term has ended, when the replica may be in the middle of a replacement.
+// It does not call read after the term has ended.
 func (l *leader) readState(read func(state.View)) *api.HubError {
-	snapshot := l.group.NewSnapshot()
-	defer snapshot.Close()
-	if status := l.group.Status(); !status.IsLeader || status.Term != l.term {
+	snapshot, err := l.group.NewLeaderSnapshot(l.term)
+	if err != nil {
 		return errRetry
 	}
+	defer snapshot.Close()
 	read(state.NewView(snapshot))
 	return nil
 }
