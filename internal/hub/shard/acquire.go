@@ -124,7 +124,8 @@ func (q *queuedCall) findRivalLocked() (held lease.Lease, rival *session, isCurr
 	changeCount := q.name.changeCount
 	sched.RunUnlocked(&q.mutex, func() {
 		// After a failure the name looks free, and the next command of this term is refused.
-		_ = q.readState(func(view state.View) { held, _ = lease.Find(view, q.name.key) })
+		q.hintIndex = q.group.Status().AppliedIndex
+		_ = q.readState(func(view state.View) { held, q.hints = view.FindLeaseWithHints(q.name.key) })
 	})
 	if held.Holder != q.holder {
 		rival = q.sessions[held.Holder]
@@ -170,7 +171,7 @@ func newBusyError(key namespace.Key, refusal *api.Refusal) *api.HubError {
 }
 
 func (c *call) proposeAcquire(request *api.AcquireRequest) ([]*api.Grant, *api.HubError) {
-	result, err := c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_Acquire{Acquire: request}})
+	result, err := c.executeCommand(&api.ShardCommand{Hints: c.hints, HintIndex: c.hintIndex, Body: &api.ShardCommand_Acquire{Acquire: request}})
 	if err != nil {
 		return nil, err
 	}
