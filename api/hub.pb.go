@@ -2459,7 +2459,7 @@ func (x *CommitRequest) GetOutcome() *KnownOutcome {
 type KnownOutcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"` // in the feed; orders the groups of different offices
-	LastPosition  uint64                 `protobuf:"varint,2,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`    // higher if the group has been resent before; 0 if the office has had no response
+	LastPosition  uint64                 `protobuf:"varint,2,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`    // higher if the group has been resent before
 	// The group waits for all earlier ones even if the shard has its bases, since all absent names look alike.
 	RequiresOrder bool   `protobuf:"varint,3,opt,name=requires_order,json=requiresOrder,proto3" json:"requires_order,omitempty"`
 	Copies        []*Key `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"` // the conflict copies that it wrote

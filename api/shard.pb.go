@@ -152,9 +152,6 @@ type ShardCommand struct {
 	// Every office but the requester's has acknowledged the announcements up to here, or is no longer fresh.
 	BarrierPosition uint64 `protobuf:"varint,4,opt,name=barrier_position,json=barrierPosition,proto3" json:"barrier_position,omitempty"`
 	AnnouncedKeys   []*Key `protobuf:"bytes,5,rep,name=announced_keys,json=announcedKeys,proto3" json:"announced_keys,omitempty"` // announced by earlier attempts of this command; cleared if unused
-	// Values that the leader read after it had applied the entry at hint_index. They change no result.
-	Hints     []*ReadHint `protobuf:"bytes,70,rep,name=hints,proto3" json:"hints,omitempty"`
-	HintIndex uint64      `protobuf:"varint,71,opt,name=hint_index,json=hintIndex,proto3" json:"hint_index,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*ShardCommand_OpenSession
@@ -242,20 +239,6 @@ func (x *ShardCommand) GetAnnouncedKeys() []*Key {
 		return x.AnnouncedKeys
 	}
 	return nil
-}
-
-func (x *ShardCommand) GetHints() []*ReadHint {
-	if x != nil {
-		return x.Hints
-	}
-	return nil
-}
-
-func (x *ShardCommand) GetHintIndex() uint64 {
-	if x != nil {
-		return x.HintIndex
-	}
-	return 0
 }
 
 func (x *ShardCommand) GetBody() isShardCommand_Body {
@@ -524,66 +507,6 @@ func (*ShardCommand_Collect) isShardCommand_Body() {}
 
 func (*ShardCommand_ReportPins) isShardCommand_Body() {}
 
-type ReadHint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Found         bool                   `protobuf:"varint,3,opt,name=found,proto3" json:"found,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadHint) Reset() {
-	*x = ReadHint{}
-	mi := &file_shard_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadHint) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadHint) ProtoMessage() {}
-
-func (x *ReadHint) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadHint.ProtoReflect.Descriptor instead.
-func (*ReadHint) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ReadHint) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *ReadHint) GetValue() []byte {
-	if x != nil {
-		return x.Value
-	}
-	return nil
-}
-
-func (x *ReadHint) GetFound() bool {
-	if x != nil {
-		return x.Found
-	}
-	return false
-}
-
 type OpenSessionCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RegrantWait   int64                  `protobuf:"varint,1,opt,name=regrant_wait,json=regrantWait,proto3" json:"regrant_wait,omitempty"`
@@ -593,7 +516,7 @@ type OpenSessionCommand struct {
 
 func (x *OpenSessionCommand) Reset() {
 	*x = OpenSessionCommand{}
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +528,7 @@ func (x *OpenSessionCommand) String() string {
 func (*OpenSessionCommand) ProtoMessage() {}
 
 func (x *OpenSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +541,7 @@ func (x *OpenSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionCommand.ProtoReflect.Descriptor instead.
 func (*OpenSessionCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{4}
+	return file_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OpenSessionCommand) GetRegrantWait() int64 {
@@ -639,7 +562,7 @@ type RenewCommand struct {
 
 func (x *RenewCommand) Reset() {
 	*x = RenewCommand{}
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +574,7 @@ func (x *RenewCommand) String() string {
 func (*RenewCommand) ProtoMessage() {}
 
 func (x *RenewCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +587,7 @@ func (x *RenewCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCommand.ProtoReflect.Descriptor instead.
 func (*RenewCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{5}
+	return file_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RenewCommand) GetGeneration() uint64 {
@@ -690,7 +613,7 @@ type CheckpointCommand struct {
 
 func (x *CheckpointCommand) Reset() {
 	*x = CheckpointCommand{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +625,7 @@ func (x *CheckpointCommand) String() string {
 func (*CheckpointCommand) ProtoMessage() {}
 
 func (x *CheckpointCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +638,7 @@ func (x *CheckpointCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointCommand.ProtoReflect.Descriptor instead.
 func (*CheckpointCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckpointCommand) GetSessions() []*SessionCheckpoint {
@@ -737,7 +660,7 @@ type SessionCheckpoint struct {
 
 func (x *SessionCheckpoint) Reset() {
 	*x = SessionCheckpoint{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +672,7 @@ func (x *SessionCheckpoint) String() string {
 func (*SessionCheckpoint) ProtoMessage() {}
 
 func (x *SessionCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +685,7 @@ func (x *SessionCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionCheckpoint.ProtoReflect.Descriptor instead.
 func (*SessionCheckpoint) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SessionCheckpoint) GetHolder() *LeaseHolder {
@@ -797,7 +720,7 @@ type ReleaseCommand struct {
 
 func (x *ReleaseCommand) Reset() {
 	*x = ReleaseCommand{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +732,7 @@ func (x *ReleaseCommand) String() string {
 func (*ReleaseCommand) ProtoMessage() {}
 
 func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +745,7 @@ func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReleaseCommand) GetLeases() []*LeaseRelease {
@@ -849,7 +772,7 @@ type Successor struct {
 
 func (x *Successor) Reset() {
 	*x = Successor{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +784,7 @@ func (x *Successor) String() string {
 func (*Successor) ProtoMessage() {}
 
 func (x *Successor) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +797,7 @@ func (x *Successor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Successor.ProtoReflect.Descriptor instead.
 func (*Successor) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Successor) GetRequester() *Requester {
@@ -902,7 +825,7 @@ type CommitCommand struct {
 
 func (x *CommitCommand) Reset() {
 	*x = CommitCommand{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +837,7 @@ func (x *CommitCommand) String() string {
 func (*CommitCommand) ProtoMessage() {}
 
 func (x *CommitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +850,7 @@ func (x *CommitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCommand.ProtoReflect.Descriptor instead.
 func (*CommitCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitCommand) GetRequest() *CommitRequest {
@@ -961,7 +884,7 @@ type TransactionPart struct {
 
 func (x *TransactionPart) Reset() {
 	*x = TransactionPart{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +896,7 @@ func (x *TransactionPart) String() string {
 func (*TransactionPart) ProtoMessage() {}
 
 func (x *TransactionPart) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +909,7 @@ func (x *TransactionPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionPart.ProtoReflect.Descriptor instead.
 func (*TransactionPart) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TransactionPart) GetTransactionId() string {
@@ -1072,7 +995,7 @@ type TransactionDecision struct {
 
 func (x *TransactionDecision) Reset() {
 	*x = TransactionDecision{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1007,7 @@ func (x *TransactionDecision) String() string {
 func (*TransactionDecision) ProtoMessage() {}
 
 func (x *TransactionDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1020,7 @@ func (x *TransactionDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionDecision.ProtoReflect.Descriptor instead.
 func (*TransactionDecision) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TransactionDecision) GetTransactionId() string {
@@ -1153,7 +1076,7 @@ type ShardRecord struct {
 
 func (x *ShardRecord) Reset() {
 	*x = ShardRecord{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1088,7 @@ func (x *ShardRecord) String() string {
 func (*ShardRecord) ProtoMessage() {}
 
 func (x *ShardRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1101,7 @@ func (x *ShardRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecord.ProtoReflect.Descriptor instead.
 func (*ShardRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardRecord) GetFormatVersion() uint32 {
@@ -1253,7 +1176,7 @@ type OfficeRecord struct {
 
 func (x *OfficeRecord) Reset() {
 	*x = OfficeRecord{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1188,7 @@ func (x *OfficeRecord) String() string {
 func (*OfficeRecord) ProtoMessage() {}
 
 func (x *OfficeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1201,7 @@ func (x *OfficeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfficeRecord.ProtoReflect.Descriptor instead.
 func (*OfficeRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OfficeRecord) GetEpoch() uint64 {
@@ -1305,7 +1228,7 @@ type SessionRecord struct {
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1240,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1253,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SessionRecord) GetHolder() *LeaseHolder {
@@ -1394,7 +1317,7 @@ type LeaseRecord struct {
 
 func (x *LeaseRecord) Reset() {
 	*x = LeaseRecord{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1329,7 @@ func (x *LeaseRecord) String() string {
 func (*LeaseRecord) ProtoMessage() {}
 
 func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1342,7 @@ func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
 func (*LeaseRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LeaseRecord) GetHolder() *LeaseHolder {
@@ -1462,7 +1385,7 @@ type NameRecord struct {
 
 func (x *NameRecord) Reset() {
 	*x = NameRecord{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1397,7 @@ func (x *NameRecord) String() string {
 func (*NameRecord) ProtoMessage() {}
 
 func (x *NameRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1410,7 @@ func (x *NameRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRecord.ProtoReflect.Descriptor instead.
 func (*NameRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NameRecord) GetHead() *Entry {
@@ -1528,7 +1451,7 @@ type VersionRecord struct {
 
 func (x *VersionRecord) Reset() {
 	*x = VersionRecord{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1463,7 @@ func (x *VersionRecord) String() string {
 func (*VersionRecord) ProtoMessage() {}
 
 func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1476,7 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
 func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VersionRecord) GetVersion() *Entry {
@@ -1580,7 +1503,7 @@ type FeedRecord struct {
 
 func (x *FeedRecord) Reset() {
 	*x = FeedRecord{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1515,7 @@ func (x *FeedRecord) String() string {
 func (*FeedRecord) ProtoMessage() {}
 
 func (x *FeedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1528,7 @@ func (x *FeedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRecord.ProtoReflect.Descriptor instead.
 func (*FeedRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FeedRecord) GetEntries() []*Entry {
@@ -1625,7 +1548,7 @@ type OutcomeRecord struct {
 
 func (x *OutcomeRecord) Reset() {
 	*x = OutcomeRecord{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1560,7 @@ func (x *OutcomeRecord) String() string {
 func (*OutcomeRecord) ProtoMessage() {}
 
 func (x *OutcomeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1573,7 @@ func (x *OutcomeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRecord.ProtoReflect.Descriptor instead.
 func (*OutcomeRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OutcomeRecord) GetRejected() bool {
@@ -1681,7 +1604,7 @@ type EditRecord struct {
 
 func (x *EditRecord) Reset() {
 	*x = EditRecord{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1616,7 @@ func (x *EditRecord) String() string {
 func (*EditRecord) ProtoMessage() {}
 
 func (x *EditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1629,7 @@ func (x *EditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditRecord.ProtoReflect.Descriptor instead.
 func (*EditRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EditRecord) GetSequence() uint64 {
@@ -1756,7 +1679,7 @@ type DirectoryLink struct {
 
 func (x *DirectoryLink) Reset() {
 	*x = DirectoryLink{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1691,7 @@ func (x *DirectoryLink) String() string {
 func (*DirectoryLink) ProtoMessage() {}
 
 func (x *DirectoryLink) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1704,7 @@ func (x *DirectoryLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryLink.ProtoReflect.Descriptor instead.
 func (*DirectoryLink) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DirectoryLink) GetDirectoryId() string {
@@ -1819,7 +1742,7 @@ type DirectoryRemoval struct {
 
 func (x *DirectoryRemoval) Reset() {
 	*x = DirectoryRemoval{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1754,7 @@ func (x *DirectoryRemoval) String() string {
 func (*DirectoryRemoval) ProtoMessage() {}
 
 func (x *DirectoryRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1767,7 @@ func (x *DirectoryRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRemoval.ProtoReflect.Descriptor instead.
 func (*DirectoryRemoval) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DirectoryRemoval) GetTransactionId() string {
@@ -1893,7 +1816,7 @@ type PreparedRecord struct {
 
 func (x *PreparedRecord) Reset() {
 	*x = PreparedRecord{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1828,7 @@ func (x *PreparedRecord) String() string {
 func (*PreparedRecord) ProtoMessage() {}
 
 func (x *PreparedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1841,7 @@ func (x *PreparedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedRecord.ProtoReflect.Descriptor instead.
 func (*PreparedRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PreparedRecord) GetPart() *TransactionPart {
@@ -1954,17 +1877,13 @@ const file_shard_proto_rawDesc = "" +
 	"\x06office\x18\x01 \x01(\tR\x06office\x12(\n" +
 	"\x10lease_session_id\x18\x02 \x01(\tR\x0eleaseSessionId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x123\n" +
-	"\x15collection_generation\x18\x04 \x01(\x04R\x14collectionGeneration\"\xa2\n" +
-	"\n" +
+	"\x15collection_generation\x18\x04 \x01(\x04R\x14collectionGeneration\"\xda\t\n" +
 	"\fShardCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x120\n" +
 	"\trequester\x18\x03 \x01(\v2\x12.leasefs.RequesterR\trequester\x12)\n" +
 	"\x10barrier_position\x18\x04 \x01(\x04R\x0fbarrierPosition\x123\n" +
-	"\x0eannounced_keys\x18\x05 \x03(\v2\f.leasefs.KeyR\rannouncedKeys\x12'\n" +
-	"\x05hints\x18F \x03(\v2\x11.leasefs.ReadHintR\x05hints\x12\x1d\n" +
-	"\n" +
-	"hint_index\x18G \x01(\x04R\thintIndex\x12@\n" +
+	"\x0eannounced_keys\x18\x05 \x03(\v2\f.leasefs.KeyR\rannouncedKeys\x12@\n" +
 	"\fopen_session\x18\n" +
 	" \x01(\v2\x1b.leasefs.OpenSessionCommandH\x00R\vopenSession\x12-\n" +
 	"\x05renew\x18\v \x01(\v2\x15.leasefs.RenewCommandH\x00R\x05renew\x12<\n" +
@@ -1986,11 +1905,7 @@ const file_shard_proto_rawDesc = "" +
 	"\acollect\x18\x16 \x01(\v2\x1a.leasefs.CollectionCommandH\x00R\acollect\x12=\n" +
 	"\vreport_pins\x18\x17 \x01(\v2\x1a.leasefs.ReportPinsRequestH\x00R\n" +
 	"reportPinsB\x06\n" +
-	"\x04body\"H\n" +
-	"\bReadHint\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
-	"\x05found\x18\x03 \x01(\bR\x05found\"7\n" +
+	"\x04body\"7\n" +
 	"\x12OpenSessionCommand\x12!\n" +
 	"\fregrant_wait\x18\x01 \x01(\x03R\vregrantWait\"Q\n" +
 	"\fRenewCommand\x12\x1e\n" +
@@ -2113,97 +2028,95 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_shard_proto_goTypes = []any{
 	(*LeaseHolder)(nil),            // 0: leasefs.LeaseHolder
 	(*Requester)(nil),              // 1: leasefs.Requester
 	(*ShardCommand)(nil),           // 2: leasefs.ShardCommand
-	(*ReadHint)(nil),               // 3: leasefs.ReadHint
-	(*OpenSessionCommand)(nil),     // 4: leasefs.OpenSessionCommand
-	(*RenewCommand)(nil),           // 5: leasefs.RenewCommand
-	(*CheckpointCommand)(nil),      // 6: leasefs.CheckpointCommand
-	(*SessionCheckpoint)(nil),      // 7: leasefs.SessionCheckpoint
-	(*ReleaseCommand)(nil),         // 8: leasefs.ReleaseCommand
-	(*Successor)(nil),              // 9: leasefs.Successor
-	(*CommitCommand)(nil),          // 10: leasefs.CommitCommand
-	(*TransactionPart)(nil),        // 11: leasefs.TransactionPart
-	(*TransactionDecision)(nil),    // 12: leasefs.TransactionDecision
-	(*ShardRecord)(nil),            // 13: leasefs.ShardRecord
-	(*OfficeRecord)(nil),           // 14: leasefs.OfficeRecord
-	(*SessionRecord)(nil),          // 15: leasefs.SessionRecord
-	(*LeaseRecord)(nil),            // 16: leasefs.LeaseRecord
-	(*NameRecord)(nil),             // 17: leasefs.NameRecord
-	(*VersionRecord)(nil),          // 18: leasefs.VersionRecord
-	(*FeedRecord)(nil),             // 19: leasefs.FeedRecord
-	(*OutcomeRecord)(nil),          // 20: leasefs.OutcomeRecord
-	(*EditRecord)(nil),             // 21: leasefs.EditRecord
-	(*DirectoryLink)(nil),          // 22: leasefs.DirectoryLink
-	(*DirectoryRemoval)(nil),       // 23: leasefs.DirectoryRemoval
-	(*PreparedRecord)(nil),         // 24: leasefs.PreparedRecord
-	(*Key)(nil),                    // 25: leasefs.Key
-	(*AcquireRequest)(nil),         // 26: leasefs.AcquireRequest
-	(*ResolveConflictRequest)(nil), // 27: leasefs.ResolveConflictRequest
-	(*OfficeRegistration)(nil),     // 28: leasefs.OfficeRegistration
-	(*ReclaimRequest)(nil),         // 29: leasefs.ReclaimRequest
-	(*CollectionCommand)(nil),      // 30: leasefs.CollectionCommand
-	(*ReportPinsRequest)(nil),      // 31: leasefs.ReportPinsRequest
-	(*LeaseRelease)(nil),           // 32: leasefs.LeaseRelease
-	(*CommitRequest)(nil),          // 33: leasefs.CommitRequest
-	(*RemoveDirectoryRequest)(nil), // 34: leasefs.RemoveDirectoryRequest
-	(*MoveDirectoryRequest)(nil),   // 35: leasefs.MoveDirectoryRequest
-	(*Inode)(nil),                  // 36: leasefs.Inode
-	(*User)(nil),                   // 37: leasefs.User
-	(*Entry)(nil),                  // 38: leasefs.Entry
+	(*OpenSessionCommand)(nil),     // 3: leasefs.OpenSessionCommand
+	(*RenewCommand)(nil),           // 4: leasefs.RenewCommand
+	(*CheckpointCommand)(nil),      // 5: leasefs.CheckpointCommand
+	(*SessionCheckpoint)(nil),      // 6: leasefs.SessionCheckpoint
+	(*ReleaseCommand)(nil),         // 7: leasefs.ReleaseCommand
+	(*Successor)(nil),              // 8: leasefs.Successor
+	(*CommitCommand)(nil),          // 9: leasefs.CommitCommand
+	(*TransactionPart)(nil),        // 10: leasefs.TransactionPart
+	(*TransactionDecision)(nil),    // 11: leasefs.TransactionDecision
+	(*ShardRecord)(nil),            // 12: leasefs.ShardRecord
+	(*OfficeRecord)(nil),           // 13: leasefs.OfficeRecord
+	(*SessionRecord)(nil),          // 14: leasefs.SessionRecord
+	(*LeaseRecord)(nil),            // 15: leasefs.LeaseRecord
+	(*NameRecord)(nil),             // 16: leasefs.NameRecord
+	(*VersionRecord)(nil),          // 17: leasefs.VersionRecord
+	(*FeedRecord)(nil),             // 18: leasefs.FeedRecord
+	(*OutcomeRecord)(nil),          // 19: leasefs.OutcomeRecord
+	(*EditRecord)(nil),             // 20: leasefs.EditRecord
+	(*DirectoryLink)(nil),          // 21: leasefs.DirectoryLink
+	(*DirectoryRemoval)(nil),       // 22: leasefs.DirectoryRemoval
+	(*PreparedRecord)(nil),         // 23: leasefs.PreparedRecord
+	(*Key)(nil),                    // 24: leasefs.Key
+	(*AcquireRequest)(nil),         // 25: leasefs.AcquireRequest
+	(*ResolveConflictRequest)(nil), // 26: leasefs.ResolveConflictRequest
+	(*OfficeRegistration)(nil),     // 27: leasefs.OfficeRegistration
+	(*ReclaimRequest)(nil),         // 28: leasefs.ReclaimRequest
+	(*CollectionCommand)(nil),      // 29: leasefs.CollectionCommand
+	(*ReportPinsRequest)(nil),      // 30: leasefs.ReportPinsRequest
+	(*LeaseRelease)(nil),           // 31: leasefs.LeaseRelease
+	(*CommitRequest)(nil),          // 32: leasefs.CommitRequest
+	(*RemoveDirectoryRequest)(nil), // 33: leasefs.RemoveDirectoryRequest
+	(*MoveDirectoryRequest)(nil),   // 34: leasefs.MoveDirectoryRequest
+	(*Inode)(nil),                  // 35: leasefs.Inode
+	(*User)(nil),                   // 36: leasefs.User
+	(*Entry)(nil),                  // 37: leasefs.Entry
 }
 var file_shard_proto_depIdxs = []int32{
 	1,  // 0: leasefs.ShardCommand.requester:type_name -> leasefs.Requester
-	25, // 1: leasefs.ShardCommand.announced_keys:type_name -> leasefs.Key
-	3,  // 2: leasefs.ShardCommand.hints:type_name -> leasefs.ReadHint
-	4,  // 3: leasefs.ShardCommand.open_session:type_name -> leasefs.OpenSessionCommand
-	5,  // 4: leasefs.ShardCommand.renew:type_name -> leasefs.RenewCommand
-	6,  // 5: leasefs.ShardCommand.checkpoint:type_name -> leasefs.CheckpointCommand
-	26, // 6: leasefs.ShardCommand.acquire:type_name -> leasefs.AcquireRequest
-	8,  // 7: leasefs.ShardCommand.release:type_name -> leasefs.ReleaseCommand
-	10, // 8: leasefs.ShardCommand.commit:type_name -> leasefs.CommitCommand
-	11, // 9: leasefs.ShardCommand.prepare:type_name -> leasefs.TransactionPart
-	12, // 10: leasefs.ShardCommand.decide:type_name -> leasefs.TransactionDecision
-	12, // 11: leasefs.ShardCommand.finish:type_name -> leasefs.TransactionDecision
-	23, // 12: leasefs.ShardCommand.relink:type_name -> leasefs.DirectoryRemoval
-	23, // 13: leasefs.ShardCommand.complete_restoration:type_name -> leasefs.DirectoryRemoval
-	27, // 14: leasefs.ShardCommand.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	28, // 15: leasefs.ShardCommand.register_office:type_name -> leasefs.OfficeRegistration
-	29, // 16: leasefs.ShardCommand.reclaim:type_name -> leasefs.ReclaimRequest
-	30, // 17: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
-	31, // 18: leasefs.ShardCommand.report_pins:type_name -> leasefs.ReportPinsRequest
-	7,  // 19: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
-	0,  // 20: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
-	32, // 21: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
-	9,  // 22: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
-	1,  // 23: leasefs.Successor.requester:type_name -> leasefs.Requester
-	26, // 24: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
-	33, // 25: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
-	33, // 26: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
-	34, // 27: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
-	35, // 28: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
-	36, // 29: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
-	0,  // 30: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
-	0,  // 31: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
-	37, // 32: leasefs.LeaseRecord.user:type_name -> leasefs.User
-	38, // 33: leasefs.NameRecord.head:type_name -> leasefs.Entry
-	38, // 34: leasefs.VersionRecord.version:type_name -> leasefs.Entry
-	38, // 35: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
-	25, // 36: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
-	25, // 37: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
-	36, // 38: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
-	37, // 39: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
-	11, // 40: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
-	1,  // 41: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
-	25, // 42: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	24, // 1: leasefs.ShardCommand.announced_keys:type_name -> leasefs.Key
+	3,  // 2: leasefs.ShardCommand.open_session:type_name -> leasefs.OpenSessionCommand
+	4,  // 3: leasefs.ShardCommand.renew:type_name -> leasefs.RenewCommand
+	5,  // 4: leasefs.ShardCommand.checkpoint:type_name -> leasefs.CheckpointCommand
+	25, // 5: leasefs.ShardCommand.acquire:type_name -> leasefs.AcquireRequest
+	7,  // 6: leasefs.ShardCommand.release:type_name -> leasefs.ReleaseCommand
+	9,  // 7: leasefs.ShardCommand.commit:type_name -> leasefs.CommitCommand
+	10, // 8: leasefs.ShardCommand.prepare:type_name -> leasefs.TransactionPart
+	11, // 9: leasefs.ShardCommand.decide:type_name -> leasefs.TransactionDecision
+	11, // 10: leasefs.ShardCommand.finish:type_name -> leasefs.TransactionDecision
+	22, // 11: leasefs.ShardCommand.relink:type_name -> leasefs.DirectoryRemoval
+	22, // 12: leasefs.ShardCommand.complete_restoration:type_name -> leasefs.DirectoryRemoval
+	26, // 13: leasefs.ShardCommand.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
+	27, // 14: leasefs.ShardCommand.register_office:type_name -> leasefs.OfficeRegistration
+	28, // 15: leasefs.ShardCommand.reclaim:type_name -> leasefs.ReclaimRequest
+	29, // 16: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
+	30, // 17: leasefs.ShardCommand.report_pins:type_name -> leasefs.ReportPinsRequest
+	6,  // 18: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
+	0,  // 19: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
+	31, // 20: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
+	8,  // 21: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
+	1,  // 22: leasefs.Successor.requester:type_name -> leasefs.Requester
+	25, // 23: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
+	32, // 24: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
+	32, // 25: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
+	33, // 26: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
+	34, // 27: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
+	35, // 28: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
+	0,  // 29: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
+	0,  // 30: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
+	36, // 31: leasefs.LeaseRecord.user:type_name -> leasefs.User
+	37, // 32: leasefs.NameRecord.head:type_name -> leasefs.Entry
+	37, // 33: leasefs.VersionRecord.version:type_name -> leasefs.Entry
+	37, // 34: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
+	24, // 35: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
+	24, // 36: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
+	35, // 37: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
+	36, // 38: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
+	10, // 39: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
+	1,  // 40: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
+	24, // 41: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -2234,19 +2147,19 @@ func file_shard_proto_init() {
 		(*ShardCommand_Collect)(nil),
 		(*ShardCommand_ReportPins)(nil),
 	}
-	file_shard_proto_msgTypes[11].OneofWrappers = []any{
+	file_shard_proto_msgTypes[10].OneofWrappers = []any{
 		(*TransactionPart_Commit)(nil),
 		(*TransactionPart_RemoveDirectory)(nil),
 		(*TransactionPart_MoveDirectory)(nil),
 	}
-	file_shard_proto_msgTypes[16].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

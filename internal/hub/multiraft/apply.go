@@ -45,7 +45,6 @@ func (r *replica) scheduleApplyLocked(message *raftpb.Message) {
 	applied := &raftpb.SnapshotMetadata{Index: last.Index, Term: last.Term, ConfState: r.confState}
 	if statePrefix := r.group.keys.formatStatePrefix(r.slot); r.transaction == nil || r.transaction.base.Prefix != statePrefix {
 		r.transaction = newTransaction(kv.PrefixReader{Source: r.host.config.Store, Prefix: statePrefix}, nodeCacheBytes/len(r.host.groups))
-		r.transaction.history.startIndex = entries[0].GetIndex() - 1
 	}
 	t := r.transaction
 	r.host.enqueueLocked(job{applier: &r.group.applier, runLocked: func() {

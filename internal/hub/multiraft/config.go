@@ -41,9 +41,6 @@ type Transaction interface {
 	Delete(key string)
 	// DeleteRange deletes the keys in [start, end).
 	DeleteRange(start, end string)
-	// AddReadHint saves a read of key, which had value at some time after the entry at index. The hint is
-	// ignored unless this replica knows that no later entry wrote key.
-	AddReadHint(key string, value []byte, found bool, index uint64)
 	// Index and Term identify the log entry. Indexes rise, with gaps.
 	Index() uint64
 	Term() uint64

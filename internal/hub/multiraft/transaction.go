@@ -19,7 +19,6 @@ type transaction struct {
 	base        kv.PrefixReader
 	overlay     *btree.BTreeG[kv.Write]
 	cache       *valueCache
-	history     writeHistory
 	index, term uint64
 }
 
@@ -34,14 +33,10 @@ func (t *transaction) Index() uint64 { return t.index }
 func (t *transaction) Term() uint64 { return t.term }
 
 func (t *transaction) Set(key string, value []byte) {
-	*t.history.getBucket(key) = t.index
 	t.overlay.ReplaceOrInsert(kv.Write{Key: key, Value: value})
 }
 
-func (t *transaction) Delete(key string) {
-	*t.history.getBucket(key) = t.index
-	t.overlay.ReplaceOrInsert(kv.Write{Key: key, Delete: true})
-}
+func (t *transaction) Delete(key string) { t.overlay.ReplaceOrInsert(kv.Write{Key: key, Delete: true}) }
 
 func (t *transaction) DeleteRange(start, end string) {
 	t.Scan(start, end, func(key string, _ []byte) bool {

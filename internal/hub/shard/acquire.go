@@ -124,8 +124,7 @@ func (q *queuedCall) findRivalLocked() (held lease.Lease, rival *session, isCurr
 	changeCount := q.name.changeCount
 	sched.RunUnlocked(&q.mutex, func() {
 		// After a failure the name looks free, and the next command of this term is refused.
-		q.hintIndex = q.group.Status().AppliedIndex
-		_ = q.readState(func(view state.View) { held, q.hints = view.FindLeaseWithHints(q.name.key) })
+		_ = q.readState(func(view state.View) { held, _ = lease.Find(view, q.name.key) })
 	})
 	if held.Holder != q.holder {
 		rival = q.sessions[held.Holder]
@@ -171,7 +170,7 @@ func newBusyError(key namespace.Key, refusal *api.Refusal) *api.HubError {
 }
 
 func (c *call) proposeAcquire(request *api.AcquireRequest) ([]*api.Grant, *api.HubError) {
-	result, err := c.executeCommand(&api.ShardCommand{Hints: c.hints, HintIndex: c.hintIndex, Body: &api.ShardCommand_Acquire{Acquire: request}})
+	result, err := c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_Acquire{Acquire: request}})
 	if err != nil {
 		return nil, err
 	}

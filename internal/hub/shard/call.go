@@ -20,8 +20,6 @@ type call struct {
 	*leader
 	requester       *api.Requester // nil for the hub's own work
 	holder          lease.Holder
-	hints           []*api.ReadHint
-	hintIndex       uint64
 	salvaged        bool
 	isTrustedResend bool
 	waitStart       time.Duration // when the request reached the hub

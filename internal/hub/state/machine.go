@@ -98,13 +98,6 @@ func (m Machine) Apply(store Store, entry []byte) *Result {
 	if command.FormatVersion > formatVersion {
 		panic(fmt.Sprintf("command format version %d is above the supported %d", command.FormatVersion, formatVersion))
 	}
-	if hinted, ok := store.(interface {
-		AddReadHint(string, []byte, bool, uint64)
-	}); ok {
-		for _, hint := range command.Hints {
-			hinted.AddReadHint(string(hint.Key), hint.Value, hint.Found, command.HintIndex)
-		}
-	}
 	view := NewView(store)
 	c := &change{View: view, machine: m, store: store, command: command, shard: view.getShard()}
 	c.setRequester(command.Requester)
