@@ -196,17 +196,44 @@ func (o *grantOffice) startBackgroundTasks(ctx context.Context) {
 		for range 2 {
 			o.startLoop(ctx, 0, func() error { return o.pollRecalls(ctx, index) })
 		}
-		var cursor uint64 // 0 skips to the end of the feed
-		o.startLoop(ctx, 0, func() error {
-			response, err := o.callHub(ctx, &api.HubRequest{Body: &api.HubRequest_Watch{Watch: &api.WatchRequest{Shard: index, Cursor: cursor, Wait: int64(hubPollWait)}}})
-			cursor = response.GetWatch().GetCursor()
-			return err
-		})
 	}
+	o.startTask(ctx, func() error { return o.followFeeds(ctx) })
 	o.startLoop(ctx, heartbeatInterval, func() error {
 		_, err := o.callHub(ctx, &api.HubRequest{Body: &api.HubRequest_Heartbeat{Heartbeat: heartbeat}})
 		return err
 	})
+}
+
+// followFeeds polls the feeds of all shards together, or each by itself if the hub is of an earlier release.
+func (o *grantOffice) followFeeds(ctx context.Context) error {
+	request := &api.FollowRequest{Cursors: make([]uint64, len(o.shards)), Wait: int64(hubPollWait), StreamId: 1}
+	watchFeed := func(shard uint32, wait time.Duration) error {
+		watch := &api.WatchRequest{Shard: shard, Cursor: request.Cursors[shard], Wait: int64(wait)}
+		response, err := o.callHub(ctx, &api.HubRequest{Body: &api.HubRequest_Watch{Watch: watch}})
+		request.Cursors[shard] = response.GetWatch().GetCursor()
+		return err
+	}
+	var err error
+	for shard := range o.run.shardCount {
+		err = errors.Join(err, watchFeed(shard, 0)) // a cursor of 0 skips to the end of the feed
+	}
+	for err == nil && ctx.Err() == nil {
+		var response *api.HubResponse
+		response, err = o.callHub(ctx, &api.HubRequest{Body: &api.HubRequest_Follow{Follow: request}})
+		for _, changes := range response.GetFollow().GetChanges() {
+			request.Cursors[changes.Shard] = changes.Cursor
+		}
+		for _, shard := range response.GetFollow().GetLaggingShards() {
+			err = errors.Join(err, watchFeed(shard, 0))
+		}
+	}
+	if control.GetCode(err) != api.HubError_INVALID {
+		return err
+	}
+	for shard := range o.run.shardCount {
+		o.startLoop(ctx, 0, func() error { return watchFeed(shard, hubPollWait) })
+	}
+	return nil
 }
 
 // pollRecalls releases each recalled name in a request of its own, as a filer does.

@@ -141,6 +141,7 @@ func (r *grantRun) planDirectories() [][]*grantFile {
 	otherProjects, ranks := newZipf(grantProjectCount-1, 1), newZipf(grantDirectoriesPerProject, 1)
 	directories := make([][]*grantFile, grantProjectCount*grantDirectoriesPerProject)
 	r.idleFiles = make(chan *grantFile, r.FileCount+int(r.BacklogOfficeCount)*r.BacklogConcurrency)
+	shardFileCounts := make([]int, r.shardCount)
 	for fileIndex := range cap(r.idleFiles) {
 		index := ranks.draw(random)
 		if random.UintN(100) >= r.BusyProjectPercent {
@@ -149,8 +150,10 @@ func (r *grantRun) planDirectories() [][]*grantFile {
 		key := namespace.NewKey(identifier.Derive("leasefs-bench", fmt.Sprint(index)), fmt.Sprintf("drawing-%s-%d.dwg", r.id, fileIndex))
 		file := &grantFile{key: key.Encode(), shard: namespace.SelectShard(key.DirectoryID, r.shardCount)}
 		r.files[key], directories[index] = file, append(directories[index], file)
+		shardFileCounts[file.shard]++
 		r.idleFiles <- file
 	}
+	r.addParameter("busiest shard", "%d%% of the files", 100*slices.Max(shardFileCounts)/len(r.files))
 	return directories
 }
 
