@@ -40,10 +40,10 @@ func (fs *FileSystem) runDispatcher() {
 		if len(fs.directoryLeases) > 0 || fs.log.Len() > 0 {
 			timeout = pollInterval
 		}
-		visitedCount := 0
+		visitedCount, now := 0, fs.now()
 		for group := range fs.log.Waiting {
 			visitedCount++
-			age := fs.now() - group.Records[len(group.Records)-1].AppendTime
+			age := now - group.Records[len(group.Records)-1].AppendTime
 			if age < commitDelay && !group.IsSealed && !group.Transfer.IsAwaited.Load() {
 				timeout = min(timeout, commitDelay-age)
 			} else if fs.isReadyToCommit(group) {
