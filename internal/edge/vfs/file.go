@@ -210,7 +210,7 @@ func (fs *FileSystem) attachHandle(writer *handle, session *session) {
 		session.members = append(session.members, &member{idleTimer: fs.newIdleTimer(writer.uid)})
 	}
 	joined := session.getMember(writer.uid)
-	joined.isRecovered = false
+	joined.isRecovered, joined.isSuspended = false, false
 	if session.handleCount++; session.handleCount == 1 && !session.isRecovered() {
 		session.user = writer.user // a refusal names whoever has the file open
 	}

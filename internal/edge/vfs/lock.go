@@ -51,7 +51,7 @@ func (fs *FileSystem) lockNames(op *operation, names ...*lockedName) error {
 	names = slices.SortedFunc(slices.Values(names), func(a, b *lockedName) int { return a.key.Compare(b.key) })
 	for _, name := range names {
 		if name.intent == intentOpen {
-			fs.abandonUnfinishedSave(op.UID, name.key)
+			fs.abandonSuspendedSave(op.UID, name.key)
 		}
 		fs.sustainSessions(op, name.key)
 	}

@@ -17,6 +17,9 @@ type member struct {
 	isEditor    bool // she has opened the existing file for writing without truncating it, which a copy does not do
 	// temporary is the file that she has written beside the document since her last save of it.
 	temporary *api.TemporaryFile
+	// isSuspended is set once only that file keeps her a member. She may finish the save, but a write-open or a
+	// failover ends the membership.
+	isSuspended bool
 	// isRecovered keeps the lock of a user whose handle was lost in a failover, until she is back or a term has passed.
 	isRecovered bool
 }
@@ -110,18 +113,21 @@ func (fs *FileSystem) isTemporaryPresent(directoryID string, temporary *api.Temp
 	return fs.getLiveInode(namespace.Key{DirectoryID: directoryID, Name: temporary.GetName()}).GetFileId() == temporary.GetFileId()
 }
 
-// abandonUnfinishedSave precedes a write-open of key. After a save that has stopped, the open may begin a
+// isMemberIdle reports whether a member has closed the file and made no step of a save for sessionLinger.
+func (fs *FileSystem) isMemberIdle(edited *session, joined *member) bool {
+	return !joined.hasFileOpen() && fs.measureIdleTime(&joined.idleTimer, edited.key.DirectoryID) > sessionLinger && !fs.isSaveProgressing(edited, joined)
+}
+
+// abandonSuspendedSave precedes a write-open of key. After a save that has stopped, the open may begin a
 // new edit, which needs a valid lease and the latest commit.
-func (fs *FileSystem) abandonUnfinishedSave(uid uint32, key namespace.Key) {
+func (fs *FileSystem) abandonSuspendedSave(uid uint32, key namespace.Key) {
 	edited := fs.getSession(key)
-	if edited == nil {
+	if edited == nil || !edited.hasMember(uid) || !edited.getMember(uid).isSuspended {
 		return
 	}
-	if joined := edited.getMember(uid); joined != nil && fs.hasUnfinishedSave(edited, joined) && !fs.isSaveProgressing(edited, joined) {
-		joined.temporary = nil
-		if fs.expireMembers(edited); fs.hasLingerPassed(edited) {
-			fs.endSessionIfUnused(key)
-		}
+	edited.members = slices.DeleteFunc(edited.members, func(joined *member) bool { return joined.uid == uid })
+	if fs.storeSession(edited); len(edited.members) == 0 {
+		fs.endSessionIfUnused(key)
 	}
 }
 
@@ -135,16 +141,21 @@ func (fs *FileSystem) hasActiveTemporary(directoryID string, uid uint32, earlies
 	})
 }
 
-// expireMembers removes the users who have finished from a session that others continue.
+// expireMembers removes the users who have finished from a session that others continue, and suspends stopped saves.
 func (fs *FileSystem) expireMembers(shared *session) {
 	recoveryTimeout := cmp.Or(fs.getShard(shared.key.DirectoryID).term, defaultRecoveryTimeout)
 	for _, joined := range shared.members {
 		joined.isRecovered = joined.isRecovered && fs.now()-joined.resetTime < recoveryTimeout
 	}
 	remaining := slices.DeleteFunc(slices.Clone(shared.members), func(joined *member) bool {
-		return !joined.hasFileOpen() && fs.measureIdleTime(&joined.idleTimer, shared.key.DirectoryID) > sessionLinger &&
-			!fs.isMemberSaving(shared, joined)
+		return fs.isMemberIdle(shared, joined) && !fs.hasUnfinishedSave(shared, joined)
 	})
+	for _, joined := range remaining {
+		if !joined.isSuspended && fs.isMemberIdle(shared, joined) {
+			joined.isSuspended = true
+			fs.storeSession(shared)
+		}
+	}
 	if len(remaining) > 0 && len(remaining) < len(shared.members) {
 		shared.members = remaining
 		fs.storeSession(shared)

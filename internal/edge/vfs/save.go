@@ -126,6 +126,10 @@ func (fs *FileSystem) waitForRenewal(directoryID string) error {
 func (fs *FileSystem) newRecord(session *session, user *api.User, inode *api.Inode, draft *api.Draft) *oplog.Record {
 	fs.updateLoss(session, true)
 	fs.touchSession(session, user.GetUid())
+	if joined := session.getMember(user.GetUid()); joined != nil && joined.isSuspended {
+		joined.isSuspended = false
+		fs.storeSession(session)
+	}
 	session.isInterrupted, session.isDirectory = session.isInterrupted && inode == nil, isDirectory(inode)
 	mutation := &api.Mutation{
 		Key: session.key.Encode(), Fence: session.fence, BaseVersionId: fs.getView(session.key).versionID, Inode: inode,

@@ -148,7 +148,8 @@ func (fs *FileSystem) storeSession(session *session) {
 	fs.tenure.Apply(replica.NewRecord(sessionPrefix+session.key.String(), &api.EditSession{
 		Key: session.key.Encode(), User: session.user, Fence: session.fence, Lost: session.isLost, HasSaved: session.hasSaved,
 		HandleUids: session.listUIDs((*member).hasFileOpen), OpenTime: session.openTime, Head: session.head,
-		Path: session.path, AncestorIds: session.ancestorIDs, MemberUids: session.listUIDs(func(*member) bool { return true }), Interrupted: session.isInterrupted,
+		Path: session.path, AncestorIds: session.ancestorIDs, MemberUids: session.listUIDs(func(joined *member) bool { return !joined.isSuspended }),
+		Interrupted: session.isInterrupted,
 	}))
 }
 
@@ -327,7 +328,9 @@ func (fs *FileSystem) markLost(session *session) {
 
 // expireSessions ends the edit sessions that have been unused for sessionLinger.
 func (fs *FileSystem) expireSessions() {
-	for _, session := range fs.listSessions(func(session *session) bool { return len(session.members) > 1 || session.isRecovered() }) {
+	for _, session := range fs.listSessions(func(session *session) bool {
+		return len(session.members) > 1 || slices.ContainsFunc(session.members, func(joined *member) bool { return joined.isRecovered || joined.temporary != nil })
+	}) {
 		fs.expireMembers(session)
 	}
 	for _, session := range fs.listSessions(fs.hasLingerPassed) {

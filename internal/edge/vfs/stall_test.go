@@ -115,20 +115,27 @@ func TestLeftoverTemporaryFileDoesNotKeepTheLock(t *testing.T) {
 }
 
 func TestStalledSaveUnderAnExpiredLeaseMayFinishButNotReopen(t *testing.T) {
-	for _, isReopen := range []bool{false, true} {
-		runFirm(t, func(f *firm) {
-			first, _, handle := f.startEdit()
-			f.leeds.isCut = true
-			f.world.Sleep(regrantWait)
-			first.write("sav.tmp", "hers")
-			first.close(handle)
-			f.world.Sleep(20 * time.Second)
-			if isReopen {
+	for name, test := range map[string]struct {
+		next     func(user)
+		expected error
+	}{
+		"reopen":                  {func(user) {}, filesystem.ErrCutOff},
+		"reopen after a failover": {func(u user) { u.restart() }, filesystem.ErrCutOff},
+		"owner file and reopen":   {func(u user) { u.write("plan.dwl", "owner") }, filesystem.ErrCutOff},
+		"finish and reopen":       {func(u user) { u.rename("sav.tmp", "plan.dwg") }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFirm(t, func(f *firm) {
+				first, _, handle := f.startEdit()
+				f.leeds.isCut = true
+				f.world.Sleep(regrantWait)
+				first.write("sav.tmp", "hers")
+				first.close(handle)
+				f.world.Sleep(20 * time.Second)
+				test.next(first)
 				_, err := first.tryOpen("plan.dwg", forWriting)
-				require.ErrorIs(t, err, filesystem.ErrCutOff)
-			} else {
-				first.rename("sav.tmp", "plan.dwg")
-			}
+				require.ErrorIs(t, err, test.expected)
+			})
 		})
 	}
 }
