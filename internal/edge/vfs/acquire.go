@@ -39,7 +39,7 @@ func (fs *FileSystem) acquireLease(op *operation, key namespace.Key, user *api.U
 		fs.acquisitions[key] = running
 		request := &api.AcquireRequest{Key: key.Encode(), User: user, Wait: int64(acquireWait)}
 		if op.user != nil {
-			request.DirectoryLease = fs.continueBurst(key.DirectoryID)
+			request.DirectoryLease = fs.continueBurst(key.DirectoryID, user.GetUid())
 			request.OptionalNames = fs.config.Patterns.ListLikelyCompanions(key.Name)
 		}
 		fs.spawn(func() { fs.runAcquisition(running, request, op.user != nil) })
@@ -66,8 +66,8 @@ func (fs *FileSystem) waitForAcquisition(op *operation, key namespace.Key, runni
 }
 
 // continueBurst counts an acquisition and reports whether it should ask for the directory lease.
-func (fs *FileSystem) continueBurst(directoryID string) bool {
-	count := fs.acquireBursts.noteStart(directoryID, fs.now())
+func (fs *FileSystem) continueBurst(directoryID string, uid uint32) bool {
+	count := fs.acquireBursts.noteStart(burstKey{directoryID, uid}, fs.now())
 	held := fs.directoryLeases[directoryID]
 	// The burst is running through the exclusions of this lease. A new one omits those that are free by then.
 	if held != nil && count >= burstLength && count%burstLength == 0 {
@@ -91,7 +91,7 @@ func (fs *FileSystem) runAcquisition(running *acquisition, request *api.AcquireR
 		if running.waiterCount == 0 { // the step ends with the caller's retry
 			endTime = held.reservedUntil
 		}
-		fs.acquireBursts.noteEnd(key.DirectoryID, endTime)
+		fs.acquireBursts.noteEnd(burstKey{key.DirectoryID, request.GetUser().GetUid()}, endTime)
 	}
 	running.isDone = true
 	running.finished.Broadcast()

@@ -9,10 +9,15 @@ const (
 )
 
 // burstDetector tells a program that works through a directory from people who happen to use it
-// together: the program starts each step as soon as the last one has ended.
+// together: the program has one user, and starts each step as soon as the last one has ended.
 type burstDetector struct {
-	maxGap      time.Duration
-	byDirectory map[string]burst
+	maxGap time.Duration
+	bursts map[burstKey]burst
+}
+
+type burstKey struct {
+	directoryID string
+	uid         uint32
 }
 
 type burst struct {
@@ -21,22 +26,22 @@ type burst struct {
 }
 
 // noteStart counts a step and returns the number of steps in a row.
-func (d *burstDetector) noteStart(directoryID string, now time.Duration) int {
-	if d.byDirectory == nil || len(d.byDirectory) > maxBurstCounts {
-		d.byDirectory = map[string]burst{}
+func (d *burstDetector) noteStart(key burstKey, now time.Duration) int {
+	if d.bursts == nil || len(d.bursts) > maxBurstCounts {
+		d.bursts = map[burstKey]burst{}
 	}
-	current := d.byDirectory[directoryID]
+	current := d.bursts[key]
 	if now-current.endTime > d.maxGap {
 		current.count = 0
 	}
 	current.count++
-	d.byDirectory[directoryID] = current
+	d.bursts[key] = current
 	return current.count
 }
 
-func (d *burstDetector) noteEnd(directoryID string, now time.Duration) {
-	if current, isCounted := d.byDirectory[directoryID]; isCounted {
+func (d *burstDetector) noteEnd(key burstKey, now time.Duration) {
+	if current, isCounted := d.bursts[key]; isCounted {
 		current.endTime = now
-		d.byDirectory[directoryID] = current
+		d.bursts[key] = current
 	}
 }

@@ -176,7 +176,7 @@ func (fs *FileSystem) newHandle(op *operation, opened *node) *handle {
 		}
 		opened.file = fs.config.Content.Open(draft)
 	}
-	fs.noteOpen(opened.key)
+	fs.noteOpen(opened.key, op.UID)
 	opened.handleCount++
 	fs.nextID++
 	created := &handle{id: filesystem.HandleID(fs.nextID), node: opened, uid: op.UID}
@@ -251,7 +251,7 @@ func (fs *FileSystem) runOnHandle(id filesystem.HandleID, call func(*handle) err
 func (fs *FileSystem) Read(id filesystem.HandleID, buffer []byte, offset int64) (count int, err error) {
 	err = fs.runOnHandle(id, func(reader *handle) error {
 		file, contentID := reader.node.file, reader.node.inode.GetContentId()
-		defer fs.noteReadEnd(reader.node.key)
+		defer fs.noteReadEnd(reader.node.key, reader.uid)
 		err := fs.runUnlocked(func() (err error) {
 			count, err = file.ReadAt(buffer, offset)
 			return err

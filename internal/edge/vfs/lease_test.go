@@ -130,6 +130,21 @@ func TestOpposingRenamesDoNotDeadlock(t *testing.T) {
 	})
 }
 
+func TestOpensOfSeveralUsersAreNoBurst(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		const userCount = 6
+		for index := range userCount + 1 {
+			f.leeds.as(1).write(fmt.Sprint(index), "one")
+		}
+		f.world.Sleep(10 * time.Second)
+		for index := range uint32(userCount) {
+			handle, _ := f.perth.as(2 + index).edit(fmt.Sprint(index))
+			f.perth.as(2 + index).close(handle)
+		}
+		require.Less(t, f.measure(func() { f.leeds.as(1).edit(fmt.Sprint(userCount)) }), roundTrip, "leeds keeps its other leases")
+	})
+}
+
 func TestBurstsTakeRoundTripsPerBatch(t *testing.T) {
 	runFirm(t, func(f *firm) {
 		const fileCount = 200

@@ -29,22 +29,23 @@ const (
 // prefetcher decides what to fetch before anybody asks. The content store gives it only idle link time.
 type prefetcher struct {
 	readBursts burstDetector
-	// walkDirectoryID is the directory that a program is reading through; walkTime is its last read.
+	// walkDirectoryID is the directory that a program of walkUID is reading through; walkTime is its last read.
 	walkDirectoryID string
+	walkUID         uint32
 	walkTime        time.Duration
 }
 
 // noteOpen records the office's interest in a directory, and fetches ahead of a program that reads through it.
-func (fs *FileSystem) noteOpen(key namespace.Key) {
+func (fs *FileSystem) noteOpen(key namespace.Key, uid uint32) {
 	if fs.measureDisuse(key.DirectoryID) > usedWriteInterval {
 		fs.tenure.Apply(replica.NewRecord(usedPrefix+key.DirectoryID, wrapperspb.Int64(fs.readWallTime())))
 	}
-	count := fs.readBursts.noteStart(key.DirectoryID, fs.now())
-	continuesWalk := fs.walkDirectoryID != "" && fs.now()-fs.walkTime < readBurstGap && count == 1
+	count := fs.readBursts.noteStart(burstKey{key.DirectoryID, uid}, fs.now())
+	continuesWalk := fs.walkDirectoryID != "" && uid == fs.walkUID && fs.now()-fs.walkTime < readBurstGap && count == 1
 	if (count != burstLength && !continuesWalk) || fs.walkDirectoryID == key.DirectoryID && continuesWalk {
 		return
 	}
-	fs.walkDirectoryID = key.DirectoryID
+	fs.walkDirectoryID, fs.walkUID = key.DirectoryID, uid
 	budgetBytes := min(siblingBudgetBytes, fs.config.CacheSize/siblingCacheDivisor)
 	for _, entry := range fs.catalog.ListEntries(key.Directory(), maxSiblingCount) {
 		sibling := entry.GetInode().GetContent()
@@ -56,9 +57,9 @@ func (fs *FileSystem) noteOpen(key namespace.Key) {
 }
 
 // noteReadEnd marks the moment after which a program would open its next file.
-func (fs *FileSystem) noteReadEnd(key namespace.Key) {
-	fs.readBursts.noteEnd(key.DirectoryID, fs.now())
-	if key.DirectoryID == fs.walkDirectoryID {
+func (fs *FileSystem) noteReadEnd(key namespace.Key, uid uint32) {
+	fs.readBursts.noteEnd(burstKey{key.DirectoryID, uid}, fs.now())
+	if key.DirectoryID == fs.walkDirectoryID && uid == fs.walkUID {
 		fs.walkTime = fs.now()
 	}
 }
