@@ -432,6 +432,7 @@ type PairRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	StreamId      uint64                 `protobuf:"fixed64,2,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	IsIdle        bool                   `protobuf:"varint,3,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"` // the primary sends its heartbeats less often
 	// Types that are valid to be assigned to Body:
 	//
 	//	*PairRequest_Join
@@ -485,6 +486,13 @@ func (x *PairRequest) GetStreamId() uint64 {
 		return x.StreamId
 	}
 	return 0
+}
+
+func (x *PairRequest) GetIsIdle() bool {
+	if x != nil {
+		return x.IsIdle
+	}
+	return false
 }
 
 func (x *PairRequest) GetBody() isPairRequest_Body {
@@ -1614,10 +1622,11 @@ const file_pair_proto_rawDesc = "" +
 	"\x0fpartner_disk_id\x18\b \x01(\x06R\rpartnerDiskId\x12)\n" +
 	"\x10disk_fingerprint\x18\t \x01(\tR\x0fdiskFingerprint\x12$\n" +
 	"\x0eis_disk_copied\x18\n" +
-	" \x01(\bR\fisDiskCopied\"\x8c\x02\n" +
+	" \x01(\bR\fisDiskCopied\"\xa5\x02\n" +
 	"\vPairRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
-	"\tstream_id\x18\x02 \x01(\x06R\bstreamId\x12'\n" +
+	"\tstream_id\x18\x02 \x01(\x06R\bstreamId\x12\x17\n" +
+	"\ais_idle\x18\x03 \x01(\bR\x06isIdle\x12'\n" +
 	"\x04join\x18\n" +
 	" \x01(\v2\x11.leasefs.PairJoinH\x00R\x04join\x12'\n" +
 	"\x04copy\x18\v \x01(\v2\x11.leasefs.PairCopyH\x00R\x04copy\x12-\n" +

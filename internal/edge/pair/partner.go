@@ -16,6 +16,12 @@ const (
 	heartbeatInterval = 200 * time.Millisecond
 	silenceTimeout    = 500 * time.Millisecond // then the standby asks the primary whether it still sends
 	partnerTimeout    = 900 * time.Millisecond
+
+	// These replace the first two after idleDelay without a write-open or a save; see journal/idle-filer.md.
+	// idleHeartbeatInterval is below silenceTimeout, which a standby of an older version always applies.
+	idleHeartbeatInterval = 480 * time.Millisecond
+	idleSilenceTimeout    = 1060 * time.Millisecond
+	idleDelay             = 30 * time.Second
 )
 
 // After a start, a machine waits this long for its partner before it serves without it.
@@ -99,8 +105,8 @@ func (m *Machine) runPartnerLoopLocked() {
 		switch {
 		case m.stream != nil:
 			m.sendHeartbeatsLocked(m.stream)
-		case m.following != nil && m.now() < m.following.contactTime+silenceTimeout:
-			m.roleChanged.WaitTimeout(m.following.contactTime + silenceTimeout - m.now())
+		case m.following != nil && m.now() < m.following.computeProbeTime():
+			m.roleChanged.WaitTimeout(m.following.computeProbeTime() - m.now())
 		default:
 			m.probePartnerLocked()
 			if !m.mayPairLocked() || !m.startStreamLocked() {

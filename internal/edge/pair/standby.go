@@ -18,6 +18,15 @@ type following struct {
 	isMember    bool       // the primary's acknowledgements wait for this machine
 	incoming    *recordSet // the snapshot that is arriving
 	pageCount   uint64
+	isIdle      bool // as of the primary's last request
+}
+
+// computeProbeTime returns when the standby asks a silent primary whether it still sends.
+func (f *following) computeProbeTime() time.Duration {
+	if f.isIdle {
+		return f.contactTime + idleSilenceTimeout
+	}
+	return f.contactTime + silenceTimeout
 }
 
 // Handle serves a request from the partner's Peer. It may block.
@@ -51,7 +60,10 @@ func (m *Machine) handleLocked(request *api.PairRequest) error {
 	if f == nil || f.streamID != request.GetStreamId() {
 		return errUnknownStream
 	}
-	f.contactTime = m.now()
+	if f.isIdle && !request.GetIsIdle() {
+		m.roleChanged.Broadcast()
+	}
+	f.contactTime, f.isIdle = m.now(), request.GetIsIdle()
 	switch {
 	case request.GetCopy() != nil:
 		return m.handleCopyLocked(f, request.GetCopy())

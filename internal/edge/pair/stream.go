@@ -32,7 +32,8 @@ var (
 type stream struct {
 	id        uint64
 	startTime time.Duration
-	snapshot  kv.Snapshot // open while it is copied
+	useTime   time.Duration // of the last write-open or save
+	snapshot  kv.Snapshot   // open while it is copied
 	// The standby has applied the batches up to receivedPosition, and fsynced those up to durablePosition.
 	receivedPosition, durablePosition uint64
 	// memberPosition is the batch from which acknowledgements wait for the standby, or 0 while it catches up.
@@ -42,6 +43,19 @@ type stream struct {
 func (m *Machine) isPairedLocked() bool {
 	s := m.stream
 	return s != nil && s.memberPosition != 0 && s.durablePosition >= s.memberPosition
+}
+
+func (m *Machine) isIdleLocked(s *stream) bool {
+	return m.now()-max(s.startTime, s.useTime) > idleDelay
+}
+
+func (m *Machine) noteUseLocked() {
+	if s := m.stream; s != nil {
+		if m.isIdleLocked(s) {
+			m.roleChanged.Broadcast()
+		}
+		s.useTime = m.now()
+	}
 }
 
 // startStreamLocked blocks to ask the partner to follow, and returns false if it does not.
@@ -90,7 +104,7 @@ func (s *stream) closeSnapshot() {
 
 // callStandbyLocked blocks for one call. It returns nil if s has ended, and ends s if the call fails.
 func (m *Machine) callStandbyLocked(s *stream, request *api.PairRequest, timeout time.Duration) *api.PairResponse {
-	request.StreamId = s.id
+	request.StreamId, request.IsIdle = s.id, m.isIdleLocked(s)
 	queryTime := m.now()
 	response, err := m.callPartnerLocked(request, timeout)
 	if err != nil {
@@ -109,7 +123,11 @@ func (m *Machine) callStandbyLocked(s *stream, request *api.PairRequest, timeout
 // sendHeartbeatsLocked blocks until s ends.
 func (m *Machine) sendHeartbeatsLocked(s *stream) {
 	for m.stream == s {
-		if remaining := m.partner.queryTime + heartbeatInterval - m.now(); remaining > 0 {
+		interval := heartbeatInterval
+		if m.isIdleLocked(s) {
+			interval = idleHeartbeatInterval
+		}
+		if remaining := m.partner.queryTime + interval - m.now(); remaining > 0 {
 			m.roleChanged.WaitTimeout(remaining)
 			continue
 		}

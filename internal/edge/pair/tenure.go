@@ -219,6 +219,7 @@ func (t *Tenure) applyLocked(records []replica.Record) (position uint64) {
 		}
 		if strings.HasPrefix(record.Key, replica.PrefixSave) {
 			t.savePosition = position
+			m.noteUseLocked()
 			t.markChangedLocked(record)
 		}
 	}

@@ -1,0 +1,44 @@
+package pair
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// countHeartbeats returns how often the primary hears from its standby in four seconds.
+func (m *testMachine) countHeartbeats() int {
+	readings := map[time.Duration]bool{}
+	for range 400 {
+		m.office.sleep(10 * time.Millisecond)
+		readings[m.tenure.ReadStandbyClock().Time] = true
+	}
+	return len(readings) - 1
+}
+
+func TestIdlePairSendsFewerHeartbeats(t *testing.T) {
+	runPair(t, func(o *testOffice, a, _ *testMachine) {
+		o.sleep(idleDelay + time.Second)
+		require.InDelta(t, 8, a.countHeartbeats(), 1)
+		a.save("x")
+		require.InDelta(t, 20, a.countHeartbeats(), 1)
+	})
+}
+
+func TestIdlePairSurvivesFaults(t *testing.T) {
+	for phase := time.Duration(0); phase < idleHeartbeatInterval; phase += 60 * time.Millisecond {
+		runPair(t, func(o *testOffice, a, b *testMachine) {
+			o.sleep(2*idleDelay + phase)
+			o.cutLAN()
+			o.sleep(10 * time.Second)
+			require.Nil(t, b.tenure, "a split pair keeps its primary")
+			a.save("x")
+		})
+		runPair(t, func(o *testOffice, a, b *testMachine) {
+			o.sleep(2*idleDelay + phase)
+			a.crash()
+			require.Less(t, o.measure(func() { o.waitUntil("a save", func() bool { return b.trySave("x") == nil }) }), 3500*time.Millisecond)
+		})
+	}
+}
