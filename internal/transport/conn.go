@@ -191,7 +191,9 @@ func (c *Conn) requestProbe() {
 }
 
 func (c *Conn) waitForSession(ctx context.Context) (*session, error) {
-	c.hasBeenCalled.Store(true)
+	if c.hasBeenCalled.Store(true); c.options.IsBulk {
+		c.options.Path.noteUse()
+	}
 	var timeout <-chan time.Time
 	for {
 		c.mutex.Lock()

@@ -34,17 +34,21 @@ func CallWithTimeout[Request, Response any](
 // ControlCaller implements control.Caller.
 type ControlCaller struct {
 	client api.ControlClient
+	path   *Path
 }
 
 // NewControlCaller returns a caller on conn, which should carry no bulk data.
 func NewControlCaller(conn *Conn) *ControlCaller {
-	return &ControlCaller{client: api.NewControlClient(conn)}
+	return &ControlCaller{client: api.NewControlClient(conn), path: conn.options.Path}
 }
 
 // Call implements control.Caller.
 func (c *ControlCaller) Call(request *api.HubRequest, timeout time.Duration) (*api.HubResponse, error) {
 	if refusal := refuseOversized(request); refusal != nil {
 		return refusal, nil
+	}
+	if request.GetAcquire() != nil || request.GetCommit() != nil || request.GetLookup() != nil {
+		c.path.noteUse()
 	}
 	if request.GetWatch() != nil || request.GetFollow() != nil || request.GetWaitRecalls() != nil {
 		return CallWithTimeout(c.client.Call, request, timeout, multiplexed{}, longPoll{})

@@ -1,7 +1,10 @@
 package transport
 
 // RecordLoss makes the path lossy.
-func (p *Path) RecordLoss() { p.lossTime.Store(int64(readClock())) }
+func (p *Path) RecordLoss() {
+	p.lossTime.Store(int64(readClock()))
+	p.noteUse()
+}
 
 // ForgetLosses has the effect of mirrorLinger without a loss.
 func (p *Path) ForgetLosses() { p.lossTime.Store(0) }
@@ -28,3 +31,6 @@ func (c *mirroredConn) countMirrors() int {
 	defer c.mutex.Unlock()
 	return len(c.mirrorQueues)
 }
+
+// ForgetUse acts as if mirrorIdleTimeout had passed.
+func (p *Path) ForgetUse() { p.useTime.Store(int64(readClock() - mirrorIdleTimeout)) }

@@ -19,7 +19,9 @@ import (
 const (
 	mirrorCount = 2
 	// Mirrors are closed after mirrorLinger without a loss on the path.
-	mirrorLinger      = 10 * time.Minute
+	mirrorLinger = 10 * time.Minute
+	// They are also closed while the office is idle, because they double the cost of its heartbeats.
+	mirrorIdleTimeout = 2 * time.Minute
 	mirrorRedialDelay = 5 * time.Second
 	connectionIDLabel = "EXPORTER-leasefs-mirror"
 	connectionIDBytes = 16
@@ -28,6 +30,17 @@ const (
 // Path is shared by the Conns that cross one link, so that each learns of the losses of all.
 type Path struct {
 	lossTime atomic.Int64 // 0 before the first loss
+	useTime  atomic.Int64 // of the last call that a user may have waited for
+}
+
+func (p *Path) noteUse() {
+	if p != nil {
+		p.useTime.Store(int64(readClock()))
+	}
+}
+
+func (p *Path) isInUse(now time.Duration) bool {
+	return now-time.Duration(p.useTime.Load()) < mirrorIdleTimeout
 }
 
 func (p *Path) isLossy(now time.Duration) bool {
@@ -52,7 +65,7 @@ func (m *monitor) updateMirrors(now time.Duration) {
 		s.lossCount = lossCount
 		path.lossTime.Store(int64(now))
 	}
-	switch needsMirrors := path.isLossy(now) && m.hasBeenCalled.Load(); {
+	switch needsMirrors := path.isLossy(now) && path.isInUse(now) && m.hasBeenCalled.Load(); {
 	case needsMirrors && s.stopMirrors == nil:
 		var ctx context.Context
 		ctx, s.stopMirrors = context.WithCancel(m.ctx)

@@ -49,3 +49,15 @@ func TestMirrorsCloseAfterTheLossesEnd(t *testing.T) {
 	hub.releasePolls()
 	require.NoError(t, polls.Wait())
 }
+
+func TestMirrorsExistOnlyWhileTheOfficeWorks(t *testing.T) {
+	t.Parallel()
+	hub, conn, path, polls := dialLossyPath(t)
+	path.ForgetUse()
+	require.Eventually(t, func() bool { return conn.CountMirrors() == 0 }, timeout, time.Millisecond)
+	_, err := callEcho(conn, &api.HubRequest{Body: &api.HubRequest_Acquire{Acquire: &api.AcquireRequest{}}})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return conn.CountMirrors() > 0 }, timeout, time.Millisecond)
+	hub.releasePolls()
+	require.NoError(t, polls.Wait())
+}
