@@ -122,7 +122,7 @@ func (e *edge) start() error {
 	e.serveFileMethods()
 	startConsole()
 	e.hubs.Watch(e.followHubs)
-	e.releaseMemoryWhenIdle()
+	e.releaseMemoryWhenIdle(store)
 	e.maintainCertificates(func(ctx context.Context) error {
 		if err := enroll.MaintainFiler(ctx, e.credentials, e.config.CredentialsDirectory, e.controlConn); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 
 	"leasefs/internal/chunk"
 	"leasefs/internal/edge/filestore/freelist"
+	"leasefs/internal/kv/pebblekv"
 )
 
 const (
@@ -18,13 +19,14 @@ const (
 
 // releaseMemoryWhenIdle returns memory to the system once after each period of work. The runtime alone
 // keeps twice the live heap, and frees pooled buffers only after minutes.
-func (p *process) releaseMemoryWhenIdle() {
+func (p *process) releaseMemoryWhenIdle(store *pebblekv.Store) {
 	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var checkedBytes, releasedBytes uint64
 	p.runPeriodically(memoryCheckInterval, memoryCheckInterval, func() {
 		metrics.Read(sample)
 		allocatedBytes := sample[0].Value.Uint64()
 		if allocatedBytes-checkedBytes < busyAllocationBytes && allocatedBytes-releasedBytes >= busyAllocationBytes {
+			store.EvictCache()
 			freelist.ReleaseAll()
 			chunk.ReleaseEncoders()
 			runtime.GC() // a sync.Pool is emptied by its second collection

@@ -61,8 +61,11 @@ type Config struct {
 // namePattern admits nothing that is syntax in smb.conf, passwd, smbpasswd or a command line.
 var namePattern = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.-]*$`)
 
+// maxGroupLength is not part of groupPattern, where it would take 4 MB in every process.
+const maxGroupLength = 256
+
 // groupPattern also admits spaces, since a group is quoted.
-var groupPattern = regexp.MustCompile(`^[\pL\pN_][\pL\pN_. -]{0,255}$`)
+var groupPattern = regexp.MustCompile(`^[\pL\pN_][\pL\pN_. -]*$`)
 
 func validateName(role, name string) error {
 	if !namePattern.MatchString(name) || utf8.RuneCountInString(name) > 64 {
@@ -106,7 +109,7 @@ func (c *Config) validate() error {
 			problems = append(problems, errors.New("SMB domain needs a group to admit"))
 		}
 		for _, group := range domain.Groups {
-			if !groupPattern.MatchString(group) {
+			if !groupPattern.MatchString(group) || utf8.RuneCountInString(group) > maxGroupLength {
 				problems = append(problems, fmt.Errorf("SMB group %q must be a SID, or a name of letters, digits, spaces, '_', '.' or '-'", group))
 			}
 		}

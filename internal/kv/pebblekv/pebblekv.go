@@ -41,13 +41,14 @@ var (
 type Store struct {
 	reader
 	database    *pebble.DB
+	cache       *pebble.Cache
 	lock        *flock.Flock
 	fingerprint string
 }
 
 // Open opens or creates the database in directory, with the small caches of a filer.
 func Open(directory string, logger *slog.Logger) (*Store, error) {
-	return openWithOptions(directory, logger, &pebble.Options{CacheSize: 64 << 20, MemTableSize: 16 << 20})
+	return openWithOptions(directory, logger, &pebble.Options{CacheSize: 64 << 20, MemTableSize: 4 << 20})
 }
 
 // OpenLarge is Open for a database that holds the whole tree and takes sustained writes. The format is the same.
@@ -104,6 +105,8 @@ func openDatabase(options *pebble.Options, directory string, logger failStopLogg
 	// The default scheduler polls every 100 ms, which is most of an idle node's CPU time. The poll only
 	// notices a raised concurrency limit, which each flush or compaction also does.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Cache = pebble.NewCache(options.CacheSize)
+	defer options.Cache.Unref() // the database holds a reference of its own
 	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, markCorruption(err)
@@ -111,8 +114,11 @@ func openDatabase(options *pebble.Options, directory string, logger failStopLogg
 	if err := checkFormat(database); err != nil {
 		return nil, errors.Join(markCorruption(err), database.Close())
 	}
-	return &Store{reader: reader{database, logger}, database: database}, nil
+	return &Store{reader: reader{database, logger}, database: database, cache: options.Cache}, nil
 }
+
+// EvictCache frees the cached table blocks.
+func (s *Store) EvictCache() { s.cache.Reserve(int(s.cache.MaxSize()))() }
 
 func markCorruption(err error) error {
 	if pebble.IsCorruptionError(err) {
