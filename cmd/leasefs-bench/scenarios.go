@@ -79,6 +79,7 @@ func addPeakFlags(flags *pflag.FlagSet, peak *bench.MorningPeak) {
 	addCountFlag(flags, &peak.WriteOpenCount, "opens", 30_000, "number of write-opens; there are as many read-only opens")
 	flags.DurationVar(&peak.Duration, "duration", 10*time.Minute, "length of the schedule")
 	addSizeFlag(flags, &peak.MeanBytes, "mean-size", 0, "mean file size (default 2 MB, or less to keep the tree under 4 GB)")
+	addCountFlag(flags, &peak.UserCount, "users", 1, "number of users in each office; more than 1 needs root")
 	flags.DurationVar(&peak.IdleTime, "idle", 0, "also measure the change feed, and the idle cluster for this long at the end")
 }
 

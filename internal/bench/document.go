@@ -72,14 +72,14 @@ func (d *document) create(o *office) error {
 		return nil
 	}
 	path := o.getPath(d.path)
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
 		return err
 	}
 	return d.writeFile(path, d.versions[0], false)
 }
 
 func (d *document) writeFile(path string, content layout, isSynced bool) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err
 	}
@@ -209,7 +209,7 @@ func (s *editSession) abandon() {
 	s.isAbandoned.Store(true)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.record.EndTime = never
+	s.record.EndTime, s.record.IsInterrupted = never, true
 }
 
 // getSiblingPath returns the document's path in the session's office with another extension.

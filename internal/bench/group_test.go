@@ -100,7 +100,10 @@ func TestMergedRecordsShowViolations(t *testing.T) {
 		errs = append(errs, replaceDocuments(t.Context(), writer, []*document{stale}))
 		session, _, err := contested.openForEditing(o)
 		_, startErr := e.group.agreeOnStartTime("keep the file open for longer than the clock skew")
-		_, touchErr := stale.touch(o)
+		var touchErr error
+		if e.group.isFirst() {
+			_, touchErr = stale.touch(o)
+		}
 		return errors.Join(append(errs, err, startErr, touchErr, session.close(), e.mergeSessions())...)
 	})
 	require.NoError(t, errors.Join(errs...))

@@ -40,6 +40,7 @@ type MorningPeak struct {
 	OfficeCount    int
 	WriteOpenCount int
 	Duration       time.Duration
+	UserCount      int   // per office; above 1 it needs root
 	MeanBytes      int64 // 0 selects defaultMeanBytes, or less to keep the tree under maxTreeBytes
 
 	// LargeUploadBytes, if not 0, is the size of three files that an office saves at the start.
@@ -132,6 +133,9 @@ func (p MorningPeak) prepare(ctx context.Context, e *environment) (*peakRun, err
 		return nil, err
 	}
 
+	if err := r.admitUsers(); err != nil {
+		return nil, err
+	}
 	rtts := append(spreadRTTs(p.OfficeCount), nearbyRTT)
 	if p.Backlog.LeaseCount > 0 {
 		rtts = append(rtts, typicalRTT)
@@ -236,7 +240,7 @@ func (r *peakRun) driveSchedule(ctx context.Context) error {
 			record.ArrivalCount++
 			record.MaxLag = max(record.MaxLag, time.Since(r.startTime)-a.time)
 		})
-		operations.Go(func() { r.runArrival(a) })
+		operations.Go(func() { r.runAsUser(a, r.runArrival) })
 	}
 	isDrained := make(chan struct{})
 	go func() { operations.Wait(); close(isDrained) }()
@@ -291,7 +295,7 @@ func (r *peakRun) runArrival(a arrival) {
 
 func (r *peakRun) editAndClose(session *editSession, a arrival) error {
 	ownerPath := session.getSiblingPath(".dwl")
-	err := os.WriteFile(ownerPath, []byte(session.office.name), 0o644)
+	err := os.WriteFile(ownerPath, []byte(session.office.name), 0o666)
 	time.Sleep(a.holdTime)
 	if a.isSaved && err == nil {
 		var saveTime time.Duration

@@ -35,6 +35,7 @@ type sessionRecord struct {
 	ReadVersion          int // unknownVersion unless it was verified
 	SavedVersion         int // 0 without a save
 	IsAcknowledged       bool
+	IsInterrupted        bool
 }
 
 func newSessionRecord(officeName string) *sessionRecord {
@@ -58,9 +59,11 @@ func (l sessionLog) findLastGrant(deadline time.Duration, isMatch func(*sessionR
 }
 
 // checkRefusal returns errInUse if a session of another office overlaps the refused open, or else a violation.
+// A session that a failover has interrupted also excludes the other users of its own office.
 func (l sessionLog) checkRefusal(refused *sessionRecord, skew time.Duration) error {
 	for _, other := range l {
-		if other.Office != refused.Office && other.CallTime < refused.AnswerTime+skew && other.EndTime+skew > refused.CallTime {
+		isRival := other.Office != refused.Office || other.IsInterrupted
+		if isRival && other.CallTime < refused.AnswerTime+skew && other.EndTime+skew > refused.CallTime {
 			return errInUse
 		}
 	}

@@ -19,8 +19,8 @@ const (
 	roleStandby = "standby"
 )
 
-// idleSettleTime lets the filers finish their background work and release its memory.
-const idleSettleTime = 35 * time.Second
+// idleSettleTime lets the filers return their shared leases, and then release their memory.
+const idleSettleTime = 170 * time.Second
 
 // usage is the resources that the cluster has used in a period.
 type usage struct {

@@ -276,7 +276,7 @@ func (n *node) pollStatus(ctx context.Context) {
 		if n.state == NodeRunning && ctx.Err() == nil && !isBusy {
 			n.report, n.reportTime = report, requestTime
 		}
-		interval := settledPollInterval
+		interval := max(settledPollInterval, time.Duration(len(c.nodes))*10*time.Millisecond)
 		if n.office != nil {
 			n.office.choosePrimaryLocked()
 		}
