@@ -45,3 +45,52 @@ At `5a5657a` a LibreOffice save was refused although none of its steps took more
 colleague's blocked create, unlink or rename as stalling her save, but not a blocked lookup, which holds the same kernel lock
 in shared mode. Lookups now count (`TestSessionOutlastsAColleaguesSlowLookupInTheSameDirectory`). That this caused the refusal
 is an inference from the timing.
+
+## Stalls of any length
+
+The 8 s bound remained a defect: at `9ecbe1b`, six clusters on 4-core machines with a load average near 20 refused 4 of 21,496
+saves, each after a step of 10 to 20 s. Reading the code showed three more holes, and each has a test that fails there.
+
+- A recall that had waited 1 s was accepted at the next moment without a handle, even in mid-save.
+- Calls under 50 ms did not count as stalls, and a recall woke exactly between two of them.
+- A pause of the filer under 1 s was not noticed, although a recall needs only 100 ms.
+
+| Option | Outcome |
+|---|---|
+| A larger bound | Moves the failure. Not built. |
+| Never wait for the WAN under the kernel's lock: return `ESTALE` and wait in the retry's revalidation | Spends the kernel's only retry, which opens need. Not built. |
+| Ask `/proc` whether her process has a blocked thread | One process can serve many documents, and the simulation could not run it. Not built. |
+| **An idle timer that stops while the directory is locked or the process is paused** | Chosen. |
+
+A stopped timer needs three limits.
+
+| Case | Limit |
+|---|---|
+| Calls of two offices each hold the lock that the other's recall waits for | After 8 s the recall is refused, where it used to be granted. That can be a wrong refusal, if she had closed the file less than 100 ms before the stall. |
+| A script keeps the directory locked | The kernel's lock is fair, so after 16 slow requests of one user her step cannot be queued behind that user. |
+| A call waits for the session that it stalls | Her own directory operation stops no timer, and no single call stops one for more than a minute. |
+
+I missed the last case, and `test/posix` hung in a directory rename for ten minutes.
+
+Some stalls are invisible to the filer, such as one on her own computer. So a temporary file that she writes while editing now
+keeps her lock for 30 s instead of 2 s. The price is that a failed save blocks other offices for that long. The objection to the 10 s
+linger above applies too, so such a member may rename but not write-open. My first version derived that state from the
+timer. A failover reset the timer, and the fault test found a write-open of a stale branch 36 s after a failed save. The state is now a flag, and a suspended
+member is not replicated.
+
+## `ESTALE`
+
+A write-open that brings a new version returns `ESTALE` if a reader has the old node open or the owner has changed. The kernel
+retries once. I logged both attempts of the 5 failures in about 43,000 opens: in each the fence differed, so the lease had left and come
+back. Its reservation lasted 500 ms of wall time, and any colleague's operation on the name cleared it.
+
+The reservation now belongs to the caller and uses the idle timer, for 2 s, which also covers Samba's retry. A create that finds the name
+taken gets one too. If the retry still fails, somebody replaced the file or moved its directory during the call, and it is refused as in use.
+Opening the new version under the old node was not built: `fstat` goes by node, and would give the old size.
+
+## The first 5 s of an outage
+
+An operation that needs the hub waits until 5 s after the last renewal. I left that. In 416 faults, 40 write-opens waited through the end of a cut of
+2 to 5 s and then succeeded, 16 of them through one of over 3 s; a shorter timeout refuses those. A silent hub node
+looks like a cut for up to 1.7 s (`connection-liveness.md`), an election follows, and the last renewal can be 1 s old. Lookups and creates
+would not be refused by an earlier timeout, but would give stale misses and colliding files after each flicker.

@@ -41,3 +41,21 @@ with the hub, and the head falls back to hers. She saves from what she read, and
 Dropping the exemption would make a copy whenever a user overwrites her own file without reading it. The record instead notes
 whether the version that she last read has another author, and the exemption holds only if it has not
 (`TestOwnHeadIsKeptWhenItsAuthorSavesFromARejectedVersion`).
+
+## Reads that do not count
+
+The fault test lost a save at `9ecbe1b`, once in 21,496. She had read the head. In an outage she read a colleague's uncommitted version, which
+did not count. That version was rejected, the head fell back to the one in her record, and her save replaced it without a copy.
+"An outdated record only means a needless copy" was wrong. A read that does not count now clears the record, since her editor may show either version.
+
+Two more ways to lack a record came from reading the code with that in mind. Her first read could be of a node that had just been superseded, which was
+not recorded. And a program whose working directory was moved saved under a path without a record; the fault test showed the harmless side of
+this, a needless copy. A directory's node now remembers its last 16 paths. A second record by directory ID would also survive a failover, but doubles
+the writes, and a working directory does not survive one.
+
+## Reads beside a temporary file
+
+Such a read was taken for a step of a save if the temporary file still existed when she replaced the document. The leftover of a failed save
+therefore made a needless copy: 12 in 21,496 saves. And a temporary file older than 2 s was ignored, so a stalled save could replace an unseen head.
+The read is now void if one of those very files replaces the document, or if she writes, beside one, through a handle that has not read.
+A save that copies its temporary file to a second one after reading the document is no longer recognized; none in the traces does.
