@@ -1,49 +1,111 @@
-# An audit from outside
+# An independent audit of the promises
 
-The tests were written with the code, so they share its assumptions. This audit used only the promises, the README and
-`docs/`. Throwaway Python scripts drove `leasefs dev` clusters through the mounts, `smbclient` and the commands, logged
-file operations with their results, and compared the offices' trees with the expected ones. Clusters had one to three
-offices, terms of 3, 5 and 10 s, and round trips of 40 to 250 ms. The machine was overloaded, so the times are rough.
+The fault test and the simulation were written together with the product, and share its assumptions. The client and checker in `test/audit`
+were written from the design's promises, the README and `docs/` alone. The product's source was first read after the checker had findings.
 
-The audit began on `e19cc73`. The rows marked "both" were repeated on `177dd20`, after the fixes. Each scenario ran one to
-three times. No acknowledged save was lost, and no two offices held a valid lock at once.
+```sh
+go build -o /tmp/bin/ ./cmd/leasefs ./test/audit
+sudo /tmp/bin/audit run --leasefs /tmp/bin/leasefs --minio .tools/bin/minio --directory /tmp/audit --duration 7m > record.jsonl
+/tmp/bin/audit check record.jsonl
+```
 
-## What was checked
+## The promises
 
-| Claim | How | Runs |
+| Promise | Source | Rule |
 |---|---|---|
-| P1 | A save, then at once `kill`, `pause` or `wipe` of the primary, the standby or a hub node. An 8 MB save, `kill`, `wait-committed`. Cut, save, kill one or both filers. All hub nodes killed. A write-through save, then the primary wiped and the old standby started. | both |
-| P2 | With a file open in one office, another tries open, truncate, unlink, rename from and onto it, chmod, utime and another letter case. Three offices increment a counter, and race `O_EXCL` and `mkdir`. The lock across a failover. | both |
-| P3 | Write-opens in turn after appends, saves by rename and `sed -i`; after delete and recreate; after a directory is moved and recreated; just after `heal`. The stale label, the `:version` stream and the status file in an outage. | both |
-| P4 | Write-opens of 11 files polled during a cut: the first grant came 5.9 to 6.1 s after the cut, with a term of 5 s and a wait of 6.36 s from the last renewal. Both filers paused: 12.5 s for a wait of 12.47 s, and 6.3 s for 6.36 s. | both |
-| P5 | Saves past expiry in place, by append, by rename and through `.bak`; a first save after `heal`; a save closed before expiry; an uncontended save; an editor without a handle; colliding new files and directories; `end-session`. | both |
-| Races | An open file renamed; `a` to `b` against `b` to `a`; two directory moves that would form a cycle; a move between directories in an outage; work for a removed directory; a colleague edits a growing conflict copy; a save to a path that leads to another entry. | both |
-| The mount | 28 odd names, 255 and 256 bytes, non-root users. `cp -a`, `rsync`, `tar`, `git`, a sparse 5 GiB file, `mmap`, extended attributes, nanosecond times, a read handle that keeps its version. | both |
-| SMB | Sharing violations for put, delete and rename; case and normalization; a stream; an Excel save; a killed client; failover; no guest access. | both |
-| Commands | `locks`, `stat`, `history`, `restore`, `conflicts list` and `resolve`. | both |
-| The local cluster | 30 invalid command lines. `down` and `up` with 244 files, and with an uncommitted save. MinIO as the object store, also frozen. A LAN cut, then the WAN too. A lock held for two terms during a 40 MB upload at 250 ms. One office, one hub node, one shard. `leasefs demo`, which took 20 s. | once |
+| P1: a save that `fsync`, `close` or `rename` acknowledged survives the loss of either filer, the crash of both, and failures of the hub and the object store | Design, guarantees | `P1-durable` |
+| Nobody's work is silently overwritten, not by an editor without a handle or a stalled save either | Design, guarantees | `P1-durable` |
+| A file created while cut off is kept, as a conflict copy if its name was taken | Architecture | `P1-durable` |
+| P2: one office at a time can write a file; after a failover it stays locked for one term | Design, guarantees | `P2-P4-exclusion` |
+| P2: a commit with a stale fencing number is rejected | Design | `P2-fence` |
+| An exclusive create succeeds in one office | Guarantees | `P2-create` |
+| After the term, a cut-off office refuses new write-opens | Guarantees | `P2-expiry` |
+| P3: a write-open sees every earlier commit; only a reopen can show a branch, labeled | Design, guarantees | `P3-write-open` |
+| P3: an older version is labeled stale within 10 s, and a label identifies the bytes | Design, guarantees | `P3-stale-label`, `P3-version-label` |
+| P4: nothing is granted before the term and the margin have passed, whether or not the file is open | Design | `P2-P4-exclusion`, `P4-idle-lease` |
+| P5: an edit under an expired lease is in a conflict copy, named for its office and user | Design, for-engineers | `P5-copy` |
+| Each conflict copy has a cause | Guarantees | `conflict-cause` |
+| No reader finds a document torn or missing; a handle keeps its version | Guarantees, mount | `integrity`, `presence` |
+| Moves and removals last, and one path leads to each name | Architecture, recovery | `namespace` |
+| An open file keeps saving while the link, the hub or the object store is down | Guarantees | `save-progress` |
+| An open fails only for a listed cause, with the listed error | Design, mount | `refusal` |
+| The offline marker is there during an outage, and only then | Mount | `offline-marker` |
+| Nodes with empty disks catch up; afterwards all offices and `export` agree, `fsck` passes and every file can be edited | Guarantees, recovery | `convergence` |
 
-## Findings
+These promises are not checked by this audit:
 
-| | Finding | Outcome |
-|---|---|---|
-| 1 | After a takeover by a machine that was not in sync, a user's first read and save of another office's file made a conflict copy, also for new files and after a restart. | Narrowed. The lost records matter only for a file with older versions, and only for 7 days. The repro passes; a needless copy is still possible within those limits. |
-| 2 | An open file that was renamed did not commit until it was closed, and `wait-committed` hung. So it did after an unlink. | Fixed and rechecked. Other offices still see an unlinked open file until it is closed. |
-| 3 | Another office moved and recreated a directory while a cut-off user had a file open in it. Her save by rename then became the head in the new directory, and the new file became the conflict copy. | Fixed and rechecked: her save is the copy. |
-| 4 | After `close` and `wait-committed`, the office that had lost its lease showed its branch for a few more seconds. | Fixed and rechecked. |
-| 5 | The first operation after a cut that needs an unleased name blocks for 4.6 to 5.5 s. That uses up a term of 3 or 5 s. | Kept: the wait must outlast a hub election. |
-| 6 | A file that was just created and closed gives `ENOENT` in another office until it commits. | Kept: P3 starts at the commit. |
-| 7 | After a case-only rename, Previous Versions over SMB does not find the older versions. `.snapshots` on the mount does. | Open. |
-| 8 | After an outage or a failover, `cat` and then an overwrite keeps the other office's version as a conflict copy. `for-engineers.md` did not say so. | The behavior is intended. The page was corrected. |
-| 9 | Blind overwrites that alternate between offices or users make a conflict copy each time. `git` leaves such copies of `COMMIT_EDITMSG`. | Intended: they look like an editor without a handle. |
+- Times: open wait, recovery times, refusal "at once", the virtual IP's move. The checker allows 5 s after each repair.
+- Faults: clock drift, packet loss, flipped bits, full, stalled or rolled-back disks, and rebuilding the hub.
+- Features: retention, `restore`, snapshots, pins, `drain`, `end-session`, the audit log, import, upgrades and changes of hub membership.
+- Semantics: POSIX details, name folding, permissions and ACLs, byte-range locks, and that cached files stay readable in an outage.
+- Security: enrollment, revocation and encryption.
 
-Two reports were the audit's own mistakes. A conflict copy seemed to outlive `conflicts resolve`, but `--directory` had sent
-the command to `office0` although the path was in another office's mount. An unsynced write seemed to become the head in
-a failover, but the script had started a child process, whose inherited descriptor was closed and so acknowledged the write.
+## Method
 
-## Not checked
+Each office has a mount client and an SMB client, with two users each. Together they start 50 edit sessions, 50 reads and 10 creates, moves or
+removals a second. The 400 documents are Zipf-distributed, 50 KB to 8 MB, and saved in seven styles. One session in 50 outlasts the lease term of
+10 s. Each file holds the ID of its save and a checksum, and the record names the save that it was derived from. Commit times and fencing numbers
+come from `leasefs history`. A version that survives only in a `.bak` file or in the history counts as lost.
 
-Clock faults, power loss, full or corrupt disks, packet loss and one-way cuts; the default term of 30 minutes; garbage
-collection, pins, import, export, `fsck` and hub restore; enrollment, the console, keepalived, NT ACLs and Active
-Directory; `dev up` without root; a client that disconnects in mid-write; races that need a crash at an exact protocol
-step; every speed claim.
+On one machine (8 cores, four offices at 30 to 250 ms), faults of links, filers, hub nodes and MinIO overlap at random. On 11 machines (three hub nodes,
+three pairs, MinIO and the SMB clients; no added delay), filers and hub nodes lose power and their unsynced writes, links are cut and MinIO is killed.
+Enrollment worked as `docs/operations.md` says. The machines had no systemd, so the package and its units were not tested.
+
+## Results
+
+| Commit | Machines | Runs | Faults | Write-opens | Acknowledged saves | Lost | Torn |
+|---|---|---|---|---|---|---|---|
+| 9ecbe1b | 1 | 4 | 173 | 58,250 | 49,166 | 0 | 0 |
+| 9ecbe1b | 11, filers of 2 cores | 1 | 38, with 23 power losses | 14,985 | 13,404 | **1** | 0 |
+| 516a708 | 1 | 2 | 93 | 32,573 | 28,273 | 0 | 0 |
+| The fixes below, just before 8439202 | 1 | 2 | 105 | 34,989 | 31,019 | 0; see the last client error | 0 |
+| The same | 11, filers of 4 cores | 1 | 22, with 11 power losses | 18,023 | 15,780 | 0 | 0 |
+
+No run was free of findings. In the first run on 11 machines, one office's median save took up to 6 s, against 0.1 s elsewhere; the cause was not
+measured. Those stalls exposed findings 1 and 2. The later runs had none like them, so the evidence for these two fixes is their tests.
+
+### Fixed in the product
+
+| | Finding | Cause | Test |
+|---|---|---|---|
+| 1 | A stalled save replaced another office's version without a conflict copy. | Its edit session ended between the two renames, and its temporary file had been published. The second rename then counted as no save, and dropped the displaced version. | `TestUnseenHeadIsKeptIfTheSessionEndsBetweenTwoRenames` |
+| 2 | A directory hung for five minutes, until a failover, and a save did not commit. | A rename waited for a commit group that was held back for a session which that same rename kept alive. | `TestRenameDoesNotWaitForACommitThatItHoldsBack` |
+| 3 | An SMB flush on a filer that was alone never returned. | `strace` shows Samba 4.17 finishing the failed `fsync` and sending nothing. Reporting success would break P1, so the filer ends that connection. | `TestFailedFlushReturnsAnError` |
+| 4 | Closed documents stayed locked for minutes, and their user's write-opens succeeded without a lease. | Any open temporary file, here that of finding 3, counted as a save of every document that she later edited beside it. | `TestEarlierTemporaryFileKeepsNoDocumentLocked` |
+| 5 | About 1 save in 500 made a needless conflict copy. | A read did not count while its user had an unrelated temporary file in the directory. | `internal/edge/vfs/seen_test.go` |
+| 6 | After a save had failed between its renames, the office found the document missing for 25 s, although newer commits existed. | The interrupted session outlived its lease. | |
+
+For finding 1, 64 variations of the stall, the cut and the failover all kept the copy, and so did a replay through Samba. Each had put the long
+stall into the wrong save. Reading every caller of `noteSave` found the discarded result.
+
+### Open
+
+The checker still reports these. None loses work. The counts are from the last three runs, with 46,799 saves.
+
+| Finding | Count |
+|---|---|
+| A needless conflict copy, nearly always after a save that truncates through a second handle while its user has a temporary file in the directory. The filer cannot tell that from a copy of the temporary file. | 12 |
+| A refused write-open of a closed file. In the case that was traced, a failed save's temporary file kept the lock, as it may for 30 s. | 10 |
+| A save that closes its document loses it to another office, or times out over SMB. | 4 |
+| A read-only open on the mount failed with `EACCES`. Not explained. | 2 |
+| A reopen that the checker cannot match to an earlier handle after both filers had failed, and a connection reset outside any fault. Not explained. | 3 |
+| A conflict copy keeps its first user's name after a colleague's save has replaced its content. | 1 |
+
+### Where the documentation was wrong
+
+- Over SMB, an uncached directory in a cut-off office is a missing path, not `HOST_UNREACHABLE`. One office saw that for every document for 22 s, when
+  its link was cut just after a takeover by a machine that had been out of sync.
+- Removing a file that a colleague has open turns her later saves into a conflict copy.
+- Work that arrives for a removed directory restores the directory.
+- A handle that died with its filer counts as open for one more term, so its user's reopen can show her branch.
+
+The checker accepts all four. The last also covers every session that overlaps a fault of its office's standby, which is more than necessary.
+
+### Where the client or the checker was wrong
+
+- go-smb2 does not share delete access, so a reader and a rename in one office exclude each other, as on any SMB server.
+- A reopen of a branch was taken for a second grant, and a write-open whose read failed for no open at all.
+- A client on a standby recorded 18,000 failures to use a mount that was not there.
+- A save without a handle, or the creation of a missing document, is newer than the head that it replaces without deriving from it.
+- `os.Remove` tries `rmdir` after a failed `unlink`. One file was reported lost after a removal that had returned `ENOENT`. Its filer was failing
+  changes with `EROFS` at the time, so the `unlink` presumably took effect without being acknowledged. The client now records the first error.

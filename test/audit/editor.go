@@ -102,12 +102,15 @@ func (s *session) openForWriting(shouldRead bool) (err error) {
 	e := s.beginEvent(kindOpen)
 	s.handle, err = s.openDocument(os.O_RDWR)
 	e.End = getTime()
-	if err == nil && shouldRead {
-		if err = s.readContent(s.handle, &e, 0); err != nil {
-			e.End = getTime()
-		}
+	if err != nil || !shouldRead {
+		recordEvent(e, err)
+		return err
 	}
-	recordEvent(e, err)
+	read := s.beginEvent(kindRead)
+	if err = s.readContent(s.handle, &e, 0); err != nil {
+		recordEvent(read, err)
+	}
+	recordEvent(e, nil)
 	return err
 }
 

@@ -104,6 +104,12 @@ func (c *checker) isReopen(open event) bool {
 	})
 }
 
+// isBranchReopen reports whether open is no grant, but continues an edit session that has lost its lease.
+func (c *checker) isBranchReopen(open event) bool {
+	session := event{Office: open.Office, Start: c.getSessionStart(open), End: open.End}
+	return (open.Label.Branch || !open.Label.Known) && c.isReopen(open) && c.mayHaveLostLease(session)
+}
+
 // getReopenDeadline returns when the edit session of e ends. A file whose handle died with its filer counts as open
 // for one more term.
 func (c *checker) getReopenDeadline(e event) time.Duration {
@@ -171,7 +177,7 @@ func (c *checker) checkExclusion(v *verdict) {
 				}
 				return expiry <= min(outage.End, open.End) && outage.End >= c.getSessionStart(hold)
 			})
-			v.require(open.Error != "" || isExpired, "two offices had a file open for writing before a lease could expire", hold, open)
+			v.require(open.Error != "" || isExpired || c.isBranchReopen(open), "two offices had a file open for writing before a lease could expire", hold, open)
 		}
 	}
 }
@@ -198,7 +204,7 @@ func (c *checker) checkWriteOpens(v *verdict) {
 	for _, open := range c.getSuccesses(kindOpen) {
 		head := c.getHead(open.Path, open.Start-clockTolerance)
 		if open.Content != "" && head.Content != "" {
-			v.require(c.isAtLeast(open.Content, head) || (open.Label.Branch || !open.Label.Known) && c.isReopen(open),
+			v.require(c.isAtLeast(open.Content, head) || c.isBranchReopen(open),
 				"a write-open missed an earlier commit", open, head)
 		}
 	}
@@ -209,7 +215,9 @@ func (c *checker) checkStaleLabels(v *verdict) {
 		head := c.getHead(read.Path, read.Start-labelDelay)
 		if read.Label.Known && !read.Torn && head.Content != "" && !c.isAtLeast(read.Content, head) {
 			// The SMB stream describes the path and not the handle, so it can be that of a later version.
-			isLaterLabel := read.Transport == transportSMB && read.Label.Version >= head.Label.Version
+			// An editor without a handle can have replaced head with an uncommitted save that does not derive from it.
+			isLaterLabel := (read.Transport == transportSMB || read.Label.Uncommitted && path.Ext(read.Path) == styleNoHandle) &&
+				read.Label.Version >= head.Label.Version
 			v.require(read.Label.Stale || read.Label.Branch || isLaterLabel, "an outdated version was not labeled stale", read, head)
 		}
 	}
@@ -238,7 +246,7 @@ func (c *checker) checkIdleLeases(v *verdict) {
 				continue
 			}
 			if proof, isHeld := proofs[open.Path]; isHeld && open.Office != cut.Office {
-				v.require(open.Error != "", "a cut-off office's lease was granted before the regrant wait had passed", cut, proof, open)
+				v.require(open.Error != "" || c.isBranchReopen(open), "a cut-off office's lease was granted before the regrant wait had passed", cut, proof, open)
 			} else if open.Office == cut.Office && open.Error == "" && open.Label.Known && !open.Label.Branch {
 				proofs[open.Path] = open
 			}

@@ -61,8 +61,16 @@ func newMountConnector(root string, firstUID int) connector {
 }
 
 func (m mountShare) resolvePath(path string) string { return filepath.Join(string(m), path) }
-func (m mountShare) Remove(path string) error       { return os.Remove(m.resolvePath(path)) }
 func (m mountShare) release(error)                  {}
+
+// Remove avoids os.Remove, which reports the error of a second call if the outcome of the first is unknown.
+func (m mountShare) Remove(path string) error {
+	err := unix.Unlink(m.resolvePath(path))
+	if errors.Is(err, unix.EISDIR) {
+		return unix.Rmdir(m.resolvePath(path))
+	}
+	return err
+}
 
 func (m mountShare) Mkdir(path string, mode fs.FileMode) error {
 	return os.Mkdir(m.resolvePath(path), mode)
