@@ -73,7 +73,7 @@ measured. Those stalls exposed findings 1 and 2. The later runs had none like th
 | 3 | An SMB flush on a filer that was alone never returned. | `strace` shows Samba 4.17 finishing the failed `fsync` and sending nothing. Reporting success would break P1, so the filer ends that connection. | `TestFailedFlushReturnsAnError` |
 | 4 | Closed documents stayed locked for minutes, and their user's write-opens succeeded without a lease. | Any open temporary file, here that of finding 3, counted as a save of every document that she later edited beside it. | `TestEarlierTemporaryFileKeepsNoDocumentLocked` |
 | 5 | About 1 save in 500 made a needless conflict copy. | A read did not count while its user had an unrelated temporary file in the directory. | `internal/edge/vfs/seen_test.go` |
-| 6 | After a save had failed between its renames, the office found the document missing for 25 s, although newer commits existed. | The interrupted session outlived its lease. | |
+| 6 | After a save had failed between its renames, the office found the document missing for 25 s, although newer commits existed. | The interrupted session hid the name. Colleagues are now told that the file is in use. | |
 
 For finding 1, 64 variations of the stall, the cut and the failover all kept the copy, and so did a replay through Samba. Each had put the long
 stall into the wrong save. Reading every caller of `noteSave` found the discarded result.
@@ -87,7 +87,7 @@ The checker still reports these. None loses work. The counts are from the last t
 | A needless conflict copy, nearly always after a save that truncates through a second handle while its user has a temporary file in the directory. The filer cannot tell that from a copy of the temporary file. | 12 |
 | A refused write-open of a closed file. In the case that was traced, a failed save's temporary file kept the lock, as it may for 30 s. | 10 |
 | A save that closes its document loses it to another office, or times out over SMB. | 4 |
-| A read-only open on the mount failed with `EACCES`. Not explained. | 2 |
+| A read-only open on the mount failed with `EACCES`, probably by the fix of finding 6. | 2 |
 | A reopen that the checker cannot match to an earlier handle after both filers had failed, and a connection reset outside any fault. Not explained. | 3 |
 | A conflict copy keeps its first user's name after a colleague's save has replaced its content. | 1 |
 
