@@ -19,15 +19,19 @@ const (
 	peerHandOffBytes = 200_000_000
 	// staleTimeout bounds the wait for a system without locks to show another office's save.
 	staleTimeout = 5 * time.Minute
+	// cyclePause exceeds the 5 s after which rclone starts to upload a save.
+	cyclePause = 7 * time.Second
 )
 
 // The rows of the comparison.
 const (
 	rowRepeatOpen  = "repeat write-open"
 	rowMovedOpen   = "write-open after the other office's edit"
+	rowMovedRead   = "write-open and read of 1 MB after the other office's edit"
 	rowSmallCycle  = "edit cycle, 1 MB"
 	rowLargeCycle  = "edit cycle, 20 MB"
 	rowLoadedCycle = "edit cycle, 1 MB, during an upload"
+	rowSpacedCycle = "edit cycle, 1 MB, during an upload, after a pause"
 	rowHandOff     = "hand-off, 200 MB, 1% changed"
 )
 
@@ -81,7 +85,7 @@ func (p Peers) run(ctx context.Context, e *environment) error {
 	if err := runs.Wait(); err != nil {
 		return err
 	}
-	for _, row := range []string{rowRepeatOpen, rowMovedOpen, rowSmallCycle, rowLargeCycle, rowLoadedCycle, rowHandOff} {
+	for _, row := range []string{rowRepeatOpen, rowMovedOpen, rowMovedRead, rowSmallCycle, rowLargeCycle, rowLoadedCycle, rowSpacedCycle, rowHandOff} {
 		for _, own := range systems[:2] {
 			for _, peer := range systems[2:] {
 				ratio := float64(e.computeSeriesPercentile(row+": "+peer.name, 50)) / float64(e.computeSeriesPercentile(row+": "+own.name, 50))
@@ -227,7 +231,10 @@ func (r *peerRun) measureMovedOpen() (time.Duration, error) {
 	if err := r.waitUploaded(); err != nil {
 		return 0, err
 	}
-	return r.touchCurrent(r.second, "moved")
+	startTime := time.Now()
+	openTime, err := r.touchCurrent(r.second, "moved")
+	r.addSamples(rowMovedRead+": "+r.name, time.Since(startTime))
+	return openTime, err
 }
 
 // measureHandOff changes twenty regions, half of them by insertions.
@@ -258,10 +265,15 @@ func (r *peerRun) measureLoadedCycles() error {
 	time.Sleep(2 * settleTime)
 	var err error
 	linkTime := (&office{bitsPerSecond: officeBitsPerSecond}).computeLinkTime(peerUploadBytes)
-	for round := 0; round < r.roundCount && err == nil && time.Since(startTime) < linkTime; round++ {
-		var elapsed time.Duration
-		elapsed, err = r.cycle(r.first, "small", r.generate(smallFileBytes))
-		r.addSamples(rowLoadedCycle+": "+r.name, elapsed)
+	measureRow := func(row string, pause time.Duration) {
+		for round := 0; round < r.roundCount && err == nil && time.Since(startTime)+pause < linkTime; round++ {
+			time.Sleep(pause)
+			var elapsed time.Duration
+			elapsed, err = r.cycle(r.first, "small", r.generate(smallFileBytes))
+			r.addSamples(row+": "+r.name, elapsed)
+		}
 	}
+	measureRow(rowLoadedCycle, 0)
+	measureRow(rowSpacedCycle, cyclePause)
 	return errors.Join(err, r.setLinkRate(setupBitsPerSecond), upload.Wait(), r.waitUploaded())
 }
