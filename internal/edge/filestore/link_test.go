@@ -148,3 +148,25 @@ func TestJoiningStandbyCopiesThePrimarysCache(t *testing.T) {
 		requireDraft(t, standby, draft, data)
 	})
 }
+
+func TestShortFilesArePrefetchedInTheOrderOfTheRequests(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
+		writer, reader := newMachine(t, hub, 0), newMachine(t, hub, 0)
+		var roots []*api.Content
+		for index, size := range []int{9000, 100, 5000} {
+			roots = append(roots, uploadBytes(t, writer, generateBytes(uint64(index), size)))
+		}
+		priorities := make(chan uint64, len(roots))
+		hub.intercept(func(ctx context.Context, getPriority packstore.PriorityFunc) error {
+			priorities <- getPriority().RemainingBytes
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		var actual []uint64
+		for _, root := range roots {
+			reader.Prefetch(root, false)
+			actual = append(actual, <-priorities)
+		}
+		require.IsIncreasing(t, actual)
+	})
+}

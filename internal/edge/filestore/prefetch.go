@@ -14,6 +14,7 @@ const (
 	minReadAhead       = 4 << 20
 	maxReadAhead       = maxPoolSize
 	sequentialDistance = 2 << 20 // the kernel issues the reads of one pass slightly out of order
+	maxOrderedFileSize = 8 << 20 // later requests overtake a longer file
 	maxPrefetchCount   = 1024    // per class; more are ignored
 )
 
@@ -26,6 +27,9 @@ type prefetcher struct {
 
 	mutex   sync.Mutex
 	running map[packstore.Class]map[contentKey]struct{}
+	// queuedBytes sums the short files requested in packstore.ClassPrefetch since none was in progress. It keeps them
+	// in the order of the requests, in which a program is expected to read them.
+	queuedBytes uint64
 }
 
 func newPrefetcher(store *Store) *prefetcher {
@@ -49,9 +53,18 @@ func (s *Store) Prefetch(root *api.Content, isAwaited bool) {
 	if _, isRunning := p.running[class][key]; isRunning || len(p.running[class]) >= maxPrefetchCount {
 		return
 	}
+	priority := packstore.Priority{Class: class, RemainingBytes: root.Size}
+	if !isAwaited {
+		if len(p.running[class]) == 0 && p.limiter.isIdle(class) {
+			p.queuedBytes = 0
+		}
+		if priority.RemainingBytes += p.queuedBytes; root.Size <= maxOrderedFileSize {
+			p.queuedBytes += root.Size
+		}
+	}
 	p.running[class][key] = struct{}{}
 	s.tasks.Go(func() {
-		if err := p.fetchRange(root, 0, min(root.Size, s.estimateCacheCapacity()/2), class, func() bool { return true }); err != nil {
+		if err := p.fetchRange(root, 0, min(root.Size, s.estimateCacheCapacity()/2), priority, func() bool { return true }); err != nil {
 			s.config.Logger.Debug("prefetch stopped", "size", root.Size, "error", err)
 		}
 		p.mutex.Lock()
@@ -62,10 +75,12 @@ func (s *Store) Prefetch(root *api.Content, isAwaited bool) {
 
 // fetchRange starts the downloads of the missing chunks in [start, end), as fast as the limiter admits them.
 // It stops when one fails or isNeeded returns false.
-func (p *prefetcher) fetchRange(root *api.Content, start, end uint64, class packstore.Class, isNeeded func() bool) error {
+func (p *prefetcher) fetchRange(root *api.Content, start, end uint64, priority packstore.Priority, isNeeded func() bool) error {
 	// Among the batches of one file the earlier go first, and all of them after a blocked read.
 	getPriorityAt := func(offset uint64) packstore.PriorityFunc {
-		return func() packstore.Priority { return packstore.Priority{Class: class, RemainingBytes: root.Size + offset} }
+		return func() packstore.Priority {
+			return packstore.Priority{Class: priority.Class, RemainingBytes: priority.RemainingBytes + offset}
+		}
 	}
 	var batch []*api.ChunkRef
 	var batchOffset, batchSize uint64
@@ -162,7 +177,7 @@ func (f *file) runReadAhead() {
 			return
 		}
 		// After an error the reader fetches for itself, and gets the error if it persists.
-		_ = f.store.prefetcher.fetchRange(root, start, end, packstore.ClassAwaited, f.isOpen)
+		_ = f.store.prefetcher.fetchRange(root, start, end, newReadPriority(root.Size)(), f.isOpen)
 	}
 }
 
