@@ -289,6 +289,94 @@ func (x *ReadChunksResponse) GetFrame() []byte {
 	return nil
 }
 
+type ReadPaddingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ByteCount     uint32                 `protobuf:"varint,1,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"` // at most 2 MiB
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadPaddingRequest) Reset() {
+	*x = ReadPaddingRequest{}
+	mi := &file_blob_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadPaddingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadPaddingRequest) ProtoMessage() {}
+
+func (x *ReadPaddingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_blob_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadPaddingRequest.ProtoReflect.Descriptor instead.
+func (*ReadPaddingRequest) Descriptor() ([]byte, []int) {
+	return file_blob_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReadPaddingRequest) GetByteCount() uint32 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+type ReadPaddingResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Padding       []byte                 `protobuf:"bytes,1,opt,name=padding,proto3" json:"padding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadPaddingResponse) Reset() {
+	*x = ReadPaddingResponse{}
+	mi := &file_blob_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadPaddingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadPaddingResponse) ProtoMessage() {}
+
+func (x *ReadPaddingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_blob_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadPaddingResponse.ProtoReflect.Descriptor instead.
+func (*ReadPaddingResponse) Descriptor() ([]byte, []int) {
+	return file_blob_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadPaddingResponse) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 // DelayProbe's times are monotonic, and their origins are arbitrary but fixed for a stream.
 type DelayProbe struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -303,7 +391,7 @@ type DelayProbe struct {
 
 func (x *DelayProbe) Reset() {
 	*x = DelayProbe{}
-	mi := &file_blob_proto_msgTypes[5]
+	mi := &file_blob_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +403,7 @@ func (x *DelayProbe) String() string {
 func (*DelayProbe) ProtoMessage() {}
 
 func (x *DelayProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_blob_proto_msgTypes[5]
+	mi := &file_blob_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +416,7 @@ func (x *DelayProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelayProbe.ProtoReflect.Descriptor instead.
 func (*DelayProbe) Descriptor() ([]byte, []int) {
-	return file_blob_proto_rawDescGZIP(), []int{5}
+	return file_blob_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DelayProbe) GetFilerTime() int64 {
@@ -382,19 +470,25 @@ const file_blob_proto_rawDesc = "" +
 	"\x12ReadChunksResponse\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\rR\n" +
 	"totalBytes\x12\x14\n" +
-	"\x05frame\x18\x02 \x01(\fR\x05frame\"\x90\x01\n" +
+	"\x05frame\x18\x02 \x01(\fR\x05frame\"3\n" +
+	"\x12ReadPaddingRequest\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x01 \x01(\rR\tbyteCount\"/\n" +
+	"\x13ReadPaddingResponse\x12\x18\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"\x90\x01\n" +
 	"\n" +
 	"DelayProbe\x12\x1d\n" +
 	"\n" +
 	"filer_time\x18\x01 \x01(\x03R\tfilerTime\x12\x19\n" +
 	"\bhub_time\x18\x02 \x01(\x03R\ahubTime\x12!\n" +
 	"\fupload_bytes\x18\x03 \x01(\x03R\vuploadBytes\x12%\n" +
-	"\x0edownload_bytes\x18\x04 \x01(\x03R\rdownloadBytes2\xd1\x01\n" +
+	"\x0edownload_bytes\x18\x04 \x01(\x03R\rdownloadBytes2\x9b\x02\n" +
 	"\x04Blob\x12@\n" +
 	"\aPutPack\x12\x17.leasefs.PutPackRequest\x1a\x18.leasefs.PutPackResponse(\x010\x01\x12I\n" +
 	"\n" +
 	"ReadChunks\x12\x1a.leasefs.ReadChunksRequest\x1a\x1b.leasefs.ReadChunksResponse(\x010\x01\x12<\n" +
-	"\fMeasureDelay\x12\x13.leasefs.DelayProbe\x1a\x13.leasefs.DelayProbe(\x010\x01B\rZ\vleasefs/apib\x06proto3"
+	"\fMeasureDelay\x12\x13.leasefs.DelayProbe\x1a\x13.leasefs.DelayProbe(\x010\x01\x12H\n" +
+	"\vReadPadding\x12\x1b.leasefs.ReadPaddingRequest\x1a\x1c.leasefs.ReadPaddingResponseB\rZ\vleasefs/apib\x06proto3"
 
 var (
 	file_blob_proto_rawDescOnce sync.Once
@@ -408,28 +502,32 @@ func file_blob_proto_rawDescGZIP() []byte {
 	return file_blob_proto_rawDescData
 }
 
-var file_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_blob_proto_goTypes = []any{
-	(*ChunkList)(nil),          // 0: leasefs.ChunkList
-	(*PutPackRequest)(nil),     // 1: leasefs.PutPackRequest
-	(*PutPackResponse)(nil),    // 2: leasefs.PutPackResponse
-	(*ReadChunksRequest)(nil),  // 3: leasefs.ReadChunksRequest
-	(*ReadChunksResponse)(nil), // 4: leasefs.ReadChunksResponse
-	(*DelayProbe)(nil),         // 5: leasefs.DelayProbe
-	(*EncodedChunk)(nil),       // 6: leasefs.EncodedChunk
-	(*ChunkRequest)(nil),       // 7: leasefs.ChunkRequest
+	(*ChunkList)(nil),           // 0: leasefs.ChunkList
+	(*PutPackRequest)(nil),      // 1: leasefs.PutPackRequest
+	(*PutPackResponse)(nil),     // 2: leasefs.PutPackResponse
+	(*ReadChunksRequest)(nil),   // 3: leasefs.ReadChunksRequest
+	(*ReadChunksResponse)(nil),  // 4: leasefs.ReadChunksResponse
+	(*ReadPaddingRequest)(nil),  // 5: leasefs.ReadPaddingRequest
+	(*ReadPaddingResponse)(nil), // 6: leasefs.ReadPaddingResponse
+	(*DelayProbe)(nil),          // 7: leasefs.DelayProbe
+	(*EncodedChunk)(nil),        // 8: leasefs.EncodedChunk
+	(*ChunkRequest)(nil),        // 9: leasefs.ChunkRequest
 }
 var file_blob_proto_depIdxs = []int32{
-	6, // 0: leasefs.ChunkList.chunks:type_name -> leasefs.EncodedChunk
-	7, // 1: leasefs.ReadChunksRequest.chunks:type_name -> leasefs.ChunkRequest
+	8, // 0: leasefs.ChunkList.chunks:type_name -> leasefs.EncodedChunk
+	9, // 1: leasefs.ReadChunksRequest.chunks:type_name -> leasefs.ChunkRequest
 	1, // 2: leasefs.Blob.PutPack:input_type -> leasefs.PutPackRequest
 	3, // 3: leasefs.Blob.ReadChunks:input_type -> leasefs.ReadChunksRequest
-	5, // 4: leasefs.Blob.MeasureDelay:input_type -> leasefs.DelayProbe
-	2, // 5: leasefs.Blob.PutPack:output_type -> leasefs.PutPackResponse
-	4, // 6: leasefs.Blob.ReadChunks:output_type -> leasefs.ReadChunksResponse
-	5, // 7: leasefs.Blob.MeasureDelay:output_type -> leasefs.DelayProbe
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
+	7, // 4: leasefs.Blob.MeasureDelay:input_type -> leasefs.DelayProbe
+	5, // 5: leasefs.Blob.ReadPadding:input_type -> leasefs.ReadPaddingRequest
+	2, // 6: leasefs.Blob.PutPack:output_type -> leasefs.PutPackResponse
+	4, // 7: leasefs.Blob.ReadChunks:output_type -> leasefs.ReadChunksResponse
+	7, // 8: leasefs.Blob.MeasureDelay:output_type -> leasefs.DelayProbe
+	6, // 9: leasefs.Blob.ReadPadding:output_type -> leasefs.ReadPaddingResponse
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -447,7 +545,7 @@ func file_blob_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_blob_proto_rawDesc), len(file_blob_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

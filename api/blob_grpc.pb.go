@@ -22,6 +22,7 @@ const (
 	Blob_PutPack_FullMethodName      = "/leasefs.Blob/PutPack"
 	Blob_ReadChunks_FullMethodName   = "/leasefs.Blob/ReadChunks"
 	Blob_MeasureDelay_FullMethodName = "/leasefs.Blob/MeasureDelay"
+	Blob_ReadPadding_FullMethodName  = "/leasefs.Blob/ReadPadding"
 )
 
 // BlobClient is the client API for Blob service.
@@ -39,6 +40,8 @@ type BlobClient interface {
 	ReadChunks(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReadChunksRequest, ReadChunksResponse], error)
 	// Echoes each probe with the hub's time, from which the filer measures the link's queues.
 	MeasureDelay(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[DelayProbe, DelayProbe], error)
+	// Returns zeros, which take a new connection through TCP's slow start.
+	ReadPadding(ctx context.Context, in *ReadPaddingRequest, opts ...grpc.CallOption) (*ReadPaddingResponse, error)
 }
 
 type blobClient struct {
@@ -88,6 +91,16 @@ func (c *blobClient) MeasureDelay(ctx context.Context, opts ...grpc.CallOption) 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Blob_MeasureDelayClient = grpc.BidiStreamingClient[DelayProbe, DelayProbe]
 
+func (c *blobClient) ReadPadding(ctx context.Context, in *ReadPaddingRequest, opts ...grpc.CallOption) (*ReadPaddingResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadPaddingResponse)
+	err := c.cc.Invoke(ctx, Blob_ReadPadding_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BlobServer is the server API for Blob service.
 // All implementations must embed UnimplementedBlobServer
 // for forward compatibility.
@@ -103,6 +116,8 @@ type BlobServer interface {
 	ReadChunks(grpc.BidiStreamingServer[ReadChunksRequest, ReadChunksResponse]) error
 	// Echoes each probe with the hub's time, from which the filer measures the link's queues.
 	MeasureDelay(grpc.BidiStreamingServer[DelayProbe, DelayProbe]) error
+	// Returns zeros, which take a new connection through TCP's slow start.
+	ReadPadding(context.Context, *ReadPaddingRequest) (*ReadPaddingResponse, error)
 	mustEmbedUnimplementedBlobServer()
 }
 
@@ -121,6 +136,9 @@ func (UnimplementedBlobServer) ReadChunks(grpc.BidiStreamingServer[ReadChunksReq
 }
 func (UnimplementedBlobServer) MeasureDelay(grpc.BidiStreamingServer[DelayProbe, DelayProbe]) error {
 	return status.Error(codes.Unimplemented, "method MeasureDelay not implemented")
+}
+func (UnimplementedBlobServer) ReadPadding(context.Context, *ReadPaddingRequest) (*ReadPaddingResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadPadding not implemented")
 }
 func (UnimplementedBlobServer) mustEmbedUnimplementedBlobServer() {}
 func (UnimplementedBlobServer) testEmbeddedByValue()              {}
@@ -164,13 +182,36 @@ func _Blob_MeasureDelay_Handler(srv interface{}, stream grpc.ServerStream) error
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Blob_MeasureDelayServer = grpc.BidiStreamingServer[DelayProbe, DelayProbe]
 
+func _Blob_ReadPadding_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadPaddingRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BlobServer).ReadPadding(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Blob_ReadPadding_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BlobServer).ReadPadding(ctx, req.(*ReadPaddingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Blob_ServiceDesc is the grpc.ServiceDesc for Blob service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Blob_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "leasefs.Blob",
 	HandlerType: (*BlobServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ReadPadding",
+			Handler:    _Blob_ReadPadding_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "PutPack",

@@ -23,6 +23,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/packstore"
+	"leasefs/internal/transport"
 )
 
 // ConnectionCount connections keep each download batch of a lossy link apart from the recovery of the previous
@@ -50,8 +51,7 @@ var (
 // Connection is a TCP connection that reconnects by itself.
 type Connection interface {
 	grpc.ClientConnInterface
-	// CountBytes returns what has been carried since the last reconnection.
-	CountBytes() (sentBytes, receivedBytes uint64)
+	GetUsage() transport.Usage
 }
 
 // Options configures a Client.
@@ -70,7 +70,8 @@ type Client struct {
 	startTime          time.Time
 	uploads, downloads *scheduler
 	startSignal        chan struct{} // wakes the prober
-	prober             sync.WaitGroup
+	tasks              sync.WaitGroup
+	useSignal          chan struct{} // set by the first transfer; a standby makes none
 	responseCount      atomic.Uint64
 	lifetime           context.Context
 	endLifetime        context.CancelFunc
@@ -90,7 +91,7 @@ type connection struct {
 
 // NewClient returns a Client.
 func NewClient(options Options) *Client {
-	c := &Client{logger: options.Logger, startTime: time.Now(), startSignal: make(chan struct{}, 1)}
+	c := &Client{logger: options.Logger, startTime: time.Now(), startSignal: make(chan struct{}, 1), useSignal: make(chan struct{}, 1)}
 	c.uploads, c.downloads = newScheduler(c.startTime), newScheduler(c.startTime)
 	if c.logger == nil {
 		c.logger = slog.Default()
@@ -99,14 +100,15 @@ func NewClient(options Options) *Client {
 	for _, clientConn := range options.Connections {
 		c.connections = append(c.connections, &connection{Connection: clientConn, blob: api.NewBlobClient(clientConn)})
 	}
-	c.prober.Go(func() { c.runProber(api.NewBlobClient(options.Probe)) })
+	c.tasks.Go(c.runWarmUps)
+	c.tasks.Go(func() { c.runProber(api.NewBlobClient(options.Probe)) })
 	return c
 }
 
 // Close fails the calls in progress and all later calls.
 func (c *Client) Close() {
 	c.endLifetime()
-	c.prober.Wait()
+	c.tasks.Wait()
 }
 
 // transfer is the direction-specific part of a call.
@@ -142,6 +144,7 @@ func (c *Client) runTransfer(ctx context.Context, direction *scheduler, getPrior
 	f := direction.addFlow(getPriority)
 	defer f.close()
 	notify(c.startSignal)
+	notify(c.useSignal)
 	var firstFailureAt time.Time
 	for failureCount := 1; ; failureCount++ {
 		err := c.runAttempt(ctx, f, t)
@@ -218,10 +221,10 @@ func (c *Client) acquireConnection(f *flow, size int) *connection {
 	// TCP's congestion window grows by the bytes that it has carried, and a load is relative to that window.
 	computeLoad := func(candidate *connection) float64 {
 		carriedBytes := uint64(warmBytes)
-		if sentBytes, receivedBytes := candidate.CountBytes(); isLatencyCritical && f.scheduler == c.uploads {
-			carriedBytes = sentBytes
+		if usage := candidate.GetUsage(); isLatencyCritical && f.scheduler == c.uploads {
+			carriedBytes = usage.SentBytes
 		} else if isLatencyCritical {
-			carriedBytes = receivedBytes
+			carriedBytes = usage.ReceivedBytes
 		}
 		return float64(candidate.activeBytes+size) / float64(initialWindowBytes+min(carriedBytes, warmBytes))
 	}

@@ -54,6 +54,12 @@ func (s *scheduler) isIdle() bool {
 	return len(s.flows) == 0
 }
 
+func (s *scheduler) getCapacity() float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.pacer.capacity
+}
+
 // isLatencyCritical reports whether somebody waits for f, and too little is queued to hide a slow start.
 func (f *flow) isLatencyCritical() bool {
 	s := f.scheduler

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/packstore"
+	"leasefs/internal/transport"
 )
 
 // startFlow delivers every grant at once, and returns the count of delivered bytes.
@@ -95,7 +96,9 @@ type countingConnection struct {
 	receivedBytes uint64
 }
 
-func (c countingConnection) CountBytes() (sentBytes, receivedBytes uint64) { return 0, c.receivedBytes }
+func (c countingConnection) GetUsage() transport.Usage {
+	return transport.Usage{ReceivedBytes: c.receivedBytes}
+}
 
 func TestOnlyShortAwaitedTransfersAvoidSlowStart(t *testing.T) {
 	for _, test := range []struct {

@@ -107,14 +107,21 @@ func (c *Conn) Address() string {
 	return c.active.address
 }
 
-// CountBytes returns what the present TCP connection has carried, or zeros if there is none.
-func (c *Conn) CountBytes() (sentBytes, receivedBytes uint64) {
+// Usage describes a TCP connection.
+type Usage struct {
+	SentBytes, ReceivedBytes uint64
+	MinRoundTrip             time.Duration // as TCP sees it, so only as far as a proxy
+}
+
+// GetUsage describes the present TCP connection, and returns zeros if there is none.
+func (c *Conn) GetUsage() (usage Usage) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.active == nil {
-		return 0, 0
+	if c.active != nil {
+		usage.SentBytes, usage.ReceivedBytes = c.active.mirrored.getOffsets()
+		usage.MinRoundTrip = c.active.tcpRoundTrip
 	}
-	return c.active.mirrored.getOffsets()
+	return usage
 }
 
 // WaitConnected waits until there is a connection or ctx ends.

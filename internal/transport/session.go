@@ -32,6 +32,7 @@ type session struct {
 	exchange       api.Multiplexer_ExchangeClient // nil if the peer is of a release without the service
 	multiplexer    *multiplexClient
 	roundTrip      time.Duration
+	tcpRoundTrip   time.Duration // below roundTrip behind a proxy
 	peer           pki.Identity
 	peerGeneration uint64
 
@@ -155,6 +156,7 @@ func (s *session) shakeHands(options *DialOptions) (api.Liveness_ProbeClient, er
 	s.isDegraded.Store(message.GetDegraded())
 	// The handshake takes one round trip, and the HTTP/2 preface with the first probe takes two.
 	s.roundTrip = min(handshakeTime-startTime, (readClock()-handshakeTime)/2, maxRoundTripEstimate)
+	s.tcpRoundTrip = time.Duration(readTCPInfo(s.tcpConn).Min_rtt) * time.Microsecond
 	if message.GetHasMultiplexer() {
 		s.exchange, err = api.NewMultiplexerClient(s.client).Exchange(context.Background())
 	}

@@ -33,7 +33,10 @@ const (
 	idleTimeout = time.Minute
 )
 
-var errInvalidRequest = errors.New("invalid request")
+var (
+	errInvalidRequest = errors.New("invalid request")
+	padding           [2 << 20]byte // never written
+)
 
 // Options configures a Server.
 type Options struct {
@@ -170,6 +173,14 @@ func (s *Server) MeasureDelay(stream api.Blob_MeasureDelayServer) error {
 			return err
 		}
 	}
+}
+
+// ReadPadding returns the requested number of zeros.
+func (*Server) ReadPadding(_ context.Context, request *api.ReadPaddingRequest) (*api.ReadPaddingResponse, error) {
+	if request.ByteCount > uint32(len(padding)) {
+		return nil, status.Errorf(codes.InvalidArgument, "byte_count %d exceeds %d", request.ByteCount, len(padding))
+	}
+	return &api.ReadPaddingResponse{Padding: padding[:request.ByteCount]}, nil
 }
 
 func validateVersion(version uint32) error {
