@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"leasefs/api"
 	"leasefs/internal/edge/catalog"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/namespace"
@@ -47,7 +48,11 @@ func (fs *FileSystem) noteOpen(key namespace.Key, uid uint32) {
 	}
 	fs.walkDirectoryID, fs.walkUID = key.DirectoryID, uid
 	budgetBytes := min(siblingBudgetBytes, fs.config.CacheSize/siblingCacheDivisor)
-	for _, entry := range fs.catalog.ListEntries(key.Directory(), maxSiblingCount) {
+	entries := fs.catalog.ListEntries(key.Directory(), maxSiblingCount)
+	slices.SortFunc(entries, func(a, b *api.Entry) int {
+		return namespace.CompareNaturally(a.GetKey().GetName(), b.GetKey().GetName())
+	})
+	for _, entry := range entries {
 		sibling := entry.GetInode().GetContent()
 		if size := sibling.GetSize(); size > 0 && size <= min(maxSiblingBytes, budgetBytes) {
 			budgetBytes -= size
