@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/kv"
 )
 
 const (
@@ -17,6 +18,28 @@ func (w *writer) proposeCommand(command *api.ArchiveCommand) error {
 	return err
 }
 
+// deleteLoadedKeys blocks. It removes what an interrupted attempt has loaded, in entries of bounded size.
+// ArchiveCommand.Clear alone would hold every key of the group in memory.
+func (w *writer) deleteLoadedKeys() error {
+	for cursor := ""; ; {
+		command, byteCount := &api.ArchiveCommand{}, 0
+		err := w.readState(func(state kv.Reader, _ *api.ArchiveHeader) error {
+			state.Scan(cursor, "", func(key string, _ []byte) bool {
+				command.Writes = append(command.Writes, &api.ArchiveWrite{Key: []byte(key), Delete: true})
+				cursor, byteCount = key, byteCount+len(key)
+				return byteCount < loadBatchBytes
+			})
+			return nil
+		})
+		if err != nil || byteCount < loadBatchBytes {
+			return err
+		}
+		if err := w.proposeCommand(command); err != nil {
+			return err
+		}
+	}
+}
+
 // loadGroup blocks. It sends the archived state through the log of a group that has no generation yet.
 // An interrupted attempt starts again from an empty state.
 func (w *writer) loadGroup() error {
@@ -27,6 +50,9 @@ func (w *writer) loadGroup() error {
 	isRestore := found.snapshot.generation > 0
 	if isRestore {
 		w.config.Logger.Warn("restoring from the archive", "generation", found.snapshot.generation, "sequence", found.sequence)
+		if err := w.deleteLoadedKeys(); err != nil {
+			return err
+		}
 	}
 	command, byteCount := &api.ArchiveCommand{Clear: isRestore}, 0
 	if err := w.store.readChain(found, func(writes []*api.ArchiveWrite) error {
