@@ -12,9 +12,10 @@
 //	<shard>/e/<directory>/<name>   api.Entry
 //	<shard>/l/<directory>          the directory's listing is complete
 //	<shard>/count                  entries received in listings
-//	unlisted/<number>/<directory>  the directory was not listed when it became known; numbers rise
-//	unlisted                       the last of those numbers
-//	queue/<directory>              the same without an order; only earlier versions write it
+//	fill/item/<index>              a directory ID; see directoryQueue
+//	fill/known/<directory>         the directory has an item
+//	fill/length, fill/head         the number of items, and the first that may be unlisted
+//	queue/<directory>              the directory has not been listed; only earlier versions write it
 package catalog
 
 import (
@@ -32,6 +33,10 @@ import (
 )
 
 const (
+	// Earlier versions kept one count for all shards, wrote markers with the value 1, and did not queue listed directories.
+	earlierCountKey = replica.PrefixCache + "count"
+	markerValue     = 2
+
 	maxDecodedEntries = 4096
 	maxDecodedBytes   = 4096 // of one entry
 )
@@ -116,6 +121,7 @@ func (c *Catalog) Put(entries ...*api.Entry) []Change { return c.putEntries(entr
 func (c *Catalog) putEntries(entries []*api.Entry, mayBeStored bool) []Change {
 	var changes []Change
 	var records []replica.Record
+	var directoryIDs []string
 	newest := map[string]*api.Entry{}
 	for _, entry := range entries {
 		recordKey := c.formatEntryKey(namespace.DecodeKey(entry.GetKey()))
@@ -130,10 +136,11 @@ func (c *Catalog) putEntries(entries []*api.Entry, mayBeStored bool) []Change {
 		c.decoded.Remove(namespace.DecodeKey(entry.GetKey()))
 		changes = append(changes, Change{Previous: previous, Entry: entry})
 		records = append(records, replica.NewRecord(recordKey, entry))
-		if id := entry.GetInode().GetFileId(); namespace.IsDirectory(entry.GetInode()) && id != previous.GetInode().GetFileId() && !c.IsListed(id) {
-			records = append(records, c.queue.stagePush(id)...)
+		if namespace.IsDirectory(entry.GetInode()) {
+			directoryIDs = append(directoryIDs, entry.GetInode().GetFileId())
 		}
 	}
+	c.queue.addDirectories(directoryIDs...)
 	if len(records) > 0 {
 		c.store.Apply(records...)
 	}
@@ -153,6 +160,7 @@ func (c *Catalog) PutPage(page *api.ListPage) {
 
 // MarkListed records that the catalog has every name of a directory.
 func (c *Catalog) MarkListed(directoryID string) {
+	c.queue.addDirectories(directoryID)
 	c.store.Apply(newMarker(c.formatListedKey(directoryID)))
 }
 
@@ -165,21 +173,20 @@ func (c *Catalog) CountListedEntries() (count uint64) {
 }
 
 // ListUnlisted returns up to limit known directories whose listing is incomplete, in the order in which they
-// became known. It examines a bounded part of the queue, and isPending is false only if the queue is empty.
-func (c *Catalog) ListUnlisted(limit int) (directoryIDs []string, isPending bool) {
+// became known. It examines a bounded part of the queue, and hasMore reports whether there is a rest.
+func (c *Catalog) ListUnlisted(limit int) (directoryIDs []string, hasMore bool) {
 	for _, directoryID := range []string{namespace.RootKey.DirectoryID, namespace.RootID} {
 		if !c.IsListed(directoryID) {
 			directoryIDs = append(directoryIDs, directoryID)
 		}
 	}
-	isPending = c.queue.filterHead(limit, func(directoryID string) bool {
-		isUnlisted := !c.IsListed(directoryID)
-		if isUnlisted && !slices.Contains(directoryIDs, directoryID) {
+	pending, hasMore := c.queue.listPending(limit, c.IsListed)
+	for _, directoryID := range pending {
+		if !slices.Contains(directoryIDs, directoryID) {
 			directoryIDs = append(directoryIDs, directoryID)
 		}
-		return isUnlisted
-	})
-	return directoryIDs[:min(limit, len(directoryIDs))], isPending
+	}
+	return directoryIDs[:min(limit, len(directoryIDs))], hasMore
 }
 
 // LoadCursor returns the feed position that a shard's entries have reached.
@@ -195,13 +202,21 @@ func (c *Catalog) SetCursor(shard uint32, cursor uint64) {
 // Reset forgets the entries of shard and queues its directories to be listed again.
 func (c *Catalog) Reset(shard uint32) {
 	c.decoded.Purge()
-	c.listedCounts[c.shardPrefixes[shard]] = 0
-	records := []replica.Record{replica.NewPrefixDeletion(c.shardPrefixes[shard])}
-	listedPrefix := c.shardPrefixes[shard] + "l/"
-	replica.ScanPrefix(c.store, listedPrefix, func(record replica.Record) {
-		records = append(records, c.queue.stagePush(record.Key[len(listedPrefix):])...)
-	})
-	c.store.Apply(records...)
+	prefix := c.shardPrefixes[shard]
+	if _, hasEarlierListings := c.store.Get(earlierCountKey); hasEarlierListings {
+		var directoryIDs []string
+		replica.ScanPrefix(c.store, prefix+"l/", func(record replica.Record) {
+			if record.Value[0] != markerValue {
+				directoryIDs = append(directoryIDs, record.Key[len(prefix+"l/"):])
+			}
+		})
+		c.queue.addDirectories(directoryIDs...)
+	}
+	c.queue.rewind()
+	c.listedCounts[prefix] = 0
+	c.store.Apply(replica.NewPrefixDeletion(prefix))
 }
 
-func newMarker(key string) replica.Record { return replica.Record{Key: key, Value: []byte{1}} }
+func newMarker(key string) replica.Record {
+	return replica.Record{Key: key, Value: []byte{markerValue}}
+}

@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"leasefs/api"
+	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/replica/replicatest"
 	"leasefs/internal/namespace"
 )
@@ -77,7 +78,7 @@ func TestDirectoriesAreQueuedBreadthFirstAcrossRestartsAndUpgrade(t *testing.T) 
 	catalog := New(store, 4)
 	putDirectories(catalog, namespace.RootKey.DirectoryID)
 	putDirectories(catalog, namespace.RootID, "y", "z")
-	require.Equal(t, []string{"old", "y", "z"}, listUnlisted(catalog))
+	require.Equal(t, []string{"y", "z", "old"}, listUnlisted(catalog))
 	catalog = New(store, 4)
 	putDirectories(catalog, "old")
 	putDirectories(catalog, "y", "a")
@@ -86,8 +87,8 @@ func TestDirectoriesAreQueuedBreadthFirstAcrossRestartsAndUpgrade(t *testing.T) 
 	require.Equal(t, []string{"z"}, listUnlisted(catalog))
 	putDirectories(catalog, "z")
 	require.Empty(t, listUnlisted(catalog))
-	_, isPending := New(store, 4).ListUnlisted(10)
-	require.False(t, isPending)
+	_, hasMore := New(store, 4).ListUnlisted(10)
+	require.False(t, hasMore)
 }
 
 func TestResetOfAllShardsRestoresTheWholeBudget(t *testing.T) {
@@ -98,4 +99,38 @@ func TestResetOfAllShardsRestoresTheWholeBudget(t *testing.T) {
 	catalog.Reset(0)
 	catalog.Reset(1)
 	require.Zero(t, catalog.CountListedEntries())
+}
+
+type countingStore struct {
+	replicatest.Store
+	recordCount int
+}
+
+func (s *countingStore) Apply(records ...replica.Record) uint64 {
+	s.recordCount += len(records)
+	return s.Store.Apply(records...)
+}
+
+// A batch that grew with the tree would overflow the pair's log.
+func TestResetWritesConstantNumberOfRecords(t *testing.T) {
+	store := &countingStore{}
+	catalog, directoryIDs := New(store, 1), []string{"a", "b", "c", "d", "e", "f"}
+	putDirectories(catalog, namespace.RootID, directoryIDs...)
+	for _, directoryID := range directoryIDs {
+		catalog.MarkListed(directoryID)
+	}
+	require.NotContains(t, listUnlisted(catalog), "a")
+	store.recordCount = 0
+	catalog.Reset(0)
+	require.Equal(t, 2, store.recordCount)
+	require.Subset(t, listUnlisted(New(store, 1)), directoryIDs)
+}
+
+func TestResetQueuesDirectoriesThatEarlierVersionListed(t *testing.T) {
+	store := &replicatest.Store{}
+	store.Apply(replica.Record{Key: "c/count", Value: []byte{8, 1}}, replica.Record{Key: "c/0/l/old", Value: []byte{1}})
+	catalog := New(store, 1)
+	require.True(t, catalog.IsListed("old"))
+	catalog.Reset(0)
+	require.Contains(t, listUnlisted(catalog), "old")
 }

@@ -2,7 +2,7 @@ package catalog
 
 import (
 	"fmt"
-	"path"
+	"slices"
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -10,50 +10,99 @@ import (
 	"leasefs/internal/kv"
 )
 
-const lastNumberKey = replica.PrefixCache + "unlisted"
+const (
+	itemPrefix      = replica.PrefixCache + "fill/item/"
+	knownPrefix     = replica.PrefixCache + "fill/known/"
+	lengthKey       = replica.PrefixCache + "fill/length"
+	headKey         = replica.PrefixCache + "fill/head"
+	unorderedPrefix = replica.PrefixCache + "queue/"
 
-// queuePrefixes has the unordered part of the queue that an earlier version may have left, then the ordered part.
-var queuePrefixes = [2]string{replica.PrefixCache + "queue/", lastNumberKey + "/"}
+	// maxExaminedItems bounds the work of one call.
+	maxExaminedItems = 256
+)
 
-// directoryQueue is a durable first-in, first-out queue of directory IDs. It may hold an ID twice.
+// directoryQueue has every known directory once, in the order in which they became known. Items are passed and
+// never deleted, so that rewind takes one write however large the tree is.
 type directoryQueue struct {
-	store      replica.Store
-	lastNumber uint64
-	// headKeys spare each scan the deleted keys before the head, which the store has yet to compact.
-	headKeys [len(queuePrefixes)]string
+	store  replica.Store
+	length uint64
+	// Of the items in [headIndex, nextIndex), only those in pending have not been passed.
+	headIndex, nextIndex uint64
+	pending              []queueItem
+	isUnorderedDrained   bool
+}
+
+type queueItem struct {
+	index       uint64
+	directoryID string
 }
 
 func loadDirectoryQueue(store replica.Store) directoryQueue {
-	return directoryQueue{store: store, lastNumber: replica.Load[wrapperspb.UInt64Value](store, lastNumberKey).GetValue(), headKeys: queuePrefixes}
+	headIndex := replica.Load[wrapperspb.UInt64Value](store, headKey).GetValue()
+	return directoryQueue{store: store, length: replica.Load[wrapperspb.UInt64Value](store, lengthKey).GetValue(), headIndex: headIndex, nextIndex: headIndex}
 }
 
-// stagePush returns the records that append directoryID. The caller applies them.
-func (q *directoryQueue) stagePush(directoryID string) []replica.Record {
-	q.lastNumber++
-	return []replica.Record{
-		newMarker(fmt.Sprintf("%s%016x/%s", queuePrefixes[1], q.lastNumber, directoryID)),
-		replica.NewRecord(lastNumberKey, wrapperspb.UInt64(q.lastNumber)),
+func formatItemKey(index uint64) string { return fmt.Sprintf("%s%016x", itemPrefix, index) }
+
+// addDirectories appends those of directoryIDs that are not in the queue.
+func (q *directoryQueue) addDirectories(directoryIDs ...string) {
+	var records []replica.Record
+	for _, directoryID := range slices.Compact(slices.Sorted(slices.Values(directoryIDs))) {
+		if _, isKnown := q.store.Get(knownPrefix + directoryID); !isKnown {
+			records = append(records, newMarker(knownPrefix+directoryID), replica.Record{Key: formatItemKey(q.length), Value: []byte(directoryID)})
+			q.length++
+		}
+	}
+	if len(records) > 0 {
+		q.store.Apply(append(records, replica.NewRecord(lengthKey, wrapperspb.UInt64(q.length)))...)
 	}
 }
 
-// filterHead visits the first limit IDs, and removes those that isKept rejects. It returns false if the queue was empty.
-func (q *directoryQueue) filterHead(limit int, isKept func(directoryID string) bool) bool {
-	var deletions []replica.Record
-	visitCount := 0
-	for part := 0; part < len(queuePrefixes) && visitCount < limit; part++ {
-		isHead := true
-		q.store.Scan(q.headKeys[part], kv.ComputePrefixEnd(queuePrefixes[part]), func(record replica.Record) bool {
-			if isKept(path.Base(record.Key)) {
-				isHead = false
-			} else if deletions = append(deletions, replica.NewDeletion(record.Key)); isHead {
-				q.headKeys[part] = record.Key
+// drainUnordered moves some of the items that an earlier version has left.
+func (q *directoryQueue) drainUnordered() {
+	var directoryIDs []string
+	q.store.Scan(unorderedPrefix, kv.ComputePrefixEnd(unorderedPrefix), func(record replica.Record) bool {
+		directoryIDs = append(directoryIDs, record.Key[len(unorderedPrefix):])
+		return len(directoryIDs) < maxExaminedItems
+	})
+	if q.isUnorderedDrained = len(directoryIDs) < maxExaminedItems; len(directoryIDs) > 0 {
+		q.addDirectories(directoryIDs...)
+		q.store.Apply(replica.Record{Key: unorderedPrefix, End: unorderedPrefix + directoryIDs[len(directoryIDs)-1] + "\x00", Delete: true})
+	}
+}
+
+// listPending passes the items for which isDone holds, and returns up to limit of the first others.
+func (q *directoryQueue) listPending(limit int, isDone func(directoryID string) bool) (directoryIDs []string, hasMore bool) {
+	if !q.isUnorderedDrained {
+		q.drainUnordered()
+	}
+	q.pending = slices.DeleteFunc(q.pending, func(item queueItem) bool { return isDone(item.directoryID) })
+	if len(q.pending) < limit && q.nextIndex < q.length {
+		q.store.Scan(formatItemKey(q.nextIndex), formatItemKey(q.nextIndex+maxExaminedItems), func(record replica.Record) bool {
+			if directoryID := string(record.Value); !isDone(directoryID) {
+				q.pending = append(q.pending, queueItem{q.nextIndex, directoryID})
 			}
-			visitCount++
-			return visitCount < limit
+			q.nextIndex++
+			return len(q.pending) < limit
 		})
 	}
-	if len(deletions) > 0 {
-		q.store.Apply(deletions...)
+	headIndex := q.nextIndex
+	for _, item := range q.pending {
+		directoryIDs, headIndex = append(directoryIDs, item.directoryID), min(headIndex, item.index)
 	}
-	return visitCount > 0
+	q.setHead(headIndex)
+	return directoryIDs[:min(limit, len(directoryIDs))], q.nextIndex < q.length || !q.isUnorderedDrained
+}
+
+func (q *directoryQueue) setHead(index uint64) {
+	if index != q.headIndex {
+		q.headIndex = index
+		q.store.Apply(replica.NewRecord(headKey, wrapperspb.UInt64(index)))
+	}
+}
+
+// rewind makes listPending examine all items again.
+func (q *directoryQueue) rewind() {
+	q.nextIndex, q.pending = 0, nil
+	q.setHead(0)
 }

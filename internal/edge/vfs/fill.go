@@ -49,10 +49,10 @@ func (fs *FileSystem) runCatalogFill() {
 			continue
 		}
 		request := &api.ListRequest{EntryLimit: fs.computeFillEntries(fill)}
-		directoryIDs, isPending := fs.catalog.ListUnlisted(min(int(request.GetEntryLimit())/entriesPerDirectory+1, maxFillDirectories))
+		directoryIDs, hasMore := fs.catalog.ListUnlisted(min(int(request.GetEntryLimit())/entriesPerDirectory+1, maxFillDirectories))
 		request.Directories = fs.listFillStarts(fill, directoryIDs)
 		switch {
-		case len(directoryIDs) == 0 && isPending:
+		case len(directoryIDs) == 0 && hasMore:
 			fs.sleep(time.Millisecond) // lets users' calls in
 		case len(request.GetDirectories()) == 0:
 			fs.fillDue.Wait()
