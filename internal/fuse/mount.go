@@ -78,7 +78,7 @@ func CheckDevice() error {
 func openDevice(path string) (int, error) {
 	descriptor, err := unix.Open(path, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return 0, fmt.Errorf("open FUSE device %s (run `modprobe fuse`, or pass the device to the container): %w", path, err)
+		return 0, fmt.Errorf("open FUSE device %s (it must exist and admit this user: run `modprobe fuse` and `chmod 666` on it, or pass it to the container): %w", path, err)
 	}
 	return descriptor, nil
 }
