@@ -18,7 +18,8 @@ Seeds change with every commit, so a seed that passes after a fix proves little.
 | 7639 at `c756df3`'s faults | The head stayed at an old save while the office showed the newest as committed | A returning machine salvaged a save that its partner also had. That raised the session's sequence number at the hub, which then skipped the partner's own commit | A salvaged save has a session ID of its own, and records that the partner has are not salvaged |
 | 62473, the same | A save was replaced with no conflict copy | A read that failed for lack of a link had counted as seeing the version | A read counts once it has succeeded, and a failure reverts what the open recorded |
 | 376488 at `8c1d471` | A refusal named a user who had closed the file | Her release arrived after a colleague's open, and the session kept her name | The name passes to a remaining writer |
-| 29895 at `dd43f58` | A save was replaced with no conflict copy | The record of a first read was on one disk only, in write-through mode. That disk came back as an older copy with every save, so it counted as in sync | A copied disk drops its lease table, which also makes users without a record count as not having seen newer versions |
+| 29895 at `dd43f58` | A save was replaced with no conflict copy | The record of a first read was on one disk only, in write-through mode. That disk came back as an older copy with every save, so it counted as in sync | A copied disk drops its lease terms, which makes users without a record count as not having seen newer versions. My first fix dropped the leases too, and the compatibility test then got conflict copies after a restore |
+| 26821, during the work on restores | A renamed file was in no file and no conflict copy | A rejected group renamed a file twice, the second time to another shard, and put a new file under its first name. Neither shard saw both the replacement and the last rename | A move between shards counts as a save if its source has uncommitted records |
 
 ## Options not taken
 

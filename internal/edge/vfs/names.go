@@ -235,15 +235,16 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 	// A file that the hub has never seen under the old name need not appear there.
 	removal.DiscardsPrevious = last != nil && !last.Group().IsSealed && !to.isCompanion &&
 		(from.isTemporary || last.Mutation.GetBaseVersionId() == "" && last.Mutation.GetEditSessionId() == from.id)
-	// A new file under the old name would supersede the save that these bytes came from.
-	carriesSave := last != nil && !last.Group().IsSealed && last.Mutation.GetIsSave() && !to.isTemporary && !to.isCompanion
+	// A new file under the old name would supersede the save that these bytes came from. Another shard cannot
+	// tell whether a new file has replaced them under a still earlier name.
+	isCrossShard := fs.getShard(source.key.DirectoryID) != fs.getShard(destination.key.DirectoryID)
+	carriesSave := last != nil && !last.Group().IsSealed && (isCrossShard || last.Mutation.GetIsSave() && !to.isTemporary && !to.isCompanion)
 	if carriesSave || removal.DiscardsPrevious || to.replaced != nil || from.isLost && !to.isTemporary {
 		fs.markAsSave(placement, to, destination.directory)
 	} else if !to.isTemporary && !to.isCompanion {
 		// She may have displaced the document in an earlier session, if her save has stalled between its renames.
 		placement.Mutation.PreserveVersionId = fs.noteSave(op.user, destination.directory, destination.key, inode)
 	}
-	isCrossShard := fs.getShard(source.key.DirectoryID) != fs.getShard(destination.key.DirectoryID)
 	return fs.appendRecords([]*oplog.Record{removal, placement}, isCrossShard)
 }
 

@@ -1,6 +1,8 @@
 package vfs_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs"
 	"leasefs/internal/filesystem"
+	"leasefs/internal/namespace"
 )
 
 func TestFrozenClockAloneLabelsNoFileAsCurrent(t *testing.T) {
@@ -125,5 +128,27 @@ func TestRefusalNamesTheUserWhoStillHasTheFileOpen(t *testing.T) {
 		f.settle()
 		_, err := f.perth.as(2).tryOpen("plan", forWriting)
 		require.Equal(t, "user3", f.requireRefusal(err, "leeds").GetUser().GetName())
+	})
+}
+
+func TestRejectedRenameChainAcrossShardsKeepsTheFile(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		alice := f.leeds.as(1)
+		alice.mkdir("issued")
+		require.NotEqual(t, namespace.SelectShard(namespace.RootID, 4), namespace.SelectShard(alice.stat("issued").Inode.GetFileId(), 4))
+		alice.write("plan", "first")
+		f.requireTree(map[string]string{"plan": "first"})
+		f.world.Sleep(10 * time.Second)
+
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		alice.rename("plan", "draft")
+		alice.write("plan", "second")
+		alice.rename("draft", "issued/plan")
+		f.perth.as(2).write("draft", "collision")
+		f.settle()
+		f.leeds.isCut = false
+		f.settle()
+		require.Contains(t, slices.Collect(maps.Values(f.perth.as(2).readTree(""))), "first")
 	})
 }
