@@ -82,7 +82,7 @@ func (fs *FileSystem) noteDirectoryUnlocks(op *operation) {
 			fs.notePause()
 			for _, timer := range fs.listIdleTimers(directoryID) {
 				fs.advanceIdleTimer(timer, directoryID, fs.now())
-				fs.countStall(timer, op.UID)
+				fs.countStall(timer, op)
 			}
 		}
 		fs.directoryLockers[directoryID] = slices.DeleteFunc(fs.directoryLockers[directoryID], func(other *operation) bool { return other == op })
@@ -95,13 +95,18 @@ func (fs *FileSystem) noteDirectoryUnlocks(op *operation) {
 	}
 }
 
-// countStall ignores the first sessionLinger, in which the application may not have made its call yet.
-func (fs *FileSystem) countStall(timer *idleTimer, uid uint32) {
+// countStall records that op has stopped timer.
+func (fs *FileSystem) countStall(timer *idleTimer, op *operation) {
+	// The kernel takes some time to pass its lock on, and those gaps must not add up to a hand-off.
+	if fs.now()-op.start >= handOffDelay/2 && timer.idleTime < handOffDelay && timer.stallCounts[op.UID] < maxStallsPerUser {
+		timer.idleTime = 0
+	}
+	// During the first sessionLinger, the application may not have made its call yet.
 	if fs.now()-timer.resetTime > sessionLinger {
 		if timer.stallCounts == nil {
 			timer.stallCounts = map[uint32]int{}
 		}
-		timer.stallCounts[uid]++
+		timer.stallCounts[op.UID]++
 	}
 }
 

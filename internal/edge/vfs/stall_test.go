@@ -36,6 +36,12 @@ func TestSaveKeepsItsLockThroughAStallOfAnyLength(t *testing.T) {
 				f.leeds.as(10 + uid).lockRootDirectory(30 * time.Millisecond)
 			}
 		},
+		"a queue of calls on a busy machine": func(f *firm) {
+			for uid := range uint32(20) {
+				f.leeds.as(10 + uid).lockRootDirectory(200 * time.Millisecond)
+				f.world.Sleep(20 * time.Millisecond)
+			}
+		},
 		"a short pause of the filer": func(f *firm) {
 			f.world.Sleep(70 * time.Millisecond) // until the recall has arrived
 			f.leeds.process.Pause()
