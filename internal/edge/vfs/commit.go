@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -85,7 +84,7 @@ func (fs *FileSystem) attemptCommit(group *oplog.Group) error {
 	position := fs.log.Freeze(group, fs.generateID())
 	request.OperationId = group.OperationID
 	if err := fs.runUnlocked(func() error {
-		return uploadDrafts(fs.config.Content, group.Records, request.GetMutations(), &group.Transfer)
+		return uploadDrafts(fs.config, group.Records, request.GetMutations(), &group.Transfer)
 	}); err != nil {
 		return err
 	}
@@ -161,21 +160,6 @@ func (fs *FileSystem) acquireForCommit(key namespace.Key, record *oplog.Record, 
 func (fs *FileSystem) shouldDeferCommit(record *oplog.Record, refusal *api.Refusal) bool {
 	return (refusal.GetUnreachable() || record.IsNewDirectory()) && !record.Mutation.GetCompanion() && !record.IsDeletion() &&
 		fs.catalog.Get(record.Key()).GetInode() == nil && fs.deferredCommitCount < maxDeferredCommits
-}
-
-// uploadDrafts stores the bytes of each record in the object store and names them in its mutation.
-func uploadDrafts(store content.Store, records []*oplog.Record, mutations []*api.Mutation, transfer *content.Transfer) error {
-	for index, record := range records {
-		inode := mutations[index].GetInode()
-		if inode.GetKind() != api.Kind_KIND_FILE {
-			continue
-		}
-		var err error
-		if inode.Content, err = store.Upload(record.Draft, transfer); err != nil {
-			return fmt.Errorf("upload %q: %w", inode.GetName(), err)
-		}
-	}
-	return nil
 }
 
 // applyOutcome moves a group from the log to the catalog and to its names' edit sessions.

@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -101,6 +102,7 @@ type office struct {
 	pairState    replica.State
 	// hasStandbyRebooted leaves the standby without a clock reading from the last renewal.
 	hasStandbyRebooted bool
+	content            content.Store // nil selects the firm's
 	// delayResponse, if set, returns an extra delay for the response to a request.
 	delayResponse      func(*api.HubRequest) time.Duration
 	isHubWithoutFollow bool
@@ -121,7 +123,7 @@ func (o *office) restart() {
 	o.process = o.machine.StartProcess()
 	var err error
 	o.fs, err = vfs.New(vfs.Config{
-		Office: o.name, Machine: o.name, Scheduler: o.process, Hub: o, Tenure: o, Content: o.firm.blobs,
+		Office: o.name, Machine: o.name, Scheduler: o.process, Hub: o, Tenure: o, Content: cmp.Or[content.Store](o.content, o.firm.blobs),
 		GetUserName: getUserName,
 	})
 	require.NoError(o.firm, err)
@@ -236,7 +238,9 @@ func (f *blobFile) Snapshot() *api.Draft {
 		f.store[string(hash[:])] = slices.Clone(f.data)
 		base.Chunks = []*api.ChunkRef{{Hash: hash[:], Length: f.Size(), PackId: strings.Repeat("0", 26)}}
 	}
-	return content.NewDraft(base)
+	draft := content.NewDraft(base)
+	draft.LineageId = string(f.data)
+	return draft
 }
 
 // user makes the calls that the kernel would.

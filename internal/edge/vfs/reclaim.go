@@ -190,7 +190,7 @@ func (fs *FileSystem) repeatGroup(shard *shard, group *oplog.Group) error {
 		request.Mutations = append(request.Mutations, mutation)
 	}
 	if err := fs.runUnlocked(func() error {
-		return uploadDrafts(fs.config.Content, group.Records, request.GetMutations(), &content.Transfer{})
+		return uploadDrafts(fs.config, group.Records, request.GetMutations(), &content.Transfer{})
 	}); err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func Salvage(config Config, records []replica.Record) error {
 
 func salvageRecord(config Config, record *oplog.Record, request *api.CommitRequest) error {
 	for transfer := (&content.Transfer{}); ; transfer.IgnoreStored = true {
-		err := uploadDrafts(config.Content, []*oplog.Record{record}, request.GetMutations(), transfer)
+		err := uploadDrafts(config, []*oplog.Record{record}, request.GetMutations(), transfer)
 		if err == nil {
 			_, err = control.Call(config.Hub, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout)
 		}

@@ -1,0 +1,82 @@
+package vfs
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+
+	"leasefs/api"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/oplog"
+)
+
+const (
+	// The upload of a draft up to maxConcurrentDraftBytes is bound by round trips. Larger drafts go one
+	// after another, so that each reuses the chunks of the one before.
+	maxConcurrentDraftBytes = 1 << 20
+	maxConcurrentDrafts     = 16
+)
+
+// uploadDrafts stores the bytes of each record in the object store and names them in its mutation.
+func uploadDrafts(config Config, records []*oplog.Record, mutations []*api.Mutation, transfer *content.Transfer) error {
+	upload := func(index int, transfer *content.Transfer) (err error) {
+		inode := mutations[index].GetInode()
+		if inode.Content, err = config.Content.Upload(records[index].Draft, transfer); err != nil {
+			return fmt.Errorf("upload %q: %w", inode.GetName(), err)
+		}
+		return nil
+	}
+	concurrent, sequential := partitionUploads(records)
+	for batch := range slices.Chunk(concurrent, maxConcurrentDrafts) {
+		var mutex sync.Mutex
+		var results []error
+		finished := config.Scheduler.NewCond(&mutex)
+		for _, index := range batch {
+			config.Scheduler.Go(func() {
+				own := &content.Transfer{IgnoreStored: transfer.IgnoreStored}
+				own.IsAwaited.Store(transfer.IsAwaited.Load())
+				err := upload(index, own)
+				mutex.Lock()
+				defer mutex.Unlock()
+				results = append(results, err)
+				finished.Broadcast()
+			})
+		}
+		mutex.Lock()
+		for len(results) < len(batch) {
+			finished.Wait()
+		}
+		mutex.Unlock()
+		if err := cmp.Or(results...); err != nil {
+			return err
+		}
+	}
+	for _, index := range sequential {
+		if err := upload(index, transfer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// partitionUploads divides the indexes of the records that are files. Drafts of one lineage share their bytes.
+func partitionUploads(records []*oplog.Record) (concurrent, sequential []int) {
+	isLineageTaken := map[string]bool{"": true} // a draft without a lineage has been committed
+	var all []int
+	for index, record := range records {
+		if record.Mutation.GetInode().GetKind() != api.Kind_KIND_FILE {
+			continue
+		}
+		all = append(all, index)
+		if lineageID := record.Draft.GetLineageId(); record.Draft.GetSize() <= maxConcurrentDraftBytes && !isLineageTaken[lineageID] {
+			concurrent, isLineageTaken[lineageID] = append(concurrent, index), true
+		} else {
+			sequential = append(sequential, index)
+		}
+	}
+	if len(concurrent) < 2 {
+		return nil, all
+	}
+	return concurrent, sequential
+}
