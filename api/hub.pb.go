@@ -1141,6 +1141,7 @@ type OpenSessionResponse struct {
 	AwaitedOffice    string `protobuf:"bytes,52,opt,name=awaited_office,json=awaitedOffice,proto3" json:"awaited_office,omitempty"`
 	MayReclaim       bool   `protobuf:"varint,53,opt,name=may_reclaim,json=mayReclaim,proto3" json:"may_reclaim,omitempty"`                   // the archive lacks no revocation made since previous_generation
 	ArchivedPosition uint64 `protobuf:"varint,54,opt,name=archived_position,json=archivedPosition,proto3" json:"archived_position,omitempty"` // with must_resynchronize: the shard may lack the changes after this feed position
+	RestorePosition  uint64 `protobuf:"varint,55,opt,name=restore_position,json=restorePosition,proto3" json:"restore_position,omitempty"`    // the first feed position after the last restore, or 0
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1248,6 +1249,13 @@ func (x *OpenSessionResponse) GetMayReclaim() bool {
 func (x *OpenSessionResponse) GetArchivedPosition() uint64 {
 	if x != nil {
 		return x.ArchivedPosition
+	}
+	return 0
+}
+
+func (x *OpenSessionResponse) GetRestorePosition() uint64 {
+	if x != nil {
+		return x.RestorePosition
 	}
 	return 0
 }
@@ -1886,6 +1894,7 @@ type AcquireResponse struct {
 	Grants        []*Grant               `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"` // empty if pending, or if a directory lease alone was asked for and is taken
 	Pending       bool                   `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
 	Progress      *RecallProgress        `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	HasEntries    bool                   `protobuf:"varint,50,opt,name=has_entries,json=hasEntries,proto3" json:"has_entries,omitempty"` // a directory lease alone was asked for, and the directory is not empty
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1939,6 +1948,13 @@ func (x *AcquireResponse) GetProgress() *RecallProgress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *AcquireResponse) GetHasEntries() bool {
+	if x != nil {
+		return x.HasEntries
+	}
+	return false
 }
 
 // Grant is a lease on one name, or a directory lease.
@@ -2459,7 +2475,7 @@ func (x *CommitRequest) GetOutcome() *KnownOutcome {
 type KnownOutcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"` // in the feed; orders the groups of different offices
-	LastPosition  uint64                 `protobuf:"varint,2,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`    // higher if the group has been resent before
+	LastPosition  uint64                 `protobuf:"varint,2,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`    // higher if the group has been resent before; 0 if the office has had no response
 	// The group waits for all earlier ones even if the shard has its bases, since all absent names look alike.
 	RequiresOrder bool   `protobuf:"varint,3,opt,name=requires_order,json=requiresOrder,proto3" json:"requires_order,omitempty"`
 	Copies        []*Key `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"` // the conflict copies that it wrote
@@ -4437,7 +4453,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x11revocation_cursor\x18\x02 \x01(\x04R\x10revocationCursor\x12\x1f\n" +
 	"\vlist_leases\x18\x03 \x01(\bR\n" +
 	"listLeases\x12/\n" +
-	"\x13previous_generation\x182 \x01(\x04R\x12previousGeneration\"\xc8\x03\n" +
+	"\x13previous_generation\x182 \x01(\x04R\x12previousGeneration\"\xf3\x03\n" +
 	"\x13OpenSessionResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -4454,7 +4470,8 @@ const file_hub_proto_rawDesc = "" +
 	"\x0eawaited_office\x184 \x01(\tR\rawaitedOffice\x12\x1f\n" +
 	"\vmay_reclaim\x185 \x01(\bR\n" +
 	"mayReclaim\x12+\n" +
-	"\x11archived_position\x186 \x01(\x04R\x10archivedPosition\"w\n" +
+	"\x11archived_position\x186 \x01(\x04R\x10archivedPosition\x12)\n" +
+	"\x10restore_position\x187 \x01(\x04R\x0frestorePosition\"w\n" +
 	"\x0eReclaimRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +
@@ -4505,11 +4522,13 @@ const file_hub_proto_rawDesc = "" +
 	"\x04user\x18\x03 \x01(\v2\r.leasefs.UserR\x04user\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\x03R\x04wait\x12%\n" +
 	"\x0eoptional_names\x18\x05 \x03(\tR\roptionalNames\x12'\n" +
-	"\x0fdirectory_lease\x18\x06 \x01(\bR\x0edirectoryLease\"\x88\x01\n" +
+	"\x0fdirectory_lease\x18\x06 \x01(\bR\x0edirectoryLease\"\xa9\x01\n" +
 	"\x0fAcquireResponse\x12&\n" +
 	"\x06grants\x18\x01 \x03(\v2\x0e.leasefs.GrantR\x06grants\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x123\n" +
-	"\bprogress\x18\x03 \x01(\v2\x17.leasefs.RecallProgressR\bprogress\"\xc0\x01\n" +
+	"\bprogress\x18\x03 \x01(\v2\x17.leasefs.RecallProgressR\bprogress\x12\x1f\n" +
+	"\vhas_entries\x182 \x01(\bR\n" +
+	"hasEntries\"\xc0\x01\n" +
 	"\x05Grant\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12$\n" +

@@ -115,7 +115,8 @@ func (s *simulation) observeRestore(exchange *hubExchange) {
 	case response.GetCommit() != nil:
 		operationID := request.GetCommit().GetOperationId()
 		h.outcomes[operationID] = &observedOutcome{
-			requestTime: h.operations[operationID], time: s.world.Now(), isRecorded: request.GetCommit().GetResent(), isRejected: response.GetCommit().GetRejected(),
+			requestTime: h.operations[operationID], time: s.world.Now(),
+			isRecorded: request.GetCommit().GetOutcome().GetLastPosition() != 0, isRejected: response.GetCommit().GetRejected(),
 		}
 	case response.GetOpenSession() != nil:
 		key := officeShard{exchange.office, request.GetOpenSession().GetShard()}
@@ -131,6 +132,7 @@ func (s *simulation) observeRestore(exchange *hubExchange) {
 		h.archiveTimes[confirm.GetShard()] = max(h.archiveTimes[confirm.GetShard()], exchange.sendTime)
 	case h.mustResynchronize(officeShard{exchange.office, confirm.GetShard()}):
 		h.getLastRestore().resynchronizeTimes[officeShard{exchange.office, confirm.GetShard()}] = s.world.Now()
+		h.epochs[officeShard{exchange.office, confirm.GetShard()}] = installedEpoch{request.GetEpoch(), s.world.Now()}
 	}
 }
 

@@ -107,7 +107,8 @@ func (fs *FileSystem) requestGrant(running *acquisition, template *api.AcquireRe
 	key := namespace.DecodeKey(template.GetKey())
 	shard := fs.getShard(key.DirectoryID)
 	for running.waiterCount > 0 || fs.now()-running.interestTime < retryGrace {
-		if err := fs.waitUntil(&operation{}, shard, fs.changed, func() bool { return fs.isOpen(shard) }); err != nil {
+		// A version that only a lost hub had would outrank the head in the grant.
+		if err := fs.waitUntil(&operation{}, shard, fs.changed, func() bool { return fs.isOpen(shard) && shard.cursor >= shard.restoredCursor }); err != nil {
 			return err
 		}
 		request := &api.AcquireRequest{
@@ -127,6 +128,11 @@ func (fs *FileSystem) requestGrant(running *acquisition, template *api.AcquireRe
 			}
 			continue
 		}
+		if acquired.GetHasEntries() && fs.log.GetNewDirectory(key.DirectoryID) != nil {
+			if err := fs.fetchEarlierEntries(key.DirectoryID); err != nil {
+				return err
+			}
+		}
 		// A grant of an earlier generation may have been revoked while it was in flight.
 		if err == nil && request.GetGeneration() == shard.generation && resetCount == fs.resetCount {
 			for _, grant := range acquired.GetGrants() {
@@ -142,6 +148,23 @@ func (fs *FileSystem) requestGrant(running *acquisition, template *api.AcquireRe
 		fs.sleep(retryInterval)
 	}
 	return filesystem.ErrPending
+}
+
+// fetchEarlierEntries blocks to list a directory that this office made and took for empty. Another office has made it
+// too, and the feed does not bring entries from before a catalog reset, such as those whose link a restore lost.
+func (fs *FileSystem) fetchEarlierEntries(directoryID string) error {
+	for start := (namespace.Key{DirectoryID: directoryID}); ; {
+		pages, err := fs.callList(&api.ListRequest{Directories: []*api.Key{start.Encode()}, EntryLimit: firstPageEntries})
+		if err != nil {
+			return err
+		}
+		for _, page := range pages {
+			if fs.catalog.Put(page.GetEntries()...); page.GetLast() {
+				return nil
+			}
+			start = getNextPageStart(page)
+		}
+	}
 }
 
 // waitForDirectoryLease blocks until the directory lease, if it was granted, covers the local names.

@@ -37,6 +37,7 @@ type unarchived struct {
 	hasArchive           bool
 	isConfirming         bool
 	mustResynchronize    bool
+	restoredCursor       uint64 // a catalog with a lower cursor is from before a restore
 	hasReclaimed         bool
 	awaitedOffice        string
 	lastOrder            int64

@@ -190,6 +190,7 @@ func (fs *FileSystem) openLeaseSession(shard *shard) {
 	shard.hasArchive, shard.mustResynchronize, shard.awaitedOffice = opened.GetHasArchive(), opened.GetMustResynchronize(), opened.GetAwaitedOffice()
 	shard.generation, shard.lastGeneration, shard.revocationCursor = opened.GetGeneration(), opened.GetGeneration(), opened.GetRevocationCursor()
 	shard.sentOpenFilesSerial, shard.hasListedLeases = 0, true
+	shard.restoredCursor = opened.GetRestorePosition()
 	// A shard that waits verifies no path, and none has moved above the leases unless their term has lapsed.
 	if shard.awaitedOffice == "" || !fs.isTermValid(shard) || !fs.tenure.IsTermConfirmed(shard.standby, shard.term) {
 		shard.revivalTime = fs.now()

@@ -1,8 +1,11 @@
 package vfs_test
 
 import (
+	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -360,5 +363,47 @@ func TestNewNameWhoseResponseWasLostIsNeverMissingAfterTheRestore(t *testing.T) 
 			f.world.Sleep(10 * time.Millisecond)
 		}
 		f.requireNoConflicts()
+	})
+}
+
+func TestWriteOpenAfterTheWaitGetsTheRestoredHead(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		f.freezeArchive()
+		f.commitEdit(f.perth.as(2), "v2")
+		f.settle()
+		f.perth.isCut = true
+		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+			if request.GetWatch() != nil {
+				return restoreDuration
+			}
+			return 0
+		}
+		f.restoreHub()
+		for f.leeds.fs.GetStatus().AwaitedOffice != "" {
+			f.world.Sleep(roundTrip)
+		}
+		f.commitEdit(f.leeds.as(1), "v3")
+		f.leeds.delayResponse = nil
+		require.Equal(t, "v3", f.leeds.as(3).readTree("")["plan"])
+		f.requireNoConflicts()
+	})
+}
+
+func TestDirectoryThatIsMadeAgainShowsTheFilesWhoseLinkWasLost(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		f.freezeArchive()
+		frozen, rootPrefix := maps.Clone(f.objects.Objects), fmt.Sprintf("archive/%04d/", namespace.SelectShard(namespace.RootID, 4))
+		f.objects.OutageCount, f.leeds.isCut = 0, true
+		f.perth.as(2).mkdir("tunnel")
+		f.perth.as(2).write("tunnel/deck", "v1")
+		f.settle()
+		f.freezeArchive()
+		maps.DeleteFunc(f.objects.Objects, func(key string, _ []byte) bool { return strings.HasPrefix(key, rootPrefix) && frozen[key] == nil })
+		f.perth.isCut = true
+		f.restoreHub()
+		f.leeds.isCut = false
+		f.world.Sleep(regrantWait)
+		f.leeds.as(1).mkdir("tunnel")
+		f.requireTree(map[string]string{"plan": "v1", "tunnel/deck": "v1"})
 	})
 }

@@ -180,8 +180,11 @@ func (c *call) proposeAcquire(request *api.AcquireRequest) ([]*api.Grant, *api.H
 func (c *call) acquireLeases(request *api.AcquireRequest) (response *api.AcquireResponse, err *api.HubError) {
 	key := namespace.DecodeKey(request.Key)
 	if key.Name == "" {
-		grants, err := c.proposeAcquire(request)
-		return &api.AcquireResponse{Grants: grants}, err
+		response = &api.AcquireResponse{}
+		if response.Grants, err = c.proposeAcquire(request); err != nil {
+			return nil, err
+		}
+		return response, c.readState(func(view state.View) { response.HasEntries = !view.IsEmpty(key.DirectoryID) })
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -136,7 +136,7 @@ func (c *call) openSession(request *api.OpenSessionRequest) (*api.OpenSessionRes
 	return response, c.readState(func(view state.View) {
 		response.Revocations = view.ListRevocations(c.holder, request.RevocationCursor)
 		response.RevocationCursor = view.GetSession(c.holder).RevocationCount
-		response.FeedPosition = view.GetFeedPosition()
+		response.FeedPosition, response.RestorePosition = view.GetFeedPosition(), view.GetRestorePosition()
 		if response.MustResynchronize = view.MustResynchronize(c.holder.Office); request.ListLeases || response.MustResynchronize {
 			response.Leases = view.ListGrants(c.holder)
 		}

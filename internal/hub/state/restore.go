@@ -111,6 +111,9 @@ func (c *change) precedesRestore(fence uint64) bool {
 	return fence != 0 && fence < c.shard.RestoreFence
 }
 
+// GetRestorePosition returns the first feed position after the last restore, or 0.
+func (v View) GetRestorePosition() uint64 { return v.getShard().RestoreFence }
+
 // GetArchivedPosition returns the feed position after which office may know of changes that the shard lacks.
 func (v View) GetArchivedPosition(office string) uint64 {
 	return v.GetSession(newRestoreHolder(office)).GetArchivedPosition()
