@@ -39,6 +39,8 @@ anybody learns it. The ordinary recovery of two-phase commit then handles every 
 
 ## Leases
 
+`lease-reclaim.md` replaces this section's design and its relaxed checks.
+
 Dropping every lease at a restore is simple, but it rejects each office's whole backlog, deletions included. So the first version kept the
 archived table, gave no term until all offices had reconciled with it, and passed three whole-process tests on its first run.
 

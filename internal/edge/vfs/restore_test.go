@@ -394,6 +394,7 @@ func TestDirectoryThatIsMadeAgainShowsTheFilesWhoseLinkWasLost(t *testing.T) {
 		f.freezeArchive()
 		frozen, rootPrefix := maps.Clone(f.objects.Objects), fmt.Sprintf("archive/%04d/", namespace.SelectShard(namespace.RootID, 4))
 		f.objects.OutageCount, f.leeds.isCut = 0, true
+		// Its entries belong to another shard than the root's.
 		f.perth.as(2).mkdir("tunnel")
 		f.perth.as(2).write("tunnel/deck", "v1")
 		f.settle()

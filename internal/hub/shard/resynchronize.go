@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"leasefs/api"
 	"leasefs/internal/hub/state"
 	"leasefs/internal/namespace"
@@ -117,7 +119,10 @@ func (c *call) recommitGroup(request *api.CommitRequest) (*api.CommitResponse, *
 	if err != nil {
 		return nil, err
 	}
-	c.isTrustedResend = isTrusted
+	if c.isTrustedResend = isTrusted; !isTrusted {
+		request = proto.CloneOf(request)
+		request.Resent = false // a replica of the previous version trusts every resent group
+	}
 	return c.commitLocally(&api.CommitCommand{Request: request})
 }
 
