@@ -136,6 +136,7 @@ func (s *simulation) checkWriteOpenIsCurrent(observation *openObservation, versi
 		}
 	}
 	switch {
+	case content == nil && s.isCreationRolledBack(path.Dir(observation.document.path)):
 	case content == nil && (!observation.document.isPermanent && s.hasLocalRemoval(observation) || len(observation.document.unfinishedSaves) > 0):
 	case isUncommitted && (committed == nil || content.findAncestor(func(ancestor *save) bool { return ancestor.isBlind }) != nil):
 	case observation.label.IsUncommitted && (s.hasLocalRemoval(observation) || s.isProvisional(content)):

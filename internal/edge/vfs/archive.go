@@ -186,6 +186,11 @@ func (fs *FileSystem) confirmArchive(shard *shard) (hasMore bool, err error) {
 	if shard.mustResynchronize && shard.archivedPosition != 0 {
 		fs.queueLostDirectories(shard)
 	}
+	if shard.mustResynchronize { // a late commit would turn an archived directory lease into a lease on a released name
+		if err := fs.waitUntil(&operation{isPartOfRecovery: true}, shard, fs.changed, func() bool { return !fs.hasSurrendered(shard) }); err != nil {
+			return false, err
+		}
+	}
 	records := fs.listUnarchived(shard, maxConfirmedPerCall)
 	confirm := &api.ConfirmArchiveRequest{Shard: shard.index}
 	var requests []*api.CommitRequest
@@ -196,9 +201,6 @@ func (fs *FileSystem) confirmArchive(shard *shard) (hasMore bool, err error) {
 		confirm.OperationIds = append(confirm.OperationIds, request.GetOperationId())
 	}
 	if records == nil && shard.mustResynchronize {
-		if err := fs.waitUntil(&operation{isPartOfRecovery: true}, shard, fs.changed, func() bool { return !fs.hasSurrendered(shard) }); err != nil {
-			return false, err
-		}
 		// After a crash this machine and its partner must not return to a term or a lease from before the restore.
 		if err := fs.waitDurable(fs.tenure.Apply(fs.encodeShardLease(shard))); err != nil {
 			return false, err

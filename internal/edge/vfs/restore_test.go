@@ -408,3 +408,28 @@ func TestDirectoryThatIsMadeAgainShowsTheFilesWhoseLinkWasLost(t *testing.T) {
 		f.requireTree(map[string]string{"plan": "v1", "tunnel/deck": "v1"})
 	})
 }
+
+func TestLateCommitDoesNotReviveTheFenceOfADirectoryLease(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		alice := f.leeds.as(1)
+		alice.mkdir("bridge")
+		for index := range 4 {
+			alice.write(fmt.Sprint("bridge/part", index), "v1")
+			f.world.Sleep(time.Second)
+		}
+		f.objects.OutageCount = 1
+		alice.write("bridge/deck", "v1")
+		f.world.Sleep(time.Second)
+		f.perth.as(2).edit("bridge/deck")
+		f.leeds.isCut, f.perth.isCut = true, true
+		f.restoreHub()
+		f.world.Sleep(regrantWait)
+		f.leeds.isCut = false
+		f.leeds.durableErr = replica.ErrNoQuorum // delays the release of the directory lease
+		f.world.Sleep(restoreDuration)
+		f.leeds.durableErr = nil
+		f.settle()
+		alice.edit("bridge/deck")
+		require.Greater(t, f.leeds.fs.GetStatus().OpenFiles[0].Fence, uint64(1)<<40)
+	})
+}
