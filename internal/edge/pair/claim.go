@@ -130,7 +130,7 @@ func (m *Machine) claimEpochLocked() {
 		// The copy has every save, but may lack records that write-through mode keeps on one disk only.
 		m.endTenureLocked(errOutOfSync)
 		m.startTenureLocked()
-		m.tenure.applyLocked([]replica.Record{replica.NewPrefixDeletion(replica.PrefixLease)})
+		m.tenure.applyLocked([]replica.Record{replica.NewPrefixDeletion(replica.PrefixTerm)})
 	} else if m.tenure == nil {
 		m.startTenureLocked()
 	}

@@ -413,6 +413,7 @@ func TestPairOnCopiedDisksContinuesOnceTheHubAnswers(t *testing.T) {
 	runPair(t, func(o *testOffice, a, b *testMachine) {
 		leaseSessionID := a.tenure.LeaseSessionID()
 		a.putRecord(replica.PrefixLease + "x")
+		a.putRecord(replica.PrefixTerm + "0")
 		a.save("x")
 		heal := o.cutWAN()
 		for _, m := range []*testMachine{a, b} {
@@ -425,7 +426,8 @@ func TestPairOnCopiedDisksContinuesOnceTheHubAnswers(t *testing.T) {
 		heal()
 		o.waitForPair(a)
 		a.requireSaves("x")
-		require.False(t, a.hasRecord(replica.PrefixLease+"x"), "the lease table of a copied disk")
+		require.False(t, a.hasRecord(replica.PrefixTerm+"0"), "the term of a copied disk")
+		require.True(t, a.hasRecord(replica.PrefixLease+"x"), "a lease that a restored hub may confirm")
 		require.Equal(t, leaseSessionID, a.tenure.LeaseSessionID())
 	})
 }

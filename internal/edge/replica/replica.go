@@ -15,8 +15,11 @@ import (
 const (
 	// PrefixSave records hold the operation log and edit sessions. Without a standby the hub stores them.
 	PrefixSave = "s/"
-	// PrefixLease records hold the lease table. A machine that takes over without being in sync, or with a copied disk, drops them.
+	// PrefixLease records hold the lease table. A machine that takes over without being in sync drops them.
 	PrefixLease = "l/"
+	// PrefixTerm records are the PrefixLease records without which no lease is used until the hub has listed it.
+	// A machine that takes over with a copied disk drops them.
+	PrefixTerm = PrefixLease + "shard/"
 	// PrefixCache records can be fetched again, and have no drafts. A machine that takes over without being in sync drops them.
 	PrefixCache = "c/"
 	// PrefixUser records hold what each user has seen, and constants of the deployment. They are too many

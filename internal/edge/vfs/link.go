@@ -65,7 +65,7 @@ type shard struct {
 }
 
 func formatShardLeaseKey(index uint32) string {
-	return fmt.Sprintf("%sshard/%d", replica.PrefixLease, index)
+	return fmt.Sprintf("%s%d", replica.PrefixTerm, index)
 }
 
 func (fs *FileSystem) loadLink(shardCount uint32) {
