@@ -47,7 +47,8 @@ The exceptions that remain:
 
 1. **A commit may be rolled back** if it was not confirmed as archived and its office misses the wait. Only that office is sure to have
    it, and P4 bounds the wait. The same holds if no machine of the office recorded the outcome and the office no longer has the lease: nobody
-   can then tell the commit from a stale one, which P2 must reject. The save itself must still survive.
+   can then tell the commit from a stale one, which P2 must reject. The save itself must still survive. A file may be missing while its
+   directory's creation is rolled back.
 2. **A rejected group from before a restore keeps the version that it would have replaced unseen.** The hub cannot know whether the lost
    hub had applied it. Not keeping the version lost a save (14236).
 3. **A shard may renew under an old epoch until the office has resynchronized,** and then takes that report's epoch. The newer epoch can be
@@ -76,10 +77,20 @@ Seeds from 1,000,000,000 on always enable the fault, and average three restores.
 | Conflict copies swapped names, or grew again under a colleague's lease | The office resends the names |
 | A new name whose response was lost was missing until the retry | The office repeats frozen creations before it reports |
 | A version that only the lost hub had outranked the head in a new grant | No lease is requested before the catalog reset |
+| A late commit turned an archived directory lease into a name lease with a released fence | Doubtful leases are returned before anything is resent |
 
-Each has a directed test. Disabling the fix was seen to fail it.
+Each row has a directed test, which I saw fail without the fix. The regrown conflict copy is covered only by the simulation.
 
-RUNS
+| Code | Seeds | Restores | Failed | Related to a restore |
+|---|---|---|---|---|
+| First design | 60,000 that enable the fault | | 24 | Most; some were errors of the new checks |
+| `e78274e`, before its last rebase | 100,000 of those | | 16 | Most, as above |
+| With feed order and resent names | The same | 298,217 | 7 | 1 bug and 6 errors of the checks, one of them not traced |
+| With repeated creations | The same, and 0 to 99,999 | | 4 and 3 | 2 bugs and 3 errors of the checks |
+| With those fixed | 1,000,100,000 to 1,000,199,999, less 12,500 whose result I did not read, and 0 to 99,999 | | 3 and 1 | 1 bug and 2 errors of the checks |
+| `a73941c` and the last fixes | Both ranges in full | 299,487 and 33,488 | 1 and 2 | None: no hub is restored in those three |
+
+New seeds and shifted schedules found something in every round but the last, so rarer faults probably remain.
 
 ## Wrong turns
 
