@@ -21,6 +21,8 @@ const (
 	maxOptionalNames = 4096
 	maxListItems     = 1 << 16 // leases to release, names to keep, open files, vetoes, directories to list
 	maxUserNameBytes = 256
+	// maxOutcomeCopies exceeds a mutation's own conflict copy and those of the two versions that it can preserve.
+	maxOutcomeCopies = 4 * namespace.MaxGroupMutations
 )
 
 // prepareRequest validates request, and returns it with office in each User.
@@ -245,6 +247,7 @@ func (v *validator) checkReclaim(request *api.ReclaimRequest) {
 	v.checkCount("the number of leases", len(request.Leases), 1, maxListItems)
 	for _, reclaimed := range request.Leases {
 		v.checkNameKey(reclaimed.GetKey())
+		v.checkOptionalID("head_version_id", reclaimed.GetHeadVersionId())
 		v.require(namespace.SelectShard(reclaimed.GetKey().GetDirectoryId(), v.shardCount) == request.Shard, "a lease belongs to another shard")
 	}
 }
@@ -264,6 +267,10 @@ func (v *validator) checkCommit(request *api.CommitRequest) {
 	v.checkCount("the number of mutations", len(request.Mutations), 1, namespace.MaxGroupMutations)
 	for _, mutation := range request.Mutations {
 		v.keepError(namespace.ValidateMutation(mutation))
+	}
+	v.checkCount("the number of copies", len(request.Outcome.GetCopies()), 0, maxOutcomeCopies)
+	for _, copyKey := range request.Outcome.GetCopies() {
+		v.checkNameKey(copyKey)
 	}
 	if v.err == nil {
 		shardCount := len(shard.ListCommitShards(request, v.shardCount))

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -30,6 +31,10 @@ var validRequests = []string{
 	`answer_recall: {lease: {` + keyText + `} refusal: {}}`,
 	`commit: {operation_id: "o" mutations: {` + fileText + ` is_save: true preserve_version_id: "v"}}`,
 	`commit: {operation_id: "o" mutations: {key: {directory_id: "superblock" name: "root"} version_id: "v" inode: {kind: KIND_DIRECTORY file_id: "root"}}}`,
+	`commit: {operation_id: "o" salvaged: true mutations: {` + fileText + ` is_save: true edit_session_id: "e" salvaged_session_id: "s"}}`,
+	`commit: {operation_id: "o" resent: true outcome: {first_position: 1 last_position: 2 copies: {directory_id: "root" name: "b"}} mutations: {` + fileText + `}}`,
+	`confirm_archive: {shard: 1 operation_ids: "o" resynchronized_generation: 1}`,
+	formatReclaim(`fence: 1 head_version_id: ""`),
 	`watch: {cursor: 1 vetoes: {` + keyText + ` position: 1 refusal: {}}}`,
 	`follow: {cursors: 1 cursors: 18446744073709551615}`,
 	`lookup: {` + keyText + `}`,
@@ -41,6 +46,10 @@ var validRequests = []string{
 	`list_conflicts: {include_resolved: true}`,
 	`resolve_conflict: {directory_id: "root" id: "c"}`,
 	`report_pins: {machine: "a" has_bases: true previous_time: 1 bases: {chunks: {}}}`,
+}
+
+func formatReclaim(leaseFields string) string {
+	return fmt.Sprintf(`reclaim: {shard: %d generation: 1 leases: {%s %s}}`, namespace.SelectShard(namespace.RootID, testShardCount), keyText, leaseFields)
 }
 
 func parseRequest(t testing.TB, text string) *api.HubRequest {
@@ -76,6 +85,10 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		{formatCommit(strings.Split(strings.Repeat(keyText+"|", 128)+keyText, "|")...), "number of mutations is 129"},
 		{formatCommit(formatDeletion(0), formatDeletion(1), formatDeletion(2)), "shards in the group is 3"},
 		{formatCommit(fileText + ` user: {office: "perth"}`), `names a user of office "perth"`},
+		{formatCommit(fileText + ` salvaged_session_id: "a\000b"`), "without NUL"},
+		{`commit: {operation_id: "o" mutations: {` + fileText + `} outcome: {copies: {}}}`, "directory_id"},
+		{`commit: {operation_id: "o" mutations: {` + fileText + `} outcome: {` + strings.Repeat("copies: {}", 513) + `}}`, "number of copies is 513"},
+		{formatReclaim(`head_version_id: "` + strings.Repeat("v", 1000) + `"`), "head_version_id"},
 		{formatCommit(keyText + ` version_id: "v"`), "only one of inode and version_id"},
 		{formatCommit(strings.Replace(fileText, `"A"`, `"B"`, 1)), "does not fold"},
 		{formatCommit(strings.Replace(fileText, `KIND_FILE`, `KIND_DIRECTORY`, 1)), "is not derived"},
@@ -126,10 +139,10 @@ func FuzzHandleAnswersAnyRequest(f *testing.F) {
 		defer world.Close()
 		world.Run(func() {
 			node, err := NewNode(Config{
-				Node: "hub0", Nodes: []string{"hub0"}, ShardCount: 2, LeaseTerm: time.Hour, Scheduler: world.Root(), Store: memkv.New(nil), Logger: discardLogger,
+				Node: "hub0", Nodes: []string{"hub0"}, ShardCount: testShardCount, LeaseTerm: time.Hour, Scheduler: world.Root(), Store: memkv.New(nil), Logger: discardLogger,
 			})
 			require.NoError(t, err)
-			for shard := range uint32(2) {
+			for shard := range uint32(testShardCount) {
 				require.Nil(t, node.Handle("leeds", &api.HubRequest{
 					Epoch: 1, LeaseSessionId: "session", Body: &api.HubRequest_OpenSession{OpenSession: &api.OpenSessionRequest{Shard: shard}},
 				}).Error)

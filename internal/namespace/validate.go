@@ -64,7 +64,7 @@ func ValidateMutation(mutation *api.Mutation) error {
 }
 
 func validateChange(key Key, mutation *api.Mutation) error {
-	for _, id := range []string{mutation.BaseVersionId, mutation.VersionId, mutation.EditSessionId, mutation.PreserveVersionId} {
+	for _, id := range []string{mutation.BaseVersionId, mutation.VersionId, mutation.EditSessionId, mutation.SalvagedSessionId, mutation.PreserveVersionId} {
 		if err := ValidateID("the version or edit session ID", id); id != "" && err != nil {
 			return err
 		}
