@@ -1,6 +1,6 @@
 // Package compatibility opens the data that earlier versions wrote.
 //
-// Each file in testdata holds the disks of a hub node and a pair of filers, the bucket and its key. It holds no
+// Each archive in testdata holds the disks of a hub node and a pair of filers, the bucket and its key. It holds no
 // certificates, because those expire; the local cluster issues new ones. Never regenerate a committed file.
 // When a format changes, add one:
 //
