@@ -1,4 +1,6 @@
 // Package control is the client side of the hub's control protocol, independent of the transport.
+//
+// Invariant: an error that did not come from the hub has the code UNAVAILABLE, so its outcome counts as unknown.
 package control
 
 import (

@@ -1,8 +1,10 @@
 // Package filesystem is the contract between the file system of an edge and the adapters that expose it.
 //
 // Names are matched without regard to case or Unicode normalization. The adapter checks permissions and
-// converts errors to errno values. It may cache attributes and the names that exist for CacheLifetime,
-// and a file's bytes as OpenResult allows. Every method is safe for concurrent use and may block.
+// converts errors to errno values. Every method is safe for concurrent use and may block.
+//
+// Invariant: an adapter caches attributes and the names that exist for at most CacheLifetime, a file's bytes
+// only as OpenResult allows, and no miss.
 package filesystem
 
 import (

@@ -1,6 +1,6 @@
 // Package identifier makes the 128-bit IDs of versions, operations, sessions and directories.
 //
-// IDs are random or hashed, never counted, so no restart, failover or restore can repeat one.
+// Invariant: IDs are random or hashed, never counted, so no restart, failover or restore can repeat one.
 package identifier
 
 import (

@@ -2,6 +2,8 @@
 //
 // The Client owns scheduling, pacing, the choice of hub node, retries and stall detection. Time spent
 // queued behind other transfers is not a stall.
+//
+// Invariant: a pack ID never stands for two different sets of chunks, so any call may be repeated.
 package packstore
 
 import (

@@ -1,6 +1,6 @@
 // Package sched is the only source of time, randomness and concurrency for protocol code.
 //
-// Protocol code uses no go statement, channel, context or timer, and lets no map iteration order affect
+// Invariant: protocol code uses no go statement, channel, context or timer, and lets no map iteration order affect
 // its behavior. It guards its state with a sync.Mutex, which it never holds across a call that blocks,
 // and reacquires that mutex with defer. A simulation can then run it one task at a time, end a task by
 // unwinding it, and replay a seed exactly.

@@ -21,11 +21,22 @@ const moduleRoot = "../.."
 
 var (
 	// rulePackages hold rules and formats. They read no clock and perform no I/O.
-	rulePackages = []string{"internal/lease", "internal/namespace", "internal/chunk", "internal/identifier", "internal/edge/companion"}
-	// protocolPackages, with their subpackages, run in the seeded simulation; see package sched.
-	protocolPackages = []string{
-		"internal/control", "internal/edge/vfs", "internal/edge/oplog", "internal/edge/catalog", "internal/edge/pair", "internal/edge/replica",
-		"internal/hub/admission", "internal/hub/multiraft", "internal/hub/registry", "internal/hub/relay", "internal/hub/router", "internal/hub/shard",
+	rulePackages = []string{
+		"internal/lease", "internal/namespace", "internal/chunk", "internal/identifier", "internal/wire",
+		"internal/edge/companion", "internal/hub/state", "internal/smb/ntacl",
+	}
+	// simulationBoundary is where protocol code ends: the simulation replaces these packages' implementations.
+	simulationBoundary = []string{"internal/sched", "internal/objectstore"}
+	// contextUsers are the protocol packages that pass a context to storage outside the simulation.
+	contextUsers = []string{"internal/hub", "internal/hub/archive", "internal/edge/content"}
+	// savePath has the packages that a save passes through, in order.
+	savePath = []string{
+		"internal/fuse", "internal/edge/vfs", "internal/edge/oplog", "internal/edge/pair", "internal/edge/filestore",
+		"internal/bulk", "internal/hub/blob", "internal/bucket", "internal/objectstore",
+	}
+	adapterPackages = []string{
+		"internal/admin", "internal/bulk", "internal/config", "internal/console", "internal/fuse", "internal/kv/pebblekv",
+		"internal/node", "internal/smb", "internal/transport",
 	}
 	inputOutputImports = []string{"os", "net", "syscall", "io/fs", "io/ioutil", "golang.org/x/sys", "google.golang.org/grpc", "crypto/rand"}
 	clockFunctions     = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
@@ -39,12 +50,12 @@ type sourcePackage struct {
 // parseModule returns the packages, without their tests, by path within the module.
 func parseModule(t *testing.T, fileSet *token.FileSet) map[string]*sourcePackage {
 	packages := map[string]*sourcePackage{}
-	for _, directory := range []string{"internal", "cmd"} {
+	for _, directory := range []string{"internal", "cmd", "test"} {
 		require.NoError(t, filepath.WalkDir(filepath.Join(moduleRoot, directory), func(filePath string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(filePath, ".go") || strings.HasSuffix(filePath, "_test.go") {
 				return err
 			}
-			file, err := parser.ParseFile(fileSet, filePath, nil, parser.SkipObjectResolution)
+			file, err := parser.ParseFile(fileSet, filePath, nil, parser.SkipObjectResolution|parser.ParseComments)
 			if err != nil {
 				return err
 			}
@@ -60,7 +71,7 @@ func parseModule(t *testing.T, fileSet *token.FileSet) map[string]*sourcePackage
 			return nil
 		}))
 	}
-	for _, name := range slices.Concat(rulePackages, protocolPackages) {
+	for _, name := range slices.Concat(rulePackages, simulationBoundary, contextUsers, savePath, adapterPackages) {
 		require.Contains(t, packages, name)
 	}
 	return packages
@@ -87,6 +98,28 @@ func findImportChain(packages map[string]*sourcePackage, visited map[string]bool
 	return nil
 }
 
+// listDependencies returns root and the packages that it imports, directly or not, without passing through boundary.
+func listDependencies(packages map[string]*sourcePackage, root string, boundary ...string) []string {
+	names := []string{root}
+	for index := 0; index < len(names); index++ {
+		for _, imported := range packages[names[index]].imports {
+			if packages[imported] != nil && !slices.Contains(names, imported) && !slices.Contains(boundary, imported) {
+				names = append(names, imported)
+			}
+		}
+	}
+	return names
+}
+
+// listProtocolPackages returns the product's packages that run in the seeded simulation; see package sched.
+func listProtocolPackages(t *testing.T, packages map[string]*sourcePackage) []string {
+	names := slices.DeleteFunc(listDependencies(packages, "internal/sim", simulationBoundary...), func(name string) bool {
+		return isWithinAny(name, "internal/sim")
+	})
+	require.Subset(t, names, []string{"internal/edge/vfs", "internal/hub/multiraft"})
+	return names
+}
+
 func TestImports(t *testing.T) {
 	packages := parseModule(t, token.NewFileSet())
 	forbid := func(name string, forbidden ...string) {
@@ -94,7 +127,10 @@ func TestImports(t *testing.T) {
 			t.Errorf("forbidden import: %s", strings.Join(chain, " -> "))
 		}
 	}
-	for name, source := range packages {
+	for name := range packages {
+		if isWithinAny(name, "internal/edge", "internal/hub") {
+			forbid(name, adapterPackages...)
+		}
 		if isWithinAny(name, "internal/edge") {
 			forbid(name, "internal/hub")
 		}
@@ -104,15 +140,19 @@ func TestImports(t *testing.T) {
 		if isWithinAny(name, rulePackages...) {
 			forbid(name, inputOutputImports...)
 		}
-		if isWithinAny(name, protocolPackages...) {
-			for _, imported := range source.imports {
-				if isWithinAny(imported, inputOutputImports...) || imported == "context" {
-					t.Errorf("protocol package %s imports %s", name, imported)
-				}
+	}
+	for _, name := range listProtocolPackages(t, packages) {
+		for _, imported := range packages[name].imports {
+			if isWithinAny(imported, inputOutputImports...) || imported == "context" && !slices.Contains(contextUsers, name) {
+				t.Errorf("protocol package %s imports %s", name, imported)
 			}
 		}
 	}
-	forbid("cmd/leasefs", "internal/sim", "testing")
+	for index, name := range savePath {
+		forbid(name, savePath[:index]...)
+	}
+	forbid("cmd/leasefs", "internal/sim", "internal/bench", "internal/faulttest", "test", "testing")
+	forbid("test/audit", "internal", "api") // it checks the product from outside
 }
 
 // findNondeterminism describes a construct that bypasses sched.Scheduler, or returns "".
@@ -147,8 +187,10 @@ func listNondeterminism(fileSet *token.FileSet, file *ast.File) (findings []stri
 
 func TestProtocolCodeUsesOnlyTheScheduler(t *testing.T) {
 	fileSet := token.NewFileSet()
-	for name, source := range parseModule(t, fileSet) {
-		if name == "internal/hub" || isWithinAny(name, protocolPackages...) || isWithinAny(name, rulePackages...) {
+	packages := parseModule(t, fileSet)
+	protocolPackages := listProtocolPackages(t, packages)
+	for name, source := range packages {
+		if slices.Contains(protocolPackages, name) || isWithinAny(name, rulePackages...) {
 			for _, file := range source.files {
 				for _, finding := range listNondeterminism(fileSet, file) {
 					t.Error(finding)
@@ -166,4 +208,6 @@ func TestChecksDetectViolations(t *testing.T) {
 
 	packages := map[string]*sourcePackage{"a": {imports: []string{"network", "b"}}, "b": {imports: []string{"net/http"}}}
 	require.Equal(t, []string{"a", "b", "net/http"}, findImportChain(packages, map[string]bool{}, "a", "net"))
+	require.Equal(t, []string{"a", "b"}, listDependencies(packages, "a"))
+	require.Equal(t, []string{"a"}, listDependencies(packages, "a", "b"))
 }

@@ -1,7 +1,9 @@
 // Package companion recognizes the names that applications create beside a document.
 //
-// It only affects speed and what other offices see in mid-save: an unknown name is an ordinary
-// leased name. All arguments and results are folded names.
+// All arguments and results are folded names.
+//
+// Invariant: the patterns affect only speed and what other offices see in mid-save. An unknown name is an
+// ordinary leased name.
 package companion
 
 import (

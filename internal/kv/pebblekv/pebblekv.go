@@ -1,6 +1,6 @@
 // Package pebblekv is the kv.Store of a real process, on Pebble.
 //
-// A failed read, write or fsync ends the process, because the state of the disk is unknown afterwards.
+// Invariant: a failed read, write or fsync ends the process, because the state of the disk is unknown afterwards.
 package pebblekv
 
 import (

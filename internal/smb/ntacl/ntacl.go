@@ -2,6 +2,8 @@
 //
 // Version 3 of that attribute is a header of 80 bytes and a self-relative descriptor ([MS-DTYP] 2.4.6)
 // whose offsets count from the start of the header.
+//
+// Invariant: a descriptor that cannot be parsed grants nothing to anyone but the owner.
 package ntacl
 
 import (
