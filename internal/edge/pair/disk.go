@@ -15,14 +15,18 @@ const (
 	diskCheckInterval = time.Second
 	// diskProbeInterval makes an idle machine notice a hung disk too.
 	diskProbeInterval = 5 * time.Second
+	// Batches with only replica.PrefixCache records are neither fsynced nor sent until another batch is, up to
+	// maxDeferredBytes or diskCheckInterval. The limit is small because a write-open sends them to the standby.
+	maxDeferredBytes = 64 << 10
 )
 
 var errDiskHung = errors.New("an fsync has not returned within the disk timeout")
 
 // diskState tracks what the local disk holds.
 type diskState struct {
-	appliedCount, syncedCount uint64 // of calls to commitLocked
+	appliedCount, syncedCount uint64 // of calls to storeLocked
 	syncedPosition            uint64
+	dueCount, duePosition     uint64 // the batches after these are deferred
 	syncedRank                *api.PairRank
 	unsyncedDrafts            []*heldDraft
 	replacedDrafts            []*heldDraft // released by the next flush, when no crash can restore their records
@@ -41,7 +45,7 @@ func (d *diskState) isAvailable() bool { return d.syncedCount > 0 && !d.isHung }
 func (m *Machine) runFlusherLocked() {
 	disk := &m.disk
 	for !m.isClosed {
-		if disk.syncedCount == disk.appliedCount {
+		if disk.syncedCount >= disk.dueCount {
 			m.workDue.Wait()
 			continue
 		}
@@ -85,8 +89,17 @@ func (m *Machine) flushLocked(drafts []*heldDraft) bool {
 	return !m.isClosed
 }
 
+// startFlushLocked has everything applied so far fsynced, here and on the standby.
+func (m *Machine) startFlushLocked() {
+	if m.disk.dueCount != m.disk.appliedCount {
+		m.disk.dueCount, m.disk.duePosition = m.disk.appliedCount, m.getPositionLocked()
+		m.workDue.Broadcast()
+	}
+}
+
 // waitForSyncLocked blocks until everything applied so far is fsynced. It returns false if the Machine is closed.
 func (m *Machine) waitForSyncLocked() bool {
+	m.startFlushLocked()
 	for appliedCount := m.disk.appliedCount; !m.isClosed && m.disk.syncedCount < appliedCount; {
 		m.progressMade.Wait()
 	}
@@ -96,6 +109,7 @@ func (m *Machine) waitForSyncLocked() bool {
 // runDiskMonitorLocked withdraws a machine with a hung disk from its pair, so that the partner takes over.
 func (m *Machine) runDiskMonitorLocked() {
 	for m.sleepLocked(diskCheckInterval) {
+		m.startFlushLocked()
 		switch elapsed := m.now() - m.disk.flushStartTime; {
 		case !m.disk.isFlushing && elapsed >= diskProbeInterval:
 			m.commitLocked(nil)

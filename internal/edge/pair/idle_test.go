@@ -1,10 +1,13 @@
 package pair
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/edge/replica"
 )
 
 // countHeartbeats returns how often the primary hears from its standby in four seconds.
@@ -41,4 +44,21 @@ func TestIdlePairSurvivesFaults(t *testing.T) {
 			require.Less(t, o.measure(func() { o.waitUntil("a save", func() bool { return b.trySave("x") == nil }) }), 3500*time.Millisecond)
 		})
 	}
+}
+
+func TestCatalogRecordsAreReplicatedLazily(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		promptCount := 0
+		for index := range 10 {
+			key := fmt.Sprint(replica.PrefixCache, index)
+			a.putRecord(key)
+			if o.sleep(diskCheckInterval / 10); b.hasRecord(key) {
+				promptCount++
+			}
+		}
+		require.LessOrEqual(t, promptCount, 1)
+		o.sleep(diskCheckInterval)
+		o.requireEqualRecords()
+		require.Less(t, o.measure(func() { require.NoError(t, a.tenure.WaitDurable(a.putRecord(replica.PrefixCache+"awaited"))) }), 50*time.Millisecond)
+	})
 }

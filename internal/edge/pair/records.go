@@ -149,9 +149,13 @@ func (m *Machine) stageClearLocked(set *recordSet, start, end string) []kv.Write
 
 // commitLocked applies writes atomically with the present state, and starts their fsync.
 func (m *Machine) commitLocked(writes []kv.Write) {
+	m.storeLocked(writes)
+	m.startFlushLocked()
+}
+
+func (m *Machine) storeLocked(writes []kv.Write) {
 	m.config.Store.Apply(append(writes, kv.Write{Key: stateKey, Value: encodeMessage(m.state)}))
 	m.disk.appliedCount++
-	m.workDue.Broadcast()
 }
 
 // recoverLocked loads the state and retains the drafts of all records.

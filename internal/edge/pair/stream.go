@@ -153,7 +153,7 @@ func (m *Machine) sendBatchesLocked(s *stream, head *api.PairStamp) {
 		}
 	}
 	for m.stream == s {
-		if s.durablePosition == m.getPositionLocked() {
+		if s.durablePosition >= m.disk.duePosition {
 			m.workDue.Wait()
 		} else {
 			m.sendDurableAppendLocked(s)

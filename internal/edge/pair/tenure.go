@@ -3,6 +3,7 @@ package pair
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -223,13 +224,18 @@ func (t *Tenure) applyLocked(records []replica.Record) (position uint64) {
 			t.markChangedLocked(record)
 		}
 	}
-	m.commitLocked(m.stageRecordsLocked(m.records, batch))
+	m.storeLocked(m.stageRecordsLocked(m.records, batch))
 	for _, record := range batch {
 		if current := m.records.getDraft(string(record.GetKey())); record.GetDraft() != nil && current != nil {
 			record.Draft = current // buildAppendLocked compares drafts by address
 		}
 	}
 	t.log.appendBatch(batch)
+	isDeferred := m.isPairedLocked() && len(records) > 0 && t.log.byteCount < maxDeferredBytes &&
+		!slices.ContainsFunc(records, func(record replica.Record) bool { return !strings.HasPrefix(record.Key, replica.PrefixCache) })
+	if !isDeferred {
+		m.startFlushLocked()
+	}
 	return position
 }
 
@@ -282,6 +288,9 @@ func (t *Tenure) Protect(draft *api.Draft) error {
 func (t *Tenure) WaitDurable(position uint64) error {
 	t.machine.mutex.Lock()
 	defer t.machine.mutex.Unlock()
+	if position > t.machine.disk.duePosition {
+		t.machine.startFlushLocked()
+	}
 	return t.waitWithQuorumLocked(func() bool { return t.durablePosition >= max(position, t.startPosition+1) })
 }
 
