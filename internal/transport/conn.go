@@ -44,10 +44,11 @@ type DialOptions struct {
 	Peer        pki.Identity // the pattern that their certificates must match
 	IsWideArea  bool
 	// KeepSpare keeps an idle connection to a second address, which saves three round trips in a failover.
-	KeepSpare bool
-	Path      *Path        // optional; gives the connection mirrors while the path loses packets
-	IsBulk    bool         // the mirrors copy only small writes
-	Logger    *slog.Logger // optional
+	KeepSpare    bool
+	Path         *Path        // optional; gives the connection mirrors while the path loses packets
+	IsUnmirrored bool         // the connection only reports its losses to Path
+	IsBulk       bool         // the mirrors copy only small writes
+	Logger       *slog.Logger // optional
 }
 
 // Conn is a grpc.ClientConnInterface that stays connected to one working node. It never repeats a call.

@@ -65,7 +65,7 @@ func (m *monitor) updateMirrors(now time.Duration) {
 		s.lossCount = lossCount
 		path.lossTime.Store(int64(now))
 	}
-	switch needsMirrors := path.isLossy(now) && path.isInUse(now) && m.hasBeenCalled.Load(); {
+	switch needsMirrors := path.isLossy(now) && path.isInUse(now) && m.hasBeenCalled.Load() && !m.options.IsUnmirrored; {
 	case needsMirrors && s.stopMirrors == nil:
 		var ctx context.Context
 		ctx, s.stopMirrors = context.WithCancel(m.ctx)
