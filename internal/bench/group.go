@@ -68,7 +68,7 @@ func newMember(connection net.Conn) *member {
 }
 
 func (m *member) describe() string {
-	return fmt.Sprintf("machine %s %v", m.machine.Address, m.machine.Nodes)
+	return "machine " + m.machine.String()
 }
 
 func (m *member) call(request any) (response message, err error) {

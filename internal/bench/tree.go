@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -14,6 +15,12 @@ import (
 
 // treeConcurrency is the number of files that one office seeds or checks at a time.
 const treeConcurrency = 48
+
+// Every commit is work for every office, so a machine with N offices lets seedingBudget/N of them seed at a time.
+const (
+	seedingBudget     = 2048
+	minSeedingOffices = 8
+)
 
 // runForEach calls work for each item, at most concurrency at a time, and returns the first error.
 func runForEach[Item any](ctx context.Context, items []Item, concurrency int, work func(Item) error) error {
@@ -79,7 +86,8 @@ func (e *environment) seedTree(ctx context.Context, c *cluster, documents map[*o
 	if err := c.waitCommitted(ctx); err != nil {
 		return err
 	}
-	err := runForEach(ctx, c.offices, len(c.offices), func(o *office) error {
+	localCount := len(slices.DeleteFunc(slices.Clone(c.offices), func(o *office) bool { return o.isRemote }))
+	err := runForEach(ctx, c.offices, max(minSeedingOffices, seedingBudget/max(1, localCount)), func(o *office) error {
 		return runForEach(ctx, documents[o], treeConcurrency, func(d *document) error { return d.create(o) })
 	})
 	if err != nil {

@@ -72,7 +72,7 @@ func (c *cluster) readUsage(ctx context.Context) (usage, error) {
 	stat, err := fileSystem.Stat()
 	name, cpu := "all nodes", stat.CPUTotal
 	if c.group != nil {
-		name = fmt.Sprint(c.group.list.Machines[c.group.index].Nodes)
+		name = c.group.list.Machines[c.group.index].String()
 	}
 	u.Machines = map[string]machineUsage{
 		fmt.Sprintf("%s, %d cores", name, len(stat.CPU)): {cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal, cpu.Idle + cpu.Iowait},

@@ -26,6 +26,9 @@ type Machine struct {
 	Nodes   []string
 }
 
+// String names the machine's first two nodes.
+func (m Machine) String() string { return fmt.Sprint(m.Address, " ", m.Nodes[:min(2, len(m.Nodes))]) }
+
 // CountFilers returns how many of the two filers of an office run on the machine.
 func (m Machine) CountFilers(officeIndex int) (filerCount int) {
 	for _, suffix := range filerSuffixes {
