@@ -15,7 +15,7 @@ func (r *runner) addGrantsCommand(root *cobra.Command) {
 		"configuration `file` of a node of a running test hub, which keeps the run's offices and files (default: start a local cluster)")
 	addCountFlag(flags, &grants.OfficeCount, "offices", 40, "number of offices")
 	addCountFlag(flags, &grants.FileCount, "files", 100_000, "number of files")
-	addCountFlag(flags, &grants.Concurrency, "concurrency", 2000, "requests in progress")
+	addCountFlag(flags, &grants.Concurrency, "concurrency", 3000, "requests in progress")
 	flags.UintVar(&grants.Rate, "rate", 0, "grants a second (default: as many as possible)")
 	flags.UintVar(&grants.MovePercent, "move-percent", 20, "percentage of grants that recall the name from another office")
 	flags.UintVar(&grants.CommitPercent, "commit-percent", 0, "percentage of grants that a commit follows")

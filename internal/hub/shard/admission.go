@@ -13,17 +13,15 @@ import (
 // The limits on the names in the commands that are being replicated or applied. The two classes wait
 // separately, so a backlog delays an open by at most maxBackgroundCost mutations. See journal/hub-admission.md.
 const (
-	maxForegroundCost = 512
+	maxForegroundCost = 1024
 	maxBackgroundCost = 32
 )
 
-// selectGate returns nil for the commands that keep sessions alive or end transactions, which never wait.
+// selectGate returns nil for the commands that keep sessions alive, release leases or end transactions.
+// Other offices depend on those, so they never wait.
 func (c *call) selectGate(command *api.ShardCommand) (gate *admission.Gate, cost int) {
 	if acquire := command.GetAcquire(); acquire != nil {
 		return c.foreground, 1 + len(acquire.OptionalNames)
-	}
-	if release := command.GetRelease(); release != nil {
-		return c.foreground, len(release.Leases)
 	}
 	mutations := cmp.Or(command.GetCommit().GetRequest(), command.GetPrepare().GetCommit()).GetMutations()
 	if mutations == nil {
