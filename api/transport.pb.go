@@ -23,7 +23,7 @@ const (
 
 type ProbeMessage struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Degraded       bool                   `protobuf:"varint,1,opt,name=degraded,proto3" json:"degraded,omitempty"`                                    // from a hub node that is cut off from the others; its filers should move
+	Degraded       bool                   `protobuf:"varint,1,opt,name=degraded,proto3" json:"degraded,omitempty"`                                    // from a hub node that is leaving or is cut off from the others; its filers should move
 	HasMultiplexer bool                   `protobuf:"varint,10,opt,name=has_multiplexer,json=hasMultiplexer,proto3" json:"has_multiplexer,omitempty"` // from a server
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

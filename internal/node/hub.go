@@ -87,7 +87,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	p.startCollector(hubConfig, hubNode, objects) // before serve, so that closing the node ends its calls
 	p.serve(server, hubNode.Close)
 	p.runPeriodically(0, isolationCheckInterval, func() {
-		server.SetDegraded(!slices.ContainsFunc(hubNode.GroupStatuses(), hasLeader))
+		server.SetDegraded(slices.Contains(hubs.List().GetLeaving(), hubConfig.Name) || !slices.ContainsFunc(hubNode.GroupStatuses(), hasLeader))
 	})
 	p.maintainCertificates(issuer.Maintain)
 	p.serveIssuerMethods(issuer, p.startBackups(hubConfig, objects))

@@ -17,7 +17,11 @@ import (
 	"leasefs/internal/transport"
 )
 
-const balanceCheckInterval = 250 * time.Millisecond
+const (
+	balanceCheckInterval = 250 * time.Millisecond
+	// minLeavingTime lets the offices that use a leaving node find another before it is revoked.
+	minLeavingTime = 3 * time.Second
+)
 
 func listHubNames(list *api.HubList) []string { return slices.Sorted(maps.Keys(list.GetAddresses())) }
 
@@ -99,7 +103,7 @@ func (p *process) serveMembershipMethods(issuer *enroll.Issuer, hubNode *hub.Nod
 			return response, err
 		}
 		return response, issuer.RemoveHub(ctx, request.Node, func() error {
-			for !hubNode.IsBalanced() {
+			for startTime := time.Now(); !hubNode.IsBalanced() || time.Since(startTime) < minLeavingTime; {
 				if !p.sleep(balanceCheckInterval) || ctx.Err() != nil {
 					return context.Canceled
 				}

@@ -58,7 +58,7 @@ func (m *monitor) check(now time.Duration) time.Duration {
 		} else if m.spare != nil && m.isSuspect(now) && m.spare.getReadTime() > m.active.probeTime {
 			m.promoteSpare(errors.New("the node is silent while another answers"))
 		} else if m.spare != nil && m.active.isDegraded.Load() && !m.spare.isDegraded.Load() {
-			m.promoteSpare(errors.New("the node is cut off from the other hub nodes"))
+			m.promoteSpare(errors.New("the node is being removed or is cut off from the other hub nodes"))
 		}
 	}
 	if m.active == nil || m.isSuspect(now) {
@@ -68,7 +68,11 @@ func (m *monitor) check(now time.Duration) time.Duration {
 		}
 		m.dialAfter(now, dialInterval, "")
 	} else if m.needsSpare() {
-		m.dialAfter(now, idleDialInterval, m.active.address)
+		dialInterval := idleDialInterval
+		if m.active.isDegraded.Load() {
+			dialInterval = probeInterval // several nodes may be degraded, and the calls fail until another is found
+		}
+		m.dialAfter(now, dialInterval, m.active.address)
 	}
 	if m.active == nil {
 		m.isProbeRequested.Store(false)

@@ -194,7 +194,9 @@ func (g *Group) publishStatusLocked() {
 			HasJoined:    slices.Contains(r.log.applied.GetConfState().GetVoters(), r.memberID) || !slices.Contains(g.nodes, h.config.Node),
 		}
 	}
-	if status.Leader == "" && g.hint.node != "" && h.scheduler.Now()-g.hint.received < livenessTimeout {
+	// A replica that has been removed from the group hears of later terms only through hints.
+	isOutdated := g.replica != nil && g.replica.state != raft.StateLeader && g.replica.term < g.hint.term
+	if (status.Leader == "" || isOutdated) && g.hint.node != "" && h.scheduler.Now()-g.hint.received < livenessTimeout {
 		status.Leader, status.Term = g.hint.node, max(g.hint.term, status.Term)
 	}
 	previous := g.status
