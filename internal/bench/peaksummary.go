@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"leasefs/internal/latency"
 )
 
 // summarize merges the machines' records, and adds the results to the first machine's report.
@@ -75,7 +77,7 @@ func (r *peakRun) addOutcomes(outcomes []outcome) {
 	}
 	worstIndex, worstWait := 0, time.Duration(0)
 	for index, waits := range officeWaits {
-		if wait := computePercentile(waits, 99); wait > worstWait {
+		if wait := latency.ComputePercentile(waits, 99); wait > worstWait {
 			worstIndex, worstWait = index, wait
 		}
 	}

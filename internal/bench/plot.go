@@ -7,6 +7,8 @@ import (
 	"math"
 	"strings"
 	"time"
+
+	"leasefs/internal/latency"
 )
 
 const (
@@ -53,7 +55,7 @@ func (r *Report) WriteSVG(output io.Writer) error {
 		for point := range plotPointCount + 1 {
 			fraction := float64(point) / plotPointCount
 			tailFraction := math.Pow(10, -fraction*plotNineCount)
-			decades := math.Log10(float64(max(plotMinimum, computePercentile(s.samples, 100*(1-tailFraction)))) / float64(plotMinimum))
+			decades := math.Log10(float64(max(plotMinimum, latency.ComputePercentile(s.samples, 100*(1-tailFraction)))) / float64(plotMinimum))
 			fmt.Fprintf(&points, "%.1f,%.1f ", plotLeft+plotWidth*fraction, plotTop+plotHeight*(1-min(1, decades/plotDecadeCount)))
 			if point > 0 && tailFraction*float64(len(s.samples)) < 0.5 {
 				break

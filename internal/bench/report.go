@@ -13,6 +13,8 @@ import (
 	"sync"
 	"text/tabwriter"
 	"time"
+
+	"leasefs/internal/latency"
 )
 
 const (
@@ -168,22 +170,12 @@ func (r *Report) noteSlowOperation(duration time.Duration, description string) {
 	r.slowOperations = r.slowOperations[:min(len(r.slowOperations), maxSlowOperationCount)]
 }
 
-// computePercentile sorts samples and returns the nearest-rank percentile, or 0 if there are none.
-func computePercentile(samples []time.Duration, percent float64) time.Duration {
-	if len(samples) == 0 {
-		return 0
-	}
-	slices.Sort(samples)
-	const roundingTolerance = 1e-9
-	return samples[max(0, int(math.Ceil(percent/100*float64(len(samples))-roundingTolerance))-1)]
-}
-
 func (r *Report) computeSeriesPercentile(name string, percent float64) time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, s := range r.series {
 		if s.name == name {
-			return computePercentile(s.samples, percent)
+			return latency.ComputePercentile(s.samples, percent)
 		}
 	}
 	return 0
@@ -208,7 +200,7 @@ type seriesSummary struct {
 func (r *Report) summarizeLocked() (summaries []seriesSummary) {
 	for _, s := range r.series {
 		if len(s.samples) > 0 {
-			getSeconds := func(percent float64) number { return convertToSeconds(computePercentile(s.samples, percent)) }
+			getSeconds := func(percent float64) number { return convertToSeconds(latency.ComputePercentile(s.samples, percent)) }
 			summaries = append(summaries, seriesSummary{s.name, len(s.samples), getSeconds(50), getSeconds(99), getSeconds(99.9), getSeconds(100)})
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/api"
+	"leasefs/internal/latency"
 	"leasefs/internal/packstore"
 	"leasefs/internal/wanem"
 )
@@ -106,10 +106,9 @@ func measureSaturatedLink(b *testing.B, f *fixture, direction wanem.Direction) {
 	cancel()
 	tasks.Wait()
 
-	getMilliseconds := func(durations []time.Duration, percent int) float64 {
+	getMilliseconds := func(durations []time.Duration, percent float64) float64 {
 		require.NotEmpty(b, durations)
-		slices.Sort(durations)
-		return durations[(len(durations)-1)*percent/100].Seconds() * 1000
+		return latency.ComputePercentile(durations, percent).Seconds() * 1000
 	}
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(100*float64(payloadBits)/measurementTime.Seconds()/float64(conditions.BitsPerSecond), "%link")

@@ -18,6 +18,7 @@ import (
 	"leasefs/internal/devcluster"
 	"leasefs/internal/editor"
 	"leasefs/internal/history"
+	"leasefs/internal/latency"
 )
 
 // probeCount files in as many directories reach nearly every shard.
@@ -65,9 +66,8 @@ func MeasureResumeTimes(ctx context.Context, output io.Writer, directory string,
 			}
 			durations = append(durations, duration)
 		}
-		slices.Sort(durations)
 		fmt.Fprintf(output, "%-42s %7.0f %7.2f %7.2f %7.2f\n", scenario.name, scenario.target.Seconds(),
-			durations[0].Seconds(), durations[len(durations)/2].Seconds(), durations[len(durations)-1].Seconds())
+			slices.Min(durations).Seconds(), latency.ComputePercentile(durations, 50).Seconds(), slices.Max(durations).Seconds())
 	}
 	return nil
 }

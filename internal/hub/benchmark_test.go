@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,6 +16,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/identifier"
 	"leasefs/internal/kv/pebblekv"
+	"leasefs/internal/latency"
 	"leasefs/internal/namespace"
 	"leasefs/internal/sched"
 )
@@ -126,10 +126,9 @@ func (p *localPeers) runClients(b *testing.B, clientCount int, runOperation func
 	}
 	clients.Wait()
 	b.StopTimer()
-	slices.Sort(latencies)
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "operations/s")
-	b.ReportMetric(latencies[b.N/2].Seconds()*1000, "p50-ms")
-	b.ReportMetric(latencies[b.N*99/100].Seconds()*1000, "p99-ms")
+	b.ReportMetric(latency.ComputePercentile(latencies, 50).Seconds()*1000, "p50-ms")
+	b.ReportMetric(latency.ComputePercentile(latencies, 99).Seconds()*1000, "p99-ms")
 }
 
 func (p *localPeers) reportStoredBytes(b *testing.B) {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"leasefs/api"
+	"leasefs/internal/latency"
 )
 
 const (
@@ -103,7 +104,7 @@ func openFile(path string, expected *api.Inode, start time.Time) (wait time.Dura
 
 // PrintSamples writes one line with the count, p50, p99 and maximum wait of each class, and returns the first failure.
 func PrintSamples(output io.Writer, description string, samples []Sample) (err error) {
-	waits, failureCount := map[string][]float64{}, 0
+	waits, failureCount := map[string][]time.Duration{}, 0
 	for _, sample := range samples {
 		if sample.Err != nil {
 			if failureCount++; err == nil {
@@ -111,13 +112,16 @@ func PrintSamples(output io.Writer, description string, samples []Sample) (err e
 			}
 		}
 		for _, class := range []string{"all", sample.Class} {
-			waits[class] = append(waits[class], sample.Wait.Seconds()*1000)
+			waits[class] = append(waits[class], sample.Wait)
 		}
 	}
 	fmt.Fprintf(output, "%s: %d failed", description, failureCount)
 	for _, class := range []string{"all", classRepeat, classFirst, classCold} {
-		if sorted := slices.Sorted(slices.Values(waits[class])); len(sorted) > 0 {
-			fmt.Fprintf(output, "; %d %s %.0f/%.0f/%.0f ms", len(sorted), class, sorted[len(sorted)/2], sorted[len(sorted)*99/100], sorted[len(sorted)-1])
+		computeMilliseconds := func(percent float64) float64 {
+			return latency.ComputePercentile(waits[class], percent).Seconds() * 1000
+		}
+		if count := len(waits[class]); count > 0 {
+			fmt.Fprintf(output, "; %d %s %.0f/%.0f/%.0f ms", count, class, computeMilliseconds(50), computeMilliseconds(99), computeMilliseconds(100))
 		}
 	}
 	fmt.Fprintln(output)
