@@ -13,6 +13,7 @@ import (
 	"leasefs/internal/sim/simcontent"
 	"leasefs/internal/sim/simnet"
 	"leasefs/internal/sim/simsched"
+	"leasefs/internal/wire"
 )
 
 const maxDrift = lease.ClockDriftPercent / 100.0
@@ -100,9 +101,9 @@ func (m *machine) stop(isPowerLoss bool) {
 func callRemote[Server any, Request, Response proto.Message](
 	from *simnet.Host, to string, request Request, timeout time.Duration, serve func(Server, Request) Response,
 ) (response Response, err error) {
-	encoded := encodeMessage(request)
+	encoded := wire.MustMarshal(request)
 	result, err := from.Call(to, timeout, func(server any) any {
-		return encodeMessage(serve(server.(Server), decodeMessage[Request](encoded)))
+		return wire.MustMarshal(serve(server.(Server), decodeMessage[Request](encoded)))
 	})
 	if err != nil {
 		return response, err
@@ -110,20 +111,8 @@ func callRemote[Server any, Request, Response proto.Message](
 	return decodeMessage[Response](result.([]byte)), nil
 }
 
-func encodeMessage(message proto.Message) []byte {
-	encoded, err := proto.Marshal(message)
-	if err != nil {
-		panic(err)
-	}
-	return encoded
-}
-
 func decodeMessage[Message proto.Message](encoded []byte) (message Message) {
-	message = message.ProtoReflect().Type().New().Interface().(Message)
-	if err := proto.Unmarshal(encoded, message); err != nil {
-		panic(err)
-	}
-	return message
+	return wire.MustUnmarshal("network", encoded, message.ProtoReflect().Type().New().Interface().(Message))
 }
 
 func listNames[V any](table map[string]V) []string { return slices.Sorted(maps.Keys(table)) }

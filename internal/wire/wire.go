@@ -1,7 +1,7 @@
-// Package wire decodes protobuf messages from other nodes. Two encoded bytes can stand for a structure of
-// hundreds, so a limit on a message's length does not bound its memory.
+// Package wire encodes and decodes protobuf messages. Two encoded bytes can stand for a structure of
+// hundreds, so a limit on the length of another node's message does not bound its memory.
 //
-// Invariant: the structures of a decoded message take at most baseBytes plus maxExpansion times its length,
+// Invariant: the structures that Unmarshal builds take at most baseBytes plus maxExpansion times its length,
 // and at most maxStructureBytes. Its strings take no more than its length.
 package wire
 

@@ -10,6 +10,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/sched"
+	"leasefs/internal/wire"
 )
 
 const (
@@ -41,7 +42,7 @@ type heldDraft struct {
 }
 
 func (m *Machine) holdDraftLocked(draft *api.Draft) *heldDraft {
-	digest := draftDigest(sha256.Sum256(encodeMessage(draft)))
+	digest := draftDigest(sha256.Sum256(wire.MustMarshal(draft)))
 	held := m.heldDrafts[digest]
 	if held == nil {
 		if held, _ = m.idleDrafts.Peek(digest); held == nil {

@@ -21,6 +21,7 @@ import (
 	"leasefs/internal/sim/simcontent"
 	"leasefs/internal/sim/simnet"
 	"leasefs/internal/sim/simsched"
+	"leasefs/internal/wire"
 )
 
 const (
@@ -396,7 +397,7 @@ func (m *testMachine) hasRecord(key string) bool {
 
 func (m *testMachine) listRecords() (records []string) {
 	m.records.scanValues(m.disk.store, "", keyLimit, func(key string, value []byte) bool {
-		records = append(records, fmt.Sprintf("%s %x %x", key, value, encodeMessage(m.records.getDraft(key))))
+		records = append(records, fmt.Sprintf("%s %x %x", key, value, wire.MustMarshal(m.records.getDraft(key))))
 		return true
 	})
 	return records

@@ -13,6 +13,7 @@ import (
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/kv"
+	"leasefs/internal/wire"
 )
 
 // Durations in these tests are simulated, so they do not depend on the speed of the machine.
@@ -42,7 +43,7 @@ func TestNewRejectsInvalidInput(t *testing.T) {
 		_, err := New(config)
 		require.ErrorContains(t, err, "two distinct machine names")
 		config.Partner = "b"
-		config.Store.Apply([]kv.Write{{Key: stateKey, Value: encodeMessage(&api.PairState{FormatVersion: formatVersion + 1})}})
+		config.Store.Apply([]kv.Write{{Key: stateKey, Value: wire.MustMarshal(&api.PairState{FormatVersion: formatVersion + 1})}})
 		_, err = New(config)
 		require.ErrorContains(t, err, "format version 2")
 	})
@@ -321,9 +322,9 @@ func TestMissingBytesAreRestoredFromPrimary(t *testing.T) {
 func FuzzHandle(f *testing.F) {
 	history := &api.PairHistory{Stamps: []*api.PairStamp{{Writer: 1, Position: 1000}}}
 	records := []*api.PairRecord{{Key: []byte("s/x"), Value: []byte("x")}, {Key: []byte("s/y"), End: []byte("s/z")}}
-	f.Add(encodeMessage(newAppendRequest(&api.PairAppend{History: history, Records: records, WaitForSync: true})))
-	f.Add(encodeMessage(&api.PairRequest{Body: &api.PairRequest_Copy{Copy: &api.PairCopy{History: history, Records: records}}}))
-	f.Add(encodeMessage(&api.PairRequest{Body: &api.PairRequest_Collect{Collect: &api.PairCollect{StartKey: []byte("z")}}}))
+	f.Add(wire.MustMarshal(newAppendRequest(&api.PairAppend{History: history, Records: records, WaitForSync: true})))
+	f.Add(wire.MustMarshal(&api.PairRequest{Body: &api.PairRequest_Copy{Copy: &api.PairCopy{History: history, Records: records}}}))
+	f.Add(wire.MustMarshal(&api.PairRequest{Body: &api.PairRequest_Collect{Collect: &api.PairCollect{StartKey: []byte("z")}}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		request := &api.PairRequest{}
 		if proto.Unmarshal(encoded, request) != nil {

@@ -12,6 +12,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/kv"
+	"leasefs/internal/wire"
 )
 
 // Keys of the Store. COPY is "0" or "1": a snapshot is received beside the records that it will replace.
@@ -127,7 +128,7 @@ func (m *Machine) stageRecordsLocked(set *recordSet, records []*api.PairRecord) 
 			held := m.holdForRecordLocked(record.GetDraft())
 			held.firstPosition = min(held.firstPosition, record.GetStamp().GetPosition())
 			set.drafts[key] = held
-			writes = append(writes, kv.Write{Key: set.formatDraftKey(key), Value: encodeMessage(record.GetDraft())})
+			writes = append(writes, kv.Write{Key: set.formatDraftKey(key), Value: wire.MustMarshal(record.GetDraft())})
 		}
 	}
 	return writes
@@ -154,7 +155,7 @@ func (m *Machine) commitLocked(writes []kv.Write) {
 }
 
 func (m *Machine) storeLocked(writes []kv.Write) {
-	m.config.Store.Apply(append(writes, kv.Write{Key: stateKey, Value: encodeMessage(m.state)}))
+	m.config.Store.Apply(append(writes, kv.Write{Key: stateKey, Value: wire.MustMarshal(m.state)}))
 	m.disk.appliedCount++
 }
 
@@ -208,14 +209,6 @@ func scanMessages[M any, P interface {
 		return true
 	})
 	return err
-}
-
-func encodeMessage(message proto.Message) []byte {
-	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
-	if err != nil {
-		panic(fmt.Sprintf("encode %T: %v", message, err))
-	}
-	return encoded
 }
 
 func estimateSize(record *api.PairRecord) int {

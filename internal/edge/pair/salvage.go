@@ -12,6 +12,7 @@ import (
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/kv"
 	"leasefs/internal/sched"
+	"leasefs/internal/wire"
 )
 
 const (
@@ -45,7 +46,7 @@ func (m *Machine) stageSalvageLocked(records []*api.PairRecord) (writes []kv.Wri
 	id := fmt.Sprintf("%0*x", salvageIDLength, m.generateID())
 	for index, record := range records {
 		m.queueForSalvageLocked(id, record)
-		writes = append(writes, kv.Write{Key: fmt.Sprintf("%s%s%016x", salvagePrefix, id, index), Value: encodeMessage(record)})
+		writes = append(writes, kv.Write{Key: fmt.Sprintf("%s%s%016x", salvagePrefix, id, index), Value: wire.MustMarshal(record)})
 	}
 	m.roleChanged.Broadcast()
 	return writes

@@ -1,11 +1,10 @@
 package replica
 
 import (
-	"fmt"
-
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/internal/kv"
+	"leasefs/internal/wire"
 )
 
 // Store is the part of a Tenure that never blocks.
@@ -17,11 +16,7 @@ type Store interface {
 
 // NewRecord returns the record that stores message at key.
 func NewRecord(key string, message proto.Message) Record {
-	value, err := proto.Marshal(message)
-	if err != nil {
-		panic(fmt.Sprintf("encode record %q: %v", key, err))
-	}
-	return Record{Key: key, Value: value}
+	return Record{Key: key, Value: wire.MustMarshal(message)}
 }
 
 // NewDeletion returns the record that deletes key.
@@ -37,11 +32,7 @@ func Decode[M any, P interface {
 	*M
 	proto.Message
 }](record Record) P {
-	message := P(new(M))
-	if err := proto.Unmarshal(record.Value, message); err != nil {
-		panic(fmt.Sprintf("decode record %q: %v", record.Key, err))
-	}
-	return message
+	return wire.MustUnmarshal(record.Key, record.Value, P(new(M)))
 }
 
 // Load returns the message stored at key, or nil.

@@ -22,13 +22,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"leasefs/api"
 	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/kv"
 	"leasefs/internal/objectstore"
 	"leasefs/internal/sched"
+	"leasefs/internal/wire"
 )
 
 const (
@@ -142,17 +141,9 @@ func formatChangeKey(sequence uint64) string {
 	return string(binary.BigEndian.AppendUint32([]byte(headerKey), uint32(sequence%ringSize)))
 }
 
-// decodeStored reads a value that this package wrote to a checksummed log or store, so a failure is a bug.
-func decodeStored[M proto.Message](encoded []byte, message M) M {
-	if err := proto.Unmarshal(encoded, message); err != nil {
-		panic(fmt.Sprintf("decode %T: %v", message, err))
-	}
-	return message
-}
-
 func readHeader(state kv.Reader) *api.ArchiveHeader {
 	encoded, _ := state.Get(headerKey)
-	return decodeStored(encoded, &api.ArchiveHeader{})
+	return wire.MustUnmarshal(headerKey, encoded, &api.ArchiveHeader{})
 }
 
 func (a *Archiver) isArchived(key string) bool {
@@ -163,11 +154,11 @@ func (a *Archiver) isArchived(key string) bool {
 func (a *Archiver) Apply(transaction multiraft.Transaction, command []byte) any {
 	header := readHeader(transaction)
 	if len(command) > 0 && command[0] == commandPrefix {
-		if decoded := decodeStored(command[1:], &api.ArchiveCommand{}); header.Generation == 0 {
+		if decoded := wire.MustUnmarshal("log entry", command[1:], &api.ArchiveCommand{}); header.Generation == 0 {
 			a.applyLoad(transaction, decoded)
 		} else if decoded.HasDiverged {
 			header.HasDiverged = true
-			transaction.Set(headerKey, encodeMessage(header))
+			transaction.Set(headerKey, wire.MustMarshal(header))
 		}
 		return nil
 	}
@@ -175,8 +166,8 @@ func (a *Archiver) Apply(transaction multiraft.Transaction, command []byte) any 
 	result := a.machine.Apply(recording, command)
 	if len(recording.change.Keys) > 0 {
 		header.Sequence++
-		transaction.Set(formatChangeKey(header.Sequence), encodeMessage(&recording.change))
-		transaction.Set(headerKey, encodeMessage(header))
+		transaction.Set(formatChangeKey(header.Sequence), wire.MustMarshal(&recording.change))
+		transaction.Set(headerKey, wire.MustMarshal(header))
 	}
 	return result
 }
@@ -199,7 +190,7 @@ func (a *Archiver) applyLoad(transaction multiraft.Transaction, command *api.Arc
 		if finish.Generation > 1 {
 			a.config.Restore(transaction, finish)
 		}
-		transaction.Set(headerKey, encodeMessage(&api.ArchiveHeader{Generation: finish.Generation}))
+		transaction.Set(headerKey, wire.MustMarshal(&api.ArchiveHeader{Generation: finish.Generation}))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/objectstore"
+	"leasefs/internal/wire"
 )
 
 // Each object is an api.ArchiveObject, compressed as one S2 block. Numbers are zero-padded decimals.
@@ -67,14 +68,6 @@ func (s groupStore) parseKey(key string) (name objectName, isValid bool) {
 	return name, err == nil && s.formatKey(name) == key
 }
 
-func encodeMessage(message proto.Message) []byte {
-	encoded, err := proto.Marshal(message)
-	if err != nil {
-		panic(fmt.Sprintf("encode %T: %v", message, err))
-	}
-	return encoded
-}
-
 func decodeObject(stored []byte) (*api.ArchiveObject, error) {
 	if size, err := s2.DecodedLen(stored); err != nil || size > maxObjectBytes {
 		return nil, fmt.Errorf("the object's length is invalid or above %d bytes", maxObjectBytes)
@@ -94,7 +87,7 @@ func (s groupStore) putObject(key string, object *api.ArchiveObject) (byteCount 
 	ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
 	defer cancel()
 	object.FormatVersion, object.GroupCount = formatVersion, s.groupCount
-	stored := s2.Encode(nil, encodeMessage(object))
+	stored := s2.Encode(nil, wire.MustMarshal(object))
 	return int64(len(stored)), s.objects.Put(ctx, key, stored)
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/api"
+	"leasefs/internal/wire"
 )
 
 func TestFindChain(t *testing.T) {
@@ -22,7 +23,7 @@ func TestFindChain(t *testing.T) {
 }
 
 func FuzzDecodeObject(f *testing.F) {
-	f.Add(s2.Encode(nil, encodeMessage(&api.ArchiveObject{FormatVersion: formatVersion, Writes: []*api.ArchiveWrite{{Key: []byte("k")}}})))
+	f.Add(s2.Encode(nil, wire.MustMarshal(&api.ArchiveObject{FormatVersion: formatVersion, Writes: []*api.ArchiveWrite{{Key: []byte("k")}}})))
 	f.Add([]byte("archive/0000/000001/log-0000000000000002-0000000000000001"))
 	f.Fuzz(func(t *testing.T, stored []byte) {
 		if object, err := decodeObject(stored); err == nil {

@@ -5,6 +5,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/kv"
+	"leasefs/internal/wire"
 )
 
 const (
@@ -14,7 +15,7 @@ const (
 
 func (w *writer) proposeCommand(command *api.ArchiveCommand) error {
 	command.FormatVersion = formatVersion
-	_, err := w.group.Propose(append([]byte{commandPrefix}, encodeMessage(command)...), w.term, proposeTimeout)
+	_, err := w.group.Propose(append([]byte{commandPrefix}, wire.MustMarshal(command)...), w.term, proposeTimeout)
 	return err
 }
 

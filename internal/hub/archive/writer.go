@@ -13,6 +13,7 @@ import (
 	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/kv"
 	"leasefs/internal/sched"
+	"leasefs/internal/wire"
 )
 
 const (
@@ -198,7 +199,7 @@ func collectChanges(state kv.Reader, previous, sequence uint64) *api.ArchiveObje
 	isChanged := map[string]bool{}
 	for changed := previous + 1; changed <= sequence; changed++ {
 		encoded, _ := state.Get(formatChangeKey(changed))
-		for _, key := range decodeStored(encoded, &api.ArchiveChange{}).Keys {
+		for _, key := range wire.MustUnmarshal("change ring", encoded, &api.ArchiveChange{}).Keys {
 			isChanged[string(key)] = true
 		}
 	}

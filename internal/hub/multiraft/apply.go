@@ -9,6 +9,7 @@ import (
 
 	"leasefs/internal/kv"
 	"leasefs/internal/sched"
+	"leasefs/internal/wire"
 )
 
 const (
@@ -37,7 +38,7 @@ func (r *replica) scheduleApplyLocked(message *raftpb.Message) {
 	for _, entry := range entries {
 		if entry.GetType() == raftpb.EntryConfChange {
 			change := &raftpb.ConfChange{}
-			decodeStored(r.group.keys.formatLogKey(entry.GetIndex()), entry.GetData(), change)
+			wire.MustUnmarshal(r.group.keys.formatLogKey(entry.GetIndex()), entry.GetData(), change)
 			r.confState = r.node.ApplyConfChange(change)
 		}
 	}

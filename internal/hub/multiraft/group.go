@@ -162,15 +162,6 @@ func (g *Group) Status() Status {
 	return g.status
 }
 
-// WaitForChange returns the status once it differs from previous, or after timeout.
-func (g *Group) WaitForChange(previous Status, timeout time.Duration) Status {
-	h := g.host
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	sched.WaitUntil(h.scheduler, g.cond, timeout, func() bool { return g.status != previous || h.isClosed })
-	return g.status
-}
-
 // awaitServingLocked waits for a new leader to apply its backlog. It returns nil on any other node.
 func (g *Group) awaitServingLocked(deadline time.Duration) *replica {
 	sched.WaitUntil(g.host.scheduler, g.cond, deadline-g.host.scheduler.Now(), func() bool {

@@ -16,6 +16,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/kv"
 	"leasefs/internal/sched"
+	"leasefs/internal/wire"
 )
 
 const (
@@ -80,7 +81,7 @@ func (h *Host) loadIdentity() error {
 	id.counter = id.startCounter
 	store.Scan(witnessPrefix, kv.ComputePrefixEnd(witnessPrefix), func(key string, value []byte) bool {
 		stamp := &api.RaftStamp{}
-		decodeStored(key, value, stamp)
+		wire.MustUnmarshal(key, value, stamp)
 		id.witnessed[stamp.GetMemberId()] = stamp
 		return true
 	})

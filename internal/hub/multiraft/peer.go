@@ -159,7 +159,7 @@ func (h *Host) sendMessages(p *peer, header *api.RaftRequest, messages []outgoin
 		}
 		byteCount := 0
 		for ; len(messages) > 0 && byteCount < maxRequestBytes; messages = messages[1:] {
-			encoded := encodeMessage(messages[0].message)
+			encoded := wire.MustMarshal(messages[0].message)
 			request.Messages = append(request.Messages, &api.RaftMessage{Group: uint32(messages[0].replica.group.id), Message: encoded})
 			byteCount += len(encoded)
 		}

@@ -13,6 +13,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/kv"
 	"leasefs/internal/sched"
+	"leasefs/internal/wire"
 )
 
 const (
@@ -64,7 +65,7 @@ func (h *Host) sendSnapshotLocked(p *peer, r *replica, message *raftpb.Message) 
 			startKey, isLast = fillChunk(request.Chunk, r.group.keys.newStateReader(snapshot), startKey)
 			if isLast { // the state may be newer than the one that Raft asked for
 				readMessage(snapshot, r.group.keys.applied, message.GetSnapshot().GetMetadata())
-				request.Chunk.Message = encodeMessage(message)
+				request.Chunk.Message = wire.MustMarshal(message)
 			}
 			_, err = h.callPeer(p, request, chunkTimeout)
 		})

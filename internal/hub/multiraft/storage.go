@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/internal/kv"
+	"leasefs/internal/wire"
 )
 
 const (
@@ -87,7 +88,7 @@ func (k groupKeys) recoverState(store kv.Store) storedState {
 	state.hardState.Commit = new(max(state.hardState.GetCommit(), state.applied.GetIndex()))
 	store.Scan(k.logPrefix, kv.ComputePrefixEnd(k.logPrefix), func(key string, value []byte) bool {
 		entry := &raftpb.Entry{}
-		decodeStored(key, value, entry)
+		wire.MustUnmarshal(key, value, entry)
 		state.entries = append(state.entries, entry)
 		return true
 	})
@@ -142,13 +143,7 @@ func deletePrefix(prefix string) kv.Write {
 }
 
 func newWrite(key string, message proto.Message) kv.Write {
-	return kv.Write{Key: key, Value: encodeMessage(message)}
-}
-
-func encodeMessage(message proto.Message) []byte {
-	encoded, err := proto.Marshal(message)
-	mustSucceed(err)
-	return encoded
+	return kv.Write{Key: key, Value: wire.MustMarshal(message)}
 }
 
 func readUint64(reader kv.Reader, key string) uint64 {
@@ -161,13 +156,7 @@ func readUint64(reader kv.Reader, key string) uint64 {
 // readMessage leaves message unchanged if key is absent.
 func readMessage(reader kv.Reader, key string, message proto.Message) {
 	if value, found := reader.Get(key); found {
-		decodeStored(key, value, message)
-	}
-}
-
-func decodeStored(key string, value []byte, message proto.Message) {
-	if err := proto.Unmarshal(value, message); err != nil {
-		panic(fmt.Sprintf("multiraft: decode stored value %q: %v", key, err))
+		wire.MustUnmarshal(key, value, message)
 	}
 }
 

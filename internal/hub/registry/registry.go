@@ -17,11 +17,10 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"leasefs/api"
 	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/kv"
+	"leasefs/internal/wire"
 )
 
 const (
@@ -34,7 +33,7 @@ type StateMachine struct{}
 
 // Apply implements multiraft.StateMachine. The result is an *api.RegistryResponse.
 func (StateMachine) Apply(transaction multiraft.Transaction, encoded []byte) any {
-	command := decode(encoded, &api.RegistryCommand{})
+	command := wire.MustUnmarshal("log entry", encoded, &api.RegistryCommand{})
 	if command.GetFormatVersion() > formatVersion {
 		panic(fmt.Sprintf("registry command has format version %d, above %d", command.GetFormatVersion(), formatVersion))
 	}
@@ -47,7 +46,7 @@ func (StateMachine) Apply(transaction multiraft.Transaction, encoded []byte) any
 	}
 	if response.IsAccepted {
 		entry.Revision++
-		transaction.Set(formatEntryKey(office), encode(entry))
+		transaction.Set(formatEntryKey(office), wire.MustMarshal(entry))
 	}
 	return response
 }
@@ -84,7 +83,7 @@ func applyUpdate(transaction multiraft.Transaction, office string, entry *api.Re
 		if key := setPrefix + string(record.GetKey()); record.GetDelete() {
 			transaction.Delete(key)
 		} else {
-			transaction.Set(key, encode(record))
+			transaction.Set(key, wire.MustMarshal(record))
 		}
 	}
 	if update.GetIsPaired() {
@@ -121,7 +120,7 @@ func ListRecords(state kv.Reader, office string, list *api.RegistryList) *api.Re
 			return false
 		}
 		pageBytes += len(value)
-		response.Records = append(response.Records, decode(value, &api.PairRecord{}))
+		response.Records = append(response.Records, wire.MustUnmarshal(key, value, &api.PairRecord{}))
 		return true
 	})
 	return response
@@ -130,7 +129,7 @@ func ListRecords(state kv.Reader, office string, list *api.RegistryList) *api.Re
 func loadEntry(state kv.Reader, office string) *api.RegistryEntry {
 	entry := &api.RegistryEntry{FormatVersion: formatVersion}
 	if value, isFound := state.Get(formatEntryKey(office)); isFound {
-		decode(value, entry)
+		wire.MustUnmarshal(formatEntryKey(office), value, entry)
 	}
 	return entry
 }
@@ -141,20 +140,4 @@ func formatOfficePrefix(office string) string { return "r" + office + "\x00" }
 func formatSetPrefix(office string, floor *api.PairRank) string {
 	prefix := binary.BigEndian.AppendUint64([]byte(formatOfficePrefix(office)), floor.GetEpoch())
 	return string(binary.BigEndian.AppendUint64(prefix, floor.GetRound()))
-}
-
-// encode and decode handle values that this package wrote to a checksummed log or store, so a failure is a bug.
-func encode(message proto.Message) []byte {
-	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
-	if err != nil {
-		panic(fmt.Sprintf("encode %T: %v", message, err))
-	}
-	return encoded
-}
-
-func decode[M proto.Message](encoded []byte, message M) M {
-	if err := proto.Unmarshal(encoded, message); err != nil {
-		panic(fmt.Sprintf("decode %T: %v", message, err))
-	}
-	return message
 }

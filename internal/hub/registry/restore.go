@@ -4,6 +4,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/kv"
+	"leasefs/internal/wire"
 )
 
 const (
@@ -15,10 +16,10 @@ const (
 // Restore makes later claims return epochs above all that the archive lacks. It also fences
 // the present epochs, because a machine that writes through must store its records again.
 func Restore(transaction multiraft.Transaction, restoration *api.Restoration) {
-	transaction.Set(restorationKey, encode(restoration))
+	transaction.Set(restorationKey, wire.MustMarshal(restoration))
 }
 
 func loadEpochBase(state kv.Reader) uint64 {
 	value, _ := state.Get(restorationKey)
-	return decode(value, &api.Restoration{}).GetGeneration() << generationShift
+	return wire.MustUnmarshal(restorationKey, value, &api.Restoration{}).GetGeneration() << generationShift
 }

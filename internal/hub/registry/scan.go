@@ -6,6 +6,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/kv"
+	"leasefs/internal/wire"
 )
 
 // ScanBases returns a page of the contents of all offices' stored records, on the group's leader.
@@ -26,7 +27,7 @@ func ScanBases(group *multiraft.Group, cursor []byte, timeout time.Duration) (*a
 			return false
 		}
 		pageBytes += len(value)
-		if base := decode(value, &api.PairRecord{}).GetDraft().GetBase(); len(base.GetChunks()) > 0 {
+		if base := wire.MustUnmarshal(key, value, &api.PairRecord{}).GetDraft().GetBase(); len(base.GetChunks()) > 0 {
 			page.Contents = append(page.Contents, base)
 		}
 		return true

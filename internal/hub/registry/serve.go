@@ -10,6 +10,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/hub/multiraft"
+	"leasefs/internal/wire"
 )
 
 const (
@@ -40,7 +41,7 @@ func Serve(group *multiraft.Group, office string, request *api.RegistryRequest, 
 
 // EncodeCommand returns the log entry for a valid claim or update of office.
 func EncodeCommand(office string, request *api.RegistryRequest) []byte {
-	return encode(&api.RegistryCommand{FormatVersion: formatVersion, Office: office, Request: request})
+	return wire.MustMarshal(&api.RegistryCommand{FormatVersion: formatVersion, Office: office, Request: request})
 }
 
 func validateRequest(office string, request *api.RegistryRequest) error {

@@ -11,6 +11,7 @@ import (
 	"leasefs/internal/kv"
 	"leasefs/internal/lease"
 	"leasefs/internal/namespace"
+	"leasefs/internal/wire"
 )
 
 // DefaultFeedBytes holds some weeks of one shard's changes at the expected load.
@@ -81,15 +82,7 @@ func NewError(code api.HubError_Code, format string, arguments ...any) *api.HubE
 // EncodeCommand stamps command with the format version and returns its log entry.
 func EncodeCommand(command *api.ShardCommand) []byte {
 	command.FormatVersion = formatVersion
-	return encodeRecord(command)
-}
-
-func encodeRecord(record proto.Message) []byte {
-	value, err := proto.Marshal(record)
-	if err != nil {
-		panic(fmt.Sprintf("encode %T: %v", record, err))
-	}
-	return value
+	return wire.MustMarshal(command)
 }
 
 // Apply runs one log entry.
@@ -180,7 +173,9 @@ func (c *change) runCommand() *api.HubError {
 	return nil
 }
 
-func (c *change) putRecord(key string, record proto.Message) { c.setValue(key, encodeRecord(record)) }
+func (c *change) putRecord(key string, record proto.Message) {
+	c.setValue(key, wire.MustMarshal(record))
+}
 
 func (c *change) setValue(key string, value []byte) {
 	c.logUndo(key)

@@ -9,6 +9,7 @@ import (
 	"leasefs/internal/kv"
 	"leasefs/internal/lease"
 	"leasefs/internal/namespace"
+	"leasefs/internal/wire"
 )
 
 // View reads one state of a shard. Every message that it returns belongs to the caller.
@@ -25,11 +26,7 @@ type messagePointer[M any] interface {
 }
 
 func decodeRecord[M any, P messagePointer[M]](key string, value []byte) P {
-	record := P(new(M))
-	if err := proto.Unmarshal(value, record); err != nil {
-		panic(fmt.Sprintf("decode %T at key %q: %v", record, key, err))
-	}
-	return record
+	return wire.MustUnmarshal(key, value, P(new(M)))
 }
 
 // getRecord returns nil if key is missing.

@@ -88,9 +88,6 @@ func (p *Process) Kill() {
 // IsKilled reports whether Kill was called.
 func (p *Process) IsKilled() bool { return p.isKilled }
 
-// IsPaused reports whether the process is paused.
-func (p *Process) IsPaused() bool { return p.isPaused }
-
 // TaskCount returns the number of tasks that have not returned.
 func (p *Process) TaskCount() int { return len(p.tasks) }
 

@@ -54,9 +54,6 @@ func (w *World) Root() *Process { return w.root }
 // Sleep blocks the calling task for a duration of true time.
 func (w *World) Sleep(duration time.Duration) { w.root.Sleep(duration) }
 
-// StepCount returns the number of times that a task has been resumed.
-func (w *World) StepCount() uint64 { return w.stepCount }
-
 // Digest summarizes the execution so far. A replay has the same digest.
 func (w *World) Digest() uint64 { return w.digest }
 
