@@ -144,6 +144,7 @@ func TestRejectedRenameChainAcrossShardsKeepsTheFile(t *testing.T) {
 		f.world.Sleep(10 * time.Second)
 		alice.rename("plan", "draft")
 		alice.write("plan", "second")
+		f.world.Sleep(5 * time.Second) // ends the edit sessions
 		alice.rename("draft", "issued/plan")
 		f.perth.as(2).write("draft", "collision")
 		f.settle()
