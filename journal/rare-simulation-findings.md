@@ -20,9 +20,13 @@ Seeds change with every commit, so a seed that passes after a fix proves little.
 | 376488 at `8c1d471` | A refusal named a user who had closed the file | Her release arrived after a colleague's open, and the session kept her name | The name passes to a remaining writer |
 | 29895 at `dd43f58` | A save was replaced with no conflict copy | The record of a first read was on one disk only, in write-through mode. That disk came back as an older copy with every save, so it counted as in sync | A copied disk drops its lease terms, which makes users without a record count as not having seen newer versions. My first fix dropped the leases too, and the compatibility test then got conflict copies after a restore |
 | 26821, during the work on restores | A renamed file was in no file and no conflict copy | A rejected group renamed a file twice, the second time to another shard, and put a new file under its first name. Neither shard saw both the replacement and the last rename | A move between shards counts as a save if its source has uncommitted records |
+| 12524, the same | A save was replaced with no conflict copy | A machine that was alone served a first read before its own fsync of the record, and lost power | It waits for its own disk |
+| 24784 and 1000104982, the same | The same | The machine that had served a first read alone lost its disk. Its partner was cautious only until the two were paired again | The pair records a gap whenever either disk is new or a copy. That replaces the inference from a missing lease table |
 
 ## Options not taken
 
+- For the lost records of reads, a gap at every takeover. For 7 days after each upgrade, the first save of any editor without a
+  handle would make a needless conflict copy.
 - For 14784, marking the session as lost whenever the standby cannot confirm. A standby that merely reboots during an
   outage would then send every open file to a conflict copy, although the fence already protects the save.
 - For 7639, a second sequence number in the hub's record of the session. It would change how an existing kind of log entry is

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
 	"leasefs/api"
 	"leasefs/internal/control"
 	"leasefs/internal/edge/replica"
@@ -126,13 +128,11 @@ func (m *Machine) claimEpochLocked() {
 		return
 	}
 	m.logger.Info("claimed an epoch", "epoch", entry.GetEpoch())
-	if m.state.GetIsDiskCopied() {
-		// The copy has every save, but may lack records that write-through mode keeps on one disk only.
-		m.endTenureLocked(errOutOfSync)
+	if m.tenure == nil {
 		m.startTenureLocked()
-		m.tenure.applyLocked([]replica.Record{replica.NewPrefixDeletion(replica.PrefixTerm)})
-	} else if m.tenure == nil {
-		m.startTenureLocked()
+	}
+	if m.hub.isOutOfSync || m.state.GetIsDiskCopied() {
+		m.recordUserGapLocked()
 	}
 	m.hub, m.partner.verifiedProcessID, m.state.IsDiskCopied = hubView{}, partnerProcessID, false
 	t := m.tenure
@@ -218,4 +218,10 @@ func (m *Machine) dropEpochLocked() {
 		t.epoch, t.writeThrough = 0, nil
 		m.notifyLocked()
 	}
+}
+
+// recordUserGapLocked follows the loss of either disk, or a takeover without the partner's records.
+// A machine that serves without its partner keeps replica.PrefixUser records on its own disk only.
+func (m *Machine) recordUserGapLocked() {
+	m.tenure.applyLocked([]replica.Record{replica.NewRecord(replica.UserGapKey, wrapperspb.Int64(m.config.Scheduler.WallTime().UnixNano()))})
 }

@@ -413,7 +413,6 @@ func TestPairOnCopiedDisksContinuesOnceTheHubAnswers(t *testing.T) {
 	runPair(t, func(o *testOffice, a, b *testMachine) {
 		leaseSessionID := a.tenure.LeaseSessionID()
 		a.putRecord(replica.PrefixLease + "x")
-		a.putRecord(replica.PrefixTerm + "0")
 		a.save("x")
 		heal := o.cutWAN()
 		for _, m := range []*testMachine{a, b} {
@@ -426,8 +425,39 @@ func TestPairOnCopiedDisksContinuesOnceTheHubAnswers(t *testing.T) {
 		heal()
 		o.waitForPair(a)
 		a.requireSaves("x")
-		require.False(t, a.hasRecord(replica.PrefixTerm+"0"), "the term of a copied disk")
+		require.True(t, a.hasRecord(replica.UserGapKey))
 		require.True(t, a.hasRecord(replica.PrefixLease+"x"), "a lease that a restored hub may confirm")
 		require.Equal(t, leaseSessionID, a.tenure.LeaseSessionID())
+	})
+}
+
+func TestLossOfThePartnersDiskIsRecordedAsAGap(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		b.crash()
+		b.start()
+		o.sleep(2 * time.Second)
+		o.waitForPair(a)
+		require.False(t, a.hasRecord(replica.UserGapKey))
+		b.crash()
+		b.wipeDisk()
+		b.start()
+		o.sleep(2 * time.Second)
+		o.waitForPair(a)
+		require.True(t, a.hasRecord(replica.UserGapKey))
+	})
+}
+
+func TestMachineAloneSyncsItsOwnDiskBeforeItFails(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		o.cutWAN()
+		b.crash()
+		o.sleep(time.Minute)
+		require.ErrorIs(t, a.tenure.WaitDurable(a.putRecord(replica.PrefixUser+"x")), replica.ErrNoQuorum)
+		syncedStore := a.disk.store.CloneAfterCrash(nil, a.waitForDisk)
+		a.crash()
+		a.disk.store = syncedStore
+		a.start()
+		o.sleep(time.Minute)
+		require.True(t, a.hasRecord(replica.PrefixUser+"x"))
 	})
 }

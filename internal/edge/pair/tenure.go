@@ -291,7 +291,13 @@ func (t *Tenure) WaitDurable(position uint64) error {
 	if position > t.machine.disk.duePosition {
 		t.machine.startFlushLocked()
 	}
-	return t.waitWithQuorumLocked(func() bool { return t.durablePosition >= max(position, t.startPosition+1) })
+	appliedCount := t.machine.disk.appliedCount
+	err := t.waitWithQuorumLocked(func() bool { return t.durablePosition >= max(position, t.startPosition+1) })
+	for err != nil && t.isCurrentLocked() && t.machine.disk.syncedCount < appliedCount {
+		t.machine.startFlushLocked()
+		t.machine.progressMade.Wait()
+	}
+	return err
 }
 
 // waitWithQuorumLocked blocks until isDone returns true, the tenure ends, or it has been alone for too long.

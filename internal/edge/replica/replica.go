@@ -17,14 +17,14 @@ const (
 	PrefixSave = "s/"
 	// PrefixLease records hold the lease table. A machine that takes over without being in sync drops them.
 	PrefixLease = "l/"
-	// PrefixTerm records are the PrefixLease records without which no lease is used until the hub has listed it.
-	// A machine that takes over with a copied disk drops them.
-	PrefixTerm = PrefixLease + "shard/"
 	// PrefixCache records can be fetched again, and have no drafts. A machine that takes over without being in sync drops them.
 	PrefixCache = "c/"
 	// PrefixUser records hold what each user has seen, and constants of the deployment. They are too many
 	// for the hub, and an old copy is better than none, so a machine that takes over keeps the ones it has.
 	PrefixUser = "u/"
+	// UserGapKey holds, as a wrapperspb.Int64Value, the wall time at which the pair last found that PrefixUser
+	// records may have been lost.
+	UserGapKey = PrefixUser + "seen-gap"
 	// PrefixUnarchived records are the PrefixUser records that hold commits until the hub has archived them.
 	// A needless one is harmless, so a pair that re-forms keeps those of both machines.
 	PrefixUnarchived = PrefixUser + "unarchived/"
@@ -92,6 +92,7 @@ type Tenure interface {
 	// with a new draft, so that a large save does not delay the batches behind it.
 	Protect(draft *api.Draft) error
 	// WaitDurable waits until the batches up to position, with their drafts, are fsynced in two places.
+	// Without a second party it still waits for this machine's disk.
 	WaitDurable(position uint64) error
 
 	// ReadStandbyClock returns the latest reading received from the standby, or the zero value.

@@ -65,12 +65,11 @@ type shard struct {
 }
 
 func formatShardLeaseKey(index uint32) string {
-	return fmt.Sprintf("%s%d", replica.PrefixTerm, index)
+	return fmt.Sprintf("%sshard/%d", replica.PrefixLease, index)
 }
 
 func (fs *FileSystem) loadLink(shardCount uint32) {
 	fs.connectionID = fs.generateID()
-	fs.noteSeenGap(fs.tenure.State().Epoch)
 	for index := range shardCount {
 		// The hub is presumed reachable at first, so that operations wait for it instead of failing.
 		shard := &shard{index: index, contactTime: fs.now(), openFilesSerial: fs.scheduler.Uint64()>>1 + 1}

@@ -25,9 +25,7 @@ const (
 	seenRetention = 90 * 24 * time.Hour
 	// displacedRetention separates a save that deletes the document first from a deletion that was meant.
 	displacedRetention = time.Hour
-	// seenGapKey holds the time of a takeover by a machine that was not in sync, and so may lack records.
-	// For seenGapRetention after it, a user without a record is not presumed to overwrite on purpose.
-	seenGapKey       = replica.PrefixUser + "seen-gap"
+	// For seenGapRetention after replica.UserGapKey, a user without a record is not presumed to overwrite on purpose.
 	seenGapRetention = 7 * 24 * time.Hour
 	// partnerSampleInterval exceeds the time for which the departure of the partner can go unnoticed.
 	partnerSampleInterval = 8 * time.Second
@@ -128,15 +126,8 @@ func (fs *FileSystem) newSeen(contentID string, hasOtherAuthor bool) *api.SeenVe
 	return &api.SeenVersion{ContentId: contentID, OtherAuthor: hasOtherAuthor, ConnectionId: fs.connectionID, Time: fs.readWallTime()}
 }
 
-// noteSeenGap records a takeover without the lease table, unless epoch shows it to be the office's first start.
-func (fs *FileSystem) noteSeenGap(epoch uint64) {
-	if _, hasLeaseTable := fs.tenure.Get(formatShardLeaseKey(0)); !hasLeaseTable && epoch > 1 {
-		fs.tenure.Apply(replica.NewRecord(seenGapKey, wrapperspb.Int64(fs.readWallTime())))
-	}
-}
-
 func (fs *FileSystem) mayLackSeenVersions() bool {
-	return fs.readWallTime()-replica.Load[wrapperspb.Int64Value](fs.tenure, seenGapKey).GetValue() < int64(seenGapRetention)
+	return fs.readWallTime()-replica.Load[wrapperspb.Int64Value](fs.tenure, replica.UserGapKey).GetValue() < int64(seenGapRetention)
 }
 
 // listTemporaries returns a user's unpublished temporary files in a directory.
