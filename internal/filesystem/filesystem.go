@@ -44,6 +44,8 @@ type Attributes struct {
 	Node  NodeID
 	Inode *api.Inode // read-only; Inode.Name is the stored spelling, and Size overrides Inode.Content
 	Size  uint64
+	// IsUncacheable forbids an adapter to reuse the result of a Lookup, which differs between callers.
+	IsUncacheable bool
 }
 
 // DirectoryEntry is one name of a listing.

@@ -26,7 +26,7 @@ func (a *adapter) replyWithEntry(origin request, name string, attributes filesys
 func fillEntry(attributes filesystem.Attributes, name string, out *gofuse.EntryOut) {
 	out.NodeId, out.Attr = uint64(attributes.Node), convertAttributes(attributes)
 	out.SetAttrTimeout(filesystem.CacheLifetime)
-	if name == attributes.Inode.GetName() {
+	if name == attributes.Inode.GetName() && !attributes.IsUncacheable {
 		out.SetEntryTimeout(filesystem.CacheLifetime)
 	}
 }

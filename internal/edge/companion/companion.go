@@ -111,6 +111,11 @@ func (t *Table) IsOwnerFile(name string) bool {
 	return false
 }
 
+// IsLibreOfficeOwner reports whether name is the owner file that LibreOffice creates for document.
+func IsLibreOfficeOwner(name, document string) bool {
+	return name == strings.Replace(libreOfficeOwner, "{name}", document, 1)
+}
+
 // IsTemporary reports whether name matches a pattern of temporary names.
 func (t *Table) IsTemporary(name string) bool {
 	return slices.ContainsFunc(t.Temporary, func(pattern string) bool {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/edge/companion"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/filesystem"
@@ -106,6 +107,11 @@ func (fs *FileSystem) openForReading(op *operation, id filesystem.NodeID) (resul
 	if opened.inode.GetKind() != api.Kind_KIND_FILE {
 		return result, filesystem.ErrIsDirectory
 	}
+	if stopped := fs.findInterruptedSave(op.UID, opened.key); stopped != nil && opened.file == nil && opened.link == linkSuperseded {
+		if document := fs.findLastDocument(stopped); document.versionID == opened.versionID {
+			opened.file = fs.config.Content.Open(document.draft)
+		}
+	}
 	if opened.file == nil && opened.link != linkHistoric {
 		if result.IsReplaced, err = fs.bringUpToDate(opened); err != nil {
 			return result, err
@@ -190,9 +196,15 @@ func (fs *FileSystem) openForWriting(op *operation, opened *node, name *lockedNa
 	writer.user, writer.isAppend = op.user, flags.Append
 	opened.writers = append(opened.writers, writer)
 	fs.attachHandle(writer, session)
-	if session.isTemporary {
+	switch {
+	case session.isTemporary:
+		session.renameTarget = namespace.Key{}
 		fs.noteTemporaryOpen(op.UID, opened)
-	} else if op.readsContent && !session.isCompanion {
+	case session.isCompanion:
+		if document := fs.findDocumentSession(session.key); document != nil && companion.IsLibreOfficeOwner(session.key.Name, document.key.Name) {
+			document.closesBeforeSaving = true
+		}
+	case op.readsContent:
 		session.getMember(op.UID).isEditor = true
 	}
 	if flags.Truncate {

@@ -15,17 +15,20 @@ type member struct {
 	waiterCount int  // her operations in progress that may be steps of a save
 	idleTimer        // since her last step
 	isEditor    bool // she has opened the existing file for writing without truncating it, which a copy does not do
-	// temporary is the file that she has written beside the document since her last save of it.
-	temporary *api.TemporaryFile
-	// isSuspended is set once only that file keeps her a member. She may finish the save, but a write-open or a
-	// failover ends the membership.
+	// temporaries are the files that she has written beside the document since her last save of it.
+	temporaries []*api.TemporaryFile
+	// isSuspended is set once only those files keep her a member, or if she had no handle at a failover. She may
+	// finish the save, but a write-open or the next failover ends the membership.
 	isSuspended bool
 	// isRecovered keeps the lock of a user whose handle was lost in a failover, until she is back or a term has passed.
 	isRecovered bool
 }
 
-// defaultRecoveryTimeout bounds a recovered membership while the lease term is unknown.
-const defaultRecoveryTimeout = 30 * time.Minute
+const (
+	// defaultRecoveryTimeout bounds a recovered membership while the lease term is unknown.
+	defaultRecoveryTimeout  = 30 * time.Minute
+	maxTemporariesPerMember = 8
+)
 
 func (fs *FileSystem) recoverMembers(stored *api.EditSession) []*member {
 	var members []*member
@@ -83,19 +86,17 @@ func (fs *FileSystem) isSaveProgressing(edited *session, joined *member) bool {
 	}
 	directoryID := edited.key.DirectoryID
 	idleTime := fs.measureIdleTime(&joined.idleTimer, directoryID)
-	return fs.hasActiveTemporary(directoryID, joined.uid, edited.startTime-sessionLinger, fs.now()-idleTime+sessionLinger) ||
+	return fs.hasActiveTemporary(edited.key, joined.uid, edited.startTime-sessionLinger, fs.now()-idleTime+sessionLinger) ||
 		idleTime < midSaveTimeout && fs.isDocumentMissing(edited) && fs.log.HasTemporary(directoryID, joined.uid)
 }
 
 // hasUnfinishedSave reports whether a member's temporary file may still replace the document. It covers the
 // stalls that this process cannot observe, such as one on her own computer.
 func (fs *FileSystem) hasUnfinishedSave(edited *session, joined *member) bool {
-	if joined.temporary == nil {
-		return false
-	}
-	key := namespace.Key{DirectoryID: edited.key.DirectoryID, Name: joined.temporary.GetName()}
-	return fs.isUnpublishedTemporary(key) && fs.isTemporaryPresent(key.DirectoryID, joined.temporary) &&
-		fs.measureIdleTime(&joined.idleTimer, key.DirectoryID) < midSaveTimeout
+	directoryID := edited.key.DirectoryID
+	return slices.ContainsFunc(joined.temporaries, func(temporary *api.TemporaryFile) bool {
+		return fs.isUnpublishedTemporary(namespace.Key{DirectoryID: directoryID, Name: temporary.GetName()}) && fs.isTemporaryPresent(directoryID, temporary)
+	}) && fs.measureIdleTime(&joined.idleTimer, directoryID) < midSaveTimeout
 }
 
 // noteTemporaryOpen records that a user writes a temporary file, which may be a save of any document that she edits there.
@@ -104,8 +105,42 @@ func (fs *FileSystem) noteTemporaryOpen(uid uint32, temporary *node) {
 	for _, edited := range fs.sessions[directoryID] {
 		joined := edited.getMember(uid)
 		if joined != nil && joined.isEditor && (joined.hasFileOpen() || fs.measureIdleTime(&joined.idleTimer, directoryID) <= sessionLinger) {
-			joined.temporary = &api.TemporaryFile{Name: temporary.key.Name, FileId: temporary.inode.GetFileId()}
+			joined.temporaries = slices.DeleteFunc(joined.temporaries, func(other *api.TemporaryFile) bool {
+				return other.GetName() == temporary.key.Name || !fs.isTemporaryPresent(directoryID, other)
+			})
+			joined.temporaries = joined.temporaries[max(len(joined.temporaries)+1-maxTemporariesPerMember, 0):]
+			joined.temporaries = append(joined.temporaries, &api.TemporaryFile{Name: temporary.key.Name, FileId: temporary.inode.GetFileId()})
 		}
+	}
+}
+
+// noteRenameAttempt records that a temporary file at source is a save of destination, and so of no other document,
+// even if the rename waits or fails.
+func (fs *FileSystem) noteRenameAttempt(uid uint32, source, destination namespace.Key) {
+	if !fs.isUnpublishedTemporary(source) || fs.isTemporaryName(uid, destination) || fs.findDocumentSession(destination) != nil {
+		return
+	}
+	for _, edited := range fs.sessions[source.DirectoryID] {
+		if joined := edited.getMember(uid); joined != nil && edited.key == source {
+			edited.renameTarget = destination
+		} else if joined != nil && edited.key != destination {
+			joined.temporaries = slices.DeleteFunc(joined.temporaries, func(temporary *api.TemporaryFile) bool { return temporary.GetName() == source.Name })
+		}
+	}
+}
+
+// mayReplace reports whether the temporary file of a session, which may be nil, can be a save of document.
+func (s *session) mayReplace(document namespace.Key) bool {
+	return s == nil || s.renameTarget == namespace.Key{} || s.renameTarget == document
+}
+
+// noteOwnerFileRemoval follows an unlink of key. An application that removes its owner file has abandoned any unfinished save.
+func (fs *FileSystem) noteOwnerFileRemoval(uid uint32, key namespace.Key) {
+	if !fs.config.Patterns.IsOwnerFile(key.Name) {
+		return
+	}
+	if document := fs.findDocumentSession(key); document != nil && document.hasMember(uid) {
+		document.getMember(uid).temporaries = nil
 	}
 }
 
@@ -131,13 +166,13 @@ func (fs *FileSystem) abandonSuspendedSave(uid uint32, key namespace.Key) {
 	}
 }
 
-// hasActiveTemporary reports whether a user has a temporary file open in a directory, or has just closed
-// one, that she created between earliestStartTime and latestStartTime.
-func (fs *FileSystem) hasActiveTemporary(directoryID string, uid uint32, earliestStartTime, latestStartTime time.Duration) bool {
-	return fs.hasSession(directoryID, func(other *session) bool {
+// hasActiveTemporary reports whether a user has open, or has just closed, a temporary file that may replace
+// document and that she created between earliestStartTime and latestStartTime.
+func (fs *FileSystem) hasActiveTemporary(document namespace.Key, uid uint32, earliestStartTime, latestStartTime time.Duration) bool {
+	return fs.hasSession(document.DirectoryID, func(other *session) bool {
 		last := fs.log.GetLast(other.key)
 		return other.isTemporary && other.hasMember(uid) && other.startTime >= earliestStartTime && other.startTime <= latestStartTime &&
-			(other.handleCount > 0 || last != nil && !last.IsDeletion())
+			other.mayReplace(document) && (other.handleCount > 0 || last != nil && !last.IsDeletion())
 	})
 }
 

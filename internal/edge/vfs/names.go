@@ -89,7 +89,7 @@ func (fs *FileSystem) makeName(
 // Unlink implements filesystem.FileSystem.
 func (fs *FileSystem) Unlink(caller filesystem.Caller, parent filesystem.NodeID, spelling string) error {
 	return fs.runChange(caller, func(op *operation) error {
-		name, err := fs.resolveName(op, parent, spelling, intentChange)
+		name, err := fs.resolveSource(op, parent, spelling)
 		if err == nil {
 			err = checkRemovable(fs.getLiveInode(name.key))
 		}
@@ -104,6 +104,7 @@ func (fs *FileSystem) Unlink(caller filesystem.Caller, parent filesystem.NodeID,
 		}
 		session := fs.joinSession(op, name)
 		fs.displaceName(op, name, session)
+		fs.noteOwnerFileRemoval(op.UID, name.key)
 		if fs.getView(name.key).inode == nil {
 			return nil // created and never saved
 		}
@@ -148,7 +149,7 @@ func (fs *FileSystem) Rename(
 	caller filesystem.Caller, parent filesystem.NodeID, spelling string, newParent filesystem.NodeID, newSpelling string, noReplace bool,
 ) error {
 	return fs.runChange(caller, func(op *operation) error {
-		source, err := fs.resolveName(op, parent, spelling, intentChange)
+		source, err := fs.resolveSource(op, parent, spelling)
 		if err != nil {
 			return err
 		}
@@ -164,6 +165,7 @@ func (fs *FileSystem) Rename(
 			return fs.moveDirectory(op, source, destination, noReplace)
 		case api.Kind_KIND_FILE:
 			destination.intent = intentPlaceFile
+			fs.noteRenameAttempt(op.UID, source.key, destination.key)
 		}
 		if err := fs.lockForChange(op, source, destination); err != nil {
 			return err

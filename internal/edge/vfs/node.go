@@ -164,7 +164,7 @@ func (v view) getSize() uint64 {
 func (fs *FileSystem) getView(key namespace.Key) view {
 	var current view
 	if session := fs.getSession(key); session != nil {
-		current.entry, current.isRejected = session.head, session.isLost && session.head.GetPosition() == 0
+		current.entry, current.isRejected = session.head, session.isHeadRejected()
 	} else {
 		current.entry = fs.catalog.Get(key)
 	}

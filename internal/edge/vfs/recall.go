@@ -144,7 +144,11 @@ func (fs *FileSystem) computeHandOffDelay(key namespace.Key, recallTime time.Dur
 	if session == nil || fs.now()-recallTime > maxHandOffDelay && fs.recalls[key].stepCount > maxSaveSteps {
 		return 0, nil
 	}
-	return handOffDelay - fs.measureSessionIdleTime(session), session.newRefusal()
+	delay := handOffDelay
+	if session.closesBeforeSaving {
+		delay = sessionLinger
+	}
+	return delay - fs.measureSessionIdleTime(session), session.newRefusal()
 }
 
 // isBeingClosed reports whether each handle of a session has just been flushed. The kernel sends the

@@ -3,6 +3,7 @@ package vfs
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -137,6 +138,8 @@ func (fs *FileSystem) newRecord(session *session, user *api.User, inode *api.Ino
 	}
 	if inode != nil {
 		mutation.VersionId = fs.generateID()
+	} else { // the hub learns of the removal under the present ID only
+		maps.DeleteFunc(session.idsBySaver, func(_ uint32, id string) bool { return id != session.id })
 	}
 	if session.isCompanion {
 		mutation.Fence = 0 // a companion commits under whatever lease the office has then
@@ -151,16 +154,28 @@ func (fs *FileSystem) markAsSave(record *oplog.Record, session *session, directo
 	mutation := record.Mutation
 	mutation.IsSave, session.hasSaved = true, true
 	if joined := session.getMember(mutation.GetUser().GetUid()); joined != nil {
-		joined.temporary = nil
+		joined.temporaries = nil
 	}
 	if !session.isTemporary && !session.isCompanion {
 		mutation.PreserveVersionId = fs.noteSave(mutation.GetUser(), directory, session.key, mutation.GetInode())
 	}
-	// The hub keeps one conflict copy per session ID, and the displaced save may be a colleague's in this session.
-	if mutation.GetPreserveVersionId() != "" {
-		session.id = fs.generateID()
-		mutation.EditSessionId = session.id
+	fs.selectSessionID(session, mutation)
+}
+
+// selectSessionID sets the session ID of a save. The hub keeps one conflict copy per ID, so each user has
+// her own. A save that displaces an unseen version, which may be one of this session, replaces no copy.
+func (fs *FileSystem) selectSessionID(session *session, save *api.Mutation) {
+	uid := save.GetUser().GetUid()
+	switch {
+	case save.GetPreserveVersionId() != "":
+		session.idsBySaver = map[uint32]string{uid: fs.generateID()}
+	case session.idsBySaver == nil:
+		session.idsBySaver = map[uint32]string{uid: session.id}
+	case session.idsBySaver[uid] == "":
+		session.idsBySaver[uid] = fs.generateID()
 	}
+	session.id = session.idsBySaver[uid]
+	save.EditSessionId = session.id
 }
 
 // appendRecords adds the records of one operation to the log.

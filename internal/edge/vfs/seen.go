@@ -93,7 +93,7 @@ func (fs *FileSystem) advanceSeen(seen *api.SeenVersion, reader *handle, isHead 
 	// still show the old version, so only opening the file for editing counts.
 	isAfterOutage := seen.GetConnectionId() != fs.connectionID || !fs.isConnected(fs.getShard(directoryID))
 	mayCount := isHead && (reader.isWriter() || !isAfterOutage)
-	temporaries := fs.listTemporaries(directoryID, reader.uid)
+	temporaries := fs.listTemporaries(read.key, reader.uid)
 	if mayCount && len(temporaries) == 0 {
 		return advanced
 	}
@@ -130,9 +130,11 @@ func (fs *FileSystem) mayLackSeenVersions() bool {
 	return fs.readWallTime()-replica.Load[wrapperspb.Int64Value](fs.tenure, replica.UserGapKey).GetValue() < int64(seenGapRetention)
 }
 
-// listTemporaries returns a user's unpublished temporary files in a directory.
-func (fs *FileSystem) listTemporaries(directoryID string, uid uint32) []*api.TemporaryFile {
-	if !fs.log.HasTemporary(directoryID, uid) && !fs.hasActiveTemporary(directoryID, uid, 0, fs.now()) {
+// listTemporaries returns a user's unpublished temporary files beside document. Only those that a save in
+// progress may copy over document have a Name.
+func (fs *FileSystem) listTemporaries(document namespace.Key, uid uint32) []*api.TemporaryFile {
+	directoryID := document.DirectoryID
+	if !fs.log.HasTemporary(directoryID, uid) && !fs.hasSession(directoryID, func(other *session) bool { return other.isTemporary && other.hasMember(uid) }) {
 		return nil
 	}
 	var temporaries []*api.TemporaryFile
@@ -142,9 +144,9 @@ func (fs *FileSystem) listTemporaries(directoryID string, uid uint32) []*api.Tem
 			continue
 		}
 		fileID := fs.getLiveInode(key).GetFileId()
-		if session := fs.getSession(key); session != nil && session.hasMember(uid) {
+		if session := fs.getSession(key); session != nil && session.hasMember(uid) && session.mayReplace(document) {
 			temporaries = append(temporaries, &api.TemporaryFile{Name: name, FileId: fileID})
-		} else if session == nil && fs.log.GetLast(key).Mutation.GetUser().GetUid() == uid {
+		} else if session != nil && session.hasMember(uid) || session == nil && fs.log.GetLast(key).Mutation.GetUser().GetUid() == uid {
 			temporaries = append(temporaries, &api.TemporaryFile{FileId: fileID})
 		}
 	}
@@ -157,7 +159,8 @@ func (fs *FileSystem) noteBlindWrite(writer *handle) {
 	key := writer.node.key
 	seenKey, seen := fs.loadSeen(writer.uid, writer.node.parent, key)
 	if slices.ContainsFunc(seen.GetTemporaries(), func(temporary *api.TemporaryFile) bool {
-		return temporary.GetName() != "" && fs.isTemporaryPresent(key.DirectoryID, temporary)
+		return temporary.GetName() != "" && fs.isTemporaryPresent(key.DirectoryID, temporary) &&
+			fs.getSession(namespace.Key{DirectoryID: key.DirectoryID, Name: temporary.GetName()}).mayReplace(key)
 	}) {
 		seen.TentativeContentId, seen.Temporaries = "", nil
 		fs.tenure.Apply(replica.NewRecord(seenKey, seen))

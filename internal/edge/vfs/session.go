@@ -12,7 +12,6 @@ import (
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/filesystem"
 	"leasefs/internal/namespace"
 )
 
@@ -49,6 +48,12 @@ type session struct {
 	head *api.Entry
 	// replaced is the document that this session last removed from the name.
 	replaced *api.Inode
+	// idsBySaver holds the ID under which each user has last saved, by UID.
+	idsBySaver map[uint32]string
+	// renameTarget is the document that this temporary file's user has tried to replace with it, or the zero key.
+	renameTarget namespace.Key
+	// closesBeforeSaving is set if an application begins each save with the calls that also end an edit.
+	closesBeforeSaving bool
 
 	isTemporary, isCompanion, isDirectory bool
 	companions                            []string // of this document
@@ -62,6 +67,9 @@ type session struct {
 }
 
 func (s *session) newRefusal() *api.Refusal { return &api.Refusal{User: s.user, OpenTime: s.openTime} }
+
+// isHeadRejected reports whether head is a save that the hub has kept only as a conflict copy.
+func (s *session) isHeadRejected() bool { return s.isLost && s.head.GetPosition() == 0 }
 
 func (fs *FileSystem) getSession(key namespace.Key) *session {
 	return fs.sessions[key.DirectoryID][key.Name]
@@ -197,6 +205,8 @@ func (fs *FileSystem) recoverSessions() {
 		// A client reopens its document after a failover, but not the files beside it.
 		for _, joined := range session.members {
 			joined.isRecovered = (joined.isRecovered || session.isInterrupted && fs.isDocumentMissing(session)) && !session.isTemporary && !session.isCompanion
+			// Any time may have passed since she closed the file.
+			joined.isSuspended = !joined.isRecovered && !session.isTemporary && !session.isCompanion
 		}
 	}
 }
@@ -205,10 +215,14 @@ func (fs *FileSystem) recoverSessions() {
 func (fs *FileSystem) findLastDocument(session *session) view {
 	for _, record := range slices.Backward(fs.log.GetQueue(session.key)) {
 		if !record.IsDeletion() {
-			return view{inode: record.Mutation.GetInode(), draft: record.Draft}
+			return view{inode: record.Mutation.GetInode(), draft: record.Draft, versionID: record.Mutation.GetVersionId(), entry: session.head, isUncommitted: true}
 		}
 	}
-	return view{inode: session.head.GetInode(), draft: content.NewDraft(session.head.GetInode().GetContent())}
+	head := session.head
+	return view{
+		inode: head.GetInode(), draft: content.NewDraft(head.GetInode().GetContent()), versionID: head.GetVersionId(), entry: head,
+		isRejected: session.isHeadRejected(),
+	}
 }
 
 // undoInterruptedSave puts the document back if its application never finished the save that a failover
@@ -248,13 +262,14 @@ func (fs *FileSystem) isMidSave(session *session) bool {
 		slices.ContainsFunc(session.members, func(joined *member) bool { return fs.log.HasTemporary(session.key.DirectoryID, joined.uid) })
 }
 
-// explainMiss returns the error for a lookup of a name that has no file. The document of a save that has
-// stopped between its renames exists in all other offices, so a colleague is told that it is in use.
-func (fs *FileSystem) explainMiss(op *operation, key namespace.Key) error {
-	if stopped := fs.getSession(key); stopped != nil && stopped.isInterrupted && !stopped.hasMember(op.UID) && fs.isDocumentMissing(stopped) {
-		return &filesystem.BusyError{Refusal: stopped.newRefusal()}
+// findInterruptedSave returns the session of a colleague of uid whose save of key has stopped between its renames,
+// or nil. The document exists in all other offices, so uid may read it, and is told that it is in use.
+func (fs *FileSystem) findInterruptedSave(uid uint32, key namespace.Key) *session {
+	if stopped := fs.getSession(key); stopped != nil && stopped.isInterrupted && !stopped.hasMember(uid) && fs.isDocumentMissing(stopped) &&
+		fs.findLastDocument(stopped).inode.GetKind() == api.Kind_KIND_FILE {
+		return stopped
 	}
-	return filesystem.ErrNotFound
+	return nil
 }
 
 func (fs *FileSystem) isUnpublishedTemporary(key namespace.Key) bool {
@@ -329,7 +344,7 @@ func (fs *FileSystem) markLost(session *session) {
 // expireSessions ends the edit sessions that have been unused for sessionLinger.
 func (fs *FileSystem) expireSessions() {
 	for _, session := range fs.listSessions(func(session *session) bool {
-		return len(session.members) > 1 || slices.ContainsFunc(session.members, func(joined *member) bool { return joined.isRecovered || joined.temporary != nil })
+		return len(session.members) > 1 || slices.ContainsFunc(session.members, func(joined *member) bool { return joined.isRecovered || len(joined.temporaries) > 0 })
 	}) {
 		fs.expireMembers(session)
 	}

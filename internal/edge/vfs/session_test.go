@@ -354,7 +354,8 @@ func TestSaveThatFailsBetweenItsRenamesLeavesTheDocument(t *testing.T) {
 		require.ErrorIs(t, first.tryRename("plan.dwg", "plan.bak"), replica.ErrNoQuorum)
 		f.leeds.durableErr = nil
 		first.close(handle)
-		_, err := f.leeds.as(3).lookup("plan.dwg")
+		require.Equal(t, "base", f.leeds.as(3).read("plan.dwg"))
+		_, err := f.leeds.as(3).tryOpen("plan.dwg", forWriting)
 		f.requireRefusal(err, "leeds")
 		f.world.Sleep(leaseTerm)
 		f.requireTree(map[string]string{"plan.dwg": "base", "plan.bak": "base", "sav1.tmp": "new"})

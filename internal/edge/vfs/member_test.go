@@ -1,0 +1,148 @@
+package vfs_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/filesystem"
+)
+
+func TestFileClosedJustBeforeALongFailureIsNotReopened(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		first.close(handle)
+		f.leeds.process.Kill()
+		f.world.Sleep(regrantWait)
+		second.edit("plan.dwg")
+		f.leeds.restart()
+		_, err := first.tryOpen("plan.dwg", forWriting)
+		f.requireRefusal(err, "perth")
+	})
+}
+
+func TestColleagueReadsTheDocumentOfAnInterruptedSave(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, _, _ := f.startEdit()
+		first.write("sav.tmp", "hers")
+		first.unlink("plan.dwg")
+		f.leeds.restart()
+		colleague := f.leeds.as(3)
+		require.Equal(t, "base", colleague.read("plan.dwg"))
+		attributes := colleague.stat("plan.dwg")
+		require.True(t, attributes.IsUncacheable)
+		label, err := f.leeds.fs.GetLabel(attributes.Node)
+		require.NoError(t, err)
+		require.True(t, label.MayBeStale)
+		_, err = colleague.tryOpen("plan.dwg", forWriting)
+		f.requireRefusal(err, "leeds")
+		f.requireRefusal(f.leeds.fs.Unlink(colleague.caller, filesystem.RootNode, "plan.dwg"), "leeds")
+		f.requireRefusal(colleague.tryRename("plan.dwg", "other.dwg"), "leeds")
+
+		_, err = first.lookup("plan.dwg")
+		require.ErrorIs(t, err, filesystem.ErrNotFound)
+		first.rename("sav.tmp", "plan.dwg")
+		colleague.write("plan.dwg", "from base")
+		f.requireTree(map[string]string{"plan.dwg": "from base", leedsCopy: "hers"})
+	})
+}
+
+func TestEachUserOfALostSessionHasOneConflictCopy(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		colleagueHandle, _ := f.leeds.as(3).edit("plan.dwg")
+		f.leeds.isCut = true
+		f.world.Sleep(regrantWait)
+		second.write("plan.dwg", "theirs")
+		for index, text := range []string{"save 1", "save 2", "save 3", "save 4"} {
+			writer := []filesystem.HandleID{handle, colleagueHandle}[index%2]
+			first.writeHandle(writer, text)
+			require.NoError(t, f.leeds.fs.Fsync(writer))
+		}
+		first.close(handle)
+		first.close(colleagueHandle)
+		f.leeds.isCut = false
+		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "save 3", "plan (conflict, leeds, user3": "save 4"})
+	})
+}
+
+func TestLibreOfficeKeepsItsLockBeforeItCreatesItsTemporaryFile(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		first.write(".~lock.plan.dwg#", "owner")
+		first.close(handle)
+		first.unlink(".~lock.plan.dwg#")
+		err := second.startWriteOpen("plan.dwg")
+		f.world.Sleep(700 * time.Millisecond)
+		first.write("lu1.tmp", "hers")
+		f.world.Sleep(time.Second)
+		f.requireRefusal(*err, "leeds")
+	})
+}
+
+func TestFailedSaveKeepsNoLockOnceTheOwnerFileIsRemoved(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		first.write("plan.dwl", "owner")
+		first.write("sav.tmp", "hers")
+		first.close(handle)
+		first.unlink("plan.dwl")
+		f.world.Sleep(3 * time.Second)
+		second.edit("plan.dwg")
+	})
+}
+
+// failSaveOfOtherDocument leaves a temporary file whose rename to another document has been refused.
+func (u user) failSaveOfOtherDocument() {
+	u.firm.perth.as(2).edit("other.dwg")
+	u.write("other.tmp", "other")
+	u.firm.requireRefusal(u.tryRename("other.tmp", "other.dwg"), "perth")
+}
+
+func TestFailedSaveOfAnotherDocumentKeepsNoLock(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		first.failSaveOfOtherDocument()
+		first.close(handle)
+		second.edit("plan.dwg")
+	})
+}
+
+func TestSaveOfAnotherDocumentDoesNotUnlockAStalledSave(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		first.write("sav.tmp", "hers")
+		first.write("other.tmp", "other")
+		first.rename("other.tmp", "other.dwg")
+		first.close(handle)
+		f.world.Sleep(20 * time.Second)
+		_, err := second.tryOpen("plan.dwg", forWriting)
+		f.requireRefusal(err, "leeds")
+	})
+}
+
+func TestOnlyATemporaryFileThatMayBeCopiedOverTheDocumentVoidsARead(t *testing.T) {
+	for name, test := range map[string]struct {
+		writeTemporary func(user)
+		expectedCopy   string
+	}{
+		"unknown destination": {func(u user) { u.write("sav.tmp", "hers") }, "theirs"},
+		"another destination": {user.failSaveOfOtherDocument, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFirm(t, func(f *firm) {
+				first := f.leeds.as(1)
+				first.write("plan.dwg", "base")
+				f.perth.as(2).write("plan.dwg", "theirs")
+				f.settle()
+				test.writeTemporary(first)
+				handle, _ := first.edit("plan.dwg")
+				first.write("plan.dwg", "hers")
+				first.close(handle)
+				f.settle()
+				require.Equal(t, test.expectedCopy, first.readTree("")["plan (conflict, perth, user2"])
+			})
+		})
+	}
+}
