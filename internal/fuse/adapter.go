@@ -17,7 +17,7 @@ const statfsBlockBytes = 4096
 type adapter struct {
 	gofuse.RawFileSystem // answers ENOSYS, after which the kernel uses its generic implementation
 
-	fileSystem        filesystem.FileSystem
+	fileSystem        *placeholderFileSystem
 	samba             Samba
 	adminSocket       string
 	logger            *slog.Logger
@@ -38,7 +38,7 @@ type adapter struct {
 func newAdapter(config Config) *adapter {
 	return &adapter{
 		RawFileSystem: gofuse.NewDefaultRawFileSystem(),
-		fileSystem:    overlay.New(config.FileSystem, config.Hub),
+		fileSystem:    &placeholderFileSystem{FileSystem: overlay.New(config.FileSystem, config.Hub)},
 		samba:         config.Samba,
 		adminSocket:   config.AdminSocket,
 		logger:        config.Logger,

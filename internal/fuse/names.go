@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"errors"
 	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
@@ -56,6 +57,9 @@ func (a *adapter) Lookup(cancel <-chan struct{}, header *gofuse.InHeader, name s
 	}
 	if origin.isSamba {
 		a.recordSambaLookup(origin, name, err)
+		if errors.Is(err, filesystem.ErrUnavailable) && isOpeningDirectory(origin.threadID) {
+			attributes, err = a.fileSystem.createPlaceholder()
+		}
 	}
 	return a.replyWithEntry(origin, name, attributes, err, out)
 }

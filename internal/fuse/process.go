@@ -74,6 +74,26 @@ var renamePathIndexes = map[int][2]int{unix.SYS_RENAMEAT: {1, 3}, unix.SYS_RENAM
 
 // readRenamePaths returns the arguments of the rename system call in which the thread is blocked.
 func readRenamePaths(threadID uint32) (source, target string, isRename bool) {
+	number, arguments := readSystemCall(threadID)
+	indexes, isRename := renamePathIndexes[number]
+	if !isRename {
+		return "", "", false
+	}
+	return readThreadString(threadID, arguments[indexes[0]]), readThreadString(threadID, arguments[indexes[1]]), true
+}
+
+// isOpeningDirectory reports whether a thread of Samba is resolving the directories of a path, its only use of openat2.
+func isOpeningDirectory(threadID uint32) bool {
+	number, arguments := readSystemCall(threadID)
+	if number != unix.SYS_OPENAT {
+		return number == unix.SYS_OPENAT2
+	}
+	flags, _ := strconv.ParseUint(arguments[2], 0, 64)
+	return flags&unix.O_DIRECTORY != 0
+}
+
+// readSystemCall returns the system call in which the thread is blocked and its hexadecimal arguments, or -1.
+func readSystemCall(threadID uint32) (number int, arguments []string) {
 	call, _ := readThreadFile(threadID, "syscall")
 	// The thread may not have gone to sleep yet.
 	for attempt := 0; strings.HasPrefix(call, "running") && attempt < 1000; attempt++ {
@@ -82,14 +102,10 @@ func readRenamePaths(threadID uint32) (source, target string, isRename bool) {
 	}
 	fields := strings.Fields(call)
 	if len(fields) < 7 { // the call's number and six arguments
-		return "", "", false
+		return -1, nil
 	}
-	number, _ := strconv.Atoi(fields[0])
-	indexes, isRename := renamePathIndexes[number]
-	if !isRename {
-		return "", "", false
-	}
-	return readThreadString(threadID, fields[1+indexes[0]]), readThreadString(threadID, fields[1+indexes[1]]), true
+	number, _ = strconv.Atoi(fields[0])
+	return number, fields[1:]
 }
 
 // readThreadString returns the path at a hexadecimal address of the thread, or "" if it cannot be read.

@@ -1,0 +1,41 @@
+package smb
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/test/harness"
+)
+
+func TestUncachedDirectoryIsUnreachableAndNotMissing(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	// An empty catalog is filled at one level for each round trip.
+	directory := strings.Repeat("d/", 80)
+	require.NoError(t, os.MkdirAll(cluster.Path(0, directory), 0o755))
+	require.NoError(t, os.WriteFile(cluster.Path(0, directory, "plan.dwg"), []byte("text"), 0o644))
+	cluster.WaitCommitted()
+	setRoundTrip := func(roundTrip string) {
+		_, err := harness.Run(t, "dev", "link", "office1", "--rtt", roundTrip, "--directory", cluster.Directory)
+		require.NoError(t, err)
+	}
+	cluster.Wipe("office1-a")
+	cluster.Wipe("office1-b")
+	setRoundTrip("500ms")
+	_, err := harness.Run(t, "dev", "start", "office1-a", "--no-wait", "--directory", cluster.Directory)
+	require.NoError(t, err)
+	cluster.StartNode("office1-b")
+	cluster.WaitServing(1)
+	account := getAccount(cluster, 1, "bob")
+	bob := account.connect(t)
+	cluster.Cut(1)
+	for _, command := range []string{"get " + directory + "plan.dwg -", "ls " + directory + "*", "mkdir " + directory + "new"} {
+		require.Contains(t, account.runSmbclient(t, command), "NT_STATUS_HOST_UNREACHABLE")
+	}
+	setRoundTrip("10ms")
+	cluster.Heal(1)
+	require.Equal(t, "text", bob.readText(directory+"plan.dwg"))
+}
