@@ -16,6 +16,7 @@ const (
 	renewalAge     = 2 * time.Second        // The last renewal before a fault: one heartbeat, a round trip and queueing.
 	reopenWindow   = 2 * time.Second        // "Within about a second of the same user's close."
 	recoveryTime   = 5 * time.Second        // From a repair until work resumes. The target is 3 s on an idle cluster.
+	syncDelay      = 500 * time.Millisecond // The release of a handle is not acknowledged, so a crash can lose it.
 	labelDelay     = 10 * time.Second       // "A version that is 10 s out of date is labeled stale."
 )
 
@@ -26,8 +27,9 @@ type checker struct {
 	writes            map[string]event   // By content: the save event, or the write event if the client was killed.
 	writesByPath      map[string][]event
 	opensByPath       map[string][]event
-	holds             map[string][]event // By path: write-opens, with Start and End set to the lifetime of the handle.
+	holds             map[string][]event // By path: write-opens, with the lifetime of the handle, and the kind of its last event in Detail.
 	versions          map[string][]event // By path, in order of version, with Content set.
+	isAborted         map[string]bool    // By session: the close of a write handle has failed.
 }
 
 // verdict counts the cases to which a rule applied, and describes those that violate it.
@@ -48,7 +50,7 @@ func (v *verdict) require(condition bool, message string, evidence ...event) {
 
 func newChecker(events []event, term time.Duration) *checker {
 	c := &checker{
-		term: term, regrantWait: term * 11 / 9, byKind: map[string][]event{}, writes: map[string]event{},
+		term: term, regrantWait: term * 11 / 9, byKind: map[string][]event{}, writes: map[string]event{}, isAborted: map[string]bool{},
 		writesByPath: map[string][]event{}, opensByPath: map[string][]event{}, holds: map[string][]event{}, versions: map[string][]event{},
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Start, b.Start) })
@@ -56,13 +58,22 @@ func newChecker(events []event, term time.Duration) *checker {
 	for _, e := range events {
 		c.byKind[e.Kind] = append(c.byKind[e.Kind], e)
 		if index, isOpen := holdIndexes[e.Session]; isOpen {
-			c.holds[e.Path][index].End = e.Start
+			c.holds[e.Path][index].End, c.holds[e.Path][index].Detail = e.Start, e.Kind
 		}
 		if e.Kind == kindClose {
 			delete(holdIndexes, e.Session)
 		} else if e.Kind == kindOpen && e.Error == "" {
 			e.Start, holdIndexes[e.Session] = e.End, len(c.holds[e.Path])
 			c.holds[e.Path] = append(c.holds[e.Path], e)
+		}
+	}
+	for _, e := range c.byKind[kindAbort] {
+		c.isAborted[e.Session] = true
+	}
+	// Without its standby, a filer needs the hub and the object store for each save.
+	for index, fault := range c.byKind[kindFault] {
+		if fault.Detail == faultStandby && c.hasFault(fault.Office, fault.Start, fault.End, faultCut, faultLink, faultHub, faultStore) {
+			c.byKind[kindFault][index].Detail = faultFiler
 		}
 	}
 	for _, e := range c.getEvents(kindWrite, kindSave) {
@@ -154,7 +165,7 @@ func (c *checker) getOutages(office string, faultTypes ...string) (outages []eve
 // disconnections are the fault types that can keep an office from renewing its leases.
 var disconnections = []string{faultCut, faultLink, faultFiler, faultHub}
 
-var allFaults = append([]string{faultHubNode, faultStore}, disconnections...)
+var allFaults = append([]string{faultStandby, faultHubNode, faultStore}, disconnections...)
 
 // hasFault reports whether a fault of the given types affected office, or any office if it is "", between start and end.
 func (c *checker) hasFault(office string, start, end time.Duration, faultTypes ...string) bool {

@@ -54,13 +54,13 @@ func (s *session) beginEvent(kind string) event {
 }
 
 // openDocument returns ENOENT only for a missing document. Its directory appears to be missing below a mount point with
-// nothing mounted on it, and over SMB if the office is cut off and has not cached it.
+// nothing mounted on it.
 func (s *session) openDocument(flags int) (file, error) {
 	_, errBefore := s.Stat(path.Dir(s.identity.Path))
 	handle, err := s.openFile(s.identity.Path, flags)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && s.identity.Transport == transportMount {
 		if _, errAfter := s.Stat(path.Dir(s.identity.Path)); errBefore != nil || errAfter != nil {
-			return nil, syscall.EHOSTUNREACH
+			return nil, syscall.ENOTCONN
 		}
 	}
 	return handle, err
@@ -117,7 +117,9 @@ func (s *session) openForWriting(shouldRead bool) (err error) {
 func (s *session) closeHandle() {
 	if s.handle != nil {
 		recordEvent(s.beginEvent(kindClose), nil)
-		s.handle.Close()
+		if err := s.handle.Close(); err != nil {
+			recordEvent(s.beginEvent(kindAbort), err)
+		}
 		s.handle = nil
 	}
 }

@@ -139,11 +139,15 @@ func planFilerFault(status clusterStatus) (faultType, office, script string) {
 	if pair.Paired { // The promises assume that a disk is lost only while its partner is in sync.
 		scripts = append(scripts, "wipe NODE; WAIT; start NODE")
 	}
+	faultType, script = faultFiler, pickElement(scripts)
 	node, partner := pair.Primary, pair.Standby
 	if rand.N(3) == 0 {
 		node, partner = partner, node
+		if pair.Paired && !strings.Contains(script, "PARTNER") && !strings.Contains(script, "OFFICE") {
+			faultType = faultStandby
+		}
 	}
-	return faultFiler, pair.Name, strings.NewReplacer("NODE", node, "PARTNER", partner, "OFFICE", pair.Name).Replace(pickElement(scripts))
+	return faultType, pair.Name, strings.NewReplacer("NODE", node, "PARTNER", partner, "OFFICE", pair.Name).Replace(script)
 }
 
 func planHubFault(status clusterStatus) (faultType, office, script string) {

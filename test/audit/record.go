@@ -14,6 +14,7 @@ const (
 	kindConnect = "connect" // A failed attempt to connect.
 	kindOpen    = "open"    // A write-open. End is the return of the open call; Content is set if the client read the file.
 	kindClose   = "close"   // The client is about to close its write handle.
+	kindAbort   = "abort"   // That close has failed.
 	kindWrite   = "write"   // The client is about to write Content, which it derived from Parent.
 	kindSave    = "save"    // The result of that write. Without Error, it is acknowledged.
 	kindRead    = "read"    // A read-only open, and the read of the whole file.
@@ -34,7 +35,8 @@ const (
 const (
 	faultCut     = "cut"      // Both directions of Office's link.
 	faultLink    = "link"     // One direction of Office's link, or a flapping link.
-	faultFiler   = "filer"    // One or both of Office's filers, or their LAN.
+	faultFiler   = "filer"    // Office's primary, both of its filers, or their LAN.
+	faultStandby = "standby"  // Office's standby alone.
 	faultHubNode = "hub-node" // A minority of the hub.
 	faultHub     = "hub"      // A majority of the hub.
 	faultStore   = "store"    // The object store.

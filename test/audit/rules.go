@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -43,22 +44,34 @@ func (c *checker) checkDurability(v *verdict) {
 		}
 		c.addAncestors(kept, entry.Content)
 	}
-	removalCounts := map[string]int{}
-	for _, e := range c.getEvents(kindUnlink, kindRemove) {
-		if e.Kind == kindUnlink {
-			removalCounts[e.Content]++
-		} else if slices.Contains([]string{"EACCES", "ENOENT", "ENOTEMPTY"}, e.Error) {
-			removalCounts[e.Content]--
-		}
-	}
+	removals := c.getRemovals()
 	for _, e := range c.getEvents(kindOpen, kindRead, kindProbe) {
 		if e.Error == "ENOENT" || (e.Kind == kindOpen && e.Torn) {
 			c.addAncestors(kept, c.findInterruptedSave(e).Parent) // The application itself removed or truncated that version.
 		}
 	}
 	for _, e := range c.getSuccesses(kindSave, kindMkdir) {
-		v.require(kept[e.Content] || removalCounts[getPoolID(e.Path)] > 0, "an acknowledged change is in no file and no conflict copy", e)
+		// A removal in another office takes only the saves that can have reached the hub.
+		cut, isExpired := c.findExpiringCut(e)
+		isRemoved := slices.ContainsFunc(removals[getPoolID(e.Path)], func(removal event) bool {
+			return removal.Office == e.Office || removal.Kind == kindUnlink || removal.End > e.Start && (!isExpired || removal.End > cut.End-clockTolerance)
+		})
+		v.require(kept[e.Content] || isRemoved, "an acknowledged change is in no file and no conflict copy", e)
 	}
+}
+
+// getRemovals returns the removals that can have taken effect, by pool ID. That of a killed client is its unlink event.
+func (c *checker) getRemovals() map[string][]event {
+	bySession, removals := map[string]event{}, map[string][]event{}
+	for _, e := range c.getEvents(kindUnlink, kindRemove) {
+		bySession[e.Session] = e
+	}
+	for _, e := range bySession {
+		if !slices.Contains([]string{"EACCES", "ENOENT", "ENOTEMPTY"}, e.Error) {
+			removals[e.Content] = append(removals[e.Content], e)
+		}
+	}
+	return removals
 }
 
 // findInterruptedSave returns an unacknowledged save that can have left the document as observation found it: missing
@@ -110,13 +123,30 @@ func (c *checker) isBranchReopen(open event) bool {
 	return (open.Label.Branch || !open.Label.Known) && c.isReopen(open) && c.mayHaveLostLease(session)
 }
 
+// mayHaveLostHandle reports whether the handle or the save of e can have been open when its filer failed.
+func (c *checker) mayHaveLostHandle(e event) bool {
+	isFinished := e.isAcknowledged() || e.Kind == kindOpen && e.Detail == kindClose
+	return slices.ContainsFunc(c.byKind[kindFault], func(fault event) bool {
+		return fault.Detail == faultFiler && fault.Office == e.Office &&
+			((c.isAborted[e.Session] || !isFinished) && fault.overlaps(e.Start-recoveryTime, e.End+reopenWindow) || (fault.Start-e.End).Abs() < syncDelay)
+	})
+}
+
 // getReopenDeadline returns when the edit session of e ends. A file whose handle died with its filer counts as open
-// for one more term.
+// for one term after each failover, or until its user has opened it again.
 func (c *checker) getReopenDeadline(e event) time.Duration {
 	deadline := e.End + reopenWindow
+	if !c.mayHaveLostHandle(e) {
+		return deadline
+	}
 	for _, fault := range c.byKind[kindFault] {
-		if fault.Detail == faultFiler && fault.Office == e.Office && fault.overlaps(e.Start, e.End+reopenWindow) {
-			deadline = max(deadline, fault.End+c.term)
+		if fault.Detail == faultFiler && fault.Office == e.Office && fault.overlaps(e.Start-recoveryTime, deadline) {
+			deadline = max(fault.End, e.End) + c.term
+		}
+	}
+	for _, hold := range c.holds[e.Path] {
+		if hold.Office == e.Office && hold.User == e.User && hold.Start > e.End {
+			return max(min(deadline, hold.Start+1), e.End+reopenWindow)
 		}
 	}
 	return deadline
@@ -169,9 +199,13 @@ func (c *checker) checkExclusion(v *verdict) {
 			if hold.End < open.End+clockTolerance || c.isReopenedAfterFailover(hold, open.End) {
 				continue
 			}
-			isExpired := slices.ContainsFunc(c.getOutages(hold.Office, disconnections...), func(outage event) bool {
+			isHandleLost, faultTypes := c.mayHaveLostHandle(hold), []string{faultCut, faultLink, faultHub}
+			if isHandleLost || c.isBranchReopen(hold) {
+				faultTypes = disconnections
+			}
+			isExpired := slices.ContainsFunc(c.getOutages(hold.Office, faultTypes...), func(outage event) bool {
 				expiry := outage.Start + c.regrantWait - renewalAge
-				if c.hasFault(hold.Office, outage.Start, min(outage.End, open.End), faultFiler) {
+				if isHandleLost && c.hasFault(hold.Office, outage.Start, min(outage.End, open.End), faultFiler) {
 					expiry = outage.Start + c.term - renewalAge
 					outage.End = max(outage.End, expiry)
 				}
@@ -268,12 +302,13 @@ func (c *checker) checkConflictCopies(v *verdict) {
 	}
 }
 
-// checkConflictCauses requires a lost lease, a failed filer, an editor without a handle or a colleague's removal
-// of the open file for each conflict copy.
+// checkConflictCauses requires a lost lease, a failed filer or a colleague's removal of the open file for the copy of
+// a rejected save. The copy of a replaced head needs a cause in the save that replaced it.
 func (c *checker) checkConflictCauses(v *verdict) {
+	removals := c.getRemovals()
 	hasCause := func(save event) bool {
-		if slices.ContainsFunc(c.byKind[kindUnlink], func(e event) bool {
-			return e.Content == getPoolID(save.Path) && e.Office == save.Office && e.Start < save.End
+		if slices.ContainsFunc(removals[getPoolID(save.Path)], func(e event) bool {
+			return e.Office == save.Office && e.Transport != save.Transport && e.Start < save.End
 		}) {
 			return true
 		}
@@ -282,10 +317,56 @@ func (c *checker) checkConflictCauses(v *verdict) {
 			save.Parent == "" && c.hasFault(save.Office, save.Start, save.End, disconnections...)
 	}
 	for _, conflict := range c.getSuccesses(kindConflict) {
-		if save := c.writes[conflict.Content]; save.Path == conflict.Path && path.Ext(save.Path) != styleNoHandle {
-			v.require(hasCause(save), "a conflict copy has no cause", conflict, save)
+		save := c.writes[conflict.Content]
+		if save.Path != conflict.Path {
+			continue
 		}
+		if conflict.Detail != "unseen-head" {
+			v.require(hasCause(save), "a conflict copy has no cause", conflict, save)
+			continue
+		}
+		successors := c.getSuccessors(save)
+		v.require(slices.ContainsFunc(successors, func(next event) bool { return hasCause(next) || c.mayBeUnseen(save, next) }),
+			"a replaced version was kept without a cause", append([]event{conflict}, successors...)...)
 	}
+}
+
+// getSuccessors returns the saves that can have replaced save: all that ran before the next version was committed.
+func (c *checker) getSuccessors(save event) []event {
+	versions, deadline := c.versions[save.Path], time.Duration(math.MaxInt64)
+	versions = versions[slices.IndexFunc(versions, func(e event) bool { return e.Content == save.Content })+1:]
+	if index := slices.IndexFunc(versions, func(e event) bool { return e.Start > save.Start }); index >= 0 {
+		deadline = versions[index].End + clockTolerance
+	}
+	return slices.DeleteFunc(slices.Clone(c.writesByPath[save.Path]), func(e event) bool { return e == save || e.End < save.Start || e.Start > deadline })
+}
+
+// mayBeUnseen reports whether the filer must assume that the user of next has not seen replaced. For an editor without a
+// handle, a read in or after an outage does not count. Nor does a read in what can be the copying of a temporary file over the document.
+func (c *checker) mayBeUnseen(replaced, next event) bool {
+	switch path.Ext(next.Path) {
+	case styleNoHandle:
+		var lastSave event
+		for _, e := range c.writesByPath[next.Path] {
+			if e.isAcknowledged() && e.Office == next.Office && e.User == next.User && e.Start < next.Start && e.Start > lastSave.Start {
+				lastSave = e
+			}
+		}
+		hasFailedDownload := slices.ContainsFunc(c.byKind[kindRead], func(read event) bool {
+			return read.Session == next.Session && c.hasFault("", read.Start, read.End, faultStore)
+		})
+		return next.Parent != replaced.Content || hasFailedDownload || c.hasFault(next.Office, lastSave.Start, next.End, disconnections...)
+	case styleTruncate:
+		readTime := c.getSessionStart(next)
+		return slices.ContainsFunc(c.byKind[kindSave], func(other event) bool {
+			if other.Error != "" {
+				other.End += reopenWindow // Its temporary file remains.
+			}
+			return other.Office == next.Office && other.Transport == next.Transport && other.User == next.User && other.overlaps(readTime, next.Start) &&
+				path.Dir(other.Path) == path.Dir(next.Path) && path.Ext(other.Path) != styleTruncate && path.Ext(other.Path) != styleInPlace
+		})
+	}
+	return false
 }
 
 // checkIntegrity requires whole saves of the same document. As on a local disk, a reader can see her own office's
@@ -382,7 +463,7 @@ func (c *checker) checkSaveProgress(v *verdict) {
 // hasShareModeConflict reports whether Samba can have refused e because of one of others. On any SMB server, a rename
 // or deletion excludes a reader who does not share delete access.
 func hasShareModeConflict(e event, others []event) bool {
-	return e.Error == "EACCES" && e.Transport == transportSMB && slices.ContainsFunc(others, func(other event) bool {
+	return (e.Error == "EACCES" || e.Error == "DELETE_PENDING") && e.Transport == transportSMB && slices.ContainsFunc(others, func(other event) bool {
 		return other.Path == e.Path && other.Office == e.Office && other.Transport == transportSMB && other.overlaps(e.Start, e.End)
 	})
 }
@@ -390,12 +471,15 @@ func hasShareModeConflict(e event, others []event) bool {
 // checkRefusals requires a documented cause for each failed open.
 func (c *checker) checkRefusals(v *verdict) {
 	for _, e := range c.getEvents(kindConnect, kindOpen, kindRead) {
-		if e.Error == "" || e.Error == "ENOENT" || c.hasFault(e.Office, e.Start, e.End, faultFiler) {
+		isRefusedRead := e.Kind == kindRead && e.Error == "EACCES"
+		if e.Error == "" || e.Error == "ENOENT" || !isRefusedRead && c.hasFault(e.Office, e.Start, e.End, faultFiler) {
 			continue
 		}
 		isCutOff := c.hasFault(e.Office, e.Start, e.End+recoveryTime, disconnections...)
 		var hasCause bool
 		switch {
+		case e.Error == "ENOTCONN": // A client notices a power loss only after its keep-alive interval.
+			hasCause = c.hasFault(e.Office, c.getSessionStart(e), e.End, faultFiler)
 		case e.Error == "EHOSTUNREACH":
 			hasCause = isCutOff || c.hasFault("", e.Start, e.End+recoveryTime, faultStore)
 		case e.Error == "EACCES" && e.Kind == kindOpen:

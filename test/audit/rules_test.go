@@ -14,6 +14,7 @@ const (
 	testTerm     = 10 * time.Second
 	testDrawing  = "documents/plan.dwg"
 	testInPlace  = "documents/plan.dgn"
+	testNoHandle = "documents/plan.txt"
 	testCopyName = "documents/plan (conflict, leeds, alice, 2027-01-08 0914).dwg"
 )
 
@@ -41,6 +42,7 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 	}
 	openInLeeds := []event{{Kind: kindOpen, Start: 1, Session: "1"}, {Kind: kindClose, Start: 60, Session: "1"}}
 	cut, filerFailure := buildFault(faultCut, 10, 50), buildFault(faultFiler, 28, 40)
+	abort := event{Kind: kindAbort, Start: 60, Session: "1", Error: "ENOTCONN"}
 	openInYork := event{Kind: kindOpen, Start: 30, Office: "york"}
 	lateSave := event{Kind: kindSave, Start: 30, Content: "late", Parent: "first"}
 	failedSave := event{Kind: kindSave, Start: 30, Content: "late", Parent: "first", Error: "EIO"}
@@ -67,8 +69,25 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 			nil, []event{cut}},
 		{"P2-P4-exclusion", "healthy holder", openInLeeds, []event{openInYork}, []event{refusal}},
 		{"P2-P4-exclusion", "early regrant", openInLeeds, []event{openInYork, buildFault(faultCut, 20, 50)}, []event{openInYork, cut}},
-		{"P2-P4-exclusion", "lock lost in a failover", openInLeeds,
-			[]event{openInYork, filerFailure}, []event{openInYork, buildFault(faultFiler, 19, 20)}},
+		{"P2-P4-exclusion", "lock lost in a failover", slices.Concat(openInLeeds, []event{abort, openInYork}),
+			[]event{filerFailure}, []event{buildFault(faultFiler, 19, 20)}},
+		{"P2-P4-exclusion", "handle that survived", slices.Concat(openInLeeds, []event{openInYork, buildFault(faultFiler, 10, 29)}), nil, []event{abort}},
+		{"P2-expiry", "reopen of a handle that survived",
+			slices.Concat(openInLeeds, []event{buildFault(faultCut, 40, 90), buildFault(faultFiler, 58, 62), {Kind: kindOpen, Start: 70}}),
+			nil, []event{abort}},
+		{"P2-expiry", "second reopen after a failover",
+			slices.Concat(openInLeeds, []event{abort, buildFault(faultCut, 40, 90), buildFault(faultFiler, 58, 62), {Kind: kindOpen, Start: 70}}),
+			[]event{{Kind: kindOpen, Start: 64, Session: "2"}, {Kind: kindClose, Start: 65, Session: "2"}}, nil},
+		{"P1-durable", "removal that cannot have seen the save", []event{cut, {Kind: kindSave, Start: 30, Content: "late", Path: "pool/id-1"}},
+			[]event{{Kind: kindRemove, Start: 40, Content: "id", Office: "york"}}, []event{{Kind: kindRemove, Start: 55, Content: "id", Office: "york"}}},
+		{"conflict-cause", "head that its successor has read", []event{
+			{Kind: kindSave, Start: 1, Path: testNoHandle, Content: "first", Office: "york"},
+			{Kind: kindConflict, Path: testNoHandle, Content: "first", Detail: "unseen-head"},
+		}, []event{{Kind: kindSave, Start: 2, Path: testNoHandle, Content: "second", Parent: "first"}},
+			[]event{{Kind: kindSave, Start: 2, Path: testNoHandle, Content: "second", Parent: "older"}}},
+		{"save-progress", "failure without a standby", []event{failedSave, buildFault(faultStandby, 28, 40)}, nil, []event{cut}},
+		{"refusal", "reader after a failover", []event{filerFailure},
+			[]event{{Kind: kindRead, Start: 30, Error: "EACCES"}}, []event{{Kind: kindRead, Start: 30, Error: "ENOTCONN"}}},
 		{"P3-write-open", "old version", twoVersions,
 			[]event{{Kind: kindOpen, Start: 9, Content: "first"}}, []event{{Kind: kindOpen, Start: 9, Content: "second"}}},
 		{"P3-write-open", "branch after the session's end",
