@@ -56,12 +56,10 @@ func (s *session) beginEvent(kind string) event {
 // openDocument returns ENOENT only for a missing document. Its directory appears to be missing below a mount point with
 // nothing mounted on it.
 func (s *session) openDocument(flags int) (file, error) {
-	_, errBefore := s.Stat(path.Dir(s.identity.Path))
+	wasUnmounted := s.isUnmounted()
 	handle, err := s.openFile(s.identity.Path, flags)
-	if errors.Is(err, fs.ErrNotExist) && s.identity.Transport == transportMount {
-		if _, errAfter := s.Stat(path.Dir(s.identity.Path)); errBefore != nil || errAfter != nil {
-			return nil, syscall.ENOTCONN
-		}
+	if errors.Is(err, fs.ErrNotExist) && (wasUnmounted || s.isUnmounted()) {
+		return nil, syscall.ENOTCONN
 	}
 	return handle, err
 }

@@ -35,6 +35,7 @@ type share interface {
 	Remove(path string) error
 	Rename(source, target string) error
 	Stat(path string) (fs.FileInfo, error)
+	isUnmounted() bool
 	openFile(path string, flags int) (file, error)
 	listDirectory(path string) ([]fs.DirEntry, error)
 	readLabel(path string, handle file) label
@@ -52,7 +53,7 @@ var errNotMounted = errors.New("this filer does not serve the mount")
 // newMountConnector gives the calling goroutine's thread the user's ID. The thread exits with the goroutine.
 func newMountConnector(root string, firstUID int) connector {
 	return func(userIndex int) (share, error) {
-		if _, err := mountShare(root).Stat(poolDirectory); errors.Is(err, fs.ErrNotExist) {
+		if mountShare(root).isUnmounted() {
 			return nil, errNotMounted
 		}
 		runtime.LockOSThread()
@@ -62,6 +63,12 @@ func newMountConnector(root string, firstUID int) connector {
 
 func (m mountShare) resolvePath(path string) string { return filepath.Join(string(m), path) }
 func (m mountShare) release(error)                  {}
+
+func (m mountShare) isUnmounted() bool {
+	var status unix.Statfs_t
+	err := unix.Statfs(string(m), &status)
+	return errors.Is(err, unix.ENOENT) || err == nil && status.Type != unix.FUSE_SUPER_MAGIC
+}
 
 // Remove avoids os.Remove, which reports the error of a second call if the outcome of the first is unknown.
 func (m mountShare) Remove(path string) error {
@@ -162,6 +169,8 @@ func (s *smbShare) dial(address, user, password string) (err error) {
 	}
 	return err
 }
+
+func (*smbShare) isUnmounted() bool { return false }
 
 func (s *smbShare) release(err error) {
 	if err == nil || getErrorCode(err) == "EACCES" || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
