@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
 	"golang.org/x/sys/unix"
 
@@ -84,6 +85,7 @@ func openWithOptions(directory string, logger *slog.Logger, options *pebble.Opti
 	if err := unix.Stat(lock.Path(), &status); err != nil {
 		return nil, errors.Join(fmt.Errorf("stat %s: %w", lock.Path(), err), lock.Unlock())
 	}
+	options.FS = vfs.Default // without the default's timers, which only report slow operations to EventListener
 	store, err := openDatabase(options, directory, failStopLogger{logger.With("database", directory)})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open database %s: %w", directory, err), lock.Unlock())
