@@ -36,6 +36,9 @@ const (
 	statusTimeout       = 2 * time.Second
 	fastPollInterval    = 25 * time.Millisecond
 	settledPollInterval = time.Second
+	// quietPollInterval applies to a primary after quietDelay without a fault. Its standby's report shows a failover.
+	quietPollInterval = 10 * time.Second
+	quietDelay        = time.Minute
 )
 
 // node is one hub node or filer.
@@ -283,6 +286,8 @@ func (n *node) pollStatus(ctx context.Context) {
 		if !n.isReadyLocked() || n.office != nil && !n.office.isPairedLocked() {
 			// After a fault a change is due soon. A long outage or a large cluster needs fewer polls.
 			interval = min(max(fastPollInterval, time.Since(n.changeTime)/100, time.Duration(len(c.nodes))*time.Millisecond/2), interval)
+		} else if n.getServingReportLocked() != nil && time.Since(n.changeTime) > quietDelay {
+			interval = max(interval, quietPollInterval)
 		}
 		c.mutex.Unlock()
 
