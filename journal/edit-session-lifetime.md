@@ -94,3 +94,24 @@ An operation that needs the hub waits until 5 s after the last renewal. I left t
 2 to 5 s and then succeeded, 16 of them through one of over 3 s; a shorter timeout refuses those. A silent hub node
 looks like a cut for up to 1.7 s (`connection-liveness.md`), an election follows, and the last renewal can be 1 s old. Lookups and creates
 would not be refused by an earlier timeout, but would give stale misses and colliding files after each flicker.
+
+## What the audit added
+
+The audit's users edit several documents in one directory at once, and about one save in 25 fails, so temporary files are often left behind.
+The tests are in `internal/edge/vfs/member_test.go`; the counts are from 46,799 saves (`audit.md`).
+
+| What happened | Rule now |
+|---|---|
+| Both filers died a few seconds after a user's close. The restart reset her idle timer, so her open 17 s later was a reopen, while another office had the file. | A member without a handle is suspended by a failover. |
+| A failed save kept a closed document locked for 30 s, often another document than its own: 9 refusals. | A rename names the temporary file's document even if it fails. Removing the owner file ends the wait. |
+| A member remembered one temporary file, so the save of a second document unlocked a stalled first. Found by reading. | She remembers eight. |
+| A LibreOffice save took over 100 ms from its close to its temporary file on a loaded machine: 4 failed saves. | A recall waits 1 s if the session had LibreOffice's owner file. |
+| Colleagues could not read a document for 60 s after a failover had interrupted its save. | Their lookup gives an uncached node with the previous version. |
+| Two users shared a lost session, and one's save replaced the other's in a copy that kept the first name. | Each user of a session has her own session ID. |
+
+Rejected, and not built:
+
+- **Wait 1 s while an owner file exists.** That satisfies the audit's client, which keeps its owner file through the save. The real LibreOffice removes it first.
+- **Wait 1 s after every close.** It would add up to 0.9 s to each hand-off that follows a close, for applications that do not need it.
+- **Undo an interrupted save at a colleague's lookup.** The application's retry of its rename would then find the name taken.
+- **A new session ID whenever the saving user changes.** Two users of a shared database would make one copy per save.
