@@ -3,7 +3,7 @@
 ## Problem
 
 After the first fixes (`simulation.md`) about 1 seed in 6,000 still failed. Those that erase the whole hub are in
-`hub-archive.md`. This file has the others. I had guessed that several were errors of the checks. Each was a bug.
+`hub-archive.md`. This file has the others. I had guessed that several were errors of the checks. Only one was.
 
 Seeds change with every commit, so a seed that passes after a fix proves little. Each bug has a directed test, most in
 `internal/edge/vfs/staleness_test.go`, and I saw each test fail without its fix.
@@ -22,6 +22,9 @@ Seeds change with every commit, so a seed that passes after a fix proves little.
 | 26821, during the work on restores | A renamed file was in no file and no conflict copy | A rejected group renamed a file twice, the second time to another shard, and put a new file under its first name. Neither shard saw both the replacement and the last rename | A move between shards counts as a save if its source has uncommitted records |
 | 12524, the same | A save was replaced with no conflict copy | A machine that was alone served a first read before its own fsync of the record, and lost power | It waits for its own disk |
 | 24784 and 1000104982, the same | The same | The machine that had served a first read alone lost its disk. Its partner was cautious only until the two were paired again | The pair records a gap whenever either disk is new or a copy. That replaces the inference from a missing lease table |
+| 90075 at `cca2739` | The same | A colleague had saved and closed, but her release was late, so the two seemed to have the file open together | A handle that has not read is checked against a colleague's finished save |
+| 135236 and 137723, the same | A cut-off office did not find a document of the set-up | Catalog records had just become lazy, and the filer crashed within a second of `WaitCurrent`. I infer this from the times | `WaitCurrent` waits until they are durable; there is no directed test |
+| 60995, the same | The accepted limit of `simulation.md`, with two older reads in a row | An error of the check: the second read overwrote its record of the first | The check keeps the newer version |
 
 ## Options not taken
 

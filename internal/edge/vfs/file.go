@@ -323,9 +323,15 @@ func (fs *FileSystem) truncateFile(writer *handle, size uint64) {
 // coordinate through share modes and byte-range locks instead.
 func (fs *FileSystem) noteFirstOverwrite(writer *handle) {
 	written := writer.node
-	isReplacedAlready := written.flushed != nil && written.flushed.Mutation.GetIsSave()
-	if !writer.hasWritten && written.link == linkCurrent && !isReplacedAlready &&
-		!slices.ContainsFunc(written.writers, func(other *handle) bool { return other.hasWritten }) {
+	// A colleague who has closed the file keeps her handle until the kernel sends its release.
+	followsColleague := !writer.hasWritten && writer.seenContentID == "" && written.link == linkCurrent &&
+		written.changeSerial == written.savedSerial && !fs.isAuthor(writer.uid, written.inode)
+	if followsColleague {
+		fs.publishFlushed(written)
+	}
+	isReplacedAlready := written.flushed != nil && written.flushed.Mutation.GetIsSave() ||
+		slices.ContainsFunc(written.writers, func(other *handle) bool { return other.hasWritten })
+	if followsColleague || written.link == linkCurrent && !isReplacedAlready {
 		if writer.seenContentID == "" {
 			fs.noteBlindWrite(writer)
 		}

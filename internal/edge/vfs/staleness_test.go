@@ -153,3 +153,17 @@ func TestRejectedRenameChainAcrossShardsKeepsTheFile(t *testing.T) {
 		require.Contains(t, slices.Collect(maps.Values(f.perth.as(2).readTree(""))), "first")
 	})
 }
+
+func TestUnseenSaveIsKeptAlthoughItsReleaseIsLate(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		alice, bob := f.leeds.as(1), f.leeds.as(2)
+		alice.write("plan", "old")
+		f.settle()
+		handle, _ := bob.edit("plan")
+		bob.writeHandle(handle, "bob")
+		require.NoError(t, bob.fs.Flush(handle))
+		alice.write("plan", "alice")
+		bob.fs.Release(handle)
+		f.requireTree(map[string]string{"plan": "alice", "plan (conflict, leeds, user2": "bob"})
+	})
+}

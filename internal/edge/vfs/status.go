@@ -186,9 +186,6 @@ func (fs *FileSystem) WaitCurrent(timeout time.Duration) error {
 			fs.endSessionIfUnused(session.key)
 		}
 		fs.sleep(filesystem.CacheLifetime + cacheGranularity)
-		if fs.isClosed {
-			return filesystem.ErrClosed
-		}
-		return nil
+		return fs.waitDurable(fs.tenure.Apply()) // catalog records reach the standby lazily
 	})
 }
