@@ -113,6 +113,7 @@ func (fs *FileSystem) moveDirectory(op *operation, source, destination *lockedNa
 		}
 		fs.dropNodeIfUnused(moved)
 	}
+	_ = fs.waitDurable(fs.tenure.Apply()) // the move has succeeded regardless; see waitForDurableMoves
 	return nil
 }
 

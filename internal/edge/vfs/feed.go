@@ -80,6 +80,7 @@ func (fs *FileSystem) restartWatch(shard *shard) {
 
 // watchFeed blocks on one poll, and reports whether the hub has answered it.
 func (fs *FileSystem) watchFeed(shard *shard) bool {
+	fs.waitForDurableMoves()
 	request := &api.WatchRequest{Shard: shard.index, Cursor: shard.cursor, Vetoes: slices.Clone(shard.vetoes)}
 	if !fs.canFollow() {
 		request.Wait = int64(longPollWait)
@@ -113,6 +114,9 @@ func (fs *FileSystem) applyFeedChanges(shard *shard, startCursor uint64, watch *
 	fs.followPinnedChanges(watch)
 	shard.cursor, shard.watchTime = watch.GetCursor(), fs.now()
 	fs.catalog.SetCursor(shard.index, shard.cursor)
+	if watch.GetResetCatalog() || slices.ContainsFunc(watch.GetEntries(), isMoveAnnouncement) {
+		fs.movePosition = fs.tenure.Apply()
+	}
 	fs.reachTargets(shard)
 	fs.changed.Broadcast()
 	if watch.GetResetCatalog() || slices.ContainsFunc(watch.GetEntries(), func(entry *api.Entry) bool { return isDirectory(entry.GetInode()) }) {
@@ -120,9 +124,24 @@ func (fs *FileSystem) applyFeedChanges(shard *shard, startCursor uint64, watch *
 	}
 }
 
+func isMoveAnnouncement(entry *api.Entry) bool {
+	return entry.GetAnnounced() && isDirectory(entry.GetInode())
+}
+
+// waitForDurableMoves may block, and precedes each request with a cursor. Once the hub has the cursor, it moves
+// directories above this office's leases. Those outlive a crash, so the announcements must too.
+func (fs *FileSystem) waitForDurableMoves() {
+	for position := fs.movePosition; position != 0; position = fs.movePosition {
+		_ = fs.waitDurable(position) // without a second party it has waited for this machine's disk
+		if fs.movePosition == position {
+			fs.movePosition = 0
+		}
+	}
+}
+
 // vetoMove refuses another office's announced move of a directory that has an edit session beneath it.
 func (fs *FileSystem) vetoMove(shard *shard, entry *api.Entry) {
-	if !entry.GetAnnounced() || !isDirectory(entry.GetInode()) || fs.pinCounts[namespace.DecodeKey(entry.GetKey())] > 0 {
+	if !isMoveAnnouncement(entry) || fs.pinCounts[namespace.DecodeKey(entry.GetKey())] > 0 {
 		return
 	}
 	if session := fs.findSessionBeneath(entry.GetInode().GetFileId(), nil); session != nil {

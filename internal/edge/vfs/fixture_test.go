@@ -115,7 +115,9 @@ func (f *firm) newOffice(name string) *office {
 }
 
 // restart kills the file system and recovers it from its records.
-func (o *office) restart() {
+func (o *office) restart() { o.restartWith(o) }
+
+func (o *office) restartWith(tenure replica.Tenure) {
 	if o.process != nil {
 		o.process.Kill()
 		o.firm.world.Sleep(time.Millisecond)
@@ -123,7 +125,7 @@ func (o *office) restart() {
 	o.process = o.machine.StartProcess()
 	var err error
 	o.fs, err = vfs.New(vfs.Config{
-		Office: o.name, Machine: o.name, Scheduler: o.process, Hub: o, Tenure: o, Content: cmp.Or[content.Store](o.content, o.firm.blobs),
+		Office: o.name, Machine: o.name, Scheduler: o.process, Hub: o, Tenure: tenure, Content: cmp.Or[content.Store](o.content, o.firm.blobs),
 		GetUserName: getUserName,
 	})
 	require.NoError(o.firm, err)

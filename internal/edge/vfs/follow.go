@@ -24,6 +24,7 @@ const (
 type follower struct {
 	streamID        uint64
 	followRetryTime time.Duration
+	movePosition    uint64 // of the batch that waitForDurableMoves must wait for, or 0
 }
 
 func (fs *FileSystem) canFollow() bool { return fs.now() >= fs.followRetryTime }
@@ -44,6 +45,7 @@ func (fs *FileSystem) restartFollowing(delay time.Duration) {
 
 // followFeeds blocks on one long poll. It returns false if there is no shard to follow.
 func (fs *FileSystem) followFeeds(streamID uint64) (hasShards bool) {
+	fs.waitForDurableMoves()
 	cursors := make([]uint64, len(fs.shards))
 	for index, shard := range fs.shards {
 		if shard.isFollowed && fs.isConnected(shard) {

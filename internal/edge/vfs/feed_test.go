@@ -1,0 +1,76 @@
+package vfs_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/api"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/filesystem"
+)
+
+// deferringTenure can lose the catalog changes that nothing has made durable, as a pair does in a crash.
+type deferringTenure struct {
+	*office
+	undoRecords []replica.Record
+}
+
+func (d *deferringTenure) Apply(records ...replica.Record) uint64 {
+	for _, record := range records {
+		previous, isFound := d.Get(record.Key)
+		if !isFound {
+			previous = replica.NewDeletion(record.Key)
+		}
+		if d.undoRecords = append(d.undoRecords, previous); !strings.HasPrefix(record.Key, replica.PrefixCache) {
+			d.undoRecords = nil
+			break
+		}
+	}
+	return d.office.Apply(records...)
+}
+
+func (d *deferringTenure) WaitDurable(position uint64) error {
+	d.undoRecords = nil
+	return d.office.WaitDurable(position)
+}
+
+func (d *deferringTenure) crashProcess() {
+	d.process.Kill()
+	for _, record := range slices.Backward(d.undoRecords) {
+		d.office.Apply(record)
+	}
+	d.restart()
+}
+
+func TestAcknowledgedMoveSurvivesACrash(t *testing.T) {
+	for _, mover := range []string{"leeds", "perth"} {
+		t.Run(mover, func(t *testing.T) {
+			runFirm(t, func(f *firm) {
+				tenure := &deferringTenure{office: f.leeds}
+				f.leeds.restartWith(tenure)
+				users := map[string]user{"leeds": f.leeds.as(1), "perth": f.perth.as(2)}
+				users["leeds"].mkdir("current")
+				users["leeds"].write("current/plan.dwg", "old")
+				f.settle()
+				f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+					if request.GetFollow() != nil && mover == "leeds" { // the hub does not wait for the mover's feed
+						return time.Second
+					}
+					return 0
+				}
+				users[mover].rename("current", "archive")
+				f.leeds.isCut = true
+				tenure.crashProcess()
+				_, err := f.leeds.fs.Lookup(filesystem.Caller{}, filesystem.RootNode, "current")
+				if err == nil {
+					_, err = users["leeds"].tryOpen("current/plan.dwg", forWriting)
+				}
+				require.Contains(t, []error{filesystem.ErrCutOff, filesystem.ErrNotFound}, err)
+			})
+		})
+	}
+}
