@@ -73,9 +73,7 @@ func (e *edge) start() error {
 		return err
 	}
 	e.controlConn = e.dialHub("control", 0, transport.DialOptions{KeepSpare: true})
-	e.hub = &transport.FeedSplitter{
-		Control: transport.NewControlCaller(e.controlConn), Feed: transport.NewControlCaller(e.dialHub("feed", 0, transport.DialOptions{IsUnmirrored: true})),
-	}
+	e.hub = transport.NewFeedSplitter(e.controlConn, e.dialHub("feed", 0, transport.DialOptions{IsUnmirrored: true}))
 	// On the control connection, a lost pacing probe would delay the calls behind it.
 	bulkOptions := bulk.Options{Probe: e.dialHub("pacing", 0, transport.DialOptions{}), Logger: e.logger}
 	for index := range bulk.ConnectionCount {

@@ -108,6 +108,13 @@ func (c *Conn) Address() string {
 	return c.active.address
 }
 
+// isHealthy reports whether there is a connection, and its node is not degraded.
+func (c *Conn) isHealthy() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.active != nil && !c.active.isDegraded.Load()
+}
+
 // Usage describes a TCP connection.
 type Usage struct {
 	SentBytes, ReceivedBytes uint64

@@ -5,24 +5,29 @@ import (
 	"time"
 
 	"leasefs/api"
-	"leasefs/internal/control"
 )
 
 // feedLinger is how long after its last change a feed counts as busy.
 const feedLinger = 5 * time.Second
 
-// FeedSplitter is a control.Caller that follows a busy change feed through Feed, so that the feed's packets
-// and their losses delay no grant. An idle feed stays on Control, which spares the probes of a second connection.
+// FeedSplitter is a control.Caller that follows a busy change feed on a second connection, so that the feed's packets
+// and their losses delay no grant. An idle feed stays on the control connection, which spares the second one's probes.
 type FeedSplitter struct {
-	Control, Feed control.Caller
-	busyUntil     atomic.Int64
+	controlCaller, feedCaller *ControlCaller
+	feedConn                  *Conn
+	busyUntil                 atomic.Int64
+}
+
+// NewFeedSplitter returns a FeedSplitter. feedConn needs no spare, because it is unused while its node is degraded.
+func NewFeedSplitter(controlConn, feedConn *Conn) *FeedSplitter {
+	return &FeedSplitter{controlCaller: NewControlCaller(controlConn), feedCaller: NewControlCaller(feedConn), feedConn: feedConn}
 }
 
 // Call implements control.Caller.
 func (s *FeedSplitter) Call(request *api.HubRequest, timeout time.Duration) (*api.HubResponse, error) {
-	caller := s.Control
-	if request.GetFollow() != nil && int64(readClock()) < s.busyUntil.Load() {
-		caller = s.Feed
+	caller := s.controlCaller
+	if request.GetFollow() != nil && int64(readClock()) < s.busyUntil.Load() && s.feedConn.isHealthy() {
+		caller = s.feedCaller
 	}
 	response, err := caller.Call(request, timeout)
 	if len(response.GetFollow().GetChanges()) > 0 {

@@ -1,4 +1,4 @@
-package transport
+package transport_test
 
 import (
 	"testing"
@@ -7,23 +7,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/api"
+	"leasefs/internal/transport"
 )
 
-// countingCaller answers every call with one change.
-type countingCaller struct{ callCount int }
-
-func (c *countingCaller) Call(*api.HubRequest, time.Duration) (*api.HubResponse, error) {
-	c.callCount++
-	return &api.HubResponse{Follow: &api.FollowResponse{Changes: []*api.ShardChanges{{}}}}, nil
-}
-
-func TestOnlyABusyFeedLeavesTheControlConnection(t *testing.T) {
-	var controlCaller, feedCaller countingCaller
-	splitter := &FeedSplitter{Control: &controlCaller, Feed: &feedCaller}
-	follow := &api.HubRequest{Body: &api.HubRequest_Follow{Follow: &api.FollowRequest{}}}
-	for _, request := range []*api.HubRequest{follow, follow, follow, follow, {}} {
-		_, err := splitter.Call(request, time.Second)
-		require.NoError(t, err)
+func TestBusyFeedUsesItsOwnConnectionUnlessThatNodeIsDegraded(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	controlHub, feedHub := d.startHub("control", 0), d.startHub("feed", 0)
+	feedConn := d.dial(leedsA, transport.AnyHub, feedHub.address)
+	require.NoError(t, feedConn.WaitConnected(t.Context()))
+	splitter := transport.NewFeedSplitter(d.dial(leedsA, transport.AnyHub, controlHub.address), feedConn)
+	isAnsweredBy := func(node string, request *api.HubRequest) bool {
+		response, _ := splitter.Call(request, timeout)
+		return response.GetLookup().GetEntry().GetVersionId() == node+" leeds "
 	}
-	require.Equal(t, []int{2, 3}, []int{controlCaller.callCount, feedCaller.callCount})
+	follow := &api.HubRequest{Body: &api.HubRequest_Follow{Follow: &api.FollowRequest{}}}
+	require.True(t, isAnsweredBy("control", follow), "an idle feed")
+	require.True(t, isAnsweredBy("feed", follow), "a busy feed")
+	require.True(t, isAnsweredBy("control", &api.HubRequest{}), "another call")
+
+	feedHub.server.SetDegraded(true)
+	require.Eventually(t, func() bool { return isAnsweredBy("control", follow) }, timeout, 10*time.Millisecond)
 }

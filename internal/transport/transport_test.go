@@ -85,7 +85,7 @@ func (d deployment) startHub(name string, roundTrip time.Duration) *testHub {
 			<-released
 		}
 		entry := &api.Entry{VersionId: name + " " + office + " " + request.GetLeaseSessionId()}
-		return &api.HubResponse{Lookup: &api.LookupResponse{Entry: entry}}
+		return &api.HubResponse{Lookup: &api.LookupResponse{Entry: entry}, Follow: &api.FollowResponse{Changes: []*api.ShardChanges{{}}}}
 	})
 	hub.server.ServeHubPeers(
 		func(*api.RaftRequest) *api.RaftResponse { return &api.RaftResponse{} },
