@@ -87,8 +87,8 @@ func (m mutation) requireCaught(ctx context.Context, options runOptions) error {
 	return fmt.Errorf("survived %d seeds", seedCount)
 }
 
-// build compiles this command with the edits in an overlay, which leaves the source files untouched.
-func (m mutation) build(ctx context.Context, directory string) (executable string, err error) {
+// writeOverlay writes the edited files to directory, which leaves the source files untouched.
+func (m mutation) writeOverlay(directory string) (overlayPath string, err error) {
 	replacements := map[string]string{}
 	for index, edit := range m.Edits {
 		source, isEdited := replacements[edit.File]
@@ -111,10 +111,17 @@ func (m mutation) build(ctx context.Context, directory string) (executable strin
 	if err != nil {
 		return "", err
 	}
-	overlayPath, executable := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "mutant")
-	if err := os.WriteFile(overlayPath, overlay, 0o600); err != nil {
+	overlayPath = filepath.Join(directory, "overlay.json")
+	return overlayPath, os.WriteFile(overlayPath, overlay, 0o600)
+}
+
+// build compiles this command with the edits.
+func (m mutation) build(ctx context.Context, directory string) (executable string, err error) {
+	overlayPath, err := m.writeOverlay(directory)
+	if err != nil {
 		return "", err
 	}
+	executable = filepath.Join(directory, "mutant")
 	if output, err := exec.CommandContext(ctx, "go", "build", "-overlay", overlayPath, "-o", executable, "./cmd/leasefs-sim").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w: %s", err, output)
 	}
