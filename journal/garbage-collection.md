@@ -65,6 +65,16 @@ Two billion chunks (120 TB) would take over 16 GB as an exact set. A Bloom filte
 kept. It cannot also record which subtrees were visited, because a false positive there would skip live chunks; that is a bounded exact set. The second
 mark reads only the versions committed since the first.
 
+The filter still grew with the bucket, inside a serving hub node: 186 MiB for the 125 million chunks of 10 TB, so 3 GB or more at 120 TB. These were compared by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Several marks in a round, each for a part of the packs | Each mark reads every manifest node again, so requests grow with the square of the size |
+| Sort the references on disk | 24 GB of temporary files at 120 TB, on the disk that the Raft log needs |
+| **Give up random parts of the packs above 1 GiB** | Chosen. Garbage in those waits for a later round |
+
+At 100 GB of garbage a day, three more weekly rounds leave 2 TB in a bucket of 120. The pack indexes of the skipped parts are not read either.
+
 ## Not done
 
 A refused commit uploads the whole file, not only the missing chunks. Operation outcomes and the records of deleted names are never pruned. No round has
