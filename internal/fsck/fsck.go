@@ -152,7 +152,7 @@ func (p *pass) run(ctx context.Context, shardCount uint32) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	p.problems, p.tree, p.contents = map[subject]Problem{}, tree{links: map[string]link{}}, newContentChecker(p.objects)
+	p.problems, p.tree, p.contents = map[subject]Problem{}, tree{links: newLinkTable(store)}, newContentChecker(p.objects)
 	var views []state.View
 	for group := range shardCount + 1 {
 		reader := kv.PrefixReader{Source: store, Prefix: fmt.Sprintf("%04d", group)}

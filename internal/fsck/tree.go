@@ -13,24 +13,18 @@ import (
 // maxDepth ends the walk along a cycle.
 const maxDepth = 4096
 
-// link is the name of a directory, or its last name if it has been removed.
-type link struct {
-	parentID, spelling string
-	count              int // of the heads that name the directory
-}
-
 type tree struct {
-	links        map[string]link // by directory ID
-	isIncomplete bool            // a shard is unreadable, so a missing link proves nothing
+	links        *linkTable
+	isIncomplete bool // a shard is unreadable, so a missing link proves nothing
 }
 
 func (t *tree) addLinks(view state.View) {
 	view.ScanAllVersions(func(version *api.Entry, isHead bool) bool {
 		if inode := version.Inode; namespace.IsDirectory(inode) {
-			if known, isKnown := t.links[inode.FileId]; isHead {
-				t.links[inode.FileId] = link{version.Key.DirectoryId, inode.Name, known.count + 1}
+			if known, isKnown := t.links.getLink(inode.FileId); isHead {
+				t.links.putLink(inode.FileId, link{version.Key.DirectoryId, inode.Name, known.count + 1})
 			} else if !isKnown {
-				t.links[inode.FileId] = link{version.Key.DirectoryId, inode.Name, 0}
+				t.links.putLink(inode.FileId, link{version.Key.DirectoryId, inode.Name, 0})
 			}
 		}
 		return true
@@ -41,7 +35,7 @@ func (t *tree) addLinks(view state.View) {
 func (t *tree) formatPath(version *api.Entry) string {
 	path, directoryID := "/"+cmp.Or(version.Inode.GetName(), version.Key.Name), version.Key.DirectoryId
 	for depth := 0; directoryID != namespace.RootID; depth++ {
-		parent, isKnown := t.links[directoryID]
+		parent, isKnown := t.links.getLink(directoryID)
 		if !isKnown || depth == maxDepth {
 			return "<" + directoryID + ">" + path
 		}
@@ -55,14 +49,17 @@ func (t *tree) checkHead(head *api.Entry) error {
 	if head.Inode == nil || head.Hidden || namespace.DecodeKey(head.Key) == namespace.RootKey {
 		return nil
 	}
-	if count := t.links[head.Inode.FileId].count; count > 1 {
-		return fmt.Errorf("the directory has %d names", count)
+	if namespace.IsDirectory(head.Inode) {
+		if own, _ := t.links.getLink(head.Inode.FileId); own.count > 1 {
+			return fmt.Errorf("the directory has %d names", own.count)
+		}
 	}
 	for directoryID, depth := head.Key.DirectoryId, 0; directoryID != namespace.RootID && !t.isIncomplete; depth++ {
-		if t.links[directoryID].count == 0 || depth == maxDepth {
+		parent, _ := t.links.getLink(directoryID)
+		if parent.count == 0 || depth == maxDepth {
 			return errors.New("no path leads to it from the root")
 		}
-		directoryID = t.links[directoryID].parentID
+		directoryID = parent.parentID
 	}
 	return nil
 }

@@ -6,16 +6,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/api"
+	"leasefs/internal/kv/memkv"
 	"leasefs/internal/namespace"
 )
 
 func TestExactlyOnePathLeadsToEachName(t *testing.T) {
-	checked := tree{links: map[string]link{
+	checked := tree{links: newLinkTable(memkv.New(nil))}
+	for directoryID, stored := range map[string]link{
 		"bridge": {namespace.RootID, "Bridge", 1}, "removed": {"bridge", "Old", 0}, "twice": {"bridge", "Twice", 2},
 		"first": {"second", "a", 1}, "second": {"first", "b", 1},
-	}}
+	} {
+		checked.links.putLink(directoryID, stored)
+	}
 	newHead := func(directoryID, fileID string) *api.Entry {
-		return &api.Entry{Key: &api.Key{DirectoryId: directoryID, Name: "plan"}, Inode: &api.Inode{Name: "Plan", FileId: fileID}}
+		return &api.Entry{Key: &api.Key{DirectoryId: directoryID, Name: "plan"}, Inode: &api.Inode{Kind: api.Kind_KIND_DIRECTORY, Name: "Plan", FileId: fileID}}
 	}
 	require.NoError(t, checked.checkHead(newHead("bridge", "file")))
 	require.ErrorContains(t, checked.checkHead(newHead("bridge", "twice")), "2 names")
