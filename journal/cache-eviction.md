@@ -31,6 +31,23 @@ figure is the share of the bytes read that did not cross the link. One run each,
 Holding exactly the most popular files would give 85%. The 84% is above the primary's own rate; with 200 reads I cannot
 tell whether that is chance. The cache directory peaked at 96% of its limit.
 
+## The same as a benchmark
+
+That experiment was never committed. `BenchmarkCache` repeats it with a pinned directory of an eighth of the cache, and with uncommitted saves of 1.5 times the cache
+during a cut. Its first run had a hit rate of 0.5%, and after the scan downloaded 2.3 times what it read. Eviction was not the cause: a burst of opens in one
+directory fetched 256 MiB of its files ahead, whatever the size of the cache. That budget is now a fortieth of the cache, which is the same at the default size.
+
+| Share of bytes from the cache | Three runs |
+|---|---|
+| Steady | 78%, 75%, 66% |
+| After a scan of twice the cache | 82%, 78%, 76% |
+| After the uncommitted saves have been uploaded | 83%, 76%, 65% |
+| After a failover | 84%, 71%, 57% |
+| The pinned directory after all that; after `unpin` and more reads | 100%; 0% |
+| Peak size of either filer's cache, of its limit | 99.8%, 98.4%, 96.1% |
+
+Each run draws its own file sizes, and the short phases have about 220 reads. Three earlier runs, in which popularity followed the order of the names, had steady rates of 63%, 80% and 82%.
+
 ## The standby
 
 The primary announces each manifest that it uploads or reads, and the standby copies what it lacks over the LAN, pausing

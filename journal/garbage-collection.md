@@ -74,6 +74,7 @@ The filter still grew with the bucket, inside a serving hub node: 186 MiB for th
 | **Give up random parts of the packs above 1 GiB** | Chosen. Garbage in those waits for a later round |
 
 At 100 GB of garbage a day, three more weekly rounds leave 2 TB in a bucket of 120. The pack indexes of the skipped parts are not read either.
+Fed random chunks by itself, the set held all 64 parts in 762 MiB at 40 TB, and 42 parts in 1,004 MiB at 50 TB, with 1.5 GB resident. Each chunk took 3 µs on a busy machine.
 
 ## Not done
 

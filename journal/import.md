@@ -46,7 +46,7 @@ On the idle machine the result is 12,097 (11,809 to 12,334), three runs alternat
 options, a pooled read buffer, and one read less per mutation, which I did not measure apart. Each file costs every connected office 430 bytes of feed, so
 50 Mbit/s allows 14,500 a second. More tasks only lengthen the queue that the offices' own calls wait in, which is why I stopped at 512.
 
-With all eight processes on 8 cores the CPU is the limit: 4,874 (4,481 to 4,999) before and about 5,400 after. A hub node spends about 0.24 ms on a file, because
+With all eight processes on 8 cores the CPU is the limit: 4,874 (4,481 to 4,999) before and 5,583 (5,317 to 5,766) after. A hub node spends about 0.24 ms on a file, because
 it applies a grant, a trial that announces, the commit and a release. Announcing in the grant would drop the trial, but old and new replicas would then
 apply one log entry differently during an upgrade. It was not built.
 

@@ -40,6 +40,8 @@ func BenchmarkCache(b *testing.B) {
 	cluster.WaitCommitted()
 	run.runCommand("pin", cluster.Path(0, "pinned"))
 	random := mathrand.New(mathrand.NewPCG(mathrand.Uint64(), 0))
+	// Prefetching follows the order of the names, so popularity must not.
+	random.Shuffle(len(working), func(i, j int) { working[i], working[j] = working[j], working[i] })
 	drawReads := func(count int) (names []string) {
 		for range count {
 			names = append(names, working[drawZipf(random, len(working))])
