@@ -16,9 +16,6 @@ import (
 	"leasefs/internal/edge/filestore/segment"
 )
 
-// maxSpareSegmentLength bounds the bytes of other files that an uncommitted save keeps on disk.
-const maxSpareSegmentLength = 128 << 10
-
 // segmentUse is a file's reference to one segment.
 type segmentUse struct {
 	segment   *segment.Segment
@@ -259,21 +256,8 @@ func (f *file) getActiveLocked() *segment.Segment {
 			return f.active
 		}
 	}
-	f.active = f.store.takeEmptySegment()
+	f.active = f.store.segments.Create(generateID())
 	return f.active
-}
-
-// takeEmptySegment prefers the short segment of a closed file to a new one, which costs each machine the
-// creation of a file and an fsync of its directory.
-func (s *Store) takeEmptySegment() *segment.Segment {
-	if id := s.spareSegmentID.Swap(nil); id != nil {
-		spare := s.segments.Acquire(*id)
-		if length, isAppendable := spare.GetAppendOffset(); isAppendable && length < maxSpareSegmentLength {
-			return spare
-		}
-		spare.Release()
-	}
-	return s.segments.Create(generateID())
 }
 
 func (f *file) releaseActiveLocked() {
@@ -361,9 +345,6 @@ func (f *file) Close() {
 	defer f.mutex.Unlock()
 	if f.readAhead.passEnd > 0 {
 		f.store.warmer.announce(f.base)
-	}
-	if f.active != nil {
-		f.store.spareSegmentID.Store(new(f.active.ID()))
 	}
 	f.isClosed = true
 	f.clearLocked()

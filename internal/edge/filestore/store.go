@@ -59,7 +59,6 @@ type Store struct {
 	warmer      *warmer
 	readerCount atomic.Uint32
 
-	spareSegmentID     atomic.Pointer[string] // of the file closed last; holds no reference
 	lastAvailableSpace atomic.Uint64
 }
 

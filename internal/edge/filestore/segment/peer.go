@@ -87,7 +87,12 @@ func (s *Store) CallPeer(request *api.SegmentRequest) (*api.SegmentResponse, err
 
 // Replicate makes refs durable on the partner.
 func (s *Store) Replicate(refs []*api.SegmentRef) error {
-	return s.visitInParallel(refs, func(segment *Segment, blockCount uint64) error { return segment.push(blockCount, true) })
+	return s.visitInParallel(refs, func(segment *Segment, blockCount uint64) error {
+		if err := segment.flush(); err != nil {
+			return err
+		}
+		return segment.push(blockCount, true)
+	})
 }
 
 // push sends the blocks before end. It always makes a call, because only a reply proves what the partner has.
@@ -147,7 +152,7 @@ func (s *Segment) pushRound(first, end uint64, shouldSync bool) (uint64, error) 
 func (s *Segment) pushBatch(first, end uint64, shouldSync bool) (uint64, error) {
 	buffer := pushBuffers.Get()
 	write := &api.SegmentWrite{SegmentId: s.id, FirstBlock: first, Blocks: buffer[:(end-first)*BlockSize], Sync: shouldSync}
-	if err := s.readBlocks(first, s.copyPendingBlocks(first, write.Blocks)); err != nil {
+	if err := s.readBlocks(first, write.Blocks); err != nil {
 		return 0, err
 	}
 	response, err := s.store.CallPeer(&api.SegmentRequest{Operation: &api.SegmentRequest_Write{Write: write}})
@@ -155,19 +160,6 @@ func (s *Segment) pushBatch(first, end uint64, shouldSync bool) (uint64, error) 
 		pushBuffers.Put(buffer)
 	}
 	return response.GetBlockCount(), err
-}
-
-// copyPendingBlocks fills the end of blocks from memory, so that the partner's write does not wait for the
-// local one. It returns the leading blocks, which are in the file.
-func (s *Segment) copyPendingBlocks(first uint64, blocks []byte) []byte {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	start, end := max(first, s.writtenCount), first+uint64(len(blocks)/BlockSize)
-	if start >= end || end > s.writtenCount+uint64(len(s.pending)/BlockSize) {
-		return blocks
-	}
-	copy(blocks[(start-first)*BlockSize:], s.pending[(start-s.writtenCount)*BlockSize:])
-	return blocks[:(start-first)*BlockSize]
 }
 
 func (s *Segment) startStreaming() {
