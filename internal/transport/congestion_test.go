@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -14,21 +15,27 @@ import (
 	"leasefs/internal/wanem"
 )
 
-func TestBusyConnectionKeepsItsCongestionWindow(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("a packet link needs root")
+// StartPacketLink returns a link to serverAddress, and the address that leads through it.
+func StartPacketLink(t *testing.T, serverAddress string, conditions wanem.Conditions) (*wanem.Link, string) {
+	link, server := wanem.NewLink(conditions), netip.MustParseAddrPort(serverAddress)
+	t.Cleanup(link.Close)
+	address := netip.AddrFrom4([4]byte{127, 253, byte(rand.N(255)), byte(1 + rand.N(254))})
+	err := link.AttachTunnel(address, server.Addr(), []uint16{server.Port()})
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, os.ErrNotExist) {
+		t.Skipf("a packet link needs root and a TUN device: %v", err)
 	}
+	require.NoError(t, err)
+	return link, netip.AddrPortFrom(address, server.Port()).String()
+}
+
+func TestBusyConnectionKeepsItsCongestionWindow(t *testing.T) {
 	t.Parallel()
 	const probeRTTWindow, probeRTTInterval = 4, 10 * time.Second
 	listener, err := Listen("127.0.0.1:0", true)
 	require.NoError(t, err)
 	defer listener.Close()
-	server := listener.Addr().(*net.TCPAddr).AddrPort()
-	link := wanem.NewLink(wanem.Conditions{RTT: 500 * time.Millisecond})
-	defer link.Close()
-	address := netip.AddrFrom4([4]byte{127, 253, byte(rand.N(255)), byte(1 + rand.N(254))})
-	require.NoError(t, link.AttachTunnel(address, server.Addr().Unmap(), []uint16{server.Port()}))
-	tcpConn, err := (&net.Dialer{Control: selectSocketControl(true)}).Dial("tcp", netip.AddrPortFrom(address, server.Port()).String())
+	link, address := StartPacketLink(t, listener.Addr().String(), wanem.Conditions{RTT: 500 * time.Millisecond})
+	tcpConn, err := (&net.Dialer{Control: selectSocketControl(true)}).Dial("tcp", address)
 	require.NoError(t, err)
 	defer tcpConn.Close()
 	conn := suppressProbeRTT(tcpConn)

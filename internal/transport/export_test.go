@@ -15,8 +15,13 @@ func (c *Conn) getActive() *session {
 	return c.active
 }
 
-// CountMirrors requires a connection.
-func (c *Conn) CountMirrors() int { return c.getActive().mirrored.countMirrors() }
+// CountMirrors returns 0 without a connection.
+func (c *Conn) CountMirrors() int {
+	if active := c.getActive(); active != nil {
+		return active.mirrored.countMirrors()
+	}
+	return 0
+}
 
 // CountMirrors sums over all connections.
 func (s *Server) CountMirrors() (count int) {

@@ -9,6 +9,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/transport"
+	"leasefs/internal/wanem"
 )
 
 func dialLossyPath(t *testing.T) (hub *testHub, conn *transport.Conn, path *transport.Path, polls *errgroup.Group) {
@@ -37,6 +38,20 @@ func TestCallsPassAStalledConnectionThroughItsMirrors(t *testing.T) {
 	// A replaced connection would have failed the poll.
 	hub.releasePolls()
 	require.NoError(t, polls.Wait())
+}
+
+func TestPacketLossStartsMirrors(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	link, address := transport.StartPacketLink(t, d.startHub("hub0", 0).address, wanem.Conditions{RTT: 2 * time.Millisecond, Loss: 0.02})
+	conn := transport.Dial(transport.DialOptions{
+		Credentials: d.issue(leedsA), Addresses: []string{address}, Peer: transport.AnyHub, IsWideArea: true, Path: &transport.Path{},
+	})
+	defer conn.Close()
+	for deadline := time.Now().Add(timeout); conn.CountMirrors() == 0; waitForAnswer(t, conn) {
+		require.True(t, time.Now().Before(deadline))
+	}
+	link.SetConditions(wanem.Conditions{})
 }
 
 func TestMirrorsCloseAfterTheLossesEnd(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"slices"
@@ -20,6 +21,8 @@ const (
 	packetOverheadBytes  = 100
 	// maxQueuedSegments bounds the copies that wait for one mirror, and those that wait for Read.
 	maxQueuedSegments = 128
+	// maxMirrorCount leaves room for mirrors that the client has abandoned.
+	maxMirrorCount = 4 * mirrorCount
 	// maxSegmentBytes covers the largest TLS record.
 	maxSegmentBytes = 17 << 10
 	// maxBulkSegmentBytes covers the requests, grants and acknowledgements of bulk transfers, but not their frames.
@@ -151,6 +154,10 @@ type mirrorStream interface {
 func (c *mirroredConn) exchangeCopies(stream mirrorStream, maxCopyBytes uint32) error {
 	queue, receiveErr := make(chan *api.MirrorSegment, maxQueuedSegments), make(chan error, 1)
 	c.mutex.Lock()
+	if len(c.mirrorQueues) == maxMirrorCount {
+		c.mutex.Unlock()
+		return fmt.Errorf("the connection already has %d mirrors", maxMirrorCount)
+	}
 	c.mirrorQueues, c.maxCopyBytes = append(c.mirrorQueues, queue), int(min(maxCopyBytes, maxSegmentBytes))
 	c.mutex.Unlock()
 	defer func() {
