@@ -71,7 +71,7 @@ type Client struct {
 	uploads, downloads *scheduler
 	startSignal        chan struct{} // wakes the prober
 	tasks              sync.WaitGroup
-	useSignal          chan struct{} // set by the first transfer; a standby makes none
+	warmUpSignal       chan struct{}
 	responseCount      atomic.Uint64
 	lifetime           context.Context
 	endLifetime        context.CancelFunc
@@ -91,7 +91,7 @@ type connection struct {
 
 // NewClient returns a Client.
 func NewClient(options Options) *Client {
-	c := &Client{logger: options.Logger, startTime: time.Now(), startSignal: make(chan struct{}, 1), useSignal: make(chan struct{}, 1)}
+	c := &Client{logger: options.Logger, startTime: time.Now(), startSignal: make(chan struct{}, 1), warmUpSignal: make(chan struct{}, 1)}
 	c.uploads, c.downloads = newScheduler(c.startTime), newScheduler(c.startTime)
 	if c.logger == nil {
 		c.logger = slog.Default()
@@ -144,7 +144,6 @@ func (c *Client) runTransfer(ctx context.Context, direction *scheduler, getPrior
 	f := direction.addFlow(getPriority)
 	defer f.close()
 	notify(c.startSignal)
-	notify(c.useSignal)
 	var firstFailureAt time.Time
 	for failureCount := 1; ; failureCount++ {
 		err := c.runAttempt(ctx, f, t)
@@ -202,6 +201,8 @@ func (c *Client) runAttempt(ctx context.Context, f *flow, t transfer) error {
 		return err
 	}
 	chosen := c.acquireConnection(f, size)
+	isCold := c.countWarmUpBytes(chosen, f.scheduler) > 0
+	f.scheduler.update(func() { f.isOnColdConnection = isCold })
 	attemptCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	err = t.runAttempt(&attempt{ctx: attemptCtx, cancel: cancel, client: c, blob: chosen.blob, flow: f, grantedBytes: grantedBytes})
@@ -221,10 +222,8 @@ func (c *Client) acquireConnection(f *flow, size int) *connection {
 	// TCP's congestion window grows by the bytes that it has carried, and a load is relative to that window.
 	computeLoad := func(candidate *connection) float64 {
 		carriedBytes := uint64(warmBytes)
-		if usage := candidate.GetUsage(); isLatencyCritical && f.scheduler == c.uploads {
-			carriedBytes = usage.SentBytes
-		} else if isLatencyCritical {
-			carriedBytes = usage.ReceivedBytes
+		if isLatencyCritical {
+			carriedBytes = c.getCarriedBytes(candidate.GetUsage(), f.scheduler)
 		}
 		return float64(candidate.activeBytes+size) / float64(initialWindowBytes+min(carriedBytes, warmBytes))
 	}

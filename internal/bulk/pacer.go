@@ -68,6 +68,7 @@ type linkUsage struct {
 	time                           time.Duration
 	grantedBytes, deliveredBytes   int64 // cumulative
 	isRateLimited, isWindowLimited bool
+	isInSlowStart                  bool // some grants wait on a connection that is in slow start
 }
 
 // pacer chooses the rate of one direction from the queueing delay of probes. It reads no clock.
@@ -150,9 +151,13 @@ func (p *pacer) update(usage linkUsage) {
 	if rise := p.minima[0].delay - p.confirmedBase; rise > maxBaseRise {
 		p.confirmedBase, p.drainTime = p.minima[0].delay, max(p.drainTime, min(maxDrainTime, minDrainTime+4*rise))
 	}
-	if queue.Seconds() >= emptyQueueShare*target.Seconds() {
+	isHeldBySlowStart := usage.isInSlowStart && stall > ordinaryStall
+	switch {
+	case isHeldBySlowStart && queue < longQueue:
+		p.busyPeriod = p.busyPeriod[:0] // the grants say nothing of what the link carries
+	case queue.Seconds() >= emptyQueueShare*target.Seconds():
 		p.estimateCapacity(sample, queue, averageRate)
-	} else {
+	default:
 		p.peakRate = max(p.peakRate, averageRate)
 		p.busyPeriod = append(p.busyPeriod[:0], sample)
 		// While TCP or the hub limits the transfers, a higher rate would only pile up bytes for a burst.
@@ -163,7 +168,7 @@ func (p *pacer) update(usage linkUsage) {
 		}
 	}
 	// A router whose queue overflows shows no further delay, but the backlog fills the window.
-	if usage.isWindowLimited && (p.isBacklogged || deliveryTime >= min(averagingTime, p.computeWindowTime()*3/2)) {
+	if usage.isWindowLimited && (p.isBacklogged || !isHeldBySlowStart && deliveryTime >= min(averagingTime, p.computeWindowTime()*3/2)) {
 		p.capacity, p.peakRate = min(p.capacity, deliveryRate), min(p.peakRate, deliveryRate)
 	}
 	floor := max(minRate, minPeakShare*p.peakRate)
@@ -174,8 +179,8 @@ func (p *pacer) update(usage linkUsage) {
 	p.rate = max(floor, p.capacity*min(maxGain, max(minGain, 1+(target.Seconds()-expectedQueue)/correctionTime.Seconds())))
 	if p.drainTime > 0 {
 		p.rate = floor
-		// The router's queue shrinks only once TCP holds nothing back.
-		if stall < ordinaryStall {
+		// The router's queue shrinks only once TCP holds nothing back. A shorter stall may be a retransmission.
+		if stall < p.roundTrip+windowSlack {
 			p.drainTime -= elapsed
 		}
 	}

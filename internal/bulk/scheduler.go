@@ -82,6 +82,9 @@ func (s *scheduler) addSample(sample delaySample) { s.update(func() { s.pacer.ad
 func (s *scheduler) updateRate() (grantedBytes int64) {
 	s.update(func() {
 		s.usage.time = time.Since(s.startTime)
+		s.usage.isInSlowStart = slices.ContainsFunc(s.flows, func(f *flow) bool {
+			return f.isOnColdConnection && f.deliveredBytes < min(f.grantedBytes, warmBytes)
+		})
 		s.pacer.update(s.usage)
 		s.usage.isRateLimited, s.usage.isWindowLimited = false, false
 		grantedBytes = s.usage.grantedBytes
@@ -96,11 +99,12 @@ type flow struct {
 	getPriority packstore.PriorityFunc
 	wakeup      chan struct{}
 
-	priority       packstore.Priority
-	totalBytes     int
-	grantedBytes   int
-	takenBytes     int
-	deliveredBytes int
+	priority           packstore.Priority
+	isOnColdConnection bool
+	totalBytes         int
+	grantedBytes       int
+	takenBytes         int
+	deliveredBytes     int
 }
 
 func (s *scheduler) addFlow(getPriority packstore.PriorityFunc) *flow {

@@ -28,8 +28,7 @@ func TestOnlyDistantConnectionsAreWarmedUp(t *testing.T) {
 	nearby, distant := f.dial(0, true), distantConnection{f.dial(1, true)}
 	client := NewClient(Options{Connections: []Connection{nearby, distant}, Probe: f.dial(0, false)})
 	defer client.Close()
-	p := newTestPack(1)
-	require.NoError(t, client.PutPack(t.Context(), p.id, p.chunks, ordinaryPriority))
+	client.StartWarmUps()
 	require.Eventually(t, func() bool { return distant.GetUsage().ReceivedBytes >= warmBytes }, time.Minute, 10*time.Millisecond)
 	require.Less(t, nearby.GetUsage().ReceivedBytes, uint64(initialWindowBytes))
 

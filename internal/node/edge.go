@@ -33,6 +33,7 @@ type edge struct {
 	hubPath        transport.Path
 	controlConn    *transport.Conn
 	hub            control.Caller
+	packs          *bulk.Client
 	content        *filestore.Store
 	machine        *pair.Machine
 	samba          *smb.Server // nil without an SMB export
@@ -79,13 +80,13 @@ func (e *edge) start() error {
 	for index := range bulk.ConnectionCount {
 		bulkOptions.Connections = append(bulkOptions.Connections, e.dialHub("bulk", index, transport.DialOptions{IsBulk: true}))
 	}
-	packs := bulk.NewClient(bulkOptions)
-	e.undo.push(packs.Close)
+	e.packs = bulk.NewClient(bulkOptions)
+	e.undo.push(e.packs.Close)
 	partnerOptions := transport.DialOptions{Addresses: []string{e.config.PartnerAddress}, Peer: e.config.PartnerIdentity()}
 	partner := transport.NewPartner(e.dial("pair", partnerOptions), e.dial("segments", partnerOptions))
 
 	e.content, err = filestore.Open(filestore.Config{
-		Directory: directory, CacheSize: uint64(e.config.CacheSize), Packs: packs, Peer: partner, Logger: e.logger,
+		Directory: directory, CacheSize: uint64(e.config.CacheSize), Packs: e.packs, Peer: partner, Logger: e.logger,
 	})
 	if err != nil {
 		return fmt.Errorf("open content in %s: %w", directory, err)

@@ -121,6 +121,7 @@ func (l *tenureLoop) serveMount(ctx context.Context, fileSystem *vfs.FileSystem)
 		defer l.samba.Stop()
 	}
 	l.mounted.Store(fileSystem)
+	l.packs.StartWarmUps()
 	defer l.mounted.Store(nil)
 	l.logger.Info("mounted", "mount_point", l.config.MountPoint)
 	select {
