@@ -48,3 +48,8 @@ That is where option 2, or one poll for all shards, would win.
 - A new leader assumes that every office has just been granted freshness. Other commits do not wait for that.
 - The first version announced only absent names. Replacing a file with a directory in one group, or retargeting a symlink,
   also makes a stale catalog resolve a path wrongly, so those are announced too.
+
+## The gain by itself
+
+`bursts --probes 200` at 250 ms takes 0.02 s. With a build that asks the hub for each of those paths, which is option 1, it takes
+50.5 s. Three runs each.

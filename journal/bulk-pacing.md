@@ -19,6 +19,9 @@ one run of 20 s unless a range is given. "Streams" is the TCP proxy; "packets" i
 
 No fixed window suits both ends of that range. Downloads behave alike.
 
+Priorities by themselves, in `large-uploads --size 450MB`, two runs each: the median hand-off of 1 MB takes 0.89 s with them, and 2.8 to
+2.9 s with a paced scheduler that serves transfers in order of arrival. On an idle link it takes 0.85 s.
+
 ## The design
 
 - The filer schedules both directions. It sends upload frames, and grants download bytes to the hub. A
@@ -35,6 +38,8 @@ No fixed window suits both ends of that range. Downloads behave alike.
   tested in a fluid model only.
 
 ## Packet loss: 1% each way, 250 ms, 50 Mbit/s
+
+[Real TCP](real-tcp.md) later found the causes and removed the longer queue that this section ends with.
 
 The fixed window reached 95% here, with 200 ms of queue. The first pacer was far worse. Each row adds one
 change to the last row that was kept.

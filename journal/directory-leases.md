@@ -48,3 +48,12 @@ The simulation found two offices holding one name (3 seeds in a few thousand). T
 directory under A's lease, B acquired the copy without a recall and edited it, and that cleared the entry's
 conflict mark, which had been A's only reason not to treat the name as covered. A now records an exclusion when
 it sees a conflict copy, and never covers an entry whose fence is above its directory lease's.
+
+## The gain by itself
+
+`bursts --copies 200 --parts 200` at 250 ms, three runs each on an 8-core machine, with a build that never asks for a directory lease:
+
+| | Without | With |
+|---|---|---|
+| Copy in 200 files | 53.9-54.1 s | 1.1 s |
+| Write-open and read 200 parts that another office holds | 52.3-52.5 s | 3.2 s |

@@ -19,6 +19,28 @@ The last two run at the lowest priority of the link.
 
 The third rule by itself took `diff -r` of a 470-file tree at a 100 ms round trip from 49 s to 6.6 s, on a loaded machine.
 
-The second has not been measured by itself. Its cost is bounded by the 40-office morning peak, in which the download
-volume rose from 1,125 MB to 1,226 MB between the baseline and a commit that had it, along with deltas, which lower
-that figure.
+In `bursts --parts 200`, at 250 ms, it takes the parts from 52.4-52.5 s to 3.2 s (three runs).
+
+The other two were each switched off in `morning-peak --offices 10 --opens 1000 --duration 80s --mean-size 1MB`, in turns, on an
+8-core machine. The figures are for seeds 1 to 3.
+
+| Variant | p99 open wait, ms | Median wait of first opens, ms | MB downloaded |
+|---|---|---|---|
+| All rules | 421, 410, 445 | 160, 118, 134 | 404, 502, 379 |
+| No fetch during the wait for the lease | 606, 610, 588 | 281, 203, 222 | 402, 505, 380 |
+| No fetch of new versions | 395, 418, 444 | 143, 121, 142 | 362, 457, 335 |
+
+The first rule is free, and saves a round trip.
+
+The second costs 10 to 13% more downloaded bytes and **gains nothing at the peak**, in open wait or in the percentiles of
+absolute time. I had expected it to shorten lease moves. But most new versions are small deltas, which the first rule fetches
+during the recall anyway. It pays for a large file with every byte changed: 20 MB, read elsewhere 10 s after the save, takes 28 to 36 ms
+instead of 3.3 s (three saves). It stays, because it uses only idle link time and the p99 shows no harm.
+
+## The order of a directory's files
+
+500 parts of 50 kB took 7.6 s, with a floor of 4.25 s, although the link was full throughout the prefetch. The files were fetched
+by size, and equal ones in no order. The program kept missing, at a round trip each, until the prefetch was over, and only then
+made most of its opens, at 5 ms each. Short files are now fetched in the order of their names, with numbers by value, as Explorer
+lists them. Three alternating runs: 7.4, 6.8 and 7.8 s before, 5.4 s each after. The first three opens, before the
+burst is recognized, are 0.85 s of the rest. A program that opens its parts in another order gains nothing.

@@ -50,3 +50,15 @@ wrong: replacing the pools changed nothing. A heap profile showed the bytes in f
 and protobuf, whenever a disk or a processor was slower than the link. The transfer pools now grow only while a
 transfer takes less than twice the shortest, and the calls to the standby are bounded across segments. For 4 GiB the
 writer then peaked at 391 MiB and the reader at 380 MiB.
+
+## The standby's page cache
+
+The first of five 2 GB hand-offs with 1% changed always took 16 s, and the others 9 to 10 s. I suspected the standbys, still copying
+the seeded file into their caches. A kernel profile showed 22% of all processor time in the allocation of pages during the first
+save, and 5% during the third. The virtual machine gets its memory from the host on first use: `dd` wrote 4 GB at 651 MB/s, and
+again at 3.7 GB/s. The first save needed 4 GB of such memory, and later ones reused it.
+
+Half of that was the standby's copy, which it never reads. It now drops a segment of 8 MiB or more from the page cache after each
+fsync. On three 8-core machines that had been idle for 40 s, the slowest of three hand-offs went from 17.0, 15.6 and 16.5 s to 12.4,
+12.7 and 13.8 s. The medians were 10.1, 9.1 and 9.5 s before and 10.1, 9.8 and 9.9 s after. With memory that had just been used, the
+slowest were 9.5 to 12.4 s before and 8.8 to 10.1 s after. The primary keeps its copy, which the upload reads.
