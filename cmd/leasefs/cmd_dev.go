@@ -90,7 +90,7 @@ func (d *devCommands) newUpCommand() *cobra.Command {
 			}
 			options.Directory = d.directory
 			if machineListPath != "" {
-				if err := options.Place(machineListPath, machineIndex); err != nil {
+				if err := options.LoadPlacement(machineListPath, machineIndex); err != nil {
 					return err
 				}
 			}

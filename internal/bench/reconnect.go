@@ -82,12 +82,12 @@ func (r Reconnect) run(ctx context.Context, e *environment) error {
 	if err != nil {
 		return err
 	}
-	waiter, bystanders, offices := c.offices[0], c.offices[1:3], c.offices[3:]
+	waiter, connectedOffices, offices := c.offices[0], c.offices[1:3], c.offices[3:]
 	moved := e.newDocuments("moved/%[2]d/sheet.dwg", movedFileCount, MinFileBytes)
-	if err := e.seedTree(ctx, c, map[*office][]*document{bystanders[0]: moved}); err != nil {
+	if err := e.seedTree(ctx, c, map[*office][]*document{connectedOffices[0]: moved}); err != nil {
 		return err
 	}
-	if err := cacheDocuments(ctx, bystanders[1], moved); err != nil {
+	if err := cacheDocuments(ctx, connectedOffices[1], moved); err != nil {
 		return err
 	}
 	outages, err := e.startOutages(ctx, c, r.Backlog, offices...)
@@ -102,18 +102,18 @@ func (r Reconnect) run(ctx context.Context, e *environment) error {
 		return err
 	}
 	const calmSeries, busySeries = "other offices' lease moves, calm", "other offices' lease moves, during the drain"
-	if err := e.moveLeases(ctx, calmSeries, bystanders, moved, func() error { return sleepUntil(ctx, time.Now().Add(calmTime)) }); err != nil {
+	if err := e.moveLeases(ctx, calmSeries, connectedOffices, moved, func() error { return sleepUntil(ctx, time.Now().Add(calmTime)) }); err != nil {
 		return err
 	}
-	if !bystanders[0].isRemote {
-		if err := runForEach(ctx, moved, treeConcurrency, func(d *document) error { _, err := d.touch(bystanders[0]); return err }); err != nil {
+	if !connectedOffices[0].isRemote {
+		if err := runForEach(ctx, moved, treeConcurrency, func(d *document) error { _, err := d.touch(connectedOffices[0]); return err }); err != nil {
 			return err
 		}
 	}
 	if err := sleepUntil(ctx, outageStartTime.Add(max(r.Outage, time.Since(outageStartTime)+movedFileCount*moveInterval))); err != nil {
 		return err
 	}
-	if err := e.moveLeases(ctx, busySeries, bystanders, moved, func() error { return e.endOutages(ctx, c, waiter, outages) }); err != nil {
+	if err := e.moveLeases(ctx, busySeries, connectedOffices, moved, func() error { return e.endOutages(ctx, c, waiter, outages) }); err != nil {
 		return err
 	}
 	if err := e.mergeReports(); err != nil {

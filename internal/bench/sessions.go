@@ -62,8 +62,8 @@ func (l sessionLog) findLastGrant(deadline time.Duration, isMatch func(*sessionR
 // A session that a failover has interrupted also excludes the other users of its own office.
 func (l sessionLog) checkRefusal(refused *sessionRecord, skew time.Duration) error {
 	for _, other := range l {
-		isRival := other.Office != refused.Office || other.IsInterrupted
-		if isRival && other.CallTime < refused.AnswerTime+skew && other.EndTime+skew > refused.CallTime {
+		isConflicting := other.Office != refused.Office || other.IsInterrupted
+		if isConflicting && other.CallTime < refused.AnswerTime+skew && other.EndTime+skew > refused.CallTime {
 			return errInUse
 		}
 	}

@@ -148,8 +148,8 @@ func (p *Placement) getNodeAddress(nodeName string) netip.AddrPort {
 	panic("the machine list lacks node " + nodeName)
 }
 
-// Place sets Placement and the numbers of hub nodes and offices from the machine list at path.
-func (o *Options) Place(path string, machineIndex int) error {
+// LoadPlacement sets Placement and the numbers of hub nodes and offices from the machine list at path.
+func (o *Options) LoadPlacement(path string, machineIndex int) error {
 	list, err := LoadMachineList(path)
 	if err != nil {
 		return err

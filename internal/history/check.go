@@ -261,8 +261,8 @@ func (d *document) hasOutage(office string, duration time.Duration, start, end T
 	})
 }
 
-// isSurelyExpired reports whether a cut had outlasted the office's term during all of call.
-func (d *document) isSurelyExpired(office string, call Call) bool {
+// isKnownExpired reports whether a cut had outlasted the office's term during all of call.
+func (d *document) isKnownExpired(office string, call Call) bool {
 	return slices.ContainsFunc(d.Faults, func(fault *Fault) bool {
 		return fault.Kind == FaultCut && fault.Office == office &&
 			fault.Injected+d.Settings.LeaseTerm+d.Settings.ClockSkew < call.Start && call.End+d.Settings.ClockSkew < fault.Removed

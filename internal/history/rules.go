@@ -120,7 +120,7 @@ func (d *document) checkWriteOpens() {
 		}
 		// A reopen that continues an edit session stays on that session's branch.
 		first := d.findContinued(session)
-		if d.isSurelyExpired(session.Office, session.Open) {
+		if d.isKnownExpired(session.Office, session.Open) {
 			d.verify(RuleP2, session.Open.Error != "" || first != session,
 				"%s opened the file for writing at %s, after the lease had expired", session.describe(), formatTime(session.Open.End))
 		}
@@ -215,7 +215,7 @@ func (d *document) checkSurvival() {
 		}
 		isInCopy := slices.ContainsFunc(final.Copies, func(conflictCopy Copy) bool { return d.preserves(conflictCopy.Content, save) })
 		office := d.getOffice(save.ID)
-		if d.isSurelyExpired(office, save.Call) {
+		if d.isKnownExpired(office, save.Call) {
 			d.verify(RuleP5, isInCopy, "save %s, made in %s at %s under an expired lease, is in no conflict copy", save.ID, office, formatTime(save.End))
 		}
 		d.verify(RuleP1, isInCopy || d.preserves(final.Head, save),

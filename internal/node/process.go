@@ -217,7 +217,7 @@ func (p *process) openMetadata(open func(string, *slog.Logger) (*pebblekv.Store,
 	}
 	store, err := open(directory, p.logger)
 	if errors.Is(err, pebblekv.ErrCorrupt) && isReplicated {
-		corruptDirectory := nameAside(directory, "corrupt")
+		corruptDirectory := formatQuarantinePath(directory, "corrupt")
 		p.logger.Error("metadata is corrupt; starting empty to catch up from other nodes", "error", err, "moved_to", corruptDirectory)
 		if err := os.Rename(directory, corruptDirectory); err != nil {
 			return nil, err
@@ -231,8 +231,8 @@ func (p *process) openMetadata(open func(string, *slog.Logger) (*pebblekv.Store,
 	return store, nil
 }
 
-// nameAside returns a new name beside directory, under which it is kept for an administrator.
-func nameAside(directory, reason string) string {
+// formatQuarantinePath returns a new name beside directory, under which it is kept for an administrator.
+func formatQuarantinePath(directory, reason string) string {
 	return directory + "." + reason + "-" + time.Now().UTC().Format("20060102T150405.000")
 }
 

@@ -141,7 +141,7 @@ func (e *edge) removeMountPoint() {
 	mountPoint := e.config.MountPoint
 	err := unix.Rmdir(mountPoint)
 	if errors.Is(err, unix.ENOTEMPTY) && e.ownsMountPoint {
-		strayDirectory := nameAside(mountPoint, "unmounted")
+		strayDirectory := formatQuarantinePath(mountPoint, "unmounted")
 		if err = os.Rename(mountPoint, strayDirectory); err == nil {
 			e.logger.Error("files were saved to the mount point while nothing was mounted; they are not in the share", "moved_to", strayDirectory)
 		}

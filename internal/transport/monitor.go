@@ -48,7 +48,7 @@ func (m *monitor) run() {
 
 // check returns the time until the next check.
 func (m *monitor) check(now time.Duration) time.Duration {
-	m.forgiveOwnPause(now)
+	m.discardProbesAfterPause(now)
 	if m.spare != nil && m.findFailure(m.spare, now) != nil {
 		m.replaceSpare(nil)
 	}
@@ -96,8 +96,8 @@ func (m *monitor) check(now time.Duration) time.Duration {
 	return probeInterval
 }
 
-// forgiveOwnPause discards unanswered probes after this process was paused: their answers may be unread.
-func (m *monitor) forgiveOwnPause(now time.Duration) {
+// discardProbesAfterPause applies after a pause of this process, when the answers to its probes may be unread.
+func (m *monitor) discardProbesAfterPause(now time.Duration) {
 	if now-m.checkTime > deadTimeout/2 {
 		for _, session := range []*session{m.active, m.spare} {
 			if session != nil {

@@ -60,7 +60,7 @@ func dialSession(ctx context.Context, options *DialOptions, address string, onCh
 	s := &session{address: address, tcpConn: rawConn, mirrored: &mirroredConn{Conn: suppressProbeRTT(rawConn)}, probeSignal: make(chan struct{}, 1)}
 	s.socket = &observedConn{Conn: s.mirrored}
 	stopAbort := context.AfterFunc(ctx, func() { s.socket.Close() })
-	stream, err := s.shakeHands(options)
+	stream, err := s.performHandshake(options)
 	if !stopAbort() {
 		err = errors.New("no answer to the handshake")
 	}
@@ -108,7 +108,7 @@ func (s *session) invoke(ctx context.Context, method string, request, response p
 	return s.client.Invoke(ctx, method, request, response, options...)
 }
 
-func (s *session) shakeHands(options *DialOptions) (api.Liveness_ProbeClient, error) {
+func (s *session) performHandshake(options *DialOptions) (api.Liveness_ProbeClient, error) {
 	tlsConfig := options.Credentials.NewTLSConfig(options.Peer)
 	tlsConfig.NextProtos = []string{"h2"}
 	tlsConn := tls.Client(s.socket, tlsConfig)
@@ -188,7 +188,7 @@ func (s *session) probeAfter(now, maxSilence time.Duration) {
 
 // close fails the calls in progress.
 func (s *session) close() {
-	s.socket.Close() // first, so that gRPC does not wait to write its farewell to a full socket
+	s.socket.Close() // first, so that gRPC does not wait to write its GOAWAY frame to a full socket
 	if s.client != nil {
 		s.client.Close()
 	}

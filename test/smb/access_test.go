@@ -13,7 +13,7 @@ import (
 	"leasefs/test/harness"
 )
 
-const aliceUID, bobUID, strangerUID = devcluster.FirstSMBUID, devcluster.FirstSMBUID + 1, 2000
+const aliceUID, bobUID, unlistedUID = devcluster.FirstSMBUID, devcluster.FirstSMBUID + 1, 2000
 
 // runAsUser returns the output of a script that a Unix account runs in directory, whose ancestors it need not traverse.
 func runAsUser(t *testing.T, uid uint32, directory, script string) string {
@@ -52,7 +52,7 @@ func TestExportedMountAdmitsOnlyTheUsersOfTheShare(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{Offices: 1})
 	getAccount(cluster, 0, "alice").connect(t).writeText("plan", "text")
-	require.Equal(t, "text", runAsUser(t, strangerUID, cluster.Path(0), "cat plan"))
+	require.Equal(t, "text", runAsUser(t, unlistedUID, cluster.Path(0), "cat plan"))
 	for _, node := range []string{cluster.Office(0).Standby, cluster.Office(0).Primary} {
 		edge, err := config.LoadEdge(cluster.Node(node).Config)
 		require.NoError(t, err)
@@ -65,6 +65,6 @@ func TestExportedMountAdmitsOnlyTheUsersOfTheShare(t *testing.T) {
 	require.Equal(t, "text", getAccount(cluster, 0, "bob").connect(t).readText("plan"))
 	require.Equal(t, "text", runAsUser(t, bobUID, cluster.Path(0), "cat plan"))
 	for _, script := range []string{"cat plan", "ls", "touch new", "rm -f plan"} {
-		require.Contains(t, runAsUser(t, strangerUID, cluster.Path(0), script), "Permission denied", script)
+		require.Contains(t, runAsUser(t, unlistedUID, cluster.Path(0), script), "Permission denied", script)
 	}
 }

@@ -55,7 +55,7 @@ func (fs *FileSystem) reconcileRestoredLeases(shard *shard, opened *api.OpenSess
 		grants = slices.Concat(grants, reclaimed)
 	}
 	var held []*api.Grant
-	var doubtful []leaseRef
+	var unconfirmed []leaseRef
 	for _, grant := range grants {
 		ref := decodeGrant(grant)
 		isHeld := fs.isHeld(ref)
@@ -63,11 +63,11 @@ func (fs *FileSystem) reconcileRestoredLeases(shard *shard, opened *api.OpenSess
 			held = append(held, grant)
 		}
 		if !isHeld || ref.key.Name == "" {
-			doubtful = append(doubtful, ref)
+			unconfirmed = append(unconfirmed, ref)
 		}
 	}
 	fs.reconcileLeases(shard, held)
-	fs.surrenderLeases(doubtful...)
+	fs.surrenderLeases(unconfirmed...)
 	return nil
 }
 

@@ -138,8 +138,8 @@ func (h *Host) prepareSyncLocked(elapsed time.Duration) (counter uint64, writes 
 	return counter, writes
 }
 
-// checkTestimonyLocked acts on a peer's response to a request that carried stamp.
-func (h *Host) checkTestimonyLocked(p *peer, stamp *api.RaftStamp, response *api.RaftResponse) {
+// checkWitnessResponseLocked acts on a peer's response to a request that carried stamp.
+func (h *Host) checkWitnessResponseLocked(p *peer, stamp *api.RaftStamp, response *api.RaftResponse) {
 	id := &h.identity
 	if id.phase == phaseWriting || stamp.GetMemberId() != id.record.GetMemberId() {
 		return

@@ -117,7 +117,7 @@ func (h *Host) runSenderLocked(p *peer) {
 		}
 		h.recordResponseLocked(p, sentAt, response, err)
 		if err == nil {
-			h.checkTestimonyLocked(p, request.GetStamp(), response)
+			h.checkWitnessResponseLocked(p, request.GetStamp(), response)
 		}
 		h.advanceIdentityLocked()
 		if err != nil {

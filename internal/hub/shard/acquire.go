@@ -118,18 +118,18 @@ func (l *leader) dropIfUnusedLocked(name *contention) {
 	}
 }
 
-// findRivalLocked returns the unexpired session other than the requester's that holds the name, if any.
+// findOtherHolderLocked returns the unexpired session other than the requester's that holds the name, if any.
 // It releases the mutex for the read, and isCurrent is false if the holder may have changed meanwhile.
-func (q *queuedCall) findRivalLocked() (held lease.Lease, rival *session, isCurrent bool) {
+func (q *queuedCall) findOtherHolderLocked() (held lease.Lease, otherHolder *session, isCurrent bool) {
 	changeCount := q.name.changeCount
 	sched.RunUnlocked(&q.mutex, func() {
 		// After a failure the name looks free, and the next command of this term is refused.
 		_ = q.readState(func(view state.View) { held, _ = lease.Find(view, q.name.key) })
 	})
 	if held.Holder != q.holder {
-		rival = q.sessions[held.Holder]
+		otherHolder = q.sessions[held.Holder]
 	}
-	return held, rival, changeCount == q.name.changeCount
+	return held, otherHolder, changeCount == q.name.changeCount
 }
 
 // checkRefusalLocked returns BUSY if the holder has refused.
@@ -140,14 +140,14 @@ func (q *queuedCall) checkRefusalLocked() *api.HubError {
 	return newBusyError(q.name.key, q.waiter.Refusal)
 }
 
-// checkReachableLocked returns BUSY if rival is cut off, and its lease outlasts the wait.
-func (q *queuedCall) checkReachableLocked(held lease.Lease, rival *session) *api.HubError {
+// checkReachableLocked returns BUSY if otherHolder is cut off, and its lease outlasts the wait.
+func (q *queuedCall) checkReachableLocked(held lease.Lease, otherHolder *session) *api.HubError {
 	now := q.Scheduler.Now()
-	remainingWait := rival.timer.ComputeRemainingWait(now)
-	if rival.isReachable(now) || remainingWait == 0 || now+remainingWait <= q.waitEnd {
+	remainingWait := otherHolder.timer.ComputeRemainingWait(now)
+	if otherHolder.isReachable(now) || remainingWait == 0 || now+remainingWait <= q.waitEnd {
 		return nil
 	}
-	return q.confirmErrorLocked(newBusyError(q.name.key, rival.describeUnreachable(now, q.name.key, held.User)))
+	return q.confirmErrorLocked(newBusyError(q.name.key, otherHolder.describeUnreachable(now, q.name.key, held.User)))
 }
 
 // awaitChangeLocked returns false once the wait has ended.
@@ -212,13 +212,13 @@ func (q *queuedCall) awaitGrantLocked(request *api.AcquireRequest) (*api.Acquire
 		if _, err := q.getGenerationLocked(request.Generation); err != nil {
 			return nil, err
 		}
-		held, rival, isCurrent := q.findRivalLocked()
+		held, otherHolder, isCurrent := q.findOtherHolderLocked()
 		switch {
 		case !isCurrent:
 			continue
-		case rival != nil:
-			q.name.startRecall(rival, held.Fence)
-			if err := q.checkReachableLocked(held, rival); err != nil {
+		case otherHolder != nil:
+			q.name.startRecall(otherHolder, held.Fence)
+			if err := q.checkReachableLocked(held, otherHolder); err != nil {
 				return nil, err
 			}
 		case held.Holder == q.holder || q.findFirstWaiterLocked(q.name) == q.waiter:

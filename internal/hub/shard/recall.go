@@ -139,8 +139,8 @@ func (c *call) recallLeases(keys []namespace.Key) *api.HubError {
 		}
 		defer queued.leaveQueueLocked(false)
 		queuedCalls = append(queuedCalls, queued)
-		if held, rival, isCurrent := queued.findRivalLocked(); rival != nil && isCurrent {
-			queued.name.startRecall(rival, held.Fence)
+		if held, otherHolder, isCurrent := queued.findOtherHolderLocked(); otherHolder != nil && isCurrent {
+			queued.name.startRecall(otherHolder, held.Fence)
 		}
 	}
 	for _, queued := range queuedCalls {
@@ -156,15 +156,15 @@ func (q *queuedCall) awaitReleaseLocked() *api.HubError {
 		if err := q.checkRefusalLocked(); err != nil {
 			return err
 		}
-		held, rival, isCurrent := q.findRivalLocked()
+		held, otherHolder, isCurrent := q.findOtherHolderLocked()
 		if !isCurrent {
 			continue
 		}
-		if rival == nil {
+		if otherHolder == nil {
 			return nil
 		}
-		q.name.startRecall(rival, held.Fence)
-		if err := q.checkReachableLocked(held, rival); err != nil {
+		q.name.startRecall(otherHolder, held.Fence)
+		if err := q.checkReachableLocked(held, otherHolder); err != nil {
 			return err
 		}
 		if !q.awaitChangeLocked() {
