@@ -72,6 +72,9 @@ A stopped timer needs three limits.
 
 I missed the last case, and `test/posix` hung in a directory rename for ten minutes.
 
+A LibreOffice save still lost its lock once in 36,413, behind a queue of slow calls before it had a temporary file. I infer that the gaps between
+those calls added up to the recall's 100 ms on the overloaded machine. A call of 50 ms or more now resets an idle time that is below 100 ms.
+
 Some stalls are invisible to the filer, such as one on her own computer. So a temporary file that she writes while editing now
 keeps her lock for 30 s instead of 2 s. The price is that a failed save blocks other offices for that long. The objection to the 10 s
 linger above applies too, so such a member may rename but not write-open. My first version derived that state from the

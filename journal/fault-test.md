@@ -62,7 +62,7 @@ whose load average was 350 to 950, and some system calls took 20 s.
 | 5a5657a | The same | 38,527 | Two saves left only in the history, in one incident (`seen-versions.md`); 1 refused save (`edit-session-lifetime.md`); 1 conflict copy without a cause, not traced |
 | cea53b4 | The same, 1,030 faults | 38,828 | No violation |
 
-Only the last 1,000-fault run was free of findings. Bug 14 took about 5,500 faults to
+Of these, only the last 1,000-fault run was free of findings. Bug 14 took about 5,500 faults to
 show, so rarer ones may remain. My first directed test for it passed on the faulty code, because it lacked the
 recovered lock that makes two users share a session.
 
@@ -72,8 +72,7 @@ before her next step; waking now restarts the idle times. The checker reports th
 edited the file at once. Both versions survived. Any bound on that wait leaves this case, and without a bound an
 application that has crashed could keep a file.
 
-I did not find why commits were sometimes over 10 s late on a healthy link. Goroutine dumps showed uploads, fsyncs,
-lease requests and commit calls all waiting, which fits the machine's overload but does not prove it.
+Commits were sometimes over 10 s late on a healthy link. I blamed the machine's overload; bug 22 below is one real cause.
 
 In the first long run a lone machine with an old disk also returned `EIO` for versions that a retention of 5 s had
 let the hub collect.
@@ -102,11 +101,45 @@ The workload, the faults and the seeds stayed as they were, except that garbage 
 | Looser: a copy that the head includes is accepted if its own session superseded it and a filer failed | A returning machine cannot match a save that was coalesced. My first version accepted any redundant copy after a filer's fault, which would have hidden bug 12; a second reading caught that. |
 | Reverted: 30 s instead of 6 s for a commit | It changed a limit to make two findings pass. They are listed above instead. |
 
+## A review of the four looser rules
+
+This is a second reading, by a model that wrote neither the checker nor the changes. Each strict rule was put back and applied to six new
+records of `9ecbe1b` (624 faults, 21,496 saves).
+
+| Exception | With the strict rule | Verdict |
+|---|---|---|
+| A read beside her own failed save | 12 needless copies | It hid a defect (`seen-versions.md`). Fixed and removed. |
+| Only a label that is not stale shows a commit | No case in the records; `TestSupersededVersionKeepsItsLabel` fails | It hid a wrong label: a rejected save was shown as neither uncommitted nor a branch. Fixed and removed. |
+| A returning machine's superseded save | No case in the records; `TestSalvagedFlushThatItsSessionSupersededMakesNoConflictCopy` fails | Avoidable. A flush record now carries its position in its session. Fixed and removed. |
+| A handleless editor after an outage, or one that had not seen the version | Not tried: section 4 of the design requires both copies | Kept, and narrowed. The copy must be listed as an unseen head, the replacing editor must be handleless, and the outage must follow that user's previous save of the document; any earlier outage used to do. A rejected save that the head includes is excused only if a handleless editor of its office brought it back. |
+
+The checker also became stricter in three ways. `ESTALE` is a violation. A failed save excuses a missing document only for its own user.
+And losing one machine of a pair in sync counts as an outage only until 6 s after it, and by itself excuses no copy of an acknowledged save.
+
+Additional clients now create the same new files and directories in all offices, probe for them, move six directories into each other, and edit the
+documents in those. The earlier clients and faults draw what they drew before.
+
+Two of the new checks were wrong at their first run, and were corrected before any second reader saw them. A stale miss is now excused while the
+office has lost a machine, because a replaced machine answers lookups like an office that is cut off. And the final listing overlooked new files that
+exist only as conflict copies. I also briefly let any office's outage excuse such a copy; that would have hidden bug 19, and it is reverted.
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| 15 | An acknowledged save was left only in the history, once in 21,496 | `seen-versions.md`, reads that do not count | Such a read clears the record |
+| 16 | Colleagues found a document missing for many seconds | A save had stopped between its renames | They are told that it is in use |
+| 17 | A conflict copy after a mere LAN cut | Without a partner, the holder confirms each write-open at the hub. The hub passed the holder's refusal of a recall to that request too, and the session was marked as lost. Inferred from the times in the record | A refusal skips the holder's own request |
+| 18 | `ESTALE` during a directory move | The move used the kernel's second attempt | The open is refused |
+| 19 | New files and directories became conflict copies although nothing collided, in 5 of 11 runs | Their commit took any refusal for a collision. An unreachable office's directory lease is enough for one | The commit waits for that lease. Other offices then see the file later, by up to the regrant wait |
+| 20 | A needless copy after a directory move | `seen-versions.md` | The record follows the directory |
+| 21 | A write-open of a stale branch, and one refused save | Two mistakes in my own fix of bug 8 (`edit-session-lifetime.md`) | |
+| 22 | Saves were uncommitted 7 s later on a healthy link, and a cut made them conflict copies | A group uploaded its saves one after another, at a round trip or more each. Colleagues saved faster than that, so each group was longer than the last | Saves of up to 1 MiB upload concurrently |
+
 ## Blind spots
 
 - P4 is checked to within a heartbeat, or to the last renewal where the filer reported it before the cut. The
   exact bound is in `TestP4NothingIsGrantedBeforeTermAndMargin` and the simulation.
-- Any fault of a filer excuses a conflict copy of a save made around that time.
-- The workload edits existing files. It moves no directories and creates no documents during the faults.
+- A fault of both filers, or of one while the pair is not in sync or the link is down, excuses a conflict copy of a save made around that time.
+- Any later handleless save that lacks a version excuses its copy as an unseen head, whether or not it replaced that version.
+- The checker does not judge refusals of a write-open. The workload removes no directories.
 - A child process inherits open descriptors and flushes them at `exec`. That acknowledges half a save, or delays a
   release, so the fault test has a process of its own and the parallel tests save with `fsync`.
