@@ -78,6 +78,7 @@ func (fs *FileSystem) removeDirectory(op *operation, name *lockedName) error {
 // moveDirectory blocks.
 func (fs *FileSystem) moveDirectory(op *operation, source, destination *lockedName, noReplace bool) error {
 	directoryID := fs.getLiveInode(source.key).GetFileId()
+	fs.noteDirectoryLock(op, directoryID) // the kernel locks a directory that it moves
 	if slices.Contains(destination.directory.listAncestorIDs(), directoryID) {
 		return filesystem.ErrInvalid
 	}

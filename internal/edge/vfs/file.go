@@ -54,7 +54,7 @@ func (fs *FileSystem) Create(
 			}
 			return fs.expectRetry(op, name.key, 0)
 		}
-		fs.takeExpectedRetry(op, name.key)
+		fs.finishRetry(op, name.key)
 		opened := fs.newNode(fs.newInode(op, api.Kind_KIND_FILE, spelling, mode))
 		fs.linkNode(opened, name.directory, name.key)
 		fs.advanceDirectoryTime(name.key.DirectoryID, opened.inode.GetLinkTime())
@@ -149,7 +149,7 @@ func (fs *FileSystem) lockNode(op *operation, id filesystem.NodeID, purpose inte
 	if isReplaced, err = fs.bringUpToDate(locked); err != nil {
 		return nil, nil, false, fs.expectRetry(op, name.key, id)
 	}
-	fs.takeExpectedRetry(op, name.key)
+	fs.finishRetry(op, name.key)
 	return locked, name, isReplaced, nil
 }
 

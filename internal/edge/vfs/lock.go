@@ -53,6 +53,7 @@ func (fs *FileSystem) lockNames(op *operation, names ...*lockedName) error {
 		if name.intent == intentOpen {
 			fs.abandonSuspendedSave(op.UID, name.key)
 		}
+		fs.noteRetry(op, name.key)
 		fs.sustainSessions(op, name.key)
 	}
 	for {

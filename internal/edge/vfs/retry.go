@@ -21,28 +21,29 @@ type expectedRetry struct {
 
 // expectRetry returns the error for an operation that has locked key, and came by a node that key no longer leads to.
 func (fs *FileSystem) expectRetry(op *operation, key namespace.Key, staleNode filesystem.NodeID) error {
-	previous := fs.takeExpectedRetry(op, key)
-	if current := fs.getLiveInode(key); previous != nil && previous.staleNode != staleNode && current != nil {
-		// Between the two attempts a colleague has replaced the file, the lease has expired, or a directory
-		// has moved. In each case somebody else was using the path during the system call.
-		if staleNode == 0 || !fs.isAuthor(op.UID, current) {
-			return &filesystem.BusyError{Refusal: &api.Refusal{User: current.GetAuthor()}}
-		}
+	fs.finishRetry(op, key)
+	// Between the two attempts a colleague may have replaced the file, the lease may have expired, or a directory
+	// may have moved. In each case somebody else was using the path during the system call.
+	if current := fs.getLiveInode(key); op.retry != nil && current != nil &&
+		(staleNode == 0 || op.retry.staleNode != staleNode && !fs.isAuthor(op.UID, current)) {
+		return &filesystem.BusyError{Refusal: &api.Refusal{User: current.GetAuthor()}}
 	}
 	fs.expectedRetries[key.DirectoryID] = append(fs.expectedRetries[key.DirectoryID], &expectedRetry{fs.newIdleTimer(op.UID), key.Name, op.user, staleNode})
 	fs.startIdleTimers()
 	return filesystem.ErrStale
 }
 
-// takeExpectedRetry removes and returns the retry that op is, or returns nil.
-func (fs *FileSystem) takeExpectedRetry(op *operation, key namespace.Key) (taken *expectedRetry) {
-	fs.removeRetries(key.DirectoryID, func(retry *expectedRetry) bool {
+// noteRetry records whether op is a second attempt, since the expectation can expire while op waits.
+func (fs *FileSystem) noteRetry(op *operation, key namespace.Key) {
+	for _, retry := range fs.expectedRetries[key.DirectoryID] {
 		if retry.name == key.Name && retry.uid == op.UID {
-			taken = retry
+			op.retry = retry
 		}
-		return retry == taken
-	})
-	return taken
+	}
+}
+
+func (fs *FileSystem) finishRetry(op *operation, key namespace.Key) {
+	fs.removeRetries(key.DirectoryID, func(retry *expectedRetry) bool { return retry == op.retry })
 }
 
 // findExpectedRetry returns a retry on key, or nil.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasefs/api"
 	"leasefs/internal/filesystem"
 )
 
@@ -63,6 +64,30 @@ func TestSaveKeepsItsLockThroughAStallOfAnyLength(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSaveKeepsItsLockWhileAMoveHoldsItsDirectory(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first := f.leeds.as(1)
+		first.mkdir("current")
+		first.write("current/plan.dwg", "base")
+		f.settle()
+		node := first.stat("current/plan.dwg").Node
+		handle, _ := first.edit("current/plan.dwg")
+		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+			if request.GetAcquire() != nil {
+				return 2 * time.Second
+			}
+			return 0
+		}
+		err := f.perth.as(2).startWriteOpen("current/plan.dwg")
+		first.close(handle)
+		_ = f.leeds.as(3).tryRename("current", "archive") // either outcome has held the lock
+		_, reopenErr := f.leeds.fs.Open(first.caller, node, forWriting)
+		require.NoError(t, reopenErr)
+		f.world.Sleep(time.Second)
+		f.requireRefusal(*err, "leeds")
+	})
 }
 
 func TestRecallThatHasWaitedForAStallDoesNotInterruptTheSave(t *testing.T) {
@@ -193,6 +218,28 @@ func TestRetryThatAColleaguesSaveOvertakesIsRefused(t *testing.T) {
 		f.leeds.as(3).rename("sav.tmp", "plan.dwg")
 		_, err := f.leeds.fs.Open(first.caller, node, forWriting)
 		require.Equal(t, "user3", f.requireRefusal(err, "leeds").GetUser().GetName())
+	})
+}
+
+func TestRetryThatWaitsForAnExpiredLeaseIsRefused(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first := f.failFirstOpenAttempt("plan.dwg")
+		node := first.stat("plan.dwg").Node
+		_, err := f.leeds.as(9).tryOpen("plan.dwg", filesystem.OpenFlags{})
+		require.NoError(t, err)
+		f.leeds.process.Pause()
+		f.world.Sleep(regrantWait)
+		f.perth.as(2).write("plan.dwg", "newest")
+		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+			if request.GetAcquire() != nil {
+				return 3 * time.Second
+			}
+			return 0
+		}
+		f.leeds.process.Resume()
+		f.world.Sleep(time.Second)
+		_, err = f.leeds.fs.Open(first.caller, node, forWriting)
+		f.requireRefusal(err, "perth")
 	})
 }
 

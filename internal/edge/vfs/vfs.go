@@ -202,6 +202,7 @@ type operation struct {
 	readsContent      bool // the file is worth fetching while its lease is acquired
 	sustained         []sustainedMember
 	lockedDirectories []string
+	retry             *expectedRetry  // nil for a first attempt
 	isPartOfRecovery  bool            // a recovering shard serves it
 	endsSessions      bool            // the call is no step of a save, and needs its names unused
 	pinned            []namespace.Key // the names that no recall may take until the call returns
