@@ -127,8 +127,10 @@ func (c *checker) isBranchReopen(open event) bool {
 func (c *checker) mayHaveLostHandle(e event) bool {
 	isFinished := e.isAcknowledged() || e.Kind == kindOpen && e.Detail == kindClose
 	return slices.ContainsFunc(c.byKind[kindFault], func(fault event) bool {
-		return fault.Detail == faultFiler && fault.Office == e.Office &&
-			((c.isAborted[e.Session] || !isFinished) && fault.overlaps(e.Start-recoveryTime, e.End+reopenWindow) || (fault.Start-e.End).Abs() < syncDelay)
+		hasFailed := (c.isAborted[e.Session] || !isFinished) && fault.overlaps(e.Start-recoveryTime, e.End+reopenWindow)
+		// A resumed primary answers the close of an unchanged file before it learns of the takeover.
+		isClosedAfterPause := strings.HasPrefix(fault.Target, "pause") && e.overlaps(fault.Start, fault.Start+clockTolerance) && e.End < fault.End
+		return fault.Detail == faultFiler && fault.Office == e.Office && (hasFailed || isClosedAfterPause || (fault.Start-e.End).Abs() < syncDelay)
 	})
 }
 
