@@ -25,6 +25,7 @@ Seeds change with every commit, so a seed that passes after a fix proves little.
 | 90075 at `cca2739` | The same | A colleague had saved and closed, but her release was late, so the two seemed to have the file open together | A handle that has not read is checked against a colleague's finished save |
 | 135236 and 137723, the same | A cut-off office did not find a document of the set-up | Catalog records had just become lazy, and the filer crashed within a second of `WaitCurrent`. I infer this from the times | `WaitCurrent` waits until they are durable; there is no directed test |
 | 60995, the same | The accepted limit of `simulation.md`, with two older reads in a row | An error of the check: the second read overwrote its record of the first | The check keeps the newer version |
+| 7018 and six more at `0a16aed` | A colleague's save could not delete `x.bak` just after a failover | A backup that had been deleted in mid-save counted as an interrupted document, which a change of ten minutes earlier had made visible | Only documents are interrupted |
 
 ## Options not taken
 

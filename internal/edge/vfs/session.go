@@ -199,7 +199,7 @@ func (fs *FileSystem) recoverSessions() {
 		session.isCompanion = session.isCompanion || fs.findDocumentSession(session.key) != nil
 		if fs.isDocumentMissing(session) {
 			session.replaced = fs.findLastDocument(session).inode
-			session.isInterrupted = session.isInterrupted || fs.isMidSave(session)
+			session.isInterrupted = session.isInterrupted || fs.isMidSave(session) && !session.isTemporary && !session.isCompanion
 			fs.storeSession(session)
 		}
 		// A client reopens its document after a failover, but not the files beside it.

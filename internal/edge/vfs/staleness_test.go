@@ -167,3 +167,19 @@ func TestUnseenSaveIsKeptAlthoughItsReleaseIsLate(t *testing.T) {
 		f.requireTree(map[string]string{"plan": "alice", "plan (conflict, leeds, user2": "bob"})
 	})
 }
+
+func TestBackupOfAnInterruptedSaveRefusesNoColleague(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		alice, bob := f.leeds.as(1), f.leeds.as(2)
+		alice.write("plan.dwg", "old")
+		alice.write("plan.bak", "older")
+		f.settle()
+		alice.edit("plan.dwg")
+		alice.write("alice.tmp", "new")
+		alice.unlink("plan.bak")
+		f.leeds.restart()
+		bob.edit("plan.dwg")
+		bob.saveLikeAutoCAD("plan", "bob")
+		require.Equal(t, "bob", bob.read("plan.dwg"))
+	})
+}
