@@ -32,6 +32,12 @@ Write-opens, 20 a second: Zipf over a working set of 400 directories, and a tent
 |---|---|---|---|
 | Old fill, in its first two minutes | 121 to 137 | 435 to 479 | 625 to 667 |
 | New fill, in its first two minutes | 116 | 385 to 393 | 445 to 540 |
+| Complete | 119 | 121 to 123 | 133, 129, 125 |
+| A tree of 100,000, complete | 116 to 120 | 117 to 120 | 128, 132, 122 |
+
+The last two rows alternated, in runs of 40 s, with each filer on its own machine of 4 cores and the stream emulator as the link. That catalog was filled beforehand without the
+emulator's limits, in 62 minutes, and the primary's memory stayed at 263 MB. Listing the directory of 200,000 then took 2.5 s, and the slowest open meanwhile 237 ms.
+These runs predate the last change to the queue, below.
 
 The second row is the page size and the order together. In so short a run the order cannot do much, because 1.7 million directories come before the first file.
 With 10 million entries on one machine the p99 was 114, 122 and 125, alternating with 112, 122 and 112 for 100,000.
@@ -42,7 +48,7 @@ four and two minutes. The 50 million are 32 GB on the link: by calculation 3 hou
 
 ## What a large catalog broke
 
-Both were found by reading, and each has a test that failed before.
+Both were found by reading, and each has a test.
 
 - A standby gets the catalog in its snapshot, and the pair's log of 32 MB had to last for the whole copy. Otherwise the copy started again, for ever. Each
   page is now read from the live records and preceded by the changes since the last page. The standby's side did not change, so the versions interoperate.

@@ -21,7 +21,7 @@ database without compaction debt, so I also ran `fill` for 375 s on each version
 For the follower I first planned to drop appends. The leader would then probe, send a whole window of 16 MiB, and lose most of it again, on the connection that all
 groups share. Delaying the acknowledgement wastes nothing.
 
-Status, the console, `locks` and `conflicts` read sessions, leases and conflicts, never the names.
+Status, the console, `locks` and `conflicts` read sessions, leases and conflicts, never the names. `status` took 30 ms and the last two one round trip; the console was not run.
 
 ## Pebble's options
 
@@ -55,7 +55,7 @@ None of the 47,000 opens in these runs failed.
 |---|---|---|---|
 | Hub node with every shard | 389 B | 19.4 GB | 97 GB |
 | Archive | 368 B | 18.4 GB | 92 GB |
-| Filer's catalog | 436 B | 22 GB | 110 GB |
+| Filer's catalog | 430 B | 21.5 GB | 108 GB |
 | Refilling a node; restoring one | | 9 and 8 minutes | 46 and 38 minutes |
 
 `fill` left 1,050 bytes per entry at 2.8 million. The difference is the feed and the archive's ring of changed keys, which are capped per shard (256 MiB and 262,144 log entries,
