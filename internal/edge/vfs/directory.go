@@ -184,7 +184,7 @@ func (fs *FileSystem) callDirectoryOperation(op *operation, name *lockedName, re
 	// An interrupted call would report a failure for an operation that the hub still applies.
 	response, err := fs.call(&operation{start: op.start}, fs.getShard(name.key.DirectoryID), request, directoryTimeout)
 	if err != nil {
-		return convertHubError(err)
+		return convertHubError(convertReadError(err)) // ErrCutOff would be a refusal, and the hub may have applied request
 	}
 	fs.catalog.Put(response.GetDirectory().GetEntries()...)
 	fs.noteCommittedLinks(response.GetDirectory().GetEntries(), nil)
