@@ -17,6 +17,7 @@ const (
 	reopenWindow   = 2 * time.Second        // "Within about a second of the same user's close."
 	recoveryTime   = 5 * time.Second        // From a repair until work resumes. The target is 3 s on an idle cluster.
 	syncDelay      = 500 * time.Millisecond // The release of a handle is not acknowledged, so a crash can lose it.
+	midSaveTimeout = 30 * time.Second       // Other offices "are refused for up to 30 s" after a temporary file.
 	labelDelay     = 10 * time.Second       // "A version that is 10 s out of date is labeled stale."
 )
 

@@ -28,6 +28,9 @@ const (
 
 var styles = []string{styleAutoCAD, styleInPlace, styleExcel, styleLibreOffice, styleNoHandle, styleWord, styleTruncate}
 
+// stylesWithGap remove the document before they rename its replacement.
+var stylesWithGap = []string{styleAutoCAD, styleExcel, styleWord}
+
 const (
 	documentCount = 400
 	projectCount  = 20

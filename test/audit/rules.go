@@ -79,7 +79,7 @@ func (c *checker) getRemovals() map[string][]event {
 func (c *checker) findInterruptedSave(observation event) (latest event) {
 	vulnerableStyles := []string{styleInPlace, styleTruncate}
 	if observation.Error == "ENOENT" {
-		vulnerableStyles = []string{styleAutoCAD, styleExcel, styleWord}
+		vulnerableStyles = stylesWithGap
 	}
 	deadline := observation.Start - clockTolerance
 	if observation.Kind == kindRead {
@@ -357,18 +357,35 @@ func (c *checker) mayBeUnseen(replaced, next event) bool {
 		hasFailedDownload := slices.ContainsFunc(c.byKind[kindRead], func(read event) bool {
 			return read.Session == next.Session && c.hasFault("", read.Start, read.End, faultStore)
 		})
-		return next.Parent != replaced.Content || hasFailedDownload || c.hasFault(next.Office, lastSave.Start, next.End, disconnections...)
+		mayLackRecord := lastSave.Content == "" && c.hasFault(next.Office, 0, next.End, faultStandby)
+		return next.Parent != replaced.Content || hasFailedDownload || mayLackRecord || c.hasFault(next.Office, lastSave.Start, next.End, disconnections...)
 	case styleTruncate:
 		readTime := c.getSessionStart(next)
 		return slices.ContainsFunc(c.byKind[kindSave], func(other event) bool {
 			if other.Error != "" {
 				other.End += reopenWindow // Its temporary file remains.
 			}
-			return other.Office == next.Office && other.Transport == next.Transport && other.User == next.User && other.overlaps(readTime, next.Start) &&
-				path.Dir(other.Path) == path.Dir(next.Path) && path.Ext(other.Path) != styleTruncate && path.Ext(other.Path) != styleInPlace
+			return other.overlaps(readTime, next.Start) && hasTemporaryBeside(other, next)
 		})
 	}
 	return false
+}
+
+// hasTemporaryBeside reports whether save creates a temporary file as the user of e, in the directory of e.
+func hasTemporaryBeside(save, e event) bool {
+	return save.Office == e.Office && save.Transport == e.Transport && save.User == e.User && isDocument(save.Path) &&
+		path.Dir(save.Path) == path.Dir(e.Path) && path.Ext(save.Path) != styleTruncate && path.Ext(save.Path) != styleInPlace
+}
+
+// mayBeMidSave reports whether a user who has closed the file of open wrote a temporary file beside it, which can still replace it.
+func (c *checker) mayBeMidSave(open event) bool {
+	return slices.ContainsFunc(c.holds[open.Path], func(hold event) bool {
+		return hold.Office != open.Office && hold.overlaps(open.Start-midSaveTimeout, open.End) && slices.ContainsFunc(c.byKind[kindSave], func(save event) bool {
+			// These styles fail in a rename to their own document, and a session that fails removes its owner files.
+			isLeftOver := save.Error != "" && save.Path != open.Path && path.Ext(save.Path) != styleNoHandle && path.Ext(save.Path) != styleLibreOffice
+			return save.overlaps(hold.Start, hold.End+reopenWindow) && (save.End > open.Start || isLeftOver) && hasTemporaryBeside(save, hold)
+		})
+	})
 }
 
 // checkIntegrity requires whole saves of the same document. As on a local disk, a reader can see her own office's
@@ -396,12 +413,24 @@ func (c *checker) checkPresence(v *verdict) {
 		if e.Error != "ENOENT" {
 			continue
 		}
-		hasGap := slices.Contains([]string{styleAutoCAD, styleExcel, styleWord}, path.Ext(e.Path))
+		hasGap := slices.Contains(stylesWithGap, path.Ext(e.Path))
 		isConcurrent := hasGap && slices.ContainsFunc(c.writesByPath[e.Path], func(write event) bool {
 			return write.Office == e.Office && write.Parent != "" && write.overlaps(e.Start-clockTolerance, e.End+clockTolerance)
 		})
-		v.require(isConcurrent || c.findInterruptedSave(e).Content != "", "a document is missing", e)
+		isOwnSave := slices.ContainsFunc(c.getUnfinishedSaves(e), func(save event) bool { return hasTemporaryBeside(save, e) })
+		v.require(isConcurrent || isOwnSave || c.findInterruptedSave(e).Content != "", "a document is missing", e)
 	}
+}
+
+// getUnfinishedSaves returns the saves of the path of e that a filer's failure can have stopped between their renames,
+// and that their applications may still finish.
+func (c *checker) getUnfinishedSaves(e event) []event {
+	return slices.DeleteFunc(slices.Clone(c.writesByPath[e.Path]), func(save event) bool {
+		return save.isAcknowledged() || save.Parent == "" || save.Start > e.End || !slices.Contains(stylesWithGap, path.Ext(e.Path)) ||
+			!slices.ContainsFunc(c.getOutages(save.Office, faultFiler), func(outage event) bool {
+				return outage.overlaps(save.Start, save.End+reopenWindow) && e.Start < outage.End+midSaveTimeout
+			})
+	})
 }
 
 // checkNamespace requires that no acknowledged move or removal is undone, unless its lease can have expired.
@@ -463,9 +492,9 @@ func (c *checker) checkSaveProgress(v *verdict) {
 }
 
 // hasShareModeConflict reports whether Samba can have refused e because of one of others. On any SMB server, a rename
-// or deletion excludes a reader who does not share delete access.
+// or deletion excludes a reader who does not share delete access, and a rename fails while a stream of the file is open.
 func hasShareModeConflict(e event, others []event) bool {
-	return (e.Error == "EACCES" || e.Error == "DELETE_PENDING") && e.Transport == transportSMB && slices.ContainsFunc(others, func(other event) bool {
+	return (e.Error == "EACCES" || e.Error == "DELETE_PENDING" || e.Error == "EPERM" && e.Kind == kindSave) && e.Transport == transportSMB && slices.ContainsFunc(others, func(other event) bool {
 		return other.Path == e.Path && other.Office == e.Office && other.Transport == transportSMB && other.overlaps(e.Start, e.End)
 	})
 }
@@ -485,7 +514,7 @@ func (c *checker) checkRefusals(v *verdict) {
 		case e.Error == "EHOSTUNREACH":
 			hasCause = isCutOff || c.hasFault("", e.Start, e.End+recoveryTime, faultStore)
 		case e.Error == "EACCES" && e.Kind == kindOpen:
-			hasCause = isCutOff || c.mayBeLocked(e)
+			hasCause = isCutOff || c.mayBeLocked(e) || c.mayBeMidSave(e) || len(c.getUnfinishedSaves(e)) > 0
 		default:
 			hasCause = hasShareModeConflict(e, c.writesByPath[e.Path])
 		}
