@@ -51,7 +51,7 @@ On one machine (8 cores, four offices at 30 to 250 ms), faults of links, filers,
 three pairs, MinIO and the SMB clients; no added delay), filers and hub nodes lose power and their unsynced writes, links are cut and MinIO is killed.
 Enrollment worked as `docs/operations.md` says. The machines had no systemd, so the package and its units were not tested.
 
-## Results
+## First round
 
 | Commit | Machines | Runs | Faults | Write-opens | Acknowledged saves | Lost | Torn |
 |---|---|---|---|---|---|---|---|
@@ -78,28 +78,13 @@ measured. Those stalls exposed findings 1 and 2. The later runs had none like th
 For finding 1, 64 variations of the stall, the cut and the failover all kept the copy, and so did a replay through Samba. Each had put the long
 stall into the wrong save. Reading every caller of `noteSave` found the discarded result.
 
-### Open
-
-The checker still reports these. None loses work. The counts are from the last three runs, with 46,799 saves.
-
-| Finding | Count |
-|---|---|
-| A needless conflict copy, nearly always after a save that truncates through a second handle while its user has a temporary file in the directory. The filer cannot tell that from a copy of the temporary file. | 12 |
-| A refused write-open of a closed file. In the case that was traced, a failed save's temporary file kept the lock, as it may for 30 s. | 10 |
-| A save that closes its document loses it to another office, or times out over SMB. | 4 |
-| A read-only open on the mount failed with `EACCES`, probably by the fix of finding 6. | 2 |
-| A reopen that the checker cannot match to an earlier handle after both filers had failed, and a connection reset outside any fault. Not explained. | 3 |
-| A conflict copy keeps its first user's name after a colleague's save has replaced its content. | 1 |
-
 ### Where the documentation was wrong
 
-- Over SMB, an uncached directory in a cut-off office is a missing path, not `HOST_UNREACHABLE`. One office saw that for every document for 22 s, when
-  its link was cut just after a takeover by a machine that had been out of sync.
 - Removing a file that a colleague has open turns her later saves into a conflict copy.
 - Work that arrives for a removed directory restores the directory.
 - A handle that died with its filer counts as open for one more term, so its user's reopen can show her branch.
 
-The checker accepts all four. The last also covers every session that overlaps a fault of its office's standby, which is more than necessary.
+The design mandates all three. The documentation now states them, and the checker accepts them.
 
 ### Where the client or the checker was wrong
 
@@ -109,3 +94,40 @@ The checker accepts all four. The last also covers every session that overlaps a
 - A save without a handle, or the creation of a missing document, is newer than the head that it replaces without deriving from it.
 - `os.Remove` tries `rmdir` after a failed `unlink`. One file was reported lost after a removal that had returned `ENOENT`. Its filer was failing
   changes with `EROFS` at the time, so the `unlink` presumably took effect without being acknowledged. The client now records the first error.
+
+## Second round
+
+The first round left these findings in its last three runs, with 46,799 saves. None lost work. They were traced, and the checker's exceptions reviewed,
+independently of the checker's author.
+
+| Finding | Count | Cause | Outcome |
+|---|---|---|---|
+| A reopen without an earlier handle, after both filers had failed | 3 | The client had not recorded a write-open whose read then failed. The handle did exist. | Client error |
+| The same, 17 s after her close, while another office had the file open | 1 | The restart reset her idle timer. Her save became a conflict copy. | Fixed in 65bbb33 |
+| A read-only open failed with `EACCES` | 2 | The fix of finding 6 | Fixed in 65bbb33 |
+| A colleague's save replaced the content of a conflict copy | 1 | Two users shared one session ID. | Fixed in 65bbb33 |
+| A save that closes its document lost it | 4 | All were LibreOffice saves that overlapped a recall. That they stalled for over 100 ms is inferred from their durations. | 1 s since 65bbb33; a documented limit |
+| A closed file was refused | 9 | Each followed a failed save in its directory, which left a temporary file. | Narrowed in 65bbb33; a documented limit |
+| A needless conflict copy | 12 | In 10, the user who replaced the version had a temporary file in the directory. One was not needless, and one was not traced. | Narrowed in 65bbb33; a documented limit |
+| A connection reset outside any fault | 1 | The connection led to a machine that had lost power 15 s earlier, which is the client's keep-alive interval. | Checker error |
+| An uncached directory was a missing path over SMB | | Samba maps every error but `EACCES` on the directories of a path to `OBJECT_PATH_NOT_FOUND`. | Fixed in 5e1c080 |
+
+`edit-session-lifetime.md` and `seen-versions.md` have the new rules. For the last row, `EACCES` would have been the smaller change, but sends
+users to look at permissions. Samba gets a placeholder directory instead, and fails on the last component, whose error it passes on.
+
+I first looked for the temporary files beside the saves that the checker printed, and found almost none. The checker printed the save in the copy, and
+the cause lies in the save that replaced it.
+
+### Exceptions in the checker
+
+| It accepted | It accepts now |
+|---|---|
+| Any failed save, early grant or conflict copy during a fault of the standby | The same only if the link, the hub or the object store also failed. On separate machines the roles are not recorded, so this applies on one machine only. |
+| A reopen, or a grant after one term, for any session that overlapped a filer's fault | Only if its handle failed, was closed within 0.5 s of the fault's start, or was closed on a resumed primary. One reopen ends the exception. |
+| The loss of any save of a file that somebody removed | A removal in another office must come after the save, and after its cut if the lease had expired. |
+| Any conflict copy of an editor without a handle | Only if the replacing save did not derive from it, or her read cannot count. |
+| Any refused read during a filer's fault | Only a share-mode conflict. |
+| `ENOENT` whenever the document's directory was missing too | Only on a mount point with nothing mounted. |
+
+The checker was also relaxed, for the limits in `docs/guarantees.md` and for three behaviors of any SMB server: the keep-alive interval, `DELETE_PENDING`,
+and a refused rename while a stream is open. Its refusal rule remains wide: a fault in any office that ever opened the file excuses a refusal.

@@ -60,6 +60,6 @@ therefore made a needless copy: 12 in 21,496 saves. And a temporary file older t
 The read is now void if one of those very files replaces the document, or if she writes, beside one, through a handle that has not read.
 A save that copies its temporary file to a second one after reading the document is no longer recognized; none in the traces does.
 
-The second condition made 11 needless copies in the audit's 46,799 saves. In most of them the user had tried to rename the temporary file to another
+The second condition made 10 needless copies in the audit's 46,799 saves. In most of them the user had tried to rename the temporary file to another
 document, so such a file no longer counts. The others cannot be told from a copy over the document. Comparing the bytes was rejected: a save that
 falls back to rewriting in place can produce other bytes, and would then overwrite silently.
