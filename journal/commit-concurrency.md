@@ -19,4 +19,6 @@ chosen with one office draining. My inference is that ten such backlogs delayed 
 
 96, because a wrong refusal is worse than a slow drain. Awaited groups and new directories may exceed it. At 250 ms, the commits of
 5,000 copied files still end 1.25 s after the copy (1.26 s before). The other offices' p99 during the drain remains 1.4 to 2.8 s, over six
-times their calm figure. A fixed limit per office does not bound the hub's total; admission control at the hub was not tried.
+times their calm figure. A fixed limit per office does not bound the hub's total.
+
+On separate machines both figures turned out to come from the shared CPU. See `hub-admission.md`, which also bounds the total.

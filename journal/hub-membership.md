@@ -26,7 +26,29 @@ it at once would turn a planned removal into a failure of one replica.
 run, 168 creates had no failure and the longest took 1.1 s, about one election timeout. My first version of that test reported a longest
 create of 46 ms, which was too good: its four directories were under directory leases, so the opens did not wait for the hub.
 
+## On separate machines
+
+`leasefs-bench grants --rate 3000 --commit-percent 10 --files 50000` ran while three 8-core nodes grew to nine, one every 8 s, and the first six
+were then removed one after another. Each of the nine led one or two shards, and each of the last three five or six.
+
+The first run had 535 wrong refusals. A node was revoked while offices still used it. They moved only once it had lost all its leaders, tried one
+other node a second, and often found another removed one. After 3 s they looked unreachable. The test with one filer could not show this, since
+nobody recalled its leases.
+
+A leaving node now tells its offices to move and is revoked no sooner than 3 s later. An office on such a node tries five others a second.
+Reading the code showed one more delay: a replica that had left a group ignored hints of a later leader until its own election timeout.
+
+| | Failed or refused | Longest grant of a free name | Longest grant after a recall |
+|---|---|---|---|
+| Before, one run | 535 | 8.3 s | 9.1 s |
+| After, three runs of 375,000 grants | 0, 0, 0 | 0.9, 0.7, 1.0 s | 3.9, 3.8, 3.5 s |
+
+About 9,000 calls in each run, long polls included, ended with their connection and were repeated. I did not trace the slow recalls. They come in
+steps of a second, which suggests that a recall goes to the poll of a closed connection and waits for its repetition.
+
 ## Left as it is
+
+Offices stay on the node that they use when others are added.
 
 Placement rotates the sorted names, which spreads leaders exactly but moves more replicas than consistent hashing would. A replica
 that has moved away is not deleted: a member that forgets its log can give its vote to a lagging node that still has the old

@@ -56,3 +56,16 @@ One shard was faster in every run, and so were its saves, which never reach the 
 office keeps three long polls on every shard, and a busy feed returns them sixteen times as often. At 50 opens a second no shard is
 near its limit, and sharding buys nothing. The default stays 16, because the count cannot be changed later and a tree of 50 million
 files needs the smaller snapshots. One poll per office for all shards would remove the cost; it has not been built.
+
+## One shard against sixteen on separate machines
+
+`leasefs-bench grants` on five 8-core nodes, as in `hub-throughput.md`. The runs with one shard had 30,000 or 40,000 files instead of 100,000.
+
+| Grants a second | 1 shard | 16 shards | 64 shards |
+|---|---|---|---|
+| At `9ecbe1b`, one run, other machines | 3,602 | 7,874 | 7,834 |
+| At `81f90de` | 10,499, 10,978, 10,066 | 23,249, 22,045, 24,964 | Not measured |
+
+One shard is limited by its single apply task: its leader used under half of its machine. It carries 200 times the firm's peak and twice the
+headroom. With 16, the nodes' CPU is the limit. More shards cannot split the busiest directory, which has 13% of this traffic. The default stays 16, which
+gives each of nine nodes a leader; the size of the tree decides whether more are needed.
