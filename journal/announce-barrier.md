@@ -34,7 +34,7 @@ Optional names are not announced by their grant, because a batch of 500 would wa
 The cost that grows is the fan-out. Each announcement answers the poll of every office on that shard, at most once per
 round trip. Ordinary changes are coalesced for 20 ms, and the last megabyte of the feed is decoded once for all polls.
 By calculation, 400 offices with creations in all 16 shards at all times would make 64,000 polls a second at 100 ms.
-That is where option 2, or one poll for all shards, would win.
+That is where option 2, or one poll for all shards, would win. The latter has since been built; see `feed-fan-out.md`.
 
 ## Details that mattered
 
