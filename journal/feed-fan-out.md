@@ -20,7 +20,7 @@ landed between the runs, so only steps 1 and 5 were measured nearly by themselve
 | 5. A busy feed has its own connection (`a378ffd`) | Bytes down at the ordinary load: 502 to 242 MB a minute. The mirrors of the control connection had sent the feed three times. |
 
 I expected the relay to halve the hub's CPU time with 40 offices. It did not: at ten times the load the largest item is applying commits, and at the ordinary load
-it is the many small messages between hub nodes. Its gain shows with more offices: ten times as many cost 1.9 times the hub CPU (8.8 cores against 4.6). The old design
+it is the many small messages between hub nodes. Its gain shows with more offices: ten times as many cost 1.9 times the hub CPU (8.8 cores against 4.7). The old design
 was not run with 400.
 
 Steps 4 and 5 each brought a bug that a review found. A filer acknowledged a directory move that it could still lose in a crash (`5525b1b`), and the feed's connection

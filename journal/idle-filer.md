@@ -45,3 +45,32 @@ Three hub nodes together used 13% of a core with one idle office and 47% with 21
 renews 16 shards, and each shard confirms its leadership with a quorum. Concurrent confirmations share a round, so
 the cost per office should fall with their number. An idle office sends 550 and receives 660 bytes a second. Each commit in a
 directory costs every other office 383 bytes down and 88 up.
+
+## Second round
+
+On one-core machines of their own, 35 s after a peak, primaries used 1.15% of a core and 77 MB of private memory. The transport's new mirrors
+then took the figure to 1.9% on the shared machine, because they copied every heartbeat twice for ten minutes after any loss.
+
+An idle primary made 230 context switches a second for about 20 events, so the cost is the runtime's waking and parking of threads. Each
+row is a side-by-side run on the loaded 32-core machine, whose level drifts, so compare only within a row.
+
+| Change | Primary, before and after |
+|---|---|
+| The clock through a raw system call | 1.34%, 1.25% |
+| `GOMAXPROCS=1` (not kept: it would have to be undone at the first request) | 1.34%, 0.87% |
+| The raw call, pair heartbeats of 480 ms after 30 idle seconds, and no Pebble disk timers, against `9ecbe1b`; six runs | 1.27 to 1.62%, 0.88 to 1.16% |
+| The local cluster asks a quiet primary for its status every 10 s. This removes measuring overhead, not product cost. | 1.04 to 1.16%, 1.03 to 1.10% |
+
+Mirrors now close after two minutes without work. The slower heartbeat adds up to 0.56 s to the failover of an idle office.
+
+For memory, the filer's memtables went from 16 to 4 MB, the block cache is evicted with the other buffers, and a regular expression with `{0,255}` over Unicode
+classes, which took 4 MB in every process, became a length check. With `GOMAXPROCS=4`, 170 s after the work:
+
+| Primary | CPU | Private | Resident |
+|---|---|---|---|
+| Fresh | 1.03 to 1.10% | 15 MB | 45 MB |
+| After 300 write-opens in two offices | 1.00 to 1.05% | 38 MB | 70 MB |
+| After 1,500, before the last two changes | 1.3% | 64 MB | 95 MB |
+
+The standby uses 0.5% and 50 to 60 MB. So CPU time fell by 30% and sits at the target, not under it, and a primary that has worked stays above 60 MB: 31 MB is the
+program's file, and the rest is the memtables, one 1 MB buffer per FUSE reader, and a fragmented heap.
