@@ -81,6 +81,9 @@ linger above applies too, so such a member may rename but not write-open. My fir
 timer. A failover reset the timer, and the fault test found a write-open of a stale branch 36 s after a failed save. The state is now a flag, and a suspended
 member is not replicated.
 
+What remains: a program that has closed its document and has no temporary file yet can lose the lock to a recall after 100 ms. The filer cannot see a stall
+on her computer, nor a rename that holds one directory's lock while it waits in the kernel for another.
+
 ## `ESTALE`
 
 A write-open that brings a new version returns `ESTALE` if a reader has the old node open or the owner has changed. The kernel

@@ -133,6 +133,8 @@ exist only as conflict copies. I also briefly let any office's outage excuse suc
 | 20 | A needless copy after a directory move | `seen-versions.md` | The record follows the directory |
 | 21 | A write-open of a stale branch, and one refused save | Two mistakes in my own fix of bug 8 (`edit-session-lifetime.md`) | |
 | 22 | Saves were uncommitted 7 s later on a healthy link, and a cut made them conflict copies | A group uploaded its saves one after another, at a round trip or more each. Colleagues saved faster than that, so each group was longer than the last | Saves of up to 1 MiB upload concurrently |
+| 23 | A save displaced another office's commits into a conflict copy | The kernel also locks a directory that it moves, and the filer did not count that as a stall | It counts |
+| 24 | `ESTALE` again, in an open that took 5 s during a move | Probably the reservation for the second attempt expired while that attempt waited | An attempt is classified when it starts |
 
 ## Blind spots
 
