@@ -36,6 +36,31 @@ kinds looked independent of the faults:
   editor that holds no handle had read that save. After an outage such a read does not count as having seen it, so the
   copy is intended, and the checker allows it only when it knows of the outage.
 
+## The full hour
+
+`leasefs-faults run --soak 61m --documents 30 --loss` now draws the faults itself, so the checker knows them, and samples each node every minute.
+It ran once, on a 4-core virtual machine with MinIO, three offices, a 10 s term and a 200 MB cache: 739 faults, 27,491 saves, 94,888 reads, 2,364 new files and
+684 directory moves. The build had the fixes up to bug 16 of `fault-test.md`. Medians over the nodes and minutes, in MB where not said:
+
+| Minutes | Hub heap | Hub private | Hub goroutines | Hub descriptors | Filer heap | Filer private | Filer goroutines | Filer descriptors | Filer log, KB | Leases per office |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1–10 | 264 | 534 | 505 | 90 | 101 | 189 | 402 | 61 | 46 | 144 |
+| 11–20 | 299 | 586 | 662 | 124 | 147 | 303 | 456 | 63 | 115 | 224 |
+| 21–30 | 311 | 625 | 585 | 114 | 144 | 304 | 474 | 62 | 182 | 331 |
+| 31–40 | 323 | 646 | 698 | 130 | 143 | 268 | 458 | 63 | 249 | 377 |
+| 41–50 | 328 | 656 | 625 | 113 | 139 | 289 | 506 | 63 | 309 | 430 |
+| 51–60 | 326 | 668 | 602 | 118 | 146 | 299 | 577 | 65 | 383 | 502 |
+
+The filers' memory and descriptors are level after 20 minutes, and the hub's heap after 40. The hub's private memory still rose by 2% in the last ten minutes.
+The filers' median of goroutines rose in the last 20 minutes, but their minima did not (164 to 394 in the first ten minutes, 178 to 462 in the last), so I take it for work in progress.
+
+Two columns do not level off. Logs grow by 7 KB a minute with the faults. Leases grow by 7 a minute, which fits this workload's new files:
+an office keeps the lease of a file that only it has written, up to 200,000 idle ones.
+
+The checker reported 68 violations, and no lost save of an edited document. Three were bug 20. Four were stale misses, of which the three that it printed came from a paused
+machine. The rest concern new files that the checker of that build could not find or attribute, the symptom of bug 19; for those that it did not
+list at all, this run does not show that the conflict copy existed. The soak was not repeated with those fixes or with the later speed changes.
+
 ## Not run
 
 The test of 100 and 400 pairs on one machine. The machine never had the capacity free. The largest cluster that I measured
