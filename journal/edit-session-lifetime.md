@@ -81,6 +81,10 @@ linger above applies too, so such a member may rename but not write-open. My fir
 timer. A failover reset the timer, and the fault test found a write-open of a stale branch 36 s after a failed save. The state is now a flag, and a suspended
 member is not replicated.
 
+One reopen in 34,397 saves was refused directly after its rename, with no stall that the filer could see; the machine's load average was about 25.
+An application that closed its document in order to replace it now gets 300 ms to reopen, about what the commit takes in any case. A full second
+would cover more, but delays every hand-off after a program that saves and exits.
+
 What remains: a program that has closed its document and has no temporary file yet can lose the lock to a recall after 100 ms. The filer cannot see a stall
 on her computer, nor a rename that holds one directory's lock while it waits in the kernel for another.
 

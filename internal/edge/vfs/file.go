@@ -222,7 +222,7 @@ func (fs *FileSystem) attachHandle(writer *handle, session *session) {
 		session.members = append(session.members, &member{idleTimer: fs.newIdleTimer(writer.uid)})
 	}
 	joined := session.getMember(writer.uid)
-	joined.isRecovered, joined.isSuspended = false, false
+	joined.isRecovered, joined.isSuspended, joined.isReopenExpected = false, false, false
 	if session.handleCount++; session.handleCount == 1 && !session.isRecovered() {
 		session.user = writer.user // a refusal names whoever has the file open
 	}

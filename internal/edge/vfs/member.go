@@ -19,7 +19,8 @@ type member struct {
 	temporaries []*api.TemporaryFile
 	// isSuspended is set once only those files keep her a member, or if she had no handle at a failover. She may
 	// finish the save, but a write-open or the next failover ends the membership.
-	isSuspended bool
+	isSuspended      bool
+	isReopenExpected bool // her application closed the document in order to replace it, and has replaced it
 	// isRecovered keeps the lock of a user whose handle was lost in a failover, until she is back or a term has passed.
 	isRecovered bool
 }

@@ -15,6 +15,8 @@ const (
 	// handOffDelay is the idle time after which a recall ends an edit session that has no open handle.
 	// It spans the moment in which an application has closed the document in mid-save.
 	handOffDelay = 100 * time.Millisecond
+	// reopenDelay replaces it after a save by rename, whose commit takes about as long.
+	reopenDelay = 300 * time.Millisecond
 	// maxHandOffDelay stops a series of local edits from starving a recall, once it has had more
 	// than the maxSaveSteps of any single save.
 	maxHandOffDelay = time.Second
@@ -147,6 +149,8 @@ func (fs *FileSystem) computeHandOffDelay(key namespace.Key, recallTime time.Dur
 	delay := handOffDelay
 	if session.closesBeforeSaving {
 		delay = sessionLinger
+	} else if slices.ContainsFunc(session.members, func(joined *member) bool { return joined.isReopenExpected }) {
+		delay = reopenDelay
 	}
 	return delay - fs.measureSessionIdleTime(session), session.newRefusal()
 }

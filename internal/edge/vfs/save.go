@@ -154,7 +154,7 @@ func (fs *FileSystem) markAsSave(record *oplog.Record, session *session, directo
 	mutation := record.Mutation
 	mutation.IsSave, session.hasSaved = true, true
 	if joined := session.getMember(mutation.GetUser().GetUid()); joined != nil {
-		joined.temporaries = nil
+		joined.isReopenExpected, joined.temporaries = len(joined.temporaries) > 0 && !joined.hasFileOpen(), nil
 	}
 	if !session.isTemporary && !session.isCompanion {
 		mutation.PreserveVersionId = fs.noteSave(mutation.GetUser(), directory, session.key, mutation.GetInode())

@@ -132,6 +132,22 @@ func TestTemporaryFileKeepsTheLockWhileTheApplicationStalls(t *testing.T) {
 	})
 }
 
+func TestSaveByRenameKeepsTheLockUntilItsReopen(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		first, second, handle := f.startEdit()
+		first.write("sav.tmp", "hers")
+		first.close(handle)
+		first.rename("sav.tmp", "plan.dwg")
+		err := second.startWriteOpen("plan.dwg")
+		f.world.Sleep(250 * time.Millisecond)
+		handle, _ = first.edit("plan.dwg")
+		f.world.Sleep(time.Second)
+		f.requireRefusal(*err, "leeds")
+		first.close(handle)
+		require.Less(t, f.measure(func() { second.edit("plan.dwg") }), 4*roundTrip)
+	})
+}
+
 func TestLeftoverTemporaryFileDoesNotKeepTheLock(t *testing.T) {
 	runFirm(t, func(f *firm) {
 		first, second, handle := f.startEdit()
