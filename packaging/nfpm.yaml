@@ -19,5 +19,6 @@ contents:
   - {src: packaging/*.toml, dst: /usr/share/leasefs/}
   - {src: packaging/alerts.yml, dst: /usr/share/leasefs/alerts.yml}
   - {src: packaging/keepalived.conf, dst: /usr/share/leasefs/keepalived.conf}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/leasefs/CHANGELOG.md}
   - {src: docs/*.md, dst: /usr/share/doc/leasefs/}
   - {dst: /etc/leasefs, type: dir}
