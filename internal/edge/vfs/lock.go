@@ -125,7 +125,7 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 			fs.drainName(key)
 			fs.sealGroupHeldByCaller(op, key)
 			err = fs.waitForHandOff(op, shard, fs.changed, func() bool { return !fs.isBehindOthers(key) })
-		case fs.coverName(key) != nil && fs.isLeaseValid(key) && !fs.hasDoomedRecords(key):
+		case fs.coverName(key) != nil && fs.isLeaseValid(key) && !fs.hasRecordsToBeRejected(key):
 			name.fence = fs.getFence(key)
 			fs.pinName(op, key)
 			if err = fs.confirmLease(op, name, isGranted); errors.Is(err, filesystem.ErrCutOff) {
@@ -139,7 +139,7 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 		case fs.isInsideUnsentDirectory(key):
 			fs.pinName(op, key)
 			return fs.confirmEpoch(name)
-		case fs.getLease(key) != nil && fs.catalog.Get(key) != nil && !fs.hasDoomedRecords(key):
+		case fs.getLease(key) != nil && fs.catalog.Get(key) != nil && !fs.hasRecordsToBeRejected(key):
 			err = fs.waitUntil(op, shard, fs.changed, func() bool { return fs.getLease(key) == nil || fs.catalog.Get(key) == nil || fs.isLeaseValid(key) })
 		default:
 			err = fs.acquireForUser(op, key)
@@ -150,7 +150,7 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 			continue
 		}
 		if errors.Is(err, filesystem.ErrCutOff) {
-			if fs.coverName(key) != nil && fs.isLeaseValid(key) && !fs.hasDoomedRecords(key) && name.fence == 0 {
+			if fs.coverName(key) != nil && fs.isLeaseValid(key) && !fs.hasRecordsToBeRejected(key) && name.fence == 0 {
 				continue
 			}
 			return fs.lockWhileCutOff(op, name)
@@ -206,7 +206,7 @@ func (fs *FileSystem) isTemporaryName(uid uint32, key namespace.Key) bool {
 // saves that will not become the head.
 func (fs *FileSystem) isBehindOthers(key namespace.Key) bool {
 	running := fs.recalls[key]
-	return running != nil && running.isAccepted || fs.hasDoomedRecords(key)
+	return running != nil && running.isAccepted || fs.hasRecordsToBeRejected(key)
 }
 
 // sealGroupHeldByCaller precedes a wait of op for the commits of key. A group that also removes another name is
@@ -221,9 +221,9 @@ func (fs *FileSystem) sealGroupHeldByCaller(op *operation, key namespace.Key) {
 	}
 }
 
-// hasDoomedRecords reports whether key has uncommitted records of an ended session that the hub will reject.
+// hasRecordsToBeRejected reports whether key has uncommitted records of an ended session that the hub will reject.
 // Opening them would not show the latest commit.
-func (fs *FileSystem) hasDoomedRecords(key namespace.Key) bool {
+func (fs *FileSystem) hasRecordsToBeRejected(key namespace.Key) bool {
 	queue := fs.log.GetQueue(key)
 	if len(queue) == 0 || fs.getSession(key) != nil {
 		return false

@@ -38,7 +38,7 @@ func (fs *FileSystem) GetLabel(id filesystem.NodeID) (label filesystem.Label, er
 		shard := fs.getShard(labeled.key.DirectoryID)
 		isCurrent := fs.tenure.State().Mode != replica.ModeAlone &&
 			(fs.isFresh(shard) || fs.isLeaseValid(labeled.key) && fs.tenure.IsTermConfirmed(shard.standby, shard.term))
-		label.MayBeStale = label.IsBranch || fs.hasDoomedRecords(labeled.key) || !isCurrent
+		label.MayBeStale = label.IsBranch || fs.hasRecordsToBeRejected(labeled.key) || !isCurrent
 		return nil
 	})
 	return label, err
