@@ -60,6 +60,10 @@ All 29 mutations were caught with these checks, the slowest after 3,091 seeds.
 | `audit`: share modes, restored directories, reopens on a branch | Excused | Justified by the design |
 | `audit`: sessions | Skipped whenever the pool directory was missing | **Too wide**: it hid a wrong `ENOENT`. It now tests the file system type. |
 | `audit`: reopens | Any session near a filer fault lasted a term longer | **Too wide**. It now needs a handle that can have been lost. |
+| `audit`: lost handles | Includes a handle that was open when the primary was paused | Justified |
+| `audit`: refusals, presence | For 30 s, a temporary file beside a closed document excuses a refusal, and a user's own interrupted save excuses `ENOENT` | Matches `docs/guarantees.md`. It is a product trade-off, since the design counts such a refusal against the open wait. |
+| `audit`: causes | Any earlier fault of the standby excuses an unseen-head copy at a user's first save without a handle | **Wider than its cause**, which is a lost disk or an absent partner. It can hide a needless copy, but no loss. |
+| `hub` admission test | Another office's commit may follow 70 of a backlog of 300, not 40; an open and an awaited commit 38 | Justified. That commit enters the second window of 32, in which the order is free. |
 
 ## Design
 
