@@ -73,7 +73,7 @@ func newChecker(events []event, term time.Duration) *checker {
 	}
 	// Without its standby, a filer needs the hub and the object store for each save.
 	for index, fault := range c.byKind[kindFault] {
-		if fault.Detail == faultStandby && c.hasFault(fault.Office, fault.Start, fault.End, faultCut, faultLink, faultHub, faultStore) {
+		if fault.Detail == faultStandby && c.hasFault(fault.Office, fault.Start, fault.End+recoveryTime, faultCut, faultLink, faultHub, faultStore) {
 			c.byKind[kindFault][index].Detail = faultFiler
 		}
 	}

@@ -118,9 +118,10 @@ func (c *checker) isReopen(open event) bool {
 }
 
 // isBranchReopen reports whether open is no grant, but continues an edit session that has lost its lease.
+// A cut-off office labels it only as stale until its first save.
 func (c *checker) isBranchReopen(open event) bool {
 	session := event{Office: open.Office, Start: c.getSessionStart(open), End: open.End}
-	return (open.Label.Branch || !open.Label.Known) && c.isReopen(open) && c.mayHaveLostLease(session)
+	return (open.Label.Branch || open.Label.Stale || !open.Label.Known) && c.isReopen(open) && c.mayHaveLostLease(session)
 }
 
 // mayHaveLostHandle reports whether the handle or the save of e can have been open when its filer failed.
@@ -453,7 +454,11 @@ func (c *checker) checkNamespace(v *verdict) {
 			return e.Error == "" && e.Office != change.Office && strings.Contains(path.Dir(cmp.Or(e.Target, e.Path)), change.Content) &&
 				(e.End > change.Start || c.hasFault(e.Office, e.Start, change.End, disconnections...))
 		})
-		if remaining := entries[change.Content]; !isExempt[change.Content] && !isRestored {
+		// SMB deletes a file at its last close, and reports a failure only to that client.
+		isDeferred := change.Kind == kindRemove && change.Transport == transportSMB && slices.ContainsFunc(c.byKind[kindRemove], func(e event) bool {
+			return e.Error != "" && e.Path == change.Path && e.Office == change.Office && e.Transport == transportSMB && e.overlaps(change.End, change.End)
+		})
+		if remaining := entries[change.Content]; !isExempt[change.Content] && !isRestored && !isDeferred {
 			v.require(!slices.ContainsFunc(remaining, func(entry event) bool {
 				return change.Kind == kindRemove || path.Base(entry.Path) == path.Base(change.Path) || entry.Path != remaining[0].Path
 			}), "a moved or removed entry is back, or exists twice", append([]event{change}, remaining...)...)
