@@ -136,6 +136,23 @@ exist only as conflict copies. I also briefly let any office's outage excuse suc
 | 23 | A save displaced another office's commits into a conflict copy | The kernel also locks a directory that it moves, and the filer did not count that as a stall | It counts |
 | 24 | `ESTALE` again, in an open that took 5 s during a move | Probably the reservation for the second attempt expired while that attempt waited | An attempt is classified when it starts |
 
+The runs below used the stricter checker. Each cluster had five offices and MinIO on its own 4-core virtual machine, at a load average of about 20 to 30.
+The first two builds also logged slow commits.
+
+| Commit | Clusters | Faults | Saves | Findings |
+|---|---|---|---|---|
+| 25382a1 | 4 | about 1,040 | 36,413 | 1 refused save (21); 2 copies (22) |
+| e142f4c | 10 | 2,070 | 66,951 | 1 displacement (23); 1 `ESTALE` (24) |
+| b1015b9 | 10 | 1,040 | 34,397 | 1 refused reopen (`edit-session-lifetime.md`) |
+| 7ace5f3 | 10 | 1,040 | 35,087 | The three below; no violation of P1 to P5 |
+
+## Open findings
+
+- Two needless copies, each of a save by `close` that a returning machine sent again. A takeover publishes such a flush record under a new session ID, so the hub can
+  match it only by its version, which the test's retention of 5 s had probably removed. Keeping the former session ID and sequence number in the
+  record would let the hub match it.
+- One `ESTALE` from a directory rename among nested directories that were being moved. It is not traced. Only opens, creates and attribute changes recognize the kernel's second attempt.
+
 ## Blind spots
 
 - P4 is checked to within a heartbeat, or to the last renewal where the filer reported it before the cut. The
