@@ -129,5 +129,26 @@ the cause lies in the save that replaced it.
 | Any refused read during a filer's fault | Only a share-mode conflict. |
 | `ENOENT` whenever the document's directory was missing too | Only on a mount point with nothing mounted. |
 
-The checker was also relaxed, for the limits in `docs/guarantees.md` and for three behaviors of any SMB server: the keep-alive interval, `DELETE_PENDING`,
-and a refused rename while a stream is open. Its refusal rule remains wide: a fault in any office that ever opened the file excuses a refusal.
+The checker was also relaxed, for the limits in `docs/guarantees.md` for a reopen that is labeled stale and not yet as a branch, and for four
+behaviors of SMB: the keep-alive interval, `DELETE_PENDING`, a refused rename while a stream is open, and a deletion that another client's open defers.
+The last two are inferred from overlapping calls. These changes have had no second review. The refusal rule remains wide: a fault in any office that ever opened the file excuses a refusal.
+
+### Runs
+
+| Commit | Machines | Runs | Faults | Write-opens | Acknowledged saves | Lost | Torn |
+|---|---|---|---|---|---|---|---|
+| 4d84f06 | 1 | 3 | 159 | 54,902 | 48,308 | 0 | 0 |
+| 2a5005d | 1 | 3 | 162 | 54,142 | 47,083 | 0 | 0 |
+| 2a5005d | 11 | 1 | 17, with 10 power losses, 3 of them before the load | 12,179 | 10,518 | 0 | 0 |
+| 8aef3b5 | 1 | 3 | 157 | 51,894 | 45,701 | 0 | 0 |
+
+| Finding | Count | Outcome |
+|---|---|---|
+| An empty directory was gone after an `rmdir` that had returned `EACCES`. The link had failed with the request in flight. | 1 | Such a call returns `EHOSTUNREACH` since 897cbaa. |
+| An SMB open found its document missing in the second in which its filer was killed. | 4 | **Open.** Presumably Samba answers from the dead mount before it is killed too. `docs/mount.md` says so, and the checker still reports it. |
+| A user found her document missing, or another office was refused, for 20 to 35 s after a failure had interrupted her save. | 3 | A documented limit. The checker still reports the longest. |
+| A closed file was refused beside a slow or failed save of its user. | 4 | A documented limit. One case does not fit it exactly, and is still reported. |
+| Saves and opens failed with `EROFS` for 2 s longer than the checker allows. A standby with an empty disk rejoined only 8 s after a cut, across an outage of the object store. | 1, with 13 findings | **Open** |
+| A write-open showed an old version, or overlapped another office's. I first took this for a violation of P2 and P3. | 6 | Each was a reopen of a handle that had died with its filer, in a cut-off office, labeled stale. |
+| Of two overlapping SMB deletions, the first succeeded and the second was refused. The file stayed. | 2 | SMB deletes at the last close. |
+| My narrowed rules rejected a close on a resumed primary, and copies after the loss of a standby's disk. | 3 | Checker errors |
