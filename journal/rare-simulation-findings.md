@@ -38,6 +38,12 @@ Seeds change with every commit, so a seed that passes after a fix proves little.
 - Also for 7639, marking a session as lost whenever its commit does not become the head. After a takeover a retried commit
   legitimately returns a later head.
 
+## Outside the simulation
+
+`TestLibreOfficeThroughLinkDrop` failed in 2 of 10 runs: LibreOffice would not open a file that another office had just closed. The lease
+could arrive before the removal of the owner file, which LibreOffice takes for a lock. The hand-off now waits for that one
+removal, and 30 of 30 runs passed. Waiting for every companion would add a round trip to each lease move that follows a close.
+
 ## Two mutations that survived
 
 `release-before-durable` and `standby-skips-fsync` each need two faults within milliseconds of one event. More seeds would not have

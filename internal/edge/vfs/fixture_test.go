@@ -105,6 +105,7 @@ type office struct {
 	content            content.Store // nil selects the firm's
 	// delayResponse, if set, returns an extra delay for the response to a request.
 	delayResponse      func(*api.HubRequest) time.Duration
+	delayRequest       func(*api.HubRequest) time.Duration // likewise, before the hub gets the request
 	isHubWithoutFollow bool
 }
 
@@ -147,6 +148,9 @@ func (f *firm) callHub(officeName string, request *api.HubRequest) (response *ap
 
 func (o *office) Call(request *api.HubRequest, timeout time.Duration) (*api.HubResponse, error) {
 	world, deadline := o.firm.world, o.firm.world.Now()+timeout
+	if o.delayRequest != nil {
+		world.Sleep(o.delayRequest(request))
+	}
 	if o.isHubWithoutFollow && request.GetFollow() != nil {
 		request = &api.HubRequest{}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/edge/companion"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/namespace"
 )
@@ -165,10 +166,16 @@ func (fs *FileSystem) isBeingClosed(open *session) bool {
 }
 
 // drainForHandOff hastens the commits of key and its companions, and reports whether key has none left.
-// The release does not wait for a companion, which the waiter does not need in order to open the document.
+// Of the companions, it waits only for the removal of LibreOffice's owner file, which that program takes for a lock.
 func (fs *FileSystem) drainForHandOff(key namespace.Key) bool {
 	for _, drained := range append(fs.listCompanionKeys(key), key) {
 		fs.drainName(drained)
+	}
+	if slices.ContainsFunc(fs.listCompanionKeys(key), func(other namespace.Key) bool {
+		last := fs.log.GetLast(other)
+		return last != nil && last.IsDeletion() && companion.IsLibreOfficeOwner(other.Name, key.Name)
+	}) {
+		return false
 	}
 	return fs.getSession(key) == nil && fs.log.GetLast(key) == nil
 }

@@ -183,3 +183,24 @@ func TestBackupOfAnInterruptedSaveRefusesNoColleague(t *testing.T) {
 		require.Equal(t, "bob", bob.read("plan.dwg"))
 	})
 }
+
+func TestHandOffFollowsTheRemovalOfLibreOfficesOwnerFile(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		alice, bob := f.leeds.as(1), f.perth.as(2)
+		alice.write("plan.ods", "old")
+		handle, _ := alice.edit("plan.ods")
+		alice.write(".~lock.plan.ods#", "alice")
+		f.settle()
+		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			if request.GetCommit() != nil {
+				return time.Second
+			}
+			return 0
+		}
+		alice.close(handle)
+		alice.unlink(".~lock.plan.ods#")
+		bob.edit("plan.ods")
+		_, err := bob.lookup(".~lock.plan.ods#")
+		require.ErrorIs(t, err, filesystem.ErrNotFound)
+	})
+}
