@@ -145,6 +145,7 @@ The first two builds also logged slow commits.
 | e142f4c | 10 | 2,070 | 66,951 | 1 displacement (23); 1 `ESTALE` (24) |
 | b1015b9 | 10 | 1,040 | 34,397 | 1 refused reopen (`edit-session-lifetime.md`) |
 | 7ace5f3 | 10 | 1,040 | 35,087 | The three below; no violation of P1 to P5 |
+| 492fd20 | 10 | 1,040 | 35,400 | None. The product and the seeds are those of the row above, so its findings stand |
 
 ## Open findings
 

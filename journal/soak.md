@@ -59,7 +59,8 @@ an office keeps the lease of a file that only it has written, up to 200,000 idle
 
 The checker reported 68 violations, and no lost save of an edited document. Three were bug 20. Four were stale misses, of which the three that it printed came from a paused
 machine. The rest concern new files that the checker of that build could not find or attribute, the symptom of bug 19; for those that it did not
-list at all, this run does not show that the conflict copy existed. The soak was not repeated with those fixes or with the later speed changes.
+list at all, this run does not show that the conflict copy existed. With those fixes and the later speed changes, at `7ace5f3`, there was time
+for only 12 minutes: 145 faults, 5,721 saves and no violation.
 
 ## Not run
 
