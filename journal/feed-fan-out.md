@@ -43,7 +43,7 @@ mechanism; its share of those slow opens was not measured.
 | 400 offices, 500 | 9 hub nodes | 1,291 ms | A hub machine, 94% |
 
 The hub's CPU saturates first. The process takes about 1.9 of a machine's 4 cores, and the virtual network's tunnels about 1 more. A fifth of the process is applying commits;
-nothing else stands out. I sized the hub too small for this load and did not repeat the run with 8 cores, so whether that meets the target is unknown.
+nothing else stands out. I sized the hub too small for this load; `load-saturation.md` repeats the run with 8 cores.
 Repeat opens' p99 fell from 765 to 184 ms with the second core.
 
 In the last two runs at 500 a second, a few offices' small downloads took 5 to 10 s while their links were mostly idle. I suspect that the pacer takes the saturated hub's jitter for a queue. Not traced.
