@@ -26,6 +26,7 @@ Seeds change with every commit, so a seed that passes after a fix proves little.
 | 135236 and 137723, the same | A cut-off office did not find a document of the set-up | Catalog records had just become lazy, and the filer crashed within a second of `WaitCurrent`. I infer this from the times | `WaitCurrent` waits until they are durable; there is no directed test |
 | 60995, the same | The accepted limit of `simulation.md`, with two older reads in a row | An error of the check: the second read overwrote its record of the first | The check keeps the newer version |
 | 7018 and six more at `0a16aed` | A colleague's save could not delete `x.bak` just after a failover | A backup that had been deleted in mid-save counted as an interrupted document, which a change of ten minutes earlier had made visible | Only documents are interrupted |
+| 51827 at `19e467f` with the fix of `04255da` | After a restore, an office's files were in a directory without a path | Another office had made and moved the directory, the hub had archived neither, and that office missed the wait. A directory can be made again only under its first name | A move waits for the archive before it is decided. A commit into an unlinked directory is still not linked under a conflict name, which would cover any other cause |
 
 ## Options not taken
 

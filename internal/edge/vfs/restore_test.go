@@ -433,3 +433,20 @@ func TestLateCommitDoesNotReviveTheFenceOfADirectoryLease(t *testing.T) {
 		require.Greater(t, f.leeds.fs.GetStatus().OpenFiles[0].Fence, uint64(1)<<40)
 	})
 }
+
+func TestMoveIsInvisibleUntilItsDirectoryIsArchived(t *testing.T) {
+	runArchivedFirm(t, func(f archivedFirm) {
+		alice, bob := f.leeds.as(1), f.perth.as(2)
+		f.freezeArchive()
+		bob.mkdir("draft")
+		f.settle()
+		alice.write("draft/deck", "v1")
+		f.settle()
+		f.world.Root().Go(func() { _ = bob.tryRename("draft", "issued") })
+		f.world.Sleep(3 * time.Second)
+		f.perth.isCut = true
+		f.restoreHub()
+		f.world.Sleep(regrantWait)
+		f.requireTree(map[string]string{"plan": "v1", "draft/deck": "v1"})
+	})
+}

@@ -42,8 +42,10 @@ func (c *call) awaitArchive() *api.HubError {
 // awaitArchiveIfShared archives a command before another shard can act on its result. Shards are archived
 // independently, so this is what keeps any combination of their archived states consistent.
 func (c *call) awaitArchiveIfShared(command *api.ShardCommand, result *state.Result) *api.HubError {
-	// The coordinator's own part is archived with its decision.
-	isOwnPart := command.GetPrepare().GetCoordinator() == c.Machine.Shard && result.Prepare.GetVote() == api.PrepareResult_PREPARED
+	// The coordinator's own part is archived with its decision. A move is the exception: offices can make a
+	// lost directory again only under its first name, so the archive must have it before they see another.
+	isOwnPart := command.GetPrepare().GetCoordinator() == c.Machine.Shard && result.Prepare.GetVote() == api.PrepareResult_PREPARED &&
+		command.GetPrepare().GetMoveDirectory() == nil
 	if result.Announced == nil && (command.GetPrepare() != nil && !isOwnPart || result.Decision.GetCommitted() || command.GetRelink() != nil) {
 		return c.awaitArchive()
 	}
