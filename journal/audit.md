@@ -162,12 +162,13 @@ The checker was not changed for or after these runs.
 | 492fd20 | 1 | 3 of 7 minutes | 158 | 53,545 | 47,174 | 0 | 0 | 1 |
 | 492fd20 | 11 | 1 of 6.5 minutes | 29, with 15 power losses | 21,857 | 18,867 | 0 | 0 | 1 |
 
-Both findings are open:
+The first finding is open:
 
 - `save-progress`: a LibreOffice save took 2.9 s, in a directory where other saves took up to 9 s. Another office got the document and the rename
   failed with `EACCES`. That fits the documented limit, but the record does not show that the save was idle for 1 s.
 - `P3-version-label`: a reader got the bytes of a colleague's write in place, still in progress in her own office, under the label of the previous
   version and without `uncommitted`. The probable cause is that `vfs.Write` marks the node only after the bytes are visible.
+  `TestBytesOfAWriteInProgressAreLabeledUncommitted` reproduced that, and a write in progress now counts in the label.
 
 On 11 machines, a first attempt was stopped after 10 s because the load had started before the documents existed. The run had no takeover by a filer
 whose disk was behind, which the runs on one machine include.

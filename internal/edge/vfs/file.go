@@ -296,10 +296,12 @@ func (fs *FileSystem) Write(id filesystem.HandleID, data []byte, offset int64) (
 		if !writer.isAppend {
 			fs.noteFirstOverwrite(writer)
 		}
+		writer.node.activeWriteCount++
 		err := fs.runUnlocked(func() (err error) {
 			count, err = file.WriteAt(data, offset)
 			return err
 		})
+		writer.node.activeWriteCount--
 		if count > 0 {
 			fs.markWritten(writer)
 		}

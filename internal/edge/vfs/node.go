@@ -67,6 +67,7 @@ type node struct {
 type workingState struct {
 	// changeSerial counts writes and attribute changes; those up to savedSerial are in a record.
 	changeSerial, savedSerial uint64
+	activeWriteCount          int // the writes that readers may see before changeSerial counts them
 	hasNewContent             bool
 	writeTime                 int64 // not yet in inode
 	editor                    *api.User

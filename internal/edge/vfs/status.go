@@ -33,7 +33,7 @@ func (fs *FileSystem) GetLabel(id filesystem.NodeID) (label filesystem.Label, er
 			fs.updateLoss(session, false)
 			label.IsBranch = session.isLost
 		}
-		label.IsUncommitted = labeled.hasUnpublishedChanges() || fs.log.GetLast(labeled.key) != nil
+		label.IsUncommitted = labeled.activeWriteCount > 0 || labeled.hasUnpublishedChanges() || fs.log.GetLast(labeled.key) != nil
 		// A machine that is alone cannot know whether its partner has taken over.
 		shard := fs.getShard(labeled.key.DirectoryID)
 		isCurrent := fs.tenure.State().Mode != replica.ModeAlone &&
