@@ -172,3 +172,8 @@ The first finding is open:
 
 On 11 machines, a first attempt was stopped after 10 s because the load had started before the documents existed. The run had no takeover by a filer
 whose disk was behind, which the runs on one machine include.
+
+04255da then changed the hand-off of LibreOffice documents. Two runs of 3 minutes at 9124d51, on two new machines, had 45 faults, 13,096 write-opens and
+12,585 acknowledged saves, with none lost or torn. They had seven findings, which are **open and not traced**: five refused write-opens of four documents, and
+two LibreOffice saves that failed with `EACCES` after 3.6 and 7 s. That is a much higher rate than at 492fd20. Whether the commit or the machines caused it
+is unknown. Later changes to the product, from 0b5d1c0 on, have not been audited.
