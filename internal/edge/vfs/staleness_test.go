@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/api"
+	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs"
 	"leasefs/internal/filesystem"
@@ -202,5 +203,42 @@ func TestHandOffFollowsTheRemovalOfLibreOfficesOwnerFile(t *testing.T) {
 		bob.edit("plan.ods")
 		_, err := bob.lookup(".~lock.plan.ods#")
 		require.ErrorIs(t, err, filesystem.ErrNotFound)
+	})
+}
+
+// slowWriteStore returns from each write a second after it has taken effect.
+type slowWriteStore struct {
+	content.Store
+	firm *firm
+}
+
+type slowWriteFile struct {
+	content.File
+	firm *firm
+}
+
+func (s slowWriteStore) Open(draft *api.Draft) content.File {
+	return slowWriteFile{s.Store.Open(draft), s.firm}
+}
+
+func (f slowWriteFile) WriteAt(data []byte, offset int64) (int, error) {
+	defer f.firm.world.Sleep(time.Second)
+	return f.File.WriteAt(data, offset)
+}
+
+func TestBytesOfAWriteInProgressAreLabeledUncommitted(t *testing.T) {
+	runFirm(t, func(f *firm) {
+		f.leeds.content = slowWriteStore{f.blobs, f}
+		f.leeds.restart()
+		alice, bob := f.leeds.as(1), f.leeds.as(2)
+		alice.write("plan", "old")
+		f.settle()
+		handle, _ := alice.edit("plan")
+		f.world.Root().Go(func() { alice.writeHandle(handle, "new") })
+		f.world.Sleep(time.Millisecond)
+		require.Equal(t, "new", bob.read("plan"))
+		label, err := bob.fs.GetLabel(bob.stat("plan").Node)
+		require.NoError(t, err)
+		require.True(t, label.IsUncommitted)
 	})
 }
