@@ -5,7 +5,7 @@
 After the first fixes (`simulation.md`) about 1 seed in 6,000 still failed. Those that erase the whole hub are in
 `hub-archive.md`. This file has the others. I had guessed that several were errors of the checks. Only one was.
 
-Seeds change with every commit, so a seed that passes after a fix proves little. Each bug has a directed test, most in
+Seeds change with every commit, so a seed that passes after a fix proves little. Unless its row says otherwise, each bug has a directed test, most in
 `internal/edge/vfs/staleness_test.go`, and I saw each test fail without its fix.
 
 ## Bugs
@@ -27,6 +27,7 @@ Seeds change with every commit, so a seed that passes after a fix proves little.
 | 60995, the same | The accepted limit of `simulation.md`, with two older reads in a row | An error of the check: the second read overwrote its record of the first | The check keeps the newer version |
 | 7018 and six more at `0a16aed` | A colleague's save could not delete `x.bak` just after a failover | A backup that had been deleted in mid-save counted as an interrupted document, which a change of ten minutes earlier had made visible | Only documents are interrupted |
 | 51827 at `19e467f` with the fix of `04255da` | After a restore, an office's files were in a directory without a path | Another office had made and moved the directory, the hub had archived neither, and that office missed the wait. A directory can be made again only under its first name | A move waits for the archive before it is decided. A commit into an unlinked directory is still not linked under a conflict name, which would cover any other cause |
+| 56499 at `0b5d1c0` | A provisional file in a moved directory was labeled current | Its own shard was fresh, while its directory's shard still waited after a restore | Freshness counts only while every shard on the path is connected. The seed replays and passes; there is no directed test |
 
 ## Options not taken
 

@@ -34,10 +34,13 @@ func (fs *FileSystem) GetLabel(id filesystem.NodeID) (label filesystem.Label, er
 			label.IsBranch = session.isLost
 		}
 		label.IsUncommitted = labeled.activeWriteCount > 0 || labeled.hasUnpublishedChanges() || fs.log.GetLast(labeled.key) != nil
-		// A machine that is alone cannot know whether its partner has taken over.
 		shard := fs.getShard(labeled.key.DirectoryID)
+		isFresh := fs.isFresh(shard) && !slices.ContainsFunc(labeled.parent.listAncestors(), func(ancestor *node) bool {
+			return !fs.isConnected(fs.getShard(ancestor.key.DirectoryID)) // the directory may have been moved
+		})
+		// A machine that is alone cannot know whether its partner has taken over.
 		isCurrent := fs.tenure.State().Mode != replica.ModeAlone &&
-			(fs.isFresh(shard) || fs.isLeaseValid(labeled.key) && fs.tenure.IsTermConfirmed(shard.standby, shard.term))
+			(isFresh || fs.isLeaseValid(labeled.key) && fs.tenure.IsTermConfirmed(shard.standby, shard.term))
 		label.MayBeStale = label.IsBranch || fs.hasRecordsToBeRejected(labeled.key) || !isCurrent
 		return nil
 	})
