@@ -28,6 +28,7 @@ Seeds change with every commit, so a seed that passes after a fix proves little.
 | 7018 and six more at `0a16aed` | A colleague's save could not delete `x.bak` just after a failover | A backup that had been deleted in mid-save counted as an interrupted document, which a change of ten minutes earlier had made visible | Only documents are interrupted |
 | 51827 at `19e467f` with the fix of `04255da` | After a restore, an office's files were in a directory without a path | Another office had made and moved the directory, the hub had archived neither, and that office missed the wait. A directory can be made again only under its first name | A move waits for the archive before it is decided. A commit into an unlinked directory is still not linked under a conflict name, which would cover any other cause |
 | 56499 at `0b5d1c0` | A provisional file in a moved directory was labeled current | Its own shard was fresh, while its directory's shard still waited after a restore | Freshness counts only while every shard on the path is connected. The seed replays and passes; there is no directed test |
+| 60764, the same | As 30161, for a file that the office had itself created there | My fix covered only names under a lease | Names in an unsent directory verify their path too. The seed passes; there is no directed test |
 
 ## Options not taken
 

@@ -137,6 +137,9 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 			err = fs.acquireForUser(op, key)
 			isGranted = err == nil
 		case fs.isInsideUnsentDirectory(key):
+			if err := fs.verifyPath(op, name.directory, 0); err != nil && !errors.Is(err, filesystem.ErrCutOff) {
+				return err
+			}
 			fs.pinName(op, key)
 			return fs.confirmEpoch(name)
 		case fs.getLease(key) != nil && fs.catalog.Get(key) != nil && !fs.hasRecordsToBeRejected(key):
