@@ -177,3 +177,15 @@ whose disk was behind, which the runs on one machine include.
 12,585 acknowledged saves, with none lost or torn. They had seven findings, which are **open and not traced**: five refused write-opens of four documents, and
 two LibreOffice saves that failed with `EACCES` after 3.6 and 7 s. That is a much higher rate than at 492fd20. Whether the commit or the machines caused it
 is unknown. Later changes to the product, from 0b5d1c0 on, have not been audited.
+
+## A run at 0b5d1c0, and a review of the relaxations
+
+Five minutes on one machine at a load average of about 80 lost no save (11,243 cases of `P1-durable`), and had one finding, which is **open**:
+
+- `P2-P4-exclusion`: a write-open succeeded 0.7 s after its pair's LAN was cut, and another office got the file 5 s later. The first user's save
+  was refused, so nothing was overwritten. From the code, a write-open returns before its edit session has reached the standby, so a standby that takes
+  over at that moment does not know that the file is open. Confirming with the standby after storing the session would cost one more LAN round trip.
+
+A second reading of the relaxations from `be7e8c8` to `492fd20`: none touches the rule for lost saves. Three are wider than their cause.
+`mayLackRecord` accepts any earlier fault of the standby. A reopen may be labeled only stale, which can hide an old version on a reopen.
+`mayBeMidSave` accepts refusals of a closed file for 30 s, which the docs allow but the definition of open wait does not.

@@ -29,6 +29,12 @@ For 40 seeds, `GOGC=400` took 5.9 s of CPU, `GOGC=1000` 5.3 s, and no collection
 | `1c369a8`, with a new fault that erases the whole hub | 0 to 99,999 | 1,260 | 120 |
 | `5a5657a` | 0 to 99,999 | 1,292 | 11 |
 | `cea53b4` | 0 to 19,999 and 30,000 to 49,999 | 517 | 7 |
+| `8c1d471` | 200,000 to 403,999 | 2,675 | 7 |
+| `cca2739`, with stricter checks around a restore | 0 to 149,999 | 1,973 | 4 |
+| `011068d` | 0 to 99,999 | 1,318 | 0 |
+
+The findings that are called open below were fixed later (`rare-simulation-findings.md`, `lease-reclaim.md`), and both surviving mutations are now
+caught. Almost every run of this size found something new, and each change shifts the schedules, so one clean run does not show that none remain.
 
 The first run had 2.2 million faults, 3.3 million acknowledged saves and 52,447 regrants after an expiry, and took 4 CPU hours. It was not
 clean. Of its 22 failures, 13 traced to five bugs, or looked like them: the hang (4), the overwrite after a restart (3), a
