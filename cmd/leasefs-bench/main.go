@@ -55,6 +55,7 @@ func newRootCommand() *cobra.Command {
 	flags.StringArrayVar(&r.options.UpFlags, "up-flag", nil, "further flag for 'leasefs dev up', such as --shards=1; repeatable")
 	flags.StringVar(&r.options.MachineListPath, "machines", "", "file of addresses and roles; run the same command on each of those machines")
 	flags.BoolVar(&r.options.HasNetworkDelay, "network-delay", false, "emulate no delay, because the network between the machines has it")
+	flags.BoolVar(&r.options.SeedsDirectly, "direct-seeding", false, "with --machines, seed and check a peak's tree without the link emulator, which then works on packets")
 	flags.BoolVar(&r.options.UsesSMB, "smb", false, "open and save files through SMB, with a signed connection per user; needs root and Samba")
 	flags.BoolVar(&r.isJSON, "json", false, "print JSON instead of a table")
 	flags.StringVar(&r.outputDirectory, "output-directory", "bench-results", "directory for SCENARIO.txt, .json and .svg")

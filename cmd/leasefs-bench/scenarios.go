@@ -115,6 +115,7 @@ func addPeakFlags(flags *pflag.FlagSet, peak *bench.MorningPeak) {
 	flags.DurationVar(&peak.Duration, "duration", 10*time.Minute, "length of the schedule")
 	addSizeFlag(flags, &peak.MeanBytes, "mean-size", 0, "mean file size (default 2 MB, or less to keep the tree under 4 GB)")
 	addSizeFlag(flags, &peak.LargestBytes, "largest-size", 0, "size of one unseen file that is write-opened early in the schedule")
+	flags.UintVar(&peak.UnopenedCount, "unopened-files", 0, "files that nobody opens, beside each file of the shared and unseen projects")
 	addCountFlag(flags, &peak.UserCount, "users", 1, "number of users in each office; more than 1 needs root")
 	flags.DurationVar(&peak.PreviousDay, "previous-day", 0, "first work for this long, and then wait until the links are quiet")
 	addCountFlag(flags, &peak.NightMegabits, "night-megabits", 50, "link rate in Mbit/s during that wait; a higher one shortens it")

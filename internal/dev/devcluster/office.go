@@ -35,6 +35,8 @@ type office struct {
 	// Cluster.mutex guards the fields below.
 	isServing   bool
 	usesPackets bool
+	// isBypassed is set while the filers reach a remote hub directly, which lasts from `up --packets --rtt 0` until the link changes.
+	isBypassed bool
 }
 
 func (c *Cluster) addOffice(index int) error {
@@ -119,12 +121,23 @@ func (o *office) useRemotePackets() error {
 	if machine := p.Machines[p.MachineIndex]; machine.CountFilers(o.index) != len(machine.Nodes) || machine.Address.Addr().IsLoopback() {
 		return fmt.Errorf("packet emulation needs a separate machine for each office, but %s has the roles %v", machine.Address, machine.Nodes)
 	}
+	if o.usesPackets, o.isBypassed = true, true; o.wan.Conditions().RTT == 0 {
+		return nil
+	}
+	return o.setWANConditions(o.wan.Conditions())
+}
+
+func (o *office) setWANConditions(conditions wanem.Conditions) error {
+	if o.wan.SetConditions(conditions); !o.isBypassed {
+		return nil
+	}
 	var servers []netip.AddrPort
-	for hubIndex := range p.HubCount {
+	for hubIndex := range o.cluster.options.Placement.HubCount {
 		servers = append(servers, o.cluster.getHubAddress(hubIndex))
 	}
-	o.usesPackets = true
-	return o.wan.AttachRemoteTunnel(servers)
+	err := o.wan.AttachRemoteTunnel(servers)
+	o.isBypassed = err != nil
+	return err
 }
 
 // getHubAddress returns the address at which the office's filers dial a hub node.
@@ -268,10 +281,9 @@ func (o *office) setCutLocked(cut Cut, isCut bool) error {
 	if o.isSplit() && lan.IsCut != [2]bool{} {
 		return fmt.Errorf("the filers of %s are on two machines, so their LAN is not emulated", o.name)
 	}
-	o.wan.SetConditions(wan)
 	o.lan.SetConditions(lan)
-	o.markChangedLocked()
-	return nil
+	defer o.markChangedLocked()
+	return o.setWANConditions(wan)
 }
 
 // LinkChange holds the conditions to change.
@@ -307,7 +319,6 @@ func (o *office) changeLinkLocked(change LinkChange) error {
 			return err
 		}
 	}
-	o.wan.SetConditions(conditions)
-	o.markChangedLocked()
-	return nil
+	defer o.markChangedLocked()
+	return o.setWANConditions(conditions)
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -16,7 +17,7 @@ import (
 const remoteTunnelID = 7446
 
 // AttachRemoteTunnel carries the TCP packets between this machine and servers on other machines through
-// the link. A machine can have one such tunnel, which closes with the link.
+// the link. A machine can have one such tunnel, which closes with the link. Open connections to the servers are reset.
 //
 // Routing rules send outgoing packets to the TUN device, and they leave through a raw socket, which the
 // rules do not match. Ingress filters redirect incoming packets to the device, and they return through it.
@@ -35,7 +36,10 @@ func (l *Link) AttachRemoteTunnel(servers []netip.AddrPort) error {
 	}
 	route := routes[0]
 	removeDiversion(route) // left by a process that was killed
-	if err := divertThroughDevice(name, route, servers); err != nil {
+	if err = divertThroughDevice(name, route, servers); err == nil {
+		err = resetConnections(servers)
+	}
+	if err != nil {
 		removeDiversion(route)
 		return errors.Join(fmt.Errorf("divert the packets of %v through %s: %w", servers, name, err), device.Close(), unix.Close(rawSocket))
 	}
@@ -58,6 +62,21 @@ func (l *Link) AttachRemoteTunnel(servers []netip.AddrPort) error {
 		unix.Close(rawSocket)
 	})
 	return nil
+}
+
+// resetConnections ends the connections to servers, whose segment size and round-trip estimate are those of another path.
+func resetConnections(servers []netip.AddrPort) error {
+	sockets, err := netlink.SocketDiagTCP(unix.AF_INET)
+	for _, socket := range sockets {
+		local := &net.TCPAddr{IP: socket.ID.Source.To4(), Port: int(socket.ID.SourcePort)}
+		remote := &net.TCPAddr{IP: socket.ID.Destination.To4(), Port: int(socket.ID.DestinationPort)}
+		if socket.State == netlink.TCP_ESTABLISHED && slices.Contains(servers, remote.AddrPort()) {
+			if resetErr := netlink.SocketDestroy(local, remote); !errors.Is(resetErr, unix.ENOENT) {
+				err = errors.Join(err, resetErr)
+			}
+		}
+	}
+	return err
 }
 
 func describeIngressFilter(route netlink.Route) netlink.FilterAttrs {

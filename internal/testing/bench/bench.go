@@ -41,6 +41,8 @@ type Options struct {
 	MachineListPath string
 	// HasNetworkDelay makes the link emulator add no delay, because the network between the machines has it.
 	HasNetworkDelay bool
+	// SeedsDirectly bypasses the packet emulation of each link until the scenario sets that link's rate.
+	SeedsDirectly bool
 }
 
 // Scenario is one benchmark.

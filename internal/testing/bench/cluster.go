@@ -41,7 +41,7 @@ type office struct {
 	mount         string
 	smb           *smbServer // nil if the clients use the mount
 	rtt           time.Duration
-	bitsPerSecond int64
+	bitsPerSecond int64 // 0 while the link is bypassed
 	// remoteFilerCount of the two filers run on other machines. isRemote is set if the primary is one of them.
 	remoteFilerCount int
 	isRemote         bool
@@ -91,7 +91,12 @@ func (e *environment) startCluster(ctx context.Context, rtts []time.Duration, up
 	// TCP keeps the minimum of its round trips for five minutes, so a link that carries packets must not start with a
 	// shorter one than it will have.
 	initialRTT := nearbyRTT
-	if !e.HasNetworkDelay && slices.ContainsFunc(upFlags, func(flag string) bool {
+	if e.SeedsDirectly {
+		if e.group == nil {
+			return nil, errors.New("--direct-seeding needs --machines")
+		}
+		initialRTT, upFlags = 0, append(upFlags, "--packets")
+	} else if !e.HasNetworkDelay && slices.ContainsFunc(upFlags, func(flag string) bool {
 		return strings.HasPrefix(flag, "--packets") || strings.HasPrefix(flag, "--loss")
 	}) {
 		initialRTT = slices.Max(rtts)
@@ -126,6 +131,9 @@ func (e *environment) startCluster(ctx context.Context, rtts []time.Duration, up
 		if err := e.useSMB(ctx, c); err != nil {
 			return nil, err
 		}
+	}
+	if e.SeedsDirectly {
+		return c, nil
 	}
 	return c, c.setLinkRate(ctx, setupBitsPerSecond, c.offices...)
 }

@@ -46,6 +46,8 @@ type MorningPeak struct {
 	MeanBytes      int64 // 0 selects defaultMeanBytes, or less to keep the tree under maxTreeBytes
 	// LargestBytes, if not 0, is the size of one unseen file that is write-opened in the first third of the schedule.
 	LargestBytes int64
+	// UnopenedCount files lie beside each file of the shared projects and the archives. A prefetch of them is wasted.
+	UnopenedCount uint
 
 	// PreviousDay, if not 0, is how long the offices work before an idle night, which ends when the links are quiet.
 	PreviousDay time.Duration
@@ -153,6 +155,10 @@ func (p MorningPeak) prepare(ctx context.Context, e *environment) (*peakRun, err
 	}
 	r.schedule.resizeLargestFile(p.LargestBytes, r.MeanBytes, p.Duration/3)
 	r.arrivals = r.schedule.arrivals
+	if p.UnopenedCount > 0 {
+		e.addParameter("unopened files", "%d beside each file of the shared and unseen projects", p.UnopenedCount)
+		r.schedule.addUnopenedFiles(e.Seed, p.UnopenedCount)
+	}
 	if err := e.checkFreeSpace(5*r.describeWorkload() + 4*largeUploadCount*p.LargeUploadBytes); err != nil {
 		return nil, err
 	}

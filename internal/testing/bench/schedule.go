@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sort"
 	"strings"
@@ -76,7 +77,7 @@ type arrival struct {
 	version     int // that it saves; set with the file's document
 }
 
-// schedule is a fixed sequence of opens. Only the files that it opens exist.
+// schedule is a fixed sequence of opens. Before addUnopenedFiles, only the files that it opens exist.
 type schedule struct {
 	arrivals    []arrival
 	previousDay []arrival // with times since its own start
@@ -149,6 +150,30 @@ func (s *schedule) resizeLargestFile(size, meanBytes int64, deadline time.Durati
 	largest.fixedSize = size
 }
 
+// addUnopenedFiles adds count files beside each file that another office than its owner may open.
+func (s *schedule) addUnopenedFiles(seed uint64, count uint) {
+	random, opened := rand.New(rand.NewPCG(seed, 2)), s.files
+	s.files = nil
+	for _, file := range opened {
+		group := []*plannedFile{file}
+		if file.ownerIndex == archiveOwner || strings.HasPrefix(file.projectPath, "projects/shared") {
+			for number := range count {
+				group = append(group, &plannedFile{
+					path:        fmt.Sprintf("%s-detail%d.dwg", strings.TrimSuffix(file.path, ".dwg"), number),
+					projectPath: file.projectPath, ownerIndex: file.ownerIndex, relativeSize: drawRelativeSize(random),
+				})
+			}
+		}
+		s.files = append(s.files, group...)
+	}
+	// The order of creation must not reveal the order of the opens.
+	random.Shuffle(len(s.files), reflect.Swapper(s.files))
+}
+
+func drawRelativeSize(random *rand.Rand) float64 {
+	return math.Exp(fileSizeSigma*random.NormFloat64() - fileSizeSigma*fileSizeSigma/2)
+}
+
 func sortArrivals(arrivals []arrival) {
 	slices.SortStableFunc(arrivals, func(a, b arrival) int { return int(a.time - b.time) })
 	for index := range arrivals {
@@ -206,7 +231,7 @@ func (s *schedule) getFile(p *project, rank int, random *rand.Rand) *plannedFile
 			[]string{"", "/drawings", "/drawings/current"}[(number+len(p.path))%3])
 		p.files[rank] = &plannedFile{
 			path: fmt.Sprintf("%s/sheet%d.dwg", directory, rank), projectPath: p.path, ownerIndex: p.ownerIndex, writeOpenTime: -minWriteOpenInterval,
-			relativeSize: math.Exp(fileSizeSigma*random.NormFloat64() - fileSizeSigma*fileSizeSigma/2),
+			relativeSize: drawRelativeSize(random),
 		}
 		s.files = append(s.files, p.files[rank])
 	}

@@ -126,7 +126,8 @@ func (e *environment) checkSaves(ctx context.Context, c *cluster, reader *office
 		}
 	}
 	e.logProgress("checking %d saved files in %s", len(saved), reader.name)
-	if err := c.setLinkRate(ctx, setupBitsPerSecond, c.offices...); err != nil {
+	emulated := slices.DeleteFunc(slices.Clone(c.offices), func(o *office) bool { return o.bitsPerSecond == 0 })
+	if err := c.setLinkRate(ctx, setupBitsPerSecond, emulated...); err != nil {
 		return err
 	}
 	if err := c.waitCommitted(ctx); err != nil {
