@@ -11,6 +11,7 @@ import (
 	"os"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"leasefs/internal/admin"
@@ -35,7 +36,7 @@ func (r *run) sampleResources(ctx context.Context, nodes []devcluster.NodeStatus
 	for startTime := time.Now(); sleep(ctx, sampleInterval-time.Since(startTime)%sampleInterval); {
 		minute := int(time.Since(startTime).Minutes())
 		for _, node := range nodes {
-			if row, err := sampleNode(ctx, node); err == nil {
+			if row, err := sampleNode(ctx, node, minute); err == nil {
 				fmt.Fprintf(r.Samples, "%d,%s,%s\n", minute, node.Name, row)
 			} else {
 				fmt.Fprintf(r.Progress, "no sample of %s: %v\n", node.Name, err)
@@ -44,7 +45,8 @@ func (r *run) sampleResources(ctx context.Context, nodes []devcluster.NodeStatus
 	}
 }
 
-func sampleNode(ctx context.Context, node devcluster.NodeStatus) (row string, err error) {
+// sampleNode also keeps the heap and goroutine profiles of minute beside the node's log.
+func sampleNode(ctx context.Context, node devcluster.NodeStatus, minute int) (row string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 	status, err := admin.NewClient(node.AdminSocket).GetStatus(ctx)
@@ -58,6 +60,10 @@ func sampleNode(ctx context.Context, node devcluster.NodeStatus) (row string, er
 	descriptors, descriptorErr := os.ReadDir(fmt.Sprintf("/proc/%d/fd", node.ProcessID))
 	log, logErr := os.Stat(node.Log)
 	if err := errors.Join(heapErr, goroutineErr, memoryErr, descriptorErr, logErr); err != nil {
+		return "", err
+	}
+	prefix := fmt.Sprintf("%s.%03d", strings.TrimSuffix(node.Log, ".log"), minute)
+	if err := errors.Join(os.WriteFile(prefix+".heap", heap, 0o600), os.WriteFile(prefix+".goroutines", goroutines, 0o600)); err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("%d,%d,%d,%d,%d,%d,%d", findNumber(heapPattern, heap), findNumber(privatePattern, memory)<<10,
