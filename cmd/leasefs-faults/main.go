@@ -25,7 +25,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	root := &cobra.Command{Use: "leasefs-faults", Short: "Test leasefs under faults", SilenceUsage: true}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newResumeTimesCommand(), newMountCommand())
+	root.AddCommand(newRunCommand(), newCheckCommand(), newTraceCommand(), newResumeTimesCommand(), newMountCommand())
 	if root.ExecuteContext(ctx) != nil {
 		os.Exit(1)
 	}
@@ -75,6 +75,19 @@ func printReport(command *cobra.Command, paths []string) error {
 
 func newCheckCommand() *cobra.Command {
 	return &cobra.Command{Use: "check RECORD...", Short: "Check the record files of one run", Args: cobra.MinimumNArgs(1), RunE: printReport}
+}
+
+func newTraceCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "trace DOCUMENT RECORD...", Short: "Print the faults and every call on one document", Args: cobra.MinimumNArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			h, err := faulttest.LoadRecords(arguments[1:]...)
+			if err != nil {
+				return err
+			}
+			return h.WriteTrace(command.OutOrStdout(), arguments[0])
+		},
+	}
 }
 
 func newResumeTimesCommand() *cobra.Command {

@@ -1,8 +1,8 @@
 // Package harness runs a local cluster of real processes and mounts for a test.
 //
 // Invariants: when the test ends, nothing of its cluster is running or mounted. A node that crashed or
-// reported a data race fails the test. A failed test logs the end of every node's log, and with
-// LEASEFS_TEST_KEEP=1 keeps the cluster's directory.
+// reported a data race fails the test. A failed test keeps the directory of the logs, and with
+// LEASEFS_TEST_KEEP=1 the cluster's whole directory.
 package harness
 
 import (
@@ -143,6 +143,9 @@ func (c *Cluster) cleanUp() {
 		if os.Getenv("LEASEFS_TEST_KEEP") != "" {
 			c.t.Logf("kept %s", c.Directory)
 			return
+		}
+		if err := os.Rename(filepath.Join(c.Directory, "logs"), c.Directory+"-logs"); err == nil {
+			c.t.Logf("kept %s-logs", c.Directory)
 		}
 	}
 	if err := os.RemoveAll(c.Directory); err != nil {

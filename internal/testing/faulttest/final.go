@@ -155,6 +155,24 @@ func listMovedSaves(mount string, conflicts []admin.Conflict) (saves []string, e
 	return saves, err
 }
 
+// recordLeftovers records the temporary files and backups that the uncooperative editors have left.
+func (w Workload) recordLeftovers(mount string) error {
+	var group errgroup.Group
+	group.SetLimit(32)
+	err := fs.WalkDir(os.DirFS(mount), uncooperativeRoot, func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && !strings.Contains(name, "(conflict") && !slices.Contains(w.listDocuments(), name) {
+			group.Go(func() error {
+				if content, _, err := readDocument("", filepath.Join(mount, name)); err == nil { // no rule depends on it
+					w.Recorder.Record(history.Event{Leftover: &history.Leftover{Path: name, Content: *content}})
+				}
+				return nil
+			})
+		}
+		return err
+	})
+	return errors.Join(err, group.Wait())
+}
+
 func readFinalState(mount string, final *history.Final, conflicts []admin.Conflict) error {
 	head, _, err := readDocument(final.Document, filepath.Join(mount, final.Path))
 	if head == nil {

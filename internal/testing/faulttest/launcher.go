@@ -14,6 +14,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
+
+	"leasefs/internal/testing/history"
 )
 
 const (
@@ -109,13 +111,13 @@ func (l *Launcher) Close() error {
 }
 
 // startClient returns a new process that has opened directory as the user uid.
-func (l *Launcher) startClient(directory string, uid int) (*processClient, error) {
+func (l *Launcher) startClient(directory string, uid int, recordStep func(history.Step)) (*processClient, error) {
 	connection, err := rpc.Dial("unix", l.socketPath)
 	if err != nil {
 		return nil, err
 	}
-	client := &processClient{connection: connection, uid: uid}
-	if _, err := client.sendRequest(FileRequest{Operation: operationConnect, Name: directory}); err != nil {
+	client := &processClient{connection: connection, uid: uid, id: generateID(), recordStep: recordStep}
+	if _, err := client.sendRequest(FileRequest{Operation: history.OperationConnect, Name: directory}); err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
 	return client, nil

@@ -8,28 +8,12 @@ import (
 
 	"leasefs/internal/dev/editor"
 	"leasefs/internal/dev/editor/program"
-)
-
-type fileOperation int
-
-const (
-	operationConnect fileOperation = iota
-	operationOpen
-	operationRename
-	operationRemove
-	operationChmod
-	operationMakeDirectory
-	operationRead
-	operationWrite
-	operationTruncate
-	operationFlush
-	operationSync
-	operationClose
+	"leasefs/internal/testing/history"
 )
 
 // FileRequest is one call of program.Client or program.File.
 type FileRequest struct {
-	Operation      fileOperation
+	Operation      history.Operation
 	UID, FileIndex int
 	Name, NewName  string
 	Flags          program.OpenFlags
@@ -62,31 +46,31 @@ func (s *FileServer) Call(request FileRequest, response *FileResponse) error {
 
 func (s *FileServer) runRequest(request FileRequest, response *FileResponse) (err error) {
 	switch request.Operation {
-	case operationConnect:
+	case history.OperationConnect:
 		s.directory, err = editor.OpenDirectory(request.Name)
-	case operationOpen:
+	case history.OperationOpen:
 		var file program.File
 		file, err = s.directory.Open(request.Name, request.Flags)
 		response.FileIndex, s.files = len(s.files), append(s.files, file)
-	case operationRename:
+	case history.OperationRename:
 		err = s.directory.Rename(request.Name, request.NewName)
-	case operationRemove:
+	case history.OperationRemove:
 		err = s.directory.Remove(request.Name)
-	case operationChmod:
+	case history.OperationChmod:
 		err = s.directory.Chmod(request.Name, uint32(request.Number))
-	case operationMakeDirectory:
+	case history.OperationMakeDirectory:
 		err = s.directory.MakeDirectory(request.Name)
-	case operationRead:
+	case history.OperationRead:
 		response.Data, err = s.files[request.FileIndex].Read(request.Number)
-	case operationWrite:
+	case history.OperationWrite:
 		err = s.files[request.FileIndex].Write(request.Data, request.Number)
-	case operationTruncate:
+	case history.OperationTruncate:
 		err = s.files[request.FileIndex].Truncate(request.Number)
-	case operationFlush:
+	case history.OperationFlush:
 		err = s.files[request.FileIndex].Flush()
-	case operationSync:
+	case history.OperationSync:
 		err = s.files[request.FileIndex].Sync()
-	case operationClose:
+	case history.OperationClose:
 		err = s.files[request.FileIndex].Close()
 	}
 	return err
@@ -97,6 +81,9 @@ type processClient struct {
 	connection *rpc.Client
 	uid        int
 	isLost     bool // its mount has stopped serving
+	id         string
+	recordStep func(history.Step)
+	opens      []history.Step // by FileIndex
 }
 
 // remoteError is an error of a client process.
@@ -114,14 +101,33 @@ func (e remoteError) Is(target error) bool {
 }
 
 func (c *processClient) sendRequest(request FileRequest) (response FileResponse, err error) {
-	if request.Operation != operationConnect { // the path to the mount may be closed to the user
+	if request.Operation != history.OperationConnect { // the path to the mount may be closed to the user
 		request.UID = c.uid
 	}
-	if err = c.connection.Call("FileServer.Call", request, &response); err == nil && response.Message != "" {
-		err = remoteError{response.Message, response.Errno}
+	step := history.Step{Process: c.id, Name: request.Name, NewName: request.NewName}
+	if request.Name == "" {
+		step = c.opens[request.FileIndex]
 	}
+	step.Call, err = recordCall(func() error {
+		if err := c.connection.Call("FileServer.Call", request, &response); err != nil || response.Message == "" {
+			return err
+		}
+		return remoteError{response.Message, response.Errno}
+	})
+	if step.Operation = request.Operation; step.Operation == history.OperationOpen {
+		step.OpenTime, step.IsWriter = step.Start, request.Flags.Write
+		c.opens = append(c.opens, step)
+	}
+	c.recordStep(step)
 	c.isLost = c.isLost || isDisconnected(err)
 	return response, err
+}
+
+// exit ends the process.
+func (c *processClient) exit() error {
+	call, err := recordCall(c.connection.Close)
+	c.recordStep(history.Step{Call: call, Process: c.id, Operation: history.OperationExit})
+	return err
 }
 
 func (c *processClient) runRequest(request FileRequest) error {
@@ -130,7 +136,7 @@ func (c *processClient) runRequest(request FileRequest) error {
 }
 
 func (c *processClient) Open(name string, flags program.OpenFlags) (program.File, error) {
-	response, err := c.sendRequest(FileRequest{Operation: operationOpen, Name: name, Flags: flags})
+	response, err := c.sendRequest(FileRequest{Operation: history.OperationOpen, Name: name, Flags: flags})
 	if err != nil {
 		return nil, err
 	}
@@ -138,19 +144,19 @@ func (c *processClient) Open(name string, flags program.OpenFlags) (program.File
 }
 
 func (c *processClient) Rename(source, destination string) error {
-	return c.runRequest(FileRequest{Operation: operationRename, Name: source, NewName: destination})
+	return c.runRequest(FileRequest{Operation: history.OperationRename, Name: source, NewName: destination})
 }
 
 func (c *processClient) Remove(name string) error {
-	return c.runRequest(FileRequest{Operation: operationRemove, Name: name})
+	return c.runRequest(FileRequest{Operation: history.OperationRemove, Name: name})
 }
 
 func (c *processClient) Chmod(name string, mode uint32) error {
-	return c.runRequest(FileRequest{Operation: operationChmod, Name: name, Number: int(mode)})
+	return c.runRequest(FileRequest{Operation: history.OperationChmod, Name: name, Number: int(mode)})
 }
 
 func (c *processClient) MakeDirectory(name string) error {
-	return c.runRequest(FileRequest{Operation: operationMakeDirectory, Name: name})
+	return c.runRequest(FileRequest{Operation: history.OperationMakeDirectory, Name: name})
 }
 
 func (c *processClient) RemoveDirectory(name string) error { return c.Remove(name) }
@@ -163,22 +169,24 @@ type processFile struct {
 }
 
 func (f processFile) Read(limit int) ([]byte, error) {
-	response, err := f.client.sendRequest(FileRequest{Operation: operationRead, FileIndex: f.index, Number: limit})
+	response, err := f.client.sendRequest(FileRequest{Operation: history.OperationRead, FileIndex: f.index, Number: limit})
 	return response.Data, err
 }
 
-func (f processFile) runOperation(operation fileOperation, number int, data []byte) error {
+func (f processFile) runOperation(operation history.Operation, number int, data []byte) error {
 	return f.client.runRequest(FileRequest{Operation: operation, FileIndex: f.index, Number: number, Data: data})
 }
 
 func (f processFile) Write(data []byte, offset int) error {
-	return f.runOperation(operationWrite, offset, data)
+	return f.runOperation(history.OperationWrite, offset, data)
 }
 
-func (f processFile) Truncate(size int) error { return f.runOperation(operationTruncate, size, nil) }
+func (f processFile) Truncate(size int) error {
+	return f.runOperation(history.OperationTruncate, size, nil)
+}
 
-func (f processFile) Flush() error { return f.runOperation(operationFlush, 0, nil) }
+func (f processFile) Flush() error { return f.runOperation(history.OperationFlush, 0, nil) }
 
-func (f processFile) Sync() error { return f.runOperation(operationSync, 0, nil) }
+func (f processFile) Sync() error { return f.runOperation(history.OperationSync, 0, nil) }
 
-func (f processFile) Close() error { return f.runOperation(operationClose, 0, nil) }
+func (f processFile) Close() error { return f.runOperation(history.OperationClose, 0, nil) }

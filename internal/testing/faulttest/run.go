@@ -127,6 +127,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.Recorder.Close()) }()
+	defer linkAuditLogs(status.Nodes)
 	r.LeaseTerm = time.Duration(status.LeaseTermSeconds * float64(time.Second))
 	r.Recorder.Record(history.Event{Settings: &history.Settings{
 		LeaseTerm: r.LeaseTerm, RegrantWait: time.Duration(status.RegrantWaitSeconds * float64(time.Second)),
@@ -163,7 +164,14 @@ func Run(ctx context.Context, options Options) (err error) {
 		offices.Go(func() error { return workload.RecordFinalState(context.Background(), office.Name, office.Mount) })
 	}
 	_, statusErr := r.getStatus()
-	return errors.Join(offices.Wait(), statusErr)
+	return errors.Join(offices.Wait(), statusErr, workload.recordLeftovers(status.Offices[0].Mount))
+}
+
+// linkAuditLogs puts the audit log of each node beside its other log, which outlasts a failed test.
+func linkAuditLogs(nodes []devcluster.NodeStatus) {
+	for _, node := range nodes {
+		_ = os.Link(filepath.Join(node.DataDirectory, "audit.jsonl"), strings.TrimSuffix(node.Log, ".log")+".audit.jsonl") // a node may have none
+	}
 }
 
 func (r *run) runUnderFaults(ctx context.Context, workload Workload, status *devcluster.Status) error {
@@ -232,8 +240,8 @@ func newMachineChooser(status *devcluster.Status, office devcluster.OfficeStatus
 	}
 }
 
-// Report checks the record files, prints a summary and the violations, and fails if there are any.
-func Report(output io.Writer, paths ...string) (caseCounts map[history.Rule]int, err error) {
+// LoadRecords reads the record files of one run.
+func LoadRecords(paths ...string) (*history.History, error) {
 	h := history.New()
 	for _, path := range paths {
 		file, err := os.Open(path)
@@ -243,6 +251,15 @@ func Report(output io.Writer, paths ...string) (caseCounts map[history.Rule]int,
 		if err := errors.Join(h.Load(file), file.Close()); err != nil {
 			return nil, fmt.Errorf("read %s: %w", path, err)
 		}
+	}
+	return h, nil
+}
+
+// Report checks the record files, prints a summary and the violations, and fails if there are any.
+func Report(output io.Writer, paths ...string) (caseCounts map[history.Rule]int, err error) {
+	h, err := LoadRecords(paths...)
+	if err != nil {
+		return nil, err
 	}
 	if len(h.Saves) == 0 || h.Settings.LeaseTerm == 0 {
 		return nil, errors.New("the record has no saves or no settings")

@@ -59,17 +59,25 @@ func (w Workload) RunUncooperativeClients(ctx context.Context, name string, rand
 type computer struct {
 	*office
 	history.Client
-	ctx           context.Context
-	random        *rand.Rand
-	chooseMachine func(*rand.Rand) Machine
-	setFormat     *program.SetFormat // of Document, if that is the stem of a file set
-	base          string             // the save that the buffer derives from
+	ctx            context.Context
+	random         *rand.Rand
+	chooseMachine  func(*rand.Rand) Machine
+	setFormat      *program.SetFormat // of Document, if that is the stem of a file set
+	base           string             // the save that the buffer derives from
+	saveInProgress string
 }
 
 // connection implements program.Connection with a new process for each machine that it reaches.
 type connection struct {
 	*computer
-	current *processClient // or nil
+	current     *processClient // or nil
+	machineName string         // of current
+}
+
+func (c *connection) recordStep(step history.Step) {
+	step.Client, step.Save = c.Client, c.saveInProgress
+	step.Machine = c.machineName
+	c.Recorder.Record(history.Event{Step: &step})
 }
 
 func (h *computer) Connect(bool) program.Connection { return &connection{computer: h} }
@@ -80,8 +88,8 @@ func (c *connection) Run(function func(program.Client) error) (err error) {
 	}
 	for deadline := time.Now().Add(reconnectTimeout); c.current == nil; {
 		machine := c.chooseMachine(c.random)
-		c.Machine = machine.Name
-		c.current, err = c.Launcher.startClient(filepath.Join(machine.MountPoint, uncooperativeRoot), c.User)
+		c.Machine, c.machineName = machine.Name, machine.Name
+		c.current, err = c.Launcher.startClient(filepath.Join(machine.MountPoint, uncooperativeRoot), c.User, c.recordStep)
 		if err != nil && (time.Now().After(deadline) || !sleep(c.ctx, 500*time.Millisecond)) {
 			return fmt.Errorf("%w: %s", program.ErrDisconnected, err.Error())
 		}
@@ -93,7 +101,7 @@ func (*connection) IsRemote() bool { return false }
 
 func (c *connection) Close() {
 	if c.current != nil {
-		_ = c.current.connection.Close() // fails only if the process has ended
+		_ = c.current.exit() // fails only if the process has ended
 		c.current = nil
 	}
 }
@@ -161,6 +169,8 @@ func (h *computer) recordSave(save *history.Save, write func(save *history.Save,
 	save.Document, save.Session, save.Parent, save.Start, h.base = h.Document, save.ID, h.base, history.Now(), save.ID
 	h.Recorder.Record(history.Event{Session: &history.Session{Client: h.Client, ID: save.ID, Open: history.Call{Start: save.Start, End: save.Start}}})
 	h.Recorder.Record(history.Event{Save: save})
+	h.saveInProgress = save.ID
 	save.Call, _ = recordCall(func() error { return write(save, history.GenerateContent(h.Document, save.ID, initialContentSize)) })
+	h.saveInProgress = ""
 	h.Recorder.Record(history.Event{Save: save})
 }

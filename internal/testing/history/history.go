@@ -36,6 +36,8 @@ type Event struct {
 	Creation *Creation `json:"creation,omitempty"`
 	Move     *Move     `json:"move,omitempty"`
 	SetRead  *SetRead  `json:"set_read,omitempty"`
+	Step     *Step     `json:"step,omitempty"`
+	Leftover *Leftover `json:"leftover,omitempty"`
 	Fault    *Fault    `json:"fault,omitempty"`
 	Final    *Final    `json:"final,omitempty"`
 }
@@ -171,6 +173,8 @@ type History struct {
 	Creations []*Creation
 	Moves     []*Move
 	SetReads  []*SetRead
+	Steps     []*Step
+	Leftovers []*Leftover
 	Faults    []*Fault
 	Finals    []*Final
 }
@@ -197,6 +201,10 @@ func (h *History) Add(event Event) {
 		h.Moves = append(h.Moves, event.Move)
 	case event.SetRead != nil:
 		h.SetReads = append(h.SetReads, event.SetRead)
+	case event.Step != nil:
+		h.Steps = append(h.Steps, event.Step)
+	case event.Leftover != nil:
+		h.Leftovers = append(h.Leftovers, event.Leftover)
 	case event.Fault != nil:
 		h.Faults = append(h.Faults, event.Fault)
 	case event.Final != nil:
