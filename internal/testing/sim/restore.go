@@ -12,12 +12,8 @@ import (
 	"leasefs/internal/core/namespace"
 )
 
-const (
-	// FirstRestoreSeed and the seeds above it all enable the fault that erases the hub.
-	FirstRestoreSeed = 1_000_000_000
-	// resendDelay exceeds the time until an office asks about the commits that a returning machine has brought.
-	resendDelay = 8 * time.Second
-)
+// resendDelay exceeds the time until an office asks about the commits that a returning machine has brought.
+const resendDelay = 8 * time.Second
 
 // restoreHistory is what the hub's API has shown of its archive and its restores.
 type restoreHistory struct {

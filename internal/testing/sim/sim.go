@@ -12,7 +12,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"leasefs/internal/core/filesystem"
@@ -66,9 +65,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		scenario: drawScenario(world.Random()), world: world, random: world.Random(), network: simnet.New(world),
 		universe: &simcontent.Universe{}, trace: trace, counts: map[string]int{}, history: newHistory(),
 	}
-	if seed >= FirstRestoreSeed {
-		s.Faults = append(s.Faults, slices.Repeat([]string{"hub-destroy"}, 1+len(s.Faults)/8)...)
-	}
+	s.applyFocus(seed, s.random)
 	s.objects = simobjects.New(func() { world.Sleep(s.drawDuration(100 * time.Millisecond)) })
 	defer func() {
 		violation := s.convertPanic(recover())

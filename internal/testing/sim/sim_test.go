@@ -12,7 +12,7 @@ import (
 
 const (
 	fixedSeedCount   = 40
-	restoreSeedCount = 10
+	focusedSeedCount = 10
 )
 
 func TestFixedSeedsKeepThePromises(t *testing.T) {
@@ -20,8 +20,8 @@ func TestFixedSeedsKeepThePromises(t *testing.T) {
 	for seed := range uint64(fixedSeedCount) {
 		seeds = append(seeds, seed)
 	}
-	for offset := range uint64(restoreSeedCount) {
-		seeds = append(seeds, sim.FirstRestoreSeed+offset)
+	for offset := range uint64(focusedSeedCount) {
+		seeds = append(seeds, sim.FirstRestoreSeed+offset, sim.FirstFileSetSeed+offset, sim.FirstUncooperativeSeed+offset)
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
