@@ -9,6 +9,7 @@ import (
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/frontend/clientcache"
+	"leasefs/internal/frontend/fuse/device"
 	"leasefs/internal/frontend/fuse/overlay"
 	"leasefs/internal/frontend/fuse/smbd"
 )
@@ -19,13 +20,12 @@ const statfsBlockBytes = 4096
 type adapter struct {
 	gofuse.RawFileSystem // answers ENOSYS, after which the kernel uses its generic implementation
 
-	fileSystem        *placeholderFileSystem
-	samba             Samba
-	adminSocket       string
-	logger            *slog.Logger
-	connection        *gofuse.Server
-	canMapDirectFiles bool
-	isUnmounting      atomic.Bool
+	fileSystem   *placeholderFileSystem
+	samba        Samba
+	adminSocket  string
+	logger       *slog.Logger
+	connection   *device.Connection
+	isUnmounting atomic.Bool
 
 	files       table[*openFile]
 	directories table[*openDirectory]
@@ -58,13 +58,6 @@ func newAdapter(config Config) *adapter {
 
 func (a *adapter) String() string { return fileSystemName }
 
-func (a *adapter) Init(connection *gofuse.Server) {
-	a.connection = connection
-	a.canMapDirectFiles = connection.KernelSettings().Flags64()&gofuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
-}
-
-func (a *adapter) OnUnmount() { a.clients.close() }
-
 // request is the origin of one kernel request.
 type request struct {
 	caller   filesystem.Caller
@@ -90,6 +83,8 @@ func (a *adapter) parseRequest(cancel <-chan struct{}, header *gofuse.InHeader) 
 			// Any handled signal interrupts a request, and the kernel does not restart it. Programs do not
 			// expect EINTR from a disk, so only a signal that asks for termination ends the wait.
 			return a.isUnmounting.Load() || isTerminating(threadID)
+		case <-a.connection.Ended():
+			return true
 		default:
 			return false
 		}

@@ -93,7 +93,7 @@ func (a *adapter) changeNames(origin request, change func(request) error) error 
 			origin.caller.IsNonblocking, origin.caller.IsDryRun, origin.caller.IsInterrupted = false, true, isInterrupted
 			return change(origin)
 		}})
-		a.connection.InodeNotify(uint64(origin.node), -1, 0)
+		a.connection.InvalidateAttributes(uint64(origin.node))
 	}
 	return err
 }

@@ -102,10 +102,10 @@ func (a *adapter) openAndInvalidate(origin request, flags filesystem.OpenFlags) 
 	switch {
 	case err != nil:
 	case result.IsReplaced:
-		a.connection.InodeNotify(uint64(origin.node), 0, 0)
+		a.connection.InvalidateContents(uint64(origin.node))
 	case flags.Write || openCount.Load() > 1:
 		// The grant may have brought newer attributes, or a concurrent open a newer version.
-		a.connection.InodeNotify(uint64(origin.node), -1, 0)
+		a.connection.InvalidateAttributes(uint64(origin.node))
 	}
 	return result, err
 }
@@ -113,7 +113,7 @@ func (a *adapter) openAndInvalidate(origin request, flags filesystem.OpenFlags) 
 // selectUncachedFlags bypasses the page cache, because the FileSystem learns from a handle's reads which version
 // its client knows. Before Linux 6.6 such a handle cannot be mapped, so there it only starts with an empty cache.
 func (a *adapter) selectUncachedFlags(origin request) uint32 {
-	if origin.isSamba || a.canMapDirectFiles {
+	if origin.isSamba || a.connection.HasCapability(gofuse.CAP_DIRECT_IO_ALLOW_MMAP) {
 		return gofuse.FOPEN_DIRECT_IO
 	}
 	return 0

@@ -105,6 +105,8 @@ func (a *adapter) setFileLock(cancel <-chan struct{}, in *gofuse.LkIn, timeout <
 		case <-retry:
 		case <-timeout:
 			return gofuse.EAGAIN
+		case <-a.connection.Ended():
+			return gofuse.EINTR
 		case <-cancel:
 			return gofuse.EINTR
 		}

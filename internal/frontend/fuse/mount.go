@@ -10,10 +10,8 @@
 package fuse
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -25,13 +23,13 @@ import (
 	"leasefs/internal/core/control"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/frontend/clientcache"
+	"leasefs/internal/frontend/fuse/device"
 	"leasefs/internal/frontend/fuse/overlay"
 )
 
 const (
-	devicePath      = "/dev/fuse"
 	fileSystemName  = "leasefs"
-	maxRequestBytes = 1 << 20
+	maxRequestBytes = device.MaxDataBytes
 	// drainTimeout bounds the wait for request handlers after an unmount. Those that wait for the hub
 	// return only when the FileSystem is closed.
 	drainTimeout = time.Second
@@ -70,19 +68,11 @@ type Server struct {
 
 // CheckDevice reports whether this process can open the FUSE device.
 func CheckDevice() error {
-	descriptor, err := openDevice(devicePath)
+	descriptor, err := device.Open(device.Path)
 	if err != nil {
 		return err
 	}
 	return unix.Close(descriptor)
-}
-
-func openDevice(path string) (int, error) {
-	descriptor, err := unix.Open(path, unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return 0, fmt.Errorf("open FUSE device %s (it must exist and admit this user: run `modprobe fuse` and `chmod 666` on it, or pass it to the container): %w", path, err)
-	}
-	return descriptor, nil
 }
 
 // Mount mounts config.FileSystem and serves it until Unmount. Root mounts directly and admits all users.
@@ -104,12 +94,14 @@ func Mount(config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create mount point: %w", err)
 	}
-	connection, err := connectKernel(newAccessGuard(server.adapter, config.AdmitsUser), directory, config.Logger)
+	connection, err := device.Mount(newAccessGuard(server.adapter, config.AdmitsUser), directory, mountOptions, config.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("mount %s: %w", mountPoint, err)
 	}
+	server.adapter.connection = connection
 	go func() {
 		defer close(server.done)
+		defer server.adapter.clients.close()
 		connection.Serve()
 	}()
 	if directory != mountPoint {
@@ -140,38 +132,13 @@ func monitorStatusFile(config Config, done <-chan struct{}) {
 	}
 }
 
-func connectKernel(fileSystem gofuse.RawFileSystem, mountPoint string, logger *slog.Logger) (*gofuse.Server, error) {
-	options := &gofuse.MountOptions{
-		FsName:               fileSystemName,
-		Name:                 fileSystemName,
-		Options:              []string{"default_permissions"},
-		MaxWrite:             maxRequestBytes,
-		MaxBackground:        1024, // reads that wait for the link must not delay RELEASE, which shares this limit
-		DisableSplice:        true, // a request of maxRequestBytes does not fit a pipe
-		ExtraCapabilities:    gofuse.CAP_ATOMIC_O_TRUNC | gofuse.CAP_FLOCK_LOCKS | gofuse.CAP_HANDLE_KILLPRIV_V2 | gofuse.CAP_READDIRPLUS_AUTO | gofuse.CAP_DIRECT_IO_ALLOW_MMAP,
-		DisabledCapabilities: gofuse.CAP_PASSTHROUGH,
-		Logger:               slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
-		// A panic in the FileSystem leaves its state unknown, so the standby must take over.
-		PanicHandler: func(value any) gofuse.Status { panic(value) },
-	}
-	if os.Geteuid() != 0 {
-		return gofuse.NewServer(fileSystem, mountPoint, options)
-	}
-	// The library's own direct mount opens the device without O_CLOEXEC.
-	descriptor, err := openDevice(devicePath)
-	if err != nil {
-		return nil, err
-	}
-	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=0,group_id=0,max_read=%d,allow_other,default_permissions",
-		descriptor, unix.S_IFDIR, maxRequestBytes)
-	if err := unix.Mount(fileSystemName, mountPoint, "fuse."+fileSystemName, unix.MS_NOSUID|unix.MS_NODEV, data); err != nil {
-		return nil, errors.Join(err, unix.Close(descriptor))
-	}
-	connection, err := gofuse.NewServer(fileSystem, fmt.Sprintf("/dev/fd/%d", descriptor), options)
-	if err != nil {
-		return nil, errors.Join(err, detachMount(mountPoint))
-	}
-	return connection, nil
+var mountOptions = gofuse.MountOptions{
+	Name:                 fileSystemName,
+	MaxBackground:        1024, // reads that wait for the link must not delay RELEASE, which shares this limit
+	ExtraCapabilities:    gofuse.CAP_ATOMIC_O_TRUNC | gofuse.CAP_FLOCK_LOCKS | gofuse.CAP_HANDLE_KILLPRIV_V2 | gofuse.CAP_READDIRPLUS_AUTO | gofuse.CAP_DIRECT_IO_ALLOW_MMAP,
+	DisabledCapabilities: gofuse.CAP_PASSTHROUGH,
+	// A panic in the FileSystem leaves its state unknown, so the standby must take over.
+	PanicHandler: func(value any) gofuse.Status { panic(value) },
 }
 
 // Unmount ends the mount even if files are open. Call it before closing the FileSystem. It is idempotent.

@@ -16,6 +16,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/frontend/fuse/device"
 )
 
 const (
@@ -82,7 +83,7 @@ func mountForTest(t *testing.T) (server *Server, mountPoint string, waits chan s
 }
 
 func TestMissingDeviceIsReported(t *testing.T) {
-	_, err := openDevice(filepath.Join(t.TempDir(), "fuse"))
+	_, err := device.Open(filepath.Join(t.TempDir(), "fuse"))
 	require.ErrorContains(t, err, "modprobe fuse")
 }
 

@@ -1,0 +1,108 @@
+// Package device mounts a FUSE file system, and passes the kernel's requests to go-fuse's decoder.
+//
+// It replaces go-fuse's request loop, whose idle readers each block a processor of the Go scheduler in read(2).
+// Here one worker waits in the runtime's poller, and a worker that has just replied polls briefly for the
+// caller's next request. See journal/fuse-request-loop.md.
+//
+// Invariant: a worker is waiting for the device, or about to, however many handlers block.
+package device
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	gofuse "github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// MaxDataBytes is the size of the largest READ or WRITE.
+const MaxDataBytes = 1 << 20
+
+// Connection is the server's end of one mount.
+type Connection struct {
+	file        *os.File
+	device      syscall.RawConn // of file, which is nonblocking
+	decoder     *gofuse.ProtocolServer
+	logger      *slog.Logger
+	kernelFlags uint64
+
+	workers sync.WaitGroup
+	// waitSignal passes the duty of waiting for the device to an idle worker.
+	waitSignal      chan struct{}
+	ended           chan struct{}
+	idleCount       atomic.Int32
+	pollingCount    atomic.Int32
+	maxPollingCount int32
+}
+
+// Mount mounts fileSystem at mountPoint under options.Name. Root mounts directly and admits all users.
+// Any other user mounts through fusermount3 and is the only one admitted. The caller must call Serve.
+func Mount(fileSystem gofuse.RawFileSystem, mountPoint string, options gofuse.MountOptions, logger *slog.Logger) (*Connection, error) {
+	mount := mountWithFusermount
+	if os.Geteuid() == 0 {
+		mount = mountDirectly
+	}
+	descriptor, err := mount(options.Name, mountPoint)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.SetNonblock(descriptor, true); err != nil {
+		return nil, errors.Join(fmt.Errorf("make the FUSE descriptor nonblocking: %w", err), unix.Close(descriptor))
+	}
+	options.MaxWrite, options.Logger = MaxDataBytes, slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
+	c := &Connection{
+		file: os.NewFile(uintptr(descriptor), Path), decoder: gofuse.NewProtocolServer(fileSystem, &options), logger: logger,
+		waitSignal: make(chan struct{}), ended: make(chan struct{}), maxPollingCount: int32(runtime.GOMAXPROCS(0) / processorsPerPoller),
+	}
+	c.device, err = c.file.SyscallConn()
+	return c, err
+}
+
+// Serve returns when the mount has ended and all handlers have returned.
+func (c *Connection) Serve() {
+	c.workers.Go(c.runWorker)
+	c.workers.Wait()
+	c.file.Close()
+}
+
+// Ended is closed when the mount has ended. Handlers may still be running.
+func (c *Connection) Ended() <-chan struct{} { return c.ended }
+
+// HasCapability reports whether the kernel offers a gofuse.CAP_ flag. Only handlers may call it.
+func (c *Connection) HasCapability(flag uint64) bool { return c.kernelFlags&flag != 0 }
+
+// InvalidateAttributes makes the kernel drop the attributes of node.
+func (c *Connection) InvalidateAttributes(node uint64) { c.invalidateInode(node, -1) }
+
+// InvalidateContents makes the kernel drop the attributes and the cached pages of node.
+func (c *Connection) InvalidateContents(node uint64) { c.invalidateInode(node, 0) }
+
+func (c *Connection) invalidateInode(node uint64, offset int64) {
+	var message [outHeaderBytes + 24]byte
+	putOutHeader(message[:], gofuse.NOTIFY_INVAL_INODE, 0)
+	binary.NativeEndian.PutUint64(message[outHeaderBytes:], node)
+	binary.NativeEndian.PutUint64(message[outHeaderBytes+8:], uint64(offset))
+	c.writeMessage(message[:])
+}
+
+func putOutHeader(message []byte, status gofuse.Status, requestID uint64) {
+	binary.NativeEndian.PutUint32(message, uint32(len(message)))
+	binary.NativeEndian.PutUint32(message[4:], uint32(-status))
+	binary.NativeEndian.PutUint64(message[8:], requestID)
+}
+
+func (c *Connection) writeMessage(message []byte) {
+	_ = c.device.Control(func(descriptor uintptr) { // fails only after the end of the mount
+		// ENOENT means that the kernel no longer has the request or the node.
+		if _, err := unix.Write(int(descriptor), message); err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENODEV) {
+			c.logger.Warn("the kernel has refused a FUSE message", "length", len(message), "error", err)
+		}
+	})
+}

@@ -1,0 +1,154 @@
+package device
+
+import (
+	"errors"
+	"sync"
+	"time"
+	"unsafe"
+
+	gofuse "github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	opcodeRead, opcodeInit, opcodeReadDirectory, opcodeReadDirectoryPlus = 15, 26, 28, 44
+
+	outHeaderBytes = 16
+	// overheadBytes has room for the headers and names of any message.
+	overheadBytes = 4096
+	// maxSmallReplyBytes covers an extended attribute, a symlink's target and the result of an ioctl.
+	maxSmallReplyBytes = 64 << 10
+	maxIdleWorkerCount = 64
+
+	// pollDuration covers the time in which a caller wakes up and makes its next system call.
+	pollDuration = 100 * time.Microsecond
+	// One worker may poll for each processorsPerPoller of GOMAXPROCS, so none does on a small machine.
+	processorsPerPoller = 8
+)
+
+type largeBuffer = [MaxDataBytes + overheadBytes]byte
+
+var largeBuffers = sync.Pool{New: func() any { return new(largeBuffer) }}
+
+// worker serves one request at a time. While its handler blocks, it holds a largeBuffer only for a large READ or WRITE.
+type worker struct {
+	*Connection
+	request                  []byte       // in smallRequest or largeRequest
+	largeRequest             *largeBuffer // nil for a small request
+	smallRequest, smallReply []byte
+}
+
+// runWorker starts with the duty of waiting for the device.
+func (c *Connection) runWorker() {
+	w := &worker{Connection: c, smallRequest: make([]byte, overheadBytes), smallReply: make([]byte, maxSmallReplyBytes+overheadBytes)}
+	for w.waitForRequest() {
+		select {
+		case c.waitSignal <- struct{}{}:
+		default:
+			c.workers.Go(c.runWorker)
+		}
+		for hasRequest := true; hasRequest; hasRequest = w.pollForRequest() {
+			w.serveRequest()
+		}
+		if !c.waitWhileIdle() {
+			return
+		}
+	}
+}
+
+// waitWhileIdle returns true when the worker must wait for the device, and false when it must exit.
+func (c *Connection) waitWhileIdle() bool {
+	defer c.idleCount.Add(-1)
+	if c.idleCount.Add(1) > maxIdleWorkerCount {
+		return false
+	}
+	select {
+	case <-c.waitSignal:
+		return true
+	case <-c.ended:
+		return false
+	}
+}
+
+// waitForRequest returns false if the mount has ended.
+func (w *worker) waitForRequest() bool {
+	var readErr error
+	// The poller reports the end of the mount as an error too.
+	pollErr := w.device.Read(func(descriptor uintptr) bool {
+		readErr = w.readRequest(descriptor)
+		return !errors.Is(readErr, unix.EAGAIN)
+	})
+	if pollErr == nil && readErr == nil {
+		return true
+	}
+	if pollErr == nil && !errors.Is(readErr, unix.ENODEV) {
+		w.logger.Error("cannot read from the FUSE device", "error", readErr)
+	}
+	close(w.ended)
+	return false
+}
+
+// pollForRequest reports whether it has read a request. It leaves errors to waitForRequest.
+func (w *worker) pollForRequest() (hasRequest bool) {
+	_ = w.device.Control(func(descriptor uintptr) {
+		if hasRequest = w.readRequest(descriptor) == nil; hasRequest {
+			return
+		}
+		defer w.pollingCount.Add(-1)
+		if w.pollingCount.Add(1) > w.maxPollingCount {
+			return
+		}
+		for startTime := time.Now(); !hasRequest && time.Since(startTime) < pollDuration; {
+			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the caller may be waiting for this core
+			hasRequest = w.readRequest(descriptor) == nil
+		}
+	})
+	return hasRequest
+}
+
+// readRequest returns EAGAIN if the kernel has no request.
+func (w *worker) readRequest(descriptor uintptr) error {
+	buffer := largeBuffers.Get().(*largeBuffer)
+	length, err := unix.Read(int(descriptor), buffer[:])
+	for errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT) { // ENOENT: the caller has withdrawn its request
+		length, err = unix.Read(int(descriptor), buffer[:])
+	}
+	if length > len(w.smallRequest) {
+		w.request, w.largeRequest = buffer[:length], buffer
+		return nil
+	}
+	defer largeBuffers.Put(buffer)
+	if err != nil {
+		return err
+	}
+	w.request = append(w.smallRequest[:0], buffer[:length]...)
+	// The kernel sends INIT first, so no other worker exists yet.
+	if request := (*gofuse.InitIn)(unsafe.Pointer(&w.request[0])); request.Opcode == opcodeInit {
+		w.kernelFlags = request.Flags64()
+	}
+	return nil
+}
+
+func (w *worker) serveRequest() {
+	header, reply := (*gofuse.InHeader)(unsafe.Pointer(&w.request[0])), w.smallReply
+	switch header.Opcode {
+	case opcodeRead, opcodeReadDirectory, opcodeReadDirectoryPlus:
+		if (*gofuse.ReadIn)(unsafe.Pointer(header)).Size > maxSmallReplyBytes {
+			buffer := largeBuffers.Get().(*largeBuffer)
+			defer largeBuffers.Put(buffer)
+			reply = buffer[:]
+		}
+	}
+	length, status := w.decoder.HandleRequest([][]byte{w.request}, [][]byte{reply})
+	if !status.Ok() {
+		length = outHeaderBytes
+		putOutHeader(reply[:length], status, header.Unique)
+	}
+	if length > 0 {
+		w.writeMessage(reply[:length])
+	}
+	if w.largeRequest != nil {
+		largeBuffers.Put(w.largeRequest)
+		w.request, w.largeRequest = nil, nil
+	}
+}
