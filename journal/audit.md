@@ -284,7 +284,7 @@ Blackhole routes cut the links, one way or both.
 | A file was refused although the unreachable office had not used it | 100 | The hub's log shows that office as the holder in each case. Unrelated edits had become reference lists. | Fixed in 5564611, which cut the grants of documents from 2.1 to 0.54 for each write-open. `references --smb` took 5.3 s with a list and write-opens, against 5.2 s. |
 | The same, later | 26 | Mostly two bursts of grants, with directory leases, which fits a tree walk. A walk never returned the leases of single names. | Since eebed68 it does. A fault within seconds of a wrong guess still blocks those files. |
 | A refusal 54 s after a failure had interrupted a save | 1 | The office failed over again, and had not yet undone the save. | A documented limit. Still reported. |
-| A one-byte change through Linux's SMB client undid another office's commit without a copy | A directed test | Its cache survived a reconnect. | Fixed in e2df5ec; see `smb-client-caching.md`. The stale read is **open**. |
+| A one-byte change through Linux's SMB client undid another office's commit without a copy | A directed test | Its cache survived a reconnect. | Fixed in e2df5ec; see `smb-client-caching.md`. The stale read was fixed later; see the same entry. |
 | `fsck` missed the pack of one superseded version | 1 | It was committed 50 ms before MinIO lost power, and its object was not on MinIO's disk. MinIO does not fsync its renames. | An assumption failed; a head could have been hit as well. With `chattr +D`, which `docs/object-store.md` now asks for, no later power loss lost an object. The product cannot detect such a store. |
 | The hub's audit log lacked its first four minutes | 1 | All hub nodes lost power, and the log was never fsynced. | Fixed in 65a0c8e. A power loss then left zeros in it, which 891fb0e removes at the start. |
 | Refusals during a cut of another office | 5 | They fall in those four minutes, so the directory leases are unknown. | Not traceable |

@@ -55,7 +55,7 @@ For a client without leases, three alternating runs of 300 small files on an idl
 | A process that is blocked in an open cannot send a break, so the reply would come first. | The open is repeated until the break is acknowledged, which costs Samba's retry interval of 1 s. In three of four runs, a reader that opened in a loop waited 1 s at some commit of 15; the medians were 4 to 11 ms. |
 | A program reads one byte through a write handle, its client reads the whole file, and that was proof of having loaded the head. | A caching client's reads are no proof, so the replaced version is listed. For the same reason a preview can turn a visible copy into a listed one. |
 | One cache serves all of a client's handles, so none of them need read half. | Their reads add up. |
-| After a failover, Linux trusted the cache of a file that it had open. A write-open read the old version after another office's commit. | Leases end 10 s after the last read or write. **Within those 10 s the fault remains**: the client grants itself the old rights, and Samba has no way to refuse one open a lease. |
+| After a failover, Linux trusted the cache of a file that it had open. A write-open read the old version after another office's commit. | Leases end 10 s after the last read or write. Within those 10 s the fault remained; see below. |
 | Linux repeats a write-back error that `close` has reported at the next `fsync`, even of a later save. | None. The test of interrupted saves takes that error before it saves again. |
 
 ## A cache that survives a reconnect
@@ -68,13 +68,40 @@ A small change by a caching client now keeps another user's version if it overwr
 that version and its user last knew an older one. Otherwise it is listed, because a database overwrites free pages without reading them.
 A version that the same account saved from another computer of the office gets no copy.
 
-The stale read itself remains:
+The stale read itself remained at first:
 
 | Option | Result |
 |---|---|
 | Give a connection without a write handle only read caching. From that state Linux drops its cache if an open returns an unexpected epoch. | Built. Linux 6.1.197 still read the old bytes, after a disconnect and after a failover. The new epoch is lower, and presumably only a higher one counts since epochs have 16 bits. Not kept. |
 | Give the changed file another inode number | Not built. A new primary does not know which files were open for reading, so the number would have to change with every version or every failover. Local programs take that for a replaced file. |
 | Grant no leases | Closes it, and costs 5,129 requests instead of 20. |
+
+## Ending the stale read
+
+I then read `fs/smb/client` of Linux 6.1.197 and 6.12, and Samba 4.17's `open.c`. A reconnect marks the client's handles invalid, but leaves the
+inode's rights. With the read right it compares neither size nor time. Only three things drop the pages: the last close, a break that it receives, and an open
+whose reply has another inode number. The rights also outlive a later handle, so a commit made long after the reconnect was missed too.
+
+| Option | Verdict, from the source; only the last was built |
+|---|---|
+| Break the new lease at once | The program's read comes between the reply and the break. |
+| Put a byte-range lock on the file, so that Samba withholds the read right | I nearly built this. Samba still grants the write right, so the client would cache a write, send the next read to the server, and miss its own write. |
+| `veto oplock files`, or no oplocks for that connection | Without a lease there is no break, so the pages stay and return with the next lease. Caching would have to stay off for good. |
+| New inode numbers after every failover | `fstat` would fail with `ESTALE` on every open file, changed or not, and a plain disconnect would not be covered. |
+| **Record each cache, and renumber a file that has changed since** | Chosen |
+
+The earlier objection to a new number was that a new primary does not know what was cached. Now it does: the record is durable on both filers before the
+first read is answered. It is kept under the lease key, which lasts as long as the client's inode. Linux makes that key with `generate_random_uuid`, so only keys
+with the version and variant bits of such a UUID get a record, and other clients pay nothing. A key of random bytes matches once in 64, which costs only time.
+
+A record ends when the client closes its last handle, or sends a request at least 1 s after its lease was broken. Samba's table alone proves no delivery: a read lease
+is broken without an acknowledgement, and a timeout looks like one. A record that has lost a handle to a disconnect is not ended by a close, because the client
+sends no close for an invalid handle.
+
+Samba keeps share modes under the inode number, so it cannot change while the file has another handle. Refusing all opens of that user would make a template
+that is always open somewhere unreadable for a render farm. So only write-opens are refused, which keeps P3, and a read-only open has its lease broken.
+
+`TestOpenAfterAReconnectReadsTheLatestCommit` has ten cases. Eight fail at a0a6348. The other two check that an unchanged or closed file keeps its number.
 
 ## The write marker
 

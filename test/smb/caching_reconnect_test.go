@@ -29,9 +29,8 @@ func (c cachingClient) readConflictCopies() (texts []string) {
 	return texts
 }
 
-// Another office commits while the client is disconnected, so no lease break reaches a handle that was just in use.
-func TestSaveFromACacheThatSurvivedAReconnectKeepsTheOtherCommit(t *testing.T) {
-	t.Parallel()
+// startRelayedClient mounts the share with default options, through a relay that can close the connection.
+func startRelayedClient(t *testing.T) (cachingClient, *wanem.Link) {
 	cluster := startCluster(t, harness.Options{})
 	alice, loopback := getAccount(cluster, 0, "alice"), netip.MustParseAddr("127.0.0.1")
 	relay := wanem.NewLink(wanem.Conditions{})
@@ -41,8 +40,101 @@ func TestSaveFromACacheThatSurvivedAReconnectKeepsTheOtherCommit(t *testing.T) {
 	client := cachingClient{Cluster: cluster, Guest: harness.StartGuest(t), t: t}
 	alice.connect(t)
 	client.MountShare("/mnt", relayAddress.Port(), alice.user, alice.password)
+	return client, relay
+}
 
-	const loadAndEdit = "cat <>project/plan.dwg >/tmp/buffer; echo edit >>/tmp/buffer; "
+func (c cachingClient) failOver() {
+	c.Kill(c.Office(0).Primary)
+	c.WaitServing(0)
+}
+
+// commitAndReconnect commits text from office 1 while no lease break can reach the client.
+func (c cachingClient) commitAndReconnect(text string) {
+	harness.WaitUntil(c.t, "office 1 has saved", func() bool { return os.WriteFile(c.getDocumentPath(1), []byte(text), 0) == nil })
+	c.WaitCommitted()
+	c.waitForReconnect()
+}
+
+func (c cachingClient) waitForReconnect() {
+	harness.WaitUntil(c.t, "the client has reconnected", func() bool {
+		_, isConnected := c.TryScript("stat -f /mnt")
+		return isConnected
+	})
+}
+
+// The client keeps the cache of a file that a program holds open across the reconnect.
+func TestOpenAfterAReconnectReadsTheLatestCommit(t *testing.T) {
+	t.Parallel()
+	client, relay := startRelayedClient(t)
+	closeConnection := func(cachingClient) { relay.CloseConnections() }
+	runCase := func(name, redirection string, disconnect func(cachingClient), check func(t *testing.T, c cachingClient)) {
+		t.Run(name, func(t *testing.T) {
+			c := client.enterDirectory(t, "old text")
+			defer c.RunScript("exec 3<&-")
+			c.RunScript("exec 3" + redirection + "project/plan.dwg; dd bs=1 count=1 <&3")
+			disconnect(c)
+			check(t, c)
+		})
+	}
+	const readThroughWriteOpen = "dd <>project/plan.dwg 2>/dev/null"
+	const patchAndRead = "printf f 1<>project/plan.dwg; dd if=project/plan.dwg iflag=direct 2>/dev/null"
+	expectCommit := func(script, expected string) func(*testing.T, cachingClient) {
+		return func(t *testing.T, c cachingClient) {
+			c.commitAndReconnect("new")
+			require.Equal(t, expected, c.RunScript(script))
+		}
+	}
+
+	runCase("write-open", "<", closeConnection, expectCommit(readThroughWriteOpen, "new"))
+	runCase("second-write-open", "<>", closeConnection, expectCommit(readThroughWriteOpen, "new"))
+	runCase("read-only-open", "<", closeConnection, expectCommit("cat project/plan.dwg", "new"))
+	runCase("append", "<>", closeConnection, expectCommit("printf er >>project/plan.dwg; dd if=project/plan.dwg iflag=direct 2>/dev/null", "newer"))
+	runCase("patch", "<", closeConnection, expectCommit(patchAndRead, "few"))
+	// Samba's lease ends with the second handle, and the client's does not.
+	runCase("commit-after-another-open", "<", closeConnection, func(t *testing.T, c cachingClient) {
+		c.waitForReconnect()
+		require.Equal(t, "old text", c.RunScript("dd if=project/plan.dwg iflag=direct 2>/dev/null"))
+		expectCommit(readThroughWriteOpen, "new")(t, c)
+	})
+	runCase("unchanged-file", "<", closeConnection, func(t *testing.T, c cachingClient) {
+		c.waitForReconnect()
+		inodeNumber := c.RunScript("stat -c %i project/plan.dwg")
+		require.Equal(t, "old text", c.RunScript(readThroughWriteOpen))
+		require.Equal(t, inodeNumber, c.RunScript("stat -c %i project/plan.dwg"))
+	})
+	runCase("open-on-another-computer", "<", closeConnection, func(t *testing.T, c cachingClient) {
+		reader, err := getAccount(c.Cluster, 0, "bob").connect(t).Open(c.directory + `\project\plan.dwg`)
+		require.NoError(t, err)
+		c.waitForReconnect()
+		c.writeSharedFile(c.getDocumentPath(0), "new")
+		output, isOpened := c.TryScript(readThroughWriteOpen)
+		require.False(t, isOpened, output)
+		require.NoError(t, reader.Close())
+		harness.WaitUntil(t, "the write-open succeeds", func() bool {
+			output, isOpened = c.TryScript(readThroughWriteOpen)
+			return isOpened
+		})
+		require.Equal(t, "new", output)
+	})
+	runCase("closed-file", "<", func(c cachingClient) {
+		c.RunScript("exec 3<&-")
+		harness.WaitUntil(c.t, "the client has closed the document", func() bool { return !c.hasDocumentHandle() })
+		c.waitForReconnect()
+		closeConnection(c)
+	}, func(t *testing.T, c cachingClient) {
+		c.waitForReconnect()
+		inodeNumber := c.RunScript("stat -c %i project/plan.dwg")
+		expectCommit(readThroughWriteOpen+"; stat -c %i project/plan.dwg", "new"+inodeNumber)(t, c)
+	})
+	runCase("failover", "<", cachingClient.failOver, expectCommit(readThroughWriteOpen+"; "+patchAndRead, "newfew"))
+}
+
+// The client saves without having loaded the other office's commit.
+func TestSaveFromACacheThatSurvivedAReconnectKeepsTheOtherCommit(t *testing.T) {
+	t.Parallel()
+	client, relay := startRelayedClient(t)
+
+	const loadAndEdit = "cat <&3 >/tmp/buffer; echo edit >>/tmp/buffer; "
 	for _, test := range []struct {
 		name, redirection, script string
 		isFailover                bool
@@ -51,9 +143,8 @@ func TestSaveFromACacheThatSurvivedAReconnectKeepsTheOtherCommit(t *testing.T) {
 		{"in-place", "<>", loadAndEdit + "cat /tmp/buffer 1<>project/plan.dwg", false},
 		{"rename", "<", loadAndEdit + "cp /tmp/buffer project/sav1.tmp; exec 3<&-; mv project/sav1.tmp project/plan.dwg", false},
 		// The program changes one byte, and the client writes back the whole outdated page.
-		{"patch", "<", "printf x 1<>project/plan.dwg", false},
 		{"patch-through-old-handle", "<>", "printf x >&3", false},
-		{"patch-after-failover", "<", "printf x 1<>project/plan.dwg", true},
+		{"in-place-after-failover", "<", loadAndEdit + "cat /tmp/buffer 1<>project/plan.dwg", true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			oldText := strings.Repeat("o", 1<<14)
@@ -62,17 +153,11 @@ func TestSaveFromACacheThatSurvivedAReconnectKeepsTheOtherCommit(t *testing.T) {
 			c := client.enterDirectory(t, oldText)
 			c.RunScript("exec 3" + test.redirection + "project/plan.dwg; cat project/plan.dwg >/dev/null")
 			if test.isFailover {
-				c.Kill(c.Office(0).Primary)
-				c.WaitServing(0)
+				c.failOver()
 			} else {
 				relay.CloseConnections()
 			}
-			harness.WaitUntil(t, "office 1 has saved", func() bool { return os.WriteFile(c.getDocumentPath(1), []byte(committedText), 0) == nil })
-			c.WaitCommitted()
-			harness.WaitUntil(t, "the client has reconnected", func() bool {
-				_, isConnected := c.TryScript("stat -f /mnt")
-				return isConnected
-			})
+			c.commitAndReconnect(committedText)
 			c.RunScript(test.script + "; exec 3<&-")
 			harness.WaitUntil(t, "office 1 has the client's save", func() bool {
 				data, err := os.ReadFile(c.getDocumentPath(1))

@@ -5,6 +5,7 @@ import "time"
 // CacheControl is the part of a FileSystem that serves an adapter whose remote clients cache files.
 // That adapter keeps the caches coherent with the changes that its remote clients make, and passes on each open and close.
 type CacheControl interface {
+	CacheRecorder
 	// SetClientCaches sets the receiver of invalidations.
 	SetClientCaches(caches ClientCaches)
 	// IsOutdated reports whether the handle's path may lead to other bytes than its client has cached.
@@ -24,4 +25,31 @@ type ClientCaches interface {
 	Invalidate(node NodeID)
 	// WaitInvalidated waits until no client caches through a handle that is outdated at the call.
 	WaitInvalidated(timeout time.Duration) error
+}
+
+// CacheID identifies one client's cache of one file, and stays the same when the client reconnects.
+type CacheID string
+
+// DetachReason says why a handle no longer stands for a cache.
+type DetachReason int
+
+// The reasons of CacheRecorder.DetachCache.
+const (
+	DetachDisconnected DetachReason = iota // the client may keep the handle and the cache
+	DetachClosed                           // the client has closed the handle, and drops the cache with its last one
+	DetachInvalidated                      // the client has dropped the cache
+)
+
+// CacheRecorder tracks the caches that a client keeps across a reconnect. Such a client drops a cache when an open
+// shows it another inode number.
+type CacheRecorder interface {
+	// RecordCache attaches a handle to a cache of its present version. If that cache has missed a change,
+	// the handle becomes outdated. Call waitDurable before the client gets any bytes.
+	RecordCache(handle HandleID, cache CacheID) (waitDurable func())
+	// DetachCache undoes RecordCache, before the handle is released.
+	DetachCache(handle HandleID, cache CacheID, reason DetachReason)
+	// CheckDetachedCaches follows a remote open, which must fail with its error. If a cache has missed a change of
+	// the file, the file gets another inode number and the error is ErrStale. If other handles prevent that,
+	// a write-open by the cache's user gets a *BusyError.
+	CheckDetachedCaches(handle HandleID) error
 }

@@ -87,6 +87,7 @@ type FileSystem struct {
 	projects      projectTable
 	follower      *feed.Follower
 	knowledge     knowledgeTable
+	cacheRecords  cacheRecordTable
 	cachePins     cachePinTable
 	catalog       *catalog.Catalog
 	listings      map[string]*listing // the directories being listed
@@ -127,6 +128,7 @@ func New(config Config) (*FileSystem, error) {
 	defer fs.mutex.Unlock()
 	fs.loadLink(shardCount)
 	fs.initKnowledge()
+	fs.loadCacheRecords()
 	fs.initNodes()
 	fs.dispatcher = committer.NewDispatcher(commitOffice{fs}, fs.log, shardCount)
 	fs.loadFileSets(shardCount)

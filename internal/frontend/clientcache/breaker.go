@@ -21,8 +21,8 @@ const (
 	firstCheckDelay = 25 * time.Millisecond
 	// sweepInterval separates the checks of all grants. They find what no event announces, such as the lease of a named stream.
 	sweepInterval = time.Second
-	// idleTimeout ends caching through handles without a request. After a disconnect no break can reach
-	// the client, and Linux's goes on using its cache.
+	// idleTimeout ends caching through handles without a request. No break can reach a client that has dropped off
+	// the network, and Samba makes other opens wait for it.
 	idleTimeout = 10 * time.Second
 	// retryInterval is the least time between two sweeps, and between two checks of WaitInvalidated.
 	retryInterval      = 10 * time.Millisecond
@@ -168,6 +168,9 @@ func (b *Breaker) checkInode(inode uint64) (result checkResult) {
 func (b *Breaker) checkProcess(grants []Grant, files []*File) (isStale bool) {
 	hasRights := slices.ContainsFunc(grants, func(grant Grant) bool { return grant.State != 0 })
 	isCaching := hasRights || slices.ContainsFunc(grants, func(grant Grant) bool { return grant.IsLease })
+	for _, file := range files {
+		file.updateRecords(grants)
+	}
 	isStale = hasRights && (len(files) == 0 || slices.ContainsFunc(files, (*File).isOutdated))
 	allowed := Read | Write
 	if isStale || !slices.ContainsFunc(files, (*File).isActive) {

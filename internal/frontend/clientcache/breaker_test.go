@@ -29,6 +29,7 @@ type fixture struct {
 	grants      []Grant
 	outdated    []filesystem.HandleID
 	isQueueFull bool
+	cacheEvents []any // "recorded", "durable" and the reasons of DetachCache
 }
 
 func runWithFixture(t *testing.T, check func(*testing.T, *fixture)) {
@@ -157,10 +158,10 @@ func TestOpenIsRepeatedUntilTheBreakIsAcknowledged(t *testing.T) {
 		f.outdateHandle(2)
 		time.Sleep(sweepInterval)
 		second := f.openHandle(3)
-		require.True(t, second.HasStaleCache())
+		require.ErrorIs(t, second.CheckOpen(), filesystem.ErrStale)
 		second.Remove()
 		require.Zero(t, f.acknowledgeBreaks())
-		require.False(t, f.openHandle(4).HasStaleCache())
+		require.NoError(t, f.openHandle(4).CheckOpen())
 	})
 }
 

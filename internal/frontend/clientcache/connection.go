@@ -3,6 +3,7 @@ package clientcache
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
@@ -12,6 +13,15 @@ type connection struct {
 	processID         uint64 // as in Grant; with 0, its grants match no handle and are broken
 	hasRecordedHandle atomic.Bool
 	isCaching         atomic.Bool // one of its handles has had a lease or an oplock
+	retainsCaches     atomic.Bool // one of its grants has had a RetainedCache
+	startTime         time.Time
+	lastRequest       atomic.Int64 // nanoseconds after startTime
+}
+
+func (c *connection) recordRequest() { c.lastRequest.Store(int64(time.Since(c.startTime))) }
+
+func (c *connection) hasRequestAfter(limit time.Time) bool {
+	return c.startTime.Add(time.Duration(c.lastRequest.Load())).After(limit)
 }
 
 func (b *Breaker) getConnection(open Open) *connection {
@@ -19,7 +29,7 @@ func (b *Breaker) getConnection(open Open) *connection {
 		return cached
 	}
 	processID, err := findNamespacedID(open.ThreadID)
-	found := &connection{processID: processID}
+	found := &connection{processID: processID, startTime: time.Now()}
 	if b.logError(err); err == nil && open.Client != 0 {
 		b.connections.Add(open.Client, found)
 	}

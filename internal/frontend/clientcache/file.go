@@ -30,6 +30,8 @@ type File struct {
 	isRecorded              atomic.Bool
 	isAccessed              atomic.Bool
 	firstAccess, markCached sync.Once
+	records                 cacheRecords
+	recordWait              sync.Mutex // held during waitForRecords
 }
 
 type processPath struct {
@@ -54,6 +56,7 @@ func (b *Breaker) AddFile(open Open) *File {
 		return nil
 	}
 	opener := b.getConnection(open)
+	opener.recordRequest()
 	file := &File{open: open, breaker: b, openTime: time.Now(), connection: opener, processPath: processPath{opener.processID, b.control.GetFoldedPath(open.Handle)}}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -64,10 +67,21 @@ func (b *Breaker) AddFile(open Open) *File {
 	return file
 }
 
-// HasStaleCache reports whether the client could answer reads of the new handle with the bytes of an earlier one.
+// CheckOpen returns the error with which the open of the new handle must fail, as in filesystem.CacheRecorder.
+func (f *File) CheckOpen() error {
+	switch {
+	case f == nil:
+		return nil
+	case f.hasStaleCache():
+		return filesystem.ErrStale
+	}
+	return f.breaker.control.CheckDetachedCaches(f.open.Handle)
+}
+
+// hasStaleCache reports whether the client could answer reads of the new handle with the bytes of an earlier one.
 // The open must then be repeated, because the process cannot send a break while it is blocked in the open.
-func (f *File) HasStaleCache() bool {
-	if f == nil || f.path == "" {
+func (f *File) hasStaleCache() bool {
+	if f.path == "" {
 		return false
 	}
 	b := f.breaker
@@ -85,11 +99,13 @@ func (f *File) HasStaleCache() bool {
 func (f *File) PrepareAccess() {
 	if f != nil {
 		f.lastAccess.Store(int64(time.Since(f.openTime)))
+		f.connection.recordRequest()
 		f.firstAccess.Do(func() {
 			if f.isAccessed.Store(true); f.breaker.checkInode(f.open.Inode).isUnreadable {
 				f.reportCaching()
 			}
 		})
+		f.waitForRecords()
 	}
 }
 
@@ -119,6 +135,7 @@ func (f *File) Remove() {
 	if f == nil {
 		return
 	}
+	f.RecordClose(func() bool { return false })
 	b := f.breaker
 	b.mutex.Lock()
 	b.filesByInode.remove(f.open.Inode, f)

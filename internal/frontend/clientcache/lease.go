@@ -9,10 +9,13 @@
 //     checks the version and the office's lease, so the mount must see both.
 //   - A connection keeps no right on a file if one of its handles is outdated, or if it uses none on the mount.
 //   - An open does not succeed while its connection may have other contents cached for that path or file.
+//   - The file system has a record of each cache that would outlive its connection, before that cache gets any bytes.
 package clientcache
 
 import (
 	"errors"
+
+	"leasefs/internal/core/filesystem"
 )
 
 // ErrNotRunning is the error of a Server that is starting or has stopped.
@@ -37,6 +40,8 @@ type Grant struct {
 	State     State  // what the client may still be using
 	// TargetState is what remains when the client has acknowledged the breaks that it has been sent.
 	TargetState State
+	// RetainedCache is empty unless the client would keep its rights across a reconnect.
+	RetainedCache filesystem.CacheID
 }
 
 // Server is the SMB server.

@@ -16,3 +16,19 @@ func (a *adapter) trackCaching(origin request, node filesystem.NodeID, handle fi
 		Inode: filesystem.ComputeInodeNumber(attributes.Inode.GetFileId(), attributes.Generation),
 	})
 }
+
+// checkCaches returns the error of an open that its client could answer from an outdated cache.
+func (a *adapter) checkCaches(origin request, cached *clientcache.File) error {
+	err := cached.CheckOpen()
+	if err != nil {
+		a.connection.InvalidateAttributes(uint64(origin.node)) // the inode number may have changed
+	}
+	return err
+}
+
+// recordClose is called while origin is blocked in close(2).
+func (f *openFile) recordClose(origin request) {
+	if f.cached.NeedsFlush() && f.samba.IsOwnedBy(origin.threadID) {
+		f.cached.RecordClose(func() bool { return f.samba.IsCloseRequested(origin.threadID, origin.caller.UID) })
+	}
+}

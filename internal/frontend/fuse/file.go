@@ -69,9 +69,8 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 		return a.convertError(origin, err)
 	}
 	cached := a.trackCaching(origin, origin.node, result.Handle)
-	switch {
-	case cached.HasStaleCache():
-		err = filesystem.ErrStale
+	switch err = a.checkCaches(origin, cached); {
+	case err != nil:
 	case in.Mode&gofuse.OPEN_KILL_SUIDGID != 0:
 		err = a.clearSetIDBits(origin)
 	case result.IsReplaced && origin.isSamba && !flags.Truncate:
@@ -88,6 +87,9 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 		out.OpenFlags = a.selectUncachedFlags(origin)
 	} else if cached.NeedsDirectIO() {
 		out.OpenFlags |= gofuse.FOPEN_DIRECT_IO
+	}
+	if cached.NeedsFlush() {
+		out.OpenFlags &^= gofuse.FOPEN_NOFLUSH
 	}
 	return gofuse.OK
 }
@@ -182,6 +184,7 @@ func (a *adapter) writeZeros(origin request, handle filesystem.HandleID, start, 
 
 func (a *adapter) Flush(cancel <-chan struct{}, in *gofuse.FlushIn) gofuse.Status {
 	origin, file := a.parseRequest(cancel, &in.InHeader), a.files.get(in.Fh)
+	file.recordClose(origin)
 	if file.samba.DetectCleanup(origin.threadID, origin.caller.UID) {
 		a.fileSystem.Abandon(file.handle)
 		if file.samba.IsModified() {
@@ -192,7 +195,9 @@ func (a *adapter) Flush(cancel <-chan struct{}, in *gofuse.FlushIn) gofuse.Statu
 }
 
 func (a *adapter) Fsync(cancel <-chan struct{}, in *gofuse.FsyncIn) gofuse.Status {
-	return a.convertSyncError(a.parseRequest(cancel, &in.InHeader), a.fileSystem.Fsync(a.files.get(in.Fh).handle))
+	file := a.files.get(in.Fh)
+	defer file.cached.RecordSave()
+	return a.convertSyncError(a.parseRequest(cancel, &in.InHeader), a.fileSystem.Fsync(file.handle))
 }
 
 func (a *adapter) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {

@@ -2,9 +2,11 @@ package smb
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"slices"
 
+	"leasefs/internal/core/filesystem"
 	"leasefs/internal/frontend/clientcache"
 )
 
@@ -76,6 +78,7 @@ func decodeShareEntries(value []byte) ([]shareEntry, error) {
 		switch oplockType := binary.LittleEndian.Uint16(data[entryOplockType:]); {
 		case oplockType&oplockLease != 0:
 			entry.IsLease, entry.leaseKey = true, slices.Concat(data[entryClientGUID:][:guidBytes], data[entryLeaseKey:][:guidBytes])
+			entry.RetainedCache = identifyRetainedCache(entry.leaseKey[guidBytes:])
 		case oplockType&oplockBatch != 0:
 			entry.State = clientcache.Read | clientcache.Write | clientcache.Handle
 		case oplockType&oplockExclusive != 0:
@@ -87,6 +90,14 @@ func decodeShareEntries(value []byte) ([]shareEntry, error) {
 		entries = append(entries, entry)
 	}
 	return entries, nil
+}
+
+// identifyRetainedCache returns "" unless leaseKey can be from Linux's client, whose keys are random UUIDs of RFC 4122.
+func identifyRetainedCache(leaseKey []byte) filesystem.CacheID {
+	if version, variant := leaseKey[6]>>4, leaseKey[8]>>6; version != 4 || variant != 2 {
+		return ""
+	}
+	return filesystem.CacheID(hex.EncodeToString(leaseKey))
 }
 
 // decodeLeaseStates decodes a value of leases.tdb, which is empty if the lease has ended.

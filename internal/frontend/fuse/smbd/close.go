@@ -43,8 +43,7 @@ func (f *File) IsModified() bool { return f.isModified.Load() }
 // DetectCleanup is called while threadID, running as uid, is blocked in close(2).
 // If it returns true for a modified file, the close must fail.
 func (f *File) DetectCleanup(threadID, uid uint32) bool {
-	// A helper program that the process starts inherits the descriptor and closes it, which means nothing.
-	if f == nil || !procinfo.IsThreadOf(threadID, f.processID) {
+	if !f.IsOwnedBy(threadID) {
 		return false
 	}
 	if uid == 0 || f.observer.hasLostConnection(threadID) {
@@ -56,6 +55,16 @@ func (f *File) DetectCleanup(threadID, uid uint32) bool {
 	// The client has left this connection. If an earlier logoff left the return addresses, a new process has none.
 	CloseConnection(threadID)
 	return true
+}
+
+// IsOwnedBy is false for a helper program of the process. It inherits the descriptor and closes it, which means nothing.
+func (f *File) IsOwnedBy(threadID uint32) bool {
+	return f != nil && procinfo.IsThreadOf(threadID, f.processID)
+}
+
+// IsCloseRequested is called like DetectCleanup. It returns true only if the client has asked for the close.
+func (f *File) IsCloseRequested(threadID, uid uint32) bool {
+	return uid != 0 && !f.observer.hasLostConnection(threadID) && !f.observer.isInLogoff(threadID)
 }
 
 // hasLostConnection returns true only if it could examine all descriptors of the thread's process.
