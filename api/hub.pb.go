@@ -2836,7 +2836,7 @@ type Mutation struct {
 	SaveTime      int64                  `protobuf:"varint,9,opt,name=save_time,json=saveTime,proto3" json:"save_time,omitempty"`
 	Mode          Mutation_Mode          `protobuf:"varint,10,opt,name=mode,proto3,enum=leasefs.Mutation_Mode" json:"mode,omitempty"`
 	IsSave        bool                   `protobuf:"varint,11,opt,name=is_save,json=isSave,proto3" json:"is_save,omitempty"` // the content must survive a rejection
-	// An owner file or a backup. It never fails its group and never becomes a conflict copy. It is applied,
+	// An owner file or a backup. It never fails its group and never becomes a visible copy. It is applied,
 	// whatever its base, if its fence is current and the group's other mutations took effect;
 	// otherwise a put is only added to the name's history.
 	Companion bool `protobuf:"varint,12,opt,name=companion,proto3" json:"companion,omitempty"`
@@ -2861,8 +2861,10 @@ type Mutation struct {
 	// A takeover has published this save from a flush record, which would be salvaged with this edit_session_id and sequence.
 	FlushSessionId string `protobuf:"bytes,41,opt,name=flush_session_id,json=flushSessionId,proto3" json:"flush_session_id,omitempty"`
 	FlushSequence  uint64 `protobuf:"varint,42,opt,name=flush_sequence,json=flushSequence,proto3" json:"flush_sequence,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A companion that is not applied becomes a listed copy, even if a later mutation of the group has its name.
+	MustBeKept    bool `protobuf:"varint,43,opt,name=must_be_kept,json=mustBeKept,proto3" json:"must_be_kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -3054,6 +3056,13 @@ func (x *Mutation) GetFlushSequence() uint64 {
 		return x.FlushSequence
 	}
 	return 0
+}
+
+func (x *Mutation) GetMustBeKept() bool {
+	if x != nil {
+		return x.MustBeKept
+	}
+	return false
 }
 
 // Resolution marks a conflict as resolved when its group is accepted. The group is rejected if the conflict is
@@ -5162,7 +5171,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12%\n" +
 	"\x0erequires_order\x18\x03 \x01(\bR\rrequiresOrder\x12$\n" +
-	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xd1\a\n" +
+	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xf3\a\n" +
 	"\bMutation\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12&\n" +
@@ -5191,7 +5200,9 @@ const file_hub_proto_rawDesc = "" +
 	"renamed_to\x18G \x01(\v2\f.leasefs.KeyR\trenamedTo\x12,\n" +
 	"\x12compares_with_head\x18( \x01(\bR\x10comparesWithHead\x12(\n" +
 	"\x10flush_session_id\x18) \x01(\tR\x0eflushSessionId\x12%\n" +
-	"\x0eflush_sequence\x18* \x01(\x04R\rflushSequence\",\n" +
+	"\x0eflush_sequence\x18* \x01(\x04R\rflushSequence\x12 \n" +
+	"\fmust_be_kept\x18+ \x01(\bR\n" +
+	"mustBeKept\",\n" +
 	"\x04Mode\x12\n" +
 	"\n" +
 	"\x06NORMAL\x10\x00\x12\n" +

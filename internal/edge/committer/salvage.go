@@ -71,7 +71,10 @@ func Salvage(config Config, patterns *savehint.Patterns, records []replica.Recor
 func isDispensable(record *oplog.Record) bool {
 	mutation := record.Mutation
 	isJournalDeletion := record.IsDeletion() && namespace.IsJournalName(record.Key().Name)
-	return mutation.GetCompanion() || !record.IsNewDirectory() && !mutation.GetIsSave() && !mutation.GetChangesPermissions() && !isJournalDeletion
+	if mutation.GetCompanion() { // the hub lists it, since only a name pattern says that it is no document
+		return !mutation.GetIsSave()
+	}
+	return !record.IsNewDirectory() && !mutation.GetIsSave() && !mutation.GetChangesPermissions() && !isJournalDeletion
 }
 
 // batchBySet puts the records of each file set together, as far as they fit in one commit group.

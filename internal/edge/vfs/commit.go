@@ -95,6 +95,7 @@ func (fs *FileSystem) attemptCommit(group *oplog.Group) error {
 	fs.demoteUnleasedTemporaries(group.Records, request.GetMutations())
 	promoteReplacedMoves(request.GetMutations())
 	fs.markUnfinishedSaves(request.GetMutations())
+	markReplacedCompanions(request.GetMutations())
 	fs.promoteCrossShardMoves(request.GetMutations())
 	position := fs.log.Freeze(group, fs.generateID())
 	request.OperationId = group.OperationID

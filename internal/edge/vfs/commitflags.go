@@ -58,16 +58,42 @@ func promoteReplacedMoves(mutations []*api.Mutation) {
 	}
 }
 
-// markUnfinishedSaves makes the next file under a document's name keep the version that mutations rename to its
-// backup and do not replace. A later save overwrites that backup.
+// markUnfinishedSaves makes the next file under a name keep the version that mutations rename away, unless the same user
+// replaces it with a save. The rename may be the first step of a save that has failed, whatever the new name is.
 func (fs *FileSystem) markUnfinishedSaves(mutations []*api.Mutation) {
 	for index, removal := range mutations {
-		isBackup := func(later *api.Mutation) bool {
-			return later.GetInode() != nil && fs.config.Patterns.IsBackup(later.GetKey().GetName(), removal.GetKey().GetName())
+		if removal.GetInode() != nil || removal.GetReplaced() != nil || !fs.isRenamedAside(mutations, index) {
+			continue
 		}
-		if removal.GetInode() == nil && removal.GetReplaced() == nil && !removal.GetCompanion() && !fs.config.Patterns.IsTemporary(removal.GetKey().GetName()) &&
-			index+1 < len(mutations) && isBackup(mutations[index+1]) && len(listLaterMutations(mutations, index)) == 0 {
+		later := listLaterMutations(mutations, index)
+		if len(later) == 0 || !later[0].GetIsSave() || later[0].GetCompanion() || later[0].GetUser().GetUid() != removal.GetUser().GetUid() {
 			removal.Replaced = &api.ReplacedVersion{VersionId: removal.GetBaseVersionId()}
 		}
+	}
+}
+
+// isRenamedAside reports whether the deletion at index is a rename to a free name or to a backup.
+// A rename onto any other file is the last step of a save.
+func (fs *FileSystem) isRenamedAside(mutations []*api.Mutation, index int) bool {
+	source := namespace.DecodeKey(mutations[index].GetKey())
+	for offset, placement := range mutations[index+1:] {
+		destination := namespace.DecodeKey(placement.GetKey())
+		if offset == 0 && placement.GetInode() != nil && (placement.GetCompanion() || fs.config.Patterns.IsBackup(destination.Name, source.Name)) {
+			return true
+		}
+		if origin := placement.GetInode().GetOrigin(); origin != nil && namespace.DecodeKey(origin.GetKey()) == source {
+			first := slices.IndexFunc(mutations, func(other *api.Mutation) bool { return namespace.DecodeKey(other.GetKey()) == destination })
+			return mutations[first].GetBaseVersionId() == ""
+		}
+	}
+	return false
+}
+
+// markReplacedCompanions makes the hub keep the save of a companion that a later mutation replaces without proof.
+func markReplacedCompanions(mutations []*api.Mutation) {
+	for index, save := range mutations {
+		save.MustBeKept = save.GetCompanion() && save.GetInode() != nil && slices.ContainsFunc(listLaterMutations(mutations, index), func(later *api.Mutation) bool {
+			return later.GetReplaced().GetVersionId() == save.GetVersionId()
+		})
 	}
 }

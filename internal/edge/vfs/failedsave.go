@@ -55,7 +55,13 @@ func (fs *FileSystem) interruptReplacement(writer writerKey) {
 	}
 }
 
-// isOwnerFileInUse reports whether key is the owner file of a document with an edit session. It holds nobody's work.
+func (fs *FileSystem) isCompanion(key namespace.Key) bool {
+	session := fs.getSession(key)
+	return session != nil && session.IsCompanion()
+}
+
+// isOwnerFileInUse reports whether key is the owner file of a document with an edit session. Its saves are not
+// guarded against failures, so none of them has proof.
 func (fs *FileSystem) isOwnerFileInUse(key namespace.Key) bool {
 	return fs.config.Patterns.IsOwnerFile(key.Name) && fs.findDocumentSession(key) != nil
 }

@@ -126,9 +126,6 @@ func checkRemovable(inode *api.Inode) error {
 func (fs *FileSystem) displaceName(op *operation, name *lockedName, session *editSession, isReplacing bool) {
 	fs.discardedSaves.Remove(writerKey{name.key, op.UID})
 	expectsName := func(writer *handle) bool {
-		if session.IsCompanion() { // unless the writer opened it as a document, it holds nobody's work
-			return writer.formerName != nil
-		}
 		return isReplacing || writer.uid != op.UID || writer.client != op.Client || op.Client == 0 && !writer.isCreator
 	}
 	if displaced := fs.linkedNodes[name.key]; displaced != nil {

@@ -239,8 +239,11 @@ func (fs *FileSystem) judgeSave(saved *node, inode *api.Inode, writers []*handle
 		saved.formerKnowledge = nil
 	}
 	var worst provenance.Evidence
-	if len(savers) == 0 {
+	if len(savers) == 0 || fs.isCompanion(saved.key) || fs.isOwnerFileInUse(saved.key) { // these are published even if incomplete
 		worst = provenance.NewRecord(nil).Judge(provenance.Save{Head: fs.describeHead(0, saved.key)})
+		if worst.Verdict != provenance.History {
+			fs.ensureCommit(saved, worst.Head.ID)
+		}
 	}
 	var overwrittenCounts []uint64
 	for _, writer := range savers {

@@ -102,7 +102,7 @@ func (fs *FileSystem) publishNewFile(user *api.User, joined *editSession, create
 	isUnpublished := fs.linkedNodes[joined.Key] == created && len(created.writers) > created.releasingCount && created.versionID == ""
 	switch {
 	case !isUnpublished || created.failure != nil || created.isTorn() || created.file.Size() > maxLockFileBytes:
-	case joined.IsCompanion():
+	case joined.IsCompanion() && fs.isOwnerFileInUse(joined.Key):
 		fs.publishOwnerFileSoon(created)
 	case fs.config.Patterns.IsLockFile(joined.Key.Name) && !fs.config.Patterns.IsOwnerFile(joined.Key.Name) && fs.isEditingBeside(user.GetUid(), joined.Key):
 		fs.publishOwnerFileSoon(created)

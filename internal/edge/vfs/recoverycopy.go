@@ -12,8 +12,9 @@ import (
 )
 
 // appendRecoveryCopy logs draft as a conflict copy of the node's name that never becomes the head, atomically with otherWrites.
+// The copy of a companion is listed.
 func (fs *FileSystem) appendRecoveryCopy(saved *node, inode *api.Inode, draft *api.Draft, otherWrites ...replica.Record) (position uint64) {
-	if draft.GetSize() == 0 || fs.isOwnerFileInUse(saved.key) {
+	if draft.GetSize() == 0 {
 		return fs.primaryTerm.Apply(otherWrites...) // it holds nobody's work
 	}
 	saved.isRejected = true
@@ -31,7 +32,7 @@ func (fs *FileSystem) appendRecoveryCopy(saved *node, inode *api.Inode, draft *a
 	}
 	mutation := &api.Mutation{
 		Key: key.Encode(), VersionId: fs.generateID(), Inode: inode, EditSessionId: sessionID,
-		User: saved.editor, SaveTime: fs.readWallTime(), Mode: api.Mutation_RECOVERY, IsSave: true,
+		User: saved.editor, SaveTime: fs.readWallTime(), Mode: api.Mutation_RECOVERY, IsSave: true, Companion: fs.isCompanion(key),
 	}
 	return fs.appendRecords([]*oplog.Record{{Mutation: mutation, Draft: draft, AppendTime: fs.now()}}, true, otherWrites...)
 }

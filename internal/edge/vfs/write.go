@@ -98,7 +98,7 @@ func (fs *FileSystem) markWritten(writer *handle) {
 	written.changeSerial++
 	written.addUnsavedWriter(writer)
 	written.hasNewContent, written.writeTime, written.editor = true, fs.readWallTime(), writer.user
-	if session := fs.getSession(written.key); session != nil && session.IsCompanion() {
+	if fs.isCompanion(written.key) && fs.isOwnerFileInUse(written.key) {
 		fs.publishOwnerFileSoon(written)
 	}
 }

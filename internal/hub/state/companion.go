@@ -22,7 +22,7 @@ func (g *group) applyCompanion(m *mutation, othersTookEffect bool) {
 	} else if m.Inode != nil {
 		version := m.newVersion(m.Fence)
 		g.appendHistory(m.key, version)
-		if m.ComparesWithHead && hasBytes(m.Inode) && !slices.ContainsFunc(g.mutations[index+1:], hasSameKey) {
+		if m.ComparesWithHead && hasBytes(m.Inode) && (m.MustBeKept || !slices.ContainsFunc(g.mutations[index+1:], hasSameKey)) {
 			g.listVersion(m.key, version, api.Conflict_LEASE_LOST)
 		}
 	}
