@@ -43,6 +43,8 @@ type DialOptions struct {
 	Addresses   []string     // equivalent nodes, in order of preference
 	Peer        pki.Identity // the pattern that their certificates must match
 	IsWideArea  bool
+	// IsDirect asks for a direct connection, which carries only unary calls of up to maxDirectRequestBytes.
+	IsDirect bool
 	// KeepSpare keeps an idle connection to a second address, which saves three round trips in a failover.
 	KeepSpare    bool
 	Path         *Path        // optional; gives the connection mirrors while the path loses packets
@@ -188,6 +190,9 @@ func (c *Conn) NewStream(ctx context.Context, description *grpc.StreamDesc, meth
 	subchannel, err := c.waitForSubchannel(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if subchannel.direct != nil {
+		return nil, status.Errorf(codes.Unimplemented, "a direct connection cannot carry the stream %s", method)
 	}
 	stream, err := subchannel.client.NewStream(ctx, description, method, options...)
 	if err != nil {

@@ -17,13 +17,13 @@ func FuzzResponsesAreSplitAndReassembled(f *testing.F) {
 		client, responses, payloads := newMultiplexClient(), newBatchQueue(), map[*pendingCall][]byte{}
 		for index, byteCount := range []uint16{firstBytes, secondBytes} {
 			call := &pendingCall{result: make(chan error, 1)}
-			id, err := client.startCall(call, &api.CallPart{})
+			id, err := client.addCall(call)
 			require.NoError(t, err)
 			payloads[call] = bytes.Repeat([]byte{byte(index), 2, 3}, int(byteCount))[:byteCount]
 			responses.push(&api.CallPart{Id: id, Payload: bytes.Clone(payloads[call])})
 		}
 		for batch := responses.takeBatch(); len(batch.Parts) > 0; batch = responses.takeBatch() {
-			client.deliverBatch(batch)
+			client.deliverParts(batch.Parts...)
 		}
 		require.Empty(t, client.calls)
 		for call, expected := range payloads {

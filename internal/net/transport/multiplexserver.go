@@ -56,7 +56,11 @@ func (s multiplexService) Exchange(stream api.Multiplexer_ExchangeServer) error 
 				return ctx.Err()
 			}
 			tasks.Go(func() {
-				payload, err := s.serveCall(ctx, request)
+				var payload []byte
+				response, err := s.server.serveCall(ctx, request.Method, request.Payload)
+				if err == nil {
+					payload, err = proto.Marshal(response)
+				}
 				failure := status.Convert(err)
 				queue.push(&api.CallPart{Id: request.Id, Payload: payload, ErrorCode: uint32(failure.Code()), ErrorMessage: failure.Message()})
 			})
@@ -64,19 +68,20 @@ func (s multiplexService) Exchange(stream api.Multiplexer_ExchangeServer) error 
 	}
 }
 
-func (s multiplexService) serveCall(ctx context.Context, request *api.CallPart) ([]byte, error) {
-	method, isKnown := s.server.methods[request.Method]
+// serveCall runs a unary call that has arrived outside gRPC's own dispatch.
+func (s *Server) serveCall(ctx context.Context, fullMethod string, request []byte) (proto.Message, error) {
+	method, isKnown := s.methods[fullMethod]
 	if !isKnown {
-		return nil, status.Errorf(codes.Unimplemented, "unknown method %q", request.Method)
+		return nil, status.Errorf(codes.Unimplemented, "unknown method %q", fullMethod)
 	}
-	if err := s.server.authorize(ctx, request.Method); err != nil {
+	if err := s.authorize(ctx, fullMethod); err != nil {
 		return nil, err
 	}
 	response, err := method.handle(method.implementation, ctx, func(message any) error {
-		return wire.Unmarshal(request.Payload, message.(proto.Message))
+		return wire.Unmarshal(request, message.(proto.Message))
 	}, nil)
 	if err != nil {
 		return nil, err
 	}
-	return proto.Marshal(response.(proto.Message))
+	return response.(proto.Message), nil
 }

@@ -4,25 +4,30 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"leasefs/api"
 	"leasefs/internal/net/pki"
 )
 
 // Partner implements pair.Peer and content.Peer.
 type Partner struct {
-	records  api.PartnerClient
-	segments api.SegmentServiceClient
+	records, largeRecords api.PartnerClient
+	segments              api.SegmentServiceClient
 }
 
-// NewPartner returns a client that keeps file bytes off the connection that confirms opens and saves.
+// NewPartner returns a client that keeps large files and long catch-ups off the connection that confirms opens and saves.
 func NewPartner(recordConn, segmentConn *Conn) *Partner {
-	return &Partner{records: api.NewPartnerClient(recordConn), segments: api.NewSegmentServiceClient(segmentConn)}
+	return &Partner{records: api.NewPartnerClient(recordConn), largeRecords: api.NewPartnerClient(segmentConn), segments: api.NewSegmentServiceClient(segmentConn)}
 }
 
 // Call implements pair.Peer.
 func (p *Partner) Call(request *api.PairRequest, timeout time.Duration) (*api.PairResponse, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	if proto.Size(request) > maxDirectRequestBytes {
+		return p.largeRecords.Call(ctx, request)
+	}
 	return p.records.Call(ctx, request, multiplexed{})
 }
 

@@ -39,13 +39,16 @@ type Server struct {
 	methods     map[string]unaryMethod    // by full name; fixed before Serve
 	isDegraded  atomic.Bool
 	mirrors     mirrorService
+	direct      directConns
 }
 
 // NewServer returns a server that completes a handshake only with nodes that match one of peerPatterns.
 func NewServer(nodeCredentials *pki.Credentials, peerPatterns ...pki.Identity) *Server {
 	server := &Server{credentials: nodeCredentials, patterns: map[string][]pki.Identity{}, methods: map[string]unaryMethod{}}
+	tlsConfig := nodeCredentials.NewTLSConfig(peerPatterns...)
+	tlsConfig.NextProtos = []string{directProtocol} // gRPC appends its own
 	server.grpc = grpc.NewServer(
-		grpc.Creds(serverCredentials{credentials.NewTLS(nodeCredentials.NewTLSConfig(peerPatterns...)), server}),
+		grpc.Creds(serverCredentials{credentials.NewTLS(tlsConfig), server}),
 		grpc.ConnectionTimeout(dialTimeout),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.MaxSendMsgSize(MaxMessageBytes),
@@ -93,7 +96,11 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) SetDegraded(isDegraded bool) { s.isDegraded.Store(isDegraded) }
 
 // Close closes all connections and waits for the handlers in progress.
-func (s *Server) Close() { s.grpc.Stop() }
+func (s *Server) Close() {
+	s.direct.closeAll()
+	s.grpc.Stop()
+	s.direct.tasks.Wait()
+}
 
 // GetPeer returns the verified identity of the caller of a handler.
 func GetPeer(ctx context.Context) pki.Identity { return getClient(ctx).identity }
@@ -183,7 +190,8 @@ func (c serverCredentials) ServerHandshake(rawConn net.Conn) (net.Conn, credenti
 		}
 		return nil
 	}
-	conn, info, err := c.TransportCredentials.ServerHandshake(socket)
+	gathering := &gatheringConn{Conn: socket}
+	conn, info, err := c.TransportCredentials.ServerHandshake(gathering)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -193,6 +201,10 @@ func (c serverCredentials) ServerHandshake(rawConn net.Conn) (net.Conn, credenti
 	}
 	client.generation = pki.ReadGeneration(client.State.PeerCertificates[0])
 	client.identity, err = pki.ReadIdentity(client.State.PeerCertificates[0])
+	if err == nil && client.State.NegotiatedProtocol == directProtocol {
+		c.server.direct.startServing(socket, func() { c.server.serveDirectCalls(conn, gathering, client) })
+		return nil, nil, credentials.ErrConnDispatched
+	}
 	return conn, client, err
 }
 

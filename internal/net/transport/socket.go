@@ -38,11 +38,13 @@ func Listen(address string, isWideArea bool) (net.Listener, error) {
 }
 
 func selectSocketControl(isWideArea bool) func(network, address string, socket syscall.RawConn) error {
-	if !isWideArea {
-		return nil
-	}
 	return func(_, _ string, socket syscall.RawConn) error {
 		return socket.Control(func(descriptor uintptr) {
+			if !isWideArea {
+				// The host's default may be BBR, which paces each burst at the rate of the small calls before it.
+				_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // affects only speed
+				return
+			}
 			// Both options only affect speed, and a kernel may lack BBR or reserve it for root.
 			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)

@@ -28,6 +28,7 @@ type subchannel struct {
 	mirrored       *mirroredConn // wraps tcpConn
 	socket         *observedConn // wraps mirrored
 	connectionID   []byte
+	direct         *directClient // replaces client, exchange and multiplexer
 	client         *grpc.ClientConn
 	exchange       api.Multiplexer_ExchangeClient // nil if the peer is of a release without the service
 	multiplexer    *multiplexClient
@@ -70,6 +71,10 @@ func dialSubchannel(ctx context.Context, options *DialOptions, address string, o
 		s.close()
 		return nil, err
 	}
+	if s.direct != nil {
+		s.startDirectTasks(onChange)
+		return s, nil
+	}
 	s.tasks.Go(func() {
 		for {
 			message, err := stream.Recv()
@@ -81,16 +86,7 @@ func dialSubchannel(ctx context.Context, options *DialOptions, address string, o
 			s.isDegraded.Store(message.GetDegraded())
 		}
 	})
-	s.tasks.Go(func() {
-		for {
-			select {
-			case <-s.probeSignal:
-				_ = stream.Send(&api.ProbeMessage{}) // Recv reports a broken stream
-			case <-stream.Context().Done():
-				return
-			}
-		}
-	})
+	s.startProbes(stream.Context(), func() { _ = stream.Send(&api.ProbeMessage{}) }) // Recv reports a broken stream
 	if s.exchange != nil {
 		s.multiplexer = newMultiplexClient()
 		s.tasks.Go(func() { s.multiplexer.queue.sendBatches(s.exchange.Context().Done(), s.exchange.Send) })
@@ -103,17 +99,50 @@ func dialSubchannel(ctx context.Context, options *DialOptions, address string, o
 	return s, nil
 }
 
+// startProbes calls send for each probe, until ctx ends.
+func (s *subchannel) startProbes(ctx context.Context, send func()) {
+	s.tasks.Go(func() {
+		for {
+			select {
+			case <-s.probeSignal:
+				send()
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+}
+
+func (s *subchannel) startDirectTasks(onChange func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	s.startProbes(ctx, func() { s.direct.sendProbe(ctx) })
+	s.tasks.Go(func() {
+		defer cancel()
+		s.direct.receiveResponses()
+		s.isBroken.Store(true)
+		onChange()
+	})
+}
+
 func (s *subchannel) invoke(ctx context.Context, method string, request, response proto.Message, options []grpc.CallOption) error {
+	if s.direct != nil {
+		return s.direct.invoke(ctx, method, request, response)
+	}
 	if s.exchange != nil && slices.Contains(options, grpc.CallOption(multiplexed{})) && proto.Size(request) <= maxPartBytes {
 		return s.multiplexer.invoke(ctx, method, request, response)
 	}
 	return s.client.Invoke(ctx, method, request, response, options...)
 }
 
+// performHandshake returns no stream for a direct connection.
 func (s *subchannel) performHandshake(options *DialOptions) (api.Liveness_ProbeClient, error) {
 	tlsConfig := options.Credentials.NewTLSConfig(options.Peer)
 	tlsConfig.NextProtos = []string{"h2"}
-	tlsConn := tls.Client(s.socket, tlsConfig)
+	if options.IsDirect {
+		tlsConfig.NextProtos = []string{directProtocol, "h2"}
+	}
+	gathering := &gatheringConn{Conn: s.socket}
+	tlsConn := tls.Client(gathering, tlsConfig)
 	startTime := readClock()
 	if err := tlsConn.Handshake(); err != nil {
 		return nil, err
@@ -127,6 +156,16 @@ func (s *subchannel) performHandshake(options *DialOptions) (api.Liveness_ProbeC
 	s.peer, s.peerGeneration = peer, pki.ReadGeneration(certificate)
 	if s.connectionID, err = exportConnectionID(tlsConn.ConnectionState()); err != nil {
 		return nil, err
+	}
+	explainRefusal := func(err error) error {
+		return fmt.Errorf("the peer may have refused the certificate of %s: %w", options.Credentials.Identity(), err)
+	}
+	if tlsConn.ConnectionState().NegotiatedProtocol == directProtocol {
+		s.roundTrip = min(handshakeTime-startTime, maxRoundTripEstimate)
+		if s.direct, err = startDirectClient(tlsConn, gathering); err != nil {
+			return nil, explainRefusal(err)
+		}
+		return nil, nil
 	}
 
 	var isTaken atomic.Bool
@@ -149,7 +188,7 @@ func (s *subchannel) performHandshake(options *DialOptions) (api.Liveness_ProbeC
 	}
 	stream, err := api.NewLivenessClient(s.client).Probe(context.Background())
 	if err != nil {
-		return nil, fmt.Errorf("the peer may have refused the certificate of %s: %w", options.Credentials.Identity(), err)
+		return nil, explainRefusal(err)
 	}
 	message, err := stream.Recv()
 	if err != nil {

@@ -1,0 +1,98 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+)
+
+// Within gRPC a call passes through four goroutines on each side, which on a LAN takes longer than the network.
+// A direct connection carries unary calls as plain frames, which the caller and the handler write themselves.
+// The TLS handshake selects it, so a peer that lacks it gets gRPC. A frame is, in big-endian order:
+//
+//	4 bytes   length of the body
+//	8 bytes   call ID; probeCallID for a probe and its answer
+//	1 byte    gRPC status code of a response
+//	1 byte    length of the method name, which is empty in a response
+//	the method name, and the body: a protobuf message, or the text of an error
+
+const (
+	directProtocol   = "leasefs-direct/1"
+	frameHeaderBytes = 14
+	probeCallID      = 0
+	// maxDirectRequestBytes bounds the time for which a request delays the others, since frames do not interleave.
+	maxDirectRequestBytes = 2 << 20
+	// maxDirectCallCount bounds the handlers of one connection.
+	maxDirectCallCount = 64
+	writeBufferBytes   = 256 << 10
+)
+
+type frame struct {
+	callID uint64
+	code   codes.Code
+	method string
+	body   []byte
+}
+
+// encode returns the frame with message, which may be nil, appended to its body.
+func (f frame) encode(message proto.Message) ([]byte, error) {
+	bodyBytes := len(f.body) + proto.Size(message)
+	encoded := make([]byte, 0, frameHeaderBytes+len(f.method)+bodyBytes)
+	encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(encoded, uint32(bodyBytes)), f.callID)
+	encoded = append(append(append(encoded, byte(f.code), byte(len(f.method))), f.method...), f.body...)
+	return proto.MarshalOptions{}.MarshalAppend(encoded, message)
+}
+
+func readFrame(reader io.Reader, maxBodyBytes int) (frame, error) {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return frame{}, err
+	}
+	bodyBytes, methodBytes := int(binary.BigEndian.Uint32(header[:])), int(header[13])
+	if bodyBytes > maxBodyBytes {
+		return frame{}, fmt.Errorf("a frame of %d bytes exceeds the limit of %d", bodyBytes, maxBodyBytes)
+	}
+	rest := make([]byte, methodBytes+bodyBytes)
+	_, err := io.ReadFull(reader, rest)
+	return frame{binary.BigEndian.Uint64(header[4:]), codes.Code(header[12]), string(rest[:methodBytes]), rest[methodBytes:]}, err
+}
+
+var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
+
+// gatheringConn is beneath TLS, which would make a system call for each record of 16 KiB.
+type gatheringConn struct {
+	net.Conn
+	mutex  sync.Mutex    // TLS also writes while it reads
+	buffer *bufio.Writer // nil outside writeFrame
+}
+
+func (c *gatheringConn) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.buffer != nil {
+		return c.buffer.Write(data)
+	}
+	return c.Conn.Write(data)
+}
+
+// writeFrame sends encoded through tlsConn, which wraps c. The caller serializes the calls.
+func (c *gatheringConn) writeFrame(tlsConn net.Conn, encoded []byte) error {
+	buffer := writeBuffers.Get().(*bufio.Writer)
+	defer writeBuffers.Put(buffer)
+	buffer.Reset(c.Conn)
+	c.mutex.Lock()
+	c.buffer = buffer
+	c.mutex.Unlock()
+	_, err := tlsConn.Write(encoded)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.buffer = nil
+	return errors.Join(err, buffer.Flush())
+}
