@@ -121,7 +121,7 @@ func (w *worker) readRequest(descriptor uintptr) error {
 	if err != nil {
 		return err
 	}
-	w.request = append(w.smallRequest[:0], buffer[:length]...)
+	w.request = w.smallRequest[:copy(w.smallRequest, buffer[:length])]
 	// The kernel sends INIT first, so no other worker exists yet.
 	if request := (*gofuse.InitIn)(unsafe.Pointer(&w.request[0])); request.Opcode == opcodeInit {
 		w.kernelFlags = request.Flags64()
