@@ -88,12 +88,13 @@ type linkUsage struct {
 // between those probes' arrivals, which estimates its capacity. The rate is the capacity, corrected to move
 // the queue toward a target. While the queue is empty, the capacity is unknown and the estimate grows.
 type pacer struct {
-	rate      float64
-	capacity  float64
-	peakRate  float64
-	jitter    time.Duration // average second difference of the delay, which a steadily changing queue does not raise
-	growth    float64
-	roundTrip time.Duration
+	rate        float64
+	capacity    float64
+	peakRate    float64
+	averageRate float64       // that the link has carried in the last averagingTime
+	jitter      time.Duration // average second difference of the delay, which a steadily changing queue does not raise
+	growth      float64
+	roundTrip   time.Duration
 
 	isCongested    bool // the queue is long, or the probes have stopped returning
 	isDeliveryLate bool
@@ -162,7 +163,7 @@ func (p *pacer) update(usage linkUsage) {
 	oldest := p.history[0]
 	span := max(averagingTime, now-oldest.time).Seconds()
 	deliveryRate := float64(usage.deliveredBytes-oldest.deliveredBytes) / span
-	averageRate := min(deliveryRate, float64(usage.grantedBytes-oldest.grantedBytes)/span)
+	p.averageRate = min(deliveryRate, float64(usage.grantedBytes-oldest.grantedBytes)/span)
 	p.recent = slices.DeleteFunc(p.recent, func(sample delaySample) bool { return now-sample.replyTime > filterTime })
 	if len(p.recent) == 0 {
 		p.isCongested = p.isCongested || len(p.minima) > 0 && now-p.minima[len(p.minima)-1].replyTime > congestedSlack
@@ -186,12 +187,12 @@ func (p *pacer) update(usage linkUsage) {
 	case isRestarting:
 		p.restartTime = now
 	case queue.Seconds() >= emptyQueueShare*target.Seconds():
-		p.estimateCapacity(sample, queue, averageRate)
+		p.estimateCapacity(sample, queue)
 	default:
-		p.peakRate, p.busyPeriod = max(p.peakRate, averageRate), p.busyPeriod[:0]
+		p.peakRate, p.busyPeriod = max(p.peakRate, p.averageRate), p.busyPeriod[:0]
 		// While TCP or the hub limits the transfers, a higher rate would only pile up bytes for a burst.
 		if p.measureGrantRate(sample) > busyShare*p.capacity && stall < p.roundTrip+windowSlack {
-			p.raiseCapacity(elapsed, averageRate)
+			p.raiseCapacity(elapsed)
 		}
 	}
 	// A router whose queue overflows shows no further delay, but the backlog fills the window.
@@ -243,7 +244,7 @@ func (p *pacer) restartAfterFall(usage linkUsage, queue time.Duration) {
 	}
 }
 
-func (p *pacer) raiseCapacity(elapsed time.Duration, averageRate float64) {
+func (p *pacer) raiseCapacity(elapsed time.Duration) {
 	feedbackCount := elapsed.Seconds() / (p.roundTrip + filterTime).Seconds()
 	previous := p.capacity
 	p.capacity *= math.Pow(1+p.growth, feedbackCount)
@@ -253,7 +254,7 @@ func (p *pacer) raiseCapacity(elapsed time.Duration, averageRate float64) {
 	}
 	// While deliveries are late, the queue may be empty because TCP or the hub holds bytes back.
 	if measured := p.selectEstimate(); p.isDeliveryLate {
-		p.capacity = min(p.capacity, max(previous, maxLateRatio*max(measured, averageRate)))
+		p.capacity = min(p.capacity, max(previous, maxLateRatio*max(measured, p.averageRate)))
 	} else if p.capacity > obsoleteRatio*measured {
 		p.estimates = nil
 	} else {
@@ -282,7 +283,7 @@ func (p *pacer) measureDeliveryTime() time.Duration {
 	return 0
 }
 
-func (p *pacer) estimateCapacity(sample delaySample, queue time.Duration, averageRate float64) {
+func (p *pacer) estimateCapacity(sample delaySample, queue time.Duration) {
 	if count := len(p.busyPeriod); sample.sendTime < p.restartTime || count > 0 && p.busyPeriod[count-1].sendTime >= sample.sendTime {
 		return
 	}
@@ -310,7 +311,7 @@ func (p *pacer) estimateCapacity(sample delaySample, queue time.Duration, averag
 	}
 	p.estimates = append(p.estimates[len(p.estimates)-keptCount:], estimate)
 	// The link has certainly carried averageRate.
-	p.capacity, p.growth = max(p.selectEstimate(), averageRate), initialGrowth
+	p.capacity, p.growth = max(p.selectEstimate(), p.averageRate), initialGrowth
 	// The peak is obsolete if the link cannot carry even the share of it. Noise can look the same, so only
 	// a backlog takes the peak below its initial value.
 	if floor := minPeakShare * p.peakRate; queue >= longQueue && estimate < 0.8*floor && sendRate > 0.8*floor {

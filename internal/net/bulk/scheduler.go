@@ -41,6 +41,7 @@ type scheduler struct {
 	grantCount int
 	lastFlow   *flow // that was granted for its priority
 	pacer      *pacer
+	throttle   prefetchThrottle
 	usage      linkUsage
 	tokenBytes float64 // negative after a grant that exceeded them
 	tokenTime  time.Duration
@@ -75,6 +76,7 @@ func (s *scheduler) updateRate() (grantedBytes int64) {
 	s.update(func() {
 		s.usage.time = time.Since(s.startTime)
 		s.pacer.update(s.usage)
+		s.throttle.update(s.pacer, s.usage.time)
 		s.usage.isWindowLimited = false
 		grantedBytes = s.usage.grantedBytes
 	})
@@ -103,6 +105,10 @@ type flow struct {
 }
 
 func (f *flow) isAwaited() bool { return f.getPriority().Class == packstore.ClassAwaited }
+
+func (f *flow) isPrefetch() bool {
+	return f.scheduler.isDownlink && f.priority.Class == packstore.ClassPrefetch
+}
 
 // needsGrant is called with the mutex held.
 func (f *flow) needsGrant() bool {
@@ -135,7 +141,8 @@ func (s *scheduler) update(change func()) {
 	s.tokenTime = now
 	quantumBytes := min(maxQuantumBytes, max(minQuantumBytes, int(rate*quantumTime.Seconds())))
 	isEligible := func(f *flow) bool {
-		return f.needsGrant() && f.grantedBytes-f.takenBytes < maxUntakenQuanta*quantumBytes && f.isInWindow()
+		return f.needsGrant() && f.grantedBytes-f.takenBytes < maxUntakenQuanta*quantumBytes && f.isInWindow() &&
+			(!f.isPrefetch() || s.throttle.allowsGrant(now))
 	}
 	freeWindowBytes := s.pacer.computeWindow()
 	for _, f := range s.flows {
@@ -161,6 +168,7 @@ func (s *scheduler) update(change func()) {
 		f := s.selectFlowLocked(isEligible)
 		byteCount := min(quantumBytes, f.totalBytes-f.grantedBytes)
 		f.grantedBytes += byteCount
+		s.throttle.recordGrant(s.pacer, f.isPrefetch(), now)
 		freeWindowBytes -= byteCount
 		s.chargeLocked(byteCount)
 		notify(f.wakeup)
