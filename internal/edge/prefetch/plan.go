@@ -12,6 +12,8 @@ const (
 	// maxPlanEntryCount bounds the entries that one plan examines, and maxPlanFileCount those that it keeps.
 	maxPlanEntryCount = 500_000
 	maxPlanFileCount  = 100_000
+	// highLikelihood bounds the fetches of a busy office at 1/highLikelihood files for each open.
+	highLikelihood = 1.0 / 32
 )
 
 // File is a version of a file that may be fetched.
@@ -21,6 +23,9 @@ type File struct {
 	Size       uint64
 	likelihood float64 // expected opens
 }
+
+// IsLikely reports whether the file is worth fetching while users work.
+func (f File) IsLikely() bool { return f.likelihood >= highLikelihood }
 
 // Plan is what an office should keep cached.
 type Plan struct {

@@ -26,7 +26,7 @@ const (
 	usedPrefix = replica.PrefixCache + "used/"
 
 	interestWriteInterval = time.Second
-	// sweepIdleDelay without an open lets the sweep run. A busy office keeps its disk and its link's queue.
+	// sweepIdleDelay without an open lets the sweep go on to the unlikely files.
 	sweepIdleDelay = 3 * time.Second
 	// So does sweepQuietDelay without an open that counts, because a backup or a polling program may run all night.
 	sweepQuietDelay = time.Minute
@@ -122,13 +122,13 @@ func (fs *FileSystem) measureTimeUntilIdle() time.Duration {
 	return min(fs.projects.lastOpenTime+sweepIdleDelay, fs.projects.changeTime+sweepQuietDelay) - fs.now()
 }
 
-// runProjectSweeps plans and fetches whenever the office is idle and its interests or their files have changed.
+// runProjectSweeps plans and fetches whenever the office's interests or their files have changed.
 func (fs *FileSystem) runProjectSweeps() {
 	var nextPlanTime time.Duration
 	for table := &fs.projects; !fs.isClosed; {
-		delay := max(fs.measureTimeUntilIdle(), nextPlanTime-fs.now())
+		delay := nextPlanTime - fs.now()
 		if !table.isOutdated {
-			delay = max(delay, nextPlanTime+sweepRetryInterval-fs.now())
+			delay += sweepRetryInterval
 		}
 		switch {
 		case !table.isOutdated && !table.isIncomplete:
@@ -161,35 +161,40 @@ func (fs *FileSystem) sweepProjects() (nextPlanTime time.Duration) {
 		return startTime
 	}
 	table.directoryIDs, nextPlanTime = plan.DirectoryIDs, fs.now()+max(planPauseFactor*(fs.now()-startTime), interestWriteInterval)
-	waitForTurn := func() (shouldContinue bool) {
-		for !fs.isClosed && (!table.isOutdated || fs.now() < nextPlanTime) {
-			if delay := fs.measureTimeUntilIdle(); delay > 0 {
-				table.due.WaitTimeout(delay)
-			} else if table.pendingCount >= sweepWindowCount || table.pendingCount > 1 && table.budget.PendingBytes >= sweepWindowBytes {
-				table.due.Wait()
-			} else {
-				return true
-			}
-		}
-		return false
-	}
 	for _, file := range plan.Files {
 		if fs.isFetched(file.ContentID) {
 			continue
 		}
-		if !waitForTurn() || fs.preloadName(file.Key) != nil {
+		if !fs.waitForSweepTurn(file.IsLikely(), nextPlanTime) || fs.preloadName(file.Key) != nil {
 			return nextPlanTime
 		}
 		fs.fetchWhenLinkIsIdle(fs.catalog.Get(file.Key))
 	}
 	for batch := range slices.Chunk(unlistedIDs, listingLookahead) {
-		if !waitForTurn() || fs.loadDirectories(batch) != nil {
+		if !fs.waitForSweepTurn(false, nextPlanTime) || fs.loadDirectories(batch) != nil {
 			table.isIncomplete = true
 			break
 		}
 		table.isOutdated = true
 	}
 	return nextPlanTime
+}
+
+// waitForSweepTurn blocks until the sweep may make its next request. It returns false if a new plan is due.
+func (fs *FileSystem) waitForSweepTurn(isLikely bool, nextPlanTime time.Duration) bool {
+	for table := &fs.projects; !fs.isClosed && (!table.isOutdated || fs.now() < nextPlanTime); {
+		switch delay := fs.measureTimeUntilIdle(); {
+		case !isLikely && delay > 0 && table.isOutdated:
+			table.due.WaitTimeout(min(delay, nextPlanTime-fs.now()))
+		case !isLikely && delay > 0:
+			table.due.WaitTimeout(delay)
+		case table.pendingCount >= sweepWindowCount || table.pendingCount > 1 && table.budget.PendingBytes >= sweepWindowBytes:
+			table.due.Wait()
+		default:
+			return true
+		}
+	}
+	return false
 }
 
 // loadDirectories blocks while it lists directories concurrently.

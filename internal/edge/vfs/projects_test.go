@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -101,16 +102,33 @@ func TestProjectIsFetchedWhenIdleAndAfterRestart(t *testing.T) {
 
 func TestPollingProgramDoesNotPreventSweep(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
-		f.leeds.as(1).createFiles("p/a.dwg", "p/b.dwg")
+		f.leeds.as(1).createFiles(append(formatPaths("p/%d.dwg", 49), "p/a.dwg")...)
 		f.waitUntilConverged()
 		recorder := f.perth.recordPrefetches()
-		for _, expectedCount := range []int{0, 2} {
+		for _, expectedCount := range []int{0, 50} {
 			for range 40 {
 				f.perth.as(1).read("p/a.dwg")
 				f.world.Sleep(time.Second)
 			}
 			require.Len(t, recorder.texts[content.UrgencyIdle], expectedCount)
 		}
+	})
+}
+
+func TestLikelyFilesAreFetchedWhileUsersWork(t *testing.T) {
+	runCluster(t, func(f *testCluster) {
+		small, large := formatPaths("small/%d.dwg", 10), formatPaths("large/%d.dwg", 100)
+		f.leeds.as(1).createFiles(slices.Concat(small, large)...)
+		f.waitUntilConverged()
+		recorder := f.perth.recordPrefetches()
+		for range 5 {
+			f.perth.as(1).read(small[0])
+			f.perth.as(2).read(large[0])
+			f.world.Sleep(time.Second)
+		}
+		require.ElementsMatch(t, small, recorder.texts[content.UrgencyIdle])
+		f.world.Sleep(10 * time.Second)
+		require.ElementsMatch(t, slices.Concat(small, large), recorder.texts[content.UrgencyIdle])
 	})
 }
 

@@ -57,7 +57,7 @@ func TestReferencesAreSharedWithoutVersionsOrLeaseMoves(t *testing.T) {
 		})
 		f.perth.as(1).read(assemblyPath)
 		f.world.Sleep(2 * roundTrip)
-		require.Empty(t, recorder.texts, "a preview opens no references")
+		require.Equal(t, map[content.Urgency][]string{content.UrgencyIdle: {assemblyPath}}, recorder.texts, "a preview opens no references")
 		for _, part := range slices.Backward(parts) {
 			f.perth.as(1).read(part)
 			f.world.Sleep(2 * roundTrip)
