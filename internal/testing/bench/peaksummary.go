@@ -119,6 +119,10 @@ func (r *peakRun) addOpen(o measuredOpen) {
 	}
 	if o.SaveTime != 0 {
 		r.addSamples(seriesSaves, o.SaveTime)
+		// A filer without a standby acknowledges a save only when it has crossed the link.
+		if failureTime := r.getFailureTime(VictimFiler); failureTime != never && (o.OfficeIndex != 0 || o.EndTime < failureTime) {
+			r.addSamples(seriesSaves+" with a standby", o.SaveTime)
+		}
 	}
 	for _, name := range seriesNames {
 		r.addSamples(prefixWait+name, o.WaitTime)
