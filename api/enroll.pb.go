@@ -189,11 +189,14 @@ type JoinToken struct {
 	Issuer        string                 `protobuf:"bytes,5,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	Hubs          map[string]string      `protobuf:"bytes,6,rep,name=hubs,proto3" json:"hubs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For a hub node:
-	ObjectStore   string `protobuf:"bytes,7,opt,name=object_store,json=objectStore,proto3" json:"object_store,omitempty"`
-	ShardCount    uint32 `protobuf:"varint,8,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	LeaseTerm     int64  `protobuf:"varint,9,opt,name=lease_term,json=leaseTerm,proto3" json:"lease_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ObjectStore        string  `protobuf:"bytes,7,opt,name=object_store,json=objectStore,proto3" json:"object_store,omitempty"`
+	ShardCount         uint32  `protobuf:"varint,8,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	LeaseTerm          int64   `protobuf:"varint,9,opt,name=lease_term,json=leaseTerm,proto3" json:"lease_term,omitempty"`
+	HistoryRetention   int64   `protobuf:"varint,10,opt,name=history_retention,json=historyRetention,proto3" json:"history_retention,omitempty"`
+	HistoryMinVersions *uint32 `protobuf:"varint,11,opt,name=history_min_versions,json=historyMinVersions,proto3,oneof" json:"history_min_versions,omitempty"`
+	CollectionInterval int64   `protobuf:"varint,12,opt,name=collection_interval,json=collectionInterval,proto3" json:"collection_interval,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JoinToken) Reset() {
@@ -289,6 +292,27 @@ func (x *JoinToken) GetLeaseTerm() int64 {
 	return 0
 }
 
+func (x *JoinToken) GetHistoryRetention() int64 {
+	if x != nil {
+		return x.HistoryRetention
+	}
+	return 0
+}
+
+func (x *JoinToken) GetHistoryMinVersions() uint32 {
+	if x != nil && x.HistoryMinVersions != nil {
+		return *x.HistoryMinVersions
+	}
+	return 0
+}
+
+func (x *JoinToken) GetCollectionInterval() int64 {
+	if x != nil {
+		return x.CollectionInterval
+	}
+	return 0
+}
+
 // HubList names the hub nodes. It is also stored in each node's credentials directory.
 type HubList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -376,7 +400,7 @@ const file_enroll_proto_rawDesc = "" +
 	"\vgenerations\x18\x01 \x03(\v2(.leasefs.RevocationList.GenerationsEntryR\vgenerations\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xea\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x04\n" +
 	"\tJoinToken\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x12 \n" +
@@ -388,10 +412,15 @@ const file_enroll_proto_rawDesc = "" +
 	"\vshard_count\x18\b \x01(\rR\n" +
 	"shardCount\x12\x1d\n" +
 	"\n" +
-	"lease_term\x18\t \x01(\x03R\tleaseTerm\x1a7\n" +
+	"lease_term\x18\t \x01(\x03R\tleaseTerm\x12+\n" +
+	"\x11history_retention\x18\n" +
+	" \x01(\x03R\x10historyRetention\x125\n" +
+	"\x14history_min_versions\x18\v \x01(\rH\x00R\x12historyMinVersions\x88\x01\x01\x12/\n" +
+	"\x13collection_interval\x18\f \x01(\x03R\x12collectionInterval\x1a7\n" +
 	"\tHubsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe1\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x17\n" +
+	"\x15_history_min_versions\"\xe1\x01\n" +
 	"\aHubList\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12=\n" +
@@ -456,6 +485,7 @@ func file_enroll_proto_init() {
 	if File_enroll_proto != nil {
 		return
 	}
+	file_enroll_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -199,6 +199,8 @@ func join(command *cobra.Command, token *enroll.Token, configPath string, edge c
 		hub := config.Hub{
 			Node: edge.Node, Hubs: token.GetHubs(), ObjectStore: token.GetObjectStore(),
 			ShardCount: token.GetShardCount(), LeaseTerm: config.Duration(token.GetLeaseTerm()),
+			HistoryRetention: config.Duration(token.GetHistoryRetention()), HistoryMinVersions: token.HistoryMinVersions,
+			CollectionInterval: config.Duration(token.GetCollectionInterval()),
 		}
 		if err := completeHub(&hub); err != nil {
 			return err

@@ -4,12 +4,14 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/admin/deployment"
+	"leasefs/internal/admin/enroll"
 	"leasefs/internal/core/control"
 	"leasefs/internal/edge/pair"
 	"leasefs/internal/hub"
 	"leasefs/internal/hub/collector"
 	"leasefs/internal/node/config"
-	"leasefs/internal/storage/objectstore"
+	"leasefs/internal/storage/bucket"
 )
 
 const (
@@ -29,20 +31,25 @@ func computeCollectionGrace(hubConfig *config.Hub) time.Duration {
 }
 
 // startCollector collects garbage while this node leads shard 0.
-func (p *process) startCollector(hubConfig *config.Hub, hubNode *hub.Node, objects objectstore.Store) {
-	garbage := collector.New(collector.Config{
-		Hub: hubNode, ShardCount: hubConfig.ShardCount, Store: objects,
-		Retention: time.Duration(hubConfig.HistoryRetention), MinVersions: *hubConfig.HistoryMinVersions,
-		Grace: computeCollectionGrace(hubConfig), RetryTimeout: collectionRetryTimeout,
-		AwaitArchive: hubNode.AwaitCollectable, Now: time.Now, Logger: p.logger,
-	})
+func (p *process) startCollector(hubConfig *config.Hub, hubs *enroll.Hubs, hubNode *hub.Node, objects *bucket.Store) {
 	interval := time.Duration(hubConfig.CollectionInterval)
+	collectIfDue := func() error {
+		retention, err := deployment.FindLongestRetention(p.ctx, objects, hubConfig, listHubNames(hubs.List()))
+		if err != nil {
+			return err
+		}
+		return collector.New(collector.Config{
+			Hub: hubNode, ShardCount: hubConfig.ShardCount, Store: objects, Retention: retention.Duration, MinVersions: retention.MinVersions,
+			Grace: computeCollectionGrace(hubConfig), RetryTimeout: collectionRetryTimeout, AwaitArchive: hubNode.AwaitCollectable,
+			Now: time.Now, Logger: p.logger,
+		}).RunIfDue(p.ctx, interval)
+	}
 	checkInterval := min(interval/2, maxCollectionCheckTime)
 	p.runPeriodically(checkInterval, checkInterval, func() {
 		if !hubNode.GroupStatuses()[0].IsLeader {
 			return
 		}
-		if err := garbage.RunIfDue(p.ctx, interval); err != nil && p.ctx.Err() == nil {
+		if err := collectIfDue(); err != nil && p.ctx.Err() == nil {
 			p.logger.Warn("garbage collection failed and will be retried", "error", err)
 		}
 	})

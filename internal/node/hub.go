@@ -90,7 +90,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 		GetRevocations: p.credentials.Revocations,
 		ListPeers:      func() []grpc.ClientConnInterface { return slices.Collect(maps.Values(peers.getForwardingConns())) },
 	})
-	p.startCollector(hubConfig, hubNode, objects) // before serve, so that closing the node ends its calls
+	p.startCollector(hubConfig, hubs, hubNode, objects) // before serve, so that closing the node ends its calls
 	p.serve(server, hubNode.Close)
 	p.runPeriodically(0, isolationCheckInterval, func() {
 		server.SetDegraded(slices.Contains(hubs.List().GetLeaving(), hubConfig.Name) || !slices.ContainsFunc(hubNode.GroupStatuses(), hasLeader))

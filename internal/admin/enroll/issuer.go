@@ -108,6 +108,8 @@ func (i *Issuer) CreateToken(identity pki.Identity, lifetime time.Duration) (str
 	}
 	if identity.Role == pki.RoleHub {
 		token.ObjectStore, token.ShardCount, token.LeaseTerm = i.config.ObjectStore, i.config.ShardCount, int64(i.config.LeaseTerm)
+		token.HistoryRetention, token.HistoryMinVersions = int64(i.config.HistoryRetention), i.config.HistoryMinVersions
+		token.CollectionInterval = int64(i.config.CollectionInterval)
 	}
 	i.logger.Info("token created", "identity", identity.String(), "expires", certificate.NotAfter)
 	text, err := encodeToken(token)
