@@ -14,9 +14,8 @@ import (
 func init() { commandConstructors = append(commandConstructors, newBackupCommand) }
 
 func newBackupCommand() *cobra.Command {
-	command := &cobra.Command{Use: "backup", Short: "Copy the object store into a write-once repository, or restore it from there"}
-	command.AddCommand(newBackupCreateCommand(), newBackupListCommand(), newBackupRestoreCommand())
-	return command
+	return newGroupCommand("backup", "Copy the object store into a write-once repository, or restore it from there",
+		newBackupCreateCommand(), newBackupListCommand(), newBackupRestoreCommand())
 }
 
 func newBackupCreateCommand() *cobra.Command {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"text/tabwriter"
@@ -25,12 +24,7 @@ type devCommands struct {
 
 func newDevCommand() *cobra.Command {
 	dev := &devCommands{}
-	command := &cobra.Command{
-		Use:   "dev",
-		Short: "Run a local cluster with emulated links, and inject faults",
-		Args:  cobra.NoArgs, // makes a misspelled subcommand an error
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	command := newGroupCommand("dev", "Run a local cluster with emulated links, and inject faults")
 	command.PersistentFlags().StringVar(&dev.directory, "directory", devcluster.DefaultDirectory, "directory of the cluster's data, logs and mounts")
 	command.AddCommand(
 		dev.newUpCommand(),
@@ -240,9 +234,7 @@ func (d *devCommands) printStatus(command *cobra.Command, isJSON bool) error {
 		return err
 	}
 	if isJSON {
-		encoder := json.NewEncoder(command.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(response.Status)
+		return printJSON(command.OutOrStdout(), response.Status)
 	}
 	printDevStatus(command.OutOrStdout(), response.Status)
 	return nil

@@ -20,7 +20,5 @@ func newOfficeCommand() *cobra.Command {
 		return nil
 	})
 	closeCommand.Flags().BoolVar(&isForced, "force", false, "close an office that cannot be drained, without its uncommitted saves")
-	command := &cobra.Command{Use: "office", Short: "Close an office for good"}
-	command.AddCommand(closeCommand)
-	return command
+	return newGroupCommand("office", "Close an office for good", closeCommand)
 }

@@ -28,7 +28,7 @@ func init() {
 func newPinQuery(method admin.Method[admin.PathRequest, admin.PinsResponse]) pinQuery {
 	return pinQuery{
 		method:     method,
-		newRequest: func(sharePath string) (admin.PathRequest, error) { return admin.PathRequest{Path: sharePath}, nil },
+		newRequest: newPathRequest,
 		print:      printPins,
 	}
 }
