@@ -34,8 +34,11 @@ const (
 	// maxReadAttempts of one group's archive, which a running hub may prune during a reading.
 	maxReadAttempts = 3
 	// recheckDelay outlasts the archive's lag and a cross-shard transaction.
-	recheckDelay = 3 * time.Second
+	recheckDelay     = 3 * time.Second
+	maxCheckAttempts = 10
 )
+
+var errArchiveChanged = errors.New("the hub changed the archive while it was read")
 
 // Problem is a damaged version of a file, or damaged metadata.
 type Problem struct {
@@ -75,6 +78,16 @@ type pass struct {
 
 // Check needs temporary disk space for the metadata. It returns an error only if it cannot finish.
 func Check(ctx context.Context, objects objectstore.Store, shardCount uint32) (*Report, error) {
+	for range maxCheckAttempts {
+		if report, err := checkTwice(ctx, objects, shardCount); !errors.Is(err, errArchiveChanged) {
+			return report, err
+		}
+	}
+	return nil, fmt.Errorf("no result after %d attempts: %w", maxCheckAttempts, errArchiveChanged)
+}
+
+// checkTwice reads the archive, and then rechecks the problems that it has found.
+func checkTwice(ctx context.Context, objects objectstore.Store, shardCount uint32) (*Report, error) {
 	first := &pass{objects: objects}
 	if err := first.run(ctx, shardCount); err != nil {
 		return nil, err
@@ -90,11 +103,11 @@ func Check(ctx context.Context, objects objectstore.Store, shardCount uint32) (*
 	}
 	for about := range first.problems {
 		if _, persists := second.problems[about]; about.key == (namespace.Key{}) && !persists {
-			return Check(ctx, objects, shardCount) // the hub pruned a group's archive while it was read
+			return nil, errArchiveChanged // the hub pruned a group's archive while it was read
 		}
 	}
 	if report.IsTruncated && len(second.problems) == 0 {
-		return Check(ctx, objects, shardCount)
+		return nil, errArchiveChanged
 	}
 	for _, problem := range second.problems {
 		report.Problems = append(report.Problems, problem)
