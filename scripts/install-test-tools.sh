@@ -34,6 +34,10 @@ install_packages() {
     [[ $(dpkg-query --show --showformat '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
   done
   ((${#missing[@]} > 0)) || return 0
+  if ((EUID != 0)) && ! command -v sudo >/dev/null; then
+    echo "The tests need packages, and sudo is missing. Have root run: apt-get install ${missing[*]}" >&2
+    return 1
+  fi
   echo "Installing ${missing[*]}"
   "${apt_get[@]}" update
   "${apt_get[@]}" -o DPkg::Lock::Timeout=600 install --no-install-recommends "${missing[@]}"
@@ -57,8 +61,9 @@ install_minio() {
   if command -v micromamba >/dev/null; then
     micromamba create --quiet --yes --prefix "$PWD/.tools/minio" --channel conda-forge minio-server
     ln -sf ../minio/bin/minio "$GOBIN/minio"
-  else
-    go install "github.com/minio/minio@$minio_version"
+  elif ! go install "github.com/minio/minio@$minio_version"; then
+    echo "MinIO could not be built. Put minio or micromamba on the PATH." >&2
+    return 1
   fi
 }
 

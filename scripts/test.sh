@@ -5,6 +5,14 @@
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
+if [[ ! -e /dev/fuse ]]; then
+  echo "The tests need /dev/fuse. Run 'modprobe fuse', or pass the device to the container." >&2
+  exit 1
+elif [[ ! -r /dev/fuse || ! -w /dev/fuse ]]; then
+  echo "The tests need /dev/fuse, which uid $EUID may not open. Run them as root, or have root run 'chmod 666 /dev/fuse'." >&2
+  exit 1
+fi
+
 export PATH="$PWD/.tools/bin:$PATH:/usr/sbin:/sbin"
 scripts/install-test-tools.sh
 

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"leasefs/internal/core/access/ntacl"
 	"leasefs/internal/core/control"
@@ -67,13 +66,7 @@ type Server struct {
 }
 
 // CheckDevice reports whether this process can open the FUSE device.
-func CheckDevice() error {
-	descriptor, err := device.Open(device.Path)
-	if err != nil {
-		return err
-	}
-	return unix.Close(descriptor)
-}
+func CheckDevice() error { return device.CheckAccess() }
 
 // Mount mounts config.FileSystem and serves it until Unmount. Root mounts directly and admits all users.
 // Any other user mounts through fusermount3 and is the only one admitted.

@@ -34,7 +34,7 @@ func (d Duration) String() string { return time.Duration(d).String() }
 func (d *Duration) Set(text string) error {
 	duration, err := time.ParseDuration(text)
 	if err != nil {
-		return fmt.Errorf("%q is not a duration such as \"30m\" or \"45s\"", text)
+		return fmt.Errorf("%q is not a duration such as \"45s\", \"30m\" or \"720h\"; the largest unit is the hour", text)
 	}
 	*d = Duration(duration)
 	return nil

@@ -15,10 +15,24 @@ const Path = "/dev/fuse"
 // Open returns a descriptor of the FUSE device at path that no child process inherits.
 func Open(path string) (int, error) {
 	descriptor, err := unix.Open(path, unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return 0, fmt.Errorf("open FUSE device %s (it must exist and admit this user: run `modprobe fuse` and `chmod 666` on it, or pass it to the container): %w", path, err)
+	if errors.Is(err, unix.EACCES) {
+		return 0, fmt.Errorf("open FUSE device %s as uid %d: %w; run as root, or have root run `chmod 666 %[1]s`", path, os.Geteuid(), err)
+	} else if err != nil {
+		return 0, fmt.Errorf("open FUSE device %s: %w; run `modprobe fuse`, or pass the device to the container", path, err)
 	}
 	return descriptor, nil
+}
+
+// CheckAccess returns an error that names what this user lacks for a mount.
+func CheckAccess() error {
+	descriptor, err := Open(Path)
+	if err == nil {
+		err = unix.Close(descriptor)
+	}
+	if _, lookupErr := exec.LookPath("fusermount3"); lookupErr != nil && os.Geteuid() != 0 {
+		err = errors.Join(err, errors.New("fusermount3 is not on the PATH; install the package fuse3, or run as root"))
+	}
+	return err
 }
 
 // mountDirectly requires root, and admits all users.
