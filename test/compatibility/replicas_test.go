@@ -24,6 +24,7 @@ var logPattern = flag.String("logs", "testdata/logs/*.gz", "files written by tes
 type shardLog struct {
 	Seed      uint64
 	Machine   state.Machine
+	Initial   map[string][]byte // the state before the first command, if the hub was restored
 	Commands  [][]byte
 	Checksums []uint32 // of that version's state after each command
 }
@@ -61,6 +62,9 @@ func TestLogOfAnEarlierVersionGivesTheSameState(t *testing.T) {
 	for _, path := range paths {
 		for _, log := range readShardLogs(t, path) {
 			store := &checksummedStore{Store: memkv.New(nil)}
+			for key, value := range log.Initial {
+				store.Set(key, value)
+			}
 			for index, encoded := range log.Commands {
 				if log.Machine.Apply(store, encoded); store.checksum != log.Checksums[index] {
 					command := &api.ShardCommand{}

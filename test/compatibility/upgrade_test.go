@@ -12,15 +12,29 @@ import (
 	"leasefs/test/harness"
 )
 
-// releasedCommit is the previous release.
-const releasedCommit = "fd041ae"
+// release is an earlier version that a deployment may run.
+type release struct {
+	commit          string
+	canCloseOffices bool
+	executablePath  string
+}
 
-func startRelease(t *testing.T) (c *harness.Cluster, releasePath string) {
-	releasePath, executables := harness.BuildRelease(t, releasedCommit), map[string]string{}
-	for _, node := range []string{"hub0", "hub1", "hub2", "office0-a", "office0-b", "office1-a", "office1-b"} {
-		executables[node] = releasePath
+var releases = []release{{commit: "fd041ae"}, {commit: "a0a6348", canCloseOffices: true}}
+
+// runWithEachRelease calls check with a cluster whose nodes all run that release.
+func runWithEachRelease(t *testing.T, check func(*testing.T, *harness.Cluster, release)) {
+	t.Parallel()
+	for _, earlier := range releases {
+		t.Run(earlier.commit, func(t *testing.T) {
+			t.Parallel()
+			earlier.executablePath = harness.BuildRelease(t, earlier.commit)
+			executables := map[string]string{}
+			for _, node := range []string{"hub0", "hub1", "hub2", "office0-a", "office0-b", "office1-a", "office1-b"} {
+				executables[node] = earlier.executablePath
+			}
+			check(t, harness.Start(t, harness.Options{Executables: executables}), earlier)
+		})
 	}
-	return harness.Start(t, harness.Options{Executables: executables}), releasePath
 }
 
 func restartNodes(c *harness.Cluster, executable string, nodes ...string) {
@@ -71,8 +85,10 @@ func requireFiles(t *testing.T, c *harness.Cluster, expected map[string]string) 
 }
 
 func TestUpgradeOneMachineAtATimeKeepsUncommittedSaves(t *testing.T) {
-	t.Parallel()
-	c, _ := startRelease(t)
+	runWithEachRelease(t, testUpgradeOneMachineAtATimeKeepsUncommittedSaves)
+}
+
+func testUpgradeOneMachineAtATimeKeepsUncommittedSaves(t *testing.T, c *harness.Cluster, _ release) {
 	require.NoError(t, os.Mkdir(c.Path(0, "project"), 0o755))
 	for index, hub := range []string{"hub0", "hub1", "hub2"} {
 		appendText(t, c.Path(index%2, "project", "log.txt"), hub)
@@ -97,10 +113,12 @@ func TestUpgradeOneMachineAtATimeKeepsUncommittedSaves(t *testing.T) {
 }
 
 func TestHubRollsBackBeforeAnyFilerIsUpgraded(t *testing.T) {
-	t.Parallel()
-	c, releasePath := startRelease(t)
+	runWithEachRelease(t, testHubRollsBackBeforeAnyFilerIsUpgraded)
+}
+
+func testHubRollsBackBeforeAnyFilerIsUpgraded(t *testing.T, c *harness.Cluster, earlier release) {
 	require.NoError(t, os.Mkdir(c.Path(0, "project"), 0o755))
-	for _, executable := range []string{"", releasePath} {
+	for _, executable := range []string{"", earlier.executablePath} {
 		for index, hub := range []string{"hub0", "hub1", "hub2"} {
 			restartNodes(c, executable, hub)
 			appendText(t, c.Path(index%2, "project", "log.txt"), hub)
@@ -108,7 +126,7 @@ func TestHubRollsBackBeforeAnyFilerIsUpgraded(t *testing.T) {
 			if executable == "" { // an entry that the release cannot apply would stop the nodes that still run it
 				runHubCommands(t, c, hub+".txt")
 			}
-			if executable == "" && hub != "hub2" {
+			if executable == "" && hub != "hub2" && !earlier.canCloseOffices {
 				_, err := harness.Run(t, "office", "close", "office0", "--force", getConfigFlag(c, hub))
 				require.ErrorContains(t, err, "hub2; upgrade or start them first")
 			}
@@ -139,8 +157,10 @@ func runHubCommands(t *testing.T, c *harness.Cluster, importedName string) {
 }
 
 func TestDrainedPairRollsBackWithEmptyDataDirectories(t *testing.T) {
-	t.Parallel()
-	c, releasePath := startRelease(t)
+	runWithEachRelease(t, testDrainedPairRollsBackWithEmptyDataDirectories)
+}
+
+func testDrainedPairRollsBackWithEmptyDataDirectories(t *testing.T, c *harness.Cluster, earlier release) {
 	require.NoError(t, os.Mkdir(c.Path(0, "project"), 0o755))
 	restartNodes(c, "", "hub0", "hub1", "hub2")
 	upgradePair(c, 0)
@@ -152,7 +172,7 @@ func TestDrainedPairRollsBackWithEmptyDataDirectories(t *testing.T) {
 	for _, node := range filers {
 		c.Wipe(node)
 		require.NoError(t, os.Remove(filepath.Join(c.Directory, "mounts", node)))
-		c.SetExecutable(node, releasePath)
+		c.SetExecutable(node, earlier.executablePath)
 	}
 	for _, node := range filers {
 		c.Send(devcluster.Request{Action: devcluster.ActionStart, Target: node, NoWait: true})
