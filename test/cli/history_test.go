@@ -147,7 +147,7 @@ func TestSnapshotsOfADirectoryCoverItsSubtree(t *testing.T) {
 	const name = "drawings/deck/plan.dwg"
 	for _, text := range []string{"one", "two", "three"} {
 		commitText(t, c, "project/"+name, text)
-		time.Sleep(time.Second) // a snapshot stands for one second
+		harness.WaitForNextSecond()
 	}
 	require.NoError(t, os.RemoveAll(c.Path(0, "project/drawings/deck")))
 	c.WaitCommitted()

@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -171,31 +173,34 @@ func TestMovesAcrossShardsSurviveHubCrashes(t *testing.T) {
 	}
 	file, part := f.writeFile(0, "0/plan.dwg", 1000), f.writeFile(0, "0/parts/bolt.dwg", 1000)
 	f.WaitCommitted()
-	stop, moveCounts := make(chan struct{}), make(chan int)
-	for _, name := range []string{"plan.dwg", "parts"} {
-		go func() {
-			for index, moveCount := 0, 0; ; index++ {
+	var movers sync.WaitGroup
+	stop, moveCounts := make(chan struct{}), map[string]*atomic.Int64{"plan.dwg": {}, "parts": {}}
+	for name, moveCount := range moveCounts {
+		movers.Go(func() {
+			for index := 0; ; index++ {
 				select {
 				case <-stop:
-					moveCounts <- moveCount
 					return
 				case <-time.After(10 * time.Millisecond):
 				}
 				if os.Rename(f.Path(0, fmt.Sprint(index%directoryCount), name), f.Path(0, fmt.Sprint((index+1)%directoryCount), name)) == nil {
-					moveCount++
+					moveCount.Add(1)
 				}
 			}
-		}()
+		})
 	}
 	for range 4 {
-		time.Sleep(500 * time.Millisecond)
+		for name, moveCount := range moveCounts {
+			moveCount.Store(0)
+			harness.WaitUntil(t, name+" has passed through every directory", func() bool { return moveCount.Load() >= directoryCount })
+		}
 		hub := f.findBusiestHub()
 		f.Kill(hub)
 		f.StartNode(hub)
 		f.waitForHub(hub)
 	}
 	close(stop)
-	require.Positive(t, min(<-moveCounts, <-moveCounts))
+	movers.Wait()
 	f.WaitCommitted()
 
 	for office := range 2 {

@@ -85,7 +85,7 @@ func testHistoryKeepsRestrictions(t *testing.T, o offices) {
 	require.Empty(t, runAsUser(t, aliceUID, directory, "printf secret > deleted; printf secret > replaced; printf secret > moved"))
 	o.WaitCommitted()
 	snapshot := ".snapshots/" + time.Now().UTC().Format(overlay.SnapshotLayout)
-	time.Sleep(time.Second) // a snapshot covers one second
+	harness.WaitForNextSecond()
 	for _, script := range []string{"chmod 600 deleted replaced", "rm deleted replaced; mv moved new-name", "chmod 600 new-name"} {
 		require.Empty(t, runAsUser(t, aliceUID, directory, script))
 		o.WaitCommitted()

@@ -150,12 +150,12 @@ func TestApplicationsWithLinkUp(t *testing.T) {
 	r := startReplay(t, cluster, "up")
 	r.runSteps(r.alice, selectOpen)
 	r.requireRefused()
-	time.Sleep(time.Second) // snapshots are a second apart
+	harness.WaitForNextSecond()
 	r.runSteps(r.alice, selectSave("alice"))
 	r.requireRefused()
 	r.runSteps(r.alice, selectClose)
 	cluster.WaitCommitted()
-	time.Sleep(time.Second)
+	harness.WaitForNextSecond()
 	r.editAfterExpiry()
 	r.requireOutcome("bob")
 	for _, e := range r.bob {

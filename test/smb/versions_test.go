@@ -6,11 +6,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/frontend/fuse/overlay"
+	"leasefs/test/harness"
 )
 
 // listSnapshots returns what Previous Versions offers for path, newest first.
@@ -43,7 +43,7 @@ func (a account) readVersions(t *testing.T, path string) (contents []string) {
 // commitInOwnSecond makes the saves so far a snapshot of their own.
 func (o offices) commitInOwnSecond() {
 	o.WaitCommitted()
-	time.Sleep(time.Second)
+	harness.WaitForNextSecond()
 }
 
 func testPreviousVersions(t *testing.T, o offices) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,7 @@ import (
 	"leasefs/internal/net/transport"
 	"leasefs/internal/node/config"
 	"leasefs/internal/storage/bucket"
+	"leasefs/internal/testing/memnet"
 )
 
 const timeout = time.Minute
@@ -33,16 +35,23 @@ type fixture struct {
 	authority *pki.Authority
 	addresses map[string]string
 	issuers   map[string]*Issuer
+	network   *memnet.Network // nil: TCP
 }
 
-func startIssuers(t testing.TB) *fixture {
+func startIssuers(t testing.TB) *fixture { return startIssuersOn(t, nil) }
+
+func startIssuersOn(t testing.TB, network *memnet.Network) *fixture {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	f := &fixture{t: t, authority: authority, addresses: map[string]string{}, issuers: map[string]*Issuer{}}
+	f := &fixture{t: t, network: network, authority: authority, addresses: map[string]string{}, issuers: map[string]*Issuer{}}
 	listeners := map[string]net.Listener{}
 	for _, name := range []string{"hub0", "hub1"} {
-		listeners[name], err = transport.Listen("127.0.0.1:0", false)
-		require.NoError(t, err)
+		if network != nil {
+			listeners[name] = network.Listen(name+":7400", time.Millisecond, 0)
+		} else {
+			listeners[name], err = transport.Listen("127.0.0.1:0", false)
+			require.NoError(t, err)
+		}
 		f.addresses[name] = listeners[name].Addr().String()
 	}
 	var conns []*transport.Conn
@@ -70,7 +79,11 @@ func startIssuers(t testing.TB) *fixture {
 }
 
 func (f *fixture) dial(credentials *pki.Credentials, hub string) *transport.Conn {
-	conn := transport.Dial(transport.DialOptions{Credentials: credentials, Addresses: []string{f.addresses[hub]}, Peer: transport.AnyHub})
+	options := transport.DialOptions{Credentials: credentials, Addresses: []string{f.addresses[hub]}, Peer: transport.AnyHub}
+	if f.network != nil {
+		options.Dial = f.network.Dial
+	}
+	conn := transport.Dial(options)
 	f.t.Cleanup(conn.Close)
 	return conn
 }
@@ -132,8 +145,20 @@ func TestTokenWorksOnce(t *testing.T) {
 	require.ErrorContains(t, token.Redeem(t.Context(), t.TempDir()), "already been used")
 }
 
-func TestTokenExpires(t *testing.T) {
+func TestHubNodeGetsTheIssuersRetention(t *testing.T) {
 	f := startIssuers(t)
+	issuer := f.issuers["hub0"].config
+	issuer.HistoryRetention, issuer.HistoryMinVersions, issuer.CollectionInterval = config.Duration(9000*time.Hour), new(uint32(0)), config.Duration(time.Hour)
+	token := f.createToken("hub0", pki.NewIdentity("", "hub1"))
+	require.EqualValues(t, 9000*time.Hour, token.GetHistoryRetention())
+	require.Equal(t, new(uint32(0)), token.HistoryMinVersions)
+	require.EqualValues(t, time.Hour, token.GetCollectionInterval())
+}
+
+func TestTokenExpires(t *testing.T) { synctest.Test(t, testTokenExpires) }
+
+func testTokenExpires(t *testing.T) {
+	f := startIssuersOn(t, &memnet.Network{})
 	text, expiryTime, err := f.issuers["hub0"].CreateToken(leedsA, 5*time.Second)
 	require.NoError(t, err)
 	token, err := ParseToken(text)
