@@ -27,7 +27,8 @@ func Step(state State, event Event) (State, []Effect) {
 func isStoredAlike(a, b State) bool {
 	return a.Lease == b.Lease && a.Fence == b.Fence && (a.Content == Interrupted) == (b.Content == Interrupted) &&
 		slices.EqualFunc(a.Members, b.Members, func(a, b Member) bool {
-			return a.UID == b.UID && a.HasFileOpen() == b.HasFileOpen() && (a.Phase == Suspended) == (b.Phase == Suspended)
+			return a.UID == b.UID && a.HasFileOpen() == b.HasFileOpen() && (a.Phase == Suspended) == (b.Phase == Suspended) &&
+				(a.Phase == Recovered) == (b.Phase == Recovered)
 		})
 }
 

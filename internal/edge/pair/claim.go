@@ -3,6 +3,7 @@ package pair
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"leasefs/api"
@@ -190,8 +191,11 @@ func (m *Machine) replaceRecordsLocked(entry *api.RegistryEntry) (isReplaced boo
 	if !m.canUseStoredRecordsLocked(entry) {
 		history = &api.PairHistory{LeaseSessionId: identifier.Generate(m.config.Scheduler)}
 		m.logger.Warn("taking over without some acknowledged saves", "lease_session", history.GetLeaseSessionId())
+		markers := slices.DeleteFunc(slices.Concat(m.records.listSaveRecords(m.config.Store), stored), func(record *api.PairRecord) bool {
+			return !strings.HasPrefix(string(record.GetKey()), replica.PrefixWriteMarker)
+		})
 		writes = m.stageSalvageLocked(slices.DeleteFunc(stored, (*api.PairRecord).GetIsDraftMissing))
-		stored = nil
+		stored = markers
 	}
 	storedByKey := map[string]*api.PairRecord{}
 	for _, record := range stored {

@@ -117,11 +117,18 @@ func (m *Machine) collectUserRecordsLocked(s *stream) bool {
 	return true
 }
 
+// listUnmatchedUserRecordsLocked returns one page. The write markers of an earlier lease session follow the last one.
 func (m *Machine) listUnmatchedUserRecordsLocked(collect *api.PairCollect) (records []*api.PairRecord, nextKey []byte) {
-	end := kv.ComputePrefixEnd(replica.PrefixUser)
-	records, next := m.records.readPage(m.config.Store, min(max(string(collect.GetStartKey()), replica.PrefixUser), end), end)
+	prefix := replica.PrefixUser
+	if strings.HasPrefix(string(collect.GetStartKey()), replica.PrefixWriteMarker) {
+		prefix = replica.PrefixWriteMarker
+	}
+	end := kv.ComputePrefixEnd(prefix)
+	records, next := m.records.readPage(m.config.Store, min(max(string(collect.GetStartKey()), prefix), end), end)
 	if next != end {
 		nextKey = []byte(next)
+	} else if prefix == replica.PrefixUser && collect.GetHistory().GetLeaseSessionId() != m.state.GetHistory().GetLeaseSessionId() {
+		nextKey = []byte(replica.PrefixWriteMarker)
 	}
 	return slices.DeleteFunc(records, func(record *api.PairRecord) bool {
 		// A history that was taken over from the hub includes batches of which it lacks the PrefixUser records.

@@ -15,6 +15,9 @@ import (
 const (
 	// PrefixSave records hold the operation log and edit sessions. Without a standby the hub stores them.
 	PrefixSave = "s/"
+	// PrefixWriteMarker records are the PrefixSave records that say who has unsaved writes. A needless one is harmless, so
+	// a new lease session keeps those of this machine and the hub, and gets the partner's before the mode is ModePaired.
+	PrefixWriteMarker = PrefixSave + "w/"
 	// PrefixLease records hold the lease table. A machine that takes over without being in sync drops them.
 	PrefixLease = "l/"
 	// PrefixCache records can be fetched again, and have no drafts. A machine that takes over without being in sync drops them.

@@ -124,7 +124,7 @@ func checkRemovable(inode *api.Inode) error {
 // Later saves through its handles become a conflict copy, unless their own client has discarded the file: a
 // program that unlinks its scratch file, or Samba, which deletes a file before it closes it.
 func (fs *FileSystem) displaceName(op *operation, name *lockedName, session *editSession, isReplacing bool) {
-	fs.discardedSaves.Remove(writerKey{name.key, op.UID})
+	fs.endGuard(writerKey{name.key, op.UID})
 	expectsName := func(writer *handle) bool {
 		return isReplacing || writer.uid != op.UID || writer.client != op.Client || op.Client == 0 && !writer.isCreator
 	}

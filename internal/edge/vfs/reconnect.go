@@ -20,8 +20,7 @@ import (
 // the marker makes the continuation fail, so that the rest of the save does not land on another version.
 
 const (
-	writeMarkerPrefix = replica.PrefixSave + "w/"
-	// markerOwnerKey holds the lease session in which the markers were stored. A new one begins without them.
+	// markerOwnerKey holds the last lease session whose markers are complete. A new one lacks those that only the partner has.
 	markerOwnerKey    = replica.PrefixUser + "write-markers"
 	maxDiscardedSaves = 4096
 	// resumeTimeout is how long a client may go on reopening a file after it has received the error.
@@ -29,11 +28,12 @@ const (
 )
 
 type saveTable struct {
-	// Until markersMissingUntil, any remote client may be continuing a save whose marker was lost.
-	markersMissingUntil time.Duration
-	discardedSaves      *simplelru.LRU[writerKey, *discardedSave]
-	abandonedNodes      map[writerKey]*node // have the marker of a disconnected client, and are still open
-	emptiedNodes        map[*node]struct{}  // their flush records wait for a replacement or the end of the edit session
+	// guardEndTimes is nil if the markers are complete. Otherwise any remote client may be continuing a discarded save,
+	// until the time in this table: its user has begun a new save, or has received an error.
+	guardEndTimes  *simplelru.LRU[writerKey, time.Duration]
+	discardedSaves *simplelru.LRU[writerKey, *discardedSave]
+	abandonedNodes map[writerKey]*node // have the marker of a disconnected client, and are still open
+	emptiedNodes   map[*node]struct{}  // their flush records wait for a replacement or the end of the edit session
 }
 
 type writerKey struct {
@@ -71,23 +71,71 @@ func (fs *FileSystem) loadWriteMarkers() {
 	})
 	if owner, isFound := fs.primaryTerm.Get(markerOwnerKey); string(owner.Value) != fs.primaryTerm.LeaseSessionID() {
 		if isFound || fs.primaryTerm.State().Epoch > 1 {
-			fs.markersMissingUntil = fs.now() + resumeTimeout
-			fs.spawn(func() {
-				if fs.sleep(resumeTimeout); !fs.isClosed {
-					fs.storeMarkerOwner()
-				}
-			})
+			fs.guardEndTimes, _ = simplelru.NewLRU[writerKey, time.Duration](maxDiscardedSaves, nil)
+			fs.spawn(fs.awaitPartnerMarkers)
 		} else {
 			fs.storeMarkerOwner()
 		}
 	}
-	var records []replica.Record
-	replica.ScanPrefix(fs.primaryTerm, writeMarkerPrefix, func(record replica.Record) { records = append(records, record) })
-	for _, record := range records {
+	for _, marker := range fs.listStoredMarkers() {
+		fs.addStoredMarker(marker)
+		fs.spawn(func() { fs.interruptReplacement(marker.writerKey) }) // after New has recovered the edit sessions
+	}
+}
+
+func (fs *FileSystem) listStoredMarkers() (markers []writeMarker) {
+	replica.ScanPrefix(fs.primaryTerm, replica.PrefixWriteMarker, func(record replica.Record) {
 		stored := replica.Decode[api.OpenFile](record)
-		writer := writerKey{namespace.DecodeKey(stored.GetKey()), stored.GetUser().GetUid()}
-		fs.addDiscardedSave(writer, record.Key)
-		fs.spawn(func() { fs.interruptReplacement(writer) }) // after New has recovered the edit sessions
+		markers = append(markers, writeMarker{writerKey: writerKey{namespace.DecodeKey(stored.GetKey()), stored.GetUser().GetUid()}, storeKey: record.Key})
+	})
+	return markers
+}
+
+// addStoredMarker lets a marker of an earlier lease session stop only blind writes, because its save may have finished.
+func (fs *FileSystem) addStoredMarker(marker writeMarker) {
+	fs.addDiscardedSave(marker.writerKey, marker.storeKey)
+	fs.findDiscardedSave(marker.writerKey).isReported = fs.guardEndTimes != nil
+}
+
+// awaitPartnerMarkers blocks until the pair is in sync, and then replaces the guard on all names with the partner's markers.
+func (fs *FileSystem) awaitPartnerMarkers() {
+	for !fs.isClosed && fs.primaryTerm.State().Mode != replica.ModePaired {
+		fs.sleep(time.Second)
+	}
+	if fs.isClosed {
+		return
+	}
+	isKnown := map[string]bool{}
+	for _, discarded := range fs.discardedSaves.Values() {
+		isKnown[discarded.storeKey] = true
+	}
+	for _, open := range fs.handles {
+		for _, marker := range open.node.markers {
+			isKnown[marker.storeKey] = true
+		}
+	}
+	for _, marker := range fs.listStoredMarkers() {
+		if !isKnown[marker.storeKey] {
+			fs.addStoredMarker(marker)
+		}
+	}
+	fs.guardEndTimes = nil
+	fs.storeMarkerOwner()
+}
+
+func (fs *FileSystem) mayLackMarker(writer writerKey) bool {
+	if fs.guardEndTimes == nil {
+		return false
+	}
+	endTime, isFound := fs.guardEndTimes.Get(writer)
+	return !isFound || fs.now() < endTime
+}
+
+// endGuard records that a user has begun a new save of a name, or has removed its file.
+func (fs *FileSystem) endGuard(writer writerKey) {
+	fs.discardedSaves.Remove(writer)
+	if fs.guardEndTimes != nil {
+		fs.guardEndTimes.Add(writer, 0)
 	}
 }
 
@@ -113,8 +161,8 @@ func (fs *FileSystem) storeWriteMarker(writer *handle) (position uint64) {
 	if written.link == linkRemoved || fs.isOwnerFileInUse(written.key) {
 		return 0
 	}
-	fs.discardedSaves.Remove(marked)
-	storeKey := fmt.Sprintf("%s%s/%d/%d", writeMarkerPrefix, marked.key, writer.uid, written.id)
+	fs.endGuard(marked)
+	storeKey := fmt.Sprintf("%s%s/%d/%d", replica.PrefixWriteMarker, marked.key, writer.uid, written.id)
 	position = fs.primaryTerm.Apply(replica.NewRecord(storeKey, &api.OpenFile{Key: marked.key.Encode(), User: writer.user}))
 	written.markers = append(written.markers, writeMarker{marked, storeKey, position})
 	return position
@@ -192,6 +240,9 @@ func (fs *FileSystem) reportDiscardedSave(writer writerKey) error {
 
 // refuseResumedSave is reportDiscardedSave for a change. The guard ends resumeTimeout later.
 func (fs *FileSystem) refuseResumedSave(writer writerKey) error {
+	if fs.guardEndTimes != nil && !fs.guardEndTimes.Contains(writer) {
+		fs.guardEndTimes.Add(writer, fs.now()+resumeTimeout)
+	}
 	if found := fs.findDiscardedSave(writer); found != nil && !found.isExpiring {
 		found.isExpiring = true
 		fs.spawn(func() {
@@ -208,7 +259,7 @@ func (fs *FileSystem) selectResumeGuard(op *operation, key namespace.Key, flags 
 	writer := writerKey{key, op.UID}
 	fs.discardDisplacedSave(writer)
 	switch found := fs.findDiscardedSave(writer); {
-	case found == nil && op.IsRemote && !flags.Truncate && !flags.Exclusive && fs.now() < fs.markersMissingUntil:
+	case found == nil && op.IsRemote && !flags.Truncate && !flags.Exclusive && fs.mayLackMarker(writer):
 		return guardBlindWrite, nil
 	case found == nil, flags.Truncate, found.isReported && (flags.Append || flags.Exclusive):
 		return guardNone, nil

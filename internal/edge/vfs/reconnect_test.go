@@ -133,6 +133,7 @@ func TestResumedSaveFailsAfterATakeoverWithoutTheMarkers(t *testing.T) {
 	runFailedSave(t, func(f *testCluster, author user) {
 		author.caller.IsRemote = true
 		f.leeds.pairState.Epoch++
+		f.leeds.pairState.Mode = replica.ModeWriteThrough
 		f.leeds.restartWith(staleReplica{f.leeds})
 		f.world.Sleep(regrantWait)
 		handle := author.openWithFlags("plan.dwg", forWriting)

@@ -17,6 +17,7 @@ func TestResumedSaveFailsAfterASecondTakeoverWithoutTheMarkers(t *testing.T) {
 		author.caller.IsRemote = true
 		for range 2 {
 			f.leeds.pairState.Epoch++
+			f.leeds.pairState.Mode = replica.ModeWriteThrough
 			f.leeds.restartWith(staleReplica{f.leeds})
 			f.world.Sleep(regrantWait)
 		}

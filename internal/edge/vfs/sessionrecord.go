@@ -36,7 +36,9 @@ func (fs *FileSystem) storeSessionRecord(key namespace.Key) {
 		Interrupted: edited.Content == editsession.Interrupted || len(edited.Replacements) > 0,
 	}
 	for _, member := range edited.Members {
-		if member.Phase != editsession.Suspended && !slices.Contains(edited.unconfirmedUIDs, member.UID) {
+		// A handle that one failover has lost gives no access to a branch after the next, which would renew its term.
+		isLost := member.Phase == editsession.Recovered && edited.IsBranch() && edited.Content == editsession.Intact
+		if member.Phase != editsession.Suspended && !isLost && !slices.Contains(edited.unconfirmedUIDs, member.UID) {
 			stored.MemberUids = append(stored.MemberUids, member.UID)
 		}
 		if member.HasFileOpen() {
@@ -142,5 +144,7 @@ func (fs *FileSystem) recoverSession(recovered *editSession) {
 	fs.stepSession(recovered, editsession.Event{Kind: editsession.Failover, Hints: editsession.Hints{IsSaving: fs.isMidSave(recovered)}})
 	if last == nil && recovered.head.GetInode() == nil && (!recovered.isPlaceholder() || recovered.Lease != editsession.Leased) {
 		fs.endSession(recovered) // it would hide a file that another office creates
+	} else if recovered.IsBranch() && fs.getSession(key) == recovered {
+		fs.storeSession(recovered)
 	}
 }

@@ -1,0 +1,81 @@
+package vfs_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/edge/content"
+)
+
+// runWithOwnerName commits "base" under each name that counts as an owner file while plan.dwg is open.
+func runWithOwnerName(t *testing.T, scenario func(f *testCluster, author user, path string)) {
+	for _, path := range []string{"plan.dwl", "~$notes.xlsx"} {
+		t.Run(path, func(t *testing.T) {
+			runFailedSave(t, func(f *testCluster, author user) {
+				author.edit("plan.dwg")
+				author.write(path, "base")
+				f.waitUntilConverged()
+				scenario(f, author, path)
+			})
+		})
+	}
+}
+
+func TestFailedSaveUnderAnOwnerNameKeepsThePreviousVersion(t *testing.T) {
+	runWithOwnerName(t, func(f *testCluster, author user, path string) {
+		handle := author.openWithFlags(path, forOverwriting)
+		require.NoError(f, author.fs.Fsync(handle))
+		require.ErrorIs(f, author.tryWriteAt(handle, oversizedText, 0), content.ErrNoSpace)
+		author.fs.Release(handle)
+		f.waitUntilConverged()
+		require.Contains(f, f.readConflictCopies(), "base")
+	})
+}
+
+func TestSaveUnderAnOwnerNameIsSalvaged(t *testing.T) {
+	runWithOwnerName(t, func(f *testCluster, author user, path string) {
+		f.leeds.isCut = true
+		author.write(path, "next")
+		f.salvageRecords(f.leeds.listSaveRecords())
+		require.Contains(f, f.readConflictCopies(), "next")
+	})
+}
+
+func TestEachContestedSaveUnderAnOwnerNameIsKept(t *testing.T) {
+	runWithOwnerName(t, func(f *testCluster, author user, path string) {
+		f.cutUntilRegrant()
+		f.perth.as(2).write(path, "theirs")
+		author.write(path, "first")
+		f.leeds.as(3).write(path, "second")
+		f.healAndCommit()
+		require.Subset(f, f.readConflictCopies(), []string{"first", "second"})
+	})
+}
+
+func TestSaveToAReplacedFileUnderAnOwnerNameIsKept(t *testing.T) {
+	runWithOwnerName(t, func(f *testCluster, author user, path string) {
+		handle, _ := author.edit(path)
+		f.leeds.as(3).unlink(path)
+		author.saveAndClose("next", handle)
+		f.waitUntilConverged()
+		require.Contains(f, f.readConflictCopies(), "next")
+	})
+}
+
+func TestDocumentThatAnUnfinishedSaveRenamedIsKeptUnderAnyName(t *testing.T) {
+	for _, names := range [][2]string{{"notes.txt", "new 1.dat"}, {"notes.dwl", "notes.1f"}, {"notes.tmp", "notes.bak"}, {"~$notes.xlsx", "old.tmp"}} {
+		t.Run(names[0], func(t *testing.T) {
+			runFailedSave(t, func(f *testCluster, author user) {
+				author.write(names[0], "mine")
+				f.waitUntilConverged()
+				author.rename(names[0], names[1])
+				f.world.Sleep(time.Minute)
+				f.perth.as(2).write(names[0], "theirs")
+				f.waitUntilConverged()
+				require.Equal(t, []string{"mine"}, f.readConflictCopies())
+			})
+		})
+	}
+}
