@@ -2594,10 +2594,12 @@ type FileSet struct {
 	FeedPosition      uint64                 `protobuf:"varint,6,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`               // a name that is not in members has the state that it had at this position
 	Kept              bool                   `protobuf:"varint,7,opt,name=kept,proto3" json:"kept,omitempty"`                                                   // an earlier group of the branch has not taken effect; in a resent group, this one has not
 	DocumentDirectory *Entry                 `protobuf:"bytes,8,opt,name=document_directory,json=documentDirectory,proto3" json:"document_directory,omitempty"` // its key and inode
-	// The office knows of no lost lease, but the request may be delayed. The set counts only if a member's fence or base is stale.
-	IfStale       bool `protobuf:"varint,9,opt,name=if_stale,json=ifStale,proto3" json:"if_stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The office knows of no lost lease, but the request may be delayed. The set counts only if a member's fence or base is stale,
+	// or revocation_cursor is.
+	IfStale          bool    `protobuf:"varint,9,opt,name=if_stale,json=ifStale,proto3" json:"if_stale,omitempty"`
+	RevocationCursor *uint64 `protobuf:"varint,10,opt,name=revocation_cursor,json=revocationCursor,proto3,oneof" json:"revocation_cursor,omitempty"` // of the lease session when the request was built
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FileSet) Reset() {
@@ -2691,6 +2693,13 @@ func (x *FileSet) GetIfStale() bool {
 		return x.IfStale
 	}
 	return false
+}
+
+func (x *FileSet) GetRevocationCursor() uint64 {
+	if x != nil && x.RevocationCursor != nil {
+		return *x.RevocationCursor
+	}
+	return 0
 }
 
 type FileSetMember struct {
@@ -2862,9 +2871,14 @@ type Mutation struct {
 	FlushSessionId string `protobuf:"bytes,41,opt,name=flush_session_id,json=flushSessionId,proto3" json:"flush_session_id,omitempty"`
 	FlushSequence  uint64 `protobuf:"varint,42,opt,name=flush_sequence,json=flushSequence,proto3" json:"flush_sequence,omitempty"`
 	// A companion that is not applied becomes a listed copy, even if a later mutation of the group has its name.
-	MustBeKept    bool `protobuf:"varint,43,opt,name=must_be_kept,json=mustBeKept,proto3" json:"must_be_kept,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MustBeKept bool `protobuf:"varint,43,opt,name=must_be_kept,json=mustBeKept,proto3" json:"must_be_kept,omitempty"`
+	// Selects the state machine's rules, so that an older log entry applies as it did; see MutationRevision.
+	Revision uint32 `protobuf:"varint,44,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The mutation is a head that another office committed at this feed position, and that a restore may have lost.
+	// Its group has only such mutations, and has no effect unless it is resent and trusted.
+	WitnessedPosition uint64 `protobuf:"varint,45,opt,name=witnessed_position,json=witnessedPosition,proto3" json:"witnessed_position,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -3063,6 +3077,20 @@ func (x *Mutation) GetMustBeKept() bool {
 		return x.MustBeKept
 	}
 	return false
+}
+
+func (x *Mutation) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Mutation) GetWitnessedPosition() uint64 {
+	if x != nil {
+		return x.WitnessedPosition
+	}
+	return 0
 }
 
 // Resolution marks a conflict as resolved when its group is accepted. The group is rejected if the conflict is
@@ -5150,7 +5178,7 @@ const file_hub_proto_rawDesc = "" +
 	"\bsalvaged\x18\x03 \x01(\bR\bsalvaged\x12\x16\n" +
 	"\x06resent\x182 \x01(\bR\x06resent\x12/\n" +
 	"\aoutcome\x183 \x01(\v2\x15.leasefs.KnownOutcomeR\aoutcome\x12-\n" +
-	"\tfile_sets\x18\x04 \x03(\v2\x10.leasefs.FileSetR\bfileSets\"\xc7\x02\n" +
+	"\tfile_sets\x18\x04 \x03(\v2\x10.leasefs.FileSetR\bfileSets\"\x8f\x03\n" +
 	"\aFileSet\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12\x12\n" +
 	"\x04stem\x18\x02 \x01(\tR\x04stem\x12\x1b\n" +
@@ -5160,7 +5188,10 @@ const file_hub_proto_rawDesc = "" +
 	"\rfeed_position\x18\x06 \x01(\x04R\ffeedPosition\x12\x12\n" +
 	"\x04kept\x18\a \x01(\bR\x04kept\x12=\n" +
 	"\x12document_directory\x18\b \x01(\v2\x0e.leasefs.EntryR\x11documentDirectory\x12\x19\n" +
-	"\bif_stale\x18\t \x01(\bR\aifStale\"a\n" +
+	"\bif_stale\x18\t \x01(\bR\aifStale\x120\n" +
+	"\x11revocation_cursor\x18\n" +
+	" \x01(\x04H\x00R\x10revocationCursor\x88\x01\x01B\x14\n" +
+	"\x12_revocation_cursor\"a\n" +
 	"\rFileSetMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -5171,7 +5202,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12%\n" +
 	"\x0erequires_order\x18\x03 \x01(\bR\rrequiresOrder\x12$\n" +
-	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xf3\a\n" +
+	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xbe\b\n" +
 	"\bMutation\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12&\n" +
@@ -5202,7 +5233,9 @@ const file_hub_proto_rawDesc = "" +
 	"\x10flush_session_id\x18) \x01(\tR\x0eflushSessionId\x12%\n" +
 	"\x0eflush_sequence\x18* \x01(\x04R\rflushSequence\x12 \n" +
 	"\fmust_be_kept\x18+ \x01(\bR\n" +
-	"mustBeKept\",\n" +
+	"mustBeKept\x12\x1a\n" +
+	"\brevision\x18, \x01(\rR\brevision\x12-\n" +
+	"\x12witnessed_position\x18- \x01(\x04R\x11witnessedPosition\",\n" +
 	"\x04Mode\x12\n" +
 	"\n" +
 	"\x06NORMAL\x10\x00\x12\n" +
@@ -5630,6 +5663,7 @@ func file_hub_proto_init() {
 		(*HubRequest_StoreReferences)(nil),
 	}
 	file_hub_proto_msgTypes[9].OneofWrappers = []any{}
+	file_hub_proto_msgTypes[27].OneofWrappers = []any{}
 	file_hub_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

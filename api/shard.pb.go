@@ -1489,6 +1489,75 @@ func (x *NameRecord) GetRemovedVersionId() string {
 	return ""
 }
 
+// MissingMember is a member that the copy of a file set lacks, because the shard did not have its contents yet.
+type MissingMember struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Conflict          *Conflict              `protobuf:"bytes,1,opt,name=conflict,proto3" json:"conflict,omitempty"`                                               // of the member's copy
+	CopyStem          string                 `protobuf:"bytes,2,opt,name=copy_stem,json=copyStem,proto3" json:"copy_stem,omitempty"`                               // as in BranchRecord
+	LastVersionNumber uint64                 `protobuf:"varint,3,opt,name=last_version_number,json=lastVersionNumber,proto3" json:"last_version_number,omitempty"` // of the copy's name; any later version cancels the record
+	SaveConflictId    string                 `protobuf:"bytes,4,opt,name=save_conflict_id,json=saveConflictId,proto3" json:"save_conflict_id,omitempty"`           // of the member whose save made the copy; its resolution cancels the record
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *MissingMember) Reset() {
+	*x = MissingMember{}
+	mi := &file_shard_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingMember) ProtoMessage() {}
+
+func (x *MissingMember) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingMember.ProtoReflect.Descriptor instead.
+func (*MissingMember) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *MissingMember) GetConflict() *Conflict {
+	if x != nil {
+		return x.Conflict
+	}
+	return nil
+}
+
+func (x *MissingMember) GetCopyStem() string {
+	if x != nil {
+		return x.CopyStem
+	}
+	return ""
+}
+
+func (x *MissingMember) GetLastVersionNumber() uint64 {
+	if x != nil {
+		return x.LastVersionNumber
+	}
+	return 0
+}
+
+func (x *MissingMember) GetSaveConflictId() string {
+	if x != nil {
+		return x.SaveConflictId
+	}
+	return ""
+}
+
 type VersionRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       *Entry                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"` // without its key
@@ -1499,7 +1568,7 @@ type VersionRecord struct {
 
 func (x *VersionRecord) Reset() {
 	*x = VersionRecord{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1580,7 @@ func (x *VersionRecord) String() string {
 func (*VersionRecord) ProtoMessage() {}
 
 func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1593,7 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
 func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VersionRecord) GetVersion() *Entry {
@@ -1551,7 +1620,7 @@ type FeedRecord struct {
 
 func (x *FeedRecord) Reset() {
 	*x = FeedRecord{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1632,7 @@ func (x *FeedRecord) String() string {
 func (*FeedRecord) ProtoMessage() {}
 
 func (x *FeedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1645,7 @@ func (x *FeedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRecord.ProtoReflect.Descriptor instead.
 func (*FeedRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FeedRecord) GetEntries() []*Entry {
@@ -1596,7 +1665,7 @@ type OutcomeRecord struct {
 
 func (x *OutcomeRecord) Reset() {
 	*x = OutcomeRecord{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1677,7 @@ func (x *OutcomeRecord) String() string {
 func (*OutcomeRecord) ProtoMessage() {}
 
 func (x *OutcomeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1690,7 @@ func (x *OutcomeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRecord.ProtoReflect.Descriptor instead.
 func (*OutcomeRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OutcomeRecord) GetRejected() bool {
@@ -1652,7 +1721,7 @@ type EditRecord struct {
 
 func (x *EditRecord) Reset() {
 	*x = EditRecord{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1733,7 @@ func (x *EditRecord) String() string {
 func (*EditRecord) ProtoMessage() {}
 
 func (x *EditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1746,7 @@ func (x *EditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditRecord.ProtoReflect.Descriptor instead.
 func (*EditRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EditRecord) GetSequence() uint64 {
@@ -1728,7 +1797,7 @@ type BranchRecord struct {
 
 func (x *BranchRecord) Reset() {
 	*x = BranchRecord{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1809,7 @@ func (x *BranchRecord) String() string {
 func (*BranchRecord) ProtoMessage() {}
 
 func (x *BranchRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1822,7 @@ func (x *BranchRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BranchRecord.ProtoReflect.Descriptor instead.
 func (*BranchRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BranchRecord) GetSetId() string {
@@ -1794,7 +1863,7 @@ type MemberCopy struct {
 
 func (x *MemberCopy) Reset() {
 	*x = MemberCopy{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1875,7 @@ func (x *MemberCopy) String() string {
 func (*MemberCopy) ProtoMessage() {}
 
 func (x *MemberCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1888,7 @@ func (x *MemberCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberCopy.ProtoReflect.Descriptor instead.
 func (*MemberCopy) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MemberCopy) GetName() string {
@@ -1848,7 +1917,7 @@ type DirectoryLink struct {
 
 func (x *DirectoryLink) Reset() {
 	*x = DirectoryLink{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1929,7 @@ func (x *DirectoryLink) String() string {
 func (*DirectoryLink) ProtoMessage() {}
 
 func (x *DirectoryLink) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1942,7 @@ func (x *DirectoryLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryLink.ProtoReflect.Descriptor instead.
 func (*DirectoryLink) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DirectoryLink) GetDirectoryId() string {
@@ -1912,7 +1981,7 @@ type DirectoryRemoval struct {
 
 func (x *DirectoryRemoval) Reset() {
 	*x = DirectoryRemoval{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +1993,7 @@ func (x *DirectoryRemoval) String() string {
 func (*DirectoryRemoval) ProtoMessage() {}
 
 func (x *DirectoryRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2006,7 @@ func (x *DirectoryRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRemoval.ProtoReflect.Descriptor instead.
 func (*DirectoryRemoval) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DirectoryRemoval) GetTransactionId() string {
@@ -1993,7 +2062,7 @@ type PreparedRecord struct {
 
 func (x *PreparedRecord) Reset() {
 	*x = PreparedRecord{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2074,7 @@ func (x *PreparedRecord) String() string {
 func (*PreparedRecord) ProtoMessage() {}
 
 func (x *PreparedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2087,7 @@ func (x *PreparedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedRecord.ProtoReflect.Descriptor instead.
 func (*PreparedRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PreparedRecord) GetPart() *TransactionPart {
@@ -2162,7 +2231,12 @@ const file_shard_proto_rawDesc = "" +
 	"\x17other_office_write_time\x18\x03 \x01(\x03R\x14otherOfficeWriteTime\x12\x1f\n" +
 	"\vconflict_id\x18\x04 \x01(\tR\n" +
 	"conflictId\x12,\n" +
-	"\x12removed_version_id\x18\x1e \x01(\tR\x10removedVersionId\"X\n" +
+	"\x12removed_version_id\x18\x1e \x01(\tR\x10removedVersionId\"\xb5\x01\n" +
+	"\rMissingMember\x12-\n" +
+	"\bconflict\x18\x01 \x01(\v2\x11.leasefs.ConflictR\bconflict\x12\x1b\n" +
+	"\tcopy_stem\x18\x02 \x01(\tR\bcopyStem\x12.\n" +
+	"\x13last_version_number\x18\x03 \x01(\x04R\x11lastVersionNumber\x12(\n" +
+	"\x10save_conflict_id\x18\x04 \x01(\tR\x0esaveConflictId\"X\n" +
 	"\rVersionRecord\x12(\n" +
 	"\aversion\x18\x01 \x01(\v2\x0e.leasefs.EntryR\aversion\x12\x1d\n" +
 	"\n" +
@@ -2219,7 +2293,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_shard_proto_goTypes = []any{
 	(*LeaseHolder)(nil),            // 0: leasefs.LeaseHolder
 	(*Requester)(nil),              // 1: leasefs.Requester
@@ -2238,82 +2312,85 @@ var file_shard_proto_goTypes = []any{
 	(*SessionRecord)(nil),          // 14: leasefs.SessionRecord
 	(*LeaseRecord)(nil),            // 15: leasefs.LeaseRecord
 	(*NameRecord)(nil),             // 16: leasefs.NameRecord
-	(*VersionRecord)(nil),          // 17: leasefs.VersionRecord
-	(*FeedRecord)(nil),             // 18: leasefs.FeedRecord
-	(*OutcomeRecord)(nil),          // 19: leasefs.OutcomeRecord
-	(*EditRecord)(nil),             // 20: leasefs.EditRecord
-	(*BranchRecord)(nil),           // 21: leasefs.BranchRecord
-	(*MemberCopy)(nil),             // 22: leasefs.MemberCopy
-	(*DirectoryLink)(nil),          // 23: leasefs.DirectoryLink
-	(*DirectoryRemoval)(nil),       // 24: leasefs.DirectoryRemoval
-	(*PreparedRecord)(nil),         // 25: leasefs.PreparedRecord
-	(*Key)(nil),                    // 26: leasefs.Key
-	(*AcquireRequest)(nil),         // 27: leasefs.AcquireRequest
-	(*ResolveConflictRequest)(nil), // 28: leasefs.ResolveConflictRequest
-	(*OfficeRegistration)(nil),     // 29: leasefs.OfficeRegistration
-	(*ReclaimRequest)(nil),         // 30: leasefs.ReclaimRequest
-	(*CollectionCommand)(nil),      // 31: leasefs.CollectionCommand
-	(*ReportUsageRequest)(nil),     // 32: leasefs.ReportUsageRequest
-	(*ReferenceList)(nil),          // 33: leasefs.ReferenceList
-	(*LeaseRelease)(nil),           // 34: leasefs.LeaseRelease
-	(*CommitRequest)(nil),          // 35: leasefs.CommitRequest
-	(*RemoveDirectoryRequest)(nil), // 36: leasefs.RemoveDirectoryRequest
-	(*MoveDirectoryRequest)(nil),   // 37: leasefs.MoveDirectoryRequest
-	(*Inode)(nil),                  // 38: leasefs.Inode
-	(*User)(nil),                   // 39: leasefs.User
-	(*Entry)(nil),                  // 40: leasefs.Entry
+	(*MissingMember)(nil),          // 17: leasefs.MissingMember
+	(*VersionRecord)(nil),          // 18: leasefs.VersionRecord
+	(*FeedRecord)(nil),             // 19: leasefs.FeedRecord
+	(*OutcomeRecord)(nil),          // 20: leasefs.OutcomeRecord
+	(*EditRecord)(nil),             // 21: leasefs.EditRecord
+	(*BranchRecord)(nil),           // 22: leasefs.BranchRecord
+	(*MemberCopy)(nil),             // 23: leasefs.MemberCopy
+	(*DirectoryLink)(nil),          // 24: leasefs.DirectoryLink
+	(*DirectoryRemoval)(nil),       // 25: leasefs.DirectoryRemoval
+	(*PreparedRecord)(nil),         // 26: leasefs.PreparedRecord
+	(*Key)(nil),                    // 27: leasefs.Key
+	(*AcquireRequest)(nil),         // 28: leasefs.AcquireRequest
+	(*ResolveConflictRequest)(nil), // 29: leasefs.ResolveConflictRequest
+	(*OfficeRegistration)(nil),     // 30: leasefs.OfficeRegistration
+	(*ReclaimRequest)(nil),         // 31: leasefs.ReclaimRequest
+	(*CollectionCommand)(nil),      // 32: leasefs.CollectionCommand
+	(*ReportUsageRequest)(nil),     // 33: leasefs.ReportUsageRequest
+	(*ReferenceList)(nil),          // 34: leasefs.ReferenceList
+	(*LeaseRelease)(nil),           // 35: leasefs.LeaseRelease
+	(*CommitRequest)(nil),          // 36: leasefs.CommitRequest
+	(*RemoveDirectoryRequest)(nil), // 37: leasefs.RemoveDirectoryRequest
+	(*MoveDirectoryRequest)(nil),   // 38: leasefs.MoveDirectoryRequest
+	(*Inode)(nil),                  // 39: leasefs.Inode
+	(*User)(nil),                   // 40: leasefs.User
+	(*Entry)(nil),                  // 41: leasefs.Entry
+	(*Conflict)(nil),               // 42: leasefs.Conflict
 }
 var file_shard_proto_depIdxs = []int32{
 	1,  // 0: leasefs.ShardCommand.requester:type_name -> leasefs.Requester
-	26, // 1: leasefs.ShardCommand.announced_keys:type_name -> leasefs.Key
+	27, // 1: leasefs.ShardCommand.announced_keys:type_name -> leasefs.Key
 	3,  // 2: leasefs.ShardCommand.open_session:type_name -> leasefs.OpenSessionCommand
 	4,  // 3: leasefs.ShardCommand.renew:type_name -> leasefs.RenewCommand
 	5,  // 4: leasefs.ShardCommand.checkpoint:type_name -> leasefs.CheckpointCommand
-	27, // 5: leasefs.ShardCommand.acquire:type_name -> leasefs.AcquireRequest
+	28, // 5: leasefs.ShardCommand.acquire:type_name -> leasefs.AcquireRequest
 	7,  // 6: leasefs.ShardCommand.release:type_name -> leasefs.ReleaseCommand
 	9,  // 7: leasefs.ShardCommand.commit:type_name -> leasefs.CommitCommand
 	10, // 8: leasefs.ShardCommand.prepare:type_name -> leasefs.TransactionPart
 	11, // 9: leasefs.ShardCommand.decide:type_name -> leasefs.TransactionDecision
 	11, // 10: leasefs.ShardCommand.finish:type_name -> leasefs.TransactionDecision
-	24, // 11: leasefs.ShardCommand.relink:type_name -> leasefs.DirectoryRemoval
-	24, // 12: leasefs.ShardCommand.complete_restoration:type_name -> leasefs.DirectoryRemoval
-	28, // 13: leasefs.ShardCommand.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	29, // 14: leasefs.ShardCommand.register_office:type_name -> leasefs.OfficeRegistration
-	30, // 15: leasefs.ShardCommand.reclaim:type_name -> leasefs.ReclaimRequest
-	31, // 16: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
-	32, // 17: leasefs.ShardCommand.report_usage:type_name -> leasefs.ReportUsageRequest
-	33, // 18: leasefs.ShardCommand.store_references:type_name -> leasefs.ReferenceList
+	25, // 11: leasefs.ShardCommand.relink:type_name -> leasefs.DirectoryRemoval
+	25, // 12: leasefs.ShardCommand.complete_restoration:type_name -> leasefs.DirectoryRemoval
+	29, // 13: leasefs.ShardCommand.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
+	30, // 14: leasefs.ShardCommand.register_office:type_name -> leasefs.OfficeRegistration
+	31, // 15: leasefs.ShardCommand.reclaim:type_name -> leasefs.ReclaimRequest
+	32, // 16: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
+	33, // 17: leasefs.ShardCommand.report_usage:type_name -> leasefs.ReportUsageRequest
+	34, // 18: leasefs.ShardCommand.store_references:type_name -> leasefs.ReferenceList
 	6,  // 19: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
 	0,  // 20: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
-	34, // 21: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
+	35, // 21: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
 	8,  // 22: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
 	1,  // 23: leasefs.Successor.requester:type_name -> leasefs.Requester
-	27, // 24: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
-	35, // 25: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
-	35, // 26: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
-	36, // 27: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
-	37, // 28: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
-	38, // 29: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
+	28, // 24: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
+	36, // 25: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
+	36, // 26: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
+	37, // 27: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
+	38, // 28: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
+	39, // 29: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
 	0,  // 30: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
 	0,  // 31: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
-	39, // 32: leasefs.LeaseRecord.user:type_name -> leasefs.User
-	40, // 33: leasefs.NameRecord.head:type_name -> leasefs.Entry
-	40, // 34: leasefs.VersionRecord.version:type_name -> leasefs.Entry
-	40, // 35: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
-	26, // 36: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
-	22, // 37: leasefs.BranchRecord.copies:type_name -> leasefs.MemberCopy
-	26, // 38: leasefs.MemberCopy.copy:type_name -> leasefs.Key
-	26, // 39: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
-	38, // 40: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
-	39, // 41: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
-	10, // 42: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
-	1,  // 43: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
-	26, // 44: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	40, // 32: leasefs.LeaseRecord.user:type_name -> leasefs.User
+	41, // 33: leasefs.NameRecord.head:type_name -> leasefs.Entry
+	42, // 34: leasefs.MissingMember.conflict:type_name -> leasefs.Conflict
+	41, // 35: leasefs.VersionRecord.version:type_name -> leasefs.Entry
+	41, // 36: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
+	27, // 37: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
+	23, // 38: leasefs.BranchRecord.copies:type_name -> leasefs.MemberCopy
+	27, // 39: leasefs.MemberCopy.copy:type_name -> leasefs.Key
+	27, // 40: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
+	39, // 41: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
+	40, // 42: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
+	10, // 43: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
+	1,  // 44: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
+	27, // 45: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -2359,7 +2436,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -509,9 +509,10 @@ type Entry struct {
 	Hidden        bool   `protobuf:"varint,9,opt,name=hidden,proto3" json:"hidden,omitempty"` // an applied conflict copy: readable by name, absent from listings
 	Fence         uint64 `protobuf:"varint,10,opt,name=fence,proto3" json:"fence,omitempty"`
 	CommitTime    int64  `protobuf:"varint,11,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
-	SaveTime      int64  `protobuf:"varint,12,opt,name=save_time,json=saveTime,proto3" json:"save_time,omitempty"`   // when the edge acknowledged this version
-	User          *User  `protobuf:"bytes,13,opt,name=user,proto3" json:"user,omitempty"`                            // who made this version
-	RenamedTo     *Key   `protobuf:"bytes,70,opt,name=renamed_to,json=renamedTo,proto3" json:"renamed_to,omitempty"` // a deletion that is one half of a rename: the new name, as it is spelled
+	SaveTime      int64  `protobuf:"varint,12,opt,name=save_time,json=saveTime,proto3" json:"save_time,omitempty"`                // when the edge acknowledged this version
+	User          *User  `protobuf:"bytes,13,opt,name=user,proto3" json:"user,omitempty"`                                         // who made this version
+	FirstPosition uint64 `protobuf:"varint,14,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"` // of a version that was resent after a restore: its position in the hub that first had it
+	RenamedTo     *Key   `protobuf:"bytes,70,opt,name=renamed_to,json=renamedTo,proto3" json:"renamed_to,omitempty"`              // a deletion that is one half of a rename: the new name, as it is spelled
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +638,13 @@ func (x *Entry) GetUser() *User {
 	return nil
 }
 
+func (x *Entry) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
 func (x *Entry) GetRenamedTo() *Key {
 	if x != nil {
 		return x.RenamedTo
@@ -689,7 +697,7 @@ const file_types_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x02 \x01(\tR\tversionId\x12%\n" +
-	"\x0eversion_number\x18\x03 \x01(\x04R\rversionNumber\"\xdd\x03\n" +
+	"\x0eversion_number\x18\x03 \x01(\x04R\rversionNumber\"\x84\x04\n" +
 	"\x05Entry\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.leasefs.InodeR\x05inode\x12\x1d\n" +
@@ -707,7 +715,8 @@ const file_types_proto_rawDesc = "" +
 	"\vcommit_time\x18\v \x01(\x03R\n" +
 	"commitTime\x12\x1b\n" +
 	"\tsave_time\x18\f \x01(\x03R\bsaveTime\x12!\n" +
-	"\x04user\x18\r \x01(\v2\r.leasefs.UserR\x04user\x12+\n" +
+	"\x04user\x18\r \x01(\v2\r.leasefs.UserR\x04user\x12%\n" +
+	"\x0efirst_position\x18\x0e \x01(\x04R\rfirstPosition\x12+\n" +
 	"\n" +
 	"renamed_to\x18F \x01(\v2\f.leasefs.KeyR\trenamedTo*Q\n" +
 	"\x04Kind\x12\x14\n" +

@@ -67,6 +67,14 @@ func IsJournalName(name string) bool {
 	return slices.ContainsFunc(journalSuffixes, func(suffix string) bool { return len(name) > len(suffix) && strings.HasSuffix(name, suffix) })
 }
 
+// GetDatabaseKey returns the key of the database whose journal has key.
+func GetDatabaseKey(key Key) (database Key, isJournal bool) {
+	if !IsJournalName(key.Name) {
+		return Key{}, false
+	}
+	return Key{DirectoryID: key.DirectoryID, Name: key.Name[:strings.LastIndexByte(key.Name, '-')]}, true
+}
+
 // IsDocumentDirectory reports whether the files in a directory with this folded name are one document.
 func IsDocumentDirectory(name string) bool {
 	_, extension := SplitSetName(name)

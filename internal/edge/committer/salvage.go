@@ -96,7 +96,7 @@ func batchBySet(records []*oplog.Record) (batches [][]*oplog.Record) {
 func newSalvageRequest(batch []*oplog.Record, branches map[namespace.SetID]*fileset.Branch, branchIDs map[namespace.SetID]string, patterns *savehint.Patterns) *api.CommitRequest {
 	request, parts := &api.CommitRequest{Salvaged: true}, []string{"salvage"}
 	for _, record := range batch {
-		record.Mutation.HasExactPermissions, record.Mutation.ComparesWithHead = true, true
+		record.Mutation.HasExactPermissions, record.Mutation.ComparesWithHead, record.Mutation.Revision = true, true, api.MutationRevision
 		request.Mutations = append(request.Mutations, record.Mutation)
 		parts = append(parts, cmp.Or(record.Mutation.GetVersionId(), record.Mutation.GetEditSessionId()))
 	}

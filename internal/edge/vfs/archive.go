@@ -27,8 +27,8 @@ const (
 	confirmInterval = 5 * time.Second
 	// orderShift leaves room between the orders of two feed positions.
 	orderShift = 8
-	// directoryOrder follows the order of every commit; see queueLostDirectories.
-	directoryOrder = math.MaxInt64
+	// witnessedOrder follows the order of every commit; see queueWitnessedEntries.
+	witnessedOrder = math.MaxInt64
 )
 
 // unarchived is the work of one shard that a restore of the hub could undo.
@@ -40,7 +40,7 @@ type unarchived struct {
 	hasReclaimed         bool
 	awaitedOffice        string
 	lastOrder            int64
-	archivedPosition     uint64 // 0 unless queueLostDirectories is due
+	archivedPosition     uint64 // 0 unless queueWitnessedEntries is due
 	isPartnerUnconfirmed bool   // see mayLackCommits
 }
 
@@ -73,7 +73,7 @@ func (fs *FileSystem) loadLastOrder(shard *shard) {
 	prefix := formatUnarchivedPrefix(shard)
 	replica.ScanPrefix(fs.primaryTerm, prefix, func(record replica.Record) {
 		var order int64
-		if _, err := fmt.Sscanf(record.Key, prefix+"%d/", &order); err == nil && order != directoryOrder {
+		if _, err := fmt.Sscanf(record.Key, prefix+"%d/", &order); err == nil && order != witnessedOrder {
 			shard.lastOrder = order
 		}
 	})
@@ -143,7 +143,7 @@ func (fs *FileSystem) isConfirmationDue(shard *shard, dueTime time.Duration) boo
 func (fs *FileSystem) confirmArchive(shard *shard) (hasMore bool, err error) {
 	generation, wasRecovering := shard.generation, shard.isRecovering()
 	if shard.mustResynchronize && shard.archivedPosition != 0 {
-		fs.queueLostDirectories(shard)
+		fs.queueWitnessedEntries(shard)
 	}
 	if shard.mustResynchronize { // a late commit would turn an archived directory lease into a lease on a released name
 		if err := fs.waitUntil(&operation{isPartOfRecovery: true}, shard, fs.changed, func() bool { return !fs.hasSurrendered(shard) }); err != nil {

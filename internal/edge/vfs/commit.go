@@ -71,9 +71,7 @@ func (fs *FileSystem) discardIfDamaged(group *oplog.Group, cause error) bool {
 		return false
 	}
 	fs.config.Logger.Error("discarding a save whose every copy is damaged", "name", group.Records[0].Key().String(), "error", cause)
-	setIDs := slices.Clone(group.Sets)
-	fs.log.Remove(group)
-	fs.applySetOutcomes(setIDs, nil, nil)
+	fs.removeGroup(group, nil, nil)
 	return true
 }
 
@@ -86,17 +84,12 @@ func (fs *FileSystem) attemptCommit(group *oplog.Group) error {
 	request := &api.CommitRequest{}
 	for _, record := range group.Records {
 		mutation := proto.CloneOf(record.Mutation)
-		mutation.ComparesWithHead = true
 		if err := fs.obtainFence(record, mutation); err != nil {
 			return err
 		}
 		request.Mutations = append(request.Mutations, mutation)
 	}
-	fs.demoteUnleasedTemporaries(group.Records, request.GetMutations())
-	promoteReplacedMoves(request.GetMutations())
-	fs.markUnfinishedSaves(request.GetMutations())
-	markReplacedCompanions(request.GetMutations())
-	fs.promoteCrossShardMoves(request.GetMutations())
+	fs.setCommitFlags(group.Records, request.GetMutations())
 	position := fs.log.Freeze(group, fs.generateID())
 	request.OperationId = group.OperationID
 	if err := fs.runUnlocked(func() error {
@@ -125,6 +118,18 @@ func (fs *FileSystem) attemptCommit(group *oplog.Group) error {
 		fs.applyOutcome(group, request.GetMutations(), response.GetCommit())
 	}
 	return err
+}
+
+// setCommitFlags completes the mutations of a group, which have their fences.
+func (fs *FileSystem) setCommitFlags(records []*oplog.Record, mutations []*api.Mutation) {
+	for _, mutation := range mutations {
+		mutation.ComparesWithHead, mutation.Revision = true, api.MutationRevision
+	}
+	fs.demoteUnleasedTemporaries(records, mutations)
+	promoteReplacedMoves(mutations)
+	fs.markUnfinishedSaves(mutations)
+	markReplacedCompanions(mutations)
+	fs.promoteCrossShardMoves(mutations)
 }
 
 // obtainFence may block. It gives the mutation of a record that was made without a lease the present
@@ -199,9 +204,7 @@ func (fs *FileSystem) applyOutcome(group *oplog.Group, mutations []*api.Mutation
 	if outcome.GetRejected() {
 		fs.config.Logger.Warn("commit rejected; its saves are kept as conflict copies", "name", group.Records[0].Key().String())
 	}
-	setIDs := slices.Clone(group.Sets)
-	fs.log.Remove(group)
-	fs.applySetOutcomes(setIDs, mutations, outcome)
+	fs.removeGroup(group, mutations, outcome)
 	for _, mutation := range mutations {
 		if linked := fs.linkedNodes[namespace.DecodeKey(mutation.GetKey())]; linked != nil && !isDirectory(linked.inode) {
 			fs.refreshNode(linked) // its label must show the outcome before another version supersedes it

@@ -78,9 +78,10 @@ func (fs *FileSystem) listEditedMembers(id namespace.SetID, ownName string) (mem
 }
 
 // noteRevival precedes the new term of a reopened lease session. After a takeover, only the hub knows whether the
-// editSession had expired, and it may have said so in a response that was lost.
+// lease session had expired, and it may have said so in a response that was lost.
 func (fs *FileSystem) noteRevival(shard *shard, opened *api.OpenSessionResponse) {
 	hadExpired := opened.GetWasExpired() || len(opened.GetRevocations()) > 0 || fs.hasTermLapsed(shard) ||
+		opened.GetMustResynchronize() && !opened.GetMayReclaim() ||
 		shard.term.Duration == 0 && opened.GetGeneration() > shard.lastGeneration+1 && !opened.GetMustResynchronize()
 	if hadExpired && (fs.log.Len() > 0 || len(fs.fileSets.ListEditedSets()) > 0) {
 		fs.fileSets.SetRevival(shard.index, &api.LeaseRevival{Sequence: fs.log.GetNextSequence(), FeedPosition: opened.GetFeedPosition()})
@@ -129,7 +130,7 @@ func (fs *FileSystem) noteMemberChange(change catalog.Change) {
 		isChanged := change.Previous.GetVersionId() != head.GetVersionId() && head.GetPosition() > fs.getShard(key.DirectoryID).Cursor
 		last := fs.log.GetLast(key)
 		collides := last != nil && !last.Mutation.GetCompanion() && head.GetInode() != nil && !isCollisionHarmless(last, head)
-		if !isChanged || !collides && !fs.isEditedAcrossLoss(id) {
+		if !isChanged || !collides && !fs.isEditedAcrossLoss(id) && !fs.revealsLostLease(head) {
 			return
 		}
 		fs.beginBranch(id)
@@ -138,6 +139,17 @@ func (fs *FileSystem) noteMemberChange(change catalog.Change) {
 		branch.NoteHead(head)
 	}
 	fs.reviewBranch(id, !fs.log.HasSet(id) && !fs.isEditedAcrossLoss(id) && fs.catalog.IsListed(key.DirectoryID))
+}
+
+// revealsLostLease reports whether another office has written head under a later fence than that of the edit session on
+// its name, or on its database. With a frozen clock, the feed can bring such a change before the revocation is known.
+func (fs *FileSystem) revealsLostLease(head *api.Entry) bool {
+	key := namespace.DecodeKey(head.GetKey())
+	if database, isJournal := namespace.GetDatabaseKey(key); isJournal && !namespace.IsSharedMemoryName(key.Name) && head.GetInode().GetContent().GetSize() > 0 {
+		key = database
+	}
+	edited := fs.getSession(key)
+	return edited != nil && !edited.IsAuxiliary() && edited.Fence != 0 && edited.Fence < head.GetFence()
 }
 
 // branchBeforeReset precedes the loss of a shard's catalog.
@@ -180,6 +192,9 @@ func (fs *FileSystem) beginBranch(id namespace.SetID) {
 	for _, record := range fs.log.ListRecentRecords(id, namespace.MaxSetMembers) {
 		if name := record.Key().Name; fs.config.Patterns.IsOwnerFile(name) {
 			isIgnored[name] = true
+		}
+		for _, companion := range fs.config.Patterns.ListLikelyCompanions(record.Key().Name) { // after a takeover the catalog may be empty
+			isIgnored[companion] = true
 		}
 	}
 	if !isComplete || max(len(members), len(isIgnored)) > namespace.MaxSetMembers {
@@ -265,6 +280,7 @@ func (fs *FileSystem) describeLeasedSet(id namespace.SetID, group *oplog.Group) 
 	last := members[len(members)-1]
 	set := fileset.NewBranchAt(id, identifier.Derive(group.OperationID, last.Key().String()), last.FeedPosition, last.DocumentDirectory).Encode(last.OtherMembers)
 	set.IfStale, set.IgnoredNames = true, fs.config.Patterns.ListLikelyCompanions(last.Key().Name)
+	set.RevocationCursor = new(fs.getShard(id.DirectoryID).revocationCursor)
 	return set
 }
 
@@ -287,18 +303,23 @@ func (fs *FileSystem) recallMembers(branch *fileset.Branch, group *oplog.Group) 
 	return nil
 }
 
-// applySetOutcomes follows the removal of a committed group, which had members of the sets with ids, from the log.
-func (fs *FileSystem) applySetOutcomes(ids []namespace.SetID, mutations []*api.Mutation, outcome *api.CommitResponse) {
+// removeGroup moves a committed group from the log to the branches of its sets. The branches are stored first, so that
+// after a crash one of the two has the group's versions.
+func (fs *FileSystem) removeGroup(group *oplog.Group, mutations []*api.Mutation, outcome *api.CommitResponse) {
+	ids := slices.Clone(group.Sets)
 	for _, id := range ids {
-		if outcome.GetRejected() && fs.isSetEdited(id) && slices.ContainsFunc(mutations, func(mutation *api.Mutation) bool {
+		if outcome.GetRejected() && slices.ContainsFunc(mutations, func(mutation *api.Mutation) bool {
 			return mutation.GetFence() != 0 && !mutation.GetCompanion() && id.Contains(namespace.DecodeKey(mutation.GetKey()))
 		}) {
 			fs.beginBranch(id) // the lease was lost during the call, and later saves build on these
 		}
 		if branch := fs.fileSets.GetBranch(id); branch != nil {
 			branch.NoteOutcome(mutations, outcome)
-			fs.reviewBranch(id, !fs.log.HasSet(id))
 		}
+	}
+	fs.log.Remove(group)
+	for _, id := range ids {
+		fs.reviewBranch(id, !fs.log.HasSet(id))
 	}
 }
 

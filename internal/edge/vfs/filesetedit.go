@@ -97,14 +97,18 @@ func (fs *FileSystem) getBaseEntry(key namespace.Key) *api.Entry {
 
 // followsBranch reports whether op changes key as part of a diverged set, and so needs no lease. That lasts until its user
 // has closed all members. A program that saves them one after another may go on to each member once.
+// After a failover, a user must reopen a member before loading another, because the program that had it open may be gone.
 func (fs *FileSystem) followsBranch(op *operation, name *lockedName) (bool, error) {
 	branch := fs.fileSets.FindBranch(name.key)
 	if !branch.IsDiverged() || op.endsSessions || name.intent == intentMake { // a directory is no member, and needs its own lease
 		return false, nil
 	}
 	var err error
+	isFirstLoad := op.readsContent && fs.getSession(name.key) == nil
 	for _, edited := range fs.listSetSessions(branch.ID) {
-		isOwn, isInUse := edited.HasMember(op.UID) || name.intent == intentAttributes, fs.isInUse(edited)
+		member, isMember := edited.FindMember(op.UID)
+		isDormant := member.Phase == editsession.Recovered || member.Phase == editsession.Suspended
+		isOwn, isInUse := isMember && (!isDormant || !isFirstLoad) || name.intent == intentAttributes, fs.isInUse(edited)
 		switch {
 		case edited.Key == name.key:
 		case isOwn && (isInUse || !branch.WasClosed(name.key.Name) && fs.getSession(name.key) == nil && fs.log.GetLast(name.key) == nil):

@@ -201,6 +201,8 @@ func (fs *FileSystem) isOwnTemporary(uid uint32, key namespace.Key) bool {
 	placer := current.entry.GetUser()
 	if last := fs.log.GetLast(key); last != nil {
 		placer = last.Mutation.GetUser()
+	} else if current.entry.GetConflictId() != "" {
+		return false // the hub has placed it
 	}
 	return current.inode.GetKind() == api.Kind_KIND_FILE && placer.GetOffice() == fs.config.Office && placer.GetUid() == uid &&
 		fs.config.Patterns.IsTemporary(key.Name) && fs.isEditingBeside(uid, key)

@@ -6,15 +6,12 @@ package vfs
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
-	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/committer"
 	"leasefs/internal/edge/content"
@@ -23,13 +20,7 @@ import (
 	"leasefs/internal/edge/replica"
 )
 
-const (
-	// scanPause lets other operations run between two pages of a catalog scan.
-	scanPause          = 2 * time.Millisecond
-	maxReclaimsPerCall = 1024
-	// scanPageEntries bounds the time for which the search for lost directories holds the mutex.
-	scanPageEntries = 4096
-)
+const maxReclaimsPerCall = 1024
 
 var errOpenOvertaken = errors.New("a later OpenSession call has started")
 
@@ -122,34 +113,6 @@ func (fs *FileSystem) hasSurrendered(shard *shard) bool {
 	return fs.leases.HasSurrendered(func(directoryID string) bool { return fs.getShard(directoryID) == shard })
 }
 
-// queueLostDirectories may block. It adds the directories that the archive may lack to the commits to resend.
-// The office that made one may never return, and this office's files in it would have no path.
-func (fs *FileSystem) queueLostDirectories(shard *shard) {
-	archivedPosition := shard.archivedPosition
-	shard.archivedPosition = 0
-	for cursor := ""; !fs.isClosed; fs.sleep(scanPause) {
-		var entries []*api.Entry
-		entries, cursor = fs.catalog.ListShardPage(shard.index, cursor, scanPageEntries)
-		for _, entry := range entries {
-			key := namespace.DecodeKey(entry.GetKey())
-			if entry.GetPosition() <= archivedPosition || !namespace.IsDerivedDirectory(key, entry.GetInode(), entry.GetDirectoryGeneration()) {
-				continue
-			}
-			fs.storeUnarchived(shard, directoryOrder, &api.CommitRequest{
-				OperationId: identifier.Derive("directory", entry.GetVersionId()),
-				Outcome:     &api.KnownOutcome{FirstPosition: math.MaxUint64, LastPosition: entry.GetPosition(), RequiresOrder: true}, // its maker goes first
-				Mutations: []*api.Mutation{{
-					Key: entry.GetKey(), Fence: entry.GetFence(), VersionId: entry.GetVersionId(), Inode: entry.GetInode(),
-					SaveTime: entry.GetSaveTime(), DirectoryGeneration: entry.GetDirectoryGeneration(),
-				}},
-			})
-		}
-		if cursor == "" {
-			return
-		}
-	}
-}
-
 // repeatUnansweredCreations may block. It commits the frozen groups that create a name, since the lost hub may have
 // accepted them. The lease makes other offices wait for any other change, but a lookup would miss a new name.
 // Each group's own task gets the recorded outcome later.
@@ -185,6 +148,7 @@ func (fs *FileSystem) repeatGroup(shard *shard, group *oplog.Group) error {
 		}
 		request.Mutations = append(request.Mutations, mutation)
 	}
+	fs.setCommitFlags(group.Records, request.GetMutations())
 	fs.branchBeforeCommit(group, request.GetMutations())
 	request.FileSets = fs.describeFileSets(group)
 	if err := fs.runUnlocked(func() error {

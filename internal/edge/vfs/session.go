@@ -166,14 +166,24 @@ func (fs *FileSystem) findLastDocument(session *editSession) view {
 // undoInterruptedSave puts the document back if its application never finished the save that a failover
 // or a failure interrupted. The new version stays under its temporary name.
 func (fs *FileSystem) undoInterruptedSave(session *editSession) {
-	document := fs.findLastDocument(session)
-	if session.Content == editsession.Interrupted && fs.isDocumentMissing(session) && document.inode.GetKind() == api.Kind_KIND_FILE {
+	if fs.hasSaveToUndo(session) {
+		document := fs.findLastDocument(session)
 		inode := proto.CloneOf(document.inode)
 		inode.Content = nil
 		record := fs.newRecord(session, session.user, inode, document.draft)
 		record.Mutation.IsSave = false // an earlier record or the hub has these bytes
 		fs.appendRecords([]*oplog.Record{record}, false)
 	}
+}
+
+// hasSaveToUndo reports whether a save has stopped with its document missing. A database's journal is no such document:
+// its deletion ends a transaction, and putting it back would replay that transaction or roll it back.
+func (fs *FileSystem) hasSaveToUndo(session *editSession) bool {
+	if session.Content != editsession.Interrupted || !fs.isDocumentMissing(session) || fs.findLastDocument(session).inode.GetKind() != api.Kind_KIND_FILE {
+		return false
+	}
+	database, isJournal := namespace.GetDatabaseKey(session.Key)
+	return !isJournal || fs.getLiveInode(database).GetKind() != api.Kind_KIND_FILE
 }
 
 // isInUse reports whether an edit session refuses other offices.
@@ -190,8 +200,7 @@ func (fs *FileSystem) isDocumentMissing(session *editSession) bool {
 // findInterruptedSave returns the session of a colleague of uid whose save of key has stopped between its renames,
 // or nil. The document exists in all other offices, so uid may read it, and is told that it is in use.
 func (fs *FileSystem) findInterruptedSave(uid uint32, key namespace.Key) *editSession {
-	if stopped := fs.getSession(key); stopped != nil && stopped.Content == editsession.Interrupted && !stopped.HasMember(uid) && fs.isDocumentMissing(stopped) &&
-		fs.findLastDocument(stopped).inode.GetKind() == api.Kind_KIND_FILE {
+	if stopped := fs.getSession(key); stopped != nil && !stopped.HasMember(uid) && fs.hasSaveToUndo(stopped) {
 		return stopped
 	}
 	return nil

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"leasefs/api"
@@ -66,6 +67,8 @@ type group struct {
 	salvaged  bool
 	isPart    bool // the group is rejected, and its other mutations are in another shard
 	outcome   *api.OutcomeRecord
+	revision  uint32            // see api.MutationRevision
+	known     *api.KnownOutcome // nil unless the group is resent, trusted or not
 
 	sets           []*fileSet
 	isSetContested bool
@@ -107,7 +110,13 @@ func (m *mutation) newVersion(fence uint64) *api.Entry {
 func (c *change) applyGroup(request *api.CommitRequest, mustReject bool) *api.OutcomeRecord {
 	g := &group{change: c, salvaged: request.Salvaged, isPart: mustReject, outcome: &api.OutcomeRecord{}}
 	g.isResent, g.resentCopies = c.IsTrusted(c.holder.Office, request), request.Outcome.GetCopies()
-	g.groupMutations = request.Mutations
+	g.groupMutations, g.known = request.Mutations, request.Outcome
+	if len(request.Mutations) > 0 {
+		if g.revision = request.Mutations[0].Revision; request.Mutations[0].WitnessedPosition != 0 {
+			g.restoreWitnessedHeads()
+			return g.outcome
+		}
+	}
 	for _, requested := range request.Mutations {
 		m := &mutation{Mutation: requested, key: namespace.DecodeKey(requested.Key)}
 		m.isCompanion = m.Companion && !namespace.IsDirectory(m.Inode)
@@ -143,6 +152,9 @@ func (c *change) applyGroup(request *api.CommitRequest, mustReject bool) *api.Ou
 	}
 	for _, m := range g.mutations {
 		g.recordSequence(m)
+	}
+	if g.revision > 0 && (g.outcome.Rejected || g.known != nil) {
+		g.completeSetCopies()
 	}
 	g.keepPermissions()
 	return g.outcome
@@ -242,6 +254,9 @@ func (g *group) applyMutation(m *mutation, fence uint64) {
 		fence = max(fence, g.getName(m.key).Head.Fence)
 	}
 	version := m.newVersion(fence)
+	if g.isResent && g.revision > 0 {
+		version.FirstPosition = cmp.Or(m.WitnessedPosition, g.known.GetFirstPosition())
+	}
 	if namespace.IsDerivedDirectory(m.key, m.Inode, m.DirectoryGeneration) {
 		version.DirectoryGeneration = m.DirectoryGeneration
 	}

@@ -37,7 +37,7 @@ func (g *group) loadFileSets(requested []*api.FileSet) {
 			known: map[string]*api.FileSetMember{}, mutations: map[string][]*mutation{},
 		}
 		isStale := func(m *mutation) bool { return !m.isCompanion && set.contains(m.key) && g.isStale(m) }
-		if message.IfStale && !slices.ContainsFunc(g.mutations, isStale) {
+		if message.IfStale && !slices.ContainsFunc(g.mutations, isStale) && !g.mayHaveLostLease(set) {
 			continue
 		}
 		for _, m := range slices.Clone(g.mutations) {
@@ -68,6 +68,15 @@ func (g *group) loadFileSets(requested []*api.FileSet) {
 		set.names = slices.Compact(set.names)
 		g.sets = append(g.sets, set)
 	}
+}
+
+// mayHaveLostLease reports whether the lease on a member without a mutation may have ended since the request was built.
+func (g *group) mayHaveLostLease(set *fileSet) bool {
+	if g.revision == 0 || g.isResent || !g.containsDirectory(set.DirectoryId) {
+		return false
+	}
+	hasMissedRestore := g.known != nil
+	return hasMissedRestore || set.RevocationCursor != nil && set.GetRevocationCursor() != g.GetSession(g.holder).GetRevocationCount()
 }
 
 // isStale reports whether m has lost its fence, or its base to a save that the office's other machine has sent.
@@ -126,7 +135,7 @@ func (g *group) isAtBase(set *fileSet, name string) bool {
 	} else if member != nil {
 		return head.VersionId == member.VersionId
 	}
-	return head.Inode == nil || head.Position <= set.FeedPosition
+	return head.Inode == nil || getFirstPosition(head) <= set.FeedPosition
 }
 
 // isLeasedElsewhere ignores a lease on an absent name that is older than the office's own, because nothing recalls it.

@@ -28,6 +28,7 @@ import (
 //	C ^commit time, conflict ID      Conflict of a listed copy
 //	d directory ID                   DirectoryLink, if the directory's name is in this shard
 //	e office, edit session ID, key   EditRecord
+//	E key, version ID                Key of the visible copy that has received the rejected version
 //	f position                       FeedRecord
 //	g directory ID                   DirectoryRemoval
 //	G directory ID                   empty: the removed directory is being restored
@@ -46,39 +47,42 @@ import (
 //	s holder                         SessionRecord
 //	t transaction ID                 PreparedRecord
 //	T transaction ID                 TransactionDecision, in the coordinator
+//	u key, content ID, set ID        MissingMember
 //	v key, ^version number           VersionRecord of a version other than the head
 //	w digest of the contents         RetainedRecord
 //	x key                            empty: excluded from the directory lease
 //	y office, machine                UsageRecord, in shard 0
 const (
-	prefixBranch       = "b"
-	prefixCopied       = "B"
-	prefixConflict     = "c"
-	prefixListed       = "C"
-	prefixLink         = "d"
-	prefixEdit         = "e"
-	prefixFeed         = "f"
-	prefixRemoval      = "g"
-	prefixRestoration  = "G"
-	prefixHeld         = "h"
-	prefixCopyIndex    = "I"
-	prefixLock         = "k"
-	prefixLease        = "l"
-	keyShard           = "m"
-	keyLastMove        = "M"
-	prefixName         = "n"
-	prefixOffice       = "o"
-	prefixRegistration = "O"
-	prefixOutcome      = "p"
-	prefixRevocation   = "r"
-	prefixReferences   = "R"
-	prefixSession      = "s"
-	prefixPrepared     = "t"
-	prefixDecision     = "T"
-	prefixVersion      = "v"
-	prefixRetained     = "w"
-	prefixExclusion    = "x"
-	prefixUsage        = "y"
+	prefixBranch        = "b"
+	prefixCopied        = "B"
+	prefixConflict      = "c"
+	prefixListed        = "C"
+	prefixLink          = "d"
+	prefixEdit          = "e"
+	prefixCopiedVersion = "E"
+	prefixFeed          = "f"
+	prefixRemoval       = "g"
+	prefixRestoration   = "G"
+	prefixHeld          = "h"
+	prefixCopyIndex     = "I"
+	prefixLock          = "k"
+	prefixLease         = "l"
+	keyShard            = "m"
+	keyLastMove         = "M"
+	prefixName          = "n"
+	prefixOffice        = "o"
+	prefixRegistration  = "O"
+	prefixOutcome       = "p"
+	prefixRevocation    = "r"
+	prefixReferences    = "R"
+	prefixSession       = "s"
+	prefixPrepared      = "t"
+	prefixDecision      = "T"
+	prefixMissing       = "u"
+	prefixVersion       = "v"
+	prefixRetained      = "w"
+	prefixExclusion     = "x"
+	prefixUsage         = "y"
 )
 
 // formatVersion is the version of the key layout, the records and the commands.

@@ -22,15 +22,19 @@ func (g *group) preserveVersions(m *mutation) {
 
 // keepReplacedVersion acts on Mutation.replaced. A deletion only leaves it in the name's record, so that the next
 // file under the name keeps the version even if the filer has lost its own record of the deletion.
+// A version leaves that record only by becoming a listed copy.
 func (g *group) keepReplacedVersion(m *mutation) {
+	isDiscarded := g.revision > 0 && g.outcome.Rejected && g.nameIndex[m.key] == nil
 	if m.Inode == nil {
-		if m.Replaced != nil {
-			g.swapRemovedVersion(m.key, m.Replaced.VersionId)
+		if m.Replaced != nil && (!isDiscarded || g.getName(m.key).RemovedVersionId == "") {
+			if previousID := g.swapRemovedVersion(m.key, m.Replaced.VersionId); g.revision > 0 && previousID != m.Replaced.VersionId {
+				g.keepIfDifferent(m, previousID, false)
+			}
 		}
 		return
 	}
 	g.keepIfDifferent(m, m.Replaced.GetVersionId(), m.Replaced.GetVisible())
-	if m.BaseVersionId == "" {
+	if m.BaseVersionId == "" && !isDiscarded {
 		g.keepIfDifferent(m, g.swapRemovedVersion(m.key, ""), false)
 	}
 }
@@ -80,6 +84,7 @@ func deriveUnseenID(key namespace.Key, versionID string) string {
 }
 
 // preserveVersion keeps a version of the name of m as a visible copy under its author's name.
+// A journal is listed instead, because no program can open it without its database.
 func (g *group) preserveVersion(m *mutation, versionID string) {
 	if versionID == "" {
 		return
@@ -87,6 +92,10 @@ func (g *group) preserveVersion(m *mutation, versionID string) {
 	conflictID := deriveUnseenID(m.key, versionID)
 	unseen := g.findVersion(m.key, versionID)
 	if unseen == nil || namespace.IsDirectory(unseen.Inode) || g.getConflict(conflictID) != nil {
+		return
+	}
+	if database, isJournal := namespace.GetDatabaseKey(m.key); isJournal && g.revision > 0 && g.getName(database).Head.Inode.GetKind() == api.Kind_KIND_FILE {
+		g.listVersion(m.key, unseen, api.Conflict_UNSEEN_HEAD)
 		return
 	}
 	author := cmp.Or(unseen.Inode.Author, unseen.User)

@@ -191,3 +191,33 @@ func (g *group) isBasedOnReclaimedHead(m *mutation) bool {
 	record := getRecord[api.LeaseRecord](g.View, joinKey(prefixLease, m.key))
 	return record != nil && record.ReclaimedHeadVersionId != nil && record.GetReclaimedHeadVersionId() == m.BaseVersionId
 }
+
+// getFirstPosition returns the feed position at which an office could first learn of version.
+func getFirstPosition(version *api.Entry) uint64 {
+	return cmp.Or(version.FirstPosition, version.Position)
+}
+
+// restoreWitnessedHeads applies the mutations with a WitnessedPosition that are newer than the heads.
+// As in skipLostVersions, a head is kept as a conflict copy unless it is the same file.
+func (g *group) restoreWitnessedHeads() {
+	for _, witnessed := range g.groupMutations {
+		m := &mutation{Mutation: witnessed, key: namespace.DecodeKey(witnessed.Key)}
+		head := g.getName(m.key).Head
+		isNewer := cmp.Or(cmp.Compare(m.Fence, head.Fence), cmp.Compare(m.WitnessedPosition, getFirstPosition(head))) > 0
+		if !g.isResent || !isNewer || !m.canReplace(head.Inode) || g.findVersion(m.key, m.VersionId) != nil || g.canAuthorRepeat(m) {
+			continue
+		}
+		g.mutations = []*mutation{m}
+		g.applyMutation(m, m.Fence)
+		if head.Inode.GetFileId() != m.Inode.GetFileId() {
+			g.preserveVersion(m, head.VersionId)
+		}
+	}
+}
+
+// canAuthorRepeat reports whether the office that made m has not missed the wait, and still has the lease.
+// It has then had no response from the lost hub, and commits m again.
+func (g *group) canAuthorRepeat(m *mutation) bool {
+	held, isHeld := lease.Find(g, m.key)
+	return isHeld && held.Fence == m.Fence && (g.IsAwaited(held.Holder.Office) || !g.MustResynchronize(held.Holder.Office))
+}

@@ -65,6 +65,9 @@ func (g *group) writeSessionCopy(m *mutation, base string, cause api.Conflict_Ca
 		g.reserveCopyStem(conflict, version.Inode)
 	}
 	g.reportCopy(g.writeCopy(conflict, version))
+	if !isApplied && m.Mode != api.Mutation_RECOVERY {
+		g.indexCopiedVersion(m, conflict.Copy)
+	}
 	if !isSeparate {
 		g.updateEdit(m, func(edit *api.EditRecord) {
 			edit.ConflictId, edit.OriginalVersionId = conflict.Id, originalID

@@ -43,7 +43,19 @@ func (g *group) formatCopiedKey(m *mutation) string {
 
 // findMemberCopy returns the key of the conflict copy that has received the save of member, or nil.
 func (g *group) findMemberCopy(set *fileSet, member *api.FileSetMember) *api.Key {
-	return getRecord[api.Key](g.View, g.formatCopiedKey(&mutation{Mutation: &api.Mutation{VersionId: member.VersionId}, key: set.getKey(member.Name)}))
+	save := &mutation{Mutation: &api.Mutation{VersionId: member.VersionId}, key: set.getKey(member.Name)}
+	return cmp.Or(getRecord[api.Key](g.View, g.formatCopiedKey(save)), getRecord[api.Key](g.View, formatCopiedVersionKey(save)))
+}
+
+func formatCopiedVersionKey(m *mutation) string {
+	return joinParts(joinKey(prefixCopiedVersion, m.key), m.VersionId)
+}
+
+// indexCopiedVersion lets the copy of any office's file set find the version of m in the conflict copy at copyKey.
+func (g *group) indexCopiedVersion(m *mutation, copyKey *api.Key) {
+	if g.revision > 0 {
+		g.putRecord(formatCopiedVersionKey(m), copyKey)
+	}
 }
 
 func (g *group) loadSetCopy(set *fileSet) *setCopy {
@@ -99,12 +111,18 @@ func (g *group) copySet(set *fileSet) (displaced []*api.Inode) {
 	if !g.salvaged && !slices.ContainsFunc(set.Members, func(member *api.FileSetMember) bool { return member.VersionId != "" }) {
 		cause = api.Conflict_NAME_COLLISION
 	}
+	newConflict := func(name string, inode *api.Inode, by *mutation) *api.Conflict {
+		return &api.Conflict{
+			Id: identifier.Derive(target.SetId, name), SetId: target.SetId, Original: set.getKey(name).Encode(), Copy: target.getKey(inode).Encode(),
+			OriginalPath: inode.Name, CopyPath: target.formatName(inode), User: by.User, SaveTime: by.SaveTime, Cause: cause,
+		}
+	}
 	writeMember := func(name string, version *api.Entry, by *mutation) {
 		target.keys[name] = target.getKey(version.Inode)
-		g.reportCopy(g.writeCopy(&api.Conflict{
-			Id: identifier.Derive(target.SetId, name), SetId: target.SetId, Original: set.getKey(name).Encode(), Copy: target.keys[name].Encode(),
-			OriginalPath: version.Inode.Name, CopyPath: target.formatName(version.Inode), User: by.User, SaveTime: by.SaveTime, Cause: cause,
-		}, version))
+		g.reportCopy(g.writeCopy(newConflict(name, version.Inode, by), version))
+	}
+	writeBase := func(name string, base *api.Entry) {
+		writeMember(name, &api.Entry{Inode: base.Inode, VersionId: base.VersionId, SaveTime: base.SaveTime, User: save.User}, save)
 	}
 	if !g.canUpdateCopy(target, inodes) {
 		if save == nil {
@@ -121,8 +139,7 @@ func (g *group) copySet(set *fileSet) (displaced []*api.Inode) {
 		}
 		target = g.placeSetCopy(set, save, inodes)
 		for _, name := range slices.Sorted(maps.Keys(bases)) {
-			base := bases[name]
-			writeMember(name, &api.Entry{Inode: base.Inode, VersionId: base.VersionId, SaveTime: base.SaveTime, User: save.User}, save)
+			writeBase(name, bases[name])
 		}
 	}
 	for _, name := range set.names {
@@ -140,11 +157,20 @@ func (g *group) copySet(set *fileSet) (displaced []*api.Inode) {
 			if m.Inode != nil {
 				writeMember(name, m.newVersion(0), m)
 				g.putRecord(g.formatCopiedKey(m), target.keys[name].Encode())
+				g.indexCopiedVersion(m, target.keys[name].Encode())
 				g.preserveVersions(&mutation{Mutation: m.Mutation, key: target.keys[name]}) // a colleague's save in the same branch
 			} else if previous != nil && !g.isReplacedLater(m) && !g.mayLeaveShard(m) {
 				g.writeHead(target.keys[name], m.newVersion(g.getName(target.keys[name]).Head.Fence))
 				g.reportCopy(target.keys[name].Encode())
 			}
+		}
+	}
+	for _, member := range g.listMissingMembers(set, target, save) {
+		if base := g.findBase(set, member.Name, save, target); base.GetInode() != nil {
+			g.listReplacedMember(target.keys[member.Name])
+			writeBase(member.Name, base)
+		} else {
+			g.recordMissingMember(member, target, newConflict(member.Name, &api.Inode{Name: member.Name}, save), save)
 		}
 	}
 	g.storeSetCopy(set, target)
@@ -182,9 +208,9 @@ func (g *group) findBase(set *fileSet, name string, save *mutation, former *setC
 	}
 	isBase := func(version *api.Entry) bool {
 		if member == nil { // an announcement raises the position of a deletion, so any deletion may be the base
-			// An office has its own versions before the feed brings them, and a restore gives versions new positions.
-			mayPrecede := version.User.GetOffice() == g.holder.Office || set.FeedPosition < g.shard.RestoreFence
-			return version.Inode == nil || version.Position <= set.FeedPosition || mayPrecede && version.SaveTime <= save.SaveTime
+			// An office has its own versions before the feed brings them. In revision 0 a resent version has no first position.
+			mayPrecede := version.User.GetOffice() == g.holder.Office || g.revision == 0 && set.FeedPosition < g.shard.RestoreFence
+			return version.Inode == nil || getFirstPosition(version) <= set.FeedPosition || mayPrecede && version.SaveTime <= save.SaveTime
 		}
 		return version.VersionId == member.VersionId || member.ContentId != "" && version.Inode.GetContentId() == member.ContentId
 	}

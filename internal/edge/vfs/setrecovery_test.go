@@ -1,0 +1,294 @@
+package vfs_test
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/api"
+	"leasefs/internal/core/filesystem"
+	"leasefs/internal/edge/oplog"
+	"leasefs/internal/edge/replica"
+)
+
+func TestJournalThatArrivesAfterItsDatabaseWasRegrantedIsKeptWithIt(t *testing.T) {
+	runWithFiles(t, []string{"roads.gpkg"}, func(f *testCluster, alice, bob user) {
+		var delayed *api.HubRequest
+		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			if request.GetCommit() != nil && delayed == nil {
+				delayed, f.leeds.isCut = request, true
+			}
+			return 0
+		}
+		database := alice.openAll("roads.gpkg")[0]
+		alice.rewrite("aaa", "roads.gpkg-wal")
+		alice.close(database)
+		f.world.Sleep(regrantWait)
+		bob.rewrite("bbb", "roads.gpkg")
+		f.waitUntilConverged()
+		require.True(t, f.callHub("leeds", delayed).GetCommit().GetRejected())
+		f.healAndCommit()
+		f.requireSets(map[string]string{"roads.gpkg": "bbb", "roads~1.gpkg": "old", "roads~1.gpkg-wal": "aaa"})
+	})
+}
+
+func TestFailedWriteToANewJournalDoesNotRestoreTheDeletedOne(t *testing.T) {
+	runWithFiles(t, []string{"roads.gpkg", "roads.gpkg-wal"}, func(f *testCluster, alice, _ user) {
+		handles := alice.openAll("roads.gpkg", "roads.gpkg-wal")
+		alice.saveAndSync("aaa", handles[0])
+		alice.close(handles[1])
+		f.leeds.isCut = true // the deletion stays in the log
+		f.world.Sleep(10 * time.Second)
+		alice.unlink("roads.gpkg-wal")
+		journal := alice.openAll("roads.gpkg-wal")[0]
+		f.leeds.durableErr = replica.ErrNoQuorum
+		_, writeErr := alice.fs.Write(journal, []byte("new"), 0)
+		require.Error(t, errors.Join(writeErr, alice.fs.Flush(journal)))
+		f.leeds.durableErr = nil
+		alice.fs.Release(journal)
+		alice.close(handles[0])
+		f.world.Sleep(time.Minute)
+		f.healAndCommit()
+		f.waitUntilConverged()
+		require.NotContains(t, f.perth.as(2).readTree(""), "roads.gpkg-wal")
+	})
+}
+
+// selectRecords returns the records of the operation log for whose name and text isSelected is true.
+func (f *testCluster) selectRecords(records []replica.Record, isSelected func(name, text string) bool) []replica.Record {
+	return slices.DeleteFunc(slices.Clone(records), func(stored replica.Record) bool {
+		if !oplog.IsRecordKey(stored.Key) {
+			return true
+		}
+		record, _ := oplog.DecodeRecord(stored)
+		text, err := io.ReadAll(io.NewSectionReader(f.blobs.Open(record.Draft), 0, int64(record.Draft.GetSize())))
+		require.NoError(f, err)
+		return !isSelected(record.Key().Name, string(text))
+	})
+}
+
+func TestCopyOfASetGetsAMemberThatIsSalvagedLater(t *testing.T) {
+	for _, hasOlderVersion := range []bool{false, true} {
+		runWithFiles(t, shapefile, func(f *testCluster, alice, _ user) {
+			f.leeds.isCut = true
+			f.leeds.as(3).rewrite("ccc", "Roads.shx")
+			alice.rewrite("aaa", "Roads.shx", "Roads.shp")
+			records := f.leeds.listSaveRecords()
+			f.salvageRecords(f.selectRecords(records, func(name, text string) bool { return name == "roads.shp" || hasOlderVersion && text == "ccc" }))
+			f.salvageRecords(f.selectRecords(records, func(name, _ string) bool { return name == "roads.shx" }))
+			f.requireSets(map[string]string{
+				"Roads.shp": "old", "Roads.shx": "old", "Roads.dbf": "old", "Roads~1.shp": "aaa", "Roads~1.shx": "aaa", "Roads~1.dbf": "old",
+				"Roads~2.shp": "old", "Roads~2.shx": "aaa", "Roads~2.dbf": "old",
+			})
+		})
+	}
+}
+
+// crashingStore drops every batch after the first one that deletes a record of the operation log.
+type crashingStore struct {
+	*office
+	hasCrashed bool
+}
+
+func (s *crashingStore) Apply(records ...replica.Record) uint64 {
+	if s.hasCrashed {
+		return s.office.Apply()
+	}
+	s.hasCrashed = slices.ContainsFunc(records, func(record replica.Record) bool { return record.Delete && oplog.IsRecordKey(record.Key) })
+	s.isCut = s.isCut || s.hasCrashed
+	return s.office.Apply(records...)
+}
+
+func TestBranchHasTheGroupThatLeftTheLogJustBeforeACrash(t *testing.T) {
+	runWithFiles(t, shapefile, func(f *testCluster, _, bob user) {
+		store := &crashingStore{office: f.leeds}
+		f.leeds.restartWith(store)
+		alice := f.leeds.as(1)
+		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			f.leeds.isCut = f.leeds.isCut || request.GetCommit() != nil
+			return 0
+		}
+		alice.rewrite("aa1", "Roads.shx")
+		f.world.Sleep(10 * time.Second)
+		alice.rewrite("aa2", "Roads.shp")
+		f.cutUntilRegrant()
+		f.leeds.delayRequest = nil
+		f.healAndCommit()
+		require.True(t, store.hasCrashed)
+		f.leeds.restart()
+		f.cutUntilRegrant()
+		bob.rewrite("bbb", shapefile...)
+		f.healAndCommit()
+		f.requireSets(map[string]string{
+			"Roads.shp": "bbb", "Roads.shx": "bbb", "Roads.dbf": "bbb", "Roads~1.shp": "aa2", "Roads~1.shx": "aa1", "Roads~1.dbf": "old",
+		})
+	})
+}
+
+func TestHandleLostInAFailoverDoesNotOpenAnOutdatedMember(t *testing.T) {
+	runWithFiles(t, shapefile, func(f *testCluster, alice, bob user) {
+		alice.openAll("Roads.shp")
+		f.cutUntilRegrant()
+		bob.rewrite("bbb", "Roads.dbf")
+		f.healAndCommit()
+		f.leeds.restart()
+		_, err := f.leeds.as(1).tryOpen("Roads.dbf", filesystem.OpenFlags{Write: true})
+		f.requireRefusal(err, "leeds")
+	})
+}
+
+func TestConflictCopyWithATemporaryNameNeedsALease(t *testing.T) {
+	runWithFiles(t, []string{"plan.dwg", "job.tmp"}, func(f *testCluster, alice, bob user) {
+		handles := alice.openAll("job.tmp")
+		f.cutUntilRegrant()
+		alice.saveAndClose("aaa", handles...)
+		bob.rewrite("bbb", "job.tmp")
+		f.healAndCommit()
+		f.waitUntilConverged()
+		paths := alice.listFiles("", filesystem.RootNode)
+		copyPath := paths[slices.IndexFunc(paths, conflictSuffixPattern.MatchString)]
+		alice.openAll("plan.dwg")
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		_, err := alice.tryOpen(copyPath, filesystem.OpenFlags{Write: true})
+		require.ErrorIs(t, err, filesystem.ErrCutOff)
+	})
+}
+
+func TestCopyOfADocumentOmitsOwnerFilesThatTheCatalogLacks(t *testing.T) {
+	runWithFiles(t, []string{"plan.dwg", "plan.dwl"}, func(f *testCluster, alice, bob user) {
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		alice.rewrite("aaa", "plan.dwg")
+		f.world.Sleep(5 * time.Minute) // ends the edit session
+		bob.rewrite("bbb", "plan.dwg")
+		f.waitUntilConverged()
+		f.leeds.Apply(replica.NewPrefixDeletion(replica.PrefixCache))
+		f.leeds.isCut, f.leeds.delayResponse = false, delayFeed(30*time.Second)
+		f.leeds.restart()
+		f.healAndCommit()
+		f.leeds.delayResponse = nil
+		f.world.Sleep(30 * time.Second)
+		f.requireSets(map[string]string{"plan.dwg": "bbb", "plan.dwl": "old", "plan~1.dwg": "aaa"})
+	})
+}
+
+func delayFeed(delay time.Duration) func(*api.HubRequest) time.Duration {
+	return func(request *api.HubRequest) time.Duration {
+		if request.GetWatch() != nil || request.GetFollow() != nil || request.GetList() != nil {
+			return delay
+		}
+		return 0
+	}
+}
+
+func TestCopyAfterARestoreOmitsAJournalThatItsOfficeNeverHad(t *testing.T) {
+	for _, isArchived := range []bool{false, true} {
+		runArchivedCluster(t, func(f archivedCluster) {
+			alice := f.leeds.as(1)
+			alice.rewrite("old", "roads.gpkg")
+			f.waitUntilConverged()
+			handles := alice.openAll("roads.gpkg")
+			f.cutUntilRegrant()
+			f.freezeArchive()
+			f.perth.as(2).rewrite("bbb", "roads.gpkg-wal")
+			if f.waitUntilConverged(); isArchived {
+				f.objects.OutageCount = 0
+				f.freezeArchive()
+			}
+			alice.saveAndClose("aaa", handles...)
+			f.restoreHub()
+			f.healAndCommit()
+			f.requireSets(map[string]string{"plan": "v1", "roads.gpkg": "old", "roads.gpkg-wal": "bbb", "roads~1.gpkg": "aaa"})
+		})
+	}
+}
+
+func TestResentMemberBringsTheMembersOfAnOfficeThatMissesTheRestore(t *testing.T) {
+	runArchivedCluster(t, func(f archivedCluster) {
+		alice, bob := f.leeds.as(1), f.perth.as(2)
+		alice.rewrite("old", append(shapefile, "db", "db-wal")...)
+		f.freezeArchive()
+		alice.rewrite("aaa", append(shapefile, "db")...)
+		alice.unlink("db-wal")
+		f.waitUntilConverged()
+		bob.rewrite("bbb", "Roads.dbf", "db")
+		f.waitUntilConverged()
+		f.leeds.isCut = true
+		f.restoreHub()
+		f.world.Sleep(regrantWait)
+		f.requireSets(map[string]string{"plan": "v1", "Roads.shp": "aaa", "Roads.shx": "aaa", "Roads.dbf": "bbb", "db": "bbb"})
+	})
+}
+
+func TestJournalIsCopiedWithADatabaseWhoseCreationWasResentLate(t *testing.T) {
+	runArchivedCluster(t, func(f archivedCluster) {
+		alice := f.leeds.as(1)
+		f.freezeArchive()
+		alice.rewrite("aa1", "db")
+		f.waitUntilConverged()
+		database := alice.openAll("db")[0]
+		f.leeds.isCut = true
+		f.restoreHub()
+		f.world.Sleep(regrantWait)
+		alice.rewrite("aa2", "db-wal")
+		alice.close(database)
+		f.perth.as(2).rewrite("bbb", "db")
+		f.healAndCommit()
+		f.requireSets(map[string]string{"plan": "v1", "db": "bbb", "db~1": "aa1", "db~2": "aa1", "db~2-wal": "aa2"})
+	})
+}
+
+func TestReplacedJournalIsListedAndNotVisible(t *testing.T) {
+	runWithFiles(t, []string{"db", "db-wal"}, func(f *testCluster, alice, bob user) {
+		bob.read("db-wal")
+		alice.rewrite("aaa", "db-wal")
+		f.waitUntilConverged()
+		bob.write("db-wal", "bbb")
+		f.requireSets(map[string]string{"db": "old", "db-wal": "bbb"})
+		require.Equal(t, []string{"aaa"}, f.readListedCopies())
+	})
+}
+
+func TestFeedThatPrecedesTheRevocationBeginsTheBranch(t *testing.T) {
+	runWithFiles(t, []string{"db"}, func(f *testCluster, alice, bob user) {
+		handles := alice.openAll("db")
+		f.leeds.machine.SetClockRate(0)
+		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			if request.GetHeartbeat() != nil || request.GetOpenSession() != nil {
+				return regrantWait + 15*time.Second
+			}
+			return 0
+		}
+		f.world.Sleep(regrantWait)
+		bob.saveAndClose("bbb", bob.openAll("db", "db-wal")...)
+		f.world.Sleep(10 * time.Second)
+		f.leeds.machine.SetClockRate(1)
+		f.leeds.delayRequest = nil
+		alice.saveAndClose("aaa", handles...)
+		f.requireSets(map[string]string{"db": "bbb", "db-wal": "bbb", "db~1": "aaa"})
+	})
+}
+
+func TestRejectedSaveFromBeforeARestoreKeepsAVersionThatWasDeletedUnseen(t *testing.T) {
+	runArchivedCluster(t, func(f archivedCluster) {
+		f.freezeArchive()
+		f.leeds.isCut = true
+		f.leeds.as(3).unlink("plan")
+		f.leeds.as(6).write("plan", "v2")
+		f.restoreHub()
+		f.world.Sleep(regrantWait)
+		f.commitEdit(f.perth.as(2), "v3")
+		f.perth.as(4).unlink("plan")
+		f.waitUntilConverged()
+		f.healAndCommit()
+		f.waitUntilConverged()
+		f.perth.as(5).write("plan", "v4")
+		f.waitUntilConverged()
+		require.Contains(t, f.readListedCopies(), "v3")
+	})
+}

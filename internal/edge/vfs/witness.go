@@ -1,0 +1,117 @@
+package vfs
+
+// After a restore, the catalog may be the only reachable record of another office's last commits. This file resends
+// those on which this office's own work depends.
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/core/identifier"
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/replica"
+)
+
+const (
+	// scanPause lets other operations run between two pages of a catalog scan.
+	scanPause = 2 * time.Millisecond
+	// scanPageEntries bounds the time for which a catalog scan holds the mutex.
+	scanPageEntries = 4096
+)
+
+// queueWitnessedEntries may block. It adds the directories and file sets that the archive may lack to the commits to resend.
+func (fs *FileSystem) queueWitnessedEntries(shard *shard) {
+	archivedPosition := shard.archivedPosition
+	shard.archivedPosition = 0
+	isChanged := map[namespace.SetID]bool{}
+	for cursor := ""; !fs.isClosed; fs.sleep(scanPause) {
+		var entries []*api.Entry
+		entries, cursor = fs.catalog.ListShardPage(shard.index, cursor, scanPageEntries)
+		for _, entry := range entries {
+			switch key := namespace.DecodeKey(entry.GetKey()); {
+			case entry.GetPosition() <= archivedPosition:
+			case namespace.IsDerivedDirectory(key, entry.GetInode(), entry.GetDirectoryGeneration()):
+				fs.queueWitnessedDirectory(shard, entry)
+			case entry.GetVersionNumber() > 0 && entry.GetUser().GetOffice() != fs.config.Office:
+				isChanged[namespace.NewSetID(key, fs.findDocumentDirectory(key.DirectoryID) != nil)] = true
+			}
+		}
+		if cursor == "" {
+			break
+		}
+	}
+	if len(isChanged) == 0 || !shard.hasReclaimed {
+		return
+	}
+	isResent := map[namespace.Key]bool{}
+	for _, record := range fs.listUnarchived(shard, math.MaxInt) {
+		for _, mutation := range replica.Decode[api.CommitRequest](record).GetMutations() {
+			isResent[namespace.DecodeKey(mutation.GetKey())] = true
+		}
+	}
+	for ids := range slices.Chunk(slices.SortedFunc(maps.Keys(isChanged), compareSetIDs), scanPageEntries) {
+		if fs.sleep(scanPause); fs.isClosed {
+			return
+		}
+		for _, id := range ids {
+			fs.queueWitnessedSet(shard, id, archivedPosition, isResent)
+		}
+	}
+}
+
+// queueWitnessedDirectory keeps a path to this office's files in a directory whose maker may never return.
+func (fs *FileSystem) queueWitnessedDirectory(shard *shard, entry *api.Entry) {
+	fs.queueWitnessedGroup(shard, identifier.Derive("directory", entry.GetVersionId()), entry.GetPosition(), &api.Mutation{
+		Key: entry.GetKey(), Fence: entry.GetFence(), VersionId: entry.GetVersionId(), Inode: entry.GetInode(),
+		SaveTime: entry.GetSaveTime(), DirectoryGeneration: entry.GetDirectoryGeneration(),
+	})
+}
+
+// queueWitnessedSet resends the other offices' heads of a set in which this office has a lease or a commit to resend.
+// Its members would otherwise end up beside older ones than they were saved with.
+func (fs *FileSystem) queueWitnessedSet(shard *shard, id namespace.SetID, archivedPosition uint64, isResent map[namespace.Key]bool) {
+	members, isComplete := fs.catalog.ListSetEntries(id, namespace.MaxSetMembers)
+	for _, name := range slices.Collect(maps.Keys(members)) {
+		for _, companion := range fs.config.Patterns.ListLikelyCompanions(name) {
+			delete(members, companion)
+		}
+	}
+	maps.DeleteFunc(members, func(_ string, entry *api.Entry) bool { return !fs.canBeMember(entry) || entry.GetVersionNumber() == 0 })
+	var heads []*api.Mutation
+	var lastPosition uint64
+	isInvolved := false
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		entry, key := members[name], namespace.Key{DirectoryID: id.DirectoryID, Name: name}
+		isInvolved = isInvolved || isResent[key] || fs.leases.Get(key) != nil
+		// Any other deletion may be one half of a rename. Only the hub writes a conflict copy.
+		isRepeatable := (entry.GetInode() != nil || namespace.IsJournalName(name)) && entry.GetConflictId() == ""
+		if !isRepeatable || entry.GetPosition() <= archivedPosition || entry.GetUser().GetOffice() == fs.config.Office {
+			continue
+		}
+		lastPosition = max(lastPosition, entry.GetPosition())
+		heads = append(heads, &api.Mutation{ // without a user, since an office may name only its own
+			Key: entry.GetKey(), Fence: entry.GetFence(), VersionId: entry.GetVersionId(), Inode: entry.GetInode(),
+			SaveTime: entry.GetSaveTime(), Revision: api.MutationRevision, WitnessedPosition: cmp.Or(entry.GetFirstPosition(), entry.GetPosition()),
+		})
+	}
+	if !isComplete || !isInvolved || len(members) < 2 {
+		return
+	}
+	for batch := range slices.Chunk(heads, namespace.MaxGroupMutations) {
+		operationID := identifier.Derive("set", id.DirectoryID, batch[0].GetKey().GetName(), strconv.FormatUint(lastPosition, 10))
+		fs.queueWitnessedGroup(shard, operationID, lastPosition, batch...)
+	}
+}
+
+// queueWitnessedGroup stores a group that waits for the commits of all other offices, so that its maker goes first.
+func (fs *FileSystem) queueWitnessedGroup(shard *shard, operationID string, lastPosition uint64, mutations ...*api.Mutation) {
+	fs.storeUnarchived(shard, witnessedOrder, &api.CommitRequest{
+		OperationId: operationID, Mutations: mutations,
+		Outcome: &api.KnownOutcome{FirstPosition: math.MaxUint64, LastPosition: lastPosition, RequiresOrder: true},
+	})
+}

@@ -1,0 +1,78 @@
+package state
+
+// A save of a file set can reach the shard before the versions of the other members that it was made beside. They may be on
+// the office's other machine, or in the commits of an office that has missed a restore. The copy gets them when they arrive.
+
+import (
+	"slices"
+
+	"leasefs/api"
+	"leasefs/internal/core/identifier"
+	"leasefs/internal/core/namespace"
+)
+
+func formatMissingPrefix(key namespace.Key, contentID string) string {
+	return joinParts(prefixMissing, key.DirectoryID, key.Name, contentID)
+}
+
+// listMissingMembers returns the members whose version at save is not in target. It omits journals, which
+// may have been deleted before their commit, and fit only one version of their database.
+func (g *group) listMissingMembers(set *fileSet, target *setCopy, save *mutation) (missing []*api.FileSetMember) {
+	if g.revision == 0 || save == nil {
+		return nil
+	}
+	for _, name := range set.names {
+		member, mutations := set.known[name], set.mutations[name]
+		if member.GetContentId() == "" || namespace.IsJournalName(name) {
+			continue
+		}
+		_, isCopied := target.keys[name]
+		// The records that the hub stores for a pair have gaps until their bytes are uploaded.
+		followsGap := g.salvaged && g.known == nil && mutations != nil && !slices.ContainsFunc(g.groupMutations, func(m *api.Mutation) bool {
+			return m.VersionId == member.VersionId || m.BaseVersionId == member.VersionId
+		})
+		placeholder := &api.Inode{Name: name}
+		if isCopied && followsGap ||
+			!isCopied && mutations == nil && namespace.ValidateName(target.formatName(placeholder)) == nil && g.isCopyNameFree(target.getKey(placeholder)) {
+			missing = append(missing, member)
+		}
+	}
+	return missing
+}
+
+// recordMissingMember makes completeSetCopies write member to the copy of conflict, which is in target.
+func (g *group) recordMissingMember(member *api.FileSetMember, target *setCopy, conflict *api.Conflict, save *mutation) {
+	g.putRecord(joinParts(formatMissingPrefix(namespace.DecodeKey(conflict.Original), member.ContentId), target.SetId), &api.MissingMember{
+		Conflict: conflict, CopyStem: target.CopyStem, LastVersionNumber: g.getName(namespace.DecodeKey(conflict.Copy)).LastVersionNumber,
+		SaveConflictId: identifier.Derive(target.SetId, save.key.Name),
+	})
+}
+
+// completeSetCopies writes the contents of the group's mutations to the copies that lack them.
+func (g *group) completeSetCopies() {
+	for _, arrived := range g.groupMutations {
+		if arrived.Inode.GetContentId() == "" || arrived.Mode == api.Mutation_RECOVERY {
+			continue
+		}
+		prefix := formatMissingPrefix(namespace.DecodeKey(arrived.Key), arrived.Inode.ContentId)
+		for _, missing := range listRecords[api.MissingMember](g.View, prefix, prefix) {
+			conflict, key := missing.Conflict, namespace.DecodeKey(missing.Conflict.Copy)
+			g.deleteKey(joinParts(prefix, conflict.SetId))
+			target := &setCopy{BranchRecord: &api.BranchRecord{CopyStem: missing.CopyStem}}
+			conflict.OriginalPath, conflict.CopyPath = arrived.Inode.Name, target.formatName(arrived.Inode)
+			if g.getName(key).LastVersionNumber != missing.LastVersionNumber || g.isCopyNameLeased(key) || g.isLocked(key) ||
+				g.getConflict(missing.SaveConflictId).GetResolved() || namespace.ValidateName(conflict.CopyPath) != nil {
+				continue
+			}
+			g.listReplacedMember(key)
+			g.writeCopy(conflict, &api.Entry{Inode: arrived.Inode, VersionId: arrived.VersionId, SaveTime: arrived.SaveTime, User: conflict.User})
+		}
+	}
+}
+
+// listReplacedMember precedes a write to the copy at key of a version that has no proof that it derives from the head.
+func (g *group) listReplacedMember(key namespace.Key) {
+	if head := g.getName(key).Head; hasBytes(head.Inode) {
+		g.listVersion(key, head, api.Conflict_UNSEEN_HEAD)
+	}
+}
