@@ -3,6 +3,7 @@ package vfs
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"leasefs/api"
 	"leasefs/internal/core/access"
@@ -104,13 +105,13 @@ func (fs *FileSystem) acquireReferences(run *clientRun, document *prefetch.Docum
 			}
 		}
 	})
-	fs.returnUnusedLeases(keys, started)
+	fs.waitForBackground(started...)
+	fs.returnUnusedLeases(keys, prefetch.RunTimeout)
 }
 
-// returnUnusedLeases blocks. Once the office has used none of the speculative leases on keys for prefetch.RunTimeout,
+// returnUnusedLeases blocks. Once the office has used none of the speculative leases on keys for idleTimeout,
 // it returns them, so that its outage does not block files that nobody here has opened.
-func (fs *FileSystem) returnUnusedLeases(keys []namespace.Key, started []*acquisition) {
-	fs.waitForBackground(started...)
+func (fs *FileSystem) returnUnusedLeases(keys []namespace.Key, idleTimeout time.Duration) {
 	for useTime := fs.now(); len(keys) > 0 && !fs.isClosed; fs.sleep(runPollInterval) {
 		keys = slices.DeleteFunc(keys, func(key namespace.Key) bool {
 			held := fs.leases.Get(key)
@@ -119,7 +120,7 @@ func (fs *FileSystem) returnUnusedLeases(keys []namespace.Key, started []*acquis
 			}
 			return held == nil || held.IsUsed
 		})
-		if fs.now()-useTime < prefetch.RunTimeout {
+		if fs.now()-useTime < idleTimeout {
 			continue
 		}
 		var unused []leaseclient.Ref

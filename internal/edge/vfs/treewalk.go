@@ -16,8 +16,10 @@ import (
 const (
 	// walkTimeout ends a walk whose program has locked no name.
 	walkTimeout = time.Second
-	// minWalkSteps is more names than a save or a person changes at a time.
-	minWalkSteps = 12
+	// A walk's score rises by one for each name that follows the previous one within acquireBurstGap, and falls by
+	// walkPausePenalty for any other. minWalkScore is more names than a save or a person changes at a time.
+	minWalkScore, maxWalkScore = 8, 32
+	walkPausePenalty           = 3
 	// A walk requests at most walkGrowth directories for each one that the program has reached under its present
 	// root, which bounds what a wrong guess takes from other offices, and at most maxWalkLead beyond them.
 	walkGrowth  = 16
@@ -30,13 +32,14 @@ const (
 
 // treeWalk is one user's run of changes.
 type treeWalk struct {
-	user                 *api.User
-	stepCount, waitCount int
-	stepTime             time.Duration
-	directory            *node
-	root                 *node           // the lowest directory above all steps
-	pending              []walkDirectory // the directories to request, the next one last
-	isRequested          map[string]bool
+	user             *api.User
+	score, waitCount int
+	stepKey          namespace.Key
+	stepTime         time.Duration
+	directory        *node
+	root             *node           // the lowest directory above all steps
+	pending          []walkDirectory // the directories to request, the next one last
+	isRequested      map[string]bool
 	// reachedCount counts the program's changes of directory.
 	reachedCount int
 	budget       int // the directories that may still be requested
@@ -61,13 +64,25 @@ func (fs *FileSystem) noteWalkStep(op *operation, name *lockedName) {
 		walk = &treeWalk{user: op.user, root: directory, isRequested: map[string]bool{}}
 		fs.walks[op.UID] = walk
 	}
-	if walk.stepCount, walk.stepTime = walk.stepCount+1, fs.now(); name.hasWaited {
+	walk.scoreStep(name.key, op.start-walk.stepTime)
+	if walk.stepKey, walk.stepTime = name.key, fs.now(); name.hasWaited {
 		walk.waitCount++
 	}
 	if walk.directory != directory {
 		walk.enter(directory)
 	}
 	fs.advanceWalk(walk)
+}
+
+// scoreStep counts consecutive calls on one name, such as a dry run and its change, as one step.
+func (w *treeWalk) scoreStep(key namespace.Key, gap time.Duration) {
+	switch {
+	case key == w.stepKey:
+	case gap <= acquireBurstGap:
+		w.score = min(w.score+1, maxWalkScore)
+	default:
+		w.score = max(w.score-walkPausePenalty, 0)
+	}
 }
 
 type walkDirectory struct {
@@ -105,7 +120,7 @@ func (w *treeWalk) enter(directory *node) {
 }
 
 func (fs *FileSystem) advanceWalk(walk *treeWalk) {
-	if walk.stepCount < minWalkSteps || walk.waitCount < burstLength || walk.reachedCount < 2 || fs.now()-walk.stepTime > walkTimeout {
+	if walk.score < minWalkScore || walk.waitCount < burstLength || walk.reachedCount < 2 || fs.now()-walk.stepTime > walkTimeout {
 		return
 	}
 	for len(walk.pending) > 0 && walk.budget > 0 && len(walk.isRequested) < walk.reachedCount+maxWalkLead {
@@ -176,5 +191,5 @@ func (fs *FileSystem) returnAfterWalk(directoryID string, keys []namespace.Key) 
 		fs.sleep(directoryLeaseIdleTime)
 		keys = slices.DeleteFunc(keys, func(key namespace.Key) bool { return fs.leases.Get(key) == nil || fs.leases.Get(key).IsUsed })
 	}
-	fs.returnUnusedLeases(keys, nil)
+	fs.returnUnusedLeases(keys, 0)
 }

@@ -140,11 +140,29 @@ func TestUnusedLeasesOfAWalkBlockNobodyInAnOutage(t *testing.T) {
 		for _, path := range changed {
 			f.perth.as(1).unlink(path)
 		}
-		f.world.Sleep(15 * time.Second)
+		f.world.Sleep(7 * time.Second)
 		untouchedID := f.leeds.as(1).stat("z").Inode.GetFileId()
 		require.True(t, slices.ContainsFunc(*acquisitions, func(request *api.HubRequest) bool {
 			return request.GetAcquire().GetKey().GetDirectoryId() == untouchedID
 		}))
+		f.perth.isCut = true
+		f.leeds.as(1).editAll(untouched...)
+	})
+}
+
+func TestScatteredChangesOfABusyUserStartNoWalk(t *testing.T) {
+	runCluster(t, func(f *testCluster) {
+		var changed []string
+		for index := range 30 {
+			changed = append(changed, fmt.Sprintf("project%d/part%d.prt", index%5, index))
+		}
+		untouched := formatPaths("archive/part%d.prt", 4)
+		f.leeds.as(1).createFiles(append(untouched, changed...)...)
+		f.world.Sleep(10 * time.Second)
+		for index, path := range changed {
+			f.perth.as(1).unlink(path)
+			f.world.Sleep(time.Duration(index%3) * 200 * time.Millisecond)
+		}
 		f.perth.isCut = true
 		f.leeds.as(1).editAll(untouched...)
 	})
