@@ -32,5 +32,8 @@ func (h *history) limitVersion(version, latest *api.Entry) (*api.Inode, error) {
 			key = versions[lastIndex-1].GetRenamedTo()
 		}
 	}
+	if key != nil { // the file's later permissions are unknown
+		inode.Mode &= 0o700
+	}
 	return inode, nil
 }
