@@ -11,8 +11,8 @@ import (
 	"leasefs/internal/node/config"
 )
 
-// briefTimeout bounds a wait that the caller can do without.
-const briefTimeout = 5 * time.Second
+// optionalWaitTimeout bounds a wait that the caller can do without.
+const optionalWaitTimeout = 5 * time.Second
 
 // AwaitArchive returns once the archive has every commit. An office would resend one that a restore loses;
 // an administrative program cannot.
@@ -40,7 +40,7 @@ func AwaitArchive(ctx context.Context, hubConfig *config.Hub) error {
 	}
 	closeStore = sync.OnceFunc(closeStore)
 	defer closeStore()
-	ctx, cancel := context.WithTimeout(ctx, briefTimeout)
+	ctx, cancel := context.WithTimeout(ctx, optionalWaitTimeout)
 	defer cancel()
 	context.AfterFunc(ctx, closeStore)
 	return store.AwaitArchive(ctx, hubConfig.ShardCount)

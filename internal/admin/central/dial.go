@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"leasefs/internal/admin/enroll"
 	"leasefs/internal/hub/blob"
 	"leasefs/internal/net/pki"
 	"leasefs/internal/net/transport"
@@ -26,6 +27,10 @@ func Dial(hubConfig *config.Hub) (store *Store, closeStore func(), err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	conn := transport.Dial(transport.DialOptions{Credentials: credentials, Addresses: slices.Sorted(maps.Values(hubConfig.Hubs)), Peer: transport.AnyHub})
+	hubs, err := enroll.LoadHubs(hubConfig.CredentialsDirectory, hubConfig.Hubs)
+	if err != nil {
+		return nil, nil, err
+	}
+	conn := transport.Dial(transport.DialOptions{Credentials: credentials, Addresses: slices.Sorted(maps.Values(hubs.List().GetAddresses())), Peer: transport.AnyHub})
 	return New(transport.NewControlCaller(conn), blob.NewLocal(objects)), conn.Close, nil
 }
