@@ -17,6 +17,8 @@ const (
 	recoveryTime = 6 * time.Second
 	// continuationDelay bounds how long after a close the same user's open continues the edit session.
 	continuationDelay = 3 * time.Second
+	// undoDelay bounds how long a serving filer waits for an application to finish an interrupted save.
+	undoDelay = 30 * time.Second
 	// labelDelay bounds how long an office may serve an old version without the stale label.
 	labelDelay = 10 * time.Second
 
@@ -53,9 +55,10 @@ func (v Violation) String() string { return fmt.Sprintf("%s: %s: %s", v.Rule, v.
 func Check(h *History) (violations []Violation, caseCounts map[Rule]int) {
 	caseCounts = make(map[Rule]int)
 	documents, outages := make(map[string]*document), make(map[string][]interval)
+	savesByUser := make(map[officeUser][]*Save)
 	getDocument := func(name string) *document {
 		if documents[name] == nil {
-			documents[name] = &document{History: h, name: name, outages: outages, caseCounts: caseCounts}
+			documents[name] = &document{History: h, name: name, outages: outages, savesByUser: savesByUser, caseCounts: caseCounts}
 		}
 		return documents[name]
 	}
@@ -66,6 +69,10 @@ func Check(h *History) (violations []Violation, caseCounts map[Rule]int) {
 	for _, save := range h.Saves {
 		d := getDocument(save.Document)
 		d.saves = append(d.saves, save)
+		if session := h.Sessions[save.Session]; session != nil {
+			user := officeUser{session.Office, session.User}
+			savesByUser[user] = append(savesByUser[user], save)
+		}
 	}
 	for _, read := range h.Reads {
 		d := getDocument(read.Document)
@@ -82,6 +89,10 @@ func Check(h *History) (violations []Violation, caseCounts map[Rule]int) {
 	for _, read := range h.SetReads {
 		d := getDocument(read.Document)
 		d.setReads = append(d.setReads, read)
+	}
+	for _, step := range h.Steps {
+		d := getDocument(step.Document)
+		d.steps = append(d.steps, step)
 	}
 	for _, final := range h.Finals {
 		d := getDocument(final.Document)
@@ -130,16 +141,25 @@ type document struct {
 	creations []*Creation
 	moves     []*Move
 	setReads  []*SetRead
+	steps     []*Step // by start
 	finals    []*Final
 	outages   map[string][]interval // by office; a cache that all documents share
+
+	savesByUser map[officeUser][]*Save // of all documents
 
 	// hasUnlockedEditors is set if editors replace the file without a write-open, so that heads form no chain.
 	hasUnlockedEditors bool
 	depths             map[string]int // of each save in the tree of parents
 	commits            []commit       // by time
+	stepsByProcess     map[string][]*Step
 
 	violations []Violation
 	caseCounts map[Rule]int
+}
+
+type officeUser struct {
+	office string
+	user   int
 }
 
 // commit says that a save was the committed head at or before a time.
@@ -163,6 +183,11 @@ func (c Client) describe() string { return fmt.Sprintf("user %d on %s", c.User, 
 func (d *document) buildIndexes() {
 	slices.SortFunc(d.sessions, func(a, b *Session) int { return cmp.Compare(a.Open.Start, b.Open.Start) })
 	slices.SortFunc(d.saves, func(a, b *Save) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortFunc(d.steps, func(a, b *Step) int { return cmp.Compare(a.Start, b.Start) })
+	d.stepsByProcess = make(map[string][]*Step)
+	for _, step := range d.steps {
+		d.stepsByProcess[step.Process] = append(d.stepsByProcess[step.Process], step)
+	}
 	d.depths = make(map[string]int)
 	for _, save := range d.saves {
 		d.computeDepth(save.ID)
@@ -290,16 +315,25 @@ func (d *document) findContinued(session *Session) *Session {
 		if earlier.Office != session.Office || earlier.User != session.User || earlier.Open.Start >= first.Open.Start {
 			continue
 		}
-		end := cmp.Or(earlier.End, never)
-		mayBeRecovered := slices.ContainsFunc(d.listOutages(session.Office), func(outage interval) bool {
-			return outage.start <= end+continuationDelay && first.Open.Start <= outage.end+d.Settings.LeaseTerm &&
-				d.hasFault(session.Office, earlier.Open.Start, end+continuationDelay, FaultFiler, FaultFailover)
-		})
-		if earlier.Open.Error == "" && first.Open.Start <= end+continuationDelay || mayBeRecovered {
+		use := interval{earlier.Open.Start, cmp.Or(earlier.End, never)}
+		if earlier.Open.Error == "" && d.mayContinue(session.Office, use, first.Open.Start) || d.mayBeRecovered(session.Office, use, first.Open.Start) {
 			first = earlier
 		}
 	}
 	return first
+}
+
+// mayContinue reports whether the edit session of an office's use of the document may last until editTime.
+func (d *document) mayContinue(office string, use interval, editTime Time) bool {
+	return editTime <= use.end+continuationDelay || d.mayBeRecovered(office, use, editTime)
+}
+
+// mayBeRecovered is mayContinue for a use that the failure of a filer has ended.
+func (d *document) mayBeRecovered(office string, use interval, editTime Time) bool {
+	return slices.ContainsFunc(d.listOutages(office), func(outage interval) bool {
+		return outage.start <= use.end+continuationDelay && editTime <= outage.end+d.Settings.LeaseTerm &&
+			d.hasFault(office, use.start, use.end+continuationDelay, FaultFiler, FaultFailover)
+	})
 }
 
 // hasFault reports whether a fault of an office or of the hub, or the recovery from it, overlaps a period.

@@ -72,6 +72,44 @@ func (h *History) addStaleSave(parent, known string) {
 	h.setFinal("stale", newCopy("alice2"), listed)
 }
 
+// addUncooperativeCopy lets an uncooperative editor in Leeds open the document at openSeconds, and save it in place at 400 s into a copy.
+func (h *History) addUncooperativeCopy(openSeconds float64, isRecovery bool) {
+	session := h.addSession("unlocked", "leeds", 400, 400, "")
+	session.HasLock, session.Content = false, nil
+	h.addSave("copied", "unlocked", "second", 400).IsUncooperative = true
+	open := Step{Client: session.Client, Call: newCall(openSeconds), Operation: OperationOpen, Name: "plan", OpenTime: toTime(openSeconds), IsWriter: true}
+	write, kept := open, newCopy("copied")
+	write.Call, write.Operation, write.Save, kept.IsRecovery = newCall(400), OperationWrite, "copied", isRecovery
+	h.Steps = append(h.Steps, &open, &write)
+	h.setFinal("bob1", newCopy("alice2"), kept)
+}
+
+// addRecoveryCopy is addUncooperativeCopy for a handle from 390 s, with a colleague's rename over the document at renameSeconds.
+func (h *History) addRecoveryCopy(renameSeconds float64) {
+	h.addUncooperativeCopy(390, true)
+	h.Add(Event{Step: &Step{Client: newClient("leeds", 9), Call: newCall(renameSeconds), Operation: OperationRename, Name: "new", NewName: "plan"}})
+}
+
+// addListedCopy lets a user fail a save by rename and then make saveCount others. The user's next edit lists the head.
+func (h *History) addListedCopy(saveCount int) {
+	failed, head := h.addSave("failed", "late", "bob1", 300.2), "bob1"
+	failed.Error, failed.IsAcknowledged = "failed", false
+	for index := range saveCount {
+		head = h.addSave(head+"+", "late", head, 300.4+float64(index)/5).ID
+	}
+	h.addSession("next", "leeds", 400, 402, head).User = h.Sessions["late"].User
+	h.addSave("next", "next", head, 401)
+	listed := newDisplacedCopy(head)
+	listed.IsApplied = true
+	h.setFinal("next", newCopy("alice2"), listed)
+}
+
+// addMiss lets a user fail a save by rename at 300 s, and find the document missing at readSeconds.
+func (h *History) addMiss(readSeconds float64) {
+	h.addSave("failed", "late", "bob1", 300.5).IsAcknowledged = false
+	h.Reads = append(h.Reads, &Read{Client: h.Sessions["late"].Client, Call: newCall(readSeconds), Content: &Content{IsMissing: true}})
+}
+
 // addFileSet lets two programs each change one member of the set ("shp0", "dbf0"), to "shp1" and "dbf2".
 func (h *History) addFileSet(heads, copies []string) {
 	for _, save := range []Save{
@@ -228,6 +266,15 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			h.Moves = []*Move{{newClient("perth", 9), newCall(20), "older"}, {newClient("leeds", 9), newCall(30), "newer"}}
 			h.Finals[0].Path, h.Finals[1].Path = "older/plan", "older/plan"
 		}, []Rule{RuleP1}},
+		"uncooperative save rejected after a lost lease":             {func(h *History) { h.addUncooperativeCopy(90, false) }, nil},
+		"uncooperative save rejected with an outage before its open": {func(h *History) { h.addUncooperativeCopy(390, false) }, []Rule{RuleCause}},
+		"recovery copy of a replaced file":                           {func(h *History) { h.addRecoveryCopy(395) }, nil},
+		"recovery copy of a file that was replaced before its open":  {func(h *History) { h.addRecoveryCopy(385) }, []Rule{RuleCause}},
+		"listed copy beside the last temporary file":                 {func(h *History) { h.addListedCopy(0) }, nil},
+		"listed copy beside an earlier temporary file":               {func(h *History) { h.addListedCopy(1) }, []Rule{RuleCause}},
+		"document missing just after the user's failed save":         {func(h *History) { h.addMiss(310) }, nil},
+		"document missing long after the user's failed save":         {func(h *History) { h.addMiss(400) }, []Rule{RuleIntegrity}},
+
 		"offices disagree": {func(h *History) { h.Finals[1].Head.Save = "second" }, []Rule{RuleProgress}},
 		"locked for good":  {func(h *History) { h.Finals[1].Error = "permission denied" }, []Rule{RuleProgress}},
 		"no final state":   {func(h *History) { h.Finals = nil }, []Rule{RuleProgress}},

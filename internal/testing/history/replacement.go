@@ -58,19 +58,22 @@ func (d *document) knewOlderVersion(save, head *Save) bool {
 	return author == nil || author.User != saver.User
 }
 
-// mayHaveLostProof reports whether the office of save had an outage between the open and the commit, or a failed save
-// of its user has left a temporary file. A read beside that file may be a step of that save, and so is no proof.
+// mayHaveLostProof reports whether the office of save lost a machine or its lease between the open and the commit, or the
+// user's last temporary file in the directory was still there at the open. A read beside it may be a step of that save.
 func (d *document) mayHaveLostProof(save *Save) bool {
 	session := d.Sessions[save.Session]
 	if session == nil {
 		return false
 	}
-	for _, other := range d.Saves {
-		if other.Error != "" && !other.IsInPlace && other.Start < save.Start && path.Dir(other.Document) == path.Dir(d.name) && d.isSavedBy(other, session.Client) {
-			return true
+	last := &Save{}
+	for _, other := range d.savesByUser[officeUser{session.Office, session.User}] {
+		if !other.IsInPlace && last.Start < other.Start && other.Start < session.Open.End && path.Dir(other.Document) == path.Dir(d.name) &&
+			d.Sessions[other.Session].Machine == session.Machine {
+			last = other
 		}
 	}
-	return d.hasOutage(session.Office, 0, session.Open.Start, d.findCommitDeadline(session.Office, max(save.Start, save.End)))
+	hasLostMachine, hasLostLease := d.findLosses(save)
+	return last.Error != "" || hasLostMachine || hasLostLease || d.hasFault(session.Office, session.Open.Start, save.End, FaultFailover)
 }
 
 // followsOutage reports whether the office of save had a fault since the user's previous save.

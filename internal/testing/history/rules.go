@@ -14,13 +14,9 @@ func (d *document) checkIntegrity() {
 		if content == nil {
 			return
 		}
-		hasFailedSave := func(isExcuse func(*Save) bool) bool {
-			return slices.ContainsFunc(d.saves, func(save *Save) bool { return !save.IsAcknowledged && save.Start < end && isExcuse(save) })
-		}
 		switch save := d.Saves[content.Save]; {
 		case content.IsMissing:
-			d.verify(RuleIntegrity, hasFailedSave(func(save *Save) bool { return !save.IsInPlace && d.isSavedBy(save, client) }),
-				"%s found no such file at %s", reader, formatTime(end))
+			d.verify(RuleIntegrity, d.hasUnfinishedSave(client, end), "%s found no such file at %s", reader, formatTime(end))
 		case content.IsTorn:
 			d.verify(RuleIntegrity, false, "%s read a torn version of save %q at %s", reader, content.Save, formatTime(end))
 		default:
@@ -44,6 +40,21 @@ func (d *document) checkIntegrity() {
 			}
 		}
 	}
+}
+
+// hasUnfinishedSave reports whether a save by rename of client has failed, and at readTime has been neither followed by
+// another save in its office nor undone.
+func (d *document) hasUnfinishedSave(client Client, readTime Time) bool {
+	for _, save := range slices.Backward(d.saves) {
+		switch {
+		case save.Start >= readTime || d.getOffice(save.ID) != client.Office:
+		case save.IsAcknowledged && save.End < readTime:
+			return false
+		case !save.IsAcknowledged && !save.IsInPlace && d.isSavedBy(save, client):
+			return readTime < d.findCommitDeadline(client.Office, d.findCommitDeadline(client.Office, save.End)+undoDelay)
+		}
+	}
+	return false
 }
 
 // checkExclusion verifies each grant that another office got while a session surely had the file open.
@@ -256,28 +267,6 @@ func (d *document) checkCauses() {
 	}
 }
 
-// hasUncooperativeCause reports whether a copy of save has a cause in a document of the uncooperative editors.
-func (d *document) hasUncooperativeCause(conflictCopy Copy, save *Save) bool {
-	// The record has no opens of these editors. A handle is younger than any save of another office that its buffer has.
-	office, openTime := d.getOffice(save.ID), Time(0)
-	for ancestor := save; ancestor != nil && openTime == 0; ancestor = d.Saves[ancestor.Parent] {
-		if d.getOffice(ancestor.ID) != office {
-			openTime = ancestor.Start
-		}
-	}
-	end := d.findCommitDeadline(office, max(save.End, save.Start))
-	if !save.IsAcknowledged || d.hasFault(office, openTime, end, FaultFiler, FaultFailover) || d.hasOutage(office, d.Settings.LeaseTerm, openTime, end) {
-		return true
-	}
-	return slices.ContainsFunc(d.saves, func(other *Save) bool {
-		if conflictCopy.IsRecovery { // other may have replaced the file of the handle
-			return d.getOffice(other.ID) == office && other.Start < save.Start && cmp.Or(other.End, never) > openTime
-		}
-		hasLostMachine, hasLostLease := d.findLosses(other) // other may have moved the version, and had it put back on a branch
-		return !other.IsAcknowledged && cmp.Or(other.End, never) > save.Start && (hasLostMachine || hasLostLease)
-	})
-}
-
 // isRedundant reports whether the head includes a copy's save through editors with locks. One without
 // a lock can read a save before its rejection, and bring it back afterwards.
 func (d *document) isRedundant(conflictCopy Copy) bool {
@@ -321,8 +310,13 @@ func (d *document) findLosses(save *Save) (hasLostMachine, hasLostLease bool) {
 	if session == nil {
 		return false, false
 	}
-	office := session.Office
-	start, end := d.findContinued(session).Open.Start, d.findCommitDeadline(office, max(save.End, save.Start))
+	return d.findLossesSince(save, d.findContinued(session).Open.Start)
+}
+
+// findLossesSince is findLosses for an edit session that began at start.
+func (d *document) findLossesSince(save *Save, start Time) (hasLostMachine, hasLostLease bool) {
+	office := d.getOffice(save.ID)
+	end := d.findCommitDeadline(office, max(save.End, save.Start))
 	// A partner that was in sync has every acknowledged save, and keeps the leases if it reaches the hub.
 	hasLostMachine = d.hasFault(office, start, end, FaultFiler) ||
 		d.hasFault(office, start, end, FaultFailover) && (!save.IsAcknowledged || d.hasFault(office, start, end, FaultCut, FaultLink, FaultHub))
