@@ -16,8 +16,8 @@ const (
 	defaultMeanBytes = 2_000_000
 	// maxTreeBytes lowers the default mean size of a long run, because the disk holds several copies.
 	maxTreeBytes = 4_000_000_000
-	// drainTimeout bounds the wait for operations in progress at the end of the schedule.
-	drainTimeout = 3 * time.Minute
+	// Operations in progress at the end of the schedule have minDrainTimeout and the link time of LargestBytes.
+	minDrainTimeout = 3 * time.Minute
 )
 
 // The series of the morning peak.
@@ -301,7 +301,7 @@ func (r *peakRun) driveSchedule(ctx context.Context) error {
 		})
 		operations.Go(func() { r.runAsUser(a) })
 	}
-	isDrained := make(chan struct{})
+	isDrained, drainTimeout := make(chan struct{}), minDrainTimeout+r.offices[0].computeLinkTime(r.LargestBytes)
 	go func() { operations.Wait(); close(isDrained) }()
 	select {
 	case <-isDrained:
