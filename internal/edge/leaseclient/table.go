@@ -57,6 +57,8 @@ type Lease struct {
 	IsImplicit   bool   // taken from the directory lease; the hub may have no record of the name
 	FeedPosition uint64 // which the catalog must reach before a directory lease is used
 	UseTime      time.Duration
+	// LookupTime is when the sweep of idle leases last looked the name up.
+	LookupTime time.Duration
 	// ReservedUntil defers recalls until the operation that asked for the lease has had its turn.
 	ReservedUntil time.Duration
 }

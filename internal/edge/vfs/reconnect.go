@@ -22,7 +22,7 @@ import (
 const (
 	// markerOwnerKey holds the last lease session whose markers are complete. A new one lacks those that only the partner has.
 	markerOwnerKey    = replica.PrefixUser + "write-markers"
-	maxDiscardedSaves = 4096
+	maxDiscardedSaves = 100_000
 	// resumeTimeout is how long a client may go on reopening a file after it has received the error.
 	resumeTimeout = 2 * time.Minute
 )

@@ -222,6 +222,9 @@ func (fs *FileSystem) publishFlushRecords() {
 			fs.primaryTerm.Apply(replica.NewDeletion(formatFlushKey(record))) // the first step of a save that did not finish
 			continue
 		}
+		if record.Mutation.GetReplaced() == nil && fs.isEmptying(record.Key(), record.Draft) { // the failure may have cut its save short
+			record.Mutation.Replaced = &api.ReplacedVersion{VersionId: record.Mutation.GetBaseVersionId()}
+		}
 		// Salvage identifies a flush by its version. Its edit session may have later saves with the same sequence number.
 		record.Mutation.FlushSessionId, record.Mutation.FlushSequence = record.Mutation.GetVersionId(), record.Mutation.GetSequence()
 		// The record gets a sequence number of this primary term, so it needs a session ID of this primary term.

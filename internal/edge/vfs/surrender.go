@@ -159,12 +159,13 @@ func (fs *FileSystem) listOwnerNames(directoryID string, listCompanions func(doc
 
 func (fs *FileSystem) shouldReturnLease(held *leaseclient.Lease) bool {
 	idleTime := fs.now() - held.UseTime
-	// Each name is looked up in the catalog once, in the sweep after it passes absentLeaseIdleTime.
-	isNewlyIdle := idleTime > absentLeaseIdleTime && idleTime <= absentLeaseIdleTime+2*leaseSweepInterval
+	// Each name is looked up in the catalog once after each use, in the first sweep that could return it.
+	isNewlyIdle := idleTime > absentLeaseIdleTime && held.LookupTime <= held.UseTime
 	isSurplus := held.IsShared && idleTime > sharedLeaseIdleTime || fs.leases.Len() > maxIdleLeases && idleTime > surplusLeaseIdleTime
 	if held.Key.Name == "" || !isSurplus && !isNewlyIdle || !fs.isConnected(fs.getShard(held.Key.DirectoryID)) || !fs.isNameIdle(held.Key) {
 		return false
 	}
+	held.LookupTime = fs.now()
 	return isSurplus || fs.catalog.Get(held.Key).GetInode() == nil
 }
 

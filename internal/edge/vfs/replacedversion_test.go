@@ -1,0 +1,30 @@
+package vfs_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/core/namespace"
+)
+
+func TestFailoverListsTheVersionThatAnUnfinishedSaveEmptied(t *testing.T) {
+	runFailedSave(t, func(f *testCluster, author user) {
+		require.NoError(t, author.fs.Fsync(author.openPlan(forOverwriting)))
+		f.leeds.restart()
+		f.requireTree(map[string]string{"plan.dwg": ""})
+		require.Equal(t, []string{"base"}, f.readConflictCopies())
+	})
+}
+
+func TestHistoryHasTheUncommittedSaveOfEachClientOfOneUser(t *testing.T) {
+	runFailedSave(t, func(f *testCluster, author user) {
+		f.leeds.isCut = true
+		for _, text := range []string{"one1", "two2", "six6", "ten0"} {
+			author.caller.Client++
+			author.revise("plan.dwg", text)
+		}
+		f.healAndCommit()
+		require.Len(t, f.listVersions(namespace.NewKey(namespace.RootID, "plan.dwg").Encode()), 5)
+	})
+}
