@@ -2,8 +2,8 @@
 
 **Problem.** The changes between fd041ae and a0a6348 touch 1,089 files, and [the last review](late-review.md) read only the write path. A model that had
 written none of it read the commands, the administrative packages, the assembly of the nodes, the packaging, `core/access`, `editsession`, `fileset`,
-`prefetch`, the hub's copying of file sets, the collector, the overlay, and the cache, segments and downloads of `filestore`.
-Still not read: most of `vfs`, `committer`, `oplog`, `savehint`, `leaseclient`, `feed`, and `net/bulk`.
+`prefetch`, `committer`, `savehint`, `leaseclient`, `feed`, the hub's copying of file sets, the collector, the overlay, and the cache, segments and downloads of `filestore`.
+Still not read: most of `vfs` and `oplog`, and `net/bulk`.
 
 ## Findings
 
@@ -14,9 +14,10 @@ Still not read: most of `vfs`, `committer`, `oplog`, `savehint`, `leaseclient`, 
 | `.snapshots` follows 16 renames to find a file's later permissions. After 17 it served the version without them. | `TestRestrictionAfterAnyNumberOfRenamesLimitsAnEarlierVersion` failed. | Only the owner may read such a version. |
 | `import`, `export` and `fsck` dialed the configured hub nodes, which `hub add` and `hub remove` do not change. | By reading; no test | They use the stored list. |
 | `fsck` called itself without a limit while the archive changed. | By reading; no test | Ten attempts |
+| A companion rule for `"dwg"` or `"*.dwg"` was accepted and never matched. | By reading | The configuration is refused. |
 | MinIO's need for `dirsync` was only on the page about the object store. | By reading | It is among the requirements and the assumptions. |
 
-Every finding is in code that joins parts, which the simulation does not run. The protocol packages gave none.
+Every finding is in code that the simulation does not run.
 
 `deadcode` found nothing, with or without tests. The 200 largest matches of a duplicate scan are generated code, imports and tables.
 Each hand-written decoder of bytes from another process or a disk has a fuzz test. Of 58 variants of two configuration files, with other encodings,

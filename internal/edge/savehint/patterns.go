@@ -50,6 +50,11 @@ func (p *Patterns) Validate() error {
 		}
 	}
 	for _, rule := range p.Rules {
+		for _, extension := range rule.Extensions {
+			if path.Ext(extension) != extension {
+				return fmt.Errorf(`extension %q must start with its only dot, like ".dwg"`, extension)
+			}
+		}
 		for _, template := range slices.Concat(rule.Owners, rule.Backups) {
 			prefix, suffix, isFound := splitTemplate(template)
 			if !isFound || prefix+suffix == "" || strings.ContainsAny(prefix+suffix, "{}/") {
