@@ -79,3 +79,17 @@ func TestDocumentThatAnUnfinishedSaveRenamedIsKeptUnderAnyName(t *testing.T) {
 		})
 	}
 }
+
+func TestOwnerFileThatIsWrittenSlowlyMakesNoCopy(t *testing.T) {
+	runFailedSave(t, func(f *testCluster, author user) {
+		author.edit("plan.dwg")
+		handle := author.openWithFlags("plan.dwl", forOverwriting)
+		for offset := range int64(3) {
+			require.NoError(t, author.tryWriteAt(handle, "x", offset))
+			f.world.Sleep(2 * time.Second)
+		}
+		author.close(handle)
+		f.waitUntilConverged()
+		require.Empty(t, f.readConflictCopies())
+	})
+}

@@ -239,7 +239,8 @@ func (fs *FileSystem) judgeSave(saved *node, inode *api.Inode, writers []*handle
 		saved.formerKnowledge = nil
 	}
 	var worst provenance.Evidence
-	if len(savers) == 0 || fs.isCompanion(saved.key) || fs.isOwnerFileInUse(saved.key) { // these are published even if incomplete
+	// A companion is published even if it is incomplete. That replaces nothing acknowledged until its creator has saved it.
+	if len(savers) == 0 || (fs.isCompanion(saved.key) || fs.isOwnerFileInUse(saved.key)) && (len(savers) > 1 || !savers[0].isCreator) {
 		worst = provenance.NewRecord(nil).Judge(provenance.Save{Head: fs.describeHead(0, saved.key)})
 		if worst.Verdict != provenance.History {
 			fs.ensureCommit(saved, worst.Head.ID)
