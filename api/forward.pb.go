@@ -82,6 +82,9 @@ type ForwardRequest struct {
 	Timeout       int64                  `protobuf:"varint,4,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	Elapsed       int64                  `protobuf:"varint,5,opt,name=elapsed,proto3" json:"elapsed,omitempty"` // spent on earlier attempts; deducted from the wait of a long poll
 	Requester     *Requester             `protobuf:"bytes,6,opt,name=requester,proto3" json:"requester,omitempty"`
+	// With a heartbeat: those of other offices, each with only its requester and request. The response has the
+	// renewals of all of them, in order.
+	FurtherHeartbeats []*ForwardRequest `protobuf:"bytes,120,rep,name=further_heartbeats,json=furtherHeartbeats,proto3" json:"further_heartbeats,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*ForwardRequest_Request
@@ -173,6 +176,13 @@ func (x *ForwardRequest) GetElapsed() int64 {
 func (x *ForwardRequest) GetRequester() *Requester {
 	if x != nil {
 		return x.Requester
+	}
+	return nil
+}
+
+func (x *ForwardRequest) GetFurtherHeartbeats() []*ForwardRequest {
+	if x != nil {
+		return x.FurtherHeartbeats
 	}
 	return nil
 }
@@ -891,7 +901,7 @@ var File_forward_proto protoreflect.FileDescriptor
 
 const file_forward_proto_rawDesc = "" +
 	"\n" +
-	"\rforward.proto\x12\aleasefs\x1a\x10collection.proto\x1a\thub.proto\x1a\vshard.proto\x1a\vtypes.proto\"\xdf\b\n" +
+	"\rforward.proto\x12\aleasefs\x1a\x10collection.proto\x1a\thub.proto\x1a\vshard.proto\x1a\vtypes.proto\"\xa7\t\n" +
 	"\x0eForwardRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -899,7 +909,8 @@ const file_forward_proto_rawDesc = "" +
 	"shardCount\x12\x18\n" +
 	"\atimeout\x18\x04 \x01(\x03R\atimeout\x12\x18\n" +
 	"\aelapsed\x18\x05 \x01(\x03R\aelapsed\x120\n" +
-	"\trequester\x18\x06 \x01(\v2\x12.leasefs.RequesterR\trequester\x12/\n" +
+	"\trequester\x18\x06 \x01(\v2\x12.leasefs.RequesterR\trequester\x12F\n" +
+	"\x12further_heartbeats\x18x \x03(\v2\x17.leasefs.ForwardRequestR\x11furtherHeartbeats\x12/\n" +
 	"\arequest\x18\n" +
 	" \x01(\v2\x13.leasefs.HubRequestH\x00R\arequest\x120\n" +
 	"\x06commit\x18\v \x01(\v2\x16.leasefs.CommitCommandH\x00R\x06commit\x124\n" +
@@ -997,36 +1008,37 @@ var file_forward_proto_goTypes = []any{
 }
 var file_forward_proto_depIdxs = []int32{
 	10, // 0: leasefs.ForwardRequest.requester:type_name -> leasefs.Requester
-	11, // 1: leasefs.ForwardRequest.request:type_name -> leasefs.HubRequest
-	12, // 2: leasefs.ForwardRequest.commit:type_name -> leasefs.CommitCommand
-	13, // 3: leasefs.ForwardRequest.prepare:type_name -> leasefs.TransactionPart
-	14, // 4: leasefs.ForwardRequest.finish:type_name -> leasefs.TransactionDecision
-	15, // 5: leasefs.ForwardRequest.relink:type_name -> leasefs.DirectoryRemoval
-	6,  // 6: leasefs.ForwardRequest.find_links:type_name -> leasefs.FindLinksRequest
-	7,  // 7: leasefs.ForwardRequest.find_held_directories:type_name -> leasefs.FindHeldDirectoriesRequest
-	9,  // 8: leasefs.ForwardRequest.read_entries:type_name -> leasefs.ReadEntriesRequest
-	16, // 9: leasefs.ForwardRequest.collect:type_name -> leasefs.CollectionRequest
-	3,  // 10: leasefs.ForwardRequest.acknowledge_feed:type_name -> leasefs.FeedAcknowledgements
-	17, // 11: leasefs.ForwardResponse.response:type_name -> leasefs.HubResponse
-	5,  // 12: leasefs.ForwardResponse.prepare:type_name -> leasefs.PrepareResult
-	14, // 13: leasefs.ForwardResponse.decision:type_name -> leasefs.TransactionDecision
-	18, // 14: leasefs.ForwardResponse.acknowledged:type_name -> leasefs.LeaseHolder
-	19, // 15: leasefs.ForwardResponse.links:type_name -> leasefs.DirectoryLink
-	8,  // 16: leasefs.ForwardResponse.held_directories:type_name -> leasefs.HeldDirectories
-	20, // 17: leasefs.ForwardResponse.entries:type_name -> leasefs.Entry
-	21, // 18: leasefs.ForwardResponse.collect:type_name -> leasefs.CollectionResponse
-	4,  // 19: leasefs.FeedAcknowledgements.items:type_name -> leasefs.FeedAcknowledgement
-	10, // 20: leasefs.FeedAcknowledgement.requester:type_name -> leasefs.Requester
-	0,  // 21: leasefs.PrepareResult.vote:type_name -> leasefs.PrepareResult.Vote
-	22, // 22: leasefs.PrepareResult.directory:type_name -> leasefs.Inode
-	18, // 23: leasefs.FindHeldDirectoriesRequest.excluded:type_name -> leasefs.LeaseHolder
-	23, // 24: leasefs.HeldDirectories.refusal:type_name -> leasefs.Refusal
-	24, // 25: leasefs.ReadEntriesRequest.keys:type_name -> leasefs.Key
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	1,  // 1: leasefs.ForwardRequest.further_heartbeats:type_name -> leasefs.ForwardRequest
+	11, // 2: leasefs.ForwardRequest.request:type_name -> leasefs.HubRequest
+	12, // 3: leasefs.ForwardRequest.commit:type_name -> leasefs.CommitCommand
+	13, // 4: leasefs.ForwardRequest.prepare:type_name -> leasefs.TransactionPart
+	14, // 5: leasefs.ForwardRequest.finish:type_name -> leasefs.TransactionDecision
+	15, // 6: leasefs.ForwardRequest.relink:type_name -> leasefs.DirectoryRemoval
+	6,  // 7: leasefs.ForwardRequest.find_links:type_name -> leasefs.FindLinksRequest
+	7,  // 8: leasefs.ForwardRequest.find_held_directories:type_name -> leasefs.FindHeldDirectoriesRequest
+	9,  // 9: leasefs.ForwardRequest.read_entries:type_name -> leasefs.ReadEntriesRequest
+	16, // 10: leasefs.ForwardRequest.collect:type_name -> leasefs.CollectionRequest
+	3,  // 11: leasefs.ForwardRequest.acknowledge_feed:type_name -> leasefs.FeedAcknowledgements
+	17, // 12: leasefs.ForwardResponse.response:type_name -> leasefs.HubResponse
+	5,  // 13: leasefs.ForwardResponse.prepare:type_name -> leasefs.PrepareResult
+	14, // 14: leasefs.ForwardResponse.decision:type_name -> leasefs.TransactionDecision
+	18, // 15: leasefs.ForwardResponse.acknowledged:type_name -> leasefs.LeaseHolder
+	19, // 16: leasefs.ForwardResponse.links:type_name -> leasefs.DirectoryLink
+	8,  // 17: leasefs.ForwardResponse.held_directories:type_name -> leasefs.HeldDirectories
+	20, // 18: leasefs.ForwardResponse.entries:type_name -> leasefs.Entry
+	21, // 19: leasefs.ForwardResponse.collect:type_name -> leasefs.CollectionResponse
+	4,  // 20: leasefs.FeedAcknowledgements.items:type_name -> leasefs.FeedAcknowledgement
+	10, // 21: leasefs.FeedAcknowledgement.requester:type_name -> leasefs.Requester
+	0,  // 22: leasefs.PrepareResult.vote:type_name -> leasefs.PrepareResult.Vote
+	22, // 23: leasefs.PrepareResult.directory:type_name -> leasefs.Inode
+	18, // 24: leasefs.FindHeldDirectoriesRequest.excluded:type_name -> leasefs.LeaseHolder
+	23, // 25: leasefs.HeldDirectories.refusal:type_name -> leasefs.Refusal
+	24, // 26: leasefs.ReadEntriesRequest.keys:type_name -> leasefs.Key
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_forward_proto_init() }

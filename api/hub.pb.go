@@ -1568,6 +1568,7 @@ func (x *LeaseRef) GetFence() uint64 {
 type HeartbeatRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shards        []*ShardHeartbeat      `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	Wait          int64                  `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"` // for the slowest shard; 0 means one second
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1609,6 +1610,13 @@ func (x *HeartbeatRequest) GetShards() []*ShardHeartbeat {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetWait() int64 {
+	if x != nil {
+		return x.Wait
+	}
+	return 0
+}
+
 type ShardHeartbeat struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1620,8 +1628,10 @@ type ShardHeartbeat struct {
 	HasOpenFiles    bool        `protobuf:"varint,4,opt,name=has_open_files,json=hasOpenFiles,proto3" json:"has_open_files,omitempty"`
 	OpenFiles       []*OpenFile `protobuf:"bytes,5,rep,name=open_files,json=openFiles,proto3" json:"open_files,omitempty"`
 	ClosedFiles     []*Key      `protobuf:"bytes,6,rep,name=closed_files,json=closedFiles,proto3" json:"closed_files,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The office's renewals have been late, so it counts as unreachable only after this much more silence.
+	ExtraTimeout  int64 `protobuf:"varint,7,opt,name=extra_timeout,json=extraTimeout,proto3" json:"extra_timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardHeartbeat) Reset() {
@@ -1694,6 +1704,13 @@ func (x *ShardHeartbeat) GetClosedFiles() []*Key {
 		return x.ClosedFiles
 	}
 	return nil
+}
+
+func (x *ShardHeartbeat) GetExtraTimeout() int64 {
+	if x != nil {
+		return x.ExtraTimeout
+	}
+	return 0
 }
 
 type OpenFile struct {
@@ -5099,9 +5116,10 @@ const file_hub_proto_rawDesc = "" +
 	"\x06leases\x18\x01 \x03(\v2\x0e.leasefs.GrantR\x06leases\"@\n" +
 	"\bLeaseRef\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
-	"\x05fence\x18\x02 \x01(\x04R\x05fence\"C\n" +
+	"\x05fence\x18\x02 \x01(\x04R\x05fence\"W\n" +
 	"\x10HeartbeatRequest\x12/\n" +
-	"\x06shards\x18\x01 \x03(\v2\x17.leasefs.ShardHeartbeatR\x06shards\"\xfb\x01\n" +
+	"\x06shards\x18\x01 \x03(\v2\x17.leasefs.ShardHeartbeatR\x06shards\x12\x12\n" +
+	"\x04wait\x18\x02 \x01(\x03R\x04wait\"\xa0\x02\n" +
 	"\x0eShardHeartbeat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +
@@ -5111,7 +5129,8 @@ const file_hub_proto_rawDesc = "" +
 	"\x0ehas_open_files\x18\x04 \x01(\bR\fhasOpenFiles\x120\n" +
 	"\n" +
 	"open_files\x18\x05 \x03(\v2\x11.leasefs.OpenFileR\topenFiles\x12/\n" +
-	"\fclosed_files\x18\x06 \x03(\v2\f.leasefs.KeyR\vclosedFiles\"j\n" +
+	"\fclosed_files\x18\x06 \x03(\v2\f.leasefs.KeyR\vclosedFiles\x12#\n" +
+	"\rextra_timeout\x18\a \x01(\x03R\fextraTimeout\"j\n" +
 	"\bOpenFile\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12!\n" +
 	"\x04user\x18\x02 \x01(\v2\r.leasefs.UserR\x04user\x12\x1b\n" +

@@ -15,8 +15,6 @@ const (
 	// requestTimeout outlasts an election and a lapse of freshness.
 	requestTimeout   = 10 * time.Second
 	directoryTimeout = 30 * time.Second
-	// heartbeatTimeout is the longest that one shard delays the renewals of the others.
-	heartbeatTimeout = time.Second
 	pathTimeout      = 5 * time.Second
 
 	maxWait      = time.Minute
@@ -45,7 +43,7 @@ func (n *Node) dispatchRequest(requester *api.Requester, request *api.HubRequest
 			ShardCount: n.config.ShardCount, LeaseTerm: int64(n.config.LeaseTerm), RegrantWait: int64(lease.ComputeRegrantWait(n.config.LeaseTerm)),
 		}}, nil
 	case *api.HubRequest_Heartbeat:
-		return &api.HubResponse{Heartbeat: n.renewSessions(requester, body.Heartbeat)}, nil
+		return &api.HubResponse{Heartbeat: n.renewals.renewSessions(requester, body.Heartbeat)}, nil
 	case *api.HubRequest_Follow:
 		return &api.HubResponse{Follow: n.relay.Follow(requester, body.Follow)}, nil
 	case *api.HubRequest_List:
@@ -100,20 +98,4 @@ func (n *Node) dispatchRequest(requester *api.Requester, request *api.HubRequest
 	}
 	response, err := n.router.Call(newForward(group, requester, request), timeout)
 	return response.Response, err
-}
-
-func (n *Node) renewSessions(requester *api.Requester, request *api.HeartbeatRequest) *api.HeartbeatResponse {
-	var parts []*api.ForwardRequest
-	for index, heartbeat := range request.Shards {
-		parts = append(parts, newForward(heartbeat.Shard, requester, &api.HubRequest{
-			Body: &api.HubRequest_Heartbeat{Heartbeat: &api.HeartbeatRequest{Shards: request.Shards[index : index+1]}},
-		}))
-	}
-	// A shard that fails is left out.
-	responses, _ := n.router.CallAll(parts, heartbeatTimeout)
-	merged := &api.HeartbeatResponse{}
-	for _, response := range responses {
-		merged.Shards = append(merged.Shards, response.GetResponse().GetHeartbeat().GetShards()...)
-	}
-	return merged
 }

@@ -65,6 +65,7 @@ type Node struct {
 	host           *multiraft.Host
 	router         *router.Router
 	relay          *relay.Relay
+	renewals       *renewalBatcher
 	shards         []*shard.Shard
 	archivers      []*archive.Archiver // by group; nil without Config.Objects
 	tasks          *taskTracker
@@ -91,6 +92,7 @@ func NewNode(config Config) (*Node, error) {
 		Forwarder: config.Forwarder, ServeLocal: n.serveGroup,
 	})
 	n.relay = relay.New(n.tasks, n.router, config.ShardCount)
+	n.renewals = &renewalBatcher{scheduler: n.tasks, router: n.router, shardCount: config.ShardCount}
 	n.createArchivers()
 	var machines []multiraft.StateMachine
 	for index := range config.ShardCount {

@@ -241,6 +241,7 @@ func (v *validator) checkFilter(filter proto.Message) {
 
 func (v *validator) checkHeartbeat(request *api.HeartbeatRequest) {
 	v.checkCount("the number of shards", len(request.Shards), 0, int(v.shardCount))
+	v.checkWait(request.Wait)
 	for _, heartbeat := range request.Shards {
 		v.checkShard(heartbeat.Shard)
 		v.checkCount("the number of open_files", len(heartbeat.OpenFiles), 0, maxListItems)

@@ -56,6 +56,8 @@ func (fs *FileSystem) waitForHandOff(op *operation, shard *shard, cond sched.Con
 		return filesystem.ErrWouldBlock
 	}
 	op.isAwaitingHandOff = true
+	fs.countLockedWait(op, 1)
+	defer fs.countLockedWait(op, -1)
 	err := fs.waitUntil(op, shard, cond, func() bool {
 		return isDone() || op.MaxWait > 0 && fs.now()-op.start >= op.MaxWait || op.hasOtherWork
 	})
@@ -64,6 +66,14 @@ func (fs *FileSystem) waitForHandOff(op *operation, shard *shard, cond sched.Con
 		return filesystem.ErrPending
 	}
 	return err
+}
+
+func (fs *FileSystem) countLockedWait(op *operation, delta int) {
+	for _, call := range op.directoryCalls {
+		if fs.lockedWaitCounts[call.DirectoryID()] += delta; fs.lockedWaitCounts[call.DirectoryID()] == 0 {
+			delete(fs.lockedWaitCounts, call.DirectoryID())
+		}
+	}
 }
 
 // callOnce blocks on one request under the shard's lease session, which it closes if the hub no longer accepts it.

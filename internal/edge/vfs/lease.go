@@ -11,19 +11,20 @@ import (
 
 // leaseTable holds the office's leases and the work in progress on them.
 type leaseTable struct {
-	leases         *leaseclient.Table
-	acquisitions   map[namespace.Key]*acquisition
-	recalls        map[namespace.Key]*recall
-	nameLockCounts map[namespace.Key]int
-	walks          map[uint32]*treeWalk // by UID
-	acquireBursts  burstDetector
+	leases           *leaseclient.Table
+	acquisitions     map[namespace.Key]*acquisition
+	recalls          map[namespace.Key]*recall
+	nameLockCounts   map[namespace.Key]int
+	lockedWaitCounts map[string]int       // by directory ID: the calls that wait for a hand-off under its lock
+	walks            map[uint32]*treeWalk // by UID
+	acquireBursts    burstDetector
 }
 
 func (fs *FileSystem) loadLeases() {
 	leases, releases := leaseclient.Load(fs.primaryTerm, fs.now())
 	fs.leaseTable = leaseTable{
 		acquireBursts: burstDetector{maxGap: acquireBurstGap}, walks: map[uint32]*treeWalk{},
-		leases:       leases,
+		leases: leases, lockedWaitCounts: map[string]int{},
 		acquisitions: map[namespace.Key]*acquisition{}, recalls: map[namespace.Key]*recall{}, nameLockCounts: map[namespace.Key]int{},
 	}
 	if len(releases) > 0 {

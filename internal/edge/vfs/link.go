@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/core/lease"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/feed"
 	"leasefs/internal/edge/leaseclient"
@@ -19,6 +20,9 @@ const (
 	reconnectInterval = 250 * time.Millisecond
 	longPollWait      = 50 * time.Second
 	heartbeatTimeout  = 3 * time.Second
+	// A shard without a renewal for lateShardAge also gets heartbeats that wait for up to lateHeartbeatWait.
+	lateShardAge      = 2 * time.Second
+	lateHeartbeatWait = 10 * time.Second
 	// disconnectTimeout outlasts a hub election, so that a failover delays operations and refuses none.
 	disconnectTimeout = 5 * time.Second
 	// renewalRecordInterval is how often a renewal is written to disk, which also proves that the disk works.
@@ -55,6 +59,7 @@ type shard struct {
 	term           leaseclient.Term
 	contactTime    time.Duration // when the last renewal's response arrived, unless the shard was recovering
 	contactRunTime time.Duration // the same moment by replica.PrimaryTerm.ReadRunTime
+	contactTimeout lease.AdaptiveTimeout
 
 	*feed.Progress
 	outages provenance.Outages
@@ -109,9 +114,9 @@ func (fs *FileSystem) getShard(directoryID string) *shard {
 	return fs.shards[namespace.SelectShard(directoryID, uint32(len(fs.shards)))]
 }
 
-// isConnected reports whether operations should wait for the shard. Silence while this process was starved is no outage.
+// isConnected reports whether operations should wait for the shard. Silence while this process was starved, or after late renewals, is no outage.
 func (fs *FileSystem) isConnected(shard *shard) bool {
-	return fs.hasRecentContact(shard) || fs.primaryTerm.ReadRunTime()-shard.contactRunTime < disconnectTimeout
+	return fs.hasRecentContact(shard) || fs.primaryTerm.ReadRunTime()-shard.contactRunTime < disconnectTimeout+shard.contactTimeout.Extra()
 }
 
 func (fs *FileSystem) hasRecentContact(shard *shard) bool {
@@ -135,13 +140,15 @@ func (fs *FileSystem) closeLeaseSession(shard *shard) {
 func (fs *FileSystem) runHeartbeats() {
 	for !fs.isClosed {
 		interval := heartbeatInterval
-		var open []*shard
+		var open, late []*shard
 		for _, shard := range fs.shards {
 			if shard.term.Duration > 0 {
 				interval = min(interval, shard.term.Duration/4)
 			}
 			if fs.isOpen(shard) {
-				open = append(open, shard)
+				if open = append(open, shard); fs.now()-shard.contactTime > lateShardAge || shard.contactTimeout.Extra() > heartbeatTimeout {
+					late = append(late, shard)
+				}
 				continue
 			}
 			interval = min(interval, reconnectInterval)
@@ -154,7 +161,10 @@ func (fs *FileSystem) runHeartbeats() {
 			}
 		}
 		if isDiskHung := fs.isRecordingLease && fs.now()-fs.renewalRecordTime > diskTimeout; len(open) > 0 && !isDiskHung {
-			fs.spawn(func() { fs.sendHeartbeat(open) })
+			fs.spawn(func() { fs.sendHeartbeat(open, 0) })
+			if len(late) > 0 {
+				fs.spawn(func() { fs.sendHeartbeat(late, lateHeartbeatWait) })
+			}
 		}
 		fs.heartbeatDue.WaitTimeout(interval)
 	}
@@ -205,7 +215,7 @@ func (fs *FileSystem) openLeaseSession(shard *shard) {
 	fs.startConfirmations(shard)
 	fs.restartPolls(shard)
 	fs.changed.Broadcast()
-	fs.spawn(func() { fs.sendHeartbeat(fs.shards[shard.index : shard.index+1]) })
+	fs.spawn(func() { fs.sendHeartbeat(fs.shards[shard.index:shard.index+1], 0) })
 }
 
 func (fs *FileSystem) restartPolls(shard *shard) {
@@ -215,20 +225,21 @@ func (fs *FileSystem) restartPolls(shard *shard) {
 	fs.fillDue.Broadcast()
 }
 
-// sendHeartbeat blocks on one renewal of shards.
-func (fs *FileSystem) sendHeartbeat(shards []*shard) {
-	heartbeat := &api.HeartbeatRequest{}
+// sendHeartbeat blocks on one renewal of shards. wait is that of api.HeartbeatRequest.
+func (fs *FileSystem) sendHeartbeat(shards []*shard, wait time.Duration) {
+	heartbeat := &api.HeartbeatRequest{Wait: int64(wait)}
 	generations, serials := make([]uint64, len(fs.shards)), make([]uint64, len(fs.shards))
 	for _, shard := range shards {
 		if !fs.isOpen(shard) {
 			continue
 		}
 		generations[shard.index] = shard.generation
-		heartbeat.Shards = append(heartbeat.Shards, fs.newShardHeartbeat(shard))
+		part := fs.newShardHeartbeat(shard)
+		part.ExtraTimeout, heartbeat.Shards = int64(shard.contactTimeout.Extra()), append(heartbeat.Shards, part)
 		serials[shard.index] = shard.openFiles.serial
 	}
 	sendTime, standby := fs.now(), fs.primaryTerm.ReadStandbyClock()
-	response, err := fs.callAllShards(&api.HubRequest{Body: &api.HubRequest_Heartbeat{Heartbeat: heartbeat}}, heartbeatTimeout)
+	response, err := fs.callAllShards(&api.HubRequest{Body: &api.HubRequest_Heartbeat{Heartbeat: heartbeat}}, wait+heartbeatTimeout)
 	if err != nil {
 		return
 	}
@@ -258,6 +269,7 @@ func (fs *FileSystem) applyRenewal(shard *shard, renewal *api.ShardRenewal, send
 	if fs.now()-shard.contactTime > heartbeatTimeout {
 		fs.restartPolls(shard)
 	}
+	shard.contactTimeout.Observe(fs.now(), fs.now()-sendTime-lease.OrdinaryRenewalLatency)
 	fs.startConfirmations(shard)  // a partner that returns brings the commits that it made alone
 	if shard.term.Duration == 0 { // while a restored hub gave no term, other offices may have resent changes of this one's names
 		shard.requiredCursor = max(shard.requiredCursor, renewal.GetFeedPosition())

@@ -17,8 +17,8 @@ const (
 	// than the maxSaveSteps of any single save.
 	maxHandOffDelay = time.Second
 	maxSaveSteps    = 64
-	// maxRecallStall refuses a recall for which this office still cannot tell whether the name is in use.
-	// Operations of two offices can each hold the directory lock that the other's recall waits for.
+	// maxRecallStall refuses a recall for which this office still cannot tell whether the name is in use, if a call
+	// waits for another office under the directory's lock. Two offices can each hold the lock that the other's recall waits for.
 	maxRecallStall = 8 * time.Second
 	// recallTimeout abandons a recall that the hub has stopped repeating.
 	recallTimeout = 4 * time.Second
@@ -101,7 +101,7 @@ func (fs *FileSystem) handleRecall(ref leaseclient.Ref, running *recall) {
 			fs.surrenderLeases(ref)
 			return
 		}
-		if session := fs.findUserOfName(key); session != nil && fs.now()-start < maxHandOffDelay && fs.isBeingClosed(session) {
+		if session := fs.findUserOfName(key); session != nil && (session.isBeingReleased() || fs.now()-start < fs.getReleaseTimeout(session) && fs.isBeingClosed(session)) {
 			fs.changed.WaitTimeout(pollInterval)
 			continue
 		} else if session != nil {
@@ -111,7 +111,7 @@ func (fs *FileSystem) handleRecall(ref leaseclient.Ref, running *recall) {
 		delay, refusal := fs.computeHandOffDelay(key, start)
 		if delay <= 0 {
 			stallTime = fs.now()
-		} else if fs.now()-stallTime > maxRecallStall {
+		} else if fs.now()-stallTime > maxRecallStall && fs.lockedWaitCounts[key.DirectoryID] > 0 {
 			fs.answerRecall(ref, &api.AnswerRecallRequest{Refusal: refusal})
 			return
 		}
@@ -156,8 +156,18 @@ func (fs *FileSystem) computeHandOffDelay(key namespace.Key, recallTime time.Dur
 // release after close(2) has returned, and a refusal in between would be wrong.
 func (fs *FileSystem) isBeingClosed(open *editSession) bool {
 	return len(open.writers) > 0 && !slices.ContainsFunc(open.writers, func(writer *handle) bool {
-		return writer.flushTime == 0 || fs.now()-writer.flushTime > maxHandOffDelay
+		return writer.flushTime == 0 || fs.now()-writer.flushTime > fs.getReleaseTimeout(open)
 	})
+}
+
+// getReleaseTimeout returns how long after its flush a handle counts as still open through another descriptor.
+func (fs *FileSystem) getReleaseTimeout(open *editSession) time.Duration {
+	return maxHandOffDelay + fs.getShard(open.Key.DirectoryID).contactTimeout.Extra()
+}
+
+// isBeingReleased reports whether the release of each handle has begun, and waits for the disk or the second party.
+func (s *editSession) isBeingReleased() bool {
+	return len(s.writers) > 0 && !slices.ContainsFunc(s.writers, func(writer *handle) bool { return writer.node.releasingCount < len(writer.node.writers) })
 }
 
 // drainForHandOff hastens the commits of key and its companions, and reports whether key has none left.

@@ -153,6 +153,7 @@ func (r *Router) deliverRequest(request *api.ForwardRequest, timeout time.Durati
 		attempt := &api.ForwardRequest{
 			FormatVersion: api.FormatVersion, Group: request.Group, ShardCount: r.config.ShardCount,
 			Timeout: int64(timeout - elapsed), Elapsed: int64(elapsed), Requester: request.Requester, Body: request.Body,
+			FurtherHeartbeats: request.FurtherHeartbeats,
 		}
 		changeCount := route.changeCount
 		hasChanged := func() bool { return route.changeCount != changeCount }

@@ -35,15 +35,16 @@ type leader struct {
 	isClosed bool
 	closed   sched.Cond
 
-	epochs            map[string]uint64 // by office
-	sessions          map[lease.Holder]*leaseSession
-	sessionList       []*leaseSession // the same unexpired sessions, in a reproducible order
-	contentions       map[namespace.Key]*contention
-	recentHolders     recentHolders
-	isRestoreWaitOver bool
-	feed              feed
-	readers           map[readerKey]*reader
-	readerList        []*reader
+	epochs              map[string]uint64 // by office
+	sessions            map[lease.Holder]*leaseSession
+	sessionList         []*leaseSession       // the same unexpired sessions, in a reproducible order
+	confirmationTimeout lease.AdaptiveTimeout // follows the time that the quorum takes to confirm a heartbeat
+	contentions         map[namespace.Key]*contention
+	recentHolders       recentHolders
+	isRestoreWaitOver   bool
+	feed                feed
+	readers             map[readerKey]*reader
+	readerList          []*reader
 
 	prepared        map[string]*preparedTransaction // by transaction ID
 	coordinating    map[string]bool                 // the transactions that a call may still commit

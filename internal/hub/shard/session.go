@@ -16,10 +16,11 @@ const unreachableTimeout = 3 * time.Second
 
 // leaseSession is an unexpired lease session.
 type leaseSession struct {
-	holder      lease.Holder
-	record      *api.SessionRecord
-	timer       lease.Timer
-	contactTime time.Duration
+	holder       lease.Holder
+	record       *api.SessionRecord
+	timer        lease.Timer
+	contactTime  time.Duration
+	extraTimeout time.Duration // the larger of the office's and the leader's, at the last heartbeat
 	resendProgress
 
 	openFiles       map[namespace.Key]*api.OpenFile
@@ -31,7 +32,7 @@ type leaseSession struct {
 }
 
 func (s *leaseSession) isReachable(now time.Duration) bool {
-	return now-s.contactTime < unreachableTimeout
+	return now-s.contactTime < unreachableTimeout+s.extraTimeout
 }
 
 // maxOpenFiles bounds the list of one lease session.
@@ -166,39 +167,4 @@ func (c *call) openSession(request *api.OpenSessionRequest) (*api.OpenSessionRes
 		}
 		response.MayReclaim, response.ArchivedPosition = view.MayReclaim(c.holder, request.PreviousGeneration), view.GetArchivedPosition(c.holder.Office)
 	})
-}
-
-func (c *call) renewSession(request *api.ShardHeartbeat) (*api.HeartbeatResponse, *api.HubError) {
-	if err := c.confirmLeadership(); err != nil {
-		return nil, err
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	session, err := c.getGenerationLocked(request.Generation)
-	if err == nil && !session.timer.Renew(c.Scheduler.Now(), c.regrantWait) {
-		sched.RunUnlocked(&c.mutex, func() {
-			_, err = c.executeCommand(&api.ShardCommand{
-				Body: &api.ShardCommand_Renew{Renew: &api.RenewCommand{Generation: request.Generation, RegrantWait: int64(c.regrantWait)}},
-			})
-		})
-		if err == nil {
-			session, err = c.getGenerationLocked(request.Generation)
-		}
-	}
-	if err == errRetry {
-		return nil, err
-	}
-	renewal := &api.ShardRenewal{Shard: c.Machine.Shard, Error: err}
-	if err == nil {
-		now, freshnessTerm := c.Scheduler.Now(), min(lease.MaxFreshnessTerm, c.LeaseTerm)
-		if renewal.AwaitedOffice = c.getAwaitedOfficeLocked(); renewal.AwaitedOffice != "" {
-			freshnessTerm = 0 // the shard may lack commits, so reads are labeled as possibly stale
-		}
-		session.contactTime = now
-		session.updateOpenFiles(request)
-		c.getReaderLocked(c.holder.Office, c.requester.Epoch).Grant(now, c.feed.position, freshnessTerm)
-		renewal.LeaseTerm, renewal.OpenFilesSerial = int64(c.LeaseTerm), session.openFilesSerial
-		renewal.FeedPosition, renewal.FreshnessTerm = c.feed.position, int64(freshnessTerm)
-	}
-	return &api.HeartbeatResponse{Shards: []*api.ShardRenewal{renewal}}, nil
 }

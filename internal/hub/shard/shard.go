@@ -127,7 +127,11 @@ func (s *Shard) Serve(request *api.ForwardRequest) *api.ForwardResponse {
 	case *api.ForwardRequest_CloseOffice:
 		err = c.closeOffice()
 	case *api.ForwardRequest_Request:
-		response.Response, err = c.serveRequest(body.Request)
+		if body.Request.GetHeartbeat() != nil {
+			response.Response, err = c.renewSessions(append([]*api.ForwardRequest{request}, request.FurtherHeartbeats...))
+		} else {
+			response.Response, err = c.serveRequest(body.Request)
+		}
 	case *api.ForwardRequest_Commit:
 		response.Response = &api.HubResponse{}
 		response.Response.Commit, err = c.commitLocally(body.Commit)
@@ -174,8 +178,6 @@ func (c *call) serveRequest(request *api.HubRequest) (response *api.HubResponse,
 	switch body := request.Body.(type) {
 	case *api.HubRequest_OpenSession:
 		response.OpenSession, err = c.openSession(body.OpenSession)
-	case *api.HubRequest_Heartbeat:
-		response.Heartbeat, err = c.renewSession(body.Heartbeat.Shards[0])
 	case *api.HubRequest_Acquire:
 		response.Acquire, err = c.acquireLeases(body.Acquire)
 	case *api.HubRequest_Release:
