@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/core/lease"
 	"leasefs/internal/core/sched"
 	"leasefs/internal/edge/replica"
 )
@@ -17,6 +18,8 @@ const (
 	heartbeatInterval = 200 * time.Millisecond
 	silenceTimeout    = 500 * time.Millisecond // then the standby asks the primary whether it still sends
 	partnerTimeout    = 900 * time.Millisecond
+	// ordinaryLatency exceeds that of a call without an fsync between two unloaded machines.
+	ordinaryLatency = 100 * time.Millisecond
 
 	// These replace the first two after idleDelay without a write-open or a save; see journal/idle-filer.md.
 	// idleHeartbeatInterval is below silenceTimeout, which a standby of an older version always applies.
@@ -44,8 +47,10 @@ type partnerView struct {
 	// verifiedProcessID names a process of the partner that ran before the registry last found this machine
 	// in sync. A takeover since then would show in that process's rank, whatever happened to its disk before.
 	verifiedProcessID uint64
-	rejoinTime        time.Duration
-	rejoinDelay       time.Duration
+	// timeout follows the lateness of the partner's responses, or on a standby that of its requests.
+	timeout     lease.AdaptiveTimeout
+	rejoinTime  time.Duration
+	rejoinDelay time.Duration
 }
 
 func (m *Machine) getStartupDelayLocked() time.Duration {
@@ -94,6 +99,7 @@ func (m *Machine) callPartnerLocked(request *api.PairRequest, timeout time.Durat
 	if request.FormatVersion = formatVersion; request.GetBody() != nil {
 		request.FormatVersion = streamVersion
 	}
+	startTime := m.now()
 	err = m.retryWhileStarvedLocked(timeout, func(timeout time.Duration) (err error) {
 		sched.RunUnlocked(&m.mutex, func() { response, err = m.config.Peer.Call(request, timeout) })
 		return err
@@ -109,6 +115,9 @@ func (m *Machine) callPartnerLocked(request *api.PairRequest, timeout time.Durat
 	}
 	m.partner.clock = m.decodePartnerClock(response)
 	m.partner.clockTime = m.now()
+	if !request.GetAppend().GetWaitForSync() && request.GetCopy() == nil {
+		m.partner.timeout.Observe(m.now(), m.now()-startTime-ordinaryLatency)
+	}
 	return response, nil
 }
 

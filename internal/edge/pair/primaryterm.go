@@ -121,7 +121,7 @@ func (t *PrimaryTerm) updateModeLocked() {
 		return
 	}
 	m.logger.Info("changed mode", "mode", mode.String(), "epoch", t.epoch)
-	t.mode, t.lastMode, t.quorumDeadline = mode, t.mode, m.readRunTimeLocked()+quorumTimeout
+	t.mode, t.lastMode, t.quorumDeadline = mode, t.mode, m.readRunTimeLocked()+quorumTimeout+m.partner.timeout.Extra()
 }
 
 // advanceDurableLocked follows every fsync on this machine, the standby or the hub.

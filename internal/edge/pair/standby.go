@@ -69,6 +69,7 @@ func (m *Machine) handleLocked(request *api.PairRequest) error {
 	if f.isIdle && !request.GetIsIdle() {
 		m.roleChanged.Broadcast()
 	}
+	m.partner.timeout.Observe(m.now(), m.now()-f.computeProbeTime())
 	f.contactTime, f.isIdle = m.now(), request.GetIsIdle()
 	switch {
 	case request.GetCopy() != nil:

@@ -72,8 +72,13 @@ func (t *PrimaryTerm) ReadRunTime() time.Duration {
 }
 
 // retryWhileStarvedLocked repeats an idempotent, blocking call that may have failed because of this process's
-// starvation, until timeout has passed on the run clock. attempt gets a timeout on the machine's clock.
+// starvation or the partner's lateness, until timeout has passed on the run clock. attempt gets a timeout on the machine's clock.
 func (m *Machine) retryWhileStarvedLocked(timeout time.Duration, attempt func(timeout time.Duration) error) error {
+	extraTimeout := m.partner.timeout.Extra()
+	if m.isOnlyPartnerStarvedLocked() && !m.hub.isUnreachable {
+		extraTimeout = 0 // the hub is the faster second party
+	}
+	timeout += extraTimeout
 	startTime, runDeadline := m.now(), m.readRunTimeLocked()+timeout
 	for remaining := timeout; ; {
 		err := attempt(remaining * m.runClock.getSlowdown())
@@ -82,7 +87,7 @@ func (m *Machine) retryWhileStarvedLocked(timeout time.Duration, attempt func(ti
 		}
 		remaining = runDeadline - m.readRunTimeLocked()
 		lostTime := m.now() - startTime - (timeout - remaining)
-		if lostTime <= maxTickDelay && !m.runClock.isStarved() || remaining < starvedRetryDelay || !m.sleepLocked(starvedRetryDelay) {
+		if max(lostTime, extraTimeout) <= maxTickDelay && !m.runClock.isStarved() || remaining < starvedRetryDelay || !m.sleepLocked(starvedRetryDelay) {
 			return err
 		}
 	}
@@ -111,6 +116,10 @@ func (m *Machine) isHandingOverLocked() bool {
 
 // isHubFasterThanPartnerLocked reports whether a healthy primary that writes through should leave a starved partner out.
 func (m *Machine) isHubFasterThanPartnerLocked() bool {
-	return m.primaryTerm.mode == replica.ModeWriteThrough && m.partner.member.GetLateTickCount() >= minSlowTickCount &&
+	return m.primaryTerm.mode == replica.ModeWriteThrough && m.isOnlyPartnerStarvedLocked()
+}
+
+func (m *Machine) isOnlyPartnerStarvedLocked() bool {
+	return m.partner.member.GetLateTickCount() >= minSlowTickCount &&
 		bits.OnesCount32(m.runClock.lateTicks) <= maxHealthyTickCount
 }

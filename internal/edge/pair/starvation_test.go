@@ -91,3 +91,23 @@ func TestStarvedPrimaryStillDetectsDeadStandby(t *testing.T) {
 		require.Less(t, o.measure(func() { a.waitForMode(replica.ModeWriteThrough) }), 30*time.Second)
 	})
 }
+
+func TestPairWhoseCallsQueueKeepsItsRolesAndFailsNothing(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		setDelay := func(delay time.Duration) {
+			for _, link := range o.listLinks(a.name, b.name) {
+				link.Delay = delay
+			}
+		}
+		o.cutWAN()
+		firstStream := a.stream
+		for delay := 100 * time.Millisecond; delay < 1500*time.Millisecond; delay += delay + delay/3 {
+			setDelay(delay)
+			require.NoError(t, a.openAndSave(delay.String()))
+		}
+		setDelay(lanDelay)
+		o.sleep(20 * time.Second)
+		require.Same(t, firstStream, a.stream)
+		require.Zero(t, a.Machine.partner.timeout.Extra()+b.Machine.partner.timeout.Extra())
+	})
+}

@@ -1,0 +1,56 @@
+package hub
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/api"
+)
+
+func TestHeartbeatsOfManyOfficesShareForwardedRequests(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		const officeCount, period = 120, 5 * time.Second
+		for index := range officeCount {
+			c.addOffice(fmt.Sprint("office", index))
+			c.world.Sleep(7 * time.Millisecond)
+		}
+		requireRenewals := func() {
+			c.world.Sleep(period)
+			for _, o := range c.offices {
+				for _, validUntil := range o.validUntil {
+					require.Greater(t, validUntil-o.process.Now(), testTerm-2*time.Second, o.name)
+				}
+			}
+		}
+		forwardCount := 0
+		c.interceptForward = func(_ *testNode, request *api.ForwardRequest, isResponse bool) {
+			if !isResponse && request.GetRequest().GetHeartbeat() != nil {
+				forwardCount++
+			}
+		}
+		requireRenewals()
+		require.LessOrEqual(t, forwardCount, (len(c.nodes)-1)*testShardCount*int(period/renewalRoundInterval+1))
+
+		// A leader of the previous release ignores the field.
+		c.interceptForward = func(_ *testNode, request *api.ForwardRequest, _ bool) { request.FurtherHeartbeats = nil }
+		requireRenewals()
+	})
+}
+
+func TestSlowShardRenewsOnlyAHeartbeatThatWaits(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		leeds := c.addOffice("leeds")
+		c.interceptForward = func(_ *testNode, _ *api.ForwardRequest, isResponse bool) {
+			if isResponse {
+				c.world.Sleep(3 * time.Second)
+			}
+		}
+		request := leeds.newHeartbeat()
+		require.Less(t, len(leeds.mustCall(request).GetHeartbeat().GetShards()), testShardCount)
+		request.GetHeartbeat().Wait = int64(10 * time.Second)
+		require.Len(t, leeds.mustCall(request).GetHeartbeat().GetShards(), testShardCount)
+	})
+}
