@@ -13,7 +13,8 @@ import (
 	"leasefs/internal/storage/kv/pebblekv"
 )
 
-// filerStore is a filer's kv.Store: a write buffer, the log, and Pebble.
+// filerStore is a filer's kv.Store: a write buffer, the log, a buffer of the logged records, and Pebble.
+// Most records are replaced or deleted before a log file is full, so Pebble never gets them.
 type filerStore struct {
 	*bufferedkv.Store
 	database *pebblekv.Store
@@ -29,13 +30,15 @@ func (s filerStore) evictCaches() {
 
 func (e *edge) openStore() (filerStore, error) {
 	var log *logkv.Store
+	var logged *bufferedkv.Store
 	database, err := e.openMetadata(func(directory string, logger *slog.Logger) (*pebblekv.Store, error) {
 		database, err := pebblekv.Open(directory, logger)
 		if err != nil {
 			return nil, err
 		}
+		logged = bufferedkv.NewUncached(database)
 		log, err = logkv.Open(logkv.Config{
-			FS: vfs.Default, Directory: filepath.Join(directory, "log"), Base: database, Logger: logger,
+			FS: vfs.Default, Directory: filepath.Join(directory, "log"), Base: logged, Logger: logger,
 			Fail: func(err error) {
 				logger.Error("the log has failed", "error", err)
 				os.Exit(1)
@@ -49,6 +52,7 @@ func (e *edge) openStore() (filerStore, error) {
 	if err != nil {
 		return filerStore{}, err
 	}
+	e.undo.push(logged.Close)
 	e.undo.push(log.Close)
 	store := filerStore{bufferedkv.New(log), database}
 	e.undo.push(store.Close)

@@ -24,7 +24,8 @@ const (
 
 // Store implements kv.Store.
 type Store struct {
-	base kv.Store
+	base       kv.Store
+	isUncached bool
 	// flushMutex orders the batches of base.
 	flushMutex sync.Mutex
 	readers    sync.WaitGroup // of base
@@ -42,6 +43,13 @@ type Store struct {
 // New returns a Store that is the only writer of base.
 func New(base kv.Store) *Store {
 	return &Store{base: base, pending: newLayer(), flushing: newLayer(), recent: newGeneration(), older: newGeneration(), loads: map[string]*int{}}
+}
+
+// NewUncached is New for a Store that keeps only the writes since the last Sync in memory.
+func NewUncached(base kv.Store) *Store {
+	store := New(base)
+	store.isUncached = true
+	return store
 }
 
 // Close passes the buffered writes to the underlying store and waits for its readers. Later reads find nothing.
@@ -96,7 +104,7 @@ func (s *Store) Get(key string) ([]byte, bool) {
 }
 
 func (s *Store) cacheLocked(cached row) {
-	if strings.HasPrefix(cached.key, kv.PayloadPrefix) {
+	if s.isUncached || strings.HasPrefix(cached.key, kv.PayloadPrefix) {
 		return
 	}
 	if s.recent.put(cached); s.recent.byteCount > generationBytes {

@@ -13,6 +13,7 @@ import (
 const (
 	defaultFileBytes       = 8 << 20
 	maxRetainedBufferBytes = 4 << 20
+	fillBytes              = 64 << 10
 	maxSpareCount          = 4
 	// The full files may take twice the size of their payloads plus maxSurplusFileCount files before one is compacted.
 	maxSurplusFileCount = 8
@@ -31,7 +32,6 @@ func (s *Store) openFile(number uint64) vfs.File {
 }
 
 // addSpare gives the next number to the unused file recycledNumber, or to a new file if that is 0.
-// An fdatasync of a recycled file changes no metadata, so it does not wait for the file system's journal.
 func (s *Store) addSpare(recycledNumber uint64) {
 	s.spareMutex.Lock()
 	defer s.spareMutex.Unlock()
@@ -39,13 +39,24 @@ func (s *Store) addSpare(recycledNumber uint64) {
 		s.check("recycle a file", s.config.FS.Rename(s.formatPath(recycledNumber), s.formatPath(s.lastNumber)))
 	} else {
 		file := s.openFile(s.lastNumber)
-		_ = file.Preallocate(0, int64(s.config.FileBytes)) // affects only speed
+		s.fillWithZeros(file)
 		s.check("close a file", file.Close())
 	}
 	s.check("fsync the directory", s.directory.Sync())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.spares = append(s.spares, s.lastNumber)
+}
+
+// fillWithZeros spares each later fdatasync of file a change of its metadata, which fallocate(2) does not.
+func (s *Store) fillWithZeros(file vfs.File) {
+	zeros := make([]byte, min(s.config.FileBytes, fillBytes))
+	for offset := 0; offset < int(s.config.FileBytes); offset += len(zeros) {
+		if _, err := file.WriteAt(zeros, int64(offset)); err != nil {
+			break // the disk may have room again when an entry needs it
+		}
+	}
+	s.check("fsync a new file", file.Sync())
 }
 
 func (s *Store) countSpares() int {
@@ -63,6 +74,7 @@ func (s *Store) rotateLocked() {
 	defer s.mutex.Unlock()
 	s.next.FileNumber, s.next.Offset, s.spares = s.spares[0], 0, s.spares[1:]
 	s.active, s.liveBytes[s.next.FileNumber] = s.openFile(s.next.FileNumber), 0
+	s.hasRotated.Store(true)
 	s.wakeCleanerLocked()
 }
 
@@ -84,7 +96,7 @@ func (s *Store) cleanFiles() {
 	isUnreadable := map[uint64]bool{}
 	for {
 		unusedNumbers, sparsestNumber := s.selectFiles(isUnreadable)
-		if len(unusedNumbers) > 0 {
+		if s.hasRotated.Swap(false) || len(unusedNumbers) > 0 { // the first bounds the replay after a crash
 			s.config.Base.Sync()
 		}
 		for _, number := range unusedNumbers {

@@ -1,7 +1,7 @@
-// Package logkv is a filer's write-ahead log. One append and one fdatasync, to a preallocated or recycled
+// Package logkv is a filer's write-ahead log. One append and one fdatasync, to a zero-filled or recycled
 // file, make a batch of records durable together with the bytes of small saves.
 //
-// Records then go to the underlying store, which is fsynced only before a log file is recycled. The values of
+// Records then go to the underlying store, which is fsynced only when a log file is full or is recycled. The values of
 // kv.PayloadPrefix keys stay in the log, and the underlying store has their locations.
 //
 // Invariants: the underlying store gets a batch only when the log has fsynced it, and stores the log's position
@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,10 +33,11 @@ type Config struct {
 
 // Store implements kv.Store, except that Apply waits for the disk. Package bufferedkv gathers its batches.
 type Store struct {
-	config    Config
-	directory vfs.File
-	cleanDue  chan struct{}
-	cleaner   sync.WaitGroup
+	config     Config
+	directory  vfs.File
+	cleanDue   chan struct{}
+	cleaner    sync.WaitGroup
+	hasRotated atomic.Bool // since the cleaner last fsynced the underlying store
 
 	// writeMutex serializes appends, and guards the fields up to mutex.
 	writeMutex sync.Mutex
