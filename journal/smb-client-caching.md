@@ -103,6 +103,17 @@ that is always open somewhere unreadable for a render farm. So only write-opens 
 
 `TestOpenAfterAReconnectReadsTheLatestCommit` has ten cases. Eight fail at a0a6348. The other two check that an unchanged or closed file keeps its number.
 
+Reading 200 small files took 14, 19 and 20 ms a file with the records, and 15, 19 and 31 ms without, in alternating runs on a busy machine. The cost is below that noise.
+
+## Linux 6.12 reads zeros
+
+I ran the same tests with a guest of Linux 6.12.124. The reconnect tests passed, but two older cases read `new` and two zero bytes for `newer`. Since its move to netfs, the client
+fills all bytes beyond a `zero_point` locally. It raises that point for a new inode and when it invalidates its pages, but not when an open's reply brings a larger size.
+On any server that leaves a window between a lookup and the open. Here a write-open that waits for another office's upload spans that window, and so read zeros for the added bytes every time.
+
+Samba repeats such an open, so the file now gets a new inode number before the repetition, unless the connection is known not to be Linux's. The case `write-open-brings-a-longer-version`
+failed with 6.12 before that. The two older cases **still fail with 6.12**: the client has the old version open, asks that handle for the size, and its lease keeps the number from changing.
+
 ## The write marker
 
 `BenchmarkFirstWrite`, in the same three runs: a save's first write takes 2.3 to 3.2 ms in an existing file and 1.3 to 1.6 ms in a new one, whose marker is stored at its

@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasefs/internal/dev/devcluster"
+	"leasefs/internal/node/config"
 	"leasefs/test/harness"
 )
 
@@ -163,6 +165,24 @@ func TestLinuxClientCaching(t *testing.T) {
 			text := fmt.Sprint("version ", version)
 			c.writeSharedFile(c.getDocumentPath(1), text)
 			require.Equal(t, text, c.RunScript("cat <>project/plan.dwg"))
+		}
+	})
+
+	// The open is the first request that shows the larger size. Linux 6.12 reads the added bytes only into a new inode.
+	runCase("write-open-brings-a-longer-version", "old", func(t *testing.T, c cachingClient) {
+		require.Equal(t, "old", c.RunScript("cat project/plan.dwg"))
+		harness.WaitUntil(t, "the client has closed the document", func() bool { return !c.hasDocumentHandle() })
+		inodeNumber := c.RunScript("stat -c %i project/plan.dwg")
+		setRate := func(rate config.Rate) {
+			c.Send(devcluster.Request{Action: devcluster.ActionLink, Target: "office1", Link: devcluster.LinkChange{Rate: &rate}})
+		}
+		setRate(1_000_000)
+		defer setRate(1_000_000_000)
+		c.writeSharedFile(c.getDocumentPath(1), generateContent("longer", 1<<20)+"end")
+		sizeAndEnd := c.RunScript("stat -c %s project/plan.dwg; tail -c 3 <>project/plan.dwg")
+		require.True(t, strings.HasSuffix(sizeAndEnd, "\nend"), "%q", sizeAndEnd)
+		if strings.HasPrefix(sizeAndEnd, "3\n") { // a slow guest may start after the upload
+			require.NotEqual(t, inodeNumber, c.RunScript("stat -c %i project/plan.dwg"))
 		}
 	})
 

@@ -52,4 +52,6 @@ type CacheRecorder interface {
 	// the file, the file gets another inode number and the error is ErrStale. If other handles prevent that,
 	// a write-open by the cache's user gets a *BusyError.
 	CheckDetachedCaches(handle HandleID) error
+	// RenumberClosedFile gives the file of node another inode number, and reports false if a handle prevents that.
+	RenumberClosedFile(node NodeID) bool
 }

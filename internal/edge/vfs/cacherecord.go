@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -130,10 +131,7 @@ func (fs *FileSystem) CheckDetachedCaches(id filesystem.HandleID) error {
 		if len(outdated) == 0 {
 			return nil
 		}
-		// Samba has the share modes and leases of other handles under the present number.
-		if file.handleCount == 1 && fs.claimsByNumber[file.getInodeNumber()] == nil && len(fs.fileGenerations) < maxFileGenerations {
-			fs.renumberFile(file.inode.GetFileId())
-			file.generation = fs.fileGenerations[file.inode.GetFileId()]
+		if fs.renumberNode(file, 1) {
 			return filesystem.ErrStale
 		}
 		isAttached := slices.ContainsFunc(fs.knowledge.clientHandles[open.path], func(other *handle) bool { return other.cachedReads != nil })
@@ -142,4 +140,26 @@ func (fs *FileSystem) CheckDetachedCaches(id filesystem.HandleID) error {
 		}
 		return nil
 	})
+}
+
+// RenumberClosedFile implements filesystem.CacheRecorder.
+func (fs *FileSystem) RenumberClosedFile(id filesystem.NodeID) (isRenumbered bool) {
+	_ = fs.run(filesystem.Caller{}, func(*operation) error { // fails only after the primary term
+		if file := fs.nodes[id]; file != nil && file.link != linkHistoric && file.handleCount == 0 {
+			isRenumbered = fs.renumberNode(cmp.Or(fs.linkedNodes[file.key], file), 0)
+		}
+		return nil
+	})
+	return isRenumbered
+}
+
+// renumberNode fails if file has more than ownHandleCount handles, whose share modes and leases Samba has under the present number.
+func (fs *FileSystem) renumberNode(file *node, ownHandleCount int) bool {
+	// The other half of the table is for inode claims.
+	if file.handleCount > ownHandleCount || fs.claimsByNumber[file.getInodeNumber()] != nil || len(fs.fileGenerations) >= maxFileGenerations/2 {
+		return false
+	}
+	fs.renumberFile(file.inode.GetFileId())
+	file.generation = fs.fileGenerations[file.inode.GetFileId()]
+	return true
 }

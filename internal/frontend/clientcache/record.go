@@ -62,8 +62,16 @@ func (f *File) waitForRecords() {
 }
 
 // NeedsFlush reports whether the client may keep its cache across a reconnect, so that RecordClose must see the close.
-func (f *File) NeedsFlush() bool {
-	return f != nil && (f.connection.retainsCaches.Load() || !f.connection.hasRecordedHandle.Load())
+func (f *File) NeedsFlush() bool { return f != nil && f.connection.mayRetainCaches() }
+
+func (c *connection) mayRetainCaches() bool {
+	return c.retainsCaches.Load() || !c.hasRecordedHandle.Load()
+}
+
+// RenumberForClient is CacheRecorder.RenumberClosedFile, unless the client is known not to be Linux's.
+func (b *Breaker) RenumberForClient(client filesystem.ClientID, node filesystem.NodeID) bool {
+	known, isKnown := b.connections.Get(client)
+	return (!isKnown || known.mayRetainCaches()) && b.control.RenumberClosedFile(node)
 }
 
 // RecordSave follows an fsync, after which the client's cache has the new version.

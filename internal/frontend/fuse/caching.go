@@ -1,6 +1,8 @@
 package fuse
 
 import (
+	"errors"
+
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/frontend/clientcache"
 )
@@ -30,5 +32,14 @@ func (a *adapter) checkCaches(origin request, cached *clientcache.File) error {
 func (f *openFile) recordClose(origin request) {
 	if f.cached.NeedsFlush() && f.samba.IsOwnedBy(origin.threadID) {
 		f.cached.RecordClose(func() bool { return f.samba.IsCloseRequested(origin.threadID, origin.caller.UID) })
+	}
+}
+
+// prepareRepeatedOpen follows a write-open. If Samba repeats it, its client may get a longer version than it has looked up.
+// Linux 6.12 would then read zeros beyond the former size, unless the inode number differs too.
+func (a *adapter) prepareRepeatedOpen(origin request, err error) {
+	isRepeated := origin.isSamba && (errors.Is(err, filesystem.ErrStale) || errors.Is(err, filesystem.ErrPending))
+	if isRepeated && a.breaker.RenumberForClient(origin.caller.Client, origin.node) {
+		a.connection.InvalidateAttributes(uint64(origin.node))
 	}
 }

@@ -64,6 +64,7 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 	result, err := a.openAndInvalidate(origin, flags)
 	if flags.Write {
 		a.recordOpenResult(origin, "", err)
+		defer func() { a.prepareRepeatedOpen(origin, err) }()
 	}
 	if err != nil {
 		return a.convertError(origin, err)
