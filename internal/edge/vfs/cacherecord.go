@@ -121,11 +121,12 @@ func (fs *FileSystem) DetachCache(id filesystem.HandleID, cache filesystem.Cache
 
 // CheckDetachedCaches implements filesystem.CacheRecorder.
 func (fs *FileSystem) CheckDetachedCaches(id filesystem.HandleID) error {
-	return fs.runOnHandle(id, func(open *handle) error {
-		file := open.node
-		if fs.cacheRecords.recordsByID.Len() == 0 || file.link == linkHistoric {
+	return fs.run(filesystem.Caller{}, func(*operation) error {
+		open := fs.handles[id] // nil for a file that the adapter computes
+		if open == nil || fs.cacheRecords.recordsByID.Len() == 0 || open.node.link == linkHistoric {
 			return nil
 		}
+		file := open.node
 		outdated := slices.DeleteFunc(slices.Collect(maps.Keys(fs.cacheRecords.recordsByNumber[file.getInodeNumber()])),
 			func(record *cacheRecord) bool { return !record.hasMissedChange(file) })
 		if len(outdated) == 0 {
