@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
@@ -34,4 +36,19 @@ func (c *Catalog) KeepInMemory(key namespace.Key, entry *api.Entry, changeCount 
 func (c *Catalog) PreloadDirectory(directoryID string) {
 	c.IsListed(directoryID)
 	c.store.Get(knownPrefix + directoryID)
+}
+
+// PrepareListUnlisted returns a function that is Preload for the records that the next ListUnlisted reads.
+func (c *Catalog) PrepareListUnlisted() (preload func()) {
+	pending, startIndex, endIndex := slices.Clone(c.queue.pending), c.queue.nextIndex, c.queue.getExaminedEnd()
+	return func() {
+		c.IsListed(namespace.RootKey.DirectoryID)
+		c.IsListed(namespace.RootID)
+		for _, item := range pending {
+			c.IsListed(item.directoryID)
+		}
+		for index := startIndex; index < endIndex; index++ {
+			c.IsListed(c.queue.readItem(index))
+		}
+	}
 }

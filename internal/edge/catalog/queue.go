@@ -44,6 +44,15 @@ func loadDirectoryQueue(store replica.Store) directoryQueue {
 
 func formatItemKey(index uint64) string { return fmt.Sprintf("%s%016x", itemPrefix, index) }
 
+// readItem only reads the store.
+func (q *directoryQueue) readItem(index uint64) (directoryID string) {
+	record, _ := q.store.Get(formatItemKey(index))
+	return string(record.Value)
+}
+
+// getExaminedEnd returns the index before which the next listPending stops.
+func (q *directoryQueue) getExaminedEnd() uint64 { return min(q.length, q.nextIndex+maxExaminedItems) }
+
 // addDirectories appends those of directoryIDs that are not in the queue.
 func (q *directoryQueue) addDirectories(directoryIDs ...string) {
 	var records []replica.Record
@@ -77,14 +86,10 @@ func (q *directoryQueue) listPending(limit int, isDone func(directoryID string) 
 		q.drainUnordered()
 	}
 	q.pending = slices.DeleteFunc(q.pending, func(item queueItem) bool { return isDone(item.directoryID) })
-	if len(q.pending) < limit && q.nextIndex < q.length {
-		q.store.Scan(formatItemKey(q.nextIndex), formatItemKey(q.nextIndex+maxExaminedItems), func(record replica.Record) bool {
-			if directoryID := string(record.Value); !isDone(directoryID) {
-				q.pending = append(q.pending, queueItem{q.nextIndex, directoryID})
-			}
-			q.nextIndex++
-			return len(q.pending) < limit
-		})
+	for endIndex := q.getExaminedEnd(); len(q.pending) < limit && q.nextIndex < endIndex; q.nextIndex++ {
+		if directoryID := q.readItem(q.nextIndex); !isDone(directoryID) {
+			q.pending = append(q.pending, queueItem{q.nextIndex, directoryID})
+		}
 	}
 	headIndex := q.nextIndex
 	for _, item := range q.pending {

@@ -134,7 +134,7 @@ func findXattr(inode *api.Inode, name string) (index int, isFound bool) {
 // changeInode applies edit to a copy of a node's inode and stores the result under the name's lease.
 func (fs *FileSystem) changeInode(caller filesystem.Caller, id filesystem.NodeID, explicit access.Explicit, edit func(*api.Inode) error) error {
 	return fs.runChange(caller, func(op *operation) error {
-		changed, err := fs.getNode(id)
+		changed, err := fs.loadNode(id)
 		if err != nil {
 			return err
 		}

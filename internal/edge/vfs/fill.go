@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
+	"leasefs/internal/core/sched"
 )
 
 const (
@@ -47,6 +48,9 @@ func (fs *FileSystem) runCatalogFill() {
 		if len(fs.listings) > 0 || fs.catalog.CountListedEntries() >= entryLimit {
 			fs.fillDue.Wait()
 			continue
+		}
+		if sched.RunUnlocked(&fs.mutex, fs.catalog.PrepareListUnlisted()); fs.isClosed {
+			return
 		}
 		request := &api.ListRequest{EntryLimit: fs.computeFillEntries(fill)}
 		directoryIDs, hasMore := fs.catalog.ListUnlisted(min(int(request.GetEntryLimit())/entriesPerDirectory+1, maxFillDirectories))

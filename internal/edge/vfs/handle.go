@@ -33,6 +33,11 @@ func (h *handle) isWriter() bool { return h.user != nil }
 func (fs *FileSystem) runOnHandle(id filesystem.HandleID, call func(*handle) error) error {
 	return fs.run(filesystem.Caller{}, func(*operation) error {
 		if found := fs.handles[id]; found != nil {
+			if err := fs.preloadNode(found.node); err != nil {
+				return err
+			}
+		}
+		if found := fs.handles[id]; found != nil {
 			return call(found)
 		}
 		return filesystem.ErrBadHandle

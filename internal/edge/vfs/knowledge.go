@@ -132,8 +132,11 @@ func (fs *FileSystem) preloadKnowledge(op *operation, directory *node, name stri
 	return err
 }
 
-// preloadNodeKnowledge is preloadKnowledge for the name of a node, if it is a file.
+// preloadNodeKnowledge is preloadNode, and preloadKnowledge for the name of a file.
 func (fs *FileSystem) preloadNodeKnowledge(op *operation, id filesystem.NodeID) error {
+	if err := fs.preloadNode(fs.nodes[id]); err != nil {
+		return err
+	}
 	if opened := fs.nodes[id]; opened != nil && opened.link != linkHistoric && !isDirectory(opened.inode) {
 		return fs.preloadKnowledge(op, opened.parent, opened.key.Name)
 	}

@@ -179,7 +179,7 @@ func (fs *FileSystem) detectMove(op *operation, directory *node, movableUntil ti
 // GetAttributes implements filesystem.FileSystem.
 func (fs *FileSystem) GetAttributes(id filesystem.NodeID) (attributes filesystem.Attributes, err error) {
 	err = fs.run(filesystem.Caller{}, func(op *operation) error {
-		found, err := fs.getNode(id)
+		found, err := fs.loadNode(id)
 		if err != nil {
 			return err
 		}

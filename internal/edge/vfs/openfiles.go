@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"maps"
 	"slices"
 
 	"leasefs/api"
@@ -14,23 +15,27 @@ const maxOpenFileChanges = 4096
 // openFileReport keeps a shard's list of this office's open files current, with one update in flight.
 type openFileReport struct {
 	// files is the list that the shard has after update, under serial. It is nil if the shard needs a new list.
-	files  map[namespace.Key]*reportedFile
+	files  map[namespace.Key]*api.OpenFile
 	serial uint64
 	update *api.ShardHeartbeat // nil once the shard has acknowledged it
-	// isOutdated is set if the edit sessions may differ from files.
-	isOutdated bool
-	scanCount  uint64
+	// candidates has the names at which the edit sessions may differ from files: those that have changed, and
+	// closed or temporary ones, for which timers decide whether they count.
+	candidates map[namespace.Key]bool
 }
 
-type reportedFile struct {
-	*api.OpenFile
-	lastScan uint64 // the scanCount at which it was last in use
+// noteChange follows a change of the edit session on key.
+func (r *openFileReport) noteChange(key namespace.Key, hasSession bool) {
+	if hasSession && r.files != nil || r.files[key] != nil {
+		r.candidates[key] = true
+	} else {
+		delete(r.candidates, key)
+	}
 }
 
 // newShardHeartbeat repeats an update of the open files until the shard acknowledges it.
 func (fs *FileSystem) newShardHeartbeat(shard *shard) *api.ShardHeartbeat {
 	report := &shard.openFiles
-	if report.files == nil || report.update == nil && report.isOutdated {
+	if report.files == nil || report.update == nil && len(report.candidates) > 0 {
 		fs.updateOpenFiles(shard.index, report)
 	}
 	return &api.ShardHeartbeat{
@@ -42,49 +47,32 @@ func (fs *FileSystem) newShardHeartbeat(shard *shard) *api.ShardHeartbeat {
 func (fs *FileSystem) updateOpenFiles(shardIndex uint32, report *openFileReport) {
 	update := &api.ShardHeartbeat{HasOpenFiles: report.files == nil}
 	if update.HasOpenFiles {
-		report.files, report.serial = map[namespace.Key]*reportedFile{}, fs.scheduler.Uint64()>>1+1
+		report.files, report.candidates, report.serial = map[namespace.Key]*api.OpenFile{}, map[namespace.Key]bool{}, fs.scheduler.Uint64()>>1+1
+		for open := range fs.sessions.Select(editsession.EditedInShard(shardIndex)) {
+			report.candidates[open.Key] = true
+		}
 	}
-	report.isOutdated = false
-	report.scanCount++
-	for open := range fs.sessions.Select(editsession.EditedInShard(shardIndex)) {
-		if !fs.isInUse(open) {
+	for _, key := range slices.SortedFunc(maps.Keys(report.candidates), namespace.Key.Compare) {
+		open, reported := fs.getSession(key), report.files[key]
+		switch isInUse := open != nil && open.IsEdited() && fs.isInUse(open); {
+		case !isInUse && reported == nil, isInUse && reported.GetUser() == open.user && reported.GetOpenTime() == open.openTime:
+		case isInUse && len(update.OpenFiles) < maxOpenFileChanges:
+			report.files[key] = &api.OpenFile{Key: key.Encode(), User: open.user, OpenTime: open.openTime}
+			update.OpenFiles = append(update.OpenFiles, report.files[key])
+		case !isInUse && len(update.ClosedFiles) < maxOpenFileChanges:
+			delete(report.files, key)
+			update.ClosedFiles = append(update.ClosedFiles, key.Encode())
+		default:
 			continue
 		}
-		reported := report.files[open.Key]
-		if reported != nil {
-			reported.lastScan = report.scanCount
-		}
-		switch {
-		case reported != nil && reported.User == open.user && reported.OpenTime == open.openTime:
-		case len(update.OpenFiles) == maxOpenFileChanges:
-			report.isOutdated = true
-		default:
-			file := &api.OpenFile{Key: open.Key.Encode(), User: open.user, OpenTime: open.openTime}
-			report.files[open.Key], update.OpenFiles = &reportedFile{file, report.scanCount}, append(update.OpenFiles, file)
+		if open == nil || open.HasFileOpen() && !open.IsTemporary() {
+			delete(report.candidates, key)
 		}
 	}
-	update.ClosedFiles = report.removeClosedFiles()
 	if update.HasOpenFiles || len(update.OpenFiles)+len(update.ClosedFiles) > 0 {
 		report.update = update
 		report.serial++
 	}
-}
-
-// removeClosedFiles returns files that the last scan has not found.
-func (r *openFileReport) removeClosedFiles() (removed []*api.Key) {
-	var keys []namespace.Key
-	for key, reported := range r.files {
-		if reported.lastScan != r.scanCount {
-			keys = append(keys, key)
-		}
-	}
-	slices.SortFunc(keys, namespace.Key.Compare)
-	r.isOutdated = r.isOutdated || len(keys) > maxOpenFileChanges
-	for _, key := range keys[:min(len(keys), maxOpenFileChanges)] {
-		delete(r.files, key)
-		removed = append(removed, key.Encode())
-	}
-	return removed
 }
 
 // noteResponse takes the serial of a heartbeat, and the one that the shard has returned for it.

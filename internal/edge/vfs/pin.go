@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -13,6 +14,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/core/sched"
 	"leasefs/internal/edge/replica"
 )
 
@@ -41,13 +43,29 @@ type cachePinTable struct {
 	isOverLimit    bool
 	// The table is current when a walk has finished that started after the last change.
 	changeCount, walkedChangeCount uint64
+	reads                          []*directoryRead // in progress
+	hasDirectories                 atomic.Bool
+}
+
+// directoryRead is what the store had of a directory.
+type directoryRead struct {
+	directoryID string
+	entries     []*api.Entry    // in name order
+	pinnedKeys  []string        // of its records below pinnedFilePrefix
+	changedKeys []namespace.Key // by the feed, during the read
 }
 
 var _ filesystem.Pinner = (*FileSystem)(nil)
 
+// scanPrefix blocks. visit runs without the mutex.
+func (fs *FileSystem) scanPrefix(prefix string, visit func(replica.Record)) {
+	sched.RunUnlocked(&fs.mutex, func() { replica.ScanPrefix(fs.primaryTerm, prefix, visit) })
+}
+
+// loadCachePins blocks.
 func (fs *FileSystem) loadCachePins() (paths map[string]string) {
 	paths = map[string]string{}
-	replica.ScanPrefix(fs.primaryTerm, cachePinPrefix, func(record replica.Record) {
+	fs.scanPrefix(cachePinPrefix, func(record replica.Record) {
 		if path := replica.Decode[wrapperspb.BytesValue](record).GetValue(); len(path) > 0 {
 			paths[strings.TrimPrefix(record.Key, cachePinPrefix)] = string(path[1:])
 		}
@@ -90,8 +108,8 @@ func (fs *FileSystem) PinDirectory(caller filesystem.Caller, id filesystem.NodeI
 // checkPinLimits blocks. It stops at the limit, so pinning a huge tree fails quickly.
 func (fs *FileSystem) checkPinLimits(op *operation, rootIDs []string) error {
 	fileCount, totalBytes, limitBytes := 0, uint64(0), fs.config.Content.GetPinLimit()
-	_, err := fs.walkDirectories(op, rootIDs, func(_ string, entries []*api.Entry) error {
-		for _, entry := range entries {
+	_, err := fs.walkDirectories(op, rootIDs, func(read *directoryRead) error {
+		for _, entry := range read.entries {
 			if draft := newPinnedDraft(entry); draft != nil {
 				fileCount, totalBytes = fileCount+1, totalBytes+min(draft.GetSize(), limitBytes+1)
 			}
@@ -112,14 +130,12 @@ func (fs *FileSystem) UnpinDirectory(directoryID string) error {
 // ListPins implements filesystem.Pinner.
 func (fs *FileSystem) ListPins() (pins []filesystem.Pin, limitBytes uint64, err error) {
 	err = fs.run(filesystem.Caller{}, func(*operation) error {
-		table, paths := fs.cachePins, fs.loadCachePins()
+		paths, table := fs.loadCachePins(), &fs.cachePins
+		trees, isOverLimit, isOutdated := table.trees, table.isOverLimit, table.walkedChangeCount != table.changeCount
 		return fs.runUnlocked(func() error { // table.trees is replaced, never changed
 			for _, directoryID := range slices.Sorted(maps.Keys(paths)) {
-				pin := filesystem.Pin{
-					DirectoryID: directoryID, Path: paths[directoryID], IsOverLimit: table.isOverLimit,
-					IsListing: table.trees[directoryID] == nil || table.walkedChangeCount != table.changeCount,
-				}
-				for _, memberID := range table.trees[directoryID] {
+				pin := filesystem.Pin{DirectoryID: directoryID, Path: paths[directoryID], IsOverLimit: isOverLimit, IsListing: trees[directoryID] == nil || isOutdated}
+				for _, memberID := range trees[directoryID] {
 					fs.addPinProgress(&pin, memberID)
 				}
 				pins = append(pins, pin)
@@ -159,7 +175,7 @@ func getSubdirectoryID(entry *api.Entry) string {
 }
 
 // walkDirectories blocks. It visits each directory at or beneath rootIDs once, and returns their IDs.
-func (fs *FileSystem) walkDirectories(op *operation, rootIDs []string, visit func(directoryID string, entries []*api.Entry) error) ([]string, error) {
+func (fs *FileSystem) walkDirectories(op *operation, rootIDs []string, visit func(*directoryRead) error) ([]string, error) {
 	var queue []string
 	isQueued := map[string]bool{"": true}
 	enqueue := func(directoryID string) {
@@ -171,26 +187,57 @@ func (fs *FileSystem) walkDirectories(op *operation, rootIDs []string, visit fun
 		enqueue(rootID)
 	}
 	for index := 0; index < len(queue); index++ {
-		if !fs.catalog.IsListed(queue[index]) {
-			for _, directoryID := range queue[index:min(index+listingLookahead, len(queue))] {
+		var isListed bool
+		if sched.RunUnlocked(&fs.mutex, func() { isListed = fs.catalog.IsListed(queue[index]) }); !isListed {
+			following := queue[index:min(index+listingLookahead, len(queue))]
+			sched.RunUnlocked(&fs.mutex, func() {
+				for _, directoryID := range following {
+					fs.preloadDirectory(directoryID)
+				}
+			})
+			for _, directoryID := range following {
 				fs.startListing(directoryID)
 			}
 		}
 		if err := fs.loadDirectory(op, queue[index]); err != nil {
 			return nil, err
 		}
-		entries := fs.catalog.ListEntries(namespace.Key{DirectoryID: queue[index]}, math.MaxInt)
-		for _, entry := range entries {
-			enqueue(getSubdirectoryID(entry))
-		}
-		if err := visit(queue[index], entries); err != nil {
+		read, err := fs.readPinnableDirectory(queue[index])
+		if err != nil {
 			return nil, err
 		}
-		if fs.sleep(0); fs.isClosed { // lets users' calls in
-			return nil, filesystem.ErrClosed
+		for _, entry := range read.entries {
+			enqueue(getSubdirectoryID(entry))
+		}
+		if err := visit(read); err != nil {
+			return nil, err
 		}
 	}
 	return queue, nil
+}
+
+// readPinnableDirectory blocks. Its result includes what the feed has brought meanwhile.
+func (fs *FileSystem) readPinnableDirectory(directoryID string) (*directoryRead, error) {
+	table, read, start := &fs.cachePins, &directoryRead{directoryID: directoryID}, namespace.Key{DirectoryID: directoryID}
+	table.reads = append(table.reads, read)
+	err := fs.runUnlocked(func() error {
+		read.entries = fs.catalog.ListEntries(start, math.MaxInt)
+		replica.ScanPrefix(fs.primaryTerm, formatPinnedFileKey(start), func(record replica.Record) { read.pinnedKeys = append(read.pinnedKeys, record.Key) })
+		for _, entry := range read.entries {
+			fs.primaryTerm.Get(formatPinnedFileKey(namespace.DecodeKey(entry.GetKey())))
+		}
+		return nil
+	})
+	table.reads = slices.DeleteFunc(table.reads, func(other *directoryRead) bool { return other == read })
+	for _, key := range read.changedKeys {
+		index, isFound := slices.BinarySearchFunc(read.entries, key.Name, func(entry *api.Entry, name string) int { return strings.Compare(entry.GetKey().GetName(), name) })
+		if entry := fs.catalog.Get(key); entry != nil && isFound {
+			read.entries[index] = entry
+		} else if entry != nil {
+			read.entries = slices.Insert(read.entries, index, entry)
+		}
+	}
+	return read, err
 }
 
 // runCachePins walks the pinned directories at the start and after each change of their structure.
@@ -216,11 +263,12 @@ func (fs *FileSystem) reconcileCachePins() error {
 	directories, subdirectories := map[string]bool{}, map[namespace.Key]string{}
 	table.fileCount, table.isOverLimit = 0, false
 	for _, rootID := range slices.Sorted(maps.Keys(fs.loadCachePins())) {
-		tree, err := fs.walkDirectories(&operation{}, []string{rootID}, func(directoryID string, entries []*api.Entry) error {
-			if !directories[directoryID] {
+		tree, err := fs.walkDirectories(&operation{}, []string{rootID}, func(read *directoryRead) error {
+			if !directories[read.directoryID] {
 				// followPinnedChanges takes over each directory at once.
-				directories[directoryID], table.directories[directoryID] = true, true
-				fs.reconcilePinnedDirectory(directoryID, entries, subdirectories)
+				directories[read.directoryID], table.directories[read.directoryID] = true, true
+				table.hasDirectories.Store(true)
+				fs.reconcilePinnedDirectory(read, subdirectories)
 			}
 			return nil
 		})
@@ -230,8 +278,9 @@ func (fs *FileSystem) reconcileCachePins() error {
 		trees[rootID] = tree
 	}
 	table.trees, table.directories, table.subdirectories = trees, directories, subdirectories
+	table.hasDirectories.Store(len(directories) > 0)
 	var deletions []replica.Record
-	replica.ScanPrefix(fs.primaryTerm, pinnedFilePrefix, func(record replica.Record) {
+	fs.scanPrefix(pinnedFilePrefix, func(record replica.Record) {
 		if directoryID, _, _ := strings.Cut(strings.TrimPrefix(record.Key, pinnedFilePrefix), "/"); !directories[directoryID] {
 			deletions = append(deletions, replica.NewDeletion(record.Key))
 		}
@@ -240,10 +289,10 @@ func (fs *FileSystem) reconcileCachePins() error {
 	return nil
 }
 
-func (fs *FileSystem) reconcilePinnedDirectory(directoryID string, entries []*api.Entry, subdirectories map[namespace.Key]string) {
+func (fs *FileSystem) reconcilePinnedDirectory(read *directoryRead, subdirectories map[namespace.Key]string) {
 	var records []replica.Record
 	isListed := map[string]bool{}
-	for _, entry := range entries {
+	for _, entry := range read.entries {
 		key := namespace.DecodeKey(entry.GetKey())
 		if subdirectoryID := getSubdirectoryID(entry); subdirectoryID != "" {
 			subdirectories[key], fs.cachePins.subdirectories[key] = subdirectoryID, subdirectoryID
@@ -251,11 +300,11 @@ func (fs *FileSystem) reconcilePinnedDirectory(directoryID string, entries []*ap
 		isListed[formatPinnedFileKey(key)] = true
 		records = append(records, fs.updatePinnedFile(key, entry, false)...)
 	}
-	replica.ScanPrefix(fs.primaryTerm, formatPinnedFileKey(namespace.Key{DirectoryID: directoryID}), func(record replica.Record) {
-		if !isListed[record.Key] {
-			records = append(records, replica.NewDeletion(record.Key))
+	for _, pinnedKey := range read.pinnedKeys {
+		if !isListed[pinnedKey] {
+			records = append(records, replica.NewDeletion(pinnedKey))
 		}
-	})
+	}
 	fs.applyInBatches(records)
 }
 

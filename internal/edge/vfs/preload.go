@@ -5,6 +5,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/control"
+	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 )
 
@@ -28,6 +29,22 @@ func (fs *FileSystem) preloadName(key namespace.Key) error {
 	})
 }
 
+// preloadNode is preloadName for the name of a node, which may be nil.
+func (fs *FileSystem) preloadNode(used *node) error {
+	if used == nil || used.link == linkHistoric || fs.getSession(used.key) != nil {
+		return nil
+	}
+	return fs.preloadName(used.key)
+}
+
+// loadNode may block. It is getNode for the first step of a call.
+func (fs *FileSystem) loadNode(id filesystem.NodeID) (*node, error) {
+	if err := fs.preloadNode(fs.nodes[id]); err != nil {
+		return nil, err
+	}
+	return fs.getNode(id)
+}
+
 // preloadDirectory runs without the mutex.
 func (fs *FileSystem) preloadDirectory(directoryID string) {
 	fs.catalog.PreloadDirectory(directoryID)
@@ -42,6 +59,9 @@ func (fs *FileSystem) callHub(request *api.HubRequest, timeout time.Duration) (*
 		key := namespace.DecodeKey(entry.GetKey())
 		if fs.catalog.Preload(key); key.DirectoryID != previousDirectoryID {
 			fs.preloadDirectory(key.DirectoryID)
+		}
+		if fs.cachePins.hasDirectories.Load() {
+			fs.primaryTerm.Get(formatPinnedFileKey(key))
 		}
 		if previousDirectoryID = key.DirectoryID; isDirectory(entry.GetInode()) {
 			fs.preloadDirectory(entry.GetInode().GetFileId())

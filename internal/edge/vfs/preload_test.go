@@ -1,11 +1,13 @@
 package vfs_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"leasefs/internal/core/filesystem"
 	"leasefs/internal/edge/replica"
 )
 
@@ -68,6 +70,54 @@ func TestFileOperationsReadNoDiskUnderTheMutex(t *testing.T) {
 		f.waitUntilConverged()
 		f.perth.as(2).unlink("project/other.dwg")
 		f.waitUntilConverged()
+		require.NotEmpty(t, disk.isCached)
+		require.Empty(t, disk.lockedReads)
+	})
+}
+
+func TestPinsAndTheCatalogFillReadNoDiskUnderTheMutex(t *testing.T) {
+	runCluster(t, func(f *testCluster) {
+		f.leeds.as(1).mkdir("project")
+		f.leeds.as(1).write("project/plan.dwg", "one")
+		f.waitUntilConverged()
+		disk := f.perth.restartWithSlowDisk()
+		require.NoError(t, f.perth.fs.PinDirectory(filesystem.Caller{}, filesystem.RootNode))
+		f.leeds.as(1).mkdir("project/site")
+		f.leeds.as(1).write("project/site/survey.dwg", "two")
+		f.waitUntilConverged()
+		f.world.Sleep(10 * time.Second)
+		f.leeds.as(1).write("project/other.dwg", "three")
+		f.waitUntilConverged()
+		pins, _, err := f.perth.fs.ListPins()
+		require.NoError(t, err)
+		require.EqualValues(t, 3, pins[0].FileCount)
+		require.Empty(t, disk.lockedReads)
+	})
+}
+
+func TestCallsOnANodeWhoseEntryWasEvictedReadNoDiskUnderTheMutex(t *testing.T) {
+	runCluster(t, func(f *testCluster) {
+		f.leeds.as(1).write("plan.dwg", "one")
+		f.waitUntilConverged()
+		disk := f.perth.restartWithSlowDisk()
+		fs, caller := f.perth.fs, filesystem.Caller{UID: 2}
+		plan, err := fs.Lookup(caller, filesystem.RootNode, "plan.dwg")
+		require.NoError(t, err)
+		evictEntries := func() {
+			disk.isCached = nil
+			for index := range 5000 {
+				_, err := fs.Lookup(caller, filesystem.RootNode, fmt.Sprint(index))
+				require.ErrorIs(t, err, filesystem.ErrNotFound)
+			}
+			disk.isCached = map[string]bool{}
+		}
+		evictEntries()
+		_, err = fs.GetAttributes(plan.Node)
+		require.NoError(t, err)
+		evictEntries()
+		opened, err := fs.Open(caller, plan.Node, filesystem.OpenFlags{})
+		require.NoError(t, err)
+		fs.Release(opened.Handle)
 		require.NotEmpty(t, disk.isCached)
 		require.Empty(t, disk.lockedReads)
 	})

@@ -17,7 +17,7 @@ import (
 const sessionPrefix = replica.PrefixSave + "e/"
 
 func (fs *FileSystem) storeSession(changed *editSession) {
-	fs.getShard(changed.Key.DirectoryID).openFiles.isOutdated = true
+	fs.getShard(changed.Key.DirectoryID).openFiles.noteChange(changed.Key, fs.getSession(changed.Key) != nil)
 	fs.storeSessionRecord(changed.Key)
 }
 

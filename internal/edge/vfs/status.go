@@ -19,7 +19,7 @@ import (
 // GetLabel implements filesystem.FileSystem.
 func (fs *FileSystem) GetLabel(id filesystem.NodeID) (label filesystem.Label, err error) {
 	err = fs.run(filesystem.Caller{}, func(*operation) error {
-		labeled, err := fs.getNode(id)
+		labeled, err := fs.loadNode(id)
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/core/sched"
 	"leasefs/internal/edge/replica"
 )
 
@@ -31,7 +32,7 @@ func (fs *FileSystem) queueWitnessedEntries(shard *shard) {
 	isChanged := map[namespace.SetID]bool{}
 	for cursor := ""; !fs.isClosed; fs.sleep(scanPause) {
 		var entries []*api.Entry
-		entries, cursor = fs.catalog.ListShardPage(shard.index, cursor, scanPageEntries)
+		sched.RunUnlocked(&fs.mutex, func() { entries, cursor = fs.catalog.ListShardPage(shard.index, cursor, scanPageEntries) })
 		for _, entry := range entries {
 			switch key := namespace.DecodeKey(entry.GetKey()); {
 			case entry.GetPosition() <= archivedPosition:
@@ -72,10 +73,12 @@ func (fs *FileSystem) queueWitnessedDirectory(shard *shard, entry *api.Entry) {
 	})
 }
 
-// queueWitnessedSet resends the other offices' heads of a set in which this office has a lease or a commit to resend.
+// queueWitnessedSet blocks. It resends the other offices' heads of a set in which this office has a lease or a commit to resend.
 // Its members would otherwise end up beside older ones than they were saved with.
 func (fs *FileSystem) queueWitnessedSet(shard *shard, id namespace.SetID, archivedPosition uint64, isResent map[namespace.Key]bool) {
-	members, isComplete := fs.catalog.ListSetEntries(id, namespace.MaxSetMembers)
+	var members map[string]*api.Entry
+	var isComplete bool
+	sched.RunUnlocked(&fs.mutex, func() { members, isComplete = fs.catalog.ListSetEntries(id, namespace.MaxSetMembers) })
 	for _, name := range slices.Collect(maps.Keys(members)) {
 		for _, companion := range fs.config.Patterns.ListLikelyCompanions(name) {
 			delete(members, companion)

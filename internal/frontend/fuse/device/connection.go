@@ -5,6 +5,9 @@
 // caller's next request. See journal/fuse-request-loop.md.
 //
 // Invariant: a worker is waiting for the device, or about to, however many handlers block.
+//
+// This process must not open a file of the mount with package os: adding it to the poller would block the poller
+// on a request that only the poller can deliver.
 package device
 
 import (
@@ -49,6 +52,13 @@ func Mount(fileSystem gofuse.RawFileSystem, mountPoint string, options gofuse.Mo
 	if os.Geteuid() == 0 {
 		mount = mountDirectly
 	}
+	return mountWith(mount, fileSystem, mountPoint, options, logger)
+}
+
+// mountFunc returns a descriptor of the device that serves a new mount.
+type mountFunc func(name, mountPoint string) (descriptor int, err error)
+
+func mountWith(mount mountFunc, fileSystem gofuse.RawFileSystem, mountPoint string, options gofuse.MountOptions, logger *slog.Logger) (*Connection, error) {
 	descriptor, err := mount(options.Name, mountPoint)
 	if err != nil {
 		return nil, err
