@@ -48,5 +48,6 @@ const (
 
 // Peer reaches the same interface of the partner's store.
 type Peer interface {
+	// CallSegment keeps no reference to the blocks of a write once it has succeeded. A store never keeps one.
 	CallSegment(ctx context.Context, request *api.SegmentRequest) (*api.SegmentResponse, error)
 }

@@ -26,7 +26,7 @@ func (h *discardingHub) PutPack(context.Context, string, []*api.EncodedChunk, pa
 	return h.err
 }
 
-func openOnDisk(b *testing.B, packs packstore.Client, peer content.Peer) *Store {
+func openOnDisk(b testing.TB, packs packstore.Client, peer content.Peer) *Store {
 	store := must(Open(Config{Directory: b.TempDir(), CacheSize: 1 << 30, Packs: packs, Peer: peer}))
 	b.Cleanup(func() { require.NoError(b, store.Close()) })
 	store.Sweep()

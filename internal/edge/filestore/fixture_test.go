@@ -9,6 +9,8 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -174,7 +176,12 @@ func (m *machine) crash(t testingT, unsyncedPercent int, drafts ...*api.Draft) {
 	m.Sweep()
 }
 
+// listFiles omits spare segment files.
 func (m *machine) listFiles(directory string) []string {
+	return slices.DeleteFunc(m.listAllFiles(directory), func(path string) bool { return strings.HasSuffix(path, ".spare") })
+}
+
+func (m *machine) listAllFiles(directory string) []string {
 	var paths []string
 	for _, name := range must(m.disk.List(m.config.Directory + "/" + directory)) {
 		paths = append(paths, m.config.Directory+"/"+directory+"/"+name)

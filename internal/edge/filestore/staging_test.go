@@ -16,8 +16,13 @@ import (
 	"leasefs/internal/edge/filestore/segment"
 )
 
-func (m *machine) getStagedSize() uint64 {
-	return m.disk.sumFileSizes(m.config.Directory + "/segments")
+func (m *machine) getStagedSize() (size uint64) {
+	for _, path := range m.listFiles("segments") {
+		if info, err := m.disk.Stat(path); err == nil {
+			size += uint64(info.Size())
+		}
+	}
+	return size
 }
 
 func TestSweepKeepsOnlyRetainedSegments(t *testing.T) {

@@ -84,7 +84,8 @@ func Open(config Config) (*Store, error) {
 	var err error
 	store.cache, err = cache.Open(cache.Config{
 		FS: config.FS, Directory: cacheDirectory, Limit: config.CacheSize, Logger: config.Logger,
-		HasSpace:     func(length uint64) bool { return store.getAvailableSpace() >= length },
+		HasSpace:     store.hasSpace,
+		IsStandby:    func() bool { return store.segments.GetRole() == content.RoleStandby },
 		GetRetention: store.getRetention,
 	})
 	if err != nil {
@@ -194,8 +195,18 @@ func (s *Store) estimateCacheCapacity() uint64 {
 	return min(s.config.CacheSize, max(s.lastAvailableSpace.Load()+s.cache.GetSize(), cache.MinLimit))
 }
 
-func (s *Store) reserveSpace(length uint64) error {
+// hasSpace deletes spare segment files as necessary.
+func (s *Store) hasSpace(length uint64) bool {
 	for s.getAvailableSpace() < length {
+		if !s.segments.DeleteSpare() {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Store) reserveSpace(length uint64) error {
+	for !s.hasSpace(length) {
 		if !s.cache.Shrink() {
 			return fmt.Errorf("%w: %s cannot take %d more bytes", content.ErrNoSpace, s.config.Directory, length)
 		}

@@ -49,7 +49,9 @@ type Config struct {
 	HasSpace func(length uint64) bool
 	// GetRetention is called before an eviction. It may read from the cache.
 	GetRetention func() Retention
-	Logger       *slog.Logger
+	// IsStandby, if set, reports that nobody is expected to read new chunks.
+	IsStandby func() bool
+	Logger    *slog.Logger
 }
 
 // Retention says which chunks an eviction keeps, by hash prefix. Together they fill at most 4/5 of the limit.

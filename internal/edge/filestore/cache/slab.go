@@ -71,10 +71,14 @@ func (q *queue) closeActive() {
 
 // startWriteback sends the ranges of writebackSize that the record at offset has completed to the disk, without
 // waiting. Otherwise the kernel writes half a minute's chunks at once, and every fsync of a save waits behind them.
-func (q *queue) startWriteback(offset uint32) {
+// A standby also frees the pages that the disk already has, so that its next chunks reuse them.
+func (c *Cache) startWriteback(q *queue, offset uint32) {
 	start, end := offset-offset%writebackSize, q.dataSize-q.dataSize%writebackSize
 	if start < end && q.dataFile.Fd() != vfs.InvalidFd {
 		_ = unix.SyncFileRange(int(q.dataFile.Fd()), int64(start), int64(end-start), unix.SYNC_FILE_RANGE_WRITE) // affects only speed
+		if start > 0 && c.config.IsStandby != nil && c.config.IsStandby() {
+			_ = unix.Fadvise(int(q.dataFile.Fd()), 0, int64(start), unix.FADV_DONTNEED) // likewise
+		}
 	}
 }
 
@@ -258,7 +262,7 @@ func (c *Cache) appendRecord(target *queue, prefix uint64, header, data []byte, 
 		return fmt.Errorf("write a cache record: %w", err)
 	}
 	target.dataSize += indexed.Size
-	target.startWriteback(indexed.Offset)
+	c.startWriteback(target, indexed.Offset)
 	target.recordCount++
 	c.growLastSlab(target, uint64(indexed.Size)+entrySize)
 	if err := binary.Write(target.indexFile, binary.LittleEndian, indexed); err != nil {

@@ -5,7 +5,7 @@
 // CRC-32C of the format version, the segment ID, the block index and the payload. Offsets count payload.
 //
 // Invariants: a block never changes once it is complete, so two copies of a segment differ only in length,
-// and no write touches a page that was fsynced. Only the process that created a segment appends to it.
+// and no write touches a block of it that was fsynced. Only the process that created a segment appends to it.
 // No block is returned or sent without verification.
 package segment
 
@@ -78,7 +78,9 @@ type state struct {
 	writtenCount uint64 // leading blocks known to be valid in the payload or the file
 	loggedCount  uint64 // leading blocks in the payload; 0 until that of an earlier process is read
 	hasPayload   bool
-	isBuffered   bool // counts against maxBufferedCount
+	hasFile      bool     // adoptSpare has run
+	fileSeeds    []uint32 // see spare.seeds; nil if they are unknown
+	isBuffered   bool     // counts against maxBufferedCount
 	syncedCount  uint64
 	earlyRanges  []blockRange // written beyond a gap, because calls from the partner overtake each other
 	pushedCount  uint64       // the partner's last reported block count; only a hint
@@ -212,6 +214,7 @@ func (s *Segment) dropPendingLocked(byteCount int) {
 
 // writeBlocks requires writeMutex.
 func (s *Segment) writeBlocks(first uint64, blocks []byte) error {
+	s.adoptSpare()
 	return s.modifyFile(func(file vfs.File) error {
 		_, err := file.WriteAt(blocks, int64(first*BlockSize))
 		return err

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"leasefs/api"
 	"leasefs/internal/edge/content"
 )
@@ -18,6 +20,9 @@ func (s *Store) Serve(request *api.SegmentRequest) (*api.SegmentResponse, error)
 	}
 	s.mutex.Unlock()
 	if write := request.GetWrite(); write != nil {
+		if write.Sync && len(write.Blocks) <= maxPayloadBlockCount*BlockSize { // the log would keep the caller's buffer
+			write = proto.CloneOf(write)
+		}
 		count, err := s.serveWrite(write, write.GetSync())
 		if errors.Is(err, content.ErrNoSpace) {
 			return &api.SegmentResponse{IsFull: true}, nil
@@ -108,7 +113,7 @@ func (s *Segment) receiveBlocks(first uint64, blocks []byte) (uint64, error) {
 	if err := s.store.config.ReserveSpace(uint64(len(blocks))); err != nil {
 		return 0, err
 	}
-	if err := s.writeBlocks(start, blocks); err != nil {
+	if err := s.writeUncached(start, blocks); err != nil {
 		return 0, err
 	}
 	s.mutex.Lock()

@@ -2,12 +2,11 @@ package segment
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"log/slog"
 	"regexp"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -43,7 +42,8 @@ type Store struct {
 	deleteSignal  chan struct{}
 	dropSignal    chan struct{}
 	pushSlots     chan struct{} // one value for each call of a round with several
-	bufferedCount atomic.Int64  // of segments with isBuffered
+	spares        spareList
+	bufferedCount atomic.Int64 // of segments with isBuffered
 
 	mutex        sync.Mutex
 	segments     map[string]*Segment
@@ -75,6 +75,8 @@ func Open(config Config) (*Store, error) {
 	for _, name := range names {
 		if validID.MatchString(name) {
 			store.Acquire(name).Release()
+		} else if strings.HasSuffix(name, spareSuffix) {
+			store.removeFile(config.FS.PathJoin(config.Directory, name))
 		}
 	}
 	if config.Log != nil {
@@ -175,19 +177,17 @@ func (s *Store) deleteIfUnreferenced(segment *Segment) {
 		s.droppedIDs = append(s.droppedIDs, segment.id)
 		task.Notify(s.dropSignal)
 	}
-	hasPayload := segment.getState().hasPayload
+	deleted := segment.getState()
 	segment.updateState(func() {
 		segment.releaseBufferLocked()
 		segment.state = state{}
 	})
 	s.mutex.Unlock()
 
-	if hasPayload {
+	if deleted.hasPayload {
 		s.config.Log.Apply([]kv.Write{{Key: segment.formatPayloadKey(), Delete: true}})
 	}
-	if err := s.config.FS.Remove(s.getPath(segment.id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.config.Logger.Warn("cannot delete a segment before the next start", "segment", segment.id, "error", err)
-	}
+	s.retireFile(segment.id, deleted.fileSeeds)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if segment.referenceCount == 0 {

@@ -6,7 +6,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"leasefs/internal/edge/content"
 )
@@ -49,14 +48,7 @@ func (s *Segment) sync(blockCount uint64) error {
 			return err
 		}
 	}
-	err := s.modifyFile(func(file vfs.File) error {
-		err := file.SyncData()
-		// A standby does not read its copy, so a large save need not fill its page cache.
-		if err == nil && !current.isAppendable && current.writtenCount >= writebackBlockCount && file.Fd() != vfs.InvalidFd {
-			_ = unix.Fadvise(int(file.Fd()), 0, int64(current.writtenCount*BlockSize), unix.FADV_DONTNEED) // affects only speed
-		}
-		return err
-	})
+	err := s.modifyFile(vfs.File.SyncData)
 	if err == nil && !current.isLinked {
 		err = wrapDiskError("sync the segment directory", s.store.directory.Sync())
 	}
