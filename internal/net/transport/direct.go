@@ -21,11 +21,12 @@ import (
 //	8 bytes   call ID; probeCallID for a probe and its answer
 //	1 byte    gRPC status code of a response
 //	1 byte    length of the method name, which is empty in a response
-//	the method name, and the body: a protobuf message, or the text of an error
+//	4 bytes   length of the attachment
+//	the method name; the body, which is a protobuf message or the text of an error; the attachment
 
 const (
 	directProtocol   = "leasefs-direct/1"
-	frameHeaderBytes = 14
+	frameHeaderBytes = 18
 	probeCallID      = 0
 	// maxDirectRequestBytes bounds the time for which a request delays the others, since frames do not interleave.
 	maxDirectRequestBytes = 2 << 20
@@ -39,6 +40,8 @@ type frame struct {
 	code   codes.Code
 	method string
 	body   []byte
+	// attachment is not part of the result of encode. That of readFrame is in one of attachmentBuffers.
+	attachment []byte
 }
 
 // encode returns the frame with message, which may be nil, appended to its body.
@@ -46,7 +49,8 @@ func (f frame) encode(message proto.Message) ([]byte, error) {
 	bodyBytes := len(f.body) + proto.Size(message)
 	encoded := make([]byte, 0, frameHeaderBytes+len(f.method)+bodyBytes)
 	encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(encoded, uint32(bodyBytes)), f.callID)
-	encoded = append(append(append(encoded, byte(f.code), byte(len(f.method))), f.method...), f.body...)
+	encoded = binary.BigEndian.AppendUint32(append(encoded, byte(f.code), byte(len(f.method))), uint32(len(f.attachment)))
+	encoded = append(append(encoded, f.method...), f.body...)
 	return proto.MarshalOptions{}.MarshalAppend(encoded, message)
 }
 
@@ -59,9 +63,18 @@ func readFrame(reader io.Reader, maxBodyBytes int) (frame, error) {
 	if bodyBytes > maxBodyBytes {
 		return frame{}, fmt.Errorf("a frame of %d bytes exceeds the limit of %d", bodyBytes, maxBodyBytes)
 	}
+	attachmentBytes := binary.BigEndian.Uint32(header[14:])
+	if attachmentBytes > maxAttachmentBytes {
+		return frame{}, fmt.Errorf("an attachment of %d bytes exceeds the limit of %d", attachmentBytes, maxAttachmentBytes)
+	}
 	rest := make([]byte, methodBytes+bodyBytes)
 	_, err := io.ReadFull(reader, rest)
-	return frame{binary.BigEndian.Uint64(header[4:]), codes.Code(header[12]), string(rest[:methodBytes]), rest[methodBytes:]}, err
+	var attachment []byte
+	if err == nil && attachmentBytes > 0 {
+		attachment = attachmentBuffers.Get().(*attachmentBuffer)[:attachmentBytes]
+		_, err = io.ReadFull(reader, attachment)
+	}
+	return frame{binary.BigEndian.Uint64(header[4:]), codes.Code(header[12]), string(rest[:methodBytes]), rest[methodBytes:], attachment}, err
 }
 
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
@@ -82,8 +95,8 @@ func (c *gatheringConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// writeFrame sends encoded through tlsConn, which wraps c. The caller serializes the calls.
-func (c *gatheringConn) writeFrame(tlsConn net.Conn, encoded []byte) error {
+// writeFrame sends encoded and attachment through tlsConn, which wraps c. The caller serializes the calls.
+func (c *gatheringConn) writeFrame(tlsConn net.Conn, encoded, attachment []byte) error {
 	buffer := writeBuffers.Get().(*bufio.Writer)
 	defer writeBuffers.Put(buffer)
 	buffer.Reset(c.Conn)
@@ -91,6 +104,9 @@ func (c *gatheringConn) writeFrame(tlsConn net.Conn, encoded []byte) error {
 	c.buffer = buffer
 	c.mutex.Unlock()
 	_, err := tlsConn.Write(encoded)
+	if err == nil && len(attachment) > 0 {
+		_, err = tlsConn.Write(attachment)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.buffer = nil

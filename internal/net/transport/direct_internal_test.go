@@ -8,7 +8,8 @@ import (
 )
 
 func FuzzFrameIsDecodedWithinItsLimit(f *testing.F) {
-	valid, _ := frame{callID: 7, code: 3, method: "/a/b", body: []byte("body")}.encode(nil)
+	valid, _ := frame{callID: 7, code: 3, method: "/a/b", body: []byte("body"), attachment: []byte("blocks")}.encode(nil)
+	valid = append(valid, "blocks"...)
 	f.Add(valid)
 	f.Add(valid[:len(valid)-1])
 	f.Add(bytes.Repeat([]byte{0xff}, 20))
@@ -17,6 +18,7 @@ func FuzzFrameIsDecodedWithinItsLimit(f *testing.F) {
 			require.LessOrEqual(t, len(decoded.body), 100)
 			encoded, err := decoded.encode(nil)
 			require.NoError(t, err)
+			encoded = append(encoded, decoded.attachment...)
 			require.Equal(t, data[:len(encoded)], encoded)
 		}
 	})

@@ -1,6 +1,8 @@
 package transport_test
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -14,6 +16,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/net/pki"
 	"leasefs/internal/net/transport"
+	"leasefs/internal/net/wire"
 	"leasefs/internal/testing/memnet"
 )
 
@@ -29,7 +32,10 @@ func startDirectPair(t *testing.T) directPair {
 	server.ServePartner(leedsB, func(request *api.PairRequest) *api.PairResponse {
 		time.Sleep(time.Duration(request.GetStreamId()) * time.Millisecond)
 		return &api.PairResponse{Clock: int64(len(request.GetAppend().GetPayloads()[0].GetBlocks()))}
-	}, nil)
+	}, func(_ context.Context, request *api.SegmentRequest) (*api.SegmentResponse, error) {
+		time.Sleep(time.Duration(request.GetWrite().GetFirstBlock()) * time.Millisecond)
+		return &api.SegmentResponse{Blocks: wire.MustMarshal(request)}, nil
+	})
 	pair := directPair{d, d.network.Listen("a", time.Millisecond, 0)}
 	d.serve(server, pair.listener)
 	return pair
@@ -41,7 +47,7 @@ func (p directPair) connect(identity pki.Identity) *transport.Partner {
 	require.NoError(p.t, records.WaitConnected(p.t.Context()))
 	_, err := api.NewLivenessClient(records).Probe(p.t.Context())
 	require.ErrorContains(p.t, err, "a direct connection cannot carry")
-	return transport.NewPartner(records, p.dial(identity, leedsA, "a"))
+	return transport.NewPartner(records, p.dial(identity, leedsA, "a"), records)
 }
 
 func callWithPayload(partner *transport.Partner, byteCount int, delay, timeout time.Duration) error {
@@ -61,6 +67,27 @@ func TestDirectCallsOfAnySizeGetTheirOwnResponses(t *testing.T) {
 		for index := range 200 {
 			calls.Go(func() error {
 				return callWithPayload(partner, (4<<20)>>index+index, time.Duration(index%7)*time.Millisecond, timeout)
+			})
+		}
+		require.NoError(t, calls.Wait())
+	})
+}
+
+func TestSegmentWritesArriveIntactWhileTheDiskStalls(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		partner := startDirectPair(t).connect(leedsB)
+		var calls errgroup.Group
+		for index := range 100 {
+			calls.Go(func() error {
+				write := &api.SegmentWrite{SegmentId: "a", FirstBlock: uint64(5000 + index), Blocks: bytes.Repeat([]byte{byte(index)}, (1<<20+1)>>(index/4)), Sync: true}
+				request := &api.SegmentRequest{DroppedSegmentIds: []string{"b"}, Operation: &api.SegmentRequest_Write{Write: write}}
+				expected := wire.MustMarshal(request)
+				response, err := partner.CallSegment(t.Context(), request)
+				if err == nil && (!bytes.Equal(response.Blocks, expected) || !bytes.Equal(wire.MustMarshal(request), expected)) {
+					return fmt.Errorf("request %d has changed", index)
+				}
+				return err
 			})
 		}
 		require.NoError(t, calls.Wait())

@@ -32,37 +32,38 @@ func startDirectClient(tlsConn net.Conn, socket *gatheringConn) (*directClient, 
 
 func (d *directClient) sendProbe(ctx context.Context) {
 	encoded, _ := frame{callID: probeCallID}.encode(nil) // fails only for a message
-	d.sendFrame(ctx, encoded)
+	d.sendFrame(ctx, encoded, nil)
 }
 
 func (d *directClient) invoke(ctx context.Context, method string, request, response proto.Message) error {
+	request, attachment := detachBlocks(request)
 	return d.runCall(ctx, response, func(callID uint64) error {
-		encoded, err := frame{callID: callID, method: method}.encode(request)
+		encoded, err := frame{callID: callID, method: method, attachment: attachment}.encode(request)
 		if err != nil {
 			return status.Errorf(codes.Internal, "encode the request of %s: %v", method, err)
 		}
 		if bodyBytes := len(encoded) - frameHeaderBytes - len(method); bodyBytes > maxDirectRequestBytes {
 			return status.Errorf(codes.ResourceExhausted, "the request of %d bytes exceeds the limit of %d", bodyBytes, maxDirectRequestBytes)
 		}
-		d.sendFrame(ctx, encoded)
+		d.sendFrame(ctx, encoded, attachment)
 		return nil
 	})
 }
 
 // sendFrame returns when ctx ends at the latest. A frame that is sent only in part closes the connection.
-func (d *directClient) sendFrame(ctx context.Context, encoded []byte) {
+func (d *directClient) sendFrame(ctx context.Context, encoded, attachment []byte) {
 	select {
 	case d.writeSlot <- struct{}{}:
 	case <-ctx.Done():
 		return
 	}
 	write := func() {
-		if ctx.Err() == nil && d.socket.writeFrame(d.tlsConn, encoded) != nil {
+		if ctx.Err() == nil && d.socket.writeFrame(d.tlsConn, encoded, attachment) != nil {
 			d.socket.Close()
 		}
 		<-d.writeSlot
 	}
-	if len(encoded) > maxInlineFrameBytes {
+	if len(encoded)+len(attachment) > maxInlineFrameBytes {
 		go write()
 		return
 	}

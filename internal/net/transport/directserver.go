@@ -68,7 +68,7 @@ func (s *Server) serveDirectCalls(tlsConn net.Conn, socket *gatheringConn, calle
 			encoded := s.answerFrame(ctx, request)
 			writeSlot <- struct{}{}
 			defer func() { <-writeSlot }()
-			return socket.writeFrame(tlsConn, encoded)
+			return socket.writeFrame(tlsConn, encoded, nil)
 		})
 	}
 }
@@ -77,7 +77,10 @@ func (s *Server) answerFrame(ctx context.Context, request frame) (encoded []byte
 	var response proto.Message
 	var err error
 	if request.callID != probeCallID {
-		response, err = s.serveCall(ctx, request.method, request.body)
+		response, err = s.serveCall(ctx, request.method, request.body, request.attachment)
+	}
+	if request.attachment != nil {
+		attachmentBuffers.Put((*attachmentBuffer)(request.attachment[:maxAttachmentBytes]))
 	}
 	if err == nil {
 		encoded, err = frame{callID: request.callID}.encode(response)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -57,7 +58,7 @@ func (s multiplexService) Exchange(stream api.Multiplexer_ExchangeServer) error 
 			}
 			tasks.Go(func() {
 				var payload []byte
-				response, err := s.server.serveCall(ctx, request.Method, request.Payload)
+				response, err := s.server.serveCall(ctx, request.Method, request.Payload, nil)
 				if err == nil {
 					payload, err = proto.Marshal(response)
 				}
@@ -69,7 +70,7 @@ func (s multiplexService) Exchange(stream api.Multiplexer_ExchangeServer) error 
 }
 
 // serveCall runs a unary call that has arrived outside gRPC's own dispatch.
-func (s *Server) serveCall(ctx context.Context, fullMethod string, request []byte) (proto.Message, error) {
+func (s *Server) serveCall(ctx context.Context, fullMethod string, request, attachment []byte) (proto.Message, error) {
 	method, isKnown := s.methods[fullMethod]
 	if !isKnown {
 		return nil, status.Errorf(codes.Unimplemented, "unknown method %q", fullMethod)
@@ -78,7 +79,7 @@ func (s *Server) serveCall(ctx context.Context, fullMethod string, request []byt
 		return nil, err
 	}
 	response, err := method.handle(method.implementation, ctx, func(message any) error {
-		return wire.Unmarshal(request, message.(proto.Message))
+		return errors.Join(wire.Unmarshal(request, message.(proto.Message)), attachBlocks(message.(proto.Message), attachment))
 	}, nil)
 	if err != nil {
 		return nil, err

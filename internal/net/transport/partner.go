@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
@@ -14,11 +15,16 @@ import (
 type Partner struct {
 	records, largeRecords api.PartnerClient
 	segments              api.SegmentServiceClient
+	// segmentSlots leave the partner a handler for probes, so that a slow disk does not look like a dead connection.
+	segmentSlots *semaphore.Weighted
 }
 
 // NewPartner returns a client that keeps large files and long catch-ups off the connection that confirms opens and saves.
-func NewPartner(recordConn, segmentConn *Conn) *Partner {
-	return &Partner{records: api.NewPartnerClient(recordConn), largeRecords: api.NewPartnerClient(segmentConn), segments: api.NewSegmentServiceClient(segmentConn)}
+func NewPartner(recordConn, catchUpConn, segmentConn *Conn) *Partner {
+	return &Partner{
+		records: api.NewPartnerClient(recordConn), largeRecords: api.NewPartnerClient(catchUpConn),
+		segments: api.NewSegmentServiceClient(segmentConn), segmentSlots: semaphore.NewWeighted(maxDirectCallCount * 3 / 4),
+	}
 }
 
 // Call implements pair.Peer.
@@ -33,6 +39,10 @@ func (p *Partner) Call(request *api.PairRequest, timeout time.Duration) (*api.Pa
 
 // CallSegment implements content.Peer.
 func (p *Partner) CallSegment(ctx context.Context, request *api.SegmentRequest) (*api.SegmentResponse, error) {
+	if err := p.segmentSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer p.segmentSlots.Release(1)
 	return p.segments.CallSegment(ctx, request)
 }
 

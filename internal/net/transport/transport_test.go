@@ -305,7 +305,7 @@ func TestPairAdmitsOnlyThePartner(t *testing.T) {
 
 		conn := d.dial(leedsB, leedsA, address)
 		require.Eventually(t, func() bool { return conn.Address() != "" }, timeout, time.Millisecond)
-		partner := transport.NewPartner(conn, conn)
+		partner := transport.NewPartner(conn, conn, conn)
 		_, err := partner.Call(&api.PairRequest{}, timeout)
 		require.NoError(t, err)
 		response, err := partner.CallSegment(t.Context(), &api.SegmentRequest{})
@@ -320,7 +320,7 @@ func TestPairAdmitsOnlyThePartner(t *testing.T) {
 			"certificate signed by unknown author": foreign.dial(leedsB, leedsA, address),
 		} {
 			require.Eventually(t, func() bool {
-				_, err := transport.NewPartner(conn, conn).Call(&api.PairRequest{}, timeout)
+				_, err := transport.NewPartner(conn, conn, conn).Call(&api.PairRequest{}, timeout)
 				return err != nil && strings.Contains(err.Error(), expectedError)
 			}, timeout, time.Millisecond, expectedError)
 			require.Empty(t, conn.Address())
