@@ -9,6 +9,8 @@ import (
 
 const (
 	earlyUploadThreshold = 4 << 20 // sequential bytes that start a pass
+	// Most saves end within earlyUploadDelay, and would only share their cores with the hashing.
+	earlyUploadDelay = 250 * time.Millisecond
 	// Without a standby, close waits for the upload. A writer this far ahead of it waits instead.
 	maxWriteThroughBacklog = 16 << 20
 	backlogPollTime        = 5 * time.Millisecond
@@ -18,11 +20,12 @@ const (
 // earlyUploadState follows a run of sequential writes, whose bytes are uploaded while the application is
 // still writing. The result is a checkpoint, from which Upload continues. file.mutex guards it.
 type earlyUploadState struct {
-	passEnd   uint64 // where the run was at the start of the last pass, or the start of the run
-	writeEnd  uint64
-	isRunning bool
-	hasFailed bool              // the last pass that ended did
-	transfer  *content.Transfer // of the pass in progress
+	passEnd    uint64 // where the run was at the start of the last pass, or the start of the run
+	writeEnd   uint64
+	isRunning  bool
+	hasStarted bool
+	hasFailed  bool              // the last pass that ended did
+	transfer   *content.Transfer // of the pass in progress
 }
 
 func (e *earlyUploadState) isDue() bool { return e.writeEnd-e.passEnd >= earlyUploadThreshold }
@@ -36,8 +39,12 @@ func (f *file) advanceEarlyUploadLocked(start, end uint64) {
 	}
 	state.writeEnd = max(state.writeEnd, end)
 	if state.isDue() && !state.isRunning {
-		state.isRunning = true
+		isFirst := !state.hasStarted
+		state.isRunning, state.hasStarted = true, true
 		f.store.tasks.Go(func() {
+			if isFirst && f.store.segments.GetRole() != content.RoleSolo {
+				f.store.tasks.Sleep(earlyUploadDelay)
+			}
 			for f.runEarlyUploadPass() {
 			}
 		})
