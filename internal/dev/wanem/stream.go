@@ -139,11 +139,11 @@ func waitForSignal(ctx context.Context, signal chan struct{}) bool {
 // is full, which stands in for the sender's congestion control.
 func (s *stream) readSegments(ctx context.Context) {
 	for s.waitForWindow(ctx) {
-		data := s.readSegment()
-		conditions := s.link.Conditions()
-		if len(data) > 0 && conditions.RTT == 0 && conditions.BitsPerSecond == 0 && s.writeDirectly(data) {
+		data, isWritten := s.readSegment()
+		if isWritten {
 			continue
 		}
+		conditions := s.link.Conditions()
 		departureTime, _ := s.link.queues[s.direction].reserve(conditions, len(data), math.MaxInt64)
 		s.mutex.Lock()
 		s.segments = append(s.segments, segment{data, departureTime.Add(conditions.RTT / 2)})
@@ -156,12 +156,12 @@ func (s *stream) readSegments(ctx context.Context) {
 	}
 }
 
-// writeDirectly bypasses the queue if nothing is in flight, which saves a goroutine switch on a LAN.
+// writeDirectly bypasses the queue if nothing is in flight, which saves a copy and a goroutine switch on a LAN.
 func (s *stream) writeDirectly(data []byte) bool {
 	s.mutex.Lock()
 	isIdle := s.inFlightBytes == 0
 	s.mutex.Unlock()
-	if !isIdle || s.link.Conditions().IsCut[s.direction] {
+	if conditions := s.link.Conditions(); !isIdle || conditions.IsCut[s.direction] || conditions.RTT != 0 || conditions.BitsPerSecond != 0 {
 		return false
 	}
 	byteCount, err := s.destination.Write(data)
@@ -169,28 +169,35 @@ func (s *stream) writeDirectly(data []byte) bool {
 	return err == nil
 }
 
-// readSegment returns the next bytes of the source, or none at its end. An idle stream holds no buffer.
-func (s *stream) readSegment() []byte {
+// readSegment returns the next bytes of the source, or none at its end or if writeDirectly has taken them.
+// An idle stream holds no buffer.
+func (s *stream) readSegment() (data []byte, isWritten bool) {
 	rawConnection, err := s.source.SyscallConn()
 	if err != nil {
-		return nil
+		return nil, false
 	}
-	var data []byte
+	var buffer *[maxSegmentBytes]byte
 	// An error ends the stream, as an empty result does.
 	_ = rawConnection.Read(func(descriptor uintptr) bool {
 		size := maxSegmentBytes
 		if conditions := s.link.Conditions(); conditions.BitsPerSecond != 0 {
 			size = min(max(conditions.computeByteCount(segmentTime), minSegmentBytes), maxSegmentBytes)
 		}
-		buffer := bufferPool.Get().(*[maxSegmentBytes]byte)
-		defer bufferPool.Put(buffer)
+		buffer = bufferPool.Get().(*[maxSegmentBytes]byte)
 		byteCount, err := syscall.Read(int(descriptor), buffer[:size])
-		if byteCount > 0 {
-			data = append([]byte(nil), buffer[:byteCount]...)
+		if data = buffer[:max(byteCount, 0)]; len(data) == 0 {
+			bufferPool.Put(buffer)
 		}
 		return err != syscall.EAGAIN //nolint:errorlint // a bare errno
 	})
-	return data
+	if len(data) == 0 {
+		return nil, false
+	}
+	defer bufferPool.Put(buffer)
+	if s.writeDirectly(data) {
+		return nil, true
+	}
+	return append([]byte(nil), data...), false
 }
 
 // waitForWindow waits while the stream has more in flight than the link can hold, which happens when
