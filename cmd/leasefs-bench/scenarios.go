@@ -69,6 +69,12 @@ func (r *runner) addScenarioCommands(root *cobra.Command) {
 	flags = r.addCommand(root, "save", "Save files while the link is idle, saturated and cut", saves)
 	addSizeFlag(flags, &saves.LargeBytes, "size", gigabyte, "size of the large file")
 
+	drawings := &bench.Drawings{}
+	flags = r.addCommand(root, "drawings", "Save and read cached files of several MB, beside the plain disk", drawings)
+	addSizeFlag(flags, &drawings.FileBytes, "size", 20_000_000, "size of each file")
+	addCountFlag(flags, &drawings.FileCount, "files", 20, "number of files")
+	flags.DurationVar(&drawings.Pause, "pause", 500*time.Millisecond, "idle time after each save's commit")
+
 	writePath := &bench.WritePath{}
 	flags = r.addCommand(root, "write-path", "Time small saves and write-opens, and a failover with many uncommitted saves", writePath)
 	addCountFlag(flags, &writePath.UserCount, "users", 32, "number of concurrent users")
