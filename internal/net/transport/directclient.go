@@ -57,8 +57,12 @@ func (d *directClient) sendFrame(ctx context.Context, encoded, attachment []byte
 	case <-ctx.Done():
 		return
 	}
+	if ctx.Err() != nil { // an expired call must not close the connection
+		<-d.writeSlot
+		return
+	}
 	write := func() {
-		if ctx.Err() == nil && d.socket.writeFrame(d.tlsConn, encoded, attachment) != nil {
+		if d.socket.writeFrame(d.tlsConn, encoded, attachment) != nil {
 			d.socket.Close()
 		}
 		<-d.writeSlot
