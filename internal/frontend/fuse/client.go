@@ -38,7 +38,12 @@ func deriveClientID(processID int) (filesystem.ClientID, error) {
 	if err != nil {
 		return 0, err
 	}
-	status, err := process.Stat()
+	// The process's own stat file sums the counters of all its threads, and each new thread leads here.
+	mainThread, err := process.Thread(processID)
+	if err != nil {
+		return 0, err
+	}
+	status, err := mainThread.Stat()
 	if err != nil {
 		return 0, err
 	}
