@@ -24,6 +24,9 @@ const (
 	maxLockLinger = 3 * time.Second
 )
 
+// removalLinger is how long a deletion, or a rename to a backup, waits for the document's replacement.
+const removalLinger = time.Second
+
 func (c *client) checkIsWhole(name, data string) *save {
 	content := c.history.parseSave(data)
 	if content == nil {
@@ -58,13 +61,33 @@ func (c *client) observeOpenFailure(observation *openObservation, err error) {
 	}
 }
 
-// checkMayBeMissing requires, in a run without faults, that the document of the uncooperative editors is missing only
-// during a save in the same office, or because a save has failed or has stalled until its edit session ended.
+// observeRemoval runs a call that unlinks source, or renames it to destination, and sets the missingTime of its save.
+func (c *client) observeRemoval(source, destination string, call func() error) error {
+	linger := minLockLinger
+	if destination == "" || path.Ext(destination) == ".bak" {
+		linger = removalLinger
+	}
+	for _, saved := range slices.Backward(c.history.saves) {
+		if c.isUncooperative && saved.path == source && saved.office == c.office {
+			previousTime := saved.missingTime
+			saved.missingTime = c.world.Now() + time.Duration(float64(linger)/c.mount.edge.clockRate) // other clients see the removal before it returns
+			err := call()
+			if err != nil {
+				saved.missingTime = previousTime
+			}
+			return err
+		}
+	}
+	return call()
+}
+
+// checkMayBeMissing requires, in a run without faults, that the document of the uncooperative editors is missing only because
+// a save has removed it. In another office that save must also have failed, or have stalled until its edit session ended.
 func (c *client) checkMayBeMissing(name string) {
 	now := c.world.Now()
 	if len(c.Faults) == 0 && !slices.ContainsFunc(c.history.saves, func(saved *save) bool {
 		endTime := cmp.Or(saved.acknowledgeTime, now)
-		return saved.path == name && now-endTime < maxLockLinger && (saved.office == c.office || endTime-saved.startTime > minLockLinger)
+		return saved.path == name && saved.missingTime != 0 && now-endTime < maxLockLinger && (saved.office == c.office || endTime > saved.missingTime)
 	}) {
 		c.fail("missing", "%s does not find %s", c, name)
 	}

@@ -103,13 +103,11 @@ func (s *simulation) checkReplacedHeadCopy(final *finalState, conflict *api.Conf
 			s.counts["needless visible copies of uncooperative editors"]++
 		}
 		return
-	case !isVisible && strings.HasSuffix(content.path, "-wal"):
-		return // a new journal has no lease at first, and replaces the one that a checkpoint has deleted
 	case !isVisible && strings.Contains(conflict.GetOriginal().GetName(), "(conflict"):
 		return // a member of a file set's copy that its branch has deleted, such as vim's backup
-	case !isVisible && len(splitPath(content.path)) > 2:
-		return // a file in a new directory has no lease at first
 	case replacement == nil:
+	case !isVisible && replacesJournalWithoutProof(replacement, content):
+		return
 	case !replacement.contains(content) && (!isVisible || !replacement.readsNothing):
 		return
 	case !isVisible && (replacement.isBlind || replacement.parent.isBlind): // a client without a write handle has no proof
@@ -123,6 +121,14 @@ func (s *simulation) checkReplacedHeadCopy(final *finalState, conflict *api.Conf
 		return
 	}
 	s.fail("needless-copy", "%s became the copy %s when %s replaced it", content, conflict.GetCopyPath(), replacement)
+}
+
+// replacesJournalWithoutProof reports whether replacement, or a save that it has superseded, made a new journal after
+// a checkpoint had deleted replaced, or read the journal without a lease.
+func replacesJournalWithoutProof(replacement, replaced *save) bool {
+	return replacement.findAncestor(func(ancestor *save) bool {
+		return ancestor.path == replaced.path && ancestor.id > replaced.id && (ancestor.isNewJournal || ancestor.loadedUncommittedJournal)
+	}) != nil
 }
 
 // findReplacement returns a save that follows content in versions, preferably one that lacks it, or nil.

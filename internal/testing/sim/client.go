@@ -32,9 +32,10 @@ type client struct {
 	files      []*openFile
 	walk       []directoryLink // of the last path that was resolved
 	// isDisconnected tells an activity that its user has timed out and gone to the other machine.
-	isDisconnected  bool
-	isUncooperative bool
-	isLastAttempt   bool // of the system call in progress
+	isDisconnected           bool
+	isUncooperative          bool
+	loadedUncommittedJournal bool // see save
+	isLastAttempt            bool // of the system call in progress
 }
 
 func (s *simulation) newClient(m *mount, uid uint32) *client {
@@ -174,7 +175,9 @@ func (c *client) writeNewFile(name string, data []byte) error {
 
 func (c *client) Remove(name string) error {
 	return c.runInParent("unlink", name, func(parent filesystem.NodeID, base string) error {
-		return c.changeNames(func(caller filesystem.Caller) error { return c.mount.fs.Unlink(caller, parent, base) })
+		return c.changeNames(func(caller filesystem.Caller) error {
+			return c.observeRemoval(name, "", func() error { return c.mount.fs.Unlink(caller, parent, base) })
+		})
 	})
 }
 
@@ -201,7 +204,9 @@ func (c *client) rename(source, destination string, noReplace bool) error {
 			return err
 		}
 		return c.changeNames(func(caller filesystem.Caller) error {
-			return c.mount.fs.Rename(caller, parent, base, newParent.Node, path.Base(destination), noReplace)
+			return c.observeRemoval(source, destination, func() error {
+				return c.mount.fs.Rename(caller, parent, base, newParent.Node, path.Base(destination), noReplace)
+			})
 		})
 	})
 }

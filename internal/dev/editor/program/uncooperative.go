@@ -1,7 +1,6 @@
 package program
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -129,9 +128,16 @@ func (e *uncooperativeEditor) reopen() {
 
 // preview opens the document and reads nothing, one byte or all of it, which leaves the buffer as it is.
 func (e *uncooperativeEditor) preview() {
-	limit, client := pick(e.Random, 0, 1, WholeFile), e.connection.current
-	if data, _ := ReadFile(e.Client, e.Name, OpenFlags{}, limit); limit == WholeFile {
-		e.known = knowledge{cmp.Or(client, e.connection.current), data} // the close may have reconnected
+	limit := pick(e.Random, 0, 1, WholeFile)
+	if limit != WholeFile {
+		_, _ = ReadFile(e.Client, e.Name, OpenFlags{}, limit)
+		return
+	}
+	e.known = knowledge{}
+	if file, err := e.Client.Open(e.Name, OpenFlags{}); err == nil {
+		data, _ := file.Read(WholeFile)
+		e.known = knowledge{e.connection.current, data} // before the close, which may reconnect
+		_ = file.Close()
 	}
 }
 
