@@ -5,6 +5,7 @@ package api
 //   - A version that a deletion without proof has left in a name's record leaves it only as a listed copy.
 //   - A file set with if_stale also counts if its lease session has lost any lease, or its office has missed a restore.
 //   - A resent version keeps its first position, and another office's version never joins a set's copy by its save time.
-//   - The copy of a file set gets a missing member when that member's contents arrive.
+//   - The copy of a file set gets a missing member when that member's contents arrive. It has the group's version of a
+//     member that is already the head, and no journal that its database was saved without.
 //   - A replaced journal of a database becomes a listed copy, never a visible one.
 const MutationRevision = 1

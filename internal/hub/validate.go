@@ -292,6 +292,11 @@ func (v *validator) checkCommit(request *api.CommitRequest) {
 		v.keepError(namespace.ValidateMutation(mutation))
 		v.checkOrigin(mutation.GetInode().GetOrigin())
 		v.require(mutation.RenamedTo == nil, "renamed_to is set, which only the hub may do")
+		first := request.Mutations[0]
+		v.checkCount("revision", int(mutation.GetRevision()), 0, api.MutationRevision)
+		v.require(mutation.GetRevision() == first.GetRevision(), "the mutations of the group differ in revision")
+		v.require((mutation.GetWitnessedPosition() == 0) == (first.GetWitnessedPosition() == 0), "only some mutations have a witnessed_position")
+		v.require(mutation.GetWitnessedPosition() == 0 || request.Resent, "witnessed_position is set in a group that is not resent")
 	}
 	v.checkCount("the number of file_sets", len(request.FileSets), 0, namespace.MaxGroupMutations)
 	for _, set := range request.FileSets {

@@ -17,8 +17,11 @@ func (fs *FileSystem) demoteUnleasedTemporaries(records []*oplog.Record, mutatio
 	for index, mutation := range mutations {
 		key := namespace.DecodeKey(mutation.GetKey())
 		lacksProof[key] = lacksProof[key] || mutation.GetReplaced() != nil
-		isDemoted[key] = !mutation.GetIsSave() && mutation.GetFence() == 0 && !lacksProof[key] && (records[index].IsTemporary || fs.config.Patterns.IsTemporary(key.Name)) &&
-			!namespace.IsJournalName(key.Name)
+		isDemoted[key] = !mutation.GetIsSave() && mutation.GetFence() == 0 && !lacksProof[key] && (records[index].IsTemporary || fs.config.Patterns.IsTemporary(key.Name))
+		if namespace.IsJournalName(key.Name) { // its database is not valid without it, unless the group creates and deletes it
+			first := mutations[slices.IndexFunc(records, func(record *oplog.Record) bool { return record.Key() == key })]
+			isDemoted[key] = mutation.GetFence() == 0 && mutation.GetInode() == nil && first.GetBaseVersionId() == ""
+		}
 		hasLeasedSave = hasLeasedSave || mutation.GetIsSave() && mutation.GetFence() != 0 && mutation.GetFence() == fs.leases.GetFence(key)
 	}
 	for _, mutation := range mutations {

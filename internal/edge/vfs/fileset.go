@@ -244,7 +244,7 @@ func (fs *FileSystem) branchBeforeCommit(group *oplog.Group, mutations []*api.Mu
 	for index, record := range group.Records {
 		fence := mutations[index].GetFence()
 		hasLease := record.Mutation.GetMode() == api.Mutation_NORMAL && fence != 0 && fence == fs.leases.GetFence(record.Key())
-		if id, isMember := record.SetID(); isMember && !hasLease && !isCollisionHarmless(record, fs.catalog.Get(record.Key())) {
+		if id, isMember := record.SetID(); isMember && !hasLease && !mutations[index].GetCompanion() && !isCollisionHarmless(record, fs.catalog.Get(record.Key())) {
 			fs.beginBranch(id)
 		}
 	}

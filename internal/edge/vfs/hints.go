@@ -16,9 +16,10 @@ type saveEvidence struct {
 	backup         namespace.Key // where the document has been renamed to, if that looks like a step of a save
 	mayBeRecreated bool          // the last removal was an unlink of a committed document, or a rename to backup
 	// renameTimer runs for savehint.Linger after renameClient has renamed a file onto the document.
-	renameTimer    savehint.Timer
-	renameClient   uint64
-	reopenDeadline time.Duration // savehint.Linger after the last save
+	renameTimer      savehint.Timer
+	renameClient     uint64
+	renameExpiryTime time.Duration // of renameTimer
+	reopenDeadline   time.Duration // savehint.Linger after the last save
 	// closesBeforeSaving is set if the application begins each save with the calls that also end an edit.
 	closesBeforeSaving bool
 }
@@ -134,6 +135,9 @@ func (fs *FileSystem) noteWriteOpen(op *operation, joined *editSession, opened *
 	if document := fs.findDocumentSession(joined.Key); document != nil && savehint.IsLibreOfficeOwner(joined.Key.Name) {
 		document.closesBeforeSaving = true
 	}
+	if joined.renameExpiryTime > op.start && joined.renameClient == uint64(op.Client) { // the client was waiting, not idle
+		fs.restartTimer(&joined.renameTimer, savehint.Linger)
+	}
 	if temporary := fs.hints.GetTemporary(joined.Key); temporary != nil {
 		temporary.SetTarget(namespace.Key{})
 	}
@@ -162,7 +166,8 @@ func (fs *FileSystem) noteRename(op *operation, from, to *editSession, directory
 	if !to.IsAuxiliary() {
 		fs.notifySession(to, editsession.Replace, op.UID)
 		fs.hints.Stop(&to.renameTimer, fs.now())
-		to.renameTimer, to.renameClient = savehint.Timer{DirectoryID: to.Key.DirectoryID, UID: op.UID, OnExpiry: func() {}}, uint64(op.Client)
+		to.renameTimer = savehint.Timer{DirectoryID: to.Key.DirectoryID, UID: op.UID, OnExpiry: func() { to.renameExpiryTime = fs.now() }}
+		to.renameClient = uint64(op.Client)
 		fs.restartTimer(&to.renameTimer, savehint.Linger)
 	}
 }

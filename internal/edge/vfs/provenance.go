@@ -10,6 +10,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/provenance"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/savehint"
@@ -89,10 +90,13 @@ func (fs *FileSystem) describeSave(uid uint32, client filesystem.ClientID, name 
 // getSessionFence gives a name that exists only in this office a fence that no lease has.
 func (fs *FileSystem) getSessionFence(key namespace.Key) uint64 {
 	session := fs.getSession(key)
-	if session == nil {
+	switch {
+	case session == nil:
 		return 0
-	} else if session.Fence == 0 && fs.getView(key).entry.GetInode() == nil {
+	case session.Fence == 0 && fs.getView(key).entry.GetInode() == nil:
 		return math.MaxUint64
+	case session.Lease == editsession.Provisional && session.Role == editsession.Document:
+		return fs.leases.GetFence(key) // the name was committed under a lease that the office already had
 	}
 	return session.Fence
 }

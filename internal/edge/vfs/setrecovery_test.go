@@ -292,3 +292,110 @@ func TestRejectedSaveFromBeforeARestoreKeepsAVersionThatWasDeletedUnseen(t *test
 		require.Contains(t, f.readListedCopies(), "v3")
 	})
 }
+
+func TestGroupThatIsPartlyTheHeadIsCopiedWithItsOwnVersions(t *testing.T) {
+	runArchivedCluster(t, func(f archivedCluster) {
+		alice := f.leeds.as(1)
+		alice.rewrite("old", shapefile...)
+		f.freezeArchive()
+		handles := alice.openAll(shapefile...)
+		f.cutUntilRegrant()
+		alice.saveAndClose("aaa", handles...)
+		f.healAndCommit()
+		f.perth.as(2).rewrite("bbb", "Roads.dbf")
+		f.waitUntilConverged()
+		f.leeds.isCut = true
+		f.restoreHub()
+		f.world.Sleep(regrantWait)
+		f.healAndCommit()
+		f.requireSets(map[string]string{
+			"plan": "v1", "Roads.shp": "aaa", "Roads.shx": "aaa", "Roads.dbf": "bbb", "Roads~1.shp": "aaa", "Roads~1.shx": "aaa", "Roads~1.dbf": "aaa",
+		})
+	})
+}
+
+func TestLateDatabaseIsCopiedWithoutTheJournalThatItsOfficeHadDeleted(t *testing.T) {
+	runArchivedCluster(t, func(f archivedCluster) {
+		alice := f.leeds.as(1)
+		alice.rewrite("old", "db", "db-wal")
+		f.freezeArchive()
+		alice.rewrite("aa1", "db")
+		alice.unlink("db-wal")
+		f.world.Sleep(10 * time.Second)
+		alice.rewrite("aa2", "db")
+		f.waitUntilConverged()
+		f.leeds.isCut = true
+		f.restoreHub()
+		f.world.Sleep(regrantWait)
+		f.perth.as(2).openAll("db")
+		f.healAndCommit()
+		f.requireSets(map[string]string{"plan": "v1", "db": "old", "db-wal": "old", "db~1": "aa1", "db~2": "aa2"})
+	})
+}
+
+func TestDeletedJournalThatGetsNoLeaseDoesNotRejectItsDatabase(t *testing.T) {
+	runWithFiles(t, []string{"db"}, func(f *testCluster, alice, bob user) {
+		bob.rewrite("bbb", "db-wal")
+		bob.unlink("db-wal")
+		f.waitUntilConverged()
+		f.perth.isCut = true
+		f.world.Sleep(10 * time.Second)
+		handles := alice.openAll("db", "db-wal")
+		alice.saveAndClose("aaa", handles[1], handles[0])
+		f.leeds.as(3).unlink("db-wal")
+		_, text := f.newOffice("tokyo").as(4).edit("db")
+		require.Equal(t, "aaa", text)
+	})
+}
+
+// slowStandby delays each confirmation.
+type slowStandby struct {
+	*office
+	delay time.Duration
+}
+
+func (s *slowStandby) Confirm(renewal replica.ClockReading, term time.Duration) error {
+	s.testCluster.world.Sleep(s.delay)
+	return s.office.Confirm(renewal, term)
+}
+
+func TestReopenThatWaitedDuringASaveKeepsTheBranch(t *testing.T) {
+	runWithFiles(t, []string{"plan.ods"}, func(f *testCluster, _, bob user) {
+		standby := &slowStandby{office: f.leeds}
+		f.leeds.restartWith(standby)
+		alice := f.leeds.as(1)
+		handle := alice.openAll("plan.ods")[0]
+		f.cutUntilRegrant()
+		bob.rewrite("bbb", "plan.ods")
+		f.healAndCommit()
+		alice.write("lu1.tmp", "aaa")
+		alice.close(handle)
+		alice.rename("lu1.tmp", "plan.ods")
+		standby.delay = 2 * time.Second
+		for range 2 {
+			handle, text := alice.edit("plan.ods")
+			require.Equal(t, "aaa", text)
+			alice.close(handle)
+		}
+	})
+}
+
+func TestLateGroupWhoseHeadAWitnessRestoredKeepsItsEarlierSaves(t *testing.T) {
+	runArchivedCluster(t, func(f archivedCluster) {
+		f.leeds.as(1).rewrite("old", shapefile...)
+		f.freezeArchive()
+		f.leeds.isCut = true // the two saves form one group
+		f.world.Sleep(10 * time.Second)
+		f.leeds.as(1).rewrite("aaa", "Roads.shp")
+		f.leeds.as(3).write("Roads.shp", "ccc")
+		f.healAndCommit()
+		f.waitUntilConverged()
+		f.perth.as(2).rewrite("bbb", "Roads.dbf")
+		f.waitUntilConverged()
+		f.leeds.isCut = true
+		f.restoreHub()
+		f.world.Sleep(regrantWait)
+		f.healAndCommit()
+		require.Subset(t, f.readListedCopies(), []string{"old", "aaa"})
+	})
+}

@@ -40,21 +40,24 @@ func (g *group) loadFileSets(requested []*api.FileSet) {
 		if message.IfStale && !slices.ContainsFunc(g.mutations, isStale) && !g.mayHaveLostLease(set) {
 			continue
 		}
+		members := slices.Clip(message.Members)
 		for _, m := range slices.Clone(g.mutations) {
 			if !set.contains(m.key) || m.isCompanion || m.Mode == api.Mutation_RECOVERY || namespace.IsDirectory(m.Inode) {
 				continue
 			}
 			set.mutations[m.key.Name] = append(set.mutations[m.key.Name], m)
-			if m.Inode != nil && m.VersionId == g.getName(m.key).Head.VersionId {
+			if head := g.getName(m.key).Head; m.Inode != nil && m.VersionId == head.VersionId && !isWitnessed(head) {
 				g.mutations = slices.DeleteFunc(g.mutations, func(other *mutation) bool { return slices.Contains(set.mutations[m.key.Name], other) })
-				delete(set.mutations, m.key.Name)
+				if delete(set.mutations, m.key.Name); g.revision > 0 { // message has the version before the group
+					members = append(members, &api.FileSetMember{Name: m.key.Name, VersionId: m.VersionId, ContentId: m.Inode.ContentId})
+				}
 			}
 		}
 		if len(set.mutations) == 0 {
 			continue
 		}
 		set.names = slices.Collect(maps.Keys(set.mutations))
-		for _, member := range message.Members {
+		for _, member := range members {
 			if set.known[member.Name] = member; member.VersionId != "" && set.contains(set.getKey(member.Name)) {
 				set.names = append(set.names, member.Name)
 			}

@@ -197,11 +197,15 @@ func getFirstPosition(version *api.Entry) uint64 {
 	return cmp.Or(version.FirstPosition, version.Position)
 }
 
+// isWitnessed reports whether restoreWitnessedHeads has written version. The rest of its group is then still missing.
+func isWitnessed(version *api.Entry) bool { return version.FirstPosition != 0 && version.User == nil }
+
 // restoreWitnessedHeads applies the mutations with a WitnessedPosition that are newer than the heads.
-// As in skipLostVersions, a head is kept as a conflict copy unless it is the same file.
+// A witness has no proof, so each replaced head is kept. As in skipLostVersions, the copy of another file is visible.
 func (g *group) restoreWitnessedHeads() {
 	for _, witnessed := range g.groupMutations {
-		m := &mutation{Mutation: witnessed, key: namespace.DecodeKey(witnessed.Key)}
+		m := &mutation{Mutation: proto.CloneOf(witnessed), key: namespace.DecodeKey(witnessed.Key)}
+		m.User = nil // the witness's office has not made it
 		head := g.getName(m.key).Head
 		isNewer := cmp.Or(cmp.Compare(m.Fence, head.Fence), cmp.Compare(m.WitnessedPosition, getFirstPosition(head))) > 0
 		if !g.isResent || !isNewer || !m.canReplace(head.Inode) || g.findVersion(m.key, m.VersionId) != nil || g.canAuthorRepeat(m) {
@@ -209,9 +213,7 @@ func (g *group) restoreWitnessedHeads() {
 		}
 		g.mutations = []*mutation{m}
 		g.applyMutation(m, m.Fence)
-		if head.Inode.GetFileId() != m.Inode.GetFileId() {
-			g.preserveVersion(m, head.VersionId)
-		}
+		g.keepIfDifferent(m, head.VersionId, head.Inode.GetFileId() != m.Inode.GetFileId())
 	}
 }
 

@@ -203,6 +203,9 @@ func (g *group) canUpdateCopy(target *setCopy, inodes []*api.Inode) bool {
 // findBase returns the version that the office had of a member at save, or nil. former may have its earlier saves.
 func (g *group) findBase(set *fileSet, name string, save *mutation, former *setCopy) (base *api.Entry) {
 	key, member := set.getKey(name), set.known[name]
+	if database, isJournal := namespace.GetDatabaseKey(key); isJournal && g.revision > 0 && member == nil && set.mutations[database.Name] != nil {
+		return nil // the program that saved the database would have had it open
+	}
 	if g.isAtBase(set, name) {
 		return g.getName(key).Head
 	}
