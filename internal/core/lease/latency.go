@@ -11,18 +11,26 @@ const (
 	extraTimeoutFactor = 8
 	// The extra timeout falls by this multiple of the time between two observations.
 	extraTimeoutDecayRate = 2
+	// Machines often stall once before they fail. The responses that one stall delays arrive within minRaiseInterval,
+	// and together at most double the extra timeout and add maxFirstRaise.
+	minRaiseInterval = 250 * time.Millisecond
+	maxFirstRaise    = 3 * time.Second
 )
 
 // AdaptiveTimeout lengthens the timeout of a failure detector after late responses, so that overload does not
 // look like a failure. No lease term depends on it. The zero value adds nothing.
 type AdaptiveTimeout struct {
-	extra, observationTime time.Duration
+	extra, observationTime, nextRaiseTime time.Duration
 }
 
 // Observe records a response that arrived at now, lateness after it would have without overload. lateness may be negative.
 func (a *AdaptiveTimeout) Observe(now, lateness time.Duration) {
-	decayed := a.extra - extraTimeoutDecayRate*(now-a.observationTime)
-	a.extra, a.observationTime = min(max(decayed, extraTimeoutFactor*lateness, 0), MaxExtraTimeout), now
+	needed := max(a.extra-extraTimeoutDecayRate*(now-a.observationTime), extraTimeoutFactor*lateness, 0)
+	if a.observationTime = now; needed <= a.extra {
+		a.extra = needed
+	} else if now >= a.nextRaiseTime {
+		a.extra, a.nextRaiseTime = min(needed, 2*a.extra+maxFirstRaise, MaxExtraTimeout), now+minRaiseInterval
+	}
 }
 
 // Extra returns what to add to the timeout. It does not change while the peer is silent.
