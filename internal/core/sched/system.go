@@ -7,9 +7,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // System is the Scheduler of a real process.
@@ -27,14 +24,7 @@ func NewSystem() (*System, error) {
 }
 
 // Now implements Scheduler. Go's own monotonic clock stops during suspend, which would stretch a lease.
-func (*System) Now() time.Duration {
-	var now unix.Timespec
-	// The call never blocks. Unlike unix.ClockGettime, a raw one does not wake the runtime's monitor thread.
-	if _, _, err := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0); err != 0 {
-		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", err))
-	}
-	return time.Duration(now.Nano())
-}
+func (*System) Now() time.Duration { return systemClock.read() }
 
 // BootID implements Scheduler.
 func (s *System) BootID() string { return s.bootID }
