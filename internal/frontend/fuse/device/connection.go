@@ -30,19 +30,23 @@ const MaxDataBytes = 1 << 20
 
 // Connection is the server's end of one mount.
 type Connection struct {
-	file        *os.File
-	device      syscall.RawConn // of file, which is nonblocking
-	decoder     *gofuse.ProtocolServer
-	logger      *slog.Logger
-	kernelFlags uint64
+	file   *os.File
+	device syscall.RawConn // of file, which is nonblocking
+	// readiness is an epoll instance in the runtime's poller. It has the device except while a worker polls, so that
+	// the requests which that worker reads wake no other thread.
+	readiness           *os.File
+	readinessDescriptor int
+	decoder             *gofuse.ProtocolServer
+	logger              *slog.Logger
+	kernelFlags         uint64
 
 	workers sync.WaitGroup
 	// waitSignal passes the duty of waiting for the device to an idle worker.
-	waitSignal      chan struct{}
-	ended           chan struct{}
-	idleCount       atomic.Int32
-	pollingCount    atomic.Int32
-	maxPollingCount int32
+	waitSignal chan struct{}
+	ended      chan struct{}
+	idleCount  atomic.Int32
+	isPolling  atomic.Bool
+	mayPoll    bool
 }
 
 // Mount mounts fileSystem at mountPoint under options.Name. Root mounts directly and admits all users.
@@ -63,16 +67,24 @@ func mountWith(mount mountFunc, fileSystem gofuse.RawFileSystem, mountPoint stri
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.SetNonblock(descriptor, true); err != nil {
-		return nil, errors.Join(fmt.Errorf("make the FUSE descriptor nonblocking: %w", err), unix.Close(descriptor))
-	}
 	options.MaxWrite, options.Logger = MaxDataBytes, slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
 	c := &Connection{
 		file: os.NewFile(uintptr(descriptor), Path), decoder: gofuse.NewProtocolServer(fileSystem, &options), logger: logger,
-		waitSignal: make(chan struct{}), ended: make(chan struct{}), maxPollingCount: int32(runtime.GOMAXPROCS(0) / processorsPerPoller),
+		waitSignal: make(chan struct{}), ended: make(chan struct{}), mayPoll: runtime.GOMAXPROCS(0) >= minPollingProcessorCount,
 	}
-	c.device, err = c.file.SyscallConn()
-	return c, err
+	c.device, _ = c.file.SyscallConn() // fails only for a nil file
+	if c.readinessDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return nil, errors.Join(fmt.Errorf("create an epoll instance: %w", err), c.file.Close())
+	}
+	err = errors.Join(unix.SetNonblock(descriptor, true), unix.SetNonblock(c.readinessDescriptor, true), c.addToReadiness(descriptor))
+	if c.readiness = os.NewFile(uintptr(c.readinessDescriptor), "epoll"); err != nil {
+		return nil, errors.Join(fmt.Errorf("poll the FUSE device: %w", err), c.file.Close(), c.readiness.Close())
+	}
+	return c, nil
+}
+
+func (c *Connection) addToReadiness(descriptor int) error {
+	return unix.EpollCtl(c.readinessDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN})
 }
 
 // Serve returns when the mount has ended and all handlers have returned.
@@ -80,6 +92,7 @@ func (c *Connection) Serve() {
 	c.workers.Go(c.runWorker)
 	c.workers.Wait()
 	c.file.Close()
+	c.readiness.Close()
 }
 
 // Ended is closed when the mount has ended. Handlers may still be running.

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"time"
@@ -21,9 +22,9 @@ const (
 	maxIdleWorkerCount = 64
 
 	// pollDuration covers the time in which a caller wakes up and makes its next system call.
-	pollDuration = 100 * time.Microsecond
-	// One worker may poll for each processorsPerPoller of GOMAXPROCS, so none does on a small machine.
-	processorsPerPoller = 8
+	pollDuration = 300 * time.Microsecond
+	// A worker polls only if GOMAXPROCS is at least this, since it occupies a processor.
+	minPollingProcessorCount = 4
 )
 
 type largeBuffer = [MaxDataBytes + overheadBytes]byte
@@ -73,16 +74,17 @@ func (c *Connection) waitWhileIdle() bool {
 // waitForRequest returns false if the mount has ended.
 func (w *worker) waitForRequest() bool {
 	var readErr error
-	// The poller reports the end of the mount as an error too.
-	pollErr := w.device.Read(func(descriptor uintptr) bool {
-		readErr = w.readRequest(descriptor)
+	readiness, _ := w.readiness.SyscallConn() // fails only for a nil file
+	pollErr := readiness.Read(func(uintptr) bool {
+		_ = w.device.Control(func(descriptor uintptr) { readErr = w.readRequest(descriptor) }) // the device outlasts the workers
 		return !errors.Is(readErr, unix.EAGAIN)
 	})
-	if pollErr == nil && readErr == nil {
+	err := cmp.Or(pollErr, readErr)
+	if err == nil {
 		return true
 	}
-	if pollErr == nil && !errors.Is(readErr, unix.ENODEV) {
-		w.logger.Error("cannot read from the FUSE device", "error", readErr)
+	if !errors.Is(err, unix.ENODEV) {
+		w.logger.Error("cannot read from the FUSE device", "error", err)
 	}
 	close(w.ended)
 	return false
@@ -90,17 +92,21 @@ func (w *worker) waitForRequest() bool {
 
 // pollForRequest reports whether it has read a request. It leaves errors to waitForRequest.
 func (w *worker) pollForRequest() (hasRequest bool) {
-	_ = w.device.Control(func(descriptor uintptr) {
-		if hasRequest = w.readRequest(descriptor) == nil; hasRequest {
+	_ = w.device.Control(func(descriptor uintptr) { // the device outlasts the workers
+		if hasRequest = w.readRequest(descriptor) == nil; hasRequest || !w.mayPoll || w.isPolling.Swap(true) {
 			return
 		}
-		defer w.pollingCount.Add(-1)
-		if w.pollingCount.Add(1) > w.maxPollingCount {
+		defer w.isPolling.Store(false)
+		if unix.EpollCtl(w.readinessDescriptor, unix.EPOLL_CTL_DEL, int(descriptor), nil) != nil {
 			return
 		}
 		for startTime := time.Now(); !hasRequest && time.Since(startTime) < pollDuration; {
 			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the caller may be waiting for this core
 			hasRequest = w.readRequest(descriptor) == nil
+		}
+		for err := w.addToReadiness(int(descriptor)); err != nil; err = w.addToReadiness(int(descriptor)) {
+			w.logger.Error("cannot poll the FUSE device", "error", err) // the kernel is out of memory
+			time.Sleep(time.Second)
 		}
 	})
 	return hasRequest
