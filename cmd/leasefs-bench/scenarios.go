@@ -91,6 +91,11 @@ func (r *runner) addScenarioCommands(root *cobra.Command) {
 	addCountFlag(flags, &importLoad.FileCount, "files", 30_000, "number of files to import")
 	addCountFlag(flags, &importLoad.OpenCount, "opens", 400, "number of write-opens per office in each phase")
 
+	fill := &bench.CatalogFill{}
+	flags = r.addCommand(root, "catalog-fill", "Time write-opens before and while new filers fill their catalogs", fill)
+	addCountFlag(flags, &fill.FileCount, "files", 150_000, "number of files in the tree")
+	addCountFlag(flags, &fill.OpenCount, "opens", 400, "number of write-opens per office in each phase")
+
 	turns := &bench.Turns{}
 	flags = r.addCommand(root, "turns", "Pass one file from office to office", turns)
 	addCountFlag(flags, &turns.OfficeCount, "offices", 8, "number of offices")

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,47 +23,66 @@ type ImportLoad struct {
 const (
 	importOpenInterval      = 40 * time.Millisecond
 	importFilesPerDirectory = 30
+	importSubdirectoryCount = 40
 )
 
 func (ImportLoad) allowSeveralMachines() {}
 
-func (s ImportLoad) run(ctx context.Context, e *environment) error {
+// firstOpenLoad is three offices, each with two sets of files that it has never write-opened.
+type firstOpenLoad struct {
+	*environment
+	cluster          *cluster
+	documents        map[*office][]*document
+	openCount        int    // in each set
+	archiveDirectory string // has the files to import
+}
+
+func (s ImportLoad) prepare(ctx context.Context, e *environment) (*firstOpenLoad, error) {
 	c, err := e.startCluster(ctx, []time.Duration{minRTT, typicalRTT, maxRTT})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	e.addParameter("import", "%d files of 1 kB; links of %s", s.FileCount, formatRate(officeBitsPerSecond))
+	l := &firstOpenLoad{e, c, map[*office][]*document{}, s.OpenCount, filepath.Join(e.directory, "archive")}
 	// Imported files have no lease holder, and with one in each directory no open takes the lease of another.
-	working, archiveDirectory := &office{mount: filepath.Join(e.directory, "working")}, filepath.Join(e.directory, "archive")
-	documents := map[*office][]*document{}
+	working := &office{mount: filepath.Join(e.directory, "working")}
 	for _, o := range c.offices {
-		documents[o] = e.newDocuments(o.name+"/%[1]d/%[2]d/plan.dwg", 2*s.OpenCount, 4000)
-		if err := runForEach(ctx, documents[o], treeConcurrency, func(d *document) error { return d.create(working) }); err != nil {
-			return err
+		l.documents[o] = e.newDocuments(o.name+"/%[1]d/%[2]d/plan.dwg", 2*s.OpenCount, 4000)
+		if err := runForEach(ctx, l.documents[o], treeConcurrency, func(d *document) error { return d.create(working) }); err != nil {
+			return nil, err
 		}
 	}
-	if err := errors.Join(s.writeArchive(e.Seed, archiveDirectory), c.importTree(ctx, working.mount), c.waitCommitted(ctx),
-		runForEach(ctx, c.offices, len(c.offices), func(o *office) error { return cacheDocuments(ctx, o, documents[o]) }),
-		c.setLinkRate(ctx, officeBitsPerSecond, c.offices...)); err != nil {
-		return err
-	}
-	timeOpens := func(ctx context.Context, phase string, firstIndex int) {
-		var opens errgroup.Group
-		for index := firstIndex; index < firstIndex+s.OpenCount && sleepUntil(ctx, time.Now().Add(importOpenInterval)) == nil; index++ {
-			for _, o := range c.offices {
-				if o.isRemote {
-					continue
-				}
-				opens.Go(func() error {
-					result, err := documents[o][index].touch(o)
-					e.recordOperation(documents[o][index].path, fmt.Sprintf("open at %s, %s", o.rtt, phase), result.absoluteTime, err)
-					return nil
+	return l, errors.Join(s.writeArchive(e.Seed, l.archiveDirectory), c.importTree(ctx, working.mount), c.waitCommitted(ctx),
+		l.cacheDocuments(ctx), c.setLinkRate(ctx, officeBitsPerSecond, c.offices...))
+}
+
+func (l *firstOpenLoad) cacheDocuments(ctx context.Context) error {
+	return runForEach(ctx, l.cluster.offices, len(l.cluster.offices), func(o *office) error { return cacheDocuments(ctx, o, l.documents[o]) })
+}
+
+// timeOpens opens the files of set 0 or 1, until ctx ends.
+func (l *firstOpenLoad) timeOpens(ctx context.Context, phase string, setIndex int) {
+	var opens sync.WaitGroup
+	for index := 0; index < l.openCount && sleepUntil(ctx, time.Now().Add(importOpenInterval)) == nil; index++ {
+		for _, o := range l.cluster.offices {
+			if d := l.documents[o][setIndex*l.openCount+index]; !o.isRemote {
+				opens.Go(func() {
+					result, err := d.touch(o)
+					l.recordOperation(d.path, fmt.Sprintf("open at %s, %s", o.rtt, phase), result.absoluteTime, err)
 				})
 			}
 		}
-		_ = opens.Wait() // recordOperation has the errors
 	}
-	timeOpens(ctx, "before the import", 0)
+	opens.Wait()
+}
+
+func (s ImportLoad) run(ctx context.Context, e *environment) error {
+	load, err := s.prepare(ctx, e)
+	if err != nil {
+		return err
+	}
+	c := load.cluster
+	load.timeOpens(ctx, "before the import", 0)
 	if err := c.group.waitForAll("time the opens before the import"); err != nil {
 		return err
 	}
@@ -73,11 +93,11 @@ func (s ImportLoad) run(ctx context.Context, e *environment) error {
 		task.Go(func() error {
 			defer cancel()
 			startTime := time.Now()
-			err := c.importTree(ctx, archiveDirectory)
+			err := c.importTree(ctx, load.archiveDirectory)
 			importTime = time.Since(startTime)
 			return err
 		})
-		timeOpens(importing, "during the import", s.OpenCount)
+		load.timeOpens(importing, "during the import", 1)
 		return task.Wait()
 	})
 	if err != nil {
@@ -94,14 +114,18 @@ func (s ImportLoad) run(ctx context.Context, e *environment) error {
 	return err
 }
 
+func formatArchivePath(fileIndex int) string {
+	directoryIndex := fileIndex / importFilesPerDirectory
+	return fmt.Sprintf("archive/%d/%d/S-%06d plan.dwg", directoryIndex/importSubdirectoryCount, directoryIndex, fileIndex)
+}
+
 func (s ImportLoad) writeArchive(seed uint64, directory string) error {
 	random, data := rand.New(rand.NewPCG(seed, 0)), make([]byte, 1000)
 	for index := range s.FileCount {
 		for offset := range data {
 			data[offset] = byte(random.Uint32())
 		}
-		directoryIndex := index / importFilesPerDirectory
-		path := filepath.Join(directory, fmt.Sprintf("archive/%d/%d/S-%06d plan.dwg", directoryIndex/40, directoryIndex, index))
+		path := filepath.Join(directory, formatArchivePath(index))
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o777), os.WriteFile(path, data, 0o666)); err != nil {
 			return err
 		}
