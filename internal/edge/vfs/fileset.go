@@ -80,8 +80,11 @@ func (fs *FileSystem) listEditedMembers(id namespace.SetID, ownName string) (mem
 // noteRevival precedes the new term of a reopened lease session. After a takeover, only the hub knows whether the
 // lease session had expired, and it may have said so in a response that was lost.
 func (fs *FileSystem) noteRevival(shard *shard, opened *api.OpenSessionResponse) {
-	hadExpired := opened.GetWasExpired() || len(opened.GetRevocations()) > 0 || fs.hasTermLapsed(shard) ||
-		opened.GetMustResynchronize() && !opened.GetMayReclaim() ||
+	hadExpired := opened.GetWasExpired()
+	if opened.GetMustResynchronize() { // the archive may lack the lease session, or its expiry
+		hadExpired = !opened.GetMayReclaim()
+	}
+	hadExpired = hadExpired || len(opened.GetRevocations()) > 0 || fs.hasTermLapsed(shard) ||
 		shard.term.Duration == 0 && opened.GetGeneration() > shard.lastGeneration+1 && !opened.GetMustResynchronize()
 	if hadExpired && (fs.log.Len() > 0 || len(fs.fileSets.ListEditedSets()) > 0) {
 		fs.fileSets.SetRevival(shard.index, &api.LeaseRevival{Sequence: fs.log.GetNextSequence(), FeedPosition: opened.GetFeedPosition()})

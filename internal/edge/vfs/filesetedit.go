@@ -97,7 +97,7 @@ func (fs *FileSystem) getBaseEntry(key namespace.Key) *api.Entry {
 
 // followsBranch reports whether op changes key as part of a diverged set, and so needs no lease. That lasts until its user
 // has closed all members. A program that saves them one after another may go on to each member once.
-// After a failover, a user must reopen a member before loading another, because the program that had it open may be gone.
+// To load a further member, the user must have one open, or the same client must have saved one in this primary term.
 func (fs *FileSystem) followsBranch(op *operation, name *lockedName) (bool, error) {
 	branch := fs.fileSets.FindBranch(name.key)
 	if !branch.IsDiverged() || op.endsSessions || name.intent == intentMake { // a directory is no member, and needs its own lease
@@ -107,8 +107,9 @@ func (fs *FileSystem) followsBranch(op *operation, name *lockedName) (bool, erro
 	isFirstLoad := op.readsContent && fs.getSession(name.key) == nil
 	for _, edited := range fs.listSetSessions(branch.ID) {
 		member, isMember := edited.FindMember(op.UID)
-		isDormant := member.Phase == editsession.Recovered || member.Phase == editsession.Suspended
-		isOwn, isInUse := isMember && (!isDormant || !isFirstLoad) || name.intent == intentAttributes, fs.isInUse(edited)
+		saver, hasSaved := edited.idsBySaver[op.UID]
+		mayLoad := member.Phase == editsession.Open || hasSaved && saver.client == op.Client
+		isOwn, isInUse := isMember && (mayLoad || !isFirstLoad) || name.intent == intentAttributes, fs.isInUse(edited)
 		switch {
 		case edited.Key == name.key:
 		case isOwn && (isInUse || !branch.WasClosed(name.key.Name) && fs.getSession(name.key) == nil && fs.log.GetLast(name.key) == nil):

@@ -141,6 +141,7 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 			fs.markNameLocked(op, key)
 			return fs.confirmEpoch(op, name)
 		}
+		fs.sustainTargets(op, key) // a slow save has published its temporary file, which may now wait for a lease
 		switch {
 		case fs.isConnected(shard) && fs.isBehindOthers(key):
 			fs.drainName(key)

@@ -103,7 +103,20 @@ func (fs *FileSystem) noteRecord(edited *editSession, uid uint32, inode *api.Ino
 
 // sustainSessions keeps the user's edit sessions on key and on its document in use until op returns.
 func (fs *FileSystem) sustainSessions(op *operation, key namespace.Key) {
-	for _, own := range append(fs.sessions.List(editsession.WithCompanion(key)), fs.getSession(key)) {
+	fs.beginCalls(op, append(fs.sessions.List(editsession.WithCompanion(key)), fs.getSession(key)))
+}
+
+// sustainTargets is sustainSessions for the closed documents that a temporary file at key may replace.
+func (fs *FileSystem) sustainTargets(op *operation, key namespace.Key) {
+	if temporary := fs.hints.GetTemporary(key); temporary != nil && temporary.UID == op.UID {
+		fs.beginCalls(op, slices.DeleteFunc(fs.sessions.List(editsession.EditedBy(key.DirectoryID, op.UID)), func(edited *editSession) bool {
+			return edited.IsOpenBy(op.UID) || !temporary.MayReplace(edited.Key)
+		}))
+	}
+}
+
+func (fs *FileSystem) beginCalls(op *operation, sessions []*editSession) {
+	for _, own := range sessions {
 		if own != nil && own.HasMember(op.UID) && !op.endsSessions && !slices.Contains(op.sustained, own) {
 			fs.notifySession(own, editsession.BeginCall, op.UID)
 			op.sustained = append(op.sustained, own)

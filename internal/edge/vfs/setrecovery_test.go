@@ -399,3 +399,49 @@ func TestLateGroupWhoseHeadAWitnessRestoredKeepsItsEarlierSaves(t *testing.T) {
 		require.Subset(t, f.readListedCopies(), []string{"old", "aaa"})
 	})
 }
+
+func TestAnotherProgramOfTheUserDoesNotLoadAnOutdatedMember(t *testing.T) {
+	runWithFiles(t, shapefile, func(f *testCluster, alice, bob user) {
+		handles := alice.openAll("Roads.shp")
+		f.cutUntilRegrant()
+		bob.rewrite("bbb", "Roads.dbf")
+		f.healAndCommit()
+		alice.saveAndClose("aaa", handles...)
+		alice.caller.Client++
+		_, text := alice.edit("Roads.dbf")
+		require.Equal(t, "bbb", text)
+	})
+}
+
+func TestClosedDocumentStaysLockedWhileItsTemporaryFileWaits(t *testing.T) {
+	runWithFiles(t, []string{"plan.ods"}, func(f *testCluster, _, _ user) {
+		standby := &slowStandby{office: f.leeds}
+		f.leeds.restartWith(standby)
+		alice := f.leeds.as(1)
+		handle := alice.openAll("plan.ods")[0]
+		alice.write("lu1.tmp", "")
+		f.world.Sleep(10 * time.Second) // publishes it
+		alice.close(handle)
+		standby.delay = 15 * time.Second
+		f.leeds.process.Go(func() { alice.write("lu1.tmp", "aaa") })
+		f.world.Sleep(time.Second)
+		_, err := f.perth.as(2).tryOpen("plan.ods", filesystem.OpenFlags{Write: true})
+		f.requireRefusal(err, "leeds")
+	})
+}
+
+func TestLeaseSessionThatTheArchiveLacksDoesNotCountAsExpired(t *testing.T) {
+	runArchivedCluster(t, func(f archivedCluster) {
+		f.leeds.as(1).rewrite("old", "site.dwg", "site.xlsx")
+		f.perth.as(2).openAll("site.xlsx")
+		f.world.Sleep(10 * time.Second)
+		tokyo := f.newOffice("tokyo")
+		handles := tokyo.as(3).openAll("site.dwg")
+		f.objects.OutageCount, tokyo.isCut = 1, true
+		tokyo.as(3).saveAndSync("aaa", handles...)
+		f.restoreHub()
+		tokyo.isCut = false
+		f.world.Sleep(20 * time.Second)
+		f.requireSets(map[string]string{"plan": "v1", "site.dwg": "aaa", "site.xlsx": "old"})
+	})
+}

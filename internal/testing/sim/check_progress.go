@@ -135,8 +135,9 @@ func (s *simulation) checkFinalState() {
 	final.conflicts = s.readHub(&api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: request}}).GetListConflicts().GetConflicts()
 	s.tracef("sim", "final tree: %v", final.files)
 	for _, name := range listNames(final.files) {
-		if path.Ext(name) != ".bak" {
-			final.visibleSaves = append(final.visibleSaves, s.history.parseSave(final.files[name]))
+		// A file that a user has saved under such a name is no backup.
+		if content := s.history.parseSave(final.files[name]); path.Ext(name) != ".bak" || content != nil && content.path == name {
+			final.visibleSaves = append(final.visibleSaves, content)
 		}
 	}
 	s.checkSavesSurvive(final)
