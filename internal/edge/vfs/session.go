@@ -34,7 +34,8 @@ type editSession struct {
 	user     *api.User
 	hasSaved bool
 	// head is what the name holds for this edit session, apart from uncommitted records. The feed does not change it.
-	head *api.Entry
+	head        *api.Entry
+	encodedHead headEncoding
 	// replaced is the document that this edit session last removed from the name.
 	replaced *api.Inode
 	// idsBySaver holds the ID under which each user has last saved, by UID.
@@ -90,7 +91,7 @@ func (fs *FileSystem) joinSession(op *operation, name *lockedName) *editSession 
 	joined := fs.getSession(name.key)
 	if joined == nil {
 		if joined = fs.newSession(op, name); op.opening != nil {
-			joined.openTime = op.opening.session.openTime
+			joined.openTime, joined.encodedHead = op.opening.session.openTime, op.opening.session.encodedHead
 		}
 		fs.indexSession(joined)
 	}

@@ -10,11 +10,26 @@ import (
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/savehint"
+	"leasefs/internal/net/wire"
 )
 
 // This file stores edit sessions, and continues them in the next primary term.
 
 const sessionPrefix = replica.PrefixSave + "e/"
+
+// headEncoding keeps the largest field of an edit session's record, which each open and close stores again.
+type headEncoding struct {
+	head    *api.Entry
+	encoded []byte
+}
+
+// encode returns an api.EditSession that has only head.
+func (e *headEncoding) encode(head *api.Entry) []byte {
+	if e.head != head {
+		e.head, e.encoded = head, wire.MustMarshal(&api.EditSession{Head: head})
+	}
+	return e.encoded
+}
 
 func (fs *FileSystem) storeSession(changed *editSession) {
 	fs.getShard(changed.Key.DirectoryID).openFiles.noteChange(changed.Key, fs.getSession(changed.Key) != nil)
@@ -32,7 +47,7 @@ func (fs *FileSystem) storeSessionRecord(key namespace.Key) {
 	}
 	stored := &api.EditSession{
 		Key: key.Encode(), User: edited.user, Fence: edited.Fence, Lost: edited.IsBranch(), HasSaved: edited.hasSaved,
-		OpenTime: edited.openTime, Head: edited.head, Path: edited.Path, AncestorIds: edited.AncestorIDs,
+		OpenTime: edited.openTime, Path: edited.Path, AncestorIds: edited.AncestorIDs,
 		Interrupted: edited.Content == editsession.Interrupted || len(edited.Replacements) > 0,
 	}
 	for _, member := range edited.Members {
@@ -50,7 +65,9 @@ func (fs *FileSystem) storeSessionRecord(key namespace.Key) {
 			stored.HandleUids = append(stored.HandleUids, uid)
 		}
 	}
-	position := fs.primaryTerm.Apply(replica.NewRecord(sessionPrefix+key.String(), stored))
+	record := replica.NewRecord(sessionPrefix+key.String(), stored)
+	record.Value = append(record.Value, edited.encodedHead.encode(edited.head)...) // protobuf merges concatenated messages
+	position := fs.primaryTerm.Apply(record)
 	for _, pending := range openings {
 		pending.position = cmp.Or(pending.position, position)
 	}

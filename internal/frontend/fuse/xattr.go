@@ -96,6 +96,8 @@ func (a *adapter) readXattr(origin request, name string) ([]byte, error) {
 		return a.findRealName(origin, spelling)
 	}
 	switch name {
+	case "security.capability": // the kernel asks at each truncation, and no file has it
+		return nil, filesystem.ErrNoXattr
 	case XattrAdminSocket:
 		return []byte(a.adminSocket), nil
 	case XattrNode:
