@@ -313,7 +313,7 @@ Every changed or removed assertion and every new exception of a checker up to 3c
 | Two users of a lost edit session get a copy for each save; the uncooperative editors always run; sleeps became conditions | Stricter |
 | History checker: a save counts as kept in an uncooperative editor's temporary file | It touched P1, and was wider than the traced case, which was a recovery copy. Narrowed to copies, with [a finding](rare-failures.md#open) |
 | History checker: any earlier failed save in the directory excuses a listed copy | It has no time limit. Nothing is lost. **Open** |
-| Simulation: a document may be missing after any save of 100 ms; any listed copy of a journal or in a new directory is accepted | Wider than their causes, which are a rename to an unknown name and a name without a lease. Nothing is lost. **Open** |
+| Simulation: a document may be missing after any save of 100 ms; any listed copy of a journal or in a new directory is accepted | Wider than their causes, which are a rename to an unknown name and a name without a lease. Nothing is lost. [Narrowed](set-recovery.md#checks) |
 
 ## The audit of the final product code
 

@@ -92,8 +92,8 @@ which closes the gap after the reconnection. The price is one more round before 
 
 ## Open
 
-- Two rare kinds of incomplete copy remain, and still fail the simulation's check. In seed 718216 of `e7f3979` a restore had lost the database, whose office missed the wait. In seed 550213 of `8e6b440`
-  a machine took over without some acknowledged saves, and the salvaged records lacked one member's. Sending the members' inodes with the set would fix the first.
-- A journal whose name an unreachable office holds takes its database into a copy, even if the same group deletes the journal again (1 of 2,400 seeds). Acquiring the journals' leases
+[A later entry](set-recovery.md) covers the incomplete copies after restores and takeovers.
+
+- A journal whose name an unreachable office holds takes its database into a copy, unless the same group deletes the journal again. Acquiring the journals' leases
   with the database's would make that rarer.
-- The members that a salvaged or delayed save has not recorded are chosen by feed position and save time. A stepped wall clock can put the wrong version into the copy; the heads are not affected.
+- The members that a salvaged or delayed save has not recorded are chosen by feed position, and the office's own versions by save time. A stepped wall clock can put the wrong version into the copy; the heads are not affected.

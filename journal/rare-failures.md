@@ -95,17 +95,13 @@ the seeds ran on the same machines at a low priority. The last round lost no sav
 ## Open
 
 - Since a temporary file no longer counts as a kept save, the fault test has failed in one of 11 runs (`-seed 2`): seven saves of `draft15.dwl` were
-  neither in the head nor in a copy. The record was not kept, so it is unknown whether a temporary file held them. As in 9064142 below, the document has an owner file's name.
-- Seeds from 9000000 at 3cb6a61: 12 of 100,000 fail, and none is fixed. **Two lose an acknowledged save**, both in runs that restore the hub.
-  In 9039940 a client whose reads had failed deletes the name afterwards. In 9064142 the document has an owner file's name, and another office renames it to a backup.
-  The others are four incomplete copies of a file set (9005027, 9042692, 9090100, 9096779), two mixed sets (9021957, 9096338), two stale write-opens of a
-  conflict copy (9001472, 9018487), a copy of an owner file (9004444) and a refused save (9031825).
-- The round before: six copies of a file set lack a member or mix two states, each after a restore of the hub or a takeover without some
-  acknowledged saves (1023856, 1031544, 1059154, 1078109, 1086811, 1093436). One write-open got a mixed set after a restore (1090307).
-- Not traced: two listed copies that should be visible (1011546, 1052453), a recovery copy without a cause (1035256), LibreOffice refused its own
-  temporary file (1091450), and one needless visible copy in the fault test.
-- From earlier rounds: a user who deletes a document that the same client wrote without reading loses the record, so a later stale save makes
-  only a listed copy. LibreOffice's reopen was refused once after a short outage. Owner files can still get into a set's copy.
+  neither in the head nor in a copy. The record was not kept, so it is unknown whether a temporary file held them. The document has an owner file's name.
+- The 12 seeds from 9000000 that failed at 3cb6a61 are [traced and fixed](set-recovery.md). That entry has the later runs.
+- Not traced, and not seen in those runs: two listed copies that should be visible (1011546, 1052453) and a recovery copy without a cause (1035256), all at `267c2d0`.
+  One needless visible copy in the fault test is not traced either.
+- From earlier rounds: a user who deletes a document that the same client wrote without reading loses the record, so a later stale save makes only a listed copy.
+- By reasoning: after a restore, an office resends only the members of a file set that its catalog has. If a grant overtook the feed, or a takeover lost the catalog,
+  and the members' office misses the wait, the set can still be mixed.
 - From earlier real faults: after two failovers, a write-open continued a branch although the office was connected, probably because an owner file
   counted as an open member of the set. A document was briefly missing in the office of an interrupted save. Two copies were redundant.
   The checker takes the empty version that announces a new file for a torn one.

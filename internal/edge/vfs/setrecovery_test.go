@@ -208,6 +208,13 @@ func TestCopyAfterARestoreOmitsAJournalThatItsOfficeNeverHad(t *testing.T) {
 	}
 }
 
+// restoreHubWithoutLeeds returns once the restored hub has stopped waiting for leeds.
+func (f archivedCluster) restoreHubWithoutLeeds() {
+	f.leeds.isCut = true
+	f.restoreHub()
+	f.world.Sleep(regrantWait)
+}
+
 func TestResentMemberBringsTheMembersOfAnOfficeThatMissesTheRestore(t *testing.T) {
 	runArchivedCluster(t, func(f archivedCluster) {
 		alice, bob := f.leeds.as(1), f.perth.as(2)
@@ -218,9 +225,7 @@ func TestResentMemberBringsTheMembersOfAnOfficeThatMissesTheRestore(t *testing.T
 		f.waitUntilConverged()
 		bob.rewrite("bbb", "Roads.dbf", "db")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
-		f.restoreHub()
-		f.world.Sleep(regrantWait)
+		f.restoreHubWithoutLeeds()
 		f.requireSets(map[string]string{"plan": "v1", "Roads.shp": "aaa", "Roads.shx": "aaa", "Roads.dbf": "bbb", "db": "bbb"})
 	})
 }
@@ -232,9 +237,7 @@ func TestJournalIsCopiedWithADatabaseWhoseCreationWasResentLate(t *testing.T) {
 		alice.rewrite("aa1", "db")
 		f.waitUntilConverged()
 		database := alice.openAll("db")[0]
-		f.leeds.isCut = true
-		f.restoreHub()
-		f.world.Sleep(regrantWait)
+		f.restoreHubWithoutLeeds()
 		alice.rewrite("aa2", "db-wal")
 		alice.close(database)
 		f.perth.as(2).rewrite("bbb", "db")
@@ -304,9 +307,7 @@ func TestGroupThatIsPartlyTheHeadIsCopiedWithItsOwnVersions(t *testing.T) {
 		f.healAndCommit()
 		f.perth.as(2).rewrite("bbb", "Roads.dbf")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
-		f.restoreHub()
-		f.world.Sleep(regrantWait)
+		f.restoreHubWithoutLeeds()
 		f.healAndCommit()
 		f.requireSets(map[string]string{
 			"plan": "v1", "Roads.shp": "aaa", "Roads.shx": "aaa", "Roads.dbf": "bbb", "Roads~1.shp": "aaa", "Roads~1.shx": "aaa", "Roads~1.dbf": "aaa",
@@ -324,9 +325,7 @@ func TestLateDatabaseIsCopiedWithoutTheJournalThatItsOfficeHadDeleted(t *testing
 		f.world.Sleep(10 * time.Second)
 		alice.rewrite("aa2", "db")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
-		f.restoreHub()
-		f.world.Sleep(regrantWait)
+		f.restoreHubWithoutLeeds()
 		f.perth.as(2).openAll("db")
 		f.healAndCommit()
 		f.requireSets(map[string]string{"plan": "v1", "db": "old", "db-wal": "old", "db~1": "aa1", "db~2": "aa2"})
@@ -392,9 +391,7 @@ func TestLateGroupWhoseHeadAWitnessRestoredKeepsItsEarlierSaves(t *testing.T) {
 		f.waitUntilConverged()
 		f.perth.as(2).rewrite("bbb", "Roads.dbf")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
-		f.restoreHub()
-		f.world.Sleep(regrantWait)
+		f.restoreHubWithoutLeeds()
 		f.healAndCommit()
 		require.Subset(t, f.readListedCopies(), []string{"old", "aaa"})
 	})
