@@ -8,13 +8,14 @@ import (
 	"time"
 )
 
-// WriteHandles times write-opens on the mount of files whose leases the office has: first each is closed at once,
+// WriteHandles times write-opens of files whose leases the office has: first each is closed at once,
 // then all stay open.
 type WriteHandles struct {
 	FileCount, UserCount int
 }
 
 func (w *WriteHandles) run(ctx context.Context, e *environment) error {
+	e.userCount = w.UserCount
 	c, err := e.startComparison(ctx)
 	if err == nil {
 		err = c.createEmptyFiles(ctx, "parts", w.FileCount, c.plain, c.filer)
@@ -50,7 +51,7 @@ func (w *WriteHandles) run(ctx context.Context, e *environment) error {
 		for step := range stepCount {
 			startTime := time.Now()
 			for len(files) < w.FileCount*(step+1)/stepCount {
-				file, err := openFile(c.filer, 0, len(files))
+				file, err := openFile(c.filer, len(files)%w.UserCount, len(files))
 				if err != nil {
 					return err
 				}
