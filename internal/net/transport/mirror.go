@@ -22,9 +22,11 @@ const (
 	mirrorLinger = 10 * time.Minute
 	// They are also closed while the office is idle, because they double the cost of its heartbeats.
 	mirrorIdleTimeout = 2 * time.Minute
-	mirrorRedialDelay = 5 * time.Second
-	connectionIDLabel = "EXPORTER-leasefs-mirror"
-	connectionIDBytes = 16
+	// Within minMirroredRoundTrip of a hub node or a TCP proxy, a retransmission is as quick as a copy.
+	minMirroredRoundTrip = time.Millisecond
+	mirrorRedialDelay    = 5 * time.Second
+	connectionIDLabel    = "EXPORTER-leasefs-mirror"
+	connectionIDBytes    = 16
 )
 
 // Path is shared by the Conns that cross one link, so that each learns of the losses of all.
@@ -61,7 +63,8 @@ func (m *monitor) updateMirrors(now time.Duration) {
 	}
 	// A retransmission that the peer reports as a duplicate was not a loss of data.
 	info := readTCPInfo(s.tcpConn)
-	if lossCount := int64(info.Total_retrans) + int64(info.Rcv_ooopack) - int64(info.Dsack_dups); lossCount > s.lossCount {
+	if lossCount := int64(info.Total_retrans) + int64(info.Rcv_ooopack) - int64(info.Dsack_dups); lossCount > s.lossCount &&
+		time.Duration(info.Min_rtt)*time.Microsecond >= minMirroredRoundTrip {
 		s.lossCount = lossCount
 		path.lossTime.Store(int64(now))
 	}
