@@ -104,6 +104,9 @@ func (s *Store) readContent(data []byte, root *api.Content, start uint64, source
 			clear(data[max(offset, start)-start : min(offset+ref.Length, end)-start])
 			return nil
 		}
+		if offset >= start && offset+ref.Length <= end && s.cache.ReadInto(data[offset-start:][:ref.Length], ref, source.reader) {
+			return nil
+		}
 		if chunkData := s.fetcher.getLocal(ref, source.reader, buffer); chunkData != nil {
 			return copyChunk(offset, ref, chunkData)
 		}

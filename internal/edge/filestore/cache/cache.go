@@ -9,6 +9,7 @@
 package cache
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"log/slog"
@@ -155,6 +156,20 @@ func (c *Cache) Get(prefix uint64, reader Reader, buffer *Buffer) (*api.ChunkRef
 		return c.read(prefix, reader, nil, true)
 	}
 	return c.read(prefix, reader, buffer[:], true)
+}
+
+// ReadInto fills data, which has the length of ref, without a further copy. If it returns false, data is undefined,
+// and Get may still find the chunk.
+func (c *Cache) ReadInto(data []byte, ref *api.ChunkRef, reader Reader) bool {
+	found, isPresent := c.locate(chunk.GetPrefix(ref.Hash), reader)
+	headerSize := int(found.size) - len(data)
+	if !isPresent || headerSize < fixedHeaderSize || headerSize > maxHeaderSize {
+		return false
+	}
+	header := make([]byte, headerSize)
+	stored, _, err := c.readRecord(found, header, false)
+	return err == nil && bytes.Equal(stored.Hash, ref.Hash) &&
+		c.readSlab(found.slab, data, int64(found.offset)+int64(headerSize)) == nil && isDataValid(header, stored, data)
 }
 
 func (c *Cache) read(prefix uint64, reader Reader, buffer []byte, needsData bool) (*api.ChunkRef, []byte) {

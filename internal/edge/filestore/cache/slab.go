@@ -210,24 +210,35 @@ func decodeRecord(record []byte, needsData bool) (*api.ChunkRef, []byte, error) 
 		return ref, nil, nil
 	}
 	data := record[headerSize:]
-	if uint64(len(data)) != ref.Length || crc32.Checksum(data, castagnoli) != binary.LittleEndian.Uint32(record[4:]) {
+	if !isDataValid(record, ref, data) {
 		return nil, nil, errInvalidRecord
 	}
 	return ref, data, nil
 }
 
-func (c *Cache) readRecord(found location, buffer []byte, needsData bool) (*api.ChunkRef, []byte, error) {
-	file, err := c.openSlab(found.slab)
+func isDataValid(header []byte, ref *api.ChunkRef, data []byte) bool {
+	return uint64(len(data)) == ref.Length && crc32.Checksum(data, castagnoli) == binary.LittleEndian.Uint32(header[4:])
+}
+
+func (c *Cache) readSlab(id uint32, buffer []byte, offset int64) error {
+	file, err := c.openSlab(id)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	defer file.release()
+	if length, err := file.ReadAt(buffer, offset); length < len(buffer) {
+		return errors.Join(errInvalidRecord, err)
+	}
+	return nil
+}
+
+func (c *Cache) readRecord(found location, buffer []byte, needsData bool) (*api.ChunkRef, []byte, error) {
 	if buffer == nil {
 		buffer = make([]byte, found.size)
 	}
 	buffer = buffer[:min(len(buffer), int(found.size))]
-	if length, err := file.ReadAt(buffer, int64(found.offset)); length < len(buffer) {
-		return nil, nil, errors.Join(errInvalidRecord, err)
+	if err := c.readSlab(found.slab, buffer, int64(found.offset)); err != nil {
+		return nil, nil, err
 	}
 	return decodeRecord(buffer, needsData)
 }
