@@ -86,7 +86,7 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 	out.Fh, out.OpenFlags = a.addFile(origin, result.Handle, flags.Write, cached), gofuse.FOPEN_KEEP_CACHE|gofuse.FOPEN_NOFLUSH
 	if flags.Write || result.NeedsDirectIO {
 		out.OpenFlags = a.selectUncachedFlags(origin)
-	} else if cached.NeedsDirectIO() {
+	} else if cached.NeedsDirectIO() || origin.isSamba && a.isLarge(origin.node) {
 		out.OpenFlags |= gofuse.FOPEN_DIRECT_IO
 	}
 	if cached.NeedsFlush() {
@@ -111,6 +111,13 @@ func (a *adapter) openAndInvalidate(origin request, flags filesystem.OpenFlags) 
 		a.connection.InvalidateAttributes(uint64(origin.node))
 	}
 	return result, err
+}
+
+// isLarge reports whether an SMB client reads node in requests that the page cache would only split and copy.
+func (a *adapter) isLarge(node filesystem.NodeID) bool {
+	const maxCachedBytes = 256 << 10
+	attributes, err := a.fileSystem.GetAttributes(node)
+	return err == nil && attributes.Size > maxCachedBytes
 }
 
 // selectUncachedFlags bypasses the page cache, because the FileSystem learns from a handle's reads which version
