@@ -28,7 +28,7 @@ const (
 type packer struct {
 	store       *Store
 	limiter     *limiter
-	workerSlots chan struct{} // one value for each chunk that is being hashed and encoded
+	workerSlots chan struct{} // one value for each chunk that is being cut, hashed and encoded
 
 	mutex    sync.Mutex // also guards every pack until it is sealed, and its waiters afterwards
 	inFlight map[chunk.Hash]packedChunk
@@ -69,7 +69,8 @@ type submission struct {
 func newPacker(store *Store) *packer {
 	return &packer{
 		store: store, limiter: &limiter{tasks: store.tasks}, inFlight: map[chunk.Hash]packedChunk{},
-		workerSlots: make(chan struct{}, min(runtime.GOMAXPROCS(0), maxWorkerCount)),
+		// While every processor is busy, Go polls the mount and the network only every 10 ms.
+		workerSlots: make(chan struct{}, min(max(runtime.GOMAXPROCS(0)-1, 1), maxWorkerCount)),
 	}
 }
 

@@ -124,14 +124,15 @@ func (u *upload) splitItems(buffer []byte, mayContinue bool) ([]*stepChunk, erro
 		}
 		u.store.fetcher.writer.flush() // equal chunks and the bases of deltas are found only in the cache
 		for len(data) > 0 {
+			u.store.packer.workerSlots <- struct{}{}
 			length := chunk.FindBoundary(data)
 			if length == len(data) && length < chunk.MaxSize && mayContinue && index == len(items)-1 {
 				u.items, u.changedBytes = []planItem{{start: item.end - uint64(length), end: item.end}}, uint64(length)
+				<-u.store.packer.workerSlots
 				break
 			}
 			next := &stepChunk{data: data[:length]}
 			chunks, data = append(chunks, next), data[length:]
-			u.store.packer.workerSlots <- struct{}{}
 			workers.Go(func() {
 				u.prepare(next)
 				<-u.store.packer.workerSlots
