@@ -60,18 +60,23 @@ func (p Peers) run(ctx context.Context, e *environment) error {
 		}
 		systems = append(systems, started...)
 	}
-	var runs errgroup.Group
+	var runs []*peerRun
 	for _, system := range systems {
-		runs.Go(func() error {
-			run := &peerRun{environment: e, peerSystem: system, roundCount: p.RoundCount, random: rand.NewChaCha8([32]byte{byte(e.Seed)}), contents: map[string][]byte{}}
-			if err := run.measureRows(); err != nil {
-				return fmt.Errorf("%s: %w", system.name, err)
+		runs = append(runs, &peerRun{environment: e, peerSystem: system, roundCount: p.RoundCount, random: rand.NewChaCha8([32]byte{byte(e.Seed)}), contents: map[string][]byte{}})
+	}
+	// Rows of milliseconds run alone, because they would otherwise time another system's use of the cores.
+	for _, phase := range []struct {
+		concurrency int
+		run         func(*peerRun) error
+	}{{len(runs), (*peerRun).seed}, {1, (*peerRun).measureShortRows}, {len(runs), (*peerRun).measureLongRows}} {
+		if err := runForEach(ctx, runs, phase.concurrency, func(r *peerRun) error {
+			if err := phase.run(r); err != nil {
+				return fmt.Errorf("%s: %w", r.name, err)
 			}
 			return nil
-		})
-	}
-	if err := runs.Wait(); err != nil {
-		return err
+		}); err != nil {
+			return err
+		}
 	}
 	for _, row := range []string{rowRepeatOpen, rowMovedOpen, rowMovedRead, rowSmallCycle, rowLargeCycle, rowLoadedCycle, rowSpacedCycle, rowHandOff} {
 		for _, own := range systems[:2] {
@@ -102,10 +107,7 @@ func (r *peerRun) generate(size int) []byte {
 // getPath keeps the files of systems that share a tree apart.
 func (r *peerRun) getPath(stem, extension string) string { return r.name + "-" + stem + extension }
 
-func (r *peerRun) measureRows() error {
-	if err := r.seed(); err != nil {
-		return err
-	}
+func (r *peerRun) measureShortRows() error {
 	for _, row := range []struct {
 		name    string
 		measure func() (time.Duration, error)
@@ -114,18 +116,31 @@ func (r *peerRun) measureRows() error {
 		{rowSmallCycle, func() (time.Duration, error) { return r.cycle(r.first, "small", r.generate(smallFileBytes)) }},
 		{rowMovedOpen, r.measureMovedOpen},
 		{rowLargeCycle, func() (time.Duration, error) { return r.cycle(r.first, "large", r.generate(20*smallFileBytes)) }},
-		{rowHandOff, r.measureHandOff},
 	} {
-		r.logProgress("%s: %s", r.name, row.name)
-		for range r.roundCount {
-			elapsed, err := row.measure()
-			if err = errors.Join(err, r.waitUploaded()); err != nil {
-				return fmt.Errorf("%s: %w", row.name, err)
-			}
-			r.addSamples(row.name+": "+r.name, elapsed)
+		if err := r.measureRow(row.name, row.measure); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+func (r *peerRun) measureLongRows() error {
+	if err := r.measureRow(rowHandOff, r.measureHandOff); err != nil {
+		return err
+	}
 	return r.measureLoadedCycles()
+}
+
+func (r *peerRun) measureRow(row string, measure func() (time.Duration, error)) error {
+	r.logProgress("%s: %s", r.name, row)
+	for range r.roundCount {
+		elapsed, err := measure()
+		if err = errors.Join(err, r.waitUploaded()); err != nil {
+			return fmt.Errorf("%s: %w", row, err)
+		}
+		r.addSamples(row+": "+r.name, elapsed)
+	}
+	return nil
 }
 
 func (r *peerRun) seed() error {
