@@ -123,7 +123,11 @@ func (a *adapter) isLarge(node filesystem.NodeID) bool {
 // selectUncachedFlags bypasses the page cache, because the FileSystem learns from a handle's reads which version
 // its client knows. Before Linux 6.6 such a handle cannot be mapped, so there it only starts with an empty cache.
 func (a *adapter) selectUncachedFlags(origin request) uint32 {
-	if origin.isSamba || a.connection.HasCapability(gofuse.CAP_DIRECT_IO_ALLOW_MMAP) {
+	if origin.isSamba {
+		// Dropping the pages would wait for a colleague's download into them, and stall the client's connection.
+		return gofuse.FOPEN_DIRECT_IO | gofuse.FOPEN_KEEP_CACHE
+	}
+	if a.connection.HasCapability(gofuse.CAP_DIRECT_IO_ALLOW_MMAP) {
 		return gofuse.FOPEN_DIRECT_IO
 	}
 	return 0
