@@ -21,13 +21,11 @@ type sessionConn struct {
 }
 
 func (c *sessionConn) Write(data []byte) (int, error) {
-	const commandOffset, sessionIDOffset, previousSessionIDOffset, sessionSetup, treeConnect = 12, 40, 64 + 16, 1, 3
+	const commandOffset, sessionIDOffset, previousSessionIDOffset, sessionSetup = 12, 40, 64 + 16, 1
 	if start := bytes.Index(data, []byte("\xfeSMB")); start >= 0 {
-		switch message := data[start:]; binary.LittleEndian.Uint16(message[commandOffset:]) {
-		case sessionSetup:
+		if message := data[start:]; binary.LittleEndian.Uint16(message[commandOffset:]) == sessionSetup {
 			binary.LittleEndian.PutUint64(message[previousSessionIDOffset:], c.previousSessionID)
-		case treeConnect:
-			c.sessionID = binary.LittleEndian.Uint64(message[sessionIDOffset:])
+			c.sessionID = binary.LittleEndian.Uint64(message[sessionIDOffset:]) // the second request has it
 		}
 	}
 	return c.Conn.Write(data)

@@ -49,7 +49,7 @@ func makeConfig(stateDirectory, mountPoint string, address netip.AddrPort) Confi
 	}
 }
 
-func makeTestConfig(t *testing.T) Config {
+func makeTestConfig(t testing.TB) Config {
 	if os.Geteuid() != 0 {
 		t.Skip("Samba needs root")
 	}
@@ -64,7 +64,7 @@ func makeTestConfig(t *testing.T) Config {
 	return makeConfig(filepath.Join(t.TempDir(), strings.Repeat("state", 30)), shareDirectory, netip.MustParseAddrPort(listener.Addr().String()))
 }
 
-func startServer(t *testing.T, config Config) *Server {
+func startServer(t testing.TB, config Config) *Server {
 	server, err := New(config)
 	require.NoError(t, err)
 	require.NoError(t, server.Start())
