@@ -73,7 +73,7 @@ func (r *usageReporter) reportIfDue() {
 		return
 	}
 	fileSystem := r.mounted.Load()
-	isCurrent := r.machine.Status().Role == pair.RoleStandby || fileSystem != nil && fileSystem.GetStatus().IsConnected && !fileSystem.NeedsReplacedVersions()
+	isCurrent := r.machine.Status().Role == pair.RoleStandby || fileSystem != nil && fileSystem.GetSummary().IsConnected && !fileSystem.NeedsReplacedVersions()
 	// A filer that has just reconnected may still open versions from its old catalog.
 	request := &api.ReportUsageRequest{Machine: r.config.Name, PreviousTime: r.previousTime, IsCurrent: isCurrent && r.wasCurrent}
 	var bases []*api.Content

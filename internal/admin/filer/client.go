@@ -116,7 +116,7 @@ func (c *Client) Drain(request admin.WaitRequest) (admin.DrainResponse, error) {
 	if err := c.waitInSlices(max(time.Until(deadline), waitSlice), c.fileSystem.ReturnLeases); err != nil {
 		return admin.DrainResponse{}, err
 	}
-	return admin.DrainResponse{LeaseCount: c.fileSystem.GetStatus().LeaseCount, OpenFiles: c.listSessions()}, nil
+	return admin.DrainResponse{LeaseCount: c.fileSystem.GetSummary().LeaseCount, OpenFiles: c.listSessions()}, nil
 }
 
 func (c *Client) waitInSlices(timeout time.Duration, wait func(time.Duration) error) error {
@@ -173,7 +173,7 @@ func (c *Client) callHub(request *api.HubRequest) (*api.HubResponse, error) {
 	}
 	for deadline := time.Now().Add(hubTimeout); ; time.Sleep(retryInterval) {
 		response, err := control.Call(c.hub, &api.HubRequest{Body: request.GetBody()}, hubTimeout)
-		if err == nil || control.GetCode(err) != api.HubError_UNAVAILABLE || time.Now().After(deadline) || isOutage(c.fileSystem.GetStatus()) {
+		if err == nil || control.GetCode(err) != api.HubError_UNAVAILABLE || time.Now().After(deadline) || isOutage(c.fileSystem.GetSummary()) {
 			return response, err
 		}
 	}

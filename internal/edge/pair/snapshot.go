@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"leasefs/api"
+	"leasefs/internal/core/sched"
 	"leasefs/internal/edge/provenance"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/storage/kv"
@@ -38,7 +39,12 @@ func (m *Machine) copyRecordsLocked(s *stream) {
 	}
 	for start := cacheEnd; start != keyLimit; pageIndex++ {
 		page := &api.PairCopy{PageIndex: pageIndex}
-		page.Records, start = records.readPage(s.snapshot, start, keyLimit)
+		snapshot := s.snapshot
+		s.snapshot = nil // the end of s must not close it during the read
+		sched.RunUnlocked(&m.mutex, func() { page.Records, start = records.readPage(snapshot, start, keyLimit) })
+		if s.snapshot = snapshot; m.stream != s {
+			return
+		}
 		for _, record := range page.GetRecords() {
 			record.IsDraftMissing = record.GetDraft() != nil && records.drafts[string(record.GetKey())].isCorrupt
 		}
@@ -53,28 +59,31 @@ func (m *Machine) copyRecordsLocked(s *stream) {
 }
 
 // copyCacheLocked blocks to send the records below cacheEnd, or until s ends. A catalog takes longer to copy than
-// the log lasts, so each page is read from the present records and preceded by the changes since the last page.
+// the log lasts, so each page is read from the present records and followed by the changes since the last page.
 // The unsent records make the copy current as of the return.
 func (m *Machine) copyCacheLocked(s *stream) (pageCount uint64, unsent []*api.PairRecord) {
+	cache, position := &recordSet{prefix: m.records.prefix}, m.getPositionLocked()
 	for start := ""; ; pageCount++ {
-		records, next := m.records.readPage(m.config.Store, start, cacheEnd)
-		if unsent, start = append(unsent, records...), next; start == cacheEnd {
-			return pageCount, unsent
-		}
-		position, page := m.getPositionLocked(), &api.PairCopy{PageIndex: pageCount, Records: unsent}
-		if m.callStandbyLocked(s, &api.PairRequest{Body: &api.PairRequest_Copy{Copy: page}}, standbySyncTimeout) == nil {
+		sched.RunUnlocked(&m.mutex, func() { unsent, start = cache.readPage(m.config.Store, start, cacheEnd) })
+		if m.stream != s {
 			return 0, nil
 		}
 		batches, isComplete := m.primaryTerm.log.getBatchesAfter(position)
-		if !isComplete {
+		if position = m.getPositionLocked(); !isComplete {
 			m.endStreamLocked(s, errLogTrimmed)
 			return 0, nil
 		}
-		unsent = nil
 		for _, batch := range batches {
 			unsent = append(unsent, batch.records...)
 		}
 		unsent = slices.DeleteFunc(unsent, func(record *api.PairRecord) bool { return string(record.GetKey()) >= cacheEnd })
+		if start == cacheEnd {
+			return pageCount, unsent
+		}
+		page := &api.PairCopy{PageIndex: pageCount, Records: unsent}
+		if m.callStandbyLocked(s, &api.PairRequest{Body: &api.PairRequest_Copy{Copy: page}}, standbySyncTimeout) == nil {
+			return 0, nil
+		}
 	}
 }
 
