@@ -27,8 +27,19 @@ released. A listing is read entirely outside it. The exclusions of directory lea
 `TestFileOperationsReadNoDiskUnderTheMutex` gives the file system a store that reports each first read made under the mutex. It found
 two that reading had missed: the "is listed" marker at the start of a listing, and a scan of the unarchived commits on every heartbeat.
 
-Still under the mutex: start-up, cache pins, the catalog fill's queue, the scan after a hub is rebuilt, and a row that was evicted
-between a lookup and a later call on its node.
+That left cache pins, the catalog fill's queue, the scan after a hub is rebuilt, and a row that was evicted between a lookup and a later call on its node.
+ff9c3f0 moved them out in the same way. The walk of a pinned directory notes the names that the feed changes during its read, and reads those again.
+A heartbeat had also scanned a shard's edit sessions after any change; it now visits the changed names and the closed ones.
+The copy to a standby that is catching up reads its pages outside the pair's mutex, and sends the changes made meanwhile after each page.
+
+Still under a mutex, because each needs one consistent state:
+
+| When | What is read |
+|---|---|
+| A primary term starts | All its records |
+| A file set loses a lease | The catalog's entries of that set |
+| The standby is lost | The keys of all uncommitted saves, and then the records that go to the hub |
+| A standby returns | The primary's copies of the records that only the standby had |
 
 ## Reads during an outage
 

@@ -67,6 +67,8 @@ not: when those waits shrank, the waits for the standby grew.
 Only the last row is a clear gain, and default Samba was also 19% faster in that run. It needs a request loop of our own, and spends a core while
 requests arrive. The listing would still be 2.9 times slower, because of one GETXATTR for each entry. I left it out.
 
+[Later work](small-operations.md) built that loop, and counts the floor of each operation.
+
 ## Not tried
 
 - No confirmation by the standby when a temporary file is created. That is a sixth of a save's time under the directory's lock.
