@@ -161,7 +161,6 @@ func (s *subchannel) performHandshake(options *DialOptions) (api.Liveness_ProbeC
 		return fmt.Errorf("the peer may have refused the certificate of %s: %w", options.Credentials.Identity(), err)
 	}
 	if tlsConn.ConnectionState().NegotiatedProtocol == directProtocol {
-		s.mirrored.Conn = &pollingConn{Conn: s.tcpConn, pollDuration: time.Millisecond}
 		s.roundTrip = min(handshakeTime-startTime, maxRoundTripEstimate)
 		if s.direct, err = startDirectClient(tlsConn, gathering); err != nil {
 			return nil, explainRefusal(err)
