@@ -73,7 +73,10 @@ Encoding the edit session's record was 11%, and its head is now encoded once ins
 | `GOMAXPROCS=4` | 3,780 (3,550-4,160) |
 | `GOGC=600` | 3,140 (2,590-3,810) |
 
-With polling, `smbd async dosmode = no` no longer matters: 333 against 313 ms for 5,000 entries.
+Polling the socket for the standby's response (5c46451, removed in 2fb1375) raised one user's write-opens from 1,014 to 1,130 a second and copies from 318 to 337, in nine turns.
+With a standby that polls too they were 1,192 and 351. NetBench did not change in three alternating runs, and each filer would spend a core.
+
+With the polling FUSE worker, `smbd async dosmode = no` no longer matters: 333 against 313 ms for 5,000 entries.
 
 Twice as many small commits in flight did not speed up a drain (80.3% of the link against 80.6%, with 16,000 files). The link is already full: a file of 4,000 bytes takes 4,700 on it, so the ceiling is 85%.
 
