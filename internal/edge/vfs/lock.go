@@ -265,6 +265,9 @@ func (fs *FileSystem) requestAdmission(op *operation, name *lockedName) (isAdmit
 	case intentAttributes:
 		event.Kind = editsession.RequestAttributes
 	case intentOpen:
+		if edited.HasMember(op.UID) && fs.findInterruptedSave(op.UID, name.key) != nil {
+			return false, &filesystem.BusyError{Refusal: edited.newRefusal()}
+		}
 		event.Kind, event.IsConnected, event.FollowsSaveStep = editsession.RequestOpen, fs.isConnected(shard), name.followsSaveStep
 		if isOnBranch, _ := fs.followsBranch(op, name); isOnBranch { // lockName reports a refusal
 			event.FollowsSaveStep = true

@@ -201,7 +201,8 @@ func (fs *FileSystem) isDocumentMissing(session *editSession) bool {
 // findInterruptedSave returns the session of a colleague of uid whose save of key has stopped between its renames,
 // or nil. The document exists in all other offices, so uid may read it, and is told that it is in use.
 func (fs *FileSystem) findInterruptedSave(uid uint32, key namespace.Key) *editSession {
-	if stopped := fs.getSession(key); stopped != nil && !stopped.HasMember(uid) && fs.hasSaveToUndo(stopped) {
+	if stopped := fs.getSession(key); stopped != nil && fs.hasSaveToUndo(stopped) &&
+		(!stopped.HasMember(uid) || fs.log.GetLast(key).Mutation.GetUser().GetUid() != uid) {
 		return stopped
 	}
 	return nil

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"leasefs/api"
 	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/namespace"
@@ -97,6 +99,10 @@ func (g *group) preserveVersion(m *mutation, versionID string) {
 	if database, isJournal := namespace.GetDatabaseKey(m.key); isJournal && g.revision > 0 && g.getName(database).Head.Inode.GetKind() == api.Kind_KIND_FILE {
 		g.listVersion(m.key, unseen, api.Conflict_UNSEEN_HEAD)
 		return
+	}
+	if g.revision > 0 && m.Inode != nil && m.key != namespace.DecodeKey(m.Key) { // the version is from the copy of a file set
+		unseen = proto.CloneOf(unseen)
+		unseen.Inode.Name = m.Inode.Name
 	}
 	author := cmp.Or(unseen.Inode.Author, unseen.User)
 	g.reportCopy(g.writeCopy(

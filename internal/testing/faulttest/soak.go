@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"leasefs/internal/admin"
@@ -20,8 +21,8 @@ import (
 
 const (
 	sampleInterval = time.Minute
-	// sampleTimeout skips a node that is paused.
-	sampleTimeout = 3 * time.Second
+	// sampleTimeout outlasts most pauses of a node.
+	sampleTimeout = 45 * time.Second
 )
 
 var (
@@ -35,13 +36,19 @@ func (r *run) sampleResources(ctx context.Context, nodes []devcluster.NodeStatus
 	fmt.Fprintln(r.Samples, "minute,node,heap_bytes,private_bytes,goroutines,descriptors,log_bytes,leases,uncommitted")
 	for startTime := time.Now(); sleep(ctx, sampleInterval-time.Since(startTime)%sampleInterval); {
 		minute := int(time.Since(startTime).Minutes())
-		for _, node := range nodes {
-			if row, err := sampleNode(ctx, node, minute); err == nil {
-				fmt.Fprintf(r.Samples, "%d,%s,%s\n", minute, node.Name, row)
-			} else {
-				fmt.Fprintf(r.Progress, "no sample of %s: %v\n", node.Name, err)
-			}
+		rows := make([]string, len(nodes))
+		var samplers sync.WaitGroup
+		for index, node := range nodes {
+			samplers.Go(func() {
+				if row, err := sampleNode(ctx, node, minute); err == nil {
+					rows[index] = fmt.Sprintf("%d,%s,%s\n", minute, node.Name, row)
+				} else {
+					fmt.Fprintf(r.Progress, "no sample of %s: %v\n", node.Name, err)
+				}
+			})
 		}
+		samplers.Wait()
+		fmt.Fprint(r.Samples, strings.Join(rows, ""))
 	}
 }
 

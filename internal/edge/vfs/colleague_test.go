@@ -1,0 +1,41 @@
+package vfs_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestInterruptedSaveDoesNotHideTheDocumentFromItsPreviousEditor(t *testing.T) {
+	runFailedSave(t, func(f *testCluster, author user) {
+		colleague := f.leeds.as(3)
+		previous, _ := colleague.edit("plan.dwg")
+		author.edit("plan.dwg")
+		colleague.close(previous)
+		author.write("sav1.tmp", "next")
+		author.rename("plan.dwg", "old1.tmp")
+		f.leeds.restart()
+		f.healAndCommit()
+		require.Equal(t, "base", colleague.read("plan.dwg"))
+		_, err := colleague.tryOpen("plan.dwg", forWriting)
+		f.requireRefusal(err, "leeds")
+		author.rename("sav1.tmp", "plan.dwg")
+		require.Equal(t, "next", colleague.read("plan.dwg"))
+	})
+}
+
+func TestSaveThatAColleagueReplacesInASetsCopyIsNamedAfterTheDocument(t *testing.T) {
+	runWithFiles(t, []string{"Roads.shp", "Roads.dbf"}, func(f *testCluster, alice, bob user) {
+		carol := f.leeds.as(3)
+		carol.read("Roads.shp")
+		alice.rewrite("aa1", "Roads.shp")
+		f.waitUntilConverged()
+		f.leeds.isCut = true
+		alice.rewrite("aa2", "Roads.shp")
+		carol.write("Roads.shp", "ccc")
+		f.cutUntilRegrant()
+		bob.rewrite("bbb", "Roads.dbf")
+		f.healAndCommit()
+		f.requireSets(map[string]string{"Roads.shp": "aa1", "Roads.dbf": "bbb", "Roads~2.shp": "ccc", "Roads~2.dbf": "old", "Roads~1.shp": "aa2"})
+	})
+}
