@@ -106,13 +106,13 @@ func (s *simulation) checkReplacedHeadCopy(final *finalState, conflict *api.Conf
 	case !isVisible && strings.Contains(conflict.GetOriginal().GetName(), "(conflict"):
 		return // a member of a file set's copy that its branch has deleted, such as vim's backup
 	case replacement == nil:
-	case !isVisible && replacesJournalWithoutProof(replacement, content):
+	case !isVisible && s.isRecreatedJournal(content):
 		return
 	case !replacement.contains(content) && (!isVisible || !replacement.readsNothing):
 		return
 	case !isVisible && (replacement.isBlind || replacement.parent.isBlind): // a client without a write handle has no proof
 		return
-	case !isVisible && "/"+replacement.path != conflict.GetOriginalPath(): // a move onto the name has no proof
+	case !isVisible && isMovedOnto(conflict.GetOriginalPath()[1:], replacement, content): // a move onto the name has no proof
 		return
 	case replacement.office.getOutageTime() > 0: // the office may not know that its user has read the head
 		if isVisible {
@@ -123,12 +123,23 @@ func (s *simulation) checkReplacedHeadCopy(final *finalState, conflict *api.Conf
 	s.fail("needless-copy", "%s became the copy %s when %s replaced it", content, conflict.GetCopyPath(), replacement)
 }
 
-// replacesJournalWithoutProof reports whether replacement, or a save that it has superseded, made a new journal after
-// a checkpoint had deleted replaced, or read the journal without a lease.
-func replacesJournalWithoutProof(replacement, replaced *save) bool {
-	return replacement.findAncestor(func(ancestor *save) bool {
-		return ancestor.path == replaced.path && ancestor.id > replaced.id && (ancestor.isNewJournal || ancestor.loadedUncommittedJournal)
+// isMovedOnto reports whether replacement, or a version that it has superseded, came to name by a move after replaced had been there.
+func isMovedOnto(name string, replacement, replaced *save) bool {
+	return replacement.path != name || replacement.findAncestor(func(ancestor *save) bool {
+		paths := append([]string{ancestor.path}, ancestor.movedTo...)
+		if ancestor == replaced {
+			paths = paths[max(slices.Index(paths, name), 0):]
+		}
+		return ancestor.contains(replaced) && slices.Contains(paths[1:], name)
 	}) != nil
+}
+
+// isRecreatedJournal reports whether a user's checkpoint deleted the journal replaced, and a new journal was made afterwards.
+// The new one then replaces it without proof.
+func (s *simulation) isRecreatedJournal(replaced *save) bool {
+	later := s.history.saves[replaced.id:]
+	index := slices.IndexFunc(later, func(checkpoint *save) bool { return checkpoint.parent == replaced && checkpoint.path != replaced.path })
+	return index >= 0 && slices.ContainsFunc(later[index:], func(created *save) bool { return created.isNewJournal && created.path == replaced.path })
 }
 
 // findReplacement returns a save that follows content in versions, preferably one that lacks it, or nil.

@@ -32,10 +32,9 @@ type client struct {
 	files      []*openFile
 	walk       []directoryLink // of the last path that was resolved
 	// isDisconnected tells an activity that its user has timed out and gone to the other machine.
-	isDisconnected           bool
-	isUncooperative          bool
-	loadedUncommittedJournal bool // see save
-	isLastAttempt            bool // of the system call in progress
+	isDisconnected  bool
+	isUncooperative bool
+	isLastAttempt   bool // of the system call in progress
 }
 
 func (s *simulation) newClient(m *mount, uid uint32) *client {

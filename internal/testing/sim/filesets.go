@@ -54,7 +54,6 @@ func (c *client) createFileSet(set *fileSet) error {
 func (c *client) saveMember(set *fileSet, state setState, index int, write func([]byte) error) error {
 	saved := c.beginSave(set.stem+set.Extensions[index], state.findNewest())
 	saved.isNewJournal = set.IsJournal(index) && len(c.files) <= index
-	saved.loadedUncommittedJournal = set.IsJournal(index) && c.loadedUncommittedJournal
 	state[index] = saved
 	saved.setState = slices.Clone(state)
 	err := write([]byte(saved.formatData()))
@@ -75,10 +74,6 @@ func (c *client) editFileSet(set *fileSet) error {
 		if data != nil {
 			state[index] = c.checkIsWhole(set.stem+set.Extensions[index], string(data))
 		}
-	}
-	if last := len(state) - 1; set.IsJournal(last) && state[last] != nil {
-		label, err := c.mount.fs.GetLabel(c.files[last].node)
-		c.loadedUncommittedJournal = err != nil || label.IsUncommitted
 	}
 	if set.isMixed(state) {
 		if c.office.getLeaseRiskTime() < startTime { // otherwise the lease of one member may have ended before the next was opened

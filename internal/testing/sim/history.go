@@ -82,15 +82,15 @@ type save struct {
 	// isBlind: it was written without a lock since its parent was read, so it may replace a version that it lacks.
 	isBlind bool
 	// isBranch: its edit session had lost the lease before it began.
-	isBranch                 bool
-	hasFailed                bool
-	refusedBy                *edge // the machine on which a write, an fsync or a close of its bytes has failed, or nil
-	refusalTime              time.Duration
-	readsNothing             bool  // see application
-	known                    *save // what an uncooperative editor's client had last written or read as a whole; nil if uncertain
-	isContinued              bool  // at once by an acknowledged save of another member, in one save of the file set
-	isNewJournal             bool
-	loadedUncommittedJournal bool // its client read the journal before its commit, when a new one has no lease
+	isBranch     bool
+	hasFailed    bool
+	refusedBy    *edge // the machine on which a write, an fsync or a close of its bytes has failed, or nil
+	refusalTime  time.Duration
+	readsNothing bool     // see application
+	known        *save    // what an uncooperative editor's client had last written or read as a whole; nil if uncertain
+	isContinued  bool     // at once by an acknowledged save of another member, in one save of the file set
+	movedTo      []string // the destination of each move of its file
+	isNewJournal bool
 	// missingTime is when its removal of the document may be committed by itself, or 0 if it has removed nothing.
 	missingTime time.Duration
 	setState    setState // of the file set, with this save of a member
@@ -150,7 +150,7 @@ func (c *client) markBlind(name string, base *save) *save {
 }
 
 func (s *simulation) acknowledgeSave(saved *save) {
-	saved.acknowledgeTime = s.world.Now()
+	saved.acknowledgeTime, saved.refusedBy = s.world.Now(), nil // an SMB client repeats a refused call after a reconnect
 	s.counts["saves"]++
 	s.triggerFault(saved.office)
 	s.tracef(saved.author, "ACKNOWLEDGED %s, parent: %s", saved, saved.parent)

@@ -295,6 +295,7 @@ func (c *client) changeScratchFile(name string) {
 			_ = c.Remove(name)
 		} else {
 			c.noteRemoval(destination)
+			content.movedTo = append(content.movedTo, destination)
 			_ = c.rename(name, destination, true)
 		}
 		_ = file.Close()
