@@ -64,6 +64,12 @@ func (b *Branch) formatKey(name string) string { return FormatBranchKey(b.ID) + 
 // HasCopy reports whether the hub has kept changes of the branch in a conflict copy.
 func (b *Branch) HasCopy() bool { return b.header.GetSet().GetKept() }
 
+// MarkKept makes HasCopy true.
+func (b *Branch) MarkKept() {
+	b.header.Set.Kept = true
+	b.storeMembers()
+}
+
 func (b *Branch) storeMembers(names ...string) {
 	records := []replica.Record{replica.NewRecord(b.formatKey(""), b.header)}
 	for _, name := range names {

@@ -14,6 +14,7 @@ package provenance
 
 import (
 	"cmp"
+	"math"
 
 	"leasefs/api"
 )
@@ -45,6 +46,9 @@ type Version struct {
 	IsFromOutage  bool   // another office committed it while this one was cut off
 }
 
+// LocalFence stands for the lease on a file that exists only in this office. No lease has it.
+const LocalFence = math.MaxUint64
+
 // Save describes a save when it is judged.
 type Save struct {
 	Client ClientID
@@ -55,6 +59,8 @@ type Save struct {
 	FirstWrite *api.Stamp
 	Term       uint64 // of the stamps that are issued now
 	Fence      uint64 // of the office's lease on the name, or 0
+	// WasLocal says that the file has existed only in this office during the edit session, so reads under LocalFence still count.
+	WasLocal bool
 	// IsBranch says that the lease is lost. The saved version then counts like a foreign one, because the head will lack it.
 	IsBranch bool
 	// OpenVersions are the versions of the path that the client has open.
@@ -113,7 +119,7 @@ func (r Record) Judge(save Save) Evidence {
 	// A client's own branch counts as a foreign version, but does not show that the client reads the file.
 	evidence.hasForeignBase = outdated == api.Knowledge_FOREIGN && last.GetSource() != api.Knowledge_WRITTEN
 	evidence.isBranch = save.IsBranch
-	isUnderLease := own.GetSource() == api.Knowledge_READ_UNDER_LEASE && own.GetFence() == save.Fence
+	isUnderLease := own.GetSource() == api.Knowledge_READ_UNDER_LEASE && (own.GetFence() == save.Fence || own.GetFence() == LocalFence && save.WasLocal && !save.IsBranch)
 	isProven := own != nil && own == evidence.known && save.isBefore(own.GetProven(), save.Start) && (own.GetSource() == api.Knowledge_WRITTEN || isUnderLease)
 	switch {
 	case isProven || head.Size == 0:

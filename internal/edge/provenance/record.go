@@ -57,6 +57,16 @@ func (r Record) EndProof(client ClientID) {
 	}
 }
 
+// NoteForeignRead records that client has read another user's contents that are no version yet. What it knew before then
+// counts as a version by somebody else.
+func (r Record) NoteForeignRead(client ClientID) {
+	if last := cmp.Or(r.findClient(client), r.GetUser()); last != nil {
+		last = proto.CloneOf(last)
+		last.Client, last.Source, last.Fence, last.Own = client, api.Knowledge_READ, 0, false
+		r.setClient(last)
+	}
+}
+
 func (r Record) setClient(known *api.Knowledge) {
 	if known.GetClient() != 0 {
 		r.DropClient(known.GetClient())

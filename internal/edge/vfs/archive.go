@@ -210,6 +210,7 @@ func (fs *FileSystem) resendCommits(shard *shard, generation uint64, records []r
 		case err != nil:
 			return err
 		default: // another restore must repeat this outcome, not the first
+			fs.branchAfterResend(request, response.GetCommit())
 			fs.primaryTerm.Apply(replica.NewRecord(records[index].Key, fs.newResendRequest(shard, request, response.GetCommit())))
 		}
 	}

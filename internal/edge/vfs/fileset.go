@@ -326,6 +326,21 @@ func (fs *FileSystem) removeGroup(group *oplog.Group, mutations []*api.Mutation,
 	}
 }
 
+// branchAfterResend keeps the office's state of the edited sets whose commit a restored hub has turned into a copy.
+// The later saves build on that commit, and the catalog still has it.
+func (fs *FileSystem) branchAfterResend(request *api.CommitRequest, outcome *api.CommitResponse) {
+	for _, set := range request.GetFileSets() {
+		id := namespace.SetID{DirectoryID: set.GetDirectoryId(), Stem: set.GetStem()}
+		if !request.GetResent() || set.GetKept() || !fs.isSetEdited(id) || !fileset.IsKept(set, request.GetMutations(), outcome) {
+			continue
+		}
+		if fs.beginBranch(id); fs.fileSets.GetBranch(id) != nil {
+			fs.fileSets.GetBranch(id).MarkKept()
+			fs.reviewBranch(id, false)
+		}
+	}
+}
+
 // NeedsReplacedVersions reports whether the hub may still have to copy a file set with the members that it had before an outage.
 func (fs *FileSystem) NeedsReplacedVersions() bool {
 	fs.mutex.Lock()

@@ -22,6 +22,7 @@ type saveEvidence struct {
 	reopenDeadline   time.Duration // savehint.Linger after the last save
 	// closesBeforeSaving is set if the application begins each save with the calls that also end an edit.
 	closesBeforeSaving bool
+	wasLocal           bool // see provenance.Save
 }
 
 // isEditingBeside reports whether a user edits another document in the directory of key.
@@ -50,8 +51,9 @@ func (fs *FileSystem) adviseMember(edited *editSession, uid uint32) editsession.
 	if edited.IsAuxiliary() {
 		return editsession.Hints{}
 	}
+	isOutdated := edited.IsBranch() && fs.isConnected(fs.getShard(edited.Key.DirectoryID))
 	observed := savehint.Observation{
-		IsUrgent: edited.Content == editsession.Interrupted || fs.drainCount > 0, HasReplacement: fs.isMidSave(edited),
+		IsUrgent: edited.Content == editsession.Interrupted || isOutdated || fs.drainCount > 0, HasReplacement: fs.isMidSave(edited),
 		HasBackup: edited.backup.Name != "" && fs.isDocumentMissing(edited) && fs.getLiveInode(edited.backup) != nil,
 	}
 	observed.Member, _ = edited.FindMember(uid)

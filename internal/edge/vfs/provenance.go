@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -79,6 +78,7 @@ func (fs *FileSystem) describeSave(uid uint32, client filesystem.ClientID, name 
 	save := provenance.Save{Client: uint64(client), Head: fs.describeHead(uid, name.key), Start: start, Term: fs.knowledge.stampTerm}
 	session := fs.getSession(name.key)
 	save.Fence, save.IsBranch = fs.getSessionFence(name.key), session != nil && session.IsBranch()
+	save.WasLocal = session != nil && session.wasLocal
 	for _, open := range fs.knowledge.clientHandles[clientPath{formatKnowledgeKey(uid, name.directory.joinPath(name.key.Name)), client}] {
 		if former := open.node; former.link != linkCurrent && former.key == open.openedKey && former.file.Size() > 0 {
 			save.OpenVersions = append(save.OpenVersions, fs.describeVersion(uid, former.inode, former.file.Size()))
@@ -87,14 +87,16 @@ func (fs *FileSystem) describeSave(uid uint32, client filesystem.ClientID, name 
 	return save
 }
 
-// getSessionFence gives a name that exists only in this office a fence that no lease has.
+// getSessionFence gives a file that exists only in this office provenance.LocalFence, and sets wasLocal.
 func (fs *FileSystem) getSessionFence(key namespace.Key) uint64 {
 	session := fs.getSession(key)
 	switch {
 	case session == nil:
 		return 0
-	case session.Fence == 0 && fs.getView(key).entry.GetInode() == nil:
-		return math.MaxUint64
+	case session.Fence == 0 && fs.getView(key).entry.GetInode() == nil,
+		session.Lease == editsession.Provisional && !session.IsCompanion() && fs.log.GetLast(key) != nil:
+		session.wasLocal = !session.IsCompanion()
+		return provenance.LocalFence
 	case session.Lease == editsession.Provisional && session.Role == editsession.Document:
 		return fs.leases.GetFence(key) // the name was committed under a lease that the office already had
 	}
@@ -156,8 +158,8 @@ func (fs *FileSystem) noteRead(reader *handle, start, end uint64) {
 	if reader.access == nil || reader.isAppend || read.file == nil {
 		return
 	}
-	if start == 0 {
-		fs.noteUnsavedRead(reader)
+	if isPastHalf := start <= read.file.Size()/2 && read.file.Size()/2 < end; start == 0 || isPastHalf {
+		fs.noteUnsavedRead(reader, isPastHalf)
 	}
 	isChanging := len(read.unsavedWriters) > 0 || read.isSaving || read.activeWriteCount > 0
 	isLearned := reader.access.NoteRead(getContentID(read.inode), read.file.Size(), start, end, isChanging, fs.newStamp())
@@ -186,14 +188,21 @@ func (fs *FileSystem) noteRead(reader *handle, start, end uint64) {
 }
 
 // noteUnsavedRead ends the proof of a client that reads another client's unfinished save.
-// That save may never become a version, and the reader's buffer may now derive from it.
-func (fs *FileSystem) noteUnsavedRead(reader *handle) {
+// That save may never become a version, and the reader's buffer may now derive from it. If isPastHalf is set and the
+// save is another user's, the reader is also no plotter.
+func (fs *FileSystem) noteUnsavedRead(reader *handle, isPastHalf bool) {
 	read := reader.node
-	if slices.ContainsFunc(read.unsavedWriters, func(writer *handle) bool {
+	isOtherClient := read.isSaving && read.editorClient != reader.client || slices.ContainsFunc(read.unsavedWriters, func(writer *handle) bool {
 		return writer.client != reader.client && !writer.isAppend
-	}) {
-		fs.updateKnowledge(reader.uid, read.parent, read.key.Name, func(record provenance.Record) { record.EndProof(uint64(reader.client)) })
+	})
+	if !isOtherClient {
+		return
 	}
+	fs.updateKnowledge(reader.uid, read.parent, read.key.Name, func(record provenance.Record) {
+		if record.EndProof(uint64(reader.client)); isPastHalf && read.editor.GetUid() != reader.uid {
+			record.NoteForeignRead(uint64(reader.client))
+		}
+	})
 }
 
 // beginSave takes the evidence for a save through writer, unless one is in progress. discardsAll says that the

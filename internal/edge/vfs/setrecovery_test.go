@@ -442,3 +442,113 @@ func TestLeaseSessionThatTheArchiveLacksDoesNotCountAsExpired(t *testing.T) {
 		f.requireSets(map[string]string{"plan": "v1", "site.dwg": "aaa", "site.xlsx": "old"})
 	})
 }
+
+func TestSalvageContinuesACopyWhoseMissingMemberWasSuperseded(t *testing.T) {
+	runWithFiles(t, shapefile, func(f *testCluster, alice, _ user) {
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		handles := alice.openAll("Roads.shx", "Roads.shp")
+		alice.saveAndSync("aa1", handles...)
+		alice.saveAndSync("aa2", handles[0])
+		records := f.leeds.listSaveRecords()
+		f.salvageRecords(f.selectRecords(records, func(name, _ string) bool { return name == "roads.shp" }))
+		f.salvageRecords(records)
+		f.requireSets(map[string]string{
+			"Roads.shp": "old", "Roads.shx": "old", "Roads.dbf": "old", "Roads~1.shp": "aa1", "Roads~1.shx": "aa2", "Roads~1.dbf": "old",
+		})
+	})
+}
+
+func TestSecondSalvageEndsWithTheVersionThatTheFirstHasKept(t *testing.T) {
+	runWithFiles(t, shapefile, func(f *testCluster, alice, _ user) {
+		f.leeds.isCut = true
+		f.leeds.as(3).rewrite("ccc", "Roads.shx")
+		alice.rewrite("aaa", "Roads.shx", "Roads.shp")
+		records := f.leeds.listSaveRecords()
+		f.salvageRecords(f.selectRecords(records, func(_, text string) bool { return text == "aaa" }))
+		f.salvageRecords(records)
+		f.requireSets(map[string]string{
+			"Roads.shp": "old", "Roads.shx": "old", "Roads.dbf": "old", "Roads~1.shp": "aaa", "Roads~1.shx": "aaa", "Roads~1.dbf": "old",
+			"Roads~2.shp": "aaa", "Roads~2.shx": "aaa", "Roads~2.dbf": "old",
+		})
+	})
+}
+
+func TestUncommittedJournalStaysWithADatabaseWhoseResentSaveIsRejected(t *testing.T) {
+	runArchivedCluster(t, func(f archivedCluster) {
+		alice := f.leeds.as(1)
+		alice.rewrite("aa1", "db")
+		f.freezeArchive()
+		handles := alice.openAll("db")
+		alice.saveAndSync("aa2", handles...)
+		f.waitUntilConverged()
+		f.restoreHubWithoutLeeds()
+		f.perth.as(2).openAll("db")
+		alice.rewrite("aa3", "db-wal")
+		alice.close(handles[0])
+		f.world.Sleep(3 * time.Minute) // ends the edit sessions
+		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			if request.GetCommit() != nil && !request.GetCommit().GetResent() {
+				return time.Minute
+			}
+			return 0
+		}
+		f.healAndCommit()
+		require.Equal(t, "aa2", alice.read("db"))
+	})
+}
+
+func TestLoadOfANewFileStaysProofOnceTheFileHasALease(t *testing.T) {
+	runWithFiles(t, nil, func(f *testCluster, alice, _ user) {
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		alice.rewrite("aaa", "plan")
+		carol := f.leeds.as(3)
+		handles := carol.openAll("plan")
+		f.healAndCommit()
+		carol.saveAndClose("ccc", handles...)
+		require.Empty(t, f.readListedCopies())
+	})
+}
+
+func TestPlotterThatReadAnUnfinishedSaveMakesAVisibleCopy(t *testing.T) {
+	runWithFiles(t, nil, func(f *testCluster, alice, _ user) {
+		carol := f.leeds.as(3)
+		alice.write("sheet", "aa1")
+		handle, err := carol.tryOpen("sheet", filesystem.OpenFlags{Write: true})
+		require.NoError(t, err)
+		carol.writeHandle(handle, "cc1")
+		require.Equal(t, "cc1", alice.read("sheet"))
+		carol.close(handle)
+		carol.write("sheet", "cc2")
+		alice.write("sheet", "aa2")
+		f.requireSets(map[string]string{"sheet": "aa2", "sheet~1": "cc2"})
+	})
+}
+
+func TestSecondSalvageRepeatsTheDeletionOfAJournal(t *testing.T) {
+	runWithFiles(t, []string{"db", "db-wal"}, func(f *testCluster, alice, _ user) {
+		f.leeds.isCut = true
+		f.leeds.as(3).rewrite("ccc", "db-wal")
+		alice.rewrite("aaa", "db-wal", "db")
+		alice.unlink("db-wal")
+		records := f.leeds.listSaveRecords()
+		f.salvageRecords(f.selectRecords(records, func(_, text string) bool { return text == "" }))
+		f.salvageRecords(records)
+		f.requireSets(map[string]string{"db": "old", "db-wal": "old", "db~1": "aaa"})
+	})
+}
+
+func TestNewJournalBringsTheDatabaseOfAnOfficeThatMissesTheRestore(t *testing.T) {
+	runArchivedCluster(t, func(f archivedCluster) {
+		bob := f.perth.as(2)
+		f.leeds.as(1).rewrite("old", "db")
+		f.freezeArchive()
+		f.leeds.as(1).rewrite("aaa", "db")
+		database := bob.openAll("db")[0]
+		bob.rewrite("bbb", "db-wal")
+		bob.close(database)
+		f.restoreHubWithoutLeeds()
+		f.requireSets(map[string]string{"plan": "v1", "db": "aaa", "db-wal": "bbb"})
+	})
+}

@@ -15,6 +15,7 @@ import (
 	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/core/sched"
+	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
 )
 
@@ -102,7 +103,8 @@ func (fs *FileSystem) queueWitnessedSet(shard *shard, id namespace.SetID, archiv
 			SaveTime: entry.GetSaveTime(), Revision: api.MutationRevision, WitnessedPosition: cmp.Or(entry.GetFirstPosition(), entry.GetPosition()),
 		})
 	}
-	if !isComplete || !isInvolved || len(members) < 2 {
+	hasNewMember := slices.ContainsFunc(fs.log.ListRecentRecords(id, maxRecordedMembers), func(record *oplog.Record) bool { return members[record.Key().Name] == nil })
+	if !isComplete || !isInvolved || len(members) < 2 && !hasNewMember {
 		return
 	}
 	for batch := range slices.Chunk(heads, namespace.MaxGroupMutations) {

@@ -122,7 +122,7 @@ func (c *change) applyGroup(request *api.CommitRequest, mustReject bool) *api.Ou
 		m.isCompanion = m.Companion && !namespace.IsDirectory(m.Inode)
 		m.isSave = m.IsSave && m.Inode != nil && !namespace.IsDirectory(m.Inode)
 		m.isFenceCurrent = g.checkFence(m)
-		if !g.isSuperseded(m) && !g.isDirectoryKnown(m) {
+		if (!g.isSuperseded(m) || g.continuesSalvagedJournal(m)) && !g.isDirectoryKnown(m) {
 			g.mutations = append(g.mutations, m)
 		}
 	}

@@ -125,7 +125,9 @@ func (g *group) isContested(set *fileSet) bool {
 		return set.Kept
 	}
 	return g.hasKey(g.formatBranchKey(set)) || !g.salvaged && g.isLeasedElsewhere(set) ||
-		slices.ContainsFunc(set.names, func(name string) bool { return set.mutations[name] == nil && !g.isAtBase(set, name) })
+		slices.ContainsFunc(set.names, func(name string) bool {
+			return set.mutations[name] == nil && !g.isAtBase(set, name) || g.hasLaterVersion(set, name)
+		})
 }
 
 // isAtBase reports whether the head of a member is the state that the office has of it.

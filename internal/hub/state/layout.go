@@ -22,6 +22,7 @@ import (
 //
 //	A                                see package archive
 //	b office, branch ID              BranchRecord
+//	b office, version ID             BranchRecord of a copy that ends with this save and lacks a member
 //	B conflict ID of a save          Key of the copy in a file set that has received the save
 //	B directory ID, stem             empty: the copy of a file set has this stem
 //	c conflict ID                    Conflict

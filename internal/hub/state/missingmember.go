@@ -27,17 +27,48 @@ func (g *group) listMissingMembers(set *fileSet, target *setCopy, save *mutation
 			continue
 		}
 		_, isCopied := target.keys[name]
-		// The records that the hub stores for a pair have gaps until their bytes are uploaded.
-		followsGap := g.salvaged && g.known == nil && mutations != nil && !slices.ContainsFunc(g.groupMutations, func(m *api.Mutation) bool {
-			return m.VersionId == member.VersionId || m.BaseVersionId == member.VersionId
-		})
 		placeholder := &api.Inode{Name: name}
-		if isCopied && followsGap ||
+		if isCopied && g.hasLaterVersion(set, name) ||
 			!isCopied && mutations == nil && namespace.ValidateName(target.formatName(placeholder)) == nil && g.isCopyNameFree(target.getKey(placeholder)) {
 			missing = append(missing, member)
 		}
 	}
 	return missing
+}
+
+// hasLaterVersion reports whether the last save of a salvaged set was made beside a later version of name than the group
+// has for it. The records that the hub stores for a pair have gaps until their bytes are uploaded.
+func (g *group) hasLaterVersion(set *fileSet, name string) bool {
+	member := set.known[name]
+	return g.revision > 0 && g.salvaged && g.known == nil && member.GetVersionId() != "" && set.mutations[name] != nil && !namespace.IsJournalName(name) &&
+		!slices.ContainsFunc(set.mutations[name], func(m *mutation) bool { return m.VersionId == member.VersionId || m.BaseVersionId == member.VersionId })
+}
+
+// continuesSalvagedJournal reports whether m follows a mutation of its journal that a salvage with gaps has lacked.
+// Skipping m would leave that earlier journal beside a later database.
+func (g *group) continuesSalvagedJournal(m *mutation) bool {
+	return g.revision > 0 && g.salvaged && namespace.IsJournalName(m.key.Name) &&
+		slices.ContainsFunc(g.mutations, func(earlier *mutation) bool { return earlier.key == m.key })
+}
+
+// formatIncompleteKey returns the key of the BranchRecord of an incomplete copy that ends with save.
+func (g *group) formatIncompleteKey(save *api.Mutation) string {
+	return joinParts(prefixBranch, g.holder.Office, save.VersionId)
+}
+
+// takeIncompleteCopy returns the incomplete copy of set that ends with a save of a salvaged group, or nil. The group
+// continues that copy, because a later save may have superseded the missing version.
+func (g *group) takeIncompleteCopy(set *fileSet) *api.BranchRecord {
+	for _, m := range g.groupMutations {
+		if g.revision == 0 || !g.salvaged || !set.contains(namespace.DecodeKey(m.Key)) {
+			continue
+		}
+		if record := getRecord[api.BranchRecord](g.View, g.formatIncompleteKey(m)); record != nil {
+			g.deleteKey(g.formatIncompleteKey(m))
+			return record
+		}
+	}
+	return nil
 }
 
 // recordMissingMember makes completeSetCopies write member to the copy of conflict, which is in target.
@@ -46,6 +77,7 @@ func (g *group) recordMissingMember(member *api.FileSetMember, target *setCopy, 
 		Conflict: conflict, CopyStem: target.CopyStem, LastVersionNumber: g.getName(namespace.DecodeKey(conflict.Copy)).LastVersionNumber,
 		SaveConflictId: identifier.Derive(target.SetId, save.key.Name),
 	})
+	g.putRecord(g.formatIncompleteKey(save.Mutation), target.encode())
 }
 
 // completeSetCopies writes the contents of the group's mutations to the copies that lack them.

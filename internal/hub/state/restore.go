@@ -217,9 +217,9 @@ func (g *group) restoreWitnessedHeads() {
 	}
 }
 
-// canAuthorRepeat reports whether the office that made m has not missed the wait, and still has the lease.
+// canAuthorRepeat reports whether the office that made m has resent its commits without m, and still has the lease.
 // It has then had no response from the lost hub, and commits m again.
 func (g *group) canAuthorRepeat(m *mutation) bool {
 	held, isHeld := lease.Find(g, m.key)
-	return isHeld && held.Fence == m.Fence && (g.IsAwaited(held.Holder.Office) || !g.MustResynchronize(held.Holder.Office))
+	return isHeld && held.Fence == m.Fence && !g.MustResynchronize(held.Holder.Office) && !g.hasKey(formatCopiedVersionKey(m))
 }

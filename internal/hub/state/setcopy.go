@@ -59,19 +59,27 @@ func (g *group) indexCopiedVersion(m *mutation, copyKey *api.Key) {
 }
 
 func (g *group) loadSetCopy(set *fileSet) *setCopy {
-	loaded := &setCopy{cmp.Or(getRecord[api.BranchRecord](g.View, g.formatBranchKey(set)), &api.BranchRecord{}), map[string]namespace.Key{}}
+	record := getRecord[api.BranchRecord](g.View, g.formatBranchKey(set))
+	if record == nil {
+		record = g.takeIncompleteCopy(set)
+	}
+	loaded := &setCopy{cmp.Or(record, &api.BranchRecord{}), map[string]namespace.Key{}}
 	for _, member := range loaded.Copies {
 		loaded.keys[member.Name] = namespace.DecodeKey(member.Copy)
 	}
 	return loaded
 }
 
-func (g *group) storeSetCopy(set *fileSet, stored *setCopy) {
-	stored.Copies = nil
-	for _, name := range slices.Sorted(maps.Keys(stored.keys)) {
-		stored.Copies = append(stored.Copies, &api.MemberCopy{Name: name, Copy: stored.keys[name].Encode()})
+func (s *setCopy) encode() *api.BranchRecord {
+	s.Copies = nil
+	for _, name := range slices.Sorted(maps.Keys(s.keys)) {
+		s.Copies = append(s.Copies, &api.MemberCopy{Name: name, Copy: s.keys[name].Encode()})
 	}
-	g.putRecord(g.formatBranchKey(set), stored.BranchRecord)
+	return s.BranchRecord
+}
+
+func (g *group) storeSetCopy(set *fileSet, stored *setCopy) {
+	g.putRecord(g.formatBranchKey(set), stored.encode())
 }
 
 // recordSingleCopy remembers the visible copy of the only member of set, which a later member will need beside it.
