@@ -13,6 +13,8 @@ type Term struct {
 	// Start and StandbyStart are the two machines' clocks, read before the last successful renewal was sent.
 	Start        time.Duration
 	StandbyStart replica.ClockReading
+	// IsStandbyStartOld is set if the standby was absent at that renewal, so that StandbyStart may be much earlier than Start.
+	IsStandbyStartOld bool
 }
 
 // GetRemaining returns the rest of the term by this machine's clock, or 0.

@@ -287,7 +287,8 @@ func (fs *FileSystem) extendTerm(shard *shard, sendTime time.Duration, standby r
 	if !shard.isRecovering() {
 		shard.contactTime, shard.contactRunTime = fs.now(), fs.primaryTerm.ReadRunTime()
 	}
-	shard.term.Extend(leaseclient.Term{Duration: term, Start: sendTime, StandbyStart: standby})
+	isStandbyStartOld := fs.primaryTerm.State().Mode != replica.ModePaired
+	shard.term.Extend(leaseclient.Term{Duration: term, Start: sendTime, StandbyStart: standby, IsStandbyStartOld: isStandbyStartOld})
 }
 
 // recordRenewals may block. A restarted process continues the term that it finds on disk.

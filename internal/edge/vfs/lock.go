@@ -381,7 +381,8 @@ func (fs *FileSystem) confirmLease(op *operation, name *lockedName, isGranted bo
 			// A standby that has merely restarted cannot vouch for the term. One whose clock has passed
 			// the term's end shows that this machine's clock has been frozen.
 			latest := fs.primaryTerm.ReadStandbyClock()
-			if standby == shard.term.StandbyStart && standby.BootID != "" && latest.BootID == standby.BootID && latest.Time >= standby.Time+term {
+			if standby == shard.term.StandbyStart && !shard.term.IsStandbyStartOld && standby.BootID != "" &&
+				latest.BootID == standby.BootID && latest.Time >= standby.Time+term {
 				shard.term.Start = min(shard.term.Start, fs.now()-term)
 			}
 			return err

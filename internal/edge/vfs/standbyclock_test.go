@@ -1,0 +1,48 @@
+package vfs_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/edge/replica"
+)
+
+// pausingStandby has an exact clock, which the primary cannot read while the pair is not in sync.
+type pausingStandby struct {
+	*office
+	reading replica.ClockReading
+}
+
+func (s *pausingStandby) ReadStandbyClock() replica.ClockReading {
+	if s.pairState.Mode == replica.ModePaired {
+		s.reading = replica.ClockReading{Machine: "standby", BootID: "boot", Time: s.testCluster.world.Now()}
+	}
+	return s.reading
+}
+
+func (s *pausingStandby) Confirm(renewal replica.ClockReading, term time.Duration) error {
+	if term != 0 && s.testCluster.world.Now() >= renewal.Time+term {
+		return replica.ErrTermExpired
+	}
+	return nil
+}
+
+func TestStandbyThatMissedTheLastRenewalsDoesNotEndTheTerm(t *testing.T) {
+	runWithFiles(t, []string{"plan"}, func(f *testCluster, _, _ user) {
+		f.leeds.restartWith(&pausingStandby{office: f.leeds})
+		alice := f.leeds.as(1)
+		handles := alice.openAll("plan")
+		f.leeds.pairState.Mode = replica.ModeWriteThrough
+		f.world.Sleep(leaseTerm)
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		f.leeds.pairState.Mode = replica.ModePaired
+		alice.saveAndSync("aaa", alice.openAll("plan")...)
+		label, err := alice.fs.GetLabel(alice.stat("plan").Node)
+		require.NoError(t, err)
+		require.False(t, label.IsBranch)
+		alice.close(handles[0])
+	})
+}
