@@ -2,8 +2,10 @@ package blob
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -85,6 +87,19 @@ func TestReadFollowsARewrittenPack(t *testing.T) {
 	require.NoError(t, store.Put(t.Context(), GetPackKey(testPackID), compacted))
 	require.NoError(t, readChunks(t, reader, chunks[2:]))
 	require.ErrorIs(t, readChunks(t, reader, chunks[1:2]), errMissingChunk)
+}
+
+func TestOnlyAwaitedReadsLoadChunksWithTheIndex(t *testing.T) {
+	store, data := newStore(t), make([]byte, chunk.MaxSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // never fails
+	require.NoError(t, putChunks(t, newPackRepository(store), []*api.EncodedChunk{chunk.Encode(sha256.Sum256(data), data)}))
+	for _, isBackground := range []bool{false, true} {
+		origin := &caller{}
+		origin.isBackground.Store(isBackground)
+		_, prefix, err := newPackRepository(store).loadIndex(context.WithValue(t.Context(), callerKey{}, origin), testPackID, len(data))
+		require.NoError(t, err)
+		require.Equal(t, !isBackground, bytes.Contains(prefix, data))
+	}
 }
 
 func TestInvalidReadsAreRefused(t *testing.T) {
