@@ -110,13 +110,8 @@ func newSalvageRequest(batch []*oplog.Record, branches map[namespace.SetID]*file
 		// The serving machine may have continued the branch without these saves, so they get a copy of their own.
 		branchIDs[id] = cmp.Or(branchIDs[id], request.GetOperationId())
 		set.BranchId, set.Members = branchIDs[id], fileset.MergeMembers(append(slices.Clone(last.OtherMembers), own), set.GetMembers())
-		if branches[id] == nil && id.Stem != "" { // any kind of document may have the stem
-			for _, rule := range patterns.Rules {
-				for _, extension := range rule.Extensions {
-					set.IgnoredNames = append(set.IgnoredNames, patterns.ListLikelyCompanions(id.Stem+namespace.FoldName(extension))...)
-				}
-			}
-			set.IgnoredNames = slices.DeleteFunc(set.IgnoredNames, func(name string) bool { return !id.Contains(namespace.Key{DirectoryID: id.DirectoryID, Name: name}) })
+		if branches[id] == nil {
+			set.IgnoredNames = append(set.IgnoredNames, patterns.ListStemCompanions(id.Stem)...)
 		}
 		// The database may be open, or have been saved, without this journal. Its next open would replay it.
 		set.Kept = set.GetKept() || hasJournal(batch)

@@ -74,6 +74,18 @@ func (p *Patterns) ListLikelyCompanions(document string) []string {
 	return p.expandRules(document, false)
 }
 
+// ListStemCompanions returns the companions that have stem as their own, for any kind of document. They are in no file set.
+func (p *Patterns) ListStemCompanions(stem string) (names []string) {
+	for _, rule := range p.Rules {
+		for _, template := range slices.Concat(rule.Owners, rule.Backups) {
+			if suffix, isFound := strings.CutPrefix(template, "{stem}"); isFound && stem != "" && namespace.ValidateName(stem+suffix) == nil {
+				names = append(names, stem+namespace.FoldName(suffix))
+			}
+		}
+	}
+	return names
+}
+
 func (p *Patterns) expandRules(document string, includesUniversal bool) []string {
 	if p.IsOwnerFile(document) {
 		return nil

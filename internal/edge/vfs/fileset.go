@@ -184,6 +184,9 @@ func (fs *FileSystem) beginBranch(id namespace.SetID) {
 		set.FeedPosition = max(set.GetFeedPosition(), record.FeedPosition) // after a takeover the catalog may be older than the log
 	}
 	isIgnored := map[string]bool{}
+	for _, companion := range fs.config.Patterns.ListStemCompanions(id.Stem) {
+		isIgnored[companion] = true
+	}
 	for name, entry := range members {
 		if !fs.canBeMember(entry) {
 			isIgnored[name] = true
@@ -282,7 +285,9 @@ func (fs *FileSystem) describeLeasedSet(id namespace.SetID, group *oplog.Group) 
 	}
 	last := members[len(members)-1]
 	set := fileset.NewBranchAt(id, identifier.Derive(group.OperationID, last.Key().String()), last.FeedPosition, last.DocumentDirectory).Encode(last.OtherMembers)
-	set.IfStale, set.IgnoredNames = true, fs.config.Patterns.ListLikelyCompanions(last.Key().Name)
+	companions := append(fs.config.Patterns.ListLikelyCompanions(last.Key().Name), fs.config.Patterns.ListStemCompanions(id.Stem)...)
+	slices.Sort(companions)
+	set.IfStale, set.IgnoredNames = true, slices.Compact(companions)
 	set.RevocationCursor = new(fs.getShard(id.DirectoryID).revocationCursor)
 	return set
 }

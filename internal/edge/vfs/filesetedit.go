@@ -75,7 +75,8 @@ func (fs *FileSystem) noteSessionEnd(ended *editSession) {
 // listSetSessions returns the edit sessions on the members of a set, in name order.
 func (fs *FileSystem) listSetSessions(id namespace.SetID) (sessions []*editSession) {
 	for _, name := range fs.fileSets.ListEditedNames(id) {
-		if edited := fs.getSession(namespace.Key{DirectoryID: id.DirectoryID, Name: name}); edited != nil && !edited.IsCompanion() && edited.Role != editsession.Directory {
+		if edited := fs.getSession(namespace.Key{DirectoryID: id.DirectoryID, Name: name}); edited != nil && !edited.IsCompanion() && edited.Role != editsession.Directory &&
+			!fs.config.Patterns.IsOwnerFile(name) {
 			sessions = append(sessions, edited)
 		}
 	}

@@ -94,3 +94,27 @@ func TestOwnerFileThatIsWrittenSlowlyMakesNoCopy(t *testing.T) {
 		require.Empty(t, f.readConflictCopies())
 	})
 }
+
+func TestCompanionOfAnotherKindOfDocumentIsInNoFileSet(t *testing.T) {
+	for _, path := range []string{"site.dwl", "site.bak"} {
+		runWithFiles(t, []string{"site.dgn", path}, func(f *testCluster, alice, bob user) {
+			handle, _ := alice.edit(path)
+			f.cutUntilRegrant()
+			bob.rewrite("bbb", "site.dgn")
+			alice.saveAndClose("aaa", handle)
+			f.healAndCommit()
+			f.requireSets(map[string]string{"site.dgn": "bbb", path: "aaa"})
+		})
+	}
+}
+
+func TestOpenOwnerFileKeepsNoDocumentOnABranch(t *testing.T) {
+	runWithFiles(t, []string{"site.dgn", "site.dwl"}, func(f *testCluster, alice, bob user) {
+		alice.edit("site.dwl")
+		f.cutUntilRegrant()
+		bob.rewrite("bbb", "site.dgn", "site.dwl")
+		f.healAndCommit()
+		_, text := alice.edit("site.dgn")
+		require.Equal(t, "bbb", text)
+	})
+}

@@ -149,8 +149,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := errors.Join(r.waitUntilReady(), r.waitCommitted()); err != nil {
 		return err
 	}
-	// Two offices, because the one that holds a lock would not notice that it never lets go.
-	for _, office := range status.Offices[:min(2, len(status.Offices))] {
+	for _, office := range status.Offices {
 		editContext, cancel := context.WithTimeout(context.Background(), convergenceTimeout)
 		workload.VerifyEditable(editContext, office.Name, office.Mount)
 		cancel()
