@@ -18,7 +18,7 @@ func (r *peakRun) warmUpLinks(ctx context.Context) error {
 	documents := map[*office][]*document{r.importer: {downloaded}}
 	// Each upload has its own directory, because a filer prefetches new files in directories that it has used.
 	for _, o := range r.offices {
-		documents[o] = []*document{newDocument(r.Seed, fmt.Sprintf("warm-up/upload/%s/data.bin", o.name), size)}
+		documents[o] = []*document{newDocument(r.Seed, fmt.Sprintf("warm-up/upload-%s/data.bin", o.name), size)}
 	}
 	if err := r.seedTree(ctx, r.cluster, documents); err != nil {
 		return err
