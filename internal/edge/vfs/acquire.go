@@ -224,7 +224,7 @@ func (fs *FileSystem) waitForDirectoryLease(directoryID string) error {
 		return held == nil || shard.Cursor >= held.FeedPosition
 	})
 	if err == nil {
-		fs.coverLocalNames(directoryID)
+		fs.startCoveringLocalNames(directoryID)
 	}
 	return err
 }

@@ -75,7 +75,7 @@ func (fs *FileSystem) installGrant(grant *api.Grant, surrenderedInFlight []lease
 	}
 	fs.leases.AddDirectoryLease(grant, surrenderedInFlight, fs.now())
 	fs.workDue.Broadcast()
-	fs.coverLocalNames(ref.Key.DirectoryID)
+	fs.startCoveringLocalNames(ref.Key.DirectoryID)
 }
 
 // coverName returns the lease on key, taking it from the directory lease if that covers the name.
@@ -121,6 +121,42 @@ func (fs *FileSystem) coverLocalNames(directoryID string) {
 			fs.coverName(key)
 		}
 	}
+}
+
+// coverBatchNames is the number of names of a backlog that get a lease in each pollInterval.
+const coverBatchNames = 32
+
+// startCoveringLocalNames is coverLocalNames, except that a large backlog is covered in the background.
+// A name that is opened, committed or recalled before its turn is covered then.
+func (fs *FileSystem) startCoveringLocalNames(directoryID string) {
+	names := fs.log.ListNames(directoryID)
+	if len(names) <= 4*coverBatchNames {
+		fs.coverLocalNames(directoryID)
+		return
+	}
+	for _, edited := range fs.sessions.List(editsession.InDirectory(directoryID)) {
+		if !edited.IsTemporary() {
+			fs.coverName(edited.Key)
+		}
+	}
+	fs.spawn(func() {
+		examinedCount := 0
+		for _, name := range names {
+			key := namespace.Key{DirectoryID: directoryID, Name: name}
+			if fs.log.GetLast(key) == nil || fs.leases.Get(key) != nil {
+				continue
+			}
+			if examinedCount++; examinedCount%coverBatchNames == 0 {
+				fs.sleep(pollInterval)
+			}
+			if fs.isClosed || fs.preloadName(key) != nil || fs.leases.GetDirectoryLease(directoryID) == nil {
+				return
+			}
+			if fs.log.GetLast(key) != nil && !fs.isUnpublishedTemporary(key) {
+				fs.coverName(key)
+			}
+		}
+	})
 }
 
 // isLeaseValid reports whether the office holds key by this machine's clock and knows its head.

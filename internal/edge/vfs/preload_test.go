@@ -122,3 +122,25 @@ func TestCallsOnANodeWhoseEntryWasEvictedReadNoDiskUnderTheMutex(t *testing.T) {
 		require.Empty(t, disk.lockedReads)
 	})
 }
+
+func TestDirectoryLeaseCoversALargeBacklogGradually(t *testing.T) {
+	runCluster(t, func(f *testCluster) {
+		const fileCount = 2000
+		first, second, expected := f.startOutage(), f.perth.as(2), map[string]string{"plan.dwg": "base"}
+		first.mkdir("work")
+		for index := range fileCount {
+			path := fmt.Sprintf("work/%04d", index)
+			expected[path] = "saved"
+			first.write(path, "saved")
+		}
+		f.world.Sleep(5 * time.Second)
+		f.leeds.isCut = false
+		for _, err := second.lookup("work"); err != nil; _, err = second.lookup("work") {
+			f.world.Sleep(10 * time.Millisecond)
+		}
+		require.Less(t, f.leeds.fs.GetSummary().LeaseCount, fileCount)
+		_, err := second.tryCreateExclusively("work/1999")
+		require.ErrorIs(t, err, filesystem.ErrExists, "the recall of an uncovered name must commit its save first")
+		f.requireTree(expected)
+	})
+}
