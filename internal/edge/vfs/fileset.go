@@ -170,7 +170,7 @@ func (fs *FileSystem) canBeMember(entry *api.Entry) bool {
 	return !isDirectory(entry.GetInode()) && !entry.GetHidden() && !fs.config.Patterns.IsOwnerFile(entry.GetKey().GetName())
 }
 
-// beginBranch records the committed state of a set, unless it has a branch or too many members.
+// beginBranch records the committed state of a set, unless it has a branch or too many members, or only its companions are edited.
 func (fs *FileSystem) beginBranch(id namespace.SetID) {
 	if fs.fileSets.GetBranch(id) != nil {
 		return
@@ -195,7 +195,8 @@ func (fs *FileSystem) beginBranch(id namespace.SetID) {
 			isIgnored[companion] = true
 		}
 	}
-	for _, record := range fs.log.ListRecentRecords(id, namespace.MaxSetMembers) {
+	records := fs.log.ListRecentRecords(id, namespace.MaxSetMembers)
+	for _, record := range records {
 		if name := record.Key().Name; fs.config.Patterns.IsOwnerFile(name) {
 			isIgnored[name] = true
 		}
@@ -203,7 +204,9 @@ func (fs *FileSystem) beginBranch(id namespace.SetID) {
 			isIgnored[companion] = true
 		}
 	}
-	if !isComplete || max(len(members), len(isIgnored)) > namespace.MaxSetMembers {
+	isMemberEdited := slices.ContainsFunc(records, func(record *oplog.Record) bool { return !isIgnored[record.Key().Name] }) ||
+		slices.ContainsFunc(fs.listSetSessions(id), func(edited *editSession) bool { return !isIgnored[edited.Key.Name] })
+	if !isMemberEdited || !isComplete || max(len(members), len(isIgnored)) > namespace.MaxSetMembers {
 		return
 	}
 	set.IgnoredNames = slices.Sorted(maps.Keys(isIgnored))

@@ -118,3 +118,28 @@ func TestOpenOwnerFileKeepsNoDocumentOnABranch(t *testing.T) {
 		require.Equal(t, "bbb", text)
 	})
 }
+
+func TestRenameOfACommittedTemporaryFileToAContestedNewNameIsKept(t *testing.T) {
+	runFailedSave(t, func(f *testCluster, author user) {
+		author.write("new 1.dat", "mine")
+		f.requireTree(map[string]string{"plan.dwg": "base", "new 1.dat": "mine"})
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		author.rename("new 1.dat", "notes.txt")
+		f.cutUntilRegrant()
+		f.perth.as(2).write("notes.txt", "theirs")
+		f.healAndCommit()
+		require.Equal(t, []string{"mine"}, f.readConflictCopies())
+	})
+}
+
+func TestUncommittedOwnerFileKeepsNoDocumentOnABranch(t *testing.T) {
+	runWithFiles(t, []string{"site.dgn", "site.dwl"}, func(f *testCluster, alice, bob user) {
+		f.leeds.delayRequest = delayCommits(time.Hour)
+		alice.rewrite("aaa", "site.dwl")
+		f.cutUntilRegrant()
+		bob.rewrite("bbb", "site.dgn")
+		f.healAndCommit()
+		require.Equal(t, "bbb", alice.read("site.dgn"))
+	})
+}

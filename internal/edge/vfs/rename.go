@@ -73,6 +73,18 @@ func (fs *FileSystem) checkRename(source, destination *lockedName, noReplace boo
 	return nil
 }
 
+// isOwnNewFile reports whether the client of op has created and written the file at name. Its rename may then complete a
+// save, even if the file is committed and the destination is absent.
+func (fs *FileSystem) isOwnNewFile(op *operation, name *lockedName) bool {
+	current := fs.getView(name.key)
+	if current.entry.GetVersionNumber() > 2 { // the first may be the empty version
+		return false
+	}
+	_, record := fs.findKnowledge(listKnowledgeKeys(op.UID, name.directory, name.key.Name))
+	origin := record.FindOrigin(getContentID(current.inode))
+	return origin.Start != nil && origin.Client == uint64(op.Client)
+}
+
 // moveFile logs the rename of a file or symlink between locked names.
 func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (position uint64) {
 	from, to := fs.joinSession(op, source), fs.joinSession(op, destination)
@@ -93,6 +105,7 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 	fs.discardedSaves.Remove(writerKey{source.key, op.UID})
 	fs.displaceName(op, destination, to, true)
 	fs.noteRemoval(source, from)
+	completesSave := to.replaced == nil && !to.IsAuxiliary() && fs.isOwnNewFile(op, source)
 	removed, replaced := fs.judgeRename(op, source, destination, moved)
 	fs.inheritOnRename(inode, to.replaced, source.directory, from.IsTemporary() || fs.hints.GetTemporary(source.key) != nil, moved.explicit)
 	fs.linkNode(moved, destination.directory, destination.key)
@@ -116,7 +129,7 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 	// counts, because the destination's shard cannot see what happens to the contents' earlier names.
 	isCrossShard := fs.getShard(source.key.DirectoryID) != fs.getShard(destination.key.DirectoryID)
 	carriesSave := last != nil && !last.Group().IsSealed && (isCrossShard || last.Mutation.GetIsSave() && !to.IsTemporary() && !to.IsCompanion())
-	if carriesSave || removal.DiscardsPrevious || to.replaced != nil || from.IsBranch() && !to.IsTemporary() {
+	if carriesSave || completesSave && !isBackup || removal.DiscardsPrevious || to.replaced != nil || from.IsBranch() && !to.IsTemporary() {
 		fs.markAsSave(placement, to, op.Client, replaced != nil)
 	}
 	records := []*oplog.Record{removal, placement}
