@@ -260,7 +260,7 @@ and the replacement of `isReplacedUnseen`.
 | `TestFeedWorksWithAHubOfAnOlderVersion` was deleted | Justified: hub nodes are upgraded first. |
 | Tests of permissions and of SMB disconnects left their files | They are in `core/access` and `disconnect_test.go`. |
 | `TestSaveToAPathThatLeadsToAnotherEntryBecomesAConflictCopy` expects the renamed temporary file to remain | Loses nothing, but no rule requires it. **Open** |
-| The history checker accepts any rejected save of an uncooperative editor as a copy | Wider than the simulation, which requires a recovery copy. **Open** |
+| The history checker accepts any rejected save of an uncooperative editor as a copy | Wider than the simulation, which requires a recovery copy. Since [narrowed](real-fault-traces.md#the-checker) |
 
 A rejected restriction of a directory was written under the previous head's fence. It now gets a current one: `TestRejectedRestrictionOfADirectoryGetsANewFence`.
 
@@ -311,8 +311,8 @@ Every changed or removed assertion and every new exception of a checker up to 3c
 | Three filestore tests wait for background writes | Justified. The cache's limit is now checked only after those writes. |
 | `TestDirectoryRemovalWhoseResponseIsLostIsNotReportedAsRefused` returns the leases first | Justified: otherwise no request is in flight. The logged removal has two tests of its own. |
 | Two users of a lost edit session get a copy for each save; the uncooperative editors always run; sleeps became conditions | Stricter |
-| History checker: a save counts as kept in an uncooperative editor's temporary file | It touched P1, and was wider than the traced case, which was a recovery copy. Narrowed to copies, with [a finding](rare-failures.md#open) |
-| History checker: any earlier failed save in the directory excuses a listed copy | It has no time limit. Nothing is lost. **Open** |
+| History checker: a save counts as kept in an uncooperative editor's temporary file | It touched P1, and was wider than the traced case, which was a recovery copy. Narrowed to copies, with [a finding](real-fault-traces.md) |
+| History checker: any earlier failed save in the directory excuses a listed copy | It had no time limit. Since [narrowed](real-fault-traces.md#the-checker) |
 | Simulation: a document may be missing after any save of 100 ms; any listed copy of a journal or in a new directory is accepted | Wider than their causes, which are a rename to an unknown name and a name without a lease. Nothing is lost. [Narrowed](set-recovery.md#checks) |
 
 ## The audit of the final product code

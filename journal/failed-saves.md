@@ -59,8 +59,22 @@ another handle's half, that a replaced file had no marker, and that a failed cre
 
 The price is an error where plain Samba would have finished the save, and one error for a program that starts over and loads the document.
 
+## A takeover without the markers
+
+A new lease session began without markers, and guarded every remote write-open for two minutes. A laptop that woke later completed its half of a save.
+
+| Option, compared by reasoning | Outcome |
+|---|---|
+| Guard for ever | Every append by every user fails once for each file, also on files made years later. |
+| After two minutes, accept the write and list the replaced version | The old version is safe, but the torn file is still acknowledged. |
+| **Recover the markers, and guard until they are complete** | Chosen. |
+
+I had assumed that the markers were lost. Each was in two places before its write returned, and the takeover discarded the copies: those at the hub and on its own
+disk at once, and the partner's when the pair re-formed. All three are now kept, so the guard ends with that event. While the partner stays down, an append
+fails once for each user and file.
+
 ## What remains
 
 - If the standby received a flush record and the primary died before answering, the save is published although the program got an error. It is complete.
-- An emptying that `fsync` has acknowledged, with no write after it, is published at a failover without waiting for the edit session to end.
+- An emptying that `fsync` has acknowledged, with no write after it, is published at a failover without waiting for the edit session to end. The previous version is listed.
 - Users who write one file together share a working copy. The next save of one includes what another had written before disconnecting.

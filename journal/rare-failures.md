@@ -94,15 +94,9 @@ the seeds ran on the same machines at a low priority. The last round lost no sav
 
 ## Open
 
-- Since a temporary file no longer counts as a kept save, the fault test has failed in one of 11 runs (`-seed 2`): seven saves of `draft15.dwl` were
-  neither in the head nor in a copy. The record was not kept, so it is unknown whether a temporary file held them. The document has an owner file's name.
+- The findings of the real faults are [traced and fixed](real-fault-traces.md). That entry has the later runs, and what they left open.
 - The 12 seeds from 9000000 that failed at 3cb6a61 are [traced and fixed](set-recovery.md). That entry has the later runs.
 - Not traced, and not seen in those runs: two listed copies that should be visible (1011546, 1052453) and a recovery copy without a cause (1035256), all at `267c2d0`.
-  One needless visible copy in the fault test is not traced either.
 - From earlier rounds: a user who deletes a document that the same client wrote without reading loses the record, so a later stale save makes only a listed copy.
 - By reasoning: after a restore, an office resends only the members of a file set that its catalog has. If a grant overtook the feed, or a takeover lost the catalog,
   and the members' office misses the wait, the set can still be mixed.
-- From earlier real faults: after two failovers, a write-open continued a branch although the office was connected, probably because an owner file
-  counted as an open member of the set. A document was briefly missing in the office of an interrupted save. Two copies were redundant.
-  The checker takes the empty version that announces a new file for a torn one.
-- The write guard after a takeover without markers lasts 2 min. A client that resumes later is not stopped.

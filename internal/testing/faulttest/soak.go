@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"cmp"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -70,11 +71,21 @@ func sampleNode(ctx context.Context, node devcluster.NodeStatus, minute int) (ro
 		return "", err
 	}
 	prefix := fmt.Sprintf("%s.%03d", strings.TrimSuffix(node.Log, ".log"), minute)
-	if err := errors.Join(os.WriteFile(prefix+".heap", heap, 0o600), os.WriteFile(prefix+".goroutines", goroutines, 0o600)); err != nil {
+	if err := errors.Join(writeCompressed(prefix+".heap.gz", heap), writeCompressed(prefix+".goroutines.gz", goroutines)); err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("%d,%d,%d,%d,%d,%d,%d", findNumber(heapPattern, heap), findNumber(privatePattern, memory)<<10,
 		findNumber(goroutinePattern, goroutines), len(descriptors), log.Size(), edge.LeaseCount, edge.UncommittedCount), nil
+}
+
+func writeCompressed(path string, data []byte) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	writer := gzip.NewWriter(file)
+	_, err = writer.Write(data)
+	return errors.Join(err, writer.Close(), file.Close())
 }
 
 // findNumber returns the number that pattern captures in text, or -1.
