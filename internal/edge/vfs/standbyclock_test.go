@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasefs/internal/core/filesystem"
 	"leasefs/internal/edge/replica"
 )
 
@@ -30,16 +31,19 @@ func (s *pausingStandby) Confirm(renewal replica.ClockReading, term time.Duratio
 }
 
 func TestStandbyThatMissedTheLastRenewalsDoesNotEndTheTerm(t *testing.T) {
-	runWithFiles(t, []string{"plan"}, func(f *testCluster, _, _ user) {
+	runWithFiles(t, []string{"plan", "other"}, func(f *testCluster, _, _ user) {
 		f.leeds.restartWith(&pausingStandby{office: f.leeds})
 		alice := f.leeds.as(1)
 		handles := alice.openAll("plan")
+		f.world.Sleep(5 * time.Second)
 		f.leeds.pairState.Mode = replica.ModeWriteThrough
 		f.world.Sleep(leaseTerm)
 		f.leeds.isCut = true
 		f.world.Sleep(10 * time.Second)
 		f.leeds.pairState.Mode = replica.ModePaired
-		alice.saveAndSync("aaa", alice.openAll("plan")...)
+		_, err := alice.tryOpen("other", filesystem.OpenFlags{Write: true})
+		require.ErrorIs(t, err, filesystem.ErrCutOff)
+		alice.saveAndSync("aaa", handles...)
 		label, err := alice.fs.GetLabel(alice.stat("plan").Node)
 		require.NoError(t, err)
 		require.False(t, label.IsBranch)
