@@ -33,7 +33,7 @@ func (fs *FileSystem) isCommitDeferred(record *oplog.Record) bool {
 	own, isAwaited := fs.getSession(key), record.Group().Transfer.IsAwaited.Load()
 	if record.IsDeletion() {
 		// The operation that awaits the group may be the one that stops the idle timer.
-		if own != nil && isAwaited && (own.IsAuxiliary() || fs.measureSessionIdleTime(own) > savehint.HandOffDelay || fs.now()-own.activityTime > maxRecallStall) {
+		if own != nil && isAwaited && (own.IsAuxiliary() || fs.measureSessionIdleTime(own) > getRemovalDelay(own, record) || fs.now()-own.activityTime > maxRecallStall) {
 			fs.endSessionIfUnused(key)
 		}
 		return fs.getSession(key) != nil
@@ -53,6 +53,15 @@ func (fs *FileSystem) isCommitDeferred(record *oplog.Record) bool {
 		})
 	}
 	return isRecent || fs.nameLockCounts[key] > 0 || fs.sessions.Find(editsession.WithReplacement(key), fs.isDocumentMissing) != nil
+}
+
+// getRemovalDelay returns the idle time after which an awaited group commits with removal, the last record of own's name.
+// Somebody who waits for another name of the group, such as the backup, must not cut a save in two.
+func getRemovalDelay(own *editSession, removal *oplog.Record) time.Duration {
+	if own.mayBeRecreated && slices.ContainsFunc(removal.Group().Records, func(other *oplog.Record) bool { return other.Key() != own.Key }) {
+		return savehint.Linger
+	}
+	return savehint.HandOffDelay
 }
 
 // isAwaitingApplication reports whether record is a step of a save that an open application has yet to finish.

@@ -552,3 +552,14 @@ func TestNewJournalBringsTheDatabaseOfAnOfficeThatMissesTheRestore(t *testing.T)
 		f.requireSets(map[string]string{"plan": "v1", "db": "aaa", "db-wal": "bbb"})
 	})
 }
+
+func TestRecallOfTheBackupDoesNotCommitHalfOfASave(t *testing.T) {
+	runWithFiles(t, []string{"plan.txt", "next"}, func(f *testCluster, alice, bob user) {
+		alice.rename("plan.txt", "plan.bak")
+		f.perth.process.Go(func() { bob.openAll("plan.bak") })
+		f.world.Sleep(900 * time.Millisecond)
+		require.Equal(t, "old", bob.read("plan.txt"))
+		alice.rename("next", "plan.txt")
+		f.waitUntilConverged()
+	})
+}
