@@ -9,6 +9,6 @@ package api
 // FormatVersion is the version of the wire format. A node refuses requests of a later version.
 const FormatVersion = 1
 
-// ControlVersion replaces FormatVersion in a HubRequest. A hub of version 1 would ignore the fields that
-// protect a replaced version or a file set, so it must refuse the requests of a newer filer.
-const ControlVersion = 2
+// ControlVersion replaces FormatVersion in a HubRequest. A hub must refuse a newer filer, whose fields it would
+// ignore: version 2 added those that protect a replaced version or a file set, and 3 added Mutation.revision.
+const ControlVersion = 3

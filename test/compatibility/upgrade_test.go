@@ -14,12 +14,11 @@ import (
 
 // release is an earlier version that a deployment may run.
 type release struct {
-	commit          string
-	canCloseOffices bool
-	executablePath  string
+	commit         string
+	executablePath string
 }
 
-var releases = []release{{commit: "fd041ae"}, {commit: "a0a6348", canCloseOffices: true}}
+var releases = []release{{commit: "fd041ae"}, {commit: "a0a6348"}}
 
 // runWithEachRelease calls check with a cluster whose nodes all run that release.
 func runWithEachRelease(t *testing.T, check func(*testing.T, *harness.Cluster, release)) {
@@ -126,7 +125,7 @@ func testHubRollsBackBeforeAnyFilerIsUpgraded(t *testing.T, c *harness.Cluster, 
 			if executable == "" { // an entry that the release cannot apply would stop the nodes that still run it
 				runHubCommands(t, c, hub+".txt")
 			}
-			if executable == "" && hub != "hub2" && !earlier.canCloseOffices {
+			if executable == "" && hub != "hub2" {
 				_, err := harness.Run(t, "office", "close", "office0", "--force", getConfigFlag(c, hub))
 				require.ErrorContains(t, err, "hub2; upgrade or start them first")
 			}

@@ -43,7 +43,7 @@ import (
 
 const (
 	formatKey     = replica.PrefixUser + "format"
-	formatVersion = 2
+	formatVersion = 3 // version 2 would take a witnessed head in the operation log for a save
 )
 
 // Config holds the collaborators of a FileSystem.
