@@ -44,6 +44,8 @@ const (
 
 // Open is one open of a file.
 type Open struct {
+	IsDirectoryUnused bool // the office has lately opened no file there, so this one is probably not cached
+
 	Key             namespace.Key
 	UID             uint32
 	IsWrite         bool

@@ -36,10 +36,10 @@ type Run struct {
 
 // step is one or more consecutive opens of one file.
 type step struct {
-	key                namespace.Key
-	ancestorIDs        []string
-	isWrite            bool
-	startTime, endTime time.Duration
+	key                        namespace.Key
+	ancestorIDs                []string
+	isWrite, isDirectoryUnused bool
+	startTime, endTime         time.Duration
 }
 
 type runDirectory struct {
@@ -85,7 +85,7 @@ func (r *Run) NoteOpen(open Open, listAncestorIDs func() []string) {
 	if directory.burstCount++; directory.burstCount >= burstLength {
 		r.programScore = max(r.programScore, burstLength)
 	}
-	added := step{key: open.Key, ancestorIDs: directory.ancestorIDs, isWrite: open.IsWrite, startTime: now}
+	added := step{key: open.Key, ancestorIDs: directory.ancestorIDs, isWrite: open.IsWrite, isDirectoryUnused: open.IsDirectoryUnused, startTime: now}
 	r.recentSteps = append(slices.Delete(r.recentSteps, 0, max(len(r.recentSteps)+1-burstLength, 0)), added)
 	if len(r.steps) == maxStepCount {
 		r.documents = nil // it is a scan
@@ -147,13 +147,14 @@ type Advice struct {
 }
 
 // Advise follows NoteOpen or SetStored. A list is used at once if the document's lease had to be acquired, and otherwise
-// when the client opens one of its references, so a preview or a repeat edit costs no request. Leases are requested
+// when the client opens one of its references, so a preview downloads none. In a directory that the office has used,
+// the list is not even read until then. Leases are requested
 // only when the list has predicted more of the client's write-opens than it has missed.
 func (r *Run) Advise() (advice Advice) {
 	last, shouldGuess := r.recentSteps[len(r.recentSteps)-1], r.programScore >= burstLength
 	for _, document := range r.documents {
 		followers := r.steps[document.startIndex:document.endIndex]
-		if len(followers) == 0 && !document.isAcquired {
+		if len(followers) == 0 && !document.isAcquired && !r.steps[document.startIndex-1].isDirectoryUnused {
 			continue
 		}
 		if !document.isRequested {

@@ -54,8 +54,9 @@ func (r *clientRun) addFetches(added ...content.Fetch) {
 func (fs *FileSystem) describeOpen(op *operation, opened *node) (open prefetch.Open, listAncestorIDs func() []string) {
 	open = prefetch.Open{
 		Key: opened.key, UID: op.UID, IsWrite: op.user != nil, IsWriteOnly: op.user != nil && !op.readsContent,
-		NeedsLease: op.user != nil && fs.leases.Get(opened.key) == nil,
-		StartTime:  op.start, Time: fs.now(), WallTime: fs.readWallTime(),
+		IsDirectoryUnused: !fs.projects.interests.IsUsed(opened.key.DirectoryID, fs.readWallTime()),
+		NeedsLease:        op.user != nil && fs.leases.Get(opened.key) == nil,
+		StartTime:         op.start, Time: fs.now(), WallTime: fs.readWallTime(),
 	}
 	return open, func() []string { return append(opened.parent.listAncestorIDs(), namespace.RootID)[1:] }
 }

@@ -182,3 +182,13 @@ func TestUnknownReferencesFetchTheirDirectories(t *testing.T) {
 		require.Less(t, f.measure(func() { f.perth.as(1).editAll(parts[5], parts[11], parts[0], parts[6], parts[2], parts[8]) }), 2*roundTrip)
 	})
 }
+
+func TestListArrivesWithTheFirstDocumentOfADirectory(t *testing.T) {
+	runCluster(t, func(f *testCluster) {
+		f.createAssembly()
+		lookups := f.perth.recordRequests(func(request *api.HubRequest) bool { return request.GetReadReferences() != nil })
+		f.perth.as(1).read(assemblyPath)
+		f.world.Sleep(time.Millisecond)
+		require.Len(t, *lookups, 1)
+	})
+}

@@ -51,12 +51,19 @@ func (u Uncached) run(ctx context.Context, e *environment) error {
 		name, startTime := fmt.Sprintf("%d writes of 4 kB", writeCount), time.Now()
 		e.logProgress("%s", name)
 		traffic, err := c.measureTraffic(ctx, func() error {
-			return errors.Join(large.editWithoutReading(o, writeCount, writeBytes), c.waitCommitted(ctx))
+			before, err := os.Stat(nearby.getPath(large.path))
+			openTime := time.Now()
+			if err := errors.Join(err, large.editWithoutReading(o, writeCount, writeBytes)); err != nil {
+				return err
+			}
+			err = waitForModification(ctx, nearby.getPath(large.path), before.ModTime())
+			e.addDuration(name+": open until an office beside the hub sees the commit", time.Since(openTime))
+			return errors.Join(err, c.waitCommitted(ctx))
 		})
 		if err != nil {
 			return err
 		}
-		e.addDuration(name+": open to commit", time.Since(startTime))
+		e.addDuration(name+": open until wait-committed returns", time.Since(startTime))
 		e.addMetric(name+": WAN bytes down", float64(traffic[o].BytesDown)/1e6, "MB")
 		e.addMetric(name+": WAN bytes up", float64(traffic[o].BytesUp)/1e6, "MB")
 	}
@@ -65,6 +72,18 @@ func (u Uncached) run(ctx context.Context, e *environment) error {
 		err = fmt.Errorf("%s has version %d in %s, expected %d", large.path, result.version, nearby.name, expected)
 	}
 	return err
+}
+
+// waitForModification returns once the file at path has a modification time other than previousTime.
+func waitForModification(ctx context.Context, path string, previousTime time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	for sleepUntil(ctx, time.Now().Add(5*time.Millisecond)) == nil {
+		if info, err := os.Stat(path); err != nil || !info.ModTime().Equal(previousTime) {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 // editWithoutReading overwrites the header and writeCount scattered ranges of the latest version.
