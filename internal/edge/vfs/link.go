@@ -60,6 +60,8 @@ type shard struct {
 	contactTime    time.Duration // when the last renewal's response arrived, unless the shard was recovering
 	contactRunTime time.Duration // the same moment by replica.PrimaryTerm.ReadRunTime
 	contactTimeout lease.AdaptiveTimeout
+	// isLastHeartbeatRenewed is cleared by a heartbeat that is withheld, fails or omits the shard.
+	isLastHeartbeatRenewed bool
 
 	*feed.Progress
 	outages provenance.Outages
@@ -116,7 +118,14 @@ func (fs *FileSystem) getShard(directoryID string) *shard {
 
 // isConnected reports whether operations should wait for the shard. Silence while this process was starved, or after late renewals, is no outage.
 func (fs *FileSystem) isConnected(shard *shard) bool {
-	return fs.hasRecentContact(shard) || fs.primaryTerm.ReadRunTime()-shard.contactRunTime < disconnectTimeout+shard.contactTimeout.Extra()
+	if fs.hasRecentContact(shard) {
+		return true
+	}
+	extraTimeout := shard.contactTimeout.Extra()
+	if shard.isLastHeartbeatRenewed && fs.isOpen(shard) && !shard.isRecovering() {
+		extraTimeout = lease.MaxExtraTimeout // the next heartbeat, or its response, is waiting for the mutex
+	}
+	return fs.primaryTerm.ReadRunTime()-shard.contactRunTime < disconnectTimeout+extraTimeout
 }
 
 func (fs *FileSystem) hasRecentContact(shard *shard) bool {
@@ -165,6 +174,8 @@ func (fs *FileSystem) runHeartbeats() {
 			if len(late) > 0 {
 				fs.spawn(func() { fs.sendHeartbeat(late, lateHeartbeatWait) })
 			}
+		} else {
+			markUnrenewed(open)
 		}
 		fs.heartbeatDue.WaitTimeout(interval)
 	}
@@ -240,7 +251,7 @@ func (fs *FileSystem) sendHeartbeat(shards []*shard, wait time.Duration) {
 	}
 	sendTime, standby := fs.now(), fs.primaryTerm.ReadStandbyClock()
 	response, err := fs.callAllShards(&api.HubRequest{Body: &api.HubRequest_Heartbeat{Heartbeat: heartbeat}}, wait+heartbeatTimeout)
-	if err != nil {
+	if markUnrenewed(shards); err != nil {
 		return
 	}
 	for _, renewal := range response.GetHeartbeat().GetShards() {
@@ -252,6 +263,12 @@ func (fs *FileSystem) sendHeartbeat(shards []*shard, wait time.Duration) {
 	}
 	fs.changed.Broadcast()
 	fs.recordRenewals()
+}
+
+func markUnrenewed(shards []*shard) {
+	for _, shard := range shards {
+		shard.isLastHeartbeatRenewed = false
+	}
 }
 
 func (fs *FileSystem) applyRenewal(shard *shard, renewal *api.ShardRenewal, sendTime time.Duration, standby replica.ClockReading) {
@@ -269,6 +286,7 @@ func (fs *FileSystem) applyRenewal(shard *shard, renewal *api.ShardRenewal, send
 	if fs.now()-shard.contactTime > heartbeatTimeout {
 		fs.restartPolls(shard)
 	}
+	shard.isLastHeartbeatRenewed = true
 	shard.contactTimeout.Observe(fs.now(), fs.now()-sendTime-lease.OrdinaryRenewalLatency)
 	fs.startConfirmations(shard)  // a partner that returns brings the commits that it made alone
 	if shard.term.Duration == 0 { // while a restored hub gave no term, other offices may have resent changes of this one's names

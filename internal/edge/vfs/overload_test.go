@@ -76,3 +76,15 @@ func TestClosedFileIsNotRefusedWhileItsOfficeIsSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestOfficeIsNotCutOffBeforeAHeartbeatHasFailed(t *testing.T) {
+	runCluster(t, func(f *testCluster) {
+		f.perth.as(1).write("plan.dwg", "base")
+		f.waitUntilConverged()
+		// No call returns, not even with a timeout, as when its task waits for the mutex.
+		stallEnd := f.world.Now() + 9*time.Second
+		f.leeds.delayResponse = func(*api.HubRequest) time.Duration { return max(stallEnd-f.world.Now(), 0) }
+		f.world.Sleep(7 * time.Second)
+		f.leeds.as(1).editAll("plan.dwg")
+	})
+}
