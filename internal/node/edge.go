@@ -110,6 +110,7 @@ func (e *edge) start() error {
 	if err != nil {
 		return err
 	}
+	store.syncDatabase()
 
 	server := transport.NewServer(e.credentials, e.config.PartnerIdentity())
 	server.ServePartner(e.config.PartnerIdentity(), e.machine.Handle, e.content.CallSegment)

@@ -17,11 +17,18 @@ import (
 // Most records are replaced or deleted before a log file is full, so Pebble never gets them.
 type filerStore struct {
 	*bufferedkv.Store
+	logged   *bufferedkv.Store
 	database *pebblekv.Store
 }
 
 // Fingerprint lets the pair recognize a data directory that was copied.
 func (s filerStore) Fingerprint() string { return s.database.Fingerprint() }
+
+// syncDatabase makes every record durable in Pebble, where a release without the log looks for the format version.
+func (s filerStore) syncDatabase() {
+	s.Sync()
+	s.logged.Sync()
+}
 
 func (s filerStore) evictCaches() {
 	s.EvictCache()
@@ -54,7 +61,7 @@ func (e *edge) openStore() (filerStore, error) {
 	}
 	e.undo.push(logged.Close)
 	e.undo.push(log.Close)
-	store := filerStore{bufferedkv.New(log), database}
+	store := filerStore{bufferedkv.New(log), logged, database}
 	e.undo.push(store.Close)
 	return store, nil
 }

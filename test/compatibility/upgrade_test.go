@@ -1,9 +1,12 @@
 package compatibility
 
 import (
+	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -169,8 +172,14 @@ func testDrainedPairRollsBackWithEmptyDataDirectories(t *testing.T, c *harness.C
 	require.NoError(t, err)
 	filers := []string{"office0-a", "office0-b"}
 	for _, node := range filers {
-		c.Wipe(node)
+		c.Kill(node)
 		require.NoError(t, os.Remove(filepath.Join(c.Directory, "mounts", node)))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		output, err := exec.CommandContext(ctx, earlier.executablePath, "edge", getConfigFlag(c, node)).CombinedOutput()
+		cancel()
+		require.Error(t, err)
+		require.Contains(t, string(output), "format version", "the release must refuse the newer data directory")
+		c.Wipe(node)
 		c.SetExecutable(node, earlier.executablePath)
 	}
 	for _, node := range filers {
