@@ -4,6 +4,8 @@
 
 ## The ten-minute peak collapsed
 
+[A later entry](ten-minute-peak.md) has the cause.
+
 All tuning used one-minute runs with seed 11. The first and only ten-minute run (3f6ccda, SMB, seed 71, 30,000 write-opens, a 121 GB tree,
 three 8-core hub nodes, MinIO over seven disks) had a p99 open wait of 70.3 s against an ideal of 0.443 s. The worst office's was 415 s.
 Running it last was the mistake: there was no time for a second run.

@@ -49,6 +49,29 @@ In two pairs the slowest lease move was slower with the sweep (995 against 530 m
 The sweep wastes more bytes than the opens need. A day of 20 s leaves many projects with one or two opens, which is evidence
 for their siblings; I expect less waste after a real day, and did not measure it.
 
+## Fetching while users work
+
+The sweep waited for 3 s without an open. An office of 150 people never has those during the day, although its link is mostly idle. I had rejected fetching during work for
+its waste, but that figure came from the first version, before its three faults were fixed. Since a96adf8, files with a likelihood of 1/32 or more are fetched at once.
+That needed [prefetch to yield the hub's uplink](shared-bottleneck.md) first. Listings still wait for idle time, because they travel on the control connection.
+
+These are single runs of 9808439, all at the same time on one busy machine with 32 cores:
+`morning-peak --offices 3 --opens 1000 --duration 120s --mean-size 4MB --users 150 --smb --seed 45 --up-flag=--loss=0.1% --up-flag=--cache-size=100GiB`.
+The ideal p99 wait, which assumes no prefetch, is 1,590 ms, and the opens needed 1,200 MB.
+
+| | p99 wait, ms | p99 absolute, ms | Waits over 620 ms | Wasted MB |
+|---|---|---|---|---|
+| Only when idle | 1,930 | 3,837 | 31 | 301 |
+| **Likely files at once** | 763 | 2,016 | 11 | 322 |
+| The same, ordered by the time since the directory's last open; not kept | 1,423 | 2,758 | 22 | 247 |
+| `--unopened-files 3`, only when idle | 2,889 | 4,177 | 45 | 360 |
+| `--unopened-files 3`, likely files at once | 2,266 | 4,146 | 46 | 1,149 |
+
+**The standard mix flatters any prefetch**, because every file in its tree is opened at some time. I added `--unopened-files` for that reason. If three of four files are never opened,
+a link this busy gains little or nothing, and carries two thirds more bytes. The last two runs were on the disk and the others in memory, so compare them only with each other.
+
+I expected the most recently used directory to be the most urgent. That order dropped the count of opens, which is the better evidence.
+
 ## Scans and eviction
 
 A backup is recognized by having no pause between files. A throttled one is recognized by its 129th directory, and its earlier opens are then subtracted.
