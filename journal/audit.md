@@ -334,3 +334,26 @@ With the overlaps added as faults of type `hub`, the unchanged checker leaves th
 | A visible copy of a head that an editor without a handle had read | 4, in one run | Both filers of the editor's office had crashed between the commit and the read. Presumably the head counted as part of that outage. | **Open.** Nothing is lost. |
 
 The rate on one machine was 20 edit sessions a second and not the peak's 50, which saturates 8 cores.
+
+### The needless refusals, traced
+
+A build that logged each speculative request ran `audit run --rate 30 --duration 90s` on 8 cores, once before and once after dbe7c12.
+
+| | Before | After |
+|---|---|---|
+| Directories requested ahead of a tree walk | 96 | 0 |
+| Reference lists whose leases were requested | 4 | 8 |
+| Single names requested ahead | 284 | 23 |
+| Requests for a directory lease | 190 | 90 |
+| Findings of the rule `refusal` | 4 | 0 |
+
+I had suspected the reference lists. It was the walks: any twelve changes by one user, each within a second of the last, made one, and a dry run counted as a second
+change. A walk now needs a score of eight, to which each name within 100 ms of the last adds one, and from which each pause takes three. Unused leases return
+when the walk has ended, not 5 s later. In virtual time, `chmod -R` of 341 directories went from 25 to 33 round trips, and `rm -r` from 24 to 25.
+
+| Option | Outcome |
+|---|---|
+| A short term for a lease that was taken ahead | Not built. The user may open the file just as the link fails, and the hub cannot know. Either the open asks the hub, which is the round trip to be saved, or P4 is broken. |
+| A short list must predict two write-opens | Built and dropped. It costs a small assembly a lease move, and lists caused few of the requests. |
+
+A link that fails while a real walk or assembly runs, or within a few seconds after, still blocks the files that were requested ahead.

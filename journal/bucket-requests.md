@@ -43,7 +43,7 @@ also differ by other work, such as idle prefetch.
 | Write-opens refused although the benchmark had no other writer | 7 | 8 |
 
 With `--max-requests 4` the p99 doubled to 28.4 s, and still no operation failed. The earlier build took 82 s and failed 7, while another
-benchmark shared its CPUs. The refusals were not traced. The run with 40 offices at 40 times the load was not repeated.
+benchmark shared its CPUs. [Later runs](overload-refusals.md) did not reproduce these refusals, and found others.
 
 A cloud service's latency: `morning-peak --offices 3 --opens 240 --duration 35s --mean-size 4MB`. The last column has the new hub and the filer's
 previous scheduler, which asked for each batch only at its first grant, so that the link idled while the hub read it.

@@ -50,3 +50,25 @@ In the last two runs at 500 a second, a few offices' small downloads took 5 to 1
 
 Every office still receives every change: about 5 Mbit/s at ten times the load, and 1.2 Gbit/s from the hub to 400 offices. Sending only the directories that an office uses (option 2 of
 `announce-barrier.md`) would remove that; `feed-subscriptions.md` has the attempt and why it was removed.
+
+## 400 offices
+
+`morning-peak --opens 2000 --duration 40s --mean-size 80kB --users 150 --seed 61` at a3219a7, through the mounts, with proxied links and no loss. Three hub nodes had 8 cores each, and MinIO,
+in memory, 4. The filers shared machines of 8 cores: 14 for 400 offices, and 4 for 40. One run each.
+
+| Offices | p99 open wait | Its ideal | p99 of first opens | p99 save | Cores per hub node | Busiest filer machine |
+|---|---|---|---|---|---|---|
+| 40 | 384 ms | 360 ms | 268 ms | 35 ms | 1.2 | 38% |
+| 400 | 409 ms | 364 ms | 337 ms | 304 ms | 2.8 | 67% |
+
+That is 1.06 times. The earlier 1.28 with 280 offices had 47 pairs on a machine and this run 29, so that miss was probably the test machines'.
+One thing also changed in the product, and was not measured by itself. A hub node forwarded each heartbeat to each of 16 shards, which is 6,400 requests a second for 400 offices. It now
+forwards them in rounds, at most 480 requests a second for three nodes (768e8a8). A hub node uses as many cores for 400 offices as it did for 280.
+
+A longer interval between the feed's responses was not built: the hub was not saturated, and every new name would wait longer.
+
+The first attempt stalled in the benchmark's warm-up, where all offices made one directory. With 40 offices that step took 31 s, and 9 s without the shared directory, on other machines.
+Presumably each `mkdir` waits for its turn at the lease, although the name exists after the first. The product still does that.
+
+**Ten times the load was not run.** The machine time for it was spent while the machines stood idle. Seeding, at a similar rate of commits, saturated the 14 filer machines while the hub's kept
+a quarter idle, so by my estimate the run needs about 250 cores.
