@@ -65,12 +65,12 @@ func TestSaveToAReplacedFileUnderAnOwnerNameIsKept(t *testing.T) {
 }
 
 func TestDocumentThatAnUnfinishedSaveRenamedIsKeptUnderAnyName(t *testing.T) {
-	for _, names := range [][2]string{{"notes.txt", "new 1.dat"}, {"notes.dwl", "notes.1f/notes.dwl"}, {"notes.tmp", "notes.bak"}, {"~$notes.xlsx", "old.tmp"}} {
+	for _, names := range [][2]string{{"notes.txt", "new 1.dat"}, {"notes.dwl", "notes.1f"}, {"notes.dwl", "notes.2f/notes.dwl"}, {"notes.tmp", "notes.bak"}, {"~$notes.xlsx", "old.tmp"}} {
 		t.Run(names[0], func(t *testing.T) {
 			runFailedSave(t, func(f *testCluster, author user) {
 				author.write(names[0], "mine")
 				f.waitUntilConverged()
-				author.mkdir("notes.1f")
+				author.mkdir("notes.2f")
 				author.rename(names[0], names[1])
 				f.world.Sleep(time.Minute)
 				f.perth.as(2).write(names[0], "theirs")
