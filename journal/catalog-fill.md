@@ -59,3 +59,15 @@ Both were found by reading, and each has a test.
 
 A standby that has missed more than the log still copies the whole catalog, beside its old one, and the office writes through meanwhile. A takeover out of sync
 drops the catalog. After a restore of the hub a filer scans all of it for lost directories, which I have not timed at this size.
+
+## Other opens during a fill
+
+`catalog-fill --files 100000` at a3219a7, once, with all nodes on 8 cores. Three offices fill the catalogs of new filers at the same time. Milliseconds, for first write-opens.
+
+| Office | p99 before | p99 during, in listed directories | Median ahead of the fill | Downlink, Mbit/s |
+|---|---|---|---|---|
+| 30 ms | 43.3 | 43.8 | 43; most were listed by then | 6.0 |
+| 100 ms | 113.2 | 113.6 | 216 | 2.5 |
+| 250 ms | 264.5 | 263.1 | 518 | 1.1 |
+
+So the small pages cost other opens nothing measurable, and nothing was changed. The first open in a directory that the fill has not reached still takes twice as long.

@@ -59,3 +59,11 @@ Without a list nothing tells a decoy from a reference, so the time grows with th
 The last row wasted 43 MB even with a list, probably because opens 100 ms apart count as a person's, so the sweep followed.
 
 `bursts`, with 500 parts in one directory and in order, went from 5.5 and 5.6 s to 5.0 s twice. A third run, beside the three above, took 8.5 s, with one open of 2.5 s that I did not explain.
+
+## Reading the list earlier
+
+A read-only open now reads the list at once if the office has not used the document's directory. The references are still fetched only when the first is opened, so a preview costs
+one small request. With seed 71, one run each, the known read-only case went from 1.50 times the floor at a3219a7 to 1.37 at 6b5b4ea; the other three cases stayed within 2%.
+Ten minutes earlier nearly the same build gave 2.53, with every open about five times slower. I attribute that to the virtual machine, without proof.
+
+Nothing was changed for unknown references among 1,800 other files. Fetching all 2,000 takes ten times the floor, and a round trip for each reference sixteen, so four needs knowledge of the format.
