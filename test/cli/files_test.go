@@ -166,7 +166,7 @@ func TestResolveConflicts(t *testing.T) {
 	c.Cut(0)
 	for index, side := range sides {
 		editFile(t, c.Path(1, "d", side), "theirs")
-		saveText(t, files[index], "hers")
+		saveText(t, files[index], "ours")
 	}
 	require.Len(t, runJSON[admin.ConflictsResponse](s, "conflicts", "list", c.Path(0)).Branches, len(sides))
 	for _, file := range files {
@@ -190,13 +190,13 @@ func TestResolveConflicts(t *testing.T) {
 	c.WaitCommitted()
 	require.Equal(t, "No conflicts.\n", s.run("conflicts", "list", c.Path(0)))
 	require.Len(t, slices.DeleteFunc(listConflicts(s, c.Path(0), "--all"), func(conflict admin.Conflict) bool { return conflict.IsListed }), len(sides))
-	for name, expected := range map[string]string{"d/original": "theirs", "d/copy": "hers", "d/both": "theirs", copyPaths["both"]: "hers"} {
+	for name, expected := range map[string]string{"d/original": "theirs", "d/copy": "ours", "d/both": "theirs", copyPaths["both"]: "ours"} {
 		require.Equal(t, expected, readFile(t, c.Path(0, name)), name)
 	}
 	require.NoFileExists(t, c.Path(0, copyPaths["original"]))
 	require.NoFileExists(t, c.Path(0, copyPaths["copy"]))
 
-	for name, discardedText := range map[string]string{copyPaths["original"]: "hers", "d/copy": "theirs"} {
+	for name, discardedText := range map[string]string{copyPaths["original"]: "ours", "d/copy": "theirs"} {
 		history := runJSON[admin.HistoryResponse](s, "history", c.Path(1, name))
 		s.run("restore", c.Path(1, name), "--version", strconv.FormatUint(history.Versions[1].Version, 10))
 		require.Equal(t, discardedText, readFile(t, c.Path(1, name)))
@@ -234,17 +234,17 @@ func TestOrdinaryUser(t *testing.T) {
 	c, root := startCluster(t, 0)
 	const aliceUID, teamGID = 61001, 61100
 	alice, teamMember := root.asUser(aliceUID), root.asUser(aliceUID, teamGID)
-	for _, name := range []string{"public/plan", "public/hers", "team/plan", "team/old/plan"} {
+	for _, name := range []string{"public/plan", "public/owned", "team/plan", "team/old/plan"} {
 		writeFile(t, c.Path(0, name), "one")
 	}
-	require.NoError(t, os.Chown(c.Path(0, "public/hers"), aliceUID, aliceUID))
+	require.NoError(t, os.Chown(c.Path(0, "public/owned"), aliceUID, aliceUID))
 	require.NoError(t, os.Chown(c.Path(0, "team"), 0, teamGID))
 	require.NoError(t, os.Chmod(c.Path(0, "team"), 0o750))
 	require.NoError(t, os.Chmod(c.Path(0, "team/old"), 0o700))
 	c.WaitCommitted()
 	restoreTime := time.Now().Format(time.RFC3339Nano)
 	require.NoError(t, os.RemoveAll(c.Path(0, "team/old")))
-	editFile(t, c.Path(0, "public/hers"), "two")
+	editFile(t, c.Path(0, "public/owned"), "two")
 	for _, name := range []string{"public/plan", "team/plan"} {
 		saveText(t, openForWriting(t, c.Path(0, name)), "two")
 	}
@@ -264,6 +264,6 @@ func TestOrdinaryUser(t *testing.T) {
 	alice.requireFailure(`"/public/plan": permission denied`, "restore", c.Path(0, "public/plan"), "--at", restoreTime)
 	alice.requireFailure("needs root", "end-session", c.Path(0, "public/plan"))
 	alice.requireFailure("needs root", "drain", c.Path(0))
-	alice.run("restore", c.Path(0, "public/hers"), "--at", restoreTime)
-	require.Equal(t, "one", readFile(t, c.Path(0, "public/hers")))
+	alice.run("restore", c.Path(0, "public/owned"), "--at", restoreTime)
+	require.Equal(t, "one", readFile(t, c.Path(0, "public/owned")))
 }

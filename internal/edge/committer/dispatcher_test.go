@@ -22,11 +22,11 @@ type office struct {
 	dispatcher *committer.Dispatcher
 	now        time.Duration
 
-	isCut         bool
-	activity      committer.SetActivity
-	deferredName  string
-	started       []*oplog.Group
-	questionCount int
+	isCut        bool
+	activity     committer.SetActivity
+	deferredName string
+	started      []*oplog.Group
+	queryCount   int
 }
 
 func newOffice() *office {
@@ -41,7 +41,7 @@ func (o *office) restart() {
 }
 
 func (o *office) IsShardReady(uint32) bool {
-	o.questionCount++
+	o.queryCount++
 	return !o.isCut
 }
 
@@ -95,7 +95,7 @@ func TestWorkIsLinearInTheBacklog(t *testing.T) {
 		}
 		require.Zero(t, o.log.Len())
 		require.Zero(t, o.store.Len())
-		require.Less(t, o.questionCount, 6*saveCount, format)
+		require.Less(t, o.queryCount, 6*saveCount, format)
 	}
 }
 

@@ -269,11 +269,11 @@ func TestSaveUnderAFrozenClockIsFencedAndKept(t *testing.T) {
 		f.world.Sleep(regrantWait)
 		second.write("plan.dwg", "theirs")
 		require.Positive(t, f.leeds.fs.GetStatus().LeaseRemaining)
-		first.writeHandle(handle, "hers")
+		first.writeHandle(handle, "ours")
 		first.close(handle)
 		f.leeds.machine.SetClockRate(1)
 		f.leeds.isCut = false
-		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "hers"})
+		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "ours"})
 	})
 }
 

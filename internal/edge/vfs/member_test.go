@@ -27,7 +27,7 @@ func TestFileClosedJustBeforeALongFailureIsNotReopened(t *testing.T) {
 func TestColleagueReadsTheDocumentOfAnInterruptedSave(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		first, _, _ := f.startEdit()
-		first.write("sav.tmp", "hers")
+		first.write("sav.tmp", "ours")
 		first.unlink("plan.dwg")
 		f.leeds.restart()
 		colleague := f.leeds.as(3)
@@ -46,7 +46,7 @@ func TestColleagueReadsTheDocumentOfAnInterruptedSave(t *testing.T) {
 		require.ErrorIs(t, err, filesystem.ErrNotFound)
 		first.rename("sav.tmp", "plan.dwg")
 		colleague.write("plan.dwg", "from base")
-		f.requireTree(map[string]string{"plan.dwg": "from base", leedsCopy: "hers"})
+		f.requireTree(map[string]string{"plan.dwg": "from base", leedsCopy: "ours"})
 	})
 }
 
@@ -79,7 +79,7 @@ func TestLibreOfficeKeepsItsLockBeforeItCreatesItsTemporaryFile(t *testing.T) {
 		first.unlink(".~lock.plan.dwg#")
 		err := second.startWriteOpen("plan.dwg")
 		f.world.Sleep(700 * time.Millisecond)
-		first.write("lu1.tmp", "hers")
+		first.write("lu1.tmp", "ours")
 		f.world.Sleep(time.Second)
 		f.requireRefusal(*err, "leeds")
 	})
@@ -89,7 +89,7 @@ func TestFailedSaveKeepsNoLockOnceTheOwnerFileIsRemoved(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
 		first.write("plan.dwl", "owner")
-		first.write("sav.tmp", "hers")
+		first.write("sav.tmp", "ours")
 		first.close(handle)
 		first.unlink("plan.dwl")
 		f.world.Sleep(3 * time.Second)
@@ -116,7 +116,7 @@ func TestFailedSaveOfAnotherDocumentKeepsNoLock(t *testing.T) {
 func TestSaveOfAnotherDocumentDoesNotUnlockAStalledSave(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
-		first.write("sav.tmp", "hers")
+		first.write("sav.tmp", "ours")
 		first.write("other.tmp", "other")
 		first.rename("other.tmp", "other.dwg")
 		first.close(handle)

@@ -11,7 +11,7 @@ import (
 	"leasefs/internal/edge/vfs"
 )
 
-func TestHeadIsKeptWhenAUserSavesFromARejectedVersionThatSheReadInAnOutage(t *testing.T) {
+func TestHeadIsKeptWhenAUserSavesFromARejectedVersionReadInAnOutage(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		first, colleague, second := f.leeds.as(1), f.leeds.as(3), f.perth.as(2)
 		f.leeds.as(4).write("plan.dwg", "head")
@@ -45,8 +45,8 @@ func TestFirstReadOfASupersededVersionIsRemembered(t *testing.T) {
 		opened, err := f.leeds.fs.Open(first.caller, node, filesystem.OpenFlags{})
 		require.NoError(t, err)
 		require.Equal(t, "base", first.readHandle(opened.Handle))
-		first.write("plan.dwg", "hers")
-		f.requireTree(map[string]string{"plan.dwg": "hers", "plan (conflict, perth, user2": "theirs"})
+		first.write("plan.dwg", "ours")
+		f.requireTree(map[string]string{"plan.dwg": "ours", "plan (conflict, perth, user2": "theirs"})
 	})
 }
 
@@ -91,13 +91,13 @@ func TestReadInASaveThatHasStalledDoesNotCount(t *testing.T) {
 		f.perth.as(2).revise("plan.dwg", "theirs")
 		f.waitUntilConverged()
 		otherHandle, _ := first.edit("other.dwg")
-		first.write("new.tmp", "hers")
+		first.write("new.tmp", "ours")
 		f.world.Sleep(10 * time.Second)
 		handle, _ := first.edit("plan.dwg")
 		first.close(handle)
 		first.rename("new.tmp", "plan.dwg")
 		first.close(otherHandle)
-		f.requireTree(map[string]string{"plan.dwg": "hers", "plan (conflict, perth, user2": "theirs", "other.dwg": ""})
+		f.requireTree(map[string]string{"plan.dwg": "ours", "plan (conflict, perth, user2": "theirs", "other.dwg": ""})
 	})
 }
 
@@ -123,7 +123,7 @@ func TestSupersededVersionKeepsItsLabel(t *testing.T) {
 				first, second, handle := f.startEdit()
 				f.leeds.isCut = outcome != "committed"
 				f.world.Sleep(10 * time.Second)
-				first.writeHandle(handle, "hers")
+				first.writeHandle(handle, "ours")
 				require.NoError(t, f.leeds.fs.Fsync(handle))
 				node := first.stat("plan.dwg").Node
 				if outcome != "rejected while open" {
@@ -154,7 +154,7 @@ func TestSeenVersionFollowsAMovedWorkingDirectory(t *testing.T) {
 		second.write("current/plan.dwg", "theirs")
 		second.rename("current", "archive")
 		f.waitUntilConverged()
-		first.write("archive/plan.dwg", "hers")
-		f.requireTree(map[string]string{"archive/plan.dwg": "hers", "archive/plan (conflict, perth, user2": "theirs"})
+		first.write("archive/plan.dwg", "ours")
+		f.requireTree(map[string]string{"archive/plan.dwg": "ours", "archive/plan (conflict, perth, user2": "theirs"})
 	})
 }

@@ -32,20 +32,20 @@ func TestSessionThatLostItsLeaseStaysOnItsBranch(t *testing.T) {
 		require.True(t, f.requireRefusal(err, "leeds").GetUnreachable())
 		f.world.Sleep(regrantWait)
 		second.write("plan.dwg", "theirs")
-		first.saveLikeAutoCAD("plan", "hers")
+		first.saveLikeAutoCAD("plan", "ours")
 
 		f.leeds.isCut = false
 		f.waitUntilConverged()
-		require.Equal(t, "hers", first.read("plan.dwg"))
+		require.Equal(t, "ours", first.read("plan.dwg"))
 		label, err := f.leeds.fs.GetLabel(first.stat("plan.dwg").Node)
 		require.NoError(t, err)
 		require.True(t, label.IsBranch)
 		_, err = f.leeds.as(3).tryOpen("plan.dwg", forWriting)
 		f.requireRefusal(err, "leeds")
 
-		first.saveLikeAutoCAD("plan", "hers again")
+		first.saveLikeAutoCAD("plan", "ours again")
 		first.close(handle)
-		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "hers again"})
+		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "ours again"})
 	})
 }
 
@@ -58,10 +58,10 @@ func TestUncontestedExpiredSaveBecomesTheHead(t *testing.T) {
 		f.world.Sleep(regrantWait)
 		_, err := first.tryOpen("closed.dwg", forWriting)
 		require.ErrorIs(t, err, filesystem.ErrCutOff)
-		first.writeHandle(handle, "hers")
+		first.writeHandle(handle, "ours")
 		first.close(handle)
 		f.leeds.isCut = false
-		f.requireTree(map[string]string{"plan.dwg": "hers", "closed.dwg": "base"})
+		f.requireTree(map[string]string{"plan.dwg": "ours", "closed.dwg": "base"})
 		require.Zero(t, f.measure(func() { first.edit("closed.dwg") }), "an unrevoked lease is valid again")
 	})
 }
@@ -71,13 +71,13 @@ func TestSaveAcknowledgedBeforeExpirySurvivesAnUnlinkAndARegrant(t *testing.T) {
 		first, second, handle := f.startEdit()
 		f.leeds.isCut = true
 		f.world.Sleep(10 * time.Second)
-		first.writeHandle(handle, "hers")
+		first.writeHandle(handle, "ours")
 		first.close(handle)
 		first.unlink("plan.dwg")
 		f.world.Sleep(regrantWait)
 		second.write("plan.dwg", "theirs")
 		f.leeds.isCut = false
-		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "hers"})
+		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "ours"})
 	})
 }
 
@@ -107,9 +107,9 @@ func TestRenameExtendsTheSessionToTheDestination(t *testing.T) {
 		f.requireRefusal(err, "leeds")
 		f.waitUntilConverged()
 		require.Equal(t, map[string]string{"plan.dwg": "base"}, second.readTree(""))
-		first.writeHandle(handle, "hers")
+		first.writeHandle(handle, "ours")
 		require.NoError(t, f.leeds.fs.Fsync(handle))
-		f.requireTree(map[string]string{"final.dwg": "hers"})
+		f.requireTree(map[string]string{"final.dwg": "ours"})
 	})
 }
 
@@ -128,9 +128,9 @@ func TestSaveThroughAHandleWhoseNameWasTakenBecomesAConflictCopy(t *testing.T) {
 			runCluster(t, func(f *testCluster) {
 				first, _, handle := f.startEdit()
 				takeName(f)
-				first.writeHandle(handle, "hers")
+				first.writeHandle(handle, "ours")
 				first.close(handle)
-				f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "hers"})
+				f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "ours"})
 			})
 		})
 	}
@@ -138,14 +138,14 @@ func TestSaveThroughAHandleWhoseNameWasTakenBecomesAConflictCopy(t *testing.T) {
 
 func TestEditorWithoutAHandleKeepsTheHeadThatItNeverSaw(t *testing.T) {
 	for name, save := range map[string]func(user){
-		"in place": func(u user) { u.write("plan.dwg", "hers") },
+		"in place": func(u user) { u.write("plan.dwg", "ours") },
 		"by rename": func(u user) {
-			u.write("x.tmp", "hers")
+			u.write("x.tmp", "ours")
 			u.read("plan.dwg") // the save's own read does not count
 			u.rename("x.tmp", "plan.dwg")
 		},
 		"by rename, with a write-open in mid-save": func(u user) {
-			u.write("x.tmp", "hers")
+			u.write("x.tmp", "ours")
 			handle, _ := u.edit("plan.dwg")
 			u.close(handle)
 			u.unlink("plan.dwg")
@@ -154,7 +154,7 @@ func TestEditorWithoutAHandleKeepsTheHeadThatItNeverSaw(t *testing.T) {
 		"after a deletion that has committed": func(u user) {
 			u.unlink("plan.dwg")
 			u.testCluster.waitUntilConverged()
-			u.write("plan.dwg", "hers")
+			u.write("plan.dwg", "ours")
 		},
 		"after an outage and a preview": func(u user) {
 			u.isCut = true
@@ -164,7 +164,7 @@ func TestEditorWithoutAHandleKeepsTheHeadThatItNeverSaw(t *testing.T) {
 			u.isCut = false
 			u.testCluster.waitUntilConverged()
 			u.read("plan.dwg")
-			u.write("plan.dwg", "hers")
+			u.write("plan.dwg", "ours")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -176,7 +176,7 @@ func TestEditorWithoutAHandleKeepsTheHeadThatItNeverSaw(t *testing.T) {
 				second.write("plan.dwg", "theirs")
 				f.waitUntilConverged()
 				save(first)
-				f.requireTree(map[string]string{"plan.dwg": "hers", "plan (conflict, perth, user2": "theirs"})
+				f.requireTree(map[string]string{"plan.dwg": "ours", "plan (conflict, perth, user2": "theirs"})
 			})
 		})
 	}
@@ -212,13 +212,13 @@ func TestProvisionalFilesCollideAndDirectoriesMerge(t *testing.T) {
 func TestRestartPublishesTheLastAcknowledgedStateAndKeepsTheLock(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
-		first.writeHandle(handle, "hers")
+		first.writeHandle(handle, "ours")
 		require.NoError(t, f.leeds.fs.Flush(handle))
 		f.waitUntilConverged()
 		require.Equal(t, "base", second.read("plan.dwg"), "a bare flush publishes nothing")
 		first.writeHandle(handle, "torn")
 		f.leeds.restart()
-		f.requireTree(map[string]string{"plan.dwg": "hers"})
+		f.requireTree(map[string]string{"plan.dwg": "ours"})
 		_, err := second.tryOpen("plan.dwg", forWriting)
 		f.requireRefusal(err, "leeds")
 		f.world.Sleep(leaseTerm)
@@ -267,13 +267,13 @@ func TestLockSurvivesAPauseBeforeTheRename(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
 		first.close(handle)
-		first.write("lu1.tmp", "hers")
+		first.write("lu1.tmp", "ours")
 		f.world.Sleep(1500 * time.Millisecond)
 		_, err := second.tryOpen("plan.dwg", forWriting)
 		f.requireRefusal(err, "leeds")
 		first.rename("lu1.tmp", "plan.dwg")
 		_, text := second.edit("plan.dwg")
-		require.Equal(t, "hers", text)
+		require.Equal(t, "ours", text)
 	})
 }
 
@@ -288,7 +288,7 @@ func TestSaveThatAFailoverInterruptsForGoodLeavesTheDocument(t *testing.T) {
 	})
 }
 
-func TestUserWhoHasClosedIsRefusedTheBranchOfHerColleague(t *testing.T) {
+func TestUserWhoHasClosedIsRefusedTheBranchOfAColleague(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		first, _, handle := f.startEdit()
 		colleague := f.leeds.as(3)
@@ -432,11 +432,11 @@ func TestSaveToAPathThatLeadsToAnotherEntryBecomesAConflictCopy(t *testing.T) {
 		second.write("current/plan.dwg", "fresh")
 		f.leeds.isCut = false
 		f.waitUntilConverged()
-		first.saveLikeAutoCAD("current/plan", "hers")
+		first.saveLikeAutoCAD("current/plan", "ours")
 		first.close(handle)
 		f.requireTree(map[string]string{
-			"archive/plan.dwg": "old", "current/plan.dwg": "fresh", "current/plan.bak": "old", "current/" + leedsCopy: "hers",
-			"current/plan-sav.tmp": "hers", // an ordinary file, since the user edits nothing in the new directory
+			"archive/plan.dwg": "old", "current/plan.dwg": "fresh", "current/plan.bak": "old", "current/" + leedsCopy: "ours",
+			"current/plan-sav.tmp": "ours", // an ordinary file, since the user edits nothing in the new directory
 		})
 	})
 }

@@ -121,21 +121,21 @@ func TestProgramThatKeepsTheDirectoryLockedDoesNotKeepAClosedFile(t *testing.T) 
 func TestTemporaryFileKeepsTheLockWhileTheApplicationStalls(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
-		first.write("sav.tmp", "hers")
+		first.write("sav.tmp", "ours")
 		first.close(handle)
 		f.world.Sleep(2500 * time.Millisecond)
 		_, err := second.tryOpen("plan.dwg", forWriting)
 		f.requireRefusal(err, "leeds")
 		first.rename("sav.tmp", "plan.dwg")
 		_, text := second.edit("plan.dwg")
-		require.Equal(t, "hers", text)
+		require.Equal(t, "ours", text)
 	})
 }
 
 func TestSaveByRenameKeepsTheLockUntilItsReopen(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
-		first.write("sav.tmp", "hers")
+		first.write("sav.tmp", "ours")
 		first.close(handle)
 		first.rename("sav.tmp", "plan.dwg")
 		err := second.startWriteOpen("plan.dwg")
@@ -152,7 +152,7 @@ func TestLeftoverTemporaryFileDoesNotKeepTheLock(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
 		first.write("copied.dwg", "copy")
-		first.write("sav.tmp", "hers")
+		first.write("sav.tmp", "ours")
 		first.close(handle)
 		f.world.Sleep(3 * time.Second)
 		second.edit("copied.dwg")
@@ -176,7 +176,7 @@ func TestStalledSaveUnderAnExpiredLeaseMayFinishButNotReopen(t *testing.T) {
 				first, _, handle := f.startEdit()
 				f.leeds.isCut = true
 				f.world.Sleep(regrantWait)
-				first.write("sav.tmp", "hers")
+				first.write("sav.tmp", "ours")
 				first.close(handle)
 				f.world.Sleep(20 * time.Second)
 				test.next(first)
