@@ -32,12 +32,17 @@ ff9c3f0 moved them out in the same way. The walk of a pinned directory notes the
 A heartbeat had also scanned a shard's edit sessions after any change; it now visits the changed names and the closed ones.
 The copy to a standby that is catching up reads its pages outside the pair's mutex, and sends the changes made meanwhile after each page.
 
+A failover with 50,000 uncommitted saves then took 3.1 to 4.0 s in three runs, against 1.9 s for a0a6348. Each grant of a directory lease read and leased all its
+uncommitted names, which held the mutex for up to a second in all. That code was old; presumably the first save had used to come before those grants. A large backlog
+is now covered in the background (2f62c6e), and the failover took 2.1 and 2.2 s.
+
 Still under a mutex, because each needs one consistent state:
 
 | When | What is read |
 |---|---|
 | A primary term starts | All its records |
 | A file set loses a lease | The catalog's entries of that set |
+| A directory lease is given up | The entries of its uncommitted names that have no lease yet |
 | The standby is lost | The keys of all uncommitted saves, and then the records that go to the hub |
 | A standby returns | The primary's copies of the records that only the standby had |
 

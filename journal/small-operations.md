@@ -64,6 +64,22 @@ I had expected far more. Goroutines that wake each other stay on one thread, so 
 Two changes shortened the time under the mutex, and were not timed by themselves. Reading `CLOCK_BOOTTIME` by system call was 12% of the handlers' profile for write-opens (cc2418d).
 Encoding the edit session's record was 11%, and its head is now encoded once instead of three times (417d085).
 
+a0a6348 and b4fd5f7 with 2f62c6e applied then ran three times in turn. The second also has other changes of that time, such as those to large saves.
+
+| `leasefs-bench` scenario | Before | After |
+|---|---|---|
+| `shared-directory --cycles 4`, p99 save in ms | 968, 641, 1,316 | 89, 301, 218 |
+| `write-path`, a write-open alone in ms | 2.5, 1.8, 1.9 | 0.70, 1.05, 0.68 |
+| Write-opens a second | 4,220, 3,090, 4,250 | 6,320, 4,920, 5,730 |
+| A 4 kB copy in ms | 6.6, 7.3, 5.3 | 3.2, 4.3, 3.5 |
+| Fsynced 50 kB saves a second, new files | 767, 640, 845 | 1,447, 893, 1,231 |
+| The same, existing files | 561, 500, 639 | 1,046, 730, 925 |
+| `netbench --operations 2000`, times slower with one client | 3.9, 4.2, 4.4 | 3.0, 3.1, 3.5 |
+| With ten | 5.1, 6.9, 5.6 | 5.0, 5.8, 5.5 |
+| `repeat-open --smb`, median in ms | 5.8, 5.6, 3.6 | 4.2, 3.6, 4.0 |
+| Its p99 | 10.6, 8.1, 6.6 | 8.6, 7.1, 9.5 |
+| `listings`, times slower over SMB | 3.2, 3.6, 3.3 | 3.3, 3.7, 3.2 |
+
 ## What did not help
 
 | Change | Write-opens, 32 users |
