@@ -26,7 +26,8 @@ func (s *simulation) listHeads(final *finalState, name string) (heads, removedHe
 			deletion = cmp.Or(deletion, version)
 			continue
 		}
-		isNewName := len(heads) == 0 || deletion != nil && deletion.GetPosition() != version.GetPosition()
+		isNewName := len(heads) == 0 || deletion != nil && deletion.GetPosition() != version.GetPosition() ||
+			s.history.isNewName[version.GetVersionId()] // a restore can lose the deletion before it
 		if isNewName && version.GetInode().GetContent().GetSize() == 0 && !s.history.isSavedVersion[version.GetVersionId()] {
 			continue // a new name appears while its creator is still writing
 		}

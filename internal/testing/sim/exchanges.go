@@ -101,6 +101,9 @@ func (s *simulation) observeResponse(exchange *hubExchange) {
 	}
 	if outcome := response.GetCommit(); outcome != nil {
 		s.checkStaleFenceIsRejected(request.GetCommit(), outcome)
+		if first := request.GetCommit().GetMutations()[0]; first.GetBaseVersionId() == "" && !outcome.GetRejected() && !request.GetCommit().GetResent() {
+			h.isNewName[first.GetVersionId()] = !first.GetCompanion()
+		}
 		for _, entry := range outcome.GetEntries() {
 			if entry.GetVersionNumber() > 0 {
 				s.observeHead(exchange, entry)

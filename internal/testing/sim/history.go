@@ -41,6 +41,7 @@ type history struct {
 	renewals       map[renewalKey]time.Duration // when the last request that the hub accepted was sent
 	revivals       map[renewalKey]time.Duration // when the hub last accepted one after a whole term without any
 	isSavedVersion map[string]bool              // by version ID; its mutation was marked as a save
+	isNewName      map[string]bool              // by version ID; the hub accepted it, not resent, while its name was absent
 	operations     map[string]time.Duration     // when each commit or move first reached the hub
 	restoreHistory
 }
@@ -52,7 +53,7 @@ func newHistory() history {
 		revivals: map[renewalKey]time.Duration{}, removals: map[officePath]time.Duration{}, hasOpened: map[userPath]bool{},
 		epochs: map[officeShard]installedEpoch{}, moves: map[string]*directoryMove{}, recallTimes: map[namespace.Key]time.Duration{},
 		writeOpens: map[officePath]writeOpen{}, exclusiveCreates: map[string]exclusiveCreate{}, isSavedVersion: map[string]bool{},
-		isPathInUse: map[officePath]bool{}, useEndTimes: map[userDirectory]time.Duration{},
+		isPathInUse: map[officePath]bool{}, isNewName: map[string]bool{}, useEndTimes: map[userDirectory]time.Duration{},
 		restoreHistory: restoreHistory{
 			outcomes:     map[string]*observedOutcome{},
 			archiveTimes: map[uint32]time.Duration{}, takeoverTimes: map[officeShard][]time.Duration{},

@@ -295,8 +295,12 @@ func (c *client) changeScratchFile(name string) {
 			_ = c.Remove(name)
 		} else {
 			c.noteRemoval(destination)
+			moveIndex := len(content.movedTo)
 			content.movedTo = append(content.movedTo, destination)
-			_ = c.rename(name, destination, true)
+			err := c.rename(name, destination, true)
+			if _, isBusy := errors.AsType[*filesystem.BusyError](err); isBusy || errors.Is(err, filesystem.ErrExists) || errors.Is(err, filesystem.ErrCutOff) {
+				content.movedTo[moveIndex] = ""
+			}
 		}
 		_ = file.Close()
 	}, name, destination)
