@@ -221,6 +221,7 @@ type Knowledge struct {
 	Predecessor   Knowledge_Predecessor  `protobuf:"varint,8,opt,name=predecessor,proto3,enum=leasefs.Knowledge_Predecessor" json:"predecessor,omitempty"` // what it knew before learned
 	SaveStart     *Stamp                 `protobuf:"bytes,9,opt,name=save_start,json=saveStart,proto3" json:"save_start,omitempty"`                        // WRITTEN: when the save began
 	FirstWrite    *Stamp                 `protobuf:"bytes,10,opt,name=first_write,json=firstWrite,proto3" json:"first_write,omitempty"`                    // WRITTEN: when it wrote its first byte
+	ReplacedOther bool                   `protobuf:"varint,11,opt,name=replaced_other,json=replacedOther,proto3" json:"replaced_other,omitempty"`          // WRITTEN: the path held another client's version before, so it is no temporary name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +324,13 @@ func (x *Knowledge) GetFirstWrite() *Stamp {
 		return x.FirstWrite
 	}
 	return nil
+}
+
+func (x *Knowledge) GetReplacedOther() bool {
+	if x != nil {
+		return x.ReplacedOther
+	}
+	return false
 }
 
 // Stamp orders the events of one primary term.
@@ -540,7 +548,7 @@ const file_provenance_proto_rawDesc = "" +
 	"\aclients\x18\n" +
 	" \x03(\v2\x12.leasefs.KnowledgeR\aclients\x121\n" +
 	"\aremoved\x18\v \x01(\v2\x17.leasefs.RemovedVersionR\aremoved\x12!\n" +
-	"\fservice_hour\x18\f \x01(\x04R\vserviceHourJ\x04\b\x02\x10\b\"\x83\x04\n" +
+	"\fservice_hour\x18\f \x01(\x04R\vserviceHourJ\x04\b\x02\x10\b\"\xaa\x04\n" +
 	"\tKnowledge\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1d\n" +
 	"\n" +
@@ -555,7 +563,8 @@ const file_provenance_proto_rawDesc = "" +
 	"save_start\x18\t \x01(\v2\x0e.leasefs.StampR\tsaveStart\x12/\n" +
 	"\vfirst_write\x18\n" +
 	" \x01(\v2\x0e.leasefs.StampR\n" +
-	"firstWrite\"A\n" +
+	"firstWrite\x12%\n" +
+	"\x0ereplaced_other\x18\v \x01(\bR\rreplacedOther\"A\n" +
 	"\x06Source\x12\n" +
 	"\n" +
 	"\x06OPENED\x10\x00\x12\b\n" +

@@ -157,6 +157,7 @@ func (r Record) NoteSave(client ClientID, evidence Evidence, change Change, prev
 	r.User = &api.Knowledge{
 		Client: client, ContentId: contentID, Source: api.Knowledge_WRITTEN, Own: !evidence.isBranch,
 		SaveStart: evidence.Origin.Start, FirstWrite: evidence.Origin.FirstWrite,
+		ReplacedOther: evidence.Verdict != History || evidence.known.GetReplacedOther(),
 	}
 	// No copy has the head's edits, so a save that began before the client knew them must not replace this version either.
 	if known := evidence.known; evidence.Verdict == History {
@@ -188,7 +189,8 @@ func (r Record) NoteRemoval(head Version) {
 	isOutdated := func(known *api.Knowledge) bool { return knowsOther(known, head) }
 	switch user := r.GetUser(); {
 	case user == nil || head.IsSymlink: // the hub lists the head
-	case user.GetOwn() && head.IsBlind && user.GetProven() == nil && !isOutdated(user) && !slices.ContainsFunc(r.GetClients(), isOutdated):
+	case user.GetOwn() && head.IsBlind && user.GetProven() == nil && !user.GetReplacedOther() && !isOutdated(user) &&
+		!slices.ContainsFunc(r.GetClients(), isOutdated):
 		r.Reset() // a temporary file or a lock file leaves no record
 	case head.Size > 0:
 		r.Removed = &api.RemovedVersion{VersionId: head.ID, ContentId: head.ContentID, Blind: head.IsBlind}

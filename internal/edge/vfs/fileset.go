@@ -339,13 +339,21 @@ func (fs *FileSystem) removeGroup(group *oplog.Group, mutations []*api.Mutation,
 func (fs *FileSystem) branchAfterResend(request *api.CommitRequest, outcome *api.CommitResponse) {
 	for _, set := range request.GetFileSets() {
 		id := namespace.SetID{DirectoryID: set.GetDirectoryId(), Stem: set.GetStem()}
-		if !request.GetResent() || set.GetKept() || !fs.isSetEdited(id) || !fileset.IsKept(set, request.GetMutations(), outcome) {
-			continue
+		if request.GetResent() && !set.GetKept() && fileset.IsKept(set, request.GetMutations(), outcome) {
+			fs.keepBranch(id)
 		}
-		if fs.beginBranch(id); fs.fileSets.GetBranch(id) != nil {
-			fs.fileSets.GetBranch(id).MarkKept()
-			fs.reviewBranch(id, false)
-		}
+	}
+	fs.branchAfterWitness(request, outcome)
+}
+
+// keepBranch sends the later saves of a set to a copy, if the set is being edited.
+func (fs *FileSystem) keepBranch(id namespace.SetID) {
+	if !fs.isSetEdited(id) {
+		return
+	}
+	if fs.beginBranch(id); fs.fileSets.GetBranch(id) != nil {
+		fs.fileSets.GetBranch(id).MarkKept()
+		fs.reviewBranch(id, false)
 	}
 }
 

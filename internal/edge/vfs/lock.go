@@ -142,6 +142,7 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 			return fs.confirmEpoch(op, name)
 		}
 		fs.sustainTargets(op, key) // a slow save has published its temporary file, which may now wait for a lease
+		wasBranch := fs.getSession(key) != nil && fs.getSession(key).IsBranch()
 		switch {
 		case fs.isConnected(shard) && fs.isBehindOthers(key):
 			fs.drainName(key)
@@ -171,7 +172,7 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 			err = fs.acquireForUser(op, key)
 			isGranted, name.hasWaited = err == nil, true
 		}
-		if session := fs.getSession(key); isRefusal(err) && session != nil && session.HasMember(op.UID) && !session.IsBranch() {
+		if session := fs.getSession(key); isRefusal(err) && session != nil && session.HasMember(op.UID) && (!wasBranch || !session.IsBranch()) {
 			fs.markLost(session) // the name went to another office during the wait
 			continue
 		}

@@ -563,3 +563,78 @@ func TestRecallOfTheBackupDoesNotCommitHalfOfASave(t *testing.T) {
 		f.waitUntilConverged()
 	})
 }
+
+func TestDatabaseKeepsItsCopyAfterACheckpointDeletesTheJournal(t *testing.T) {
+	runWithFiles(t, []string{"db"}, func(f *testCluster, alice, bob user) {
+		database := alice.openAll("db")
+		f.cutUntilRegrant()
+		alice.rewrite("aa1", "db-wal")
+		bob.rewrite("bbb", "db")
+		f.healAndCommit()
+		alice.unlink("db-wal")
+		f.world.Sleep(5 * time.Second)
+		alice.saveAndClose("aa2", database...)
+		f.requireSets(map[string]string{"db": "bbb", "db~1": "aa2"})
+	})
+}
+
+func TestClientThatOverwroteADocumentIsRememberedAfterItsSaveStalls(t *testing.T) {
+	runWithFiles(t, []string{"plan"}, func(f *testCluster, alice, bob user) {
+		bob.write("plan", "bb1")
+		f.waitUntilConverged()
+		alice.read("plan")
+		bob.rename("plan", "previous")
+		f.world.Sleep(10 * time.Second)
+		alice.write("plan", "aaa")
+		f.waitUntilConverged()
+		bob.write("plan", "bb2")
+		f.requireSets(map[string]string{"plan": "bb2", "plan~1": "aaa", "previous": "bb1"})
+	})
+}
+
+func TestReopenOfASaveContinuesABranchThatBeganWhileItWaited(t *testing.T) {
+	runClusterWithTerm(t, 2*time.Second, func(f *testCluster) {
+		alice, bob := f.leeds.as(1), f.perth.as(2)
+		alice.write("plan.ods", "old")
+		f.world.Sleep(20 * time.Second)
+		handle := alice.openAll("plan.ods")[0]
+		alice.write("lu1.tmp", "aaa")
+		alice.close(handle)
+		f.leeds.isCut, f.leeds.hasStandbyRebooted = true, true
+		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+			if request.GetAcquire() != nil {
+				return time.Second
+			}
+			return 0
+		}
+		f.perth.process.Go(func() {
+			f.world.Sleep(2800 * time.Millisecond)
+			bob.saveAndSync("bbb", bob.openAll("plan.ods")...)
+			f.leeds.isCut = false
+		})
+		_, text := alice.edit("plan.ods")
+		require.Equal(t, "old", text)
+	})
+}
+
+func TestOfficeThatMissesTheWaitItselfKeepsTheMembersThatItWitnessed(t *testing.T) {
+	runArchivedCluster(t, func(f archivedCluster) {
+		bob := f.perth.as(2)
+		f.leeds.as(1).rewrite("old", shapefile...)
+		f.freezeArchive()
+		f.leeds.as(1).rewrite("aaa", shapefile...)
+		f.waitUntilConverged()
+		bob.openAll("Roads.shp")
+		f.perth.delayRequest = func(request *api.HubRequest) time.Duration {
+			if request.GetConfirmArchive() != nil {
+				return regrantWait + 10*time.Second
+			}
+			return 0
+		}
+		f.restoreHubWithoutLeeds()
+		f.perth.delayRequest = nil
+		f.world.Sleep(30 * time.Second)
+		_, text := bob.edit("Roads.dbf")
+		require.Equal(t, "aaa", text)
+	})
+}

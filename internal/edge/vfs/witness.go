@@ -15,7 +15,6 @@ import (
 	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/core/sched"
-	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
 )
 
@@ -103,13 +102,25 @@ func (fs *FileSystem) queueWitnessedSet(shard *shard, id namespace.SetID, archiv
 			SaveTime: entry.GetSaveTime(), Revision: api.MutationRevision, WitnessedPosition: cmp.Or(entry.GetFirstPosition(), entry.GetPosition()),
 		})
 	}
-	hasNewMember := slices.ContainsFunc(fs.log.ListRecentRecords(id, maxRecordedMembers), func(record *oplog.Record) bool { return members[record.Key().Name] == nil })
-	if !isComplete || !isInvolved || len(members) < 2 && !hasNewMember {
+	if !isComplete || !isInvolved {
 		return
 	}
 	for batch := range slices.Chunk(heads, namespace.MaxGroupMutations) {
 		operationID := identifier.Derive("set", id.DirectoryID, batch[0].GetKey().GetName(), strconv.FormatUint(lastPosition, 10))
 		fs.queueWitnessedGroup(shard, operationID, lastPosition, batch...)
+	}
+}
+
+// branchAfterWitness keeps the office's state of an edited set if the hub has not taken a witnessed head, because this
+// office has missed the wait too.
+func (fs *FileSystem) branchAfterWitness(request *api.CommitRequest, outcome *api.CommitResponse) {
+	for _, witnessed := range request.GetMutations() {
+		key := namespace.DecodeKey(witnessed.GetKey())
+		if witnessed.GetWitnessedPosition() != 0 && slices.ContainsFunc(outcome.GetEntries(), func(head *api.Entry) bool {
+			return namespace.DecodeKey(head.GetKey()) == key && head.GetVersionId() != witnessed.GetVersionId() && head.GetPosition() < witnessed.GetWitnessedPosition()
+		}) && len(request.GetMutations()) > 1 {
+			fs.keepBranch(namespace.NewSetID(key, fs.findDocumentDirectory(key.DirectoryID) != nil))
+		}
 	}
 }
 

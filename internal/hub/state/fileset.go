@@ -16,6 +16,7 @@ type fileSet struct {
 	known     map[string]*api.FileSetMember
 	mutations map[string][]*mutation // by name
 	names     []string               // sorted; each has a mutation, or exists here or in the office
+	hasCopy   bool                   // its branch has a copy, which goes on growing if only one member is left
 }
 
 func (s *fileSet) getKey(name string) namespace.Key {
@@ -27,7 +28,7 @@ func (s *fileSet) contains(key namespace.Key) bool {
 }
 
 // isSingleFile reports whether the rules for one name suffice.
-func (s *fileSet) isSingleFile() bool { return len(s.names) < 2 }
+func (s *fileSet) isSingleFile() bool { return len(s.names) < 2 && !s.hasCopy }
 
 // loadFileSets finds the members of each set. It drops their mutations that the office's other machine has applied.
 func (g *group) loadFileSets(requested []*api.FileSet) {
@@ -69,6 +70,7 @@ func (g *group) loadFileSets(requested []*api.FileSet) {
 		}
 		slices.Sort(set.names)
 		set.names = slices.Compact(set.names)
+		set.hasCopy = g.revision > 0 && set.Kept && getRecord[api.BranchRecord](g.View, g.formatBranchKey(set)).GetSetId() != ""
 		g.sets = append(g.sets, set)
 	}
 }
