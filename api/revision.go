@@ -8,4 +8,6 @@ package api
 //   - The copy of a file set gets a missing member when that member's contents arrive. It has the group's version of a
 //     member that is already the head, and no journal that its database was saved without.
 //   - A replaced journal of a database becomes a listed copy, never a visible one.
+//   - A salvaged group continues an incomplete copy of its set, and a set's copy goes on growing with one member left.
+//   - A discarded mutation that follows the last applied one of its name lists nothing, since it has replaced nothing.
 const MutationRevision = 1

@@ -638,3 +638,20 @@ func TestOfficeThatMissesTheWaitItselfKeepsTheMembersThatItWitnessed(t *testing.
 		require.Equal(t, "aaa", text)
 	})
 }
+
+func TestDiscardedDeletionDoesNotListTheHead(t *testing.T) {
+	runWithFiles(t, nil, func(f *testCluster, alice, bob user) {
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		alice.write("first", "aa1")
+		alice.write("second", "aa2")
+		f.leeds.as(3).unlink("first")
+		f.world.Sleep(10 * time.Second)
+		require.NoError(t, f.leeds.as(3).tryRename("second", "SECOND"))
+		f.leeds.as(3).rename("second", "first")
+		bob.write("second", "bbb")
+		f.healAndCommit()
+		require.Empty(t, f.readListedCopies())
+		require.Equal(t, "aa1", bob.read("first"))
+	})
+}

@@ -33,8 +33,8 @@ func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLast
 			cause = api.Conflict_NAME_COLLISION
 		}
 	}
-	isAnyApplied := false
-	for _, m := range mutations {
+	lastAppliedIndex := -1
+	for index, m := range mutations {
 		current := g.getName(key).Head
 		isLastApplied = false
 		if m.Inode == nil && m.Replaced != nil { // no later save derives from what this client has removed unseen
@@ -52,19 +52,20 @@ func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLast
 		}
 		if isLastApplied {
 			// The caller's own grant stays current, so that the fences in a history never fall.
-			if !isHeld && !isAnyApplied {
+			if !isHeld && lastAppliedIndex < 0 {
 				held.Fence = g.AllocateFence()
 			}
 			g.applyMutation(m, held.Fence)
-			isAnyApplied = true
+			lastAppliedIndex = index
 		}
 	}
 	if last := mutations[len(mutations)-1]; !last.isSave {
 		g.freezeCopies(mutations, last.Inode)
 	}
-	for _, m := range mutations {
+	for index, m := range mutations {
+		hasReplaced := index <= lastAppliedIndex || g.revision == 0 && lastAppliedIndex >= 0
 		// The hub may have applied m before it was restored from the archive, so later versions may derive from m.
-		if isAnyApplied || g.precedesRestore(m.Fence) || g.isResent && len(g.outcome.Copies) < len(g.resentCopies) {
+		if hasReplaced || g.precedesRestore(m.Fence) || g.isResent && len(g.outcome.Copies) < len(g.resentCopies) {
 			g.preserveVersions(m)
 		}
 	}
