@@ -97,6 +97,11 @@ the seeds ran on the same machines at a low priority. The last round lost no sav
 - The findings of the real faults are [traced and fixed](real-fault-traces.md). That entry has the later runs, and what they left open.
 - The 12 seeds from 9000000 that failed at 3cb6a61 are [traced and fixed](set-recovery.md). That entry has the later runs.
 - Not traced, and not seen in those runs: two listed copies that should be visible (1011546, 1052453) and a recovery copy without a cause (1035256), all at `267c2d0`.
-- From earlier rounds: a user who deletes a document that the same client wrote without reading loses the record, so a later stale save makes only a listed copy.
+- Four seeds of `16241de` are not fixed. None loses a save.
+  - 24040053: an acknowledged flush became a recovery copy when the next save through that handle failed. That is by design, but the check finds no cause for it in an office without an outage.
+  - 1000312949: a commit's response was lost with the hub, and a takeover then lost the lease, so the save became a conflict copy. That limit is documented, but `P3` excuses only a takeover before the office has resynchronized.
+  - 3000510672: two offices missed a restore's wait, and the archived head became a listed copy where a visible one was due.
+  - 1000310361: LibreOffice was refused its own temporary file, whose name an unreachable office held. The cause is not traced.
+- A client that deletes a file which it created, and which never held another client's version, leaves no record. Its later stale save there makes only a listed copy.
 - By reasoning: after a restore, an office resends only the members of a file set that its catalog has. If a grant overtook the feed, or a takeover lost the catalog,
   and the members' office misses the wait, the set can still be mixed.

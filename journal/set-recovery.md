@@ -40,6 +40,7 @@ Four of the six set failures had no restore in them. Most causes had one form: t
 For the missing member, uploading a set's backlog before acknowledging a save was rejected on paper: a small save would wait for a large member.
 Sending inodes with the set covers only committed versions. For the rebased commit, resending every newer catalog entry was also rejected on paper: after an import,
 each office would send thousands of requests during the wait. Only sets in which the office has a lease or a commit are resent.
+At first a single file was exempt, but a database can get its journal during the wait.
 
 | Other cause | Change |
 |---|---|
@@ -53,6 +54,13 @@ each office would send thousands of requests during the wait. Only sets in which
 | A conflict copy named `*.tmp` counted as its author's temporary file, which needs no lease (9001472) | It does not |
 | With an empty catalog, a branch did not know its owner files (9004444) | It also derives them from the log |
 | A save's timers ran while its own write-open waited (9031825) | They restart, or stand still |
+| A second salvage skipped the mutations that a first one with gaps had brought, and ended with older members | It writes the recorded versions, and continues the incomplete copy |
+| A resent commit was rejected, and the office showed the archived database beside its uncommitted journal | The rejection begins a branch |
+| A database got a second copy once a checkpoint had deleted its journal | A set's copy goes on growing with one member |
+| A reopen was refused because its edit session became a branch while it waited | It is admitted again |
+| A client that had overwritten a document, or had read a colleague's unfinished save, counted as a plotter | Both are recorded |
+| A standby that had missed the last renewals made the primary take its own clock for frozen | Only a reading from a paired renewal counts |
+| A discarded deletion listed a copy of the head | It lists nothing |
 
 `Mutation.revision` selects the hub's new rules, so older log entries apply as before. The two new indexes take one key for each rejected version and each missing member.
 Like the records of conflicts and edit sessions, they are not collected.
@@ -68,10 +76,31 @@ Its first version had no effect, because the hub writes the sender's office into
 | Rule | Before | Now |
 |---|---|---|
 | A missing document, without faults | Any save of 100 ms | The save has removed it. In another office, 1 s has passed since a deletion or a rename to a backup, or 0.1 s since another rename |
-| A listed copy of a journal | Always accepted | A later save created the journal, or loaded it before its commit |
+| A listed copy of a journal | Always accepted | A checkpoint deleted that journal, and a later save created a new one |
 | A listed copy in a new directory | Always accepted | No exception |
 
-The second showed a needless listed copy: an edit session that began under an already held lease never got its fence, so its reads were no proof. They now use the lease's.
+All three had hidden a fault. A recall of the backup committed half of a save after 0.1 s, so the document was missing in other offices. And a load of a new file stopped
+being proof when the file got its lease, which made needless listed copies.
 
-Two failures were errors of the checks. A preview whose close reconnected was credited to the new client if it was the connection's first call.
-And `P1` ignored every `*.bak`, even a file that a user had opened and saved under that name. Such a file now counts for that save only.
+Five failures were errors of the checks, which now accept these cases:
+
+- A preview whose close reconnected was credited to the new client if it was the connection's first call.
+- `P1` ignored every `*.bak`, even a file that a user had opened and saved under that name. Such a file counts for that save only.
+- A save counted as refused although the client had repeated the call after a reconnect, and the save was acknowledged.
+- A move onto a name has no proof. That also holds if a later save has superseded the moved version in the log.
+- The empty version that announces a new name counted as torn if a restore had lost the deletion before it. The hub must have accepted it for an absent name.
+
+## Results
+
+Other changes landed between these commits, and the checks became stricter after the first row.
+
+| Commit | Ordinary seeds from | Failed | Lost saves |
+|---|---|---|---|
+| `3cb6a61` | 9,000,000 | 12 of 100,000 | 2 |
+| `76a8d3e`, before its rebase | 20,000,000 | 10 of about 95,000; the run was stopped | 0 |
+| `f0a7cb7`, before its rebase | 22,000,000 | 1 of 50,000 | 0 |
+| `5955dfc` | 23,000,000 | 2 of 100,000 | 0 |
+| `16241de` | 24,000,000 | 3 of 100,000 | 0 |
+
+At `16241de` the focused ranges had 0 failures in 40,000 seeds with a file set, 1 in 20,000 with uncooperative editors, and 2 in 20,000 with restores.
+[What remains](rare-failures.md#open) loses no save. Every large round found a new cause, so rarer ones probably remain.
