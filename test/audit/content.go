@@ -12,15 +12,23 @@ import (
 const (
 	idLength    = 16
 	minimumSize = 50_000
-	maximumSize = 8 << 20
+	largeSize   = 256 << 10 // A pair streams a larger save to its standby, apart from the save's record.
+	maximumSize = 16 << 20
 )
 
 func generateID() string { return fmt.Sprintf("i%015x", rand.Uint64()>>4) }
 
-// generateContent returns a file of log-normal size. Four of five files share a shifted part of their
+// pickSize returns a log-uniform size from largeSize to maximumSize in largePercent percent of its calls, and otherwise a log-normal size.
+func pickSize(largePercent int) int {
+	if rand.N(100) < largePercent {
+		return int(largeSize * math.Pow(maximumSize/largeSize, rand.Float64()))
+	}
+	return min(minimumSize+int(20_000*math.Exp(1.4*rand.NormFloat64())), maximumSize)
+}
+
+// generateContent returns a file of size bytes. Four of five files share a shifted part of their
 // payload with the other versions of path.
-func generateContent(id, path string) []byte {
-	size := min(minimumSize+int(20_000*math.Exp(1.4*rand.NormFloat64())), maximumSize)
+func generateContent(id, path string, size int) []byte {
 	body := make([]byte, size-sha256.Size, size)
 	sharedOffset := len(body)
 	if rand.N(5) > 0 {

@@ -48,6 +48,8 @@ type session struct {
 	identity event // The fields that all events of the session have.
 	handle   file
 	content  string // The ID of the save that the application has in memory.
+
+	largePercent int // The argument of pickSize.
 }
 
 func (s *session) beginEvent(kind string) event {
@@ -180,7 +182,7 @@ func (s *session) createFile(id string) error {
 
 // recordSave passes the content with the given id to save, and records the attempt and its result.
 func (s *session) recordSave(id string, save func(data []byte) error) error {
-	data := generateContent(id, s.identity.Path)
+	data := generateContent(id, s.identity.Path, pickSize(s.largePercent))
 	e := s.beginEvent(kindWrite)
 	e.Content, e.Parent, e.Size = id, s.content, len(data)
 	recordEvent(e, nil)

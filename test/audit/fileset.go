@@ -80,7 +80,7 @@ func (s *session) saveMembers(handles []file, state []string, changedIndexes []i
 	recordEvent(e, nil)
 	for _, index := range changedIndexes {
 		member := session{handle: handles[index]}
-		if err = member.overwriteFile(generateContent(state[index], e.Path+memberExtensions[index])); err != nil {
+		if err = member.overwriteFile(generateContent(state[index], e.Path+memberExtensions[index], pickSize(s.largePercent))); err != nil {
 			break
 		}
 	}

@@ -27,6 +27,7 @@ const (
 type client struct {
 	office, transport string
 	connect           connector
+	largePercent      int
 	editing           [documentCount]sync.Mutex // Stands in for the share modes between the users of an office.
 	editingSets       [setCount]sync.Mutex
 }
@@ -94,7 +95,7 @@ func (c *client) runSession(userIndex int, name string, operation func(*session)
 		return
 	}
 	identity := event{Office: c.office, Transport: c.transport, User: userNames[userIndex], Session: generateID(), Path: name}
-	connected.release(operation(&session{share: connected, identity: identity}))
+	connected.release(operation(&session{share: connected, identity: identity, largePercent: c.largePercent}))
 }
 
 // pickDocument draws from a Zipf distribution. Half of the draws use a ranking that all offices share.

@@ -83,7 +83,7 @@ func (c *localCluster) runClients(ctx context.Context, o *options, status cluste
 	group, ctx := errgroup.WithContext(ctx)
 	for _, office := range status.Offices {
 		for _, endpoint := range []string{"--mount=" + office.Mount, fmt.Sprint("--smb=127.0.0.1:", office.SMBPort)} {
-			command := exec.CommandContext(ctx, executable, "load", endpoint, "--office", office.Name,
+			command := exec.CommandContext(ctx, executable, "load", endpoint, "--office", office.Name, "--large-percent", strconv.Itoa(o.largePercent),
 				"--duration", o.duration.String(), "--rate", fmt.Sprint(o.rate/float64(2*len(status.Offices))))
 			command.Env = append(os.Environ(), passwordVariable+"="+status.SMBPassword)
 			command.Stdout, command.Stderr = os.Stdout, os.Stderr

@@ -27,6 +27,7 @@ type options struct {
 	smbAddresses             []string
 	officeCount              int
 	firstUID                 int
+	largePercent             int
 	rate                     float64
 	term, duration           time.Duration
 	hasFaults, includesHub   bool
@@ -53,6 +54,7 @@ func newCommand() *cobra.Command {
 	flags.DurationVar(&o.term, "lease-term", 10*time.Second, "run, check: the lease term")
 	flags.DurationVar(&o.duration, "duration", 5*time.Minute, "run, load: the duration of the load")
 	flags.Float64Var(&o.rate, "rate", 50, "run, load: edit sessions a second")
+	flags.IntVar(&o.largePercent, "large-percent", 2, "run, load: the percentage of saves that have 256 KiB to 16 MiB, with a mean of 4 MB")
 	flags.StringVar(&o.office, "office", "office0", "create, load, survey: the office of the mount or SMB share")
 	flags.StringVar(&o.mount, "mount", "", "create, load, survey: the mount point")
 	flags.IntVar(&o.firstUID, "first-uid", 2000, "load: the first of two user IDs on the mount")
@@ -74,7 +76,7 @@ func newCommand() *cobra.Command {
 		return createTree(o.office, mountShare(o.mount))
 	})
 	addCommand("load", "Edit, read, create, move and remove files", true, func(ctx context.Context, _ []string) error {
-		c := &client{office: o.office, transport: transportMount, connect: newMountConnector(o.mount, o.firstUID)}
+		c := &client{office: o.office, transport: transportMount, connect: newMountConnector(o.mount, o.firstUID), largePercent: o.largePercent}
 		if o.smbAddresses != nil {
 			c.transport, c.connect = transportSMB, newSMBConnector(o.smbAddresses, os.Getenv(passwordVariable))
 		}

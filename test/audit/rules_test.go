@@ -204,7 +204,7 @@ func TestEmptyRecordFails(t *testing.T) {
 
 func TestIdentifyContentDetectsPartialWrites(t *testing.T) {
 	id := generateID()
-	data, other := generateContent(id, testDrawing), generateContent(generateID(), testDrawing)
+	data, other := generateContent(id, testDrawing, minimumSize), generateContent(generateID(), testDrawing, minimumSize)
 	var e event
 	e.identifyContent(data)
 	require.Equal(t, event{Content: id, Size: len(data)}, e)
