@@ -12,13 +12,14 @@ import (
 
 // Tolerances, each derived from a figure in the documentation.
 const (
-	clockTolerance = 200 * time.Millisecond // Between machines, and for a fault to take effect.
-	renewalAge     = 2 * time.Second        // The last renewal before a fault: one heartbeat, a round trip and queueing.
-	reopenWindow   = 2 * time.Second        // "Within about a second of the same user's close."
-	recoveryTime   = 5 * time.Second        // From a repair until work resumes. The target is 3 s on an idle cluster.
-	syncDelay      = 500 * time.Millisecond // The release of a handle is not acknowledged, so a crash can lose it.
-	midSaveTimeout = 4 * time.Second        // A temporary file keeps a closed document locked for 3 s. Its release needs a round trip.
-	labelDelay     = 10 * time.Second       // "A version that is 10 s out of date is labeled stale."
+	clockTolerance       = 200 * time.Millisecond // Between machines, and for a fault to take effect.
+	renewalAge           = 2 * time.Second        // The last renewal before a fault: one heartbeat, a round trip and queueing.
+	reopenWindow         = 2 * time.Second        // "Within about a second of the same user's close."
+	recoveryTime         = 5 * time.Second        // From a repair until work resumes. The target is 3 s on an idle cluster.
+	syncDelay            = 500 * time.Millisecond // The release of a handle is not acknowledged, so a crash can lose it.
+	midSaveTimeout       = 4 * time.Second        // A temporary file keeps a closed document locked for 3 s. Its release needs a round trip.
+	abandonedSaveTimeout = 2 * time.Minute        // The longest time for which a temporary file counts as a save in progress.
+	labelDelay           = 10 * time.Second       // "A version that is 10 s out of date is labeled stale."
 )
 
 // checker indexes a record for the rules.

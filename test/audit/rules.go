@@ -54,15 +54,22 @@ func (c *checker) checkDurability(v *verdict) {
 	}
 	removals := c.getRemovals()
 	for _, e := range c.getEvents(kindOpen, kindRead, kindProbe) {
-		if e.Error == "ENOENT" {
-			c.addAncestors(kept, c.findInterruptedSave(e).Parent) // The application itself removed that version.
+		if e.Error == "ENOENT" && path.Ext(e.Path) == styleWord {
+			c.addAncestors(kept, c.findInterruptedSave(e).Parent) // The application itself deleted that version.
 		}
 	}
 	for _, e := range c.getSuccesses(kindSave, kindMkdir) {
-		// A removal in another office takes only the saves that can have reached the hub.
+		// A removal in another office takes only the saves that can have reached the hub. A save after a removal is
+		// discarded only if one process made both, which is the office's mount client.
 		cut, isExpired := c.findExpiringCut(e)
 		isRemoved := slices.ContainsFunc(removals[getPoolID(e.Path)], func(removal event) bool {
-			return removal.Office == e.Office || removal.Kind == kindUnlink || removal.End > e.Start && (!isExpired || removal.End > cut.End-clockTolerance)
+			if removal.Kind == kindUnlink { // The client was killed, so the call has no recorded end.
+				removal.End += c.regrantWait
+			}
+			if removal.Office == e.Office {
+				return removal.End >= e.Start || removal.Transport == transportMount && e.Transport == transportMount
+			}
+			return removal.End > e.Start && (!isExpired || removal.End > cut.End-clockTolerance)
 		})
 		v.require(kept[e.Content] || isRemoved, "an acknowledged change is in no file and no conflict copy", e)
 	}
@@ -300,7 +307,12 @@ func (c *checker) checkIdleLeases(v *verdict) {
 func (c *checker) checkConflictCopies(v *verdict) {
 	copied := map[string]bool{}
 	for _, conflict := range c.byKind[kindConflict] {
-		c.addAncestors(copied, conflict.Content)
+		if !conflict.Torn {
+			c.addAncestors(copied, conflict.Content)
+		}
+		if write := c.writes[conflict.Content]; write.isAcknowledged() || conflict.Error != "" && len(c.versions[conflict.Path]) > 0 {
+			v.require(conflict.Error == "" && (!conflict.Torn || conflict.Detail == causeRecovery), "a conflict copy is unreadable or torn", conflict)
+		}
 		v.require(strings.Contains(conflict.Target, " (conflict, "+conflict.Office+", "+conflict.User),
 			"a conflict copy's name lacks its office or user", conflict)
 	}
@@ -443,22 +455,26 @@ func hasShareModeConflict(e event, others []event) bool {
 	})
 }
 
+// disconnectionErrors are the errors of a filer that has stopped serving. The last is STATUS_CONNECTION_ABORTED.
+var disconnectionErrors = []string{"ENOTCONN", "ECONNABORTED", "NTSTATUS 0xc0000241"}
+
 // checkRefusals requires a documented cause for each failed open.
 func (c *checker) checkRefusals(v *verdict) {
 	for _, e := range c.getEvents(kindConnect, kindOpen, kindRead) {
-		isRefusedRead := e.Kind == kindRead && e.Error == "EACCES"
-		if e.Error == "" || e.Error == "ENOENT" || !isRefusedRead && c.hasFault(e.Office, e.Start, e.End, faultFiler) {
+		if e.Error == "" || e.Error == "ENOENT" {
 			continue
 		}
-		isCutOff := c.hasFault(e.Office, e.Start, e.End+recoveryTime, disconnections...)
+		isCutOff := c.hasFault(e.Office, e.Start, e.End+clockTolerance, disconnections...)
 		var hasCause bool
 		switch {
-		case e.Error == "ENOTCONN": // A client notices a power loss only after its keep-alive interval.
+		case slices.Contains(disconnectionErrors, e.Error): // A client notices a power loss only after its keep-alive interval.
 			hasCause = c.hasFault(e.Office, c.getSessionStart(e), e.End, faultFiler)
+		case e.Kind == kindConnect, e.Error == "EROFS" && e.Kind == kindOpen, e.Error == "EPERM" && e.Transport == transportSMB:
+			hasCause = c.hasFault(e.Office, e.Start, e.End, faultFiler)
 		case e.Error == "EIO":
 			hasCause = c.followsDiscardedSave(e)
 		case e.Error == "EHOSTUNREACH":
-			hasCause = isCutOff || c.hasFault("", e.Start, e.End+recoveryTime, faultStore)
+			hasCause = isCutOff || c.hasFault("", e.Start, e.End+clockTolerance, faultStore)
 		case e.Error == "EACCES" && e.Kind == kindOpen:
 			hasCause = isCutOff || c.mayBeLocked(e) || c.mayBeMidSave(e)
 		default:
@@ -492,11 +508,18 @@ func (c *checker) mayBeLocked(open event) bool {
 		if e.Start > open.End || e == open {
 			return false
 		}
-		isInUse := e.overlaps(open.Start-reopenWindow, open.End) && (e.Kind != kindOpen || e.Error != "EACCES")
+		isInUse := e.overlaps(open.Start-reopenWindow, open.End) && (e.Kind != kindOpen || e.Error != "EACCES") &&
+			(e.Office != open.Office || c.mayExcludeColleague(e, open))
 		return isInUse || e.End >= lastGrant.Start && c.isUnreachable(e.Office, open)
 	}) || slices.ContainsFunc(c.byKind[kindLease], func(lease event) bool {
 		return lease.Path == path.Dir(open.Path) && lease.overlaps(open.Start, open.End) && c.isUnreachable(lease.Office, open)
 	})
+}
+
+// mayExcludeColleague reports whether e can refuse open in the same office, through an SMB share mode or as part of a branch.
+func (c *checker) mayExcludeColleague(e, open event) bool {
+	return e.Session != open.Session && hasShareModeConflict(open, []event{e}) ||
+		c.mayHaveLostLease(event{Office: e.Office, Start: c.getSessionStart(e), End: e.End})
 }
 
 // isUnreachable reports whether a fault can have kept office from handing a lease over for open.

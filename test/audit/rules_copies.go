@@ -103,9 +103,12 @@ func (c *checker) mayHaveLostRecord(save event) bool {
 // A read is no proof either if it follows a temporary file of the same client, with which the save can have begun.
 func (c *checker) mayLackProof(save event) bool {
 	return path.Ext(save.Path) == styleNoHandle || slices.ContainsFunc(c.opensByPath[save.Path], func(open event) bool {
-		return open.Office != save.Office && open.overlaps(c.sessionStarts[save.Session], save.End)
+		return open.Office != save.Office && open.Error != "EACCES" && open.overlaps(c.sessionStarts[save.Session], save.End)
 	}) || slices.ContainsFunc(c.byKind[kindSave], func(other event) bool {
-		return other.Start < save.Start && (other.Error != "" || other.End > c.sessionStarts[save.Session]) && hasTemporaryBeside(other, save)
+		if other.Error != "" {
+			other.End += abandonedSaveTimeout
+		}
+		return other.overlaps(c.sessionStarts[save.Session], save.Start-1) && hasTemporaryBeside(other, save)
 	})
 }
 

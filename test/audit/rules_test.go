@@ -60,6 +60,10 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 	setBranches := slices.Concat(buildSet("sets/roads", "d", "b", "c"), buildSet("sets/copy", "a", "b", "e"), []event{
 		{Kind: kindSetSave, Content: "a,b,c"}, {Kind: kindSetSave, Parent: "a,b,c", Content: "d,b,c"}, {Kind: kindSetSave, Parent: "a,b,c", Content: "a,b,e"},
 	})
+	listedCopy := []event{
+		twoVersions[0], {Kind: kindSave, Start: 200, Session: "1", Content: "second", Parent: "first"},
+		{Kind: kindConflict, Content: "first", Detail: causeUnseenHead, Listed: true},
+	}
 	cases := []struct {
 		rule, name             string
 		common, invalid, valid []event
@@ -180,6 +184,23 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{"refusal", "failed save on a healthy pair",
 			[]event{{Kind: kindSave, Path: testInPlace, Error: "EACCES"}, {Kind: kindOpen, Start: 30, Path: testInPlace, Error: "EIO"}},
 			nil, []event{buildFault(faultFiler, 1, 2)}},
+		{"refusal", "read error after a failover", []event{filerFailure},
+			[]event{{Kind: kindRead, Start: 30, Error: "EIO"}}, []event{{Kind: kindRead, Start: 30, Error: "ECONNABORTED"}}},
+		{"refusal", "refusal before a cut", []event{cut},
+			[]event{{Kind: kindOpen, Start: 8, Error: "EACCES"}}, []event{{Kind: kindOpen, Start: 8, End: 11, Error: "EACCES"}}},
+		{"refusal", "file that is open in the same office", openInLeeds, []event{{Kind: kindOpen, Start: 30, Error: "EACCES"}}, []event{refusal}},
+		{"P1-durable", "version that a failed save renamed", []event{twoVersions[0], failedSave, missing},
+			nil, []event{{Kind: kindConflict, Listed: true, Content: "first"}}},
+		{"P1-durable", "save after a colleague's removal", []event{{Kind: kindSave, Start: 30, Content: "late", Path: "pool/id-1", Transport: transportMount}},
+			[]event{{Kind: kindRemove, Start: 20, Content: "id", Transport: transportSMB}}, []event{{Kind: kindRemove, Start: 20, Content: "id", Transport: transportMount}}},
+		{"P1-durable", "save long after a killed client's removal", []event{{Kind: kindSave, Start: 30, Content: "late", Path: "pool/id-1"}},
+			[]event{{Kind: kindUnlink, Start: 1, Content: "id", Office: "york"}}, []event{{Kind: kindUnlink, Start: 29, Content: "id", Office: "york"}}},
+		{"P5-copy", "torn copy", []event{lateSave},
+			[]event{{Kind: kindConflict, User: "alice", Target: testCopyName, Content: "late", Torn: true}}, []event{conflict}},
+		{"conflict-cause", "listed copy after another office's refused open", listedCopy,
+			[]event{{Kind: kindOpen, Start: 200, Office: "york", Error: "EACCES"}}, []event{{Kind: kindOpen, Start: 200, Office: "york"}}},
+		{"conflict-cause", "listed copy long after a failed save", listedCopy,
+			[]event{{Kind: kindSave, Start: 2, Path: testNoHandle, Error: "EIO"}}, []event{{Kind: kindSave, Start: 190, Path: testNoHandle, Error: "EIO"}}},
 		{"refusal", "free file", []event{refusal}, nil, openInLeeds},
 		{"offline-marker", "absent", []event{{Kind: kindMarker, Start: 30, Error: "ENOENT"}}, []event{cut}, nil},
 		{"offline-marker", "present", []event{{Kind: kindMarker, Start: 30}}, nil, []event{cut}},
