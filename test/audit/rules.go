@@ -455,13 +455,19 @@ func hasShareModeConflict(e event, others []event) bool {
 	})
 }
 
-// disconnectionErrors are the errors of a filer that has stopped serving. The last is STATUS_CONNECTION_ABORTED.
-var disconnectionErrors = []string{"ENOTCONN", "ECONNABORTED", "NTSTATUS 0xc0000241"}
+const (
+	statusConnectionAborted = "NTSTATUS 0xc0000241"
+	statusNetworkBusy       = "NTSTATUS 0xc00000bf"
+)
 
-// checkRefusals requires a documented cause for each failed open.
+// disconnectionErrors are the errors of a filer that has stopped serving. The local cluster adds ENOTDIR.
+var disconnectionErrors = []string{"ENOTCONN", "ECONNABORTED", "ENOTDIR", statusConnectionAborted}
+
+// checkRefusals requires a documented cause for each failed open, and for each failed save of an editor without a handle.
 func (c *checker) checkRefusals(v *verdict) {
-	for _, e := range c.getEvents(kindConnect, kindOpen, kindRead) {
-		if e.Error == "" || e.Error == "ENOENT" {
+	for _, e := range c.getEvents(kindConnect, kindOpen, kindRead, kindSave) {
+		needsLease := e.Kind == kindOpen || e.Kind == kindSave
+		if e.Error == "" || e.Error == "ENOENT" || e.Kind == kindSave && (path.Ext(e.Path) != styleNoHandle || e.Parent == "") {
 			continue
 		}
 		isCutOff := c.hasFault(e.Office, e.Start, e.End+clockTolerance, disconnections...)
@@ -469,19 +475,26 @@ func (c *checker) checkRefusals(v *verdict) {
 		switch {
 		case slices.Contains(disconnectionErrors, e.Error): // A client notices a power loss only after its keep-alive interval.
 			hasCause = c.hasFault(e.Office, c.getSessionStart(e), e.End, faultFiler)
-		case e.Kind == kindConnect, e.Error == "EROFS" && e.Kind == kindOpen, e.Error == "EPERM" && e.Transport == transportSMB:
+		case e.Kind == kindConnect, e.Error == "EROFS" && needsLease, e.Error == "EPERM" && e.Transport == transportSMB:
 			hasCause = c.hasFault(e.Office, e.Start, e.End, faultFiler)
 		case e.Error == "EIO":
 			hasCause = c.followsDiscardedSave(e)
 		case e.Error == "EHOSTUNREACH":
 			hasCause = isCutOff || c.hasFault("", e.Start, e.End+clockTolerance, faultStore)
-		case e.Error == "EACCES" && e.Kind == kindOpen:
+		case e.Error == "EACCES" && needsLease:
 			hasCause = isCutOff || c.mayBeLocked(e) || c.mayBeMidSave(e)
+		case e.Error == statusNetworkBusy && e.Kind == kindSave:
+			hasCause = isCutOff || c.mayBeLocked(e) || c.isUploading(e)
 		default:
 			hasCause = hasShareModeConflict(e, c.writesByPath[e.Path])
 		}
-		v.require(hasCause, "an open failed without a documented cause", e)
+		v.require(hasCause || e.Kind == kindSave && hasShareModeConflict(e, c.byKind[kindRead]), "a call failed without a documented cause", e)
 	}
+}
+
+// isUploading reports whether another office had an uncommitted save of the file of e during e.
+func (c *checker) isUploading(e event) bool {
+	return slices.ContainsFunc(c.versions[e.Path], func(version event) bool { return version.Office != e.Office && version.overlaps(e.Start, e.End) })
 }
 
 // followsDiscardedSave reports whether e belongs to its user's first write-open after a save in place that a filer's failure interrupted.
