@@ -278,7 +278,8 @@ func TestReorderedReadsOfAnSMBClientAreOnePass(t *testing.T) {
 					}
 				})
 			}
-			shortWait := measureWait(t, reader, shortRoot, short, time.Second)
+			// The short file has left the hub before maxFirstReadDelay, when the long file's first read may overtake it.
+			shortWait := measureWait(t, reader, shortRoot, short, 2*roundTripTime)
 			requests.Wait()
 			source.Close()
 			requireBytes(t, long, actual)
