@@ -54,3 +54,5 @@ The comparison was not repeated with 40 offices.
 | Open wait | 1,043, 1,109, 968 | 426, 460, 709 |
 | Repeat open | 57, 74, 69 | 95, 143, 209 |
 | Save | 269, 385, 429 | 327, 432, 784 |
+
+[Large saves](large-saves.md) continues this.
