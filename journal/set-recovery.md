@@ -101,6 +101,7 @@ Other changes landed between these commits, and the checks became stricter after
 | `f0a7cb7`, before its rebase | 22,000,000 | 1 of 50,000 | 0 |
 | `5955dfc` | 23,000,000 | 2 of 100,000 | 0 |
 | `16241de` | 24,000,000 | 3 of 100,000 | 0 |
+| `c9ac5bf` | 25,000,000 | 3 of 100,000 | 0 |
 
 At `16241de` the focused ranges had 0 failures in 40,000 seeds with a file set, 1 in 20,000 with uncooperative editors, and 2 in 20,000 with restores.
 [What remains](rare-failures.md#open) loses no save. Every large round found a new cause, so rarer ones probably remain.
