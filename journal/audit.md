@@ -357,3 +357,6 @@ when the walk has ended, not 5 s later. In virtual time, `chmod -R` of 341 direc
 | A short list must predict two write-opens | Built and dropped. It costs a small assembly a lease move, and lists caused few of the requests. |
 
 A link that fails while a real walk or assembly runs, or within a few seconds after, still blocks the files that were requested ahead.
+
+Two of four runs of `foreign-tree` after this change were slow: `rm -r` took 23 and 34 s, against 9 and 11. Other scenarios were slower at those times too, so I suspect the virtual machine.
+But a slow disk lengthens the gaps that the score counts, and could end a walk. I did not separate the two.

@@ -71,3 +71,5 @@ drops the catalog. After a restore of the hub a filer scans all of it for lost d
 | 250 ms | 264.5 | 263.1 | 518 | 1.1 |
 
 So the small pages cost other opens nothing measurable, and nothing was changed. The first open in a directory that the fill has not reached still takes twice as long.
+
+Two of three later runs agreed, within 5%. In the third, all three offices' p99 rose by 44 to 57 ms, whatever their rate of fill. That suggests the shared machine, and was not traced.

@@ -39,6 +39,8 @@ That fits an outage of the hub, which had lost a node 28 s earlier. It cannot be
 | 12 | Also the main thread's file (b07c441) | 0 | 0 | 16 s |
 | 12 | Also a gate that admits new calls to the mutex singly; not kept | 78 | 0 | |
 | 12 | Without the gate, shortly before 6b5b4ea | 0 | 0 | 23 s |
+| 12 | 6b5b4ea | 1 | 0 | 16 s |
+| 12 | 5518ebc, three runs | 0, 0, 0 | 0, 0, 0 | 13, 22, 28 s |
 
 I began with the timeouts, and they made the first run worse: failures had been shedding load. I then suspected that each broadcast woke thousands of waiters.
 The profile, which I should have taken first, showed the reads of `/proc`.
@@ -48,3 +50,5 @@ The first timeouts rose to 24 s after a single stall of 3 s, so a machine that s
 ## Left
 
 A node that falls silent at once cannot be told from a dead one. A filer still admits any number of calls. 16 offices were not repeated after the last changes.
+
+The one refusal at 6b5b4ea was not traced, and no later change addresses it. One candidate: an open that joins a request in flight gets that request's refusal, although the holder may have closed the file since.
