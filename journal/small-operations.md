@@ -80,6 +80,9 @@ a0a6348 and b4fd5f7 with 2f62c6e applied then ran three times in turn. The secon
 | Its p99 | 10.6, 8.1, 6.6 | 8.6, 7.1, 9.5 |
 | `listings`, times slower over SMB | 3.2, 3.6, 3.3 | 3.3, 3.7, 3.2 |
 
+The shared directory is near saturation, so its p99 follows the machine's speed. The [final runs](../docs/benchmarks.md#small-operations) gave 593 to 818 ms. I suspected a later commit,
+but the build of the table above then took 625 and 456 ms, and the final one 443 ms between those two runs.
+
 ## What did not help
 
 | Change | Write-opens, 32 users |
