@@ -6,6 +6,7 @@
 //
 // Invariants:
 //   - The Office gets each shard's changes without a gap, or else a reset.
+//   - A slow link does not multiply the watches. One is repeated only if a later one has overtaken it, or as a probe.
 //   - A cursor acknowledges the directory moves announced before it, so it is sent only when they are durable.
 package feed
 
@@ -24,7 +25,8 @@ const (
 	pollTimeout   = pollWait + 5*time.Second
 	retryInterval = 250 * time.Millisecond
 	// stallTimeout restarts a watch that has not delivered what a heartbeat said exists.
-	stallTimeout = 2 * time.Second
+	stallTimeout      = 2 * time.Second
+	maxProbeDoublings = 4
 )
 
 // Office is what a Follower needs of its file system. The methods that block release the mutex meanwhile.
@@ -47,8 +49,12 @@ type Follower struct {
 	advanced  sched.Cond
 	isClosed  bool
 
-	shards   []shardFeed
-	streamID uint64
+	shards           []shardFeed
+	streamID         uint64
+	answeredSendTime time.Duration // of the newest watch request that has been answered
+	// A probe repeats one watch when none is answered. Each doubles the silence before the next, until no shard is watched.
+	silenceStartTime time.Duration
+	probeCount       int
 	// moveCount counts the stored changes that a cursor must not acknowledge before they are durable.
 	moveCount, durableMoveCount uint64
 }
@@ -57,6 +63,7 @@ type shardFeed struct {
 	Progress
 	vetoes      []*api.MoveVeto
 	watchSerial uint64
+	sendTime    time.Duration // of the last watch request
 	watchTime   time.Duration // when the watch last started, or changes last arrived
 	isStreamed  bool          // instead of watched; never while there are vetoes
 }
@@ -83,7 +90,15 @@ func (f *Follower) GetProgress(index uint32) *Progress { return &f.shards[index]
 func (f *Follower) NoteRenewal(renewal *api.ShardRenewal, sendTime time.Duration) {
 	shard := &f.shards[renewal.GetShard()]
 	shard.addTarget(target{max(renewal.GetFeedPosition(), 1), sendTime, sendTime + time.Duration(renewal.GetFreshnessTerm())})
-	if len(shard.targets) > 0 && f.scheduler.Now()-max(shard.watchTime, shard.targets[0].sendTime) > stallTimeout {
+	if !slices.ContainsFunc(f.shards, func(other shardFeed) bool { return !other.isStreamed }) {
+		f.probeCount = 0
+	}
+	switch now := f.scheduler.Now(); {
+	case len(shard.targets) == 0 || now-max(shard.watchTime, shard.targets[0].sendTime) <= stallTimeout:
+	case shard.isStreamed || shard.sendTime < f.answeredSendTime:
+		f.Restart(renewal.GetShard())
+	case now-f.silenceStartTime > stallTimeout<<min(f.probeCount, maxProbeDoublings):
+		f.silenceStartTime, f.probeCount = now, f.probeCount+1
 		f.Restart(renewal.GetShard())
 	}
 }

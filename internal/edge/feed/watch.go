@@ -28,11 +28,14 @@ func (f *Follower) watchShard(index uint32) bool {
 	f.waitForDurableMoves()
 	shard := &f.shards[index]
 	request := &api.WatchRequest{Shard: index, Cursor: shard.Cursor, Vetoes: slices.Clone(shard.vetoes)}
+	sendTime := f.scheduler.Now()
+	shard.sendTime = sendTime
 	response, err := f.office.Watch(request, pollTimeout)
 	if err != nil {
 		f.sleep(retryInterval)
 		return false
 	}
+	f.silenceStartTime, f.answeredSendTime = f.scheduler.Now(), max(f.answeredSendTime, sendTime)
 	shard.vetoes = slices.DeleteFunc(shard.vetoes, func(veto *api.MoveVeto) bool { return slices.Contains(request.GetVetoes(), veto) })
 	f.applyChanges(index, request.GetCursor(), response)
 	return true
