@@ -74,7 +74,7 @@ func (e *environment) startCluster(ctx context.Context, rtts []time.Duration, up
 	c := &cluster{executable: e.Executable, directory: filepath.Join(e.directory, "cluster"), group: e.group}
 	e.logProgress("starting a cluster with %d offices", len(rtts))
 	if e.UsesSMB {
-		e.addParameter("interface", "SMB with signing, a connection per user, no client cache")
+		e.addParameter("interface", "SMB with signing or encryption, a connection per user, no client cache")
 		smbFlags, err := e.listSMBFlags(ctx)
 		if err := errors.Join(err, e.admitUsers()); err != nil {
 			return nil, err

@@ -16,7 +16,7 @@ import (
 )
 
 // defaultSambaFormat takes the state directory, the port, and the name and path of the share.
-// Apart from signing, it sets only what a second smbd on a machine needs.
+// Apart from the signing and encryption that a filer uses, it sets only what a second smbd on a machine needs.
 const defaultSambaFormat = `[global]
 server signing = mandatory
 smb ports = %[2]d
@@ -35,6 +35,7 @@ log file = %[1]s/log
 [%[3]s]
 path = %[4]s
 read only = no
+server smb encrypt = desired
 `
 
 // fileServer is a directory and, if the scenario uses SMB, its share.
