@@ -15,6 +15,8 @@ sudo /tmp/bin/audit run --leasefs /tmp/bin/leasefs --minio .tools/bin/minio --di
 |---|---|---|
 | P1: a save that `fsync`, `close` or `rename` acknowledged survives the loss of either filer, the crash of both, and failures of the hub and the object store | Design, guarantees | `P1-durable` |
 | Nobody's work is silently overwritten, not by an editor without a handle or a stalled save either | Design, guarantees | `P1-durable` |
+| A version that a failed save had renamed away is restored or listed | Guarantees | `P1-durable` |
+| A save through a handle whose file a colleague has removed becomes a conflict copy | Guarantees, mount | `P1-durable` |
 | A file created while cut off is kept, as a conflict copy if its name was taken | Architecture | `P1-durable` |
 | P2: one office at a time can write a file; after a failover it stays locked for one term | Design, guarantees | `P2-P4-exclusion` |
 | P2: a commit with a stale fencing number is rejected | Design | `P2-fence` |
@@ -23,7 +25,7 @@ sudo /tmp/bin/audit run --leasefs /tmp/bin/leasefs --minio .tools/bin/minio --di
 | P3: a write-open sees every earlier commit; only a reopen can show a branch, labeled | Design, guarantees | `P3-write-open` |
 | P3: an older version is labeled stale within 10 s, and a label identifies the bytes | Design, guarantees | `P3-stale-label`, `P3-version-label` |
 | P4: nothing is granted before the term and the margin have passed, whether or not the file is open | Design | `P2-P4-exclusion`, `P4-idle-lease` |
-| P5: an edit under an expired lease is in a conflict copy, named for its office and user | Design, for-engineers | `P5-copy` |
+| P5: an edit under an expired lease is in a whole, readable conflict copy, named for its office and user | Design, for-engineers | `P5-copy` |
 | A lone filer refuses saves, and one without its partner acknowledges only what the hub has | Guarantees | `P1-durable`, `failed-save` |
 | A refusal needs an open file, an unreachable holder or a cut-off caller. The rule is stricter: the holder must have used the file or hold its directory. | Design | `refusal` |
 | Each conflict copy has a cause | Guarantees | `conflict-cause` |
@@ -33,7 +35,7 @@ sudo /tmp/bin/audit run --leasefs /tmp/bin/leasefs --minio .tools/bin/minio --di
 | No reader finds a document torn or missing; a handle keeps its version | Guarantees, mount | `integrity`, `presence` |
 | Moves and removals last, and one path leads to each name | Architecture, recovery | `namespace` |
 | An open file keeps saving while the link, the hub or the object store is down | Guarantees | `save-progress` |
-| An open fails only for a listed cause, with the listed error | Design, mount | `refusal` |
+| An open, or a save without a handle, fails only for a listed cause, with the listed error | Design, mount | `refusal` |
 | The offline marker is there during an outage, and only then | Mount | `offline-marker` |
 | Nodes with empty disks catch up; afterwards all offices and `export` agree, `fsck` passes and every file can be edited | Guarantees, recovery | `convergence` |
 
@@ -41,16 +43,20 @@ These promises are not checked by this audit's rules:
 
 - Times: open wait, recovery times, refusal "at once", the virtual IP's move, and each row of the table of how long a closed file stays locked. The checker allows 5 s after each repair.
 - Faults: clock drift, flipped bits, full, stalled or rolled-back disks, and rebuilding the hub. Packet loss and power loss are injected only on separate machines.
-- Caching SMB clients. The audit's client asks for no SMB lease, so only `test/smb` checks that a cache is invalidated and that its saves keep what they replace.
+- Caching SMB clients. The audit's client asks for no SMB lease, so only `test/smb` checks that a cache is invalidated, also after a reconnect, and that its saves keep what they replace.
 - Conflict copies: that a listed one lasts 90 days and checks permissions, and that a small change in place or the replacement of an empty file makes none.
-- Features: retention, `restore`, snapshots, pins, prefetch limits, `drain`, `end-session`, the audit log, backups, closing an office, import, upgrades and changes of hub membership.
+- Names: that saves under the name of an owner file, a backup or a temporary file get their copies, and that log rotation lists the renamed version.
+- Partial saves: every save rewrites its whole file, so no rule covers appends, or their refusal after a takeover without some acknowledged saves.
+- File sets: the journals of databases, and sets after a hub is rebuilt.
+- Features: retention, `restore`, snapshots, pins, prefetch's limits and its yielding to other traffic, `drain`, `end-session`, the audit log, backups, closing an office, import, upgrades and changes of hub membership.
 - Semantics: POSIX details, name folding, permissions and ACLs, `flock` and byte-range locks, and that cached files stay readable in an outage.
 - Security: enrollment, revocation and encryption.
 
 ## Method
 
 Each office has a mount client and an SMB client, with two users each. Together they start 50 edit sessions, 50 reads and 10 creates, moves or
-removals a second. The 400 documents are Zipf-distributed, 50 KB to 8 MB, and saved in seven styles. One session in 50 outlasts the lease term of
+removals a second. The 400 documents are Zipf-distributed, 50 KB to 16 MB, and saved in seven styles.
+One save in 50 has a mean of 4 MB (`--large-percent`); before 79884ac only 1 in 300 had over 1 MB. One session in 50 outlasts the lease term of
 10 s. Each file holds the ID of its save and a checksum, and the record names the save that it was derived from. Commit times and fencing numbers
 come from `leasefs history`. A version that survives only in a `.bak` file or in the history counts as lost.
 
@@ -315,7 +321,7 @@ Every changed or removed assertion and every new exception of a checker up to 3c
 | History checker: any earlier failed save in the directory excuses a listed copy | It had no time limit. Since [narrowed](real-fault-traces.md#the-checker) |
 | Simulation: a document may be missing after any save of 100 ms; any listed copy of a journal or in a new directory is accepted | Wider than their causes, which are a rename to an unknown name and a name without a lease. Nothing is lost. [Narrowed](set-recovery.md#checks) |
 
-## The audit of the final product code
+## The audit at 3cb6a61
 
 | Commit | Machines | Minutes | Faults | Write-opens | Acknowledged saves | Lost or torn | Findings |
 |---|---|---|---|---|---|---|---|
@@ -360,3 +366,62 @@ A link that fails while a real walk or assembly runs, or within a few seconds af
 
 Two of four runs of `foreign-tree` after this change were slow: `rm -r` took 23 and 34 s, against 9 and 11. Other scenarios were slower at those times too, so I suspect the virtual machine.
 But a slow disk lengthens the gaps that the score counts, and could end a walk. I did not separate the two.
+
+## The audit after the changes to the write path
+
+Since a0a6348 the product has a new `/dev/fuse` request loop, direct connections between the filers, reused segment files, fewer fsyncs,
+SMB encryption and prefetch during work.
+
+### Exceptions in the checker
+
+| It accepted | It accepts now |
+|---|---|
+| Any error of an open or a read during a filer's fault, even `EIO` from data that a power loss had corrupted | The errors that the docs list for it |
+| A refusal up to 5 s before a cut | 0.2 s |
+| A refusal beside any handle of the same office, which included every refused reopen | Only an SMB share mode, or a branch |
+| Any failed save of an editor without a handle | The causes of a refused write-open, or another office's upload |
+| The loss of a version, and of all its ancestors, that a failed save had renamed away | Only if the application had deleted it |
+| The loss of any save of a file that the same office, or a killed client, had removed | Saves from before the removal, or of the process that removed it |
+| A torn or unreadable conflict copy, if another file kept the save | Only a torn recovery copy |
+| A listed copy after another office's refused open, or after any earlier failed save in the directory | An open that was not refused, or a failed save in the last 2 minutes |
+
+Each row has a case in `rules_test.go`. My first version of the first row was too narrow: it rejected refused connections, Samba's `ACCESS_DENIED` in a crash and
+the local cluster's `ENOTDIR`, all of which the docs state. It also accepts three errors that the docs lacked, and now list: `ECONNABORTED`, `CONNECTION_ABORTED` and `NETWORK_BUSY`.
+
+Two exceptions remain wide. Any fault of 3 s counts as a possible loss of a 10 s lease, so two runs below have longer terms. An outage of the object store excuses
+the refusal of any file that another office used last.
+
+### Runs
+
+The single machine has 32 cores, and other work kept its load average at up to 120. Of the 11 machines, the filers and the SMB clients' have 2 cores,
+and the hub nodes and MinIO's have 1. Their clients' rate is far below the peak's 50. All records were checked with the checker of 62a4547.
+
+| Commit | Machines | Minutes | Term | Edit sessions a second | Faults | Write-opens | Acknowledged saves | Of those, over 1 MB | Lost or torn | Findings |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 8309b01 | 1 | 4 | 10 s | 25 | 28 | 6,271 | 5,565 | 183 | 0 | 2 |
+| ff29d09 | 1 | 7 | 10 s | 50 | 54 | 20,173 | 17,276 | 272 | 0 | 3 |
+| ff29d09 | 1 | 7 | 20 s | 15 | 26 | 6,870 | 6,082 | 596 | 0 | 2 |
+| ff29d09 | 11 | 6.5 | 10 s | 12 | 55, with 40 power losses | 4,922 | 4,354 | 519 | 0 | 1 |
+| 16241de | 11 | 4 | 25 s | 12 | 45, with 36 power losses | 2,836 | 2,662 | 188 | 0 | 3 |
+| b0a5f53 | 1 | 6 | 10 s | 40 | 46 | 14,555 | 12,374 | 299 | 0 | 5 |
+
+Power losses are counted by machine. A connected office commits within a second, so a power loss at a random time hardly tests a filer's disk. Most were therefore
+scheduled a few seconds into a cut. Both filers of a pair lost power together 28 times, with 3 to 68 uncommitted changes of up to 49 MB at their last status.
+In 10 of those cases one disk was then erased, the primary's in 6 and the standby's in 4, so that the other disk alone had to hold every acknowledged save.
+All 11 machines lost power together twice. In the run at 16241de, one office's filers also had 3 ms of delay and lost 0.5% of their packets.
+The filers' roles were recorded, so a standby's fault excuses no more than on one machine. `fsck` and `export` passed after every run.
+
+### Findings
+
+None is in a rule for P1 to P5.
+
+| Finding | Count | Cause | Outcome |
+|---|---|---|---|
+| A write-open failed once with `EIO` after a failover | 1 | That user's save had failed with `EROFS` 106 s earlier, and the user had since read the whole file. Presumably the write marker was cleared only in memory. | **Open.** The next open succeeded. |
+| A visible copy of a head that an editor without a handle had read | 6 | From the code: a filer that takes over from the hub's records clears its catalog, so its outage starts at feed position 0 and includes every earlier commit. All six, and the four at 3cb6a61, followed the failure of one filer after the other in the editor's office. | **Open.** Nothing is lost. |
+| A file was refused although the unreachable office had not used it | 5 | The hub's log shows that office as the holder. Two had been unused for 16 and 26 s before the fault, the second across a restart, whereas `docs/prefetch.md` says 5 s for references. | **Open** |
+| A visible copy of a version that the saver had loaded | 1 | The same process then finished a slow read of an older version. | Documented. Still reported. |
+| A save through a second handle was refused 4 s after a long cut had healed | 1 | Its branch was still open. | Documented. Still reported. |
+| A colleague was refused 36 s after a power loss had interrupted a save | 1 | The office had been serving again for 23 s, and the application has 30 s to finish. | Documented. Still reported. |
+| A save failed with `EROFS` 7.5 s after both filers had restarted | 1 | One disk was empty and the link was down, so the office stayed `alone`. | Documented. Still reported. |
+| An SMB save by rename, without a handle, failed with `NETWORK_BUSY` after 2 s | 92 of 1,327 in the largest run; no rule rejects it | Samba cannot defer a rename while another office hands the file over. At 3cb6a61 it was 18 of 568. | The docs spoke only of a delay, and now state the error. The user must save again. |
