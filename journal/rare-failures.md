@@ -102,6 +102,7 @@ the seeds ran on the same machines at a low priority. The last round lost no sav
     probably because a creation counts as a plot.
   - 25083177: without faults, a document was still missing in another office 3.1 s after the save that replaced it. That save had not been committed yet.
   - 25091771: LibreOffice was refused its own temporary file, as in 1000310361 below.
+- One of 3,000 seeds at `88bf409` fails, and is not traced. In 26002887, after a crash of the primary and the hub, a missing document was still in use by its user two minutes after the last fault.
 - Four seeds of `16241de` are not fixed. None loses a save.
   - 24040053: an acknowledged flush became a recovery copy when the next save through that handle failed. That is by design, but the check finds no cause for it in an office without an outage.
   - 1000312949: a commit's response was lost with the hub, and a takeover then lost the lease, so the save became a conflict copy. That limit is documented, but `P3` excuses only a takeover before the office has resynchronized.

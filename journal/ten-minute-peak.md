@@ -44,3 +44,31 @@ Overlapping the updates would save up to a third, and was not built.
 
 The hub machines were 50 to 85% busy, mostly with MinIO and the machines' network tunnels. Each batch of a file goes to another hub node, which read the start of the pack with its index,
 although most batches lie further in. cf9ac5c omits that for prefetch. I did not time it by itself.
+
+## The second run was twice as slow
+
+At 16241de, seed 82, on other machines, the p99 wait was 2,581 ms. From the first minute and in the four offices that I examined, the downlink was idle for about a quarter of the time of an
+unseen file's open, against a tenth before. A first open took a median of 150 ms more than its round trip. So the hub, the bucket or their network was slower. Seeding 25,000 small files had
+also taken 91 s instead of 22. I did not separate slower machines from a regression between the two commits.
+
+The [throttle](shared-bottleneck.md) reacts only to a queue on the probes' path, so prefetch probably kept a slow bucket busy. Next to try: throttle on late deliveries too.
+Of 58 GB downloaded, 19 GB were unused prefetch and overhead.
+
+I interrupted the final check after 7 GB. The report then counted 46 failed operations. The 20 that it lists are reads of that check, probably those in progress when the nodes shut down.
+
+## An office that never caught up
+
+That check first waited for seven minutes, for the office that had reconnected. Its saves were committed, but it had downloaded 10 GB, and had 273 requests for pages of the change feed
+in flight. I cut its link to let the check begin. The check of the six offices had been slow too, and I had put that down to its size without looking.
+
+A watch that had delivered nothing for 2 s counted as lost, and was repeated. After a long outage, 16 shards each ask for a page of 1 MiB, which takes 2.7 s at 50 Mbit/s.
+The copies delayed the next pages, which caused more copies. `TestCatchUpOnASlowLinkDoesNotMultiplyItsRequests` needs 64 pages:
+
+| Pages sent, if one takes | 0.2 s | 1 s | 3 s |
+|---|---|---|---|
+| Before | 81 | 1,006 | 3,056 |
+| Any shard's response counts as progress, and each copy doubles its shard's timeout | 64 | 64 | 665 |
+| **A watch is repeated if a later one has overtaken it. In a silence only one shard probes, at doubling intervals** (88bf409) | 64 | 64 | 64 |
+
+The fix has not run on separate machines. The hub node with that office's control connection grew to 7.6 GB, against a median of 1.2 GB. It bounds the number of a connection's
+unsent responses, but not their bytes. That is still so.
