@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -141,11 +142,11 @@ func TestDestroyedHubIsRestoredWithTheCommitsThatTheArchiveLacked(t *testing.T) 
 func TestRestoredHubGrantsNothingWhileAnOfficeMayHoldALostLease(t *testing.T) {
 	f := startCluster(t, harness.Options{LeaseTerm: 2 * shortTerm})
 	original := f.createDocument("plan.dwg")
-	f.edit(1, "plan.dwg", bob, original)
+	archived := f.edit(1, "plan.dwg", bob, original)
 	f.WaitCommitted()
 	destroyHub := f.freezeArchive()
 	document := f.open(0, "plan.dwg", editor.InPlace, alice)
-	f.save(document)
+	unarchived := f.save(document)
 	f.WaitCommitted()
 	f.Cut(0)
 	destroyHub()
@@ -156,6 +157,14 @@ func TestRestoredHubGrantsNothingWhileAnOfficeMayHoldALostLease(t *testing.T) {
 	// The archive says that office1 holds the lease.
 	other := f.open(1, "plan.dwg", editor.InPlace, bob)
 	require.Greater(t, time.Since(restoreTime).Seconds(), f.Status().RegrantWaitSeconds)
+	// If the feed brought the lost commit to office1 in time, that office restores it, and the next save derives from it.
+	loaded, err := os.ReadFile(f.Path(1, "plan.dwg"))
+	require.NoError(t, err)
+	copyVersionCount := 1
+	if !bytes.Equal(loaded, unarchived) {
+		f.requireContent(1, "plan.dwg", archived)
+		copyVersionCount = 2
+	}
 	head := f.save(other)
 	require.NoError(t, other.Close())
 	require.NoError(t, document.Close())
@@ -169,7 +178,7 @@ func TestRestoredHubGrantsNothingWhileAnOfficeMayHoldALostLease(t *testing.T) {
 	f.waitForContent(1, copyName, uncommitted)
 	var history admin.HistoryResponse
 	harness.RunJSON(t, &history, "history", f.Path(1, copyName))
-	require.Len(t, history.Versions, 2, "the resent commit and the later save")
+	require.Len(t, history.Versions, copyVersionCount, "the later save, and the lost commit unless it was restored")
 }
 
 func TestFsckNamesTheDamagedVersions(t *testing.T) {
