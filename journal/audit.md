@@ -404,6 +404,7 @@ and the hub nodes and MinIO's have 1. Their clients' rate is far below the peak'
 | ff29d09 | 11 | 6.5 | 10 s | 12 | 55, with 40 power losses | 4,922 | 4,354 | 519 | 0 | 1 |
 | 16241de | 11 | 4 | 25 s | 12 | 45, with 36 power losses | 2,836 | 2,662 | 188 | 0 | 3 |
 | b0a5f53 | 1 | 6 | 10 s | 40 | 46 | 14,555 | 12,374 | 299 | 0 | 5 |
+| 778185e | 1 | 5 | 10 s | 30 | 40 | 9,056 | 7,855 | 167 | 0 | 1 |
 
 Power losses are counted by machine. A connected office commits within a second, so a power loss at a random time hardly tests a filer's disk. Most were therefore
 scheduled a few seconds into a cut. Both filers of a pair lost power together 28 times, with 3 to 68 uncommitted changes of up to 49 MB at their last status.
@@ -424,4 +425,5 @@ None is in a rule for P1 to P5.
 | A save through a second handle was refused 4 s after a long cut had healed | 1 | Its branch was still open. | Documented. Still reported. |
 | A colleague was refused 36 s after a power loss had interrupted a save | 1 | The office had been serving again for 23 s, and the application has 30 s to finish. | Documented. Still reported. |
 | A save failed with `EROFS` 7.5 s after both filers had restarted | 1 | One disk was empty and the link was down, so the office stayed `alone`. | Documented. Still reported. |
+| An SMB read found its document missing at the moment when its filer was killed | 1 | As before, Samba presumably answered from the dead mount. | Documented. Still reported. |
 | An SMB save by rename, without a handle, failed with `NETWORK_BUSY` after 2 s | 92 of 1,327 in the largest run; no rule rejects it | Samba cannot defer a rename while another office hands the file over. At 3cb6a61 it was 18 of 568. | The docs spoke only of a delay, and now state the error. The user must save again. |
