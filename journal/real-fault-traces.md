@@ -11,7 +11,7 @@ A mean gap of 8 s and 14 documents gave four failed runs of 27, against two of 2
 
 Seed 2 failed again in one of 20 runs at `10499fd`, on the same `draft15.dwl`. I expected the owner file's name to be the cause. It was not.
 A save had moved the document into a temporary directory, and its filer was killed. The move committed, and the saves stayed in `draft15.954FC201/draft15.dwl`.
-The next file under a name listed a version that had been renamed away only if the new name matched a backup pattern.
+The next file under a name listed a version that had been renamed away only if the new name matched a backup pattern. Another run lost two saves of `draft12.dwg` in the same way.
 
 | Option | Outcome |
 |---|---|
@@ -36,7 +36,8 @@ The fourth, under the name `~$Draft0.xlsx`, is not traced. About 5% of those see
 
 ## Other findings
 
-Each has a directed test that fails without its fix. The 40-minute soak had no call trace yet, so its three causes are inferred from the logs.
+Each change of the product has a directed test that fails without it. The 40-minute soak had no call trace yet, so its causes are inferred from the logs.
+Repeated symptoms were matched by their traces, and not each reproduced.
 
 | Symptom | Cause | Change |
 |---|---|---|
@@ -61,3 +62,32 @@ Each has a directed test that fails without its fix. The 40-minute soak had no c
 
 The listed copy got no time limit, because its cause has none: the filer distrusts a read while the client's last temporary file exists.
 The narrower rules found no fault of the product. Their one report was my error, an unchanged document in the copy of a set that its temporary file had formed with it.
+
+## Results
+
+Each run is `leasefs-faults run` on the cluster of `test/faults`, with `--faults 40 --documents 30 --mean-gap 15s`, or with `--faults 60 --documents 14 --mean-gap 8s`.
+The builds had no race detector, and no run lost packets.
+
+| Commit | Mean gap | Runs | Faults | Failed runs |
+|---|---|---|---|---|
+| `10499fd` | 15 s | 16 | 656 | 2 |
+| `35d7fc2`, with the narrower checker from here on | 15 s | 24 | 984 | 2 |
+| `8899c85` | 15 s | 28 | 1,149 | 2 |
+| `9fec9f6` | 8 s | 27 | 1,647 | 4 |
+| `9dcc543` | 8 s | 26 | 1,587 | 2 |
+| `2153f88`, with all fixes | 8 s | 18 | 1,098 | 0 |
+| `8309b01` | 15 s | 30 | 1,232 | 2 |
+| `8309b01` | 8 s | 17 | 1,037 | 1 |
+
+The last two rows have 50,289 saves, and no violation of P1 to P5 or of integrity. They are not clean.
+
+## Open
+
+- Twice a save that closes its document was refused the reopen. LibreOffice's took 10 s, after a pause of both filers had outlasted the lease. The other program's save had been
+  acknowledged, and another office got the file before its reopen, at a load average of about 70. The record does not show how long either was idle.
+- One run had two needless copies. An `fsync` failed on a lone filer while the object store was down. Afterwards that save was in a rejected copy and in a recovery copy, and the save before it
+  was both copied and applied. The cause is not traced.
+- From the audit, and not fixed: an out-of-sync takeover drops the record of outages, so every earlier head counts as from an outage, and an editor without a handle can make a needless visible copy.
+  And a failover forgets that a user has received the error of a discarded save, who then gets `EIO` once more.
+- Each failover gives an interrupted save another 30 s. In one run its office showed a stale, labeled version for 73 s.
+- The checker would take the empty version that announces a new file for a torn one. No run met it.

@@ -66,3 +66,38 @@ for only 12 minutes: 145 faults, 5,721 saves and no violation.
 
 The test of 100 and 400 pairs on one machine. The machine never had the capacity free. The largest cluster that I measured
 had 21 offices; see idle-filer.md.
+
+## What still grew after 38 minutes
+
+The soak now keeps each minute's profiles. I grouped the live heap by the first frame of this project, and looked for a leak. No site that grew by more than 3 MB was one, except possibly
+`callTable.runCall`, whose bound I did not check. The rest are caches that this load fills slowly.
+
+| Mean MB at `8309b01` | Minute 20 | 40 | 60 | Bound |
+|---|---|---|---|---|
+| Hub, whole heap | 380 | 436 | 434 | |
+| Pebble's cache and memtables | 83 | 103 | 101 | 256 MiB |
+| Chunks read from packs | 69 | 71 | 75 | 128 MiB with uploaded ones |
+| Pack indexes | 3 | 5 | 9 | 32 MiB |
+| Raft entries | 27 | 34 | 38 | Compacted every 4 MiB of a group |
+| `callTable.runCall` | 8 | 14 | 15 | |
+| Filer, whole heap | 131 | 154 | 156 | |
+| The cache of `bufferedkv` | 8 | 19 | 21 | 32 MiB |
+| Pebble's cache and memtables | 12 | 14 | 16 | 64 MiB |
+
+That run was `leasefs-faults run --soak 60m30s --documents 40 --mean-gap 15s` with four offices, on 8 cores that another cluster shared. Means over the nodes:
+
+| Minutes | Hub heap | Hub private | Hub goroutines | Hub descriptors | Filer heap | Filer private | Filer goroutines | Filer descriptors | Filer log, kB | Leases per office |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1–10 | 298 | 540 | 735 | 129 | 101 | 188 | 418 | 219 | 62 | 178 |
+| 11–20 | 367 | 718 | 634 | 116 | 127 | 243 | 430 | 223 | 178 | 281 |
+| 21–30 | 375 | 722 | 706 | 120 | 137 | 266 | 436 | 242 | 307 | 344 |
+| 31–40 | 421 | 833 | 715 | 129 | 147 | 286 | 424 | 223 | 435 | 377 |
+| 41–50 | 421 | 834 | 765 | 134 | 147 | 293 | 466 | 231 | 560 | 557 |
+| 51–60 | 443 | 857 | 711 | 149 | 156 | 299 | 479 | 231 | 681 | 664 |
+
+Memory still rose by 3 to 6% in the last 20 minutes, so an hour does not fill the caches. I took a primary's 600 descriptors for a leak. They are `/proc/PID/comm` files of the client cache, at most 512.
+
+Leases grow with the new files, and idle ones are returned above 200,000. Reading that code showed one real leak: the sweep looked at a deleted name only during one minute, so an outage
+then kept its lease. Logs go to the systemd journal, which rotates them, and the audit log keeps 100 files of 100 MB.
+
+A 40-minute soak of `a0a6348` had 921 faults and 26 violations, of three documents; see [their traces](real-fault-traces.md#other-findings).
