@@ -101,3 +101,7 @@ Leases grow with the new files, and idle ones are returned above 200,000. Readin
 then kept its lease. Logs go to the systemd journal, which rotates them, and the audit log keeps 100 files of 100 MB.
 
 A 40-minute soak of `a0a6348` had 921 faults and 26 violations, of three documents; see [their traces](real-fault-traces.md#other-findings).
+
+The hour at `8309b01` had 1,419 faults and 33,856 saves, and **only a partial verdict**. Its final read fetches the conflict copies one at a time, and was stopped after 53 of the documents.
+The other documents, the file sets and the new files have no final state, so the checker reports 5,386 violations for them that say nothing. In the 53, no save was lost and no copy lacked a cause.
+The rules that need no final state found one violation: a user found `document007.xlsx` missing. It is not traced.
