@@ -5,6 +5,8 @@
 // When a format changes, add one:
 //
 //	go test ./test/compatibility -run TestCreateFixture -create NAME
+//
+// TestOpenFixtures expects a lapsed term, so a new fixture passes only after one term or under another boot ID.
 package compatibility
 
 import (
