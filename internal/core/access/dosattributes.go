@@ -7,14 +7,14 @@ import (
 	"leasefs/api"
 )
 
-// dosXattrName is where Samba stores a file's DOS attributes.
-const dosXattrName = "user.DOSATTRIB"
+// DOSXattrName is where Samba stores a file's DOS attributes.
+const DOSXattrName = "user.DOSATTRIB"
 
 // HasReadOnlyAttribute reports whether an SMB client has marked a file as read-only.
 func HasReadOnlyAttribute(inode *api.Inode) bool {
 	const readOnlyBit, firstVersionWithFlags = 0x1, 3
 	for _, xattr := range inode.GetXattrs() {
-		if xattr.GetName() != dosXattrName || inode.GetKind() != api.Kind_KIND_FILE {
+		if xattr.GetName() != DOSXattrName || inode.GetKind() != api.Kind_KIND_FILE {
 			continue
 		}
 		// The NDR encoding has a string, the version twice in 16 bits, the valid flags and the attributes, each aligned to its size.

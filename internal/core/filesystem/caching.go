@@ -54,4 +54,7 @@ type CacheRecorder interface {
 	CheckDetachedCaches(handle HandleID) error
 	// RenumberClosedFile gives the file of node another inode number, and reports false if a handle prevents that.
 	RenumberClosedFile(node NodeID) bool
+	// RenumberGrownFile follows a remote open whose client knows a smaller size. The file gets another inode number, and the error
+	// is ErrStale. If other handles prevent that, it is a *BusyError.
+	RenumberGrownFile(handle HandleID) error
 }

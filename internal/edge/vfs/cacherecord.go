@@ -154,6 +154,20 @@ func (fs *FileSystem) RenumberClosedFile(id filesystem.NodeID) (isRenumbered boo
 	return isRenumbered
 }
 
+// RenumberGrownFile implements filesystem.CacheRecorder.
+func (fs *FileSystem) RenumberGrownFile(id filesystem.HandleID) error {
+	return fs.run(filesystem.Caller{}, func(*operation) error {
+		switch open := fs.handles[id]; {
+		case open == nil || open.node.link == linkHistoric:
+			return nil
+		case fs.renumberNode(open.node, 1):
+			return filesystem.ErrStale
+		default:
+			return &filesystem.BusyError{Refusal: &api.Refusal{User: open.user}}
+		}
+	})
+}
+
 // renumberNode fails if file has more than ownHandleCount handles, whose share modes and leases Samba has under the present number.
 func (fs *FileSystem) renumberNode(file *node, ownHandleCount int) bool {
 	// The other half of the table is for inode claims.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
 	"leasefs/internal/core/filesystem"
@@ -48,6 +49,7 @@ type Breaker struct {
 	filesByPath   fileIndex[processPath]
 	schedules     map[uint64]*schedule // by inode number; only for keys of filesByInode
 	renamedLeases []*renamedLease
+	sizeReports   *simplelru.LRU[clientInode, sizeReports]
 }
 
 // schedule is a series of checks of one inode.
@@ -70,6 +72,7 @@ func NewBreaker(server Server, control filesystem.CacheControl, logger *slog.Log
 		connections: connections, sweepDue: make(chan struct{}, 1), schedules: map[uint64]*schedule{},
 		filesByInode: fileIndex[uint64]{}, filesByNode: fileIndex[filesystem.NodeID]{}, filesByPath: fileIndex[processPath]{},
 	}
+	breaker.sizeReports, _ = simplelru.NewLRU[clientInode, sizeReports](maxSizeReports, nil) // likewise
 	control.SetClientCaches(breaker)
 	return breaker
 }
@@ -184,7 +187,7 @@ func (b *Breaker) checkProcess(grants []Grant, files []*File) (isStale bool) {
 	for _, file := range files {
 		file.updateRecords(grants)
 	}
-	isStale = hasRights && (len(files) == 0 || slices.ContainsFunc(files, (*File).isOutdated))
+	isStale = hasRights && (len(files) == 0 || slices.ContainsFunc(files, (*File).isOutdated) || slices.ContainsFunc(files, (*File).mayFillZeros))
 	allowed := Read | Write
 	if isStale || !slices.ContainsFunc(files, (*File).isActive) {
 		allowed = 0

@@ -17,6 +17,7 @@ type connection struct {
 	hasRecordedHandle atomic.Bool
 	isCaching         atomic.Bool // one of its handles has had a lease or an oplock
 	retainsCaches     atomic.Bool // one of its grants has had a RetainedCache
+	hasOtherKey       atomic.Bool // one of its leases has had none
 	startTime         time.Time
 	lastRequest       atomic.Int64 // nanoseconds after startTime
 }

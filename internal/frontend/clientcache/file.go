@@ -33,7 +33,8 @@ type File struct {
 	firstAccess, markCached        sync.Once
 	records                        cacheRecords
 	recordWait                     sync.Mutex // held during waitForRecords
-	shorterSizes                   []uint64   // see listShorterSizes
+	knownSize                      uint64     // see findKnownSize
+	firstBreakTime                 time.Time  // of the first access, if that has broken all rights
 	hasFailedRead                  atomic.Bool
 	isShared                       atomic.Bool // a local program has opened the file for writing
 }
@@ -64,7 +65,7 @@ func (b *Breaker) AddFile(open Open) *File {
 	file := &File{open: open, breaker: b, openTime: time.Now(), connection: opener, processPath: processPath{opener.processID, b.control.GetFoldedPath(open.Handle)}}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	file.shorterSizes = b.listShorterSizes(file)
+	file.knownSize = b.findKnownSize(file)
 	b.filesByInode.add(open.Inode, file)
 	b.filesByNode.add(open.Node, file)
 	b.filesByPath.add(file.processPath, file)
@@ -80,7 +81,10 @@ func (f *File) CheckOpen() error {
 	case f.hasStaleCache():
 		return filesystem.ErrStale
 	}
-	return f.breaker.control.CheckDetachedCaches(f.open.Handle)
+	if err := f.breaker.control.CheckDetachedCaches(f.open.Handle); err != nil {
+		return err
+	}
+	return f.checkKnownSize()
 }
 
 // hasStaleCache reports whether the client could answer reads of the new handle with the bytes of an earlier one.
@@ -106,8 +110,11 @@ func (f *File) PrepareAccess() {
 		f.lastAccess.Store(int64(time.Since(f.openTime)))
 		f.connection.recordRequest()
 		f.firstAccess.Do(func() {
-			if f.isAccessed.Store(true); f.breaker.checkInode(f.open.Inode).isUnreadable {
+			f.isAccessed.Store(true)
+			if result := f.breaker.checkInode(f.open.Inode); result.isUnreadable {
 				f.reportCaching()
+			} else if slices.Contains(result.staleProcessIDs, f.processID) {
+				f.firstBreakTime = time.Now()
 			}
 		})
 		f.waitForRecords()

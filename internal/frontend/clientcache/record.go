@@ -27,6 +27,9 @@ func (f *File) updateRecords(grants []Grant) {
 	records.mutex.Lock()
 	defer records.mutex.Unlock()
 	for _, grant := range grants {
+		if grant.IsLease && grant.RetainedCache == "" {
+			f.connection.hasOtherKey.Store(true)
+		}
 		if grant.RetainedCache == "" || records.isClosed {
 			continue
 		}
@@ -68,10 +71,17 @@ func (c *connection) mayRetainCaches() bool {
 	return c.retainsCaches.Load() || !c.hasRecordedHandle.Load()
 }
 
+// hasOnlyLinuxKeys is false for a client with random lease keys, although one in 64 of those has a RetainedCache.
+func (c *connection) hasOnlyLinuxKeys() bool { return c.retainsCaches.Load() && !c.hasOtherKey.Load() }
+
+func (b *Breaker) mayRetainCaches(client filesystem.ClientID) bool {
+	known, isKnown := b.connections.Get(client)
+	return !isKnown || known.mayRetainCaches()
+}
+
 // RenumberForClient is CacheRecorder.RenumberClosedFile, unless the client is known not to be Linux's.
 func (b *Breaker) RenumberForClient(client filesystem.ClientID, node filesystem.NodeID) bool {
-	known, isKnown := b.connections.Get(client)
-	return (!isKnown || known.mayRetainCaches()) && b.control.RenumberClosedFile(node)
+	return b.mayRetainCaches(client) && b.control.RenumberClosedFile(node)
 }
 
 // RecordSave follows an fsync, after which the client's cache has the new version.

@@ -1,36 +1,123 @@
 package clientcache
 
 import (
+	"errors"
 	"slices"
 	"time"
+
+	"leasefs/internal/core/filesystem"
 )
 
-// Linux 6.12's client takes a file's size from a handle that it has open, even if that has an older version. It then requests
-// only that many bytes through a new handle, and fills the rest with zeros until it has processed a break.
+// Linux 6.12's client takes the bytes beyond the size that it knew before an open for zeros, until it has processed a break.
+// It has that size from an earlier query, or from its handle of an older version. It clips its reads to that size, sends
+// none for a page beyond it, and writes such a page back whole.
+//
+// Samba reads a file's DOS attributes for each reply that has its size. It also does so once before it opens or closes
+// a descriptor, and the client learns no size from that.
 
 const (
 	// breakProcessingTime stands for the acknowledgement, which the client sends only after its reads have ended.
 	breakProcessingTime = 200 * time.Millisecond
 	clientPageBytes     = 4096
+	// sizeReportLifetime exceeds the usual values of actimeo. A client that has evicted a file opens it without a query.
+	sizeReportLifetime = time.Minute
+	maxSizeReports     = 1 << 17
 )
 
-// listShorterSizes requires the mutex. It returns the sizes of the shorter versions that the connection of file has open.
-func (b *Breaker) listShorterSizes(file *File) (sizes []uint64) {
-	for _, other := range b.filesByInode[file.open.Inode] {
-		if other.processID == file.processID && other.open.Node != file.open.Node && other.open.Size < file.open.Size {
-			sizes = append(sizes, other.open.Size)
-		}
+type clientInode struct {
+	client filesystem.ClientID
+	inode  uint64
+}
+
+type sizeReport struct {
+	size uint64
+	time time.Time
+}
+
+type sizeReports struct{ previous, latest sizeReport }
+
+func newClientInode(client filesystem.ClientID, file filesystem.Attributes) clientInode {
+	return clientInode{client, filesystem.ComputeInodeNumber(file.Inode.GetFileId(), file.Generation)}
+}
+
+// updateSizeReports does nothing for a client that is known not to be Linux's.
+func (b *Breaker) updateSizeReports(key clientInode, update func(*sizeReports)) {
+	if !b.server.AllowsCaching() || !b.mayRetainCaches(key.client) {
+		return
 	}
-	return sizes
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	reports, _ := b.sizeReports.Get(key)
+	update(&reports)
+	b.sizeReports.Add(key, reports)
+}
+
+func (r *sizeReports) discardLatest() { r.latest = r.previous }
+
+// RecordSizeReport follows each read of the DOS attributes of file by the process of client.
+func (b *Breaker) RecordSizeReport(client filesystem.ClientID, file filesystem.Attributes) {
+	b.updateSizeReports(newClientInode(client, file), func(reports *sizeReports) {
+		*reports = sizeReports{reports.latest, sizeReport{file.Size, time.Now()}}
+	})
+}
+
+// DiscardSizeReport precedes each attempt by the process of client to open file.
+func (b *Breaker) DiscardSizeReport(client filesystem.ClientID, file filesystem.Attributes) {
+	b.updateSizeReports(newClientInode(client, file), (*sizeReports).discardLatest)
+}
+
+// RecordOwnSize notes that the handle's client has made the file at least size bytes long.
+func (f *File) RecordOwnSize(size uint64) {
+	if f != nil {
+		f.breaker.updateSizeReports(f.getClientInode(), func(reports *sizeReports) {
+			reports.previous.size, reports.latest.size = max(reports.previous.size, size), max(reports.latest.size, size)
+		})
+	}
+}
+
+func (f *File) getClientInode() clientInode { return clientInode{f.open.Client, f.open.Inode} }
+
+// findKnownSize requires the mutex. It returns the size that the client of file knew before the open, but at most the present one.
+func (b *Breaker) findKnownSize(file *File) uint64 {
+	if reports, _ := b.sizeReports.Peek(file.getClientInode()); time.Since(reports.latest.time) < sizeReportLifetime {
+		return min(reports.latest.size, file.open.Size)
+	}
+	return file.open.Size
+}
+
+// mayFillZeros reports whether the handle's client needs a break to learn that the file has grown.
+func (f *File) mayFillZeros() bool {
+	return f.knownSize < f.open.Size && f.connection.hasOnlyLinuxKeys()
+}
+
+// checkKnownSize returns the error of an open after which the client would fill a page with zeros, without any request.
+func (f *File) checkKnownSize() error {
+	if knownPageCount := (f.knownSize + clientPageBytes - 1) / clientPageBytes; f.open.Size <= knownPageCount*clientPageBytes {
+		return nil
+	}
+	if err := f.breaker.control.RenumberGrownFile(f.open.Handle); errors.Is(err, filesystem.ErrStale) || f.mayFillZeros() {
+		return err
+	}
+	return nil
 }
 
 // MustFailRead may block, and follows PrepareAccess. It reports whether the client would append zeros to a read that ends at endOffset.
 // The client repeats a failed read-ahead, by then with the right size. Any client may end one at a page's end, so that fails only once.
 func (f *File) MustFailRead(endOffset uint64) bool {
-	if f == nil || !slices.Contains(f.shorterSizes, endOffset) || !f.connection.retainsCaches.Load() ||
-		!slices.Contains(f.breaker.checkInode(f.open.Inode).staleProcessIDs, f.processID) || endOffset%clientPageBytes == 0 && f.hasFailedRead.Swap(true) {
+	if f == nil || endOffset != f.knownSize || !f.mayFillZeros() {
+		return false
+	}
+	// Samba's table shows the break of a read lease before the client has it.
+	isCaching := time.Since(f.firstBreakTime) < breakProcessingTime || slices.Contains(f.breaker.checkInode(f.open.Inode).staleProcessIDs, f.processID)
+	if !isCaching || endOffset%clientPageBytes == 0 && f.hasFailedRead.Swap(true) {
 		return false
 	}
 	time.Sleep(breakProcessingTime)
 	return true
+}
+
+// MustFailWrite follows PrepareAccess. It reports whether data may start with the client's zeros instead of the file's bytes.
+// That needs the first handle of a connection, whose open precedes the lease key that identifies the client.
+func (f *File) MustFailWrite(offset uint64, data []byte) bool {
+	return f != nil && f.mayFillZeros() && offset >= f.knownSize && offset < f.open.Size && offset%clientPageBytes == 0 && len(data) > 0 && data[0] == 0
 }

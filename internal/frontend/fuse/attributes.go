@@ -86,6 +86,7 @@ func (a *adapter) SetAttr(cancel <-chan struct{}, in *gofuse.SetAttrIn, out *gof
 	var handle filesystem.HandleID
 	if number, hasHandle := in.GetFh(); hasHandle && change.Size != nil {
 		handle = a.getModifiedHandle(origin.node, number)
+		a.files.get(number).cached.RecordOwnSize(*change.Size)
 	}
 	var attributes filesystem.Attributes
 	err := a.changeAttributes(origin, func(caller filesystem.Caller) (err error) {

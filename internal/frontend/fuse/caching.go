@@ -3,6 +3,7 @@ package fuse
 import (
 	"errors"
 
+	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/frontend/clientcache"
 )
@@ -19,6 +20,16 @@ func (a *adapter) trackCaching(origin request, node filesystem.NodeID, handle fi
 	})
 }
 
+// trackSizeReport passes the client and the regular file of a request from Samba to update.
+func (a *adapter) trackSizeReport(origin request, update func(filesystem.ClientID, filesystem.Attributes)) {
+	if !origin.isSamba {
+		return
+	}
+	if file, err := a.fileSystem.GetAttributes(origin.node); err == nil && file.Inode.GetKind() == api.Kind_KIND_FILE {
+		update(a.clients.identifyThread(origin.threadID), file)
+	}
+}
+
 // checkCaches returns the error of an open that its client could answer from an outdated cache. A local write-open
 // waits instead, or a client would later write an outdated page over its changes.
 func (a *adapter) checkCaches(origin request, cached *clientcache.File, isWritable bool) error {
@@ -33,9 +44,10 @@ func (a *adapter) checkCaches(origin request, cached *clientcache.File, isWritab
 }
 
 // recordClose is called while origin is blocked in close(2).
-func (f *openFile) recordClose(origin request) {
-	if f.cached.NeedsFlush() && f.samba.IsOwnedBy(origin.threadID) {
-		f.cached.RecordClose(func() bool { return f.samba.IsCloseRequested(origin.threadID, origin.caller.UID) })
+func (a *adapter) recordClose(origin request, file *openFile) {
+	if file.cached.NeedsFlush() && file.samba.IsOwnedBy(origin.threadID) {
+		a.trackSizeReport(origin, a.breaker.DiscardSizeReport)
+		file.cached.RecordClose(func() bool { return file.samba.IsCloseRequested(origin.threadID, origin.caller.UID) })
 	}
 }
 

@@ -75,6 +75,7 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 	a.restarts.remove(origin.threadID) // this request ends the system call
 	defer a.limitOpenWait(&origin, "")()
 	a.requireSambaCheck(&origin)
+	a.trackSizeReport(origin, a.breaker.DiscardSizeReport)
 	a.abandonDisconnectedWriters(origin.node, origin.caller.Client)
 	result, err := a.fileSystem.Open(origin.caller, origin.node, flags)
 	if flags.Write {
@@ -156,7 +157,11 @@ func (a *adapter) Write(cancel <-chan struct{}, in *gofuse.WriteIn, data []byte)
 		}
 		offset = attributes.Size
 	}
-	a.files.get(in.Fh).cached.PrepareAccess()
+	cached := a.files.get(in.Fh).cached
+	if cached.PrepareAccess(); cached.MustFailWrite(offset, data) {
+		return 0, gofuse.EIO
+	}
+	cached.RecordOwnSize(offset + uint64(len(data)))
 	handle, write := a.getModifiedHandle(origin.node, in.Fh), a.fileSystem.Write
 	if in.WriteFlags&gofuse.WRITE_CACHE != 0 {
 		write = a.fileSystem.WriteMapped
@@ -193,7 +198,7 @@ func (a *adapter) Flush(cancel <-chan struct{}, in *gofuse.FlushIn) gofuse.Statu
 	if file.samba != nil && !file.samba.IsOwnedBy(origin.threadID) {
 		return gofuse.OK // a helper program of Samba closes its inherited descriptor
 	}
-	file.recordClose(origin)
+	a.recordClose(origin, file)
 	if file.samba.DetectCleanup(origin.threadID, origin.caller.UID) {
 		a.fileSystem.Abandon(file.handle)
 		if file.samba.IsModified() {

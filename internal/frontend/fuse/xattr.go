@@ -9,6 +9,7 @@ import (
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"leasefs/internal/core/access"
 	"leasefs/internal/core/access/ntacl"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/frontend/fuse/smbd"
@@ -75,6 +76,9 @@ func (a *adapter) GetXAttr(cancel <-chan struct{}, header *gofuse.InHeader, name
 	origin := a.parseRequest(cancel, header)
 	if origin.isSamba { // it reads the DOS attributes at each open
 		a.breaker.ExpectGrant(origin.node)
+		if name == access.DOSXattrName {
+			a.trackSizeReport(origin, a.breaker.RecordSizeReport)
+		}
 	}
 	value, err := a.readXattr(origin, name)
 	if origin.isSamba {

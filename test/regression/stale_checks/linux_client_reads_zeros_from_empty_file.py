@@ -1,6 +1,7 @@
 """Linux 6.12's SMB client reads zeros from a file that another office has filled, while a program has its empty version open.
 
-No read reaches the server. The result depends on timing, so there are several attempts. With --control the share is mounted with cache=none.
+The open may be refused only until that version is closed.
+The result depends on timing, so there are several attempts. With --control the share is mounted with cache=none.
 """
 
 import time
@@ -25,9 +26,11 @@ def check_read():
             call_as(0, write_file, cluster.get_path(1, name), b"newer")
             cluster.wait_committed()
             time.sleep(1.5)
-            content = bytes.fromhex(guest.run_script(f"stat {name} >/dev/null; dd <>{name} 2>/dev/null | xxd -p; exec 3<&-"))
+            read = f"dd <>{name} 2>/dev/null | xxd -p"
+            output = guest.run_script(f"stat {name} >/dev/null; {read}; exec 3<&-")
+            content = bytes.fromhex(guest.run_script(read) if "busy" in output else output)
             print(f"attempt {index}: a new write handle reads {content[:40]}")
-            if b"\0" in content:
+            if content != b"newer":
                 return True
         return False
 
