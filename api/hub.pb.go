@@ -966,13 +966,14 @@ func (x *HubError) GetCollectionGeneration() uint64 {
 
 // Refusal says who has a name.
 type Refusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	User          *User                  `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`                                   // the office is always set
-	Unreachable   bool                   `protobuf:"varint,2,opt,name=unreachable,proto3" json:"unreachable,omitempty"`                    // the holder is cut off, and its lease has not run out
-	AvailableIn   int64                  `protobuf:"varint,3,opt,name=available_in,json=availableIn,proto3" json:"available_in,omitempty"` // if unreachable, the remaining regrant wait
-	OpenTime      int64                  `protobuf:"varint,4,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	User            *User                  `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`                                   // the office is always set
+	Unreachable     bool                   `protobuf:"varint,2,opt,name=unreachable,proto3" json:"unreachable,omitempty"`                    // the holder is cut off, and its lease has not run out
+	AvailableIn     int64                  `protobuf:"varint,3,opt,name=available_in,json=availableIn,proto3" json:"available_in,omitempty"` // if unreachable, the remaining regrant wait
+	OpenTime        int64                  `protobuf:"varint,4,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
+	IsCommitFailing bool                   `protobuf:"varint,5,opt,name=is_commit_failing,json=isCommitFailing,proto3" json:"is_commit_failing,omitempty"` // nobody uses the name, but the holder cannot commit its changes
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
@@ -1031,6 +1032,13 @@ func (x *Refusal) GetOpenTime() int64 {
 		return x.OpenTime
 	}
 	return 0
+}
+
+func (x *Refusal) GetIsCommitFailing() bool {
+	if x != nil {
+		return x.IsCommitFailing
+	}
+	return false
 }
 
 type DescribeRequest struct {
@@ -5881,12 +5889,13 @@ const file_hub_proto_rawDesc = "" +
 	"\vSTALE_FENCE\x10\t\x12\x10\n" +
 	"\fUPLOAD_AGAIN\x10\n" +
 	"\x12\r\n" +
-	"\tFORBIDDEN\x10\v\"\x8e\x01\n" +
+	"\tFORBIDDEN\x10\v\"\xba\x01\n" +
 	"\aRefusal\x12!\n" +
 	"\x04user\x18\x01 \x01(\v2\r.leasefs.UserR\x04user\x12 \n" +
 	"\vunreachable\x18\x02 \x01(\bR\vunreachable\x12!\n" +
 	"\favailable_in\x18\x03 \x01(\x03R\vavailableIn\x12\x1b\n" +
-	"\topen_time\x18\x04 \x01(\x03R\bopenTime\"\x11\n" +
+	"\topen_time\x18\x04 \x01(\x03R\bopenTime\x12*\n" +
+	"\x11is_commit_failing\x18\x05 \x01(\bR\x0fisCommitFailing\"\x11\n" +
 	"\x0fDescribeRequest\"u\n" +
 	"\x10DescribeResponse\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +

@@ -7,10 +7,10 @@ signal ends the call. "Cut" means that the shard has been silent for 5 s, or up 
 
 | Function | Waits for | Ends with, if not success | Signal |
 |---|---|---|---|
-| `acquireLease` | A grant, and so the holder's commits | A refusal or a cut: `EACCES`. Samba's `MaxWait`. **An upload that cannot proceed prolongs it.** | Yes |
-| `lockName`, behind a recall, rejected records or an ending branch | This office's commits | A stalled save or a cut: `EACCES`. Prolonged likewise. | Yes |
+| `acquireLease` | A grant, and so the holder's commits | A refusal, also for a failing commit, or a cut: `EACCES`. Samba's `MaxWait`. | Yes |
+| `lockName`, behind a recall, rejected records or an ending branch | This office's commits | A stalled save, a failing commit or a cut: `EACCES` | Yes |
 | `waitUntilDrained` (directory move, `rmdir`, moved path, restore) | The commits of one name | The same | Yes |
-| `commitRevocation` | Earlier removals beneath a moved directory | A cut: `EACCES`. It skips the steps of a save. | Yes |
+| `commitRevocation` | Earlier removals beneath a moved directory | The same. It skips the steps of a save. | Yes |
 | `lockName`, `requestAdmission`, `enterMutex` | A renewal, a lease session, current feeds | A cut, after which the rules of an outage apply | Yes |
 | `commitName`, `lockUnsentDirectory` | A release; a claimed creation | 0.2 to 5 s: `EACCES` | No |
 | `walname.go` | Another office's `-wal` file | 6 s: `EACCES` | Yes |
@@ -36,7 +36,7 @@ signal ends the call. "Cut" means that the shard has been silent for 5 s, or up 
 | `ListPredecessors`, `isBehindEarlierSaves` | Earlier groups | Their commits. `closesCycle` breaks cycles. |
 | `acquireForCommit` | The lease of a new name | A refusal, or 10 s with a waiter: a conflict copy. An unreachable holder: the regrant wait. |
 | `commitGroup` | The upload and the hub's outcome | It retries through outages. A persistent error sets the save aside. |
-| `handleRecall` | The name's commits, journals and mutex saves | A refusal for an open file or a stalled save; a cut; 4 s after the hub's last repetition |
+| `handleRecall` | The name's commits, journals and mutex saves | A refusal for an open file, a stalled save or a failing commit; a cut; 4 s after the hub's last repetition |
 
 ## The hub
 
@@ -51,8 +51,7 @@ active journals and members, held locks. Its user, a colleague and another offic
 after 22 s, all behind a stalled save, and `SIGTERM` ended each ([bug](bugs/stalled-save-blocks-directory-changes.md)).
 
 Twelve kinds of call then ran with the object store down (paired, and without a standby), the hub frozen, and the standby frozen. A directory move hung and ignored
-the signal ([bug](bugs/store-outage-blocks-directory.md)). The write-open of a file whose upload waits for the object store still lasts as long as that outage, as
-`docs/guarantees.md` says. A signal ends it, and it holds no lock of the kernel.
+the signal ([bug](bugs/store-outage-blocks-directory.md)). The write-open of a file whose upload waits for the object store lasted as long as that outage ([bug](bugs/store-outage-blocks-write-open.md)).
 
 An earlier audit saw a `symlink` in a `*.gdb` directory wait 2 min in `lockName` after an outage. Its batch of 200 sequences no longer blocks, with or without these fixes, so
 its cause is not confirmed. A simulated test has a wait in the same place: a stalled save had moved its document into the set, and held back the end of the set's branch.

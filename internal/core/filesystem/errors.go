@@ -46,5 +46,8 @@ func (e *BusyError) Error() string {
 		return fmt.Sprintf("leased by unreachable office %q: available in %s",
 			user.GetOffice(), time.Duration(e.Refusal.GetAvailableIn()).Round(time.Second))
 	}
+	if e.Refusal.GetIsCommitFailing() {
+		return fmt.Sprintf("office %q cannot commit its changes: the object store may be down", user.GetOffice())
+	}
 	return fmt.Sprintf("in use by %q in office %q", user.GetName(), user.GetOffice())
 }

@@ -22,8 +22,12 @@ func (t *Term) GetRemaining(now time.Duration) time.Duration {
 	return min(max(t.Start+t.Duration-now, 0), t.Duration)
 }
 
-// Extend applies the response to a renewal. A delayed response extends nothing.
+// Extend applies the response to a renewal. A delayed response extends nothing. Without a reading of the standby's clock
+// the last one stays: it precedes the renewal too, so a standby that returns during an outage can confirm a part of the term.
 func (t *Term) Extend(renewed Term) {
+	if renewed.StandbyStart.BootID == "" {
+		renewed.StandbyStart, renewed.IsStandbyStartOld = t.StandbyStart, true
+	}
 	if t.Duration == 0 || renewed.Start >= t.Start {
 		*t = renewed
 	}

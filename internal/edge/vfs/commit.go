@@ -30,9 +30,11 @@ const (
 // commitGroup blocks until the hub has recorded an outcome for group, or the group waits again.
 func (fs *FileSystem) commitGroup(group *oplog.Group) {
 	defer delete(fs.commitFailures, group)
+	defer delete(fs.failingCommits, group)
 	defer fs.endLeaseWait(group)
 	for retryDelay := retryInterval; len(group.Records) > 0; {
 		err := fs.attemptCommit(group)
+		fs.noteCommitAttempt(group, err)
 		switch {
 		case fs.isClosed:
 			return

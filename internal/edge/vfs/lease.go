@@ -7,6 +7,7 @@ import (
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/leaseclient"
+	"leasefs/internal/edge/oplog"
 )
 
 // leaseTable holds the office's leases and the work in progress on them.
@@ -16,13 +17,14 @@ type leaseTable struct {
 	recalls          map[namespace.Key]*recall
 	nameLockCounts   map[namespace.Key]int
 	lockedWaitCounts map[string]int // by directory ID: the calls that wait for a hand-off under its lock
+	failingCommits   map[*oplog.Group]failingCommit
 	orderingTable
 }
 
 func (fs *FileSystem) loadLeases() {
 	leases, releases := leaseclient.Load(fs.primaryTerm, fs.now())
 	fs.leaseTable = leaseTable{
-		leases: leases, orderingTable: newOrderingTable(), lockedWaitCounts: map[string]int{},
+		leases: leases, orderingTable: newOrderingTable(), lockedWaitCounts: map[string]int{}, failingCommits: map[*oplog.Group]failingCommit{},
 		acquisitions: map[namespace.Key]*acquisition{}, recalls: map[namespace.Key]*recall{}, nameLockCounts: map[namespace.Key]int{},
 	}
 	if len(releases) > 0 {

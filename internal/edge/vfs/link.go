@@ -40,6 +40,7 @@ type link struct {
 	shards            []*shard
 	renewalRecordTime time.Duration
 	isRecordingLease  bool
+	isAwaitingStandby bool // renewOnStandbyReturn is running
 	blockingCallCount uint64
 	officeList        *api.OfficeList // that of the first shard, or nil
 }
@@ -108,9 +109,10 @@ func (fs *FileSystem) loadLink(shardCount uint32) {
 		shard.lastRenewalTime, shard.lastLeaseTerm = stored.GetLastRenewalTime(), stored.GetTerm()
 		shard.isPartnerUnconfirmed = stored.GetMayLackCommits() || stored == nil && fs.primaryTerm.State().Epoch > 1
 		if primary := stored.GetPrimary(); primary.GetMachine() == fs.config.Machine && primary.GetBootId() == fs.scheduler.BootID() {
-			standby := stored.GetStandby()
 			shard.term.Duration, shard.term.Start = time.Duration(stored.GetTerm()), time.Duration(primary.GetTime())
-			shard.term.StandbyStart = replica.ClockReading{Machine: standby.GetMachine(), BootID: standby.GetBootId(), Time: time.Duration(standby.GetTime())}
+			shard.term.StandbyStart, shard.term.IsStandbyStartOld = decodeClock(stored.GetStandby()), stored.GetIsStandbyClockOld()
+		} else if primary.GetMachine() != fs.config.Machine {
+			shard.term.StandbyStart, shard.term.IsStandbyStartOld = decodeClock(primary), true
 		}
 		if standby := stored.GetStandby(); standby.GetMachine() == fs.config.Machine && standby.GetBootId() == fs.scheduler.BootID() {
 			shard.formerTermEnd = time.Duration(standby.GetTime() + stored.GetTerm())
@@ -118,6 +120,10 @@ func (fs *FileSystem) loadLink(shardCount uint32) {
 		fs.loadLastOrder(shard)
 		fs.shards = append(fs.shards, shard)
 	}
+}
+
+func decodeClock(clock *api.MachineClock) replica.ClockReading {
+	return replica.ClockReading{Machine: clock.GetMachine(), BootID: clock.GetBootId(), Time: time.Duration(clock.GetTime())}
 }
 
 func (fs *FileSystem) encodeShardLease(shard *shard) replica.Record {
@@ -130,6 +136,8 @@ func (fs *FileSystem) encodeShardLease(shard *shard) replica.Record {
 		Term:             int64(shard.term.Duration),
 		Primary:          &api.MachineClock{Machine: fs.config.Machine, BootId: fs.scheduler.BootID(), Time: int64(shard.term.Start)},
 		Standby:          &api.MachineClock{Machine: shard.term.StandbyStart.Machine, BootId: shard.term.StandbyStart.BootID, Time: int64(shard.term.StandbyStart.Time)},
+
+		IsStandbyClockOld: shard.term.IsStandbyStartOld,
 	})
 }
 
@@ -215,8 +223,21 @@ func (fs *FileSystem) runHeartbeats() {
 		} else {
 			markUnrenewed(open)
 		}
+		if !fs.isAwaitingStandby && fs.primaryTerm.State().Mode != replica.ModePaired && fs.primaryTerm.ReadStandbyClock().BootID == "" {
+			fs.isAwaitingStandby = true
+			fs.spawn(fs.renewOnStandbyReturn)
+		}
 		fs.heartbeatDue.WaitTimeout(interval)
 	}
+}
+
+// renewOnStandbyReturn blocks until the partner answers. After a reboot it can confirm only the term of a later renewal.
+func (fs *FileSystem) renewOnStandbyReturn() {
+	for !fs.isClosed && fs.primaryTerm.ReadStandbyClock().BootID == "" {
+		fs.sleep(pollInterval)
+	}
+	fs.isAwaitingStandby = false
+	fs.heartbeatDue.Broadcast()
 }
 
 // openLeaseSession blocks. It applies the revocations before it honors the new term.
@@ -372,8 +393,11 @@ func (fs *FileSystem) extendTerm(shard *shard, sendTime time.Duration, standby r
 		return
 	}
 	shard.lastRenewalTime, shard.lastLeaseTerm = shard.hubClock.GetWallTime(), int64(term)
-	isStandbyStartOld := fs.primaryTerm.State().Mode != replica.ModePaired
+	previous, isStandbyStartOld := shard.term, fs.primaryTerm.State().Mode != replica.ModePaired
 	shard.term.Extend(leaseclient.Term{Duration: term, Start: sendTime, StandbyStart: standby, IsStandbyStartOld: isStandbyStartOld})
+	if current := shard.term.StandbyStart; current.BootID != previous.StandbyStart.BootID || previous.IsStandbyStartOld && current != previous.StandbyStart {
+		fs.primaryTerm.Apply(fs.encodeShardLease(shard)) // the partner has returned, and may be unable to confirm the stored term
+	}
 }
 
 // recordRenewals may block. A restarted process continues the term that it finds on disk.

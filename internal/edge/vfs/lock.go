@@ -171,7 +171,8 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 			fs.sealGroupHeldByCaller(op, key)
 			probe := fs.newStallProbe(key)
 			err = fs.waitForHandOff(op, shard, fs.changed, func() bool { return !fs.isBehindOthers(key) || fs.detectStall(probe) })
-			if probe.refusal != nil {
+			// A recall whose commits fail is about to be refused too, and this office then keeps the lease.
+			if probe.refusal != nil && (!probe.refusal.Refusal.GetIsCommitFailing() || fs.hasRecordsToBeRejected(key) || fs.isBranchEnding(key)) {
 				return probe.refusal
 			}
 		case fs.coverName(key) != nil && fs.isLeaseValid(key) && !fs.hasRecordsToBeRejected(key):

@@ -118,7 +118,8 @@ func (fs *FileSystem) commitRevocation(op *operation, revocation *oplog.Record, 
 	} else if !op.mayWait() {
 		return filesystem.ErrWouldBlock
 	}
-	return fs.waitUntil(op, fs.getShard(key.DirectoryID), fs.changed, func() bool {
+	probe := fs.newStallProbe(key)
+	err := fs.waitUntil(op, fs.getShard(key.DirectoryID), fs.changed, func() bool {
 		if !isSettled() {
 			if group := revocation.Group(); !group.IsSealed && slices.ContainsFunc(group.Records, isHeldByHandle) {
 				fs.log.Seal(group)
@@ -126,8 +127,12 @@ func (fs *FileSystem) commitRevocation(op *operation, revocation *oplog.Record, 
 			}
 			fs.prioritizeGroup(revocation.Group())
 		}
-		return isSettled()
+		return isSettled() || fs.detectStall(probe)
 	})
+	if probe.refusal != nil {
+		return probe.refusal
+	}
+	return err
 }
 
 // logRestrictionFirst precedes the record of a change that opens directory to some users and closes it to others, such as

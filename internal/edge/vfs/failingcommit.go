@@ -1,0 +1,45 @@
+package vfs
+
+// Commits can keep failing while the hub renews the leases, as in an outage of the object store. They are repeated without
+// limit, but a call or a recall that waits for them is refused.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"leasefs/internal/edge/committer"
+	"leasefs/internal/edge/oplog"
+)
+
+// failingCommitTimeout outlasts a restart of the object store, so that it refuses no call.
+const failingCommitTimeout = 30 * time.Second
+
+// failingCommit is the state of a group whose upload or request has failed with a transient error.
+type failingCommit struct {
+	startTime      time.Duration // of the first failure since the last progress
+	remainingBytes uint64        // of the upload at startTime
+}
+
+// noteCommitAttempt follows each attempt to commit group. A persistent error, a wait for a lease and a cut have their own limits.
+func (fs *FileSystem) noteCommitAttempt(group *oplog.Group, err error) {
+	_, needsLease := fs.leaseWaits[group]
+	if err == nil || committer.IsPersistent(err) || needsLease || len(group.Records) == 0 || !fs.isConnected(fs.getShard(group.Records[0].Key().DirectoryID)) {
+		delete(fs.failingCommits, group)
+		return
+	}
+	remainingBytes := group.Transfer.RemainingBytes.Load()
+	if failing, isFailing := fs.failingCommits[group]; !isFailing || remainingBytes < failing.remainingBytes {
+		fs.failingCommits[group] = failingCommit{fs.now(), remainingBytes}
+	}
+}
+
+// isCommitFailing reports whether group has failed for failingCommitTimeout without progress.
+func (fs *FileSystem) isCommitFailing(group *oplog.Group) bool {
+	failing, isFailing := fs.failingCommits[group]
+	return isFailing && fs.now()-failing.startTime > failingCommitTimeout && group.Transfer.RemainingBytes.Load() == failing.remainingBytes
+}
+
+func (fs *FileSystem) isAnyCommitFailing() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(fs.failingCommits)), fs.isCommitFailing)
+}

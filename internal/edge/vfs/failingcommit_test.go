@@ -1,0 +1,79 @@
+package vfs_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/api"
+	"leasefs/internal/core/filesystem"
+	"leasefs/internal/edge/content"
+)
+
+const largeText = "takes two minutes to upload"
+
+// failingStore fails each upload while isDown, except that of largeText.
+type failingStore struct {
+	blobStore
+	testCluster *testCluster
+	isDown      bool
+}
+
+func (s *failingStore) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Content, error) {
+	if draft.GetLineageId() == largeText {
+		for remainingBytes := uint64(120); remainingBytes > 0; remainingBytes-- {
+			transfer.RemainingBytes.Store(remainingBytes)
+			s.testCluster.world.Sleep(time.Second)
+		}
+	} else if s.isDown && draft.GetSize() > 0 {
+		return nil, errors.New("the object store is down")
+	}
+	return s.blobStore.Upload(draft, transfer)
+}
+
+func runWithStoreOutage(t *testing.T, scenario func(f *testCluster, store *failingStore, alice, bob user)) {
+	runWithFiles(t, []string{"plan.dwg", "site.dwg"}, func(f *testCluster, alice, bob user) {
+		store := &failingStore{blobStore: f.blobs, testCluster: f, isDown: true}
+		f.leeds.content = store
+		f.leeds.restart()
+		f.world.Sleep(10 * time.Second)
+		alice.revise("plan.dwg", "second")
+		scenario(f, store, alice, bob)
+	})
+}
+
+func TestHandOffIsRefusedIfItsCommitKeepsFailing(t *testing.T) {
+	runWithStoreOutage(t, func(f *testCluster, store *failingStore, alice, bob user) {
+		var err error
+		f.world.Root().Go(func() { _, err = bob.tryOpen("plan.dwg", filesystem.OpenFlags{Write: true}) })
+		f.world.Sleep(5 * time.Second)
+		f.world.Root().Go(func() { alice.revise("plan.dwg", "third") }) // behind the recall
+		f.world.Sleep(35 * time.Second)
+		require.True(t, f.requireRefusal(err, "leeds").GetIsCommitFailing())
+		store.isDown = false
+		f.waitUntilConverged()
+		_, text := bob.edit("plan.dwg")
+		require.Equal(t, "third", text)
+	})
+}
+
+func TestHandOffOutlastsAShortStoreOutage(t *testing.T) {
+	runWithStoreOutage(t, func(f *testCluster, store *failingStore, _, bob user) {
+		f.world.Root().Go(func() {
+			f.world.Sleep(25 * time.Second)
+			store.isDown = false
+		})
+		_, text := bob.edit("plan.dwg")
+		require.Equal(t, "second", text)
+	})
+}
+
+func TestHandOffAwaitsALongUploadBesideAFailingCommit(t *testing.T) {
+	runWithStoreOutage(t, func(_ *testCluster, _ *failingStore, alice, bob user) {
+		alice.revise("site.dwg", largeText)
+		_, text := bob.edit("site.dwg")
+		require.Equal(t, largeText, text)
+	})
+}
