@@ -42,8 +42,21 @@ func (e *edge) takeSample() *api.FilerSample {
 }
 
 // sendReport sends a new sample to the hub, and returns it.
-func (e *edge) sendReport() *api.FilerSample {
-	sample := e.takeSample()
+func (e *edge) sendReport() *api.FilerSample { return e.sendSample(e.takeSample()) }
+
+// sendFinalReport tells the hub what the filer has as it stops. The closure of a stopped office needs that.
+func (e *edge) sendFinalReport() {
+	sample := e.lastServingSample
+	if sample == nil {
+		sample = e.takeSample()
+	} else if !sample.GetConnected() {
+		return // the timeout would delay the partner's takeover
+	}
+	sample.IsFinal = true
+	e.sendSample(sample)
+}
+
+func (e *edge) sendSample(sample *api.FilerSample) *api.FilerSample {
 	_, _ = transport.CallWithTimeout(api.NewReportsClient(e.controlConn).PutReport, sample, reportTimeout) // a missing report shows as a gap
 	return sample
 }
@@ -77,11 +90,6 @@ func (e *edge) prepareConsole() (start func(), err error) {
 	return func() {
 		history, reports := &report.History{}, api.NewReportsClient(e.controlConn)
 		e.runPeriodically(firstReportDelay, report.Interval, func() { history.Add(e.config.Identity(), e.sendReport()) })
-		e.undo.push(func() {
-			if e.describe().IsConnected { // the closure of a stopped office relies on its last report
-				e.sendReport()
-			}
-		})
 		if listener != nil {
 			e.serveHTTP("serve console", listener, &http.Server{Handler: e.newConsole(password, history, reports), ReadTimeout: scrapeTimeout})
 		}

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync/atomic"
 
+	"leasefs/api"
 	"leasefs/internal/admin"
 	"leasefs/internal/admin/enroll"
 	"leasefs/internal/admin/filer"
@@ -40,6 +41,8 @@ type edge struct {
 	samba          *smb.Server // nil without an SMB export
 	ownsMountPoint bool
 	mounted        atomic.Pointer[vfs.FileSystem] // nil while the machine does not serve
+
+	lastServingSample *api.FilerSample // nil unless the process was serving when its context ended
 }
 
 // RunEdge runs a filer until ctx ends.
@@ -124,6 +127,7 @@ func (e *edge) start() error {
 	e.startUsageReports() // before serve, so that closing the connections ends its call
 	e.serve(server, func() {
 		primaryTerms.waitForUnmount()
+		e.sendFinalReport()
 		for _, conn := range e.conns {
 			conn.Close() // fails the calls that the machine and the file system wait for
 		}

@@ -134,6 +134,9 @@ func (l *primaryTermLoop) serveMount(ctx context.Context, fileSystem *vfs.FileSy
 	for isRemoved, ticks := false, time.Tick(time.Second); !isRemoved; {
 		select {
 		case <-ctx.Done():
+			if l.ctx.Err() != nil {
+				l.lastServingSample = l.takeSample()
+			}
 			closeFileSystem() // first, or the end of Samba would close its users' files and unlock them
 			return nil
 		case <-mount.Done():

@@ -1,12 +1,16 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +25,8 @@ type exporter struct {
 	store    *central.Store
 	progress *Progress
 	writers  chan struct{} // bounds the memory of the chunks being read
+	// identities has the sorted results of hashIdentity for each exported directory's path: 8 bytes for each name.
+	identities sync.Map
 }
 
 // Export writes the directory at sharePath as plain files into destination, which must be empty or absent.
@@ -40,7 +46,7 @@ func Export(ctx context.Context, store *central.Store, sharePath, destination st
 	if err := os.Chmod(destination, 0o700); err != nil {
 		return err
 	}
-	run := &exporter{newPool(ctx), store, progress, make(chan struct{}, runtime.GOMAXPROCS(0))}
+	run := &exporter{pool: newPool(ctx), store: store, progress: progress, writers: make(chan struct{}, runtime.GOMAXPROCS(0))}
 	rootID, startTime := directories[len(directories)-1].GetFileId(), time.Now().UnixNano()
 	if err := run.exportDirectory(destination, rootID); err != nil {
 		return err
@@ -61,11 +67,15 @@ func (e *exporter) exportDirectory(path, directoryID string) error {
 	if err != nil {
 		return fmt.Errorf("list %q: %w", path, err)
 	}
+	identities := make([]uint64, 0, len(entries))
 	for _, entry := range entries {
 		if !entry.GetHidden() {
 			e.progress.FoundBytes.Add(int64(entry.GetInode().GetContent().GetSize()))
+			identities = append(identities, hashIdentity(entry.GetInode()))
 		}
 	}
+	slices.Sort(identities)
+	e.identities.Store(path, identities)
 	return e.runAll(len(entries), func(index int) error {
 		if entries[index].GetHidden() {
 			return nil
@@ -74,7 +84,7 @@ func (e *exporter) exportDirectory(path, directoryID string) error {
 	})
 }
 
-// reportMovedNames reports the files and directories from before startTime that have since got a name which the export lacks.
+// reportMovedNames reports the files and directories from before startTime that have since got a name under which the export lacks them.
 // One that has moved from an unvisited directory to a visited one is under no name.
 func (e *exporter) reportMovedNames(path, directoryID string, startTime int64) error {
 	entries, err := e.store.List(e.ctx, directoryID)
@@ -84,17 +94,33 @@ func (e *exporter) reportMovedNames(path, directoryID string, startTime int64) e
 	return e.runAll(len(entries), func(index int) error {
 		entry, inode := entries[index], entries[index].GetInode()
 		entryPath := filepath.Join(path, inode.GetName())
-		if entry.GetCommitTime() >= startTime && inode.GetBirthTime() < startTime && !entry.GetHidden() {
-			if _, err := os.Lstat(entryPath); errors.Is(err, os.ErrNotExist) {
-				e.progress.reportProblem(entryPath, "not exported: it got this name during the export")
-				return nil
-			}
+		if entry.GetCommitTime() >= startTime && inode.GetBirthTime() < startTime && !entry.GetHidden() && !e.isExportedAt(path, inode) {
+			e.progress.reportProblem(entryPath, "not exported: it got this name during the export")
+			return nil
 		}
 		if namespace.IsDirectory(inode) {
 			return e.reportMovedNames(entryPath, inode.GetFileId(), startTime)
 		}
 		return nil
 	})
+}
+
+// isExportedAt reports whether the exported directory at path has inode, or another version of it, under inode's name.
+func (e *exporter) isExportedAt(path string, inode *api.Inode) bool {
+	stored, _ := e.identities.Load(path)
+	identities, _ := stored.([]uint64) // nil for a directory that is newer than the export
+	_, isFound := slices.BinarySearch(identities, hashIdentity(inode))
+	return isFound
+}
+
+// hashIdentity returns a value that a save leaves unchanged, also one through a temporary file, and that a move onto the name changes.
+func hashIdentity(inode *api.Inode) uint64 {
+	digest := fnv.New64a()
+	fmt.Fprintln(digest, inode.GetName(), inode.GetBirthTime(), cmp.Or(inode.GetDocumentId(), inode.GetFileId()))
+	for _, former := range inode.GetFormerNames() {
+		fmt.Fprintln(digest, namespace.DecodeKey(former.GetKey()))
+	}
+	return digest.Sum64()
 }
 
 func (e *exporter) exportEntry(path string, inode *api.Inode) error {

@@ -46,9 +46,11 @@ func (h *History) Add(filer pki.Identity, sample *api.FilerSample) {
 		h.samples = map[pki.Identity][]*api.FilerSample{}
 	}
 	samples := append(slices.Clone(h.samples[filer]), sample)
-	slices.SortStableFunc(samples, func(a, b *api.FilerSample) int { return cmp.Compare(a.GetTime(), b.GetTime()) })
+	slices.SortStableFunc(samples, compareSampleTimes)
 	h.samples[filer] = samples[max(len(samples)-maxSampleCount, 0):]
 }
+
+func compareSampleTimes(a, b *api.FilerSample) int { return cmp.Compare(a.GetTime(), b.GetTime()) }
 
 // List returns the filers by office and name.
 func (h *History) List() []*api.FilerReport {

@@ -17,7 +17,8 @@ def check_wait(cluster):
     stopped_nodes = [] if IS_CONTROL else ["office1-a", "office1-b"]
     for office in (1, 2):
         cluster.run_in_office(office, "drain")
-    for node in ["office2-a", "office2-b", *stopped_nodes]:
+    cluster.stop_filers(2)
+    for node in stopped_nodes:
         cluster.run_dev("kill", node)
     cluster.run_on_node("hub0", "office", "close", "office2")
     time.sleep(12)

@@ -12,8 +12,7 @@ from harness.files import read_files, write_file
 
 def close_office(cluster):
     cluster.run_in_office(1, "drain")
-    for node in ("office1-a", "office1-b"):
-        cluster.run_dev("kill", node)
+    cluster.stop_filers(1)
     return [] if cluster.try_on_hub("office", "close", "office1") else ["a drained and stopped office is not closed"]
 
 
