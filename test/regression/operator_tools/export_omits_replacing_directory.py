@@ -10,7 +10,7 @@ import subprocess
 
 from harness.checks import IS_CONTROL, require_condition, wait_until
 from harness.cluster import RECOVERY_FLAGS, run_scenario
-from harness.files import read_tree, write_file
+from harness.files import write_file
 
 DEPTH = 150
 NEW_CONTENT = b"revision B"
