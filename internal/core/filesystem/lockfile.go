@@ -7,8 +7,11 @@ import (
 )
 
 // IsLockFile reports whether a flock on the file guards other files, rather than its own contents.
-func (a Attributes) IsLockFile() bool {
-	return a.Size == 0 || namespace.HasMutexExtension(namespace.FoldName(a.Inode.GetName()))
+func (a Attributes) IsLockFile() bool { return a.Size == 0 || a.HasMutexName() }
+
+// HasMutexName reports whether programs use a file of that name as a mutex.
+func (a Attributes) HasMutexName() bool {
+	return namespace.HasMutexExtension(namespace.FoldName(a.Inode.GetName()))
 }
 
 // lockDirectoryPrefix starts the IDs of FormatLockDirectoryID.

@@ -17,6 +17,7 @@ type Open struct {
 	Node     filesystem.NodeID
 	Inode    uint64
 	Size     uint64
+	IsLocked bool // the file has a byte-range lock
 }
 
 // File is a registered Open. The methods of a nil File do nothing.
@@ -36,7 +37,7 @@ type File struct {
 	knownSize                      uint64     // see findKnownSize
 	firstBreakTime                 time.Time  // of the first access, if that has broken all rights
 	hasFailedRead                  atomic.Bool
-	isShared                       atomic.Bool // a local program has opened the file for writing
+	isShared                       atomic.Bool // a local program may write the file, or have a lock on it
 }
 
 type processPath struct {
@@ -65,6 +66,7 @@ func (b *Breaker) AddFile(open Open) *File {
 	file := &File{open: open, breaker: b, openTime: time.Now(), connection: opener, processPath: processPath{opener.processID, b.control.GetFoldedPath(open.Handle)}}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	file.isShared.Store(open.IsLocked)
 	file.knownSize = b.findKnownSize(file)
 	b.filesByInode.add(open.Inode, file)
 	b.filesByNode.add(open.Node, file)

@@ -31,6 +31,7 @@ type adapter struct {
 	directories                table[*openDirectory]
 	restarts                   restartTable
 	flocks                     flockTable
+	ranges                     rangeTable
 	sambaWriters, localWriters writerTable
 	symlinks                   symlinkTable
 

@@ -16,7 +16,7 @@ func (a *adapter) trackCaching(origin request, node filesystem.NodeID, handle fi
 	attributes, _ := a.fileSystem.GetAttributes(node) // with a wrong inode number, the client may cache nothing
 	return a.breaker.AddFile(clientcache.Open{
 		Client: origin.caller.Client, ThreadID: origin.threadID, Handle: handle, Node: node, Size: attributes.Size,
-		Inode: filesystem.ComputeInodeNumber(attributes.Inode.GetFileId(), attributes.Generation),
+		Inode: filesystem.ComputeInodeNumber(attributes.Inode.GetFileId(), attributes.Generation), IsLocked: a.hasRangeLock(attributes),
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/core/rangelock"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/replica"
 )
@@ -47,6 +48,7 @@ var errnoTable = []struct {
 	{replica.ErrNoQuorum, syscall.EROFS, syscall.EROFS},
 	{filesystem.ErrClosed, syscall.ENOTCONN, syscall.ENOTCONN},
 	{syscall.ENOSPC, syscall.ENOSPC, syscall.ENOSPC},
+	{rangelock.ErrTooManyLocks, syscall.ENOLCK, syscall.ENOLCK},
 	{namespace.ErrNameTooLong, syscall.ENAMETOOLONG, syscall.ENAMETOOLONG},
 	{namespace.ErrInvalidName, syscall.EILSEQ, syscall.EILSEQ},
 }

@@ -97,14 +97,11 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 		a.fileSystem.Release(result.Handle)
 		return a.convertError(origin, err)
 	}
-	out.Fh, out.OpenFlags = a.addFile(origin, origin.node, result.Handle, flags.Write, cached), gofuse.FOPEN_KEEP_CACHE|gofuse.FOPEN_NOFLUSH
+	out.Fh, out.OpenFlags = a.addFile(origin, origin.node, result.Handle, flags.Write, cached), gofuse.FOPEN_KEEP_CACHE
 	if flags.Write || result.NeedsDirectIO {
 		out.OpenFlags = a.selectUncachedFlags(origin)
 	} else if cached.NeedsDirectIO() || origin.isSamba && a.isLarge(origin.node) {
 		out.OpenFlags |= gofuse.FOPEN_DIRECT_IO
-	}
-	if cached.NeedsFlush() {
-		out.OpenFlags &^= gofuse.FOPEN_NOFLUSH
 	}
 	return gofuse.OK
 }
@@ -194,7 +191,12 @@ func (a *adapter) Fallocate(cancel <-chan struct{}, in *gofuse.FallocateIn) gofu
 }
 
 func (a *adapter) Flush(cancel <-chan struct{}, in *gofuse.FlushIn) gofuse.Status {
-	origin, file := a.parseRequest(cancel, &in.InHeader), a.files.get(in.Fh)
+	defer a.unlockRangesAtClose(in)
+	file := a.files.get(in.Fh)
+	if !file.isWritable && !file.cached.NeedsFlush() {
+		return gofuse.OK
+	}
+	origin := a.parseRequest(cancel, &in.InHeader)
 	if file.samba != nil && !file.samba.IsOwnedBy(origin.threadID) {
 		return gofuse.OK // a helper program of Samba closes its inherited descriptor
 	}
@@ -233,6 +235,7 @@ func (a *adapter) syncFile(origin request, file *openFile) gofuse.Status {
 }
 
 func (a *adapter) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
+	a.unlockRangesAtRelease(in)
 	file := a.files.remove(in.Fh)
 	a.releaseFileLock(file)
 	file.cached.Remove()

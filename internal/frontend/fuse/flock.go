@@ -2,7 +2,6 @@ package fuse
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"leasefs/internal/core/filesystem"
 )
 
-// The kernel arbitrates fcntl locks. An exclusive one needs a descriptor that is open for writing, which only one office can have.
 // This file implements flock(2) within the office. The FileSystem arbitrates between the offices.
 // An exclusive lock also takes the lease of the file's name, which keeps other offices' writers out.
 
@@ -93,10 +91,16 @@ func (t *flockTable) tryLock(holder *fileLock, lockType uint32) (released <-chan
 }
 
 func (a *adapter) SetLk(cancel <-chan struct{}, in *gofuse.LkIn) gofuse.Status {
+	if in.LkFlags&gofuse.LK_FLOCK == 0 {
+		return a.setRangeLock(cancel, in, false)
+	}
 	return a.setFileLock(cancel, in, time.After(releaseTimeout))
 }
 
 func (a *adapter) SetLkw(cancel <-chan struct{}, in *gofuse.LkIn) gofuse.Status {
+	if in.LkFlags&gofuse.LK_FLOCK == 0 {
+		return a.setRangeLock(cancel, in, true)
+	}
 	return a.setFileLock(cancel, in, nil)
 }
 
@@ -113,7 +117,7 @@ func (a *adapter) setFileLock(cancel <-chan struct{}, in *gofuse.LkIn, timeout <
 	}
 	for {
 		var retry <-chan time.Time
-		released, err := a.tryFileLock(origin, file, fmt.Sprint(attributes.Inode.GetFileId(), "/", attributes.LockGeneration), in.Lk.Typ, isLockFile)
+		released, err := a.tryFileLock(origin, file, formatLockKey(attributes), in.Lk.Typ, isLockFile)
 		if isLockRefusal(err) {
 			if retry = time.After(leasePollInterval); timeout != nil {
 				return gofuse.EAGAIN
@@ -152,31 +156,36 @@ func (a *adapter) tryFileLock(origin request, file *openFile, fileID string, loc
 	if released = a.flocks.tryLock(lock, lockType); released != nil || lockType == unix.F_UNLCK {
 		return released, nil
 	}
-	if lockType == unix.F_WRLCK {
-		if err = a.takeNameLease(origin, file); err == nil {
-			_, err = a.lockInOffices(origin, lock, lockType)
-		}
-	} else {
-		err = a.takeSharedLock(origin, file, isLockFile)
-	}
-	if err != nil {
-		a.releaseOfficeLock(lock)
+	if err = a.takeOfficeLock(origin, file, lock, lockType, isLockFile); err != nil {
 		a.flocks.tryLock(lock, unix.F_UNLCK)
 	}
 	return nil, err
 }
 
-// takeSharedLock requires the mutex of the file's lock. A cut-off office takes an exclusive lock on the strength of the name's
+// takeOfficeLock makes lock bind the other offices. Like the functions that it calls, it requires exclusive access to lock.
+func (a *adapter) takeOfficeLock(origin request, file *openFile, lock *fileLock, lockType uint32, isLockFile bool) (err error) {
+	if lockType != unix.F_WRLCK {
+		err = a.takeSharedLock(origin, file, lock, isLockFile)
+	} else if err = a.takeNameLease(origin, file, lock); err == nil {
+		_, err = a.lockInOffices(origin, lock, lockType)
+	}
+	if err != nil {
+		a.releaseOfficeLock(lock)
+	}
+	return err
+}
+
+// takeSharedLock may block. A cut-off office takes an exclusive lock on the strength of the name's
 // lease, so a shared lock that the other offices do not know of keeps that lease. That of a lock file also orders its holders' saves.
-func (a *adapter) takeSharedLock(origin request, file *openFile, isLockFile bool) error {
-	isConfirmed, err := a.lockInOffices(origin, &file.lock, unix.F_RDLCK)
+func (a *adapter) takeSharedLock(origin request, file *openFile, lock *fileLock, isLockFile bool) error {
+	isConfirmed, err := a.lockInOffices(origin, lock, unix.F_RDLCK)
 	if err == nil && (isLockFile || !isConfirmed) {
-		err = a.takeNameLease(origin, file)
+		err = a.takeNameLease(origin, file, lock)
 		if busy, isBusy := errors.AsType[*filesystem.BusyError](err); isBusy && isConfirmed && !busy.Refusal.GetUnreachable() {
 			err = nil // a writer without a lock
 		}
 		if isConfirmed {
-			a.releaseNameLease(&file.lock)
+			a.releaseNameLease(lock)
 		}
 	}
 	if err == nil && !file.isWritable && a.hasNewerVersion(origin) {
@@ -185,7 +194,6 @@ func (a *adapter) takeSharedLock(origin request, file *openFile, isLockFile bool
 	return err
 }
 
-// lockInOffices requires the mutex of lock.
 func (a *adapter) lockInOffices(origin request, lock *fileLock, lockType uint32) (isConfirmed bool, err error) {
 	held, err := a.fileSystem.LockFile(origin.caller, origin.node, lockType == unix.F_WRLCK)
 	if errors.Is(err, filesystem.ErrReadOnly) { // no office can write this file
@@ -195,8 +203,7 @@ func (a *adapter) lockInOffices(origin request, lock *fileLock, lockType uint32)
 	return held.IsConfirmed, err
 }
 
-// takeNameLease requires the mutex of the file's lock.
-func (a *adapter) takeNameLease(origin request, file *openFile) error {
+func (a *adapter) takeNameLease(origin request, file *openFile, lock *fileLock) error {
 	result, err := a.fileSystem.Open(origin.caller, origin.node, filesystem.OpenFlags{Write: true, LockOnly: true})
 	switch {
 	case file.isWritable: // its handle keeps the lease, and the call has only ordered the reads that follow
@@ -204,7 +211,7 @@ func (a *adapter) takeNameLease(origin request, file *openFile) error {
 			a.fileSystem.Release(result.Handle)
 		}
 	case err == nil:
-		if file.lock.leaseHandle = result.Handle; result.IsOutdated {
+		if lock.leaseHandle = result.Handle; result.IsOutdated {
 			a.markOutdated(&file.lock, origin.node)
 		}
 	case errors.Is(err, filesystem.ErrNotFound), errors.Is(err, filesystem.ErrReadOnly): // no office can write this file
@@ -214,7 +221,6 @@ func (a *adapter) takeNameLease(origin request, file *openFile) error {
 	return nil
 }
 
-// releaseOfficeLock requires the mutex of lock.
 func (a *adapter) releaseOfficeLock(lock *fileLock) {
 	if lock.unlockInOffices != nil {
 		lock.unlockInOffices()
@@ -223,7 +229,6 @@ func (a *adapter) releaseOfficeLock(lock *fileLock) {
 	a.releaseNameLease(lock)
 }
 
-// releaseNameLease requires the mutex of lock.
 func (a *adapter) releaseNameLease(lock *fileLock) {
 	if lock.leaseHandle != 0 {
 		a.fileSystem.Release(lock.leaseHandle)
@@ -245,7 +250,6 @@ func (a *adapter) hasNewerVersion(origin request) bool {
 	return latest.Node != opened.Node && latest.Inode.GetFileId() == opened.Inode.GetFileId() && latest.Inode.GetContentId() != opened.Inode.GetContentId()
 }
 
-// markOutdated requires the mutex of lock.
 func (a *adapter) markOutdated(lock *fileLock, node filesystem.NodeID) {
 	if !lock.isOutdated.Swap(true) {
 		lock.outdatedNode = node

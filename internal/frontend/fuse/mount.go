@@ -1,7 +1,7 @@
 // Package fuse exposes a filesystem.FileSystem as a Linux mount.
 //
-// The kernel checks modes and arbitrates fcntl locks between the programs of one machine.
-// This package implements flock, checks Windows ACLs, converts errors to errno values and treats Samba's requests as Samba needs.
+// The kernel checks modes.
+// This package implements flock and fcntl locks, checks Windows ACLs, converts errors to errno values and treats Samba's requests as Samba needs.
 //
 // Invariant: the kernel caches no miss, and no name or attribute beyond filesystem.CacheLifetime.
 //
@@ -114,6 +114,7 @@ func Mount(config Config) (*Server, error) {
 
 // releaseRemainingFiles follows the end of the connection. One that is aborted sends no releases, and its files would stay locked.
 func (a *adapter) releaseRemainingFiles() {
+	a.ranges.unlockAll()
 	for _, file := range a.files.removeAll() {
 		a.releaseFileLock(file)
 		file.cached.Remove()
@@ -140,7 +141,7 @@ func monitorStatusFile(config Config, done <-chan struct{}) {
 var mountOptions = gofuse.MountOptions{
 	Name:          fileSystemName,
 	MaxBackground: 1024, // reads that wait for the link must not delay RELEASE, which shares this limit
-	ExtraCapabilities: gofuse.CAP_ATOMIC_O_TRUNC | gofuse.CAP_FLOCK_LOCKS |
+	ExtraCapabilities: gofuse.CAP_ATOMIC_O_TRUNC | gofuse.CAP_FLOCK_LOCKS | gofuse.CAP_POSIX_LOCKS |
 		gofuse.CAP_HANDLE_KILLPRIV_V2 | gofuse.CAP_READDIRPLUS_AUTO | gofuse.CAP_DIRECT_IO_ALLOW_MMAP,
 	DisabledCapabilities: gofuse.CAP_PASSTHROUGH,
 	// A panic in the FileSystem leaves its state unknown, so the standby must take over.

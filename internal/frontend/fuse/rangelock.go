@@ -1,0 +1,193 @@
+package fuse
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	gofuse "github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/rangelock"
+	"leasefs/internal/frontend/fuse/procinfo"
+)
+
+// This file implements the locks of fcntl(2) within the office. An exclusive one needs a descriptor that is open for writing,
+// which only one office can have. Between offices, a local program's range of a file with a mutex's name counts as a flock.
+//
+// A request does not say whether its owner is a process or an open file description, so only the system call shows that.
+
+// descriptionReleaseTimeout replaces releaseTimeout for a lock that has outlasted a close by its own process.
+const descriptionReleaseTimeout = 500 * time.Millisecond
+
+func parseRangeLock(in *gofuse.LkIn) rangelock.Lock {
+	lock := rangelock.Lock{Range: rangelock.Range{Start: in.Lk.Start, End: in.Lk.End}, Owner: in.Owner, Node: in.NodeId, Handle: in.Fh, ProcessID: in.Lk.Pid}
+	switch in.Lk.Typ {
+	case unix.F_RDLCK:
+		lock.Kind = rangelock.Shared
+	case unix.F_WRLCK:
+		lock.Kind = rangelock.Exclusive
+	}
+	return lock
+}
+
+// isDescriptionRequest reports whether the thread is blocked in a request for a lock of an open file description.
+func isDescriptionRequest(threadID uint32) bool {
+	_, arguments := procinfo.ReadSystemCall(threadID)
+	return slices.Contains([]uint32{unix.F_OFD_GETLK, unix.F_OFD_SETLK, unix.F_OFD_SETLKW}, uint32(arguments[1]))
+}
+
+func (a *adapter) GetLk(cancel <-chan struct{}, in *gofuse.LkIn, out *gofuse.LkOut) gofuse.Status {
+	if out.Lk.Typ = unix.F_UNLCK; a.ranges.isEmpty() {
+		return gofuse.OK
+	}
+	file, err := a.fileSystem.GetAttributes(filesystem.NodeID(in.NodeId))
+	if err != nil {
+		return a.convertError(a.parseRequest(cancel, &in.InHeader), err)
+	}
+	for startTime := time.Now(); ; {
+		conflict := a.ranges.findConflict(file, parseRangeLock(in))
+		if conflict == nil {
+			return gofuse.OK
+		} else if waitForRelease(conflict, startTime) {
+			continue
+		}
+		out.Lk = gofuse.FileLock{Start: conflict.held.Start, End: conflict.held.End, Typ: unix.F_RDLCK, Pid: conflict.held.ProcessID}
+		if conflict.held.Kind == rangelock.Exclusive {
+			out.Lk.Typ = unix.F_WRLCK
+		}
+		return gofuse.OK
+	}
+}
+
+func (a *adapter) setRangeLock(cancel <-chan struct{}, in *gofuse.LkIn, isBlocking bool) gofuse.Status {
+	origin, startTime := a.parseRequest(cancel, &in.InHeader), time.Now()
+	file, err := a.fileSystem.GetAttributes(origin.node)
+	if err != nil {
+		return a.convertError(origin, err)
+	}
+	a.unlockFormerDescription(origin, file, parseRangeLock(in))
+	for {
+		switch conflict, err := a.tryRangeLock(origin, file, in); {
+		case conflict == nil && !isLockRefusal(err):
+			return a.convertError(origin, err)
+		case isBlocking:
+			if status := a.waitForRange(cancel, origin, conflict); !status.Ok() {
+				return status
+			}
+		case conflict == nil || !waitForRelease(conflict, startTime):
+			return gofuse.EAGAIN
+		}
+	}
+}
+
+// tryRangeLock returns neither result if it has applied the request.
+func (a *adapter) tryRangeLock(origin request, file filesystem.Attributes, in *gofuse.LkIn) (*rangeConflict, error) {
+	lock := parseRangeLock(in)
+	if origin.isSamba || lock.Kind == rangelock.Unlocked {
+		return a.ranges.setLock(file, lock, nil)
+	}
+	if err := a.breaker.EndWriteCaching(origin.node, origin.caller.IsInterrupted); err != nil {
+		return nil, err
+	}
+	if !file.HasMutexName() {
+		return a.ranges.setLock(file, lock, nil)
+	}
+	if conflict := a.ranges.findConflict(file, lock); conflict != nil {
+		return conflict, nil
+	}
+	officeLock := &fileLock{}
+	if err := a.takeOfficeLock(origin, a.files.get(in.Fh), officeLock, in.Lk.Typ, true); err != nil {
+		return nil, err
+	}
+	return a.ranges.setLock(file, lock, func() { a.releaseOfficeLock(officeLock) })
+}
+
+// waitForRange blocks until another attempt may succeed. conflict is nil if another office has refused the last one.
+func (a *adapter) waitForRange(cancel <-chan struct{}, origin request, conflict *rangeConflict) gofuse.Status {
+	var changed <-chan struct{}
+	var retry <-chan time.Time
+	switch {
+	case conflict == nil:
+		retry = time.After(leasePollInterval)
+	case !isDescriptionRequest(origin.threadID) && !a.ranges.addWait(conflict):
+		return gofuse.Status(unix.EDEADLK)
+	default:
+		defer a.ranges.removeWait(conflict)
+		changed = conflict.changed
+	}
+	select {
+	case <-changed:
+	case <-retry:
+	case <-a.connection.Ended():
+		return gofuse.EINTR
+	case <-cancel:
+		return gofuse.EINTR
+	}
+	return gofuse.OK
+}
+
+// waitForRelease reports whether the locks have changed. It waits only just after a close of the conflicting lock's descriptor:
+// the lock of an open file description ends with its release, which the kernel sends after close(2) has returned.
+func waitForRelease(conflict *rangeConflict, startTime time.Time) bool {
+	timeout := min(time.Until(conflict.held.ReleaseDeadline), descriptionReleaseTimeout-time.Since(startTime))
+	if timeout <= 0 {
+		return false
+	}
+	select {
+	case <-conflict.changed:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}
+
+// unlockFormerDescription removes the locks of a closed description whose owner ID the kernel has reused for that of request.
+func (a *adapter) unlockFormerDescription(origin request, file filesystem.Attributes, request rangelock.Lock) {
+	isFormer := func(held rangelock.Lock) bool {
+		return held.Owner == request.Owner && held.Handle != request.Handle && !held.ReleaseDeadline.IsZero()
+	}
+	isFound := false
+	a.ranges.accessFile(file, func(locked *rangeLockedFile) bool {
+		isFound = slices.ContainsFunc(locked.ListLocks(), isFormer)
+		return false
+	})
+	if isFound && isDescriptionRequest(origin.threadID) {
+		a.ranges.accessFile(file, func(locked *rangeLockedFile) bool { return locked.RemoveLocks(isFormer) })
+	}
+}
+
+// accessRanges is rangeTable.accessFile, unless no file has a lock.
+func (a *adapter) accessRanges(node filesystem.NodeID, access func(*rangeLockedFile) (hasChanged bool)) {
+	if !a.ranges.isEmpty() {
+		file, _ := a.fileSystem.GetAttributes(node) // the node alone leads to its own locks
+		file.Node = node
+		a.ranges.accessFile(file, access)
+	}
+}
+
+// unlockRangesAtClose follows each close of a descriptor, which ends the locks of its process on that file.
+func (a *adapter) unlockRangesAtClose(in *gofuse.FlushIn) {
+	a.accessRanges(filesystem.NodeID(in.NodeId), func(file *rangeLockedFile) bool {
+		hasChanged := file.RemoveLocks(func(held rangelock.Lock) bool { return held.Owner == in.LockOwner })
+		if index := slices.IndexFunc(file.ListLocks(), func(held rangelock.Lock) bool { return held.Handle == in.Fh }); index >= 0 {
+			timeout := releaseTimeout
+			if procinfo.IsThreadOf(in.Pid, file.ListLocks()[index].ProcessID) {
+				timeout = descriptionReleaseTimeout
+			}
+			file.SetReleaseDeadline(in.Fh, time.Now().Add(timeout))
+		}
+		return hasChanged
+	})
+}
+
+func (a *adapter) unlockRangesAtRelease(in *gofuse.ReleaseIn) {
+	a.accessRanges(filesystem.NodeID(in.NodeId), func(file *rangeLockedFile) bool {
+		return file.RemoveLocks(func(held rangelock.Lock) bool { return held.Handle == in.Fh })
+	})
+}
+
+func (a *adapter) hasRangeLock(file filesystem.Attributes) bool {
+	return a.ranges.findConflict(file, rangelock.Lock{Range: rangelock.Range{Kind: rangelock.Exclusive, End: math.MaxInt64}}) != nil
+}
