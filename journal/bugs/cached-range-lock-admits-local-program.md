@@ -6,11 +6,11 @@
 
 **Cause.** While its lease allows write caching, the client sends no locks. Samba withholds that right only beside its own clients.
 
-**Fix.** A local write-open takes that right away and waits for the acknowledgement, which follows the client's locks. A lock on a read-only descriptor is still not covered: that fix needed the mount to keep the locks, which was [removed](shared-lock-admits-other-office.md).
+**Fix.** A local write-open takes that right away and waits for the acknowledgement, which follows the client's locks. So does a local lock, [which the mount now gets](remote-change-cancels-range-lock.md), and a later SMB open of a locked file loses the right too.
 
 A lock that the client's program takes within 25 ms of its open is still granted, without any request. The same interval lets it change a cached page of a file that a local program is writing.
 The mount cannot influence what Samba grants with the reply to an open. Both other ways [were built and failed](linux-client-reads-zeros.md): a break that is sent at once overtakes the reply, and without leases Linux reads wrong bytes.
 
-**Cost.** A local write-open waits for the client.
+**Cost.** A local write-open or lock waits for the client.
 
-**Test.** `cached_range_lock_admits_local_program` and `immediate_cached_lock_ignores_local_lock` are expected failures.
+**Test.** `cached_range_lock_admits_local_program`. `immediate_cached_lock_ignores_local_lock` is an expected failure.

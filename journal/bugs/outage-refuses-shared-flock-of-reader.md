@@ -8,4 +8,7 @@
 
 **Fix.** Open. It is the cost of that fix: a granted lock would not exclude the lease holder's exclusive one.
 
+No fix keeps both. The reader's office sees the same events in this script as in `shared_flock_admits_writer_in_outage`, so it must answer both alike. If it grants the lock, the office with the lease must refuse
+every exclusive `flock` while any office is unreachable, since it cannot learn whether that one has a reader. HDF5 locks before it writes too, so one office's outage would then stop such saves in all offices.
+
 **Test.** `outage_refuses_shared_flock_of_reader` is an expected failure.

@@ -1,4 +1,4 @@
-# Another office's change ends a byte-range lock within its own office (open)
+# Another office's change ends a byte-range lock within its own office
 
 **Found by.** An independent, model-run test of the clients.
 
@@ -6,6 +6,12 @@
 
 **Cause.** The change gives the file a new kernel inode, and the kernel keeps `fcntl` locks by inode.
 
-**Fix.** Open. Keeping the locks in the mount, by file ID, passed the script. It was [removed](shared-lock-admits-other-office.md) for its regressions.
+**Fix.** The mount keeps the locks, by file ID. This is the part of [a removed fix](shared-lock-admits-other-office.md) that sends no message to the hub.
+The locks of a database's `-shm` file stay with their version, because SQLite takes them for proof of shared pages.
 
-**Test.** `remote_change_cancels_range_lock` is expected to fail.
+That fix mistook the locks of open file descriptions for those of processes. The mount now reads the caller's system call where they differ: before it looks for a deadlock, and when an owner ID may have been reused.
+The kernel reports the last close only after it has returned, so a conflict just after a close waits up to 0.5 s for that report.
+
+**Cost.** Each lock call, each close of a read-only descriptor and each of Samba's lock checks before a read or write is a request to the mount. Such a close fails with `ENOTCONN` after a failover. `/proc/locks` does not list the locks.
+
+**Test.** `remote_change_cancels_range_lock`. `byte_range_locks_follow_fcntl` and `TestTableAgreesWithAModelOfSingleBytes` check the rules that the kernel applied.

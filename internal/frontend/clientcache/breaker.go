@@ -40,6 +40,7 @@ type Breaker struct {
 	logger           *slog.Logger
 	errorLog         rate.Sometimes
 	connections      *lru.Cache[filesystem.ClientID, *connection]
+	deletingHandles  *lru.Cache[handleKey, struct{}] // have FILE_DELETE_ON_CLOSE
 	sweepDue         chan struct{}
 	hasRenamedLeases atomic.Bool
 
@@ -73,6 +74,7 @@ func NewBreaker(server Server, control filesystem.CacheControl, logger *slog.Log
 		filesByInode: fileIndex[uint64]{}, filesByNode: fileIndex[filesystem.NodeID]{}, filesByPath: fileIndex[processPath]{},
 	}
 	breaker.sizeReports, _ = simplelru.NewLRU[clientInode, sizeReports](maxSizeReports, nil) // likewise
+	breaker.deletingHandles, _ = lru.New[handleKey, struct{}](maxDeletingHandles)            // likewise
 	control.SetClientCaches(breaker)
 	return breaker
 }

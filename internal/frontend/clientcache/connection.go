@@ -13,13 +13,14 @@ import (
 
 // connection is the smbd process of one client.
 type connection struct {
-	processID         uint64 // as in Grant; with 0, its grants match no handle and are broken
-	hasRecordedHandle atomic.Bool
-	isCaching         atomic.Bool // one of its handles has had a lease or an oplock
-	retainsCaches     atomic.Bool // one of its grants has had a RetainedCache
-	hasOtherKey       atomic.Bool // one of its leases has had none
-	startTime         time.Time
-	lastRequest       atomic.Int64 // nanoseconds after startTime
+	processID           uint64 // as in Grant; with 0, its grants match no handle and are broken
+	hasRecordedHandle   atomic.Bool
+	isCaching           atomic.Bool   // one of its handles has had a lease or an oplock
+	retainsCaches       atomic.Bool   // one of its grants has had a RetainedCache
+	hasOtherKey         atomic.Bool   // one of its leases has had none
+	lastDirectoryOpenID atomic.Uint64 // see takeNewHandle
+	startTime           time.Time
+	lastRequest         atomic.Int64 // nanoseconds after startTime
 }
 
 func (c *connection) recordRequest() { c.lastRequest.Store(int64(time.Since(c.startTime))) }
@@ -65,9 +66,9 @@ func (b *Breaker) IsDeletionPending(inode uint64) bool {
 
 // IsDeletionAccepted is IsDeletionPending without the handles that only have the right to delete.
 func (b *Breaker) IsDeletionAccepted(inode uint64) bool {
-	_, isPending, err := b.server.ListDeletingProcesses(inode)
+	processIDs, isPending, err := b.server.ListDeletingProcesses(inode)
 	b.logError(err)
-	return isPending
+	return isPending || b.hasDeleteOnClose(inode, processIDs)
 }
 
 // MayRequestDeletion reports whether the process of client has a handle with the right to delete inode, whose deletion is not accepted yet.

@@ -154,7 +154,19 @@ func (g accessGuard) prepareSambaDirectoryRemoval(cancel <-chan struct{}, header
 	if handleCount, _ := g.breaker.CountHandles(origin.caller.Client, origin.threadID, inodeNumber); procinfo.CountInodeDescriptors(origin.threadID, inodeNumber) != handleCount {
 		return gofuse.OK
 	}
+	g.breaker.RecordDirectoryListing(origin.caller.Client, origin.threadID, inodeNumber)
 	return g.reserveForDeletion(origin, directory)
+}
+
+// trackDirectoryReply precedes Samba's read of DOS attributes. Its other threads make those of a listing.
+func (a *adapter) trackDirectoryReply(origin request) {
+	directory, err := a.fileSystem.GetAttributes(origin.node)
+	if err != nil || !namespace.IsDirectory(directory.Inode) {
+		return
+	}
+	if client := a.clients.identifyThread(origin.threadID); a.clients.getProcessID(origin.threadID) == origin.threadID {
+		a.breaker.RecordDirectoryReply(client, origin.threadID, filesystem.ComputeInodeNumber(directory.Inode.GetFileId(), directory.Generation))
+	}
 }
 
 // reserveForDeletion fails only if another office or an outage would make the deletion fail.

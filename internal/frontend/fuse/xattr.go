@@ -78,6 +78,7 @@ func (a *adapter) GetXAttr(cancel <-chan struct{}, header *gofuse.InHeader, name
 		a.breaker.ExpectGrant(origin.node)
 		if name == access.DOSXattrName {
 			a.trackSizeReport(origin, a.breaker.RecordSizeReport)
+			a.trackDirectoryReply(origin)
 		}
 	}
 	value, err := a.readXattr(origin, name)
