@@ -103,6 +103,9 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 	} else if cached.NeedsDirectIO() || origin.isSamba && a.isLarge(origin.node) {
 		out.OpenFlags |= gofuse.FOPEN_DIRECT_IO
 	}
+	if origin.isSamba && !flags.Write && !cached.NeedsFlush() { // Samba unlocks its ranges before a close
+		out.OpenFlags |= gofuse.FOPEN_NOFLUSH
+	}
 	return gofuse.OK
 }
 
