@@ -15,7 +15,6 @@ For files the mere right to delete is enough, but a directory can be open with a
 **Cost.** One round trip before the deletion, after which the removal needs none.
 `AcquireRequest` has `recalls_directory`.
 
-**Not covered.** As on any Samba server, a program on the same filer can still create a file. So can anybody while a handle only has `FILE_DELETE_ON_CLOSE`, which requests the deletion only at the close;
-other offices wait for the first second of that. An outage can begin before the close.
+**Not covered.** As on any Samba server, a program on the same filer can still create a file. So can the office's SMB clients while a handle only has [`FILE_DELETE_ON_CLOSE`](delete-on-close-option-leaves-directory.md). An outage can begin before the close.
 
 **Test.** `smb_directory_deletion_fails_silently`, also run with Samba 4.22.
