@@ -101,6 +101,9 @@ func TestOpenFixtures(t *testing.T) {
 				for _, dataPath := range dataPaths {
 					require.NoError(t, os.RemoveAll(filepath.Join(c.Directory, dataPath)))
 				}
+				for _, filer := range []string{"office0-a", "office0-b"} { // it may have learned the ID of the temporary deployment
+					require.NoError(t, os.RemoveAll(filepath.Join(c.Directory, "nodes", filer, "credentials", "deployment-id")))
+				}
 				runTar(t, "-xzf", path, "--no-same-owner", "--exclude=nodes/"+lost, "-C", c.Directory)
 				c.Up()
 				c.WaitCommitted()
