@@ -1,11 +1,16 @@
-# A save is split if a colleague has replaced one open member (open)
+# A save was split if a colleague had replaced one open member
 
 **Found by.** An independent, model-run test of [the fix for a replaced set](replaced-set-is-saved-in-single-copies.md).
 
 **How it showed.** Bob replaced the `.dbf` of a shapefile that Alice had open. Her `.shp` and `.shx` went beside it, and her copy had her `.dbf` with the former `.shp` and `.shx`.
 
-**Cause, from reading.** `joinOrphans` covers only the replaced member.
+**Cause.** Only the replaced member lost its name.
 
-**Fix.** Open. One attempt orphaned the other open members with the replaced one. The script passed. But if Alice reopened the `.dbf` before her save, that went to the original, and her `.shp` and `.shx` to a copy. A fix must decide at the save.
+**Fix.** The filer groups a client's write handles by file set, and decides at the save. If one of them is outdated, and the client has not reopened that name for writing,
+the first write through any of them moves them all to the copy. A write fails with `ESTALE` if its file cannot move: another client has it open for writing, or it is a later version than the client had loaded.
+Creating, emptying, renaming or deleting another member by name is refused.
+An earlier attempt moved the handles at the replacement, which split the save of a program that had reopened the `.dbf`.
 
-**Test.** `partly_replaced_set_splits_save` is an expected failure.
+**Cost.** Those refusals last until the program closes or reopens the replaced member.
+
+**Test.** `partly_replaced_set_splits_save`, and `loadedset_test.go` in `internal/edge/vfs`.

@@ -74,10 +74,15 @@ func (fs *FileSystem) listSessionsOfSameEdit(edited *editSession) []*editSession
 func (fs *FileSystem) orphanWriters(ended *editSession) {
 	for _, writer := range slices.Clone(ended.writers) {
 		if writer.node.link == linkCurrent {
-			fs.settleFlushed(writer.node)
-			fs.orphanNode(writer.node)
-			fs.endGeneration(writer.node.inode.GetFileId())
+			fs.orphanCurrentFile(writer.node)
 		}
 		fs.detachHandle(writer)
 	}
+}
+
+// orphanCurrentFile orphans a node whose name keeps its last acknowledged version.
+func (fs *FileSystem) orphanCurrentFile(file *node) {
+	fs.settleFlushed(file)
+	fs.orphanNode(file)
+	fs.endGeneration(file.inode.GetFileId())
 }

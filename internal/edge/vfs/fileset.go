@@ -145,6 +145,7 @@ func isCollisionHarmless(record *oplog.Record, head *api.Entry) bool {
 // noteMemberChange precedes each change of the catalog, so that a set keeps the version that its edits are based on.
 func (fs *FileSystem) noteMemberChange(change catalog.Change) {
 	fs.branchTreesAfterLapse()
+	fs.noteRemoteMember(change)
 	head, key := change.Entry, namespace.DecodeKey(change.Entry.GetKey())
 	id := namespace.NewSetID(key, fs.findDocumentDirectory(key.DirectoryID) != nil)
 	if fs.fileSets.GetBranch(id).GetTreeID() != "" {

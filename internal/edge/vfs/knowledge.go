@@ -41,6 +41,7 @@ type knowledgeTable struct {
 	serviceClock             *api.ServiceClock
 	serviceHourStart         time.Duration
 	clientHandles            map[clientPath][]*handle
+	loadedSets               map[documentID][]*loadedSet
 	lastTemporaries          *simplelru.LRU[clientDirectory, namespace.Key]
 	renameSources            *simplelru.LRU[userFile, renameSource]
 	deletedPaths             deletedPathSweep
@@ -60,7 +61,7 @@ type clientPath struct {
 
 func (fs *FileSystem) initKnowledge() {
 	fs.knowledge = knowledgeTable{
-		stampTerm: fs.scheduler.Uint64(), clientHandles: map[clientPath][]*handle{}, serviceHourStart: fs.now(),
+		stampTerm: fs.scheduler.Uint64(), clientHandles: map[clientPath][]*handle{}, loadedSets: map[documentID][]*loadedSet{}, serviceHourStart: fs.now(),
 		serviceClock: cmp.Or(replica.Load[api.ServiceClock](fs.primaryTerm, serviceClockKey), &api.ServiceClock{}),
 	}
 	fs.knowledge.lastTemporaries, _ = simplelru.NewLRU[clientDirectory, namespace.Key](maxLastTemporaries, nil) // fails only for a size below 1

@@ -149,6 +149,7 @@ func (fs *FileSystem) displaceName(op *operation, name *lockedName, session *edi
 		if slices.ContainsFunc(displaced.writers, expectsName) {
 			fs.orphanNode(displaced)
 			fs.joinOrphans(displaced)
+			fs.noteLostName(op, displaced)
 		} else {
 			fs.unlinkNode(displaced, linkRemoved)
 		}

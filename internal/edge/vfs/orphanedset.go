@@ -24,6 +24,7 @@ type orphanedSet struct {
 	feedPositions      []uint64
 	wallTime           int64
 	membersByDirectory map[string][]*api.FileSetMember
+	isSaved            map[namespace.Key]bool // the copy has a save of the member
 }
 
 // documentID identifies a set with a stem, or all the sets of a document directory.
@@ -51,14 +52,22 @@ func (fs *FileSystem) joinOrphans(orphans ...*node) {
 	}
 	set := fs.findOrphanedSet(orphans[0])
 	if set == nil {
-		set = &orphanedSet{fs.generateID(), fs.findDocumentID(orphans[0].key), fs.listFeedPositions(), fs.readWallTime(), map[string][]*api.FileSetMember{}}
+		set = fs.newOrphanedSet(fs.findDocumentID(orphans[0].key))
 	}
 	for _, orphan := range orphans {
-		if orphan.orphanedSet = set; set.membersByDirectory[orphan.key.DirectoryID] == nil {
-			set.membersByDirectory[orphan.key.DirectoryID] = fs.listLoadedMembers(orphan, set.document.root.Name != "")
-		}
-		set.noteVersion(orphan.key, fs.getView(orphan.key).versionID, fs.getView(orphan.key).inode)
+		fs.addOrphan(set, orphan)
 	}
+}
+
+func (fs *FileSystem) newOrphanedSet(document documentID) *orphanedSet {
+	return &orphanedSet{fs.generateID(), document, fs.listFeedPositions(), fs.readWallTime(), map[string][]*api.FileSetMember{}, map[namespace.Key]bool{}}
+}
+
+func (fs *FileSystem) addOrphan(set *orphanedSet, orphan *node) {
+	if orphan.orphanedSet = set; set.membersByDirectory[orphan.key.DirectoryID] == nil {
+		set.membersByDirectory[orphan.key.DirectoryID] = fs.listLoadedMembers(orphan, set.document.root.Name != "")
+	}
+	set.noteVersion(orphan.key, fs.getView(orphan.key).versionID, fs.getView(orphan.key).inode)
 }
 
 // findOrphanedSet returns the set of another member that a writer of orphan has open, or nil.
@@ -107,6 +116,7 @@ func (s *orphanedSet) markRecord(record *oplog.Record) {
 		mutation.FeedPositions, mutation.OrphanTime = s.feedPositions, s.wallTime
 	}
 	s.noteVersion(key, mutation.GetVersionId(), mutation.GetInode())
+	s.isSaved[key] = true
 }
 
 // describeOrphanedSet returns nil unless markRecord has been called for record.
@@ -140,5 +150,5 @@ func (fs *FileSystem) checkEndedSets(op *operation, key namespace.Key) error {
 	if index := slices.IndexFunc(fs.endedWriters, isInSet); index >= 0 && fs.isDependentMember(key) {
 		return &filesystem.BusyError{Refusal: &api.Refusal{User: fs.endedWriters[index].user}}
 	}
-	return nil
+	return fs.checkOutdatedSet(op, key)
 }

@@ -35,6 +35,7 @@ type trackedHandle struct {
 	claim       *inodeClaim // set with cachedReads
 	// formerName stands for the name that another client has renamed the file from. It is in no table.
 	formerName *node
+	loadedHandle
 }
 
 // getContentID also identifies a symlink or an imported file.
@@ -135,6 +136,7 @@ func (fs *FileSystem) trackHandle(op *operation, opened *handle) {
 		return
 	}
 	fs.knowledge.clientHandles[opened.path] = append(fs.knowledge.clientHandles[opened.path], opened)
+	fs.trackMember(opened)
 	if opened.isWriter() && fs.config.Patterns.IsTemporary(file.key.Name) {
 		fs.knowledge.lastTemporaries.Add(clientDirectory{op.UID, op.Client, file.key.DirectoryID}, file.key)
 	}
@@ -165,6 +167,7 @@ func (fs *FileSystem) untrackHandle(closed *handle) {
 		})
 	}
 	fs.releaseClaim(closed.claim)
+	fs.untrackMember(closed)
 	handles := fs.knowledge.clientHandles
 	if handles[closed.path] = slices.DeleteFunc(handles[closed.path], func(open *handle) bool { return open == closed }); len(handles[closed.path]) == 0 {
 		delete(handles, closed.path)
@@ -478,6 +481,7 @@ func (fs *FileSystem) judgeRename(op *operation, source, destination *lockedName
 			*writer.access = provenance.Access{}
 		}
 	}
+	fs.noteLostName(op, moved)
 	fs.keepFormerLabel(moved, source, destination)
 	fs.noteRunSave(newRunKey(op.UID, op.Client, op.IsRemote), destination.key)
 	// An editor follows the rename of its document, but saves to no backup.

@@ -72,6 +72,7 @@ func (fs *FileSystem) selectSessionID(session *editSession, save *api.Mutation, 
 // appendRecords adds the records of one operation to the log.
 func (fs *FileSystem) appendRecords(records []*oplog.Record, endsGroup bool, otherWrites ...replica.Record) (position uint64) {
 	fs.noteLocalLinks(records)
+	fs.noteMemberRecords(records)
 	fs.markSetMembers(records...)
 	fs.markPermissionChanges(records)
 	fs.markPathLimits(records)

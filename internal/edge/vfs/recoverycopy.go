@@ -29,10 +29,10 @@ func (fs *FileSystem) appendRecoveryRecord(saved *node, inode *api.Inode, record
 	}
 	// Only a client's own later save supersedes its copy.
 	sessionID := identifier.Derive(saved.orphanSessionID, fmt.Sprint(saved.editor.GetUid(), saved.editorClient))
-	key := saved.key
+	key, set := saved.key, saved.orphanedSet
 	for _, writer := range saved.writers { // the copy is named after the document that its client has opened
 		if former := writer.formerName; former != nil && writer.uid == saved.editor.GetUid() && writer.client == saved.editorClient {
-			key, inode = former.key, proto.CloneOf(inode)
+			key, set, inode = former.key, former.orphanedSet, proto.CloneOf(inode)
 			inode.Name = former.inode.GetName()
 			fs.noteMissedName(writer, key)
 		}
@@ -41,8 +41,8 @@ func (fs *FileSystem) appendRecoveryRecord(saved *node, inode *api.Inode, record
 		Key: key.Encode(), VersionId: fs.generateID(), Inode: inode, EditSessionId: sessionID,
 		User: saved.editor, SaveTime: fs.readWallTime(), Mode: api.Mutation_RECOVERY, IsSave: true, Companion: fs.isCompanion(key),
 	}
-	if isInSetCopy && key == saved.key {
-		saved.orphanedSet.markRecord(record)
+	if set != nil && !record.IsUnacknowledged {
+		set.markRecord(record)
 	}
 	return fs.appendRecords([]*oplog.Record{record}, true, otherWrites...)
 }

@@ -104,7 +104,10 @@ func (fs *FileSystem) checkChange(writer *handle, offset int64) error {
 	if err := fs.checkGuardedChange(writer, offset); err != nil {
 		return err
 	}
-	return fs.checkDeltaBase(writer)
+	if err := fs.checkDeltaBase(writer); err != nil {
+		return err
+	}
+	return fs.routeMemberChange(writer)
 }
 
 // beginChange precedes a write at offset, or a truncation with an offset of -1, and returns the position of its marker. It publishes what
@@ -128,6 +131,8 @@ func (fs *FileSystem) resizeFile(writer *handle, size uint64) error {
 		if err := fs.checkChange(writer, 0); err != nil {
 			return err
 		}
+	} else if err := fs.routeMemberChange(writer); err != nil {
+		return err
 	}
 	fs.truncateFile(writer, size)
 	err := fs.waitForMarker(writer, fs.storeWriteMarker(writer))
