@@ -76,9 +76,13 @@ func (fs *FileSystem) noteSaveOutcome(save *api.Mutation, later []*api.Mutation,
 	})
 }
 
-// noteMissedName follows a save of writer that was meant for key, which its file has left. The client then has another version than key.
+// noteMissedName follows a save of writer that was meant for key, which its file has left. The client then has another version than key,
+// whatever it reads there.
 func (fs *FileSystem) noteMissedName(writer *handle, key namespace.Key) {
 	if directory := fs.directoryNodes[key.DirectoryID]; directory != nil {
-		fs.updateKnowledge(writer.uid, directory, key.Name, func(record provenance.Record) { record.NoteAbsence(uint64(writer.client)) })
+		fs.updateKnowledge(writer.uid, directory, key.Name, func(record provenance.Record) {
+			record.NoteAbsence(uint64(writer.client))
+			record.NoteBranch(uint64(writer.client), writer.isRemote, getContentID(writer.node.inode))
+		})
 	}
 }

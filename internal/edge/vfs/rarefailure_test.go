@@ -208,3 +208,63 @@ func TestFirstReadOfAnUnfinishedSaveCountsAsALoad(t *testing.T) {
 		f.requireSets(map[string]string{"sheet": "aa2", "sheet~1": "dd1"})
 	})
 }
+
+func TestReadAfterASaveToAReplacedFileIsNoProof(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		alice, colleague := f.leeds.as(1), f.leeds.as(3).startClient(3)
+		alice.write("plan.dwg", "old")
+		handle := colleague.openPlan(filesystem.OpenFlags{Write: true})
+		alice.write("new.tmp", "theirs")
+		alice.rename("new.tmp", "plan.dwg")
+		colleague.saveAndClose("first!", handle)
+		colleague.revise("plan.dwg", "SECOND")
+		f.world.Sleep(20 * time.Second)
+		f.waitUntilConverged()
+		require.ElementsMatch(t, []string{"SECOND", "first!", "theirs"}, f.perth.as(2).readRootFiles())
+	})
+}
+
+func TestLogOfASessionThatWasAbandonedDuringARestoreIsSalvaged(t *testing.T) {
+	t.Parallel()
+	runArchivedCluster(t, func(f archivedCluster) {
+		alice := f.leeds.as(1)
+		handle, _ := alice.edit("plan")
+		f.perth.as(2).write("other", "text")
+		f.world.Sleep(6 * time.Second)
+		f.hub.Close()
+		f.leeds.isCut, f.perth.isCut = true, true
+		f.world.Sleep(2 * regrantWait)
+		alice.saveAndClose("v2", handle)
+		f.startEmptyHub()
+		f.leeds.isCut = false // the hub replaces its fences only after the wait for perth
+		f.world.Sleep(restoreDuration)
+		salvage := f.abandonSession()
+		f.perth.isCut = false
+		f.world.Sleep(2 * regrantWait)
+		salvage()
+		f.requireSets(map[string]string{"plan": "v1", "plan~1": "v2", "other": "text"})
+	})
+}
+
+func TestWaitForTheLeaseOfATemporaryNameKeepsTheEditSession(t *testing.T) {
+	t.Parallel()
+	runClusterWithTerm(t, 2*time.Second, func(f *testCluster) {
+		alice := f.leeds.as(1)
+		alice.write("plan.ods", "old")
+		f.world.Sleep(20 * time.Second)
+		alice.listFiles("", filesystem.RootNode)
+		handle, _ := alice.edit("plan.ods")
+		f.leeds.isCut = true
+		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			if request.GetAcquire() != nil {
+				return 4 * time.Second
+			}
+			return 0
+		}
+		alice.close(handle)
+		alice.createExclusively("luabcdef.tmp")
+		_, text := alice.edit("plan.ods")
+		require.Equal(t, "old", text)
+	})
+}

@@ -119,6 +119,9 @@ func (fs *FileSystem) recordChanges(saved *node, draft *api.Draft, hasNewContent
 	case saved.link == linkRemoved:
 		return fs.primaryTerm.Apply(otherWrites...)
 	case saved.link != linkCurrent || session == nil:
+		for _, writer := range writers {
+			fs.noteMissedName(writer, saved.key)
+		}
 		return fs.appendRecoveryCopy(saved, inode, draft, otherWrites...)
 	}
 	record := fs.newRecord(session, saved.editor, inode, draft)

@@ -39,10 +39,14 @@ func (c *change) confirmFences(session *api.SessionRecord, mayHaveExpired bool) 
 func (c *change) checkFencesConfirmed() *api.HubError {
 	request := c.command.GetCommit().GetRequest()
 	usesFences := c.command.GetPrepare() != nil || request != nil && !request.Resent && request.Outcome == nil && !request.Salvaged
-	if usesFences && c.GetSession(c.holder).GetHasUnconfirmedFences() {
-		return NewError(api.HubError_UNAVAILABLE, "the hub has been restored, and office %q has yet to get new fences for its leases", c.holder.Office)
+	if !usesFences || !c.GetSession(c.holder).GetHasUnconfirmedFences() {
+		return nil
 	}
-	return nil
+	// Nobody reopens an abandoned lease session, so its replay is refused as contested, and its saves are salvaged.
+	if part := c.command.GetPrepare(); part.GetCommit().GetSalvaged() || part.GetRemoveDirectory().GetSalvaged() {
+		return NewError(api.HubError_BUSY, "lease session %q was abandoned before the restored hub had confirmed its fences", c.holder.SessionID)
+	}
+	return NewError(api.HubError_UNAVAILABLE, "the hub has been restored, and office %q has yet to get new fences for its leases", c.holder.Office)
 }
 
 // followsReplacedFence reports whether m was saved under a valid lease, and shares its group with a mutation whose fence has not outlasted a restore.
