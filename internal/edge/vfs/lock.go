@@ -41,6 +41,8 @@ type lockedName struct {
 	wasBranch  bool // the name had a branch when the operation was admitted
 	// followsSaveStep stays set while the operation waits, since the client can take no other step meanwhile.
 	followsSaveStep bool
+	// isTermUnconfirmed says that the standby has not vouched for the lease, so this machine's clock may have been frozen.
+	isTermUnconfirmed bool
 }
 
 func newName(directory *node, spelling string, purpose intent) *lockedName {
@@ -395,7 +397,8 @@ func (fs *FileSystem) isProvisional(key namespace.Key) bool {
 func (fs *FileSystem) lockWhileCutOff(op *operation, name *lockedName) error {
 	session := fs.getSession(name.key)
 	mayContinue := session != nil && session.HasMember(op.UID) && !slices.Contains(session.unconfirmedUIDs, op.UID)
-	if mayContinue && name.intent == intentOpen && session.Content == editsession.Intact && fs.mayHaveExpired(fs.getShard(name.key.DirectoryID)) {
+	if mayContinue && name.intent == intentOpen && session.Content == editsession.Intact &&
+		(fs.mayHaveExpired(fs.getShard(name.key.DirectoryID)) || name.isTermUnconfirmed && !session.IsOpenBy(op.UID)) {
 		mayContinue = name.followsSaveStep || fs.followsSaveStep(op, session) || session.hasWriterOf(op.Client) // another office may have committed
 	}
 	switch {
@@ -434,6 +437,7 @@ func (fs *FileSystem) confirmLease(op *operation, name *lockedName, isGranted bo
 		shard := fs.getShard(name.key.DirectoryID)
 		standby, term := shard.term.StandbyStart, shard.term.Duration
 		if err := fs.confirmAtStandby(op, name, standby, term); err != nil {
+			name.isTermUnconfirmed = true
 			// A standby that has merely restarted cannot vouch for the term either.
 			if standby == shard.term.StandbyStart && fs.hasStandbyPassedTerm(shard) {
 				fs.endTerm(shard)

@@ -104,6 +104,9 @@ func (fs *FileSystem) acquirePredictableName(op *operation, name *lockedName, fl
 	if !flags.Exclusive || !isPredictable || !fs.isTemporaryName(op.UID, name.key) || fs.coverName(name.key) != nil {
 		return nil
 	}
+	fs.beginCalls(op, slices.DeleteFunc(fs.sessions.List(editsession.EditedBy(name.key.DirectoryID, op.UID)), func(edited *editSession) bool {
+		return edited.IsOpenBy(op.UID) || edited.editor != op.Client // the new file may replace a document that its client has closed
+	}))
 	fs.sustainTargets(op, name.key)
 	return fs.acquireUnlessCutOff(op, name.key)
 }

@@ -10,6 +10,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/savehint"
 )
 
@@ -250,11 +251,12 @@ func TestLogOfASessionThatWasAbandonedDuringARestoreIsSalvaged(t *testing.T) {
 func TestWaitForTheLeaseOfATemporaryNameKeepsTheEditSession(t *testing.T) {
 	t.Parallel()
 	runClusterWithTerm(t, 2*time.Second, func(f *testCluster) {
-		alice := f.leeds.as(1)
+		alice := f.leeds.as(1).startClient(1)
 		alice.write("plan.ods", "old")
 		f.world.Sleep(20 * time.Second)
 		alice.listFiles("", filesystem.RootNode)
 		handle, _ := alice.edit("plan.ods")
+		alice.write(".~lock.plan.ods#", "owner")
 		f.leeds.isCut = true
 		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
 			if request.GetAcquire() != nil {
@@ -263,8 +265,77 @@ func TestWaitForTheLeaseOfATemporaryNameKeepsTheEditSession(t *testing.T) {
 			return 0
 		}
 		alice.close(handle)
+		alice.unlink(".~lock.plan.ods#")
+		caller := alice.caller
+		caller.IsDryRun = true // it waits without the directory's lock, which would stop the idle time
+		_, _, err := alice.fs.Create(caller, filesystem.RootNode, "luabcdef.tmp", 0o666, exclusively)
+		require.ErrorIs(t, err, filesystem.ErrReady)
 		alice.createExclusively("luabcdef.tmp")
 		_, text := alice.edit("plan.ods")
 		require.Equal(t, "old", text)
+	})
+}
+
+func TestFrozenClockAloneAdmitsNoNewEditOfAClosedDocument(t *testing.T) {
+	t.Parallel()
+	runWithFiles(t, []string{"plan.dwg"}, func(f *testCluster, alice, bob user) {
+		handle, _ := alice.startClient(1).edit("plan.dwg")
+		f.leeds.isCut, f.leeds.hasStandbyRebooted = true, true
+		f.world.Sleep(10 * time.Second)
+		alice.close(handle)
+		f.leeds.machine.SetClockRate(0)
+		f.world.Sleep(regrantWait)
+		bob.write("plan.dwg", "new")
+		f.leeds.machine.SetClockRate(1)
+		_, err := alice.startClient(2).tryOpen("plan.dwg", filesystem.OpenFlags{Write: true})
+		require.ErrorIs(t, err, filesystem.ErrCutOff)
+	})
+}
+
+// slowReadStore calls beforeRead at the start of each read.
+type slowReadStore struct {
+	content.Store
+	beforeRead func()
+}
+
+type slowReadFile struct {
+	content.File
+	beforeRead func()
+}
+
+func (s slowReadStore) Open(draft *api.Draft) content.File {
+	return slowReadFile{s.Store.Open(draft), s.beforeRead}
+}
+
+func (f slowReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.beforeRead()
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestReadThatASaveInPlaceOvertakesCountsAsALoad(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		var readDelay time.Duration
+		f.leeds.content = slowReadStore{f.blobs, func() { f.world.Sleep(readDelay) }}
+		f.leeds.restart()
+		f.waitUntilConverged()
+		saver, reader := f.leeds.as(1).startClient(1), f.leeds.as(1).startClient(2)
+		saver.write("plan.dwg", "v1")
+		f.waitUntilConverged()
+		f.perth.as(2).revise("plan.dwg", "v2")
+		f.waitUntilConverged()
+		handle := reader.openPlan(filesystem.OpenFlags{})
+		f.leeds.process.Go(func() {
+			f.world.Sleep(time.Second)
+			readDelay = 0
+			saver.revise("plan.dwg", "v3")
+		})
+		readDelay = 5 * time.Second
+		require.Equal(t, "v3", reader.readHandle(handle))
+		reader.close(handle)
+		saver.revise("plan.dwg", "v4")
+		reader.write("plan.dwg", "outdated")
+		f.world.Sleep(20 * time.Second)
+		require.ElementsMatch(t, []string{"outdated", "v4"}, f.perth.as(2).readRootFiles())
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -119,4 +120,25 @@ func TestReportCountsFailureAsInfinite(t *testing.T) {
 	require.NoError(t, json.Unmarshal(text.Bytes(), &decoded))
 	require.JSONEq(t, `{"name":"latency","count":1000,"p50_seconds":500,"p99_seconds":990,"p99_9_seconds":999,"max_seconds":null}`, string(decoded.Series[0]))
 	require.NoError(t, xml.Unmarshal(svg.Bytes(), new(struct{})))
+}
+
+func TestOnlyAnInterruptedSaveInPlaceExcusesAConflictCopy(t *testing.T) {
+	own, second := "a/plan (conflict, office0, alice, 2027-01-09 1227).dwg", "a/plan (conflict, office0, alice, 2027-01-09 1227, 2).dwg"
+	unrelated := []string{
+		"a/plan (conflict, office1, bob, 2027-01-09 1227).dwg", "b/plan (conflict, office0, alice, 2027-01-09 1227).dwg",
+		"a/plan (conflict, office0, alice, 2027-01-09 1227).dwl",
+	}
+	for _, testCase := range []struct {
+		session  sessionRecord
+		expected []string
+	}{
+		{sessionRecord{IsInterrupted: true, IsSavedInPlace: true}, []string{second}},
+		{sessionRecord{IsInterrupted: true, IsSavedInPlace: true, IsAcknowledged: true}, []string{own, second}},
+		{sessionRecord{IsInterrupted: true}, []string{own, second}},
+		{sessionRecord{IsSavedInPlace: true}, []string{own, second}},
+	} {
+		testCase.session.Office = "office0"
+		documents := []*document{{path: "a/plan.dwg", sessions: sessionLog{&testCase.session}}}
+		require.Equal(t, slices.Concat(unrelated, testCase.expected), omitRecoveryCopies(slices.Concat(unrelated, []string{own, second}), documents))
+	}
 }

@@ -283,8 +283,8 @@ func (s *editSession) save(kind saveKind, regionCount int, random *rand.Rand) (t
 func (s *editSession) saveVersion(version int, kind saveKind) (time.Duration, error) {
 	s.view.saveLock.Lock()
 	defer s.view.saveLock.Unlock()
-	write := s.writeByRename
-	if kind == saveInPlace && s.record.ReadVersion == version-1 {
+	write, isInPlace := s.writeByRename, kind == saveInPlace && s.record.ReadVersion == version-1
+	if isInPlace {
 		write = s.writeInPlace
 	}
 	content, startTime := s.getVersions()[version], time.Now()
@@ -293,6 +293,7 @@ func (s *editSession) saveVersion(version int, kind saveKind) (time.Duration, er
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.record.IsSavedInPlace = isInPlace
 	if s.record.SavedVersion, s.record.IsAcknowledged = version, err == nil; err == nil {
 		s.acknowledgedVersion, s.view.seenVersion = version, version
 	}

@@ -34,6 +34,7 @@ type sessionRecord struct {
 	IsGranted, IsRefused bool
 	ReadVersion          int // unknownVersion unless it was verified
 	SavedVersion         int // 0 without a save
+	IsSavedInPlace       bool
 	IsAcknowledged       bool
 	IsInterrupted        bool
 }

@@ -116,7 +116,7 @@ func (c *cluster) seedOffice(ctx context.Context, o *office, documents []*docume
 }
 
 // checkSaves verifies in reader that the last acknowledged save of each document was committed, and that
-// no directory of a saved document has a conflict copy.
+// no directory of a saved document has a conflict copy, except the recovery copy of a save that a failover has interrupted.
 func (e *environment) checkSaves(ctx context.Context, c *cluster, reader *office, documents []*document) error {
 	var saved []*document
 	directories := map[string]bool{}
@@ -136,14 +136,19 @@ func (e *environment) checkSaves(ctx context.Context, c *cluster, reader *office
 	if reader.isRemote {
 		directories = nil
 	}
+	var copyPaths []string
 	for directory := range directories {
 		entries, err := os.ReadDir(reader.getPath(directory))
 		e.recordError("list "+directory, err)
 		for _, entry := range entries {
 			if strings.Contains(entry.Name(), "(conflict") {
-				e.recordError("list "+directory, &violation{violationConflictCopy, fmt.Errorf("found %q", entry.Name())})
+				copyPaths = append(copyPaths, filepath.Join(directory, entry.Name()))
 			}
 		}
+	}
+	otherCopyPaths, err := gather(e.group, "list the conflict copies", copyPaths)
+	if err != nil {
+		return err
 	}
 	finalVersions, err := e.readFinalVersions(ctx, reader, saved)
 	if err == nil {
@@ -151,6 +156,9 @@ func (e *environment) checkSaves(ctx context.Context, c *cluster, reader *office
 	}
 	if err != nil || !e.group.isFirst() {
 		return err
+	}
+	for _, copyPath := range omitRecoveryCopies(append(copyPaths, slices.Concat(otherCopyPaths...)...), saved) {
+		e.recordError("list "+filepath.Dir(copyPath), &violation{violationConflictCopy, fmt.Errorf("found %q", filepath.Base(copyPath))})
 	}
 	for _, d := range saved {
 		if version, isRead := finalVersions[d.path]; !isRead {
@@ -160,6 +168,25 @@ func (e *environment) checkSaves(ctx context.Context, c *cluster, reader *office
 		}
 	}
 	return nil
+}
+
+// omitRecoveryCopies removes from copyPaths at most one copy for each save in place that a failover has interrupted.
+func omitRecoveryCopies(copyPaths []string, documents []*document) []string {
+	for _, d := range documents {
+		extension := filepath.Ext(d.path)
+		for _, s := range d.sessions {
+			if !s.IsInterrupted || !s.IsSavedInPlace || s.IsAcknowledged {
+				continue
+			}
+			prefix := fmt.Sprintf("%s (conflict, %s, ", strings.TrimSuffix(d.path, extension), s.Office)
+			if index := slices.IndexFunc(copyPaths, func(copyPath string) bool {
+				return strings.HasPrefix(copyPath, prefix) && filepath.Ext(copyPath) == extension
+			}); index >= 0 {
+				copyPaths = slices.Delete(copyPaths, index, index+1)
+			}
+		}
+	}
+	return copyPaths
 }
 
 // readFinalVersions reads documents in reader, and returns their versions by path on the first machine.
