@@ -93,6 +93,8 @@ once, on one machine with 32 cores. It read back 4,224 saved files, with no lost
 The p99 open wait was 905 ms, against an ideal of 378.
 
 It still exited with 1, because office0 had one visible conflict copy. Its time is close to that of the filer's failure, which interrupted one edit session.
-It is not traced, because the run did not keep its logs.
+The run kept no logs, so the copy's cause is inferred. At ca78e8e, one failover interrupted 22 SMB edit sessions, one after each call of the benchmark's two kinds of save.
+Only a save in place that had written and not yet flushed left a copy, 15 to 55 s later. That is the documented [recovery copy](../docs/mount.md#failed-saves), and it had the client's writes.
+The benchmark now accepts one copy for each save in place that its failover has interrupted.
 
 At the same commit, 6,000 simulation seeds from 920000000 passed.
