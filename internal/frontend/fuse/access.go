@@ -161,6 +161,9 @@ func (g accessGuard) GetXAttr(cancel <-chan struct{}, header *gofuse.InHeader, n
 			return 0, status
 		}
 	}
+	if status := g.checkStreamRename(cancel, header, name); !status.Ok() {
+		return 0, status
+	}
 	return g.adapter.GetXAttr(cancel, header, name, destination)
 }
 

@@ -43,6 +43,8 @@ type Samba interface {
 	FindUserSID(uid uint32) ntacl.SID
 	// ListUserSIDs returns the SIDs of the session that the server runs under uid and the groups gids.
 	ListUserSIDs(uid uint32, gids []uint32) []ntacl.SID
+	// ReportsStreamRenameErrors is false if the server may report success for a named stream's rename whose write has failed.
+	ReportsStreamRenameErrors() bool
 	// NotifyChange passes another office's change on to SMB clients.
 	NotifyChange(change filesystem.RemoteChange)
 }

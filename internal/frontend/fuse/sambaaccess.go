@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -12,6 +13,7 @@ import (
 	"leasefs/internal/core/access/ntacl"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/frontend/fuse/procinfo"
+	"leasefs/internal/frontend/fuse/smbd"
 )
 
 // Samba checks a client's rights when it opens a file, and leaves some requests to the file's mode, which admits
@@ -125,4 +127,27 @@ func (g accessGuard) checkSambaStream(header *gofuse.InHeader, name string, valu
 		return gofuse.OK
 	}
 	return gofuse.EACCES
+}
+
+// checkStreamRename precedes each read of an extended attribute. It fails the last read of a stream's rename if the write would be refused.
+func (g accessGuard) checkStreamRename(cancel <-chan struct{}, header *gofuse.InHeader, name string) gofuse.Status {
+	if g.samba == nil || g.samba.ReportsStreamRenameErrors() || !g.samba.OwnsThread(header.Pid) {
+		return gofuse.OK
+	}
+	read := smbd.XattrRead{Node: filesystem.NodeID(header.NodeId), Name: name}
+	if !g.smbd.DetectStreamRename(header.Pid, read, strings.HasPrefix(name, streamPrefix), func() smbd.XattrRead {
+		file, _ := g.fileSystem.GetAttributes(read.Node) // the read reports the error
+		return smbd.XattrRead{Node: file.Parent, Name: ntacl.XattrName}
+	}) {
+		return gofuse.OK
+	}
+	if status := g.checkSambaStream(header, streamPrefix, nil); !status.Ok() {
+		return status
+	}
+	origin := g.parseChangeRequest(cancel, header)
+	origin.caller.Client, origin.caller.IsDryRun = g.clients.identifyThread(origin.threadID), true
+	if err := g.fileSystem.RemoveXattr(origin.caller, origin.node, name); !errors.Is(err, filesystem.ErrReady) {
+		return g.convertNodeError(origin, err)
+	}
+	return gofuse.OK
 }

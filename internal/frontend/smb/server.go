@@ -163,6 +163,9 @@ func (s *Server) supervise(ctx context.Context) {
 	}
 }
 
+// ReportsStreamRenameErrors is true for Samba 4.17. It is false for 4.22, and for the untested versions in between.
+func (s *Server) ReportsStreamRenameErrors() bool { return s.config.minorVersion <= 17 }
+
 // OwnsThread reports whether a thread belongs to smbd or one of its connections.
 func (s *Server) OwnsThread(threadID uint32) bool {
 	current := s.current.Load()

@@ -5,7 +5,7 @@ With --control, Bob tries to delete them instead.
 
 from harness.checks import IS_CONTROL, capture_status
 from harness.cluster import run_scenario
-from harness.smb import ALICE_SID, SMB_FLAGS, read_samba_version
+from harness.smb import ALICE_SID, SMB_FLAGS
 from harness.smb2client import ACCESS_ALL, ACCESS_READ, ACCESS_WRITE_ATTRIBUTES, EVERYONE_SID
 
 ACCESS_MODIFY = 0x1301BF
@@ -35,8 +35,6 @@ def run_renames(cluster):
             capture_status(bob.rename_file, "issued/other", "issued/inbox", True),
         ]
     print("statuses of the stream, the file and the directory:", statuses)
-    if read_samba_version() >= (4, 22) and not IS_CONTROL:  # See refused_stream_rename_reports_success.
-        del statuses[0]
     return None in statuses or capture_status(alice.read_file, "issued/plan.dwg:signature") != b"signed"
 
 

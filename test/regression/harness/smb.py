@@ -4,7 +4,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.checks import capture_status
-from harness.processes import run_process
 from harness.smb2client import SMBError
 
 SMB_FLAGS = ("--smb", "--smb-users", "3", "--rtt", "100ms")
@@ -12,11 +11,6 @@ ALICE_SID = "S-1-5-21-1818583411-1701213043-1-123002"
 BOB_SID = "S-1-5-21-1818583411-1701213043-1-123004"
 CAROL_SID = "S-1-5-21-1818583411-1701213043-1-123006"
 CAROL = "user2"
-
-
-def read_samba_version():
-    """Returns the major and minor version of the smbd in PATH."""
-    return tuple(map(int, run_process(["smbd", "--version"]).stdout.split()[1].split(".")[:2]))
 
 
 def open_concurrently(sessions, path, **options):

@@ -23,6 +23,7 @@ type Observer struct {
 	userIDs          threadValues                      // the last UID other than root
 	longMisses       threadValues                      // 1 if the last lookup missed a long name
 	streamMisses     threadValues                      // the low bits of a node; see RecordXattrRead
+	xattrReads       xattrHistory
 	logoffCode       atomic.Pointer[logoffCode]
 	socketDescriptor atomic.Int32 // where the last search found a client's socket
 }
