@@ -10,6 +10,6 @@ package api
 const FormatVersion = 1
 
 // ControlVersion replaces FormatVersion in a HubRequest. A hub must refuse a newer filer, whose fields it would
-// ignore: version 2 added those that protect a replaced version or a file set, 3 added Mutation.revision, and 4
-// added those of its revision 2.
-const ControlVersion = 4
+// ignore: version 2 added those that protect a replaced version or a file set, 3 added Mutation.revision, 4
+// added those of its revision 2, and 5 added revocations within the term.
+const ControlVersion = 5

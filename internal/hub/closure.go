@@ -7,9 +7,12 @@ import (
 	"leasefs/api"
 )
 
+// closureVersion is the first control version with CloseOffice.
+const closureVersion = 4
+
 // CheckNodesAreUpgraded returns an error if a hub node may be unable to apply the log entry of CloseOffice, which would stop it.
 func (n *Node) CheckNodesAreUpgraded() error {
-	if nodes := n.host.ListNodesBelowVersion(api.ControlVersion); len(nodes) > 0 {
+	if nodes := n.host.ListNodesBelowVersion(closureVersion); len(nodes) > 0 {
 		return fmt.Errorf("these hub nodes run an older version or have not answered: %s; upgrade or start them first", strings.Join(nodes, ", "))
 	}
 	return nil
@@ -25,6 +28,6 @@ func (n *Node) CheckOfficeIsDrained(office string) error {
 // CloseOffice makes the shards forget an office whose filers are revoked. It returns once the archive has that.
 func (n *Node) CloseOffice(office string) error {
 	return n.callGroups(n.config.ShardCount, &api.ForwardRequest{
-		Requester: &api.Requester{Office: office, ControlVersion: api.ControlVersion}, Body: &api.ForwardRequest_CloseOffice{CloseOffice: true},
+		Requester: &api.Requester{Office: office, ControlVersion: closureVersion}, Body: &api.ForwardRequest_CloseOffice{CloseOffice: true},
 	})
 }

@@ -7,6 +7,7 @@
 **Cause.** The kernel cannot drop an entry that is in use. It moves it instead, and gives up unless it gets the lock of all renames between directories at once.
 
 **Fix.** The first lookup under the new parent waits for those renames, and for calls that wait for another office in the former parent.
+It then waits another 0.5 s, in which the kernel gets that reply and unlocks. Without that, the script failed in 3 of 16 runs.
 A second node for the directory would need no lock, but the kernel would then no longer serialize the calls in it.
 
 **Cost.** That lookup takes as long as the rename, even if nobody uses the directory: 4.4 s at the start of a cut, in an independent test. The error remains possible if another rename begins in the instant of its reply, or the former parent stays locked for over 8 s.

@@ -90,6 +90,7 @@ func NewDispatcher(office Office, log *oplog.Log, shardCount uint32) *Dispatcher
 // Dispatch starts the commits that are ready. It returns the time until it is due again, at most maxDelay.
 func (d *Dispatcher) Dispatch(now, maxDelay time.Duration) time.Duration {
 	for _, group := range d.log.TakeChanged() {
+		d.indexDocumentSets(group)            // an outage or a backlog delays its examination
 		if d.Wake(group); group.IsClaimed() { // it may have been dropped, or merged into another
 			d.wakeSuccessors(group)
 		}

@@ -211,6 +211,19 @@ func TestRejectedTreeHasACopyForEachOfTwoUnrelatedSaves(t *testing.T) {
 	})
 }
 
+func TestTreeThatWasSavedInAnOutageCommitsInOneGroup(t *testing.T) {
+	t.Parallel()
+	runWithTree(t, func(f *testCluster, alice, _ user) {
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		alice.applyChanges(fillTree("bbb"))
+		f.world.Sleep(10 * time.Second)
+		sizes := f.recordCommitSizes()
+		f.healAndCommit()
+		require.Equal(t, []int{len(geodatabaseTree)}, *sizes)
+	})
+}
+
 // recordCommitSizes returns the number of names in each later commit of leeds.
 func (f *testCluster) recordCommitSizes() *[]int {
 	var sizes []int

@@ -41,10 +41,15 @@ func (fs *FileSystem) awaitFormerEntry(op *operation, name *lockedName) (former 
 	}
 	fs.countLockedWait(op, 1)
 	defer fs.countLockedWait(op, -1)
-	_ = fs.waitUntil(op, nil, fs.changed, func() bool { // after a signal, the kernel may return ESTALE
+	areLocksFree := func() bool {
 		// Two such lookups can each hold the lock that the other waits for.
 		return fs.renameCount == 0 && (fs.lockedWaitCounts[former.parentID] == 0 || fs.now()-op.start > maxRecallStall)
-	})
+	}
+	// After a signal, the kernel may return ESTALE.
+	if !areLocksFree() && fs.waitUntil(op, nil, fs.changed, areLocksFree) == nil {
+		fs.sleep(cacheTimeout) // the kernel keeps the locks of that call until it has processed the reply
+		_ = fs.waitUntil(op, nil, fs.changed, areLocksFree)
+	}
 	return former
 }
 

@@ -110,7 +110,14 @@ func (c *call) commitLocally(command *api.CommitCommand) (*api.CommitResponse, *
 	if err != nil {
 		return nil, err
 	}
-	if err := c.restoreDirectories(result.Restoring); err != nil {
+	restoring := result.Restoring
+	if result.Commit.GetRejected() && slices.ContainsFunc(command.Request.FileSets, hasTree) {
+		// A concurrent commit may have created a directory of the tree's copy, which copyOutdatedDocuments must find.
+		if err := c.readState(func(view state.View) { restoring = view.ListRestorations() }); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.restoreDirectories(restoring); err != nil {
 		return nil, err
 	}
 	return result.Commit, c.archiveCommit(command.Request)

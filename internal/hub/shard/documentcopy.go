@@ -42,9 +42,12 @@ func (c *call) copyOutdatedDocuments(request *api.CommitRequest) *api.HubError {
 	return nil
 }
 
+// documentCopyVersion is the first control version with DocumentCopyStep. A higher one would stop the nodes of that version.
+const documentCopyVersion = 4
+
 // newCopyRequest names no office, because the committing one must also learn of the new names.
 func newCopyRequest(shard uint32, step *api.DocumentCopyStep) *api.ForwardRequest {
-	return &api.ForwardRequest{Group: shard, Requester: &api.Requester{ControlVersion: api.ControlVersion}, Body: &api.ForwardRequest_CopyDocument{CopyDocument: step}}
+	return &api.ForwardRequest{Group: shard, Requester: &api.Requester{ControlVersion: documentCopyVersion}, Body: &api.ForwardRequest_CopyDocument{CopyDocument: step}}
 }
 
 func (c *call) callCopyStep(shard uint32, step *api.DocumentCopyStep) (*api.ForwardResponse, *api.HubError) {
