@@ -25,4 +25,9 @@ package api
 //   - Deleted names do not count against the size of a file set, and a copy that lacks files is marked.
 //   - The RECOVERY save of a companion is no version of its name.
 //   - A partial save keeps the version that it replaces even if their bytes are equal, and a displaced version is kept.
-const MutationRevision = 2
+//
+// It applies these rules only from revision 3 on:
+//
+//   - A document's directories restrict its copies and backups, which are indexed if they are elsewhere.
+//   - The rename of a copy or a backup is accepted although its office has not seen such a restriction.
+const MutationRevision = 3
