@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/savehint"
 )
 
@@ -47,14 +48,29 @@ func (fs *FileSystem) checkRemoval(removed *editSession, hasClientEnded bool) {
 	isRecreated := fs.getLiveInode(removed.Key) != nil
 	hasNewFile := fs.hasTemporaryReplacement(removed)
 	switch {
+	case removed.removal == removalFinished:
 	case isRecreated || hasNewFile && !hasClientEnded:
 		fs.setRemovalState(removed, removalInSave)
 	case hasClientEnded && !hasNewFile || fs.hints.MeasureIdleTime(&removed.removalTimer, fs.now()) >= savehint.SaveGap:
 		fs.setRemovalState(removed, removalFinished)
-		return
+	}
+	if removed.removal == removalFinished {
+		if isRecreated || removed.Content == editsession.Interrupted || !slices.ContainsFunc(removed.Replacements, fs.isOrdinaryFile) {
+			return
+		}
+		if hasClientEnded { // nobody will rename the backup, or a file of the new directory, to the document
+			removed.Replacements = slices.DeleteFunc(slices.Clone(removed.Replacements), fs.isOrdinaryFile)
+			fs.sessions.Put(&removed.Session, removed)
+			return
+		}
 	}
 	fs.hints.Repeat(&removed.removalTimer, savehint.Linger/2, fs.now())
 	fs.startIdleTimers()
+}
+
+// isOrdinaryFile reports whether key exists, and is no temporary file of a save.
+func (fs *FileSystem) isOrdinaryFile(key namespace.Key) bool {
+	return fs.hints.GetTemporary(key) == nil && fs.getLiveInode(key) != nil
 }
 
 func (fs *FileSystem) setRemovalState(removed *editSession, state removalState) {

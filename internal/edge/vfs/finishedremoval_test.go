@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -183,4 +184,36 @@ func TestFailoverDoesNotRestoreALockFile(t *testing.T) {
 		f.world.Sleep(3 * time.Minute)
 		f.requireTree(map[string]string{"x.tmp": "new"})
 	})
+}
+
+func TestMoveAfterASaveInPlaceIsPublishedWhenItsProcessHasEnded(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		destination  string
+		runTime      time.Duration
+		hasTemporary bool
+	}{
+		"to a backup":               {"plan.txt.bak", 0, false},
+		"by a long-running process": {"plan.txt.bak", 20 * time.Second, false},
+		"into a new directory":      {"issued/plan.txt", 0, false},
+		"beside a temporary file":   {"plan.txt.bak", 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFiles(t, []string{"plan.txt"}, func(f *testCluster, alice, bob user) {
+				isPublished := func() bool { return slices.Contains(bob.listFiles("", filesystem.RootNode), testCase.destination) }
+				alice.revise("plan.txt", "new")
+				alice.mkdir("issued")
+				if alice.write("issued/note.txt", "note"); testCase.hasTemporary {
+					alice.write("x.tmp", "next")
+				}
+				mover := alice.startClient(77)
+				mover.rename("plan.txt", testCase.destination)
+				f.world.Sleep(testCase.runTime)
+				require.False(t, isPublished())
+				f.leeds.endedClients = []filesystem.ClientID{mover.caller.Client}
+				f.world.Sleep(8 * time.Second)
+				require.Equal(t, !testCase.hasTemporary, isPublished())
+			})
+		})
+	}
 }
