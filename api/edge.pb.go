@@ -364,6 +364,7 @@ type EditSession struct {
 	OwnerFileUids       []uint32               `protobuf:"varint,33,rep,packed,name=owner_file_uids,json=ownerFileUids,proto3" json:"owner_file_uids,omitempty"`            // those of handle_uids who had only its owner file open at a failover
 	RemovalFinished     bool                   `protobuf:"varint,31,opt,name=removal_finished,json=removalFinished,proto3" json:"removal_finished,omitempty"`               // the last removal of the document is no step of a save
 	InterruptedIdleTime int64                  `protobuf:"varint,80,opt,name=interrupted_idle_time,json=interruptedIdleTime,proto3" json:"interrupted_idle_time,omitempty"` // with interrupted: for how long nobody has continued the save, in all primary terms
+	PathLimits          *PathLimits            `protobuf:"bytes,90,opt,name=path_limits,json=pathLimits,proto3" json:"path_limits,omitempty"`                               // of its directories when a restore of the hub found it open
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -508,6 +509,13 @@ func (x *EditSession) GetInterruptedIdleTime() int64 {
 		return x.InterruptedIdleTime
 	}
 	return 0
+}
+
+func (x *EditSession) GetPathLimits() *PathLimits {
+	if x != nil {
+		return x.PathLimits
+	}
+	return nil
 }
 
 // FileSetBranch is an office's own state of a file set that it edits across a lost lease.
@@ -1034,7 +1042,7 @@ const file_edge_proto_rawDesc = "" +
 	"\vSealedGroup\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x1d\n" +
 	"\n" +
-	"seal_order\x18\x02 \x01(\x04R\tsealOrder\"\x9b\x04\n" +
+	"seal_order\x18\x02 \x01(\x04R\tsealOrder\"\xd1\x04\n" +
 	"\vEditSession\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12!\n" +
 	"\x04user\x18\x02 \x01(\v2\r.leasefs.UserR\x04user\x12\x14\n" +
@@ -1055,7 +1063,9 @@ const file_edge_proto_rawDesc = "" +
 	"remoteUids\x12&\n" +
 	"\x0fowner_file_uids\x18! \x03(\rR\rownerFileUids\x12)\n" +
 	"\x10removal_finished\x18\x1f \x01(\bR\x0fremovalFinished\x122\n" +
-	"\x15interrupted_idle_time\x18P \x01(\x03R\x13interruptedIdleTime\"\xab\x01\n" +
+	"\x15interrupted_idle_time\x18P \x01(\x03R\x13interruptedIdleTime\x124\n" +
+	"\vpath_limits\x18Z \x01(\v2\x13.leasefs.PathLimitsR\n" +
+	"pathLimits\"\xab\x01\n" +
 	"\rFileSetBranch\x12\"\n" +
 	"\x03set\x18\x01 \x01(\v2\x10.leasefs.FileSetR\x03set\x12(\n" +
 	"\amembers\x18\x02 \x03(\v2\x0e.leasefs.EntryR\amembers\x12'\n" +
@@ -1128,7 +1138,8 @@ var file_edge_proto_goTypes = []any{
 	(*FileSetMember)(nil), // 14: leasefs.FileSetMember
 	(*User)(nil),          // 15: leasefs.User
 	(*Entry)(nil),         // 16: leasefs.Entry
-	(*FileSet)(nil),       // 17: leasefs.FileSet
+	(*PathLimits)(nil),    // 17: leasefs.PathLimits
+	(*FileSet)(nil),       // 18: leasefs.FileSet
 }
 var file_edge_proto_depIdxs = []int32{
 	12, // 0: leasefs.LogRecord.mutation:type_name -> leasefs.Mutation
@@ -1138,18 +1149,19 @@ var file_edge_proto_depIdxs = []int32{
 	13, // 4: leasefs.EditSession.key:type_name -> leasefs.Key
 	15, // 5: leasefs.EditSession.user:type_name -> leasefs.User
 	16, // 6: leasefs.EditSession.head:type_name -> leasefs.Entry
-	17, // 7: leasefs.FileSetBranch.set:type_name -> leasefs.FileSet
-	16, // 8: leasefs.FileSetBranch.members:type_name -> leasefs.Entry
-	13, // 9: leasefs.HeldLease.key:type_name -> leasefs.Key
-	9,  // 10: leasefs.ShardLease.primary:type_name -> leasefs.MachineClock
-	9,  // 11: leasefs.ShardLease.standby:type_name -> leasefs.MachineClock
-	13, // 12: leasefs.WriteMarker.key:type_name -> leasefs.Key
-	15, // 13: leasefs.WriteMarker.user:type_name -> leasefs.User
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 7: leasefs.EditSession.path_limits:type_name -> leasefs.PathLimits
+	18, // 8: leasefs.FileSetBranch.set:type_name -> leasefs.FileSet
+	16, // 9: leasefs.FileSetBranch.members:type_name -> leasefs.Entry
+	13, // 10: leasefs.HeldLease.key:type_name -> leasefs.Key
+	9,  // 11: leasefs.ShardLease.primary:type_name -> leasefs.MachineClock
+	9,  // 12: leasefs.ShardLease.standby:type_name -> leasefs.MachineClock
+	13, // 13: leasefs.WriteMarker.key:type_name -> leasefs.Key
+	15, // 14: leasefs.WriteMarker.user:type_name -> leasefs.User
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_edge_proto_init() }

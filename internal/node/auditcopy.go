@@ -31,7 +31,7 @@ func (p *process) startAuditCopy(objects objectstore.Store) (io.Writer, error) {
 	}
 	hasFailed := false
 	p.runPeriodically(0, backupInterval, func() {
-		downloadErr := downloadAudit(p.ctx, stored, restoredPath)
+		downloadErr := p.downloadAudit(stored, restoredPath)
 		ctx, cancel := context.WithTimeout(p.ctx, auditUploadTimeout)
 		defer cancel()
 		err := errors.Join(downloadErr, stored.Upload(ctx))
@@ -43,15 +43,19 @@ func (p *process) startAuditCopy(objects objectstore.Store) (io.Writer, error) {
 	return stored, nil
 }
 
-func downloadAudit(ctx context.Context, stored *auditcopy.Copy, path string) error {
+func (p *process) downloadAudit(stored *auditcopy.Copy, path string) error {
 	file, err := os.OpenFile(path+partialSuffix, os.O_WRONLY|os.O_TRUNC, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if err := errors.Join(stored.Download(ctx, file), file.Sync(), file.Close()); err != nil {
+	damagedKeys, err := stored.Download(p.ctx, file)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
+	}
+	if damagedKeys != nil {
+		p.logger.Error("the restored audit log lacks the events of damaged objects", "keys", damagedKeys)
 	}
 	return os.Rename(file.Name(), path)
 }

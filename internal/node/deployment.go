@@ -14,7 +14,7 @@ func (p *process) checkDeployment() error {
 	if err != nil || joined == "" {
 		return err
 	}
-	bound, err := enroll.BindDeploymentID(p.config.DataDirectory, joined)
+	bound, err := p.bindDataDirectory(enroll.DeploymentFile, joined)
 	if err == nil && bound != joined {
 		err = fmt.Errorf("data directory %s is of deployment %s, but the node has joined deployment %s, which has another bucket key; "+
 			"empty the data directory, or restore the former credentials", filepath.Clean(p.config.DataDirectory), bound, joined)

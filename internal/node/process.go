@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -190,17 +189,11 @@ func (p *process) claimDataDirectory(identity pki.Identity) error {
 	}
 	p.undo.push(func() { lock.Close() })
 
-	identityPath := filepath.Join(directory, identityFile)
-	owner, err := os.ReadFile(identityPath)
-	switch {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
-		return err
-	case len(owner) == 0:
-		return os.WriteFile(identityPath, []byte(identity.String()), 0o644)
-	case string(owner) != identity.String():
-		return fmt.Errorf("data directory %s belongs to %s, but the configuration is for %s", directory, owner, identity)
+	owner, err := p.bindDataDirectory(identityFile, identity.String())
+	if err == nil && owner != identity.String() {
+		err = fmt.Errorf("data directory %s belongs to %s, but the configuration is for %s", directory, owner, identity)
 	}
-	return nil
+	return err
 }
 
 // makePrivateDirectory returns a subdirectory of the data directory that only the node's user can enter.

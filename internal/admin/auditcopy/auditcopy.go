@@ -7,11 +7,13 @@ package auditcopy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
 	"time"
 
+	"leasefs/internal/core/chunk"
 	"leasefs/internal/storage/objectstore"
 )
 
@@ -97,14 +99,16 @@ func (c *Copy) listKeys(ctx context.Context) (keys []string, err error) {
 	return keys, err
 }
 
-// Download writes the lines of earlier processes to destination, oldest first.
-func (c *Copy) Download(ctx context.Context, destination io.Writer) error {
+// Download writes the lines of earlier processes to destination, oldest first. It skips the segments at damagedKeys.
+func (c *Copy) Download(ctx context.Context, destination io.Writer) (damagedKeys []string, err error) {
 	keys, err := c.listKeys(ctx)
 	for ; err == nil && len(keys) > 0 && keys[0] < c.firstKey; keys = keys[1:] {
 		var segment []byte
 		if segment, err = c.objects.Get(ctx, keys[0], 0, maxPendingBytes); err == nil {
 			_, err = destination.Write(segment)
+		} else if errors.Is(err, chunk.ErrCorrupt) {
+			damagedKeys, err = append(damagedKeys, keys[0]), nil
 		}
 	}
-	return err
+	return damagedKeys, err
 }

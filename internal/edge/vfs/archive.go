@@ -211,6 +211,10 @@ func (fs *FileSystem) resendCommits(
 			continue
 		}
 		isNeeded := shard.neededOperations[request.GetOperationId()] || edited.containsCommit(request)
+		if isNeeded && precedesRestore(request) && shard.mustResynchronize && !shard.hasReclaimed {
+			convertToWitnessed(request, edited)
+			isNeeded = len(request.GetMutations()) > 0
+		}
 		if !isNeeded && precedesRestore(request) {
 			fs.primaryTerm.Apply(replica.NewDeletion(records[index].Key))
 			continue
@@ -237,6 +241,7 @@ func (fs *FileSystem) resendCommits(
 		case err != nil:
 			return err
 		default: // another restore must repeat this outcome, not the first
+			fs.adoptResentPermissions(response.GetCommit())
 			fs.branchAfterResend(request, response.GetCommit())
 			fs.primaryTerm.Apply(replica.NewRecord(records[index].Key, fs.newResendRequest(shard, request, response.GetCommit())))
 		}

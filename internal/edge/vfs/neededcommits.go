@@ -13,33 +13,46 @@ import (
 
 // editedSets tells which file sets have uncommitted work. An edit in one directory of a document counts for all of them.
 type editedSets struct {
-	fs               *FileSystem
-	editsByDirectory map[string][]namespace.SetID // for each directory of an edited document, the edited ones
+	fs                  *FileSystem
+	documentDirectories map[string]editedDirectory // by ID
+}
+
+// editedDirectory is a directory of an edited document.
+type editedDirectory struct {
+	key       *api.Key
+	ancestors []*api.Inode      // it and those above it in the document
+	edits     []namespace.SetID // the edited directories of the document
 }
 
 func (fs *FileSystem) findEditedSets() editedSets {
-	edited := editedSets{fs, map[string][]namespace.SetID{}}
-	ids := append(fs.fileSets.ListEditedSets(), fs.log.ListSets()...)
-	slices.SortFunc(ids, compareSetIDs)
-	for _, id := range slices.Compact(ids) {
-		if id.Stem != "" {
+	directories := map[string]editedDirectory{}
+	// One shard can reset its catalog, and with it the path to a subdirectory, before another has resent that one's files.
+	for directoryID, directory := range fs.editedAtRestore {
+		if slices.ContainsFunc(directory.edits, fs.isSetEdited) {
+			directories[directoryID] = directory
+		}
+	}
+	for _, id := range fs.listEditedDirectories() {
+		root := fs.findDocumentRoot(id.DirectoryID)
+		if root == nil {
 			continue
 		}
-		if root := fs.findDocumentRoot(id.DirectoryID); root != nil {
-			for _, directory := range fs.listShownDirectories(namespace.DecodeKey(root)) {
-				edited.editsByDirectory[directory.id.DirectoryID] = append(edited.editsByDirectory[directory.id.DirectoryID], id)
+		for _, shown := range fs.listShownDirectories(namespace.DecodeKey(root)) {
+			if known := directories[shown.id.DirectoryID]; !slices.Contains(known.edits, id) {
+				ancestors := append(slices.Clone(directories[shown.key.DirectoryID].ancestors), fs.getView(shown.key).inode)
+				directories[shown.id.DirectoryID] = editedDirectory{shown.key.Encode(), ancestors, append(slices.Clone(known.edits), id)}
 			}
 		}
 	}
-	return edited
+	return editedSets{fs, directories}
 }
 
 func (e editedSets) getSetID(key namespace.Key) namespace.SetID {
-	return namespace.NewSetID(key, e.editsByDirectory[key.DirectoryID] != nil || e.fs.findDocumentDirectory(key.DirectoryID) != nil)
+	return namespace.NewSetID(key, e.documentDirectories[key.DirectoryID].edits != nil || e.fs.findDocumentDirectory(key.DirectoryID) != nil)
 }
 
 func (e editedSets) containsSet(id namespace.SetID) bool {
-	return e.editsByDirectory[id.DirectoryID] != nil || e.fs.isSetEdited(id)
+	return e.documentDirectories[id.DirectoryID].edits != nil || e.fs.isSetEdited(id)
 }
 
 func (e editedSets) containsKey(key *api.Key) bool {
@@ -48,7 +61,7 @@ func (e editedSets) containsKey(key *api.Key) bool {
 
 // keepBranch sends the later saves of the set or document of key to a copy.
 func (e editedSets) keepBranch(key namespace.Key) {
-	for _, id := range append([]namespace.SetID{e.getSetID(key)}, e.editsByDirectory[key.DirectoryID]...) {
+	for _, id := range append([]namespace.SetID{e.getSetID(key)}, e.documentDirectories[key.DirectoryID].edits...) {
 		e.fs.keepBranch(id)
 	}
 }

@@ -1,9 +1,16 @@
 package vfs
 
 import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
 	"leasefs/api"
 	"leasefs/internal/core/access"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/oplog"
 )
 
@@ -11,35 +18,99 @@ import (
 // A change of a directory gets only the feed position.
 func (fs *FileSystem) markPathLimits(records []*oplog.Record) {
 	for _, record := range records {
-		if mutation := record.Mutation; mutation.GetInode().GetKind() == api.Kind_KIND_FILE && mutation.GetPathLimits() == nil {
-			mutation.PathLimits = fs.getPathLimits(record.Key().DirectoryID)
-		} else if isDirectory(mutation.GetInode()) && !record.IsNewDirectory() {
-			mutation.PathLimits = &api.PathLimits{FeedPosition: fs.getShard(record.Key().DirectoryID).Cursor}
+		mutation, shard := record.Mutation, fs.getShard(record.Key().DirectoryID)
+		if isDirectory(mutation.GetInode()) && !record.IsNewDirectory() {
+			mutation.PathLimits = &api.PathLimits{FeedPosition: shard.Cursor}
 		}
+		if mutation.GetInode().GetKind() != api.Kind_KIND_FILE || mutation.GetPathLimits() != nil {
+			continue
+		}
+		edited := fs.getSession(record.Key())
+		if edited == nil {
+			mutation.PathLimits = newPathLimits(shard.Cursor, fs.listAncestorInodes(fs.directoryNodes[record.Key().DirectoryID]))
+			continue
+		}
+		setsPermissions := mutation.GetChangesPermissions() && !mutation.GetIsSave() && len(mutation.GetMoves()) == 0
+		if edited.pathLimits != nil && setsPermissions && shard.Cursor >= shard.restoredCursor {
+			edited.pathLimits = nil
+			fs.storeSession(edited)
+		}
+		ancestors, _ := fs.listSessionAncestors(edited)
+		mutation.PathLimits = newPathLimits(cmp.Or(edited.pathLimits.GetFeedPosition(), shard.Cursor), append(ancestors, edited.pathLimits.GetDirectories()...))
 	}
 }
 
-// getPathLimits returns nil if no directory excludes a user, or if directoryID has no node.
-func (fs *FileSystem) getPathLimits(directoryID string) *api.PathLimits {
+// newPathLimits returns nil if none of directories excludes a user.
+func newPathLimits(feedPosition uint64, directories []*api.Inode) *api.PathLimits {
 	var limits []*api.Inode
-	for _, directory := range fs.directoryNodes[directoryID].listAncestors() {
+	for _, directory := range directories {
 		if len(limits) < access.MaxPathLimits {
-			limits = access.AppendDirectoryLimit(limits, fs.getCurrentInode(directory))
+			limits = access.AppendDirectoryLimit(limits, directory)
 		}
 	}
 	if limits == nil {
 		return nil
 	}
-	return &api.PathLimits{Directories: limits, FeedPosition: fs.getShard(directoryID).Cursor}
+	return &api.PathLimits{Directories: limits, FeedPosition: feedPosition}
 }
 
-// findSetPathLimits is getPathLimits for a set whose directory may have had no node since a takeover.
-func (fs *FileSystem) findSetPathLimits(id namespace.SetID) *api.PathLimits {
-	limits := fs.getPathLimits(id.DirectoryID)
-	for _, record := range fs.log.ListRecentRecords(id, maxRecordedMembers) {
-		if limits == nil {
-			limits = record.Mutation.GetPathLimits()
+// listSessionAncestors returns the directories above edited. After a takeover they have no nodes, and the catalog may lack some.
+func (fs *FileSystem) listSessionAncestors(edited *editSession) (ancestors []*api.Inode, isComplete bool) {
+	if directory := fs.directoryNodes[edited.Key.DirectoryID]; directory != nil {
+		return fs.listAncestorInodes(directory), true
+	}
+	names, directoryIDs := strings.Split(edited.Path, "/"), append(slices.Clone(edited.AncestorIDs), namespace.RootID)
+	for depth := range min(len(names)-1, len(edited.AncestorIDs)) {
+		if inode := fs.getView(namespace.NewKey(directoryIDs[depth+1], names[len(names)-2-depth])).inode; inode.GetFileId() == directoryIDs[depth] {
+			ancestors = append(ancestors, inode)
 		}
 	}
-	return limits
+	return ancestors, len(ancestors) == len(edited.AncestorIDs)
+}
+
+// recordSessionPathLimits precedes the first reset of a catalog by a restored hub. An open file goes on saving contents
+// from before the restore, so its edit session keeps the limits of that time. An unknown directory admits only the editor.
+func (fs *FileSystem) recordSessionPathLimits() {
+	for _, edited := range fs.sessions.List(editsession.All()) {
+		ancestors, isComplete := fs.listSessionAncestors(edited)
+		if !isComplete && edited.pathLimits == nil {
+			ancestors = append(ancestors, &api.Inode{Kind: api.Kind_KIND_DIRECTORY, Uid: edited.user.GetUid(), Mode: 0o700})
+		}
+		position := cmp.Or(edited.pathLimits.GetFeedPosition(), fs.getShard(edited.Key.DirectoryID).Cursor, 1)
+		limits := cmp.Or(newPathLimits(position, slices.Concat(edited.pathLimits.GetDirectories(), ancestors)), &api.PathLimits{FeedPosition: position})
+		if !proto.Equal(limits, edited.pathLimits) {
+			edited.pathLimits = limits
+			fs.storeSessionRecord(edited.Key)
+		}
+	}
+}
+
+// findPathLimits returns the limits of the directories above a set, which may have had no nodes since a takeover.
+func (e editedSets) findPathLimits(id namespace.SetID) *api.PathLimits {
+	fs := e.fs
+	directories := slices.Concat(fs.listAncestorInodes(fs.directoryNodes[id.DirectoryID]), e.documentDirectories[id.DirectoryID].ancestors)
+	for _, editedID := range append([]namespace.SetID{id}, e.documentDirectories[id.DirectoryID].edits...) {
+		for _, edited := range fs.listSetSessions(editedID) {
+			directories = append(directories, edited.pathLimits.GetDirectories()...)
+		}
+		for _, record := range fs.log.ListRecentRecords(editedID, maxRecordedMembers) {
+			directories = append(directories, record.Mutation.GetPathLimits().GetDirectories()...)
+		}
+	}
+	return newPathLimits(fs.getShard(id.DirectoryID).Cursor, directories)
+}
+
+// adoptResentPermissions gives the edit sessions the restrictions that a restored hub has applied to their heads in outcome.
+func (fs *FileSystem) adoptResentPermissions(outcome *api.CommitResponse) {
+	for _, head := range outcome.GetEntries() {
+		edited := fs.getSession(namespace.DecodeKey(head.GetKey()))
+		if edited == nil || head.GetInode() == nil || edited.head.GetVersionId() != head.GetVersionId() || access.HaveEqualPermissions(edited.head.GetInode(), head.GetInode()) {
+			continue
+		}
+		edited.head = head
+		fs.storeSession(edited)
+		if linked := fs.linkedNodes[edited.Key]; linked != nil {
+			fs.refreshNode(linked)
+		}
+	}
 }

@@ -36,6 +36,8 @@ func (fs *FileSystem) isRenewing(shard *shard) bool {
 func (fs *FileSystem) reconcileRestoredLeases(shard *shard, opened *api.OpenSessionResponse) error {
 	fs.resetCount++ // a delayed response of the lost hub would confirm a release or a commit that this one lacks
 	shard.archivedPosition, shard.hasReclaimed = opened.GetArchivedPosition(), opened.GetMayReclaim()
+	fs.recordSessionPathLimits()
+	fs.editedAtRestore = fs.findEditedSets().documentDirectories
 	grants := opened.GetLeases()
 	if opened.GetMayReclaim() {
 		reclaimed, err := fs.reclaimLeases(shard, opened)

@@ -24,6 +24,8 @@ type editSessionTable struct {
 	openings             map[namespace.Key][]*opening
 	expectedRetries      map[namespace.Key][]*expectedRetry
 	areIdleTimersRunning bool
+
+	editedAtRestore map[string]editedDirectory // see findEditedSets
 }
 
 // editSession is an edit session, with the versions and handles that belong to it. Only stepSession changes its State.
@@ -42,6 +44,8 @@ type editSession struct {
 	replaced *api.Inode
 	// replacedDirectory is its directory at that time, or nil after a failover.
 	replacedDirectory *api.Inode
+	// pathLimits is nil unless the edit session has outlasted a restore of the hub; see recordSessionPathLimits.
+	pathLimits *api.PathLimits
 	// idsBySaver holds the ID under which each user has last saved, by UID.
 	idsBySaver map[uint32]saverID
 	// unconfirmedUIDs are the members whose write-open may not have returned before a failover. They keep the lock,

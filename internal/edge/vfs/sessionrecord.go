@@ -49,7 +49,7 @@ func (fs *FileSystem) storeSessionRecord(key namespace.Key) {
 	isInterrupted := edited.Content == editsession.Interrupted || edited.hasUnfinishedSave()
 	stored := &api.EditSession{
 		Key: key.Encode(), User: edited.user, Fence: edited.Fence, Lost: edited.IsBranch(), HasSaved: edited.hasSaved,
-		OpenTime: edited.openTime, Path: edited.Path, AncestorIds: edited.AncestorIDs,
+		OpenTime: edited.openTime, Path: edited.Path, AncestorIds: edited.AncestorIDs, PathLimits: edited.pathLimits,
 		Interrupted: isInterrupted, RemovalFinished: !isInterrupted,
 	}
 	if edited.Content == editsession.Interrupted && !edited.HasHandle() && len(openings) == 0 {
@@ -91,7 +91,7 @@ func (fs *FileSystem) storeSessionRecord(key namespace.Key) {
 
 func (fs *FileSystem) decodeSession(stored *api.EditSession) *editSession {
 	decoded := &editSession{
-		id: fs.generateID(), user: stored.GetUser(), hasSaved: stored.GetHasSaved(), head: stored.GetHead(),
+		id: fs.generateID(), user: stored.GetUser(), hasSaved: stored.GetHasSaved(), head: stored.GetHead(), pathLimits: stored.GetPathLimits(),
 		openTime: stored.GetOpenTime(), activityTime: fs.now() - time.Duration(stored.GetInterruptedIdleTime()),
 	}
 	decoded.Session = editsession.Session{

@@ -46,7 +46,7 @@ func (fs *FileSystem) queueWitnessedEntries(shard *shard) {
 			if isDirectory(entry.GetInode()) || entry.GetDirectoryGeneration() > 0 {
 				fs.queueWitnessedMove(shard, entry)
 			}
-			if entry.GetVersionNumber() > 0 && (entry.GetUser().GetOffice() != fs.config.Office || edited.containsKey(entry.GetKey())) {
+			if entry.GetVersionNumber() > 0 && (shard.hasReclaimed && entry.GetUser().GetOffice() != fs.config.Office || edited.containsKey(entry.GetKey())) {
 				isChanged[edited.getSetID(key)] = true
 			}
 		}
@@ -54,7 +54,7 @@ func (fs *FileSystem) queueWitnessedEntries(shard *shard) {
 			break
 		}
 	}
-	if len(isChanged) == 0 || !shard.hasReclaimed {
+	if len(isChanged) == 0 {
 		return
 	}
 	isResent := map[namespace.Key]bool{}
@@ -75,7 +75,7 @@ func (fs *FileSystem) queueWitnessedEntries(shard *shard) {
 
 // queueWitnessedDirectory keeps a path to this office's files in a directory whose maker may never return.
 func (fs *FileSystem) queueWitnessedDirectory(shard *shard, entry *api.Entry) {
-	fs.queueWitnessedGroup(shard, identifier.Derive("directory", entry.GetVersionId()), entry.GetPosition(), &api.Mutation{
+	fs.queueWitnessedGroup(shard, identifier.Derive("directory", entry.GetVersionId()), entry.GetPosition(), nil, &api.Mutation{
 		Key: entry.GetKey(), Fence: entry.GetFence(), VersionId: entry.GetVersionId(), Inode: entry.GetInode(),
 		SaveTime: entry.GetSaveTime(), DirectoryGeneration: entry.GetDirectoryGeneration(),
 	})
@@ -92,7 +92,7 @@ func (fs *FileSystem) queueWitnessedMove(shard *shard, entry *api.Entry) {
 		mutation.Inode, mutation.VersionId, mutation.BaseVersionId = entry.GetInode(), entry.GetVersionId(), entry.GetVersionId()
 	}
 	operationID := identifier.Derive("move", namespace.DecodeKey(entry.GetKey()).String(), strconv.FormatUint(entry.GetPosition(), 10))
-	fs.queueWitnessedGroup(shard, operationID, entry.GetPosition(), mutation)
+	fs.queueWitnessedGroup(shard, operationID, entry.GetPosition(), nil, mutation)
 }
 
 // queueWitnessedSet blocks. It resends the other offices' heads of a set in which this office has a lease or a commit to resend.
@@ -111,30 +111,71 @@ func (fs *FileSystem) queueWitnessedSet(shard *shard, id namespace.SetID, edited
 	var heads []*api.Mutation
 	var lastPosition uint64
 	isEdited := edited.containsSet(id)
-	isInvolved, pathLimits := isEdited, fs.findSetPathLimits(id)
+	isInvolved, pathLimits := isEdited, edited.findPathLimits(id)
 	for _, name := range slices.Sorted(maps.Keys(members)) {
 		entry, key := members[name], namespace.Key{DirectoryID: id.DirectoryID, Name: name}
 		isInvolved = isInvolved || isResent[key] || fs.leases.Get(key) != nil
-		// Any other deletion may be one half of a rename. Only the hub writes a conflict copy.
-		isRepeatable := (entry.GetInode() != nil || namespace.IsJournalName(name)) && entry.GetConflictId() == ""
+		isRepeatable := entry.GetConflictId() == "" // only the hub writes a conflict copy
 		// The feed may have brought a version whose commit is unanswered. The log repeats that with the rest of its group.
 		isSentAnyway := isResent[key] || fs.isUncommittedVersion(key, entry.GetVersionId())
 		if !isRepeatable || entry.GetPosition() <= archivedPosition || entry.GetUser().GetOffice() == fs.config.Office && (!isEdited || isSentAnyway) {
 			continue
 		}
 		lastPosition = max(lastPosition, entry.GetPosition())
-		heads = append(heads, &api.Mutation{ // without a user, since an office may name only its own
-			Key: entry.GetKey(), Fence: entry.GetFence(), VersionId: entry.GetVersionId(), Inode: entry.GetInode(), PathLimits: pathLimits,
-			SaveTime: entry.GetSaveTime(), Revision: api.MutationRevision, WitnessedPosition: cmp.Or(entry.GetFirstPosition(), entry.GetPosition()),
-		})
+		heads = append(heads, newWitnessedMutation(entry, pathLimits))
 	}
-	if !isComplete || !isInvolved {
+	// A deletion may be one half of a rename, so the hub keeps the file as a copy. It is repeated only beside newer contents.
+	hasNewerContents := isEdited || slices.ContainsFunc(heads, func(head *api.Mutation) bool {
+		return head.GetInode() != nil || namespace.IsJournalName(head.GetKey().GetName())
+	})
+	if !isComplete || !isInvolved || !hasNewerContents {
 		return
+	}
+	var sets []*api.FileSet
+	directoryKey := cmp.Or(edited.documentDirectories[id.DirectoryID].key, fs.findDocumentDirectory(id.DirectoryID))
+	if fs.catalog.IsListed(id.DirectoryID) && (id.Stem != "" || directoryKey != nil) { // a listing omits the deleted names, so the hub must find them
+		sets = append(sets, fs.describeWitnessedSet(id, directoryKey))
 	}
 	for batch := range slices.Chunk(heads, namespace.MaxGroupMutations) {
 		operationID := identifier.Derive("set", id.DirectoryID, batch[0].GetKey().GetName(), strconv.FormatUint(lastPosition, 10))
-		fs.queueWitnessedGroup(shard, operationID, lastPosition, batch...)
+		fs.queueWitnessedGroup(shard, operationID, lastPosition, sets, batch...)
 	}
+}
+
+// describeWitnessedSet returns a set with the names that the catalog has of it, present or absent.
+func (fs *FileSystem) describeWitnessedSet(id namespace.SetID, directoryKey *api.Key) *api.FileSet {
+	state := fs.readBranchState(id, directoryKey, namespace.MaxSetMembers)
+	for _, name := range slices.Sorted(maps.Keys(state.members)) {
+		state.set.Members = append(state.set.Members, &api.FileSetMember{Name: name})
+	}
+	return state.set
+}
+
+// newWitnessedMutation omits the user of head, since an office may name only its own.
+func newWitnessedMutation(head *api.Entry, pathLimits *api.PathLimits) *api.Mutation {
+	return &api.Mutation{
+		Key: head.GetKey(), Fence: head.GetFence(), VersionId: head.GetVersionId(), Inode: head.GetInode(), PathLimits: pathLimits,
+		SaveTime: head.GetSaveTime(), Revision: api.MutationRevision, WitnessedPosition: cmp.Or(head.GetFirstPosition(), head.GetPosition()),
+	}
+}
+
+// convertToWitnessed reduces request to the state in which it has left the members of edited sets. It is for an office that
+// has missed the wait after the restore of a backup, whose commit the hub would apply beside the backup's members.
+func convertToWitnessed(request *api.CommitRequest, edited editedSets) {
+	var heads []*api.Mutation
+	isSeen := map[namespace.Key]bool{}
+	for _, mutation := range slices.Backward(request.GetMutations()) {
+		if mutation.GetWitnessedPosition() != 0 || isDirectory(mutation.GetInode()) {
+			return
+		}
+		if key := namespace.DecodeKey(mutation.GetKey()); !isSeen[key] && !mutation.GetCompanion() && edited.containsKey(mutation.GetKey()) {
+			isSeen[key], heads = true, append(heads, newWitnessedMutation(&api.Entry{
+				Key: mutation.GetKey(), Fence: mutation.GetFence(), VersionId: mutation.GetVersionId(), Inode: mutation.GetInode(),
+				SaveTime: mutation.GetSaveTime(), FirstPosition: request.GetOutcome().GetFirstPosition(), Position: request.GetOutcome().GetLastPosition(),
+			}, mutation.GetPathLimits()))
+		}
+	}
+	request.Mutations, request.FileSets, request.Salvaged = heads, nil, false
 }
 
 // uploadLostContents blocks. Uncommitted work builds on request, whose packs a backup lacks, so it uploads them from the cache.
@@ -163,17 +204,18 @@ func (fs *FileSystem) branchAfterWitness(request *api.CommitRequest, outcome *ap
 	for _, witnessed := range request.GetMutations() {
 		key := namespace.DecodeKey(witnessed.GetKey())
 		if witnessed.GetWitnessedPosition() != 0 && slices.ContainsFunc(outcome.GetEntries(), func(head *api.Entry) bool {
-			return namespace.DecodeKey(head.GetKey()) == key && head.GetVersionId() != witnessed.GetVersionId() && head.GetPosition() < witnessed.GetWitnessedPosition()
-		}) && len(request.GetMutations()) > 1 {
+			return namespace.DecodeKey(head.GetKey()) == key && head.GetVersionId() != witnessed.GetVersionId() &&
+				head.GetPosition() < witnessed.GetWitnessedPosition() && !isDirectory(head.GetInode())
+		}) && (len(request.GetMutations()) > 1 || !fs.getShard(key.DirectoryID).hasReclaimed) {
 			fs.findEditedSets().keepBranch(key)
 		}
 	}
 }
 
 // queueWitnessedGroup stores a group that waits for the commits of all other offices, so that its maker goes first.
-func (fs *FileSystem) queueWitnessedGroup(shard *shard, operationID string, lastPosition uint64, mutations ...*api.Mutation) {
+func (fs *FileSystem) queueWitnessedGroup(shard *shard, operationID string, lastPosition uint64, sets []*api.FileSet, mutations ...*api.Mutation) {
 	fs.storeUnarchived(shard, witnessedOrder, &api.CommitRequest{
-		OperationId: operationID, Mutations: mutations,
+		OperationId: operationID, Mutations: mutations, FileSets: sets,
 		Outcome: &api.KnownOutcome{FirstPosition: math.MaxUint64, LastPosition: lastPosition, RequiresOrder: true},
 	})
 }

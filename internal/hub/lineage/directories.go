@@ -161,3 +161,9 @@ func (w *Walker) ReadPathLimits(directoryID string) ([]*api.Inode, *api.HubError
 	})
 	return slices.Concat(limits...), err
 }
+
+// ReadEnforcedLimits is ReadPathLimits without the limit that stands for a directory with no link yet, which may get any permissions.
+func (w *Walker) ReadEnforcedLimits(directoryID string) ([]*api.Inode, *api.HubError) {
+	limits, err := w.ReadPathLimits(directoryID)
+	return slices.DeleteFunc(limits, func(limit *api.Inode) bool { return access.HaveEqualPermissions(limit, newClosedDirectory()) }), err
+}

@@ -47,7 +47,7 @@ func (c *call) applyPathLimits(request *api.CommitRequest) (*api.CommitRequest, 
 			}
 			continue
 		}
-		ancestors, err := walker.ReadPathLimits(m.Key.DirectoryId)
+		ancestors, err := walker.ReadEnforcedLimits(m.Key.DirectoryId)
 		if err != nil {
 			return nil, err
 		}
@@ -74,7 +74,7 @@ func listCopyLimits(request *api.CommitRequest) (limits []*api.CopyLimit) {
 // The user who has opened or moved such a directory has not seen the copies, and may have deleted their originals.
 func setCopyLimits(request *api.CommitRequest, walker *lineage.Walker) *api.HubError {
 	for _, limit := range listCopyLimits(request) {
-		ancestors, err := walker.ReadPathLimits(limit.DirectoryId)
+		ancestors, err := walker.ReadEnforcedLimits(limit.DirectoryId)
 		if err != nil {
 			return err
 		}
@@ -97,7 +97,7 @@ func (c *call) limitNewCopies(request *api.CommitRequest, outcome *api.CommitRes
 		if limits.Directories == nil {
 			continue
 		}
-		ancestors, err := walker.ReadPathLimits(entry.Key.DirectoryId)
+		ancestors, err := walker.ReadEnforcedLimits(entry.Key.DirectoryId)
 		if err != nil {
 			return err
 		}

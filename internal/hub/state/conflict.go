@@ -99,6 +99,10 @@ func (c *change) resolveConflict(conflictID string) (found bool) {
 
 func (c *change) putConflict(eventKind string, conflict *api.Conflict) {
 	c.putRecord(joinParts(prefixConflict, conflict.Id), conflict)
+	c.auditConflict(eventKind, conflict)
+}
+
+func (c *change) auditConflict(eventKind string, conflict *api.Conflict) {
 	c.result.Events = append(c.result.Events, Event{
 		Kind: eventKind, Key: namespace.DecodeKey(conflict.Original), Lease: lease.Lease{Holder: c.holder, User: conflict.User}, Conflict: conflict,
 	})

@@ -206,7 +206,9 @@ func (g *group) passesOverJournal(set *fileSet, name string) bool {
 func (g *group) isAtBase(set *fileSet, name string) bool {
 	head, member := g.getName(set.getKey(name)).Head, set.known[name]
 	// A branch does not follow the heads that the office's other machine has sent.
-	mayLag := member == nil || !set.IfStale && g.findMemberCopy(set, member) == nil
+	// If it began after the head, a restore may have lost its version instead.
+	mayBeLost := g.revision >= 3 && g.precedesRestore(set.FeedPosition) && getFirstPosition(head) <= set.FeedPosition
+	mayLag := member == nil || !set.IfStale && !mayBeLost && g.findMemberCopy(set, member) == nil
 	if head.User.GetOffice() == g.holder.Office && !g.salvaged && !set.Kept && mayLag {
 		return true
 	} else if member != nil {

@@ -54,10 +54,12 @@ func (c *change) listVersion(key namespace.Key, version *api.Entry, cause api.Co
 		Hidden: true, CommitTime: c.command.Time, SaveTime: version.SaveTime, User: author,
 	}
 	c.putVersion(copyKey, &api.VersionRecord{Version: listed, NeverHead: true})
-	c.putRecord(formatListedKey(copyKey, listed), &api.Conflict{
+	conflict := &api.Conflict{
 		Id: inode.FileId, Original: key.Encode(), Copy: copyKey.Encode(), OriginalPath: version.Inode.Name, CopyPath: inode.Name,
 		User: author, SaveTime: version.SaveTime, Cause: cause, Applied: true, ListedVersionNumber: version.VersionNumber,
-	})
+	}
+	c.putRecord(formatListedKey(copyKey, listed), conflict)
+	c.auditConflict("conflict", conflict)
 }
 
 // ScanListedCopies visits the listed copies, newest first, until visit returns false.

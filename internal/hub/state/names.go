@@ -89,8 +89,9 @@ func (v View) ScanVersions(key namespace.Key, before uint64, visit func(version 
 // entry short; the callers look for the head or one of its last predecessors.
 func (v View) findVersion(key namespace.Key, versionID string) (found *api.Entry) {
 	remaining := 4096
-	v.ScanVersions(key, 0, func(version *api.Entry, _ bool) bool {
-		if version.VersionId == versionID && version.Inode != nil {
+	v.ScanVersions(key, 0, func(version *api.Entry, wasHead bool) bool {
+		// The author has yet to resend a version that a witness has only added to the history.
+		if version.VersionId == versionID && version.Inode != nil && (wasHead || !isWitnessed(version)) {
 			found = version
 		}
 		remaining--

@@ -283,13 +283,21 @@ func isWitnessed(version *api.Entry) bool { return version.FirstPosition != 0 &&
 
 // restoreWitnessedHeads applies the mutations with a WitnessedPosition that are newer than the heads.
 // A witness has no proof, so each replaced head is kept. As in skipLostVersions, the copy of another file is visible.
+// After the wait it only adds them to the history, from which the copy of the witness's file set takes them.
 func (g *group) restoreWitnessedHeads() {
-	for _, witnessed := range g.groupMutations {
+	mutations := slices.Concat(g.groupMutations, g.listWitnessedAbsences())
+	g.requestedSets = nil // they do not select the members of a copy
+	for _, witnessed := range mutations {
 		m := &mutation{Mutation: proto.CloneOf(witnessed), key: namespace.DecodeKey(witnessed.Key)}
 		m.User = nil // the witness's office has not made it
 		if m.WitnessesMove {
 			g.restoreWitnessedMove(m)
 			continue
+		}
+		if !g.isResent && g.revision >= 3 && namespace.HasContents(m.Inode) && g.findVersion(m.key, m.VersionId) == nil {
+			version := m.newVersion(0)
+			version.FirstPosition = m.WitnessedPosition
+			g.appendHistory(m.key, version)
 		}
 		head := g.getName(m.key).Head
 		isNewer := cmp.Or(cmp.Compare(m.Fence, head.Fence), cmp.Compare(m.WitnessedPosition, getFirstPosition(head))) > 0
@@ -300,6 +308,25 @@ func (g *group) restoreWitnessedHeads() {
 		g.applyMutation(m, m.Fence)
 		g.keepIfDifferent(m, head.VersionId, head.Inode.GetFileId() != m.Inode.GetFileId())
 	}
+}
+
+// listWitnessedAbsences returns a deletion for each file that a set of the group lacks, although its feed position is later.
+func (g *group) listWitnessedAbsences() (deletions []*api.Mutation) {
+	if g.revision < 3 {
+		return nil
+	}
+	for _, message := range g.requestedSets {
+		isKnown := map[string]bool{}
+		for _, member := range message.Members {
+			isKnown[member.Name] = true
+		}
+		for _, key := range g.listSetKeys(prefixName, &fileSet{FileSet: message, id: namespace.SetID{DirectoryID: message.DirectoryId, Stem: message.Stem}}) {
+			if head := g.getName(key).Head; !isKnown[key.Name] && namespace.HasContents(head.Inode) && head.ConflictId == "" && g.precedesRestore(getFirstPosition(head)) {
+				deletions = append(deletions, &api.Mutation{Key: key.Encode(), Fence: head.Fence, WitnessedPosition: message.FeedPosition})
+			}
+		}
+	}
+	return deletions
 }
 
 // canAuthorRepeat reports whether the office that made m has resent its commits without m, and still has the lease.

@@ -239,7 +239,7 @@ func (g *group) findBase(set *fileSet, name string, save *mutation, former *setC
 	search := func(searched namespace.Key) {
 		remaining := maxLimitingVersions
 		g.ScanVersions(searched, 0, func(version *api.Entry, wasHead bool) bool {
-			if remaining--; wasHead && isBase(version) {
+			if remaining--; (wasHead || member != nil && isWitnessed(version)) && isBase(version) {
 				base = version
 			}
 			return base == nil && remaining > 0

@@ -5,6 +5,7 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -179,7 +180,18 @@ func (s *Store) Create(ctx context.Context, key string, data []byte) error {
 	if err := s.checkCreate(ctx); err != nil {
 		return err
 	}
-	return s.write(ctx, s.objects.Create, key, data)
+	return s.write(ctx, s.createEncrypted, key, data)
+}
+
+// createEncrypted succeeds if a retry after a lost response meets its own object, which the random nonce of the first block identifies.
+func (s *Store) createEncrypted(ctx context.Context, key string, encrypted []byte) error {
+	err := s.objects.Create(ctx, key, encrypted)
+	if errors.Is(err, objectstore.ErrExists) {
+		if stored, readErr := s.objects.Get(ctx, key, 0, storedBlockBytes); readErr == nil && bytes.Equal(stored, encrypted[:min(len(encrypted), storedBlockBytes)]) {
+			return nil
+		}
+	}
+	return err
 }
 
 // Get implements objectstore.Store.

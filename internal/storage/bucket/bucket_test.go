@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/core/chunk"
+	"leasefs/internal/storage/objectstore"
 )
 
 func openStore(t testing.TB, directory string, key Key) *Store {
@@ -122,5 +124,23 @@ func BenchmarkCipher(b *testing.B) {
 	for b.Loop() {
 		_, err := objectCipher.decrypt(objectCipher.encrypt(data), 0, MaxObjectBytes/blockBytes)
 		require.NoError(b, err)
+	}
+}
+
+// retryingStore loses the response to the first attempt of each Create.
+type retryingStore struct{ objectstore.Store }
+
+func (s retryingStore) Create(ctx context.Context, key string, data []byte) error {
+	_ = s.Store.Create(ctx, key, data)
+	return s.Store.Create(ctx, key, data)
+}
+
+func TestRetriedCreateAcceptsOnlyItsOwnObject(t *testing.T) {
+	store := openStore(t, t.TempDir(), GenerateKey())
+	store.objects = retryingStore{store.objects}
+	for _, size := range []int{0, 1, 3 * blockBytes} {
+		key, data := fmt.Sprint("object", size), generateBytes(size)
+		require.NoError(t, store.Create(t.Context(), key, data))
+		require.ErrorIs(t, store.Create(t.Context(), key, data), objectstore.ErrExists)
 	}
 }
