@@ -288,16 +288,23 @@ func TestP5EditsUnderAnExpiredLeaseBecomeOneConflictCopy(t *testing.T) {
 	}
 	for _, e := range edits {
 		e.bob = f.edit(1, e.name, bob, e.original)
-		e.alice = f.save(e.document)
+		if filepath.Dir(e.name) != string(editor.CloseOnly) {
+			e.alice = f.save(e.document)
+			continue
+		}
+		e.alice = slices.Concat(e.original, []byte("branch"))
+		isAcknowledged, err := e.document.Save(e.alice)
+		require.True(t, isAcknowledged)
+		require.ErrorIs(t, err, os.ErrPermission, "its plain reopen would miss the commit")
 	}
 	f.Heal(0)
 	f.WaitCommitted()
 	for _, e := range edits {
 		if filepath.Dir(e.name) != string(editor.CloseOnly) { // its plain reopen gets the latest commit
 			e.alice = f.save(e.document) // the session does not get its lease back
+			require.Equal(t, "true", f.getXattr(0, e.name, fuse.XattrBranch), e.name)
+			f.requireContent(0, e.name, e.alice)
 		}
-		require.Equal(t, "true", f.getXattr(0, e.name, fuse.XattrBranch), e.name)
-		f.requireContent(0, e.name, e.alice)
 		require.NoError(t, e.document.Close())
 	}
 	f.WaitCommitted()

@@ -223,12 +223,12 @@ type FileSystem interface {
 	WaitCommitted(timeout time.Duration) error
 	// WaitCurrent waits until the catalog has every commit made before the call.
 	WaitCurrent(timeout time.Duration) error
-	// Subscribe sets the function that learns of other offices' changes, with paths relative to the root.
+	// Subscribe sets the function that learns of changes by other offices and local programs, with paths relative to the root.
 	// It is called without locks, one change at a time; changes are dropped if it falls behind.
 	Subscribe(notify func(RemoteChange))
 }
 
-// RemoteChange is a change that another office made in a directory that has a node.
+// RemoteChange is a change that no SMB client of this office has made.
 type RemoteChange struct {
 	Path                 string
 	IsCreated, IsDeleted bool

@@ -46,6 +46,9 @@ func ListOverwrittenStreams(before, after *api.Inode) []*api.Xattr {
 	})
 }
 
+// HasStreamBytes reports whether inode has a named stream that is not empty.
+func HasStreamBytes(inode *api.Inode) bool { return len(ListOverwrittenStreams(inode, nil)) > 0 }
+
 // IsEmptyStream reports whether a named stream has no bytes.
 func IsEmptyStream(stream *api.Xattr) bool { return len(getStreamBytes(stream)) == 0 }
 

@@ -90,7 +90,8 @@ func isDispensable(record *oplog.Record) bool {
 	} else if mutation.GetCompanion() { // the hub lists it, since only a name pattern says that it is no document
 		return !mutation.GetIsSave()
 	}
-	return !record.IsNewDirectory() && !mutation.GetIsSave() && !mutation.GetChangesPermissions() && !isJournalDeletion
+	hasDirectoryStreams := namespace.IsDirectory(mutation.GetInode()) && namespace.HasStreamBytes(mutation.GetInode())
+	return !record.IsNewDirectory() && !hasDirectoryStreams && !mutation.GetIsSave() && !mutation.GetChangesPermissions() && !isJournalDeletion
 }
 
 // batchBySet puts the records of each file set together, as far as they fit in one commit group.

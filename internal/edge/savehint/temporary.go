@@ -23,6 +23,7 @@ type Temporary struct {
 	Name           string
 	Client         uint64 // its creator
 	HasClientEnded bool
+	IsSaveRefused  bool // a rename or deletion by Client in the directory has since been refused
 	CreationTime   time.Duration
 	target         namespace.Key
 	writeCount     int

@@ -88,6 +88,7 @@ func (fs *FileSystem) invalidateNode(changed *node) {
 
 // invalidateLocalChange precedes and follows a call that may change a name.
 func (fs *FileSystem) invalidateLocalChange(op *operation, key namespace.Key) {
+	fs.watchLocalChange(op, key)
 	if fs.notifications.clientCaches != nil && op.user != nil && !op.IsRemote && fs.linkedNodes[key] != nil {
 		fs.invalidateNode(fs.linkedNodes[key])
 	}

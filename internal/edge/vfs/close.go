@@ -70,6 +70,9 @@ func (fs *FileSystem) FinishClose(id filesystem.HandleID, isLastClose func() boo
 // saveThrough is saveNode for a call on a handle. A creator that has saved some bytes is an editor like any other.
 func (fs *FileSystem) saveThrough(saver *handle, shouldPublish bool) error {
 	hasBytes := saver.node.file.Size() > 0
+	if !saver.isRemote && saver.node.hasNewContent && saver.node.link == linkCurrent {
+		defer fs.queueNotification(saver.node.key.DirectoryID, saver.node.inode, saver.node.inode)
+	}
 	fs.protectSharedSave(saver.node, saver.uid)
 	err := fs.saveNode(saver.node, shouldPublish)
 	if err == nil && hasBytes {

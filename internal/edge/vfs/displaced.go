@@ -34,11 +34,12 @@ const (
 func formatDeletedPathKey(path string) string { return prefixDeletedPath + namespace.FoldName(path) }
 
 // recordDeletedVersion precedes the deletion of name, or its rename to another, with the evidence for a replacement at path.
-// It omits a version of the same user, unless there is a sign of a conflict.
+// It omits a version of the same user, unless there is a sign of a conflict or it has named streams, which anybody may have written.
 func (fs *FileSystem) recordDeletedVersion(uid uint32, name *lockedName, path string, evidence provenance.Evidence) {
 	head, isOutdated := evidence.Head, evidence.Verdict == provenance.VisibleCopy
 	inode := proto.CloneOf(fs.getView(name.key).inode)
-	if inode == nil || evidence.Verdict == provenance.History || head.IsOwn && !isOutdated || fs.config.Patterns.IsOwnerFile(name.key.Name) {
+	if inode == nil || evidence.Verdict == provenance.History || head.IsOwn && !isOutdated && !namespace.HasStreamBytes(inode) ||
+		fs.config.Patterns.IsOwnerFile(name.key.Name) {
 		return
 	}
 	recordKey := formatDeletedPathKey(path)

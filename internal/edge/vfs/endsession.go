@@ -51,7 +51,7 @@ func (fs *FileSystem) EndSession(key *api.Key) error {
 // isAwaitingReplacement reports whether a save has removed the document of edited, and has not yet saved the file that replaces it.
 func (fs *FileSystem) isAwaitingReplacement(edited *editSession) bool {
 	isRecreated := fs.isDocumentMissing(edited) && fs.getLiveInode(edited.Key) != nil
-	return isRecreated || fs.isMidSave(edited) && edited.removal != removalFinished
+	return isRecreated && !edited.isRecreatedByOther || fs.isMidSave(edited) && edited.removal != removalFinished
 }
 
 // listSessionsOfSameEdit returns edited, and the edit sessions that its users have on the other members of its file set.

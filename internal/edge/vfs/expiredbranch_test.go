@@ -23,8 +23,28 @@ func TestWriteOpenUnderAnExpiredLeaseIsRefusedOutsideASave(t *testing.T) {
 		},
 		"by another process while the file is open": func(u user, _ filesystem.HandleID) user { return u.startClient(1) },
 		"after the reopen that ends a save": func(u user, handle filesystem.HandleID) user {
-			u.saveAndClose("branch", handle)
+			u.write("sav.tmp", "branch")
+			u.close(handle)
+			u.rename("sav.tmp", "plan.dwg")
 			u.close(u.openPlan(forWriting))
+			return u
+		},
+		"after a save in place": func(u user, handle filesystem.HandleID) user {
+			u.saveAndClose("branch", handle)
+			return u
+		},
+		"after a save by rename and a close": func(u user, handle filesystem.HandleID) user {
+			u.write("sav.tmp", "branch")
+			u.rename("sav.tmp", "plan.dwg")
+			u.testCluster.world.Sleep(time.Millisecond)
+			u.close(handle)
+			return u
+		},
+		"after a refused step of a save": func(u user, handle filesystem.HandleID) user {
+			u.write("sav.tmp", "branch")
+			require.ErrorIs(u.testCluster, u.fs.Unlink(u.caller, filesystem.RootNode, "previous.dwg"), filesystem.ErrCutOff)
+			u.close(handle)
+			u.testCluster.world.Sleep(2 * time.Second)
 			return u
 		},
 		"after a failover": func(u user, _ filesystem.HandleID) user {
@@ -36,6 +56,8 @@ func TestWriteOpenUnderAnExpiredLeaseIsRefusedOutsideASave(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(f *testCluster) {
 				editor, colleague, handle := f.startEdit()
+				colleague.write("previous.dwg", "base")
+				f.waitUntilConverged()
 				f.cutUntilRegrant()
 				colleague.write("plan.dwg", "theirs")
 				_, err := endEdit(editor, handle).tryOpen("plan.dwg", forWriting)
@@ -246,5 +268,25 @@ func TestFailoverUndoesAnInterruptedSaveOfAnUncommittedDocument(t *testing.T) {
 		f.world.Sleep(savehint.FailedSaveTimeout * 3 / 2)
 		f.healAndCommit()
 		f.requireTree(map[string]string{"plan.dwg": "base", "new.dwg": "first", "x.tmp": "second"})
+	})
+}
+
+func TestSaveReopensItsBranchAfterAnotherOfficeHasRemovedItsOwnerFile(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		editor, colleague, handle := f.startEdit()
+		editor.write("~$plan.dwg", "owner")
+		f.waitUntilConverged()
+		f.cutUntilRegrant()
+		colleague.write("plan.dwg", "theirs")
+		colleague.edit("plan.dwg")
+		colleague.unlink("~$plan.dwg")
+		f.healAndCommit()
+		editor.write("sav.tmp", "branch")
+		editor.close(handle)
+		editor.unlink("plan.dwg")
+		editor.rename("sav.tmp", "plan.dwg")
+		_, text := editor.edit("plan.dwg")
+		require.Equal(t, "branch", text)
 	})
 }

@@ -54,7 +54,8 @@ func (fs *FileSystem) failSave(failed *node, failure *saveFailure) {
 
 // interruptReplacement makes the edit session of a failed save put back any document that it has removed.
 func (fs *FileSystem) interruptReplacement(writer writerKey) {
-	if stopped := fs.getSession(writer.key); stopped != nil && fs.isDocumentMissing(stopped) && fs.log.GetLast(writer.key).Mutation.GetUser().GetUid() == writer.uid {
+	if stopped := fs.getSession(writer.key); stopped != nil && fs.isDocumentMissing(stopped) && !stopped.isRecreatedByOther &&
+		fs.log.GetLast(writer.key).Mutation.GetUser().GetUid() == writer.uid {
 		// A withdrawn flush has counted as the replacement. The removal is in the log already, so it needs no lease now.
 		fs.stepSession(stopped, editsession.Event{Kind: editsession.Remove, UID: writer.uid, Facts: editsession.Facts{IsLeaseValid: true}})
 		fs.notifySession(stopped, editsession.FailCall, writer.uid)
@@ -96,9 +97,12 @@ func (fs *FileSystem) noteFailedReplacement(op *operation, err error) {
 	if !isRefusal(err) && !errors.Is(err, filesystem.ErrCutOff) && !errors.Is(err, filesystem.ErrPending) && !errors.Is(err, content.ErrNoSpace) {
 		return
 	}
+	if !errors.Is(err, filesystem.ErrPending) {
+		fs.noteRefusedStep(op)
+	}
 	for _, stopped := range op.sustained {
 		member, _ := stopped.FindMember(op.UID)
-		isSaveStep := len(stopped.Replacements) > 0 || stopped.mayBeRecreated && member.IsEditor
+		isSaveStep := (len(stopped.Replacements) > 0 || stopped.mayBeRecreated && member.IsEditor) && stopped.continuesRemoval(op)
 		if isSaveStep && fs.isDocumentMissing(stopped) && slices.ContainsFunc(op.names, func(name *lockedName) bool { return name.key == stopped.Key }) {
 			fs.notifySession(stopped, editsession.FailCall, op.UID)
 		}

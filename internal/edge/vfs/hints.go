@@ -26,7 +26,10 @@ type saveEvidence struct {
 	reopenCount       int                 // since saveTime
 	// closesBeforeSaving is set if the application begins each save with the calls that also end an edit.
 	closesBeforeSaving bool
-	wasLocal           bool // see provenance.Save
+	// isClosedForRename is set if the last save was a rename by a client that had the document open when it began that save.
+	isClosedForRename bool
+	ownerFileWriter   filesystem.ClientID // another office that gets the document can replace or remove that file
+	wasLocal          bool                // see provenance.Save
 	removalEvidence
 }
 
@@ -105,17 +108,28 @@ func (fs *FileSystem) isMidSave(edited *editSession) bool {
 }
 
 // followsSaveStep reports whether a write-open of a document by op is part of a save that its client has in progress.
-// That lasts while its temporary file exists. A reopen is its last step if the editor has an owner file, or if the office
-// is cut off, where a refusal would stop the editor's next saves.
+// That lasts while its temporary file exists, unless a step was refused. A reopen is its last step if the editor has an owner file.
+// In a cut-off office, where a refusal would stop the editor's next saves, it also is if a rename has replaced the editor's open file.
 func (fs *FileSystem) followsSaveStep(op *operation, edited *editSession) bool {
+	hadOwnerFile := op.Client != 0 && edited.ownerFileWriter == op.Client
+	isHandleReplaced := edited.isClosedForRename && (edited.closeTime <= edited.saveTime || edited.closesBeforeSaving)
 	if edited.editor == op.Client && edited.saveTime > 0 && edited.awaitsReopen() && (!edited.HasHandle() || fs.now()-edited.saveTime < savehint.Linger) &&
-		(fs.hasOwnerFile(edited, op.UID) || !fs.isConnected(fs.getShard(edited.Key.DirectoryID))) {
+		(fs.hasOwnerFile(edited, op.UID) || isHandleReplaced && (hadOwnerFile || !fs.isConnected(fs.getShard(edited.Key.DirectoryID)))) {
 		return true
 	}
 	return slices.ContainsFunc(fs.hints.ListTemporaries(edited.Key.DirectoryID, op.UID), func(temporary *savehint.Temporary) bool {
-		return temporary.Client == uint64(op.Client) && temporary.MayReplace(edited.Key) &&
+		return temporary.Client == uint64(op.Client) && temporary.MayReplace(edited.Key) && !temporary.IsSaveRefused &&
 			(fs.hints.MeasureAge(temporary, fs.now()) < savehint.Linger || fs.isSavePending(edited, temporary))
 	})
+}
+
+// noteRefusedStep follows a refused call. If that was a rename or a deletion, the temporary files of its client may be leftovers.
+func (fs *FileSystem) noteRefusedStep(op *operation) {
+	for _, name := range op.names {
+		for _, temporary := range fs.hints.ListTemporaries(name.key.DirectoryID, op.UID) {
+			temporary.IsSaveRefused = temporary.IsSaveRefused || name.intent == intentChange && temporary.Client == uint64(op.Client)
+		}
+	}
 }
 
 // awaitsReopen reports whether the document has been saved, and not reopened since. LibreOffice reopens it twice.
@@ -128,6 +142,18 @@ func (fs *FileSystem) hasOwnerFile(edited *editSession, uid uint32) bool {
 	return slices.ContainsFunc(fs.config.Patterns.ListPossibleOwners(edited.Key.Name), func(name string) bool {
 		return fs.isAuthor(uid, fs.getLiveInode(namespace.Key{DirectoryID: edited.Key.DirectoryID, Name: name}))
 	})
+}
+
+// setOwnerFileWriter updates the documents that a user edits, if key is their owner file. client is 0 for its removal.
+func (fs *FileSystem) setOwnerFileWriter(uid uint32, key namespace.Key, client filesystem.ClientID) {
+	if !fs.config.Patterns.IsOwnerFile(key.Name) {
+		return
+	}
+	for edited := range fs.sessions.Select(editsession.EditedBy(key.DirectoryID, uid)) {
+		if slices.Contains(fs.config.Patterns.ListPossibleOwners(edited.Key.Name), key.Name) {
+			edited.ownerFileWriter = client
+		}
+	}
 }
 
 // isSavePending reports whether the editor of a closed document is still running, has created temporary since its last save,
@@ -183,6 +209,7 @@ func (fs *FileSystem) noteWriteOpen(op *operation, joined *editSession, opened *
 	if document := fs.findDocumentSession(joined.Key); document != nil && savehint.IsLibreOfficeOwner(joined.Key.Name) {
 		document.closesBeforeSaving = true
 	}
+	fs.setOwnerFileWriter(op.UID, joined.Key, op.Client)
 	if joined.reopenCount++; (!joined.hasSaved || joined.saveTime == 0) && len(joined.writers) == 1 {
 		joined.editor = op.Client
 	}
@@ -196,7 +223,10 @@ func (fs *FileSystem) noteWriteOpen(op *operation, joined *editSession, opened *
 		return // the file is not new
 	}
 	if !joined.IsAuxiliary() && fs.isDocumentMissing(joined) {
-		fs.watchRemoval(op, joined)
+		if fs.watchRemoval(op, joined); !joined.continuesRemoval(op) {
+			joined.isRecreatedByOther = true
+			fs.storeSession(joined)
+		}
 	}
 	if joined.IsTemporary() || fs.config.Patterns.IsTemporary(joined.Key.Name) {
 		fs.trackTemporary(joined.Key, op.UID, uint64(op.Client))
@@ -214,13 +244,15 @@ func (fs *FileSystem) noteRenameAttempt(uid uint32, source, destination namespac
 
 // noteRename follows the records of a rename between two edit sessions. The destination is in directory.
 func (fs *FileSystem) noteRename(op *operation, from, to *editSession, directory *node) {
-	if fs.hints.GetTemporary(from.Key) != nil && to.IsTemporary() {
+	temporary := fs.hints.GetTemporary(from.Key)
+	if temporary != nil && to.IsTemporary() {
 		fs.trackTemporary(to.Key, op.UID, uint64(op.Client))
 	}
 	fs.noteNameRemoval(op, from, to, directory)
 	if !to.IsAuxiliary() {
 		fs.notifySession(to, editsession.Replace, op.UID)
 		to.editor = op.Client
+		to.isClosedForRename = to.IsOpenBy(op.UID) || to.closesBeforeSaving || temporary != nil && temporary.CreationTime <= to.closeTime
 		if to.replaced != nil {
 			to.noteOpener(op.Client)
 		}
@@ -236,6 +268,7 @@ func (fs *FileSystem) noteNameRemoval(op *operation, from, to *editSession, dire
 	} else if document != nil && fs.config.Patterns.IsOwnerFile(from.Key.Name) {
 		fs.notifySession(document, editsession.Finish, op.UID)
 	}
+	fs.setOwnerFileWriter(op.UID, from.Key, 0)
 	fs.followReplacement(from.Key, to)
 	hadReplacements := len(from.Replacements) > 0
 	from.Replacements, from.savedReplacements, from.backup, from.mayBeRecreated = nil, nil, namespace.Key{}, false

@@ -110,6 +110,7 @@ func (fs *FileSystem) noteRecord(edited *editSession, uid uint32, inode *api.Ino
 	fs.startMemberProbe(edited)
 	fs.hints.NoteWrite(edited.Key, fs.now())
 	edited.saveTime, edited.reopenCount = fs.now(), 0
+	edited.isClosedForRename = edited.isClosedForRename && getContentID(inode) == getContentID(fs.getView(edited.Key).inode)
 }
 
 // sustainSessions keeps the user's edit sessions on key and on its document in use until op returns.
@@ -138,7 +139,7 @@ func (fs *FileSystem) beginCalls(op *operation, sessions []*editSession) {
 // noteInterruption marks the saves that stop with their document missing because op has failed.
 func (fs *FileSystem) noteInterruption(op *operation) {
 	for _, stopped := range op.sustained {
-		if fs.isDocumentMissing(stopped) {
+		if fs.isDocumentMissing(stopped) && stopped.continuesRemoval(op) {
 			fs.notifySession(stopped, editsession.FailCall, op.UID)
 		}
 	}
@@ -149,6 +150,7 @@ func (fs *FileSystem) finishOperation(op *operation) {
 	fs.removeOpening(op)
 	fs.extendPathRetry(op)
 	fs.unlockNames(op)
+	fs.queueLocalChanges(op)
 	fs.noteDirectoryUnlocks(op)
 	for _, sustained := range op.sustained {
 		fs.notifySession(sustained, editsession.EndCall, op.UID)

@@ -1,18 +1,43 @@
 package vfs
 
 import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/catalog"
 )
 
-const maxNotifications = 4096
+const (
+	maxNotifications = 4096
+	// pathLookupInterval bounds the requests to the hub for the paths of directories without a node.
+	pathLookupInterval = 500 * time.Millisecond
+)
 
-// notificationQueue carries other offices' changes to the subscriber.
+// notificationQueue carries the changes that Samba has not made itself to the subscriber.
 type notificationQueue struct {
-	notify       func(filesystem.RemoteChange)
-	changes      []filesystem.RemoteChange
-	isDelivering bool
-	clientCaches filesystem.ClientCaches // nil if no client caches
+	notify                    func(filesystem.RemoteChange)
+	changes                   []filesystem.RemoteChange
+	unresolved                []unresolvedChange
+	isDelivering, isResolving bool
+	clientCaches              filesystem.ClientCaches // nil if no client caches
+}
+
+// unresolvedChange has a path relative to a directory without a node. A recursive watch may cover it.
+type unresolvedChange struct {
+	filesystem.RemoteChange
+	directoryID string
+}
+
+// watchedName is a name that a local program's call has locked, with its inode before that call.
+type watchedName struct {
+	key   namespace.Key
+	inode *api.Inode
 }
 
 // Subscribe implements filesystem.FileSystem.
@@ -23,24 +48,89 @@ func (fs *FileSystem) Subscribe(notify func(filesystem.RemoteChange)) {
 }
 
 func (fs *FileSystem) queueNotifications(changes []catalog.Change) {
-	queue := &fs.notifications
 	for _, change := range changes {
-		before, after := change.Previous.GetInode(), change.Entry.GetInode()
-		directory := fs.directoryNodes[change.Entry.GetKey().GetDirectoryId()]
-		if queue.notify == nil || directory == nil || fs.isOwnChange(change.Entry) || change.Entry.GetHidden() ||
-			change.Previous.GetVersionId() == change.Entry.GetVersionId() || len(queue.changes) == maxNotifications {
-			continue
+		if !fs.isOwnChange(change.Entry) && !change.Entry.GetHidden() && change.Previous.GetVersionId() != change.Entry.GetVersionId() {
+			fs.queueNotification(change.Entry.GetKey().GetDirectoryId(), change.Previous.GetInode(), change.Entry.GetInode())
 		}
-		name := after.GetName()
-		if after == nil {
-			name = before.GetName()
-		}
-		queue.changes = append(queue.changes, filesystem.RemoteChange{Path: directory.joinPath(name), IsCreated: before == nil, IsDeleted: after == nil})
 	}
-	if len(queue.changes) > 0 && !queue.isDelivering {
+}
+
+// watchLocalChange precedes a change of key by op.
+func (fs *FileSystem) watchLocalChange(op *operation, key namespace.Key) {
+	if fs.notifications.notify != nil && op.user != nil && !op.IsRemote &&
+		!slices.ContainsFunc(op.watchedNames, func(watched watchedName) bool { return watched.key == key }) {
+		op.watchedNames = append(op.watchedNames, watchedName{key, fs.getLiveInode(key)})
+	}
+}
+
+// queueLocalChanges follows op.
+func (fs *FileSystem) queueLocalChanges(op *operation) {
+	if fs.isClosed {
+		return
+	}
+	for _, watched := range op.watchedNames {
+		if inode := fs.getLiveInode(watched.key); !proto.Equal(inode, watched.inode) {
+			fs.queueNotification(watched.key.DirectoryID, watched.inode, inode)
+		}
+	}
+}
+
+// queueNotification reports that a name in directoryID has changed from before to after. nil is an absent file.
+func (fs *FileSystem) queueNotification(directoryID string, before, after *api.Inode) {
+	queue := &fs.notifications
+	if queue.notify == nil || fs.isClosed || len(queue.changes) == maxNotifications {
+		return
+	}
+	change := filesystem.RemoteChange{Path: cmp.Or(after, before).GetName(), IsCreated: before == nil, IsDeleted: after == nil}
+	if directory := fs.directoryNodes[directoryID]; directory != nil {
+		fs.queueResolvedChange(directory.joinPath(""), change)
+		return
+	}
+	queue.unresolved = append(queue.unresolved[max(len(queue.unresolved)+1-maxNotifications, 0):], unresolvedChange{change, directoryID})
+	if !queue.isResolving {
+		queue.isResolving = true
+		fs.spawn(fs.resolveNotifications)
+	}
+}
+
+func (fs *FileSystem) queueResolvedChange(prefix string, change filesystem.RemoteChange) {
+	queue := &fs.notifications
+	if change.Path = prefix + change.Path; len(queue.changes) < maxNotifications {
+		queue.changes = append(queue.changes, change)
+	}
+	if !queue.isDelivering {
 		queue.isDelivering = true
 		fs.spawn(fs.deliverNotifications)
 	}
+}
+
+// resolveNotifications blocks. It takes the directory of the newest change first, so that a backlog delays no later change.
+func (fs *FileSystem) resolveNotifications() {
+	queue := &fs.notifications
+	for ; len(queue.unresolved) > 0 && !fs.isClosed; fs.sleep(pathLookupInterval) {
+		newest := queue.unresolved[len(queue.unresolved)-1]
+		prefix := fs.fetchDirectoryPath(namespace.NewKey(newest.directoryID, newest.Path))
+		queue.unresolved = slices.DeleteFunc(queue.unresolved, func(change unresolvedChange) bool {
+			if change.directoryID == newest.directoryID && prefix != "" {
+				fs.queueResolvedChange(prefix, change.RemoteChange)
+			}
+			return change.directoryID == newest.directoryID
+		})
+	}
+	queue.unresolved, queue.isResolving = nil, false
+}
+
+// fetchDirectoryPath blocks. It returns the path of the directory of key with a final slash, or "" if the hub does not tell it.
+func (fs *FileSystem) fetchDirectoryPath(key namespace.Key) (prefix string) {
+	request := &api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: &api.LookupRequest{Key: key.Encode(), IncludePath: true}}}
+	response, err := fs.call(&operation{}, fs.getShard(key.DirectoryID), request, callTimeout)
+	if err != nil {
+		return ""
+	}
+	for _, ancestor := range response.GetLookup().GetPath() {
+		prefix += cmp.Or(fs.catalog.Get(namespace.DecodeKey(ancestor)).GetInode().GetName(), ancestor.GetName()) + "/"
+	}
+	return prefix
 }
 
 func (fs *FileSystem) deliverNotifications() {

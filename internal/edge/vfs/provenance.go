@@ -387,6 +387,7 @@ func (fs *FileSystem) judgeSave(saved *node, inode *api.Inode, writers []*handle
 			worst = evidence
 		}
 	}
+	fs.judgeRewrittenStreams(saved, &worst)
 	if inode.Blind = isBlind; saved.withdrawn != nil && saved.withdrawn.Mutation.GetVersionId() == worst.Head.ID {
 		worst.Head.ID = fs.getView(saved.key).versionID
 	}
@@ -448,6 +449,7 @@ func (fs *FileSystem) judgeRemoval(op *operation, name *lockedName) (replaced *a
 	if save.Head.ContentID != "" {
 		fs.updateKnowledge(op.UID, name.directory, name.key.Name, func(record provenance.Record) {
 			evidence := record.Judge(save)
+			fs.judgeDiscardedStreams(op.Caller, name, nil, &evidence)
 			if (fs.getSession(name.key).IsTemporary() || fs.extendsEditedName(name.key)) && record.IsPlacedBy(save.Client, save.Head) {
 				evidence.Verdict = provenance.History // a save has moved it here, and it has been judged under its document's name
 			}
@@ -499,6 +501,7 @@ func (fs *FileSystem) judgeRename(op *operation, source, destination *lockedName
 	fs.updateKnowledge(op.UID, destination.directory, destination.key.Name, func(record provenance.Record) {
 		fs.shareLoad(record, op.Client, op.IsRemote)
 		evidence, isBlind := record.NoteRename(save, fs.describeHead(op.UID, source.key), origin)
+		fs.judgeDiscardedStreams(op.Caller, destination, moved.inode, &evidence)
 		if source.key.DirectoryID == destination.key.DirectoryID && destination.key.Name == source.key.Name+"~" {
 			evidence.LimitToListedCopy() // an editor replaces its last backup
 		}
@@ -509,6 +512,7 @@ func (fs *FileSystem) judgeRename(op *operation, source, destination *lockedName
 			record.AddEditors(sourceRecord.FollowRename(getContentID(moved.inode), destination.key.DirectoryID, true))
 		}
 	})
+	fs.moveStreamRecords(op.Caller, source, destination, moved.inode)
 	replaced, _ = fs.addDisplacedVersion(op.UID, destination.directory, destination.key, replaced)
 	moved.inode.Backup = fs.getSession(destination.key).IsCompanion() && source.key.DirectoryID == destination.key.DirectoryID &&
 		slices.Contains(fs.config.Patterns.ListCompanions(source.key.Name), destination.key.Name)
@@ -540,5 +544,7 @@ func (fs *FileSystem) judgeRestore(op *operation, name *lockedName, restored *ap
 	fs.updateKnowledge(op.UID, name.directory, name.key.Name, func(record provenance.Record) {
 		record.NotePlacement(uint64(op.Client), getContentID(restored))
 	})
-	return provenance.NewRecord(nil).Judge(provenance.Save{Head: fs.describeHead(op.UID, name.key)}).Encode()
+	evidence := provenance.NewRecord(nil).Judge(provenance.Save{Head: fs.describeHead(op.UID, name.key)})
+	fs.judgeDiscardedStreams(op.Caller, name, restored, &evidence)
+	return evidence.Encode()
 }

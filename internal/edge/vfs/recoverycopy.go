@@ -7,6 +7,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/identifier"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
 )
@@ -20,7 +21,7 @@ func (fs *FileSystem) appendRecoveryCopy(saved *node, inode *api.Inode, draft *a
 // appendRecoveryRecord is appendRecoveryCopy for a record that has only its draft and its flags.
 func (fs *FileSystem) appendRecoveryRecord(saved *node, inode *api.Inode, record *oplog.Record, otherWrites ...replica.Record) (position uint64) {
 	isInSetCopy := saved.orphanedSet != nil && !record.IsUnacknowledged // there an empty journal matters
-	if record.Draft.GetSize() == 0 && !isInSetCopy {
+	if record.Draft.GetSize() == 0 && !isInSetCopy && len(namespace.ListOverwrittenStreams(inode, fs.getView(saved.key).inode)) == 0 {
 		return fs.primaryTerm.Apply(otherWrites...) // it holds nobody's work
 	}
 	saved.isRejected = true

@@ -470,6 +470,7 @@ func TestSessionOutlastsAPauseOfTheFiler(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, _, handle := f.startEdit()
+		first.write("plan.dwl", "owner")
 		f.leeds.isCut = true
 		first.saveAndClose("ours", handle)
 		f.leeds.process.Pause()

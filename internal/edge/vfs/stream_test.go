@@ -85,3 +85,72 @@ func TestNamedStreamThatHasChangedSinceItsOpenBecomesAVisibleCopy(t *testing.T) 
 		f.requireTree(map[string]string{"plan.dwg": "base", perthCopy: "base"})
 	})
 }
+
+func (u user) removeNotes() {
+	require.NoError(u.testCluster, u.fs.RemoveXattr(u.caller, u.stat("plan.dwg").Node, notesStream))
+}
+
+func TestReplacementOfAFileKeepsOnlyAnotherClientsNamedStream(t *testing.T) {
+	t.Parallel()
+	for name, replace := range map[string]func(user){
+		"rename": func(u user) {
+			u.write("sav.tmp", "next")
+			u.rename("sav.tmp", "plan.dwg")
+		},
+		"two renames": func(u user) {
+			u.write("sav.tmp", "next")
+			u.rename("plan.dwg", "old.tmp")
+			u.rename("sav.tmp", "plan.dwg")
+			u.unlink("old.tmp")
+		},
+		"recreation": func(u user) {
+			u.unlink("plan.dwg")
+			u.write("plan.dwg", "next")
+		},
+		"overwrite": func(u user) {
+			handle := u.openPlan(forOverwriting)
+			u.removeNotes()
+			u.saveAndClose("next", handle)
+		},
+	} {
+		for _, bytes := range []string{"base", ""} {
+			for _, expected := range [][]string{nil, {"review"}} {
+				t.Run(name+" of "+bytes, func(t *testing.T) {
+					runCluster(t, func(f *testCluster) {
+						author, reviewer := f.leeds.as(1), f.perth.as(2)
+						if expected == nil {
+							reviewer = author
+						}
+						author.write("plan.dwg", bytes)
+						f.waitUntilConverged()
+						reviewer.writeNotes("review")
+						f.waitUntilConverged()
+						replace(author)
+						require.Equal(t, expected, f.readCopiedNotes())
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestInterruptedOverwriteKeepsTheSavedNamedStreams(t *testing.T) {
+	t.Parallel()
+	for name, interrupt := range saveInterruptions {
+		t.Run(name, func(t *testing.T) {
+			runFailedSave(t, func(f *testCluster, author user) {
+				author.caller.IsRemote = true
+				author.writeNotes("saved")
+				f.waitUntilConverged()
+				handle := author.openPlan(forOverwriting)
+				author.removeNotes()
+				author.writeHandle(handle, "ha")
+				author.writeNotes("next")
+				interrupt(author, handle)
+				f.world.Sleep(2 * leaseTerm)
+				require.Equal(t, []string{"next"}, f.readCopiedNotes())
+				require.Equal(t, "saved\x00", string(f.perth.as(2).stat("plan.dwg").Inode.GetXattrs()[0].GetValue()))
+			})
+		})
+	}
+}

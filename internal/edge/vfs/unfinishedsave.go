@@ -17,11 +17,12 @@ const maxOpeners = 16
 
 // removalEvidence says which client has made which step of a possible save.
 type removalEvidence struct {
-	openers           []filesystem.ClientID // of the latest write handles that do more than append, and of saves by rename
-	remover           filesystem.ClientID
-	isRemovedByOpener bool
-	isBackupOfSave    bool            // the remover has loaded or written the document, or nothing else explains its calls
-	ownReplacements   []namespace.Key // those of Replacements that continue the remover's own calls
+	openers            []filesystem.ClientID // of the latest write handles that do more than append, and of saves by rename
+	remover            filesystem.ClientID
+	isRemovedByOpener  bool
+	isRecreatedByOther bool            // another client than remover has created a file under the free name
+	isBackupOfSave     bool            // the remover has loaded or written the document, or nothing else explains its calls
+	ownReplacements    []namespace.Key // those of Replacements that continue the remover's own calls
 }
 
 func (s *editSession) noteOpener(client filesystem.ClientID) {
@@ -35,6 +36,7 @@ func (fs *FileSystem) noteRemover(op *operation, removed *editSession) {
 	isOpener := slices.Contains(removed.openers, op.Client) && !fs.config.Patterns.IsLockFile(removed.Key.Name) // its deletion is an unlock
 	removed.remover, removed.isRemovedByOpener = op.Client, isOpener
 	removed.isBackupOfSave = false
+	removed.isRecreatedByOther = removed.isRecreatedByOther && fs.isDocumentMissing(removed) // op then removes only that client's unsaved file
 	if directory := fs.directoryNodes[removed.Key.DirectoryID]; directory != nil && removed.backup.Name != "" {
 		_, record := fs.findKnowledge(listKnowledgeKeys(op.UID, directory, removed.Key.Name))
 		removed.isBackupOfSave = record.HasLoaded(uint64(op.Client)) || record.HasClient(uint64(op.Client)) ||
@@ -86,4 +88,10 @@ func (fs *FileSystem) noteLateReplacement(op *operation, key namespace.Key) {
 // hasUnfinishedSave reports whether the last removal of the document is a step of a save that its client may still finish.
 func (s *editSession) hasUnfinishedSave() bool {
 	return s.removal != removalFinished && slices.ContainsFunc(s.ownReplacements, func(key namespace.Key) bool { return slices.Contains(s.Replacements, key) })
+}
+
+// continuesRemoval reports whether op can be a step of a save that began with the last removal of the document.
+func (s *editSession) continuesRemoval(op *operation) bool {
+	isReconnected := s.remover == 0 && op.IsRemote // a failover loses remover
+	return !s.isRecreatedByOther && (s.remover == op.Client || isReconnected || s.hasUnfinishedSave())
 }

@@ -116,7 +116,8 @@ func isListedRecoveryCopy(record *oplog.Record) bool {
 func (fs *FileSystem) isCopyDue(record *oplog.Record) (isDue, isVisible bool) {
 	if isListedRecoveryCopy(record) {
 		return record.Mutation.GetReplaced().GetDisplaced() == nil, false // see listConsumingWrites
-	} else if record.Draft.GetSize() == 0 && len(record.Mutation.GetInode().GetSymlinkTarget()) == 0 {
+	} else if record.Draft.GetSize() == 0 && len(record.Mutation.GetInode().GetSymlinkTarget()) == 0 &&
+		(isDirectory(record.Mutation.GetInode()) || !namespace.HasStreamBytes(record.Mutation.GetInode())) {
 		return false, false
 	}
 	isUnproven, isMoved := false, !record.Mutation.GetIsSave() && slices.ContainsFunc(record.Mutation.GetMoves(), (*api.Move).GetIsArrival)

@@ -242,6 +242,7 @@ type operation struct {
 	endsSessions      bool            // the call is no step of a save, and needs its names unused
 	names             []*lockedName   // those that the call has resolved
 	lockedKeys        []namespace.Key // the names that no recall may take until the call returns
+	watchedNames      []watchedName   // see watchLocalChange
 }
 
 // run executes a call that changes nothing, with the mutex held.

@@ -30,6 +30,9 @@ func (fs *FileSystem) changeWorkingInode(op *operation, changed *node, name *loc
 	}
 	former := changed.inode
 	position := fs.storeWorkingInode(op, changed, name, inode, isResized)
+	if position == 0 && !namespace.HaveEqualStreams(former, inode) {
+		position = fs.primaryTerm.Apply() // the node's checkpoint has the streams
+	}
 	if position == 0 {
 		return nil
 	}
@@ -72,8 +75,9 @@ func (fs *FileSystem) storeWorkingInode(op *operation, changed *node, name *lock
 }
 
 // applyToSavedVersion returns the inode that the last saved version of a node gets when the node gets inode,
-// or nil if it needs no record. Three changes by the client that is saving describe its new bytes, and share their fate:
-// a time, wider permissions for a file that it has emptied, and the attributes of a file that it has not yet saved.
+// or nil if it needs no record. Four changes by the client that is saving describe its new bytes, and share their fate:
+// a time, wider permissions for a file that it has emptied, the replacement of that file's named streams, and the attributes
+// of a file that it has not yet saved.
 func (fs *FileSystem) applyToSavedVersion(op *operation, changed *node, inode *api.Inode, isResized bool) *api.Inode {
 	session := fs.getSession(changed.key)
 	if changed.link != linkCurrent || session == nil {
@@ -91,6 +95,7 @@ func (fs *FileSystem) applyToSavedVersion(op *operation, changed *node, inode *a
 		return newUnsavedInode(inode)
 	}
 	saved := copyAttributes(previous, inode)
+	saved.Xattrs = selectSavedXattrs(previous, changed.inode, inode, isSaver && changed.isRewritten && changed.flushed == nil && !changed.isSaving)
 	if access.HaveEqualPermissions(inode, changed.inode) {
 		access.CopyPermissions(saved, previous)
 	} else if isSaver && changed.isRewritten && !access.IsWithin(saved, previous) {

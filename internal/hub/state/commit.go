@@ -182,6 +182,7 @@ func (c *change) applyGroup(request *api.CommitRequest, otherShard verdict) *gro
 			}
 		}
 	}
+	g.keepDirectoryStreams()
 	for _, m := range g.mutations {
 		g.recordSequence(m)
 	}

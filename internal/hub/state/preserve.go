@@ -71,10 +71,15 @@ func (g *group) keepIfDifferent(m *mutation, versionID string, isVisible bool) {
 func (g *group) findReplacedVersion(m *mutation, versionID string) *api.Entry {
 	displaced := m.Replaced.GetDisplaced()
 	if displaced.GetVersionId() != versionID {
-		return g.findVersion(m.key, versionID)
+		version := g.findVersion(m.key, versionID)
+		if g.copiesDirectoryStreams(m.Mutation) && namespace.IsDirectory(version.GetInode()) && versionID == m.Replaced.GetVersionId() {
+			version = proto.CloneOf(version)
+			version.Inode = newStreamFile(version.Inode)
+		}
+		return version
 	}
 	number := g.getName(m.key).LastVersionNumber
-	if number == 0 || !hasBytes(displaced.Inode) {
+	if number == 0 || !hasBytes(displaced.Inode) && (g.revision < 3 || !namespace.HasStreamBytes(displaced.Inode)) {
 		return nil
 	}
 	return &api.Entry{Inode: displaced.Inode, VersionId: versionID, VersionNumber: number, SaveTime: displaced.SaveTime, User: displaced.Inode.Author}
@@ -131,7 +136,7 @@ func (g *group) preserveVersion(m *mutation, versionID string) {
 		g.listVersion(m.key, unseen, api.Conflict_UNSEEN_HEAD)
 		return
 	}
-	if g.preserveSet(m, unseen) {
+	if !g.copiesDirectoryStreams(m.Mutation) && g.preserveSet(m, unseen) {
 		return
 	}
 	if g.revision > 0 && m.Inode != nil && m.key != namespace.DecodeKey(m.Key) { // the version is from the copy of a file set

@@ -74,8 +74,12 @@ func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLast
 
 func (g *group) linkUnderConflictName(m *mutation) {
 	g.reportCopy(g.writeCopy(&api.Conflict{
-		Id: identifier.Derive("directory", m.Inode.FileId), Original: m.Key,
+		Id: deriveDirectoryConflictID(m), Original: m.Key,
 		User: m.User, SaveTime: m.SaveTime, Cause: api.Conflict_NAME_COLLISION,
 	}, m.newVersion(0)))
 	g.updateHead(m.key, func(record *api.NameRecord) { record.Head.DirectoryGeneration = m.DirectoryGeneration + 1 })
+}
+
+func deriveDirectoryConflictID(m *mutation) string {
+	return identifier.Derive("directory", m.Inode.FileId)
 }

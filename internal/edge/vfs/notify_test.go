@@ -1,0 +1,30 @@
+package vfs_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/core/filesystem"
+)
+
+func TestSubscriberLearnsOfEachChangeThatSambaHasNotMade(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		program, smbClient, colleague := f.leeds.as(1), f.leeds.as(3), f.perth.as(2)
+		smbClient.caller.IsRemote = true
+		colleague.mkdir("Site")
+		colleague.mkdir("Site/Level 2")
+		f.waitUntilConverged()
+		var changes []filesystem.RemoteChange
+		f.leeds.fs.Subscribe(func(change filesystem.RemoteChange) { changes = append(changes, change) })
+		smbClient.write("costs.xlsx", "costs")
+		program.write("plan.pdf", "plot")
+		program.unlink("plan.pdf")
+		colleague.write("Site/Level 2/Plan.dwg", "plan")
+		f.waitUntilConverged()
+		require.Equal(t, []filesystem.RemoteChange{
+			{Path: "plan.pdf", IsCreated: true}, {Path: "plan.pdf"}, {Path: "plan.pdf", IsDeleted: true}, {Path: "Site/Level 2/Plan.dwg", IsCreated: true},
+		}, changes)
+	})
+}

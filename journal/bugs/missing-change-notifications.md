@@ -1,0 +1,11 @@
+# SMB clients were not notified of some changes
+
+**Found by.** An independent, model-run test of the clients.
+
+**How it showed.** A watch missed a file that a program on the same filer created. A recursive watch missed another office's save in a directory that nobody in this office had looked up.
+
+**Cause.** The filer announced only other offices' changes, and only where it knew the directory's path.
+
+**Fix.** It announces the changes of local programs too, and asks the hub for an unknown path. Cost: at most two such requests a second from each office that serves SMB.
+
+**Test.** `local_change_sends_no_notification`, `TestSubscriberLearnsOfEachChangeThatSambaHasNotMade`.
