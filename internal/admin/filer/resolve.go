@@ -56,12 +56,9 @@ func (c *Client) ResolveConflict(request admin.ResolveRequest) (admin.ResolveRes
 	if request.Revision == "" && c.mayHaveShownOtherRevision(members) {
 		return admin.ResolveResponse{}, target.wrapError(errors.New("a side of the conflict has changed, and this filer has restarted since it may have shown it; list it again"))
 	}
-	plan := &resolution{Client: c, keep: request.Keep, isOriginalRecreated: isRecreated, difference: difference}
-	if err := plan.addSet(members); err != nil {
+	plan := &resolution{Client: c, target: target, keep: request.Keep, isOriginalRecreated: isRecreated, difference: difference}
+	if err := plan.resolveSet(members); err != nil {
 		return admin.ResolveResponse{}, err
-	}
-	if err := plan.applyChanges(); err != nil {
-		return admin.ResolveResponse{}, target.wrapError(err)
 	}
 	for index := range conflicts {
 		conflicts[index].IsResolved = true
@@ -118,6 +115,7 @@ func (c *Client) findConflict(sharePath string) (members []*api.Conflict, index 
 // resolution collects the changes that resolve the conflict of one file set.
 type resolution struct {
 	*Client
+	target                       *location // the path of the request
 	keep                         string
 	isOriginalRecreated          bool // the hub's record of the conflict names a removed directory
 	originalChanges, copyChanges []filesystem.Replacement
@@ -125,6 +123,16 @@ type resolution struct {
 	copyDirectory                *location                // set if the copies have a directory of their own
 	isTree                       bool                     // copyDirectory has copies of subdirectories
 	difference                   treeDifference
+}
+
+func (r *resolution) applySet(members []*api.Conflict) error {
+	if err := r.addSet(members); err != nil {
+		return err
+	}
+	if err := r.applyChanges(); err != nil {
+		return r.target.wrapError(err)
+	}
+	return nil
 }
 
 func (r *resolution) addSet(members []*api.Conflict) error {

@@ -9,6 +9,7 @@
 package committer
 
 import (
+	"maps"
 	"time"
 
 	"leasefs/internal/core/namespace"
@@ -60,6 +61,8 @@ type Dispatcher struct {
 	successors    map[*oplog.Group][]*oplog.Group
 
 	setsByDocument map[namespace.Key][]namespace.SetID
+	// waitingDocuments has the document directories with many groups and an incomplete save. One group is examined for all of them.
+	waitingDocuments map[namespace.Key]timer
 
 	weights     map[*oplog.Group]uint64 // of the groups that have started
 	totalWeight uint64                  // of those that are not paused
@@ -71,6 +74,8 @@ type groupState struct {
 	isYoung, isPolled    bool // it has that timer
 	predecessor          *oplog.Group
 	setDeadline          time.Duration // 0 until the group first waits for its file set
+	saveDeadline         time.Duration // the limit of setDeadline
+	memberCount          int           // the most dependent members that have waited with the group
 }
 
 type timer struct {
@@ -83,12 +88,13 @@ func NewDispatcher(office Office, log *oplog.Log, shardCount uint32) *Dispatcher
 	return &Dispatcher{
 		office: office, log: log, states: map[*oplog.Group]*groupState{}, successors: map[*oplog.Group][]*oplog.Group{},
 		weights: map[*oplog.Group]uint64{}, paused: map[*oplog.Group]bool{}, setsByDocument: map[namespace.Key][]namespace.SetID{},
-		urgent: make([][]*oplog.Group, shardCount), ordinary: make([][]*oplog.Group, shardCount),
+		urgent: make([][]*oplog.Group, shardCount), ordinary: make([][]*oplog.Group, shardCount), waitingDocuments: map[namespace.Key]timer{},
 	}
 }
 
 // Dispatch starts the commits that are ready. It returns the time until it is due again, at most maxDelay.
 func (d *Dispatcher) Dispatch(now, maxDelay time.Duration) time.Duration {
+	maps.DeleteFunc(d.waitingDocuments, func(_ namespace.Key, wait timer) bool { return wait.expiry <= now })
 	for _, group := range d.log.TakeChanged() {
 		d.indexDocumentSets(group)            // an outage or a backlog delays its examination
 		if d.Wake(group); group.IsClaimed() { // it may have been dropped, or merged into another

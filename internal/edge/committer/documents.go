@@ -37,7 +37,7 @@ func (d *Dispatcher) listDocumentSets(group *oplog.Group) (ids []namespace.SetID
 		if open := d.log.ListOpenGroups(id); len(open) > 0 {
 			ids, groupCount = append(ids, id), groupCount+len(open)
 		}
-		if len(ids) > namespace.MaxDocumentDirectories || groupCount >= namespace.MaxGroupMutations {
+		if len(ids) > namespace.MaxDocumentDirectories || groupCount > namespace.MaxDocumentMutations {
 			return nil
 		}
 	}

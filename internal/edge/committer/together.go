@@ -20,22 +20,32 @@ const (
 	// maxStepWait outlasts the deferral of a step on a closed file. One on an open file can last for minutes, and gets only maxStepGap
 	// unless the members are valid only together.
 	maxStepWait = 11 * time.Second
-	// maxSetDelay bounds the wait for a set whose members are written without a pause.
+	// maxSetDelay bounds the wait for a set in which the same members are saved without a pause.
 	maxSetDelay = 30 * time.Second
+	// maxSaveDuration bounds the wait for a save that makes progress.
+	maxSaveDuration = time.Hour
 )
+
+// minSharedWaitGroups is the number of groups from which a document directory is in Dispatcher.waitingDocuments.
+const minSharedWaitGroups = 16
 
 // SetActivity is what a user is doing with the members of a file set.
 type SetActivity int
 
 // The activities, in rising order.
 const (
-	SetIdle    SetActivity = iota
-	SetEdited              // another member exists, or has an edit session
-	SetWritten             // a member is being opened, or has recent writes that are not in the log
+	SetIdle       SetActivity = iota
+	SetEdited                 // another member exists, or has an edit session
+	SetWritten                // a member is being opened, or has recent writes that are not in the log
+	SetUnfinished             // that member is one without which the others are not valid, and has no recent save
 )
 
 // gatherSets returns group and the open groups that commit with it, or nil while more members are expected.
 func (d *Dispatcher) gatherSets(group *oplog.Group, state *groupState, now time.Duration) []*oplog.Group {
+	root := namespace.DecodeKey(group.Records[0].Mutation.GetDocumentRoot())
+	if wait := d.waitingDocuments[root]; now < wait.expiry && wait.group != group && !wait.group.IsClaimed() && !wait.group.IsSealed && !group.Transfer.IsAwaited.Load() {
+		return nil
+	}
 	documentSets := d.listDocumentSets(group)
 	together, isIncomplete := d.collectGroups(group, documentSets, now)
 	if documentSets != nil {
@@ -53,34 +63,63 @@ func (d *Dispatcher) gatherSets(group *oplog.Group, state *groupState, now time.
 		firstTime, lastTime = min(firstTime, other.Records[0].AppendTime), max(lastTime, getAppendTime(other))
 	}
 	documentGap := min(max(lastTime-firstTime, memberGap), maxDocumentGap)
-	for _, other := range together {
+	for _, other := range slices.Backward(together) {
 		for index := len(other.Records) - 1; index >= 0 && !isIncomplete; index-- {
 			isIncomplete = d.expectsMember(other.Records[index], now, documentGap)
 		}
 	}
-	if isIncomplete && state.setDeadline == 0 {
-		state.setDeadline = now + maxSetDelay
-	}
-	if isIncomplete && now < state.setDeadline && !group.Transfer.IsAwaited.Load() {
+	if isIncomplete && now < d.advanceDeadline(state, together, now) && !group.Transfer.IsAwaited.Load() {
+		if documentSets != nil && len(together) >= minSharedWaitGroups {
+			d.waitingDocuments[root] = timer{group, now + 2*pollInterval}
+		}
 		return nil
 	}
 	return together
 }
 
+// advanceDeadline returns the end of the wait for the rest of the save in groups. The wait starts again while the save makes progress:
+// it has reached a further dependent member, or is still writing one.
+func (d *Dispatcher) advanceDeadline(state *groupState, groups []*oplog.Group, now time.Duration) time.Duration {
+	isUnfinished := false
+	members := map[namespace.Key]bool{}
+	for _, group := range groups {
+		for _, record := range group.Records {
+			if isDependent(record) && !members[record.Key()] {
+				// The activity omits the member of its record, so two members cover all.
+				isUnfinished = isUnfinished || len(members) < 2 && d.office.GetSetActivity(record) == SetUnfinished
+				members[record.Key()] = true
+			}
+		}
+	}
+	if state.setDeadline == 0 {
+		state.setDeadline, state.saveDeadline = now+maxSetDelay, now+maxSaveDuration
+	}
+	if len(members) > state.memberCount || isUnfinished {
+		state.setDeadline, state.memberCount = min(now+maxSetDelay, state.saveDeadline), max(len(members), state.memberCount)
+	}
+	return state.setDeadline
+}
+
+func isDependent(record *oplog.Record) bool {
+	return !record.IsTemporary && namespace.IsDependentMember(record.Key().Name, record.DocumentDirectory != nil)
+}
+
 // collectGroups returns group and the open groups of its sets and of otherSets that can commit, and whether one is awaited that cannot.
 func (d *Dispatcher) collectGroups(group *oplog.Group, otherSets []namespace.SetID, now time.Duration) (together []*oplog.Group, isIncomplete bool) {
 	together = []*oplog.Group{group}
+	isCollected := map[*oplog.Group]bool{group: true}
+	// The first pass takes every group of otherSets, whatever their number.
 	for index := 0; index < len(together) && len(together) < namespace.MaxGroupMutations; index, otherSets = index+1, nil {
 		for _, id := range slices.Concat(together[index].Sets, otherSets) {
 			for _, other := range d.log.ListOpenGroups(id) {
 				switch {
-				case slices.Contains(together, other):
+				case isCollected[other]:
 				case !d.hasDeferredStep(other):
-					together = append(together, other)
+					together, isCollected[other] = append(together, other), true
 				case !d.hasOpenDependency(other, together[index], id):
 					isIncomplete = isIncomplete || d.awaitsStep(other, together[index], id, now)
 				case d.isStepFinal(other, group, now):
-					together = append(together, other)
+					together, isCollected[other] = append(together, other), true
 				default:
 					isIncomplete = isIncomplete || now-getAppendTime(other) < maxSetDelay
 				}
@@ -92,9 +131,6 @@ func (d *Dispatcher) collectGroups(group *oplog.Group, otherSets []namespace.Set
 
 // hasOpenDependency reports whether the user of saved has changed, in deferred, an open member without which saved is not valid.
 func (d *Dispatcher) hasOpenDependency(deferred, saved *oplog.Group, id namespace.SetID) bool {
-	isDependent := func(record *oplog.Record) bool {
-		return !record.IsTemporary && namespace.IsDependentMember(record.Key().Name, record.DocumentDirectory != nil)
-	}
 	return !slices.ContainsFunc(deferred.Records, d.office.IsBehindEarlierSaves) && slices.ContainsFunc(deferred.ListSetRecords(id), func(step *oplog.Record) bool {
 		return isDependent(step) && d.office.IsOpen(step) && slices.ContainsFunc(saved.Records, func(member *oplog.Record) bool {
 			return isDependent(member) && member.Mutation.GetUser().GetUid() == step.Mutation.GetUser().GetUid()
@@ -114,10 +150,7 @@ func (d *Dispatcher) isHeldByStep(group *oplog.Group, state *groupState, now tim
 	if !slices.ContainsFunc(slices.Clone(group.Records), d.office.IsDeferred) {
 		return false
 	}
-	if len(group.Records) > namespace.MaxGroupMutations && state.setDeadline == 0 {
-		state.setDeadline = now + maxSetDelay
-	}
-	return len(group.Records) <= namespace.MaxGroupMutations || now < state.setDeadline && !group.Transfer.IsAwaited.Load()
+	return len(group.Records) <= namespace.MaxGroupMutations || now < d.advanceDeadline(state, []*oplog.Group{group}, now) && !group.Transfer.IsAwaited.Load()
 }
 
 // hasDeferredStep reports whether a record keeps group from committing. A journal never does, because
@@ -154,5 +187,5 @@ func (d *Dispatcher) expectsMember(record *oplog.Record, now, documentGap time.D
 	activity := d.office.GetSetActivity(record)
 	// A suffix reveals a new set at its first member.
 	hasOtherMembers, age := activity == SetEdited || namespace.HasMultiFileSuffix(record.Key().Name), now-record.AppendTime
-	return activity == SetWritten || hasOtherMembers && age < memberGap || id.Stem == "" && age < documentGap
+	return activity >= SetWritten || hasOtherMembers && age < memberGap || id.Stem == "" && age < documentGap
 }

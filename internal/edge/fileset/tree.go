@@ -10,7 +10,12 @@ import (
 )
 
 // tree has the branches of a document directory and of its subdirectories, in the order of their IDs.
-type tree struct{ branches []*Branch }
+type tree struct {
+	branches []*Branch
+	// newDirectories have been committed in this primary term, each after its parent. The first sentCount precede the request of a save.
+	newDirectories []*api.Entry
+	sentCount      int
+}
 
 func (t *Table) joinTree(branch *Branch) {
 	if id := branch.GetTreeID(); id != "" {
@@ -76,4 +81,38 @@ func (b *Branch) DescribeTree() *api.DocumentTree {
 		described.Ancestors = append(described.Ancestors, directory)
 	}
 	return described
+}
+
+// AddNewDirectory records a directory that the office has made in the tree of b. b may be nil.
+func (b *Branch) AddNewDirectory(made *api.Entry) {
+	if b.GetTreeID() != "" && len(b.tree.newDirectories) < namespace.MaxSetMembers {
+		b.tree.newDirectories = append(b.tree.newDirectories, made)
+	}
+}
+
+// HasNewDirectory reports whether AddNewDirectory has recorded directoryID. b may be nil.
+func (b *Branch) HasNewDirectory(directoryID string) bool {
+	return b.GetTreeID() != "" && slices.ContainsFunc(b.tree.newDirectories, func(made *api.Entry) bool { return made.GetInode().GetFileId() == directoryID })
+}
+
+// NoteSaveRequest precedes the commit of a save in b. If the hub rejects it, the copy gets all new directories so far.
+func (b *Branch) NoteSaveRequest() {
+	if b.tree != nil {
+		b.tree.sentCount = len(b.tree.newDirectories)
+	}
+}
+
+// KeepNewDirectories follows a commit in b that has taken effect. The new directories so far belong to the original.
+func (b *Branch) KeepNewDirectories() {
+	if b.tree != nil {
+		b.tree.newDirectories, b.tree.sentCount = nil, 0
+	}
+}
+
+// ListCopiedDirectories returns the new directories that the copy of the tree of b has, each after its parent.
+func (b *Branch) ListCopiedDirectories() []*api.Entry {
+	if b.tree == nil || !slices.ContainsFunc(b.tree.branches, (*Branch).HasCopy) {
+		return nil
+	}
+	return b.tree.newDirectories[:b.tree.sentCount]
 }

@@ -58,6 +58,11 @@ func (fs *FileSystem) removeDirectory(op *operation, name *lockedName) error {
 	if fs.isOnlyLocal(name.key) && !fs.hasPrunedObjects(directoryID) {
 		return fs.removeUnsentDirectory(op, name)
 	}
+	if !fs.fileSets.GetBranch(namespace.SetID{DirectoryID: name.key.DirectoryID}).HasNewDirectory(directoryID) {
+		if err := fs.checkOutsideBranch(op, name); err != nil {
+			return err
+		}
+	}
 	for _, inside := range fs.listLocalNames(directoryID) {
 		fs.drainName(namespace.Key{DirectoryID: directoryID, Name: inside})
 	}
@@ -96,10 +101,8 @@ func (fs *FileSystem) moveDirectory(op *operation, source, destination *lockedNa
 	if slices.Contains(destination.directory.listAncestorIDs(), directoryID) {
 		return filesystem.ErrInvalid
 	}
-	for _, name := range []*lockedName{source, destination} { // the hub would move the directory of the original
-		if fs.fileSets.GetBranch(namespace.SetID{DirectoryID: name.key.DirectoryID}).IsDiverged() {
-			return &filesystem.BusyError{Refusal: &api.Refusal{User: op.user}}
-		}
+	if err := fs.checkOutsideBranch(op, source, destination); err != nil {
+		return err
 	}
 	if session := fs.findSessionBeneath(directoryID, op.user); session != nil {
 		return &filesystem.BusyError{Refusal: session.newRefusal()}

@@ -10,7 +10,9 @@ import (
 	"strings"
 
 	"leasefs/api"
+	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/committer"
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/oplog"
 )
@@ -289,4 +291,47 @@ func (fs *FileSystem) joinTree(id namespace.SetID) {
 			fs.beginTreeBranches(id)
 		}
 	}
+}
+
+// checkOutsideBranch refuses to move or remove a directory at names in a diverged tree. The hub would do that to the original.
+func (fs *FileSystem) checkOutsideBranch(op *operation, names ...*lockedName) error {
+	for _, name := range names {
+		if fs.fileSets.GetBranch(namespace.SetID{DirectoryID: name.key.DirectoryID}).IsDiverged() {
+			return &filesystem.BusyError{Refusal: &api.Refusal{User: op.user}}
+		}
+	}
+	return nil
+}
+
+// noteTreeDirectory follows the commit of record. The hub makes a directory in the original, whatever becomes of the files of its tree.
+func (fs *FileSystem) noteTreeDirectory(record *oplog.Record) {
+	if !record.IsNewDirectory() || record.DocumentDirectory == nil || !namespace.IsDocumentSubdirectory(record.Key().Name) {
+		return
+	}
+	rootID := namespace.SetID{DirectoryID: fs.getView(namespace.DecodeKey(record.Mutation.GetDocumentRoot())).inode.GetFileId()}
+	if made := fs.catalog.Get(record.Key()); made.GetVersionId() == record.Mutation.GetVersionId() { // otherwise another office has made it too
+		fs.fileSets.GetBranch(rootID).AddNewDirectory(made)
+	}
+}
+
+// removeCopiedDirectories precedes the end of branch. It takes the new directories that the copy has out of the original.
+// The hub keeps one that has a file, or that somebody has changed.
+func (fs *FileSystem) removeCopiedDirectories(branch *fileset.Branch) {
+	directories := branch.ListCopiedDirectories()
+	if len(directories) == 0 {
+		return
+	}
+	fs.spawn(func() {
+		for _, made := range slices.Backward(directories) {
+			if head := fs.catalog.Get(namespace.DecodeKey(made.GetKey())); fs.isOwnChange(head) && head.GetInode().GetFileId() == made.GetInode().GetFileId() {
+				made = head // programs set the permissions after mkdir
+			}
+			removal, operationID := &oplog.Record{
+				RemovedDirectoryID: made.GetInode().GetFileId(), Mutation: &api.Mutation{Key: made.GetKey(), Fence: made.GetFence(), BaseVersionId: made.GetVersionId(), User: made.GetUser()},
+			}, fs.generateID()
+			if err := fs.sendDirectoryOperation(removal.Key(), func() *api.HubRequest { return committer.NewRemovalRequest(removal, operationID, true) }); err != nil {
+				fs.config.Logger.Info("a directory of a rejected save stays in the original", "name", removal.Key().String(), "error", err)
+			}
+		}
+	})
 }

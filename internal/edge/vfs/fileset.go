@@ -273,6 +273,7 @@ func (fs *FileSystem) reviewBranch(id namespace.SetID, isUnreferenced bool) {
 	switch {
 	case branch == nil:
 	case !isEdited || isUnreferenced && !branch.IsDiverged():
+		fs.removeCopiedDirectories(branch)
 		fs.fileSets.RemoveBranch(id)
 		fs.changed.Broadcast()
 	case branch.IsDiverged():
@@ -320,6 +321,9 @@ func (fs *FileSystem) prepareFileSets(group *oplog.Group, mutations []*api.Mutat
 		}
 		if err := fs.recallMembers(branch, group); err != nil {
 			return nil, err
+		}
+		if slices.ContainsFunc(group.ListSetRecords(branch.ID), func(record *oplog.Record) bool { return record.Mutation.GetIsSave() }) {
+			branch.NoteSaveRequest()
 		}
 	}
 	return fs.describeFileSets(group), nil
@@ -434,6 +438,7 @@ func (fs *FileSystem) recallNames(keys []namespace.Key, group *oplog.Group, isNe
 // removeGroup moves a committed group from the log to the branches of its sets. The branches are stored first, so that
 // after a crash one of the two has the group's versions.
 func (fs *FileSystem) removeGroup(group *oplog.Group, mutations []*api.Mutation, outcome *api.CommitResponse) {
+	fs.noteTreeDirectory(group.Records[0])
 	ids := slices.Clone(group.Sets)
 	for _, id := range ids {
 		if outcome.GetRejected() && slices.ContainsFunc(mutations, func(mutation *api.Mutation) bool {
@@ -443,6 +448,9 @@ func (fs *FileSystem) removeGroup(group *oplog.Group, mutations []*api.Mutation,
 		}
 		if branch := fs.fileSets.GetBranch(id); branch != nil {
 			branch.NoteOutcome(mutations, outcome)
+			if !outcome.GetRejected() || !branch.IsDiverged() {
+				branch.KeepNewDirectories()
+			}
 		}
 	}
 	fs.log.RemovePrefix(group)

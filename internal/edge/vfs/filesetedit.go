@@ -193,9 +193,15 @@ func (fs commitOffice) GetSetActivity(record *oplog.Record) (activity committer.
 			edited.IsTemporary() && !namespace.IsJournalName(edited.Key.Name) && fs.getLiveInode(edited.Key) == nil {
 			continue
 		}
-		if activity = committer.SetEdited; fs.isMemberBeingWritten(edited.Key) {
-			return committer.SetWritten
+		if activity = max(activity, committer.SetEdited); !fs.isMemberBeingWritten(edited.Key) {
+			continue
 		}
+		if activity = committer.SetWritten; fs.now()-max(edited.saveTime, edited.beginTime) > memberWriteTimeout && fs.isDependentMember(edited.Key) {
+			return committer.SetUnfinished
+		}
+	}
+	if activity == committer.SetWritten {
+		return activity
 	}
 	isOtherMember := func(key namespace.Key) bool {
 		return key != record.Key() && key.Name != "" && (key.DirectoryID == id.DirectoryID && id.Contains(key) || fs.isInSameDocument(record, key.DirectoryID))

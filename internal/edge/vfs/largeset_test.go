@@ -102,3 +102,39 @@ func TestIncompleteCopyOfASetIsMarkedAndRemovesNoOriginal(t *testing.T) {
 		}
 	})
 }
+
+func TestLongSaveOfADocumentTreeIsOneCommit(t *testing.T) {
+	t.Parallel()
+	for _, filesPerDirectory := range []int{30, 160} {
+		runWithTree(t, func(f *testCluster, alice, _ user) {
+			sizes := f.recordCommitSizes()
+			for _, directory := range geodatabaseDirectories {
+				for index := range filesPerDirectory {
+					alice.write(fmt.Sprint("Site.gdb/", directory, "/t", index), "new")
+					f.world.Sleep(6 * time.Second / time.Duration(filesPerDirectory))
+				}
+			}
+			f.waitUntilConverged()
+			require.Equal(t, []int{filesPerDirectory * len(geodatabaseDirectories)}, *sizes)
+		})
+	}
+}
+
+func TestSetWaitsForASlowMemberButNotForRepeatedSaves(t *testing.T) {
+	t.Parallel()
+	for isRepeated, expected := range map[bool]string{false: "old", true: "aaa"} {
+		runWithFiles(t, shapefile, func(f *testCluster, alice, bob user) {
+			handles := alice.openAll(shapefile[:2]...)
+			alice.saveAndClose("aaa", handles[0])
+			for range 100 {
+				if isRepeated {
+					alice.saveAndSync("aaa", handles[1])
+				}
+				alice.writeHandle(handles[1], "aaa")
+				f.world.Sleep(time.Second)
+			}
+			require.Equal(t, expected, bob.read(shapefile[0]))
+			alice.close(handles[1])
+		})
+	}
+}

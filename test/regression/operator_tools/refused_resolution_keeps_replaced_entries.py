@@ -1,0 +1,37 @@
+"""Each side of a geodatabase's conflict replaces a different file by a directory.
+
+`conflicts resolve --keep copy` must change nothing while a member is open, and then install that version. With --control no file is replaced.
+"""
+
+import os
+
+from harness.checks import IS_CONTROL
+from harness.cluster import run_scenario
+from harness.processes import ALICE_UID, BOB_UID, Program, format_result, run_shell
+from harness.project import find_copy, run_and_commit
+
+
+def check_resolution(cluster):
+    run_shell("mkdir -m 777 project", cluster.get_path(0))
+    run_and_commit(cluster, 0, ALICE_UID, "mkdir x.gdb; echo base | tee x.gdb/table x.gdb/index x.gdb/tiles")
+    cluster.read_tree(0)
+    cluster.cut_link(0)
+    run_shell("umask 0; echo alice >> table" + "; rm index; mkdir index; echo alice > index/part" * (not IS_CONTROL), cluster.get_path(0, "project/x.gdb"), ALICE_UID)
+    cluster.wait_for_regrant()
+    run_and_commit(cluster, 1, BOB_UID, "cd x.gdb; echo bob >> table" + "; rm tiles; mkdir tiles; echo bob > tiles/b" * (not IS_CONTROL))
+    cluster.heal_link(0)
+    cluster.wait_for_status(0, "connected", True)
+    cluster.wait_committed()
+    copy_path, editor, violations = find_copy(cluster), Program(BOB_UID), []
+    editor.call(os.open, cluster.get_path(1, "project/x.gdb/table"), os.O_RDWR)
+    for is_open, expected in ((True, cluster.read_tree(1, "project/x.gdb")), (False, cluster.read_tree(1, copy_path))):
+        print(format_result(cluster.run_in_office(1, "conflicts", "resolve", f"/{copy_path}/table", "--keep", "copy", check=False)))
+        if is_open:
+            editor.exit()
+        cluster.wait_committed()
+        if (kept := cluster.read_tree(1, "project/x.gdb")) != expected:
+            violations.append(f"with is_open={is_open}, x.gdb has {kept}, expected {expected}")
+    return violations
+
+
+run_scenario(check_resolution, "--lease-term", "10s")
