@@ -3194,6 +3194,7 @@ type DocumentTree struct {
 	IsOversized     bool     `protobuf:"varint,7,opt,name=is_oversized,json=isOversized,proto3" json:"is_oversized,omitempty"`              // set by the leader: the copy gets only the sets that have a mutation
 	IsOrphaned      bool     `protobuf:"varint,9,opt,name=is_orphaned,json=isOrphaned,proto3" json:"is_orphaned,omitempty"`                 // the office's own changes from save_time on do not belong to the tree
 	HasSubdirectory bool     `protobuf:"varint,8,opt,name=has_subdirectory,json=hasSubdirectory,proto3" json:"has_subdirectory,omitempty"`  // of a salvaged request; without it, the leader drops a tree that has only one directory
+	Revision        uint32   `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`                                      // set by the leader from 3 on: that of the group's mutations, for a shard that has none of them
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3289,6 +3290,13 @@ func (x *DocumentTree) GetHasSubdirectory() bool {
 		return x.HasSubdirectory
 	}
 	return false
+}
+
+func (x *DocumentTree) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type FileSetMember struct {
@@ -6104,7 +6112,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x04tree\x18\v \x01(\v2\x15.leasefs.DocumentTreeR\x04tree\x12\x1b\n" +
 	"\tis_sparse\x18\f \x01(\bR\bisSparse\x12#\n" +
 	"\rrequires_tree\x18\r \x01(\bR\frequiresTreeB\x14\n" +
-	"\x12_revocation_cursor\"\xc4\x02\n" +
+	"\x12_revocation_cursor\"\xe0\x02\n" +
 	"\fDocumentTree\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\tancestors\x18\x02 \x03(\v2\x0e.leasefs.EntryR\tancestors\x12!\n" +
@@ -6115,7 +6123,8 @@ const file_hub_proto_rawDesc = "" +
 	"\fis_oversized\x18\a \x01(\bR\visOversized\x12\x1f\n" +
 	"\vis_orphaned\x18\t \x01(\bR\n" +
 	"isOrphaned\x12)\n" +
-	"\x10has_subdirectory\x18\b \x01(\bR\x0fhasSubdirectory\"a\n" +
+	"\x10has_subdirectory\x18\b \x01(\bR\x0fhasSubdirectory\x12\x1a\n" +
+	"\brevision\x18\x14 \x01(\rR\brevision\"a\n" +
 	"\rFileSetMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

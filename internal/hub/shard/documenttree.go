@@ -76,6 +76,9 @@ func (c *call) expandTree(request *api.CommitRequest, tree *api.DocumentTree) *a
 			set.Tree = nil
 			continue
 		}
+		if revision := request.Mutations[0].Revision; revision >= 3 {
+			set.Tree.Revision = revision
+		}
 		set.Kept = set.Kept || len(sets) > maxCheckedDirectories
 		set.Tree.IsOversized, set.Tree.Ancestors = len(sets) > maxCopiedDirectories || fileCount > state.MaxCopiedMembers, nil
 		for parent := setsByDirectory[set.DocumentDirectory.Key.DirectoryId]; parent.GetTree().GetId() == tree.Id && len(set.Tree.Ancestors) < len(setsByDirectory); {

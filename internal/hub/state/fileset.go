@@ -38,6 +38,9 @@ func (s *fileSet) isSingleFile() bool { return len(s.names) < 2 && !s.hasCopy &&
 func (g *group) loadFileSets(requested []*api.FileSet) {
 	if len(g.groupMutations) == 0 { // only a tree, which needs revision 2, has such a part
 		g.revision = 2
+		for _, message := range requested {
+			g.revision = max(g.revision, message.Tree.GetRevision())
+		}
 	}
 	for _, message := range requested {
 		set := &fileSet{
