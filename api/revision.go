@@ -30,4 +30,5 @@ package api
 //
 //   - A document's directories restrict its copies and backups, which are indexed if they are elsewhere.
 //   - The rename of a copy or a backup is accepted although its office has not seen such a restriction.
+//   - A replay takes effect although a restored hub has not confirmed the fences of its lease session.
 const MutationRevision = 3

@@ -6,6 +6,6 @@
 
 **Cause.** A replay is a transaction, and the hub deferred every transaction of a lease session with unconfirmed fences. Only a reopening confirms them, and nobody reopens an abandoned session.
 
-**Fix.** The hub refuses that replay as contested, so the filer salvages the saves. Only the error's code changes, and no replicated state. The saves can become visible copies, and their renames and deletions are not applied.
+**Fix.** From mutation revision 3, a replay waits only until the hub awaits no office. An `rmdir` has no revision, so it is refused as contested and its empty directory stays. So is an older filer's group, whose saves are then salvaged.
 
 **Test.** `TestLogOfASessionThatWasAbandonedDuringARestoreIsSalvaged`.

@@ -285,7 +285,11 @@ func (r *nameRun) omitPermittedFiles(actual modelTree) modelTree {
 	remaining := maps.Clone(actual)
 	for _, conflict := range r.listConflicts() {
 		if conflict.GetCause() == api.Conflict_UNSEEN_HEAD {
-			delete(remaining, strings.TrimPrefix(conflict.GetCopyPath(), "/"))
+			copyPath := strings.TrimPrefix(conflict.GetCopyPath(), "/")
+			delete(remaining, copyPath)
+			for directory := path.Dir(copyPath); strings.Contains(directory, " (conflict, "); directory = path.Dir(directory) {
+				delete(remaining, directory) // the copy of a member is in a copy of its document directory
+			}
 		}
 	}
 	maps.DeleteFunc(remaining, func(name string, entry modelEntry) bool {

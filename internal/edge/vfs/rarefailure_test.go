@@ -244,7 +244,7 @@ func TestLogOfASessionThatWasAbandonedDuringARestoreIsSalvaged(t *testing.T) {
 		f.perth.isCut = false
 		f.world.Sleep(2 * regrantWait)
 		salvage()
-		f.requireSets(map[string]string{"plan": "v1", "plan~1": "v2", "other": "text"})
+		f.requireSets(map[string]string{"plan": "v2", "other": "text"})
 	})
 }
 

@@ -42,8 +42,12 @@ func (c *change) checkFencesConfirmed() *api.HubError {
 	if !usesFences || !c.GetSession(c.holder).GetHasUnconfirmedFences() {
 		return nil
 	}
-	// Nobody reopens an abandoned lease session, so its replay is refused as contested, and its saves are salvaged.
-	if part := c.command.GetPrepare(); part.GetCommit().GetSalvaged() || part.GetRemoveDirectory().GetSalvaged() {
+	// Nobody reopens an abandoned lease session. Its replay needs no fence, and waits only until the other offices have reclaimed theirs.
+	part := c.command.GetPrepare()
+	if isReplay := part.GetCommit().GetSalvaged() || part.GetRemoveDirectory().GetSalvaged(); isReplay && !slices.ContainsFunc(c.ListOffices(), c.IsAwaited) {
+		if mutations := part.GetCommit().GetMutations(); len(mutations) > 0 && mutations[0].Revision >= 3 {
+			return nil
+		}
 		return NewError(api.HubError_BUSY, "lease session %q was abandoned before the restored hub had confirmed its fences", c.holder.SessionID)
 	}
 	return NewError(api.HubError_UNAVAILABLE, "the hub has been restored, and office %q has yet to get new fences for its leases", c.holder.Office)
