@@ -125,7 +125,7 @@ With both fixes on be300854, 3,000 seeds from 910009000 passed.
 
 ## 100,000 seeds at ca78e8e
 
-13 seeds from 930000000 failed. Six were faults that are now fixed, each with a directed test, and they pass at ca78e8e with those changes.
+15 seeds from 930000000 failed. Six were faults that are now fixed, each with a directed test, and they pass at ca78e8e with those changes.
 
 | Seed | Check | Fault |
 |---|---|---|
@@ -135,11 +135,13 @@ With both fixes on be300854, 3,000 seeds from 910009000 passed.
 | 930095254 | `hidden-copy` | [A listed copy that should be visible](bugs/read-overtaken-in-place-leaves-no-record.md) |
 | 930075803, 930083536 | `save-refused` | [An edit session ended in mid-save](bugs/wait-for-temporary-name-ends-edit-session.md) |
 
-One is [open](#open). In the other six a check rejects documented behavior. Those checks are unchanged, so new seeds can fail in the same ways.
+One is [open](#open). In the other eight a check rejects documented behavior. Those checks are unchanged, so new seeds can fail in the same ways.
 
 | Seed | Check | What happened |
 |---|---|---|
 | 930025419, 930068828 | `save-refused` | An editor without an owner file finished a save on a branch while its office was connected. Its reopen waited for the commit, the hub stopped, and `P3` required the refusal |
+| 930098306 | `save-refused` | The same refusal, in an office that had not yet detected a cut |
+| 930098659 | `needless-copy` | A user who had written a former file of that name reloaded and replaced the head after its directory had moved. A reload is no proof, so the head was listed |
 | 930033021 | `P3` | A read had the right label. The hub had crashed before it answered that version's commit, and its rebuild lacked the commit. The check knows only answered commits |
 | 930009392, 930000943 | `needless-copy` | A file in a moved directory was deleted without proof, and one of its paths had another file. That [lists the deleted version](bugs/swapped-directory-hides-edit.md) |
 | 930094023 | `causeless-conflict` | A failed save was undone during a cut, and the undo went to a branch, which kept the previous save as a copy too. The fence was unchanged, so the term of 3 s must have lapsed on the filer |
