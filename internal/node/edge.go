@@ -112,9 +112,9 @@ func (e *edge) start() error {
 		Salvage: func(records []replica.Record, abandonedSessionID string) error {
 			return vfs.ReplayAndSalvage(e.newFileSystemConfig(nil), records, abandonedSessionID)
 		},
-		GetSalvageUnit: vfs.GetSalvageUnit,
-		Witness:        keyringWitness{},
-		Logger:         e.logger,
+		GetSalvageUnit: vfs.GetSalvageUnit, GetSaveID: vfs.GetSaveID,
+		Witness: keyringWitness{},
+		Logger:  e.logger,
 	})
 	if err != nil {
 		return err

@@ -233,11 +233,7 @@ func (m *Machine) replaceRecordsLocked(entry *api.RegistryEntry) (isReplaced boo
 	if history.GetLeaseSessionId() != m.state.GetHistory().GetLeaseSessionId() {
 		m.state.MayLackSaves = true // also if the partner started that lease session, and may not have finished its salvage
 	}
-	storedByKey := map[string]*api.PairRecord{}
-	for _, record := range stored {
-		storedByKey[string(record.GetKey())] = record
-	}
-	unmatched := m.listUnmatchedLocked(history, func(key string) *api.PairRecord { return storedByKey[key] })
+	unmatched := m.listUnmatchedLocked(history, stored)
 	writes = append(writes, m.stageSalvageLocked(unmatched, m.findAbandonedSessionLocked(entry.GetHistory()))...)
 	for _, prefix := range []string{replica.PrefixSave, replica.PrefixLease, replica.PrefixCache} {
 		writes = append(writes, m.stageClearLocked(m.records, prefix, kv.ComputePrefixEnd(prefix))...)

@@ -44,8 +44,10 @@ type Config struct {
 	Salvage func(records []replica.Record, abandonedSessionID string) error
 	// GetSalvageUnit, if set, names the unit of a record, or returns "". If one record of a unit is salvaged, all are.
 	GetSalvageUnit func(record replica.Record) string
-	Witness        Witness // may be nil
-	Logger         *slog.Logger
+	// GetSaveID, if set, returns what the records of one save share under any key, or "". A save that the partner has is not salvaged.
+	GetSaveID func(record replica.Record) string
+	Witness   Witness // may be nil
+	Logger    *slog.Logger
 }
 
 // Role says what a machine does for its office.

@@ -11,7 +11,7 @@
 //     stream, or the registry, under the current epoch.
 //   - A machine that follows a stream uses no claim that it made before.
 //   - A machine discards a replica.PrefixSave record only if the history of its new records includes
-//     that record's batch. It salvages every other one.
+//     that record's batch, or one of them has its save. It salvages every other one.
 //   - A machine that may lack an acknowledged save serves under a new lease session.
 package pair
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,16 +34,33 @@ type salvageSet struct {
 }
 
 // listUnmatchedLocked returns the machine's save records that history does not descend from, with the others of their units.
-// A record is matched also if its replacement has the same batch, bytes or value.
-func (m *Machine) listUnmatchedLocked(history *api.PairHistory, findReplacement func(key string) *api.PairRecord) []*api.PairRecord {
+// A record is matched also if its replacement has the same batch, bytes or value, or if any of replacements has its save.
+func (m *Machine) listUnmatchedLocked(history *api.PairHistory, replacements []*api.PairRecord) []*api.PairRecord {
+	replacementsByKey := map[string]*api.PairRecord{}
+	for _, record := range replacements {
+		replacementsByKey[string(record.GetKey())] = record
+	}
+	getDraftsBySave := sync.OnceValue(func() map[string]*api.Draft {
+		drafts := map[string]*api.Draft{}
+		for _, record := range replacements {
+			if saveID := m.getSaveID(record); saveID != "" && !record.GetIsDraftMissing() {
+				drafts[saveID] = record.GetDraft()
+			}
+		}
+		return drafts
+	})
+	hasSameSave := func(record *api.PairRecord) bool {
+		draft := getDraftsBySave()[m.getSaveID(record)]
+		return draft != nil && proto.Equal(draft, record.GetDraft())
+	}
 	isMatched := func(record *api.PairRecord) bool {
 		if includesBatch(history, record.GetStamp()) {
 			return true
 		}
-		other := findReplacement(string(record.GetKey()))
+		other := replacementsByKey[string(record.GetKey())]
 		hasSameValue := other != nil && !other.GetIsDraftMissing() && bytes.Equal(record.GetValue(), other.GetValue())
 		hasSameBytes := len(record.GetDraft().GetSegments()) > 0 && record.GetDraft() == other.GetDraft()
-		return hasSameBytes || hasSameValue || proto.Equal(record.GetStamp(), other.GetStamp())
+		return hasSameBytes || hasSameValue || proto.Equal(record.GetStamp(), other.GetStamp()) || hasSameSave(record)
 	}
 	getUnit := func(record *api.PairRecord) (unit string) {
 		if m.config.GetSalvageUnit != nil {
@@ -57,6 +75,13 @@ func (m *Machine) listUnmatchedLocked(history *api.PairHistory, findReplacement 
 		}
 	}
 	return slices.DeleteFunc(records, func(record *api.PairRecord) bool { return len(isUnmatched) == 0 || !isUnmatched[getUnit(record)] })
+}
+
+func (m *Machine) getSaveID(record *api.PairRecord) string {
+	if m.config.GetSaveID == nil {
+		return ""
+	}
+	return m.config.GetSaveID(replica.Record{Key: string(record.GetKey()), Value: record.GetValue()})
 }
 
 // findAbandonedSessionLocked returns the lease session of this machine's records if the partner, which has history, has

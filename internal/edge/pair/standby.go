@@ -139,7 +139,7 @@ func (m *Machine) handleCopyLocked(f *following, page *api.PairCopy) error {
 		return nil
 	}
 	// The rank stays until the primary waits for this machine, because the hub may hold later saves.
-	unmatched := m.listUnmatchedLocked(page.GetHistory(), func(key string) *api.PairRecord { return f.incoming.readRecord(m.config.Store, key) })
+	unmatched := m.listUnmatchedLocked(page.GetHistory(), f.incoming.listSaveRecords(m.config.Store))
 	writes := m.stageSalvageLocked(unmatched, m.findAbandonedSessionLocked(page.GetHistory()))
 	writes = append(writes, m.stageClearLocked(m.records, "", keyLimit)...)
 	m.records, f.incoming, m.disk.lacksDrafts = f.incoming, nil, false

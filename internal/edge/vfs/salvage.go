@@ -2,8 +2,10 @@ package vfs
 
 import (
 	"cmp"
+	"strings"
 
 	"leasefs/internal/edge/committer"
+	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/savehint"
 )
@@ -27,3 +29,15 @@ func ReplayAndSalvage(config Config, records []replica.Record, abandonedSessionI
 
 // GetSalvageUnit implements pair.Config.GetSalvageUnit.
 func GetSalvageUnit(record replica.Record) string { return committer.GetSalvageUnit(record) }
+
+// GetSaveID implements pair.Config.GetSaveID. Each machine of a split pair publishes a flush record under a key of its own.
+func GetSaveID(stored replica.Record) string {
+	if !oplog.IsRecordKey(stored.Key) && !strings.HasPrefix(stored.Key, flushPrefix) {
+		return ""
+	}
+	record, _ := oplog.DecodeRecord(stored)
+	if record.Mutation.GetVersionId() == "" {
+		return ""
+	}
+	return record.Mutation.GetVersionId() + "/" + record.Mutation.GetMode().String()
+}

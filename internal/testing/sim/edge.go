@@ -117,7 +117,7 @@ func (e *edge) startEdge() {
 	}
 	pairConfig := pair.Config{
 		Machine: e.name, Partner: e.partner.name, Scheduler: process, Store: fingerprintedStore{e.disk.store, e.disk.fingerprint},
-		Content: store, Peer: peer, Hub: caller, Logger: config.Logger, GetSalvageUnit: vfs.GetSalvageUnit,
+		Content: store, Peer: peer, Hub: caller, Logger: config.Logger, GetSalvageUnit: vfs.GetSalvageUnit, GetSaveID: vfs.GetSaveID,
 		Salvage: func(records []replica.Record, abandonedSessionID string) error {
 			e.salvageTime = math.MaxInt64
 			defer func() { e.salvageTime = s.world.Now() }()
