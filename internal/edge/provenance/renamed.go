@@ -75,3 +75,17 @@ func (r Record) SetDocument(documentID string, lastFormerName *api.FormerName) {
 	}
 	r.DocumentId, r.LastFormerName = documentID, lastFormerName
 }
+
+// KeepOutdatedRenamer calls NoteOutdatedPlacement if the user has only renamed contentID to the path of r, and knew an older version
+// under the path of former. isEdited is as for FollowRename.
+func (r Record) KeepOutdatedRenamer(former Record, contentID string, isEdited bool) (isChanged bool) {
+	placed := r.GetUser()
+	if placed.GetContentId() != contentID || !placed.GetOwn() || placed.GetProven() != nil || placed.GetLearned() != nil || former.GetRemoved().GetContentId() != contentID {
+		return false
+	}
+	known := former.findLast(placed.GetClient())
+	if isChanged = known != nil && known.GetContentId() != contentID && (isEdited || !known.GetOwn()); isChanged {
+		r.NoteOutdatedPlacement(placed.GetClient(), contentID)
+	}
+	return isChanged
+}

@@ -66,6 +66,17 @@ func getLastFormerName(document *api.Inode) *api.FormerName {
 	return nil
 }
 
+// isRenamedLikeBackup reports whether name looks like that of a backup of document, although no file has succeeded it under its last name.
+// It is then still the document. document may be nil.
+func (fs *FileSystem) isRenamedLikeBackup(name string, document *api.Inode) bool {
+	former := getLastFormerName(document)
+	if former == nil || fs.config.Patterns.IsTemporary(name) {
+		return false
+	}
+	formerKey := namespace.DecodeKey(former.GetKey())
+	return fs.config.Patterns.IsBackup(name, formerKey.Name) && fs.getLiveInode(formerKey) == nil
+}
+
 // findRenamedKnowledge returns the record that a user without one under keys continues, which may be empty.
 func (fs *FileSystem) findRenamedKnowledge(keys knowledgeKeys) provenance.Record {
 	document := fs.findDocument(keys)
@@ -82,6 +93,9 @@ func (fs *FileSystem) findRenamedKnowledge(keys knowledgeKeys) provenance.Record
 func (fs *FileSystem) mergeRenamedKnowledge(keys knowledgeKeys, record provenance.Record) (isMerged bool) {
 	document := fs.findDocument(keys)
 	former := getLastFormerName(document)
+	if fs.isRenamedLikeBackup(keys.name, document) && record.KeepOutdatedRenamer(fs.loadFormerKnowledge(keys.uid, former), getContentID(document), former.GetEdited()) {
+		return true
+	}
 	if former == nil || proto.Equal(former, record.GetLastFormerName()) || record.HasUsed(getContentID(document)) {
 		return false
 	}
@@ -95,7 +109,7 @@ func (fs *FileSystem) mergeRenamedKnowledge(keys knowledgeKeys, record provenanc
 // followRename returns what the user of keys knew of document under former, which may be an empty record.
 func (fs *FileSystem) followRename(keys knowledgeKeys, document *api.Inode, former *api.FormerName) provenance.Record {
 	formerKey, record := namespace.DecodeKey(former.GetKey()), fs.loadFormerKnowledge(keys.uid, former)
-	if record.IsEmpty() || fs.config.Patterns.IsBackup(keys.name, formerKey.Name) { // an editor saves to no backup
+	if record.IsEmpty() || fs.config.Patterns.IsBackup(keys.name, formerKey.Name) && !fs.isRenamedLikeBackup(keys.name, document) { // an editor saves to no backup
 		return provenance.NewRecord(nil)
 	}
 	// The file is a backup too if the user has since used its successor under the former name.

@@ -76,7 +76,7 @@ func (fs *FileSystem) describeHead(uid uint32, key namespace.Key) provenance.Ver
 	head := fs.describeVersion(uid, current.inode, current.getSize())
 	head.ID, head.IsSymlink = current.versionID, current.inode.GetKind() == api.Kind_KIND_SYMLINK
 	head.IsCommitted = current.entry.GetInode() != nil
-	if session := fs.getSession(key); current.inode.GetBackup() && session != nil && session.IsCompanion() {
+	if session := fs.getSession(key); current.inode.GetBackup() && session != nil && session.IsCompanion() && !fs.isRenamedLikeBackup(key.Name, current.inode) {
 		head.Size = 0 // it has been judged under its document's name
 	}
 	return head
@@ -432,7 +432,7 @@ func (fs *FileSystem) noteWithdrawal(failed *node) {
 // encodeVerdict makes no visible copy of an owner file, a backup or a temporary file that the hub has never had.
 func (fs *FileSystem) encodeVerdict(key namespace.Key, evidence provenance.Evidence) *api.ReplacedVersion {
 	session := fs.getSession(key)
-	if session != nil && (session.IsCompanion() || session.IsTemporary() && fs.catalog.Get(key).GetInode() == nil) {
+	if session != nil && (session.IsCompanion() || session.IsTemporary() && fs.catalog.Get(key).GetInode() == nil) && !fs.isRenamedLikeBackup(key.Name, fs.getView(key).inode) {
 		evidence.LimitToListedCopy()
 	}
 	replaced := evidence.Encode()

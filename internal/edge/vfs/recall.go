@@ -123,6 +123,14 @@ func (fs *FileSystem) handleRecall(ref leaseclient.Ref, running *recall) {
 			fs.answerRecall(ref, &api.AnswerRecallRequest{Refusal: deletion.refusal})
 			return
 		}
+		if saving := fs.findUnfinishedMember(key); saving != nil && fs.now()-start < maxHandOffDelay {
+			running.isAccepted = false
+			fs.changed.WaitTimeout(pollInterval)
+			continue
+		} else if saving != nil {
+			fs.answerRecall(ref, &api.AnswerRecallRequest{Refusal: saving.newRefusal()})
+			return
+		}
 		delay, refusal := fs.computeHandOffDelay(key, start)
 		if delay <= 0 {
 			stallTime = fs.now()
