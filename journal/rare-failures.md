@@ -125,7 +125,7 @@ With both fixes on be300854, 3,000 seeds from 910009000 passed.
 
 ## 100,000 seeds at ca78e8e
 
-15 seeds from 930000000 failed. Six were faults that are now fixed, each with a directed test, and they pass at ca78e8e with those changes.
+15 seeds from 930000000 failed. Nine were faults that are now fixed, each with a directed test, and they pass at ca78e8e with those changes.
 
 | Seed | Check | Fault |
 |---|---|---|
@@ -134,24 +134,24 @@ With both fixes on be300854, 3,000 seeds from 910009000 passed.
 | 930006699 | `P3` | [A stale write-open after a frozen clock](bugs/frozen-primary-admits-member-without-handle.md) |
 | 930095254 | `hidden-copy` | [A listed copy that should be visible](bugs/read-overtaken-in-place-leaves-no-record.md) |
 | 930075803, 930083536 | `save-refused` | [An edit session ended in mid-save](bugs/wait-for-temporary-name-ends-edit-session.md) |
+| 930025419, 930068828, 930098306 | `save-refused` | [A reopen was refused because the editor's owner file was gone](bugs/reopen-refused-without-owner-file.md). So was one in 1093000588 at 8bd377f0 |
 
-One is [open](#open). In the other eight a check rejects documented behavior. Those checks are unchanged, so new seeds can fail in the same ways.
+One is [open](#open). In the other five a check rejects documented behavior. Those checks are unchanged, so new seeds can fail in the same ways.
 
 | Seed | Check | What happened |
 |---|---|---|
-| 930025419, 930068828 | `save-refused` | An editor without an owner file finished a save on a branch while its office was connected. Its reopen waited for the commit, the hub stopped, and `P3` required the refusal |
-| 930098306 | `save-refused` | The same refusal, in an office that had not yet detected a cut |
 | 930098659 | `needless-copy` | A user who had written a former file of that name reloaded and replaced the head after its directory had moved. A reload is no proof, so the head was listed |
 | 930033021 | `P3` | A read had the right label. The hub had crashed before it answered that version's commit, and its rebuild lacked the commit. The check knows only answered commits |
 | 930009392, 930000943 | `needless-copy` | A file in a moved directory was deleted without proof, and one of its paths had another file. That [lists the deleted version](bugs/swapped-directory-hides-edit.md) |
 | 930094023 | `causeless-conflict` | A failed save was undone during a cut, and the undo went to a branch, which kept the previous save as a copy too. The fence was unchanged, so the term of 3 s must have lapsed on the filer |
+
+At 8bd377f0, 2 of 10,000 seeds from the four concentrated ranges failed. In 4093002074, a document named `*.tmp` was created without a lease and collided, and the check did not expect the copy of its backup.
 
 Two older seeds were also errors of a check. Seed 9001 at 01de55ae made [the applied copy that an advanced wall clock causes](bugs/frozen-clock-keeps-revoked-fence.md).
 In name seed 500011, a process replaced a member of a `*.gdb` of which it had read an older version. The check accepted the copy, and now also accepts the directory that holds it.
 
 
 - 930022514 at ca78e8e: a filer refused a save, and later started with an older image of its disk. By the trace's times, that image had the save's flush record and not its withdrawal. The salvage made the whole save the head, and listed the version that it replaced.
-- 1093000588 at 8bd377f0: AutoCAD's reopen after a finished save waited through a third rebuild of the hub, and was refused. Why it did not continue its branch is not traced.
 - The findings of the real faults are [traced and fixed](real-fault-traces.md). That entry has the later runs, and what they left open.
 - The 12 seeds from 9000000 that failed at 3cb6a61 are [traced and fixed](set-recovery.md). That entry has the later runs.
 - Not traced, and not seen in those runs: two listed copies that should be visible (1011546, 1052453) and a recovery copy without a cause (1035256), all at `267c2d0`.
