@@ -363,6 +363,7 @@ type EditSession struct {
 	RemoteUids          []uint32               `protobuf:"varint,30,rep,packed,name=remote_uids,json=remoteUids,proto3" json:"remote_uids,omitempty"`                       // those of handle_uids who have it open over SMB
 	OwnerFileUids       []uint32               `protobuf:"varint,33,rep,packed,name=owner_file_uids,json=ownerFileUids,proto3" json:"owner_file_uids,omitempty"`            // those of handle_uids who had only its owner file open at a failover
 	RemovalFinished     bool                   `protobuf:"varint,31,opt,name=removal_finished,json=removalFinished,proto3" json:"removal_finished,omitempty"`               // the last removal of the document is no step of a save
+	RecreatedByOther    bool                   `protobuf:"varint,44,opt,name=recreated_by_other,json=recreatedByOther,proto3" json:"recreated_by_other,omitempty"`          // the unsaved file under the name is no step of a save that began with that removal
 	InterruptedIdleTime int64                  `protobuf:"varint,80,opt,name=interrupted_idle_time,json=interruptedIdleTime,proto3" json:"interrupted_idle_time,omitempty"` // with interrupted: for how long nobody has continued the save, in all primary terms
 	PathLimits          *PathLimits            `protobuf:"bytes,90,opt,name=path_limits,json=pathLimits,proto3" json:"path_limits,omitempty"`                               // of its directories when a restore of the hub found it open
 	unknownFields       protoimpl.UnknownFields
@@ -500,6 +501,13 @@ func (x *EditSession) GetOwnerFileUids() []uint32 {
 func (x *EditSession) GetRemovalFinished() bool {
 	if x != nil {
 		return x.RemovalFinished
+	}
+	return false
+}
+
+func (x *EditSession) GetRecreatedByOther() bool {
+	if x != nil {
+		return x.RecreatedByOther
 	}
 	return false
 }
@@ -1042,7 +1050,7 @@ const file_edge_proto_rawDesc = "" +
 	"\vSealedGroup\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x1d\n" +
 	"\n" +
-	"seal_order\x18\x02 \x01(\x04R\tsealOrder\"\xd1\x04\n" +
+	"seal_order\x18\x02 \x01(\x04R\tsealOrder\"\xff\x04\n" +
 	"\vEditSession\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12!\n" +
 	"\x04user\x18\x02 \x01(\v2\r.leasefs.UserR\x04user\x12\x14\n" +
@@ -1062,7 +1070,8 @@ const file_edge_proto_rawDesc = "" +
 	"\vremote_uids\x18\x1e \x03(\rR\n" +
 	"remoteUids\x12&\n" +
 	"\x0fowner_file_uids\x18! \x03(\rR\rownerFileUids\x12)\n" +
-	"\x10removal_finished\x18\x1f \x01(\bR\x0fremovalFinished\x122\n" +
+	"\x10removal_finished\x18\x1f \x01(\bR\x0fremovalFinished\x12,\n" +
+	"\x12recreated_by_other\x18, \x01(\bR\x10recreatedByOther\x122\n" +
 	"\x15interrupted_idle_time\x18P \x01(\x03R\x13interruptedIdleTime\x124\n" +
 	"\vpath_limits\x18Z \x01(\v2\x13.leasefs.PathLimitsR\n" +
 	"pathLimits\"\xab\x01\n" +

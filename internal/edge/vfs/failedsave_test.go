@@ -304,3 +304,38 @@ func TestReleasePublishesItsSaveAlthoughAnOpenOvertookIt(t *testing.T) {
 		f.requireTree(map[string]string{"plan.dwg": "next"})
 	})
 }
+
+func TestFailedCreationByAnotherClientUndoesNoRemoval(t *testing.T) {
+	t.Parallel()
+	faults := maps.Clone(saveInterruptions)
+	faults["full disk"] = func(u user, handle filesystem.HandleID) {
+		require.Error(u.testCluster, u.tryWriteAt(handle, oversizedText, 2))
+		require.Error(u.testCluster, u.tryClose(handle))
+	}
+	for name, interrupt := range faults {
+		t.Run(name, func(t *testing.T) {
+			runFailedSave(t, func(f *testCluster, author user) {
+				author.startClient(1).unlink("plan.dwg")
+				handle := author.openWithFlags("plan.dwg", forWriting)
+				author.writeHandle(handle, "ha")
+				interrupt(author, handle)
+				f.world.Sleep(2 * leaseTerm)
+				require.NotEqual(t, "base", f.perth.as(2).readTree("")["plan.dwg"])
+			})
+		})
+	}
+}
+
+func TestFailedCreationUndoesNoMoveToAnotherDirectory(t *testing.T) {
+	t.Parallel()
+	runFailedSave(t, func(f *testCluster, author user) {
+		f.perth.as(2).mkdir("processed")
+		f.waitUntilConverged()
+		author.rename("plan.dwg", "processed/plan.dwg")
+		handle := author.openWithFlags("plan.dwg", forWriting)
+		require.Error(t, author.tryWriteAt(handle, oversizedText, 0))
+		require.Error(t, author.tryClose(handle))
+		f.world.Sleep(2 * leaseTerm)
+		f.requireTree(map[string]string{"processed/plan.dwg": "base"})
+	})
+}

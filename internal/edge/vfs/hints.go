@@ -272,7 +272,7 @@ func (fs *FileSystem) noteNameRemoval(op *operation, from, to *editSession, dire
 	fs.followReplacement(from.Key, to)
 	hadReplacements := len(from.Replacements) > 0
 	from.Replacements, from.savedReplacements, from.backup, from.mayBeRecreated = nil, nil, namespace.Key{}, false
-	if !from.IsAuxiliary() && !wasTracked && fs.isExistingDocument(from) {
+	if from.isMovedAway = false; !from.IsAuxiliary() && !wasTracked && fs.isExistingDocument(from) {
 		fs.predictReplacement(op, from, to, directory)
 	}
 	if fs.noteRemover(op, from); !from.IsAuxiliary() {
@@ -345,6 +345,7 @@ func (fs *FileSystem) predictReplacement(op *operation, from, to *editSession, d
 		}
 	}
 	hasBackup := from.backup.Name != ""
+	from.isMovedAway = !isSaveStep && !hasBackup && !isEditor && to.Key.DirectoryID != from.Key.DirectoryID
 	from.mayBeRecreated, from.isDeletedByReader = hasBackup || to == nil, false
 	if directory := fs.directoryNodes[from.Key.DirectoryID]; to == nil && directory != nil && !fs.config.Patterns.IsLockFile(from.Key.Name) && !namespace.IsJournalName(from.Key.Name) {
 		_, record := fs.findKnowledge(listKnowledgeKeys(op.UID, directory, from.Key.Name))

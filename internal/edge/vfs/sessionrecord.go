@@ -50,7 +50,7 @@ func (fs *FileSystem) storeSessionRecord(key namespace.Key) {
 	stored := &api.EditSession{
 		Key: key.Encode(), User: edited.user, Fence: edited.Fence, Lost: edited.IsBranch(), HasSaved: edited.hasSaved,
 		OpenTime: edited.openTime, Path: edited.Path, AncestorIds: edited.AncestorIDs, PathLimits: edited.pathLimits,
-		Interrupted: isInterrupted, RemovalFinished: !isInterrupted,
+		Interrupted: isInterrupted, RemovalFinished: !isInterrupted, RecreatedByOther: edited.isRecreatedByOther,
 	}
 	if edited.Content == editsession.Interrupted && !edited.HasHandle() && len(openings) == 0 {
 		stored.InterruptedIdleTime = int64(min(fs.measureSessionIdleTime(edited), savehint.FailedSaveTimeout))
@@ -98,6 +98,7 @@ func (fs *FileSystem) decodeSession(stored *api.EditSession) *editSession {
 		State: editsession.NewState(editsession.Document, stored.GetFence()), Key: namespace.DecodeKey(stored.GetKey()),
 		Path: stored.GetPath(), AncestorIDs: stored.GetAncestorIds(),
 	}
+	decoded.isRecreatedByOther = stored.GetRecreatedByOther()
 	if stored.GetLost() {
 		decoded.Lease = editsession.Branched
 	}

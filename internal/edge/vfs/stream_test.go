@@ -1,7 +1,9 @@
 package vfs_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -150,6 +152,42 @@ func TestInterruptedOverwriteKeepsTheSavedNamedStreams(t *testing.T) {
 				f.world.Sleep(2 * leaseTerm)
 				require.Equal(t, []string{"next"}, f.readCopiedNotes())
 				require.Equal(t, "saved\x00", string(f.perth.as(2).stat("plan.dwg").Inode.GetXattrs()[0].GetValue()))
+			})
+		})
+	}
+}
+
+func TestNamedStreamOfADirectoryIsKept(t *testing.T) {
+	t.Parallel()
+	for name, collide := range map[string]func(f *testCluster, first, second user){
+		"overwrite": func(f *testCluster, first, _ user) {
+			first.mkdir("plan.dwg")
+			first.writeNotes("first")
+			f.waitUntilConverged()
+		},
+		"expired lease": func(f *testCluster, first, _ user) {
+			first.mkdir("plan.dwg")
+			first.writeNotes("draft")
+			f.waitUntilConverged()
+			f.leeds.isCut = true
+			first.writeNotes("first")
+			f.cutUntilRegrant()
+		},
+		"merge": func(f *testCluster, first, second user) {
+			f.cutUntilRegrant()
+			first.mkdir("plan.dwg")
+			first.writeNotes("first")
+			second.mkdir("plan.dwg")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(f *testCluster) {
+				second := f.perth.as(2)
+				collide(f, f.leeds.as(1), second)
+				second.writeNotes("second")
+				f.world.Sleep(5 * time.Second)
+				f.healAndCommit()
+				require.Equal(t, []string{"first"}, slices.DeleteFunc(f.readCopiedNotes(), func(text string) bool { return text == "draft" }))
 			})
 		})
 	}

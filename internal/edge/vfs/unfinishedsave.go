@@ -20,7 +20,8 @@ type removalEvidence struct {
 	openers            []filesystem.ClientID // of the latest write handles that do more than append, and of saves by rename
 	remover            filesystem.ClientID
 	isRemovedByOpener  bool
-	isRecreatedByOther bool            // another client than remover has created a file under the free name
+	isRecreatedByOther bool            // a call for which continuesRemoval is false has created a file under the free name
+	isMovedAway        bool            // to a directory that is no part of a save
 	isBackupOfSave     bool            // the remover has loaded or written the document, or nothing else explains its calls
 	ownReplacements    []namespace.Key // those of Replacements that continue the remover's own calls
 }
@@ -36,7 +37,10 @@ func (fs *FileSystem) noteRemover(op *operation, removed *editSession) {
 	isOpener := slices.Contains(removed.openers, op.Client) && !fs.config.Patterns.IsLockFile(removed.Key.Name) // its deletion is an unlock
 	removed.remover, removed.isRemovedByOpener = op.Client, isOpener
 	removed.isBackupOfSave = false
-	removed.isRecreatedByOther = removed.isRecreatedByOther && fs.isDocumentMissing(removed) // op then removes only that client's unsaved file
+	if removed.isRecreatedByOther && !fs.isDocumentMissing(removed) { // otherwise op removes only the unsaved file
+		removed.isRecreatedByOther = false
+		fs.storeSession(removed)
+	}
 	if directory := fs.directoryNodes[removed.Key.DirectoryID]; directory != nil && removed.backup.Name != "" {
 		_, record := fs.findKnowledge(listKnowledgeKeys(op.UID, directory, removed.Key.Name))
 		removed.isBackupOfSave = record.HasLoaded(uint64(op.Client)) || record.HasClient(uint64(op.Client)) ||
@@ -93,5 +97,5 @@ func (s *editSession) hasUnfinishedSave() bool {
 // continuesRemoval reports whether op can be a step of a save that began with the last removal of the document.
 func (s *editSession) continuesRemoval(op *operation) bool {
 	isReconnected := s.remover == 0 && op.IsRemote // a failover loses remover
-	return !s.isRecreatedByOther && (s.remover == op.Client || isReconnected || s.hasUnfinishedSave())
+	return !s.isRecreatedByOther && !s.isMovedAway && (s.remover == op.Client || isReconnected || s.hasUnfinishedSave())
 }
