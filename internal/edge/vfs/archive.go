@@ -211,8 +211,8 @@ func (fs *FileSystem) resendCommits(
 			continue
 		}
 		isNeeded := shard.neededOperations[request.GetOperationId()] || edited.containsCommit(request)
-		if isNeeded && precedesRestore(request) && shard.mustResynchronize && !shard.hasReclaimed {
-			convertToWitnessed(request, edited)
+		if isNeeded && precedesRestore(request) && shard.mustResynchronize {
+			fs.convertToWitnessed(request, edited)
 			isNeeded = len(request.GetMutations()) > 0
 		}
 		if !isNeeded && precedesRestore(request) {

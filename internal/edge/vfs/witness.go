@@ -117,7 +117,7 @@ func (fs *FileSystem) queueWitnessedSet(shard *shard, id namespace.SetID, edited
 		isInvolved = isInvolved || isResent[key] || fs.leases.Get(key) != nil
 		isRepeatable := entry.GetConflictId() == "" // only the hub writes a conflict copy
 		// The feed may have brought a version whose commit is unanswered. The log repeats that with the rest of its group.
-		isSentAnyway := isResent[key] || fs.isUncommittedVersion(key, entry.GetVersionId())
+		isSentAnyway := fs.isUncommittedVersion(key, entry.GetVersionId())
 		if !isRepeatable || entry.GetPosition() <= archivedPosition || entry.GetUser().GetOffice() == fs.config.Office && (!isEdited || isSentAnyway) {
 			continue
 		}
@@ -159,16 +159,22 @@ func newWitnessedMutation(head *api.Entry, pathLimits *api.PathLimits) *api.Muta
 	}
 }
 
-// convertToWitnessed reduces request to the state in which it has left the members of edited sets. It is for an office that
-// has missed the wait after the restore of a backup, whose commit the hub would apply beside the backup's members.
-func convertToWitnessed(request *api.CommitRequest, edited editedSets) {
+// convertToWitnessed reduces a commit that a backup lacks to the heads of edited sets that the catalog lacks too. As a commit,
+// it would meet the backup's versions of its bases and of the other members. One that went to a conflict copy stays as it is,
+// and so does a rename from another set while the hub waits for this office.
+func (fs *FileSystem) convertToWitnessed(request *api.CommitRequest, edited editedSets) {
 	var heads []*api.Mutation
 	isSeen := map[namespace.Key]bool{}
 	for _, mutation := range slices.Backward(request.GetMutations()) {
-		if mutation.GetWitnessedPosition() != 0 || isDirectory(mutation.GetInode()) {
+		if mutation.GetWitnessedPosition() != 0 || isDirectory(mutation.GetInode()) || mutation.GetFence() == 0 && !mutation.GetCompanion() {
 			return
 		}
-		if key := namespace.DecodeKey(mutation.GetKey()); !isSeen[key] && !mutation.GetCompanion() && edited.containsKey(mutation.GetKey()) {
+		key := namespace.DecodeKey(mutation.GetKey())
+		if fs.getShard(key.DirectoryID).hasReclaimed && !mutation.GetCompanion() && !edited.containsKey(mutation.GetKey()) {
+			return
+		}
+		isInCatalog := fs.catalog.Get(key).GetPosition() >= request.GetOutcome().GetLastPosition()
+		if !isSeen[key] && !isInCatalog && !mutation.GetCompanion() && edited.containsKey(mutation.GetKey()) {
 			isSeen[key], heads = true, append(heads, newWitnessedMutation(&api.Entry{
 				Key: mutation.GetKey(), Fence: mutation.GetFence(), VersionId: mutation.GetVersionId(), Inode: mutation.GetInode(),
 				SaveTime: mutation.GetSaveTime(), FirstPosition: request.GetOutcome().GetFirstPosition(), Position: request.GetOutcome().GetLastPosition(),

@@ -1,0 +1,13 @@
+# A backup's restore exposed open files of a private directory
+
+**Found by.** An independent, model-run test of the operator's tools.
+
+**How it showed.** A directory was made private after the backup. Other users could then read an open file after its next save, the members in a newer subdirectory, and an open set after a restart of the primary.
+
+**Cause.** The next save took its limits from the restored directories. The hub took a directory that had no link yet for one that admits only root, and so for enforcing the limits. After a takeover the directories had no nodes, from which the limits came.
+
+**Fix.** When a filer learns of a restore, each edit session stores the limits of its path, from the nodes or the catalog. They apply to its set's members and its later saves, until it ends or its user sets the permissions. An unlinked directory enforces nothing.
+
+Cost: if the catalog lacks a directory of the path, only the editor is admitted.
+
+**Test.** `backup_restore_open_file_loses_restriction`, `backup_restore_exposes_members_in_new_directory`, `backup_restore_after_failover_exposes_open_set`.

@@ -1,0 +1,11 @@
+# A flipped bit in `identity` kept a node from starting
+
+**Found by.** An independent, model-run test of the core.
+
+**How it showed.** A standby refused every start, because its data directory seemed to belong to another node or deployment.
+
+**Cause.** `identity` and `deployment-id` had no redundancy.
+
+**Fix.** Each has a copy. If either matches, the node starts and rewrites the other. Damage to the credentials directory is not repaired.
+
+**Test.** `identity_bit_flip_blocks_start`.
