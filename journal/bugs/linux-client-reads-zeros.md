@@ -13,6 +13,7 @@ and the program sees no error.
 
 A read that lies wholly beyond the former size, as for a file that was empty, sends no request. So that open [gets another inode number, or is refused](linux-append-zeroes-colleagues-lines.md).
 It stays open for the first open of a connection, if the file has another handle. Until Samba has recorded a lease key, nothing that the filer sees tells Linux from Windows or `smbclient`, and a refusal would hit those too.
+It also stays open for a file that is still being written, whose refusal [kept readers out for good](zero-fill-guard-regresses.md), and for a program that shares another's SMB handle, since it sends no open.
 
 | Attempt | Result |
 |---|---|
@@ -22,4 +23,4 @@ It stays open for the first open of a connection, if the file has another handle
 
 **Cost.** That read takes 0.2 s longer.
 
-**Test.** `linux_client_reads_zeros`, `linux_client_reads_zeros_from_empty_file`. `linux_first_open_reads_zeros` is expected to fail.
+**Test.** `linux_client_reads_zeros`, `linux_client_reads_zeros_from_empty_file`. `linux_first_open_reads_zeros` and `linux_shared_handle_reads_zeros` are expected to fail.

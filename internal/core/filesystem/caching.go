@@ -55,6 +55,7 @@ type CacheRecorder interface {
 	// RenumberClosedFile gives the file of node another inode number, and reports false if a handle prevents that.
 	RenumberClosedFile(node NodeID) bool
 	// RenumberGrownFile follows a remote open whose client knows a smaller size. The file gets another inode number, and the error
-	// is ErrStale. If other handles prevent that, it is a *BusyError.
-	RenumberGrownFile(handle HandleID) error
+	// is ErrStale. If other handles prevent that, it is a *BusyError, or nil for a reader of a file that is still being written.
+	// hasOtherHandles includes those that only the adapter knows.
+	RenumberGrownFile(handle HandleID, hasOtherHandles bool) error
 }

@@ -155,13 +155,15 @@ func (fs *FileSystem) RenumberClosedFile(id filesystem.NodeID) (isRenumbered boo
 }
 
 // RenumberGrownFile implements filesystem.CacheRecorder.
-func (fs *FileSystem) RenumberGrownFile(id filesystem.HandleID) error {
+func (fs *FileSystem) RenumberGrownFile(id filesystem.HandleID, hasOtherHandles bool) error {
 	return fs.run(filesystem.Caller{}, func(*operation) error {
 		switch open := fs.handles[id]; {
 		case open == nil || open.node.link == linkHistoric:
 			return nil
-		case fs.renumberNode(open.node, 1):
+		case !hasOtherHandles && fs.renumberNode(open.node, 1):
 			return filesystem.ErrStale
+		case !open.isWriter() && len(open.node.writers) > 0: // the file may have grown again at each further attempt
+			return nil
 		default:
 			return &filesystem.BusyError{Refusal: &api.Refusal{User: open.user}}
 		}

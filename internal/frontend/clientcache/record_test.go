@@ -24,7 +24,7 @@ func (f *fixture) DetachCache(_ filesystem.HandleID, _ filesystem.CacheID, reaso
 
 func (f *fixture) CheckDetachedCaches(filesystem.HandleID) error { return nil }
 
-func (f *fixture) RenumberGrownFile(filesystem.HandleID) error { return filesystem.ErrStale }
+func (f *fixture) RenumberGrownFile(filesystem.HandleID, bool) error { return filesystem.ErrStale }
 
 func (f *fixture) RenumberClosedFile(filesystem.NodeID) bool { return true }
 

@@ -13,7 +13,7 @@ import (
 // none for a page beyond it, and writes such a page back whole.
 //
 // Samba reads a file's DOS attributes for each reply that has its size. It also does so once before it opens or closes
-// a descriptor, and the client learns no size from that.
+// a descriptor, and the client learns no size from that, nor from the replies to a change of attributes.
 
 const (
 	// breakProcessingTime stands for the acknowledgement, which the client sends only after its reads have ended.
@@ -21,7 +21,9 @@ const (
 	clientPageBytes     = 4096
 	// sizeReportLifetime exceeds the usual values of actimeo. A client that has evicted a file opens it without a query.
 	sizeReportLifetime = time.Minute
-	maxSizeReports     = 1 << 17
+	// defaultReportLifetime exceeds the default of actimeo.
+	defaultReportLifetime = 1500 * time.Millisecond
+	maxSizeReports        = 1 << 17
 )
 
 type clientInode struct {
@@ -34,7 +36,11 @@ type sizeReport struct {
 	time time.Time
 }
 
-type sizeReports struct{ previous, latest sizeReport }
+type sizeReports struct {
+	previous, latest sizeReport
+	shorter          sizeReport // the last one before the file grew
+	changeTime       time.Time  // of the client's last change of attributes
+}
 
 func newClientInode(client filesystem.ClientID, file filesystem.Attributes) clientInode {
 	return clientInode{client, filesystem.ComputeInodeNumber(file.Inode.GetFileId(), file.Generation)}
@@ -57,8 +63,16 @@ func (r *sizeReports) discardLatest() { r.latest = r.previous }
 // RecordSizeReport follows each read of the DOS attributes of file by the process of client.
 func (b *Breaker) RecordSizeReport(client filesystem.ClientID, file filesystem.Attributes) {
 	b.updateSizeReports(newClientInode(client, file), func(reports *sizeReports) {
-		*reports = sizeReports{reports.latest, sizeReport{file.Size, time.Now()}}
+		if reports.latest.size < file.Size {
+			reports.shorter = reports.latest
+		}
+		reports.previous, reports.latest = reports.latest, sizeReport{file.Size, time.Now()}
 	})
+}
+
+// RecordAttributeChange precedes a change of the attributes of file by the process of client.
+func (b *Breaker) RecordAttributeChange(client filesystem.ClientID, file filesystem.Attributes) {
+	b.updateSizeReports(newClientInode(client, file), func(reports *sizeReports) { reports.changeTime = time.Now() })
 }
 
 // DiscardSizeReport precedes each attempt by the process of client to open file.
@@ -70,7 +84,9 @@ func (b *Breaker) DiscardSizeReport(client filesystem.ClientID, file filesystem.
 func (f *File) RecordOwnSize(size uint64) {
 	if f != nil {
 		f.breaker.updateSizeReports(f.getClientInode(), func(reports *sizeReports) {
-			reports.previous.size, reports.latest.size = max(reports.previous.size, size), max(reports.latest.size, size)
+			for _, report := range []*sizeReport{&reports.previous, &reports.latest, &reports.shorter} {
+				report.size = max(report.size, size)
+			}
 		})
 	}
 }
@@ -79,10 +95,20 @@ func (f *File) getClientInode() clientInode { return clientInode{f.open.Client, 
 
 // findKnownSize requires the mutex. It returns the size that the client of file knew before the open, but at most the present one.
 func (b *Breaker) findKnownSize(file *File) uint64 {
-	if reports, _ := b.sizeReports.Peek(file.getClientInode()); time.Since(reports.latest.time) < sizeReportLifetime {
-		return min(reports.latest.size, file.open.Size)
+	knownSize := file.open.Size
+	reports, _ := b.sizeReports.Peek(file.getClientInode())
+	if time.Since(reports.latest.time) < sizeReportLifetime {
+		knownSize = min(knownSize, reports.latest.size)
 	}
-	return file.open.Size
+	if time.Since(reports.shorter.time) < defaultReportLifetime && reports.changeTime.After(reports.shorter.time) {
+		knownSize = min(knownSize, reports.shorter.size)
+	}
+	for _, other := range b.filesByInode[file.open.Inode] {
+		if other.processID == file.processID && other.open.Node != file.open.Node { // the client queries the size through that handle
+			knownSize = min(knownSize, max(other.open.Size, reports.shorter.size))
+		}
+	}
+	return knownSize
 }
 
 // mayFillZeros reports whether the handle's client needs a break to learn that the file has grown.
@@ -95,7 +121,8 @@ func (f *File) checkKnownSize() error {
 	if knownPageCount := (f.knownSize + clientPageBytes - 1) / clientPageBytes; f.open.Size <= knownPageCount*clientPageBytes {
 		return nil
 	}
-	if err := f.breaker.control.RenumberGrownFile(f.open.Handle); errors.Is(err, filesystem.ErrStale) || f.mayFillZeros() {
+	grants, _ := f.breaker.server.ListGrants(f.open.Inode) // checkInode logs the error
+	if err := f.breaker.control.RenumberGrownFile(f.open.Handle, len(grants) > 0); errors.Is(err, filesystem.ErrStale) || f.mayFillZeros() {
 		return err
 	}
 	return nil
@@ -116,8 +143,13 @@ func (f *File) MustFailRead(endOffset uint64) bool {
 	return true
 }
 
-// MustFailWrite follows PrepareAccess. It reports whether data may start with the client's zeros instead of the file's bytes.
+// MustFailWrite follows PrepareAccess. It reports whether data appends to the file, and has zeros for the bytes of its last page.
 // That needs the first handle of a connection, whose open precedes the lease key that identifies the client.
 func (f *File) MustFailWrite(offset uint64, data []byte) bool {
-	return f != nil && f.mayFillZeros() && offset >= f.knownSize && offset < f.open.Size && offset%clientPageBytes == 0 && len(data) > 0 && data[0] == 0
+	if f == nil || !f.mayFillZeros() {
+		return false
+	}
+	size := f.open.Size
+	pageOffset := size - size%clientPageBytes
+	return pageOffset >= max(offset, f.knownSize) && pageOffset < size && size < offset+uint64(len(data)) && slices.Max(data[pageOffset-offset:size-offset]) == 0
 }

@@ -83,6 +83,7 @@ func (a *adapter) SetAttr(cancel <-chan struct{}, in *gofuse.SetAttrIn, out *gof
 	if in.Valid&gofuse.FATTR_KILL_SUIDGID != 0 && change.Mode == nil {
 		change.Mode = a.computeUnprivilegedMode(origin.node)
 	}
+	a.trackSizeReport(origin, a.breaker.RecordAttributeChange)
 	var handle filesystem.HandleID
 	if number, hasHandle := in.GetFh(); hasHandle && change.Size != nil {
 		handle = a.getModifiedHandle(origin.node, number)

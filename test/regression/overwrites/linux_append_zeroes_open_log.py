@@ -21,8 +21,6 @@ def check_appends(cluster):
                 if not IS_CONTROL:
                     guest.run_script(f"stat /share/{name}")
                 log.write(COLLEAGUE_LINES, 0)
-                if name == "later_open.txt" and "\0" in guest.try_script(f"dd if=/share/{name}")[1]:
-                    violations.append(f"a read of {name} gives zeros")
                 append = f"echo own | dd conv=fsync >> /share/{name}"
                 guest.run_script(f"{append} || (sleep 1.5; {append} || {append})")
                 guest.run_script(f"for index in 1 2 3; do yes | head -c 5000 >> /share/{name} || exit 1; done")
