@@ -1,4 +1,4 @@
-# A read of a named stream is mistaken for a rename (open)
+# A read of a named stream is mistaken for a rename
 
 **Found by.** An independent, model-run test of [the fix for refused renames](refused-stream-rename-reports-success.md), from its code. No program is known to make these calls.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Those requests reach the mount as exactly the calls of one rename.
 
-**Fix.** Open. Requiring an absent destination would separate them, but a refused rename that replaces a stream would report success again.
+**Fix.** The destination must be absent. A client's open of an absent stream lists the file's streams next, which a rename does not.
 
-**Test.** `stream_read_mistaken_for_rename` is an expected failure.
+**Test.** `stream_read_mistaken_for_rename`.
