@@ -6,12 +6,19 @@
 
 **Cause.** A grant is answered before it is archived, so the archive cannot show that an office holds no lease.
 
-**Fix.** While the archive is the only witness, none is possible without another wait of the same length. Suppose that the rebuilt hub grants a name while office A is absent, given some archive. In a second history the object store fails just after
-it has that archive, A connects and asks for the name, and then the hub is lost and A is cut off again. The rebuilt hub cannot tell the two apart. So either two offices hold the name, or the lost hub must have refused A
-until the store was back. An archived mark that A is idle is that second choice: each office that reconnects during an outage of the store would be refused, although paired offices are promised to keep saving then.
-An outage of the store is far more likely than the loss of every hub disk, so the mark was not built. The operator, who can know that A is switched off, ends the wait with `office close`.
+**Fix.** None has all three of: P2; a hub that gives a connected office a free file while the object store is down; and a rebuilt hub that gives a file away while office A is absent, within a term.
 
-The argument leaves one design open, which has not been attempted. With the store down, the hub could record A's return on the filers of another office that a rebuilt hub must await anyway.
-That would spare an office that was cut off well before the loss of the hub, as in the script. One that was connected until then still needs the wait, unless every grant waits for a second record.
+*Proof.* Take a run in which the hub is lost at time t, and its successor grants a name without A. In a second run the hub instead loses its paths to the store and to all other offices at t.
+A's link returns, and A gets the name, which is free. Then the hub is lost, and A is cut off again. The archive and every other office have received the same messages in both runs,
+so the successor grants the name in the second run too, and two offices hold it. No record on other offices' filers helps, since the second run reaches none.
+A name that a present office holds is the exception, because A could get it only through a recall that this office has answered.
+
+**What could be traded.**
+
+- An archived mark that A is idle gives up the second property: an office that reconnects during an outage of the store gets no file until it ends. With other offices as witnesses of A's return, that is only while none of them is connected,
+  but P2 then depends on their disks. Neither spares the wait for an office that was connected until the loss. An outage of the store is far more likely than the loss of every hub disk.
+- Handing over only the names that present offices hold is safe for P2. But a write-open also needs its path, its file set and the earlier commits of its directory, which A may have changed.
+
+Neither was built. The operator, who can know that A is switched off, ends the wait with `office close`.
 
 **Test.** `absent_office_stalls_rebuilt_hub`, which is expected to fail.

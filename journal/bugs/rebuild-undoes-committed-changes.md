@@ -9,7 +9,10 @@
 **Fix.** The hub archives a commit before it answers. Concurrent commits of a shard share one increment. A simulated hand-off with 40 ms per PUT went from 303 to 343 ms.
 An uncontested group that is resent late now takes effect whole.
 
-While the object store fails, the hub still answers at once. An office releases a lease only after its commit's answer, so waiting would lock every changed file for the whole
-outage, against P4. With the store down and then every hub disk lost, only the absent office has the commit, so no design gives both. It is repeated when the office returns.
+**Still open, with proof.** While the object store fails, the hub answers at once. If every hub disk is then lost, and no other office has seen the change, only the absent office has it.
+The rebuilt hub gets the same inputs as in a run without the change, in which it must serve the old state after the regrant wait. The change is repeated when the office returns.
+
+Withholding the answer would not alter what any other office sees in that run. The change would merely count as uncommitted, and `drain` would fail. In every outage of the store, however, each deleted lock file or
+renamed document would stay with its office, which releases a lease only after the answer. Saves of contents cannot commit during such an outage anyway.
 
 **Test.** `rebuild_undoes_committed_changes`, `TestRestoredHubHasTheLastCommitsOfAnAbsentOffice`. `rebuild_undoes_commit_of_store_outage` shows the rest, and is expected to fail.
