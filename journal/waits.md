@@ -53,5 +53,6 @@ after 22 s, all behind a stalled save, and `SIGTERM` ended each ([bug](bugs/stal
 Twelve kinds of call then ran with the object store down (paired, and without a standby), the hub frozen, and the standby frozen. A directory move hung and ignored
 the signal ([bug](bugs/store-outage-blocks-directory.md)). The write-open of a file whose upload waits for the object store lasted as long as that outage ([bug](bugs/store-outage-blocks-write-open.md)).
 
-An earlier audit saw a `symlink` in a `*.gdb` directory wait 2 min in `lockName` after an outage. Its batch of 200 sequences no longer blocks, with or without these fixes, so
-its cause is not confirmed. A simulated test has a wait in the same place: a stalled save had moved its document into the set, and held back the end of the set's branch.
+An earlier audit saw a `symlink` in a `*.gdb` directory wait 2 min in `lockName` after an outage beyond the term. Its batch of 200 sequences blocks at 2f11672 and 1f35d6c, and no longer at the next commit, 2a44a52,
+which applies an uncontested group whole. The sequence had renamed a database into the new set. By reading, the needless rejection left a branch whose end waited for that rename, which counted as a stalled save.
+A contested set can reach the same wait, which a simulated test covers: it ends with `EACCES`.

@@ -11,8 +11,8 @@ import (
 	"leasefs/internal/core/sched"
 )
 
-// Directory moves and removals are synchronous: the hub applies them before the call returns. The exceptions are in
-// loggedremoval.go and unsentdirectory.go.
+// A directory move is synchronous: the hub applies it before the call returns. So is a removal that loggedremoval.go
+// cannot log. The exceptions are in unsentdirectory.go.
 
 // releaseGrace waits for the release that the kernel sends after close(2) has returned.
 const releaseGrace = 200 * time.Millisecond
@@ -25,8 +25,8 @@ func (fs *FileSystem) RemoveDirectory(caller filesystem.Caller, parent filesyste
 			return err
 		}
 		removed := fs.directoryNodes[fs.getLiveInode(name.key).GetFileId()]
-		if err = fs.removeDirectory(op, name); errors.Is(err, filesystem.ErrCutOff) && fs.isOnlyLocal(name.key) {
-			err = fs.removeDirectory(op, name) // the outage has begun, or been noticed, during the call
+		if err = fs.removeDirectory(op, name, false); errors.Is(err, filesystem.ErrCutOff) && fs.isOnlyLocal(name.key) {
+			err = fs.removeDirectory(op, name, false) // the outage has begun, or been noticed, during the call
 		}
 		if err == nil && removed != nil {
 			fs.keepVersionsUnderFormerPaths(op, removed.joinPath(""), slices.Clone(removed.knownPaths))
@@ -49,8 +49,8 @@ func (fs *FileSystem) checkEmptyDirectory(op *operation, key namespace.Key) (dir
 	return inode.GetFileId(), err
 }
 
-// removeDirectory blocks.
-func (fs *FileSystem) removeDirectory(op *operation, name *lockedName) error {
+// removeDirectory blocks. If precedesMove, it prefers the hub's removal, which fails in an outage of the object store as the move to name would.
+func (fs *FileSystem) removeDirectory(op *operation, name *lockedName, precedesMove bool) error {
 	directoryID, err := fs.checkEmptyDirectory(op, name.key)
 	if err != nil {
 		return err
@@ -79,6 +79,11 @@ func (fs *FileSystem) removeDirectory(op *operation, name *lockedName) error {
 	}
 	if directoryID, err = fs.checkEmptyDirectory(op, name.key); err != nil {
 		return err
+	}
+	if !precedesMove {
+		if isLogged, err := fs.acquireAndLogRemoval(op, name, directoryID); isLogged || err != nil {
+			return err
+		}
 	}
 	request := &api.RemoveDirectoryRequest{OperationId: fs.generateID(), Name: name.encodeLease(), DirectoryId: directoryID, User: op.user}
 	if err := fs.callDirectoryOperation(op, name, &api.HubRequest{Body: &api.HubRequest_RemoveDirectory{RemoveDirectory: request}}); err != nil {

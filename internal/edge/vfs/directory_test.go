@@ -11,13 +11,62 @@ import (
 	"leasefs/internal/core/filesystem"
 )
 
+// leaveExpiredLease keeps leeds from holding every name in directory, so that the hub must remove it.
+func (f *testCluster) leaveExpiredLease(directory string) {
+	require.NoError(f, f.leeds.fs.ReturnLeases(time.Minute))
+	oslo := f.newOffice("oslo")
+	oslo.as(3).write(directory+"/notes.txt", "notes")
+	oslo.as(3).unlink(directory + "/notes.txt")
+	require.NoError(f, oslo.fs.WaitCommitted(30*time.Second))
+	oslo.isCut = true
+	f.world.Sleep(regrantWait)
+}
+
+func TestDirectoryRemovalTakesEffectOnlyIfItSucceeds(t *testing.T) {
+	t.Parallel()
+	for cutDelay := roundTrip / 4; cutDelay < 5*roundTrip; cutDelay += roundTrip / 2 {
+		runCluster(t, func(f *testCluster) {
+			f.leeds.as(1).mkdir("site")
+			f.waitUntilConverged()
+			require.NoError(t, f.leeds.fs.ReturnLeases(time.Minute))
+			f.world.Root().Go(func() {
+				f.world.Sleep(cutDelay)
+				f.leeds.isCut = true
+			})
+			removalErr := f.leeds.as(1).tryRemoveDirectory("site")
+			f.world.Sleep(10 * time.Second)
+			f.healAndCommit()
+			_, lookupErr := f.perth.as(2).lookup("site")
+			require.Equal(t, removalErr == nil, lookupErr != nil, "cut after %s: rmdir: %v; lookup: %v", cutDelay, removalErr, lookupErr)
+		})
+	}
+}
+
+func TestLoggedRemovalKeepsItsNamesAfterAFailover(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		f.leeds.as(1).mkdir("site")
+		f.waitUntilConverged()
+		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			if request.GetRemoveDirectory() != nil {
+				return 8 * time.Second
+			}
+			return 0
+		}
+		require.NoError(t, f.leeds.as(1).tryRemoveDirectory("site"))
+		f.leeds.restart()
+		_, err := f.perth.as(2).tryCreateExclusively("site/plan.dwg")
+		require.Error(t, err)
+	})
+}
+
 func TestDirectoryRemovalWhoseResponseIsLostIsNotReportedAsRefused(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first := f.leeds.as(1)
 		first.mkdir("site")
 		f.waitUntilConverged()
-		require.NoError(t, f.leeds.fs.ReturnLeases(time.Minute)) // with the directory lease, the office would log the removal
+		f.leaveExpiredLease("site")
 		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
 			f.leeds.isCut = f.leeds.isCut || request.GetRemoveDirectory() != nil
 			return 0
@@ -40,7 +89,7 @@ func TestDelayedDirectoryRequestHasNoEffectAfterItsCallHasFailed(t *testing.T) {
 					first := f.leeds.as(1)
 					first.mkdir("site")
 					f.waitUntilConverged()
-					require.NoError(t, f.leeds.fs.ReturnLeases(time.Minute))
+					f.leaveExpiredLease("site")
 					var delayed []*api.HubRequest
 					f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
 						if request.GetRemoveDirectory() != nil || request.GetMoveDirectory() != nil {

@@ -23,7 +23,7 @@ func (fs *FileSystem) replaceDirectory(op *operation, source, destination *locke
 		return err
 	}
 	replaced := fs.getLiveInode(destination.key)
-	if err := fs.removeDirectory(op, destination); err != nil {
+	if err := fs.removeDirectory(op, destination, true); err != nil {
 		return err
 	}
 	// A restarted call would no longer know of the destination.

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"slices"
 
 	"leasefs/api"
@@ -13,7 +14,7 @@ import (
 
 // An office that holds every name of an empty directory knows that the hub will remove it, so it logs the removal
 // like an unlink. It hands over none of those names until the hub has the removal. If another office uses the directory
-// after those leases have expired, it stays, and nothing else changes.
+// while this one is cut off, it stays, and nothing else changes.
 
 // holdsEveryName reports whether no other office can have a file in a directory that this one does not know of.
 func (fs *FileSystem) holdsEveryName(directoryID string) bool {
@@ -55,6 +56,30 @@ func (fs *FileSystem) logRemoval(op *operation, name *lockedName, directoryID st
 		delete(fs.loggedRemovals, directoryID) // it has been withdrawn, or has committed
 	}
 	return true, err
+}
+
+// acquireAndLogRemoval blocks. It is logRemoval after a request for every name in the directory. If the response to that
+// request is lost, the call fails without an effect, which a removal by the hub cannot guarantee.
+func (fs *FileSystem) acquireAndLogRemoval(op *operation, name *lockedName, directoryID string) (isLogged bool, err error) {
+	fs.blockingCallCount++
+	// op may be unable to restart. After any other failure than a cut, the hub's removal reports the cause.
+	if err := fs.acquireEveryName(&operation{user: op.user}, directoryID); errors.Is(err, filesystem.ErrCutOff) {
+		return false, convertReadError(err)
+	}
+	isLogged, err = fs.logRemoval(op, name, directoryID)
+	if held := fs.leases.GetDirectoryLease(directoryID); held != nil && !isLogged {
+		fs.surrenderLeases(held.Ref)
+	}
+	return isLogged, err
+}
+
+// recoverLoggedRemovals finds those of the previous primary term.
+func (fs *FileSystem) recoverLoggedRemovals() {
+	for record := range fs.log.Records {
+		if record.RemovedDirectoryID != "" {
+			fs.loggedRemovals[record.RemovedDirectoryID] = record
+		}
+	}
 }
 
 // commitRemoval blocks until the hub has removed the directory of a logged removal, or has refused to.

@@ -77,6 +77,7 @@ const (
 // loadWriteMarkers finds the saves that the end of the previous primary term has discarded.
 func (fs *FileSystem) loadWriteMarkers() {
 	fs.emptiedVersions, fs.loggedRemovals = map[*node]*emptiedVersion{}, map[string]*oplog.Record{}
+	fs.recoverLoggedRemovals()
 	fs.removedDirectories, _ = simplelru.NewLRU[string, struct{}](maxRemovedDirectories, nil) // fails only for a size below 1
 	fs.abandonedNodes, fs.checkpoints = map[writerKey]*node{}, map[*node]*checkpoint{}
 	fs.discardedSaves, _ = simplelru.NewLRU(maxDiscardedSaves, func(_ writerKey, removed *discardedSave) { // fails only for a size below 1

@@ -99,7 +99,7 @@ func (fs *FileSystem) listIdleLeases(directoryID string) []leaseclient.Ref {
 func (fs *FileSystem) returnIdleDirectoryLeases() {
 	var idle []leaseclient.Ref
 	for _, held := range fs.leases.ListDirectoryLeases() {
-		if fs.now()-held.UseTime > directoryLeaseIdleTime && fs.isConnected(fs.getShard(held.Key.DirectoryID)) {
+		if fs.now()-held.UseTime > directoryLeaseIdleTime && fs.isConnected(fs.getShard(held.Key.DirectoryID)) && fs.drainRemoval(held.Key.DirectoryID) {
 			for _, name := range fs.listOwnerNames(held.Key.DirectoryID, fs.config.Patterns.ListLikelyCompanions) {
 				fs.coverName(namespace.Key{DirectoryID: held.Key.DirectoryID, Name: name})
 			}
