@@ -66,7 +66,7 @@ func (c *Client) Restore(request admin.RestoreRequest) (admin.RestoreResponse, e
 		err = r.recreateAncestors(target)
 	}
 	if err == nil && namespace.IsDirectory(version.GetInode()) {
-		err = r.restoreDirectory(target, names[0], 0)
+		err = r.restoreNamedDirectory(target, names[0])
 	} else if err == nil {
 		err = r.restoreFile(target, setMember{spelling: target.name, past: names[0], expectedVersionID: request.CurrentVersionID}, request.IsSet())
 	}
@@ -134,6 +134,16 @@ func (r *restoration) restoreFile(target *location, member setMember, isSelected
 	}
 	r.restoreSet(target.parent, members)
 	return r.firstErr
+}
+
+// restoreNamedDirectory restores the directory that the request names, with the rest of the document directory that it is part of.
+func (r *restoration) restoreNamedDirectory(target *location, past pastName) error {
+	if document := findDocumentDirectory(target); document != nil && namespace.IsDocumentSubdirectory(namespace.FoldName(target.name)) {
+		if isRestored, err := r.restoreNestedFile(document, target, setMember{spelling: target.name, past: past}, false); isRestored || err != nil {
+			return err
+		}
+	}
+	return r.restoreDirectory(target, past, 0)
 }
 
 // restoreDirectory gives target the state of past. It records the failures of the names beneath it and carries on, so

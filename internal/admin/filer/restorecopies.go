@@ -59,11 +59,33 @@ func (r *restoration) readCopyStatus(directory *location, version *api.Entry) (c
 	if past, err := r.readHeadAtTime(original, r.pages.time); past == nil {
 		return copyUnmatched, err
 	}
-	originals, err := r.readVersions(original, 0, maxHistoryLength)
-	if slices.ContainsFunc(originals, func(later *api.Entry) bool {
-		return later.GetInode() == nil && later.GetRenamedTo() == nil && later.GetCommitTime() > r.pages.time
-	}) {
+	if hasLeft, err := r.hasLeftDirectory(original); hasLeft || err != nil {
 		return copyRequired, err
 	}
-	return copyDiscarded, err
+	return copyDiscarded, nil
+}
+
+// hasLeftDirectory reports whether the document that original had at the restored time has since been deleted, also under
+// a later name, or moved to another directory.
+func (r *restoration) hasLeftDirectory(original *api.Key) (bool, error) {
+	keys := []namespace.Key{namespace.DecodeKey(original)}
+	startTimes := map[namespace.Key]int64{keys[0]: r.pages.time + 1}
+	for index := 0; index < len(keys); index++ {
+		versions, err := r.readVersions(keys[index].Encode(), 0, maxHistoryLength)
+		if err != nil || len(versions) == 0 { // it was deleted before its rename was committed
+			return true, err
+		}
+		for _, later := range slices.Backward(versions) {
+			if later.GetInode() != nil || later.GetCommitTime() < startTimes[keys[index]] {
+				continue
+			}
+			if later.GetRenamedTo().GetDirectoryId() != original.GetDirectoryId() {
+				return true, nil
+			}
+			if next := namespace.NewKey(original.GetDirectoryId(), later.GetRenamedTo().GetName()); startTimes[next] == 0 {
+				keys, startTimes[next] = append(keys, next), later.GetCommitTime()
+			}
+		}
+	}
+	return false, nil
 }

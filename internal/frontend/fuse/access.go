@@ -146,6 +146,9 @@ func (g accessGuard) SetAttr(cancel <-chan struct{}, in *gofuse.SetAttrIn, out *
 			return gofuse.EPERM
 		}
 	}
+	if status := g.checkSambaOwner(cancel, in); !status.Ok() {
+		return status
+	}
 	return g.adapter.SetAttr(cancel, in, out)
 }
 

@@ -75,16 +75,20 @@ func (r *removal) checkName(parent filesystem.NodeID, name string, isSource bool
 		return gofuse.OK
 	}
 	directory, err := r.fileSystem.GetAttributes(parent)
-	switch uid := r.header.Uid; {
+	switch {
 	case err != nil:
 		return r.convertError(r.origin, err)
-	case directory.Inode.GetMode()&unix.S_ISVTX != 0 && uid != directory.Inode.GetUid() && uid != removed.Inode.GetUid():
+	case isProtectedByStickyBit(directory.Inode, removed.Inode, r.header.Uid):
 		return gofuse.EPERM
 	case r.origin.isSamba && !r.allowsSambaRemoval(r.header, directory.Inode, removed.Inode, isChecked),
 		!r.origin.isSamba && !access.AllowsRemoval(directory.Inode, removed.Inode, identifyUser(r.header, directory.Inode, removed.Inode)):
 		return gofuse.EACCES
 	}
 	return gofuse.OK
+}
+
+func isProtectedByStickyBit(directory, file *api.Inode, uid uint32) bool {
+	return directory.GetMode()&unix.S_ISVTX != 0 && uid != directory.GetUid() && uid != file.GetUid()
 }
 
 // apply runs change on the checked files.
@@ -108,9 +112,13 @@ func (r *removal) apply(change func(filesystem.Caller) error) gofuse.Status {
 func (r *removal) mayEdit(file *api.Inode) bool {
 	user := access.User{UID: r.header.Uid, GID: r.header.Gid, Groups: procinfo.ReadGroups(r.header.Pid)}
 	if r.origin.isSamba && r.mayHaveOpenedWith(r.header, file, ntacl.ReadData|ntacl.WriteData) { // Samba's token has more SIDs than user
-		file = &api.Inode{Uid: file.GetUid(), Gid: file.GetGid(), Mode: file.GetMode()}
+		file = omitACL(file)
 	}
 	return user.UID == r.ownerUID || access.Allows(file, user, access.Read|access.Write)
+}
+
+func omitACL(inode *api.Inode) *api.Inode {
+	return &api.Inode{Uid: inode.GetUid(), Gid: inode.GetGid(), Mode: inode.GetMode()}
 }
 
 func (r *removal) releaseNodes() {
@@ -133,6 +141,12 @@ func (g accessGuard) prepareSambaRemoval(cancel <-chan struct{}, header *gofuse.
 	directory, err := g.fileSystem.GetAttributes(file.Parent)
 	if err != nil || !g.allowsSambaRemoval(header, directory.Inode, file.Inode, true) {
 		return gofuse.OK // Samba refuses the open
+	}
+	if access.HasACL(file.Inode) { // restrictDeletion covers the others
+		user := access.User{UID: header.Uid, GID: header.Gid, Groups: procinfo.ReadGroups(header.Pid)}
+		if !access.Allows(omitACL(directory.Inode), user, access.Write) || isProtectedByStickyBit(directory.Inode, file.Inode, user.UID) {
+			return gofuse.EACCES
+		}
 	}
 	return g.reserveForDeletion(origin, file)
 }

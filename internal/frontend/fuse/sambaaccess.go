@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 
@@ -105,6 +106,20 @@ func (g accessGuard) Write(cancel <-chan struct{}, in *gofuse.WriteIn, data []by
 		return 0, gofuse.EACCES
 	}
 	return g.adapter.Write(cancel, in, data)
+}
+
+// checkSambaOwner refuses a new owner whom the file's mode does not admit. Samba makes that change as root, for any user
+// to whom the ACL gives the right. The request does not show that user's groups.
+func (g accessGuard) checkSambaOwner(cancel <-chan struct{}, in *gofuse.SetAttrIn) gofuse.Status {
+	uid, isSet := in.GetUID()
+	if !isSet || g.samba == nil || !g.samba.OwnsThread(in.Pid) {
+		return gofuse.OK
+	}
+	file, err := g.fileSystem.GetAttributes(filesystem.NodeID(in.NodeId))
+	if err == nil && uid != file.Inode.GetUid() && !access.Allows(omitACL(file.Inode), access.User{UID: uid, GID: math.MaxUint32}, access.Read|access.Write) {
+		return gofuse.EACCES
+	}
+	return g.convertError(g.parseRequest(cancel, &in.InHeader), err)
 }
 
 // checkSambaStream precedes Samba's change of an extended attribute. It creates, empties and renames
