@@ -9,6 +9,6 @@
 **Fix.** A move onto the same name in another directory keeps them too, unless the client's own new file moves to a directory that is not beneath its present one.
 They also apply to a file with a temporary name that the user has written last. Applying them to any file failed `rename_to_deleted_name_excludes_owner`.
 
-**Not covered.** A slow save that moves its document over an existing file whose name is neither the document's nor a backup's, or reuses a colleague's file without a temporary name.
+[A later fix](slow-save-over-unrelated-name-drops-acl.md) covers other names.
 
-**Test.** `slow_save_over_existing_backup_drops_acl`. `slow_save_over_unrelated_name_drops_acl` is expected to fail.
+**Test.** `slow_save_over_existing_backup_drops_acl`.

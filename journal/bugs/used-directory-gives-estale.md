@@ -13,3 +13,6 @@ A second node for the directory would need no lock, but the kernel would then no
 **Cost.** That lookup takes as long as the rename, even if nobody uses the directory: 4.4 s at the start of a cut, in an independent test. The error remains possible if another rename begins in the instant of its reply, or the former parent stays locked for over 8 s.
 
 **Test.** `directories/used_directory_gives_estale_after_move`, `TestLookupOfAMovedDirectoryWaitsForARenameBetweenDirectories`.
+
+**Open.** `hangs/moved_directory_lookup_waits_for_rename` gets `ESTALE` at once, at the start of a cut. By inference, the unrelated rename holds the kernel's lock while it still looks up its names, and the filer does not count it yet.
+Waiting for every blocked lookup was not built: the kernel keeps the lock between that reply and the rename's next request.

@@ -1,0 +1,11 @@
+# Taking ownership over SMB bypassed the mode
+
+**Found by.** An independent, model-run test of clients.
+
+**How it showed.** Beneath an ACL with full control, a user took a colleague's file of mode 0600 and read it.
+
+**Cause.** Samba checks only the ACL, and changes the owner as root.
+
+**Fix.** The mount refuses Samba's change of owner unless the mode lets everybody read and write, because the request does not show the user's groups. An administrator must use `chown` on a filer for other files. The excluded user can still change the ACL, which gives no access.
+
+**Test.** `smb_ownership_change_bypasses_mode`.
