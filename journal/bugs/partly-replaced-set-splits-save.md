@@ -8,7 +8,7 @@
 
 **Fix.** The filer groups a client's write handles by file set, and decides at the save. If one of them is outdated, and the client has not reopened that name for writing,
 the first write through any of them moves them all to the copy. A write fails with `ESTALE` if its file cannot move: another client has it open for writing, or it is a later version than the client had loaded.
-Creating, emptying, renaming or deleting another member by name is refused.
+Creating, emptying, renaming or deleting another member by name is refused. An open that reaches a moved file through the kernel's cached name starts again from the path.
 An earlier attempt moved the handles at the replacement, which split the save of a program that had reopened the `.dbf`.
 
 **Cost.** Those refusals last until the program closes or reopens the replaced member.

@@ -153,3 +153,15 @@ func TestCopyOfASlowlyReplacedTreeHasTheLoadedVersions(t *testing.T) {
 		f.requireSets(addTree(addTree(map[string]string{}, "Site.gdb", fillTree("bbb")), "Site~1.gdb", map[string]string{"table": "aaa"}))
 	})
 }
+
+func TestCachedNameDoesNotOpenAMemberThatHasMovedToTheCopy(t *testing.T) {
+	runWithLoadedSet(t, func(f *testCluster, alice, colleague user) {
+		handles := alice.openAll(loadedMembers...)
+		f.replaceSlowly(colleague, "roads.dbf")
+		cached := colleague.stat("roads.shp").Node
+		alice.saveAndSync("aaa", handles...)
+		_, err := colleague.fs.Open(colleague.caller, cached, filesystem.OpenFlags{})
+		require.ErrorIs(t, err, filesystem.ErrStale)
+		require.Equal(t, "old", colleague.read("roads.shp"))
+	})
+}

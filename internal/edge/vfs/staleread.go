@@ -88,7 +88,9 @@ func (fs *FileSystem) checkReadOpen(op *operation, opened *node) error {
 	if isRepeated && isOutdated && opened.file == nil && first.draft != nil && first.foundNode == opened.id && first.contentID == getContentID(opened.inode) {
 		opened.file = fs.config.Content.Open(first.draft)
 	}
-	isUsable := !isOutdated || opened.file != nil && (isRepeated || opened.link != linkSuperseded) ||
+	// An orphan whose file still has the name has lost it without a call that the kernel has seen.
+	isSuperseded := opened.link == linkSuperseded || opened.link == linkOrphaned && fs.getLiveInode(opened.key).GetFileId() == opened.inode.GetFileId()
+	isUsable := !isOutdated || opened.file != nil && (isRepeated || !isSuperseded) ||
 		isRepeated && opened.link != linkCurrent && opened.inode == opened.committedInode
 	fs.endStaleRead(op)
 	if isUsable && (isRepeated || fs.hasCheckedNode(op, opened, fs.findOwnRetry(op, namespace.Key{}) != nil)) {
