@@ -339,3 +339,28 @@ func TestReadThatASaveInPlaceOvertakesCountsAsALoad(t *testing.T) {
 		require.ElementsMatch(t, []string{"outdated", "v4"}, f.perth.as(2).readRootFiles())
 	})
 }
+
+func TestRecallOfABackupWaitsForASaveThatHasJustLostItsLease(t *testing.T) {
+	t.Parallel()
+	runWithFiles(t, []string{"plan.dwg", "plan.bak"}, func(f *testCluster, alice, bob user) {
+		original, _ := alice.edit("plan.dwg")
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		alice.saveLikeAutoCAD("plan", "ours")
+		f.world.Sleep(regrantWait)
+		bob.edit("plan.dwg")
+		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			if request.GetCommit() != nil { // its rejection would mark the edit session as a branch
+				return 7 * time.Second
+			}
+			return 0
+		}
+		f.leeds.isCut = false
+		f.world.Sleep(5 * time.Second)
+		f.leeds.process.Go(func() {
+			f.world.Sleep(500 * time.Millisecond)
+			alice.close(original)
+		})
+		require.NoError(t, bob.fs.Unlink(bob.caller, filesystem.RootNode, "plan.bak"))
+	})
+}

@@ -181,7 +181,11 @@ func (fs *FileSystem) findRefusingSession(key namespace.Key) *editSession {
 // document uses the companion only briefly, and a refusal would fail the save of the office that has the lease.
 func (fs *FileSystem) isCompanionOfBranch(used *editSession) bool {
 	document := fs.findDocumentSession(used.Key)
-	return used.IsCompanion() && document != nil && document.IsBranch()
+	if !used.IsCompanion() || document == nil {
+		return false
+	}
+	fs.updateLoss(document)
+	return document.IsBranch()
 }
 
 // findOpenRemoval returns the edit session of an open file whose removal drainForHandOff would await until its close, or nil.
