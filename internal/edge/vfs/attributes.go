@@ -96,6 +96,9 @@ func (fs *FileSystem) SetXattr(caller filesystem.Caller, id filesystem.NodeID, n
 	if name == "" || len(name) > namespace.MaxNameBytes || !utf8.ValidString(name) {
 		return fmt.Errorf("%w: extended attribute name %q", filesystem.ErrInvalid, name)
 	}
+	if id == filesystem.RootNode && namespace.IsStreamName(name) { // no directory could hold its conflict copy
+		return fmt.Errorf("%w: the root directory cannot have the named stream %q", filesystem.ErrInvalid, name)
+	}
 	return fs.changeInode(caller, id, inodeChange{isStream: namespace.IsStreamName(name)}, func(inode *api.Inode) error {
 		index, isFound := findXattr(inode, name)
 		switch {

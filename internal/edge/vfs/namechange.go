@@ -42,9 +42,11 @@ func (fs *FileSystem) beginNameChange(op *operation, names ...*lockedName) *name
 		if session := fs.getSession(name.key); session != nil {
 			former.writers, former.replaced = slices.Clone(session.writers), session.replaced
 		}
-		recordKeys := listKnowledgeKeys(op.UID, name.directory, name.key.Name)
-		stored, _ := fs.findKnowledge(recordKeys)
-		change.knowledge = append(change.knowledge, replica.Record{Key: recordKeys.formatKey(0), Value: stored.Value, Delete: stored.Key == ""})
+		if name.directory != nil { // the root has none
+			recordKeys := listKnowledgeKeys(op.UID, name.directory, name.key.Name)
+			stored, _ := fs.findKnowledge(recordKeys)
+			change.knowledge = append(change.knowledge, replica.Record{Key: recordKeys.formatKey(0), Value: stored.Value, Delete: stored.Key == ""})
+		}
 		change.names, keys = append(change.names, former), append(keys, name.key)
 	}
 	change.checkpoint = fs.log.NewCheckpoint(keys...)

@@ -192,3 +192,21 @@ func TestNamedStreamOfADirectoryIsKept(t *testing.T) {
 		})
 	}
 }
+
+func TestRootAcceptsAttributesAndRefusesNamedStreams(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		for index, owner := range []user{f.leeds.as(1), f.perth.as(2)} {
+			mode := uint32(0o770 + index)
+			_, err := owner.fs.SetAttributes(owner.caller, filesystem.RootNode, 0, filesystem.Change{Mode: &mode})
+			require.NoError(t, err)
+			require.NoError(t, owner.fs.SetXattr(owner.caller, filesystem.RootNode, "user.other", []byte("value"), 0))
+			require.ErrorIs(t, owner.fs.SetXattr(owner.caller, filesystem.RootNode, notesStream, []byte("notes\x00"), 0), filesystem.ErrInvalid)
+			f.waitUntilConverged()
+			root, err := f.leeds.fs.GetAttributes(filesystem.RootNode)
+			require.NoError(t, err)
+			require.Equal(t, mode, root.Inode.GetMode())
+			require.Len(t, root.Inode.GetXattrs(), 1)
+		}
+	})
+}
