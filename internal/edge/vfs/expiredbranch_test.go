@@ -273,20 +273,48 @@ func TestFailoverUndoesAnInterruptedSaveOfAnUncommittedDocument(t *testing.T) {
 
 func TestSaveReopensItsBranchAfterAnotherOfficeHasRemovedItsOwnerFile(t *testing.T) {
 	t.Parallel()
-	runCluster(t, func(f *testCluster) {
-		editor, colleague, handle := f.startEdit()
-		editor.write("~$plan.dwg", "owner")
-		f.waitUntilConverged()
-		f.cutUntilRegrant()
-		colleague.write("plan.dwg", "theirs")
-		colleague.edit("plan.dwg")
-		colleague.unlink("~$plan.dwg")
-		f.healAndCommit()
-		editor.write("sav.tmp", "branch")
-		editor.close(handle)
-		editor.unlink("plan.dwg")
-		editor.rename("sav.tmp", "plan.dwg")
-		_, text := editor.edit("plan.dwg")
-		require.Equal(t, "branch", text)
-	})
+	for name, closeDocument := range map[string]func(user, filesystem.HandleID) (afterRename func()){
+		"pause of the filer": func(u user, handle filesystem.HandleID) func() {
+			u.close(handle)
+			return func() {
+				u.process.Pause()
+				u.testCluster.world.Sleep(8 * time.Second)
+				u.process.Resume()
+			}
+		},
+		"slow reopen": func(u user, handle filesystem.HandleID) func() {
+			u.close(handle)
+			return func() { u.testCluster.world.Sleep(8 * time.Second) }
+		},
+		"late release": func(u user, handle filesystem.HandleID) func() {
+			require.NoError(u.testCluster, u.fs.Flush(handle))
+			return func() {
+				u.testCluster.world.Sleep(time.Millisecond)
+				u.fs.Release(handle)
+			}
+		},
+		"slow reopen with the former handle open": func(u user, _ filesystem.HandleID) func() {
+			return func() { u.testCluster.world.Sleep(8 * time.Second) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(f *testCluster) {
+				editor, colleague, handle := f.startEdit()
+				editor.write("~$plan.dwg", "owner")
+				f.waitUntilConverged()
+				f.cutUntilRegrant()
+				colleague.write("plan.dwg", "theirs")
+				colleague.edit("plan.dwg")
+				colleague.unlink("~$plan.dwg")
+				f.healAndCommit()
+				editor.write("sav.tmp", "branch")
+				afterRename := closeDocument(editor, handle)
+				editor.unlink("plan.dwg")
+				editor.rename("sav.tmp", "plan.dwg")
+				afterRename()
+				_, text := editor.edit("plan.dwg")
+				require.Equal(t, "branch", text)
+			})
+		})
+	}
 }

@@ -27,9 +27,10 @@ type saveEvidence struct {
 	// closesBeforeSaving is set if the application begins each save with the calls that also end an edit.
 	closesBeforeSaving bool
 	// isClosedForRename is set if the last save was a rename by a client that had the document open when it began that save.
-	isClosedForRename bool
-	ownerFileWriter   filesystem.ClientID // another office that gets the document can replace or remove that file
-	wasLocal          bool                // see provenance.Save
+	isClosedForRename      bool
+	wasFlushedBeforeRename bool                // all write handles were; the kernel may release them later
+	ownerFileWriter        filesystem.ClientID // another office that gets the document can replace or remove that file
+	wasLocal               bool                // see provenance.Save
 	removalEvidence
 }
 
@@ -84,7 +85,7 @@ func (fs *FileSystem) adviseMember(edited *editSession, uid uint32) editsession.
 	owner := namespace.Key{DirectoryID: edited.Key.DirectoryID, Name: savehint.FormatLibreOfficeOwner(edited.Key.Name)}
 	// The program removes its owner file until it has created its temporary file, which is empty at first.
 	observed.IsLibreOfficeSaving = edited.closesBeforeSaving && hasTemporary && (observed.HasRecentTemporary || fs.getLiveInode(owner) != nil)
-	observed.AwaitsReopen = edited.IsBranch() && edited.awaitsReopen() && fs.hasOwnerFile(edited, uid)
+	observed.AwaitsReopen = edited.IsBranch() && edited.awaitsReopen() && (fs.hasOwnerFile(edited, uid) || edited.ownerFileWriter != 0 && edited.isHandleReplaced())
 	observed.HasOpenCompanion = fs.hasOpenCompanion(edited, func(writer *handle) bool { return writer.uid == uid })
 	return observed.Advise()
 }
@@ -112,8 +113,9 @@ func (fs *FileSystem) isMidSave(edited *editSession) bool {
 // In a cut-off office, where a refusal would stop the editor's next saves, it also is if a rename has replaced the editor's open file.
 func (fs *FileSystem) followsSaveStep(op *operation, edited *editSession) bool {
 	hadOwnerFile := op.Client != 0 && edited.ownerFileWriter == op.Client
-	isHandleReplaced := edited.isClosedForRename && (edited.closeTime <= edited.saveTime || edited.closesBeforeSaving)
-	if edited.editor == op.Client && edited.saveTime > 0 && edited.awaitsReopen() && (!edited.HasHandle() || fs.now()-edited.saveTime < savehint.Linger) &&
+	isHandleReplaced := edited.isHandleReplaced()
+	if edited.editor == op.Client && edited.saveTime > 0 && edited.awaitsReopen() &&
+		(!edited.HasHandle() || isHandleReplaced || fs.now()-edited.saveTime < savehint.Linger) &&
 		(fs.hasOwnerFile(edited, op.UID) || isHandleReplaced && (hadOwnerFile || !fs.isConnected(fs.getShard(edited.Key.DirectoryID)))) {
 		return true
 	}
@@ -130,6 +132,11 @@ func (fs *FileSystem) noteRefusedStep(op *operation) {
 			temporary.IsSaveRefused = temporary.IsSaveRefused || name.intent == intentChange && temporary.Client == uint64(op.Client)
 		}
 	}
+}
+
+// isHandleReplaced reports whether the editor must reopen the document after its save by rename. A later close has ended the edit instead.
+func (s *editSession) isHandleReplaced() bool {
+	return s.isClosedForRename && (s.wasFlushedBeforeRename || s.closeTime <= s.saveTime || s.closesBeforeSaving)
 }
 
 // awaitsReopen reports whether the document has been saved, and not reopened since. LibreOffice reopens it twice.
@@ -252,6 +259,7 @@ func (fs *FileSystem) noteRename(op *operation, from, to *editSession, directory
 	if !to.IsAuxiliary() {
 		fs.notifySession(to, editsession.Replace, op.UID)
 		to.editor = op.Client
+		to.wasFlushedBeforeRename = !slices.ContainsFunc(to.writers, func(writer *handle) bool { return writer.flushTime == 0 })
 		to.isClosedForRename = to.IsOpenBy(op.UID) || to.closesBeforeSaving || temporary != nil && temporary.CreationTime <= to.closeTime
 		if to.replaced != nil {
 			to.noteOpener(op.Client)
