@@ -33,16 +33,17 @@ const (
 
 // unarchived is the work of one shard that a restore of the hub could undo.
 type unarchived struct {
-	hasArchive           bool
-	isConfirming         bool
-	mustResynchronize    bool
-	restoredCursor       uint64 // a catalog with a lower cursor is from before a restore
-	hasReclaimed         bool
-	awaitedOffice        string
-	lastOrder            int64
-	archivedPosition     uint64          // 0 unless queueWitnessedEntries is due
-	neededOperations     map[string]bool // by ID; see markNeededCommits
-	isPartnerUnconfirmed bool            // see mayLackCommits
+	hasArchive            bool
+	isConfirming          bool
+	mustResynchronize     bool
+	restoredCursor        uint64 // a catalog with a lower cursor is from before a restore
+	backupRestorePosition uint64 // see api.ConfirmArchiveResponse
+	hasReclaimed          bool
+	awaitedOffice         string
+	lastOrder             int64
+	archivedPosition      uint64          // 0 unless queueWitnessedEntries is due
+	neededOperations      map[string]bool // by ID; see markNeededCommits
+	isPartnerUnconfirmed  bool            // see mayLackCommits
 }
 
 func formatUnarchivedPrefix(shard *shard) string {
@@ -177,6 +178,7 @@ func (fs *FileSystem) confirmArchive(shard *shard) (hasMore bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	shard.backupRestorePosition = max(shard.backupRestorePosition, response.GetConfirmArchive().GetBackupRestorePosition())
 	if confirmation := response.GetConfirmArchive(); len(confirmation.GetMissingOperationIds()) > 0 {
 		return true, fs.resendCommits(shard, generation, records, requests, confirmation)
 	}

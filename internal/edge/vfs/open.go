@@ -122,6 +122,9 @@ func (fs *FileSystem) Open(caller filesystem.Caller, id filesystem.NodeID, flags
 		if opened.inode.GetKind() != api.Kind_KIND_FILE {
 			return filesystem.ErrIsDirectory
 		}
+		if err := fs.checkSessionPathLimits(op, opened); err != nil {
+			return err
+		}
 		if err := fs.checkMemberReads(op, name.key); err != nil {
 			return err
 		}
@@ -149,6 +152,9 @@ func (fs *FileSystem) openForReading(op *operation, id filesystem.NodeID) (resul
 	}
 	if opened.inode.GetKind() != api.Kind_KIND_FILE {
 		return result, filesystem.ErrIsDirectory
+	}
+	if err := fs.checkSessionPathLimits(op, opened); err != nil {
+		return result, err
 	}
 	stopped := fs.findInterruptedSave(op.UID, opened.key)
 	if stopped != nil && opened.link == linkSuperseded && fs.findLastDocument(stopped).versionID == opened.versionID {

@@ -9,6 +9,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/access"
+	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/oplog"
@@ -113,4 +114,25 @@ func (fs *FileSystem) adoptResentPermissions(outcome *api.CommitResponse) {
 			fs.refreshNode(linked)
 		}
 	}
+}
+
+// checkSessionPathLimits enforces the limits that the restore of a backup has lifted from an open set. The office shows
+// its own state of that set, which the hub has not restricted. The supplementary groups of the user of op are unknown.
+func (fs *FileSystem) checkSessionPathLimits(op *operation, opened *node) error {
+	restorePosition := fs.getShard(opened.key.DirectoryID).backupRestorePosition
+	if restorePosition == 0 || opened.link == linkHistoric {
+		return nil
+	}
+	for _, edited := range fs.listDocumentSessions(namespace.NewSetID(opened.key, fs.findDocumentDirectory(opened.key.DirectoryID) != nil)) {
+		limits := &api.VersionLimits{Directories: edited.pathLimits.GetDirectories()}
+		if edited.pathLimits.GetFeedPosition() >= restorePosition || edited.HasMember(op.UID) || access.CanReach(limits, access.User{UID: op.UID, GID: op.GID}) {
+			continue
+		}
+		restricted := access.ExtractPermissions(opened.inode)
+		access.RestrictToDirectories(restricted, limits, fs.listAncestorInodes(opened.parent), edited.user.GetUid())
+		if !access.HaveEqualPermissions(restricted, opened.inode) {
+			return filesystem.ErrPermission
+		}
+	}
+	return nil
 }

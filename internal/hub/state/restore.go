@@ -295,7 +295,7 @@ func (g *group) restoreWitnessedHeads() {
 			continue
 		}
 		if !g.isResent && g.revision >= 3 && namespace.HasContents(m.Inode) && g.findVersion(m.key, m.VersionId) == nil {
-			version := m.newVersion(0)
+			version := m.newVersion(g.getName(m.key).Head.Fence) // the fences in a history never fall
 			version.FirstPosition = m.WitnessedPosition
 			g.appendHistory(m.key, version)
 		}
