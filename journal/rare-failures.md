@@ -170,5 +170,5 @@ In name seed 500011, a process replaced a member of a `*.gdb` of which it had re
 - One of 17 long fault runs made a needless visible copy of a committed version, after a save by rename had failed between its renames and its office had lost the lease.
 - Not traced, and seen on intermediate commits: needless copies in seeds 700262, 711626 and 79000482, refused saves in 700563, 710216 and 710623, and `torn` once in seed 33, which passes on later commits.
 - Once on real processes, uncontested saves became visible copies after an unanswered directory move and the kill of the standby. It was not reproduced.
-- By reasoning: after a restore, an office resends only the members of a file set that its catalog has. If a grant overtook the feed, or a takeover lost the catalog,
-  and the members' office misses the wait, the set can still be mixed.
+- By reasoning: after a restore, an office resends only the members of a file set that its catalog has. If a takeover lost the catalog,
+  and the members' office misses the wait, the set can still be mixed: no reachable node has those versions.

@@ -7,7 +7,8 @@
 **Cause.** The next save took its limits from the restored directories. The hub took a directory that had no link yet for one that admits only root, and so for enforcing the limits. After a takeover the directories had no nodes, from which the limits came.
 
 **Fix.** When a filer learns of a restore, each edit session stores the limits of its path, from the nodes or the catalog. They apply to its set's members and its later saves, until it ends or its user sets the permissions. An unlinked directory enforces nothing.
+The office itself still showed its branch of an open set unrestricted, so it checks those limits at each open.
 
-Cost: if the catalog lacks a directory of the path, only the editor is admitted.
+Cost: if the catalog lacks a directory of the path, only the editor is admitted. The check at an open ignores supplementary groups.
 
-**Test.** `backup_restore_open_file_loses_restriction`, `backup_restore_exposes_members_in_new_directory`, `backup_restore_after_failover_exposes_open_set`.
+**Test.** `backup_restore_open_file_loses_restriction`, `backup_restore_exposes_members_in_new_directory`, `backup_restore_after_failover_exposes_open_set`, `backup_restore_exposes_branch_of_late_office`.

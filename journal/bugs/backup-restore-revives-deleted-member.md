@@ -8,4 +8,6 @@
 
 **Fix.** Deletions are resent with the other members, also after a rebuild, and the hub keeps each deleted file as a visible copy. A listing omits deleted names, so the office also sends the names that it has, and the hub deletes the set's other, older files.
 
-**Test.** `backup_restore_revives_deleted_member`, `backup_restore_revives_unlisted_member`.
+Open: a deleted subdirectory of a `*.gdb` returns with its files. Its removal would be a transaction across shards, which a restored hub refuses during the wait. No fix has been tried.
+
+**Test.** `backup_restore_revives_deleted_member`, `backup_restore_revives_unlisted_member`. `backup_restore_revives_deleted_subdirectory` is expected to fail.
