@@ -3473,7 +3473,7 @@ type Mutation struct {
 	// Selects the state machine's rules, so that an older log entry applies as it did; see MutationRevision.
 	Revision uint32 `protobuf:"varint,44,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The mutation is a head that another office committed at this feed position, and that a restore may have lost.
-	// Its group has only such mutations, and has no effect unless it is resent and trusted.
+	// Its group has only such mutations, and changes no head unless it is resent and trusted. Its file sets have all the names that exist.
 	WitnessedPosition uint64 `protobuf:"varint,45,opt,name=witnessed_position,json=witnessedPosition,proto3" json:"witnessed_position,omitempty"`
 	// With witnessed_position, trusted or not: the name has at least directory_generation, and inode, if set, is a directory that
 	// was moved here. The hub links that directory if it has no link and has not been removed.
