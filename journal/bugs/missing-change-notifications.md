@@ -7,5 +7,6 @@
 **Cause.** The filer announced only other offices' changes, and only where it knew the directory's path.
 
 **Fix.** It announces the changes of local programs too, and asks the hub for an unknown path. Cost: at most two such requests a second from each office that serves SMB.
+At first those changes reached watches that began after them, and `TestFeatures` failed. They are now delivered as soon as a client looks up their directory.
 
 **Test.** `local_change_sends_no_notification`, `TestSubscriberLearnsOfEachChangeThatSambaHasNotMade`.

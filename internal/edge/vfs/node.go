@@ -264,6 +264,7 @@ func (fs *FileSystem) newNode(inode *api.Inode) *node {
 	if isDirectory(inode) {
 		created.times.record = fs.loadDirectoryTime(inode.GetFileId())
 		fs.directoryNodes[inode.GetFileId()] = created
+		fs.flushUnresolvedChanges(created)
 	}
 	return created
 }

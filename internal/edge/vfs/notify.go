@@ -109,15 +109,26 @@ func (fs *FileSystem) resolveNotifications() {
 	queue := &fs.notifications
 	for ; len(queue.unresolved) > 0 && !fs.isClosed; fs.sleep(pathLookupInterval) {
 		newest := queue.unresolved[len(queue.unresolved)-1]
-		prefix := fs.fetchDirectoryPath(namespace.NewKey(newest.directoryID, newest.Path))
-		queue.unresolved = slices.DeleteFunc(queue.unresolved, func(change unresolvedChange) bool {
-			if change.directoryID == newest.directoryID && prefix != "" {
-				fs.queueResolvedChange(prefix, change.RemoteChange)
-			}
-			return change.directoryID == newest.directoryID
-		})
+		fs.resolveChanges(newest.directoryID, fs.fetchDirectoryPath(namespace.NewKey(newest.directoryID, newest.Path)))
 	}
 	queue.unresolved, queue.isResolving = nil, false
+}
+
+// resolveChanges queues the unresolved changes of directoryID under prefix, or drops them if prefix is empty.
+func (fs *FileSystem) resolveChanges(directoryID, prefix string) {
+	fs.notifications.unresolved = slices.DeleteFunc(fs.notifications.unresolved, func(change unresolvedChange) bool {
+		if change.directoryID == directoryID && prefix != "" {
+			fs.queueResolvedChange(prefix, change.RemoteChange)
+		}
+		return change.directoryID == directoryID
+	})
+}
+
+// flushUnresolvedChanges follows the creation of a directory's node, so that a watch that begins later gets no earlier change.
+func (fs *FileSystem) flushUnresolvedChanges(directory *node) {
+	if len(fs.notifications.unresolved) > 0 {
+		fs.spawn(func() { fs.resolveChanges(directory.inode.GetFileId(), directory.joinPath("")) }) // the node is linked by then
+	}
 }
 
 // fetchDirectoryPath blocks. It returns the path of the directory of key with a final slash, or "" if the hub does not tell it.
