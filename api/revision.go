@@ -33,4 +33,6 @@ package api
 //   - A replay takes effect although a restored hub has not confirmed the fences of its lease session.
 //   - A witnessed head that is not trusted joins the history, and a trusted one deletes the files that its set lacks.
 //   - After a restore, an office's own head contests its file set if it precedes the branch and differs from it.
+//   - A directory's named streams that are overwritten or not applied are kept in an empty file beside it.
+//   - A displaced version without bytes is kept for its named streams.
 const MutationRevision = 3
