@@ -6,6 +6,7 @@
 
 **Cause.** The second walk only checked that the path existed in the destination.
 
-**Fix.** The export remembers a hash of each name's identity: birth time, document ID and former names. A save leaves these unchanged, and a move onto the name does not. The file ID would have failed the export for each save by rename. Cost: 8 bytes of memory for each name, and each directory's path.
+**Fix.** For each directory the export remembers hashes of its subdirectories' and symlinks' IDs, and of the names that its files had in other directories. A new one shows a move into it. Cost: 8 bytes of memory for each, and each directory's path.
+The first fix compared each name's document ID and former names. An independent, model-run test showed that every save with a backup then failed the export.
 
-**Test.** `operator_tools/export_omits_replacing_directory`.
+**Test.** `operator_tools/export_omits_replacing_directory`, `export_fails_for_save_with_backup`.

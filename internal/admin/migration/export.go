@@ -1,11 +1,10 @@
 package migration
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"hash/fnv"
+	"hash/maphash"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -25,9 +24,10 @@ type exporter struct {
 	store    *central.Store
 	progress *Progress
 	writers  chan struct{} // bounds the memory of the chunks being read
-	// identities has the sorted results of hashIdentity for each exported directory's path: 8 bytes for each name.
-	identities sync.Map
+	origins  sync.Map      // the sorted results of hashOrigins, by the path of each exported directory
 }
+
+var originSeed = maphash.MakeSeed()
 
 // Export writes the directory at sharePath as plain files into destination, which must be empty or absent.
 // Each file is one committed version; the tree is not a snapshot of one moment.
@@ -67,15 +67,15 @@ func (e *exporter) exportDirectory(path, directoryID string) error {
 	if err != nil {
 		return fmt.Errorf("list %q: %w", path, err)
 	}
-	identities := make([]uint64, 0, len(entries))
+	var origins []uint64
 	for _, entry := range entries {
 		if !entry.GetHidden() {
 			e.progress.FoundBytes.Add(int64(entry.GetInode().GetContent().GetSize()))
-			identities = append(identities, hashIdentity(entry.GetInode()))
+			origins = append(origins, hashOrigins(directoryID, entry.GetInode())...)
 		}
 	}
-	slices.Sort(identities)
-	e.identities.Store(path, identities)
+	slices.Sort(origins)
+	e.origins.Store(path, origins)
 	return e.runAll(len(entries), func(index int) error {
 		if entries[index].GetHidden() {
 			return nil
@@ -94,7 +94,7 @@ func (e *exporter) reportMovedNames(path, directoryID string, startTime int64) e
 	return e.runAll(len(entries), func(index int) error {
 		entry, inode := entries[index], entries[index].GetInode()
 		entryPath := filepath.Join(path, inode.GetName())
-		if entry.GetCommitTime() >= startTime && inode.GetBirthTime() < startTime && !entry.GetHidden() && !e.isExportedAt(path, inode) {
+		if entry.GetCommitTime() >= startTime && inode.GetBirthTime() < startTime && !entry.GetHidden() && !e.isExportedAt(path, directoryID, inode) {
 			e.progress.reportProblem(entryPath, "not exported: it got this name during the export")
 			return nil
 		}
@@ -105,22 +105,33 @@ func (e *exporter) reportMovedNames(path, directoryID string, startTime int64) e
 	})
 }
 
-// isExportedAt reports whether the exported directory at path has inode, or another version of it, under inode's name.
-func (e *exporter) isExportedAt(path string, inode *api.Inode) bool {
-	stored, _ := e.identities.Load(path)
-	identities, _ := stored.([]uint64) // nil for a directory that is newer than the export
-	_, isFound := slices.BinarySearch(identities, hashIdentity(inode))
-	return isFound
+// isExportedAt reports whether the exported directory at path has inode's name, and inode has not entered the directory since.
+func (e *exporter) isExportedAt(path, directoryID string, inode *api.Inode) bool {
+	if _, err := os.Lstat(filepath.Join(path, inode.GetName())); errors.Is(err, os.ErrNotExist) {
+		return false
+	}
+	stored, _ := e.origins.Load(path)
+	origins, _ := stored.([]uint64) // nil for a directory that is newer than the export
+	for _, origin := range hashOrigins(directoryID, inode) {
+		if _, isFound := slices.BinarySearch(origins, origin); !isFound {
+			return false
+		}
+	}
+	return true
 }
 
-// hashIdentity returns a value that a save leaves unchanged, also one through a temporary file, and that a move onto the name changes.
-func hashIdentity(inode *api.Inode) uint64 {
-	digest := fnv.New64a()
-	fmt.Fprintln(digest, inode.GetName(), inode.GetBirthTime(), cmp.Or(inode.GetDocumentId(), inode.GetFileId()))
-	for _, former := range inode.GetFormerNames() {
-		fmt.Fprintln(digest, namespace.DecodeKey(former.GetKey()))
+// hashOrigins returns values that are new to a directory if inode is moved into it, but not after a save or a rename within it.
+// A save by rename changes a file's ID, so those of a file are its former names in other directories.
+func hashOrigins(directoryID string, inode *api.Inode) (hashes []uint64) {
+	if inode.GetKind() != api.Kind_KIND_FILE {
+		return []uint64{maphash.String(originSeed, inode.GetFileId())}
 	}
-	return digest.Sum64()
+	for _, former := range inode.GetFormerNames() {
+		if key := namespace.DecodeKey(former.GetKey()); key.DirectoryID != directoryID {
+			hashes = append(hashes, maphash.String(originSeed, fmt.Sprint(key, inode.GetBirthTime())))
+		}
+	}
+	return hashes
 }
 
 func (e *exporter) exportEntry(path string, inode *api.Inode) error {
