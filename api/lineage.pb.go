@@ -202,12 +202,11 @@ func (x *VersionLimits) GetPresentKeys() []*Key {
 
 // LineageRequest reads one shard's part of some lineages. The response may answer only a prefix of the visits.
 type LineageRequest struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Visits          []*NameVisit           `protobuf:"bytes,1,rep,name=visits,proto3" json:"visits,omitempty"`
-	ListedName      string                 `protobuf:"bytes,2,opt,name=listed_name,json=listedName,proto3" json:"listed_name,omitempty"`                      // folded: also find the listed copies with this name
-	SeparatedCursor []byte                 `protobuf:"bytes,3,opt,name=separated_cursor,json=separatedCursor,proto3,oneof" json:"separated_cursor,omitempty"` // also return a page of the separated copies; empty for the first
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Visits        []*NameVisit           `protobuf:"bytes,1,rep,name=visits,proto3" json:"visits,omitempty"`
+	ListedName    string                 `protobuf:"bytes,2,opt,name=listed_name,json=listedName,proto3" json:"listed_name,omitempty"` // folded: also find the listed copies with this name
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LineageRequest) Reset() {
@@ -254,21 +253,12 @@ func (x *LineageRequest) GetListedName() string {
 	return ""
 }
 
-func (x *LineageRequest) GetSeparatedCursor() []byte {
-	if x != nil {
-		return x.SeparatedCursor
-	}
-	return nil
-}
-
 type LineageResponse struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Traces          []*NameTrace           `protobuf:"bytes,1,rep,name=traces,proto3" json:"traces,omitempty"`
-	ListedCopies    []*Key                 `protobuf:"bytes,2,rep,name=listed_copies,json=listedCopies,proto3" json:"listed_copies,omitempty"`
-	SeparatedCopies []*SeparatedCopy       `protobuf:"bytes,3,rep,name=separated_copies,json=separatedCopies,proto3" json:"separated_copies,omitempty"`
-	SeparatedCursor []byte                 `protobuf:"bytes,4,opt,name=separated_cursor,json=separatedCursor,proto3" json:"separated_cursor,omitempty"` // empty after the last page
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Traces        []*NameTrace           `protobuf:"bytes,1,rep,name=traces,proto3" json:"traces,omitempty"`
+	ListedCopies  []*Key                 `protobuf:"bytes,2,rep,name=listed_copies,json=listedCopies,proto3" json:"listed_copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LineageResponse) Reset() {
@@ -315,20 +305,6 @@ func (x *LineageResponse) GetListedCopies() []*Key {
 	return nil
 }
 
-func (x *LineageResponse) GetSeparatedCopies() []*SeparatedCopy {
-	if x != nil {
-		return x.SeparatedCopies
-	}
-	return nil
-}
-
-func (x *LineageResponse) GetSeparatedCursor() []byte {
-	if x != nil {
-		return x.SeparatedCursor
-	}
-	return nil
-}
-
 // NameVisit follows a document through the versions of one name.
 type NameVisit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -339,7 +315,7 @@ type NameVisit struct {
 	Time          int64                  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
 	Move          *Move                  `protobuf:"bytes,6,opt,name=move,proto3" json:"move,omitempty"`
 	DirectoryId   string                 `protobuf:"bytes,7,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
-	IsBackward    bool                   `protobuf:"varint,8,opt,name=is_backward,json=isBackward,proto3" json:"is_backward,omitempty"` // reads only former_keys, copies, backups and imposed, from all versions of the name
+	IsBackward    bool                   `protobuf:"varint,8,opt,name=is_backward,json=isBackward,proto3" json:"is_backward,omitempty"` // reads only former_keys and copies, from all versions of the name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,12 +425,10 @@ type NameTrace struct {
 	IsListed      bool         `protobuf:"varint,10,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`        // the version is a listed copy
 	Sources       []*NameVisit `protobuf:"bytes,11,rep,name=sources,proto3" json:"sources,omitempty"`                           // the documents of which the version is a backup or a copy
 	// Of a DIRECTORY visit, oldest first: its permissions, each with the commit_time and save_time from which it had them under the name.
-	States            []*Entry            `protobuf:"bytes,12,rep,name=states,proto3" json:"states,omitempty"`
-	FormerKeys        []*Key              `protobuf:"bytes,13,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"` // the names from which the directory, or any file, has arrived
-	Copies            []*CopyVisit        `protobuf:"bytes,14,rep,name=copies,proto3" json:"copies,omitempty"`
-	Backups           []*Move             `protobuf:"bytes,19,rep,name=backups,proto3" json:"backups,omitempty"` // the departures that may have left a backup which still exists
-	Imposed           *ImposedRestriction `protobuf:"bytes,20,opt,name=imposed,proto3" json:"imposed,omitempty"`
-	LaterDirectoryIds []string            `protobuf:"bytes,15,rep,name=later_directory_ids,json=laterDirectoryIds,proto3" json:"later_directory_ids,omitempty"` // of a DIRECTORY visit: those that have had the name since
+	States            []*Entry     `protobuf:"bytes,12,rep,name=states,proto3" json:"states,omitempty"`
+	FormerKeys        []*Key       `protobuf:"bytes,13,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"` // the names from which the directory, or any file, has arrived
+	Copies            []*CopyVisit `protobuf:"bytes,14,rep,name=copies,proto3" json:"copies,omitempty"`
+	LaterDirectoryIds []string     `protobuf:"bytes,15,rep,name=later_directory_ids,json=laterDirectoryIds,proto3" json:"later_directory_ids,omitempty"` // of a DIRECTORY visit: those that have had the name since
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -608,20 +582,6 @@ func (x *NameTrace) GetCopies() []*CopyVisit {
 	return nil
 }
 
-func (x *NameTrace) GetBackups() []*Move {
-	if x != nil {
-		return x.Backups
-	}
-	return nil
-}
-
-func (x *NameTrace) GetImposed() *ImposedRestriction {
-	if x != nil {
-		return x.Imposed
-	}
-	return nil
-}
-
 func (x *NameTrace) GetLaterDirectoryIds() []string {
 	if x != nil {
 		return x.LaterDirectoryIds
@@ -698,16 +658,15 @@ func (x *Branch) GetIsFork() bool {
 	return false
 }
 
-// CopyVisit is an existing conflict copy or backup, and the version of its original from which it derives.
+// CopyVisit is an existing conflict copy, and the version of its original from which it derives.
 type CopyVisit struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
-	ConflictId      string                 `protobuf:"bytes,1,opt,name=conflict_id,json=conflictId,proto3" json:"conflict_id,omitempty"` // empty for a backup
+	ConflictId      string                 `protobuf:"bytes,1,opt,name=conflict_id,json=conflictId,proto3" json:"conflict_id,omitempty"`
 	Copy            *Key                   `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
 	Original        *NameVisit             `protobuf:"bytes,3,opt,name=original,proto3" json:"original,omitempty"`
 	TrustedUid      uint32                 `protobuf:"varint,4,opt,name=trusted_uid,json=trustedUid,proto3" json:"trusted_uid,omitempty"` // see access.Restrict
 	FileId          string                 `protobuf:"bytes,5,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	CollisionOffice string                 `protobuf:"bytes,6,opt,name=collision_office,json=collisionOffice,proto3" json:"collision_office,omitempty"` // if the original was an unrelated file: the office that made the copy
-	IsTreeMember    bool                   `protobuf:"varint,7,opt,name=is_tree_member,json=isTreeMember,proto3" json:"is_tree_member,omitempty"`       // it is in the copy of a document directory
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -784,74 +743,6 @@ func (x *CopyVisit) GetCollisionOffice() string {
 	return ""
 }
 
-func (x *CopyVisit) GetIsTreeMember() bool {
-	if x != nil {
-		return x.IsTreeMember
-	}
-	return false
-}
-
-// SeparatedCopy is a copy whose document is, or has been, in another directory.
-type SeparatedCopy struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Copy                 *CopyVisit             `protobuf:"bytes,1,opt,name=copy,proto3" json:"copy,omitempty"`
-	DocumentDirectoryIds []string               `protobuf:"bytes,2,rep,name=document_directory_ids,json=documentDirectoryIds,proto3" json:"document_directory_ids,omitempty"`
-	Permissions          *Inode                 `protobuf:"bytes,3,opt,name=permissions,proto3" json:"permissions,omitempty"` // in a LineageResponse: the present ones of the copy
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
-}
-
-func (x *SeparatedCopy) Reset() {
-	*x = SeparatedCopy{}
-	mi := &file_lineage_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SeparatedCopy) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SeparatedCopy) ProtoMessage() {}
-
-func (x *SeparatedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_lineage_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SeparatedCopy.ProtoReflect.Descriptor instead.
-func (*SeparatedCopy) Descriptor() ([]byte, []int) {
-	return file_lineage_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *SeparatedCopy) GetCopy() *CopyVisit {
-	if x != nil {
-		return x.Copy
-	}
-	return nil
-}
-
-func (x *SeparatedCopy) GetDocumentDirectoryIds() []string {
-	if x != nil {
-		return x.DocumentDirectoryIds
-	}
-	return nil
-}
-
-func (x *SeparatedCopy) GetPermissions() *Inode {
-	if x != nil {
-		return x.Permissions
-	}
-	return nil
-}
-
 // RestrictCommand removes the access that limits do not grant from the head of key, whoever has its lease.
 type RestrictCommand struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -861,15 +752,13 @@ type RestrictCommand struct {
 	FileId             string                 `protobuf:"bytes,4,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`                                        // if set, the command has no effect on another file
 	CauseId            string                 `protobuf:"bytes,5,opt,name=cause_id,json=causeId,proto3" json:"cause_id,omitempty"`                                     // the command takes effect once for each key and cause_id
 	RemovesOnlyReaders bool                   `protobuf:"varint,6,opt,name=removes_only_readers,json=removesOnlyReaders,proto3" json:"removes_only_readers,omitempty"` // a limit that excludes no reader has no effect
-	// Set if key is a conflict copy or a backup, from mutation revision 3 on. The shard indexes it under each of its directories.
-	Copy          *SeparatedCopy `protobuf:"bytes,7,opt,name=copy,proto3" json:"copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RestrictCommand) Reset() {
 	*x = RestrictCommand{}
-	mi := &file_lineage_proto_msgTypes[9]
+	mi := &file_lineage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +770,7 @@ func (x *RestrictCommand) String() string {
 func (*RestrictCommand) ProtoMessage() {}
 
 func (x *RestrictCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_lineage_proto_msgTypes[9]
+	mi := &file_lineage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +783,7 @@ func (x *RestrictCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestrictCommand.ProtoReflect.Descriptor instead.
 func (*RestrictCommand) Descriptor() ([]byte, []int) {
-	return file_lineage_proto_rawDescGZIP(), []int{9}
+	return file_lineage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestrictCommand) GetKey() *Key {
@@ -939,29 +828,20 @@ func (x *RestrictCommand) GetRemovesOnlyReaders() bool {
 	return false
 }
 
-func (x *RestrictCommand) GetCopy() *SeparatedCopy {
-	if x != nil {
-		return x.Copy
-	}
-	return nil
-}
-
 // ImposedRestriction is kept with a name whose head the hub has restricted without its lease.
 type ImposedRestriction struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	BaseVersionId     string                 `protobuf:"bytes,1,opt,name=base_version_id,json=baseVersionId,proto3" json:"base_version_id,omitempty"` // the head that the holder of the lease knew
-	VersionId         string                 `protobuf:"bytes,2,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`               // the restricted head
-	Unrestricted      *Inode                 `protobuf:"bytes,3,opt,name=unrestricted,proto3" json:"unrestricted,omitempty"`                          // the permissions of the base
-	Limits            []*Inode               `protobuf:"bytes,4,rep,name=limits,proto3" json:"limits,omitempty"`
-	AllowsRename      bool                   `protobuf:"varint,5,opt,name=allows_rename,json=allowsRename,proto3" json:"allows_rename,omitempty"`                 // each of its commands had RestrictCommand.copy
-	EarlierVersionIds []string               `protobuf:"bytes,6,rep,name=earlier_version_ids,json=earlierVersionIds,proto3" json:"earlier_version_ids,omitempty"` // with allows_rename: the restricted heads between base_version_id and version_id
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BaseVersionId string                 `protobuf:"bytes,1,opt,name=base_version_id,json=baseVersionId,proto3" json:"base_version_id,omitempty"` // the head that the holder of the lease knew
+	VersionId     string                 `protobuf:"bytes,2,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`               // the restricted head
+	Unrestricted  *Inode                 `protobuf:"bytes,3,opt,name=unrestricted,proto3" json:"unrestricted,omitempty"`                          // the permissions of the base
+	Limits        []*Inode               `protobuf:"bytes,4,rep,name=limits,proto3" json:"limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImposedRestriction) Reset() {
 	*x = ImposedRestriction{}
-	mi := &file_lineage_proto_msgTypes[10]
+	mi := &file_lineage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +853,7 @@ func (x *ImposedRestriction) String() string {
 func (*ImposedRestriction) ProtoMessage() {}
 
 func (x *ImposedRestriction) ProtoReflect() protoreflect.Message {
-	mi := &file_lineage_proto_msgTypes[10]
+	mi := &file_lineage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +866,7 @@ func (x *ImposedRestriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImposedRestriction.ProtoReflect.Descriptor instead.
 func (*ImposedRestriction) Descriptor() ([]byte, []int) {
-	return file_lineage_proto_rawDescGZIP(), []int{10}
+	return file_lineage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ImposedRestriction) GetBaseVersionId() string {
@@ -1017,20 +897,6 @@ func (x *ImposedRestriction) GetLimits() []*Inode {
 	return nil
 }
 
-func (x *ImposedRestriction) GetAllowsRename() bool {
-	if x != nil {
-		return x.AllowsRename
-	}
-	return false
-}
-
-func (x *ImposedRestriction) GetEarlierVersionIds() []string {
-	if x != nil {
-		return x.EarlierVersionIds
-	}
-	return nil
-}
-
 // NamedMove adds the record of a rename that was committed without one.
 type NamedMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1044,7 +910,7 @@ type NamedMove struct {
 
 func (x *NamedMove) Reset() {
 	*x = NamedMove{}
-	mi := &file_lineage_proto_msgTypes[11]
+	mi := &file_lineage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +922,7 @@ func (x *NamedMove) String() string {
 func (*NamedMove) ProtoMessage() {}
 
 func (x *NamedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_lineage_proto_msgTypes[11]
+	mi := &file_lineage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +935,7 @@ func (x *NamedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedMove.ProtoReflect.Descriptor instead.
 func (*NamedMove) Descriptor() ([]byte, []int) {
-	return file_lineage_proto_rawDescGZIP(), []int{11}
+	return file_lineage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NamedMove) GetKey() *Key {
@@ -1109,7 +975,7 @@ type NamedMoveList struct {
 
 func (x *NamedMoveList) Reset() {
 	*x = NamedMoveList{}
-	mi := &file_lineage_proto_msgTypes[12]
+	mi := &file_lineage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +987,7 @@ func (x *NamedMoveList) String() string {
 func (*NamedMoveList) ProtoMessage() {}
 
 func (x *NamedMoveList) ProtoReflect() protoreflect.Message {
-	mi := &file_lineage_proto_msgTypes[12]
+	mi := &file_lineage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1000,7 @@ func (x *NamedMoveList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedMoveList.ProtoReflect.Descriptor instead.
 func (*NamedMoveList) Descriptor() ([]byte, []int) {
-	return file_lineage_proto_rawDescGZIP(), []int{12}
+	return file_lineage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NamedMoveList) GetMoves() []*NamedMove {
@@ -1156,18 +1022,14 @@ const file_lineage_proto_rawDesc = "" +
 	"\vdirectories\x18\x02 \x03(\v2\x0e.leasefs.InodeR\vdirectories\x12;\n" +
 	"\x11start_directories\x18\x03 \x03(\v2\x0e.leasefs.InodeR\x10startDirectories\x127\n" +
 	"\x0fend_directories\x18\x04 \x03(\v2\x0e.leasefs.InodeR\x0eendDirectories\x12/\n" +
-	"\fpresent_keys\x18\x05 \x03(\v2\f.leasefs.KeyR\vpresentKeys\"\xa2\x01\n" +
+	"\fpresent_keys\x18\x05 \x03(\v2\f.leasefs.KeyR\vpresentKeys\"]\n" +
 	"\x0eLineageRequest\x12*\n" +
 	"\x06visits\x18\x01 \x03(\v2\x12.leasefs.NameVisitR\x06visits\x12\x1f\n" +
 	"\vlisted_name\x18\x02 \x01(\tR\n" +
-	"listedName\x12.\n" +
-	"\x10separated_cursor\x18\x03 \x01(\fH\x00R\x0fseparatedCursor\x88\x01\x01B\x13\n" +
-	"\x11_separated_cursor\"\xde\x01\n" +
+	"listedName\"p\n" +
 	"\x0fLineageResponse\x12*\n" +
 	"\x06traces\x18\x01 \x03(\v2\x12.leasefs.NameTraceR\x06traces\x121\n" +
-	"\rlisted_copies\x18\x02 \x03(\v2\f.leasefs.KeyR\flistedCopies\x12A\n" +
-	"\x10separated_copies\x18\x03 \x03(\v2\x16.leasefs.SeparatedCopyR\x0fseparatedCopies\x12)\n" +
-	"\x10separated_cursor\x18\x04 \x01(\fR\x0fseparatedCursor\"\xdd\x02\n" +
+	"\rlisted_copies\x18\x02 \x03(\v2\f.leasefs.KeyR\flistedCopies\"\xdd\x02\n" +
 	"\tNameVisit\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12.\n" +
 	"\x05start\x18\x02 \x01(\x0e2\x18.leasefs.NameVisit.StartR\x05start\x12%\n" +
@@ -1183,7 +1045,7 @@ const file_lineage_proto_rawDesc = "" +
 	"\aVERSION\x10\x00\x12\v\n" +
 	"\aARRIVAL\x10\x01\x12\r\n" +
 	"\tDEPARTURE\x10\x02\x12\r\n" +
-	"\tDIRECTORY\x10\x03\"\x89\x06\n" +
+	"\tDIRECTORY\x10\x03\"\xa9\x05\n" +
 	"\tNameTrace\x12&\n" +
 	"\x06limits\x18\x01 \x03(\v2\x0e.leasefs.InodeR\x06limits\x12+\n" +
 	"\bbranches\x18\x02 \x03(\v2\x0f.leasefs.BranchR\bbranches\x12\x1b\n" +
@@ -1204,15 +1066,13 @@ const file_lineage_proto_rawDesc = "" +
 	"\x06states\x18\f \x03(\v2\x0e.leasefs.EntryR\x06states\x12-\n" +
 	"\vformer_keys\x18\r \x03(\v2\f.leasefs.KeyR\n" +
 	"formerKeys\x12*\n" +
-	"\x06copies\x18\x0e \x03(\v2\x12.leasefs.CopyVisitR\x06copies\x12'\n" +
-	"\abackups\x18\x13 \x03(\v2\r.leasefs.MoveR\abackups\x125\n" +
-	"\aimposed\x18\x14 \x01(\v2\x1b.leasefs.ImposedRestrictionR\aimposed\x12.\n" +
+	"\x06copies\x18\x0e \x03(\v2\x12.leasefs.CopyVisitR\x06copies\x12.\n" +
 	"\x13later_directory_ids\x18\x0f \x03(\tR\x11laterDirectoryIds\"\x9b\x01\n" +
 	"\x06Branch\x12(\n" +
 	"\x05visit\x18\x01 \x01(\v2\x12.leasefs.NameVisitR\x05visit\x12#\n" +
 	"\rversion_count\x18\x02 \x01(\rR\fversionCount\x12)\n" +
 	"\x10follows_deletion\x18\x03 \x01(\bR\x0ffollowsDeletion\x12\x17\n" +
-	"\ais_fork\x18\x04 \x01(\bR\x06isFork\"\x89\x02\n" +
+	"\ais_fork\x18\x04 \x01(\bR\x06isFork\"\xe3\x01\n" +
 	"\tCopyVisit\x12\x1f\n" +
 	"\vconflict_id\x18\x01 \x01(\tR\n" +
 	"conflictId\x12 \n" +
@@ -1221,12 +1081,7 @@ const file_lineage_proto_rawDesc = "" +
 	"\vtrusted_uid\x18\x04 \x01(\rR\n" +
 	"trustedUid\x12\x17\n" +
 	"\afile_id\x18\x05 \x01(\tR\x06fileId\x12)\n" +
-	"\x10collision_office\x18\x06 \x01(\tR\x0fcollisionOffice\x12$\n" +
-	"\x0eis_tree_member\x18\a \x01(\bR\fisTreeMember\"\x9f\x01\n" +
-	"\rSeparatedCopy\x12&\n" +
-	"\x04copy\x18\x01 \x01(\v2\x12.leasefs.CopyVisitR\x04copy\x124\n" +
-	"\x16document_directory_ids\x18\x02 \x03(\tR\x14documentDirectoryIds\x120\n" +
-	"\vpermissions\x18\x03 \x01(\v2\x0e.leasefs.InodeR\vpermissions\"\x8c\x02\n" +
+	"\x10collision_office\x18\x06 \x01(\tR\x0fcollisionOffice\"\xe0\x01\n" +
 	"\x0fRestrictCommand\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12&\n" +
 	"\x06limits\x18\x02 \x03(\v2\x0e.leasefs.InodeR\x06limits\x12\x1f\n" +
@@ -1234,16 +1089,13 @@ const file_lineage_proto_rawDesc = "" +
 	"trustedUid\x12\x17\n" +
 	"\afile_id\x18\x04 \x01(\tR\x06fileId\x12\x19\n" +
 	"\bcause_id\x18\x05 \x01(\tR\acauseId\x120\n" +
-	"\x14removes_only_readers\x18\x06 \x01(\bR\x12removesOnlyReaders\x12*\n" +
-	"\x04copy\x18\a \x01(\v2\x16.leasefs.SeparatedCopyR\x04copy\"\x8c\x02\n" +
+	"\x14removes_only_readers\x18\x06 \x01(\bR\x12removesOnlyReaders\"\xb7\x01\n" +
 	"\x12ImposedRestriction\x12&\n" +
 	"\x0fbase_version_id\x18\x01 \x01(\tR\rbaseVersionId\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x02 \x01(\tR\tversionId\x122\n" +
 	"\funrestricted\x18\x03 \x01(\v2\x0e.leasefs.InodeR\funrestricted\x12&\n" +
-	"\x06limits\x18\x04 \x03(\v2\x0e.leasefs.InodeR\x06limits\x12#\n" +
-	"\rallows_rename\x18\x05 \x01(\bR\fallowsRename\x12.\n" +
-	"\x13earlier_version_ids\x18\x06 \x03(\tR\x11earlierVersionIds\"\x8e\x01\n" +
+	"\x06limits\x18\x04 \x03(\v2\x0e.leasefs.InodeR\x06limits\"\x8e\x01\n" +
 	"\tNamedMove\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.leasefs.MoveR\x04move\x12%\n" +
@@ -1265,7 +1117,7 @@ func file_lineage_proto_rawDescGZIP() []byte {
 }
 
 var file_lineage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lineage_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_lineage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_lineage_proto_goTypes = []any{
 	(NameVisit_Start)(0),       // 0: leasefs.NameVisit.Start
 	(*MoveList)(nil),           // 1: leasefs.MoveList
@@ -1276,56 +1128,49 @@ var file_lineage_proto_goTypes = []any{
 	(*NameTrace)(nil),          // 6: leasefs.NameTrace
 	(*Branch)(nil),             // 7: leasefs.Branch
 	(*CopyVisit)(nil),          // 8: leasefs.CopyVisit
-	(*SeparatedCopy)(nil),      // 9: leasefs.SeparatedCopy
-	(*RestrictCommand)(nil),    // 10: leasefs.RestrictCommand
-	(*ImposedRestriction)(nil), // 11: leasefs.ImposedRestriction
-	(*NamedMove)(nil),          // 12: leasefs.NamedMove
-	(*NamedMoveList)(nil),      // 13: leasefs.NamedMoveList
-	(*Move)(nil),               // 14: leasefs.Move
-	(*Inode)(nil),              // 15: leasefs.Inode
-	(*Key)(nil),                // 16: leasefs.Key
-	(*Entry)(nil),              // 17: leasefs.Entry
+	(*RestrictCommand)(nil),    // 9: leasefs.RestrictCommand
+	(*ImposedRestriction)(nil), // 10: leasefs.ImposedRestriction
+	(*NamedMove)(nil),          // 11: leasefs.NamedMove
+	(*NamedMoveList)(nil),      // 12: leasefs.NamedMoveList
+	(*Move)(nil),               // 13: leasefs.Move
+	(*Inode)(nil),              // 14: leasefs.Inode
+	(*Key)(nil),                // 15: leasefs.Key
+	(*Entry)(nil),              // 16: leasefs.Entry
 }
 var file_lineage_proto_depIdxs = []int32{
-	14, // 0: leasefs.MoveList.moves:type_name -> leasefs.Move
-	15, // 1: leasefs.VersionLimits.files:type_name -> leasefs.Inode
-	15, // 2: leasefs.VersionLimits.directories:type_name -> leasefs.Inode
-	15, // 3: leasefs.VersionLimits.start_directories:type_name -> leasefs.Inode
-	15, // 4: leasefs.VersionLimits.end_directories:type_name -> leasefs.Inode
-	16, // 5: leasefs.VersionLimits.present_keys:type_name -> leasefs.Key
+	13, // 0: leasefs.MoveList.moves:type_name -> leasefs.Move
+	14, // 1: leasefs.VersionLimits.files:type_name -> leasefs.Inode
+	14, // 2: leasefs.VersionLimits.directories:type_name -> leasefs.Inode
+	14, // 3: leasefs.VersionLimits.start_directories:type_name -> leasefs.Inode
+	14, // 4: leasefs.VersionLimits.end_directories:type_name -> leasefs.Inode
+	15, // 5: leasefs.VersionLimits.present_keys:type_name -> leasefs.Key
 	5,  // 6: leasefs.LineageRequest.visits:type_name -> leasefs.NameVisit
 	6,  // 7: leasefs.LineageResponse.traces:type_name -> leasefs.NameTrace
-	16, // 8: leasefs.LineageResponse.listed_copies:type_name -> leasefs.Key
-	9,  // 9: leasefs.LineageResponse.separated_copies:type_name -> leasefs.SeparatedCopy
-	16, // 10: leasefs.NameVisit.key:type_name -> leasefs.Key
-	0,  // 11: leasefs.NameVisit.start:type_name -> leasefs.NameVisit.Start
-	14, // 12: leasefs.NameVisit.move:type_name -> leasefs.Move
-	15, // 13: leasefs.NameTrace.limits:type_name -> leasefs.Inode
-	7,  // 14: leasefs.NameTrace.branches:type_name -> leasefs.Branch
-	5,  // 15: leasefs.NameTrace.sources:type_name -> leasefs.NameVisit
-	17, // 16: leasefs.NameTrace.states:type_name -> leasefs.Entry
-	16, // 17: leasefs.NameTrace.former_keys:type_name -> leasefs.Key
-	8,  // 18: leasefs.NameTrace.copies:type_name -> leasefs.CopyVisit
-	14, // 19: leasefs.NameTrace.backups:type_name -> leasefs.Move
-	11, // 20: leasefs.NameTrace.imposed:type_name -> leasefs.ImposedRestriction
-	5,  // 21: leasefs.Branch.visit:type_name -> leasefs.NameVisit
-	16, // 22: leasefs.CopyVisit.copy:type_name -> leasefs.Key
-	5,  // 23: leasefs.CopyVisit.original:type_name -> leasefs.NameVisit
-	8,  // 24: leasefs.SeparatedCopy.copy:type_name -> leasefs.CopyVisit
-	15, // 25: leasefs.SeparatedCopy.permissions:type_name -> leasefs.Inode
-	16, // 26: leasefs.RestrictCommand.key:type_name -> leasefs.Key
-	15, // 27: leasefs.RestrictCommand.limits:type_name -> leasefs.Inode
-	9,  // 28: leasefs.RestrictCommand.copy:type_name -> leasefs.SeparatedCopy
-	15, // 29: leasefs.ImposedRestriction.unrestricted:type_name -> leasefs.Inode
-	15, // 30: leasefs.ImposedRestriction.limits:type_name -> leasefs.Inode
-	16, // 31: leasefs.NamedMove.key:type_name -> leasefs.Key
-	14, // 32: leasefs.NamedMove.move:type_name -> leasefs.Move
-	12, // 33: leasefs.NamedMoveList.moves:type_name -> leasefs.NamedMove
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	15, // 8: leasefs.LineageResponse.listed_copies:type_name -> leasefs.Key
+	15, // 9: leasefs.NameVisit.key:type_name -> leasefs.Key
+	0,  // 10: leasefs.NameVisit.start:type_name -> leasefs.NameVisit.Start
+	13, // 11: leasefs.NameVisit.move:type_name -> leasefs.Move
+	14, // 12: leasefs.NameTrace.limits:type_name -> leasefs.Inode
+	7,  // 13: leasefs.NameTrace.branches:type_name -> leasefs.Branch
+	5,  // 14: leasefs.NameTrace.sources:type_name -> leasefs.NameVisit
+	16, // 15: leasefs.NameTrace.states:type_name -> leasefs.Entry
+	15, // 16: leasefs.NameTrace.former_keys:type_name -> leasefs.Key
+	8,  // 17: leasefs.NameTrace.copies:type_name -> leasefs.CopyVisit
+	5,  // 18: leasefs.Branch.visit:type_name -> leasefs.NameVisit
+	15, // 19: leasefs.CopyVisit.copy:type_name -> leasefs.Key
+	5,  // 20: leasefs.CopyVisit.original:type_name -> leasefs.NameVisit
+	15, // 21: leasefs.RestrictCommand.key:type_name -> leasefs.Key
+	14, // 22: leasefs.RestrictCommand.limits:type_name -> leasefs.Inode
+	14, // 23: leasefs.ImposedRestriction.unrestricted:type_name -> leasefs.Inode
+	14, // 24: leasefs.ImposedRestriction.limits:type_name -> leasefs.Inode
+	15, // 25: leasefs.NamedMove.key:type_name -> leasefs.Key
+	13, // 26: leasefs.NamedMove.move:type_name -> leasefs.Move
+	11, // 27: leasefs.NamedMoveList.moves:type_name -> leasefs.NamedMove
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_lineage_proto_init() }
@@ -1334,14 +1179,13 @@ func file_lineage_proto_init() {
 		return
 	}
 	file_types_proto_init()
-	file_lineage_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineage_proto_rawDesc), len(file_lineage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

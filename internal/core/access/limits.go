@@ -70,28 +70,21 @@ func CanReach(limits *api.VersionLimits, user User) bool {
 // true. It leaves out each directory of limits whose restriction one of ancestors enforces. For trustedUID see Restrict.
 func RestrictToDirectories(inode *api.Inode, limits *api.VersionLimits, ancestors []*api.Inode, trustedUID uint32) {
 	listUnenforced := func(directories []*api.Inode) []*api.Inode {
-		return ListUnenforcedLimits(inode.GetKind(), directories, ancestors)
+		return slices.DeleteFunc(slices.Clone(directories), func(directory *api.Inode) bool {
+			return slices.ContainsFunc(ancestors, func(ancestor *api.Inode) bool { return admitsOnlySearchersOf(ancestor, directory) })
+		})
 	}
 	past := listUnenforced(limits.GetEndDirectories())
 	if len(listUnenforced(limits.GetStartDirectories())) == 0 {
 		past = nil
 	}
-	for _, limit := range slices.Concat(listUnenforced(limits.GetDirectories()), past) {
+	for _, directory := range slices.Concat(listUnenforced(limits.GetDirectories()), past) {
+		// Each class that may search the directory keeps all its rights, and the others lose all.
+		limit := &api.Inode{Kind: inode.GetKind(), Uid: directory.GetUid(), Gid: directory.GetGid(), Mode: directory.GetMode() & searchBits * 0o7}
 		if namespace.IsDirectory(inode) || inode.GetKind() == api.Kind_KIND_FILE {
 			Restrict(inode, limit, trustedUID)
 		}
 	}
-}
-
-// ListUnenforcedLimits returns a limit for an inode of kind from each of directories whose restriction none of ancestors enforces.
-func ListUnenforcedLimits(kind api.Kind, directories, ancestors []*api.Inode) (limits []*api.Inode) {
-	for _, directory := range directories {
-		if !slices.ContainsFunc(ancestors, func(ancestor *api.Inode) bool { return admitsOnlySearchersOf(ancestor, directory) }) {
-			// Each class that may search the directory keeps all its rights, and the others lose all.
-			limits = append(limits, &api.Inode{Kind: kind, Uid: directory.GetUid(), Gid: directory.GetGid(), Mode: directory.GetMode() & searchBits * 0o7})
-		}
-	}
-	return limits
 }
 
 // WidensSearch reports whether a user may be able to search all of the directories after, but not all of before.

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"leasefs/api"
@@ -19,13 +20,20 @@ func (fs *FileSystem) inheritOnCreate(op *operation, inode *api.Inode, name *loc
 		access.KeepDocumentACL(inode, session.replaced, directory)
 	}
 	access.KeepDocumentACL(inode, fs.findRemovedPermissions(op.UID, name.key), directory)
+	var copiedDocuments []*api.Inode
 	for _, document := range namespace.ListSwapDocumentKeys(name.key) {
-		if !op.IsRemote || !namespace.IsJournalName(name.key.Name) { // Samba could refuse the owner's deletion, which is a commit
+		switch {
+		case namespace.IsJournalName(name.key.Name): // its ACL would exclude the users whom the database admits later
+		case strings.HasSuffix(name.key.Name, "~"):
+			copiedDocuments = append(copiedDocuments, fs.getView(document).inode)
+		default:
 			access.KeepDocumentACL(inode, fs.getView(document).inode, directory)
 		}
 	}
 	if op.IsRemote {
 		access.KeepDocumentMode(inode, fs.findReplacedDocument(op.UID, name))
+	} else {
+		access.CopyDocumentACL(inode, copiedDocuments, directory)
 	}
 }
 
@@ -55,13 +63,11 @@ func (fs *FileSystem) selectRemovedPermissions(op *operation, name *lockedName) 
 	return access.ExtractPermissions(file)
 }
 
-// mayReplaceBackup reports whether a rename may move a document onto its previous backup, which can have any name. It ends a
-// save instead if the source is named after the destination, or is the client's own new file of that name and enters no subdirectory.
+// mayReplaceBackup reports whether a rename may move a document onto its previous backup in another directory.
+// The client's own new file ends a save instead, unless it moves into a subdirectory.
 func (fs *FileSystem) mayReplaceBackup(op *operation, source, destination *lockedName) bool {
-	if source.key.Name != destination.key.Name {
-		return !fs.config.Patterns.IsBackup(source.key.Name, destination.key.Name)
-	}
-	return source.directory.id == filesystem.RootNode || slices.Contains(destination.directory.listAncestors(), source.directory) || !fs.isOwnNewFile(op, source)
+	return source.key.Name == destination.key.Name &&
+		(source.directory.id == filesystem.RootNode || slices.Contains(destination.directory.listAncestors(), source.directory) || !fs.isOwnNewFile(op, source))
 }
 
 // findRemovedPermissions returns nil unless the last change of key is a removal by uid that has api.Entry.removed_permissions.
@@ -85,9 +91,9 @@ func (fs *FileSystem) keepReplacedACL(changed *node, inode *api.Inode) {
 	}
 }
 
-// inheritOnRename sets the permissions of a file that leaves the directory source for the name of to.
-func (fs *FileSystem) inheritOnRename(op *operation, inode *api.Inode, to *editSession, source *node, isTemporary bool, explicit access.Explicit) {
-	document, isOwnFile := to.replaced, inode.GetUid() == op.UID || isWrittenBy(inode, op)
+// inheritOnRename sets the permissions of a file that leaves the name of from, in the directory source, for that of to.
+func (fs *FileSystem) inheritOnRename(op *operation, inode *api.Inode, from, to *editSession, source *node, isTemporary bool, explicit access.Explicit) {
+	document, isOwnFile := to.replaced, inode.GetUid() == op.UID || fs.config.Patterns.IsTemporary(from.Key.Name) && isWrittenBy(inode, op)
 	if removed := fs.findRemovedPermissions(op.UID, to.Key); document == nil && isOwnFile && removed.GetFileId() != inode.GetFileId() {
 		document, isTemporary = removed, false // the file may be unrelated, so it admits no further user
 	}

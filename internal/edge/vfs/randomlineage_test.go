@@ -102,15 +102,14 @@ type trackedVersion struct {
 	document   *trackedDocument
 }
 
-// listVersionsOfNames returns the visible heads if isPresent is set, and otherwise all versions but those of conflict copies.
-func (w *lineageWorkload) listVersionsOfNames(isPresent bool) (versions []trackedVersion) {
+func (w *lineageWorkload) listAllVersions() (versions []trackedVersion) {
 	f := w.testCluster
 	for _, directory := range lineageDirectories {
 		browse := &api.InspectRequest_Browse{Browse: &api.BrowseRequest{Start: &api.Key{DirectoryId: w.stat(directory).Inode.FileId}, Limit: 1000}}
 		for _, name := range f.callHub("leeds", &api.HubRequest{Body: &api.HubRequest_Inspect{Inspect: &api.InspectRequest{Body: browse}}}).Inspect.Names {
-			for index, version := range f.listVersions(name.Latest.Key) {
+			for _, version := range f.listVersions(name.Latest.Key) {
 				chunks, fileTag := version.Inode.GetContent().GetChunks(), 0
-				if len(chunks) == 0 || !isPresent && namespace.IsConflictName(version.Key.Name) || isPresent && (index > 0 || version.Hidden) {
+				if len(chunks) == 0 || namespace.IsConflictName(version.Key.Name) {
 					continue
 				}
 				text := string(f.blobs[string(chunks[0].Hash)])
@@ -124,7 +123,7 @@ func (w *lineageWorkload) listVersionsOfNames(isPresent bool) (versions []tracke
 }
 
 func (w *lineageWorkload) requireNoLeak() {
-	for _, version := range w.listVersionsOfNames(false) {
+	for _, version := range w.listAllVersions() {
 		if document := version.document; document.isPrivate || w.privateDirectories[document.path[:1]] {
 			require.False(w.testCluster, w.testCluster.perth.as(outsiderUID).canRead(version.Entry), "version %d of %s belongs to document %d at %s",
 				version.VersionNumber, version.path, document.fileTag, document.path)
@@ -135,7 +134,7 @@ func (w *lineageWorkload) requireNoLeak() {
 // retireVersions applies a retention of zero. Each existing document must keep the contents of its newest versions.
 func (w *lineageWorkload) retireVersions() {
 	const minVersions = 5
-	f, before := w.testCluster, w.listVersionsOfNames(false)
+	f, before := w.testCluster, w.listAllVersions()
 	for shard := range uint32(4) {
 		for cursor, isFirst := []byte(nil), true; isFirst || len(cursor) > 0; isFirst = false {
 			step := &api.CollectionRequest_RetireVersions{RetireVersions: &api.RetentionPolicy{MinVersions: minVersions}}
@@ -144,7 +143,7 @@ func (w *lineageWorkload) retireVersions() {
 			cursor = page.Cursor
 		}
 	}
-	after := w.listVersionsOfNames(false)
+	after := w.listAllVersions()
 	for _, version := range before {
 		laterCount := 0
 		for _, other := range before {
@@ -157,59 +156,6 @@ func (w *lineageWorkload) retireVersions() {
 				"version %d of %s belongs to document %d at %s, and is gone", version.VersionNumber, version.path, version.document.fileTag, version.document.path)
 		}
 	}
-}
-
-// leaveCopy makes a visible conflict copy or a backup of a random document.
-func (w *lineageWorkload) leaveCopy() {
-	f, document := w.testCluster, w.documents[w.random.IntN(len(w.documents))]
-	if f.waitUntilConverged(); document.isGone {
-		return
-	}
-	if w.random.IntN(2) == 0 {
-		f.Logf("back up %s", document.path)
-		w.rename(document.path, fmt.Sprintf("%s.%d-%d.bak", document.path, document.fileTag, document.saveCount))
-		w.writeDocument(document, document.path)
-	} else {
-		f.Logf("make a conflict copy of %s", document.path)
-		handle, _ := w.edit(document.path)
-		require.NoError(f, w.fs.EndSession(w.getKey(document.path)))
-		w.writeHandle(handle, fmt.Sprintf("%d conflict", document.fileTag))
-		w.close(handle)
-	}
-	f.waitUntilConverged()
-}
-
-// requirePrivateCopies returns the number of present files whose document is in another directory that is private.
-func (w *lineageWorkload) requirePrivateCopies() (copyCount int) {
-	for _, version := range w.listVersionsOfNames(true) {
-		document := version.document
-		if w.privateDirectories[document.path[:1]] && !w.privateDirectories[version.path[:1]] {
-			require.Zero(w.testCluster, version.Inode.Mode&0o044, "%s belongs to document %d at %s", version.path, document.fileTag, document.path)
-			copyCount++
-		}
-	}
-	return copyCount
-}
-
-func TestRandomLineagesWithCopies(t *testing.T) {
-	t.Parallel()
-	copyCount := 0
-	for seed := range *lineageSeedCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			runCluster(t, func(f *testCluster) {
-				w := &lineageWorkload{user: f.leeds.as(ownerUID), random: rand.New(rand.NewPCG(seed, 2)), privateDirectories: map[string]bool{}}
-				w.runSteps("mkdir d; mkdir e; mkdir f; commit")
-				for range 6 {
-					for range 1 + w.random.IntN(8) {
-						w.runStep()
-					}
-					w.leaveCopy()
-					copyCount += w.requirePrivateCopies()
-				}
-			})
-		})
-	}
-	require.Positive(t, copyCount)
 }
 
 func TestRandomLineages(t *testing.T) {

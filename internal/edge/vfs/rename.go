@@ -122,7 +122,7 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 	completesSave := to.replaced == nil && !to.IsAuxiliary() && fs.isOwnNewFile(op, source)
 	mayReplaceBackup := fs.mayReplaceBackup(op, source, destination)
 	removed, replaced := fs.judgeRename(op, source, destination, moved)
-	fs.inheritOnRename(op, inode, to, source.directory, fs.isOwnTemporaryFile(op.UID, from, inode), moved.explicit)
+	fs.inheritOnRename(op, inode, from, to, source.directory, fs.isOwnTemporaryFile(op.UID, from, inode), moved.explicit)
 	fs.linkNode(moved, destination.directory, destination.key)
 	for _, writer := range moved.writers {
 		fs.attachHandle(writer, to, editsession.OpenToWrite)

@@ -8,7 +8,6 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/access"
 	"leasefs/internal/core/namespace"
-	"leasefs/internal/hub/state"
 )
 
 // PlanOriginalRestrictions returns the commands that give effect to rejected restrictions of files, under the names that
@@ -39,48 +38,22 @@ func (w *Walker) PlanOriginalRestrictions(rejected []*api.Mutation) ([]*api.Rest
 	return slices.Concat(plans...), err
 }
 
-// ListForeignArrivals returns the moves that have brought a file to the name of m from another directory.
-func ListForeignArrivals(m *api.Mutation) []*api.Move {
-	return slices.DeleteFunc(slices.Clone(m.Moves), func(move *api.Move) bool {
-		return m.Revision < 3 || !move.IsArrival || move.Key.GetDirectoryId() == m.Key.DirectoryId
-	})
-}
-
-// PlanCopyRestrictions returns the commands that keep conflict copies within the later permissions of their documents, and them and backups within
-// their directories. It covers the copies of each document that one of changes has moved or given permissions, also those
-// under its former names, and of the others only those with a key in newCopies.
+// PlanCopyRestrictions returns the commands that keep conflict copies within the later permissions of their documents.
+// It covers the copies of each document whose permissions one of changes has set, also those under its former names,
+// and of the others only those with a key in newCopies.
 func (w *Walker) PlanCopyRestrictions(changes []*api.Mutation, newCopies []namespace.Key) ([]*api.RestrictCommand, *api.HubError) {
 	plans, err := evaluateAll(w, changes, func(m *api.Mutation) (commands []*api.RestrictCommand) {
-		var keys []namespace.Key
-		addKey := func(encoded *api.Key) {
-			if key := namespace.DecodeKey(encoded); !slices.Contains(keys, key) {
-				keys = append(keys, key)
-			}
-		}
-		if m.ChangesPermissions || newCopies != nil {
-			addKey(m.Key)
-		}
-		arrivals := ListForeignArrivals(m)
-		for _, arrival := range arrivals {
-			addKey(arrival.Key)
-			commands = append(commands, w.planMovedCopyRestriction(m, arrival)...)
-		}
-		coversAll := m.ChangesPermissions || len(arrivals) > 0
+		keys := []namespace.Key{namespace.DecodeKey(m.Key)}
 		for index := 0; index < min(len(keys), maxVisits); index++ {
 			trace := w.getTrace(&api.NameVisit{Key: keys[index].Encode(), IsBackward: true})
-			if len(arrivals) > 0 {
-				for _, backup := range w.listBackups(keys[index], trace.GetBackups()) {
-					commands = append(commands, w.planDirectoryLimits(backup, m.VersionId)...)
-				}
-			}
 			for _, copied := range trace.GetCopies() {
-				if isNew := slices.Contains(newCopies, namespace.DecodeKey(copied.Copy)); isNew || coversAll {
-					commands = append(commands, w.planCopyRestriction(m, copied, isNew)...)
+				if command := w.planCopyRestriction(m, copied, slices.Contains(newCopies, namespace.DecodeKey(copied.Copy))); command != nil {
+					commands = append(commands, command)
 				}
 			}
 			for _, former := range trace.GetFormerKeys() {
-				if coversAll {
-					addKey(former)
+				if key := namespace.DecodeKey(former); m.ChangesPermissions && !slices.Contains(keys, key) {
+					keys = append(keys, key)
 				}
 			}
 		}
@@ -89,40 +62,8 @@ func (w *Walker) PlanCopyRestrictions(changes []*api.Mutation, newCopies []names
 	return slices.Concat(plans...), err
 }
 
-// planMovedCopyRestriction repeats under the name of m the restriction of a copy that its office had not seen at the time of arrival.
-func (w *Walker) planMovedCopyRestriction(m *api.Mutation, arrival *api.Move) []*api.RestrictCommand {
-	imposed := w.getTrace(&api.NameVisit{Key: arrival.Key, IsBackward: true}).GetImposed()
-	if m.Inode == nil || !imposed.GetAllowsRename() || !state.PrecedesRestriction(arrival.Id, imposed) {
-		return nil
-	}
-	return []*api.RestrictCommand{{
-		Key: m.Key, Limits: imposed.Limits, TrustedUid: m.User.GetUid(), FileId: m.Inode.FileId, CauseId: imposed.VersionId, RemovesOnlyReaders: true,
-		Copy: &api.SeparatedCopy{},
-	}}
-}
-
-// listBackups returns the existing files that departures from key have made. A backup remains one if it moves under the
-// same name or to a backup's name.
-func (w *Walker) listBackups(key namespace.Key, departures []*api.Move) (backups []*api.CopyVisit) {
-	for _, departure := range departures {
-		arrival := &api.NameVisit{Key: departure.Key, Start: api.NameVisit_ARRIVAL, Move: state.ReverseMove(key, departure)}
-		w.followDocument(arrival, func(branch *api.Branch, trace *api.NameTrace) bool {
-			visit := branch.Visit
-			isBackup := visit.Move.IsBackup || visit.Move.Key.Name == visit.Key.Name
-			if isBackup && trace.Exists && len(trace.Limits) > 0 {
-				backups = append(backups, &api.CopyVisit{
-					Copy: visit.Key, FileId: trace.Limits[0].FileId, TrustedUid: trace.Limits[0].Uid,
-					Original: &api.NameVisit{Key: key.Encode(), Start: api.NameVisit_DEPARTURE, Move: departure},
-				})
-			}
-			return isBackup
-		})
-	}
-	return backups
-}
-
-func (w *Walker) planCopyRestriction(m *api.Mutation, copied *api.CopyVisit, isNew bool) (commands []*api.RestrictCommand) {
-	if copied.CollisionOffice != "" && (isNew || copied.CollisionOffice != m.User.GetOffice()) {
+func (w *Walker) planCopyRestriction(m *api.Mutation, copied *api.CopyVisit, isNew bool) *api.RestrictCommand {
+	if !isNew && !m.ChangesPermissions || copied.CollisionOffice != "" && (isNew || copied.CollisionOffice != m.User.GetOffice()) {
 		return nil
 	}
 	var limits []*api.Inode
@@ -140,26 +81,10 @@ func (w *Walker) planCopyRestriction(m *api.Mutation, copied *api.CopyVisit, isN
 	if isOfDocument && m.ChangesPermissions && m.Inode.GetKind() == api.Kind_KIND_FILE {
 		limits = access.AppendLimit(limits, m.Inode)
 	}
-	if limits != nil {
-		if commands = append(commands, newCopyRestriction(copied, limits, m.VersionId)); m.Revision < 3 {
-			commands[0].Copy = nil
-		}
+	if limits == nil {
+		return nil
 	}
-	if copied.CollisionOffice == "" && (m.Revision >= 3 && isNew || len(ListForeignArrivals(m)) > 0) {
-		commands = append(commands, w.planDirectoryLimits(copied, m.VersionId)...)
+	return &api.RestrictCommand{
+		Key: copied.Copy, Limits: limits, TrustedUid: copied.TrustedUid, FileId: copied.FileId, CauseId: m.VersionId, RemovesOnlyReaders: true,
 	}
-	return commands
-}
-
-// isPreviousVersion reports whether a save has moved the document to the name of branch, and has replaced it.
-func isPreviousVersion(branch *api.Branch) bool {
-	return branch.IsFork && (branch.Visit.Move.GetIsBackup() || branch.Visit.Move.GetTemporaryDirectoryId() != "")
-}
-
-func newCopyRestriction(copied *api.CopyVisit, limits []*api.Inode, causeID string, documentDirectoryIDs ...string) *api.RestrictCommand {
-	command := &api.RestrictCommand{Key: copied.Copy, Limits: limits, TrustedUid: copied.TrustedUid, FileId: copied.FileId, CauseId: causeID, RemovesOnlyReaders: true}
-	if !copied.IsTreeMember { // a shard lists those without the index, and so also before all its replicas know this field
-		command.Copy = &api.SeparatedCopy{Copy: copied, DocumentDirectoryIds: documentDirectoryIDs}
-	}
-	return command
 }

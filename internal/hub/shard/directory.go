@@ -63,11 +63,6 @@ func (c *call) moveDirectory(request *api.MoveDirectoryRequest) (*api.DirectoryR
 	if err := c.runMove(request, source, destination); err != nil {
 		return nil, err
 	}
-	if source.DirectoryID != destination.DirectoryID {
-		if err := c.restrictSeparatedCopies(request.DirectoryId, source.DirectoryID, request.OperationId); err != nil {
-			return nil, err
-		}
-	}
 	entries, err := c.collectEntries(request.OperationId, slices.Compact([]namespace.Key{source, destination}))
 	return &api.DirectoryResponse{Entries: entries}, err
 }

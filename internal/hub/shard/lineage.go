@@ -29,9 +29,6 @@ func (c *call) traceNames(request *api.LineageRequest) (response *api.LineageRes
 			trace := tracer.TraceName(request.Visits[index])
 			response.Traces, byteCount = append(response.Traces, trace), byteCount+proto.Size(trace)
 		}
-		if request.SeparatedCursor != nil {
-			response.SeparatedCopies, response.SeparatedCursor = view.ListSeparatedCopies(request.SeparatedCursor)
-		}
 		if request.ListedName != "" {
 			view.ScanListedCopies(func(conflict *api.Conflict) bool {
 				if namespace.FoldName(namespace.FormatRelocatedName(conflict.Id, conflict.CopyPath)) == request.ListedName {

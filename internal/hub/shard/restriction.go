@@ -9,7 +9,6 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/access"
 	"leasefs/internal/core/namespace"
-	"leasefs/internal/hub/lineage"
 	"leasefs/internal/hub/state"
 )
 
@@ -39,18 +38,10 @@ func (c *call) spreadRestrictions(request *api.CommitRequest, outcome *api.Commi
 				return err
 			}
 		case m.Inode.GetKind() != api.Kind_KIND_FILE:
-			if len(lineage.ListForeignArrivals(m)) > 0 { // a file has arrived before its deletion
-				changes = append(changes, m)
-			}
 		case outcome.Rejected && m.IsRestriction && !hasReachedOriginal(request.Mutations[index:], outcome):
 			rejected, changes = append(rejected, m), append(changes, m)
-		case m.ChangesPermissions || newCopies != nil || len(lineage.ListForeignArrivals(m)) > 0:
+		case m.ChangesPermissions || newCopies != nil:
 			changes = append(changes, m)
-		}
-		if m.Revision >= 3 && namespace.IsDirectory(m.Inode) && (m.ChangesPermissions || m.IsRestriction || !isApplied) && access.AppendDirectoryLimit(nil, m.Inode) != nil {
-			if err := c.restrictSeparatedCopies(m.Inode.FileId, m.Key.DirectoryId, m.VersionId); err != nil {
-				return err
-			}
 		}
 	}
 	sourceCommands := planSourceRestrictions(request, outcome)
@@ -63,40 +54,12 @@ func (c *call) spreadRestrictions(request *api.CommitRequest, outcome *api.Commi
 	}
 	commands = append(commands, sourceCommands...)
 	for _, command := range commands { // the copies under the present names are restricted too
-		changes = append(changes, &api.Mutation{
-			Key: command.Key, Inode: command.Limits[0], VersionId: command.CauseId, ChangesPermissions: true, Revision: request.Mutations[0].Revision,
-		})
+		changes = append(changes, &api.Mutation{Key: command.Key, Inode: command.Limits[0], VersionId: command.CauseId, ChangesPermissions: true})
 	}
 	if err := c.restrictHeads(commands...); err != nil {
 		return err
 	}
-	// A directory that is restricted during the first pass may not find a copy in the index yet.
-	for range 2 {
-		if commands, err = c.newWalker().PlanCopyRestrictions(changes, newCopies); err != nil {
-			return err
-		}
-		isIndexed := slices.ContainsFunc(commands, func(command *api.RestrictCommand) bool { return command.Copy.GetDocumentDirectoryIds() != nil })
-		if err := c.restrictHeads(commands...); err != nil || !isIndexed {
-			return err
-		}
-	}
-	return nil
-}
-
-// restrictSeparatedCopies follows the restriction of a directory in formerParentID, or its move from there. The copies of
-// its documents already have the limits of that parent's path.
-func (c *call) restrictSeparatedCopies(directoryID, formerParentID, causeID string) *api.HubError {
-	walker := c.newWalker()
-	limits, err := walker.ReadPathLimits(directoryID)
-	if err != nil || len(limits) == 0 || directoryID == namespace.RootID {
-		return err
-	}
-	formerLimits, err := walker.ReadPathLimits(formerParentID)
-	if err != nil || !access.WidensSearch(limits, formerLimits) {
-		return err
-	}
-	commands, err := walker.PlanSubtreeRestrictions(directoryID, causeID)
-	if err != nil {
+	if commands, err = c.newWalker().PlanCopyRestrictions(changes, newCopies); err != nil {
 		return err
 	}
 	return c.restrictHeads(commands...)

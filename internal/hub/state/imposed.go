@@ -26,7 +26,6 @@ func (c *change) restrictHead(command *api.RestrictCommand) *api.HubError {
 	if command.FileId != "" && head.Inode.GetFileId() != command.FileId {
 		return c.restrictDepartedDirectory(key, command, operationID)
 	}
-	c.indexSeparatedCopy(key, command.Copy)
 	limits := slices.DeleteFunc(slices.Clone(command.Limits), func(limit *api.Inode) bool {
 		return head.Inode.GetKind() != limit.Kind || access.IsWithin(head.Inode, limit) ||
 			command.RemovesOnlyReaders && access.AdmitsOnlyReadersOf(head.Inode, limit, command.TrustedUid)
@@ -41,11 +40,8 @@ func (c *change) restrictHead(command *api.RestrictCommand) *api.HubError {
 	var imposed *api.ImposedRestriction
 	if held, isHeld := lease.Find(c, key); isHeld && !namespace.IsDirectory(head.Inode) {
 		if imposed = record.Imposed; imposed.GetVersionId() != head.VersionId || head.Fence != held.Fence {
-			imposed = &api.ImposedRestriction{BaseVersionId: head.VersionId, Unrestricted: access.ExtractPermissions(head.Inode), AllowsRename: true}
-		} else if command.Copy != nil {
-			imposed.EarlierVersionIds = append(imposed.EarlierVersionIds, head.VersionId)
+			imposed = &api.ImposedRestriction{BaseVersionId: head.VersionId, Unrestricted: access.ExtractPermissions(head.Inode)}
 		}
-		imposed.AllowsRename = imposed.AllowsRename && command.Copy != nil
 		imposed.VersionId, restricted.Fence = operationID, held.Fence
 		for _, limit := range limits {
 			imposed.Limits = access.AppendLimit(imposed.Limits, limit)
@@ -76,11 +72,6 @@ func (c *change) setImposed(key namespace.Key, imposed *api.ImposedRestriction) 
 	c.putRecord(joinKey(prefixName, key), record)
 }
 
-// PrecedesRestriction reports whether imposed, which may be nil, has replaced the version with versionID.
-func PrecedesRestriction(versionID string, imposed *api.ImposedRestriction) bool {
-	return imposed != nil && (versionID == imposed.BaseVersionId || slices.Contains(imposed.EarlierVersionIds, versionID))
-}
-
 // mergeImposedRestrictions rebases the mutations whose office has not seen a restriction that restrictHead has written under
 // its lease, and keeps that restriction in their saves. It ends with the lease, or with a change of permissions that knows of it.
 func (g *group) mergeImposedRestrictions() {
@@ -92,24 +83,23 @@ func (g *group) mergeImposedRestrictions() {
 			continue
 		}
 		if _, isVisited := isUnaware[m.key]; !isVisited {
-			// A rename would take the unrestricted file to another name. For a copy, the leader restricts it there.
+			// A rename would take the unrestricted file to another name.
 			last := m
 			for _, later := range g.mutations {
 				if later.key == m.key {
 					last = later
 				}
 			}
-			isUnaware[m.key] = PrecedesRestriction(m.BaseVersionId, imposed) && head.VersionId == imposed.VersionId
-			if isUnaware[m.key] && (imposed.AllowsRename || last.Inode != nil || !slices.ContainsFunc(last.Moves, func(move *api.Move) bool { return !move.IsArrival })) {
+			isUnaware[m.key] = m.BaseVersionId == imposed.BaseVersionId && head.VersionId == imposed.VersionId
+			if isUnaware[m.key] && (last.Inode != nil || !slices.ContainsFunc(last.Moves, func(move *api.Move) bool { return !move.IsArrival })) {
 				m.Mutation = proto.CloneOf(m.Mutation)
 				m.BaseVersionId = head.VersionId
 			}
 		}
 		isInherited := m.Inode != nil && access.HaveEqualPermissions(m.Inode, imposed.Unrestricted) &&
 			(!m.ChangesPermissions || m.Inode.ContentId != head.Inode.GetContentId())
-		isNextBackup := imposed.AllowsRename && slices.ContainsFunc(m.Moves, func(move *api.Move) bool { return move.IsArrival && move.IsBackup })
 		switch {
-		case m.Fence != head.Fence, isNextBackup, m.ChangesPermissions && !isUnaware[m.key] && !isInherited:
+		case m.Fence != head.Fence, m.ChangesPermissions && !isUnaware[m.key] && !isInherited:
 			g.setImposed(m.key, nil)
 		case m.Inode != nil && (isUnaware[m.key] || isInherited):
 			m.Mutation = proto.CloneOf(m.Mutation)

@@ -35,7 +35,6 @@ import (
 //	G directory ID                   empty: the removed directory is being restored
 //	h holder, key                    empty: index of the leases by holder
 //	I key, conflict ID               EditRecord with that ID: index of the copies by their original
-//	J key, directory ID              SeparatedCopy: the document of this copy or backup has been in that directory
 //	k key                            empty: a prepared transaction locks the key
 //	l key                            LeaseRecord
 //	L key, version number            MoveList: the renames after that version
@@ -70,7 +69,6 @@ const (
 	prefixRestoration   = "G"
 	prefixHeld          = "h"
 	prefixCopyIndex     = "I"
-	prefixSeparated     = "J"
 	prefixLock          = "k"
 	prefixLease         = "l"
 	prefixMoves         = "L"

@@ -131,7 +131,7 @@ func (t *Tracer) listSources(h *nameHistory, end int, version *api.Entry) (sourc
 		for _, move := range h.moves[index] {
 			if move.IsArrival { // its source decides whether the rename has made a backup
 				hasArrival = true
-				sources = append(sources, &api.NameVisit{Key: move.Key, Start: api.NameVisit_DEPARTURE, Move: ReverseMove(h.key, move)})
+				sources = append(sources, &api.NameVisit{Key: move.Key, Start: api.NameVisit_DEPARTURE, Move: reverseMove(h.key, move)})
 			}
 		}
 	}
@@ -160,8 +160,8 @@ func (t *Tracer) findDocumentsOfCompanion(key namespace.Key, backup *api.Entry) 
 	return documents
 }
 
-// ReverseMove returns the other half of move, which is recorded with key.
-func ReverseMove(key namespace.Key, move *api.Move) *api.Move {
+// reverseMove returns the other half of move, which is recorded with key.
+func reverseMove(key namespace.Key, move *api.Move) *api.Move {
 	return &api.Move{Key: key.Encode(), Id: move.Id, IsArrival: !move.IsArrival, IsBackup: move.IsBackup, Time: move.Time}
 }
 
@@ -261,7 +261,7 @@ func (h *nameHistory) traceDocument(start, offset int, isBackup bool) *api.NameT
 				continue
 			}
 			isExchange := h.isExchange(end, move)
-			arrival, continues := ReverseMove(h.key, move), !isBackup && h.continuesAfter(end, move.IsBackup || isExchange)
+			arrival, continues := reverseMove(h.key, move), !isBackup && h.continuesAfter(end, move.IsBackup || isExchange)
 			if isExchange {
 				arrival.TemporaryDirectoryId = move.TemporaryDirectoryId
 			}
@@ -353,9 +353,9 @@ func (h *nameHistory) traceDirectory(directoryID string) *api.NameTrace {
 	return trace
 }
 
-// traceBackward returns the names from which files have arrived, newest first, and the conflict copies and backups of key.
+// traceBackward returns the names from which files have arrived, newest first, and the conflict copies of key.
 func (t *Tracer) traceBackward(key namespace.Key) *api.NameTrace {
-	trace, isListed := &api.NameTrace{Imposed: t.getName(key).Imposed}, map[namespace.Key]bool{}
+	trace, isListed := &api.NameTrace{}, map[namespace.Key]bool{}
 	addFormerKey := func(former *api.Key) {
 		if former != nil && !isListed[namespace.DecodeKey(former)] && len(trace.FormerKeys) < maxTraceKeys {
 			trace.FormerKeys, isListed[namespace.DecodeKey(former)] = append(trace.FormerKeys, former), true
@@ -364,11 +364,9 @@ func (t *Tracer) traceBackward(key namespace.Key) *api.NameTrace {
 	addFormerKey(t.getName(key).Head.Inode.GetOrigin().GetKey()) // its arrival may have no record yet
 	prefix := joinKey(prefixMoves, key)
 	for _, list := range slices.Backward(listRecords[api.MoveList](t.View, prefix, prefix)) {
-		for _, move := range slices.Backward(list.Moves) {
+		for _, move := range list.Moves {
 			if move.IsArrival {
 				addFormerKey(move.Key)
-			} else if t.mayHaveLeftBackup(move, trace.Backups) {
-				trace.Backups = append(trace.Backups, move)
 			}
 		}
 	}
@@ -383,14 +381,6 @@ func (t *Tracer) traceBackward(key namespace.Key) *api.NameTrace {
 	return trace
 }
 
-// mayHaveLeftBackup reports whether a trace must list departure besides later, which are newer. Beyond the last
-// maxBackupBranches names, it lists only those that exist in this shard.
-func (v View) mayHaveLeftBackup(departure *api.Move, later []*api.Move) bool {
-	return departure.IsBackup && len(later) < maxTraceKeys &&
-		!slices.ContainsFunc(later, func(other *api.Move) bool { return proto.Equal(other.Key, departure.Key) }) &&
-		(len(later) < maxBackupBranches || v.getName(namespace.DecodeKey(departure.Key)).Head.Inode != nil)
-}
-
 // isCopy reports whether head, which is under the name of the copy of conflict, is that copy or a later version of it.
 func (v View) isCopy(conflict *api.Conflict, head *api.Entry) bool {
 	return head.Inode.GetKind() == api.Kind_KIND_FILE && (head.Inode.FileId == conflict.Id || v.getName(namespace.DecodeKey(conflict.Copy)).ConflictId == conflict.Id)
@@ -401,7 +391,7 @@ func (v View) describeCopy(conflict *api.Conflict, copied *api.Inode) *api.CopyV
 	return &api.CopyVisit{
 		ConflictId: conflict.Id, Copy: conflict.Copy, FileId: copied.FileId, TrustedUid: selectTrustedUID(conflict, copied),
 		Original:        &api.NameVisit{Key: conflict.Original, VersionId: record.GetOriginalVersionId(), Time: cmp.Or(conflict.SaveTime, copied.ModifyTime)},
-		CollisionOffice: selectCollisionOffice(conflict), IsTreeMember: conflict.TreeId != "",
+		CollisionOffice: selectCollisionOffice(conflict),
 	}
 }
 

@@ -144,8 +144,8 @@ class Prober:
         return self.workload.documents[int(match[1])] if match else None
 
     def list_readers(self, document, path):
-        """The author of a visible conflict copy keeps it."""
-        return document.list_readers() | {self.copy_authors[path]} if path in self.copy_authors else document.list_readers()
+        """A visible conflict copy stays in its directory, and its author keeps it."""
+        return document.acl_uids & document.mode_uids | {self.copy_authors[path]} if path in self.copy_authors else document.list_readers()
 
     def read_route(self, uid, route):
         """Returns the contents, or the name of an error, by interface."""
