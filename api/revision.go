@@ -28,8 +28,6 @@ package api
 //
 // It applies these rules only from revision 3 on:
 //
-//   - A document's directories restrict its copies and backups, which are indexed if they are elsewhere.
-//   - The rename of a copy or a backup is accepted although its office has not seen such a restriction.
 //   - A replay takes effect although a restored hub has not confirmed the fences of its lease session.
 //   - A witnessed head that is not trusted joins the history, and a trusted one deletes the files that its set lacks.
 //   - After a restore, an office's own head contests its file set if it precedes the branch and differs from it.

@@ -1,4 +1,4 @@
-# Journals, undo files and copied backups lacked their document's ACL
+# Journals, undo files and copied backups lacked their document's ACL (open)
 
 **Found by.** An independent, model-run test of clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Vim and SQLite copy the document's mode, which is 0666, and cannot copy its ACL.
 
-**Fix.** Those names are treated like swap files. A copy under any other name, and a journal that an SMB client creates, inherit only from their directory, as on Windows.
+**Fix.** A local program's `NAME~` and `.NAME.un~` get a copy of the document's ACL if that is restricting. Intersecting it with the inherited ACL left no entry if one named a group and the other its members.
 
-**Test.** `copied_backup_and_journal_lack_acl`.
+**Failed attempt.** Giving journals the ACL [made databases unusable](journal-acl-excludes-database-users.md), and was reverted. They inherit from their directory, as on Windows.
+
+**Test.** `copied_backup_acl_excludes_readers`. `copied_backup_and_journal_lack_acl` is an expected failure because of the journal.

@@ -1,4 +1,4 @@
-# Copies stayed readable when their document moved into a private directory
+# Copies stayed readable when their document moved into a private directory (open)
 
 **Found by.** A review of the documented limits.
 
@@ -6,12 +6,15 @@
 
 **Cause.** Only a change of the document's own permissions reached its copies.
 
-**Fix.** Before it answers a move or a commit that makes a copy, the leader gives each copy and backup the limits of its document's directories. It also indexes those whose document is elsewhere,
-so that a later restriction or move of a directory finds them without searching its subtree. `mv * private/` renames a backup before its office has seen that restriction, so the hub accepts such a rename and restricts the file under its new name.
+**Failed attempts.** In 8f977942 the hub gave each copy and backup the limits of its document's directories, at each move and at each later restriction of a directory. It was reverted:
 
-**Cost.** Mutation revision 3, and a new kind of record. A move between directories takes further reads in the hub, and one into a private directory, like a directory's restriction, can need every shard.
-Nothing lifts the restriction when the document returns. Moves before the upgrade are not indexed.
+- It changed the modes of [unrelated files](unrelated-file-restricts-renamed-document.md), and of [the copies of public documents](slow-save-restricts-copies.md).
+- It missed copies whose own directory was opened after the move, and renamed backups. An independent, model-run test found those.
+- Seed 142 of its 200 random lineages left a copy readable. The cause is unknown; giving the saves' backups temporary names did not change the result.
 
-**Failed attempt.** Applying the document's mode and ACL to its existing backups failed 8 seeds of `TestRandomNameOperationsWithRestrictions`: `chmod` of one file changed another, unlike on a local disk. So `existing_backup_ignores_restriction` is an expected failure.
+No rule at the time of the move can be exact. `mv plan.txt private/old` is both a user's move and the first step of a save, and only later calls can differ.
+A fix must lift the restriction again, or evaluate it at each open, as for earlier versions. Neither has been built.
 
-**Test.** `copies_stay_readable_after_move`, `TestRandomLineagesWithCopies`, and `copyrestriction_test.go`. Of 200 seeds, only seed 142 fails; the suite runs 60. There a save moves the document to the ordinary name `previous`, which the hub probably takes for a rename.
+Applying the document's mode and ACL to its existing backups failed 8 seeds of `TestRandomNameOperationsWithRestrictions`: `chmod` of one file changed another, unlike on a local disk.
+
+**Test.** `copies_stay_readable_after_move`, `opened_directory_exposes_copies_of_moved_file` and `existing_backup_ignores_restriction` are expected failures.

@@ -9,6 +9,6 @@
 **Fix.** A move onto the same name in another directory keeps them too, unless the client's own new file moves to a directory that is not beneath its present one.
 They also apply to a file with a temporary name that the user has written last. Applying them to any file failed `rename_to_deleted_name_excludes_owner`.
 
-[A later fix](slow-save-over-unrelated-name-drops-acl.md) covers other names.
+**Not covered.** [Other names](slow-save-over-unrelated-name-drops-acl.md).
 
 **Test.** `slow_save_over_existing_backup_drops_acl`.

@@ -1,4 +1,4 @@
-# A slow save over an unrelated name lost the ACL
+# A slow save over an unrelated name lost the ACL (open)
 
 **Found by.** The developer of [the previous fix](slow-save-over-existing-backup-drops-acl.md).
 
@@ -6,8 +6,7 @@
 
 **Cause.** A rename over a file counted as the end of a save unless the destination looked like a backup.
 
-**Fix.** It now counts as such only if the source is named after the destination. The kept permissions apply to any file that the user has written last.
+**Failed attempt.** 5192d013 kept the permissions at nearly every rename over a file, and applied them to any file that the user had written last. Both rules were reverted.
+[A reused staging name](staging-name-restricts-next-file.md) and [the rename of an edited file](rename-of-edited-file-excludes-owner.md) make the same calls as these saves, and must not be restricted.
 
-**Cost.** A program that saves several documents through one ordinary name can pass one's restriction to the next.
-
-**Test.** `slow_save_over_unrelated_name_drops_acl`.
+**Test.** `slow_save_over_unrelated_name_drops_acl` is an expected failure.
