@@ -6,6 +6,6 @@
 
 **Cause.** A save to a file that has lost its name left no record of the client, so its next read was proof.
 
-**Fix.** Such a save is recorded like one on a branch, and so is a save to a file that another client has renamed. The cost is a needless visible copy if the same process really reloads the document and then replaces it.
+**Fix.** Such a save is recorded like one on a branch, and so is a save to a file that another client has renamed. A client whose edit session was ended is exempt while the name still has its own last save. The cost is a needless visible copy if the same process really reloads the document and then replaces it.
 
-**Test.** `TestReadAfterASaveToAReplacedFileIsNoProof`.
+**Test.** `TestReadAfterASaveToAReplacedFileIsNoProof`, and `TestResolutionAfterARestartNeedsAnotherList` for the exemption.

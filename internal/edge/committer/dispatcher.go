@@ -44,6 +44,8 @@ type Office interface {
 	IsBehindEarlierSaves(record *oplog.Record) bool
 	// GetSetActivity returns what the user of record is doing with the other members of its file set.
 	GetSetActivity(record *oplog.Record) SetActivity
+	// CanDelayCommit reports whether saves of byteCount bytes may stay uncommitted for longer than maxSetDelay.
+	CanDelayCommit(byteCount uint64) bool
 	// StartCommit starts a task that takes a claimed group out of the log, and then calls Dispatcher.Finish.
 	StartCommit(group *oplog.Group)
 }
@@ -74,7 +76,7 @@ type groupState struct {
 	isYoung, isPolled    bool // it has that timer
 	predecessor          *oplog.Group
 	setDeadline          time.Duration // 0 until the group first waits for its file set
-	saveDeadline         time.Duration // the limit of setDeadline
+	setWaitTime          time.Duration // the start of that wait
 	memberCount          int           // the most dependent members that have waited with the group
 }
 

@@ -48,6 +48,8 @@ func (o *office) IsShardReady(uint32) bool {
 func (o *office) IsDeferred(record *oplog.Record) bool { return record.Key().Name == o.deferredName }
 func (*office) IsBeingReplaced(*oplog.Record) bool     { return false }
 
+func (*office) CanDelayCommit(uint64) bool { return true }
+
 func (*office) IsBehindEarlierSaves(*oplog.Record) bool { return false }
 func (*office) IsOpen(*oplog.Record) bool               { return false }
 

@@ -78,12 +78,16 @@ func (d *Dispatcher) gatherSets(group *oplog.Group, state *groupState, now time.
 }
 
 // advanceDeadline returns the end of the wait for the rest of the save in groups. The wait starts again while the save makes progress:
-// it has reached a further dependent member, or is still writing one.
+// it has reached a further dependent member, or is still writing one. It does not once groups have the saves of several users.
 func (d *Dispatcher) advanceDeadline(state *groupState, groups []*oplog.Group, now time.Duration) time.Duration {
 	isUnfinished := false
-	members := map[namespace.Key]bool{}
+	members, saverUIDs := map[namespace.Key]bool{}, map[uint32]bool{}
+	var byteCount uint64
 	for _, group := range groups {
 		for _, record := range group.Records {
+			if byteCount += record.Draft.GetSize(); isDependent(record) && !record.KeepsContents { // Samba sets attributes as root
+				saverUIDs[record.Mutation.GetUser().GetUid()] = true
+			}
 			if isDependent(record) && !members[record.Key()] {
 				// The activity omits the member of its record, so two members cover all.
 				isUnfinished = isUnfinished || len(members) < 2 && d.office.GetSetActivity(record) == SetUnfinished
@@ -92,10 +96,13 @@ func (d *Dispatcher) advanceDeadline(state *groupState, groups []*oplog.Group, n
 		}
 	}
 	if state.setDeadline == 0 {
-		state.setDeadline, state.saveDeadline = now+maxSetDelay, now+maxSaveDuration
+		state.setDeadline, state.setWaitTime = now+maxSetDelay, now
 	}
-	if len(members) > state.memberCount || isUnfinished {
-		state.setDeadline, state.memberCount = min(now+maxSetDelay, state.saveDeadline), max(len(members), state.memberCount)
+	if (len(members) > state.memberCount || isUnfinished) && len(saverUIDs) <= 1 {
+		state.setDeadline, state.memberCount = min(now+maxSetDelay, state.setWaitTime+maxSaveDuration), max(len(members), state.memberCount)
+	}
+	if now >= state.setWaitTime+maxSetDelay && !d.office.CanDelayCommit(byteCount) {
+		return now
 	}
 	return state.setDeadline
 }

@@ -289,6 +289,9 @@ func (l *Log) listDependencies(group *Group) []*Group {
 			predecessors = append(predecessors, record.previous.group)
 		}
 		predecessors = l.appendDisplacementOrder(predecessors, record)
+		for _, member := range l.listCopiedMembers(record) {
+			predecessors = append(predecessors, member.group)
+		}
 		if parent := l.newDirectories[key.DirectoryID]; parent != nil {
 			predecessors = append(predecessors, parent.group)
 		}

@@ -277,3 +277,19 @@ func (l *Log) ListOtherMembers(record *Record) []*api.FileSetMember {
 		return len(queue) > 0 && queue[0].group != record.group && queue[0].Mutation.GetBaseVersionId() == ""
 	})
 }
+
+// listCopiedMembers returns the earlier records whose versions belong in the copy of a set that record, a recovery copy, updates.
+// The hub can copy only the versions that it has.
+func (l *Log) listCopiedMembers(record *Record) (members []*Record) {
+	if !record.isDetached() {
+		return nil
+	}
+	for _, member := range record.OtherMembers {
+		for _, saved := range l.GetQueue(namespace.Key{DirectoryID: record.Key().DirectoryID, Name: member.GetName()}) {
+			if !saved.IsDeletion() && saved.Mutation.GetVersionId() == member.GetVersionId() && saved.group != record.group {
+				members = append(members, saved)
+			}
+		}
+	}
+	return members
+}

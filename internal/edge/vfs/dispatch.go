@@ -49,6 +49,12 @@ func (fs commitOffice) IsBehindEarlierSaves(record *oplog.Record) bool {
 	return fs.isBehindEarlierSaves(record)
 }
 
+// CanDelayCommit leaves twice byteCount free for what is written during the upload.
+func (fs commitOffice) CanDelayCommit(byteCount uint64) bool {
+	_, freeBytes := fs.config.Content.GetUsage()
+	return fs.drainCount == 0 && byteCount <= freeBytes/2
+}
+
 func (fs commitOffice) StartCommit(group *oplog.Group) {
 	for _, record := range group.Records {
 		if session := fs.getSession(record.Key()); session != nil && session.IsTemporary() && !record.IsDeletion() {

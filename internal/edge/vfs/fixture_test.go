@@ -214,7 +214,7 @@ func (blobStore) Release(*api.Draft) {}
 func (blobStore) Prefetch(*api.Content, content.Urgency) content.Fetch {
 	return content.FinishedFetch{}
 }
-func (blobStore) GetUsage() (total, free uint64) { return 0, 0 }
+func (blobStore) GetUsage() (total, free uint64) { return 1 << 40, 1 << 40 }
 func (blobStore) Upload(draft *api.Draft, _ *content.Transfer) (*api.Content, error) {
 	return draft.GetBase(), nil
 }

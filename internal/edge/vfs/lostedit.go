@@ -81,6 +81,10 @@ func (fs *FileSystem) noteSaveOutcome(save *api.Mutation, later []*api.Mutation,
 func (fs *FileSystem) noteMissedName(writer *handle, key namespace.Key) {
 	if directory := fs.directoryNodes[key.DirectoryID]; directory != nil {
 		fs.updateKnowledge(writer.uid, directory, key.Name, func(record provenance.Record) {
+			if head := fs.getLiveInode(key); head.GetFileId() == writer.node.inode.GetFileId() && record.FindOrigin(getContentID(head)).Start != nil &&
+				record.GetUser().GetClient() == uint64(writer.client) {
+				return // its edit session was ended, and key still has its own last save
+			}
 			record.NoteAbsence(uint64(writer.client))
 			record.NoteBranch(uint64(writer.client), writer.isRemote, getContentID(writer.node.inode))
 		})

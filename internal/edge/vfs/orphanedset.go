@@ -93,6 +93,7 @@ func (fs *FileSystem) listLoadedMembers(orphan *node, isInDocument bool) (member
 		for _, record := range fs.log.GetQueue(key) {
 			if slices.ContainsFunc(orphan.writers, func(writer *handle) bool { return writer.uid == record.Mutation.GetUser().GetUid() }) {
 				member.VersionId, member.ContentId = record.Mutation.GetVersionId(), record.Mutation.GetInode().GetContentId()
+				record.MayBeCopied = record.MayBeCopied || !record.IsDeletion()
 			}
 		}
 		if fs.canBeMember(entries[name]) {
