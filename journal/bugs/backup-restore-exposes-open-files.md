@@ -8,7 +8,8 @@
 
 **Fix.** When a filer learns of a restore, each edit session stores the limits of its path, from the nodes or the catalog. They apply to its set's members and its later saves, until it ends or its user sets the permissions. An unlinked directory enforces nothing.
 The office itself still showed its branch of an open set unrestricted, so it checks those limits at each open.
+A second test found that a save then lost its mode after its owner had opened the directory. The hub now omits the limits that the restored directories had.
 
 Cost: if the catalog lacks a directory of the path, only the editor is admitted. The check at an open ignores supplementary groups.
 
-**Test.** `backup_restore_open_file_loses_restriction`, `backup_restore_exposes_members_in_new_directory`, `backup_restore_after_failover_exposes_open_set`, `backup_restore_exposes_branch_of_late_office`.
+**Test.** `backup_restore_open_file_loses_restriction`, `backup_restore_exposes_members_in_new_directory`, `backup_restore_after_failover_exposes_open_set`, `backup_restore_exposes_branch_of_late_office`, `backup_restore_restricts_file_in_opened_directory`.

@@ -22,6 +22,9 @@ func (fs *FileSystem) markPathLimits(records []*oplog.Record) {
 		mutation, shard := record.Mutation, fs.getShard(record.Key().DirectoryID)
 		if isDirectory(mutation.GetInode()) && !record.IsNewDirectory() {
 			mutation.PathLimits = &api.PathLimits{FeedPosition: shard.Cursor}
+			if mutation.GetChangesPermissions() && shard.restoredCursor != 0 && shard.Cursor >= shard.restoredCursor {
+				fs.removeSessionPathLimit(fs.getView(record.Key()).inode)
+			}
 		}
 		if mutation.GetInode().GetKind() != api.Kind_KIND_FILE || mutation.GetPathLimits() != nil {
 			continue
@@ -86,6 +89,18 @@ func (fs *FileSystem) recordSessionPathLimits() {
 	}
 }
 
+// removeSessionPathLimit precedes a user's change of the permissions of directory, which the edit sessions beneath it then follow.
+func (fs *FileSystem) removeSessionPathLimit(directory *api.Inode) {
+	for _, removed := range access.AppendDirectoryLimit(nil, directory) {
+		for _, edited := range fs.sessions.List(editsession.All()) {
+			if edited.pathLimits != nil && slices.Contains(edited.AncestorIDs, directory.GetFileId()) {
+				edited.pathLimits.Directories = slices.DeleteFunc(edited.pathLimits.Directories, func(limit *api.Inode) bool { return access.HaveEqualPermissions(limit, removed) })
+				fs.storeSessionRecord(edited.Key)
+			}
+		}
+	}
+}
+
 // findPathLimits returns the limits of the directories above a set, which may have had no nodes since a takeover.
 func (e editedSets) findPathLimits(id namespace.SetID) *api.PathLimits {
 	fs := e.fs
@@ -119,8 +134,14 @@ func (fs *FileSystem) adoptResentPermissions(outcome *api.CommitResponse) {
 // checkSessionPathLimits enforces the limits that the restore of a backup has lifted from an open set. The office shows
 // its own state of that set, which the hub has not restricted. The supplementary groups of the user of op are unknown.
 func (fs *FileSystem) checkSessionPathLimits(op *operation, opened *node) error {
-	restorePosition := fs.getShard(opened.key.DirectoryID).backupRestorePosition
+	shard := fs.getShard(opened.key.DirectoryID)
+	restorePosition := shard.backupRestorePosition
 	if restorePosition == 0 || opened.link == linkHistoric {
+		return nil
+	}
+	own := fs.getSession(opened.key)
+	isHead := !fs.isOnBranch(opened.key) && (own == nil || !own.IsBranch()) && !opened.hasUnpublishedChanges() && fs.log.GetLast(opened.key) == nil
+	if isHead && shard.Cursor >= restorePosition {
 		return nil
 	}
 	for _, edited := range fs.listDocumentSessions(namespace.NewSetID(opened.key, fs.findDocumentDirectory(opened.key.DirectoryID) != nil)) {

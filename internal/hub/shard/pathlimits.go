@@ -21,9 +21,10 @@ func (c *call) applyPathLimits(request *api.CommitRequest) (*api.CommitRequest, 
 		return request, nil
 	}
 	var restorePosition uint64
+	var restoreTime int64
 	var mayMakeCopy bool
 	if err := c.readState(func(view state.View) {
-		restorePosition, mayMakeCopy = view.GetBackupRestorePosition(), view.MayMakeCopy(request, c.holder)
+		restorePosition, restoreTime, mayMakeCopy = view.GetBackupRestorePosition(), view.GetRestoreTime(), view.MayMakeCopy(request, c.holder)
 	}); err != nil {
 		return nil, err
 	}
@@ -47,7 +48,7 @@ func (c *call) applyPathLimits(request *api.CommitRequest) (*api.CommitRequest, 
 			}
 			continue
 		}
-		ancestors, err := walker.ReadEnforcedLimits(m.Key.DirectoryId)
+		ancestors, err := walker.ReadRestoredLimits(m.Key.DirectoryId, restoreTime)
 		if err != nil {
 			return nil, err
 		}

@@ -184,6 +184,9 @@ func (c *change) precedesRestore(fence uint64) bool {
 // GetRestorePosition returns the first feed position after the last restore, or 0.
 func (v View) GetRestorePosition() uint64 { return v.getShard().RestoreFence }
 
+// GetRestoreTime returns the time of the last restore, or 0.
+func (v View) GetRestoreTime() int64 { return v.getShard().RestoreTime }
+
 // GetBackupRestorePosition is GetRestorePosition if the last restore was that of a backup, and otherwise 0.
 func (v View) GetBackupRestorePosition() uint64 {
 	if v.getShard().UnknownOfficeSession == nil {
@@ -330,8 +333,11 @@ func (g *group) listWitnessedAbsences() (deletions []*api.Mutation) {
 }
 
 // canAuthorRepeat reports whether the office that made m has resent its commits without m, and still has the lease.
-// It has then had no response from the lost hub, and commits m again.
+// It has then had no response from the lost hub, and commits m again. A backup also lacks commits that the author has forgotten.
 func (g *group) canAuthorRepeat(m *mutation) bool {
+	if g.revision >= 3 && g.GetBackupRestorePosition() != 0 {
+		return false
+	}
 	held, isHeld := lease.Find(g, m.key)
 	return isHeld && held.Fence == m.Fence && !g.MustResynchronize(held.Holder.Office) && !g.hasKey(formatCopiedVersionKey(m))
 }
