@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 
 	"leasefs/api"
@@ -18,7 +17,10 @@ const (
 	// The upload of a draft up to maxConcurrentDraftBytes is bound by round trips. Larger drafts go one
 	// after another, so that each reuses the chunks of the one before.
 	maxConcurrentDraftBytes = 1 << 20
-	maxConcurrentDrafts     = 16
+	// maxSmallDraftBytes is that limit for the later versions of one file, which would otherwise be sent as differences.
+	maxSmallDraftBytes = 64 << 10
+	// A batch is the drafts that are uploaded concurrently.
+	maxBatchBytes, maxBatchDrafts = 16 << 20, 128
 )
 
 // Config holds the collaborators of the functions that block.
@@ -52,7 +54,7 @@ func UploadDrafts(config Config, records []*oplog.Record, mutations []*api.Mutat
 		return nil
 	}
 	concurrent, sequential := partitionUploads(records)
-	for batch := range slices.Chunk(concurrent, maxConcurrentDrafts) {
+	for _, batch := range splitBatches(records, concurrent) {
 		var mutex sync.Mutex
 		var results []error
 		finished := config.Scheduler.NewCond(&mutex)
@@ -84,6 +86,20 @@ func UploadDrafts(config Config, records []*oplog.Record, mutations []*api.Mutat
 	return nil
 }
 
+// splitBatches divides indexes of records by maxBatchBytes and maxBatchDrafts.
+func splitBatches(records []*oplog.Record, indexes []int) (batches [][]int) {
+	var byteCount uint64
+	for _, index := range indexes {
+		size := records[index].Draft.GetSize()
+		if last := len(batches) - 1; last >= 0 && len(batches[last]) < maxBatchDrafts && byteCount+size <= maxBatchBytes {
+			batches[last], byteCount = append(batches[last], index), byteCount+size
+		} else {
+			batches, byteCount = append(batches, []int{index}), size
+		}
+	}
+	return batches
+}
+
 // partitionUploads divides the indexes of the records that are files. Drafts of one lineage share their bytes.
 func partitionUploads(records []*oplog.Record) (concurrent, sequential []int) {
 	isLineageTaken := map[string]bool{"": true} // a draft without a lineage has been committed
@@ -93,7 +109,8 @@ func partitionUploads(records []*oplog.Record) (concurrent, sequential []int) {
 			continue
 		}
 		all = append(all, index)
-		if lineageID := record.Draft.GetLineageId(); record.Draft.GetSize() <= maxConcurrentDraftBytes && !isLineageTaken[lineageID] {
+		lineageID, size := record.Draft.GetLineageId(), record.Draft.GetSize()
+		if size <= maxConcurrentDraftBytes && !isLineageTaken[lineageID] || size <= maxSmallDraftBytes && lineageID != "" {
 			concurrent, isLineageTaken[lineageID] = append(concurrent, index), true
 		} else {
 			sequential = append(sequential, index)

@@ -45,6 +45,8 @@ type Access struct {
 	// isAppending and isExtending say that a write has covered the offset of the head's end, and any later offset.
 	isAppending, isExtending bool
 	isShared                 bool // another client has saved the file while this one had it open
+	// changeCount counts the writes and emptyings since evidence, and copiedPageCount those of NoteCopiedPage.
+	changeCount, copiedPageCount int
 }
 
 // NewAccess returns the Access of a client that opens contentID.
@@ -104,13 +106,14 @@ func (a *Access) Begin(contentID string, evidence Evidence) {
 	case a.phase == writing:
 		a.contentID, a.evidence, a.read, a.isKnown, a.hasBlindWrite = contentID, evidence, rangeSet{}, false, true
 		a.isShared, a.readBoundaries = true, nil
+		a.changeCount++ // its earlier pages had another base
 	case a.IsPatching() && evidence.Verdict != History:
 	default:
 		if a.phase == replaced { // also without a record
 			evidence.Verdict = History
 		}
 		a.evidence, a.overwritten, a.hasBlindWrite, a.isAppending, a.isExtending = evidence, rangeSet{}, false, false, false
-		a.mayHaveImplicitRead = false
+		a.mayHaveImplicitRead, a.changeCount, a.copiedPageCount = false, 0, 0
 	}
 	a.phase = writing
 }
@@ -125,6 +128,15 @@ func (a *Access) NoteWrite(start, end uint64, now *api.Stamp) {
 		a.mayHaveImplicitRead = true
 	}
 	a.addOverwritten(start, end)
+	a.changeCount++
+}
+
+// NoteCopiedPage follows the NoteWrite of a page that the client has read from the write-ahead log of the head.
+func (a *Access) NoteCopiedPage() { a.copiedPageCount++ }
+
+// isCheckpoint reports whether the client has read some of the head, and has since only copied pages from its log.
+func (a *Access) isCheckpoint() bool {
+	return a.evidence.hasSampled && a.copiedPageCount > 0 && a.copiedPageCount == a.changeCount
 }
 
 // NoteMappedWrite follows the NoteWrite of a page that the client may have changed through a mapping.
@@ -148,7 +160,11 @@ func (a *Access) addOverwritten(start, end uint64) {
 }
 
 // NoteTruncation records that the bytes from size on are discarded. The creation of a file is a truncation to 0.
-func (a *Access) NoteTruncation(size uint64) { a.addOverwritten(size, math.MaxInt64) }
+func (a *Access) NoteTruncation(size uint64) {
+	if a.addOverwritten(size, math.MaxInt64); size == 0 {
+		a.changeCount++
+	}
+}
 
 // CountOverwritten returns how many bytes of the head the client has overwritten.
 func (a *Access) CountOverwritten() uint64 { return a.overwritten.countBelow(a.evidence.Head.Size) }
@@ -169,8 +185,9 @@ func (a *Access) Finish(contentID string, sharedCounts ...uint64) (Evidence, Cha
 		if a.evidence.isKept = evidence.isKept || evidence.Verdict != History; evidence.Verdict == VisibleCopy {
 			a.evidence.Verdict = History
 		}
-	} else if size > 0 && !a.hasBlindWrite && evidence.Verdict != History && !evidence.isConflictFinal() {
+	} else if size > 0 && (!a.hasBlindWrite || a.isCheckpoint()) && evidence.Verdict != History && !evidence.isConflictFinal() {
 		// A database reads each page before it changes it, but writes the first before it has read the last.
+		// A checkpoint writes the pages that other clients have read and changed.
 		evidence.Verdict, evidence.known = ListedCopy, &api.Knowledge{Source: api.Knowledge_READ, ReloadedByWriter: true}
 	}
 	if len(sharedCounts) > 1 {

@@ -41,6 +41,9 @@ func (fs *FileSystem) Create(
 		if err := fs.checkMemberReads(op, name.key); err != nil {
 			return err
 		}
+		if err := fs.checkWALIndex(op, name.directory, name.key); err != nil {
+			return err
+		}
 		guard, err := fs.selectResumeGuard(op, name.key, flags)
 		if err != nil {
 			return err
@@ -128,6 +131,9 @@ func (fs *FileSystem) Open(caller filesystem.Caller, id filesystem.NodeID, flags
 		if err := fs.checkMemberReads(op, name.key); err != nil {
 			return err
 		}
+		if err := fs.checkWALIndex(op, name.directory, name.key); err != nil {
+			return err
+		}
 		guard, err := fs.selectResumeGuard(op, name.key, flags)
 		if err != nil {
 			return err
@@ -155,6 +161,11 @@ func (fs *FileSystem) openForReading(op *operation, id filesystem.NodeID) (resul
 	}
 	if err := fs.checkSessionPathLimits(op, opened); err != nil {
 		return result, err
+	}
+	if len(opened.writers) > 0 {
+		if err := fs.checkWALIndex(op, opened.parent, opened.key); err != nil {
+			return result, err
+		}
 	}
 	stopped := fs.findInterruptedSave(op.UID, opened.key)
 	if stopped != nil && opened.link == linkSuperseded && fs.findLastDocument(stopped).versionID == opened.versionID {

@@ -36,6 +36,8 @@ type trackedHandle struct {
 	// formerName stands for the name that another client has renamed the file from. It is in no table.
 	formerName *node
 	loadedHandle
+	walHandle
+	checkpointHandle
 }
 
 // getContentID also identifies a symlink or an imported file.
@@ -137,6 +139,7 @@ func (fs *FileSystem) trackHandle(op *operation, opened *handle) {
 	}
 	fs.knowledge.clientHandles[opened.path] = append(fs.knowledge.clientHandles[opened.path], opened)
 	fs.trackMember(opened)
+	fs.trackWAL(opened)
 	if opened.isWriter() && fs.config.Patterns.IsTemporary(file.key.Name) {
 		fs.knowledge.lastTemporaries.Add(clientDirectory{op.UID, op.Client, file.key.DirectoryID}, file.key)
 	}
@@ -184,7 +187,7 @@ func (fs *FileSystem) trackReader(op *operation, reader *handle) (needsDirectIO 
 	fs.updateKnowledge(op.UID, read.parent, read.key.Name, func(record provenance.Record) {
 		needsDirectIO = record.NoteOpen(uint64(op.Client), fs.describeOpenVersion(reader), read.mayBeCached, fs.newStamp())
 	})
-	if source, _ := fs.findRenameSource(reader); source != nil && !fs.isAuthor(op.UID, read.inode) {
+	if source, _ := fs.findRenameSource(reader); source != nil && !fs.isAuthor(op.UID, read.inode) || reader.hasOutdatedDatabase {
 		needsDirectIO = true // the kernel's cache would hide its reads
 	}
 	reader.isCached = !needsDirectIO && !read.mayBeCached
@@ -310,6 +313,9 @@ func (fs *FileSystem) noteWrite(writer *handle, start, end uint64) {
 	if writer.access.NoteWrite(start, end, fs.newStamp()); writer.hasMappedWrites {
 		writer.access.NoteMappedWrite()
 	}
+	if writer.takeCopiedPage(end - start) {
+		writer.access.NoteCopiedPage()
+	}
 	writer.access.CheckSharedWrite(func() bool { return fs.isOpenDatabase(writer.node.key) })
 }
 
@@ -336,6 +342,7 @@ func (fs *FileSystem) judgeSave(saved *node, inode *api.Inode, writers []*handle
 	}
 	var savers []*handle
 	for _, writer := range writers {
+		writer.advanceWALBase(previousID, contentID)
 		if !slices.ContainsFunc(savers, func(other *handle) bool { return other.access == writer.access }) {
 			savers = append(savers, writer)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/control"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/provenance"
@@ -16,6 +17,7 @@ const maxSearchedVersions = 32
 // revealUndoneEdits may block. It turns the listed copy of a reloaded head into a visible one if the save's bytes
 // lack the edit of that head. The mutations of records have their contents.
 func (fs *FileSystem) revealUndoneEdits(records []*oplog.Record, mutations []*api.Mutation) error {
+	histories := map[namespace.Key][]*api.Entry{} // a group can have many versions of one name
 	for index, save := range mutations {
 		replaced, record := save.GetReplaced(), records[index]
 		if replaced.GetOlderContentId() == "" || replaced.GetVisible() || save.GetInode() == nil || record.Draft.GetSize() > provenance.MaxComparedFileBytes {
@@ -27,12 +29,16 @@ func (fs *FileSystem) revealUndoneEdits(records []*oplog.Record, mutations []*ap
 			versions = append(versions, &api.Entry{Inode: earlier.GetInode(), VersionId: earlier.GetVersionId()})
 		}
 		for _, name := range append([]*api.FormerName{{Key: save.GetKey()}}, save.GetInode().GetFormerNames()...) {
-			history := &api.HubRequest_History{History: &api.HistoryRequest{Key: name.GetKey(), Limit: maxSearchedVersions}}
-			response, err := fs.call(&operation{}, fs.getShard(name.GetKey().GetDirectoryId()), &api.HubRequest{Body: history}, callTimeout)
-			if err != nil && (control.GetCode(err) == api.HubError_UNAVAILABLE || fs.isClosed) {
-				return err
+			key := namespace.DecodeKey(name.GetKey())
+			if _, isFetched := histories[key]; !isFetched {
+				history := &api.HubRequest_History{History: &api.HistoryRequest{Key: name.GetKey(), Limit: maxSearchedVersions}}
+				response, err := fs.call(&operation{}, fs.getShard(key.DirectoryID), &api.HubRequest{Body: history}, callTimeout)
+				if err != nil && (control.GetCode(err) == api.HubError_UNAVAILABLE || fs.isClosed) {
+					return err
+				}
+				histories[key] = response.GetHistory().GetVersions()
 			}
-			if versions = append(versions, response.GetHistory().GetVersions()...); slices.ContainsFunc(versions, isOlder) {
+			if versions = append(versions, histories[key]...); slices.ContainsFunc(versions, isOlder) {
 				break
 			}
 		}

@@ -20,6 +20,7 @@ const (
 	// walPublicationTimeout covers the time for which another office keeps a new file unpublished.
 	walPublicationTimeout = 2 * savehint.SaveGap
 	walRetryInterval      = 500 * time.Millisecond
+	walHeaderBytes        = 32
 )
 
 // isWALName reports whether key is the log, or the log's index, of an existing database.
@@ -53,6 +54,28 @@ func (fs *FileSystem) acquireWALName(op *operation, name *lockedName) error {
 		}
 	}
 	return nil
+}
+
+// publishWAL precedes the refusal of a recall by used. If that is on a log or its index, the reader in the other office waits until
+// both are visible. A busy writer would otherwise keep them uncommitted for longer than walPublicationTimeout.
+// A connection that ends within SaveGap publishes neither, so that the reader can create its own.
+func (fs *FileSystem) publishWAL(used *editSession) {
+	key := used.Key
+	if !fs.isWALName(key) || fs.now()-used.beginTime < savehint.SaveGap || fs.catalog.Get(key).GetInode() != nil {
+		return
+	}
+	database, _ := namespace.GetDatabaseKey(key)
+	if fs.getView(getWALKey(database)).getSize() == walHeaderBytes {
+		return // a reader of that version would wait for its first page until SQLite times out
+	}
+	for _, journal := range slices.DeleteFunc(listJournalKeys(database), func(journal namespace.Key) bool { return !fs.isWALName(journal) }) {
+		if session, created := fs.getSession(journal), fs.linkedNodes[journal]; session != nil && created != nil {
+			fs.publishNewFile(session.user, session, created)
+		}
+		if last := fs.log.GetLast(journal); last != nil && !last.IsDeletion() {
+			fs.prioritizeGroup(last.Group())
+		}
+	}
 }
 
 // replaceReadersJournal follows the lease of a record that was made without one. A journal of the office that has

@@ -107,3 +107,17 @@ func TestWritersLogSurvivesAReadersProvisionalLog(t *testing.T) {
 		f.requireTree(map[string]string{"parts.db": "two", "parts.db-wal": "two"})
 	})
 }
+
+func TestReaderOfARemovedLogCannotCreateItsIndex(t *testing.T) {
+	t.Parallel()
+	runWithFiles(t, []string{"parts.db", "parts.db-wal"}, func(f *testCluster, writer, reader user) {
+		log := reader.openWithFlags("parts.db-wal", filesystem.OpenFlags{})
+		writer.unlink("parts.db-wal")
+		f.waitUntilConverged()
+		_, _, err := reader.fs.Create(reader.caller, filesystem.RootNode, "parts.db-shm", 0o666, forWriting)
+		f.requireRefusal(err, "leeds")
+		reader.close(log)
+		_, _, err = reader.fs.Create(reader.caller, filesystem.RootNode, "parts.db-shm", 0o666, forWriting)
+		require.NoError(t, err)
+	})
+}
