@@ -71,7 +71,7 @@ func (fs *FileSystem) FinishClose(id filesystem.HandleID, isLastClose func() boo
 func (fs *FileSystem) saveThrough(saver *handle, shouldPublish bool) error {
 	hasBytes := saver.node.file.Size() > 0
 	if !saver.isRemote && saver.node.hasNewContent && saver.node.link == linkCurrent {
-		defer fs.queueNotification(saver.node.key.DirectoryID, saver.node.inode, saver.node.inode)
+		defer fs.queueLocalNotification(saver.node.key.DirectoryID, saver.node.inode, saver.node.inode)
 	}
 	fs.protectSharedSave(saver.node, saver.uid)
 	err := fs.saveNode(saver.node, shouldPublish)

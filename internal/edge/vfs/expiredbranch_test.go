@@ -33,13 +33,6 @@ func TestWriteOpenUnderAnExpiredLeaseIsRefusedOutsideASave(t *testing.T) {
 			u.saveAndClose("branch", handle)
 			return u
 		},
-		"after a save by rename and a close": func(u user, handle filesystem.HandleID) user {
-			u.write("sav.tmp", "branch")
-			u.rename("sav.tmp", "plan.dwg")
-			u.testCluster.world.Sleep(time.Millisecond)
-			u.close(handle)
-			return u
-		},
 		"after a refused step of a save": func(u user, handle filesystem.HandleID) user {
 			u.write("sav.tmp", "branch")
 			require.ErrorIs(u.testCluster, u.fs.Unlink(u.caller, filesystem.RootNode, "previous.dwg"), filesystem.ErrCutOff)

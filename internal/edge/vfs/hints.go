@@ -30,6 +30,7 @@ type saveEvidence struct {
 	isClosedForRename      bool
 	wasFlushedBeforeRename bool                // all write handles were; the kernel may release them later
 	ownerFileWriter        filesystem.ClientID // another office that gets the document can replace or remove that file
+	isCopiedFromTemporary  bool                // a write-open has been a step of a save with a temporary file
 	wasLocal               bool                // see provenance.Save
 	removalEvidence
 }
@@ -110,15 +111,22 @@ func (fs *FileSystem) isMidSave(edited *editSession) bool {
 
 // followsSaveStep reports whether a write-open of a document by op is part of a save that its client has in progress.
 // That lasts while its temporary file exists, unless a step was refused. A reopen is its last step if the editor has an owner file.
-// In a cut-off office, where a refusal would stop the editor's next saves, it also is if a rename has replaced the editor's open file.
+// In a cut-off office, where a refusal would stop the editor's next saves, it also is if the editor replaces the file or uses a temporary one.
 func (fs *FileSystem) followsSaveStep(op *operation, edited *editSession) bool {
 	hadOwnerFile := op.Client != 0 && edited.ownerFileWriter == op.Client
 	isHandleReplaced := edited.isHandleReplaced()
+	member, _ := edited.FindMember(op.UID)
+	needsReopen := isHandleReplaced || member.IsEditor && (edited.replaced != nil || edited.isCopiedFromTemporary)
 	if edited.editor == op.Client && edited.saveTime > 0 && edited.awaitsReopen() &&
 		(!edited.HasHandle() || isHandleReplaced || fs.now()-edited.saveTime < savehint.Linger) &&
-		(fs.hasOwnerFile(edited, op.UID) || isHandleReplaced && (hadOwnerFile || !fs.isConnected(fs.getShard(edited.Key.DirectoryID)))) {
+		(fs.hasOwnerFile(edited, op.UID) || isHandleReplaced && hadOwnerFile || needsReopen && !fs.isConnected(fs.getShard(edited.Key.DirectoryID))) {
 		return true
 	}
+	return fs.hasTemporaryOfSave(op, edited)
+}
+
+// hasTemporaryOfSave reports whether the client of op has a temporary file of a save of the document that is in progress.
+func (fs *FileSystem) hasTemporaryOfSave(op *operation, edited *editSession) bool {
 	return slices.ContainsFunc(fs.hints.ListTemporaries(edited.Key.DirectoryID, op.UID), func(temporary *savehint.Temporary) bool {
 		return temporary.Client == uint64(op.Client) && temporary.MayReplace(edited.Key) && !temporary.IsSaveRefused &&
 			(fs.hints.MeasureAge(temporary, fs.now()) < savehint.Linger || fs.isSavePending(edited, temporary))
@@ -217,6 +225,7 @@ func (fs *FileSystem) noteWriteOpen(op *operation, joined *editSession, opened *
 		document.closesBeforeSaving = true
 	}
 	fs.setOwnerFileWriter(op.UID, joined.Key, op.Client)
+	joined.isCopiedFromTemporary = joined.isCopiedFromTemporary || fs.hasTemporaryOfSave(op, joined)
 	if joined.reopenCount++; (!joined.hasSaved || joined.saveTime == 0) && len(joined.writers) == 1 {
 		joined.editor = op.Client
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
+	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/catalog"
@@ -70,9 +71,26 @@ func (fs *FileSystem) queueLocalChanges(op *operation) {
 	}
 	for _, watched := range op.watchedNames {
 		if inode := fs.getLiveInode(watched.key); !proto.Equal(inode, watched.inode) {
-			fs.queueNotification(watched.key.DirectoryID, watched.inode, inode)
+			fs.queueLocalNotification(watched.key.DirectoryID, watched.inode, inode)
 		}
 	}
+}
+
+// queueLocalNotification is queueNotification for a local program's change.
+func (fs *FileSystem) queueLocalNotification(directoryID string, before, after *api.Inode) {
+	if directory := fs.directoryNodes[directoryID]; fs.notifications.notify != nil && directory != nil && fs.hasPublicPath(directory) {
+		fs.queueNotification(directoryID, before, after)
+	}
+}
+
+// hasPublicPath reports whether everybody may reach directory. Samba gives a recursive watch each name without a check.
+func (fs *FileSystem) hasPublicPath(directory *node) bool {
+	return !slices.ContainsFunc(directory.listAncestors(), func(ancestor *node) bool { return restrictsSearch(fs.getCurrentInode(ancestor)) })
+}
+
+// restrictsSearch is also true for an unknown directory.
+func restrictsSearch(directory *api.Inode) bool {
+	return len(access.AppendDirectoryLimit(nil, directory)) > 0
 }
 
 // queueNotification reports that a name in directoryID has changed from before to after. nil is an absent file.
@@ -127,11 +145,17 @@ func (fs *FileSystem) resolveChanges(directoryID, prefix string) {
 // flushUnresolvedChanges follows the creation of a directory's node, so that a watch that begins later gets no earlier change.
 func (fs *FileSystem) flushUnresolvedChanges(directory *node) {
 	if len(fs.notifications.unresolved) > 0 {
-		fs.spawn(func() { fs.resolveChanges(directory.inode.GetFileId(), directory.joinPath("")) }) // the node is linked by then
+		fs.spawn(func() { // the node is linked by then
+			prefix := ""
+			if fs.hasPublicPath(directory) {
+				prefix = directory.joinPath("")
+			}
+			fs.resolveChanges(directory.inode.GetFileId(), prefix)
+		})
 	}
 }
 
-// fetchDirectoryPath blocks. It returns the path of the directory of key with a final slash, or "" if the hub does not tell it.
+// fetchDirectoryPath blocks. It returns the path of the directory of key with a final slash, or "" if it is unknown or not everybody may reach it.
 func (fs *FileSystem) fetchDirectoryPath(key namespace.Key) (prefix string) {
 	request := &api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: &api.LookupRequest{Key: key.Encode(), IncludePath: true}}}
 	response, err := fs.call(&operation{}, fs.getShard(key.DirectoryID), request, callTimeout)
@@ -139,7 +163,11 @@ func (fs *FileSystem) fetchDirectoryPath(key namespace.Key) (prefix string) {
 		return ""
 	}
 	for _, ancestor := range response.GetLookup().GetPath() {
-		prefix += cmp.Or(fs.catalog.Get(namespace.DecodeKey(ancestor)).GetInode().GetName(), ancestor.GetName()) + "/"
+		directory := fs.catalog.Get(namespace.DecodeKey(ancestor)).GetInode()
+		if restrictsSearch(directory) {
+			return ""
+		}
+		prefix += directory.GetName() + "/"
 	}
 	return prefix
 }

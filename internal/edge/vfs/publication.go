@@ -65,6 +65,9 @@ func (fs *FileSystem) isRemovalFinal(own *editSession, removal *oplog.Record) bo
 		return false
 	}
 	remover, _ := own.FindMember(removal.Mutation.GetUser().GetUid())
+	if own.isRecreatedByOther && !own.HasHandle() && remover.CallCount == 0 {
+		return true // a failover has discarded the new file, and nothing undoes the removal
+	}
 	if remover.CallCount > 0 || (fs.isMidSave(own) || own.backup.Name != "") && idleTime < savehint.StalledSaveTimeout && !fs.isRemovalDrained(own) {
 		return false
 	}
