@@ -3,6 +3,7 @@
 40 s later both offices must agree on the document. With --control one process makes both steps.
 """
 
+import os
 import subprocess
 import time
 
