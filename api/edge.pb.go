@@ -726,18 +726,19 @@ func (x *HeldLease) GetFeedPosition() uint64 {
 
 // ShardLease is the last recorded renewal of a lease session.
 type ShardLease struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	RevocationCursor  uint64                 `protobuf:"varint,1,opt,name=revocation_cursor,json=revocationCursor,proto3" json:"revocation_cursor,omitempty"`
-	Term              int64                  `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Primary           *MachineClock          `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`
-	Standby           *MachineClock          `protobuf:"bytes,4,opt,name=standby,proto3" json:"standby,omitempty"`
-	Generation        uint64                 `protobuf:"varint,50,opt,name=generation,proto3" json:"generation,omitempty"`                                            // of the last OpenSession response that the lease table reflects
-	RequiredCursor    uint64                 `protobuf:"varint,51,opt,name=required_cursor,json=requiredCursor,proto3" json:"required_cursor,omitempty"`              // the catalog must reach this feed position before the leases are used
-	MayLackCommits    bool                   `protobuf:"varint,52,opt,name=may_lack_commits,json=mayLackCommits,proto3" json:"may_lack_commits,omitempty"`            // only the other machine may know of commits that the archive lacks
-	LastRenewalTime   int64                  `protobuf:"varint,80,opt,name=last_renewal_time,json=lastRenewalTime,proto3" json:"last_renewal_time,omitempty"`         // see OpenSessionRequest
-	IsStandbyClockOld bool                   `protobuf:"varint,81,opt,name=is_standby_clock_old,json=isStandbyClockOld,proto3" json:"is_standby_clock_old,omitempty"` // standby may be from long before the renewal
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	RevocationCursor      uint64                 `protobuf:"varint,1,opt,name=revocation_cursor,json=revocationCursor,proto3" json:"revocation_cursor,omitempty"`
+	Term                  int64                  `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Primary               *MachineClock          `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`
+	Standby               *MachineClock          `protobuf:"bytes,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	Generation            uint64                 `protobuf:"varint,50,opt,name=generation,proto3" json:"generation,omitempty"`                                                      // of the last OpenSession response that the lease table reflects
+	RequiredCursor        uint64                 `protobuf:"varint,51,opt,name=required_cursor,json=requiredCursor,proto3" json:"required_cursor,omitempty"`                        // the catalog must reach this feed position before the leases are used
+	MayLackCommits        bool                   `protobuf:"varint,52,opt,name=may_lack_commits,json=mayLackCommits,proto3" json:"may_lack_commits,omitempty"`                      // only the other machine may know of commits that the archive lacks
+	LastRenewalTime       int64                  `protobuf:"varint,80,opt,name=last_renewal_time,json=lastRenewalTime,proto3" json:"last_renewal_time,omitempty"`                   // see OpenSessionRequest
+	IsStandbyClockOld     bool                   `protobuf:"varint,81,opt,name=is_standby_clock_old,json=isStandbyClockOld,proto3" json:"is_standby_clock_old,omitempty"`           // standby may be from long before the renewal
+	BackupRestorePosition uint64                 `protobuf:"varint,53,opt,name=backup_restore_position,json=backupRestorePosition,proto3" json:"backup_restore_position,omitempty"` // the highest of any OpenSessionResponse
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ShardLease) Reset() {
@@ -831,6 +832,13 @@ func (x *ShardLease) GetIsStandbyClockOld() bool {
 		return x.IsStandbyClockOld
 	}
 	return false
+}
+
+func (x *ShardLease) GetBackupRestorePosition() uint64 {
+	if x != nil {
+		return x.BackupRestorePosition
+	}
+	return 0
 }
 
 type MachineClock struct {
@@ -1088,7 +1096,7 @@ const file_edge_proto_rawDesc = "" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x16\n" +
 	"\x06shared\x18\x03 \x01(\bR\x06shared\x12\x1a\n" +
 	"\bimplicit\x18\x04 \x01(\bR\bimplicit\x12#\n" +
-	"\rfeed_position\x18\x05 \x01(\x04R\ffeedPosition\"\x85\x03\n" +
+	"\rfeed_position\x18\x05 \x01(\x04R\ffeedPosition\"\xbd\x03\n" +
 	"\n" +
 	"ShardLease\x12+\n" +
 	"\x11revocation_cursor\x18\x01 \x01(\x04R\x10revocationCursor\x12\x12\n" +
@@ -1101,7 +1109,8 @@ const file_edge_proto_rawDesc = "" +
 	"\x0frequired_cursor\x183 \x01(\x04R\x0erequiredCursor\x12(\n" +
 	"\x10may_lack_commits\x184 \x01(\bR\x0emayLackCommits\x12*\n" +
 	"\x11last_renewal_time\x18P \x01(\x03R\x0flastRenewalTime\x12/\n" +
-	"\x14is_standby_clock_old\x18Q \x01(\bR\x11isStandbyClockOldJ\x04\b\x05\x10\x06\"U\n" +
+	"\x14is_standby_clock_old\x18Q \x01(\bR\x11isStandbyClockOld\x126\n" +
+	"\x17backup_restore_position\x185 \x01(\x04R\x15backupRestorePositionJ\x04\b\x05\x10\x06\"U\n" +
 	"\fMachineClock\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\tR\x06bootId\x12\x12\n" +

@@ -1309,10 +1309,11 @@ type OpenSessionResponse struct {
 	HasArchive        bool `protobuf:"varint,51,opt,name=has_archive,json=hasArchive,proto3" json:"has_archive,omitempty"` // the office keeps each commit until ConfirmArchive has returned
 	// Set after a restore until every office has resynchronized or the regrant wait has passed. The shard then
 	// renews leases, but grants none, and accepts no new commit and no read of an office.
-	AwaitedOffice    string `protobuf:"bytes,52,opt,name=awaited_office,json=awaitedOffice,proto3" json:"awaited_office,omitempty"`
-	MayReclaim       bool   `protobuf:"varint,53,opt,name=may_reclaim,json=mayReclaim,proto3" json:"may_reclaim,omitempty"`                   // the archive lacks no revocation made since previous_generation
-	ArchivedPosition uint64 `protobuf:"varint,54,opt,name=archived_position,json=archivedPosition,proto3" json:"archived_position,omitempty"` // with must_resynchronize: the shard may lack the changes after this feed position
-	RestorePosition  uint64 `protobuf:"varint,55,opt,name=restore_position,json=restorePosition,proto3" json:"restore_position,omitempty"`    // the first feed position after the last restore, or 0
+	AwaitedOffice         string `protobuf:"bytes,52,opt,name=awaited_office,json=awaitedOffice,proto3" json:"awaited_office,omitempty"`
+	MayReclaim            bool   `protobuf:"varint,53,opt,name=may_reclaim,json=mayReclaim,proto3" json:"may_reclaim,omitempty"`                                    // the archive lacks no revocation made since previous_generation
+	ArchivedPosition      uint64 `protobuf:"varint,54,opt,name=archived_position,json=archivedPosition,proto3" json:"archived_position,omitempty"`                  // with must_resynchronize: the shard may lack the changes after this feed position
+	RestorePosition       uint64 `protobuf:"varint,55,opt,name=restore_position,json=restorePosition,proto3" json:"restore_position,omitempty"`                     // the first feed position after the last restore, or 0
+	BackupRestorePosition uint64 `protobuf:"varint,57,opt,name=backup_restore_position,json=backupRestorePosition,proto3" json:"backup_restore_position,omitempty"` // restore_position if that was the restore of a backup, or 0
 	// The session may have expired at a lost hub. It gets no term and commits nothing until it is opened again after
 	// the wait and its office's resynchronization, which gives each of its leases a new fence.
 	HasUnconfirmedFences bool      `protobuf:"varint,56,opt,name=has_unconfirmed_fences,json=hasUnconfirmedFences,proto3" json:"has_unconfirmed_fences,omitempty"`
@@ -1439,6 +1440,13 @@ func (x *OpenSessionResponse) GetArchivedPosition() uint64 {
 func (x *OpenSessionResponse) GetRestorePosition() uint64 {
 	if x != nil {
 		return x.RestorePosition
+	}
+	return 0
+}
+
+func (x *OpenSessionResponse) GetBackupRestorePosition() uint64 {
+	if x != nil {
+		return x.BackupRestorePosition
 	}
 	return 0
 }
@@ -5941,7 +5949,7 @@ const file_hub_proto_rawDesc = "" +
 	"\bHubClock\x12\x1b\n" +
 	"\traft_term\x18\x01 \x01(\x04R\braftTerm\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1b\n" +
-	"\twall_time\x18\x03 \x01(\x03R\bwallTime\"\xb4\x05\n" +
+	"\twall_time\x18\x03 \x01(\x03R\bwallTime\"\xec\x05\n" +
 	"\x13OpenSessionResponse\x12?\n" +
 	"\x11early_revocations\x18\x82\x01 \x03(\v2\x11.leasefs.LeaseRefR\x10earlyRevocations\x12\x1e\n" +
 	"\n" +
@@ -5960,7 +5968,8 @@ const file_hub_proto_rawDesc = "" +
 	"\vmay_reclaim\x185 \x01(\bR\n" +
 	"mayReclaim\x12+\n" +
 	"\x11archived_position\x186 \x01(\x04R\x10archivedPosition\x12)\n" +
-	"\x10restore_position\x187 \x01(\x04R\x0frestorePosition\x124\n" +
+	"\x10restore_position\x187 \x01(\x04R\x0frestorePosition\x126\n" +
+	"\x17backup_restore_position\x189 \x01(\x04R\x15backupRestorePosition\x124\n" +
 	"\x16has_unconfirmed_fences\x188 \x01(\bR\x14hasUnconfirmedFences\x12\x1f\n" +
 	"\vwas_expired\x18\a \x01(\bR\n" +
 	"wasExpired\x12'\n" +

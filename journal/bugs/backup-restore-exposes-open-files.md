@@ -9,7 +9,9 @@
 **Fix.** When a filer learns of a restore, each edit session stores the limits of its path, from the nodes or the catalog. They apply to its set's members and its later saves, until it ends or its user sets the permissions. An unlinked directory enforces nothing.
 The office itself still showed its branch of an open set unrestricted, so it checks those limits at each open.
 A second test found that a save then lost its mode after its owner had opened the directory. The hub now omits the limits that the restored directories had.
+It also found that the check at an open ignored supplementary groups, and ended with a takeover. The filer now reads the groups, and stores the restore's position.
 
-Cost: if the catalog lacks a directory of the path, only the editor is admitted. The check at an open ignores supplementary groups.
+Cost: if the catalog lacks a directory of the path, only the editor is admitted.
 
-**Test.** `backup_restore_open_file_loses_restriction`, `backup_restore_exposes_members_in_new_directory`, `backup_restore_after_failover_exposes_open_set`, `backup_restore_exposes_branch_of_late_office`, `backup_restore_restricts_file_in_opened_directory`.
+**Test.** `backup_restore_open_file_loses_restriction`, `backup_restore_exposes_members_in_new_directory`, `backup_restore_after_failover_exposes_open_set`, `backup_restore_exposes_branch_of_late_office`, `backup_restore_restricts_file_in_opened_directory`,
+`backup_restore_refuses_open_set_to_group_member`, `failover_after_backup_restore_exposes_open_set`.

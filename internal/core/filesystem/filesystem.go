@@ -45,6 +45,8 @@ type Caller struct {
 	IsRemote bool
 	// ThreadID tells the second attempt of a system call, after ErrStale, from a concurrent call.
 	ThreadID uint32
+	// ReadGroups, if set, returns the supplementary groups of ThreadID.
+	ReadGroups func(threadID uint32) []uint32
 	// MaxWait, if positive, bounds the wait for a hand-off. After it the operation returns ErrPending
 	// while the acquisition continues.
 	MaxWait time.Duration

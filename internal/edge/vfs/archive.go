@@ -37,7 +37,7 @@ type unarchived struct {
 	isConfirming          bool
 	mustResynchronize     bool
 	restoredCursor        uint64 // a catalog with a lower cursor is from before a restore
-	backupRestorePosition uint64 // see api.ConfirmArchiveResponse
+	backupRestorePosition uint64 // see api.ShardLease
 	hasReclaimed          bool
 	awaitedOffice         string
 	lastOrder             int64
@@ -178,7 +178,6 @@ func (fs *FileSystem) confirmArchive(shard *shard) (hasMore bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	shard.backupRestorePosition = max(shard.backupRestorePosition, response.GetConfirmArchive().GetBackupRestorePosition())
 	if confirmation := response.GetConfirmArchive(); len(confirmation.GetMissingOperationIds()) > 0 {
 		return true, fs.resendCommits(shard, generation, records, requests, confirmation)
 	}

@@ -18,6 +18,7 @@ const failingCommitTimeout = 30 * time.Second
 // failingCommit is the state of a group whose upload or request has failed with a transient error.
 type failingCommit struct {
 	startTime      time.Duration // of the first failure since the last progress
+	lastTime       time.Duration // of the last failure
 	remainingBytes uint64        // of the upload at startTime
 }
 
@@ -29,15 +30,26 @@ func (fs *FileSystem) noteCommitAttempt(group *oplog.Group, err error) {
 		return
 	}
 	remainingBytes := group.Transfer.RemainingBytes.Load()
-	if failing, isFailing := fs.failingCommits[group]; !isFailing || remainingBytes < failing.remainingBytes {
-		fs.failingCommits[group] = failingCommit{fs.now(), remainingBytes}
+	failing, isFailing := fs.failingCommits[group]
+	if !isFailing || remainingBytes < failing.remainingBytes {
+		failing = failingCommit{startTime: fs.now(), remainingBytes: remainingBytes}
 	}
+	failing.lastTime = fs.now()
+	fs.failingCommits[group] = failing
 }
 
-// isCommitFailing reports whether group has failed for failingCommitTimeout without progress.
+// clearFailingCommits follows an outage of the link to shard, in which an attempt can fail before the shard counts as disconnected.
+func (fs *FileSystem) clearFailingCommits(shard *shard) {
+	maps.DeleteFunc(fs.failingCommits, func(group *oplog.Group, _ failingCommit) bool {
+		return len(group.Records) > 0 && fs.getShard(group.Records[0].Key().DirectoryID) == shard
+	})
+}
+
+// isCommitFailing reports whether group has failed for failingCommitTimeout without progress. An attempt that is still running
+// does not count, since it may only be waiting for other uploads.
 func (fs *FileSystem) isCommitFailing(group *oplog.Group) bool {
 	failing, isFailing := fs.failingCommits[group]
-	return isFailing && fs.now()-failing.startTime > failingCommitTimeout && group.Transfer.RemainingBytes.Load() == failing.remainingBytes
+	return isFailing && failing.lastTime-failing.startTime > failingCommitTimeout && group.Transfer.RemainingBytes.Load() == failing.remainingBytes
 }
 
 func (fs *FileSystem) isAnyCommitFailing() bool {

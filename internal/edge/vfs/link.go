@@ -106,6 +106,7 @@ func (fs *FileSystem) loadLink(shardCount uint32) {
 		shard.Progress, shard.contactRunTime = fs.follower.GetProgress(index), fs.primaryTerm.ReadRunTime()
 		stored := replica.Load[api.ShardLease](fs.primaryTerm, formatShardLeaseKey(index))
 		shard.revocationCursor, shard.lastGeneration, shard.requiredCursor = stored.GetRevocationCursor(), stored.GetGeneration(), stored.GetRequiredCursor()
+		shard.backupRestorePosition = stored.GetBackupRestorePosition()
 		shard.lastRenewalTime, shard.lastLeaseTerm = stored.GetLastRenewalTime(), stored.GetTerm()
 		shard.isPartnerUnconfirmed = stored.GetMayLackCommits() || stored == nil && fs.primaryTerm.State().Epoch > 1
 		if primary := stored.GetPrimary(); primary.GetMachine() == fs.config.Machine && primary.GetBootId() == fs.scheduler.BootID() {
@@ -137,7 +138,8 @@ func (fs *FileSystem) encodeShardLease(shard *shard) replica.Record {
 		Primary:          &api.MachineClock{Machine: fs.config.Machine, BootId: fs.scheduler.BootID(), Time: int64(shard.term.Start)},
 		Standby:          &api.MachineClock{Machine: shard.term.StandbyStart.Machine, BootId: shard.term.StandbyStart.BootID, Time: int64(shard.term.StandbyStart.Time)},
 
-		IsStandbyClockOld: shard.term.IsStandbyStartOld,
+		BackupRestorePosition: shard.backupRestorePosition,
+		IsStandbyClockOld:     shard.term.IsStandbyStartOld,
 	})
 }
 
@@ -286,6 +288,7 @@ func (fs *FileSystem) openLeaseSession(shard *shard) {
 	shard.hasArchive, shard.mustResynchronize, shard.awaitedOffice = opened.GetHasArchive(), opened.GetMustResynchronize(), opened.GetAwaitedOffice()
 	shard.generation, shard.lastGeneration, shard.revocationCursor = opened.GetGeneration(), opened.GetGeneration(), opened.GetRevocationCursor()
 	shard.openFiles, shard.hasListedLeases = openFileReport{}, true
+	shard.backupRestorePosition = max(shard.backupRestorePosition, opened.GetBackupRestorePosition())
 	shard.restoredCursor, shard.hasUnconfirmedFences = opened.GetRestorePosition(), opened.GetHasUnconfirmedFences()
 	// A shard that waits verifies no path, and none has moved above the leases unless their term has lapsed.
 	if shard.awaitedOffice == "" || !fs.isTermValid(shard) || !fs.primaryTerm.IsTermConfirmed(shard.term.StandbyStart, shard.term.Duration) {
@@ -387,6 +390,7 @@ func (fs *FileSystem) applyRenewal(shard *shard, renewal *api.ShardRenewal, send
 func (fs *FileSystem) extendTerm(shard *shard, sendTime time.Duration, standby replica.ClockReading, term time.Duration) {
 	if !fs.hasRecentContact(shard) || shard.term.Duration > 0 && !fs.isTermValid(shard) {
 		shard.outages.NoteInterruption()
+		fs.clearFailingCommits(shard)
 	}
 	if !shard.isRecovering() {
 		shard.contactTime, shard.contactRunTime = fs.now(), fs.primaryTerm.ReadRunTime()

@@ -132,7 +132,7 @@ func (fs *FileSystem) adoptResentPermissions(outcome *api.CommitResponse) {
 }
 
 // checkSessionPathLimits enforces the limits that the restore of a backup has lifted from an open set. The office shows
-// its own state of that set, which the hub has not restricted. The supplementary groups of the user of op are unknown.
+// its own state of that set, which the hub has not restricted.
 func (fs *FileSystem) checkSessionPathLimits(op *operation, opened *node) error {
 	shard := fs.getShard(opened.key.DirectoryID)
 	restorePosition := shard.backupRestorePosition
@@ -146,12 +146,19 @@ func (fs *FileSystem) checkSessionPathLimits(op *operation, opened *node) error 
 	}
 	for _, edited := range fs.listDocumentSessions(namespace.NewSetID(opened.key, fs.findDocumentDirectory(opened.key.DirectoryID) != nil)) {
 		limits := &api.VersionLimits{Directories: edited.pathLimits.GetDirectories()}
-		if edited.pathLimits.GetFeedPosition() >= restorePosition || edited.HasMember(op.UID) || access.CanReach(limits, access.User{UID: op.UID, GID: op.GID}) {
+		if edited.pathLimits.GetFeedPosition() >= restorePosition || edited.HasMember(op.UID) {
 			continue
 		}
 		restricted := access.ExtractPermissions(opened.inode)
 		access.RestrictToDirectories(restricted, limits, fs.listAncestorInodes(opened.parent), edited.user.GetUid())
-		if !access.HaveEqualPermissions(restricted, opened.inode) {
+		if access.HaveEqualPermissions(restricted, opened.inode) {
+			continue
+		}
+		user := access.User{UID: op.UID, GID: op.GID}
+		if op.ReadGroups != nil {
+			user.Groups = op.ReadGroups(op.ThreadID)
+		}
+		if !access.CanReach(limits, user) {
 			return filesystem.ErrPermission
 		}
 	}

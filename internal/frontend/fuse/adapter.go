@@ -11,6 +11,7 @@ import (
 	"leasefs/internal/frontend/clientcache"
 	"leasefs/internal/frontend/fuse/device"
 	"leasefs/internal/frontend/fuse/overlay"
+	"leasefs/internal/frontend/fuse/procinfo"
 	"leasefs/internal/frontend/fuse/smbd"
 )
 
@@ -71,7 +72,7 @@ type request struct {
 func (a *adapter) parseRequest(cancel <-chan struct{}, header *gofuse.InHeader) request {
 	threadID := header.Pid
 	parsed := request{
-		caller:   filesystem.Caller{UID: header.Uid, GID: header.Gid, ThreadID: threadID},
+		caller:   filesystem.Caller{UID: header.Uid, GID: header.Gid, ThreadID: threadID, ReadGroups: procinfo.ReadGroups},
 		node:     filesystem.NodeID(header.NodeId),
 		threadID: threadID,
 		isSamba:  a.samba != nil && a.samba.OwnsThread(threadID),

@@ -181,6 +181,7 @@ func (c *call) openSession(request *api.OpenSessionRequest) (*api.OpenSessionRes
 		response.Revocations, response.EarlyRevocations = view.ListRevocations(c.holder, request.RevocationCursor)
 		response.RevocationCursor = view.GetSession(c.holder).RevocationCount
 		response.FeedPosition, response.RestorePosition = view.GetFeedPosition(), view.GetRestorePosition()
+		response.BackupRestorePosition = view.GetBackupRestorePosition()
 		if response.MustResynchronize = view.MustResynchronize(c.holder.Office); request.ListLeases || response.MustResynchronize {
 			response.Leases = view.ListGrants(c.holder)
 		}
