@@ -1296,7 +1296,6 @@ func (x *HubClock) GetWallTime() int64 {
 
 type OpenSessionResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
-	EarlyRevocations []*LeaseRef            `protobuf:"bytes,130,rep,name=early_revocations,json=earlyRevocations,proto3" json:"early_revocations,omitempty"` // like revocations, but within the term; see Grant
 	Generation       uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	LeaseTerm        int64                  `protobuf:"varint,2,opt,name=lease_term,json=leaseTerm,proto3" json:"lease_term,omitempty"`
 	Revocations      []*LeaseRef            `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"` // all after the request's cursor
@@ -1351,13 +1350,6 @@ func (x *OpenSessionResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use OpenSessionResponse.ProtoReflect.Descriptor instead.
 func (*OpenSessionResponse) Descriptor() ([]byte, []int) {
 	return file_hub_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *OpenSessionResponse) GetEarlyRevocations() []*LeaseRef {
-	if x != nil {
-		return x.EarlyRevocations
-	}
-	return nil
 }
 
 func (x *OpenSessionResponse) GetGeneration() uint64 {
@@ -1978,15 +1970,14 @@ type ShardRenewal struct {
 	// Once the edge has applied the feed up to feed_position, its catalog is fresh for freshness_term,
 	// counted from before it sent the heartbeat: no name is created and no directory moved in that time
 	// unless the edge has acknowledged the announcement.
-	FeedPosition     uint64      `protobuf:"varint,4,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
-	FreshnessTerm    int64       `protobuf:"varint,5,opt,name=freshness_term,json=freshnessTerm,proto3" json:"freshness_term,omitempty"`
-	OpenFilesSerial  uint64      `protobuf:"varint,6,opt,name=open_files_serial,json=openFilesSerial,proto3" json:"open_files_serial,omitempty"`
-	AwaitedOffice    string      `protobuf:"bytes,50,opt,name=awaited_office,json=awaitedOffice,proto3" json:"awaited_office,omitempty"` // as in OpenSessionResponse
-	OfficeList       *OfficeList `protobuf:"bytes,51,opt,name=office_list,json=officeList,proto3" json:"office_list,omitempty"`
-	Clock            *HubClock   `protobuf:"bytes,80,opt,name=clock,proto3" json:"clock,omitempty"`
-	RevocationCursor uint64      `protobuf:"varint,81,opt,name=revocation_cursor,json=revocationCursor,proto3" json:"revocation_cursor,omitempty"` // an edge that is behind it must ignore the renewal, and call OpenSession
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	FeedPosition    uint64      `protobuf:"varint,4,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
+	FreshnessTerm   int64       `protobuf:"varint,5,opt,name=freshness_term,json=freshnessTerm,proto3" json:"freshness_term,omitempty"`
+	OpenFilesSerial uint64      `protobuf:"varint,6,opt,name=open_files_serial,json=openFilesSerial,proto3" json:"open_files_serial,omitempty"`
+	AwaitedOffice   string      `protobuf:"bytes,50,opt,name=awaited_office,json=awaitedOffice,proto3" json:"awaited_office,omitempty"` // as in OpenSessionResponse
+	OfficeList      *OfficeList `protobuf:"bytes,51,opt,name=office_list,json=officeList,proto3" json:"office_list,omitempty"`
+	Clock           *HubClock   `protobuf:"bytes,80,opt,name=clock,proto3" json:"clock,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardRenewal) Reset() {
@@ -2080,13 +2071,6 @@ func (x *ShardRenewal) GetClock() *HubClock {
 		return x.Clock
 	}
 	return nil
-}
-
-func (x *ShardRenewal) GetRevocationCursor() uint64 {
-	if x != nil {
-		return x.RevocationCursor
-	}
-	return 0
 }
 
 // OfficeList names the registered offices. Filers keep it, because a backup lacks the offices that enrolled after it.
@@ -2361,8 +2345,6 @@ func (x *AcquireResponse) GetIsDirectoryRemoved() bool {
 // conflict copies. A covered name is used under the directory lease's fence, and becomes a name lease
 // with that fence when it is committed, kept or acquired by the holder. Exclusions only grow: names
 // with a lease at the time of the grant, and names released or revoked since.
-// From control version 5 on, the holder keeps each new name at once with a partial release. If it is unreachable,
-// an absent name that it has not kept is revoked for another office, even within the term.
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -5949,9 +5931,8 @@ const file_hub_proto_rawDesc = "" +
 	"\bHubClock\x12\x1b\n" +
 	"\traft_term\x18\x01 \x01(\x04R\braftTerm\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1b\n" +
-	"\twall_time\x18\x03 \x01(\x03R\bwallTime\"\xec\x05\n" +
-	"\x13OpenSessionResponse\x12?\n" +
-	"\x11early_revocations\x18\x82\x01 \x03(\v2\x11.leasefs.LeaseRefR\x10earlyRevocations\x12\x1e\n" +
+	"\twall_time\x18\x03 \x01(\x03R\bwallTime\"\xab\x05\n" +
+	"\x13OpenSessionResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
@@ -6013,7 +5994,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x11file_directory_id\x18x \x01(\tR\x0ffileDirectoryId\x12#\n" +
 	"\rfile_spelling\x18y \x01(\tR\ffileSpelling\"B\n" +
 	"\x11HeartbeatResponse\x12-\n" +
-	"\x06shards\x18\x01 \x03(\v2\x15.leasefs.ShardRenewalR\x06shards\"\x97\x03\n" +
+	"\x06shards\x18\x01 \x03(\v2\x15.leasefs.ShardRenewalR\x06shards\"\xea\x02\n" +
 	"\fShardRenewal\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.leasefs.HubErrorR\x05error\x12\x1d\n" +
@@ -6025,8 +6006,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0eawaited_office\x182 \x01(\tR\rawaitedOffice\x124\n" +
 	"\voffice_list\x183 \x01(\v2\x13.leasefs.OfficeListR\n" +
 	"officeList\x12'\n" +
-	"\x05clock\x18P \x01(\v2\x11.leasefs.HubClockR\x05clock\x12+\n" +
-	"\x11revocation_cursor\x18Q \x01(\x04R\x10revocationCursor\"_\n" +
+	"\x05clock\x18P \x01(\v2\x11.leasefs.HubClockR\x05clock\"_\n" +
 	"\n" +
 	"OfficeList\x12\x18\n" +
 	"\aoffices\x18\x01 \x03(\tR\aoffices\x12\x12\n" +
@@ -6521,110 +6501,109 @@ var file_hub_proto_depIdxs = []int32{
 	0,   // 46: leasefs.HubError.code:type_name -> leasefs.HubError.Code
 	6,   // 47: leasefs.HubError.refusal:type_name -> leasefs.Refusal
 	76,  // 48: leasefs.Refusal.user:type_name -> leasefs.User
-	15,  // 49: leasefs.OpenSessionResponse.early_revocations:type_name -> leasefs.LeaseRef
-	15,  // 50: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
-	24,  // 51: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
-	10,  // 52: leasefs.OpenSessionResponse.clock:type_name -> leasefs.HubClock
-	13,  // 53: leasefs.ReclaimRequest.leases:type_name -> leasefs.ReclaimedLease
-	71,  // 54: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
-	24,  // 55: leasefs.ReclaimResponse.leases:type_name -> leasefs.Grant
-	71,  // 56: leasefs.LeaseRef.key:type_name -> leasefs.Key
-	17,  // 57: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
-	18,  // 58: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
-	71,  // 59: leasefs.ShardHeartbeat.closed_files:type_name -> leasefs.Key
-	71,  // 60: leasefs.OpenFile.key:type_name -> leasefs.Key
-	76,  // 61: leasefs.OpenFile.user:type_name -> leasefs.User
-	20,  // 62: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
-	5,   // 63: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
-	21,  // 64: leasefs.ShardRenewal.office_list:type_name -> leasefs.OfficeList
-	10,  // 65: leasefs.ShardRenewal.clock:type_name -> leasefs.HubClock
-	71,  // 66: leasefs.AcquireRequest.key:type_name -> leasefs.Key
-	76,  // 67: leasefs.AcquireRequest.user:type_name -> leasefs.User
-	24,  // 68: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
-	31,  // 69: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
-	77,  // 70: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
-	71,  // 71: leasefs.Grant.key:type_name -> leasefs.Key
-	77,  // 72: leasefs.Grant.entry:type_name -> leasefs.Entry
-	26,  // 73: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
-	71,  // 74: leasefs.LeaseRelease.key:type_name -> leasefs.Key
-	15,  // 75: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
-	29,  // 76: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
-	15,  // 77: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
-	15,  // 78: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
-	6,   // 79: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
-	31,  // 80: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	78,  // 81: leasefs.RecallProgress.partial:type_name -> leasefs.Content
-	38,  // 82: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
-	37,  // 83: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
-	34,  // 84: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
-	33,  // 85: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
-	79,  // 86: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
-	36,  // 87: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
-	77,  // 88: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
-	35,  // 89: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
-	77,  // 90: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
-	76,  // 91: leasefs.DocumentTree.user:type_name -> leasefs.User
-	71,  // 92: leasefs.DocumentTree.root:type_name -> leasefs.Key
-	71,  // 93: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
-	71,  // 94: leasefs.Mutation.key:type_name -> leasefs.Key
-	79,  // 95: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	76,  // 96: leasefs.Mutation.user:type_name -> leasefs.User
-	1,   // 97: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	41,  // 98: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
-	40,  // 99: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
-	71,  // 100: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
-	80,  // 101: leasefs.Mutation.moves:type_name -> leasefs.Move
-	39,  // 102: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
-	79,  // 103: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
-	71,  // 104: leasefs.Mutation.document_root:type_name -> leasefs.Key
-	79,  // 105: leasefs.PathLimits.directories:type_name -> leasefs.Inode
-	77,  // 106: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
-	77,  // 107: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	44,  // 108: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	71,  // 109: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,   // 110: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	77,  // 111: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	48,  // 112: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
-	77,  // 113: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
-	71,  // 114: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	77,  // 115: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	71,  // 116: leasefs.LookupResponse.path:type_name -> leasefs.Key
-	71,  // 117: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	53,  // 118: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	71,  // 119: leasefs.ListPage.start:type_name -> leasefs.Key
-	77,  // 120: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	15,  // 121: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	76,  // 122: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 123: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	15,  // 124: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 125: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	76,  // 126: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 127: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	77,  // 128: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	71,  // 129: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	77,  // 130: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	71,  // 131: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	81,  // 132: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	61,  // 133: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	71,  // 134: leasefs.Lock.key:type_name -> leasefs.Key
-	76,  // 135: leasefs.Lock.user:type_name -> leasefs.User
-	76,  // 136: leasefs.Lock.waiters:type_name -> leasefs.User
-	31,  // 137: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	81,  // 138: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	64,  // 139: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	71,  // 140: leasefs.Conflict.original:type_name -> leasefs.Key
-	71,  // 141: leasefs.Conflict.copy:type_name -> leasefs.Key
-	76,  // 142: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 143: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	77,  // 144: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	77,  // 145: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	77,  // 146: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	78,  // 147: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	148, // [148:148] is the sub-list for method output_type
-	148, // [148:148] is the sub-list for method input_type
-	148, // [148:148] is the sub-list for extension type_name
-	148, // [148:148] is the sub-list for extension extendee
-	0,   // [0:148] is the sub-list for field type_name
+	15,  // 49: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
+	24,  // 50: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
+	10,  // 51: leasefs.OpenSessionResponse.clock:type_name -> leasefs.HubClock
+	13,  // 52: leasefs.ReclaimRequest.leases:type_name -> leasefs.ReclaimedLease
+	71,  // 53: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
+	24,  // 54: leasefs.ReclaimResponse.leases:type_name -> leasefs.Grant
+	71,  // 55: leasefs.LeaseRef.key:type_name -> leasefs.Key
+	17,  // 56: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
+	18,  // 57: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
+	71,  // 58: leasefs.ShardHeartbeat.closed_files:type_name -> leasefs.Key
+	71,  // 59: leasefs.OpenFile.key:type_name -> leasefs.Key
+	76,  // 60: leasefs.OpenFile.user:type_name -> leasefs.User
+	20,  // 61: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
+	5,   // 62: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
+	21,  // 63: leasefs.ShardRenewal.office_list:type_name -> leasefs.OfficeList
+	10,  // 64: leasefs.ShardRenewal.clock:type_name -> leasefs.HubClock
+	71,  // 65: leasefs.AcquireRequest.key:type_name -> leasefs.Key
+	76,  // 66: leasefs.AcquireRequest.user:type_name -> leasefs.User
+	24,  // 67: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
+	31,  // 68: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
+	77,  // 69: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
+	71,  // 70: leasefs.Grant.key:type_name -> leasefs.Key
+	77,  // 71: leasefs.Grant.entry:type_name -> leasefs.Entry
+	26,  // 72: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
+	71,  // 73: leasefs.LeaseRelease.key:type_name -> leasefs.Key
+	15,  // 74: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
+	29,  // 75: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
+	15,  // 76: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
+	15,  // 77: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
+	6,   // 78: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
+	31,  // 79: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
+	78,  // 80: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	38,  // 81: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
+	37,  // 82: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
+	34,  // 83: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
+	33,  // 84: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
+	79,  // 85: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
+	36,  // 86: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
+	77,  // 87: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
+	35,  // 88: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
+	77,  // 89: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
+	76,  // 90: leasefs.DocumentTree.user:type_name -> leasefs.User
+	71,  // 91: leasefs.DocumentTree.root:type_name -> leasefs.Key
+	71,  // 92: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
+	71,  // 93: leasefs.Mutation.key:type_name -> leasefs.Key
+	79,  // 94: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	76,  // 95: leasefs.Mutation.user:type_name -> leasefs.User
+	1,   // 96: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	41,  // 97: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
+	40,  // 98: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
+	71,  // 99: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
+	80,  // 100: leasefs.Mutation.moves:type_name -> leasefs.Move
+	39,  // 101: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
+	79,  // 102: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
+	71,  // 103: leasefs.Mutation.document_root:type_name -> leasefs.Key
+	79,  // 104: leasefs.PathLimits.directories:type_name -> leasefs.Inode
+	77,  // 105: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
+	77,  // 106: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	44,  // 107: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	71,  // 108: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 109: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	77,  // 110: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	48,  // 111: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
+	77,  // 112: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
+	71,  // 113: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	77,  // 114: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	71,  // 115: leasefs.LookupResponse.path:type_name -> leasefs.Key
+	71,  // 116: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	53,  // 117: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	71,  // 118: leasefs.ListPage.start:type_name -> leasefs.Key
+	77,  // 119: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	15,  // 120: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	76,  // 121: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 122: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	15,  // 123: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 124: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	76,  // 125: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 126: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	77,  // 127: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	71,  // 128: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	77,  // 129: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	71,  // 130: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	81,  // 131: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	61,  // 132: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	71,  // 133: leasefs.Lock.key:type_name -> leasefs.Key
+	76,  // 134: leasefs.Lock.user:type_name -> leasefs.User
+	76,  // 135: leasefs.Lock.waiters:type_name -> leasefs.User
+	31,  // 136: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	81,  // 137: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	64,  // 138: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	71,  // 139: leasefs.Conflict.original:type_name -> leasefs.Key
+	71,  // 140: leasefs.Conflict.copy:type_name -> leasefs.Key
+	76,  // 141: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 142: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	77,  // 143: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	77,  // 144: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	77,  // 145: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	78,  // 146: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	147, // [147:147] is the sub-list for method output_type
+	147, // [147:147] is the sub-list for method input_type
+	147, // [147:147] is the sub-list for extension type_name
+	147, // [147:147] is the sub-list for extension extendee
+	0,   // [0:147] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }

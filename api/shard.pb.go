@@ -183,7 +183,6 @@ type ShardCommand struct {
 	//	*ShardCommand_StoreReferences
 	//	*ShardCommand_Restrict
 	//	*ShardCommand_CopyDocument
-	//	*ShardCommand_RevokeEarly
 	//	*ShardCommand_LostDirectoryId
 	Body          isShardCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -451,15 +450,6 @@ func (x *ShardCommand) GetCopyDocument() *DocumentCopyStep {
 	return nil
 }
 
-func (x *ShardCommand) GetRevokeEarly() *LeaseRef {
-	if x != nil {
-		if x, ok := x.Body.(*ShardCommand_RevokeEarly); ok {
-			return x.RevokeEarly
-		}
-	}
-	return nil
-}
-
 func (x *ShardCommand) GetLostDirectoryId() string {
 	if x != nil {
 		if x, ok := x.Body.(*ShardCommand_LostDirectoryId); ok {
@@ -557,10 +547,6 @@ type ShardCommand_CopyDocument struct {
 	CopyDocument *DocumentCopyStep `protobuf:"bytes,101,opt,name=copy_document,json=copyDocument,proto3,oneof"`
 }
 
-type ShardCommand_RevokeEarly struct {
-	RevokeEarly *LeaseRef `protobuf:"bytes,130,opt,name=revoke_early,json=revokeEarly,proto3,oneof"` // an absent name, and the fence of the unreachable office's directory lease
-}
-
 type ShardCommand_LostDirectoryId struct {
 	LostDirectoryId string `protobuf:"bytes,24,opt,name=lost_directory_id,json=lostDirectoryId,proto3,oneof"` // no shard links this directory, so its entries move to a new one in the root
 }
@@ -606,8 +592,6 @@ func (*ShardCommand_StoreReferences) isShardCommand_Body() {}
 func (*ShardCommand_Restrict) isShardCommand_Body() {}
 
 func (*ShardCommand_CopyDocument) isShardCommand_Body() {}
-
-func (*ShardCommand_RevokeEarly) isShardCommand_Body() {}
 
 func (*ShardCommand_LostDirectoryId) isShardCommand_Body() {}
 
@@ -1463,8 +1447,7 @@ type LeaseRecord struct {
 	Fence                  uint64                 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
 	User                   *User                  `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
 	ReclaimedHeadVersionId *string                `protobuf:"bytes,50,opt,name=reclaimed_head_version_id,json=reclaimedHeadVersionId,proto3,oneof" json:"reclaimed_head_version_id,omitempty"`
-	FormerFence            uint64                 `protobuf:"varint,51,opt,name=former_fence,json=formerFence,proto3" json:"former_fence,omitempty"`                                 // see Grant
-	AllowsEarlyRevocation  bool                   `protobuf:"varint,52,opt,name=allows_early_revocation,json=allowsEarlyRevocation,proto3" json:"allows_early_revocation,omitempty"` // a directory lease whose holder reports its new names; see Grant
+	FormerFence            uint64                 `protobuf:"varint,51,opt,name=former_fence,json=formerFence,proto3" json:"former_fence,omitempty"` // see Grant
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -1534,74 +1517,6 @@ func (x *LeaseRecord) GetFormerFence() uint64 {
 	return 0
 }
 
-func (x *LeaseRecord) GetAllowsEarlyRevocation() bool {
-	if x != nil {
-		return x.AllowsEarlyRevocation
-	}
-	return false
-}
-
-// RevocationRecord extends LeaseRef.
-type RevocationRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Fence         uint64                 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
-	IsEarly       bool                   `protobuf:"varint,3,opt,name=is_early,json=isEarly,proto3" json:"is_early,omitempty"` // the lease session had not expired
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RevocationRecord) Reset() {
-	*x = RevocationRecord{}
-	mi := &file_shard_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RevocationRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RevocationRecord) ProtoMessage() {}
-
-func (x *RevocationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RevocationRecord.ProtoReflect.Descriptor instead.
-func (*RevocationRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *RevocationRecord) GetKey() *Key {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *RevocationRecord) GetFence() uint64 {
-	if x != nil {
-		return x.Fence
-	}
-	return 0
-}
-
-func (x *RevocationRecord) GetIsEarly() bool {
-	if x != nil {
-		return x.IsEarly
-	}
-	return false
-}
-
 type NameRecord struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Head                 *Entry                 `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`                                                                  // without its key
@@ -1616,7 +1531,7 @@ type NameRecord struct {
 
 func (x *NameRecord) Reset() {
 	*x = NameRecord{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1543,7 @@ func (x *NameRecord) String() string {
 func (*NameRecord) ProtoMessage() {}
 
 func (x *NameRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1556,7 @@ func (x *NameRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRecord.ProtoReflect.Descriptor instead.
 func (*NameRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NameRecord) GetHead() *Entry {
@@ -1699,7 +1614,7 @@ type MissingMember struct {
 
 func (x *MissingMember) Reset() {
 	*x = MissingMember{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1626,7 @@ func (x *MissingMember) String() string {
 func (*MissingMember) ProtoMessage() {}
 
 func (x *MissingMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1639,7 @@ func (x *MissingMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingMember.ProtoReflect.Descriptor instead.
 func (*MissingMember) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MissingMember) GetConflict() *Conflict {
@@ -1765,7 +1680,7 @@ type VersionRecord struct {
 
 func (x *VersionRecord) Reset() {
 	*x = VersionRecord{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1692,7 @@ func (x *VersionRecord) String() string {
 func (*VersionRecord) ProtoMessage() {}
 
 func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1705,7 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
 func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VersionRecord) GetVersion() *Entry {
@@ -1817,7 +1732,7 @@ type FeedRecord struct {
 
 func (x *FeedRecord) Reset() {
 	*x = FeedRecord{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1744,7 @@ func (x *FeedRecord) String() string {
 func (*FeedRecord) ProtoMessage() {}
 
 func (x *FeedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1757,7 @@ func (x *FeedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRecord.ProtoReflect.Descriptor instead.
 func (*FeedRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FeedRecord) GetEntries() []*Entry {
@@ -1863,7 +1778,7 @@ type OutcomeRecord struct {
 
 func (x *OutcomeRecord) Reset() {
 	*x = OutcomeRecord{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1790,7 @@ func (x *OutcomeRecord) String() string {
 func (*OutcomeRecord) ProtoMessage() {}
 
 func (x *OutcomeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1803,7 @@ func (x *OutcomeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRecord.ProtoReflect.Descriptor instead.
 func (*OutcomeRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OutcomeRecord) GetRejected() bool {
@@ -1926,7 +1841,7 @@ type EditRecord struct {
 
 func (x *EditRecord) Reset() {
 	*x = EditRecord{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +1853,7 @@ func (x *EditRecord) String() string {
 func (*EditRecord) ProtoMessage() {}
 
 func (x *EditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +1866,7 @@ func (x *EditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditRecord.ProtoReflect.Descriptor instead.
 func (*EditRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EditRecord) GetSequence() uint64 {
@@ -2002,7 +1917,7 @@ type BranchRecord struct {
 
 func (x *BranchRecord) Reset() {
 	*x = BranchRecord{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +1929,7 @@ func (x *BranchRecord) String() string {
 func (*BranchRecord) ProtoMessage() {}
 
 func (x *BranchRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +1942,7 @@ func (x *BranchRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BranchRecord.ProtoReflect.Descriptor instead.
 func (*BranchRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BranchRecord) GetSetId() string {
@@ -2068,7 +1983,7 @@ type MemberCopy struct {
 
 func (x *MemberCopy) Reset() {
 	*x = MemberCopy{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +1995,7 @@ func (x *MemberCopy) String() string {
 func (*MemberCopy) ProtoMessage() {}
 
 func (x *MemberCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2008,7 @@ func (x *MemberCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberCopy.ProtoReflect.Descriptor instead.
 func (*MemberCopy) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MemberCopy) GetName() string {
@@ -2123,7 +2038,7 @@ type DirectoryLink struct {
 
 func (x *DirectoryLink) Reset() {
 	*x = DirectoryLink{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2050,7 @@ func (x *DirectoryLink) String() string {
 func (*DirectoryLink) ProtoMessage() {}
 
 func (x *DirectoryLink) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2063,7 @@ func (x *DirectoryLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryLink.ProtoReflect.Descriptor instead.
 func (*DirectoryLink) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DirectoryLink) GetDirectoryId() string {
@@ -2195,7 +2110,7 @@ type DirectoryRemoval struct {
 
 func (x *DirectoryRemoval) Reset() {
 	*x = DirectoryRemoval{}
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2122,7 @@ func (x *DirectoryRemoval) String() string {
 func (*DirectoryRemoval) ProtoMessage() {}
 
 func (x *DirectoryRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2135,7 @@ func (x *DirectoryRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRemoval.ProtoReflect.Descriptor instead.
 func (*DirectoryRemoval) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DirectoryRemoval) GetTransactionId() string {
@@ -2283,7 +2198,7 @@ type PreparedRecord struct {
 
 func (x *PreparedRecord) Reset() {
 	*x = PreparedRecord{}
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2210,7 @@ func (x *PreparedRecord) String() string {
 func (*PreparedRecord) ProtoMessage() {}
 
 func (x *PreparedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2223,7 @@ func (x *PreparedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedRecord.ProtoReflect.Descriptor instead.
 func (*PreparedRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PreparedRecord) GetPart() *TransactionPart {
@@ -2345,7 +2260,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x10lease_session_id\x18\x02 \x01(\tR\x0eleaseSessionId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x123\n" +
 	"\x15collection_generation\x18\x04 \x01(\x04R\x14collectionGeneration\x12'\n" +
-	"\x0fcontrol_version\x18\x05 \x01(\rR\x0econtrolVersion\"\xa8\f\n" +
+	"\x0fcontrol_version\x18\x05 \x01(\rR\x0econtrolVersion\"\xef\v\n" +
 	"\fShardCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x120\n" +
@@ -2375,8 +2290,7 @@ const file_shard_proto_rawDesc = "" +
 	"\freport_usage\x18\x17 \x01(\v2\x1b.leasefs.ReportUsageRequestH\x00R\vreportUsage\x12C\n" +
 	"\x10store_references\x18` \x01(\v2\x16.leasefs.ReferenceListH\x00R\x0fstoreReferences\x126\n" +
 	"\brestrict\x18F \x01(\v2\x18.leasefs.RestrictCommandH\x00R\brestrict\x12@\n" +
-	"\rcopy_document\x18e \x01(\v2\x19.leasefs.DocumentCopyStepH\x00R\fcopyDocument\x127\n" +
-	"\frevoke_early\x18\x82\x01 \x01(\v2\x11.leasefs.LeaseRefH\x00R\vrevokeEarly\x12,\n" +
+	"\rcopy_document\x18e \x01(\v2\x19.leasefs.DocumentCopyStepH\x00R\fcopyDocument\x12,\n" +
 	"\x11lost_directory_id\x18\x18 \x01(\tH\x00R\x0flostDirectoryIdB\x06\n" +
 	"\x04body\"\x8d\x01\n" +
 	"\x12OpenSessionCommand\x12!\n" +
@@ -2448,19 +2362,14 @@ const file_shard_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x05 \x01(\x04R\x0frevocationCount\x124\n" +
 	"\x16min_reclaim_generation\x182 \x01(\x04R\x14minReclaimGeneration\x12+\n" +
 	"\x11archived_position\x183 \x01(\x04R\x10archivedPosition\x124\n" +
-	"\x16has_unconfirmed_fences\x184 \x01(\bR\x14hasUnconfirmedFences\"\xad\x02\n" +
+	"\x16has_unconfirmed_fences\x184 \x01(\bR\x14hasUnconfirmedFences\"\xf5\x01\n" +
 	"\vLeaseRecord\x12,\n" +
 	"\x06holder\x18\x01 \x01(\v2\x14.leasefs.LeaseHolderR\x06holder\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12!\n" +
 	"\x04user\x18\x03 \x01(\v2\r.leasefs.UserR\x04user\x12>\n" +
 	"\x19reclaimed_head_version_id\x182 \x01(\tH\x00R\x16reclaimedHeadVersionId\x88\x01\x01\x12!\n" +
-	"\fformer_fence\x183 \x01(\x04R\vformerFence\x126\n" +
-	"\x17allows_early_revocation\x184 \x01(\bR\x15allowsEarlyRevocationB\x1c\n" +
-	"\x1a_reclaimed_head_version_id\"c\n" +
-	"\x10RevocationRecord\x12\x1e\n" +
-	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
-	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x19\n" +
-	"\bis_early\x18\x03 \x01(\bR\aisEarly\"\x9d\x02\n" +
+	"\fformer_fence\x183 \x01(\x04R\vformerFenceB\x1c\n" +
+	"\x1a_reclaimed_head_version_id\"\x9d\x02\n" +
 	"\n" +
 	"NameRecord\x12\"\n" +
 	"\x04head\x18\x01 \x01(\v2\x0e.leasefs.EntryR\x04head\x12.\n" +
@@ -2535,7 +2444,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_shard_proto_goTypes = []any{
 	(*LeaseHolder)(nil),            // 0: leasefs.LeaseHolder
 	(*Requester)(nil),              // 1: leasefs.Requester
@@ -2553,99 +2462,95 @@ var file_shard_proto_goTypes = []any{
 	(*OfficeRecord)(nil),           // 13: leasefs.OfficeRecord
 	(*SessionRecord)(nil),          // 14: leasefs.SessionRecord
 	(*LeaseRecord)(nil),            // 15: leasefs.LeaseRecord
-	(*RevocationRecord)(nil),       // 16: leasefs.RevocationRecord
-	(*NameRecord)(nil),             // 17: leasefs.NameRecord
-	(*MissingMember)(nil),          // 18: leasefs.MissingMember
-	(*VersionRecord)(nil),          // 19: leasefs.VersionRecord
-	(*FeedRecord)(nil),             // 20: leasefs.FeedRecord
-	(*OutcomeRecord)(nil),          // 21: leasefs.OutcomeRecord
-	(*EditRecord)(nil),             // 22: leasefs.EditRecord
-	(*BranchRecord)(nil),           // 23: leasefs.BranchRecord
-	(*MemberCopy)(nil),             // 24: leasefs.MemberCopy
-	(*DirectoryLink)(nil),          // 25: leasefs.DirectoryLink
-	(*DirectoryRemoval)(nil),       // 26: leasefs.DirectoryRemoval
-	(*PreparedRecord)(nil),         // 27: leasefs.PreparedRecord
-	(*Key)(nil),                    // 28: leasefs.Key
-	(*AcquireRequest)(nil),         // 29: leasefs.AcquireRequest
-	(*ResolveConflictRequest)(nil), // 30: leasefs.ResolveConflictRequest
-	(*OfficeRegistration)(nil),     // 31: leasefs.OfficeRegistration
-	(*ReclaimRequest)(nil),         // 32: leasefs.ReclaimRequest
-	(*CollectionCommand)(nil),      // 33: leasefs.CollectionCommand
-	(*ReportUsageRequest)(nil),     // 34: leasefs.ReportUsageRequest
-	(*ReferenceList)(nil),          // 35: leasefs.ReferenceList
-	(*RestrictCommand)(nil),        // 36: leasefs.RestrictCommand
-	(*DocumentCopyStep)(nil),       // 37: leasefs.DocumentCopyStep
-	(*LeaseRef)(nil),               // 38: leasefs.LeaseRef
-	(*LeaseRelease)(nil),           // 39: leasefs.LeaseRelease
-	(*CommitRequest)(nil),          // 40: leasefs.CommitRequest
-	(*RemoveDirectoryRequest)(nil), // 41: leasefs.RemoveDirectoryRequest
-	(*MoveDirectoryRequest)(nil),   // 42: leasefs.MoveDirectoryRequest
-	(*Inode)(nil),                  // 43: leasefs.Inode
-	(*User)(nil),                   // 44: leasefs.User
-	(*Entry)(nil),                  // 45: leasefs.Entry
-	(*ImposedRestriction)(nil),     // 46: leasefs.ImposedRestriction
-	(*Conflict)(nil),               // 47: leasefs.Conflict
+	(*NameRecord)(nil),             // 16: leasefs.NameRecord
+	(*MissingMember)(nil),          // 17: leasefs.MissingMember
+	(*VersionRecord)(nil),          // 18: leasefs.VersionRecord
+	(*FeedRecord)(nil),             // 19: leasefs.FeedRecord
+	(*OutcomeRecord)(nil),          // 20: leasefs.OutcomeRecord
+	(*EditRecord)(nil),             // 21: leasefs.EditRecord
+	(*BranchRecord)(nil),           // 22: leasefs.BranchRecord
+	(*MemberCopy)(nil),             // 23: leasefs.MemberCopy
+	(*DirectoryLink)(nil),          // 24: leasefs.DirectoryLink
+	(*DirectoryRemoval)(nil),       // 25: leasefs.DirectoryRemoval
+	(*PreparedRecord)(nil),         // 26: leasefs.PreparedRecord
+	(*Key)(nil),                    // 27: leasefs.Key
+	(*AcquireRequest)(nil),         // 28: leasefs.AcquireRequest
+	(*ResolveConflictRequest)(nil), // 29: leasefs.ResolveConflictRequest
+	(*OfficeRegistration)(nil),     // 30: leasefs.OfficeRegistration
+	(*ReclaimRequest)(nil),         // 31: leasefs.ReclaimRequest
+	(*CollectionCommand)(nil),      // 32: leasefs.CollectionCommand
+	(*ReportUsageRequest)(nil),     // 33: leasefs.ReportUsageRequest
+	(*ReferenceList)(nil),          // 34: leasefs.ReferenceList
+	(*RestrictCommand)(nil),        // 35: leasefs.RestrictCommand
+	(*DocumentCopyStep)(nil),       // 36: leasefs.DocumentCopyStep
+	(*LeaseRelease)(nil),           // 37: leasefs.LeaseRelease
+	(*CommitRequest)(nil),          // 38: leasefs.CommitRequest
+	(*RemoveDirectoryRequest)(nil), // 39: leasefs.RemoveDirectoryRequest
+	(*MoveDirectoryRequest)(nil),   // 40: leasefs.MoveDirectoryRequest
+	(*Inode)(nil),                  // 41: leasefs.Inode
+	(*User)(nil),                   // 42: leasefs.User
+	(*Entry)(nil),                  // 43: leasefs.Entry
+	(*ImposedRestriction)(nil),     // 44: leasefs.ImposedRestriction
+	(*Conflict)(nil),               // 45: leasefs.Conflict
 }
 var file_shard_proto_depIdxs = []int32{
 	1,  // 0: leasefs.ShardCommand.requester:type_name -> leasefs.Requester
-	28, // 1: leasefs.ShardCommand.announced_keys:type_name -> leasefs.Key
+	27, // 1: leasefs.ShardCommand.announced_keys:type_name -> leasefs.Key
 	3,  // 2: leasefs.ShardCommand.open_session:type_name -> leasefs.OpenSessionCommand
 	4,  // 3: leasefs.ShardCommand.renew:type_name -> leasefs.RenewCommand
 	5,  // 4: leasefs.ShardCommand.checkpoint:type_name -> leasefs.CheckpointCommand
-	29, // 5: leasefs.ShardCommand.acquire:type_name -> leasefs.AcquireRequest
+	28, // 5: leasefs.ShardCommand.acquire:type_name -> leasefs.AcquireRequest
 	7,  // 6: leasefs.ShardCommand.release:type_name -> leasefs.ReleaseCommand
 	9,  // 7: leasefs.ShardCommand.commit:type_name -> leasefs.CommitCommand
 	10, // 8: leasefs.ShardCommand.prepare:type_name -> leasefs.TransactionPart
 	11, // 9: leasefs.ShardCommand.decide:type_name -> leasefs.TransactionDecision
 	11, // 10: leasefs.ShardCommand.finish:type_name -> leasefs.TransactionDecision
-	26, // 11: leasefs.ShardCommand.relink:type_name -> leasefs.DirectoryRemoval
-	26, // 12: leasefs.ShardCommand.complete_restoration:type_name -> leasefs.DirectoryRemoval
-	30, // 13: leasefs.ShardCommand.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	31, // 14: leasefs.ShardCommand.register_office:type_name -> leasefs.OfficeRegistration
-	32, // 15: leasefs.ShardCommand.reclaim:type_name -> leasefs.ReclaimRequest
-	33, // 16: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
-	34, // 17: leasefs.ShardCommand.report_usage:type_name -> leasefs.ReportUsageRequest
-	35, // 18: leasefs.ShardCommand.store_references:type_name -> leasefs.ReferenceList
-	36, // 19: leasefs.ShardCommand.restrict:type_name -> leasefs.RestrictCommand
-	37, // 20: leasefs.ShardCommand.copy_document:type_name -> leasefs.DocumentCopyStep
-	38, // 21: leasefs.ShardCommand.revoke_early:type_name -> leasefs.LeaseRef
-	6,  // 22: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
-	0,  // 23: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
-	39, // 24: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
-	8,  // 25: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
-	1,  // 26: leasefs.Successor.requester:type_name -> leasefs.Requester
-	29, // 27: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
-	40, // 28: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
-	40, // 29: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
-	41, // 30: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
-	42, // 31: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
-	43, // 32: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
-	14, // 33: leasefs.ShardRecord.unknown_office_session:type_name -> leasefs.SessionRecord
-	0,  // 34: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
-	0,  // 35: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
-	44, // 36: leasefs.LeaseRecord.user:type_name -> leasefs.User
-	28, // 37: leasefs.RevocationRecord.key:type_name -> leasefs.Key
-	45, // 38: leasefs.NameRecord.head:type_name -> leasefs.Entry
-	46, // 39: leasefs.NameRecord.imposed:type_name -> leasefs.ImposedRestriction
-	47, // 40: leasefs.MissingMember.conflict:type_name -> leasefs.Conflict
-	45, // 41: leasefs.VersionRecord.version:type_name -> leasefs.Entry
-	45, // 42: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
-	28, // 43: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
-	24, // 44: leasefs.BranchRecord.copies:type_name -> leasefs.MemberCopy
-	28, // 45: leasefs.MemberCopy.copy:type_name -> leasefs.Key
-	43, // 46: leasefs.DirectoryLink.removed_directory:type_name -> leasefs.Inode
-	28, // 47: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
-	43, // 48: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
-	44, // 49: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
-	26, // 50: leasefs.DirectoryRemoval.parent_copy:type_name -> leasefs.DirectoryRemoval
-	10, // 51: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
-	1,  // 52: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
-	28, // 53: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	25, // 11: leasefs.ShardCommand.relink:type_name -> leasefs.DirectoryRemoval
+	25, // 12: leasefs.ShardCommand.complete_restoration:type_name -> leasefs.DirectoryRemoval
+	29, // 13: leasefs.ShardCommand.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
+	30, // 14: leasefs.ShardCommand.register_office:type_name -> leasefs.OfficeRegistration
+	31, // 15: leasefs.ShardCommand.reclaim:type_name -> leasefs.ReclaimRequest
+	32, // 16: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
+	33, // 17: leasefs.ShardCommand.report_usage:type_name -> leasefs.ReportUsageRequest
+	34, // 18: leasefs.ShardCommand.store_references:type_name -> leasefs.ReferenceList
+	35, // 19: leasefs.ShardCommand.restrict:type_name -> leasefs.RestrictCommand
+	36, // 20: leasefs.ShardCommand.copy_document:type_name -> leasefs.DocumentCopyStep
+	6,  // 21: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
+	0,  // 22: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
+	37, // 23: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
+	8,  // 24: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
+	1,  // 25: leasefs.Successor.requester:type_name -> leasefs.Requester
+	28, // 26: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
+	38, // 27: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
+	38, // 28: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
+	39, // 29: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
+	40, // 30: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
+	41, // 31: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
+	14, // 32: leasefs.ShardRecord.unknown_office_session:type_name -> leasefs.SessionRecord
+	0,  // 33: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
+	0,  // 34: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
+	42, // 35: leasefs.LeaseRecord.user:type_name -> leasefs.User
+	43, // 36: leasefs.NameRecord.head:type_name -> leasefs.Entry
+	44, // 37: leasefs.NameRecord.imposed:type_name -> leasefs.ImposedRestriction
+	45, // 38: leasefs.MissingMember.conflict:type_name -> leasefs.Conflict
+	43, // 39: leasefs.VersionRecord.version:type_name -> leasefs.Entry
+	43, // 40: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
+	27, // 41: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
+	23, // 42: leasefs.BranchRecord.copies:type_name -> leasefs.MemberCopy
+	27, // 43: leasefs.MemberCopy.copy:type_name -> leasefs.Key
+	41, // 44: leasefs.DirectoryLink.removed_directory:type_name -> leasefs.Inode
+	27, // 45: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
+	41, // 46: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
+	42, // 47: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
+	25, // 48: leasefs.DirectoryRemoval.parent_copy:type_name -> leasefs.DirectoryRemoval
+	10, // 49: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
+	1,  // 50: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
+	27, // 51: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -2682,7 +2587,6 @@ func file_shard_proto_init() {
 		(*ShardCommand_StoreReferences)(nil),
 		(*ShardCommand_Restrict)(nil),
 		(*ShardCommand_CopyDocument)(nil),
-		(*ShardCommand_RevokeEarly)(nil),
 		(*ShardCommand_LostDirectoryId)(nil),
 	}
 	file_shard_proto_msgTypes[10].OneofWrappers = []any{
@@ -2697,7 +2601,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,7 +55,6 @@ type Lease struct {
 	IsMigratory  bool   // it is returned after its first edit; not stored
 	HasWriteOpen bool   // a file has been opened for writing under it; not stored
 	IsImplicit   bool   // taken from the directory lease; the hub may have no record of the name
-	IsReported   bool   // the hub has answered the report of this implicit lease; not stored
 	FeedPosition uint64 // which the catalog must reach before the lease is used
 	UseTime      time.Duration
 	// LookupTime is when the sweep of idle leases last looked the name up.

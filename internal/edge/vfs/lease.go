@@ -18,7 +18,6 @@ type leaseTable struct {
 	nameLockCounts   map[namespace.Key]int
 	lockedWaitCounts map[string]int // by directory ID: the calls that wait for a hand-off under its lock
 	failingCommits   map[*oplog.Group]failingCommit
-	unreportedLeases map[leaseclient.Ref][]*leaseclient.Lease // by directory lease, while reportCoveredNames runs
 	orderingTable
 }
 
@@ -27,12 +26,6 @@ func (fs *FileSystem) loadLeases() {
 	fs.leaseTable = leaseTable{
 		leases: leases, orderingTable: newOrderingTable(), lockedWaitCounts: map[string]int{}, failingCommits: map[*oplog.Group]failingCommit{},
 		acquisitions: map[namespace.Key]*acquisition{}, recalls: map[namespace.Key]*recall{}, nameLockCounts: map[namespace.Key]int{},
-		unreportedLeases: map[leaseclient.Ref][]*leaseclient.Lease{},
-	}
-	for _, directory := range leases.ListDirectoryLeases() {
-		for _, held := range leases.ListNameLeases(directory.Key.DirectoryID) {
-			fs.enqueueReport(held)
-		}
 	}
 	if len(releases) > 0 {
 		fs.startReleases(releases, fs.primaryTerm.Apply())
@@ -104,14 +97,13 @@ func (fs *FileSystem) coverName(key namespace.Key) *leaseclient.Lease {
 	if !fs.isUsingFence(leaseclient.Ref{Key: key, Fence: directory.Fence}) {
 		entry := fs.catalog.Get(key)
 		if shard := fs.getShard(key.DirectoryID); !fs.isTermValid(shard) || shard.Cursor < directory.FeedPosition || entry == nil ||
-			entry.GetConflictId() != "" || entry.GetFence() > directory.Fence || entry.GetInode() == nil && !fs.mayCoverAbsentName(key) {
+			entry.GetConflictId() != "" || entry.GetFence() > directory.Fence {
 			return nil
 		}
 	}
 	directory.UseTime = fs.now()
 	held = &leaseclient.Lease{Ref: leaseclient.Ref{Key: key, Fence: directory.Fence}, IsImplicit: true, GrantTime: directory.GrantTime}
 	fs.addLease(held)
-	fs.enqueueReport(held)
 	return held
 }
 

@@ -270,7 +270,7 @@ func (fs *FileSystem) openLeaseSession(shard *shard) {
 		fs.endTerm(shard)
 	}
 	fs.noteRevival(shard, opened)
-	for _, revocation := range slices.Concat(opened.GetRevocations(), opened.GetEarlyRevocations()) {
+	for _, revocation := range opened.GetRevocations() {
 		fs.leases.Revoke(leaseclient.DecodeRef(revocation))
 	}
 	if opened.GetMustResynchronize() {
@@ -352,10 +352,6 @@ func (fs *FileSystem) applyRenewal(shard *shard, renewal *api.ShardRenewal, send
 		if isSessionError(renewal.GetError().GetCode()) {
 			fs.closeLeaseSession(shard)
 		}
-		return
-	}
-	if renewal.GetRevocationCursor() > shard.revocationCursor {
-		fs.closeLeaseSession(shard) // the next one lists the revocations
 		return
 	}
 	shard.hubClock, shard.hubClockTime = renewal.GetClock(), fs.now()

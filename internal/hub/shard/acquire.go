@@ -264,19 +264,10 @@ func (q *queuedCall) awaitGrantLocked(request *api.AcquireRequest) (*api.Acquire
 		if _, err := q.getGenerationLocked(request.Generation); err != nil {
 			return nil, err
 		}
-		changeCount := q.name.changeCount
 		held, otherHolder, isCurrent := q.findOtherHolderLocked()
-		mayRevoke := otherHolder != nil && !request.IsSpeculative && q.mayRevokeEarlyLocked()
 		switch {
-		case !isCurrent || changeCount != q.name.changeCount:
+		case !isCurrent:
 			continue
-		case mayRevoke && !otherHolder.mayCoverNames(q.Scheduler.Now()):
-			if err := q.revokeEarlyLocked(held); err != nil {
-				return nil, err
-			}
-			continue
-		case mayRevoke:
-			q.name.startRecall(otherHolder, held.Fence)
 		case otherHolder != nil:
 			q.recentHolders.noteHolder(q.name.key, held.Holder.Office, q.Scheduler.Now(), false)
 			q.name.startRecall(otherHolder, held.Fence)
@@ -299,21 +290,6 @@ func (q *queuedCall) awaitGrantLocked(request *api.AcquireRequest) (*api.Acquire
 			return &api.AcquireResponse{Pending: true, Progress: q.name.progress}, nil
 		}
 	}
-}
-
-// mayRevokeEarlyLocked releases the mutex for the read.
-func (q *queuedCall) mayRevokeEarlyLocked() (mayRevoke bool) {
-	sched.RunUnlocked(&q.mutex, func() {
-		_ = q.readState(func(view state.View) { mayRevoke = view.MayRevokeEarly(q.name.key) }) // a failure revokes nothing
-	})
-	return mayRevoke
-}
-
-// revokeEarlyLocked releases the mutex for the log entry.
-func (q *queuedCall) revokeEarlyLocked(held lease.Lease) (err *api.HubError) {
-	command := &api.ShardCommand{Body: &api.ShardCommand_RevokeEarly{RevokeEarly: &api.LeaseRef{Key: q.name.key.Encode(), Fence: held.Fence}}}
-	sched.RunUnlocked(&q.mutex, func() { _, err = q.executeCommand(command) })
-	return err
 }
 
 // hasChunksToReport reports whether the waiter should hear now of chunks that it can fetch. Near the end of

@@ -84,7 +84,7 @@ func (c *call) finishRenewalLocked(request *api.ShardHeartbeat, logErr *api.HubE
 	c.getReaderLocked(c.holder.Office, c.requester.Epoch).Grant(now, c.feed.position, freshnessTerm)
 	renewal.LeaseTerm, renewal.OpenFilesSerial = int64(c.LeaseTerm), session.openFilesSerial
 	renewal.FeedPosition, renewal.FreshnessTerm = c.feed.position, int64(freshnessTerm)
-	renewal.Clock, renewal.RevocationCursor = c.readClock(), session.record.RevocationCount
+	renewal.Clock = c.readClock()
 	return renewal
 }
 

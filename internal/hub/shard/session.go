@@ -35,11 +35,6 @@ func (s *leaseSession) isReachable(now time.Duration) bool {
 	return now-s.contactTime < unreachableTimeout+s.timeout.Extra()
 }
 
-// mayCoverNames reports whether the office may still be taking new names from its directory leases.
-func (s *leaseSession) mayCoverNames(now time.Duration) bool {
-	return s.isReachable(now) || now-s.contactTime < lease.ComputeRegrantWait(lease.MaxFreshnessTerm)
-}
-
 // maxOpenFiles bounds the list of one lease session.
 const maxOpenFiles = 1 << 18
 
@@ -178,7 +173,7 @@ func (c *call) openSession(request *api.OpenSessionRequest) (*api.OpenSessionRes
 		WasExpired: result.WasExpired, HasUnconfirmedFences: result.Sessions[0].HasUnconfirmedFences, Clock: c.readClock(),
 	}
 	return response, c.readState(func(view state.View) {
-		response.Revocations, response.EarlyRevocations = view.ListRevocations(c.holder, request.RevocationCursor)
+		response.Revocations = view.ListRevocations(c.holder, request.RevocationCursor)
 		response.RevocationCursor = view.GetSession(c.holder).RevocationCount
 		response.FeedPosition, response.RestorePosition = view.GetFeedPosition(), view.GetRestorePosition()
 		response.BackupRestorePosition = view.GetBackupRestorePosition()

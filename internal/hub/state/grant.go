@@ -13,8 +13,6 @@ const (
 	sharedWindow = 7 * 24 * time.Hour
 	// maxExclusions limits the leases in a directory at the time its directory lease is granted.
 	maxExclusions = 10000
-	// earlyRevocationVersion is the first control version whose filers report the names that they take from a directory lease.
-	earlyRevocationVersion = 5
 )
 
 func (c *change) acquireLeases(request *api.AcquireRequest) (err *api.HubError) {
@@ -73,18 +71,12 @@ func (c *change) describeGrant(key namespace.Key, fence uint64, announceIfAbsent
 }
 
 func (c *change) grantDirectory(key namespace.Key, user *api.User) *api.Grant {
-	_, isHeld := c.GetLease(key)
-	if !isHeld && c.hasMoreLeasesThan(key.DirectoryID, maxExclusions) {
+	if _, isHeld := c.GetLease(key); !isHeld && c.hasMoreLeasesThan(key.DirectoryID, maxExclusions) {
 		return nil
 	}
 	fence, granted := lease.AcquireIfFree(c, key, c.holder, user)
 	if !granted {
 		return nil
-	}
-	if !isHeld && c.command.FormatVersion >= earlyRevocationVersion {
-		record := getRecord[api.LeaseRecord](c.View, joinKey(prefixLease, key))
-		record.AllowsEarlyRevocation = true
-		c.putRecord(joinKey(prefixLease, key), record)
 	}
 	// This entry changes only names that have their own leases, so the edge need not wait for its position.
 	return &api.Grant{
@@ -93,22 +85,6 @@ func (c *change) grantDirectory(key namespace.Key, user *api.User) *api.Grant {
 		Exclusions:   c.listExclusions(key.DirectoryID, fence),
 		FeedPosition: c.shard.FeedPosition,
 	}
-}
-
-// MayRevokeEarly reports whether key is an absent name that the holder of its directory's lease has not reported.
-func (v View) MayRevokeEarly(key namespace.Key) bool {
-	return getRecord[api.LeaseRecord](v, joinKey(prefixLease, key.Directory())).GetAllowsEarlyRevocation() &&
-		!v.hasKey(joinKey(prefixLease, key)) && v.getName(key).Head.Inode == nil
-}
-
-func (c *change) revokeEarly(ref *api.LeaseRef) {
-	key := namespace.DecodeKey(ref.Key)
-	held, _ := lease.Find(c, key)
-	if c.blockIfLocked(key) || !c.MayRevokeEarly(key) || !lease.Release(c, key, held.Holder, ref.Fence, nil) {
-		return
-	}
-	c.recordRevocation(key, held, true)
-	c.result.Sessions = append(c.result.Sessions, c.GetSession(held.Holder))
 }
 
 func (c *change) releaseLeases(command *api.ReleaseCommand) *api.HubError {

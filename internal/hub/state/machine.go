@@ -148,8 +148,6 @@ func (c *change) runCommand() *api.HubError {
 		c.checkpointSessions(body.Checkpoint)
 	case *api.ShardCommand_Acquire:
 		return c.acquireLeases(body.Acquire)
-	case *api.ShardCommand_RevokeEarly:
-		c.revokeEarly(body.RevokeEarly)
 	case *api.ShardCommand_Release:
 		return c.releaseLeases(body.Release)
 	case *api.ShardCommand_Commit:

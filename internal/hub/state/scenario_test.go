@@ -148,8 +148,7 @@ func (s *scenario) runSessionCommand(data *datadriven.TestData, requester *api.R
 	switch data.Cmd {
 	case "open":
 		result = s.apply(requester, &api.ShardCommand{Body: &api.ShardCommand_OpenSession{OpenSession: &api.OpenSessionCommand{RegrantWait: 1}}})
-		revocations, _ := s.view.ListRevocations(holder, 0)
-		for _, revocation := range revocations {
+		for _, revocation := range s.view.ListRevocations(holder, 0) {
 			lines = append(lines, fmt.Sprintf("revoked %s fence=%d", revocation.Key.Name, revocation.Fence))
 		}
 	case "expire":

@@ -131,16 +131,12 @@ func (c *change) AddExclusion(key namespace.Key) { c.setValue(joinKey(prefixExcl
 
 // AddRevocation implements lease.Table.
 func (c *change) AddRevocation(key namespace.Key, held lease.Lease) {
-	c.recordRevocation(key, held, false)
-}
-
-func (c *change) recordRevocation(key namespace.Key, held lease.Lease, isEarly bool) {
 	session := c.GetSession(held.Holder)
 	session.RevocationCount++
 	c.result.Events = append(c.result.Events, Event{Kind: "revocation", Key: key, Lease: held})
 	c.putRecord(joinHolder(prefixSession, held.Holder), session)
 	c.putRecord(joinNumber(joinHolder(prefixRevocation, held.Holder), session.RevocationCount),
-		&api.RevocationRecord{Key: key.Encode(), Fence: held.Fence, IsEarly: isEarly})
+		&api.LeaseRef{Key: key.Encode(), Fence: held.Fence})
 }
 
 // AllocateFence implements lease.Table.

@@ -103,17 +103,10 @@ func (v View) ListSessions() []*api.SessionRecord {
 	return listRecords[api.SessionRecord](v, prefixSession, prefixSession)
 }
 
-// ListRevocations returns the revocations of holder after cursor: those that followed an expiry, and those within its term.
-func (v View) ListRevocations(holder lease.Holder, cursor uint64) (expired, early []*api.LeaseRef) {
+// ListRevocations returns the revocations of holder after cursor.
+func (v View) ListRevocations(holder lease.Holder, cursor uint64) []*api.LeaseRef {
 	prefix := joinHolder(prefixRevocation, holder)
-	for _, record := range listRecords[api.RevocationRecord](v, prefix, joinNumber(prefix, cursor)+terminator) {
-		if ref := (&api.LeaseRef{Key: record.Key, Fence: record.Fence}); record.IsEarly {
-			early = append(early, ref)
-		} else {
-			expired = append(expired, ref)
-		}
-	}
-	return expired, early
+	return listRecords[api.LeaseRef](v, prefix, joinNumber(prefix, cursor)+terminator)
 }
 
 // GetOutcome returns nil unless the operation has taken effect in this shard.
