@@ -6,6 +6,6 @@
 
 **Cause.** A transfer fails before its shard counts as disconnected. That one failure marked the commit as failing 30 s later, while its next attempt waited for other uploads.
 
-**Fix.** A commit counts as failing only if its failures span 30 s. The end of an outage clears them.
+**Fix.** A commit counts as failing only if its failures span 30 s. The end of an outage clears them. Cost: a refusal comes up to one attempt later.
 
-**Test.** `outage_leaves_commit_marked_failing`.
+**Test.** `TestHandOffWaitsForAQueuedUploadThatHasFailedOnce`. `outage_leaves_commit_marked_failing` shows it only in some runs.

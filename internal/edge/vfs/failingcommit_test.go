@@ -77,3 +77,30 @@ func TestHandOffAwaitsALongUploadBesideAFailingCommit(t *testing.T) {
 		require.Equal(t, largeText, text)
 	})
 }
+
+// congestedStore fails one upload, and delays the later ones without progress.
+type congestedStore struct {
+	blobStore
+	testCluster *testCluster
+	hasFailed   bool
+}
+
+func (s *congestedStore) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Content, error) {
+	if !s.hasFailed {
+		s.hasFailed = true
+		return nil, errors.New("the transfer has timed out")
+	}
+	s.testCluster.world.Sleep(45 * time.Second)
+	return s.blobStore.Upload(draft, transfer)
+}
+
+func TestHandOffWaitsForAQueuedUploadThatHasFailedOnce(t *testing.T) {
+	runWithFiles(t, []string{"plan.dwg"}, func(f *testCluster, alice, bob user) {
+		f.leeds.content = &congestedStore{blobStore: f.blobs, testCluster: f}
+		f.leeds.restart()
+		f.world.Sleep(10 * time.Second)
+		alice.revise("plan.dwg", "second")
+		_, text := bob.edit("plan.dwg")
+		require.Equal(t, "second", text)
+	})
+}
