@@ -9,6 +9,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/provenance"
 	"leasefs/internal/edge/replica"
@@ -84,7 +85,7 @@ func (fs *FileSystem) storeCheckpoint(written *node) error {
 func (fs *FileSystem) putCheckpoint(written *node, draft *api.Draft, serial uint64, otherWrites ...replica.Record) {
 	state := fs.getCheckpoint(written)
 	write := replica.NewDeletion(state.storeKey)
-	if state.record, state.serial = nil, serial; draft.GetSize() > 0 {
+	if state.record, state.serial = nil, serial; draft.GetSize() > 0 || len(fs.listUnsavedStreams(written)) > 0 {
 		state.record = fs.newCheckpointRecord(written.key, written.getAttributes().Inode, written.editor, draft)
 		if fs.isTemporaryFile(written) { // its rename would report the loss, so the copy is only listed
 			state.record.Mutation.Companion = true
@@ -112,6 +113,8 @@ func (fs *FileSystem) updateCheckpoint(changed *node) {
 	fs.restrictEmptiedVersion(changed)
 	if state := fs.checkpoints[changed]; state != nil && state.record != nil {
 		fs.putCheckpoint(changed, state.record.Draft, state.serial)
+	} else if len(fs.listUnsavedStreams(changed)) > 0 {
+		fs.putCheckpoint(changed, content.NewDraft(nil), fs.getCheckpoint(changed).serial)
 	}
 }
 

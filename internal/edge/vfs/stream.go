@@ -11,6 +11,8 @@ import (
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/provenance"
 )
 
@@ -125,6 +127,25 @@ func (fs *FileSystem) moveStreamRecords(caller filesystem.Caller, source, destin
 		if !fs.isForeignStream(caller, source, stream) {
 			fs.noteOwnStream(caller, destination, stream)
 		}
+	}
+}
+
+// listUnsavedStreams returns the streams of an overwritten file whose values selectSavedXattrs has deferred.
+func (fs *FileSystem) listUnsavedStreams(written *node) []*api.Xattr {
+	if !written.isRewritten || !written.hasNewContent || written.flushed != nil || written.link != linkCurrent {
+		return nil
+	}
+	return namespace.ListOverwrittenStreams(written.inode, fs.getView(written.key).inode)
+}
+
+// keepUnsavedStreams precedes the change of a node to inode. It makes a recovery copy if that overwrites another client's unsaved stream.
+func (fs *FileSystem) keepUnsavedStreams(op *operation, changed *node, inode *api.Inode) {
+	overwritten := namespace.ListOverwrittenStreams(changed.inode, inode)
+	if (op.UID != changed.editor.GetUid() || op.Client != changed.editorClient) &&
+		slices.ContainsFunc(fs.listUnsavedStreams(changed), func(stream *api.Xattr) bool { return slices.Contains(overwritten, stream) }) {
+		record := fs.newCheckpointRecord(changed.key, changed.inode, changed.editor, content.NewDraft(nil))
+		record.AppendTime = fs.now()
+		fs.appendRecords([]*oplog.Record{record}, true)
 	}
 }
 

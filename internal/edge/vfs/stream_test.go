@@ -110,9 +110,13 @@ func TestReplacementOfAFileKeepsOnlyAnotherClientsNamedStream(t *testing.T) {
 			u.write("plan.dwg", "next")
 		},
 		"overwrite": func(u user) {
+			u.caller.IsRemote = true
 			handle := u.openPlan(forOverwriting)
 			u.removeNotes()
+			u.writeNotes("next")
 			u.saveAndClose("next", handle)
+			u.restart()
+			u.testCluster.world.Sleep(time.Minute) // a leftover checkpoint would become a copy
 		},
 	} {
 		for _, bytes := range []string{"base", ""} {
@@ -209,4 +213,29 @@ func TestRootAcceptsAttributesAndRefusesNamedStreams(t *testing.T) {
 			require.Len(t, root.Inode.GetXattrs(), 1)
 		}
 	})
+}
+
+func TestNamedStreamOfAnEmptiedFileIsKept(t *testing.T) {
+	t.Parallel()
+	for name, discard := range map[string]func(user, filesystem.HandleID){
+		"failover": func(u user, _ filesystem.HandleID) { u.restart() },
+		"overwrite by a colleague": func(u user, handle filesystem.HandleID) {
+			u.as(3).startClient(3).writeNotes("theirs")
+			u.saveAndClose("next", handle)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFailedSave(t, func(f *testCluster, author user) {
+				author.caller.IsRemote = true
+				author.writeNotes("saved")
+				f.waitUntilConverged()
+				handle := author.openPlan(forOverwriting)
+				author.removeNotes()
+				author.writeNotes("next")
+				discard(author, handle)
+				f.world.Sleep(2 * leaseTerm)
+				require.Contains(t, f.readCopiedNotes(), "next")
+			})
+		})
+	}
 }

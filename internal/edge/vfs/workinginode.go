@@ -28,6 +28,7 @@ func (fs *FileSystem) changeWorkingInode(op *operation, changed *node, name *loc
 	if op.IsRemote && changed.link != linkCurrent && !namespace.HaveEqualStreams(changed.inode, inode) {
 		return fs.saveOrphanedStream(op, changed, inode)
 	}
+	fs.keepUnsavedStreams(op, changed, inode)
 	former := changed.inode
 	position := fs.storeWorkingInode(op, changed, name, inode, isResized)
 	if position == 0 && !namespace.HaveEqualStreams(former, inode) {
@@ -95,7 +96,7 @@ func (fs *FileSystem) applyToSavedVersion(op *operation, changed *node, inode *a
 		return newUnsavedInode(inode)
 	}
 	saved := copyAttributes(previous, inode)
-	saved.Xattrs = selectSavedXattrs(previous, changed.inode, inode, isSaver && changed.isRewritten && changed.flushed == nil && !changed.isSaving)
+	saved.Xattrs = selectSavedXattrs(previous, changed.inode, inode, op.IsRemote && isSaver && changed.isRewritten && changed.flushed == nil && !changed.isSaving)
 	if access.HaveEqualPermissions(inode, changed.inode) {
 		access.CopyPermissions(saved, previous)
 	} else if isSaver && changed.isRewritten && !access.IsWithin(saved, previous) {
