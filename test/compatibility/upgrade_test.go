@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -18,18 +17,15 @@ import (
 
 // release is an earlier version that a deployment may run.
 type release struct {
-	commit         string
-	executablePath string
+	commit          string
+	executablePath  string
+	canCloseOffices bool
 }
 
-var (
-	// earlierFormatReleases have formats before version 4. They refuse a current data directory, and lack office close.
-	earlierFormatReleases = []release{{commit: "fd041ae"}, {commit: "a0a6348"}, {commit: "2f11672"}}
-	allReleases           = slices.Concat(earlierFormatReleases, []release{{commit: "ca78e8e"}})
-)
+var releases = []release{{commit: "fd041ae"}, {commit: "a0a6348"}, {commit: "2f11672"}, {commit: "ca78e8e", canCloseOffices: true}}
 
 // runWithEachRelease calls check with a cluster whose nodes all run that release.
-func runWithEachRelease(t *testing.T, releases []release, check func(*testing.T, *harness.Cluster, release)) {
+func runWithEachRelease(t *testing.T, check func(*testing.T, *harness.Cluster, release)) {
 	t.Parallel()
 	for _, earlier := range releases {
 		t.Run(earlier.commit, func(t *testing.T) {
@@ -97,7 +93,7 @@ func requireFiles(t *testing.T, c *harness.Cluster, expected map[string]string) 
 }
 
 func TestUpgradeOneMachineAtATimeKeepsUncommittedSaves(t *testing.T) {
-	runWithEachRelease(t, allReleases, testUpgradeOneMachineAtATimeKeepsUncommittedSaves)
+	runWithEachRelease(t, testUpgradeOneMachineAtATimeKeepsUncommittedSaves)
 }
 
 func testUpgradeOneMachineAtATimeKeepsUncommittedSaves(t *testing.T, c *harness.Cluster, _ release) {
@@ -125,7 +121,7 @@ func testUpgradeOneMachineAtATimeKeepsUncommittedSaves(t *testing.T, c *harness.
 }
 
 func TestHubRollsBackBeforeAnyFilerIsUpgraded(t *testing.T) {
-	runWithEachRelease(t, allReleases, testHubRollsBackBeforeAnyFilerIsUpgraded)
+	runWithEachRelease(t, testHubRollsBackBeforeAnyFilerIsUpgraded)
 }
 
 func testHubRollsBackBeforeAnyFilerIsUpgraded(t *testing.T, c *harness.Cluster, earlier release) {
@@ -138,7 +134,7 @@ func testHubRollsBackBeforeAnyFilerIsUpgraded(t *testing.T, c *harness.Cluster, 
 			if executable == "" { // an entry that the release cannot apply would stop the nodes that still run it
 				runHubCommands(t, c, hub+".txt")
 			}
-			if executable == "" && hub != "hub2" && slices.Contains(earlierFormatReleases, release{commit: earlier.commit}) {
+			if executable == "" && hub != "hub2" && !earlier.canCloseOffices {
 				_, err := harness.Run(t, "office", "close", "office0", "--force", getConfigFlag(c, hub))
 				require.ErrorContains(t, err, "hub2; upgrade or start them first")
 			}
@@ -169,7 +165,7 @@ func runHubCommands(t *testing.T, c *harness.Cluster, importedName string) {
 }
 
 func TestDrainedPairRollsBackWithEmptyDataDirectories(t *testing.T) {
-	runWithEachRelease(t, earlierFormatReleases, testDrainedPairRollsBackWithEmptyDataDirectories)
+	runWithEachRelease(t, testDrainedPairRollsBackWithEmptyDataDirectories)
 }
 
 func testDrainedPairRollsBackWithEmptyDataDirectories(t *testing.T, c *harness.Cluster, earlier release) {

@@ -27,8 +27,8 @@ const (
 	salvagePrefix = "x"
 	formatVersion = 1 // of probes, which every version answers
 	// stateVersion 2 keeps a program that would ignore the log of package logkv from opening the store.
-	// Version 3 has spare segment files. Version 4 has filer records of version 4.
-	stateVersion = 4
+	// Version 3 has spare segment files. Later versions have the filer records of their number.
+	stateVersion = 5
 	stampBytes   = 16
 	// keyLimit is above every key of a record, because those start with an ASCII prefix.
 	keyLimit = "\xff"

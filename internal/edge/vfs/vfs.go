@@ -43,7 +43,7 @@ import (
 
 const (
 	formatKey     = replica.PrefixUser + "format"
-	formatVersion = 4 // version 3 would ignore fields of the records, and send them under an earlier api.MutationRevision
+	formatVersion = 5 // version 4 would ignore fields of the records, and send them under an earlier api.MutationRevision
 )
 
 // Config holds the collaborators of a FileSystem.
@@ -114,7 +114,7 @@ func New(config Config) (*FileSystem, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	isUpgrade := replica.Load[api.EdgeFormat](config.PrimaryTerm, formatKey).GetFormatVersion() < formatVersion
+	isBeforeVersion4 := replica.Load[api.EdgeFormat](config.PrimaryTerm, formatKey).GetFormatVersion() < 4
 	shardCount, err := loadShardCount(config)
 	if err != nil {
 		return nil, err
@@ -131,7 +131,7 @@ func New(config Config) (*FileSystem, error) {
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	if isUpgrade {
+	if isBeforeVersion4 {
 		fs.log.ForgetDiscardedMembers(func(key namespace.Key) bool { return fs.catalog.Get(key).GetInode() != nil })
 	}
 	fs.loadLink(shardCount)
