@@ -155,6 +155,10 @@ func (fs *FileSystem) changeInode(caller filesystem.Caller, id filesystem.NodeID
 		if err != nil {
 			return err
 		}
+		if fs.now() < changed.formerNameUntil && fs.isOrphanOfLinkedFile(changed) &&
+			!slices.ContainsFunc(changed.writers, func(writer *handle) bool { return writer.client == op.Client }) {
+			return filesystem.ErrStale // the call has come through the kernel's cached name
+		}
 		changed.explicit = access.Explicit{Mode: changed.explicit.Mode || explicit.Mode, Owner: changed.explicit.Owner || explicit.Owner}
 		edit := edit
 		if last := cmp.Or(changed.flushed, fs.log.GetLast(changed.key)); last != nil && last.IsTemporary && last.Explicit != changed.explicit {

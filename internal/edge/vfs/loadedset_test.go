@@ -165,3 +165,14 @@ func TestCachedNameDoesNotOpenAMemberThatHasMovedToTheCopy(t *testing.T) {
 		require.Equal(t, "old", colleague.read("roads.shp"))
 	})
 }
+
+func TestCachedNameDoesNotChangeAMemberThatHasMovedToTheCopy(t *testing.T) {
+	runWithLoadedSet(t, func(f *testCluster, alice, colleague user) {
+		handles := alice.openAll(loadedMembers...)
+		f.replaceSlowly(colleague, "roads.dbf")
+		cached := colleague.stat("roads.shp").Node
+		alice.saveAndSync("aaa", handles...)
+		require.ErrorIs(t, colleague.fs.SetXattr(colleague.caller, cached, "user.note", nil, filesystem.XattrCreate), filesystem.ErrStale)
+		require.NoError(t, alice.fs.SetXattr(alice.caller, cached, "user.note", nil, filesystem.XattrCreate))
+	})
+}

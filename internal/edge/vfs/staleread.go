@@ -88,8 +88,7 @@ func (fs *FileSystem) checkReadOpen(op *operation, opened *node) error {
 	if isRepeated && isOutdated && opened.file == nil && first.draft != nil && first.foundNode == opened.id && first.contentID == getContentID(opened.inode) {
 		opened.file = fs.config.Content.Open(first.draft)
 	}
-	// An orphan whose file still has the name has lost it without a call that the kernel has seen.
-	isSuperseded := opened.link == linkSuperseded || opened.link == linkOrphaned && fs.getLiveInode(opened.key).GetFileId() == opened.inode.GetFileId()
+	isSuperseded := opened.link == linkSuperseded || fs.isOrphanOfLinkedFile(opened)
 	isUsable := !isOutdated || opened.file != nil && (isRepeated || !isSuperseded) ||
 		isRepeated && opened.link != linkCurrent && opened.inode == opened.committedInode
 	fs.endStaleRead(op)
@@ -100,4 +99,9 @@ func (fs *FileSystem) checkReadOpen(op *operation, opened *node) error {
 		fs.addStaleRead(op, &staleRead{key: opened.key, node: opened.id})
 	}
 	return filesystem.ErrStale
+}
+
+// isOrphanOfLinkedFile reports whether a node has lost a name that its file still has, so without a call that the kernel has seen.
+func (fs *FileSystem) isOrphanOfLinkedFile(candidate *node) bool {
+	return candidate.link == linkOrphaned && fs.getLiveInode(candidate.key).GetFileId() == candidate.inode.GetFileId()
 }
