@@ -154,6 +154,7 @@ func TestDomainUsers(t *testing.T) {
 	const domainUsersRID = 513
 	require.Subset(t, servers[0].ListUserSIDs(uids["carol0"], findGroupsOfUser(t, uids["carol0"])),
 		[]ntacl.SID{ntacl.MakeAccountSID(domain, rid), ntacl.MakeAccountSID(domain, groupRID), ntacl.MakeAccountSID(domain, domainUsersRID)})
+	require.Contains(t, servers[0].ListUserGroups(uids["carol0"]), ntacl.FirstDomainID+groupRID)
 	getDomainAccount(0, "carol").connect(t).admitOnly("carol0", strings.Fields(string(domainSID))[0])
 	servers[1].Stop()
 	require.NoError(t, servers[1].Start(t.Context())) // without joining again

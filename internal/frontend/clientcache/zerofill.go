@@ -13,7 +13,7 @@ import (
 // none for a page beyond it, and writes such a page back whole.
 //
 // Samba reads a file's DOS attributes for each reply that has its size. It also does so once before it opens or closes
-// a descriptor, and the client learns no size from that, nor from the replies to a change of attributes.
+// a descriptor, and the client learns no size from that, nor from the replies to a rename or a change of attributes.
 
 const (
 	// breakProcessingTime stands for the acknowledgement, which the client sends only after its reads have ended.
@@ -39,7 +39,7 @@ type sizeReport struct {
 type sizeReports struct {
 	previous, latest sizeReport
 	shorter          sizeReport // the last one before the file grew
-	changeTime       time.Time  // of the client's last change of attributes
+	changeTime       time.Time  // of the client's last rename or change of attributes
 }
 
 func newClientInode(client filesystem.ClientID, file filesystem.Attributes) clientInode {
@@ -70,7 +70,7 @@ func (b *Breaker) RecordSizeReport(client filesystem.ClientID, file filesystem.A
 	})
 }
 
-// RecordAttributeChange precedes a change of the attributes of file by the process of client.
+// RecordAttributeChange precedes a rename of file, or a change of its attributes, by the process of client.
 func (b *Breaker) RecordAttributeChange(client filesystem.ClientID, file filesystem.Attributes) {
 	b.updateSizeReports(newClientInode(client, file), func(reports *sizeReports) { reports.changeTime = time.Now() })
 }

@@ -41,6 +41,8 @@ type Samba interface {
 	OwnsThread(threadID uint32) bool
 	// FindUserSID returns the SID that the server has for uid.
 	FindUserSID(uid uint32) ntacl.SID
+	// ListUserGroups returns the groups of uid, or none if they are unknown. It may block.
+	ListUserGroups(uid uint32) []uint32
 	// ListUserSIDs returns the SIDs of the session that the server runs under uid and the groups gids.
 	ListUserSIDs(uid uint32, gids []uint32) []ntacl.SID
 	// ReportsStreamRenameErrors is false if the server may report success for a named stream's rename whose write has failed.

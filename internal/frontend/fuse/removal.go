@@ -271,6 +271,9 @@ func (g accessGuard) Rename(cancel <-chan struct{}, in *gofuse.RenameIn, name, n
 	if len(removal.checked) > 0 {
 		moved := removal.checked[0]
 		inodeNumber := filesystem.ComputeInodeNumber(moved.Inode.GetFileId(), moved.Generation)
+		if removal.origin.isSamba {
+			g.breaker.RecordAttributeChange(g.clients.identifyThread(threadID), moved)
+		}
 		isLeased := g.breaker.PrepareRename(threadID, removal.origin.isSamba, clientcache.NewName(parent, name), inodeNumber)
 		removal.needsExpiry = removal.needsExpiry || isLeased || g.breaker.NeedsLookups(newParent, newName, 0)
 	}

@@ -108,18 +108,26 @@ func (g accessGuard) Write(cancel <-chan struct{}, in *gofuse.WriteIn, data []by
 	return g.adapter.Write(cancel, in, data)
 }
 
-// checkSambaOwner refuses a new owner whom the file's mode does not admit. Samba makes that change as root, for any user
-// to whom the ACL gives the right. The request does not show that user's groups.
+// checkSambaOwner refuses a change of owner by a user who is no administrator and whom the file's mode does not admit.
+// Samba makes that change as root, for any user to whom the ACL gives the right. The request does not show that user's groups.
 func (g accessGuard) checkSambaOwner(cancel <-chan struct{}, in *gofuse.SetAttrIn) gofuse.Status {
 	uid, isSet := in.GetUID()
 	if !isSet || g.samba == nil || !g.samba.OwnsThread(in.Pid) {
 		return gofuse.OK
 	}
 	file, err := g.fileSystem.GetAttributes(filesystem.NodeID(in.NodeId))
-	if err == nil && uid != file.Inode.GetUid() && !access.Allows(omitACL(file.Inode), access.User{UID: uid, GID: math.MaxUint32}, access.Read|access.Write) {
-		return gofuse.EACCES
+	authorUID := g.smbd.FindAuthor(in.Pid, in.Caller.Uid)
+	if err != nil || uid == file.Inode.GetUid() || authorUID == file.Inode.GetUid() {
+		return g.convertError(g.parseRequest(cancel, &in.InHeader), err)
 	}
-	return g.convertError(g.parseRequest(cancel, &in.InHeader), err)
+	isAdmitted := func(gids ...uint32) bool {
+		return access.Allows(omitACL(file.Inode), access.User{UID: authorUID, GID: math.MaxUint32, Groups: gids}, access.Read|access.Write) ||
+			slices.Contains(g.samba.ListUserSIDs(authorUID, gids), ntacl.Administrators)
+	}
+	if isAdmitted() && isAdmitted(file.Inode.GetGid()) || isAdmitted(g.samba.ListUserGroups(authorUID)...) { // mode 0666 needs no lookup
+		return gofuse.OK
+	}
+	return gofuse.EACCES
 }
 
 // checkSambaStream precedes Samba's change of an extended attribute. It creates, empties and renames

@@ -10,7 +10,10 @@ import (
 	"leasefs/internal/core/access/ntacl"
 )
 
-const userNameTimeout = time.Second
+const (
+	userNameTimeout   = time.Second
+	userGroupsTimeout = 5 * time.Second
+)
 
 func (s *Server) findLocalUser(uid uint32) *User {
 	for index, user := range s.config.Users {
@@ -48,6 +51,26 @@ func (s *Server) ListUserSIDs(uid uint32, gids []uint32) []ntacl.SID {
 		}
 	}
 	return token
+}
+
+// ListUserGroups returns the groups of a local or domain user, or none if the lookup fails. It may wait for winbind.
+func (s *Server) ListUserGroups(uid uint32) (gids []uint32) {
+	current := s.current.Load()
+	if current == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), userGroupsTimeout)
+	defer cancel()
+	output, err := current.sandbox.runCommand(exec.CommandContext(ctx, "id", "-G", strconv.FormatUint(uint64(uid), 10)))
+	if err != nil {
+		s.config.Logger.Warn("group lookup failed", "uid", uid, "error", err)
+	}
+	for field := range strings.FieldsSeq(string(output)) {
+		if gid, err := strconv.ParseUint(field, 10, 32); err == nil {
+			gids = append(gids, uint32(gid))
+		}
+	}
+	return gids
 }
 
 // FindUserName returns the name of a local or domain user, or "" if uid is neither.
