@@ -73,20 +73,6 @@ func KeepDocumentACL(file, document, directory *api.Inode) {
 	}
 }
 
-// CopyDocumentACL sets the ACL of a new file of directory that holds the text of one of documents, which may be nil. It takes
-// their restricting ACLs, and not the intersection with an inherited one, which is empty if one names a group and the other its members.
-func CopyDocumentACL(file *api.Inode, documents []*api.Inode, directory *api.Inode) {
-	for _, document := range documents {
-		switch {
-		case file.GetKind() != document.GetKind() || !HasRestrictingACL(document, directory):
-		case hasExplicitACL(file, directory):
-			restrictACL(file, GetACL(document))
-		default:
-			copyACL(file, document)
-		}
-	}
-}
-
 // KeepDocumentMode limits the mode of a file that an SMB client has created in place of a document whose mode excludes readers.
 // Samba creates every file with mode 0666.
 func KeepDocumentMode(file, document *api.Inode) {

@@ -20,20 +20,14 @@ func (fs *FileSystem) inheritOnCreate(op *operation, inode *api.Inode, name *loc
 		access.KeepDocumentACL(inode, session.replaced, directory)
 	}
 	access.KeepDocumentACL(inode, fs.findRemovedPermissions(op.UID, name.key), directory)
-	var copiedDocuments []*api.Inode
-	for _, document := range namespace.ListSwapDocumentKeys(name.key) {
-		switch {
-		case namespace.IsJournalName(name.key.Name): // its ACL would exclude the users whom the database admits later
-		case strings.HasSuffix(name.key.Name, "~"):
-			copiedDocuments = append(copiedDocuments, fs.getView(document).inode)
-		default:
+	// A journal, a backup or an undo file outlasts the edit, and its ACL would not follow the document's.
+	if !namespace.IsJournalName(name.key.Name) && !strings.HasSuffix(name.key.Name, "~") {
+		for _, document := range namespace.ListSwapDocumentKeys(name.key) {
 			access.KeepDocumentACL(inode, fs.getView(document).inode, directory)
 		}
 	}
 	if op.IsRemote {
 		access.KeepDocumentMode(inode, fs.findReplacedDocument(op.UID, name))
-	} else {
-		access.CopyDocumentACL(inode, copiedDocuments, directory)
 	}
 }
 
