@@ -2,6 +2,7 @@ package filer
 
 import (
 	"errors"
+	"math"
 	"path"
 	"slices"
 
@@ -59,33 +60,41 @@ func (r *restoration) readCopyStatus(directory *location, version *api.Entry) (c
 	if past, err := r.readHeadAtTime(original, r.pages.time); past == nil {
 		return copyUnmatched, err
 	}
-	if hasLeft, err := r.hasLeftDirectory(original); hasLeft || err != nil {
+	if hasLeft, err := r.hasLeftDirectory(original, version.GetKey()); hasLeft || err != nil {
 		return copyRequired, err
 	}
 	return copyDiscarded, nil
 }
 
-// hasLeftDirectory reports whether the document that original had at the restored time has since been deleted, also under
-// a later name, or moved to another directory.
-func (r *restoration) hasLeftDirectory(original *api.Key) (bool, error) {
-	keys := []namespace.Key{namespace.DecodeKey(original)}
-	startTimes := map[namespace.Key]int64{keys[0]: r.pages.time + 1}
-	for index := 0; index < len(keys); index++ {
-		versions, err := r.readVersions(keys[index].Encode(), 0, maxHistoryLength)
+// hasLeftDirectory reports whether the document of original was gone from its directory at the removal of the copy at copyKey,
+// or has been deleted under its own name or the one that it had then.
+func (r *restoration) hasLeftDirectory(original, copyKey *api.Key) (bool, error) {
+	copyHeads, err := r.readVersions(copyKey, 0, 1)
+	if err != nil {
+		return true, err
+	}
+	startTime, removalTime := r.pages.time, int64(math.MaxInt64) // the removal may be uncommitted
+	if len(copyHeads) > 0 && copyHeads[0].GetInode() == nil {
+		removalTime = copyHeads[0].GetCommitTime()
+	}
+	for key, isVisited := namespace.DecodeKey(original), map[namespace.Key]bool{}; !isVisited[key]; {
+		isVisited[key] = true
+		versions, err := r.readVersions(key.Encode(), 0, maxHistoryLength)
 		if err != nil || len(versions) == 0 { // it was deleted before its rename was committed
 			return true, err
 		}
-		for _, later := range slices.Backward(versions) {
-			if later.GetInode() != nil || later.GetCommitTime() < startTimes[keys[index]] {
-				continue
-			}
-			if later.GetRenamedTo().GetDirectoryId() != original.GetDirectoryId() {
-				return true, nil
-			}
-			if next := namespace.NewKey(original.GetDirectoryId(), later.GetRenamedTo().GetName()); startTimes[next] == 0 {
-				keys, startTimes[next] = append(keys, next), later.GetCommitTime()
-			}
+		isDeleted := slices.ContainsFunc(versions, func(later *api.Entry) bool {
+			return later.GetInode() == nil && later.GetRenamedTo() == nil && later.GetCommitTime() > startTime
+		})
+		index := slices.IndexFunc(versions, func(head *api.Entry) bool { return head.GetCommitTime() <= removalTime })
+		if isDeleted || index < 0 || versions[index].GetInode() != nil {
+			return isDeleted, nil
 		}
+		next := versions[index].GetRenamedTo()
+		if next.GetDirectoryId() != original.GetDirectoryId() {
+			return true, nil
+		}
+		key, startTime = namespace.NewKey(next.GetDirectoryId(), next.GetName()), removalTime
 	}
-	return false, nil
+	return true, nil
 }
