@@ -6,8 +6,12 @@
 
 **Cause.** Vim and SQLite copy the document's mode, which is 0666, and cannot copy its ACL.
 
-**Fix.** A local program's `NAME~` and `.NAME.un~` get a copy of the document's ACL if that is restricting. Intersecting it with the inherited ACL left no entry if one named a group and the other its members.
+**Failed attempts.** An independent, model-run test found regressions in both, and both were reverted.
 
-**Failed attempt.** Giving journals the ACL [made databases unusable](journal-acl-excludes-database-users.md), and was reverted. They inherit from their directory, as on Windows.
+- 5192d013 intersected the inherited ACL with the document's. That [made databases unusable](journal-acl-excludes-database-users.md).
+- cbefb73f gave backups and undo files a copy of the document's ACL. That [exposed documents and blocked Vim](copied-backup-lifts-later-restriction.md).
 
-**Test.** `copied_backup_acl_excludes_readers`. `copied_backup_and_journal_lack_acl` is an expected failure because of the journal.
+These files inherit from their directory, as on Windows. Only their earlier versions are limited by the document's permissions.
+An SMB client's swap file inherits too, because Samba stores the inherited ACL after the creation. No fix of that has been tried.
+
+**Test.** `copied_backup_and_journal_lack_acl` and `smb_swap_file_exposes_document` are expected failures.

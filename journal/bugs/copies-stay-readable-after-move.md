@@ -17,4 +17,4 @@ A fix must lift the restriction again, or evaluate it at each open, as for earli
 
 Applying the document's mode and ACL to its existing backups failed 8 seeds of `TestRandomNameOperationsWithRestrictions`: `chmod` of one file changed another, unlike on a local disk.
 
-**Test.** `copies_stay_readable_after_move`, `opened_directory_exposes_copies_of_moved_file` and `existing_backup_ignores_restriction` are expected failures.
+**Test.** `copies_stay_readable_after_move`, `opened_directory_exposes_copies_of_moved_file`, `geodatabase_copy_ignores_restriction` and `existing_backup_ignores_restriction` are expected failures.

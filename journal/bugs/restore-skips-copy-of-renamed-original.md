@@ -6,6 +6,6 @@
 
 **Cause.** A renamed original counted as one that had stayed, so the copy's deletion looked like a resolution.
 
-**Fix.** The restore follows the renames. A later deletion, or a move to another directory, restores the copy, even one that a user had discarded.
+**Fix.** The restore follows the renames [up to the copy's removal](restore-revives-resolved-copy.md). It restores the copy if the original had left the directory by then, or has been deleted.
 
 **Test.** `restore_skips_copy_of_renamed_original`.

@@ -6,6 +6,6 @@
 
 **Cause.** Samba checks only the ACL, and changes the owner as root.
 
-**Fix.** The mount refuses Samba's change of owner unless the mode lets everybody read and write, because the request does not show the user's groups. An administrator must use `chown` on a filer for other files. The excluded user can still change the ACL, which gives no access.
+**Fix.** The mount refuses Samba's change of owner unless the mode lets [the requesting user](descriptor-with-owner-is-refused.md) read and write. The excluded user can still change the ACL, which gives no access.
 
 **Test.** `smb_ownership_change_bypasses_mode`.
