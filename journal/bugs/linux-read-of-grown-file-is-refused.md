@@ -1,0 +1,11 @@
+# Linux's read of a file that has just grown is refused (open)
+
+**Found by.** An independent, model-run test of earlier fixes.
+
+**How it showed.** A read-only open got `EBUSY` while a colleague had a handle for attributes. BusyBox's `sed -i` then replaced the file with an empty one, and a listed copy kept the text. With ca78e8e, Linux 6.1 edits it correctly, and 6.12 silently drops the colleague's lines.
+
+**Cause.** [The guard against Linux's zeros](zero-fill-guard-regresses.md) refuses the open if it cannot give the file a new inode number. It cannot distinguish 6.1 from 6.12.
+
+**Fix.** None. A new number beside such a handle failed `renumbering_cancels_deleting_handle`, and admitting the open loses data on 6.12.
+
+**Test.** `linux_read_of_grown_file_is_refused` is an expected failure.
