@@ -4688,6 +4688,7 @@ type RemoveDirectoryRequest struct {
 	// The office has acknowledged the removal. It needs neither an epoch nor a fence, but no other lease session may keep the name.
 	Salvaged      bool   `protobuf:"varint,81,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	BaseVersionId string `protobuf:"bytes,82,opt,name=base_version_id,json=baseVersionId,proto3" json:"base_version_id,omitempty"` // with salvaged: the head that the name must still have
+	SaveTime      int64  `protobuf:"varint,83,opt,name=save_time,json=saveTime,proto3" json:"save_time,omitempty"`                 // when the office acknowledged a logged removal; 0: the time of the commit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4769,6 +4770,13 @@ func (x *RemoveDirectoryRequest) GetBaseVersionId() string {
 		return x.BaseVersionId
 	}
 	return ""
+}
+
+func (x *RemoveDirectoryRequest) GetSaveTime() int64 {
+	if x != nil {
+		return x.SaveTime
+	}
+	return 0
 }
 
 // MoveDirectory announces both names, then moves the directory to a name that does not exist. It is BUSY
@@ -6240,7 +6248,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\v2\f.leasefs.KeyR\x05start\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.leasefs.EntryR\aentries\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\x12#\n" +
-	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPosition\"\x9b\x02\n" +
+	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPosition\"\xb8\x02\n" +
 	"\x16RemoveDirectoryRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12%\n" +
 	"\x04name\x18\x02 \x01(\v2\x11.leasefs.LeaseRefR\x04name\x12!\n" +
@@ -6248,7 +6256,8 @@ const file_hub_proto_rawDesc = "" +
 	"\x04user\x18\x04 \x01(\v2\r.leasefs.UserR\x04user\x12-\n" +
 	"\bdeadline\x18P \x01(\v2\x11.leasefs.HubClockR\bdeadline\x12\x1a\n" +
 	"\bsalvaged\x18Q \x01(\bR\bsalvaged\x12&\n" +
-	"\x0fbase_version_id\x18R \x01(\tR\rbaseVersionId\"\xc1\x02\n" +
+	"\x0fbase_version_id\x18R \x01(\tR\rbaseVersionId\x12\x1b\n" +
+	"\tsave_time\x18S \x01(\x03R\bsaveTime\"\xc1\x02\n" +
 	"\x14MoveDirectoryRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12)\n" +
 	"\x06source\x18\x02 \x01(\v2\x11.leasefs.LeaseRefR\x06source\x123\n" +

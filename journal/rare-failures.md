@@ -148,7 +148,7 @@ One is [open](#open). In the other five a check rejects documented behavior. Tho
 At 8bd377f0, 2 of 10,000 seeds from the four concentrated ranges failed. In 4093002074, a document named `*.tmp` was created without a lease and collided, and the check did not expect the copy of its backup.
 
 At c944921c, 1 of 6,000 seeds from 940000000 failed, with [a refused save](bugs/recall-of-backup-misses-lost-lease.md) that is fixed.
-At 75ce0df6, 1 of 6,000 from 941000000 failed. In 941005503 (`exclusive-create`), an office created a name under a directory lease 34 ms before a cut, and the hub [gave that name to another office](bugs/outage-locks-new-directory.md) within the term.
+At 75ce0df6, 1 of 6,000 from 941000000 failed. In 941005503 (`exclusive-create`), an office created a name under a directory lease 34 ms before a cut, and the hub [gave that name to another office](bugs/outage-locks-new-directory.md) within the term. That design is reverted.
 
 Two older seeds were also errors of a check. Seed 9001 at 01de55ae made [the applied copy that an advanced wall clock causes](bugs/frozen-clock-keeps-revoked-fence.md).
 In name seed 500011, a process replaced a member of a `*.gdb` of which it had read an older version. The check accepted the copy, and now also accepts the directory that holds it.

@@ -94,7 +94,7 @@ func (e *exporter) reportMovedNames(path, directoryID string, startTime int64) e
 	return e.runAll(len(entries), func(index int) error {
 		entry, inode := entries[index], entries[index].GetInode()
 		entryPath := filepath.Join(path, inode.GetName())
-		if entry.GetCommitTime() >= startTime && inode.GetBirthTime() < startTime && !entry.GetHidden() && !e.isExportedAt(path, directoryID, inode) {
+		if entry.GetCommitTime() >= startTime && !entry.GetHidden() && e.isMovedUnexported(path, directoryID, inode, startTime) {
 			e.progress.reportProblem(entryPath, "not exported: it got this name during the export")
 			return nil
 		}
@@ -105,19 +105,21 @@ func (e *exporter) reportMovedNames(path, directoryID string, startTime int64) e
 	})
 }
 
-// isExportedAt reports whether the exported directory at path has inode's name, and inode has not entered the directory since.
-func (e *exporter) isExportedAt(path, directoryID string, inode *api.Inode) bool {
-	if _, err := os.Lstat(filepath.Join(path, inode.GetName())); errors.Is(err, os.ErrNotExist) {
+// isMovedUnexported reports whether inode may be from before startTime, and has got a name under which the directory at path lacks it.
+func (e *exporter) isMovedUnexported(path, directoryID string, inode *api.Inode, startTime int64) bool {
+	if inode.GetBirthTime() < startTime {
+		if _, err := os.Lstat(filepath.Join(path, inode.GetName())); errors.Is(err, os.ErrNotExist) {
+			return true
+		}
+	} else if inode.GetKind() != api.Kind_KIND_FILE { // a save by rename can give an older document a new birth time
 		return false
 	}
 	stored, _ := e.origins.Load(path)
 	origins, _ := stored.([]uint64) // nil for a directory that is newer than the export
-	for _, origin := range hashOrigins(directoryID, inode) {
-		if _, isFound := slices.BinarySearch(origins, origin); !isFound {
-			return false
-		}
-	}
-	return true
+	return slices.ContainsFunc(hashOrigins(directoryID, inode), func(origin uint64) bool {
+		_, isFound := slices.BinarySearch(origins, origin)
+		return !isFound
+	})
 }
 
 // hashOrigins returns values that are new to a directory if inode is moved into it, but not after a save or a rename within it.
@@ -128,7 +130,7 @@ func hashOrigins(directoryID string, inode *api.Inode) (hashes []uint64) {
 	}
 	for _, former := range inode.GetFormerNames() {
 		if key := namespace.DecodeKey(former.GetKey()); key.DirectoryID != directoryID {
-			hashes = append(hashes, maphash.String(originSeed, fmt.Sprint(key, inode.GetBirthTime())))
+			hashes = append(hashes, maphash.String(originSeed, fmt.Sprint(key, former.GetDocumentId())))
 		}
 	}
 	return hashes

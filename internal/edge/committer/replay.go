@@ -139,6 +139,7 @@ func NewRemovalRequest(removal *oplog.Record, operationID string, isSalvaged boo
 	return &api.HubRequest{Body: &api.HubRequest_RemoveDirectory{RemoveDirectory: &api.RemoveDirectoryRequest{
 		OperationId: operationID, DirectoryId: removal.RemovedDirectoryID, User: removal.Mutation.GetUser(), Salvaged: isSalvaged,
 		BaseVersionId: removal.Mutation.GetBaseVersionId(),
+		SaveTime:      removal.Mutation.GetSaveTime(),
 		Name:          &api.LeaseRef{Key: removal.Mutation.GetKey(), Fence: removal.Mutation.GetFence()},
 	}}}
 }

@@ -105,7 +105,7 @@ func (c *change) prepareRemoval(request *api.RemoveDirectoryRequest) (lockedKeys
 
 func (c *change) removeDirectory(request *api.RemoveDirectoryRequest, decision *api.TransactionDecision) {
 	if key := namespace.DecodeKey(request.Name.Key); c.containsDirectory(key.DirectoryID) {
-		if deletion := (&api.Entry{Fence: request.Name.Fence, SaveTime: c.command.Time, User: request.User}); request.Salvaged {
+		if deletion := (&api.Entry{Fence: request.Name.Fence, SaveTime: cmp.Or(request.SaveTime, c.command.Time), User: request.User}); request.Salvaged {
 			c.writeHubVersion(key, deletion)
 		} else {
 			c.writeHead(key, deletion)
