@@ -296,6 +296,8 @@ func TestP5EditsUnderAnExpiredLeaseBecomeOneConflictCopy(t *testing.T) {
 		isAcknowledged, err := e.document.Save(e.alice)
 		require.True(t, isAcknowledged)
 		require.ErrorIs(t, err, os.ErrPermission, "its plain reopen would miss the commit")
+		require.Equal(t, "true", f.getXattr(0, e.name, fuse.XattrStale), e.name)
+		f.requireContent(0, e.name, e.alice)
 	}
 	f.Heal(0)
 	f.WaitCommitted()

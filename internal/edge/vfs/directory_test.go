@@ -89,7 +89,11 @@ func TestDelayedDirectoryRequestHasNoEffectAfterItsCallHasFailed(t *testing.T) {
 					first := f.leeds.as(1)
 					first.mkdir("site")
 					f.waitUntilConverged()
-					f.leaveExpiredLease("site")
+					if name == "rmdir" {
+						f.leaveExpiredLease("site")
+					} else {
+						require.NoError(t, f.leeds.fs.ReturnLeases(time.Minute))
+					}
 					var delayed []*api.HubRequest
 					f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
 						if request.GetRemoveDirectory() != nil || request.GetMoveDirectory() != nil {
