@@ -139,7 +139,7 @@ Another independent, model-run review compared the scripts with their first form
 ## Changes since 6439cedd
 
 Another independent, model-run review read every change to an existing test, checker or script, and compared the adopted scripts with their first forms. No change hides a loss of contents.
-With its narrower rules, the four [traced seeds](rare-failures.md#the-last-traced-seeds) pass at their commits, and so do 4,000 others. Nobody has reviewed those rules.
+With its narrower rules, the four [traced seeds](rare-failures.md#the-last-traced-seeds) pass at their commits, and so do 4,000 others. [The next review](#changes-since-ca78e8e0) covers those rules.
 
 | Change | Verdict |
 |---|---|
@@ -159,3 +159,27 @@ With its narrower rules, the four [traced seeds](rare-failures.md#the-last-trace
 | `TestSharedOpenFileExemptsOnlyTheRangesThatAClientHasRequested` | Stricter: the former exempt case now needs a listed copy. |
 | `TestResolutionAfterARestartNeedsAnotherList`, `TestUnmountEndsOpenFilesAndWaits`, `TestDirectoryLeaseNeverCoversAConflictCopy`, `mutations.toml` | Set-up only, or they follow the code. |
 | `byte_range_locks_follow_fcntl`, `shared_range_admits_writer_in_outage`, the unit tests of byte ranges and of padding | Right to delete. They came with fixes that were withdrawn, and those bugs' scripts are expected failures. |
+
+## Changes since ca78e8e0
+
+Another independent, model-made review read every change to an existing test, checker or script up to 7df8efb6, and the simulation rules of 31c69566. No change hides a loss of contents.
+It ran the tests that it changed, and those for which a row gives a result. It did not compare adopted scripts with their first forms. Its own changes only add checks, and nobody has reviewed them.
+
+| Change | Verdict |
+|---|---|
+| Simulation, 31c69566: slow uploads, the 30 s after an unfinished save, `isPathRefilled`, `isReloadAfterMove` | Right, and stricter. Each accepts a subset of its former cases, and no random draw has changed. The upload may still be any file's, and neither the unfinished save nor `isPathRefilled` has a limit in time. |
+| `TestP5EditsUnderAnExpiredLeaseBecomeOneConflictCopy` | Right to require the refusal, since the former reopen broke P3. It **had lost two checks** of the close-only editor. Its local contents and its stale label are now checked during the outage. |
+| `TestDelayedDirectoryRequestHasNoEffectAfterItsCallHasFailed`, `TestDirectoryRemovalWhoseResponseIsLostIsNotReportedAsRefused` | The same assertions. `rmdir` needs the expired lease to reach the hub's removal. The move does not, and **has its former set-up again.** |
+| `linux_append_zeroes_open_log` | **Had lost a check that rejected a wrong outcome:** zeros at a later open. The bug is open, and the expected failure `linux_first_open_reads_zeros` now shows that case too. |
+| `linux_append_zeroes_colleagues_lines`, `linux_client_reads_zeros_from_empty_file` | They accept `EBUSY` while the shorter version is open, which P3 allows, and then require the exact contents. The second only rejected zeros before. Both fail at ca78e8e0. |
+| `office_close_ignores_new_files`, `backup_restore_awaits_closed_office` | **Weaker on purpose:** a drained office that was killed no longer has to close. That is the [recorded cost](bugs/office-close-accepts-stop-in-outage.md) of a fix for a loss. Only a control and a set-up have changed. |
+| `checkSaves` of the benchmark | Wider, and right: the recovery copy is documented. It accepts one for each unacknowledged save in place that a failover interrupted. It checks neither the cause nor the bytes, so it can hide one needless copy there. |
+| `omitPermittedFiles` | Wider, and right. It omits only the directories of an accepted copy, and no other file in them. |
+| `TestSessionOutlastsAPauseOfTheFiler` | Without an owner file, that reopen can miss a commit and is now refused. The test still depends on the pause: without it the reopen fails. |
+| `TestWriteOpenUnderAnExpiredLeaseIsRefusedOutsideASave` | Stricter than at ca78e8e0. A case that 7466af71 added and 0af3d6ee removed is a variant of the [open bug](bugs/cut-off-reopen-misses-commit.md). |
+| `TestLogOfASessionThatWasAbandonedDuringARestoreIsSalvaged` | Stricter: the uncontested save must become the head, not a copy. |
+| `TestSaveReopensItsBranchAfterAnotherOfficeHasRemovedItsOwnerFile`, `TestReplacementOfAFileKeepsOnlyAnotherClientsNamedStream` | Both are newer than ca78e8e0, and keep their assertions. Four other timings replace the immediate reopen, and the overwrite is now an SMB client's, with a restart. |
+| `refused_stream_rename_reports_success`, `rename_needs_right_to_delete` | Stricter. |
+| The upgrade tests | Each former release keeps every check. ca78e8e omits only the refusal of `office close`, a command that it has. |
+| `copyrestriction_test.go`, `coverednames_test.go`, `TestRandomLineagesWithCopies`, `copied_backup_acl_excludes_readers`, the stricter `list_readers` | Right to delete. They came with fixes that were reverted, and those bugs' scripts are expected failures. |
+| `TestOpenFixtures`, `GetUsage` of the fixture, the unsupported format versions, `mutations.toml`, and the other changed files | Set-up or additions, or they follow the code. |

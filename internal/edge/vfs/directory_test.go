@@ -60,6 +60,29 @@ func TestLoggedRemovalKeepsItsNamesAfterAFailover(t *testing.T) {
 	})
 }
 
+func TestLoggedRemovalKeepsItsNamesWithinTheTermOfAnOutage(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		f.leeds.as(1).mkdir("site")
+		f.waitUntilConverged()
+		require.NoError(t, f.leeds.fs.ReturnLeases(time.Minute))
+		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			f.leeds.isCut = f.leeds.isCut || request.GetRemoveDirectory() != nil
+			return 0
+		}
+		require.NoError(t, f.leeds.as(1).tryRemoveDirectory("site"))
+		f.world.Sleep(10 * time.Second)
+		var refusal *filesystem.BusyError
+		_, err := f.perth.as(2).tryCreateExclusively("site/plan.dwg")
+		require.ErrorAs(t, err, &refusal)
+		require.ErrorAs(t, f.perth.as(2).tryRename("site", "moved"), &refusal)
+		f.leeds.delayRequest = nil
+		f.healAndCommit()
+		_, err = f.perth.as(2).lookup("site")
+		require.ErrorIs(t, err, filesystem.ErrNotFound)
+	})
+}
+
 func TestDirectoryRemovalWhoseResponseIsLostIsNotReportedAsRefused(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {

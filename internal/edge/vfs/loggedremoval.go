@@ -14,7 +14,7 @@ import (
 
 // An office that holds every name of an empty directory knows that the hub will remove it, so it logs the removal
 // like an unlink. It hands over none of those names until the hub has the removal. If another office uses the directory
-// while this one is cut off, it stays, and nothing else changes.
+// after those leases have expired, it stays, and nothing else changes.
 
 // holdsEveryName reports whether no other office can have a file in a directory that this one does not know of.
 func (fs *FileSystem) holdsEveryName(directoryID string) bool {
