@@ -19,6 +19,8 @@ const (
 	shortLeaseTerm = 6 * time.Second
 	// stepInterval lets a wrongly published intermediate state reach the observing office.
 	stepInterval = 100 * time.Millisecond
+	// recoveryCopyDelay is the time from a failover to the recovery copy of a save that has not been repeated; see docs/smb.md.
+	recoveryCopyDelay = 30 * time.Second
 )
 
 // replay runs all applications side by side, each in a directory of its own: Alice's in office 0 and
@@ -28,10 +30,12 @@ type replay struct {
 	cluster    *harness.Cluster
 	alice, bob []*editor
 	stop       func() // ends the observer
+	// optionalCopies has, by directory, the content of one recovery copy that requireOutcome accepts.
+	optionalCopies map[string]string
 }
 
 func startReplay(t *testing.T, cluster *harness.Cluster, name string) *replay {
-	r := &replay{t: t, cluster: cluster}
+	r := &replay{t: t, cluster: cluster, optionalCopies: map[string]string{}}
 	for _, program := range applications {
 		newEditor := func(office int, user string, saveCount int) *editor {
 			return &editor{
@@ -120,8 +124,13 @@ func (r *replay) requireOutcome(head string, copies ...string) {
 	r.stop()
 	for _, e := range slices.Concat(r.bob, r.alice) {
 		var labels []string
-		for _, path := range append([]string{e.getPath(e.document)}, e.listConflictCopies(e.directory)...) {
-			labels = append(labels, identifyContent(e.readText(path), documentBytes))
+		optionalContent, isCopyAccepted := r.optionalCopies[e.directory]
+		for index, path := range append([]string{e.getPath(e.document)}, e.listConflictCopies(e.directory)...) {
+			if content := e.readText(path); index > 0 && isCopyAccepted && content == optionalContent {
+				isCopyAccepted = false
+			} else {
+				labels = append(labels, identifyContent(content, documentBytes))
+			}
 			assert.Equal(r.t, []string{aliceSID, bobSID}, e.listAdmitted(path), path)
 		}
 		names := e.listNames(e.directory)
@@ -223,13 +232,28 @@ func TestApplicationsWithFilerKilled(t *testing.T) {
 	}
 }
 
+// acceptRecoveryCopies adds to optionalCopies the unsaved contents of the documents after stepCount steps.
+func (r *replay) acceptRecoveryCopies(stepCount int) {
+	const halfBytes = documentBytes / 2
+	original, saved := generateContent("original", documentBytes), generateContent("alice 1", documentBytes)
+	unsavedContents := map[string]map[int]string{ // by document and number of steps of its save
+		design:   {1: original[:halfBytes] + saved[halfBytes:], 2: saved},
+		assembly: {2: saved[:halfBytes], 3: saved},
+	}
+	for _, e := range r.alice {
+		if content, isUnsaved := unsavedContents[e.document][stepCount-len(e.open)]; isUnsaved {
+			r.optionalCopies[e.directory] = content
+		}
+	}
+}
+
 func replayWithFailover(t *testing.T, cluster *harness.Cluster, stepCount int) {
 	r := startReplay(t, cluster, fmt.Sprint("killed", stepCount))
 	r.runSteps(r.alice, func(e *editor) []step {
 		steps := slices.Concat(e.open, selectSave("alice 1")(e), e.close)
 		return steps[:min(stepCount, len(steps))]
 	})
-	killed := cluster.Office(0).Primary
+	killed, killTime := cluster.Office(0).Primary, time.Now()
 	cluster.Kill(killed)
 	cluster.WaitServing(0)
 	for _, e := range r.alice {
@@ -251,6 +275,9 @@ func replayWithFailover(t *testing.T, cluster *harness.Cluster, stepCount int) {
 		}
 	}
 	r.runSteps(r.alice, func(e *editor) []step { return slices.Concat(e.open, selectSave("alice 2")(e), e.close) })
+	if time.Since(killTime) >= recoveryCopyDelay {
+		r.acceptRecoveryCopies(stepCount)
+	}
 	cluster.StartNode(killed)
 	cluster.WaitPaired(0)
 	r.requireOutcome("alice 2")

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,11 +58,13 @@ func testPreviousVersions(t *testing.T, o offices) {
 		o.alice.writeText(path, text)
 		o.commitInOwnSecond()
 	}
+	removalSnapshot := time.Now().UTC().Format(overlay.SnapshotLayout)
 	require.NoError(t, o.alice.RemoveAll(o.directory+"old"))
 	o.WaitCommitted()
 
 	require.Equal(t, []string{"third", "second", "first"}, bob.readVersions(t, strings.ToUpper(path)))
-	snapshot := bob.listSnapshots(t, path)[0]
+	// A removal that spans several seconds adds snapshots of the partly removed tree.
+	snapshot := slices.DeleteFunc(bob.listSnapshots(t, path), func(name string) bool { return name >= removalSnapshot })[0]
 	require.Equal(t, []string{"Plan.dwg"}, o.bob.listNames(o.directory))
 	require.Regexp(t, `(?s)old +D.*Plan.dwg +A +5 `, bob.runSmbclient(t, "ls "+snapshot+"/"+o.directory+"*"))
 	require.Contains(t, bob.runSmbclient(t, "ls "+snapshot+"/"+o.directory+"old/*"), "deleted.txt")
