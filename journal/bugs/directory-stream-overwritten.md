@@ -8,6 +8,7 @@ change was rejected, and when two offices' new directories merged.
 **Cause.** Only the streams of files were judged, and the hub had no form for a directory's copy.
 
 **Fix.** From revision 3 the hub keeps such streams in an empty file beside the directory, with the directory's permissions at that time. Salvage sends these changes too.
-`conflicts resolve --keep copy` refuses that copy, so the user copies the stream back. A later restriction of the directory does not reach the copy.
 
-**Test.** `directory_stream_save_overwritten`, `TestNamedStreamOfADirectoryIsKept`.
+**Open.** `conflicts resolve --keep copy` refuses that copy with "is a directory", so the user copies the stream back. A later restriction of the directory does not reach the copy.
+
+**Test.** `directory_stream_save_overwritten`, `TestNamedStreamOfADirectoryIsKept`. The open cases: `directory_stream_copy_ignores_restriction`, an expected failure.

@@ -10,4 +10,4 @@
 
 **Failed attempt.** Dropping those replacements after 3 s for every client left documents missing during stalled saves (`TestDocumentStaysReadableElsewhereThroughAStalledSave`). So the wait remains while the process runs, and for an SMB client, which may reconnect.
 
-**Test.** `hangs/finished_move_stays_unpublished.py` and `TestMoveAfterASaveInPlaceIsPublishedWhenItsProcessHasEnded`.
+**Test.** `hangs/finished_move_stays_unpublished.py` and `TestMoveAfterASaveInPlaceIsPublishedWhenItsProcessHasEnded`. The remaining wait: `hangs/move_by_running_client_stays_unpublished.py`, an expected failure.
