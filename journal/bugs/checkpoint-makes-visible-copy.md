@@ -6,10 +6,10 @@
 
 **Cause.** The process that closes last copies the log into the database. It overwrote most pages without having read them, and knew the version of its previous checkpoint. That is the evidence of an outdated save.
 
-**Fix.** The filer records which contents of the database a log continues: those at an open that finds the log empty or newer than the database. A save is a checkpoint if its client has read some of those contents,
+**Fix.** The filer records which contents of the database a log continues: those at an open that finds the log empty. A save is a checkpoint if its client has read some of those contents,
 and each write follows a read of as many bytes from that log. It is judged like a save that has read each page: the copy is listed, unless the comparison of the contents shows an undone edit.
 A log that is older than the database, an older open version and a lost lease still make a visible copy.
 
-**Cost.** The listed copies remain. A log that a killed process has left counts as older if it was committed together with the database.
+**Cost.** The listed copies remain. [An inherited log](inherited-log-makes-visible-copy.md) and [alternating checkpoints](alternating-checkpoints-make-visible-copies.md) still make visible copies.
 
 **Test.** `overwrites/checkpoint_makes_visible_copy`, which includes repeated restores and an older log.

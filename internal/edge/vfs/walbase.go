@@ -19,7 +19,7 @@ func getWALKey(database namespace.Key) namespace.Key {
 // walHandle is the state of a handle on a write-ahead log.
 type walHandle struct {
 	database *handle // that its client had last opened before it; nil if there was none, or the file is no log
-	// baseContentID is shared by the write handles of a log. It is empty if the log may be older than the database's head.
+	// baseContentID is shared by the write handles of a log. It is empty, for an unknown base, unless one of them opened an empty log.
 	baseContentID *string
 	// hasOutdatedDatabase says that another office had replaced the version of database before this handle was opened.
 	hasOutdatedDatabase bool
@@ -48,14 +48,19 @@ func (fs *FileSystem) trackWAL(opened *handle) {
 	if opened.baseContentID = new(""); index >= 0 {
 		opened.baseContentID = wal.writers[index].baseContentID
 	}
-	if wal.file.Size() == 0 || index < 0 && !fs.isChangedAfter(database, wal.key) {
+	if wal.file.Size() == 0 {
 		*opened.baseContentID = fs.describeHead(opened.uid, database).ContentID
 	}
 }
 
+// listClientHandles returns the handles of a client on name, oldest first.
+func (fs *FileSystem) listClientHandles(uid uint32, client filesystem.ClientID, directory *node, name string) []*handle {
+	return fs.knowledge.clientHandles[clientPath{formatKnowledgeKey(uid, directory.joinPath(name)), client}]
+}
+
 // findLastHandle returns the newest handle of a client on name, or nil.
 func (fs *FileSystem) findLastHandle(uid uint32, client filesystem.ClientID, directory *node, name string) *handle {
-	if handles := fs.knowledge.clientHandles[clientPath{formatKnowledgeKey(uid, directory.joinPath(name)), client}]; len(handles) > 0 {
+	if handles := fs.listClientHandles(uid, client, directory, name); len(handles) > 0 {
 		return handles[len(handles)-1]
 	}
 	return nil
@@ -80,17 +85,23 @@ func (fs *FileSystem) checkWALIndex(op *operation, directory *node, key namespac
 	return nil
 }
 
-// isChangedAfter reports whether the last change of key follows that of otherKey, which is in the same directory.
-func (fs *FileSystem) isChangedAfter(key, otherKey namespace.Key) bool {
-	last, otherLast := fs.log.GetLast(key), fs.log.GetLast(otherKey)
-	switch linked := fs.linkedNodes[key]; {
-	case linked != nil && linked.hasUnpublishedChanges():
-		return true
-	case last != nil:
-		return otherLast == nil || last.Mutation.GetSequence() > otherLast.Mutation.GetSequence()
+// checkWALRemoval precedes the unlink of name. It returns ErrStale if name is a log and the client has a superseded, empty version
+// of its database open. SQLite deletes the log of an empty database without reading it.
+func (fs *FileSystem) checkWALRemoval(op *operation, name *lockedName) error {
+	database, isJournal := namespace.GetDatabaseKey(name.key)
+	if !isJournal || name.key != getWALKey(database) || fs.getLiveInode(database) == nil {
+		return nil
 	}
-	// One commit does not show the order of its changes.
-	return otherLast == nil && fs.catalog.Get(key).GetPosition() >= fs.catalog.Get(otherKey).GetPosition()
+	for _, reader := range fs.listClientHandles(op.UID, op.Client, name.directory, database.Name) {
+		if fs.readsSupersededContents(reader) && reader.node.file.Size() == 0 {
+			return newStaleDatabaseError(reader)
+		}
+	}
+	return nil
+}
+
+func newStaleDatabaseError(database *handle) error {
+	return fmt.Errorf("another office has changed %q since it was opened; open it again: %w", database.node.inode.GetName(), filesystem.ErrStale)
 }
 
 // noteWALRead follows a read of byteCount bytes. It returns ErrStale if they are from a log whose base may be later than
@@ -101,7 +112,7 @@ func (fs *FileSystem) noteWALRead(reader *handle, byteCount int) error {
 		return nil
 	}
 	if reader.hasOutdatedDatabase {
-		return fmt.Errorf("another office has changed %q since it was opened; open it again: %w", database.node.inode.GetName(), filesystem.ErrStale)
+		return newStaleDatabaseError(database)
 	}
 	database.wal, database.copyableByteCount = reader, uint64(byteCount)
 	return nil

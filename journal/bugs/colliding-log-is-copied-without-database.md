@@ -1,0 +1,12 @@
+# A colliding log becomes a copy without its database
+
+**Found by.** An independent, model-run test of SQLite in WAL mode.
+
+**How it showed.** A reader created the log, and its office was cut off before it published it. A writer elsewhere committed 20 transactions and exited without a checkpoint. The database had none of them, and the copy of the log had no database.
+
+**Cause.** The writer creates its log without a lease. The reader's open handle keeps the name, so the log is rejected as a collision. The unchanged database is not copied with it.
+
+**Still open.** Refusing to create a writer's log while an unreachable office holds the name prevented this case. It also failed queries on read-write connections and `TestDeletedJournalThatGetsNoLeaseDoesNotRejectItsDatabase`, and the bug still showed when the writer's office was cut off. It was not kept.
+A fix has to add the database to the copy.
+
+**Test.** `locks_and_sets/colliding_log_is_copied_without_database` is expected to fail.
