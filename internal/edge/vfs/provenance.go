@@ -140,6 +140,9 @@ func (fs *FileSystem) trackHandle(op *operation, opened *handle) {
 	fs.knowledge.clientHandles[opened.path] = append(fs.knowledge.clientHandles[opened.path], opened)
 	fs.trackMember(opened)
 	fs.trackWAL(opened)
+	if op.IsRemote {
+		fs.noteRemoteOpen(opened)
+	}
 	if opened.isWriter() && fs.config.Patterns.IsTemporary(file.key.Name) {
 		fs.knowledge.lastTemporaries.Add(clientDirectory{op.UID, op.Client, file.key.DirectoryID}, file.key)
 	}

@@ -30,6 +30,16 @@ type checkpointHandle struct {
 	wal *handle // through which its client has last read the log; may be nil
 	// copyableByteCount is the length of that read, until a write to the database follows it.
 	copyableByteCount uint64
+	// lastOpenedContentID identifies what its client has last opened under the same name. It is empty for a local client.
+	lastOpenedContentID string
+}
+
+// noteRemoteOpen follows an open by an SMB client, which stands for all programs of a workstation. One of them may
+// read and close the current database, and then read its log, while another has an older version open.
+func (fs *FileSystem) noteRemoteOpen(opened *handle) {
+	for _, other := range fs.knowledge.clientHandles[opened.path] {
+		other.lastOpenedContentID = getContentID(opened.node.inode)
+	}
 }
 
 // trackWAL follows the open of a handle that is not yet among its node's writers.
@@ -40,7 +50,8 @@ func (fs *FileSystem) trackWAL(opened *handle) {
 		return
 	}
 	opened.database = fs.findLastHandle(opened.uid, opened.client, wal.parent, database.Name)
-	opened.hasOutdatedDatabase = fs.readsSupersededContents(opened.database)
+	opened.hasOutdatedDatabase = fs.readsSupersededContents(opened.database) &&
+		(opened.database.lastOpenedContentID == "" || opened.database.lastOpenedContentID != fs.describeHead(opened.uid, database).ContentID)
 	if !opened.isWriter() {
 		return
 	}
