@@ -23,6 +23,8 @@ type walHandle struct {
 	baseContentID *string
 	// hasOutdatedDatabase says that another office had replaced the version of database before this handle was opened.
 	hasOutdatedDatabase bool
+	// wasLogEmpty says that the log was empty at the open, so that this office has written all its pages since.
+	wasLogEmpty bool
 }
 
 // checkpointHandle is the state of a handle on a database.
@@ -50,6 +52,7 @@ func (fs *FileSystem) trackWAL(opened *handle) {
 		return
 	}
 	opened.database = fs.findLastHandle(opened.uid, opened.client, wal.parent, database.Name)
+	opened.wasLogEmpty = wal.file.Size() == 0
 	opened.hasOutdatedDatabase = fs.readsSupersededContents(opened.database) &&
 		(opened.database.lastOpenedContentID == "" || opened.database.lastOpenedContentID != fs.describeHead(opened.uid, database).ContentID)
 	if !opened.isWriter() {
@@ -122,7 +125,7 @@ func (fs *FileSystem) noteWALRead(reader *handle, byteCount int) error {
 	if database == nil || fs.handles[database.id] == nil || byteCount == 0 {
 		return nil
 	}
-	if reader.hasOutdatedDatabase {
+	if reader.hasOutdatedDatabase || reader.wasLogEmpty && fs.readsSupersededContents(database) {
 		return newStaleDatabaseError(database)
 	}
 	database.wal, database.copyableByteCount = reader, uint64(byteCount)
