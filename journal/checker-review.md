@@ -183,3 +183,8 @@ It ran the tests that it changed, and those for which a row gives a result. It d
 | The upgrade tests | Each former release keeps every check. ca78e8e omits only the refusal of `office close`, a command that it has. |
 | `copyrestriction_test.go`, `coverednames_test.go`, `TestRandomLineagesWithCopies`, `copied_backup_acl_excludes_readers`, the stricter `list_readers` | Right to delete. They came with fixes that were reverted, and those bugs' scripts are expected failures. |
 | `TestOpenFixtures`, `GetUsage` of the fixture, the unsupported format versions, `mutations.toml`, and the other changed files | Set-up or additions, or they follow the code. |
+
+## 024e347
+
+An independent, model-made review approved the change to `TestFeatures/versions`. `TestApplicationsWithFilerKilled` had rejected the recovery copy that the manual promises after 30 s,
+but its replacement accepted a copy of every application if the slowest was late. As the review proposed, each application's own save must now be late.

@@ -232,8 +232,8 @@ func TestApplicationsWithFilerKilled(t *testing.T) {
 	}
 }
 
-// acceptRecoveryCopies adds to optionalCopies the unsaved contents of the documents after stepCount steps.
-func (r *replay) acceptRecoveryCopies(stepCount int) {
+// acceptRecoveryCopies adds to optionalCopies the unsaved contents of the documents of lateEditors after stepCount steps.
+func (r *replay) acceptRecoveryCopies(stepCount int, lateEditors *sync.Map) {
 	const halfBytes = documentBytes / 2
 	original, saved := generateContent("original", documentBytes), generateContent("alice 1", documentBytes)
 	unsavedContents := map[string]map[int]string{ // by document and number of steps of its save
@@ -241,7 +241,8 @@ func (r *replay) acceptRecoveryCopies(stepCount int) {
 		assembly: {2: saved[:halfBytes], 3: saved},
 	}
 	for _, e := range r.alice {
-		if content, isUnsaved := unsavedContents[e.document][stepCount-len(e.open)]; isUnsaved {
+		_, isLate := lateEditors.Load(e)
+		if content, isUnsaved := unsavedContents[e.document][stepCount-len(e.open)]; isUnsaved && isLate {
 			r.optionalCopies[e.directory] = content
 		}
 	}
@@ -274,10 +275,21 @@ func replayWithFailover(t *testing.T, cluster *harness.Cluster, stepCount int) {
 			require.NoError(t, file.Close())
 		}
 	}
-	r.runSteps(r.alice, func(e *editor) []step { return slices.Concat(e.open, selectSave("alice 2")(e), e.close) })
-	if time.Since(killTime) >= recoveryCopyDelay {
-		r.acceptRecoveryCopies(stepCount)
-	}
+	var lateEditors sync.Map
+	r.runSteps(r.alice, func(e *editor) []step {
+		steps := slices.Concat(e.open, selectSave("alice 2")(e), e.close)
+		index := len(e.open) + e.durableStepCount - 1
+		durableStep := steps[index]
+		steps[index] = func(e *editor) error {
+			err := durableStep(e)
+			if time.Since(killTime) >= recoveryCopyDelay {
+				lateEditors.Store(e, true)
+			}
+			return err
+		}
+		return steps
+	})
+	r.acceptRecoveryCopies(stepCount, &lateEditors)
 	cluster.StartNode(killed)
 	cluster.WaitPaired(0)
 	r.requireOutcome("alice 2")
