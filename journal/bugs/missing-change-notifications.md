@@ -10,3 +10,5 @@
 At first those changes reached watches that began after them, and `TestFeatures` failed. They are now delivered as soon as a client looks up their directory.
 
 **Test.** `local_change_sends_no_notification`, `TestSubscriberLearnsOfEachChangeThatSambaHasNotMade`.
+
+**Open.** Beneath a directory that not everybody may search, these changes are not announced, because recursive watches revealed private names. An independent, model-run test showed that this also silences the owner's watch. `group_directory_sends_no_notification` is expected to fail.

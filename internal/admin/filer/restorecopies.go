@@ -77,6 +77,8 @@ func (r *restoration) hasLeftDirectory(original, copyKey *api.Key) (bool, error)
 	if len(copyHeads) > 0 && copyHeads[0].GetInode() == nil {
 		removalTime = copyHeads[0].GetCommitTime()
 	}
+	// A copy that has moved to another directory may have been followed by its original.
+	isCopyMoved := len(copyHeads) > 0 && isMoveToOtherDirectory(copyHeads[0])
 	for key, isVisited := namespace.DecodeKey(original), map[namespace.Key]bool{}; !isVisited[key]; {
 		isVisited[key] = true
 		versions, err := r.readVersions(key.Encode(), 0, maxHistoryLength)
@@ -84,7 +86,7 @@ func (r *restoration) hasLeftDirectory(original, copyKey *api.Key) (bool, error)
 			return true, err
 		}
 		isDeleted := slices.ContainsFunc(versions, func(later *api.Entry) bool {
-			return later.GetInode() == nil && later.GetRenamedTo() == nil && later.GetCommitTime() > startTime
+			return later.GetInode() == nil && (later.GetRenamedTo() == nil || isCopyMoved && isMoveToOtherDirectory(later)) && later.GetCommitTime() > startTime
 		})
 		index := slices.IndexFunc(versions, func(head *api.Entry) bool { return head.GetCommitTime() <= removalTime })
 		if isDeleted || index < 0 || versions[index].GetInode() != nil {
@@ -97,4 +99,8 @@ func (r *restoration) hasLeftDirectory(original, copyKey *api.Key) (bool, error)
 		key, startTime = namespace.NewKey(next.GetDirectoryId(), next.GetName()), removalTime
 	}
 	return true, nil
+}
+
+func isMoveToOtherDirectory(version *api.Entry) bool {
+	return version.GetRenamedTo() != nil && version.GetRenamedTo().GetDirectoryId() != version.GetKey().GetDirectoryId()
 }
