@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -266,4 +267,50 @@ func TestForeignUnmountIsNoticedWhileTheMountHasAReference(t *testing.T) {
 	writeFile(t, path, "two")
 	require.NoError(t, directory.Close())
 	require.Equal(t, "two", readFile(t, path))
+}
+
+// The kernel sends RELEASE after close(2) has returned, and discards it if the connection ends first.
+func TestForeignUnmountBeforeReleaseKeepsClosedFiles(t *testing.T) {
+	d := newDeployment(t)
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	d.startAll()
+	primary := d.waitForPrimary()
+	getPath := func(name string) string { return d.getPath(primary, "mount", name) }
+	// The close of a duplicate sends FLUSH without RELEASE.
+	writeAndFlush := func(name, text string) *os.File {
+		file, err := os.Create(getPath(name))
+		require.NoError(t, err)
+		t.Cleanup(func() { file.Close() })
+		_, err = file.WriteString(text)
+		require.NoError(t, err)
+		duplicate, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+		require.NoError(t, err)
+		require.NoError(t, unix.Close(duplicate))
+		return file
+	}
+	func() {
+		// The child process of a parallel test would flush the descriptors at its execve(2).
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+		for _, name := range []string{"overwritten", "truncated", "continued"} {
+			file := writeAndFlush(name, "old")
+			require.NoError(t, file.Sync())
+			require.NoError(t, file.Close())
+		}
+		writeAndFlush("created", "new")
+		writeAndFlush("empty", "")
+		writeAndFlush("overwritten", "new")
+		writeAndFlush("truncated", "")
+		_, err := writeAndFlush("continued", "first part").WriteString("second part")
+		require.NoError(t, err)
+		require.NoError(t, unix.Unmount(getPath(""), unix.MNT_FORCE|unix.MNT_DETACH))
+	}()
+	harness.WaitUntil(t, "the filer mounts again", func() bool {
+		return strings.Count(readFile(t, d.getPath(primary+".log")), "msg=mounted") > 1
+	})
+	for name, expectedText := range map[string]string{"created": "new", "empty": "", "overwritten": "new", "truncated": "old", "continued": "old"} {
+		require.Equal(t, expectedText, readFile(t, getPath(name)), name)
+	}
 }

@@ -197,6 +197,9 @@ type FileSystem interface {
 	// Abandon marks a handle whose client disconnected. What it wrote after its last Fsync becomes
 	// a recovery copy instead of the head. Call it before the Release of the cleanup.
 	Abandon(handle HandleID)
+	// AbandonUnlessSaved is Abandon for a handle whose release may have been lost. It has no effect if the handle's
+	// last Flush has all its writes and would survive a failover as a version.
+	AbandonUnlessSaved(handle HandleID)
 	// Release closes the handle. It publishes what the handle has flushed, and the last writer's publishes everything.
 	Release(handle HandleID)
 	// LockFile keeps other offices from a conflicting LockFile of the node's file, or returns a BusyError. The adapter

@@ -14,30 +14,49 @@ import (
 // Abandon implements filesystem.FileSystem.
 func (fs *FileSystem) Abandon(id filesystem.HandleID) {
 	_ = fs.runOnHandle(id, func(abandoned *handle) error { // a closed handle has nothing to abandon
-		abandoned.isAbandoned = true
-		torn := abandoned.node
-		if slices.Contains(torn.flushedWriters, abandoned) || torn.flushed != nil && torn.flushed.Draft.GetSize() == 0 && slices.Contains(torn.unsavedWriters, abandoned) {
-			fs.withdrawFlushed(torn)
-		}
-		if stored := fs.emptiedVersions[torn]; stored != nil && slices.Contains(stored.savers, abandoned) {
-			fs.keepEmptiedVersion(torn)
-		}
-		for _, marker := range torn.markers {
-			if marker.uid == abandoned.uid && slices.Contains(torn.unsavedWriters, abandoned) {
-				fs.abandonedNodes[marker.writerKey] = torn
-			}
-		}
-		// A client that disconnects between the renames of a save leaves the document missing.
-		for _, stopped := range slices.Concat(abandoned.sessions, fs.sessions.List(editsession.WithReplacement(torn.key))) {
-			if fs.isMidSave(stopped) && stopped.hasUnfinishedSave() {
-				fs.interruptReplacement(writerKey{stopped.Key, abandoned.uid})
-			}
-		}
-		if torn.hasAbandonedWrites(slices.Concat(torn.unsavedWriters, torn.writers)...) {
-			_ = fs.discardAbandonedWrites(torn) // the other handles get the error
+		fs.abandonHandle(abandoned)
+		return nil
+	})
+}
+
+// AbandonUnlessSaved implements filesystem.FileSystem.
+func (fs *FileSystem) AbandonUnlessSaved(id filesystem.HandleID) {
+	_ = fs.runOnHandle(id, func(remaining *handle) error { // a closed handle has nothing to abandon
+		if !remaining.node.hasFinishedFlush(remaining) {
+			fs.abandonHandle(remaining)
 		}
 		return nil
 	})
+}
+
+// hasFinishedFlush reports whether the node's flush record has all writes of writer and would survive a failover as a version.
+func (n *node) hasFinishedFlush(writer *handle) bool {
+	return n.flushed != nil && n.flushState != flushUnfinished && slices.Contains(n.flushedWriters, writer) && !slices.Contains(n.unsavedWriters, writer)
+}
+
+func (fs *FileSystem) abandonHandle(abandoned *handle) {
+	abandoned.isAbandoned = true
+	torn := abandoned.node
+	if slices.Contains(torn.flushedWriters, abandoned) || torn.flushed != nil && torn.flushed.Draft.GetSize() == 0 && slices.Contains(torn.unsavedWriters, abandoned) {
+		fs.withdrawFlushed(torn)
+	}
+	if stored := fs.emptiedVersions[torn]; stored != nil && slices.Contains(stored.savers, abandoned) {
+		fs.keepEmptiedVersion(torn)
+	}
+	for _, marker := range torn.markers {
+		if marker.uid == abandoned.uid && slices.Contains(torn.unsavedWriters, abandoned) {
+			fs.abandonedNodes[marker.writerKey] = torn
+		}
+	}
+	// A client that disconnects between the renames of a save leaves the document missing.
+	for _, stopped := range slices.Concat(abandoned.sessions, fs.sessions.List(editsession.WithReplacement(torn.key))) {
+		if fs.isMidSave(stopped) && stopped.hasUnfinishedSave() {
+			fs.interruptReplacement(writerKey{stopped.Key, abandoned.uid})
+		}
+	}
+	if torn.hasAbandonedWrites(slices.Concat(torn.unsavedWriters, torn.writers)...) {
+		_ = fs.discardAbandonedWrites(torn) // the other handles get the error
+	}
 }
 
 // hasAbandonedWrites reports whether the node has unsaved writes of a disconnected client that none of successors may continue.

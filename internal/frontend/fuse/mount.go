@@ -117,12 +117,16 @@ func Mount(config Config) (*Server, error) {
 }
 
 // releaseRemainingFiles follows the end of the connection. One that is aborted sends no releases, and its files would stay locked.
+// Any unmount also discards the queued releases of files whose close(2) has succeeded.
 func (a *adapter) releaseRemainingFiles() {
 	a.ranges.unlockAll()
-	for _, file := range a.files.removeAll() {
+	files := a.files.removeAll()
+	for _, file := range files { // first, because a release may save the writes of the file's other handles
+		a.fileSystem.AbandonUnlessSaved(file.handle)
+	}
+	for _, file := range files {
 		a.releaseFileLock(file)
 		file.cached.Remove()
-		a.fileSystem.Abandon(file.handle)
 		a.fileSystem.Release(file.handle)
 	}
 }

@@ -55,10 +55,10 @@ func (f waitingFileSystem) Open(caller filesystem.Caller, _ filesystem.NodeID, f
 	return filesystem.OpenResult{}, filesystem.ErrInterrupted
 }
 
-func (waitingFileSystem) Forget(filesystem.NodeID, uint64) {}
-func (waitingFileSystem) Release(filesystem.HandleID)      {}
-func (waitingFileSystem) Abandon(filesystem.HandleID)      {}
-func (waitingFileSystem) GetSummary() filesystem.Status    { return filesystem.Status{IsConnected: true} }
+func (waitingFileSystem) Forget(filesystem.NodeID, uint64)       {}
+func (waitingFileSystem) Release(filesystem.HandleID)            {}
+func (waitingFileSystem) AbandonUnlessSaved(filesystem.HandleID) {}
+func (waitingFileSystem) GetSummary() filesystem.Status          { return filesystem.Status{IsConnected: true} }
 
 func TestMain(m *testing.M) {
 	mountPoint := os.Getenv(ownerVariable)

@@ -117,6 +117,13 @@ func (f *FileSystem) Abandon(handle filesystem.HandleID) {
 	}
 }
 
+// AbandonUnlessSaved implements filesystem.FileSystem.
+func (f *FileSystem) AbandonUnlessSaved(handle filesystem.HandleID) {
+	if !isComputed(handle) {
+		f.FileSystem.AbandonUnlessSaved(handle)
+	}
+}
+
 // Release implements filesystem.FileSystem.
 func (f *FileSystem) Release(handle filesystem.HandleID) {
 	if !isComputed(handle) {
