@@ -98,3 +98,24 @@ Only a save in place that had written and not yet flushed left a copy, 15 to 55 
 The benchmark now accepts one copy for each save in place that its failover has interrupted.
 
 At the same commit, 6,000 simulation seeds from 920000000 passed.
+
+## Seeds and real faults at ca78e8e
+
+15 of 100,000 simulation seeds from 930000000 failed; [rare-failures.md](rare-failures.md) traces them. After their fixes, 15,000 seeds from 950000000 passed, a few commits before 5748cb9.
+
+Two runs of `test/faults -offices 4 -faults 200 -mean-gap 20s`, seeds 3101 and 3106, injected 402 faults on a loaded machine. No save was lost, but both failed, with 2 and 42 violations.
+Five saves were refused at their last reopen, and one user got an outdated version after a refused save. The other violations that were printed are of one document: a slow save's reopen got a new lease,
+and its next save replaced a colleague's version, which became a visible copy. [Fixes](bugs/cut-off-reopen-misses-commit.md) followed, with directed tests. The long runs have not been repeated.
+Each took 40 to 43 minutes, most of it to read the files back through the links.
+
+## The morning peak at 189a38e
+
+The command and method are those of [the earlier comparison](#what-the-correctness-fixes-cost). All six runs exited with 0.
+
+| Each run | 2f11672 | 189a38e |
+|---|---|---|
+| p99 open wait, ms | 498, 503, 516 | 501, 526, 529 |
+| Median save, ms | 37, 35, 37 | 46, 50, 47 |
+| p99 save, ms | 143, 148, 159 | 381, 443, 397 |
+| Slowest save, ms | 793, 663, 716 | 2,292, 2,246, 2,442 |
+| CPU time, s | 820, 752, 772 | 860, 874, 888 |
