@@ -70,7 +70,7 @@ install_minio() {
 # The root has only the packages that docs/smb.md names, so the tests also check that list.
 install_debian13_samba() {
   local directory="$PWD/.tools/debian13" mirrors program
-  [[ $EUID == 0 && ! -d $directory/bin ]] || return 0
+  [[ $EUID == 0 && ! -e $directory/bin/id ]] || return 0
   echo "Installing the Samba of Debian 13"
   # shellcheck disable=SC2016 # apt-get expands the field
   mapfile -t mirrors < <(apt-get indextargets --format '$(REPO_URI)' 'Label: Debian')
@@ -78,7 +78,8 @@ install_debian13_samba() {
   mkdir -p "$directory/links"
   unshare --mount debootstrap --variant=minbase --include=samba,samba-vfs-glusterfs,winbind,libnss-winbind \
     trixie "$directory/root" "${mirrors[@]:0:1}" | tail --lines 5
-  for program in net smbd testparm wbinfo winbindd; do
+  # id needs the NSS module of the same version as winbindd.
+  for program in id net smbd testparm wbinfo winbindd; do
     ln -s ../../../scripts/run-in-debian13.sh "$directory/links/$program"
   done
   mv "$directory/links" "$directory/bin"
