@@ -174,6 +174,19 @@ func TestTemporaryFileThatFollowsTheCloseIsNoStalledSave(t *testing.T) {
 	})
 }
 
+func TestTemporaryFileThatPrecedesOnlyTheReleaseIsNoStalledSave(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		editor, colleague, handle := f.startEdit()
+		require.NoError(t, editor.fs.Flush(handle))
+		f.world.Sleep(10 * time.Millisecond)
+		editor.write("job.tmp", "job")
+		editor.fs.Release(handle)
+		f.world.Sleep(savehint.SaveGap + time.Second)
+		colleague.edit("plan.dwg")
+	})
+}
+
 // startLibreOfficeEditAfterFailover recovers an edit session that has saved, opens its document in a new client, and lets the lease expire.
 func (f *testCluster) startLibreOfficeEditAfterFailover() (editor user, handle filesystem.HandleID) {
 	editor, _, handle = f.startEdit()

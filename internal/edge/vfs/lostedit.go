@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"slices"
 
 	"leasefs/api"
@@ -13,7 +14,9 @@ import (
 // noteEditEnd precedes the release of a write handle from an edit session.
 func (fs *FileSystem) noteEditEnd(edited *editSession, writer *handle) {
 	file := writer.node
-	if edited.closeTime = fs.now(); edited.IsAuxiliary() || file.link != linkCurrent || file.key != edited.Key {
+	// The kernel sends the release after close(2) has returned, so the program's next call can precede it.
+	edited.closeTime = max(edited.closeTime, cmp.Or(writer.flushTime, fs.now()))
+	if edited.IsAuxiliary() || file.link != linkCurrent || file.key != edited.Key {
 		return
 	}
 	shard := fs.getShard(edited.Key.DirectoryID)
