@@ -16,8 +16,10 @@ func (p *process) checkDeployment() error {
 	}
 	bound, err := p.bindDataDirectory(enroll.DeploymentFile, joined)
 	if err == nil && bound != joined {
-		err = fmt.Errorf("data directory %s is of deployment %s, but the node has joined deployment %s, which has another bucket key; "+
-			"empty the data directory, or restore the former credentials", filepath.Clean(p.config.DataDirectory), bound, joined)
+		err = fmt.Errorf("data directory %s is of deployment %s, but the credentials in %s are of deployment %s; "+
+			"if the credentials are damaged, keep the data and run 'leasefs join' with a new token; "+
+			"if the node has joined a deployment with another bucket key, empty the data directory or restore the former credentials",
+			filepath.Clean(p.config.DataDirectory), bound, p.config.CredentialsDirectory, joined)
 	}
 	return err
 }

@@ -38,7 +38,8 @@ func NewCredentials(authority, certificate *x509.Certificate, key crypto.Private
 
 // LoadCredentials reads what Save wrote.
 func LoadCredentials(directory string) (*Credentials, error) {
-	authority, err := readCertificate(filepath.Join(directory, authorityCertificateFile))
+	authorityPath := filepath.Join(directory, authorityCertificateFile)
+	authority, err := readCertificate(authorityPath)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +50,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	}
 	credentials, err := NewCredentials(authority, keyPair.Leaf, keyPair.PrivateKey)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", keyPath, err)
+		return nil, fmt.Errorf("check %s against %s: %w", keyPath, authorityPath, err)
 	}
 	revocations, err := readRevocations(filepath.Join(directory, revocationFile))
 	if err != nil {
