@@ -18,7 +18,10 @@ func (fs *FileSystem) demoteUnleasedTemporaries(records []*oplog.Record, mutatio
 	for index, mutation := range mutations {
 		key := namespace.DecodeKey(mutation.GetKey())
 		lacksProof[key] = lacksProof[key] || mutation.GetReplaced() != nil
-		isDemoted[key] = mutation.GetInode() == nil && mutation.GetFence() == 0 && !lacksProof[key] && (records[index].IsTemporary || fs.config.Patterns.IsTemporary(key.Name))
+		// The deletion of a backup may follow in a later group, while this one waits for the lease.
+		last := fs.log.GetLast(key)
+		isDeleted := mutation.GetInode() == nil || !mutation.GetIsSave() && last != nil && last.IsDeletion()
+		isDemoted[key] = isDeleted && mutation.GetFence() == 0 && !lacksProof[key] && (records[index].IsTemporary || fs.config.Patterns.IsTemporary(key.Name))
 		if namespace.IsJournalName(key.Name) { // its database is not valid without it, unless the group creates and deletes it
 			first := mutations[slices.IndexFunc(records, func(record *oplog.Record) bool { return record.Key() == key })]
 			isDemoted[key] = mutation.GetFence() == 0 && mutation.GetInode() == nil && first.GetBaseVersionId() == ""
