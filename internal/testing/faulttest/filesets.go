@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"leasefs/internal/admin"
 	"leasefs/internal/dev/editor/program"
 	"leasefs/internal/testing/history"
@@ -90,6 +92,8 @@ func identifyMembers(stem string, contents [][]byte) (members []history.Content)
 
 // recordFileSets records the heads of each file set, and its copies with each suffix.
 func (w Workload) recordFileSets(officeName, mount string, conflicts []admin.Conflict) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentReads)
 	for setIndex := range fileSetCount {
 		stem, format := getFileSet(setIndex)
 		kinds := map[string]history.SetKind{stem: history.SetHeads}
@@ -104,17 +108,20 @@ func (w Workload) recordFileSets(officeName, mount string, conflicts []admin.Con
 			}
 		}
 		for copyStem, kind := range kinds {
-			contents := make([][]byte, len(format.Extensions))
-			for index, extension := range format.Extensions {
-				var err error
-				if contents[index], err = os.ReadFile(filepath.Join(mount, copyStem+extension)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-					return err
+			group.Go(func() error {
+				contents := make([][]byte, len(format.Extensions))
+				for index, extension := range format.Extensions {
+					var err error
+					if contents[index], err = os.ReadFile(filepath.Join(mount, copyStem+extension)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+						return err
+					}
 				}
-			}
-			w.Recorder.Record(history.Event{SetRead: &history.SetRead{
-				Client: history.Client{Document: stem, Office: officeName}, Kind: kind, Stem: copyStem, Format: format, Members: identifyMembers(stem, contents),
-			}})
+				w.Recorder.Record(history.Event{SetRead: &history.SetRead{
+					Client: history.Client{Document: stem, Office: officeName}, Kind: kind, Stem: copyStem, Format: format, Members: identifyMembers(stem, contents),
+				}})
+				return nil
+			})
 		}
 	}
-	return nil
+	return group.Wait()
 }

@@ -21,6 +21,33 @@ import (
 	"leasefs/internal/testing/history"
 )
 
+// The final reads mostly wait for WAN round trips.
+const (
+	maxConcurrentDocuments = 4
+	maxConcurrentReads     = 32 // of one document's copies, or of one other kind of file
+)
+
+// readResult is the outcome of readDocument for one path.
+type readResult struct {
+	content *history.Content
+	err     error
+}
+
+// readConcurrently returns read(index) for each index below count.
+func readConcurrently(count int, read func(index int) (*history.Content, *history.Label, error)) []readResult {
+	results := make([]readResult, count)
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentReads)
+	for index := range results {
+		group.Go(func() error {
+			results[index].content, _, results[index].err = read(index)
+			return nil
+		})
+	}
+	_ = group.Wait() // always nil
+	return results
+}
+
 // ConnectToFiler returns a client of the filer that serves mount.
 func ConnectToFiler(mount string) (*admin.Client, error) {
 	value := make([]byte, unix.PathMax)
@@ -94,17 +121,23 @@ func (w Workload) RecordFinalState(ctx context.Context, officeName, mount string
 	if err != nil {
 		return err
 	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentDocuments)
 	for _, name := range w.listDocuments() {
-		final := &history.Final{Document: name, Path: locateDocument(mount, name), Office: officeName}
-		if filepath.Dir(name) == uncooperativeRoot {
-			final.MovedSaves = movedSaves
-		}
-		if err := readFinalState(mount, final, conflicts); err != nil {
-			final.Error = err.Error()
-		}
-		w.Recorder.Record(history.Event{Final: final})
+		group.Go(func() error {
+			final := &history.Final{Document: name, Path: locateDocument(mount, name), Office: officeName}
+			if filepath.Dir(name) == uncooperativeRoot {
+				final.MovedSaves = movedSaves
+			}
+			if err := readFinalState(mount, final, conflicts); err != nil {
+				final.Error = err.Error()
+			}
+			w.Recorder.Record(history.Event{Final: final})
+			return nil
+		})
 	}
-	return errors.Join(w.recordFileSets(officeName, mount, conflicts), w.recordNewDocuments(officeName, mount))
+	group.Go(func() error { return w.recordNewDocuments(officeName, mount) })
+	return errors.Join(w.recordFileSets(officeName, mount, conflicts), group.Wait())
 }
 
 // listMovedSaves returns the saves in the conflict and recovery copies of the uncooperative editors' temporary files.
@@ -133,7 +166,7 @@ func listMovedSaves(mount string, conflicts []admin.Conflict) (saves []string, e
 	}
 	var mutex sync.Mutex
 	var group errgroup.Group
-	group.SetLimit(32)
+	group.SetLimit(maxConcurrentReads)
 	for _, name := range paths {
 		if isIgnored[name] || !strings.HasPrefix(name, uncooperativeRoot) {
 			continue
@@ -158,7 +191,7 @@ func listMovedSaves(mount string, conflicts []admin.Conflict) (saves []string, e
 // recordLeftovers records the temporary files and backups that the uncooperative editors have left.
 func (w Workload) recordLeftovers(mount string) error {
 	var group errgroup.Group
-	group.SetLimit(32)
+	group.SetLimit(maxConcurrentReads)
 	err := fs.WalkDir(os.DirFS(mount), uncooperativeRoot, func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && !strings.Contains(name, "(conflict") && !slices.Contains(w.listDocuments(), name) {
 			group.Go(func() error {
@@ -180,15 +213,18 @@ func readFinalState(mount string, final *history.Final, conflicts []admin.Confli
 	}
 	final.Head = *head
 	entries, err := os.ReadDir(filepath.Join(mount, filepath.Dir(final.Path)))
-	for _, conflict := range conflicts {
-		if conflict.OriginalPath != final.Path || conflict.IsResolved { // a branch has deleted this member of its set's copy
-			continue
-		}
+	conflicts = slices.DeleteFunc(slices.Clone(conflicts), func(conflict admin.Conflict) bool {
+		return conflict.OriginalPath != final.Path || conflict.IsResolved // a branch has deleted this member of its set's copy
+	})
+	results := readConcurrently(len(conflicts), func(index int) (*history.Content, *history.Label, error) {
+		return readDocument(final.Document, filepath.Join(mount, conflicts[index].CopyPath))
+	})
+	for index, conflict := range conflicts {
 		name := filepath.Base(conflict.CopyPath)
 		if isListed := slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == name }); isListed == conflict.IsApplied {
 			err = errors.Join(err, fmt.Errorf("%q: applied is %t, and its presence in the listing is %t", name, conflict.IsApplied, isListed))
 		}
-		content, _, readErr := readDocument(final.Document, filepath.Join(mount, conflict.CopyPath))
+		content, readErr := results[index].content, results[index].err
 		if err = errors.Join(err, readErr); content != nil {
 			final.Copies = append(final.Copies, history.Copy{
 				Name: name, Content: *content, IsApplied: conflict.IsApplied,
