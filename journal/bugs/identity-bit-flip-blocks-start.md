@@ -6,6 +6,6 @@
 
 **Cause.** `identity` and `deployment-id` had no redundancy.
 
-**Fix.** Each has a copy. If either matches, the node starts and rewrites the other. Damage to the credentials directory is not repaired.
+**Fix.** Each has a copy. If either matches, the node starts and rewrites the other. Damaged credentials need [a new token](damaged-credentials-misreported.md).
 
 **Test.** `identity_bit_flip_blocks_start`.
