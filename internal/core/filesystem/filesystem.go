@@ -237,6 +237,7 @@ type FileSystem interface {
 type RemoteChange struct {
 	Path                 string
 	IsCreated, IsDeleted bool
+	IsPrivate            bool // a watch may learn that something has changed, but no part of Path
 }
 
 // Status summarizes an office.

@@ -51,7 +51,7 @@ func (fs *FileSystem) Subscribe(notify func(filesystem.RemoteChange)) {
 func (fs *FileSystem) queueNotifications(changes []catalog.Change) {
 	for _, change := range changes {
 		if !fs.isOwnChange(change.Entry) && !change.Entry.GetHidden() && change.Previous.GetVersionId() != change.Entry.GetVersionId() {
-			fs.queueNotification(change.Entry.GetKey().GetDirectoryId(), change.Previous.GetInode(), change.Entry.GetInode())
+			fs.queueNotification(change.Entry.GetKey().GetDirectoryId(), change.Previous.GetInode(), change.Entry.GetInode(), false)
 		}
 	}
 }
@@ -78,8 +78,8 @@ func (fs *FileSystem) queueLocalChanges(op *operation) {
 
 // queueLocalNotification is queueNotification for a local program's change.
 func (fs *FileSystem) queueLocalNotification(directoryID string, before, after *api.Inode) {
-	if directory := fs.directoryNodes[directoryID]; fs.notifications.notify != nil && directory != nil && fs.hasPublicPath(directory) {
-		fs.queueNotification(directoryID, before, after)
+	if directory := fs.directoryNodes[directoryID]; fs.notifications.notify != nil && directory != nil {
+		fs.queueNotification(directoryID, before, after, !fs.hasPublicPath(directory))
 	}
 }
 
@@ -94,12 +94,12 @@ func restrictsSearch(directory *api.Inode) bool {
 }
 
 // queueNotification reports that a name in directoryID has changed from before to after. nil is an absent file.
-func (fs *FileSystem) queueNotification(directoryID string, before, after *api.Inode) {
+func (fs *FileSystem) queueNotification(directoryID string, before, after *api.Inode, isPrivate bool) {
 	queue := &fs.notifications
 	if queue.notify == nil || fs.isClosed || len(queue.changes) == maxNotifications {
 		return
 	}
-	change := filesystem.RemoteChange{Path: cmp.Or(after, before).GetName(), IsCreated: before == nil, IsDeleted: after == nil}
+	change := filesystem.RemoteChange{Path: cmp.Or(after, before).GetName(), IsCreated: before == nil, IsDeleted: after == nil, IsPrivate: isPrivate}
 	if directory := fs.directoryNodes[directoryID]; directory != nil {
 		fs.queueResolvedChange(directory.joinPath(""), change)
 		return
@@ -127,15 +127,17 @@ func (fs *FileSystem) resolveNotifications() {
 	queue := &fs.notifications
 	for ; len(queue.unresolved) > 0 && !fs.isClosed; fs.sleep(pathLookupInterval) {
 		newest := queue.unresolved[len(queue.unresolved)-1]
-		fs.resolveChanges(newest.directoryID, fs.fetchDirectoryPath(namespace.NewKey(newest.directoryID, newest.Path)))
+		prefix, isPrivate := fs.fetchDirectoryPath(namespace.NewKey(newest.directoryID, newest.Path))
+		fs.resolveChanges(newest.directoryID, prefix, isPrivate)
 	}
 	queue.unresolved, queue.isResolving = nil, false
 }
 
 // resolveChanges queues the unresolved changes of directoryID under prefix, or drops them if prefix is empty.
-func (fs *FileSystem) resolveChanges(directoryID, prefix string) {
+func (fs *FileSystem) resolveChanges(directoryID, prefix string, isPrivate bool) {
 	fs.notifications.unresolved = slices.DeleteFunc(fs.notifications.unresolved, func(change unresolvedChange) bool {
 		if change.directoryID == directoryID && prefix != "" {
+			change.IsPrivate = isPrivate
 			fs.queueResolvedChange(prefix, change.RemoteChange)
 		}
 		return change.directoryID == directoryID
@@ -146,30 +148,27 @@ func (fs *FileSystem) resolveChanges(directoryID, prefix string) {
 func (fs *FileSystem) flushUnresolvedChanges(directory *node) {
 	if len(fs.notifications.unresolved) > 0 {
 		fs.spawn(func() { // the node is linked by then
-			prefix := ""
-			if fs.hasPublicPath(directory) {
-				prefix = directory.joinPath("")
-			}
-			fs.resolveChanges(directory.inode.GetFileId(), prefix)
+			fs.resolveChanges(directory.inode.GetFileId(), directory.joinPath(""), !fs.hasPublicPath(directory))
 		})
 	}
 }
 
-// fetchDirectoryPath blocks. It returns the path of the directory of key with a final slash, or "" if it is unknown or not everybody may reach it.
-func (fs *FileSystem) fetchDirectoryPath(key namespace.Key) (prefix string) {
+// fetchDirectoryPath blocks. It returns the path of the directory of key with a final slash, or "" if it is unknown.
+// isPrivate is set unless everybody may reach it.
+func (fs *FileSystem) fetchDirectoryPath(key namespace.Key) (prefix string, isPrivate bool) {
 	request := &api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: &api.LookupRequest{Key: key.Encode(), IncludePath: true}}}
 	response, err := fs.call(&operation{}, fs.getShard(key.DirectoryID), request, callTimeout)
 	if err != nil {
-		return ""
+		return "", false
 	}
 	for _, ancestor := range response.GetLookup().GetPath() {
 		directory := fs.catalog.Get(namespace.DecodeKey(ancestor)).GetInode()
-		if restrictsSearch(directory) {
-			return ""
+		if directory == nil {
+			return "", false
 		}
-		prefix += directory.GetName() + "/"
+		prefix, isPrivate = prefix+directory.GetName()+"/", isPrivate || restrictsSearch(directory)
 	}
-	return prefix
+	return prefix, isPrivate
 }
 
 func (fs *FileSystem) deliverNotifications() {

@@ -28,3 +28,24 @@ func TestSubscriberLearnsOfEachChangeThatSambaHasNotMade(t *testing.T) {
 		}, changes)
 	})
 }
+
+func TestChangeBeneathARestrictedDirectoryIsPrivate(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		program, colleague := f.leeds.as(1), f.perth.as(2)
+		program.mkdir("Site")
+		program.changeMode("Site", 0o770)
+		f.waitUntilConverged()
+		colleague.mkdir("Site/Level 2")
+		f.waitUntilConverged()
+		var changes []filesystem.RemoteChange
+		f.leeds.fs.Subscribe(func(change filesystem.RemoteChange) { changes = append(changes, change) })
+		program.write("Site/plan.pdf", "plot")
+		colleague.write("Site/Level 2/Plan.dwg", "plan")
+		f.waitUntilConverged()
+		require.Equal(t, []filesystem.RemoteChange{
+			{Path: "Site/plan.pdf", IsCreated: true, IsPrivate: true}, {Path: "Site/plan.pdf", IsPrivate: true},
+			{Path: "Site/Level 2/Plan.dwg", IsCreated: true, IsPrivate: true},
+		}, changes)
+	})
+}

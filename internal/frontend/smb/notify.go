@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"path"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -31,6 +32,10 @@ const (
 	filterContents = 0x004 | 0x008 | 0x010 | 0x040 | 0x100 // attributes, size, last write, creation, security
 
 	notifyTimeout = time.Second
+
+	// unencodableName has no UTF-16 form. smbd answers each watch that covers it with STATUS_NOTIFY_ENUM_DIR, which
+	// carries no path and makes the client list its directory again.
+	unencodableName = "\xff"
 )
 
 // notifier is the connection to notifyd. The zero value connects on first use.
@@ -109,6 +114,9 @@ func encodeTrigger(processID uint64, now time.Time, change filesystem.RemoteChan
 		action, filter = actionRemoved, filterNames
 	} else if change.IsCreated {
 		action, filter = actionAdded, filterNames
+	}
+	if change.IsPrivate {
+		change.Path = path.Join(path.Dir(change.Path), unencodableName)
 	}
 	message := encodeMessage(processID, messageNotifyTrigger, struct {
 		Seconds, Nanoseconds int64

@@ -1,6 +1,6 @@
 """Alice watches a directory over SMB that only its owner and group may enter. She must be notified of changes in it.
 
-With --control everybody may enter it.
+NOTIFY_ENUM_DIR is a notification too: it tells the client to list the directory again. With --control everybody may enter it.
 """
 
 import struct
@@ -26,7 +26,7 @@ def check_notifications(cluster):
         time.sleep(1)
         run_shell(f"echo drawing > {site}/{path}", cluster.get_path(office))
         response, _ = call_with_timeout(capture_status, 5, request.get_result)
-        if not isinstance(response, bytes):
+        if not isinstance(response, bytes) and (IS_CONTROL or response != "NOTIFY_ENUM_DIR"):
             violations.append(f"no notification of {path}, which a program in office{office} created")
     return violations
 
