@@ -45,6 +45,8 @@ type Access struct {
 	// isAppending and isExtending say that a write has covered the offset of the head's end, and any later offset.
 	isAppending, isExtending bool
 	isShared                 bool // another client has saved the file while this one had it open
+	// hasPositionedChange says that the save has a write or truncation other than those of NoteAppend and NoteAppendingCreation.
+	hasPositionedChange bool
 	// changeCount counts the writes and emptyings since evidence, and copiedPageCount those of NoteCopiedPage.
 	changeCount, copiedPageCount int
 }
@@ -103,6 +105,8 @@ func (a *Access) GetStart() *api.Stamp {
 func (a *Access) Begin(contentID string, evidence Evidence) {
 	a.followContents(contentID)
 	switch {
+	case a.phase == writing && !a.hasPositionedChange: // the other client has saved the same file, of which this one discards nothing
+		*a = Access{contentID: contentID, evidence: evidence, firstRead: a.firstRead, isShared: true}
 	case a.phase == writing:
 		a.contentID, a.evidence, a.read, a.isKnown, a.hasBlindWrite = contentID, evidence, rangeSet{}, false, true
 		a.isShared, a.readBoundaries = true, nil
@@ -113,7 +117,7 @@ func (a *Access) Begin(contentID string, evidence Evidence) {
 			evidence.Verdict = History
 		}
 		a.evidence, a.overwritten, a.hasBlindWrite, a.isAppending, a.isExtending = evidence, rangeSet{}, false, false, false
-		a.mayHaveImplicitRead, a.changeCount, a.copiedPageCount = false, 0, 0
+		a.mayHaveImplicitRead, a.hasPositionedChange, a.changeCount, a.copiedPageCount = false, false, 0, 0
 	}
 	a.phase = writing
 }
@@ -130,6 +134,16 @@ func (a *Access) NoteWrite(start, end uint64, now *api.Stamp) {
 	a.addOverwritten(start, end)
 	a.changeCount++
 }
+
+// NoteAppend is NoteWrite for an O_APPEND write at start, the file's present end. Other clients' unsaved bytes may precede it.
+func (a *Access) NoteAppend(start uint64, now *api.Stamp) {
+	a.evidence.Origin.FirstWrite = cmp.Or(a.evidence.Origin.FirstWrite, now)
+	a.isAppending = a.isAppending || start <= a.evidence.Head.Size
+	a.changeCount++
+}
+
+// NoteAppendingCreation follows the NoteTruncation of a creation with O_APPEND.
+func (a *Access) NoteAppendingCreation() { a.hasPositionedChange = false }
 
 // NoteCopiedPage follows the NoteWrite of a page that the client has read from the write-ahead log of the head.
 func (a *Access) NoteCopiedPage() { a.copiedPageCount++ }
@@ -156,6 +170,7 @@ func (a *Access) PatchesOlderVersion() bool {
 
 func (a *Access) addOverwritten(start, end uint64) {
 	a.overwritten.add(start, end)
+	a.hasPositionedChange = true
 	a.hasBlindWrite = a.hasBlindWrite || !a.read.contains(start, min(end, a.evidence.Head.Size))
 }
 

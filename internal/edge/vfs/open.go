@@ -61,7 +61,9 @@ func (fs *FileSystem) Create(
 		opened.referenceCount++
 		writer := fs.openForWriting(op, opened, name, flags)
 		result.Handle, writer.guard, writer.isCreator = writer.id, guard, true
-		fs.noteTruncation(writer, 0)
+		if fs.noteTruncation(writer, 0); flags.Append {
+			writer.access.NoteAppendingCreation()
+		}
 		if op.IsRemote && guard == guardNone {
 			// The marker becomes durable while the first write is on its way, which reports a failure.
 			position := fs.storeWriteMarker(writer)
