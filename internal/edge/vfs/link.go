@@ -43,6 +43,7 @@ type link struct {
 	isAwaitingStandby bool // renewOnStandbyReturn is running
 	blockingCallCount uint64
 	officeList        *api.OfficeList // that of the first shard, or nil
+	restoredEdits
 }
 
 // shard is the lease session and the feed of one hub shard.
@@ -372,6 +373,7 @@ func (fs *FileSystem) applyRenewal(shard *shard, renewal *api.ShardRenewal, send
 		fs.restartPolls(shard)
 	}
 	shard.isLastHeartbeatRenewed = true
+	fs.expireRestoredEdits()
 	shard.contactTimeout.Observe(fs.now(), fs.now()-sendTime-lease.OrdinaryRenewalLatency)
 	fs.startConfirmations(shard)  // a partner that returns brings the commits that it made alone
 	if shard.term.Duration == 0 { // while a restored hub gave no term, other offices may have resent changes of this one's names

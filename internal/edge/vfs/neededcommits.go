@@ -3,11 +3,14 @@ package vfs
 // After the restore of a backup an office resends only the commits on which its uncommitted work builds. This file finds them.
 
 import (
+	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/replica"
 )
 
@@ -22,25 +25,70 @@ type editedDirectory struct {
 	key       *api.Key
 	ancestors []*api.Inode      // it and those above it in the document
 	edits     []namespace.SetID // the edited directories of the document
+	limits    []*api.Inode      // the path limits of edits, which may commit before this directory is resent
+}
+
+// restoredEdits has the documents that count as edited until every shard has resynchronized. One shard can commit the edit,
+// and reset its catalog with the path to a subdirectory, before another has resent that subdirectory's files.
+type restoredEdits struct {
+	editedAtRestore map[string]editedDirectory // by ID
+	editRecordTime  time.Duration              // of the last recordEditedSets
+}
+
+// recordEditedSets is findEditedSets for a shard that must resynchronize. Unless backupRestorePosition is 0, it also surrenders
+// the earlier leases outside those sets, in all shards: a new edit would build on members that the office does not resend.
+func (fs *FileSystem) recordEditedSets(backupRestorePosition uint64) editedSets {
+	edited := fs.findEditedSets()
+	fs.restoredEdits = restoredEdits{edited.documentDirectories, fs.now()}
+	if backupRestorePosition == 0 {
+		return edited
+	}
+	var refs []leaseclient.Ref
+	for _, held := range fs.leases.Select(func(held *leaseclient.Lease) bool {
+		return held.Key.Name != "" && held.Fence < backupRestorePosition && fs.isNameIdle(held.Key) && !edited.containsSet(edited.getSetID(held.Key))
+	}) {
+		refs = append(refs, held.Ref)
+	}
+	for _, held := range fs.leases.ListDirectoryLeases() { // last, so that their releases keep none of those names
+		if held.Fence < backupRestorePosition {
+			refs = append(refs, held.Ref)
+		}
+	}
+	fs.surrenderLeases(refs...)
+	return edited
+}
+
+// expireRestoredEdits follows a renewal. Only one that was sent after recordEditedSets shows whether its shard was restored too.
+func (fs *FileSystem) expireRestoredEdits() {
+	if len(fs.editedAtRestore) > 0 && !slices.ContainsFunc(fs.shards, func(shard *shard) bool {
+		return shard.mustResynchronize || shard.renewalSendTime <= fs.editRecordTime
+	}) {
+		fs.editedAtRestore = nil
+	}
+}
+
+// getBackupRestorePosition returns 0 unless the last restore of s was that of a backup.
+func (s *shard) getBackupRestorePosition() uint64 {
+	if s.backupRestorePosition < s.restoredCursor {
+		return 0
+	}
+	return s.backupRestorePosition
 }
 
 func (fs *FileSystem) findEditedSets() editedSets {
 	directories := map[string]editedDirectory{}
-	// One shard can reset its catalog, and with it the path to a subdirectory, before another has resent that one's files.
-	for directoryID, directory := range fs.editedAtRestore {
-		if slices.ContainsFunc(directory.edits, fs.isSetEdited) {
-			directories[directoryID] = directory
-		}
-	}
+	maps.Copy(directories, fs.editedAtRestore)
 	for _, id := range fs.listEditedDirectories() {
 		root := fs.findDocumentRoot(id.DirectoryID)
 		if root == nil {
 			continue
 		}
+		editLimits := newPathLimits(0, fs.listEditLimits(id)).GetDirectories()
 		for _, shown := range fs.listShownDirectories(namespace.DecodeKey(root)) {
 			if known := directories[shown.id.DirectoryID]; !slices.Contains(known.edits, id) {
 				ancestors := append(slices.Clone(directories[shown.key.DirectoryID].ancestors), fs.getView(shown.key).inode)
-				directories[shown.id.DirectoryID] = editedDirectory{shown.key.Encode(), ancestors, append(slices.Clone(known.edits), id)}
+				limits := newPathLimits(0, slices.Concat(known.limits, editLimits)).GetDirectories()
+				directories[shown.id.DirectoryID] = editedDirectory{shown.key.Encode(), ancestors, append(slices.Clone(known.edits), id), limits}
 			}
 		}
 	}

@@ -103,17 +103,20 @@ func (fs *FileSystem) removeSessionPathLimit(directory *api.Inode) {
 
 // findPathLimits returns the limits of the directories above a set, which may have had no nodes since a takeover.
 func (e editedSets) findPathLimits(id namespace.SetID) *api.PathLimits {
-	fs := e.fs
-	directories := slices.Concat(fs.listAncestorInodes(fs.directoryNodes[id.DirectoryID]), e.documentDirectories[id.DirectoryID].ancestors)
-	for _, editedID := range append([]namespace.SetID{id}, e.documentDirectories[id.DirectoryID].edits...) {
-		for _, edited := range fs.listSetSessions(editedID) {
-			directories = append(directories, edited.pathLimits.GetDirectories()...)
-		}
-		for _, record := range fs.log.ListRecentRecords(editedID, maxRecordedMembers) {
-			directories = append(directories, record.Mutation.GetPathLimits().GetDirectories()...)
-		}
-	}
+	fs, document := e.fs, e.documentDirectories[id.DirectoryID]
+	directories := slices.Concat(fs.listAncestorInodes(fs.directoryNodes[id.DirectoryID]), document.ancestors, fs.listEditLimits(id), document.limits)
 	return newPathLimits(fs.getShard(id.DirectoryID).Cursor, directories)
+}
+
+// listEditLimits returns the directories in the path limits of the edit sessions and recent records of a set.
+func (fs *FileSystem) listEditLimits(id namespace.SetID) (directories []*api.Inode) {
+	for _, edited := range fs.listSetSessions(id) {
+		directories = append(directories, edited.pathLimits.GetDirectories()...)
+	}
+	for _, record := range fs.log.ListRecentRecords(id, maxRecordedMembers) {
+		directories = append(directories, record.Mutation.GetPathLimits().GetDirectories()...)
+	}
+	return directories
 }
 
 // adoptResentPermissions gives the edit sessions the restrictions that a restored hub has applied to their heads in outcome.

@@ -37,7 +37,7 @@ func (fs *FileSystem) reconcileRestoredLeases(shard *shard, opened *api.OpenSess
 	fs.resetCount++ // a delayed response of the lost hub would confirm a release or a commit that this one lacks
 	shard.archivedPosition, shard.hasReclaimed = opened.GetArchivedPosition(), opened.GetMayReclaim()
 	fs.recordSessionPathLimits()
-	fs.editedAtRestore = fs.findEditedSets().documentDirectories
+	fs.recordEditedSets(opened.GetBackupRestorePosition())
 	grants := opened.GetLeases()
 	if opened.GetMayReclaim() {
 		reclaimed, err := fs.reclaimLeases(shard, opened)

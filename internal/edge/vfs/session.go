@@ -24,8 +24,6 @@ type editSessionTable struct {
 	openings             map[namespace.Key][]*opening
 	expectedRetries      map[namespace.Key][]*expectedRetry
 	areIdleTimersRunning bool
-
-	editedAtRestore map[string]editedDirectory // see findEditedSets
 }
 
 // editSession is an edit session, with the versions and handles that belong to it. Only stepSession changes its State.

@@ -29,6 +29,7 @@ func (f *testCluster) listConflictModes() (modes []uint32) {
 // restoreBackup replaces the hub by one that starts from backup, a former state of the object store.
 func (f archivedCluster) restoreBackup(backup map[string][]byte) {
 	f.hub.Close()
+	f.hubConfig.Verifier = intactContents{}
 	clear(f.objects.Objects)
 	for _, key := range slices.Sorted(maps.Keys(backup)) {
 		if strings.HasPrefix(key, archive.KeyPrefix) {

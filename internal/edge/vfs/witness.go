@@ -31,7 +31,9 @@ const (
 func (fs *FileSystem) queueWitnessedEntries(shard *shard) {
 	archivedPosition := shard.archivedPosition
 	shard.archivedPosition = 0
-	isChanged, edited := map[namespace.SetID]bool{}, fs.findEditedSets()
+	isChanged, edited := map[namespace.SetID]bool{}, fs.recordEditedSets(shard.getBackupRestorePosition())
+	// After the restore of a backup no office resends its own part of a set that nobody edits.
+	witnessesOtherOffices := shard.hasReclaimed && shard.getBackupRestorePosition() == 0
 	for cursor := ""; !fs.isClosed; fs.sleep(scanPause) {
 		var entries []*api.Entry
 		sched.RunUnlocked(&fs.mutex, func() { entries, cursor = fs.catalog.ListShardPage(shard.index, cursor, scanPageEntries) })
@@ -46,7 +48,7 @@ func (fs *FileSystem) queueWitnessedEntries(shard *shard) {
 			if isDirectory(entry.GetInode()) || entry.GetDirectoryGeneration() > 0 {
 				fs.queueWitnessedMove(shard, entry)
 			}
-			if entry.GetVersionNumber() > 0 && (shard.hasReclaimed && entry.GetUser().GetOffice() != fs.config.Office || edited.containsKey(entry.GetKey())) {
+			if entry.GetVersionNumber() > 0 && (witnessesOtherOffices && entry.GetUser().GetOffice() != fs.config.Office || edited.containsKey(entry.GetKey())) {
 				isChanged[edited.getSetID(key)] = true
 			}
 		}
