@@ -143,7 +143,7 @@ func (x Mutation_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Mutation_Mode.Descriptor instead.
 func (Mutation_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{35, 0}
+	return file_hub_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type Conflict_Cause int32
@@ -201,7 +201,7 @@ func (x Conflict_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Conflict_Cause.Descriptor instead.
 func (Conflict_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{61, 0}
+	return file_hub_proto_rawDescGZIP(), []int{62, 0}
 }
 
 // HubRequest is the envelope of the control protocol. Any hub node accepts any request, routes it to
@@ -3045,8 +3045,10 @@ type FileSet struct {
 	Tree             *DocumentTree `protobuf:"bytes,11,opt,name=tree,proto3" json:"tree,omitempty"`                                                        // of a document directory that has a branch
 	IsSparse         bool          `protobuf:"varint,12,opt,name=is_sparse,json=isSparse,proto3" json:"is_sparse,omitempty"`                               // members omits files that the office had, so another office's deletion after feed_position counts too
 	RequiresTree     bool          `protobuf:"varint,13,opt,name=requires_tree,json=requiresTree,proto3" json:"requires_tree,omitempty"`                   // with if_stale: if the set counts and its document has other directories, the request fails with STALE_FENCE
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only with a witnessed_position, and without a stem. The hub gives each its name, and any other subdirectory a conflict name.
+	Subdirectories *SubdirectoryList `protobuf:"bytes,14,opt,name=subdirectories,proto3" json:"subdirectories,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FileSet) Reset() {
@@ -3170,6 +3172,57 @@ func (x *FileSet) GetRequiresTree() bool {
 	return false
 }
 
+func (x *FileSet) GetSubdirectories() *SubdirectoryList {
+	if x != nil {
+		return x.Subdirectories
+	}
+	return nil
+}
+
+type SubdirectoryList struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Links         []*SubdirectoryList_Link `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubdirectoryList) Reset() {
+	*x = SubdirectoryList{}
+	mi := &file_hub_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubdirectoryList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubdirectoryList) ProtoMessage() {}
+
+func (x *SubdirectoryList) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubdirectoryList.ProtoReflect.Descriptor instead.
+func (*SubdirectoryList) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *SubdirectoryList) GetLinks() []*SubdirectoryList_Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 // DocumentTree joins the file sets of a document directory and of its subdirectories. A group has all of them, with
 // or without a mutation. If one is contested, each is copied, and the copies are nested like the originals.
 type DocumentTree struct {
@@ -3191,7 +3244,7 @@ type DocumentTree struct {
 
 func (x *DocumentTree) Reset() {
 	*x = DocumentTree{}
-	mi := &file_hub_proto_msgTypes[32]
+	mi := &file_hub_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3256,7 @@ func (x *DocumentTree) String() string {
 func (*DocumentTree) ProtoMessage() {}
 
 func (x *DocumentTree) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[32]
+	mi := &file_hub_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3269,7 @@ func (x *DocumentTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentTree.ProtoReflect.Descriptor instead.
 func (*DocumentTree) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{32}
+	return file_hub_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DocumentTree) GetId() string {
@@ -3300,7 +3353,7 @@ type FileSetMember struct {
 
 func (x *FileSetMember) Reset() {
 	*x = FileSetMember{}
-	mi := &file_hub_proto_msgTypes[33]
+	mi := &file_hub_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3365,7 @@ func (x *FileSetMember) String() string {
 func (*FileSetMember) ProtoMessage() {}
 
 func (x *FileSetMember) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[33]
+	mi := &file_hub_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3378,7 @@ func (x *FileSetMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileSetMember.ProtoReflect.Descriptor instead.
 func (*FileSetMember) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{33}
+	return file_hub_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FileSetMember) GetName() string {
@@ -3363,7 +3416,7 @@ type KnownOutcome struct {
 
 func (x *KnownOutcome) Reset() {
 	*x = KnownOutcome{}
-	mi := &file_hub_proto_msgTypes[34]
+	mi := &file_hub_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3428,7 @@ func (x *KnownOutcome) String() string {
 func (*KnownOutcome) ProtoMessage() {}
 
 func (x *KnownOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[34]
+	mi := &file_hub_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3441,7 @@ func (x *KnownOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownOutcome.ProtoReflect.Descriptor instead.
 func (*KnownOutcome) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{34}
+	return file_hub_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KnownOutcome) GetFirstPosition() uint64 {
@@ -3487,7 +3540,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_hub_proto_msgTypes[35]
+	mi := &file_hub_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3499,7 +3552,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[35]
+	mi := &file_hub_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3512,7 +3565,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{35}
+	return file_hub_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Mutation) GetKey() *Key {
@@ -3785,7 +3838,7 @@ type PathLimits struct {
 
 func (x *PathLimits) Reset() {
 	*x = PathLimits{}
-	mi := &file_hub_proto_msgTypes[36]
+	mi := &file_hub_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3797,7 +3850,7 @@ func (x *PathLimits) String() string {
 func (*PathLimits) ProtoMessage() {}
 
 func (x *PathLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[36]
+	mi := &file_hub_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3810,7 +3863,7 @@ func (x *PathLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathLimits.ProtoReflect.Descriptor instead.
 func (*PathLimits) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{36}
+	return file_hub_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PathLimits) GetDirectories() []*Inode {
@@ -3839,7 +3892,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_hub_proto_msgTypes[37]
+	mi := &file_hub_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +3904,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[37]
+	mi := &file_hub_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +3917,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{37}
+	return file_hub_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Resolution) GetConflictId() string {
@@ -3898,7 +3951,7 @@ type ReplacedVersion struct {
 
 func (x *ReplacedVersion) Reset() {
 	*x = ReplacedVersion{}
-	mi := &file_hub_proto_msgTypes[38]
+	mi := &file_hub_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +3963,7 @@ func (x *ReplacedVersion) String() string {
 func (*ReplacedVersion) ProtoMessage() {}
 
 func (x *ReplacedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[38]
+	mi := &file_hub_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +3976,7 @@ func (x *ReplacedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedVersion.ProtoReflect.Descriptor instead.
 func (*ReplacedVersion) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{38}
+	return file_hub_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReplacedVersion) GetVersionId() string {
@@ -3973,7 +4026,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_hub_proto_msgTypes[39]
+	mi := &file_hub_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +4038,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[39]
+	mi := &file_hub_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +4051,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{39}
+	return file_hub_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CommitResponse) GetRejected() bool {
@@ -4035,7 +4088,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_hub_proto_msgTypes[40]
+	mi := &file_hub_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +4100,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[40]
+	mi := &file_hub_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4060,7 +4113,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{40}
+	return file_hub_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WatchRequest) GetShard() uint32 {
@@ -4103,7 +4156,7 @@ type MoveVeto struct {
 
 func (x *MoveVeto) Reset() {
 	*x = MoveVeto{}
-	mi := &file_hub_proto_msgTypes[41]
+	mi := &file_hub_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4115,7 +4168,7 @@ func (x *MoveVeto) String() string {
 func (*MoveVeto) ProtoMessage() {}
 
 func (x *MoveVeto) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[41]
+	mi := &file_hub_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4181,7 @@ func (x *MoveVeto) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveVeto.ProtoReflect.Descriptor instead.
 func (*MoveVeto) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{41}
+	return file_hub_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MoveVeto) GetKey() *Key {
@@ -4163,7 +4216,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_hub_proto_msgTypes[42]
+	mi := &file_hub_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4228,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[42]
+	mi := &file_hub_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4241,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{42}
+	return file_hub_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WatchResponse) GetEntries() []*Entry {
@@ -4227,7 +4280,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_hub_proto_msgTypes[43]
+	mi := &file_hub_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4239,7 +4292,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[43]
+	mi := &file_hub_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4252,7 +4305,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{43}
+	return file_hub_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FollowRequest) GetCursors() []uint64 {
@@ -4286,7 +4339,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_hub_proto_msgTypes[44]
+	mi := &file_hub_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4298,7 +4351,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[44]
+	mi := &file_hub_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4311,7 +4364,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{44}
+	return file_hub_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FollowResponse) GetChanges() []*ShardChanges {
@@ -4341,7 +4394,7 @@ type ShardChanges struct {
 
 func (x *ShardChanges) Reset() {
 	*x = ShardChanges{}
-	mi := &file_hub_proto_msgTypes[45]
+	mi := &file_hub_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4353,7 +4406,7 @@ func (x *ShardChanges) String() string {
 func (*ShardChanges) ProtoMessage() {}
 
 func (x *ShardChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[45]
+	mi := &file_hub_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4366,7 +4419,7 @@ func (x *ShardChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChanges.ProtoReflect.Descriptor instead.
 func (*ShardChanges) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{45}
+	return file_hub_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ShardChanges) GetShard() uint32 {
@@ -4408,7 +4461,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_hub_proto_msgTypes[46]
+	mi := &file_hub_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4420,7 +4473,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[46]
+	mi := &file_hub_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4433,7 +4486,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{46}
+	return file_hub_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LookupRequest) GetKey() *Key {
@@ -4460,7 +4513,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_hub_proto_msgTypes[47]
+	mi := &file_hub_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4472,7 +4525,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[47]
+	mi := &file_hub_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4485,7 +4538,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{47}
+	return file_hub_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LookupResponse) GetEntry() *Entry {
@@ -4515,7 +4568,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_hub_proto_msgTypes[48]
+	mi := &file_hub_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4527,7 +4580,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[48]
+	mi := &file_hub_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4540,7 +4593,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{48}
+	return file_hub_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListRequest) GetDirectories() []*Key {
@@ -4573,7 +4626,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_hub_proto_msgTypes[49]
+	mi := &file_hub_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4585,7 +4638,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[49]
+	mi := &file_hub_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4598,7 +4651,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{49}
+	return file_hub_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListResponse) GetPages() []*ListPage {
@@ -4620,7 +4673,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_hub_proto_msgTypes[50]
+	mi := &file_hub_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4632,7 +4685,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[50]
+	mi := &file_hub_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4645,7 +4698,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{50}
+	return file_hub_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListPage) GetStart() *Key {
@@ -4695,7 +4748,7 @@ type RemoveDirectoryRequest struct {
 
 func (x *RemoveDirectoryRequest) Reset() {
 	*x = RemoveDirectoryRequest{}
-	mi := &file_hub_proto_msgTypes[51]
+	mi := &file_hub_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4707,7 +4760,7 @@ func (x *RemoveDirectoryRequest) String() string {
 func (*RemoveDirectoryRequest) ProtoMessage() {}
 
 func (x *RemoveDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[51]
+	mi := &file_hub_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4720,7 +4773,7 @@ func (x *RemoveDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{51}
+	return file_hub_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RemoveDirectoryRequest) GetOperationId() string {
@@ -4799,7 +4852,7 @@ type MoveDirectoryRequest struct {
 
 func (x *MoveDirectoryRequest) Reset() {
 	*x = MoveDirectoryRequest{}
-	mi := &file_hub_proto_msgTypes[52]
+	mi := &file_hub_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4811,7 +4864,7 @@ func (x *MoveDirectoryRequest) String() string {
 func (*MoveDirectoryRequest) ProtoMessage() {}
 
 func (x *MoveDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[52]
+	mi := &file_hub_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4824,7 +4877,7 @@ func (x *MoveDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*MoveDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{52}
+	return file_hub_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MoveDirectoryRequest) GetOperationId() string {
@@ -4885,7 +4938,7 @@ type DirectoryResponse struct {
 
 func (x *DirectoryResponse) Reset() {
 	*x = DirectoryResponse{}
-	mi := &file_hub_proto_msgTypes[53]
+	mi := &file_hub_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4897,7 +4950,7 @@ func (x *DirectoryResponse) String() string {
 func (*DirectoryResponse) ProtoMessage() {}
 
 func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[53]
+	mi := &file_hub_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4910,7 +4963,7 @@ func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResponse.ProtoReflect.Descriptor instead.
 func (*DirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{53}
+	return file_hub_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *DirectoryResponse) GetEntries() []*Entry {
@@ -4937,7 +4990,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_hub_proto_msgTypes[54]
+	mi := &file_hub_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4949,7 +5002,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[54]
+	mi := &file_hub_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4962,7 +5015,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{54}
+	return file_hub_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *HistoryRequest) GetKey() *Key {
@@ -5024,7 +5077,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_hub_proto_msgTypes[55]
+	mi := &file_hub_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5036,7 +5089,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[55]
+	mi := &file_hub_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5049,7 +5102,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{55}
+	return file_hub_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *HistoryResponse) GetVersions() []*Entry {
@@ -5078,7 +5131,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_hub_proto_msgTypes[56]
+	mi := &file_hub_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5090,7 +5143,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[56]
+	mi := &file_hub_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5103,7 +5156,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{56}
+	return file_hub_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListLocksRequest) GetKey() *Key {
@@ -5146,7 +5199,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_hub_proto_msgTypes[57]
+	mi := &file_hub_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5158,7 +5211,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[57]
+	mi := &file_hub_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5171,7 +5224,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{57}
+	return file_hub_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListLocksResponse) GetLocks() []*Lock {
@@ -5221,7 +5274,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_hub_proto_msgTypes[58]
+	mi := &file_hub_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5233,7 +5286,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[58]
+	mi := &file_hub_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5246,7 +5299,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{58}
+	return file_hub_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Lock) GetKey() *Key {
@@ -5337,7 +5390,7 @@ type ListConflictsRequest struct {
 
 func (x *ListConflictsRequest) Reset() {
 	*x = ListConflictsRequest{}
-	mi := &file_hub_proto_msgTypes[59]
+	mi := &file_hub_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5349,7 +5402,7 @@ func (x *ListConflictsRequest) String() string {
 func (*ListConflictsRequest) ProtoMessage() {}
 
 func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[59]
+	mi := &file_hub_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5362,7 +5415,7 @@ func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsRequest.ProtoReflect.Descriptor instead.
 func (*ListConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{59}
+	return file_hub_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListConflictsRequest) GetIncludeResolved() bool {
@@ -5398,7 +5451,7 @@ type ListConflictsResponse struct {
 
 func (x *ListConflictsResponse) Reset() {
 	*x = ListConflictsResponse{}
-	mi := &file_hub_proto_msgTypes[60]
+	mi := &file_hub_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5410,7 +5463,7 @@ func (x *ListConflictsResponse) String() string {
 func (*ListConflictsResponse) ProtoMessage() {}
 
 func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[60]
+	mi := &file_hub_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5423,7 +5476,7 @@ func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsResponse.ProtoReflect.Descriptor instead.
 func (*ListConflictsResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{60}
+	return file_hub_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListConflictsResponse) GetConflicts() []*Conflict {
@@ -5484,7 +5537,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_hub_proto_msgTypes[61]
+	mi := &file_hub_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5496,7 +5549,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[61]
+	mi := &file_hub_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5509,7 +5562,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{61}
+	return file_hub_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Conflict) GetId() string {
@@ -5656,7 +5709,7 @@ type ResolveConflictRequest struct {
 
 func (x *ResolveConflictRequest) Reset() {
 	*x = ResolveConflictRequest{}
-	mi := &file_hub_proto_msgTypes[62]
+	mi := &file_hub_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5668,7 +5721,7 @@ func (x *ResolveConflictRequest) String() string {
 func (*ResolveConflictRequest) ProtoMessage() {}
 
 func (x *ResolveConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[62]
+	mi := &file_hub_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5681,7 +5734,7 @@ func (x *ResolveConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveConflictRequest.ProtoReflect.Descriptor instead.
 func (*ResolveConflictRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{62}
+	return file_hub_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ResolveConflictRequest) GetDirectoryId() string {
@@ -5713,7 +5766,7 @@ type ReportUsageRequest struct {
 
 func (x *ReportUsageRequest) Reset() {
 	*x = ReportUsageRequest{}
-	mi := &file_hub_proto_msgTypes[63]
+	mi := &file_hub_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5725,7 +5778,7 @@ func (x *ReportUsageRequest) String() string {
 func (*ReportUsageRequest) ProtoMessage() {}
 
 func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[63]
+	mi := &file_hub_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5738,7 +5791,7 @@ func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageRequest.ProtoReflect.Descriptor instead.
 func (*ReportUsageRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{63}
+	return file_hub_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReportUsageRequest) GetMachine() string {
@@ -5786,7 +5839,7 @@ type ReportUsageResponse struct {
 
 func (x *ReportUsageResponse) Reset() {
 	*x = ReportUsageResponse{}
-	mi := &file_hub_proto_msgTypes[64]
+	mi := &file_hub_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5798,7 +5851,7 @@ func (x *ReportUsageResponse) String() string {
 func (*ReportUsageResponse) ProtoMessage() {}
 
 func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[64]
+	mi := &file_hub_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5811,7 +5864,7 @@ func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageResponse.ProtoReflect.Descriptor instead.
 func (*ReportUsageResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{64}
+	return file_hub_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReportUsageResponse) GetTime() int64 {
@@ -5824,6 +5877,66 @@ func (x *ReportUsageResponse) GetTime() int64 {
 func (x *ReportUsageResponse) GetInterval() int64 {
 	if x != nil {
 		return x.Interval
+	}
+	return 0
+}
+
+type SubdirectoryList_Link struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	DirectoryId         string                 `protobuf:"bytes,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	Spelling            string                 `protobuf:"bytes,2,opt,name=spelling,proto3" json:"spelling,omitempty"`
+	DirectoryGeneration uint64                 `protobuf:"varint,3,opt,name=directory_generation,json=directoryGeneration,proto3" json:"directory_generation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *SubdirectoryList_Link) Reset() {
+	*x = SubdirectoryList_Link{}
+	mi := &file_hub_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubdirectoryList_Link) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubdirectoryList_Link) ProtoMessage() {}
+
+func (x *SubdirectoryList_Link) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubdirectoryList_Link.ProtoReflect.Descriptor instead.
+func (*SubdirectoryList_Link) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{32, 0}
+}
+
+func (x *SubdirectoryList_Link) GetDirectoryId() string {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return ""
+}
+
+func (x *SubdirectoryList_Link) GetSpelling() string {
+	if x != nil {
+		return x.Spelling
+	}
+	return ""
+}
+
+func (x *SubdirectoryList_Link) GetDirectoryGeneration() uint64 {
+	if x != nil {
+		return x.DirectoryGeneration
 	}
 	return 0
 }
@@ -6093,7 +6206,7 @@ const file_hub_proto_rawDesc = "" +
 	"copyLimits\"T\n" +
 	"\tCopyLimit\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12$\n" +
-	"\x05limit\x18\x02 \x01(\v2\x0e.leasefs.InodeR\x05limit\"\xfc\x03\n" +
+	"\x05limit\x18\x02 \x01(\v2\x0e.leasefs.InodeR\x05limit\"\xbf\x04\n" +
 	"\aFileSet\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12\x12\n" +
 	"\x04stem\x18\x02 \x01(\tR\x04stem\x12\x1b\n" +
@@ -6108,8 +6221,15 @@ const file_hub_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\x10revocationCursor\x88\x01\x01\x12)\n" +
 	"\x04tree\x18\v \x01(\v2\x15.leasefs.DocumentTreeR\x04tree\x12\x1b\n" +
 	"\tis_sparse\x18\f \x01(\bR\bisSparse\x12#\n" +
-	"\rrequires_tree\x18\r \x01(\bR\frequiresTreeB\x14\n" +
-	"\x12_revocation_cursor\"\xe0\x02\n" +
+	"\rrequires_tree\x18\r \x01(\bR\frequiresTree\x12A\n" +
+	"\x0esubdirectories\x18\x0e \x01(\v2\x19.leasefs.SubdirectoryListR\x0esubdirectoriesB\x14\n" +
+	"\x12_revocation_cursor\"\xc2\x01\n" +
+	"\x10SubdirectoryList\x124\n" +
+	"\x05links\x18\x01 \x03(\v2\x1e.leasefs.SubdirectoryList.LinkR\x05links\x1ax\n" +
+	"\x04Link\x12!\n" +
+	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12\x1a\n" +
+	"\bspelling\x18\x02 \x01(\tR\bspelling\x121\n" +
+	"\x14directory_generation\x18\x03 \x01(\x04R\x13directoryGeneration\"\xe0\x02\n" +
 	"\fDocumentTree\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\tancestors\x18\x02 \x03(\v2\x0e.leasefs.EntryR\tancestors\x12!\n" +
@@ -6375,7 +6495,7 @@ func file_hub_proto_rawDescGZIP() []byte {
 }
 
 var file_hub_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_hub_proto_goTypes = []any{
 	(HubError_Code)(0),             // 0: leasefs.HubError.Code
 	(Mutation_Mode)(0),             // 1: leasefs.Mutation.Mode
@@ -6412,53 +6532,55 @@ var file_hub_proto_goTypes = []any{
 	(*CommitRequest)(nil),          // 32: leasefs.CommitRequest
 	(*CopyLimit)(nil),              // 33: leasefs.CopyLimit
 	(*FileSet)(nil),                // 34: leasefs.FileSet
-	(*DocumentTree)(nil),           // 35: leasefs.DocumentTree
-	(*FileSetMember)(nil),          // 36: leasefs.FileSetMember
-	(*KnownOutcome)(nil),           // 37: leasefs.KnownOutcome
-	(*Mutation)(nil),               // 38: leasefs.Mutation
-	(*PathLimits)(nil),             // 39: leasefs.PathLimits
-	(*Resolution)(nil),             // 40: leasefs.Resolution
-	(*ReplacedVersion)(nil),        // 41: leasefs.ReplacedVersion
-	(*CommitResponse)(nil),         // 42: leasefs.CommitResponse
-	(*WatchRequest)(nil),           // 43: leasefs.WatchRequest
-	(*MoveVeto)(nil),               // 44: leasefs.MoveVeto
-	(*WatchResponse)(nil),          // 45: leasefs.WatchResponse
-	(*FollowRequest)(nil),          // 46: leasefs.FollowRequest
-	(*FollowResponse)(nil),         // 47: leasefs.FollowResponse
-	(*ShardChanges)(nil),           // 48: leasefs.ShardChanges
-	(*LookupRequest)(nil),          // 49: leasefs.LookupRequest
-	(*LookupResponse)(nil),         // 50: leasefs.LookupResponse
-	(*ListRequest)(nil),            // 51: leasefs.ListRequest
-	(*ListResponse)(nil),           // 52: leasefs.ListResponse
-	(*ListPage)(nil),               // 53: leasefs.ListPage
-	(*RemoveDirectoryRequest)(nil), // 54: leasefs.RemoveDirectoryRequest
-	(*MoveDirectoryRequest)(nil),   // 55: leasefs.MoveDirectoryRequest
-	(*DirectoryResponse)(nil),      // 56: leasefs.DirectoryResponse
-	(*HistoryRequest)(nil),         // 57: leasefs.HistoryRequest
-	(*HistoryResponse)(nil),        // 58: leasefs.HistoryResponse
-	(*ListLocksRequest)(nil),       // 59: leasefs.ListLocksRequest
-	(*ListLocksResponse)(nil),      // 60: leasefs.ListLocksResponse
-	(*Lock)(nil),                   // 61: leasefs.Lock
-	(*ListConflictsRequest)(nil),   // 62: leasefs.ListConflictsRequest
-	(*ListConflictsResponse)(nil),  // 63: leasefs.ListConflictsResponse
-	(*Conflict)(nil),               // 64: leasefs.Conflict
-	(*ResolveConflictRequest)(nil), // 65: leasefs.ResolveConflictRequest
-	(*ReportUsageRequest)(nil),     // 66: leasefs.ReportUsageRequest
-	(*ReportUsageResponse)(nil),    // 67: leasefs.ReportUsageResponse
-	(*RegistryRequest)(nil),        // 68: leasefs.RegistryRequest
-	(*ConfirmArchiveRequest)(nil),  // 69: leasefs.ConfirmArchiveRequest
-	(*InspectRequest)(nil),         // 70: leasefs.InspectRequest
-	(*Key)(nil),                    // 71: leasefs.Key
-	(*ReferenceList)(nil),          // 72: leasefs.ReferenceList
-	(*RegistryResponse)(nil),       // 73: leasefs.RegistryResponse
-	(*ConfirmArchiveResponse)(nil), // 74: leasefs.ConfirmArchiveResponse
-	(*InspectResponse)(nil),        // 75: leasefs.InspectResponse
-	(*User)(nil),                   // 76: leasefs.User
-	(*Entry)(nil),                  // 77: leasefs.Entry
-	(*Content)(nil),                // 78: leasefs.Content
-	(*Inode)(nil),                  // 79: leasefs.Inode
-	(*Move)(nil),                   // 80: leasefs.Move
-	(*ListFilter)(nil),             // 81: leasefs.ListFilter
+	(*SubdirectoryList)(nil),       // 35: leasefs.SubdirectoryList
+	(*DocumentTree)(nil),           // 36: leasefs.DocumentTree
+	(*FileSetMember)(nil),          // 37: leasefs.FileSetMember
+	(*KnownOutcome)(nil),           // 38: leasefs.KnownOutcome
+	(*Mutation)(nil),               // 39: leasefs.Mutation
+	(*PathLimits)(nil),             // 40: leasefs.PathLimits
+	(*Resolution)(nil),             // 41: leasefs.Resolution
+	(*ReplacedVersion)(nil),        // 42: leasefs.ReplacedVersion
+	(*CommitResponse)(nil),         // 43: leasefs.CommitResponse
+	(*WatchRequest)(nil),           // 44: leasefs.WatchRequest
+	(*MoveVeto)(nil),               // 45: leasefs.MoveVeto
+	(*WatchResponse)(nil),          // 46: leasefs.WatchResponse
+	(*FollowRequest)(nil),          // 47: leasefs.FollowRequest
+	(*FollowResponse)(nil),         // 48: leasefs.FollowResponse
+	(*ShardChanges)(nil),           // 49: leasefs.ShardChanges
+	(*LookupRequest)(nil),          // 50: leasefs.LookupRequest
+	(*LookupResponse)(nil),         // 51: leasefs.LookupResponse
+	(*ListRequest)(nil),            // 52: leasefs.ListRequest
+	(*ListResponse)(nil),           // 53: leasefs.ListResponse
+	(*ListPage)(nil),               // 54: leasefs.ListPage
+	(*RemoveDirectoryRequest)(nil), // 55: leasefs.RemoveDirectoryRequest
+	(*MoveDirectoryRequest)(nil),   // 56: leasefs.MoveDirectoryRequest
+	(*DirectoryResponse)(nil),      // 57: leasefs.DirectoryResponse
+	(*HistoryRequest)(nil),         // 58: leasefs.HistoryRequest
+	(*HistoryResponse)(nil),        // 59: leasefs.HistoryResponse
+	(*ListLocksRequest)(nil),       // 60: leasefs.ListLocksRequest
+	(*ListLocksResponse)(nil),      // 61: leasefs.ListLocksResponse
+	(*Lock)(nil),                   // 62: leasefs.Lock
+	(*ListConflictsRequest)(nil),   // 63: leasefs.ListConflictsRequest
+	(*ListConflictsResponse)(nil),  // 64: leasefs.ListConflictsResponse
+	(*Conflict)(nil),               // 65: leasefs.Conflict
+	(*ResolveConflictRequest)(nil), // 66: leasefs.ResolveConflictRequest
+	(*ReportUsageRequest)(nil),     // 67: leasefs.ReportUsageRequest
+	(*ReportUsageResponse)(nil),    // 68: leasefs.ReportUsageResponse
+	(*SubdirectoryList_Link)(nil),  // 69: leasefs.SubdirectoryList.Link
+	(*RegistryRequest)(nil),        // 70: leasefs.RegistryRequest
+	(*ConfirmArchiveRequest)(nil),  // 71: leasefs.ConfirmArchiveRequest
+	(*InspectRequest)(nil),         // 72: leasefs.InspectRequest
+	(*Key)(nil),                    // 73: leasefs.Key
+	(*ReferenceList)(nil),          // 74: leasefs.ReferenceList
+	(*RegistryResponse)(nil),       // 75: leasefs.RegistryResponse
+	(*ConfirmArchiveResponse)(nil), // 76: leasefs.ConfirmArchiveResponse
+	(*InspectResponse)(nil),        // 77: leasefs.InspectResponse
+	(*User)(nil),                   // 78: leasefs.User
+	(*Entry)(nil),                  // 79: leasefs.Entry
+	(*Content)(nil),                // 80: leasefs.Content
+	(*Inode)(nil),                  // 81: leasefs.Inode
+	(*Move)(nil),                   // 82: leasefs.Move
+	(*ListFilter)(nil),             // 83: leasefs.ListFilter
 }
 var file_hub_proto_depIdxs = []int32{
 	7,   // 0: leasefs.HubRequest.describe:type_name -> leasefs.DescribeRequest
@@ -6469,150 +6591,152 @@ var file_hub_proto_depIdxs = []int32{
 	27,  // 5: leasefs.HubRequest.wait_recalls:type_name -> leasefs.WaitRecallsRequest
 	30,  // 6: leasefs.HubRequest.answer_recall:type_name -> leasefs.AnswerRecallRequest
 	32,  // 7: leasefs.HubRequest.commit:type_name -> leasefs.CommitRequest
-	43,  // 8: leasefs.HubRequest.watch:type_name -> leasefs.WatchRequest
-	46,  // 9: leasefs.HubRequest.follow:type_name -> leasefs.FollowRequest
-	49,  // 10: leasefs.HubRequest.lookup:type_name -> leasefs.LookupRequest
-	51,  // 11: leasefs.HubRequest.list:type_name -> leasefs.ListRequest
-	54,  // 12: leasefs.HubRequest.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
-	55,  // 13: leasefs.HubRequest.move_directory:type_name -> leasefs.MoveDirectoryRequest
-	57,  // 14: leasefs.HubRequest.history:type_name -> leasefs.HistoryRequest
-	59,  // 15: leasefs.HubRequest.list_locks:type_name -> leasefs.ListLocksRequest
-	62,  // 16: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
-	65,  // 17: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	68,  // 18: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
-	69,  // 19: leasefs.HubRequest.confirm_archive:type_name -> leasefs.ConfirmArchiveRequest
+	44,  // 8: leasefs.HubRequest.watch:type_name -> leasefs.WatchRequest
+	47,  // 9: leasefs.HubRequest.follow:type_name -> leasefs.FollowRequest
+	50,  // 10: leasefs.HubRequest.lookup:type_name -> leasefs.LookupRequest
+	52,  // 11: leasefs.HubRequest.list:type_name -> leasefs.ListRequest
+	55,  // 12: leasefs.HubRequest.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
+	56,  // 13: leasefs.HubRequest.move_directory:type_name -> leasefs.MoveDirectoryRequest
+	58,  // 14: leasefs.HubRequest.history:type_name -> leasefs.HistoryRequest
+	60,  // 15: leasefs.HubRequest.list_locks:type_name -> leasefs.ListLocksRequest
+	63,  // 16: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
+	66,  // 17: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
+	70,  // 18: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
+	71,  // 19: leasefs.HubRequest.confirm_archive:type_name -> leasefs.ConfirmArchiveRequest
 	12,  // 20: leasefs.HubRequest.reclaim:type_name -> leasefs.ReclaimRequest
-	66,  // 21: leasefs.HubRequest.report_usage:type_name -> leasefs.ReportUsageRequest
-	70,  // 22: leasefs.HubRequest.inspect:type_name -> leasefs.InspectRequest
-	71,  // 23: leasefs.HubRequest.read_references:type_name -> leasefs.Key
-	72,  // 24: leasefs.HubRequest.store_references:type_name -> leasefs.ReferenceList
+	67,  // 21: leasefs.HubRequest.report_usage:type_name -> leasefs.ReportUsageRequest
+	72,  // 22: leasefs.HubRequest.inspect:type_name -> leasefs.InspectRequest
+	73,  // 23: leasefs.HubRequest.read_references:type_name -> leasefs.Key
+	74,  // 24: leasefs.HubRequest.store_references:type_name -> leasefs.ReferenceList
 	5,   // 25: leasefs.HubResponse.error:type_name -> leasefs.HubError
 	8,   // 26: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
 	11,  // 27: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
 	19,  // 28: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
 	23,  // 29: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
 	28,  // 30: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
-	42,  // 31: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
-	45,  // 32: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
-	47,  // 33: leasefs.HubResponse.follow:type_name -> leasefs.FollowResponse
-	50,  // 34: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
-	52,  // 35: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
-	56,  // 36: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
-	58,  // 37: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
-	60,  // 38: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
-	63,  // 39: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
-	73,  // 40: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
-	74,  // 41: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
+	43,  // 31: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
+	46,  // 32: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
+	48,  // 33: leasefs.HubResponse.follow:type_name -> leasefs.FollowResponse
+	51,  // 34: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
+	53,  // 35: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
+	57,  // 36: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
+	59,  // 37: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
+	61,  // 38: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
+	64,  // 39: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
+	75,  // 40: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
+	76,  // 41: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
 	14,  // 42: leasefs.HubResponse.reclaim:type_name -> leasefs.ReclaimResponse
-	67,  // 43: leasefs.HubResponse.report_usage:type_name -> leasefs.ReportUsageResponse
-	75,  // 44: leasefs.HubResponse.inspect:type_name -> leasefs.InspectResponse
-	72,  // 45: leasefs.HubResponse.references:type_name -> leasefs.ReferenceList
+	68,  // 43: leasefs.HubResponse.report_usage:type_name -> leasefs.ReportUsageResponse
+	77,  // 44: leasefs.HubResponse.inspect:type_name -> leasefs.InspectResponse
+	74,  // 45: leasefs.HubResponse.references:type_name -> leasefs.ReferenceList
 	0,   // 46: leasefs.HubError.code:type_name -> leasefs.HubError.Code
 	6,   // 47: leasefs.HubError.refusal:type_name -> leasefs.Refusal
-	76,  // 48: leasefs.Refusal.user:type_name -> leasefs.User
+	78,  // 48: leasefs.Refusal.user:type_name -> leasefs.User
 	15,  // 49: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
 	24,  // 50: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
 	10,  // 51: leasefs.OpenSessionResponse.clock:type_name -> leasefs.HubClock
 	13,  // 52: leasefs.ReclaimRequest.leases:type_name -> leasefs.ReclaimedLease
-	71,  // 53: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
+	73,  // 53: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
 	24,  // 54: leasefs.ReclaimResponse.leases:type_name -> leasefs.Grant
-	71,  // 55: leasefs.LeaseRef.key:type_name -> leasefs.Key
+	73,  // 55: leasefs.LeaseRef.key:type_name -> leasefs.Key
 	17,  // 56: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
 	18,  // 57: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
-	71,  // 58: leasefs.ShardHeartbeat.closed_files:type_name -> leasefs.Key
-	71,  // 59: leasefs.OpenFile.key:type_name -> leasefs.Key
-	76,  // 60: leasefs.OpenFile.user:type_name -> leasefs.User
+	73,  // 58: leasefs.ShardHeartbeat.closed_files:type_name -> leasefs.Key
+	73,  // 59: leasefs.OpenFile.key:type_name -> leasefs.Key
+	78,  // 60: leasefs.OpenFile.user:type_name -> leasefs.User
 	20,  // 61: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
 	5,   // 62: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
 	21,  // 63: leasefs.ShardRenewal.office_list:type_name -> leasefs.OfficeList
 	10,  // 64: leasefs.ShardRenewal.clock:type_name -> leasefs.HubClock
-	71,  // 65: leasefs.AcquireRequest.key:type_name -> leasefs.Key
-	76,  // 66: leasefs.AcquireRequest.user:type_name -> leasefs.User
+	73,  // 65: leasefs.AcquireRequest.key:type_name -> leasefs.Key
+	78,  // 66: leasefs.AcquireRequest.user:type_name -> leasefs.User
 	24,  // 67: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
 	31,  // 68: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
-	77,  // 69: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
-	71,  // 70: leasefs.Grant.key:type_name -> leasefs.Key
-	77,  // 71: leasefs.Grant.entry:type_name -> leasefs.Entry
+	79,  // 69: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
+	73,  // 70: leasefs.Grant.key:type_name -> leasefs.Key
+	79,  // 71: leasefs.Grant.entry:type_name -> leasefs.Entry
 	26,  // 72: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
-	71,  // 73: leasefs.LeaseRelease.key:type_name -> leasefs.Key
+	73,  // 73: leasefs.LeaseRelease.key:type_name -> leasefs.Key
 	15,  // 74: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
 	29,  // 75: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
 	15,  // 76: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
 	15,  // 77: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
 	6,   // 78: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
 	31,  // 79: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	78,  // 80: leasefs.RecallProgress.partial:type_name -> leasefs.Content
-	38,  // 81: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
-	37,  // 82: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
+	80,  // 80: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	39,  // 81: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
+	38,  // 82: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
 	34,  // 83: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
 	33,  // 84: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
-	79,  // 85: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
-	36,  // 86: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
-	77,  // 87: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
-	35,  // 88: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
-	77,  // 89: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
-	76,  // 90: leasefs.DocumentTree.user:type_name -> leasefs.User
-	71,  // 91: leasefs.DocumentTree.root:type_name -> leasefs.Key
-	71,  // 92: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
-	71,  // 93: leasefs.Mutation.key:type_name -> leasefs.Key
-	79,  // 94: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	76,  // 95: leasefs.Mutation.user:type_name -> leasefs.User
-	1,   // 96: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	41,  // 97: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
-	40,  // 98: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
-	71,  // 99: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
-	80,  // 100: leasefs.Mutation.moves:type_name -> leasefs.Move
-	39,  // 101: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
-	79,  // 102: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
-	71,  // 103: leasefs.Mutation.document_root:type_name -> leasefs.Key
-	79,  // 104: leasefs.PathLimits.directories:type_name -> leasefs.Inode
-	77,  // 105: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
-	77,  // 106: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	44,  // 107: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	71,  // 108: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,   // 109: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	77,  // 110: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	48,  // 111: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
-	77,  // 112: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
-	71,  // 113: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	77,  // 114: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	71,  // 115: leasefs.LookupResponse.path:type_name -> leasefs.Key
-	71,  // 116: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	53,  // 117: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	71,  // 118: leasefs.ListPage.start:type_name -> leasefs.Key
-	77,  // 119: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	15,  // 120: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	76,  // 121: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 122: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	15,  // 123: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 124: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	76,  // 125: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 126: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	77,  // 127: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	71,  // 128: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	77,  // 129: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	71,  // 130: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	81,  // 131: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	61,  // 132: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	71,  // 133: leasefs.Lock.key:type_name -> leasefs.Key
-	76,  // 134: leasefs.Lock.user:type_name -> leasefs.User
-	76,  // 135: leasefs.Lock.waiters:type_name -> leasefs.User
-	31,  // 136: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	81,  // 137: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	64,  // 138: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	71,  // 139: leasefs.Conflict.original:type_name -> leasefs.Key
-	71,  // 140: leasefs.Conflict.copy:type_name -> leasefs.Key
-	76,  // 141: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 142: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	77,  // 143: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	77,  // 144: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	77,  // 145: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	78,  // 146: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	147, // [147:147] is the sub-list for method output_type
-	147, // [147:147] is the sub-list for method input_type
-	147, // [147:147] is the sub-list for extension type_name
-	147, // [147:147] is the sub-list for extension extendee
-	0,   // [0:147] is the sub-list for field type_name
+	81,  // 85: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
+	37,  // 86: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
+	79,  // 87: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
+	36,  // 88: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
+	35,  // 89: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
+	69,  // 90: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
+	79,  // 91: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
+	78,  // 92: leasefs.DocumentTree.user:type_name -> leasefs.User
+	73,  // 93: leasefs.DocumentTree.root:type_name -> leasefs.Key
+	73,  // 94: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
+	73,  // 95: leasefs.Mutation.key:type_name -> leasefs.Key
+	81,  // 96: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	78,  // 97: leasefs.Mutation.user:type_name -> leasefs.User
+	1,   // 98: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	42,  // 99: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
+	41,  // 100: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
+	73,  // 101: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
+	82,  // 102: leasefs.Mutation.moves:type_name -> leasefs.Move
+	40,  // 103: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
+	81,  // 104: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
+	73,  // 105: leasefs.Mutation.document_root:type_name -> leasefs.Key
+	81,  // 106: leasefs.PathLimits.directories:type_name -> leasefs.Inode
+	79,  // 107: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
+	79,  // 108: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	45,  // 109: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	73,  // 110: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 111: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	79,  // 112: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	49,  // 113: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
+	79,  // 114: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
+	73,  // 115: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	79,  // 116: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	73,  // 117: leasefs.LookupResponse.path:type_name -> leasefs.Key
+	73,  // 118: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	54,  // 119: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	73,  // 120: leasefs.ListPage.start:type_name -> leasefs.Key
+	79,  // 121: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	15,  // 122: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	78,  // 123: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 124: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	15,  // 125: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 126: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	78,  // 127: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 128: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	79,  // 129: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	73,  // 130: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	79,  // 131: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	73,  // 132: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	83,  // 133: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	62,  // 134: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	73,  // 135: leasefs.Lock.key:type_name -> leasefs.Key
+	78,  // 136: leasefs.Lock.user:type_name -> leasefs.User
+	78,  // 137: leasefs.Lock.waiters:type_name -> leasefs.User
+	31,  // 138: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	83,  // 139: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	65,  // 140: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	73,  // 141: leasefs.Conflict.original:type_name -> leasefs.Key
+	73,  // 142: leasefs.Conflict.copy:type_name -> leasefs.Key
+	78,  // 143: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 144: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	79,  // 145: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	79,  // 146: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	79,  // 147: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	80,  // 148: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	149, // [149:149] is the sub-list for method output_type
+	149, // [149:149] is the sub-list for method input_type
+	149, // [149:149] is the sub-list for extension type_name
+	149, // [149:149] is the sub-list for extension extendee
+	0,   // [0:149] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }
@@ -6656,14 +6780,14 @@ func file_hub_proto_init() {
 	file_hub_proto_msgTypes[10].OneofWrappers = []any{}
 	file_hub_proto_msgTypes[14].OneofWrappers = []any{}
 	file_hub_proto_msgTypes[31].OneofWrappers = []any{}
-	file_hub_proto_msgTypes[37].OneofWrappers = []any{}
+	file_hub_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hub_proto_rawDesc), len(file_hub_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   65,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,7 +29,7 @@ package api
 // It applies these rules only from revision 3 on:
 //
 //   - A replay takes effect although a restored hub has not confirmed the fences of its lease session.
-//   - A witnessed head that is not trusted joins the history, and a trusted one deletes the files that its set lacks.
+//   - A witnessed head that is not trusted joins the history, and a trusted one deletes the files that its set lacks, and renames its subdirectories.
 //   - After a restore, an office's own head contests its file set if it precedes the branch and differs from it.
 //   - A directory's named streams that are overwritten or not applied are kept in an empty file beside it.
 //   - A displaced version without bytes is kept for its named streams.

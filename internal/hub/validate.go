@@ -348,6 +348,12 @@ func (v *validator) checkFileSet(set *api.FileSet) {
 	if set.GetStem() == "" {
 		v.checkDocumentDirectory(set.GetDocumentDirectory(), set.GetBranchId())
 	}
+	v.require(set.GetSubdirectories() == nil || set.GetStem() == "", "a file set with a stem has subdirectories")
+	v.checkCount("the number of subdirectories", len(set.GetSubdirectories().GetLinks()), 0, namespace.MaxSetMembers)
+	for _, link := range set.GetSubdirectories().GetLinks() {
+		v.checkID("a subdirectory's directory_id", link.GetDirectoryId())
+		v.require(namespace.ValidateName(link.GetSpelling()) == nil, "a subdirectory's spelling is not a valid name")
+	}
 	if tree := set.GetTree(); tree != nil {
 		v.checkID("a tree's id", tree.Id)
 		v.require(len(tree.FeedPositions) == 0 || len(tree.FeedPositions) == int(v.shardCount), "a tree's feed_positions do not have one element for each shard")

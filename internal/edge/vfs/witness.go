@@ -34,6 +34,11 @@ func (fs *FileSystem) queueWitnessedEntries(shard *shard) {
 	isChanged, edited := map[namespace.SetID]bool{}, fs.recordEditedSets(shard.getBackupRestorePosition())
 	// After the restore of a backup no office resends its own part of a set that nobody edits.
 	witnessesOtherOffices := shard.hasReclaimed && shard.getBackupRestorePosition() == 0
+	for directoryID := range edited.documentDirectories { // the catalog may have no entry of a name that has been deleted
+		if fs.getShard(directoryID) == shard && shard.getBackupRestorePosition() != 0 {
+			isChanged[namespace.SetID{DirectoryID: directoryID}] = true
+		}
+	}
 	for cursor := ""; !fs.isClosed; fs.sleep(scanPause) {
 		var entries []*api.Entry
 		sched.RunUnlocked(&fs.mutex, func() { entries, cursor = fs.catalog.ListShardPage(shard.index, cursor, scanPageEntries) })
@@ -104,6 +109,7 @@ func (fs *FileSystem) queueWitnessedSet(shard *shard, id namespace.SetID, edited
 	var members map[string]*api.Entry
 	var isComplete bool
 	sched.RunUnlocked(&fs.mutex, func() { members, isComplete = fs.catalog.ListSetEntries(id, namespace.MaxSetMembers) })
+	subdirectories := listSubdirectories(members)
 	for _, name := range slices.Collect(maps.Keys(members)) {
 		for _, companion := range fs.config.Patterns.ListLikelyCompanions(name) {
 			delete(members, companion)
@@ -137,6 +143,12 @@ func (fs *FileSystem) queueWitnessedSet(shard *shard, id namespace.SetID, edited
 	directoryKey := cmp.Or(edited.documentDirectories[id.DirectoryID].key, fs.findDocumentDirectory(id.DirectoryID))
 	if fs.catalog.IsListed(id.DirectoryID) && (id.Stem != "" || directoryKey != nil) { // a listing omits the deleted names, so the hub must find them
 		sets = append(sets, fs.describeWitnessedSet(id, directoryKey))
+		if id.Stem == "" && shard.getBackupRestorePosition() != 0 { // an archive has every move and removal of a directory
+			sets[0].Subdirectories = subdirectories
+			if heads == nil && shard.Cursor > 0 {
+				heads, lastPosition = append(heads, newEmptyWitness(id.DirectoryID, shard.Cursor)), shard.Cursor
+			}
+		}
 	}
 	for batch := range slices.Chunk(heads, namespace.MaxGroupMutations) {
 		operationID := identifier.Derive("set", id.DirectoryID, batch[0].GetKey().GetName(), strconv.FormatUint(lastPosition, 10))
@@ -147,10 +159,31 @@ func (fs *FileSystem) queueWitnessedSet(shard *shard, id namespace.SetID, edited
 // describeWitnessedSet returns a set with the names that the catalog has of it, present or absent.
 func (fs *FileSystem) describeWitnessedSet(id namespace.SetID, directoryKey *api.Key) *api.FileSet {
 	state := fs.readBranchState(id, directoryKey, namespace.MaxSetMembers)
+	state.set.FeedPosition = fs.getShard(id.DirectoryID).Cursor // after a takeover the catalog may be older than the log
 	for _, name := range slices.Sorted(maps.Keys(state.members)) {
 		state.set.Members = append(state.set.Members, &api.FileSetMember{Name: name})
 	}
 	return state.set
+}
+
+// listSubdirectories returns the directories among entries, in name order.
+func listSubdirectories(entries map[string]*api.Entry) *api.SubdirectoryList {
+	list := &api.SubdirectoryList{}
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		if inode := entries[name].GetInode(); isDirectory(inode) {
+			list.Links = append(list.Links, &api.SubdirectoryList_Link{
+				DirectoryId: inode.GetFileId(), Spelling: inode.GetName(), DirectoryGeneration: entries[name].GetDirectoryGeneration(),
+			})
+		}
+	}
+	return list
+}
+
+// newEmptyWitness returns a mutation without an effect, for a group that has only the set of a directory to deliver.
+func newEmptyWitness(directoryID string, feedPosition uint64) *api.Mutation {
+	return &api.Mutation{
+		Key: &api.Key{DirectoryId: directoryID, Name: directoryID}, Revision: api.MutationRevision, WitnessedPosition: feedPosition, WitnessesMove: true,
+	}
 }
 
 // newWitnessedMutation omits the user of head, since an office may name only its own.

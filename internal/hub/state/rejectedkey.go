@@ -77,7 +77,16 @@ func (g *group) linkUnderConflictName(m *mutation) {
 		Id: deriveDirectoryConflictID(m), Original: m.Key,
 		User: m.User, SaveTime: m.SaveTime, Cause: api.Conflict_NAME_COLLISION,
 	}, m.newVersion(0)))
-	g.updateHead(m.key, func(record *api.NameRecord) { record.Head.DirectoryGeneration = m.DirectoryGeneration + 1 })
+	g.setDirectoryGeneration(m.key, m.DirectoryGeneration+1)
+}
+
+// setDirectoryGeneration keeps the first position of a directory from a backup, which restoreSubdirectories needs.
+func (g *group) setDirectoryGeneration(key namespace.Key, generation uint64) {
+	g.updateHead(key, func(record *api.NameRecord) {
+		if record.Head.DirectoryGeneration = generation; g.isResent && g.GetBackupRestorePosition() != 0 && namespace.IsDirectory(record.Head.Inode) {
+			record.Head.FirstPosition = getFirstPosition(record.Head)
+		}
+	})
 }
 
 func deriveDirectoryConflictID(m *mutation) string {

@@ -289,6 +289,9 @@ func isWitnessed(version *api.Entry) bool { return version.FirstPosition != 0 &&
 // After the wait it only adds them to the history, from which the copy of the witness's file set takes them.
 func (g *group) restoreWitnessedHeads() {
 	mutations := slices.Concat(g.groupMutations, g.listWitnessedAbsences())
+	for _, set := range g.requestedSets {
+		g.restoreSubdirectories(set)
+	}
 	g.requestedSets = nil // they do not select the members of a copy
 	for _, witnessed := range mutations {
 		m := &mutation{Mutation: proto.CloneOf(witnessed), key: namespace.DecodeKey(witnessed.Key)}
@@ -345,7 +348,7 @@ func (g *group) canAuthorRepeat(m *mutation) bool {
 // restoreWitnessedMove applies a mutation with WitnessesMove. The leader has looked for a link in the other shards.
 func (g *group) restoreWitnessedMove(m *mutation) {
 	if g.getName(m.key).Head.DirectoryGeneration < m.DirectoryGeneration {
-		g.updateHead(m.key, func(record *api.NameRecord) { record.Head.DirectoryGeneration = m.DirectoryGeneration })
+		g.setDirectoryGeneration(m.key, m.DirectoryGeneration)
 	}
 	if namespace.IsDirectory(m.Inode) && g.GetLink(m.Inode.FileId) == nil {
 		g.isResent = false // no conflict copy is repeated
