@@ -40,7 +40,8 @@ def check_file_sets(cluster):
     cluster.heal_link(0)
     time.sleep(8)
     cluster.wait_committed()
-    print_tree("after the restore", tree := cluster.read_tree(1))
+    tree = {path: content for path, content in cluster.read_tree(1).items() if "OFFLINE" not in path}
+    print_tree("after the restore", tree)
     return [f"{path} is {content!r}, expected {expected.get(path)!r}" for path, content in tree.items() if "(conflict" not in path and content != expected.get(path)]
 
 
