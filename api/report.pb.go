@@ -36,8 +36,9 @@ type FilerSample struct {
 	CacheLimitBytes      uint64                 `protobuf:"varint,10,opt,name=cache_limit_bytes,json=cacheLimitBytes,proto3" json:"cache_limit_bytes,omitempty"`
 	OpenFileCount        uint64                 `protobuf:"varint,11,opt,name=open_file_count,json=openFileCount,proto3" json:"open_file_count,omitempty"`
 	LeaseCount           uint64                 `protobuf:"varint,12,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
-	ConsoleUrl           string                 `protobuf:"bytes,13,opt,name=console_url,json=consoleUrl,proto3" json:"console_url,omitempty"` // its host is the address that the console listens on, which may be unspecified
-	IsFinal              bool                   `protobuf:"varint,14,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`         // the filer is stopping
+	ConsoleUrl           string                 `protobuf:"bytes,13,opt,name=console_url,json=consoleUrl,proto3" json:"console_url,omitempty"`          // its host is the address that the console listens on, which may be unspecified
+	IsFinal              bool                   `protobuf:"varint,14,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`                  // the filer is stopping
+	MayLackSaves         bool                   `protobuf:"varint,15,opt,name=may_lack_saves,json=mayLackSaves,proto3" json:"may_lack_saves,omitempty"` // it took over without some acknowledged saves, and its partner has not rejoined
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -166,6 +167,13 @@ func (x *FilerSample) GetConsoleUrl() string {
 func (x *FilerSample) GetIsFinal() bool {
 	if x != nil {
 		return x.IsFinal
+	}
+	return false
+}
+
+func (x *FilerSample) GetMayLackSaves() bool {
+	if x != nil {
+		return x.MayLackSaves
 	}
 	return false
 }
@@ -435,7 +443,7 @@ var File_report_proto protoreflect.FileDescriptor
 
 const file_report_proto_rawDesc = "" +
 	"\n" +
-	"\freport.proto\x12\aleasefs\"\x80\x04\n" +
+	"\freport.proto\x12\aleasefs\"\xa6\x04\n" +
 	"\vFilerSample\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1b\n" +
 	"\tpair_role\x18\x02 \x01(\tR\bpairRole\x12\x12\n" +
@@ -453,7 +461,8 @@ const file_report_proto_rawDesc = "" +
 	"leaseCount\x12\x1f\n" +
 	"\vconsole_url\x18\r \x01(\tR\n" +
 	"consoleUrl\x12\x19\n" +
-	"\bis_final\x18\x0e \x01(\bR\aisFinal\"\x13\n" +
+	"\bis_final\x18\x0e \x01(\bR\aisFinal\x12$\n" +
+	"\x0emay_lack_saves\x18\x0f \x01(\bR\fmayLackSaves\"\x13\n" +
 	"\x11PutReportResponse\";\n" +
 	"\x12ListReportsRequest\x12%\n" +
 	"\x0econtact_office\x18\x01 \x01(\tR\rcontactOffice\">\n" +

@@ -33,6 +33,7 @@ func (e *edge) takeSample() *api.FilerSample {
 		Time: time.Now().UnixNano(), PairRole: status.PairRole, Mode: status.Mode, PartnerState: status.PartnerState, Connected: status.IsConnected,
 		UncommittedCount: uint64(status.UncommittedCount), UncommittedBytes: status.UncommittedBytes,
 		OpenFileCount: uint64(status.OpenFileCount), LeaseCount: uint64(status.LeaseCount), ConsoleUrl: e.formatConsoleURL(),
+		MayLackSaves: e.machine.Status().MayLackSaves,
 	}
 	sample.CacheUsedBytes, sample.CacheLimitBytes = e.content.GetCacheUsage()
 	if !status.OldestUncommittedTime.IsZero() {

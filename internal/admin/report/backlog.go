@@ -13,7 +13,7 @@ import (
 
 const samplePollInterval = time.Second
 
-// CheckNoBacklog returns an error if the last report of office has an uncommitted change or an open file.
+// CheckNoBacklog returns an error if the last report of office has an uncommitted change or an open file, or may lack saves.
 // If isRunning, that must be a new report, and otherwise the one that its filer sent as it stopped.
 func (s *Server) CheckNoBacklog(ctx context.Context, office string, isRunning bool) error {
 	samples, err := s.listSamplesByNode(office)
@@ -32,6 +32,9 @@ func (s *Server) CheckNoBacklog(ctx context.Context, office string, isRunning bo
 	if err == nil && hasBacklog(sample) {
 		err = fmt.Errorf("office %q last reported %d uncommitted changes and %d open files; drain it first, or pass --force to give them up",
 			office, sample.GetUncommittedCount(), sample.GetOpenFileCount())
+	}
+	if err == nil && sample.GetMayLackSaves() {
+		err = fmt.Errorf("a filer of office %q took over without some acknowledged saves, which its partner may hold; start that filer and drain the office, or pass --force", office)
 	}
 	if err == nil && !isRunning && sample != nil && !isStopReported(sample, samples) {
 		err = fmt.Errorf("a filer of office %q has stopped without a final report, so it may have uncommitted files; start its filers and drain it, or pass --force", office)
