@@ -36,8 +36,8 @@ func (r *restoration) restoreNestedFile(document, target *location, member setMe
 		return false, err
 	}
 	documentID := past.GetInode().GetFileId()
-	entries, err := r.readTreeAtTime(documentID, r.pages.time)
-	if err != nil || !slices.ContainsFunc(entries, func(entry *api.Entry) bool { return entry.GetKey().GetDirectoryId() == parentIDs[0] }) {
+	_, directoryIDs, err := r.readTreeAtTime(documentID, r.pages.time)
+	if err != nil || !slices.Contains(directoryIDs, parentIDs[0]) {
 		return false, err
 	}
 	if isSelectedByVersion {
@@ -131,12 +131,13 @@ func (r *restoration) readPastChildren(directory *location, pastID string, inclu
 	return files, subdirectories, nil
 }
 
-// readTreeAtTime returns the files and symlinks that were beneath directoryID at wallTime.
-func (c *Client) readTreeAtTime(directoryID string, wallTime int64) (files []*api.Entry, err error) {
-	for directoryIDs, index := []string{directoryID}, 0; index < len(directoryIDs); index++ {
+// readTreeAtTime returns the files and symlinks that were beneath directoryID at wallTime, and the IDs of that tree's directories.
+func (c *Client) readTreeAtTime(directoryID string, wallTime int64) (files []*api.Entry, directoryIDs []string, err error) {
+	directoryIDs = []string{directoryID}
+	for index := 0; index < len(directoryIDs); index++ {
 		entries, err := c.readSetEntries(namespace.SetID{DirectoryID: directoryIDs[index]}, wallTime)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, entry := range entries {
 			if inode := entry.GetInode(); !namespace.IsDirectory(inode) {
@@ -146,5 +147,5 @@ func (c *Client) readTreeAtTime(directoryID string, wallTime int64) (files []*ap
 			}
 		}
 	}
-	return files, nil
+	return files, directoryIDs, nil
 }

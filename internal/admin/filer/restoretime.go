@@ -46,7 +46,7 @@ func (c *Client) findSeriesEnd(version *api.Entry, documentID string) (int64, er
 	key := namespace.DecodeKey(version.GetKey())
 	var members []*api.Entry
 	if documentID != "" {
-		members, err = c.readTreeAtTime(documentID, endTime-1)
+		members, _, err = c.readTreeAtTime(documentID, endTime-1)
 	} else {
 		members, err = c.readSetAtTime(namespace.NewSetID(key, false), endTime-1)
 	}
