@@ -186,8 +186,9 @@ type FileSystem interface {
 	ZeroRange(handle HandleID, offset, length uint64) error
 	// Flush makes the handle's writes durable without publishing a version.
 	Flush(handle HandleID) error
-	// FlushInherited is Flush for a close by a process other than the one that opened the file.
-	FlushInherited(handle HandleID) error
+	// FlushInherited is Flush for a close by a process other than the one that opened the file. If the save replaces a version,
+	// it calls isHeldByOpener, which reports whether that one still has a descriptor of the handle.
+	FlushInherited(handle HandleID, isHeldByOpener func() bool) error
 	// FinishClose follows a Flush by the local process that opened the file. If that save would not yet survive a failover
 	// as a version, it calls isLastClose, which reports whether that process, and for an empty file its descendants too,
 	// have no descriptor of the handle left.

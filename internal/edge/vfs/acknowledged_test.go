@@ -173,7 +173,7 @@ func TestFailoverMakesACopyOfAFlushWhoseSaveContinued(t *testing.T) {
 			runFailedSave(t, func(f *testCluster, author user) {
 				handle := author.openWithFlags("plan.dwg", forOverwriting)
 				author.writeHandle(handle, "ne")
-				require.NoError(t, author.fs.FlushInherited(handle))
+				require.NoError(t, author.fs.FlushInherited(handle, func() bool { return false }))
 				continueSave(author, handle)
 				f.leeds.restart()
 				f.requireTree(map[string]string{"plan.dwg": "base", leedsCopy: "ne"})
@@ -187,7 +187,7 @@ func TestFailoverPublishesAFlushedAppend(t *testing.T) {
 	runFailedSave(t, func(f *testCluster, author user) {
 		handle := author.openWithFlags("plan.dwg", filesystem.OpenFlags{Write: true, Append: true})
 		require.NoError(t, author.tryWriteAt(handle, "1", 4))
-		require.NoError(t, author.fs.FlushInherited(handle))
+		require.NoError(t, author.fs.FlushInherited(handle, func() bool { return false }))
 		require.NoError(t, author.tryWriteAt(handle, "2", 5))
 		f.leeds.restart()
 		f.requireTree(map[string]string{"plan.dwg": "base1"})

@@ -54,7 +54,7 @@ func TestOpenersCloseAfterAChildsSurvivesAFailoverBeforeItsRelease(t *testing.T)
 		runFailedSave(t, func(f *testCluster, author user) {
 			handle := author.openWithFlags("plan.dwg", forOverwriting)
 			author.writeHandle(handle, "next")
-			require.NoError(t, author.fs.FlushInherited(handle))
+			require.NoError(t, author.fs.FlushInherited(handle, func() bool { return false }))
 			f.world.Sleep(pause)
 			require.NoError(t, author.fs.Flush(handle))
 			require.NoError(t, author.fs.FinishClose(handle, func() bool { return true }))

@@ -7,17 +7,30 @@ import (
 )
 
 // Flush implements filesystem.FileSystem.
-func (fs *FileSystem) Flush(id filesystem.HandleID) error { return fs.flushHandle(id, false) }
+func (fs *FileSystem) Flush(id filesystem.HandleID) error { return fs.flushHandle(id, nil) }
 
 // FlushInherited implements filesystem.FileSystem.
-func (fs *FileSystem) FlushInherited(id filesystem.HandleID) error { return fs.flushHandle(id, true) }
+func (fs *FileSystem) FlushInherited(id filesystem.HandleID, isHeldByOpener func() bool) error {
+	return fs.flushHandle(id, isHeldByOpener)
+}
 
-func (fs *FileSystem) flushHandle(id filesystem.HandleID, isInherited bool) error {
+// flushHandle takes a nil isHeldByOpener for a close by the opener.
+func (fs *FileSystem) flushHandle(id filesystem.HandleID, isHeldByOpener func() bool) error {
+	isInherited := isHeldByOpener != nil
 	return fs.runOnHandle(id, func(closed *handle) error {
 		if !closed.isWriter() || closed.isAbandoned {
 			return nil
 		}
 		defer func() { closed.flushTime = fs.now() }()
+		isHeld := false
+		if isInherited && closed.node.hasNewContent && fs.hasVersionToProtect(closed.node) {
+			if err := fs.runUnlocked(func() error {
+				isHeld = isHeldByOpener()
+				return nil
+			}); err != nil {
+				return err
+			}
+		}
 		if err := fs.waitUntil(&operation{}, nil, fs.changed, func() bool { return !closed.node.isSaving }); err != nil {
 			return err
 		}
@@ -29,6 +42,8 @@ func (fs *FileSystem) flushHandle(id filesystem.HandleID, isInherited bool) erro
 		if isInherited && closed.isCreator && fs.isCompanion(closed.node.key) { // a child's close does not end the first save
 			defer func() { closed.isCreator = true }()
 		}
+		closed.isHeldByOpener = isHeld
+		defer func() { closed.isHeldByOpener = false }()
 		if err := fs.saveThrough(closed, false); err != nil || !hasChanges {
 			return err
 		}

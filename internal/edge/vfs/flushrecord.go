@@ -25,7 +25,7 @@ type flushState int
 const (
 	flushTentative  flushState = iota // made by a close
 	flushFinal                        // made by an fsync, a rename or a release; or it only appends
-	flushUnfinished                   // its writer has continued, or has written nothing yet
+	flushUnfinished                   // its writer has continued, has written nothing yet, or keeps the file open after a child's close
 )
 
 func formatFlushKey(record *oplog.Record) string { return flushPrefix + record.Key().String() }
@@ -50,13 +50,13 @@ func (n *node) encodeFlushRecord() replica.Record {
 // classifyFlush returns the state of a flush record with the changes of writers.
 func (fs *FileSystem) classifyFlush(saved *node, draft *api.Draft, writers []*handle, isFinal bool) flushState {
 	isOverwriter := func(writer *handle) bool { return !writer.isAppend }
-	hasContinued := func(writer *handle) bool {
-		return writer.activeWriteCount > 0 || slices.Contains(saved.unsavedWriters, writer)
+	isUnfinished := func(writer *handle) bool {
+		return writer.isHeldByOpener || writer.activeWriteCount > 0 || slices.Contains(saved.unsavedWriters, writer)
 	}
 	switch {
 	case isFinal || fs.isOwnerFileInUse(saved.key) || len(writers) > 0 && !saved.isRewritten && !slices.ContainsFunc(writers, isOverwriter):
 		return flushFinal
-	case slices.ContainsFunc(writers, hasContinued):
+	case slices.ContainsFunc(writers, isUnfinished):
 		return flushUnfinished
 	case draft.GetSize() == 0 && fs.hasVersionToProtect(saved) && !slices.ContainsFunc(writers, func(writer *handle) bool { return writer.isRemote }):
 		return flushUnfinished // a shell flushes the emptied file before the program has written anything

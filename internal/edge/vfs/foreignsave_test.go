@@ -21,7 +21,7 @@ func TestColleaguesRenameMovesTheLastSavedVersion(t *testing.T) {
 				runFailedSave(t, func(f *testCluster, author user) {
 					handle := author.openWithFlags("plan.dwg", forOverwriting)
 					if author.writeHandle(handle, "n"); isFlushed {
-						require.NoError(t, author.fs.FlushInherited(handle))
+						require.NoError(t, author.fs.FlushInherited(handle, func() bool { return false }))
 					}
 					author.writeHandle(handle, "ne")
 					f.leeds.as(3).rename("plan.dwg", "final.dwg")

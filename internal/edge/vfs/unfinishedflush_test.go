@@ -26,7 +26,7 @@ func TestNoOtherCallPublishesAFlushWhoseSaveContinued(t *testing.T) {
 			runFailedSave(t, func(f *testCluster, author user) {
 				handle := author.openWithFlags("plan.dwg", forOverwriting)
 				author.writeHandle(handle, "n")
-				require.NoError(t, author.fs.FlushInherited(handle))
+				require.NoError(t, author.fs.FlushInherited(handle, func() bool { return false }))
 				author.writeHandle(handle, "ne")
 				call(author, handle)
 				f.leeds.restart()
@@ -60,6 +60,25 @@ func TestLastCloseOfAnEmptiedFileSurvivesAFailoverBeforeItsRelease(t *testing.T)
 			for _, isLastClose := range []bool{false, isLast} { // a shell closes a duplicate first
 				require.NoError(t, author.fs.Flush(handle))
 				require.NoError(t, author.fs.FinishClose(handle, func() bool { return isLastClose }))
+			}
+			f.leeds.restart()
+			f.requireTree(expected)
+		})
+	}
+}
+
+func TestChildsCloseEndsNoSaveWhileTheOpenerHoldsTheFile(t *testing.T) {
+	t.Parallel()
+	for _, isClosedByOpener := range []bool{false, true} {
+		runFailedSave(t, func(f *testCluster, author user) {
+			handle := author.openWithFlags("plan.dwg", forOverwriting)
+			author.writeHandle(handle, "ne")
+			require.NoError(t, author.fs.FlushInherited(handle, func() bool { return true }))
+			expected := map[string]string{"plan.dwg": "base", leedsCopy: "ne"}
+			if isClosedByOpener {
+				require.NoError(t, author.fs.Flush(handle))
+				require.NoError(t, author.fs.FinishClose(handle, func() bool { return true }))
+				expected = map[string]string{"plan.dwg": "ne"}
 			}
 			f.leeds.restart()
 			f.requireTree(expected)

@@ -212,7 +212,7 @@ func (a *adapter) Flush(cancel <-chan struct{}, in *gofuse.FlushIn) gofuse.Statu
 	}
 	a.forgetSambaWriter(origin.node, file)
 	if file.isWritable && file.samba == nil && !procinfo.IsThreadOf(origin.threadID, file.openerProcessID) {
-		return a.convertError(origin, a.fileSystem.FlushInherited(file.handle))
+		return a.convertError(origin, a.fileSystem.FlushInherited(file.handle, func() bool { return a.isHeldByOpener(origin, file) }))
 	}
 	err := a.fileSystem.Flush(file.handle)
 	if err == nil && file.isWritable && !origin.isSamba {

@@ -87,11 +87,11 @@ func (f *FileSystem) Flush(handle filesystem.HandleID) error {
 }
 
 // FlushInherited implements filesystem.FileSystem.
-func (f *FileSystem) FlushInherited(handle filesystem.HandleID) error {
+func (f *FileSystem) FlushInherited(handle filesystem.HandleID, isHeldByOpener func() bool) error {
 	if isComputed(handle) {
 		return nil
 	}
-	return f.FileSystem.FlushInherited(handle)
+	return f.FileSystem.FlushInherited(handle, isHeldByOpener)
 }
 
 // FinishClose implements filesystem.FileSystem.
