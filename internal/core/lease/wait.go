@@ -25,3 +25,8 @@ func ComputeRegrantWait(term time.Duration) time.Duration {
 	const fast, slow = 100 + ClockDriftPercent, 100 - ClockDriftPercent
 	return (term*fast+slow-1)/slow + Slack
 }
+
+// ComputeMinElapsed returns the time that passes on the slowest clock while elapsed passes on the fastest, rounded down.
+func ComputeMinElapsed(elapsed time.Duration) time.Duration {
+	return elapsed / (100 + ClockDriftPercent) * (100 - ClockDriftPercent)
+}

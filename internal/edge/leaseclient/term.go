@@ -3,6 +3,7 @@ package leaseclient
 import (
 	"time"
 
+	"leasefs/internal/core/lease"
 	"leasefs/internal/edge/replica"
 )
 
@@ -15,6 +16,25 @@ type Term struct {
 	StandbyStart replica.ClockReading
 	// IsStandbyStartOld is set if the standby was absent at that renewal, so that StandbyStart may be much earlier than Start.
 	IsStandbyStartOld bool
+	// HubTime is the hub's wall clock at that renewal, in Unix nanoseconds.
+	HubTime int64
+
+	firstRenewal *renewalTimes // the first with the present StandbyStart in this process, or nil
+}
+
+type renewalTimes struct {
+	start   time.Duration
+	hubTime int64
+}
+
+// GetStandbyDuration returns the length of the term on the standby's clock, counted from StandbyStart. It includes the time
+// from that reading to the last renewal, as far as both this machine's clock and the hub's have measured it.
+func (t *Term) GetStandbyDuration() time.Duration {
+	if t.firstRenewal == nil {
+		return t.Duration
+	}
+	elapsed := min(t.Start-t.firstRenewal.start, time.Duration(t.HubTime-t.firstRenewal.hubTime))
+	return t.Duration + lease.ComputeMinElapsed(max(elapsed, 0))
 }
 
 // GetRemaining returns the rest of the term by this machine's clock, or 0.
@@ -26,7 +46,10 @@ func (t *Term) GetRemaining(now time.Duration) time.Duration {
 // the last one stays: it precedes the renewal too, so a standby that returns during an outage can confirm a part of the term.
 func (t *Term) Extend(renewed Term) {
 	if renewed.StandbyStart.BootID == "" {
-		renewed.StandbyStart, renewed.IsStandbyStartOld = t.StandbyStart, true
+		renewed.StandbyStart, renewed.IsStandbyStartOld, renewed.firstRenewal = t.StandbyStart, true, t.firstRenewal
+	}
+	if renewed.firstRenewal == nil {
+		renewed.firstRenewal = &renewalTimes{renewed.Start, renewed.HubTime}
 	}
 	if t.Duration == 0 || renewed.Start >= t.Start {
 		*t = renewed

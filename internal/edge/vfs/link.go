@@ -292,7 +292,7 @@ func (fs *FileSystem) openLeaseSession(shard *shard) {
 	shard.backupRestorePosition = max(shard.backupRestorePosition, opened.GetBackupRestorePosition())
 	shard.restoredCursor, shard.hasUnconfirmedFences = opened.GetRestorePosition(), opened.GetHasUnconfirmedFences()
 	// A shard that waits verifies no path, and none has moved above the leases unless their term has lapsed.
-	if shard.awaitedOffice == "" || !fs.isTermValid(shard) || !fs.primaryTerm.IsTermConfirmed(shard.term.StandbyStart, shard.term.Duration) {
+	if shard.awaitedOffice == "" || !fs.isTermValid(shard) || !fs.primaryTerm.IsTermConfirmed(shard.term.StandbyStart, shard.term.GetStandbyDuration()) {
 		shard.revivalTime = fs.now()
 	}
 	fs.extendTerm(shard, sendTime, standby, time.Duration(opened.GetLeaseTerm()))
@@ -400,7 +400,7 @@ func (fs *FileSystem) extendTerm(shard *shard, sendTime time.Duration, standby r
 	}
 	shard.lastRenewalTime, shard.lastLeaseTerm = shard.hubClock.GetWallTime(), int64(term)
 	previous, isStandbyStartOld := shard.term, fs.primaryTerm.State().Mode != replica.ModePaired
-	shard.term.Extend(leaseclient.Term{Duration: term, Start: sendTime, StandbyStart: standby, IsStandbyStartOld: isStandbyStartOld})
+	shard.term.Extend(leaseclient.Term{Duration: term, Start: sendTime, StandbyStart: standby, IsStandbyStartOld: isStandbyStartOld, HubTime: shard.lastRenewalTime})
 	if current := shard.term.StandbyStart; current.BootID != previous.StandbyStart.BootID || previous.IsStandbyStartOld && current != previous.StandbyStart {
 		fs.primaryTerm.Apply(fs.encodeShardLease(shard)) // the partner has returned, and may be unable to confirm the stored term
 	}

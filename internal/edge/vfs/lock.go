@@ -435,7 +435,7 @@ func (fs *FileSystem) acquireForUser(op *operation, key namespace.Key) error {
 func (fs *FileSystem) confirmLease(op *operation, name *lockedName, isGranted bool) error {
 	if !isGranted {
 		shard := fs.getShard(name.key.DirectoryID)
-		standby, term := shard.term.StandbyStart, shard.term.Duration
+		standby, term := shard.term.StandbyStart, shard.term.GetStandbyDuration()
 		if err := fs.confirmAtStandby(op, name, standby, term); err != nil {
 			name.isTermUnconfirmed = true
 			// A standby that has merely restarted cannot vouch for the term either.

@@ -73,7 +73,7 @@ func (fs *FileSystem) computeLabel(labeled *node) filesystem.Label {
 	})
 	// A machine that is alone cannot know whether its partner has taken over.
 	isCurrent := fs.primaryTerm.State().Mode != replica.ModeAlone &&
-		(isFresh || fs.isLeaseValid(labeled.key) && fs.primaryTerm.IsTermConfirmed(shard.term.StandbyStart, shard.term.Duration))
+		(isFresh || fs.isLeaseValid(labeled.key) && fs.primaryTerm.IsTermConfirmed(shard.term.StandbyStart, shard.term.GetStandbyDuration()))
 	label.MayBeStale = label.IsBranch || fs.isOnBranch(labeled.key) || fs.hasRecordsToBeRejected(labeled.key) || !isCurrent
 	return label
 }

@@ -122,6 +122,13 @@ func (h *History) addReload(knownID string) {
 	h.setFinal("next", newCopy("alice2"), listed)
 }
 
+// addRefusedReopen refuses the reopen after a save in place at 105 s, and keeps a filer of Leeds down between two times.
+func (h *History) addRefusedReopen(startSeconds, endSeconds float64) {
+	h.Saves["alice1"].IsRefused, h.Saves["alice1"].IsInPlace = true, true
+	start, end := toTime(startSeconds), toTime(endSeconds)
+	h.Add(Event{Fault: &Fault{Kind: FaultFailover, Office: "leeds", Start: start, Injected: start, Removed: end, End: end}})
+}
+
 // addMiss lets a user fail a save by rename at 300 s, and find the document missing at readSeconds.
 func (h *History) addMiss(readSeconds float64) {
 	h.addSave("failed", "late", "bob1", 300.5).IsAcknowledged = false
@@ -232,7 +239,10 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			h.addSave("rejected", "late", "bob1", 300.5)
 			h.setFinal("bob1", newCopy("alice2"), newCopy("rejected"))
 		}, []Rule{RuleCause}},
-		"open file refuses a save": {func(h *History) { h.Saves["alice2"].IsRefused = true }, []Rule{RuleProgress}},
+		"open file refuses a save":                                       {func(h *History) { h.Saves["alice2"].IsRefused = true }, []Rule{RuleProgress}},
+		"reopen refused after a long-absent standby returns in a cut":    {func(h *History) { h.addRefusedReopen(50, 103) }, nil},
+		"reopen refused after a briefly absent standby returns in a cut": {func(h *History) { h.addRefusedReopen(95, 103) }, []Rule{RuleProgress}},
+		"reopen refused after a standby returns before the cut":          {func(h *History) { h.addRefusedReopen(50, 90) }, []Rule{RuleProgress}},
 		"copy of a version read beside the user's own failed save": {func(h *History) {
 			h.addSession("retry", "leeds", 301.5, 302, "bob1").User = h.Sessions["late"].User
 			failed := h.addSave("failed", "late", "bob1", 300.5)

@@ -125,11 +125,23 @@ func (d *document) checkRefusals() {
 	for _, save := range d.saves {
 		if session := d.Sessions[save.Session]; session != nil && session.HasLock {
 			// While connected, a write-open that follows a finished save in place does not continue a branch.
-			isNewOpen := save.IsAcknowledged && save.IsInPlace && d.hasOutage(session.Office, d.Settings.LeaseTerm, d.findContinued(session).Open.Start, save.End)
+			isNewOpen := save.IsAcknowledged && save.IsInPlace &&
+				(d.hasOutage(session.Office, d.Settings.LeaseTerm, d.findContinued(session).Open.Start, save.End) || d.hasUnconfirmedTerm(session.Office, save.End))
 			d.verify(RuleProgress, !save.IsRefused || isNewOpen, "%s had the file open, and its %s save at %s was refused: %s",
 				session.describe(), session.Style, formatTime(save.Start), save.Error)
 		}
 	}
+}
+
+// hasUnconfirmedTerm reports whether an office is cut off at openTime, and its standby has returned during that outage without
+// having seen a renewal for a term. A refusal may then be the only answer that keeps P3 if the primary's clock has been frozen.
+func (d *document) hasUnconfirmedTerm(office string, openTime Time) bool {
+	outages := d.listOutages(office)
+	index := slices.IndexFunc(outages, func(outage interval) bool { return outage.start <= openTime && openTime <= outage.end })
+	return index >= 0 && d.hasFault(office, openTime, openTime, FaultCut, FaultLink, FaultHub) && slices.ContainsFunc(d.Faults, func(absence *Fault) bool {
+		return absence.Kind == FaultFailover && absence.Office == office && outages[index].start <= absence.End && absence.Removed <= openTime &&
+			absence.Start-renewalAge+d.Settings.LeaseTerm <= openTime
+	})
 }
 
 // checkErrors verifies that no call fails with ESTALE, which applications do not retry.
