@@ -130,9 +130,11 @@ type VersionLimits struct {
 	StartDirectories []*Inode `protobuf:"bytes,3,rep,name=start_directories,json=startDirectories,proto3" json:"start_directories,omitempty"`
 	EndDirectories   []*Inode `protobuf:"bytes,4,rep,name=end_directories,json=endDirectories,proto3" json:"end_directories,omitempty"`
 	// The names that the document and those directories have now. An office adds its uncommitted changes of them.
-	PresentKeys   []*Key `protobuf:"bytes,5,rep,name=present_keys,json=presentKeys,proto3" json:"present_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PresentKeys []*Key `protobuf:"bytes,5,rep,name=present_keys,json=presentKeys,proto3" json:"present_keys,omitempty"`
+	// Of the head of an unresolved visible copy: those of directories that are above its original.
+	OriginalDirectories []*Inode `protobuf:"bytes,6,rep,name=original_directories,json=originalDirectories,proto3" json:"original_directories,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *VersionLimits) Reset() {
@@ -196,6 +198,13 @@ func (x *VersionLimits) GetEndDirectories() []*Inode {
 func (x *VersionLimits) GetPresentKeys() []*Key {
 	if x != nil {
 		return x.PresentKeys
+	}
+	return nil
+}
+
+func (x *VersionLimits) GetOriginalDirectories() []*Inode {
+	if x != nil {
+		return x.OriginalDirectories
 	}
 	return nil
 }
@@ -421,9 +430,10 @@ type NameTrace struct {
 	EndTime       int64        `protobuf:"varint,8,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`                      // zero for a head
 	StartSaveTime int64        `protobuf:"varint,16,opt,name=start_save_time,json=startSaveTime,proto3" json:"start_save_time,omitempty"` // the save times of the same two versions, or zero if unknown
 	EndSaveTime   int64        `protobuf:"varint,17,opt,name=end_save_time,json=endSaveTime,proto3" json:"end_save_time,omitempty"`
-	DirectoryId   string       `protobuf:"bytes,9,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"` // if the version is a directory
-	IsListed      bool         `protobuf:"varint,10,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`        // the version is a listed copy
-	Sources       []*NameVisit `protobuf:"bytes,11,rep,name=sources,proto3" json:"sources,omitempty"`                           // the documents of which the version is a backup or a copy
+	DirectoryId   string       `protobuf:"bytes,9,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`  // if the version is a directory
+	IsListed      bool         `protobuf:"varint,10,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`         // the version is a listed copy
+	Sources       []*NameVisit `protobuf:"bytes,11,rep,name=sources,proto3" json:"sources,omitempty"`                            // the documents of which the version is a backup or a copy
+	VisibleCopy   *CopyVisit   `protobuf:"bytes,19,opt,name=visible_copy,json=visibleCopy,proto3" json:"visible_copy,omitempty"` // if the version has the present contents of an unresolved visible copy
 	// Of a DIRECTORY visit, oldest first: its permissions, each with the commit_time and save_time from which it had them under the name.
 	States            []*Entry     `protobuf:"bytes,12,rep,name=states,proto3" json:"states,omitempty"`
 	FormerKeys        []*Key       `protobuf:"bytes,13,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"` // the names from which the directory, or any file, has arrived
@@ -561,6 +571,13 @@ func (x *NameTrace) GetSources() []*NameVisit {
 	return nil
 }
 
+func (x *NameTrace) GetVisibleCopy() *CopyVisit {
+	if x != nil {
+		return x.VisibleCopy
+	}
+	return nil
+}
+
 func (x *NameTrace) GetStates() []*Entry {
 	if x != nil {
 		return x.States
@@ -660,15 +677,16 @@ func (x *Branch) GetIsFork() bool {
 
 // CopyVisit is an existing conflict copy, and the version of its original from which it derives.
 type CopyVisit struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ConflictId      string                 `protobuf:"bytes,1,opt,name=conflict_id,json=conflictId,proto3" json:"conflict_id,omitempty"`
-	Copy            *Key                   `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
-	Original        *NameVisit             `protobuf:"bytes,3,opt,name=original,proto3" json:"original,omitempty"`
-	TrustedUid      uint32                 `protobuf:"varint,4,opt,name=trusted_uid,json=trustedUid,proto3" json:"trusted_uid,omitempty"` // see access.Restrict
-	FileId          string                 `protobuf:"bytes,5,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
-	CollisionOffice string                 `protobuf:"bytes,6,opt,name=collision_office,json=collisionOffice,proto3" json:"collision_office,omitempty"` // if the original was an unrelated file: the office that made the copy
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ConflictId        string                 `protobuf:"bytes,1,opt,name=conflict_id,json=conflictId,proto3" json:"conflict_id,omitempty"`
+	Copy              *Key                   `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	Original          *NameVisit             `protobuf:"bytes,3,opt,name=original,proto3" json:"original,omitempty"`
+	TrustedUid        uint32                 `protobuf:"varint,4,opt,name=trusted_uid,json=trustedUid,proto3" json:"trusted_uid,omitempty"` // see access.Restrict
+	FileId            string                 `protobuf:"bytes,5,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	CollisionOffice   string                 `protobuf:"bytes,6,opt,name=collision_office,json=collisionOffice,proto3" json:"collision_office,omitempty"`         // if the original was an unrelated file: the office that made the copy
+	StreamDirectoryId string                 `protobuf:"bytes,7,opt,name=stream_directory_id,json=streamDirectoryId,proto3" json:"stream_directory_id,omitempty"` // as in EditRecord
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CopyVisit) Reset() {
@@ -739,6 +757,13 @@ func (x *CopyVisit) GetFileId() string {
 func (x *CopyVisit) GetCollisionOffice() string {
 	if x != nil {
 		return x.CollisionOffice
+	}
+	return ""
+}
+
+func (x *CopyVisit) GetStreamDirectoryId() string {
+	if x != nil {
+		return x.StreamDirectoryId
 	}
 	return ""
 }
@@ -1016,13 +1041,14 @@ const file_lineage_proto_rawDesc = "" +
 	"\n" +
 	"\rlineage.proto\x12\aleasefs\x1a\vtypes.proto\"/\n" +
 	"\bMoveList\x12#\n" +
-	"\x05moves\x18\x01 \x03(\v2\r.leasefs.MoveR\x05moves\"\x8e\x02\n" +
+	"\x05moves\x18\x01 \x03(\v2\r.leasefs.MoveR\x05moves\"\xd1\x02\n" +
 	"\rVersionLimits\x12$\n" +
 	"\x05files\x18\x01 \x03(\v2\x0e.leasefs.InodeR\x05files\x120\n" +
 	"\vdirectories\x18\x02 \x03(\v2\x0e.leasefs.InodeR\vdirectories\x12;\n" +
 	"\x11start_directories\x18\x03 \x03(\v2\x0e.leasefs.InodeR\x10startDirectories\x127\n" +
 	"\x0fend_directories\x18\x04 \x03(\v2\x0e.leasefs.InodeR\x0eendDirectories\x12/\n" +
-	"\fpresent_keys\x18\x05 \x03(\v2\f.leasefs.KeyR\vpresentKeys\"]\n" +
+	"\fpresent_keys\x18\x05 \x03(\v2\f.leasefs.KeyR\vpresentKeys\x12A\n" +
+	"\x14original_directories\x18\x06 \x03(\v2\x0e.leasefs.InodeR\x13originalDirectories\"]\n" +
 	"\x0eLineageRequest\x12*\n" +
 	"\x06visits\x18\x01 \x03(\v2\x12.leasefs.NameVisitR\x06visits\x12\x1f\n" +
 	"\vlisted_name\x18\x02 \x01(\tR\n" +
@@ -1045,7 +1071,7 @@ const file_lineage_proto_rawDesc = "" +
 	"\aVERSION\x10\x00\x12\v\n" +
 	"\aARRIVAL\x10\x01\x12\r\n" +
 	"\tDEPARTURE\x10\x02\x12\r\n" +
-	"\tDIRECTORY\x10\x03\"\xa9\x05\n" +
+	"\tDIRECTORY\x10\x03\"\xe0\x05\n" +
 	"\tNameTrace\x12&\n" +
 	"\x06limits\x18\x01 \x03(\v2\x0e.leasefs.InodeR\x06limits\x12+\n" +
 	"\bbranches\x18\x02 \x03(\v2\x0f.leasefs.BranchR\bbranches\x12\x1b\n" +
@@ -1062,7 +1088,8 @@ const file_lineage_proto_rawDesc = "" +
 	"\fdirectory_id\x18\t \x01(\tR\vdirectoryId\x12\x1b\n" +
 	"\tis_listed\x18\n" +
 	" \x01(\bR\bisListed\x12,\n" +
-	"\asources\x18\v \x03(\v2\x12.leasefs.NameVisitR\asources\x12&\n" +
+	"\asources\x18\v \x03(\v2\x12.leasefs.NameVisitR\asources\x125\n" +
+	"\fvisible_copy\x18\x13 \x01(\v2\x12.leasefs.CopyVisitR\vvisibleCopy\x12&\n" +
 	"\x06states\x18\f \x03(\v2\x0e.leasefs.EntryR\x06states\x12-\n" +
 	"\vformer_keys\x18\r \x03(\v2\f.leasefs.KeyR\n" +
 	"formerKeys\x12*\n" +
@@ -1072,7 +1099,7 @@ const file_lineage_proto_rawDesc = "" +
 	"\x05visit\x18\x01 \x01(\v2\x12.leasefs.NameVisitR\x05visit\x12#\n" +
 	"\rversion_count\x18\x02 \x01(\rR\fversionCount\x12)\n" +
 	"\x10follows_deletion\x18\x03 \x01(\bR\x0ffollowsDeletion\x12\x17\n" +
-	"\ais_fork\x18\x04 \x01(\bR\x06isFork\"\xe3\x01\n" +
+	"\ais_fork\x18\x04 \x01(\bR\x06isFork\"\x93\x02\n" +
 	"\tCopyVisit\x12\x1f\n" +
 	"\vconflict_id\x18\x01 \x01(\tR\n" +
 	"conflictId\x12 \n" +
@@ -1081,7 +1108,8 @@ const file_lineage_proto_rawDesc = "" +
 	"\vtrusted_uid\x18\x04 \x01(\rR\n" +
 	"trustedUid\x12\x17\n" +
 	"\afile_id\x18\x05 \x01(\tR\x06fileId\x12)\n" +
-	"\x10collision_office\x18\x06 \x01(\tR\x0fcollisionOffice\"\xe0\x01\n" +
+	"\x10collision_office\x18\x06 \x01(\tR\x0fcollisionOffice\x12.\n" +
+	"\x13stream_directory_id\x18\a \x01(\tR\x11streamDirectoryId\"\xe0\x01\n" +
 	"\x0fRestrictCommand\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12&\n" +
 	"\x06limits\x18\x02 \x03(\v2\x0e.leasefs.InodeR\x06limits\x12\x1f\n" +
@@ -1144,33 +1172,35 @@ var file_lineage_proto_depIdxs = []int32{
 	14, // 3: leasefs.VersionLimits.start_directories:type_name -> leasefs.Inode
 	14, // 4: leasefs.VersionLimits.end_directories:type_name -> leasefs.Inode
 	15, // 5: leasefs.VersionLimits.present_keys:type_name -> leasefs.Key
-	5,  // 6: leasefs.LineageRequest.visits:type_name -> leasefs.NameVisit
-	6,  // 7: leasefs.LineageResponse.traces:type_name -> leasefs.NameTrace
-	15, // 8: leasefs.LineageResponse.listed_copies:type_name -> leasefs.Key
-	15, // 9: leasefs.NameVisit.key:type_name -> leasefs.Key
-	0,  // 10: leasefs.NameVisit.start:type_name -> leasefs.NameVisit.Start
-	13, // 11: leasefs.NameVisit.move:type_name -> leasefs.Move
-	14, // 12: leasefs.NameTrace.limits:type_name -> leasefs.Inode
-	7,  // 13: leasefs.NameTrace.branches:type_name -> leasefs.Branch
-	5,  // 14: leasefs.NameTrace.sources:type_name -> leasefs.NameVisit
-	16, // 15: leasefs.NameTrace.states:type_name -> leasefs.Entry
-	15, // 16: leasefs.NameTrace.former_keys:type_name -> leasefs.Key
-	8,  // 17: leasefs.NameTrace.copies:type_name -> leasefs.CopyVisit
-	5,  // 18: leasefs.Branch.visit:type_name -> leasefs.NameVisit
-	15, // 19: leasefs.CopyVisit.copy:type_name -> leasefs.Key
-	5,  // 20: leasefs.CopyVisit.original:type_name -> leasefs.NameVisit
-	15, // 21: leasefs.RestrictCommand.key:type_name -> leasefs.Key
-	14, // 22: leasefs.RestrictCommand.limits:type_name -> leasefs.Inode
-	14, // 23: leasefs.ImposedRestriction.unrestricted:type_name -> leasefs.Inode
-	14, // 24: leasefs.ImposedRestriction.limits:type_name -> leasefs.Inode
-	15, // 25: leasefs.NamedMove.key:type_name -> leasefs.Key
-	13, // 26: leasefs.NamedMove.move:type_name -> leasefs.Move
-	11, // 27: leasefs.NamedMoveList.moves:type_name -> leasefs.NamedMove
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	14, // 6: leasefs.VersionLimits.original_directories:type_name -> leasefs.Inode
+	5,  // 7: leasefs.LineageRequest.visits:type_name -> leasefs.NameVisit
+	6,  // 8: leasefs.LineageResponse.traces:type_name -> leasefs.NameTrace
+	15, // 9: leasefs.LineageResponse.listed_copies:type_name -> leasefs.Key
+	15, // 10: leasefs.NameVisit.key:type_name -> leasefs.Key
+	0,  // 11: leasefs.NameVisit.start:type_name -> leasefs.NameVisit.Start
+	13, // 12: leasefs.NameVisit.move:type_name -> leasefs.Move
+	14, // 13: leasefs.NameTrace.limits:type_name -> leasefs.Inode
+	7,  // 14: leasefs.NameTrace.branches:type_name -> leasefs.Branch
+	5,  // 15: leasefs.NameTrace.sources:type_name -> leasefs.NameVisit
+	8,  // 16: leasefs.NameTrace.visible_copy:type_name -> leasefs.CopyVisit
+	16, // 17: leasefs.NameTrace.states:type_name -> leasefs.Entry
+	15, // 18: leasefs.NameTrace.former_keys:type_name -> leasefs.Key
+	8,  // 19: leasefs.NameTrace.copies:type_name -> leasefs.CopyVisit
+	5,  // 20: leasefs.Branch.visit:type_name -> leasefs.NameVisit
+	15, // 21: leasefs.CopyVisit.copy:type_name -> leasefs.Key
+	5,  // 22: leasefs.CopyVisit.original:type_name -> leasefs.NameVisit
+	15, // 23: leasefs.RestrictCommand.key:type_name -> leasefs.Key
+	14, // 24: leasefs.RestrictCommand.limits:type_name -> leasefs.Inode
+	14, // 25: leasefs.ImposedRestriction.unrestricted:type_name -> leasefs.Inode
+	14, // 26: leasefs.ImposedRestriction.limits:type_name -> leasefs.Inode
+	15, // 27: leasefs.NamedMove.key:type_name -> leasefs.Key
+	13, // 28: leasefs.NamedMove.move:type_name -> leasefs.Move
+	11, // 29: leasefs.NamedMoveList.moves:type_name -> leasefs.NamedMove
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_lineage_proto_init() }

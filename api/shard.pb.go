@@ -1835,6 +1835,7 @@ type EditRecord struct {
 	OriginalVersionId string                 `protobuf:"bytes,3,opt,name=original_version_id,json=originalVersionId,proto3" json:"original_version_id,omitempty"` // the base of the first rejected save
 	CopiedFileId      string                 `protobuf:"bytes,4,opt,name=copied_file_id,json=copiedFileId,proto3" json:"copied_file_id,omitempty"`                // of the save in the conflict copy
 	CopiedContentId   string                 `protobuf:"bytes,5,opt,name=copied_content_id,json=copiedContentId,proto3" json:"copied_content_id,omitempty"`
+	StreamDirectoryId string                 `protobuf:"bytes,20,opt,name=stream_directory_id,json=streamDirectoryId,proto3" json:"stream_directory_id,omitempty"` // in the index of copies: the copy is an empty file with the named streams of this directory
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1900,6 +1901,13 @@ func (x *EditRecord) GetCopiedFileId() string {
 func (x *EditRecord) GetCopiedContentId() string {
 	if x != nil {
 		return x.CopiedContentId
+	}
+	return ""
+}
+
+func (x *EditRecord) GetStreamDirectoryId() string {
+	if x != nil {
+		return x.StreamDirectoryId
 	}
 	return ""
 }
@@ -2394,7 +2402,7 @@ const file_shard_proto_rawDesc = "" +
 	"\rOutcomeRecord\x12\x1a\n" +
 	"\brejected\x18\x01 \x01(\bR\brejected\x12$\n" +
 	"\x06copies\x18\x02 \x03(\v2\f.leasefs.KeyR\x06copies\x12#\n" +
-	"\rapplied_whole\x18\x03 \x01(\bR\fappliedWhole\"\xcb\x01\n" +
+	"\rapplied_whole\x18\x03 \x01(\bR\fappliedWhole\"\xfb\x01\n" +
 	"\n" +
 	"EditRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -2402,7 +2410,8 @@ const file_shard_proto_rawDesc = "" +
 	"conflictId\x12.\n" +
 	"\x13original_version_id\x18\x03 \x01(\tR\x11originalVersionId\x12$\n" +
 	"\x0ecopied_file_id\x18\x04 \x01(\tR\fcopiedFileId\x12*\n" +
-	"\x11copied_content_id\x18\x05 \x01(\tR\x0fcopiedContentId\"\x9b\x01\n" +
+	"\x11copied_content_id\x18\x05 \x01(\tR\x0fcopiedContentId\x12.\n" +
+	"\x13stream_directory_id\x18\x14 \x01(\tR\x11streamDirectoryId\"\x9b\x01\n" +
 	"\fBranchRecord\x12\x15\n" +
 	"\x06set_id\x18\x01 \x01(\tR\x05setId\x12*\n" +
 	"\x11copy_directory_id\x18\x02 \x01(\tR\x0fcopyDirectoryId\x12\x1b\n" +

@@ -3,10 +3,12 @@ package filer
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"leasefs/api"
 	"leasefs/internal/core/access"
+	"leasefs/internal/core/access/ntacl"
 	"leasefs/internal/core/filesystem"
 )
 
@@ -50,4 +52,17 @@ func (c *Client) applyLimits(version *api.Entry, limits *api.VersionLimits) (*ap
 		return nil, errPermission
 	}
 	return access.ApplyLimits(version.GetInode(), limits.GetFiles(), access.RootUID), nil
+}
+
+// checkDocumentLimits applies filesystem.Past.ReadDocumentLimits to a file that exists.
+func (c *Client) checkDocumentLimits(target *location) error {
+	if c.caller.IsAdministrator() {
+		return nil
+	}
+	limits := c.fileSystem.ReadDocumentLimits(c.caller.UID, target.attributes.Node)
+	isExcluded := func(document *api.Inode) bool { return !access.AllowsRights(document, c.getUser(), ntacl.ReadData) }
+	if !access.CanReach(limits, c.getUser()) || slices.ContainsFunc(limits.GetFiles(), isExcluded) {
+		return target.wrapError(errPermission)
+	}
+	return nil
 }

@@ -283,6 +283,11 @@ func (r *resolution) addMember(member *api.Conflict) error {
 	if err := r.checkLink(conflictCopy); err != nil {
 		return err
 	}
+	if r.keep != admin.KeepOriginal {
+		if err := r.checkDocumentLimits(conflictCopy); err != nil {
+			return err
+		}
+	}
 	change := newRemoval(conflictCopy, member.GetCopyHead())
 	change.IsKept = r.keep == admin.KeepBoth
 	change.Resolution = &api.Resolution{ConflictId: member.GetId()}
@@ -325,7 +330,31 @@ func (r *resolution) addMember(member *api.Conflict) error {
 		}
 		return original.wrapError(filesystem.ErrNotFound)
 	}
+	if r.keep == admin.KeepCopy && original.isDirectory() && isStreamCopy(member, conflictCopy) {
+		return r.copyStreams(original, conflictCopy)
+	}
 	return r.addOriginal(original, conflictCopy, member.GetOriginalHead())
+}
+
+// isStreamCopy reports whether conflictCopy, whose original is a directory, has only named streams of that directory.
+func isStreamCopy(member *api.Conflict, conflictCopy *location) bool {
+	return member.GetCause() != api.Conflict_NAME_COLLISION && conflictCopy.attributes.Size == 0 && namespace.HasStreamBytes(conflictCopy.getInode())
+}
+
+// copyStreams writes the named streams of conflictCopy to directory, as a save does. The hub keeps those that it overwrites.
+func (r *resolution) copyStreams(directory, conflictCopy *location) error {
+	if err := r.checkAccess(conflictCopy.getInode(), access.Read); err != nil {
+		return conflictCopy.wrapError(err)
+	}
+	if err := r.checkAccess(directory.getInode(), access.Write); err != nil {
+		return directory.wrapError(err)
+	}
+	for _, stream := range namespace.ListChangedStreams(conflictCopy.getInode(), directory.getInode()) {
+		if err := r.fileSystem.SetXattr(r.fsCaller, directory.attributes.Node, stream.GetName(), stream.GetValue(), filesystem.XattrSet); err != nil {
+			return directory.wrapError(err)
+		}
+	}
+	return nil
 }
 
 // addOriginal locks even an original that stays as it is, so that another office first commits what it has done

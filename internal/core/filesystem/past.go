@@ -18,6 +18,10 @@ type Past interface {
 	ListPath(node NodeID) []*api.Inode
 	// FindAppliedCopy returns the version of node if that is an applied conflict copy, which is an earlier version of its original.
 	FindAppliedCopy(node NodeID) *api.Entry
+	// ReadDocumentLimits returns what keeps uid from node besides its own permissions, or nil. The directories are those above the
+	// original of a visible conflict copy. The files are the documents of a journal, a swap file, an undo file or a backup "NAME~",
+	// and only their ACLs count. It may wait for the hub.
+	ReadDocumentLimits(uid uint32, node NodeID) *api.VersionLimits
 	// RestoreDirectory is MakeDirectory with the spelling, permissions and extended attributes of inode, in one change.
 	RestoreDirectory(caller Caller, parent NodeID, inode *api.Inode) (Attributes, error)
 }

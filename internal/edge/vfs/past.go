@@ -19,19 +19,25 @@ const limitsTimeout = 10 * time.Second
 
 // ReadLimits implements filesystem.Past.
 func (fs *FileSystem) ReadLimits(versions []*api.VersionRef) ([]*api.VersionLimits, error) {
+	limits, err := fs.fetchCommittedLimits(versions, limitsTimeout)
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for _, versionLimits := range limits {
+		fs.addUncommittedLimits(versionLimits)
+	}
+	return limits, err
+}
+
+// fetchCommittedLimits is called without the mutex.
+func (fs *FileSystem) fetchCommittedLimits(versions []*api.VersionRef, timeout time.Duration) ([]*api.VersionLimits, error) {
 	inspection := &api.InspectRequest{Body: &api.InspectRequest_LimitVersions{LimitVersions: &api.VersionRefList{Versions: versions}}}
-	response, err := control.Call(fs.config.Hub, &api.HubRequest{Body: &api.HubRequest_Inspect{Inspect: inspection}}, limitsTimeout)
+	response, err := control.Call(fs.config.Hub, &api.HubRequest{Body: &api.HubRequest_Inspect{Inspect: inspection}}, timeout)
 	if err != nil {
 		return nil, fmt.Errorf("read the permissions of an earlier version: %w: %w", filesystem.ErrUnavailable, err)
 	}
 	limits := response.GetInspect().GetLimits()
 	if len(limits) == 0 || len(limits) > len(versions) {
 		return nil, fmt.Errorf("the hub returned the limits of %d versions, expected 1 to %d", len(limits), len(versions))
-	}
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	for _, versionLimits := range limits {
-		fs.addUncommittedLimits(versionLimits)
 	}
 	return limits, nil
 }

@@ -12,6 +12,7 @@ import (
 	"leasefs/internal/core/access"
 	"leasefs/internal/core/access/ntacl"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/frontend/fuse/procinfo"
 )
 
@@ -63,6 +64,9 @@ func (g accessGuard) Lookup(cancel <-chan struct{}, header *gofuse.InHeader, nam
 }
 
 func (g accessGuard) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {
+	if status := g.checkDocumentLimits(&in.InHeader, filesystem.NodeID(in.NodeId)); !status.Ok() {
+		return status
+	}
 	var rights ntacl.Rights
 	if in.Flags&unix.O_ACCMODE != unix.O_WRONLY {
 		rights |= ntacl.ReadData
@@ -120,6 +124,11 @@ func (g accessGuard) SetXAttr(cancel <-chan struct{}, in *gofuse.SetXAttrIn, nam
 	if status := g.checkRights(&in.InHeader, in.NodeId, ntacl.WriteData); !status.Ok() {
 		return status
 	}
+	if namespace.IsStreamName(name) {
+		if status := g.checkDocumentLimits(&in.InHeader, filesystem.NodeID(in.NodeId)); !status.Ok() {
+			return status
+		}
+	}
 	if status := g.checkSambaStream(&in.InHeader, name, value); !status.Ok() {
 		return status
 	}
@@ -138,6 +147,11 @@ func (g accessGuard) SetAttr(cancel <-chan struct{}, in *gofuse.SetAttrIn, out *
 	if _, hasHandle := in.GetFh(); !hasHandle {
 		if status := g.checkRights(&in.InHeader, in.NodeId, ntacl.WriteData|ntacl.WriteAttributes); !status.Ok() {
 			return status
+		}
+		if in.Valid&gofuse.FATTR_SIZE != 0 {
+			if status := g.checkDocumentLimits(&in.InHeader, filesystem.NodeID(in.NodeId)); !status.Ok() {
+				return status
+			}
 		}
 	}
 	// The kernel takes the owner from its cache, however old, if the call has resolved no name.
@@ -161,6 +175,11 @@ func (g accessGuard) GetXAttr(cancel <-chan struct{}, header *gofuse.InHeader, n
 	}
 	if name != XattrAdminSocket { // the socket checks its own callers
 		if status := g.checkRights(header, header.NodeId, rights); !status.Ok() {
+			return 0, status
+		}
+	}
+	if namespace.IsStreamName(name) {
+		if status := g.checkDocumentLimits(header, filesystem.NodeID(header.NodeId)); !status.Ok() {
 			return 0, status
 		}
 	}

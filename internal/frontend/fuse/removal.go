@@ -64,6 +64,11 @@ func (r *removal) checkName(parent filesystem.NodeID, name string, isSource bool
 	if isSource && (access.HasACL(removed.Inode) || r.origin.isSamba && access.HasRestrictingMode(removed.Inode)) {
 		r.origin.caller.LacksEditRights = !r.mayEdit(removed.Inode)
 	}
+	if r.isRename && isSource {
+		if status := r.checkDocumentLimits(r.header, removed.Node); !status.Ok() {
+			return status
+		}
+	}
 	isChecked := r.origin.isSamba && isSource
 	if isChecked && removed.Inode.GetKind() != api.Kind_KIND_SYMLINK { // Samba opens a symlink's target
 		if !r.smbd.HasOpened(r.origin.threadID, removed) {

@@ -66,9 +66,51 @@ func (w *Walker) limitVersion(version *api.VersionRef) *api.VersionLimits {
 			addAncestors(states[0].Key.DirectoryId)
 		}
 	}
+	if own.VisibleCopy != nil {
+		states, keys := w.locateOriginal(own.VisibleCopy)
+		limits.OriginalDirectories = slices.DeleteFunc(appendDirectoryLimits(nil, states), isClosedDirectory)
+		for _, directory := range limits.OriginalDirectories {
+			limits.Directories = access.AppendDirectoryLimit(limits.Directories, directory)
+		}
+		for _, key := range keys {
+			addKey(key)
+		}
+	}
 	if own.EndTime != 0 {
 		limits.StartDirectories = w.listPastLimits(version.Key.DirectoryId, own.StartTime, own.StartSaveTime)
 		limits.EndDirectories = w.listPastLimits(version.Key.DirectoryId, own.EndTime, own.EndSaveTime)
 	}
 	return limits
+}
+
+// locateOriginal returns the present states of the directories above the original of copied, and the keys of those and of the original.
+// It omits an original that has been deleted, and the previous versions that saves have moved away.
+func (w *Walker) locateOriginal(copied *api.CopyVisit) (states []*api.Entry, keys []*api.Key) {
+	addDirectory := func(directoryID string) {
+		if ancestors := w.listAncestors(directoryID, getPresentState); w.links[directoryID].GetRemovedDirectory() == nil {
+			states = append(states, ancestors...)
+		}
+	}
+	if copied.StreamDirectoryId != "" { // the copy's own permissions follow those of that directory
+		addDirectory(copied.StreamDirectoryId)
+		states = states[min(1, len(states)):]
+	} else {
+		if directoryID := copied.Original.Key.DirectoryId; directoryID != copied.Copy.DirectoryId { // the original may lack this member
+			addDirectory(directoryID)
+		}
+		w.followDocument(copied.Original, func(branch *api.Branch, trace *api.NameTrace) bool {
+			if branch.IsFork {
+				return false
+			}
+			if trace.Exists {
+				addDirectory(branch.Visit.Key.DirectoryId)
+				keys = append(keys, branch.Visit.Key)
+			}
+			return true
+		})
+	}
+	for _, state := range states {
+		keys = append(keys, state.Key)
+	}
+	return states, keys
 }

@@ -8,6 +8,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/access"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/hub/state"
 )
 
 // PlanOriginalRestrictions returns the commands that give effect to rejected restrictions of files, under the names that
@@ -66,6 +67,12 @@ func (w *Walker) planCopyRestriction(m *api.Mutation, copied *api.CopyVisit, isN
 	if !isNew && !m.ChangesPermissions || copied.CollisionOffice != "" && (isNew || copied.CollisionOffice != m.User.GetOffice()) {
 		return nil
 	}
+	if isDirectory := namespace.IsDirectory(m.Inode); isDirectory || copied.StreamDirectoryId != "" {
+		if !isDirectory || copied.StreamDirectoryId != m.Inode.FileId {
+			return nil
+		}
+		return newCopyRestriction(m, copied, access.AppendLimit(nil, state.NewStreamFile(m.Inode)))
+	}
 	var limits []*api.Inode
 	isOfDocument := proto.Equal(copied.Original.Key, m.Key)
 	w.followDocument(copied.Original, func(branch *api.Branch, trace *api.NameTrace) bool {
@@ -84,6 +91,10 @@ func (w *Walker) planCopyRestriction(m *api.Mutation, copied *api.CopyVisit, isN
 	if limits == nil {
 		return nil
 	}
+	return newCopyRestriction(m, copied, limits)
+}
+
+func newCopyRestriction(m *api.Mutation, copied *api.CopyVisit, limits []*api.Inode) *api.RestrictCommand {
 	return &api.RestrictCommand{
 		Key: copied.Copy, Limits: limits, TrustedUid: copied.TrustedUid, FileId: copied.FileId, CauseId: m.VersionId, RemovesOnlyReaders: true,
 	}

@@ -31,6 +31,9 @@ func (c *call) spreadRestrictions(request *api.CommitRequest, outcome *api.Commi
 	var rejected, changes []*api.Mutation
 	for index, m := range request.Mutations {
 		isApplied := isHeadAmong(outcome.Entries, m)
+		if m.Revision >= 3 && m.IsRestriction && namespace.IsDirectory(m.Inode) { // it may have a copy of its named streams
+			changes = append(changes, m)
+		}
 		switch {
 		// The change of a directory that has left its name is skipped without a rejection, as is a mkdir that merges.
 		case !isApplied && namespace.IsDirectory(m.Inode) && (m.IsRestriction || m.BaseVersionId == "" && m.HasExactPermissions):

@@ -17,8 +17,8 @@ func (g *group) copiesDirectoryStreams(m *api.Mutation) bool {
 	return g.revision >= 3 && namespace.IsDirectory(m.Inode) && m.Inode.FileId != namespace.RootID
 }
 
-// newStreamFile returns an empty file with the named streams and the permissions of directory.
-func newStreamFile(directory *api.Inode) *api.Inode {
+// NewStreamFile returns an empty file with the named streams and the permissions of directory.
+func NewStreamFile(directory *api.Inode) *api.Inode {
 	file := proto.CloneOf(directory)
 	file.Kind, file.Mode, file.Author = api.Kind_KIND_FILE, file.Mode&0o666, nil
 	file.Xattrs = slices.DeleteFunc(file.Xattrs, func(xattr *api.Xattr) bool { return xattr.Name == access.DOSXattrName })
@@ -56,10 +56,16 @@ func (g *group) hasUnappliedStream(m *mutation, baseID string) bool {
 
 func (g *group) writeStreamCopy(m *mutation) {
 	version := m.newVersion(0)
-	version.Inode = newStreamFile(m.Inode)
+	version.Inode = NewStreamFile(m.Inode)
 	if head := g.getName(m.key).Head.Inode; head.GetFileId() == m.Inode.FileId {
-		access.Restrict(version.Inode, newStreamFile(head), m.User.GetUid())
+		access.Restrict(version.Inode, NewStreamFile(head), m.User.GetUid())
 	}
 	conflict := &api.Conflict{Id: g.deriveConflictID(m), Original: m.Key, User: m.User, SaveTime: m.SaveTime, Cause: api.Conflict_LEASE_LOST}
 	g.reportCopy(g.writeCopy(conflict, version))
+	g.indexStreamCopy(m, conflict.Id)
+}
+
+// indexStreamCopy lets the later restrictions of the directory of m find the copy of conflictID.
+func (g *group) indexStreamCopy(m *mutation, conflictID string) {
+	g.putRecord(formatCopyIndexKey(&api.Conflict{Id: conflictID, Original: m.Key}), &api.EditRecord{ConflictId: conflictID, StreamDirectoryId: m.Inode.FileId})
 }

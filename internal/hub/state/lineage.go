@@ -90,9 +90,26 @@ func (t *Tracer) traceVersion(h *nameHistory, visit *api.NameVisit) *api.NameTra
 	if namespace.IsDirectory(version.GetInode()) {
 		trace.DirectoryId = version.Inode.FileId
 	} else {
-		trace.Sources = t.listSources(h, index, version)
+		trace.Sources, trace.VisibleCopy = t.listSources(h, index, version), t.findVisibleCopy(h, version)
 	}
 	return trace
+}
+
+// findVisibleCopy returns nil unless version has the present contents of an unresolved visible copy of a related file.
+func (t *Tracer) findVisibleCopy(h *nameHistory, version *api.Entry) *api.CopyVisit {
+	conflict := t.getConflict(t.getName(h.key).ConflictId)
+	if conflict == nil || conflict.Resolved || conflict.Applied || conflict.Cause == api.Conflict_NAME_COLLISION || !h.hasPresentContents(version) {
+		return nil
+	}
+	return t.describeCopy(conflict, version.Inode)
+}
+
+func haveSameContentID(first, second *api.Entry) bool {
+	return first.Inode != nil && first.Inode.ContentId == second.Inode.ContentId && first.Inode.FileId == second.Inode.FileId
+}
+
+func (h *nameHistory) hasPresentContents(version *api.Entry) bool {
+	return len(h.versions) > 0 && haveSameContentID(h.versions[len(h.versions)-1], version)
 }
 
 // traceListedCopy gives a listed copy the lineage of the version that it keeps.
@@ -112,22 +129,19 @@ func (t *Tracer) traceListedCopy(key namespace.Key, listed *api.Entry) *api.Name
 }
 
 // listSources returns the documents of which version, which precedes the index end in h, is a backup, a swap file or a conflict copy.
-// Contents that the name still has are a file of their own, unless it is hidden.
+// Contents that the name still has are a file of their own, unless it is hidden or namespace.ListSwapDocumentKeys has its document.
 func (t *Tracer) listSources(h *nameHistory, end int, version *api.Entry) (sources []*api.NameVisit) {
-	hasContents := func(other *api.Entry) bool {
-		return other.Inode != nil && other.Inode.ContentId == version.Inode.ContentId && other.Inode.FileId == version.Inode.FileId
+	for _, document := range namespace.ListSwapDocumentKeys(h.key) {
+		sources = append(sources, &api.NameVisit{Key: document.Encode(), Time: version.CommitTime})
 	}
-	if len(h.versions) > 0 && hasContents(h.versions[len(h.versions)-1]) && !version.Hidden {
-		return nil
+	if h.hasPresentContents(version) && !version.Hidden {
+		return sources
 	}
 	if conflict := t.getConflict(version.Inode.FileId); conflict != nil && (conflict.Applied || conflict.Cause != api.Conflict_NAME_COLLISION) {
 		sources = append(sources, t.describeCopy(conflict, version.Inode).Original)
 	}
-	for _, document := range namespace.ListSwapDocumentKeys(h.key) {
-		sources = append(sources, &api.NameVisit{Key: document.Encode(), Time: version.CommitTime})
-	}
 	hasArrival := false
-	for index := end - 1; index >= 0 && hasContents(h.versions[index]); index-- {
+	for index := end - 1; index >= 0 && haveSameContentID(h.versions[index], version); index-- {
 		for _, move := range h.moves[index] {
 			if move.IsArrival { // its source decides whether the rename has made a backup
 				hasArrival = true
@@ -391,7 +405,7 @@ func (v View) describeCopy(conflict *api.Conflict, copied *api.Inode) *api.CopyV
 	return &api.CopyVisit{
 		ConflictId: conflict.Id, Copy: conflict.Copy, FileId: copied.FileId, TrustedUid: selectTrustedUID(conflict, copied),
 		Original:        &api.NameVisit{Key: conflict.Original, VersionId: record.GetOriginalVersionId(), Time: cmp.Or(conflict.SaveTime, copied.ModifyTime)},
-		CollisionOffice: selectCollisionOffice(conflict),
+		CollisionOffice: selectCollisionOffice(conflict), StreamDirectoryId: record.GetStreamDirectoryId(),
 	}
 }
 

@@ -74,7 +74,7 @@ func (g *group) findReplacedVersion(m *mutation, versionID string) *api.Entry {
 		version := g.findVersion(m.key, versionID)
 		if g.copiesDirectoryStreams(m.Mutation) && namespace.IsDirectory(version.GetInode()) && versionID == m.Replaced.GetVersionId() {
 			version = proto.CloneOf(version)
-			version.Inode = newStreamFile(version.Inode)
+			version.Inode = NewStreamFile(version.Inode)
 		}
 		return version
 	}
@@ -144,6 +144,9 @@ func (g *group) preserveVersion(m *mutation, versionID string) {
 		unseen.Inode.Name = m.Inode.Name
 	}
 	g.reportCopy(g.writeUnseenCopy(m.Key, conflictID, unseen))
+	if g.copiesDirectoryStreams(m.Mutation) && unseen.Inode.FileId == m.Inode.FileId {
+		g.indexStreamCopy(m, conflictID)
+	}
 }
 
 func (c *change) writeUnseenCopy(original *api.Key, conflictID string, unseen *api.Entry) *api.Key {

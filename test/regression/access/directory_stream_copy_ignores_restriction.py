@@ -33,6 +33,7 @@ def check_copy(cluster):
     require_condition(len(copy_paths) == 1, f"copy_paths is {copy_paths}, expected one path")
     copy_path = copy_paths[0]
 
+    expected = reader.read_file(f"{copy_path}:notes")
     os.chmod(cluster.get_path(0, "site"), 0o700)
     cluster.wait_committed()
     require_condition(wait_for_denial("site"), "user2 may read site:notes after chmod 700")
@@ -41,6 +42,9 @@ def check_copy(cluster):
     result = cluster.run_in_office(0, "conflicts", "resolve", f"/{copy_path}", "--keep", "copy", check=False)
     if result.returncode != 0:
         violations.append(f"conflicts resolve --keep copy: {format_result(result)}")
+    cluster.wait_committed()
+    if (kept := alice.read_file("site:notes")) != expected or any(cluster.get_mount(0).glob(COPY_PATTERN)):
+        violations.append(f"site:notes is {kept}, expected {expected} and no copy in {os.listdir(cluster.get_mount(0))}")
     return violations
 
 

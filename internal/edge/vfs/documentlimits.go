@@ -1,0 +1,72 @@
+package vfs
+
+// A conflict copy, a journal or a swap file has the contents of another file. Its limits are evaluated at each open and never
+// stored, because a move into a private directory may be one step of a save, and an ACL may be widened again.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"leasefs/api"
+	"leasefs/internal/core/access"
+	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
+)
+
+const (
+	// copyLimitsTimeout bounds the delay of an open at the start of an outage.
+	copyLimitsTimeout   = 3 * time.Second
+	maxCachedCopyLimits = 8192
+)
+
+// copyLimitCache has the last api.VersionLimits.original_directories of each copy, for use during an outage.
+type copyLimitCache = *simplelru.LRU[namespace.Key, []*api.Inode]
+
+// ReadDocumentLimits implements filesystem.Past.
+func (fs *FileSystem) ReadDocumentLimits(uid uint32, id filesystem.NodeID) *api.VersionLimits {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	file := fs.nodes[id]
+	if file == nil || file.link == linkHistoric || file.inode.GetKind() != api.Kind_KIND_FILE {
+		return nil
+	}
+	var documents, directories []*api.Inode
+	for _, key := range namespace.ListSwapDocumentKeys(file.key) {
+		if document := fs.getLiveInode(key); file.inode.GetUid() != uid && document.GetKind() == api.Kind_KIND_FILE && access.HasACL(document) {
+			documents = append(documents, access.ExtractPermissions(document))
+		}
+	}
+	if file.inode.GetAuthor().GetUid() != uid { // the author has the contents anyway
+		directories = fs.readOriginalDirectories(file.key)
+	}
+	if documents == nil && directories == nil {
+		return nil
+	}
+	return &api.VersionLimits{Files: documents, Directories: directories}
+}
+
+// readOriginalDirectories returns nil unless key is a visible conflict copy. It releases the mutex while it asks the hub.
+func (fs *FileSystem) readOriginalDirectories(key namespace.Key) []*api.Inode {
+	head := fs.catalog.Get(key)
+	if head.GetInode() == nil || head.GetHidden() || head.GetConflictId() == "" && !namespace.IsConflictName(key.Name) {
+		return nil
+	}
+	if fs.copyLimits == nil {
+		fs.copyLimits, _ = simplelru.NewLRU[namespace.Key, []*api.Inode](maxCachedCopyLimits, nil) // fails only for a size below 1
+	}
+	if fs.isConnected(fs.getShard(key.DirectoryID)) {
+		fs.mutex.Unlock()
+		response, err := fs.fetchCommittedLimits([]*api.VersionRef{{Key: key.Encode(), VersionNumber: head.GetVersionNumber()}}, copyLimitsTimeout)
+		fs.mutex.Lock()
+		if err == nil {
+			limits := &api.VersionLimits{Directories: response[0].GetOriginalDirectories(), PresentKeys: response[0].GetPresentKeys()}
+			fs.copyLimits.Add(key, slices.Clone(limits.GetDirectories()))
+			fs.addUncommittedLimits(limits)
+			return limits.GetDirectories()
+		}
+	}
+	directories, _ := fs.copyLimits.Get(key)
+	return directories
+}
