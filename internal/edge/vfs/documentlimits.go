@@ -25,26 +25,38 @@ const (
 type copyLimitCache = *simplelru.LRU[namespace.Key, []*api.Inode]
 
 // ReadDocumentLimits implements filesystem.Past.
-func (fs *FileSystem) ReadDocumentLimits(uid uint32, id filesystem.NodeID) *api.VersionLimits {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	file := fs.nodes[id]
-	if file == nil || file.link == linkHistoric || file.inode.GetKind() != api.Kind_KIND_FILE {
+func (fs *FileSystem) ReadDocumentLimits(uid uint32, id filesystem.NodeID) (limits *api.VersionLimits) {
+	_ = fs.run(filesystem.Caller{UID: uid}, func(op *operation) error { // fails only after Close, as the request itself then does
+		file := fs.nodes[id]
+		if file == nil || file.link == linkHistoric || file.inode.GetKind() != api.Kind_KIND_FILE {
+			return nil
+		}
+		var documents, directories []*api.Inode
+		if file.inode.GetUid() != uid {
+			documents = fs.readSwapDocuments(op, file)
+		}
+		if file.inode.GetAuthor().GetUid() != uid { // the author has the contents anyway
+			directories = fs.readOriginalDirectories(file.key)
+		}
+		if documents != nil || directories != nil {
+			limits = &api.VersionLimits{Files: documents, Directories: directories}
+		}
 		return nil
-	}
-	var documents, directories []*api.Inode
+	})
+	return limits
+}
+
+// readSwapDocuments returns the permissions of the documents of file that have an ACL. It may block.
+func (fs *FileSystem) readSwapDocuments(op *operation, file *node) (documents []*api.Inode) {
 	for _, key := range namespace.ListSwapDocumentKeys(file.key) {
-		if document := fs.getLiveInode(key); file.inode.GetUid() != uid && document.GetKind() == api.Kind_KIND_FILE && access.HasACL(document) {
+		if fs.preloadName(key) == nil && fs.catalog.Get(key) == nil && fs.isConnected(fs.getShard(key.DirectoryID)) {
+			_ = fs.fetchEntry(op, key) // after a failure the document is unknown, as during an outage
+		}
+		if document := fs.getLiveInode(key); document.GetKind() == api.Kind_KIND_FILE && access.HasACL(document) {
 			documents = append(documents, access.ExtractPermissions(document))
 		}
 	}
-	if file.inode.GetAuthor().GetUid() != uid { // the author has the contents anyway
-		directories = fs.readOriginalDirectories(file.key)
-	}
-	if documents == nil && directories == nil {
-		return nil
-	}
-	return &api.VersionLimits{Files: documents, Directories: directories}
+	return documents
 }
 
 // readOriginalDirectories returns nil unless key is a visible conflict copy. It releases the mutex while it asks the hub.
@@ -57,9 +69,11 @@ func (fs *FileSystem) readOriginalDirectories(key namespace.Key) []*api.Inode {
 		fs.copyLimits, _ = simplelru.NewLRU[namespace.Key, []*api.Inode](maxCachedCopyLimits, nil) // fails only for a size below 1
 	}
 	if fs.isConnected(fs.getShard(key.DirectoryID)) {
-		fs.mutex.Unlock()
-		response, err := fs.fetchCommittedLimits([]*api.VersionRef{{Key: key.Encode(), VersionNumber: head.GetVersionNumber()}}, copyLimitsTimeout)
-		fs.mutex.Lock()
+		var response []*api.VersionLimits
+		err := fs.runUnlocked(func() (err error) {
+			response, err = fs.fetchCommittedLimits([]*api.VersionRef{{Key: key.Encode(), VersionNumber: head.GetVersionNumber()}}, copyLimitsTimeout)
+			return err
+		})
 		if err == nil {
 			limits := &api.VersionLimits{Directories: response[0].GetOriginalDirectories(), PresentKeys: response[0].GetPresentKeys()}
 			fs.copyLimits.Add(key, slices.Clone(limits.GetDirectories()))

@@ -56,7 +56,8 @@ def check_copies(cluster):
         check_reader("private", BOB_UID, path.parent / ".snapshots" / snapshot / path.name, IS_CONTROL)
     if not IS_CONTROL:
         path = copies["moved"]
-        for command in (["mv", path, path.with_name("mine.txt")], ["truncate", "-s", "-1", path]):
+        resolutions = [[cluster.binary, "conflicts", "resolve", path, "--keep", side] for side in ("both", "copy")]
+        for command in (["mv", path, path.with_name("mine.txt")], ["truncate", "-s", "-1", path], *resolutions):
             if run_process(command, BOB_UID, check=False).returncode == 0:
                 return [*violations, f"Bob's {command} succeeds"]
 
@@ -70,6 +71,7 @@ def check_copies(cluster):
     wait_until(lambda: isinstance(try_call_as(BOB_UID, read_file, copies["moved"]), bytes), 30)
     for path in copies.values():
         check_reader("public", BOB_UID, path, True)
+    cluster.run_program("conflicts", "resolve", copies["moved"], "--keep", "copy", uid=BOB_UID, check=True)
     return violations
 
 
