@@ -9,6 +9,7 @@ change was rejected, and when two offices' new directories merged.
 
 **Fix.** From revision 3 the hub keeps such streams in an empty file beside the directory, with the directory's permissions at that time. Salvage sends these changes too.
 
-**Open.** `conflicts resolve --keep copy` refuses that copy with "is a directory", so the user copies the stream back. A later restriction of the directory does not reach the copy.
+The index of copies records the directory's ID, so its later restrictions reach the copy under any name. `conflicts resolve --keep copy` writes the copy's streams to the directory, and then deletes the copy.
+Those are separate commits, and a stream that only the directory has stays.
 
-**Test.** `directory_stream_save_overwritten`, `TestNamedStreamOfADirectoryIsKept`. The open cases: `directory_stream_copy_ignores_restriction`, an expected failure.
+**Test.** `directory_stream_save_overwritten`, `TestNamedStreamOfADirectoryIsKept`, `directory_stream_copy_ignores_restriction`.
