@@ -14,20 +14,34 @@ import (
 // DeploymentFile holds a bucket.Key's deployment ID, in a data directory or a filer's credentials directory.
 const DeploymentFile = "deployment-id"
 
-// ReadDeploymentID returns the deployment of a credentials directory, or "" if a filer has not learned it yet.
+// deploymentCopyFile reveals damage to a filer's DeploymentFile. Earlier releases wrote none.
+const deploymentCopyFile = DeploymentFile + ".copy"
+
+// ReadDeploymentID returns the deployment of a credentials directory, or "" if a filer has not learned it yet,
+// or has to learn it again because its record is damaged.
 func ReadDeploymentID(credentialsDirectory string) (string, error) {
 	key, err := bucket.LoadKey(credentialsDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
-		return readDeploymentFile(credentialsDirectory)
+		return readLearnedDeploymentID(credentialsDirectory)
 	} else if err != nil {
 		return "", err
 	}
 	return key.DeriveDeploymentID(), nil
 }
 
-// readDeploymentFile returns "" if directory has no DeploymentFile.
-func readDeploymentFile(directory string) (string, error) {
-	text, err := os.ReadFile(filepath.Join(directory, DeploymentFile))
+// readLearnedDeploymentID returns "" if DeploymentFile is absent or differs from its copy.
+func readLearnedDeploymentID(credentialsDirectory string) (string, error) {
+	id, err := readDeploymentFile(filepath.Join(credentialsDirectory, DeploymentFile))
+	copiedID, copyErr := readDeploymentFile(filepath.Join(credentialsDirectory, deploymentCopyFile))
+	if err = errors.Join(err, copyErr); err != nil || copiedID != "" && copiedID != id {
+		return "", err
+	}
+	return id, nil
+}
+
+// readDeploymentFile returns "" if path does not exist.
+func readDeploymentFile(path string) (string, error) {
+	text, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
@@ -39,8 +53,15 @@ func saveDeploymentID(credentialsDirectory, id string) error {
 	if id == "" {
 		return nil
 	}
-	if boundID, err := readDeploymentFile(credentialsDirectory); err != nil || boundID == id {
-		return err
+	for _, name := range []string{deploymentCopyFile, DeploymentFile} {
+		path := filepath.Join(credentialsDirectory, name)
+		storedID, err := readDeploymentFile(path)
+		if err == nil && storedID != id {
+			err = pki.WritePrivateFile(path, []byte(id+"\n"))
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return pki.WritePrivateFile(filepath.Join(credentialsDirectory, DeploymentFile), []byte(id+"\n"))
+	return nil
 }

@@ -29,6 +29,7 @@ def check_start_errors(cluster):
         cluster.run_dev("kill", standby)
         cluster.wait_for_status(0, "paired", False)
         if not IS_CONTROL:
+            (directory / "deployment-id.copy").unlink(missing_ok=True)  # as in credentials from an earlier release
             (directory / name).write_text(flip_bit((directory / name).read_text()))
             cluster.run_dev("start", standby, "--no-wait", check=False)
             require_condition(wait_until(lambda: cluster.get_node_status(standby)["state"] == "crashed", 60), f"the standby runs with a damaged {name}")
