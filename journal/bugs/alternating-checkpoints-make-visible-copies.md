@@ -6,6 +6,8 @@
 
 **Cause.** The [rule for checkpoints](checkpoint-makes-visible-copy.md) requires a read of the current version. A connection that has its pages in its cache or in the log makes none.
 
-**Still open.** No fix has been tried. A wider rule [has hidden another office's version](transaction-on-older-log-hides-replaced-database.md) before.
+**Fix.** That read is not required if a client of the same log has saved the current version. Any other save of the database still ends the log's known base.
 
-**Test.** `overwrites/alternating_checkpoints_make_visible_copies` is expected to fail.
+**Cost.** The listed copies remain.
+
+**Test.** `overwrites/alternating_checkpoints_make_visible_copies`.

@@ -10,7 +10,6 @@
 
 **Cost.** A checkpoint during the wait [fails that connection](reader-mixes-database-and-newer-log.md). The next one does not wait.
 
-**Still open.** During a large or slow first transaction, the committed log has only its header. A read-only SQLite connection retries on such a log for 10 s, and fails with "locking protocol".
-A recall does not publish that version, but the ordinary commit of the header's `fsync` does.
+A log that has only its header [is a separate case](normal-synchronous-writer-refuses-query.md).
 
-**Test.** `hangs/busy_writer_refuses_database_query`; `hangs/long_transaction_refuses_database_query` is expected to fail.
+**Test.** `hangs/busy_writer_refuses_database_query`.

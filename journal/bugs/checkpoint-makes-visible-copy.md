@@ -10,6 +10,6 @@
 and each write follows a read of as many bytes from that log. It is judged like a save that has read each page: the copy is listed, unless the comparison of the contents shows an undone edit.
 A log that is older than the database, an older open version and a lost lease still make a visible copy.
 
-**Cost.** The listed copies remain. [An inherited log](inherited-log-makes-visible-copy.md) and [alternating checkpoints](alternating-checkpoints-make-visible-copies.md) still make visible copies.
+**Cost.** The listed copies remain. [An inherited log](inherited-log-makes-visible-copy.md) and [alternating checkpoints](alternating-checkpoints-make-visible-copies.md) need further rules.
 
 **Test.** `overwrites/checkpoint_makes_visible_copy`, which includes repeated restores and an older log.

@@ -6,7 +6,10 @@
 
 **Cause.** The writer creates its log without a lease. The reader's open handle keeps the name, so the log is rejected as a collision. The unchanged database is not copied with it.
 
-**Still open.** Refusing to create a writer's log while an unreachable office holds the name prevented this case. It also failed queries on read-write connections and `TestDeletedJournalThatGetsNoLeaseDoesNotRejectItsDatabase`, and the bug still showed when the writer's office was cut off. It was not kept.
-A fix has to add the database to the copy.
+**Fix.** A log with bytes that is sent without a fence gives its file set a branch, so the hub copies the database with it. Its collision with an empty log had counted as harmless.
 
-**Test.** `locks_and_sets/colliding_log_is_copied_without_database` is expected to fail.
+Refusing to create a writer's log while an unreachable office holds the name was not kept. It failed queries on read-write connections, and the bug still showed when the writer's office was cut off.
+
+**Cost.** The transactions are in the visible copy, not in the original.
+
+**Test.** `locks_and_sets/colliding_log_is_copied_without_database`.

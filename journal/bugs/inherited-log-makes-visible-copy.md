@@ -6,6 +6,10 @@
 
 **Cause.** The filer does not know the base of a log that was not empty at its open.
 
-**Still open.** Deriving the base from the order of the last changes did not cover this case, and [hid a replaced database](transaction-on-older-log-hides-replaced-database.md). An exact rule has to store the base with each version of the log, which changes the format.
+**Fix.** A save of a log with a known base, and a save of that base, store a hash of both content IDs in `Inode.wal_pair_id`. An open of the log takes the database for its base only if that hash matches both present versions.
 
-**Test.** `overwrites/inherited_log_makes_visible_copy` is expected to fail.
+Deriving the base from the order of the last changes was not kept: it [hid a replaced database](transaction-on-older-log-hides-replaced-database.md).
+
+**Cost.** A new field in format 5. A log that an earlier release, a copy or an import has written has no known base.
+
+**Test.** `overwrites/inherited_log_makes_visible_copy`.

@@ -6,6 +6,8 @@
 
 **Cause.** SQLite then syncs only the log's header before a checkpoint, so the committed log has 32 bytes.
 
-**Still open.** A recall [does not publish that version](busy-writer-refuses-database-query.md), but the ordinary commit of the `fsync` does. Nothing else has been tried.
+**Fix.** The first write after a saved header is saved like a synchronous one. A read-only connection accepts any longer log, and ignores its incomplete page.
 
-**Test.** `hangs/normal_synchronous_writer_refuses_query` is expected to fail.
+**Cost.** One more replicated save for each new or truncated log.
+
+**Test.** `hangs/normal_synchronous_writer_refuses_query`, `hangs/long_transaction_refuses_database_query`.

@@ -6,10 +6,10 @@
 
 **Cause.** An SMB connection is one client, so the [check of a log's reads](reader-mixes-database-and-newer-log.md) paired the log with the viewer's handle.
 
-**Fix.** The check passes if the SMB client's last open of the database, even a closed one, was of the current contents.
+**Fix.** The check applies to an SMB client only while it has the log's index open, as a SQLite connection does before it reads the log. A database handle that has a log open is not paired with another.
 
-**Cost.** After such an open, an older SQLite connection of that workstation is unprotected, like [the older of two connections](older-connection-mixes-database-and-log.md).
+An exemption after an open of the current database was not kept. It left an older connection unprotected, and refused a copy that read the log first.
 
-**Still open.** A copy that reads the log before it opens the database is refused. Its opens are those of an outdated SQLite connection, which would return wrong rows.
+**Cost.** The copy is still refused if the workstation has both the index open and an outdated handle without a log.
 
-**Test.** `hangs/open_viewer_blocks_copy_of_log`; `hangs/open_viewer_blocks_first_read_of_log` is expected to fail.
+**Test.** `hangs/open_viewer_blocks_copy_of_log`, `hangs/open_viewer_blocks_first_read_of_log`.

@@ -10,6 +10,6 @@
 Likewise a client with a superseded log cannot create or share a writable `-shm`, which writers in its office would take for the index of their own log. That case was found by reasoning.
 
 **Cost.** Such a query fails with "disk I/O error" or "unable to open database file" until the program connects again. That affected 5 of about 140 short connections in the load test.
-The filer checks only a client's newest handle, so it cannot tell apart the connections of one process.
+[Several connections of one process](older-connection-mixes-database-and-log.md) need a further rule.
 
 **Test.** `locks_and_sets/reader_mixes_database_and_newer_log`, `TestReaderOfARemovedLogCannotCreateItsIndex`.

@@ -6,6 +6,11 @@
 
 **Cause.** By reading the code: the reader's log and index are superseded, but its database is current. The writer uses another index, which lacks the reader's mark.
 
-**Still open.** Returning `ESTALE` for reads of a current database by a client with a superseded log made the script pass. The wrong rows returned once another process had read the file, probably from the kernel's cache. It was not kept.
+**Fix.** Once another office has changed a connection's database, log or index, the filer supersedes the nodes of all three, unless one is open for writing. The reader keeps its version of each, and a local writer gets new nodes.
+That also ends the reverse case, an older database with a log that a local writer has restarted.
 
-**Test.** `locks_and_sets/reader_mixes_older_log_and_local_checkpoint` is expected to fail.
+Returning `ESTALE` for the reader's reads of the database was not kept: the wrong rows returned once another process had read the file, probably from the kernel's cache.
+
+**Cost.** Such a reader sees no later transaction of its own office until it connects again. A connection that had made no query by then fails if its office writes to the log.
+
+**Test.** `locks_and_sets/reader_mixes_older_log_and_local_checkpoint`, `locks_and_sets/reader_mixes_older_database_and_restarted_log`.

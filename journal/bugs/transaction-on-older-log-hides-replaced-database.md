@@ -8,6 +8,6 @@
 
 **Fix.** The comparison is removed. A log has a known base only while its office has kept it open since it was empty.
 
-**Cost.** The checkpoint of an [inherited log](inherited-log-makes-visible-copy.md) is judged like any other save.
+**Cost.** An [inherited log](inherited-log-makes-visible-copy.md) needs a stored base.
 
 **Test.** `overwrites/transaction_on_older_log_hides_replaced_database`.

@@ -206,6 +206,8 @@ type FileSystem interface {
 	// LockFile keeps other offices from a conflicting LockFile of the node's file, or returns a BusyError. The adapter
 	// arbitrates within the office. An exclusive lock follows an Open for writing, or with LockOnly.
 	LockFile(caller Caller, node NodeID, isExclusive bool) (FileLock, error)
+	// NoteSharedRangeLock precedes a shared lock of fcntl(2) through handle. It shows which SQLite connection opens its log next.
+	NoteSharedRangeLock(caller Caller, handle HandleID)
 	// SyncMetadata waits until the metadata changes made so far are durable.
 	SyncMetadata() error
 

@@ -337,7 +337,8 @@ func (fs *FileSystem) branchBeforeCommit(group *oplog.Group, mutations []*api.Mu
 	for index, record := range group.Records {
 		fence := mutations[index].GetFence()
 		hasLease := record.Mutation.GetMode() == api.Mutation_NORMAL && fence != 0 && fence == fs.leases.GetFence(record.Key())
-		if id, isMember := record.SetID(); isMember && !hasLease && !mutations[index].GetCompanion() && !isCollisionHarmless(record, fs.catalog.Get(record.Key())) {
+		isHarmless := isCollisionHarmless(record, fs.catalog.Get(record.Key())) && !fs.isRefusedWAL(record, fence)
+		if id, isMember := record.SetID(); isMember && !hasLease && !mutations[index].GetCompanion() && !isHarmless {
 			fs.beginBranch(id)
 		}
 	}

@@ -139,10 +139,7 @@ func (fs *FileSystem) trackHandle(op *operation, opened *handle) {
 	}
 	fs.knowledge.clientHandles[opened.path] = append(fs.knowledge.clientHandles[opened.path], opened)
 	fs.trackMember(opened)
-	fs.trackWAL(opened)
-	if op.IsRemote {
-		fs.noteRemoteOpen(opened)
-	}
+	fs.trackWAL(op, opened)
 	if opened.isWriter() && fs.config.Patterns.IsTemporary(file.key.Name) {
 		fs.knowledge.lastTemporaries.Add(clientDirectory{op.UID, op.Client, file.key.DirectoryID}, file.key)
 	}
@@ -174,6 +171,7 @@ func (fs *FileSystem) untrackHandle(closed *handle) {
 	}
 	fs.releaseClaim(closed.claim)
 	fs.untrackMember(closed)
+	fs.untrackWAL(closed)
 	handles := fs.knowledge.clientHandles
 	if handles[closed.path] = slices.DeleteFunc(handles[closed.path], func(open *handle) bool { return open == closed }); len(handles[closed.path]) == 0 {
 		delete(handles, closed.path)
@@ -190,7 +188,7 @@ func (fs *FileSystem) trackReader(op *operation, reader *handle) (needsDirectIO 
 	fs.updateKnowledge(op.UID, read.parent, read.key.Name, func(record provenance.Record) {
 		needsDirectIO = record.NoteOpen(uint64(op.Client), fs.describeOpenVersion(reader), read.mayBeCached, fs.newStamp())
 	})
-	if source, _ := fs.findRenameSource(reader); source != nil && !fs.isAuthor(op.UID, read.inode) || reader.hasOutdatedDatabase {
+	if source, _ := fs.findRenameSource(reader); source != nil && !fs.isAuthor(op.UID, read.inode) || reader.database != nil {
 		needsDirectIO = true // the kernel's cache would hide its reads
 	}
 	reader.isCached = !needsDirectIO && !read.mayBeCached
@@ -321,7 +319,7 @@ func (fs *FileSystem) noteWrite(writer *handle, start, end uint64) {
 		writer.access.NoteMappedWrite()
 	}
 	if writer.takeCopiedPage(end - start) {
-		writer.access.NoteCopiedPage()
+		writer.access.NoteCopiedPage(writer.wal.base.isAdvanced)
 	}
 	writer.access.CheckSharedWrite(func() bool { return fs.isOpenDatabase(writer.node.key) })
 }

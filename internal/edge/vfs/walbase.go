@@ -6,6 +6,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/namespace"
 )
 
@@ -16,15 +17,30 @@ func getWALKey(database namespace.Key) namespace.Key {
 	return namespace.Key{DirectoryID: database.DirectoryID, Name: database.Name + "-wal"}
 }
 
+func getWALIndexKey(database namespace.Key) namespace.Key {
+	return namespace.Key{DirectoryID: database.DirectoryID, Name: database.Name + "-shm"}
+}
+
+// findWALDatabase returns the database whose log has key.
+func findWALDatabase(key namespace.Key) (database namespace.Key, isWAL bool) {
+	database, isJournal := namespace.GetDatabaseKey(key)
+	return database, isJournal && key == getWALKey(database)
+}
+
+// walBase is shared by the write handles of a log.
+type walBase struct {
+	contentID  string // empty for an unknown base; known if the log was empty at an open, or by api.Inode.WalPairId
+	isAdvanced bool   // a client of the log has saved contentID
+}
+
 // walHandle is the state of a handle on a write-ahead log.
 type walHandle struct {
-	database *handle // that its client had last opened before it; nil if there was none, or the file is no log
-	// baseContentID is shared by the write handles of a log. It is empty, for an unknown base, unless one of them opened an empty log.
-	baseContentID *string
-	// hasOutdatedDatabase says that another office had replaced the version of database before this handle was opened.
+	database *handle // of its connection; nil if there was none, or the file is no log
+	index    *handle // that its client has opened next; may be nil
+	base     *walBase
+	// hasOutdatedDatabase says that the log may not continue the version of database, which was superseded before this handle was opened.
 	hasOutdatedDatabase bool
-	// wasLogEmpty says that the log was empty at the open, so that this office has written all its pages since.
-	wasLogEmpty bool
+	openSerial          uint64 // the changeSerial of the log at the open
 }
 
 // checkpointHandle is the state of a handle on a database.
@@ -32,39 +48,54 @@ type checkpointHandle struct {
 	wal *handle // through which its client has last read the log; may be nil
 	// copyableByteCount is the length of that read, until a write to the database follows it.
 	copyableByteCount uint64
-	// lastOpenedContentID identifies what its client has last opened under the same name. It is empty for a local client.
-	lastOpenedContentID string
-}
-
-// noteRemoteOpen follows an open by an SMB client, which stands for all programs of a workstation. One of them may
-// read and close the current database, and then read its log, while another has an older version open.
-func (fs *FileSystem) noteRemoteOpen(opened *handle) {
-	for _, other := range fs.knowledge.clientHandles[opened.path] {
-		other.lastOpenedContentID = getContentID(opened.node.inode)
-	}
+	connectionHandle
 }
 
 // trackWAL follows the open of a handle that is not yet among its node's writers.
-func (fs *FileSystem) trackWAL(opened *handle) {
+func (fs *FileSystem) trackWAL(op *operation, opened *handle) {
 	wal := opened.node
-	database, isJournal := namespace.GetDatabaseKey(wal.key)
-	if !isJournal || wal.key != getWALKey(database) {
+	database, isWAL := findWALDatabase(wal.key)
+	if !isWAL {
+		fs.trackWALIndex(opened)
 		return
 	}
-	opened.database = fs.findLastHandle(opened.uid, opened.client, wal.parent, database.Name)
-	opened.wasLogEmpty = wal.file.Size() == 0
-	opened.hasOutdatedDatabase = fs.readsSupersededContents(opened.database) &&
-		(opened.database.lastOpenedContentID == "" || opened.database.lastOpenedContentID != fs.describeHead(opened.uid, database).ContentID)
+	if opened.database = fs.selectDatabaseHandle(op, wal.parent, database); opened.database != nil {
+		// A database that detachWALReaders has superseded has the current contents, but does not follow this office's checkpoints.
+		isShared := opened.isWriter() || fs.hasDatabaseWriter(database)
+		opened.hasOutdatedDatabase = fs.readsSupersededContents(opened.database) || isShared && fs.readsSupersededNode(opened.database)
+		opened.openSerial = wal.changeSerial
+		fs.walHandles[database] = append(fs.walHandles[database], opened)
+	}
 	if !opened.isWriter() {
 		return
 	}
-	index := slices.IndexFunc(wal.writers, func(writer *handle) bool { return writer.baseContentID != nil })
-	if opened.baseContentID = new(""); index >= 0 {
-		opened.baseContentID = wal.writers[index].baseContentID
+	index := slices.IndexFunc(wal.writers, func(writer *handle) bool { return writer.base != nil })
+	if opened.base = new(walBase); index >= 0 {
+		opened.base = wal.writers[index].base
 	}
-	if wal.file.Size() == 0 {
-		*opened.baseContentID = fs.describeHead(opened.uid, database).ContentID
+	head := fs.describeHead(opened.uid, database)
+	pairID := deriveWALPairID(head.ContentID, wal.inode)
+	isPair := !wal.hasNewContent && !wal.isSaving && (wal.inode.GetWalPairId() == pairID || fs.getLiveInode(database).GetWalPairId() == pairID)
+	if (wal.file.Size() == 0 || isPair) && opened.base.contentID != head.ContentID {
+		*opened.base = walBase{contentID: head.ContentID}
 	}
+}
+
+func deriveWALPairID(databaseContentID string, wal *api.Inode) string {
+	return identifier.Derive("wal", databaseContentID, getContentID(wal))
+}
+
+// findWALPairID follows the save of new contents by writers. It returns "" unless saved is a log with a known base, or the base of a saved log.
+func findWALPairID(saved *node, writers []*handle) string {
+	for _, writer := range writers {
+		if writer.base != nil && writer.base.contentID != "" {
+			return deriveWALPairID(writer.base.contentID, saved.inode)
+		}
+		if contentID := getContentID(saved.inode); writer.hasWALBase(contentID) && !writer.wal.node.hasNewContent && !writer.wal.node.isSaving {
+			return deriveWALPairID(contentID, writer.wal.node.inode)
+		}
+	}
+	return ""
 }
 
 // listClientHandles returns the handles of a client on name, oldest first.
@@ -80,10 +111,14 @@ func (fs *FileSystem) findLastHandle(uid uint32, client filesystem.ClientID, dir
 	return nil
 }
 
-// readsSupersededContents reports whether another office has changed or removed the file of reader, which may be nil.
+// readsSupersededNode reports whether the name of reader, which may be nil, leads to another node without a change by this office.
+func (fs *FileSystem) readsSupersededNode(reader *handle) bool {
+	return reader != nil && fs.isOutdated(reader.node) && reader.node.link == linkSuperseded
+}
+
+// readsSupersededContents reports whether the name also has other contents, or none.
 func (fs *FileSystem) readsSupersededContents(reader *handle) bool {
-	return reader != nil && fs.isOutdated(reader.node) && reader.node.link == linkSuperseded &&
-		getContentID(reader.node.inode) != fs.describeHead(reader.uid, reader.node.key).ContentID
+	return fs.readsSupersededNode(reader) && getContentID(reader.node.inode) != fs.describeHead(reader.uid, reader.node.key).ContentID
 }
 
 // checkWALIndex precedes an open of key in directory that programs of this office can write to. It refuses the index of a log
@@ -93,7 +128,7 @@ func (fs *FileSystem) checkWALIndex(op *operation, directory *node, key namespac
 	if !isJournal || !namespace.IsSharedMemoryName(key.Name) {
 		return nil
 	}
-	if wal := fs.findLastHandle(op.UID, op.Client, directory, getWALKey(database).Name); fs.readsSupersededContents(wal) {
+	if wal := fs.findLastHandle(op.UID, op.Client, directory, getWALKey(database).Name); fs.readsSupersededNode(wal) {
 		return &filesystem.BusyError{Refusal: &api.Refusal{User: wal.node.inode.GetAuthor()}}
 	}
 	return nil
@@ -102,8 +137,8 @@ func (fs *FileSystem) checkWALIndex(op *operation, directory *node, key namespac
 // checkWALRemoval precedes the unlink of name. It returns ErrStale if name is a log and the client has a superseded, empty version
 // of its database open. SQLite deletes the log of an empty database without reading it.
 func (fs *FileSystem) checkWALRemoval(op *operation, name *lockedName) error {
-	database, isJournal := namespace.GetDatabaseKey(name.key)
-	if !isJournal || name.key != getWALKey(database) || fs.getLiveInode(database) == nil {
+	database, isWAL := findWALDatabase(name.key)
+	if !isWAL || fs.getLiveInode(database) == nil {
 		return nil
 	}
 	for _, reader := range fs.listClientHandles(op.UID, op.Client, name.directory, database.Name) {
@@ -125,7 +160,8 @@ func (fs *FileSystem) noteWALRead(reader *handle, byteCount int) error {
 	if database == nil || fs.handles[database.id] == nil || byteCount == 0 {
 		return nil
 	}
-	if reader.hasOutdatedDatabase || reader.wasLogEmpty && fs.readsSupersededContents(database) {
+	isChanged := reader.node.changeSerial != reader.openSerial || reader.node.activeWriteCount > 0
+	if (reader.hasOutdatedDatabase || isChanged && fs.readsSupersededContents(database)) && fs.mayBeConnection(reader) {
 		return newStaleDatabaseError(database)
 	}
 	database.wal, database.copyableByteCount = reader, uint64(byteCount)
@@ -140,12 +176,12 @@ func (h *handle) takeCopiedPage(byteCount uint64) bool {
 }
 
 func (h *handle) hasWALBase(contentID string) bool {
-	return h.wal != nil && h.wal.baseContentID != nil && *h.wal.baseContentID == contentID && h.wal.node.link == linkCurrent
+	return h.wal != nil && h.wal.base != nil && h.wal.base.contentID == contentID && h.wal.node.link == linkCurrent
 }
 
 // advanceWALBase follows a save through h that has changed the contents previousID into contentID.
 func (h *handle) advanceWALBase(previousID, contentID string) {
 	if h.hasWALBase(previousID) {
-		*h.wal.baseContentID = contentID
+		*h.wal.base = walBase{contentID: contentID, isAdvanced: true}
 	}
 }

@@ -89,6 +89,23 @@ func (fs *FileSystem) replaceReadersJournal(record *oplog.Record, mutation *api.
 	}
 }
 
+// isRefusedWAL reports whether record has pages of a log and is sent without a fence. The hub then makes a copy of it, which needs the database.
+func (fs *FileSystem) isRefusedWAL(record *oplog.Record, fence uint64) bool {
+	_, isWAL := findWALDatabase(record.Key())
+	return isWAL && fence == 0 && record.Draft.GetSize() > 0 && !fs.log.GetLast(record.Key()).IsDeletion()
+}
+
+// extendWALHeader may block, and follows a write. SQLite synchronizes the header of a new log before it writes the first page, and
+// a read-only connection retries on a log of walHeaderBytes until it times out. So that write is saved as if it were synchronous.
+func (fs *FileSystem) extendWALHeader(writer *handle) error {
+	wal := writer.node
+	if _, isWAL := findWALDatabase(wal.key); !isWAL || !fs.isWALName(wal.key) || wal.link != linkCurrent ||
+		fs.getView(wal.key).getSize() != walHeaderBytes || wal.file.Size() <= walHeaderBytes {
+		return nil
+	}
+	return fs.saveThrough(writer, true)
+}
+
 // isReadersJournal reports whether the records of key are only the empty log, or the index, that a reader has made without a lease.
 // Their collision is no conflict of the database, which this office has not changed.
 func (fs *FileSystem) isReadersJournal(key namespace.Key) bool {

@@ -48,6 +48,7 @@ func (fs *FileSystem) writeData(writer *handle, data []byte, offset int64) (coun
 	count, err = fs.changeRange(writer, offset, len(data), func(file content.File) (int, error) { return file.WriteAt(data, offset) })
 	if err == nil {
 		fs.throttleWrites(writer.node, count)
+		err = fs.extendWALHeader(writer)
 	}
 	return count, err
 }

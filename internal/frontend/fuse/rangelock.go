@@ -68,6 +68,9 @@ func (a *adapter) setRangeLock(cancel <-chan struct{}, in *gofuse.LkIn, isBlocki
 		return a.convertError(origin, err)
 	}
 	a.unlockFormerDescription(origin, file, parseRangeLock(in))
+	if in.Lk.Typ == unix.F_RDLCK {
+		a.fileSystem.NoteSharedRangeLock(origin.caller, a.files.get(in.Fh).handle)
+	}
 	for {
 		switch conflict, err := a.tryRangeLock(origin, file, in); {
 		case conflict == nil && !isLockRefusal(err):
