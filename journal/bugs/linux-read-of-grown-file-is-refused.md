@@ -1,4 +1,4 @@
-# Linux's read of a file that has just grown is refused (open)
+# Linux's read of a file that has just grown is refused
 
 **Found by.** An independent, model-run test of earlier fixes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** [The guard against Linux's zeros](zero-fill-guard-regresses.md) refuses the open if it cannot give the file a new inode number. It cannot distinguish 6.1 from 6.12.
 
-**Fix.** None. A new number beside such a handle failed `renumbering_cancels_deleting_handle`, and admitting the open loses data on 6.12.
+**Fix.** A handle that can only read attributes takes no part in share modes, so it no longer prevents a new number, unless it has a lease or a deletion is pending.
 
-**Test.** `linux_read_of_grown_file_is_refused` is an expected failure.
+**Open.** The open is still refused beside any other handle, such as a reader's. A new number beside a handle with a share mode failed `renumbering_cancels_deleting_handle`, and admitting the open loses data on 6.12.
+
+**Test.** `linux_read_of_grown_file_is_refused`, and `renumbering_keeps_attribute_handle` for the pending deletion. `linux_read_beside_reader_is_refused` is an expected failure.

@@ -43,6 +43,8 @@ type Grant struct {
 	TargetState State
 	// RetainedCache is empty unless the client would keep its rights across a reconnect.
 	RetainedCache filesystem.CacheID
+	// IsQueryOnly says that the handle can only read attributes and caches nothing. No share mode applies to it or results from it.
+	IsQueryOnly bool
 }
 
 // LeasePath is the path under which the server accepts an open with the key of a lease.

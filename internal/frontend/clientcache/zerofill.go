@@ -122,7 +122,9 @@ func (f *File) checkKnownSize() error {
 		return nil
 	}
 	grants, _ := f.breaker.server.ListGrants(f.open.Inode) // checkInode logs the error
-	if err := f.breaker.control.RenumberGrownFile(f.open.Handle, len(grants) > 0); errors.Is(err, filesystem.ErrStale) || f.mayFillZeros() {
+	// The last close of any handle carries out a pending deletion.
+	hasOtherHandles := slices.ContainsFunc(grants, func(grant Grant) bool { return !grant.IsQueryOnly }) || len(grants) > 0 && f.breaker.IsDeletionPending(f.open.Inode)
+	if err := f.breaker.control.RenumberGrownFile(f.open.Handle, hasOtherHandles); errors.Is(err, filesystem.ErrStale) || f.mayFillZeros() {
 		return err
 	}
 	return nil

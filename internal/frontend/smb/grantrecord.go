@@ -49,6 +49,9 @@ const (
 	leaseRequiredState = 12
 )
 
+// queryRights are FILE_READ_ATTRIBUTES, READ_CONTROL and SYNCHRONIZE.
+const queryRights ntacl.Rights = 0x80 | 0x20000 | 0x100000
+
 // shareEntry is a grant without its inode number, and for a lease without its states.
 type shareEntry struct {
 	clientcache.Grant
@@ -99,6 +102,7 @@ func decodeShareEntries(value []byte) ([]shareEntry, error) {
 			entry.State = clientcache.Read
 		}
 		entry.TargetState = entry.State
+		entry.IsQueryOnly = entry.rights&^queryRights == 0 && !entry.IsLease && entry.State == 0
 		entries = append(entries, entry)
 	}
 	return entries, nil
