@@ -9,12 +9,13 @@ import (
 	"leasefs/internal/core/namespace"
 )
 
+// maxNewDirectories bounds those that the header of a branch records. A copy with more is incomplete anyway.
+const maxNewDirectories = 1024
+
 // tree has the branches of a document directory and of its subdirectories, in the order of their IDs.
 type tree struct {
-	branches []*Branch
-	// newDirectories have been committed in this primary term, each after its parent. The first sentCount precede the request of a save.
-	newDirectories []*api.Entry
-	sentCount      int
+	branches  []*Branch
+	sentCount int // this many new directories precede the request of a save in this primary term
 }
 
 func (t *Table) joinTree(branch *Branch) {
@@ -83,36 +84,49 @@ func (b *Branch) DescribeTree() *api.DocumentTree {
 	return described
 }
 
-// AddNewDirectory records a directory that the office has made in the tree of b. b may be nil.
+// AddNewDirectory records a directory that the office has made in the tree whose root has the branch b. b may be nil.
 func (b *Branch) AddNewDirectory(made *api.Entry) {
-	if b.GetTreeID() != "" && len(b.tree.newDirectories) < namespace.MaxSetMembers {
-		b.tree.newDirectories = append(b.tree.newDirectories, made)
+	if b.GetTreeID() != "" && len(b.header.NewDirectories) < maxNewDirectories {
+		b.header.NewDirectories = append(b.header.NewDirectories, made)
+		b.storeMembers()
 	}
+}
+
+func (b *Branch) listNewDirectories() (directories []*api.Entry) {
+	for _, other := range b.ListTree() {
+		directories = append(directories, other.header.GetNewDirectories()...)
+	}
+	return directories
 }
 
 // HasNewDirectory reports whether AddNewDirectory has recorded directoryID. b may be nil.
 func (b *Branch) HasNewDirectory(directoryID string) bool {
-	return b.GetTreeID() != "" && slices.ContainsFunc(b.tree.newDirectories, func(made *api.Entry) bool { return made.GetInode().GetFileId() == directoryID })
+	return slices.ContainsFunc(b.listNewDirectories(), func(made *api.Entry) bool { return made.GetInode().GetFileId() == directoryID })
 }
 
 // NoteSaveRequest precedes the commit of a save in b. If the hub rejects it, the copy gets all new directories so far.
 func (b *Branch) NoteSaveRequest() {
 	if b.tree != nil {
-		b.tree.sentCount = len(b.tree.newDirectories)
+		b.tree.sentCount = len(b.listNewDirectories())
 	}
 }
 
 // KeepNewDirectories follows a commit in b that has taken effect. The new directories so far belong to the original.
 func (b *Branch) KeepNewDirectories() {
-	if b.tree != nil {
-		b.tree.newDirectories, b.tree.sentCount = nil, 0
+	for _, other := range b.ListTree() {
+		if other.header.NewDirectories != nil {
+			other.header.NewDirectories, b.tree.sentCount = nil, 0
+			other.storeMembers()
+		}
 	}
 }
 
-// ListCopiedDirectories returns the new directories that the copy of the tree of b has, each after its parent.
-func (b *Branch) ListCopiedDirectories() []*api.Entry {
+// ListCopiedDirectories returns the new directories that belong to the copy of the tree of b, each after its parent,
+// and whether that copy is known to have them all.
+func (b *Branch) ListCopiedDirectories() (directories []*api.Entry, isComplete bool) {
 	if b.tree == nil || !slices.ContainsFunc(b.tree.branches, (*Branch).HasCopy) {
-		return nil
+		return nil, true
 	}
-	return b.tree.newDirectories[:b.tree.sentCount]
+	directories = b.listNewDirectories()
+	return directories, b.tree.sentCount == len(directories)
 }

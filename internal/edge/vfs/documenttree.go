@@ -5,6 +5,7 @@ package vfs
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -309,29 +310,88 @@ func (fs *FileSystem) noteTreeDirectory(record *oplog.Record) {
 		return
 	}
 	rootID := namespace.SetID{DirectoryID: fs.getView(namespace.DecodeKey(record.Mutation.GetDocumentRoot())).inode.GetFileId()}
+	sessions := slices.DeleteFunc(fs.listBranchSessions(fs.fileSets.GetBranch(rootID)), func(edited *editSession) bool {
+		return isDirectory(fs.getView(edited.Key).inode)
+	})
+	if len(sessions) > 0 && !slices.ContainsFunc(sessions, func(edited *editSession) bool {
+		return !edited.isOnlyRecoveredBy(record.Mutation.GetUser().GetUid()) || record.AppendTime <= edited.beginTime
+	}) {
+		return // it begins a new edit after a failover, whose first write-open ends the branch
+	}
 	if made := fs.catalog.Get(record.Key()); made.GetVersionId() == record.Mutation.GetVersionId() { // otherwise another office has made it too
 		fs.fileSets.GetBranch(rootID).AddNewDirectory(made)
 	}
 }
 
-// removeCopiedDirectories precedes the end of branch. It takes the new directories that the copy has out of the original.
+// removeCopiedDirectories precedes the end of branch. It takes the new directories out of the original, once the copy has them.
 // The hub keeps one that has a file, or that somebody has changed.
 func (fs *FileSystem) removeCopiedDirectories(branch *fileset.Branch) {
-	directories := branch.ListCopiedDirectories()
+	directories, isComplete := branch.ListCopiedDirectories()
 	if len(directories) == 0 {
 		return
 	}
+	var completion *api.CommitRequest
+	if !isComplete {
+		completion = fs.newTreeCompletion(branch, directories[len(directories)-1])
+	}
 	fs.spawn(func() {
+		if completion != nil {
+			if err := fs.repeatAfterOutages(func() error { return fs.sendTreeCompletion(completion) }); err != nil {
+				fs.config.Logger.Info("the directories of a rejected save stay in the original", "count", len(directories), "error", err)
+				return
+			}
+		}
 		for _, made := range slices.Backward(directories) {
+			if len(fs.listLocalNames(made.GetInode().GetFileId())) > 0 { // a later edit uses it
+				continue
+			}
 			if head := fs.catalog.Get(namespace.DecodeKey(made.GetKey())); fs.isOwnChange(head) && head.GetInode().GetFileId() == made.GetInode().GetFileId() {
 				made = head // programs set the permissions after mkdir
 			}
 			removal, operationID := &oplog.Record{
 				RemovedDirectoryID: made.GetInode().GetFileId(), Mutation: &api.Mutation{Key: made.GetKey(), Fence: made.GetFence(), BaseVersionId: made.GetVersionId(), User: made.GetUser()},
 			}, fs.generateID()
-			if err := fs.sendDirectoryOperation(removal.Key(), func() *api.HubRequest { return committer.NewRemovalRequest(removal, operationID, true) }); err != nil {
+			if err := fs.repeatAfterOutages(func() error {
+				return fs.sendDirectoryOperation(removal.Key(), func() *api.HubRequest { return committer.NewRemovalRequest(removal, operationID, true) })
+			}); err != nil {
 				fs.config.Logger.Info("a directory of a rejected save stays in the original", "name", removal.Key().String(), "error", err)
 			}
 		}
 	})
+}
+
+// newTreeCompletion returns a commit that gives the copy of the tree of branch the directories that it lacks.
+// Its mutation repeats the creation of made, which the hub skips.
+func (fs *FileSystem) newTreeCompletion(branch *fileset.Branch, made *api.Entry) *api.CommitRequest {
+	request := &api.CommitRequest{OperationId: fs.generateID(), Mutations: []*api.Mutation{{
+		Key: made.GetKey(), VersionId: made.GetVersionId(), Inode: made.GetInode(), User: made.GetUser(), SaveTime: made.GetSaveTime(),
+		DirectoryGeneration: made.GetDirectoryGeneration(), Revision: api.MutationRevision,
+	}}}
+	for _, other := range branch.ListTree()[:min(len(branch.ListTree()), namespace.MaxDocumentMutations)] {
+		set := other.Encode(nil)
+		set.Tree = other.DescribeTree()
+		set.Kept, set.Tree.User, set.Tree.SaveTime = true, made.GetUser(), made.GetSaveTime()
+		request.FileSets = append(request.FileSets, set)
+	}
+	return request
+}
+
+// sendTreeCompletion blocks. The request presents one epoch, which the shards of its tree must have installed.
+func (fs *FileSystem) sendTreeCompletion(request *api.CommitRequest) error {
+	for _, shard := range fs.shards {
+		if err := fs.waitUntil(&operation{}, shard, fs.changed, func() bool { return fs.isOpen(shard) }); err != nil {
+			return err
+		}
+	}
+	shard := fs.getShard(request.GetMutations()[0].GetKey().GetDirectoryId())
+	_, err := fs.call(&operation{}, shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout)
+	return err
+}
+
+// repeatAfterOutages blocks until send returns anything but filesystem.ErrCutOff.
+func (fs *FileSystem) repeatAfterOutages(send func() error) (err error) {
+	for err = send(); errors.Is(err, filesystem.ErrCutOff); err = send() {
+		fs.sleep(reconnectInterval)
+	}
+	return err
 }

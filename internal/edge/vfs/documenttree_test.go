@@ -224,3 +224,85 @@ func TestCopyOfATreeOmitsADeletionThatWasRejectedBeforeIt(t *testing.T) {
 		f.requireSets(addTree(addTree(map[string]string{}, "Site.gdb", theirs), "Site~1.gdb", ours))
 	})
 }
+
+// rejectTreeSave returns the open handle of alice, whose save has become a copy of Site.gdb.
+func (f *testCluster) rejectTreeSave(alice, bob user) []filesystem.HandleID {
+	handles := alice.openAll("Site.gdb/table")
+	f.leeds.isCut = true
+	alice.saveAndSync("aaa", handles...)
+	f.world.Sleep(regrantWait)
+	bob.rewrite("bbb", "Site.gdb/table")
+	f.waitUntilConverged()
+	f.leeds.isCut = false
+	f.world.Sleep(10 * time.Second)
+	return handles
+}
+
+func TestNewEditAfterAFailoverKeepsItsDirectoryInTheOriginal(t *testing.T) {
+	t.Parallel()
+	runWithTree(t, func(f *testCluster, alice, bob user) {
+		f.rejectTreeSave(alice, bob)
+		f.leeds.restart()
+		f.world.Sleep(2 * time.Second)
+		alice = f.leeds.as(1)
+		alice.mkdir("Site.gdb/new")
+		f.waitUntilConverged()
+		alice.rewrite("end", "Site.gdb/table")
+		f.world.Sleep(10 * time.Second)
+		alice.rewrite("end", "Site.gdb/new/table")
+		f.waitUntilConverged()
+		require.Equal(t, "end", bob.read("Site.gdb/new/table"))
+	})
+}
+
+func TestNewDirectoryOfARejectedTreeEndsOnlyInTheCopy(t *testing.T) {
+	t.Parallel()
+	for name, endEdit := range map[string]func(f *testCluster, alice user, handles []filesystem.HandleID){
+		"without a later save": func(_ *testCluster, alice user, handles []filesystem.HandleID) { alice.close(handles[0]) },
+		"in a failover": func(f *testCluster, alice user, handles []filesystem.HandleID) {
+			alice.saveAndSync("end", handles...)
+			f.waitUntilConverged()
+			f.leeds.restart()
+			f.world.Sleep(10 * time.Minute)
+		},
+		"in an outage": func(f *testCluster, alice user, handles []filesystem.HandleID) {
+			f.leeds.isCut = true
+			f.world.Sleep(10 * time.Second)
+			alice.close(handles[0])
+			f.world.Sleep(20 * time.Second)
+			f.leeds.isCut = false
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithTree(t, func(f *testCluster, alice, bob user) {
+				handles := f.rejectTreeSave(alice, bob)
+				newPaths := []string{"new", "new/deep", "index/new"}
+				for _, path := range newPaths {
+					alice.mkdir("Site.gdb/" + path)
+				}
+				f.waitUntilConverged()
+				endEdit(f, alice, handles)
+				f.world.Sleep(30 * time.Second)
+				f.waitUntilConverged()
+				viewer := f.perth.as(99)
+				entries, err := viewer.fs.ReadDirectory(viewer.caller, filesystem.RootNode)
+				require.NoError(t, err)
+				var documentNames []string
+				for _, entry := range entries {
+					if strings.HasSuffix(entry.Name, ".gdb") {
+						documentNames = append(documentNames, entry.Name)
+					}
+				}
+				require.Len(t, documentNames, 2)
+				copyName := documentNames[1-slices.Index(documentNames, "Site.gdb")]
+				for _, path := range newPaths {
+					viewer.stat(copyName + "/" + path)
+				}
+				for _, path := range []string{"new", "index/new"} {
+					_, err = viewer.lookup("Site.gdb/" + path)
+					require.ErrorIs(t, err, filesystem.ErrNotFound)
+				}
+			})
+		})
+	}
+}
