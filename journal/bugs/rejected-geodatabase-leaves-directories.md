@@ -1,4 +1,4 @@
-# A `mkdir` or `rmdir` in a rejected geodatabase reached the original (partly open)
+# A `mkdir` or `rmdir` in a rejected geodatabase reached the original
 
 **Found by.** The developer of the fix for renames in a rejected geodatabase, as what that fix left.
 
@@ -8,6 +8,8 @@
 
 **Fix.** While the office shows its own version, `rmdir` is refused like a rename, unless that edit has made the directory. When the branch ends, the filer removes from the original each new directory that the copy has, unless it has files.
 
-**Open.** The original keeps an empty directory if no save follows the `mkdir`, since only a save adds it to the copy, or if a failover precedes the end of the branch. Refusing `mkdir` would fail the saves that need a new directory.
+At first the original kept a directory if no save followed the `mkdir`, since only a save added it to the copy, or if a failover preceded the end of the branch.
+The branch now stores its new directories, and its end sends one more commit that gives the copy those that it lacks. That and the removals are repeated after an outage,
+but not if the filer dies in the few round trips that they take. A `mkdir` while only handles that a failover has lost keep the branch belongs to a new edit, and stays in the original.
 
-**Test.** `branch_changes_directories_of_original`. `branch_leaves_last_directory_in_original` is an expected failure.
+**Test.** `branch_changes_directories_of_original`, `branch_leaves_last_directory_in_original`, `TestNewDirectoryOfARejectedTreeEndsOnlyInTheCopy`, `TestNewEditAfterAFailoverKeepsItsDirectoryInTheOriginal`.
