@@ -136,7 +136,7 @@ With both fixes on be300854, 3,000 seeds from 910009000 passed.
 | 930075803, 930083536 | `save-refused` | [An edit session ended in mid-save](bugs/wait-for-temporary-name-ends-edit-session.md) |
 | 930025419, 930068828, 930098306 | `save-refused` | [A reopen was refused because the editor's owner file was gone](bugs/reopen-refused-without-owner-file.md). So was one in 1093000588 at 8bd377f0 |
 
-One is [open](#open). In the other five a check rejects documented behavior. Those checks are unchanged, so new seeds can fail in the same ways.
+One is [open](bugs/disk-image-revives-refused-save.md). In the other five a check rejects documented behavior. Those checks are unchanged, so new seeds can fail in the same ways.
 
 | Seed | Check | What happened |
 |---|---|---|
@@ -153,8 +153,8 @@ At 75ce0df6, 1 of 6,000 from 941000000 failed. In 941005503 (`exclusive-create`)
 Two older seeds were also errors of a check. Seed 9001 at 01de55ae made [the applied copy that an advanced wall clock causes](bugs/frozen-clock-keeps-revoked-fence.md).
 In name seed 500011, a process replaced a member of a `*.gdb` of which it had read an older version. The check accepted the copy, and now also accepts the directory that holds it.
 
+## Open
 
-- 930022514 at ca78e8e: a filer refused a save, and later started with an older image of its disk. By the trace's times, that image had the save's flush record and not its withdrawal. The salvage made the whole save the head, and listed the version that it replaced.
 - The findings of the real faults are [traced and fixed](real-fault-traces.md). That entry has the later runs, and what they left open.
 - The 12 seeds from 9000000 that failed at 3cb6a61 are [traced and fixed](set-recovery.md). That entry has the later runs.
 - Not traced, and not seen in those runs: two listed copies that should be visible (1011546, 1052453) and a recovery copy without a cause (1035256), all at `267c2d0`.
@@ -173,5 +173,3 @@ In name seed 500011, a process replaced a member of a `*.gdb` of which it had re
 - One of 17 long fault runs made a needless visible copy of a committed version, after a save by rename had failed between its renames and its office had lost the lease.
 - Not traced, and seen on intermediate commits: needless copies in seeds 700262, 711626 and 79000482, refused saves in 700563, 710216 and 710623, and `torn` once in seed 33, which passes on later commits.
 - Once on real processes, uncontested saves became visible copies after an unanswered directory move and the kill of the standby. It was not reproduced.
-- By reasoning: after a restore, an office resends only the members of a file set that its catalog has. If a takeover lost the catalog,
-  and the members' office misses the wait, the set can still be mixed: no reachable node has those versions.
