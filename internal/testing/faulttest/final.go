@@ -24,7 +24,7 @@ import (
 // The final reads mostly wait for WAN round trips.
 const (
 	maxConcurrentDocuments = 4
-	maxConcurrentReads     = 32 // of one document's copies, or of one other kind of file
+	maxConcurrentReads     = 8 // of one document's copies, or of the file sets
 )
 
 // readResult is the outcome of readDocument for one path.
@@ -166,7 +166,7 @@ func listMovedSaves(mount string, conflicts []admin.Conflict) (saves []string, e
 	}
 	var mutex sync.Mutex
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentReads)
+	group.SetLimit(32)
 	for _, name := range paths {
 		if isIgnored[name] || !strings.HasPrefix(name, uncooperativeRoot) {
 			continue
@@ -191,7 +191,7 @@ func listMovedSaves(mount string, conflicts []admin.Conflict) (saves []string, e
 // recordLeftovers records the temporary files and backups that the uncooperative editors have left.
 func (w Workload) recordLeftovers(mount string) error {
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentReads)
+	group.SetLimit(32)
 	err := fs.WalkDir(os.DirFS(mount), uncooperativeRoot, func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && !strings.Contains(name, "(conflict") && !slices.Contains(w.listDocuments(), name) {
 			group.Go(func() error {

@@ -44,11 +44,12 @@ type queryResult struct {
 
 // history reads earlier versions from the hub.
 type history struct {
-	hub     control.Caller
-	cache   *lru.Cache[query, queryResult]
-	limits  *lru.Cache[versionKey, cachedLimits]
-	queries singleflight.Group
-	slots   chan struct{} // see runLimited
+	hub          control.Caller
+	cache        *lru.Cache[query, queryResult]
+	limits       *lru.Cache[versionKey, cachedLimits]
+	queries      singleflight.Group
+	slots        chan struct{} // see runLimited
+	successCount atomic.Uint64 // of the requests in runLimited
 	// lastNames has the file that each user looked up last, by UID modulo its length. Samba asks a
 	// directory for the snapshots of a file right after it has looked that file up.
 	lastNames [256]atomic.Pointer[string]
@@ -87,13 +88,23 @@ func (h *history) fetchVersions(selection query, second int64) ([]*api.Entry, er
 }
 
 // runLimited runs request, which makes one request to the hub, once fewer than maxConcurrentRequests are in progress.
+// It waits as long as other requests succeed.
 func (h *history) runLimited(request func() error) error {
-	select {
-	case h.slots <- struct{}{}:
-		defer func() { <-h.slots }()
-		return request()
-	case <-time.After(historyTimeout):
-		return fmt.Errorf("%d requests for earlier versions have been in progress for %s: %w", maxConcurrentRequests, historyTimeout, filesystem.ErrUnavailable)
+	for {
+		successCount := h.successCount.Load()
+		select {
+		case h.slots <- struct{}{}:
+			defer func() { <-h.slots }()
+			err := request()
+			if err == nil {
+				h.successCount.Add(1)
+			}
+			return err
+		case <-time.After(historyTimeout):
+			if h.successCount.Load() == successCount {
+				return fmt.Errorf("%d requests for earlier versions have been in progress for %s: %w", maxConcurrentRequests, historyTimeout, filesystem.ErrUnavailable)
+			}
+		}
 	}
 }
 

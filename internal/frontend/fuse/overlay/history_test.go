@@ -47,6 +47,21 @@ func TestEqualQueriesAreJoinedAndOthersAreBounded(t *testing.T) {
 	})
 }
 
+func TestQueuedQueryWaitsWhileTheHubAnswersOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cached := newHistory(&slowHub{})
+		var readers sync.WaitGroup
+		for index := range 16 * maxConcurrentRequests {
+			readers.Go(func() {
+				if _, err := cached.listVersions(strconv.Itoa(index), 1); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		readers.Wait()
+	})
+}
+
 func TestPathThatLedToAnotherDirectoryIsNoticed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		newDirectory := func(name, id string) *api.Inode {
