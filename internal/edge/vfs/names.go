@@ -67,6 +67,9 @@ func (fs *FileSystem) makeName(
 		if fs.getLiveInode(name.key) != nil && fs.isFresh(fs.getShard(name.key.DirectoryID)) {
 			return filesystem.ErrExists
 		}
+		if err := fs.acquireInMergingDirectory(op, name); err != nil {
+			return err
+		}
 		if err := fs.lockForChange(op, name); err != nil {
 			return err
 		}

@@ -22,6 +22,11 @@ func (fs *FileSystem) Create(
 		if flags.Exclusive && fs.getLiveInode(name.key) != nil && fs.isFresh(fs.getShard(name.key.DirectoryID)) {
 			return filesystem.ErrExists
 		}
+		if flags.Exclusive {
+			if err := fs.acquireInMergingDirectory(op, name); err != nil {
+				return err
+			}
+		}
 		if err := fs.acquirePredictableName(op, name, flags); err != nil {
 			return err
 		}

@@ -26,6 +26,20 @@ func (fs *FileSystem) isOnlyLocal(key namespace.Key) bool {
 		!fs.isConnected(fs.getShard(key.DirectoryID)) && !isDirectory(fs.catalog.Get(key).GetInode())
 }
 
+// acquireInMergingDirectory may block. It precedes the exclusive creation of name. A name in an unsent directory needs no
+// lease, but another office may have made that directory too if this office has no lease on its name.
+func (fs *FileSystem) acquireInMergingDirectory(op *operation, name *lockedName) error {
+	if !fs.isInsideUnsentDirectory(name.key) || fs.isTemporaryName(op.UID, name.key) && name.intent != intentMake || fs.coverName(name.key) != nil {
+		return nil
+	}
+	for creation := fs.log.GetNewDirectory(name.key.DirectoryID); creation != nil; creation = fs.log.GetNewDirectory(creation.Key().DirectoryID) {
+		if fs.coverName(creation.Key()) != nil && !isDirectory(fs.catalog.Get(creation.Key()).GetInode()) {
+			return nil
+		}
+	}
+	return fs.acquireUnlessCutOff(op, name.key)
+}
+
 // lockUnsentDirectory blocks until op may rewrite the records of the directory at names[0] and of all beneath it.
 func (fs *FileSystem) lockUnsentDirectory(op *operation, names ...*lockedName) error {
 	op.endsSessions = true
