@@ -3,6 +3,7 @@ package savehint
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"leasefs/internal/core/namespace"
@@ -41,9 +42,13 @@ func (t *Temporary) IsRewritten() bool { return t.writeCount >= maxWriteCount }
 // SetTarget records that the file is a save of document, and so of no other.
 func (t *Temporary) SetTarget(document namespace.Key) { t.target = document }
 
-// MayReplace reports whether the file can be a save of document.
+// MayReplace reports whether the file can be a save of document. A journal belongs to its own database.
 func (t *Temporary) MayReplace(document namespace.Key) bool {
-	return t.Key() != document && (t.target == namespace.Key{} || t.target == document)
+	if t.Key() == document || t.target != (namespace.Key{}) {
+		return t.Key() != document && t.target == document
+	}
+	isJournal := namespace.IsJournalName(t.Name) || namespace.IsSharedMemoryName(t.Name)
+	return !isJournal || strings.HasPrefix(t.Name, document.Name+"-")
 }
 
 type userDirectory struct {
