@@ -11,6 +11,7 @@ import (
 	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
+	"leasefs/internal/edge/savehint"
 )
 
 // maxLogRecords bounds the memory of an office that is cut off.
@@ -33,6 +34,7 @@ type lockedName struct {
 	spelling  string
 	key       namespace.Key
 	intent    intent
+	source    namespace.Key // of a file that is renamed to the name
 
 	fence      uint64 // 0 if the name is used without a lease
 	role       editsession.Role
@@ -43,6 +45,7 @@ type lockedName struct {
 	followsSaveStep bool
 	// isTermUnconfirmed says that the standby has not vouched for the lease, so this machine's clock may have been frozen.
 	isTermUnconfirmed bool
+	isUnleasedBackup  bool // see isBackupOfOwnEdit
 }
 
 func newName(directory *node, spelling string, purpose intent) *lockedName {
@@ -105,7 +108,7 @@ func (fs *FileSystem) hasLockLapsed(name *lockedName) bool {
 	case fs.getSession(name.key) != nil || name.role != editsession.Document && name.fence == 0:
 		return false
 	case name.fence == 0:
-		return !fs.isProvisional(name.key) && !fs.isOnBranch(name.key)
+		return !name.isUnleasedBackup && !fs.isProvisional(name.key) && !fs.isOnBranch(name.key)
 	}
 	return fs.leases.GetFence(name.key) != name.fence
 }
@@ -153,7 +156,7 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 	shard := fs.getShard(key.DirectoryID)
 	isGranted := false // the hub has confirmed the lease during this operation
 	for {
-		name.fence, name.role = 0, editsession.Document
+		name.fence, name.role, name.isUnleasedBackup = 0, editsession.Document, false
 		needsNoLease, err := fs.classifyName(op, name)
 		if err == nil && !needsNoLease {
 			needsNoLease, err = fs.followsBranch(op, name)
@@ -403,6 +406,8 @@ func (fs *FileSystem) lockWhileCutOff(op *operation, name *lockedName) error {
 	}
 	switch {
 	case mayContinue, name.role != editsession.Document && !fs.isForeignOwnerFile(name):
+	case session == nil && fs.getLiveInode(name.key) != nil && fs.isBackupOfOwnEdit(op, name):
+		name.isUnleasedBackup = true
 	case !fs.isProvisional(name.key) || session != nil && session.Fence != 0:
 		return filesystem.ErrCutOff
 	default:
@@ -414,6 +419,21 @@ func (fs *FileSystem) lockWhileCutOff(op *operation, name *lockedName) error {
 	name.fence = 0
 	fs.markNameLocked(op, name.key)
 	return fs.confirmEpoch(op, name)
+}
+
+// isBackupOfOwnEdit reports whether op replaces or deletes name to make room for the previous version of a document that its user edits.
+func (fs *FileSystem) isBackupOfOwnEdit(op *operation, name *lockedName) bool {
+	return fs.sessions.Find(editsession.EditedBy(name.key.DirectoryID, op.UID), func(edited *editSession) bool {
+		hasBackupName := fs.config.Patterns.IsBackup(name.key.Name, edited.Key.Name) && !fs.config.Patterns.IsTemporary(name.key.Name)
+		// A temporary file does not age here, since the call may have waited until the outage was noticed.
+		hasTemporary := slices.ContainsFunc(fs.hints.ListTemporaries(edited.Key.DirectoryID, op.UID), func(temporary *savehint.Temporary) bool {
+			return temporary.Client == uint64(op.Client) && temporary.MayReplace(edited.Key) && fs.config.Patterns.IsTemporary(temporary.Name)
+		})
+		if name.source == edited.Key {
+			return hasBackupName || hasTemporary
+		}
+		return name.intent == intentChange && hasBackupName && hasTemporary
+	}) != nil
 }
 
 // isForeignOwnerFile reports whether name is a committed file that only looks like a companion of one of this office's edits.

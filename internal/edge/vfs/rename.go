@@ -32,7 +32,7 @@ func (fs *FileSystem) Rename(
 		case api.Kind_KIND_DIRECTORY:
 			return fs.moveDirectory(op, source, destination, noReplace)
 		case api.Kind_KIND_FILE:
-			destination.intent = intentPlaceFile
+			destination.intent, destination.source = intentPlaceFile, source.key
 			fs.noteRenameAttempt(op.UID, source.key, destination.key)
 		}
 		if err := fs.lockForChange(op, source, destination); err != nil {
