@@ -6,9 +6,11 @@
 
 **Cause.** A resolution makes directories before its one commit, so the file still had the name. The hub had also put an empty conflict copy of the directory into the original.
 
-**Fix.** The resolution first renames each entry of the original that has the other kind in the copy, and compares both sides again. Its commit then removes the renamed entry, and a refusal renames it back.
-The empty copy is removed afterwards. An earlier attempt deleted the file first, so a refused resolution left the original without it.
+**Fix.** Open. The command refuses with the entry's name, and succeeds once a user has renamed or deleted it. The empty copy is removed then. Two attempts failed:
 
-**Cost.** The entry is named `replaced-…` for a moment, and stays so if the filer fails then. Repeating the resolution removes it.
+- Deleting the file first left the original without it if the resolution was refused.
+- Renaming the entry first, and back after a refusal (c7cd0973), [left it renamed](interrupted-resolution-renames-member.md) after a failover or a link drop.
 
-**Test.** `member_replaced_by_directory_blocks_resolution`, `refused_resolution_keeps_replaced_entries`.
+An exact fix needs a commit that turns a file into a directory, across two shards.
+
+**Test.** `member_replaced_by_directory_blocks_resolution` is expected to fail. `refused_resolution_keeps_replaced_entries` checks the refusal.

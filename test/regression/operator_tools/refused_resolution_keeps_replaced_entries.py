@@ -1,6 +1,7 @@
 """Each side of a geodatabase's conflict replaces a different file by a directory.
 
-`conflicts resolve --keep copy` must change nothing while a member is open, and then install that version. With --control no file is replaced.
+`conflicts resolve --keep copy` must change nothing, and must install that version once those entries are deleted.
+With --control no file is replaced, and an open member causes the refusal.
 """
 
 import os
@@ -22,16 +23,22 @@ def check_resolution(cluster):
     cluster.heal_link(0)
     cluster.wait_for_status(0, "connected", True)
     cluster.wait_committed()
-    copy_path, editor, violations = find_copy(cluster), Program(BOB_UID), []
-    editor.call(os.open, cluster.get_path(1, "project/x.gdb/table"), os.O_RDWR)
-    for is_open, expected in ((True, cluster.read_tree(1, "project/x.gdb")), (False, cluster.read_tree(1, copy_path))):
+    copy_path, editor = find_copy(cluster), Program(BOB_UID)
+    original, copy = cluster.read_tree(1, "project/x.gdb"), cluster.read_tree(1, copy_path)
+
+    def resolve_and_compare(expected):
         print(format_result(cluster.run_in_office(1, "conflicts", "resolve", f"/{copy_path}/table", "--keep", "copy", check=False)))
-        if is_open:
-            editor.exit()
         cluster.wait_committed()
-        if (kept := cluster.read_tree(1, "project/x.gdb")) != expected:
-            violations.append(f"with is_open={is_open}, x.gdb has {kept}, expected {expected}")
-    return violations
+        kept = cluster.read_tree(1, "project/x.gdb")
+        return [f"x.gdb has {kept}, expected {expected}"] * (kept != expected)
+
+    if IS_CONTROL:
+        editor.call(os.open, cluster.get_path(1, "project/x.gdb/table"), os.O_RDWR)
+    violations = resolve_and_compare(original)
+    editor.exit()
+    if not IS_CONTROL:
+        run_and_commit(cluster, 1, BOB_UID, "rm -r x.gdb/index x.gdb/tiles")
+    return violations + resolve_and_compare(copy)
 
 
 run_scenario(check_resolution, "--lease-term", "10s")
