@@ -1,0 +1,38 @@
+"""Two users work in one git working tree in turn, and `git checkout` makes a visible conflict copy of a committed, unmodified file.
+
+Alice commits a file. Bob changes it on a branch and commits. Alice checks out the first branch again. With --control Alice runs all commands.
+"""
+
+import os
+import time
+
+from harness.checks import IS_CONTROL
+from harness.cluster import run_scenario
+from harness.processes import ALICE_UID, BOB_UID, run_shell
+
+GROUP_ID = 22000
+PREFIX = 'umask 002; export HOME="$PWD/.." GIT_CONFIG_GLOBAL="$PWD/../gitconfig"; '
+STEPS = (
+    "git init -q --shared --template= -b main .; seq 100 > notes.txt; git add .; git commit -qm first; git status -s",
+    "git checkout -qb topic; sed -i 1d notes.txt; sleep 1.1; git commit -qam second",
+    "git checkout -q main",
+)
+
+
+def check_checkout(cluster):
+    with open(cluster.get_path(0, "gitconfig"), "w") as file:
+        file.write("[safe]\ndirectory=*\n[user]\nname=user\nemail=user@example.org\n")
+    os.mkdir(directory := cluster.get_path(0, "project"))
+    os.chown(directory, 0, GROUP_ID)
+    os.chmod(directory, 0o2775)
+    for index, step in enumerate(STEPS):
+        cluster.wait_committed()
+        time.sleep(2)
+        office = 0 if IS_CONTROL else index % 2
+        run_shell(PREFIX + step, cluster.get_path(office, "project"), (ALICE_UID, BOB_UID)[office], [GROUP_ID])
+    cluster.wait_committed()
+    print("git status:", run_shell(PREFIX + "git status -s", directory, ALICE_UID, [GROUP_ID]).stdout)
+    return [f"visible copy {name!r}" for name in os.listdir(directory) if "(conflict" in name]
+
+
+run_scenario(check_checkout)
