@@ -12,4 +12,4 @@ Deriving the base from the order of the last changes was not kept: it [hid a rep
 
 **Cost.** A new field in format 5. A log that an earlier release, a copy or an import has written has no known base.
 
-**Test.** `overwrites/inherited_log_makes_visible_copy`.
+**Test.** `overwrites/inherited_log_makes_visible_copy`. `overwrites/checkpointed_log_hides_replaced_database` checks that a replaced database keeps its visible copy.

@@ -188,7 +188,7 @@ func (fs *FileSystem) trackReader(op *operation, reader *handle) (needsDirectIO 
 	fs.updateKnowledge(op.UID, read.parent, read.key.Name, func(record provenance.Record) {
 		needsDirectIO = record.NoteOpen(uint64(op.Client), fs.describeOpenVersion(reader), read.mayBeCached, fs.newStamp())
 	})
-	if source, _ := fs.findRenameSource(reader); source != nil && !fs.isAuthor(op.UID, read.inode) || reader.database != nil {
+	if source, _ := fs.findRenameSource(reader); source != nil && !fs.isAuthor(op.UID, read.inode) || fs.needsReadChecks(reader) {
 		needsDirectIO = true // the kernel's cache would hide its reads
 	}
 	reader.isCached = !needsDirectIO && !read.mayBeCached

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -36,11 +37,12 @@ type walBase struct {
 // walHandle is the state of a handle on a write-ahead log.
 type walHandle struct {
 	database *handle // of its connection; nil if there was none, or the file is no log
-	index    *handle // that its client has opened next; may be nil
+	index    *handle // that its process shares, or its client has opened next; may be nil
 	base     *walBase
 	// hasOutdatedDatabase says that the log may not continue the version of database, which was superseded before this handle was opened.
 	hasOutdatedDatabase bool
-	openSerial          uint64 // the changeSerial of the log at the open
+	// openSerial and databaseSerial are the changeSerial of the log and of the database at the open.
+	openSerial, databaseSerial uint64
 }
 
 // checkpointHandle is the state of a handle on a database.
@@ -63,7 +65,8 @@ func (fs *FileSystem) trackWAL(op *operation, opened *handle) {
 		// A database that detachWALReaders has superseded has the current contents, but does not follow this office's checkpoints.
 		isShared := opened.isWriter() || fs.hasDatabaseWriter(database)
 		opened.hasOutdatedDatabase = fs.readsSupersededContents(opened.database) || isShared && fs.readsSupersededNode(opened.database)
-		opened.openSerial = wal.changeSerial
+		opened.openSerial, opened.databaseSerial = wal.changeSerial, opened.database.node.changeSerial
+		opened.database.connectionWAL, opened.index = opened, fs.findSharedIndex(opened.database)
 		fs.walHandles[database] = append(fs.walHandles[database], opened)
 	}
 	if !opened.isWriter() {
@@ -154,14 +157,16 @@ func newStaleDatabaseError(database *handle) error {
 }
 
 // noteWALRead follows a read of byteCount bytes. It returns ErrStale if they are from a log whose base may be later than
-// the version of the database that the client has open.
+// the version of the database that the client has open, or if its connection has missed a checkpoint.
 func (fs *FileSystem) noteWALRead(reader *handle, byteCount int) error {
+	if wal := cmp.Or(reader.connectionWAL, reader); fs.hasMissedCheckpoint(wal) {
+		return newStaleDatabaseError(wal.database)
+	}
 	database := reader.database
 	if database == nil || fs.handles[database.id] == nil || byteCount == 0 {
 		return nil
 	}
-	isChanged := reader.node.changeSerial != reader.openSerial || reader.node.activeWriteCount > 0
-	if (reader.hasOutdatedDatabase || isChanged && fs.readsSupersededContents(database)) && fs.mayBeConnection(reader) {
+	if (reader.hasOutdatedDatabase || !reader.node.isUnchangedSince(reader.openSerial) && fs.readsSupersededContents(database)) && fs.mayBeConnection(reader) {
 		return newStaleDatabaseError(database)
 	}
 	database.wal, database.copyableByteCount = reader, uint64(byteCount)

@@ -13,9 +13,10 @@ import (
 // connectionHandle is the part of a database handle in that.
 type connectionHandle struct {
 	// lockSerial orders the shared range locks. It is 0 if the handle has taken none since it was last selected for a log.
-	lockSerial   uint64
-	lockThreadID uint32
-	hasHadWAL    bool // selectDatabaseHandle has identified it
+	lockSerial    uint64
+	lockThreadID  uint32
+	hasHadWAL     bool    // selectDatabaseHandle has identified it
+	connectionWAL *handle // the last log for which it was selected; may be nil
 }
 
 // NoteSharedRangeLock implements filesystem.FileSystem.
@@ -51,16 +52,36 @@ func (fs *FileSystem) selectDatabaseHandle(op *operation, directory *node, datab
 		locker.lockSerial, locker.hasHadWAL = 0, true
 		return locker
 	}
-	// SQLite retains the descriptor of a closed connection while its process has a lock, and opens no other if it reuses that one.
-	if slices.ContainsFunc(candidates, func(open *handle) bool { return !open.hasHadWAL }) {
-		candidates = slices.DeleteFunc(candidates, func(open *handle) bool { return open.hasHadWAL })
-	}
+	// A handle whose log is closed counts too. SQLite retains it while its process has a lock, and reuses it without an open.
 	if index := slices.IndexFunc(candidates, fs.readsSupersededNode); index >= 0 && (len(candidates) > 1 || op.IsRemote) {
 		return candidates[index] // it stays a candidate, because the log may be for another connection or program
 	}
 	last := candidates[len(candidates)-1]
 	last.hasHadWAL = true
 	return last
+}
+
+// findSharedIndex returns the handle on the log's index that a local process has for another connection to the file of database, or nil.
+func (fs *FileSystem) findSharedIndex(database *handle) *handle {
+	for _, wal := range fs.walHandles[database.openedKey] {
+		if !database.isRemote && wal.database.path == database.path && wal.database.node.getInodeNumber() == database.node.getInodeNumber() &&
+			wal.index != nil && fs.handles[wal.index.id] != nil {
+			return wal.index
+		}
+	}
+	return nil
+}
+
+// hasMissedCheckpoint reports whether this office has changed the database since wal was opened, while the index of its connection
+// is superseded. The locks on that index have then not kept the change from a read transaction.
+func (fs *FileSystem) hasMissedCheckpoint(wal *handle) bool {
+	return wal.database != nil && wal.index != nil && !wal.isRemote && fs.handles[wal.id] != nil && fs.handles[wal.index.id] != nil &&
+		wal.index.node.link == linkSuperseded && !wal.database.node.isUnchangedSince(wal.databaseSerial)
+}
+
+// needsReadChecks reports whether noteWALRead must see each read of a new handle.
+func (fs *FileSystem) needsReadChecks(reader *handle) bool {
+	return reader.database != nil || fs.readsSupersededNode(fs.findSharedIndex(reader))
 }
 
 // trackWALIndex follows the open of any file but a log.
