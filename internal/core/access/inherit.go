@@ -68,9 +68,39 @@ func InheritFromDocument(temporary, document, directory *api.Inode, explicit Exp
 // KeepDocumentACL limits the ACL of another file of directory that replaces document, unless it is explicit.
 // A local editor copies the document's mode, which admits everybody if Samba made it, but cannot copy its ACL.
 func KeepDocumentACL(file, document, directory *api.Inode) {
-	if HasACL(document) && file.GetKind() == document.GetKind() && !hasExplicitACL(file, directory) {
-		restrictACL(file, GetACL(document))
+	if !needsDocumentACL(file, document, directory) {
+		return
 	}
+	restrictACL(file, GetACL(document))
+	// The intersection drops an owner whom the directory admits through a group.
+	acl, grants := parseACL(file), parseACL(document).ListUserGrants(file.GetUid())
+	if len(grants) > 0 && len(acl.ListUserGrants(file.GetUid())) == 0 && !acl.Allows(file.GetUid(), nil, false, ntacl.ReadData) {
+		acl.Entries = append(acl.Entries, grants...)
+		setACL(file, acl.Encode())
+	}
+}
+
+func needsDocumentACL(file, document, directory *api.Inode) bool {
+	return HasACL(document) && file.GetKind() == document.GetKind() && !hasExplicitACL(file, directory)
+}
+
+// KeepSavedDocumentACL is KeepDocumentACL for a file that a save of document has created in its directory. If that admits the
+// file's owner only through a group, the file is not private, and an intersection would lose that group's members.
+// The file then gets the document's entries, as after a save in place.
+func KeepSavedDocumentACL(file, document, directory *api.Inode) {
+	inherited, acl := parseACL(file), parseACL(document)
+	if !needsDocumentACL(file, document, directory) || len(parseACL(directory).ListUserGrants(file.GetUid())) > 0 ||
+		inherited.IsWithin(acl, ntacl.AllRights) || acl.IsWithin(inherited, ntacl.AllRights) {
+		KeepDocumentACL(file, document, directory)
+		return
+	}
+	acl.Owner, acl.Group = inherited.Owner, inherited.Group
+	setACL(file, acl.Encode())
+}
+
+// HaveEquivalentACLs reports whether the ACLs of two files are known to give the same rights.
+func HaveEquivalentACLs(first, second *api.Inode) bool {
+	return areEquivalent(parseACL(first), parseACL(second))
 }
 
 // KeepDocumentMode limits the mode of a file that an SMB client has created in place of a document whose mode excludes readers.

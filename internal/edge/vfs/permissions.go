@@ -16,7 +16,9 @@ import (
 func (fs *FileSystem) inheritOnCreate(op *operation, inode *api.Inode, name *lockedName) {
 	directory := fs.getCurrentInode(name.directory)
 	access.Inherit(inode, directory)
-	if session := fs.getSession(name.key); session != nil {
+	if session := fs.getSession(name.key); session != nil && session.HasMember(op.UID) && access.HaveEqualPermissions(session.replacedDirectory, directory) {
+		access.KeepSavedDocumentACL(inode, session.replaced, directory)
+	} else if session != nil {
 		access.KeepDocumentACL(inode, session.replaced, directory)
 	}
 	access.KeepDocumentACL(inode, fs.findRemovedPermissions(op.UID, name.key), directory)
@@ -80,13 +82,18 @@ func (fs *FileSystem) findRemovedPermissions(uid uint32, key namespace.Key) *api
 // keepReplacedACL follows a change of the ACL in inode, which is that of changed. Samba stores the inherited ACL of a file
 // that it has created, which must not lift what inheritOnCreate has taken from the replaced document.
 func (fs *FileSystem) keepReplacedACL(changed *node, inode *api.Inode) {
-	if changed.replacedDocument != nil && slices.ContainsFunc(changed.writers, func(writer *handle) bool { return writer.isCreator }) {
+	switch {
+	case changed.replacedDocument == nil || !slices.ContainsFunc(changed.writers, func(writer *handle) bool { return writer.isCreator }):
+	case access.HaveEquivalentACLs(changed.inode, changed.replacedDocument):
+		access.KeepSavedDocumentACL(inode, changed.replacedDocument, fs.getCurrentInode(changed.parent))
+	default:
 		access.KeepDocumentACL(inode, changed.replacedDocument, fs.getCurrentInode(changed.parent))
 	}
 }
 
 // inheritOnRename sets the permissions of a file that leaves the name of from, in the directory source, for that of to.
-func (fs *FileSystem) inheritOnRename(op *operation, inode *api.Inode, from, to *editSession, source *node, isTemporary bool, explicit access.Explicit) {
+// isNew is the result of isOwnNewFile.
+func (fs *FileSystem) inheritOnRename(op *operation, inode *api.Inode, from, to *editSession, source *node, isTemporary, isNew bool, explicit access.Explicit) {
 	document, isOwnFile := to.replaced, inode.GetUid() == op.UID || fs.config.Patterns.IsTemporary(from.Key.Name) && isWrittenBy(inode, op)
 	if removed := fs.findRemovedPermissions(op.UID, to.Key); document == nil && isOwnFile && removed.GetFileId() != inode.GetFileId() {
 		document, isTemporary = removed, false // the file may be unrelated, so it admits no further user
@@ -97,7 +104,12 @@ func (fs *FileSystem) inheritOnRename(op *operation, inode *api.Inode, from, to 
 		inode.BirthTime = document.GetBirthTime()
 		access.InheritFromDocument(inode, document, fs.getCurrentInode(source), explicit)
 	default:
-		access.KeepDocumentACL(inode, document, fs.getCurrentInode(source))
+		isSaved := inode.GetUid() == op.UID && inode.GetOrigin() == nil && (isNew || fs.config.Patterns.IsBackup(from.Key.Name, to.Key.Name))
+		if isSaved && to.replaced != nil && from.Key.DirectoryID == to.Key.DirectoryID {
+			access.KeepSavedDocumentACL(inode, document, fs.getCurrentInode(source))
+		} else {
+			access.KeepDocumentACL(inode, document, fs.getCurrentInode(source))
+		}
 		if op.IsRemote && inode.GetUid() == op.UID && !explicit.Mode {
 			access.KeepDocumentMode(inode, document)
 		} else if mode := inode.GetMode(); op.IsRemote && inode.GetUid() != op.UID && isWrittenBy(inode, op) {

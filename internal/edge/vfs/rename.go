@@ -119,10 +119,11 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 	fs.discardedSaves.Remove(writerKey{source.key, op.UID})
 	fs.displaceName(op, destination, to, true)
 	fs.noteRemoval(source, from)
-	completesSave := to.replaced == nil && !to.IsAuxiliary() && fs.isOwnNewFile(op, source)
+	isOwnNewFile := fs.isOwnNewFile(op, source)
+	completesSave := to.replaced == nil && !to.IsAuxiliary() && isOwnNewFile
 	mayReplaceBackup := fs.mayReplaceBackup(op, source, destination)
 	removed, replaced := fs.judgeRename(op, source, destination, moved)
-	fs.inheritOnRename(op, inode, from, to, source.directory, fs.isOwnTemporaryFile(op.UID, from, inode), moved.explicit)
+	fs.inheritOnRename(op, inode, from, to, source.directory, fs.isOwnTemporaryFile(op.UID, from, inode), isOwnNewFile, moved.explicit)
 	fs.linkNode(moved, destination.directory, destination.key)
 	for _, writer := range moved.writers {
 		fs.attachHandle(writer, to, editsession.OpenToWrite)

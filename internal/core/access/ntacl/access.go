@@ -83,3 +83,8 @@ func (d Descriptor) evaluateEntries(token []SID, rights Rights, isKnown func(SID
 	}
 	return rights == 0
 }
+
+// ListUserGrants returns the entries that allow rights to uid itself, and not through a group.
+func (d Descriptor) ListUserGrants(uid uint32) []Entry {
+	return slices.DeleteFunc(d.listEffectiveEntries(), func(e Entry) bool { return e.Kind != Allow || !IsUserSID(e.SID, uid) })
+}
