@@ -8,6 +8,8 @@
 
 **Fix.** A connection with a superseded index fails its reads once its office has changed the database. A read-only handle that is opened beside such an index bypasses the kernel's cache.
 
-**Cost.** It also fails after a checkpoint between its transactions. The filer does not see reads through `mmap_size`, and cannot tell apart the processes of an SMB client.
+**Cost.** It also fails after a checkpoint between its transactions. With `mmap_size` the failed read is a `SIGBUS`.
 
-**Test.** `locks_and_sets/older_index_admits_local_checkpoint`.
+**Still open.** With `mmap_size`, the fix misses pages that another process has brought into the kernel's cache. It is not applied to SMB clients, whose processes the filer cannot tell apart; that case has not been run.
+
+**Test.** `locks_and_sets/older_index_admits_local_checkpoint`; `locks_and_sets/older_index_admits_checkpoint_into_mapping` is expected to fail.
