@@ -110,7 +110,8 @@ type FileStatus struct {
 // HistoryRequest selects the newest versions of a path, which may have been deleted.
 type HistoryRequest struct {
 	PageRequest
-	Path string `json:"path"`
+	Path               string `json:"path"`
+	IncludeSetRevision bool   `json:"include_set_revision,omitempty"`
 }
 
 // HistoryResponse lists committed versions, newest first. They include those that the file had under former names.
@@ -119,6 +120,8 @@ type HistoryResponse struct {
 	Versions []Version `json:"versions"`
 	// Current is what this office serves under the name, if it exists.
 	Current *FileStatus `json:"current,omitempty"`
+	// SetRevision changes with any file of the name's file set.
+	SetRevision string `json:"set_revision,omitempty"`
 	Page
 }
 
@@ -244,6 +247,8 @@ type RestoreRequest struct {
 	VersionSelector
 	// CurrentVersionID, if set, is the version that a file must still have. An empty one means that it must not exist.
 	CurrentVersionID *string `json:"current_version_id,omitempty"`
+	// SetRevision, if set, is the HistoryResponse.SetRevision that a file must still have.
+	SetRevision string `json:"set_revision,omitempty"`
 }
 
 // RestoreResponse reports on the files and symlinks that existed in the earlier state.

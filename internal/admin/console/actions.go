@@ -95,6 +95,7 @@ func parseRestoreRequest(form url.Values) (request admin.RestoreRequest, err err
 	if request.Path = parsePath(form); form.Has("current_version_id") {
 		request.CurrentVersionID = new(form.Get("current_version_id"))
 	}
+	request.SetRevision = form.Get("set_revision")
 	if form.Has("time") {
 		request.Time, err = admin.ParseTime(strings.TrimSpace(form.Get("time")), time.Now())
 	} else {

@@ -72,7 +72,7 @@ func (c *console) showHistory(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	history, err := callFiler(request.Context(), c, (*filer.Client).ListHistory,
-		admin.HistoryRequest{PageRequest: parsePageRequest(request), Path: parsePath(request.URL.Query())})
+		admin.HistoryRequest{PageRequest: parsePageRequest(request), Path: parsePath(request.URL.Query()), IncludeSetRevision: true})
 	c.renderList(writer, request, "History", history, err)
 }
 

@@ -89,6 +89,11 @@ func (c *Client) ListHistory(request admin.HistoryRequest) (admin.HistoryRespons
 		}
 		response.Current = &current
 	}
+	if request.IncludeSetRevision && !target.isDirectory() {
+		if response.SetRevision, err = c.computeSetRevision(request.Path); err != nil {
+			response.SetRevision = unknownRevision // the history is shown anyway
+		}
+	}
 	readLimit := after.count + limit + 1
 	if request.Filter != "" {
 		readLimit = maxHistoryLength

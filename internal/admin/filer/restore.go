@@ -24,6 +24,7 @@ import (
 // restoration restores one tree. It only adds versions, so it can itself be undone.
 type restoration struct {
 	*Client
+	request  admin.RestoreRequest
 	pages    pageReader
 	response admin.RestoreResponse
 	// firstErr is the error of the first failure.
@@ -58,7 +59,7 @@ func (c *Client) Restore(request admin.RestoreRequest) (admin.RestoreResponse, e
 	}
 	c.isRestoring = true
 	r := &restoration{
-		Client: c, response: admin.RestoreResponse{Failures: []admin.RestoreFailure{}},
+		Client: c, request: request, response: admin.RestoreResponse{Failures: []admin.RestoreFailure{}},
 		pages: pageReader{client: c, time: wallTime, slots: make(chan struct{}, maxConcurrentReads)},
 	}
 	names, err := r.pages.describeNames(version)

@@ -61,8 +61,10 @@ func (r *restoration) restoreSet(directory *location, members []setMember) {
 	if len(failures) > 0 {
 		err = fmt.Errorf("belongs with %q, which cannot be restored", failures[0].spelling)
 	} else if len(changed) > 0 {
-		if err = r.fileSystem.ReplaceFiles(r.fsCaller, replacements...); err != nil && len(replacements) > 1 {
-			err = fmt.Errorf("a file of its set cannot be changed: %w", err)
+		if err = r.checkSetRevision(); err == nil {
+			if err = r.fileSystem.ReplaceFiles(r.fsCaller, replacements...); err != nil && len(replacements) > 1 {
+				err = fmt.Errorf("a file of its set cannot be changed: %w", err)
+			}
 		}
 	}
 	for _, failure := range failures {
@@ -119,7 +121,9 @@ func (r *restoration) planMember(directory *location, member setMember) (*filesy
 		return nil, err
 	}
 	access.RestrictToDirectories(replacement.Inode, member.past.limits, directory.listInodes(), r.caller.UID)
-	replacement.ExpectedVersionID = member.expectedVersionID
+	if replacement.ExpectedVersionID = member.expectedVersionID; r.request.SetRevision != "" { // no save may follow checkSetRevision
+		replacement.ExpectedVersionID = cmp.Or(member.expectedVersionID, unchanged.ExpectedVersionID, new(""))
+	}
 	return &replacement, nil
 }
 
