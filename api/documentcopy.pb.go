@@ -38,6 +38,7 @@ type DocumentCopy struct {
 	// Of the last change before the save that is not the saver's. The copy has the saver's changes up to both.
 	LocalSaveTime    int64 `protobuf:"varint,11,opt,name=local_save_time,json=localSaveTime,proto3" json:"local_save_time,omitempty"`          // in the saver's office
 	RemoteCommitTime int64 `protobuf:"varint,12,opt,name=remote_commit_time,json=remoteCommitTime,proto3" json:"remote_commit_time,omitempty"` // in any other
+	OmitsLaterSaves  bool  `protobuf:"varint,13,opt,name=omits_later_saves,json=omitsLaterSaves,proto3" json:"omits_later_saves,omitempty"`    // the copy has no change that the saver's office has made after save_time
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -154,6 +155,13 @@ func (x *DocumentCopy) GetRemoteCommitTime() int64 {
 		return x.RemoteCommitTime
 	}
 	return 0
+}
+
+func (x *DocumentCopy) GetOmitsLaterSaves() bool {
+	if x != nil {
+		return x.OmitsLaterSaves
+	}
+	return false
 }
 
 // DirectoryCopy is the part of a DocumentCopy that one log entry writes.
@@ -556,7 +564,7 @@ var File_documentcopy_proto protoreflect.FileDescriptor
 
 const file_documentcopy_proto_rawDesc = "" +
 	"\n" +
-	"\x12documentcopy.proto\x12\aleasefs\x1a\vtypes.proto\"\xaf\x03\n" +
+	"\x12documentcopy.proto\x12\aleasefs\x1a\vtypes.proto\"\xdb\x03\n" +
 	"\fDocumentCopy\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\x03key\x18\x02 \x01(\v2\f.leasefs.KeyR\x03key\x12&\n" +
@@ -572,7 +580,8 @@ const file_documentcopy_proto_rawDesc = "" +
 	"\vis_complete\x18\b \x01(\bR\n" +
 	"isComplete\x12&\n" +
 	"\x0flocal_save_time\x18\v \x01(\x03R\rlocalSaveTime\x12,\n" +
-	"\x12remote_commit_time\x18\f \x01(\x03R\x10remoteCommitTime\"p\n" +
+	"\x12remote_commit_time\x18\f \x01(\x03R\x10remoteCommitTime\x12*\n" +
+	"\x11omits_later_saves\x18\r \x01(\bR\x0fomitsLaterSaves\"p\n" +
 	"\rDirectoryCopy\x121\n" +
 	"\bdocument\x18\x01 \x01(\v2\x15.leasefs.DocumentCopyR\bdocument\x12,\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x0e.leasefs.EntryR\tdirectory\"\xc9\x05\n" +

@@ -33,4 +33,6 @@ package api
 //   - After a restore, an office's own head contests its file set if it precedes the branch and differs from it.
 //   - A directory's named streams that are overwritten or not applied are kept in an empty file beside it.
 //   - A displaced version without bytes is kept for its named streams.
+//   - The copy of a set for an outdated save has none of the later saves of its group.
+//   - An expired lease on an absent name does not contest a file set.
 const MutationRevision = 3

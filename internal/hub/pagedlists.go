@@ -122,16 +122,16 @@ func (n *Node) listConflicts(requester *api.Requester, request *api.ListConflict
 	return &api.HubResponse{ListConflicts: merged}, nil
 }
 
-// resolveRenamedCopy marks conflict as resolved if its copy has a directory of its own, and a user has renamed that.
+// resolveRenamedCopy marks conflict as resolved if its copy has a directory of its own, and a user has renamed that or moved it out of its tree.
 // The shard of the conflict does not see such a rename.
 func resolveRenamedCopy(links router.Links, conflict *api.Conflict) {
-	link := links[conflict.Copy.DirectoryId]
+	link, isOutsideTree := links[conflict.Copy.DirectoryId], false
 	for _, ancestorID := range links.ListAncestors(conflict.Copy.DirectoryId) { // only the top of a tree has a conflict name
 		if conflict.TreeId != "" && link != nil && !namespace.IsConflictName(link.Spelling) && !namespace.IsDocumentDirectory(namespace.FoldName(link.Spelling)) {
-			link = links[ancestorID]
+			link, isOutsideTree = links[ancestorID], ancestorID == namespace.RootID
 		}
 	}
-	if link != nil && conflict.Copy.DirectoryId != conflict.Original.DirectoryId && !namespace.IsConflictName(link.Spelling) {
+	if conflict.Copy.DirectoryId != conflict.Original.DirectoryId && (isOutsideTree || link != nil && !namespace.IsConflictName(link.Spelling)) {
 		conflict.Resolved, conflict.OriginalHead, conflict.CopyHead, conflict.UnmatchedHeads = true, nil, nil, nil
 	}
 }

@@ -291,3 +291,26 @@ func TestKnownFormatCommitsWithTheStepOfAnOpenMember(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyForAnOutdatedSaveOmitsALaterSaveOfItsGroup(t *testing.T) {
+	t.Parallel()
+	runWithTree(t, func(f *testCluster, alice, _ user) {
+		alice.rewrite("old", shapefile...)
+		f.waitUntilConverged()
+		f.leeds.as(3).read("Site.gdb/table")
+		f.leeds.as(3).read("Roads.shp")
+		alice.applyChanges(fillTree("bbb"))
+		alice.rewrite("bbb", shapefile...)
+		f.waitUntilConverged()
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		f.leeds.as(3).writeGeodatabase("Site.gdb", 0)
+		f.leeds.as(3).overwriteAll("aaa", 0, shapefile...)
+		f.world.Sleep(5 * time.Second)
+		f.leeds.as(4).applyChanges(fillTree("ccc"))
+		f.leeds.as(4).rewrite("ccc", shapefile...)
+		f.healAndCommit()
+		expected := map[string]string{"Roads.shp": "ccc", "Roads.shx": "ccc", "Roads.dbf": "ccc", "Roads~1.shp": "bbb", "Roads~1.shx": "bbb", "Roads~1.dbf": "bbb"}
+		f.requireSets(addTree(addTree(expected, "Site.gdb", fillTree("ccc")), "Site~1.gdb", fillTree("bbb")))
+	})
+}

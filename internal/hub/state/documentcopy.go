@@ -42,6 +42,7 @@ func (g *group) requestDocumentCopy(m *mutation, unseen *api.Entry) bool {
 	id := deriveUnseenID(m.key, unseen.VersionId)
 	document := &api.DocumentCopy{Id: id, Key: m.Key, Unseen: source, Saver: m.User, SaverClient: m.Client, SaveTime: m.SaveTime, CommitTime: g.command.Time}
 	advanceCopyTime(document, source)
+	document.OmitsLaterSaves = g.revision >= 3 && document.LocalSaveTime < m.SaveTime // unless the office's clock has stepped back
 	g.putRecord(formatPendingCopyKey(id), document)
 	return true
 }
@@ -121,14 +122,15 @@ func IsCopyOfBranch(document *api.DocumentCopy) bool {
 	return document.Unseen.ConflictId != "" && document.Unseen.Key.GetDirectoryId() != document.Key.DirectoryId
 }
 
-// isPartOfSave reports whether the outdated user has made version since the last change by others. Positions of two shards have no order.
+// isPartOfSave reports whether the outdated user has made version since the last change by others, or a colleague has made it after
+// the save began, as one commit can have both. Positions of two shards have no order.
 func isPartOfSave(version *api.Entry, document *api.DocumentCopy) bool {
 	unseen, saver := document.Unseen, document.Saver
 	switch {
-	case !isBySaver(version, unseen, saver, document.SaverClient):
-		return false
 	case IsCopyOfBranch(document) && namespace.IsDirectory(version.Inode): // the hub has linked it in the copy of a branch
 		return false
+	case !isBySaver(version, unseen, saver, document.SaverClient):
+		return document.OmitsLaterSaves && version.User.GetOffice() == saver.GetOffice() && version.SaveTime > document.SaveTime
 	}
 	return version.SaveTime > document.LocalSaveTime && version.CommitTime >= document.RemoteCommitTime
 }

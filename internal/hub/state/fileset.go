@@ -223,7 +223,7 @@ func (g *group) isAtBase(set *fileSet, name string) bool {
 	return head.Inode == nil || getFirstPosition(head) <= set.FeedPosition
 }
 
-// isLeasedElsewhere ignores a lease on an absent name that is older than the office's own, because nothing recalls it.
+// isLeasedElsewhere ignores a lease on an absent name that has expired or is older than the office's own, because nothing recalls it.
 func (g *group) isLeasedElsewhere(set *fileSet) bool {
 	var ownFence uint64
 	for _, name := range set.names {
@@ -236,7 +236,7 @@ func (g *group) isLeasedElsewhere(set *fileSet) bool {
 	}
 	return slices.ContainsFunc(g.listSetKeys(prefixLease, set), func(key namespace.Key) bool {
 		held, _ := g.GetLease(key)
-		return held.Holder != g.holder && held.Fence > ownFence && g.getName(key).Head.Inode == nil
+		return held.Holder != g.holder && held.Fence > ownFence && g.getName(key).Head.Inode == nil && (g.revision < 3 || !g.IsExpired(held.Holder))
 	})
 }
 

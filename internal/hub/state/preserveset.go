@@ -104,7 +104,11 @@ func (g *group) findSaveStart(keys []namespace.Key, m *mutation, unseen *api.Ent
 // findVersionBeforeSave returns the last head of key, without the changes that the user of m has made since unseen and start.
 // A save of a set can take several groups, and one group can have several saves. It returns nil if there is none.
 func (g *group) findVersionBeforeSave(key namespace.Key, m *mutation, unseen *api.Entry, start saveStart) *api.Entry {
-	for index, other := range slices.Backward(g.mutations) {
+	earlier := g.mutations
+	if index := slices.Index(earlier, m); index >= 0 && g.revision >= 3 {
+		earlier = earlier[:index]
+	}
+	for index, other := range slices.Backward(earlier) {
 		if other.key == key && (index < start.mutationCount || !isBySaver(other.newVersion(0), unseen, m.User, m.Client)) {
 			return other.newVersion(0)
 		}
