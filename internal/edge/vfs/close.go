@@ -23,7 +23,8 @@ func (fs *FileSystem) flushHandle(id filesystem.HandleID, isHeldByOpener func() 
 		}
 		defer func() { closed.flushTime = fs.now() }()
 		isHeld := false
-		if isInherited && closed.node.hasNewContent && fs.hasVersionToProtect(closed.node) {
+		// The first child's close usually ends the save, as in "program > file", and a shell ignores the error of its own close.
+		if isInherited && closed.hasInheritedSave && closed.node.hasNewContent && fs.hasVersionToProtect(closed.node) {
 			if err := fs.runUnlocked(func() error {
 				isHeld = isHeldByOpener()
 				return nil
@@ -51,6 +52,7 @@ func (fs *FileSystem) flushHandle(id filesystem.HandleID, isHeldByOpener func() 
 			saved.flushedWriters = append(saved.flushedWriters, closed) // its release publishes what it wrote through a mapping
 		}
 		if isInherited {
+			closed.hasInheritedSave = true
 			fs.watchRelease(closed)
 		}
 		return nil

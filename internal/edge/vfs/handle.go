@@ -23,6 +23,7 @@ type handle struct {
 	isMovedInSave    bool // another program has renamed the file since the first unsaved write
 	flushTime        time.Duration
 	watchedRecord    *oplog.Record // see watchRelease
+	hasInheritedSave bool          // the close by another process than the opener has saved changes
 	isHeldByOpener   bool          // another process is closing the handle, and its opener keeps a descriptor
 	activeWriteCount int
 	// hasMappedWrites is set once the kernel has written back pages through the handle, which may be any process's.

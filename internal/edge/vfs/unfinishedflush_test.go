@@ -67,13 +67,15 @@ func TestLastCloseOfAnEmptiedFileSurvivesAFailoverBeforeItsRelease(t *testing.T)
 	}
 }
 
-func TestChildsCloseEndsNoSaveWhileTheOpenerHoldsTheFile(t *testing.T) {
+func TestSecondChildsCloseEndsNoSaveWhileTheOpenerHoldsTheFile(t *testing.T) {
 	t.Parallel()
 	for _, isClosedByOpener := range []bool{false, true} {
 		runFailedSave(t, func(f *testCluster, author user) {
 			handle := author.openWithFlags("plan.dwg", forOverwriting)
-			author.writeHandle(handle, "ne")
-			require.NoError(t, author.fs.FlushInherited(handle, func() bool { return true }))
+			for _, text := range []string{"n", "ne"} {
+				author.writeHandle(handle, text)
+				require.NoError(t, author.fs.FlushInherited(handle, func() bool { return true }))
+			}
 			expected := map[string]string{"plan.dwg": "base", leedsCopy: "ne"}
 			if isClosedByOpener {
 				require.NoError(t, author.fs.Flush(handle))
@@ -84,4 +86,15 @@ func TestChildsCloseEndsNoSaveWhileTheOpenerHoldsTheFile(t *testing.T) {
 			f.requireTree(expected)
 		})
 	}
+}
+
+func TestFirstChildsCloseSurvivesAFailover(t *testing.T) {
+	t.Parallel()
+	runFailedSave(t, func(f *testCluster, author user) {
+		handle := author.openWithFlags("plan.dwg", forOverwriting)
+		author.writeHandle(handle, "next")
+		require.NoError(t, author.fs.FlushInherited(handle, func() bool { return true }))
+		f.leeds.restart()
+		f.requireTree(map[string]string{"plan.dwg": "next"})
+	})
 }
