@@ -196,6 +196,9 @@ func (g accessGuard) ListXAttr(cancel <-chan struct{}, header *gofuse.InHeader, 
 	if !g.isSambaUser(header) {
 		return g.adapter.ListXAttr(cancel, header, destination)
 	}
+	if status := g.removeOverwrittenStreams(cancel, header); !status.Ok() {
+		return 0, status
+	}
 	byteCount, status := g.adapter.ListXAttr(cancel, header, destination)
 	if status.Ok() {
 		status = g.prepareSambaRemoval(cancel, header)

@@ -97,6 +97,9 @@ func (a *adapter) SetAttr(cancel <-chan struct{}, in *gofuse.SetAttrIn, out *gof
 	if err != nil {
 		return a.convertNodeError(origin, err)
 	}
+	if origin.isSamba && handle != 0 && *change.Size == 0 {
+		a.smbd.RecordEmptying(origin.threadID, origin.node, in.Fh)
+	}
 	out.Attr = convertAttributes(attributes)
 	out.SetTimeout(a.selectAttributeTimeout(attributes.Node))
 	return gofuse.OK

@@ -98,6 +98,9 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 		return a.convertError(origin, err)
 	}
 	out.Fh, out.OpenFlags = a.addFile(origin, origin.node, result.Handle, flags.Write, cached), gofuse.FOPEN_KEEP_CACHE
+	if origin.isSamba && flags.Write {
+		a.smbd.RecordWriteOpen(origin.threadID, origin.node, out.Fh)
+	}
 	if flags.Write || result.NeedsDirectIO {
 		out.OpenFlags = a.selectUncachedFlags(origin)
 	} else if cached.NeedsDirectIO() || origin.isSamba && a.isLarge(origin.node) {

@@ -84,6 +84,9 @@ func (a *adapter) GetXAttr(cancel <-chan struct{}, header *gofuse.InHeader, name
 	value, err := a.readXattr(origin, name)
 	if origin.isSamba {
 		a.smbd.RecordXattrRead(origin.threadID, origin.node, err != nil && strings.HasPrefix(name, streamPrefix))
+		if name != "security.capability" { // the kernel's own read
+			a.smbd.RecordStreamStep(origin.threadID, origin.node, strings.HasPrefix(name, streamPrefix))
+		}
 	}
 	// After ENODATA, `ls -l` asks for both of these on every file. After ENOTSUP it asks no more.
 	if !origin.isSamba && errors.Is(err, filesystem.ErrNoXattr) && (name == "security.selinux" || strings.HasPrefix(name, "system.")) {
@@ -179,7 +182,10 @@ func (a *adapter) RemoveXAttr(cancel <-chan struct{}, header *gofuse.InHeader, n
 		return status
 	}
 	origin := a.parseChangeRequest(cancel, header)
-	return a.convertNodeError(origin, a.changeAttributes(origin, func(caller filesystem.Caller) error {
-		return a.fileSystem.RemoveXattr(caller, origin.node, name)
-	}))
+	origin.node = a.findStreamOwner(origin, name)
+	return a.convertNodeError(origin, a.removeXattr(origin, name))
+}
+
+func (a *adapter) removeXattr(origin request, name string) error {
+	return a.changeAttributes(origin, func(caller filesystem.Caller) error { return a.fileSystem.RemoveXattr(caller, origin.node, name) })
 }

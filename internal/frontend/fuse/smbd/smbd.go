@@ -24,6 +24,7 @@ type Observer struct {
 	longMisses       threadValues                      // 1 if the last lookup missed a long name
 	streamMisses     threadValues                      // the low bits of a node; see RecordXattrRead
 	xattrReads       xattrHistory
+	streamSteps      *lru.Cache[uint32, streamStep] // by thread ID
 	logoffCode       atomic.Pointer[logoffCode]
 	socketDescriptor atomic.Int32 // where the last search found a client's socket
 }
@@ -31,7 +32,8 @@ type Observer struct {
 // NewObserver returns an Observer that has seen no request.
 func NewObserver() *Observer {
 	pendingOpens, _ := lru.New[OpenTarget, time.Time](maxPendingOpens) // fails only for a size below 1
-	return &Observer{checkTable: newCheckTable(), pendingOpens: pendingOpens}
+	streamSteps, _ := lru.New[uint32, streamStep](maxStreamStepCount)  // likewise
+	return &Observer{checkTable: newCheckTable(), pendingOpens: pendingOpens, streamSteps: streamSteps}
 }
 
 // threadValues stores one number for each recently active thread. An evicted number reads as 0.
