@@ -13,7 +13,7 @@ from harness.smb2client import ACCESS_READ_WRITE
 
 STREAM_INFORMATION = 22
 # The state of the file in the root, and the operation on the one in the subdirectory.
-CASES = [(state, "overwrite") for state in ("absent", "plain", "stream", "unwritable")] + [(state, "delete") for state in ("absent", "plain", "stream")]
+CASES = [(state, operation) for state in ("absent", "plain", "stream", "unwritable") for operation in ("overwrite", "delete")]
 
 
 def check_streams(cluster):
