@@ -461,7 +461,6 @@ func TestSaveToAPathThatLeadsToAnotherEntryBecomesAConflictCopy(t *testing.T) {
 		first.close(handle)
 		f.requireTree(map[string]string{
 			"archive/plan.dwg": "old", "current/plan.dwg": "fresh", "current/plan.bak": "old", "current/" + leedsCopy: "ours",
-			"current/plan-sav.tmp": "ours", // an ordinary file, since the user edits nothing in the new directory
 		})
 	})
 }

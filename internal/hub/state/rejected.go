@@ -41,12 +41,41 @@ func (g *group) keepSaves() (tookEffect bool) {
 	for _, key := range keys {
 		tookEffect = byKey[key] != nil && g.keepSavesOfKey(key, byKey[key]) && tookEffect
 	}
+	for _, key := range keys {
+		g.removeSavedSource(byKey[key])
+	}
 	for _, set := range g.sets {
 		if set.isSingleFile() {
 			g.recordSingleCopy(set)
 		}
 	}
 	return tookEffect
+}
+
+// removeSavedSource applies the deletion that ends mutations if it renames a leased file, such as a published temporary one, into a save on a branch.
+func (g *group) removeSavedSource(mutations []*mutation) {
+	if len(mutations) == 0 || g.revision < 3 || g.salvaged || g.isResent {
+		return
+	}
+	removal := mutations[len(mutations)-1]
+	head := g.getName(removal.key).Head
+	if removal.Inode != nil || removal.Mode != api.Mutation_NORMAL || !removal.isFenceCurrent || head.Inode.GetKind() != api.Kind_KIND_FILE ||
+		head.VersionId != removal.BaseVersionId {
+		return
+	}
+	isSaved := false
+	for _, m := range g.mutations {
+		if m.key == removal.key || m.isCompanion || m.Inode.GetFileId() != head.Inode.FileId {
+			continue
+		}
+		if !m.isSave {
+			return // its contents stay only under this name; see canDiscard
+		}
+		isSaved = isSaved || m.IsSave && m.Mode == api.Mutation_BRANCH
+	}
+	if isSaved {
+		g.applyMutation(removal, removal.Fence)
+	}
 }
 
 // keepSets copies the file sets, and takes their members out of byKey. A rename out of a set's copy counts as a save.
