@@ -7,6 +7,7 @@
 **Cause.** [The guard against Linux's zeros](zero-fill-guard-regresses.md) refuses the open if it cannot give the file a new inode number. It cannot distinguish 6.1 from 6.12.
 
 **Fix.** A handle that can only read attributes takes no part in share modes, so it no longer prevents a new number, unless it has a lease or a deletion is pending.
+That excludes files with named streams, because an open stream shows as such a handle. An independent, model-run test found its share mode and locks ignored (`grown_file_drops_stream_share_mode`).
 
 **Open.** The open is still refused beside any other handle, such as a reader's. A new number beside a handle with a share mode failed `renumbering_cancels_deleting_handle`, and admitting the open loses data on 6.12.
 

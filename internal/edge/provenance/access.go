@@ -137,9 +137,13 @@ func (a *Access) NoteWrite(start, end uint64, now *api.Stamp) {
 }
 
 // NoteAppend is NoteWrite for an O_APPEND write at start, the file's present end. Other clients' unsaved bytes may precede it.
-func (a *Access) NoteAppend(start uint64, now *api.Stamp) {
+func (a *Access) NoteAppend(start, end uint64, now *api.Stamp) {
+	if start < a.evidence.Head.Size { // some client has discarded these bytes of the head
+		a.NoteWrite(start, end, now)
+		return
+	}
 	a.evidence.Origin.FirstWrite = cmp.Or(a.evidence.Origin.FirstWrite, now)
-	a.isAppending = a.isAppending || start <= a.evidence.Head.Size
+	a.isAppending = a.isAppending || start == a.evidence.Head.Size
 	a.changeCount++
 }
 

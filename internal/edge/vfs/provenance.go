@@ -312,7 +312,7 @@ func (fs *FileSystem) checkDeltaBase(writer *handle) error {
 func (fs *FileSystem) noteWrite(writer *handle, start, end uint64) {
 	fs.beginSave(writer, false)
 	if writer.isAppend && !writer.hasMappedWrites && start == writer.node.file.Size() {
-		writer.access.NoteAppend(start, fs.newStamp())
+		writer.access.NoteAppend(start, end, fs.newStamp())
 		return
 	}
 	if writer.access.NoteWrite(start, end, fs.newStamp()); writer.hasMappedWrites {

@@ -11,13 +11,14 @@ import (
 
 // Open describes a handle that the process of an SMB connection has opened on the mount.
 type Open struct {
-	Client   filesystem.ClientID
-	ThreadID uint32 // the process's main thread
-	Handle   filesystem.HandleID
-	Node     filesystem.NodeID
-	Inode    uint64
-	Size     uint64
-	IsLocked bool // the file has a byte-range lock
+	Client     filesystem.ClientID
+	ThreadID   uint32 // the process's main thread
+	Handle     filesystem.HandleID
+	Node       filesystem.NodeID
+	Inode      uint64
+	Size       uint64
+	IsLocked   bool // the file has a byte-range lock
+	HasStreams bool // named ones
 }
 
 // File is a registered Open. The methods of a nil File do nothing.

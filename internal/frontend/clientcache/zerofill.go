@@ -122,8 +122,9 @@ func (f *File) checkKnownSize() error {
 		return nil
 	}
 	grants, _ := f.breaker.server.ListGrants(f.open.Inode) // checkInode logs the error
-	// The last close of any handle carries out a pending deletion.
-	hasOtherHandles := slices.ContainsFunc(grants, func(grant Grant) bool { return !grant.IsQueryOnly }) || len(grants) > 0 && f.breaker.IsDeletionPending(f.open.Inode)
+	// The last close of any handle carries out a pending deletion, and an open named stream shows as a query-only handle of its file.
+	hasOtherHandles := slices.ContainsFunc(grants, func(grant Grant) bool { return !grant.IsQueryOnly }) ||
+		len(grants) > 0 && (f.open.HasStreams || f.breaker.IsDeletionPending(f.open.Inode))
 	if err := f.breaker.control.RenumberGrownFile(f.open.Handle, hasOtherHandles); errors.Is(err, filesystem.ErrStale) || f.mayFillZeros() {
 		return err
 	}

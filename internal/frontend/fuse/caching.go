@@ -2,9 +2,11 @@ package fuse
 
 import (
 	"errors"
+	"slices"
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/frontend/clientcache"
 )
 
@@ -17,6 +19,7 @@ func (a *adapter) trackCaching(origin request, node filesystem.NodeID, handle fi
 	return a.breaker.AddFile(clientcache.Open{
 		Client: origin.caller.Client, ThreadID: origin.threadID, Handle: handle, Node: node, Size: attributes.Size,
 		Inode: filesystem.ComputeInodeNumber(attributes.Inode.GetFileId(), attributes.Generation), IsLocked: a.hasRangeLock(attributes),
+		HasStreams: slices.ContainsFunc(attributes.Inode.GetXattrs(), func(xattr *api.Xattr) bool { return namespace.IsStreamName(xattr.GetName()) }),
 	})
 }
 
