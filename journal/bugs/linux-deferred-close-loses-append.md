@@ -1,0 +1,11 @@
+# A failover takes an append out of a file that Linux's client has closed (open)
+
+**Found by.** An independent, model-run test of the SMB connector.
+
+**How it showed.** A program on Linux 6.12 opened a file and closed it at once. It then appended and closed without an error. After a failover within 1 s, the append was only in a visible conflict copy.
+
+**Cause, by inference.** The first close precedes the break of handle caching, which comes 25 ms after the open. The client reuses that handle, and defers its SMB close although the break has then arrived.
+
+**Fix.** None. With the break at 0.2 ms the script passed in 7 of 7 runs. That was not kept: [a break at 1 ms](../smb-client-caching.md#breaking-a-lease) overtook the reply to the open, and the client then kept rights that Samba had withdrawn.
+
+**Test.** `linux_deferred_close_loses_append` is an expected failure.
