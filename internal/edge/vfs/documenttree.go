@@ -294,6 +294,22 @@ func (fs *FileSystem) joinTree(id namespace.SetID) {
 	}
 }
 
+// joinEditedDirectories precedes the end of a diverged tree. It calls joinTree for the new subdirectories of its document whose
+// saves have not begun to commit, and reports whether one has joined.
+func (fs *FileSystem) joinEditedDirectories(branch *fileset.Branch) (hasJoined bool) {
+	if branch.GetTreeID() == "" || !branch.IsDiverged() {
+		return false
+	}
+	root := namespace.DecodeKey(branch.DescribeTree().GetRoot())
+	for _, id := range fs.listEditedDirectories() {
+		if fs.isSetEdited(id) && namespace.DecodeKey(fs.findDocumentRoot(id.DirectoryID)) == root {
+			fs.joinTree(id)
+			hasJoined = hasJoined || fs.fileSets.GetBranch(id).GetTreeID() == branch.GetTreeID()
+		}
+	}
+	return hasJoined
+}
+
 // checkOutsideBranch refuses to move or remove a directory at names in a diverged tree. The hub would do that to the original.
 func (fs *FileSystem) checkOutsideBranch(op *operation, names ...*lockedName) error {
 	for _, name := range names {
@@ -327,15 +343,22 @@ func (fs *FileSystem) noteTreeDirectory(record *oplog.Record) {
 // The hub keeps one that has a file, or that somebody has changed.
 func (fs *FileSystem) removeCopiedDirectories(branch *fileset.Branch) {
 	directories, isComplete := branch.ListCopiedDirectories()
-	if len(directories) == 0 {
+	unsent := fs.listUnsentDirectories(branch)
+	if len(directories) == 0 && len(unsent) == 0 {
 		return
 	}
-	var completion *api.CommitRequest
-	if !isComplete {
-		completion = fs.newTreeCompletion(branch, directories[len(directories)-1])
-	}
+	sets := describeKeptTree(branch)
 	fs.spawn(func() {
-		if completion != nil {
+		for _, directory := range unsent {
+			for !fs.isClosed && fs.log.GetNewDirectory(directory.id.DirectoryID) != nil {
+				fs.sleep(reconnectInterval)
+			}
+			if made := fs.catalog.Get(directory.key); fs.isOwnChange(made) && made.GetInode().GetFileId() == directory.id.DirectoryID {
+				directories, isComplete = append(directories, made), false
+			}
+		}
+		if !isComplete {
+			completion := fs.newTreeCompletion(sets, directories[len(directories)-1])
 			if err := fs.repeatAfterOutages(func() error { return fs.sendTreeCompletion(completion) }); err != nil {
 				fs.config.Logger.Info("the directories of a rejected save stay in the original", "count", len(directories), "error", err)
 				return
@@ -360,20 +383,39 @@ func (fs *FileSystem) removeCopiedDirectories(branch *fileset.Branch) {
 	})
 }
 
-// newTreeCompletion returns a commit that gives the copy of the tree of branch the directories that it lacks.
+// listUnsentDirectories returns the directories that an outage keeps in the log, if the tree of branch has a copy.
+func (fs *FileSystem) listUnsentDirectories(branch *fileset.Branch) []treeDirectory {
+	if branch.GetTreeID() == "" || !slices.ContainsFunc(branch.ListTree(), (*fileset.Branch).HasCopy) {
+		return nil
+	}
+	shown := fs.listShownDirectories(namespace.DecodeKey(branch.DescribeTree().GetRoot()))
+	if len(shown) == 0 || fs.fileSets.GetBranch(shown[0].id).GetTreeID() != branch.GetTreeID() {
+		return nil // another document has the name
+	}
+	return slices.DeleteFunc(shown[1:], func(directory treeDirectory) bool {
+		return fs.log.GetNewDirectory(directory.id.DirectoryID) == nil || fs.isConnected(fs.getShard(directory.key.DirectoryID))
+	})
+}
+
+func describeKeptTree(branch *fileset.Branch) (sets []*api.FileSet) {
+	for _, other := range branch.ListTree()[:min(len(branch.ListTree()), namespace.MaxDocumentMutations)] {
+		set := other.Encode(nil)
+		set.Kept, set.Tree = true, other.DescribeTree()
+		sets = append(sets, set)
+	}
+	return sets
+}
+
+// newTreeCompletion returns a commit that gives the copy of the tree in sets the directories that it lacks.
 // Its mutation repeats the creation of made, which the hub skips.
-func (fs *FileSystem) newTreeCompletion(branch *fileset.Branch, made *api.Entry) *api.CommitRequest {
-	request := &api.CommitRequest{OperationId: fs.generateID(), Mutations: []*api.Mutation{{
+func (fs *FileSystem) newTreeCompletion(sets []*api.FileSet, made *api.Entry) *api.CommitRequest {
+	for _, set := range sets {
+		set.Tree.User, set.Tree.SaveTime = made.GetUser(), made.GetSaveTime()
+	}
+	return &api.CommitRequest{OperationId: fs.generateID(), FileSets: sets, Mutations: []*api.Mutation{{
 		Key: made.GetKey(), VersionId: made.GetVersionId(), Inode: made.GetInode(), User: made.GetUser(), SaveTime: made.GetSaveTime(),
 		DirectoryGeneration: made.GetDirectoryGeneration(), Revision: api.MutationRevision,
 	}}}
-	for _, other := range branch.ListTree()[:min(len(branch.ListTree()), namespace.MaxDocumentMutations)] {
-		set := other.Encode(nil)
-		set.Tree = other.DescribeTree()
-		set.Kept, set.Tree.User, set.Tree.SaveTime = true, made.GetUser(), made.GetSaveTime()
-		request.FileSets = append(request.FileSets, set)
-	}
-	return request
 }
 
 // sendTreeCompletion blocks. The request presents one epoch, which the shards of its tree must have installed.

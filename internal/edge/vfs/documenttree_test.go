@@ -265,6 +265,18 @@ func TestNewDirectoryOfARejectedTreeEndsOnlyInTheCopy(t *testing.T) {
 			f.leeds.restart()
 			f.world.Sleep(10 * time.Minute)
 		},
+		"with a directory of an outage": func(f *testCluster, alice user, handles []filesystem.HandleID) {
+			f.leeds.isCut = true
+			f.world.Sleep(10 * time.Second)
+			alice.mkdir("Site.gdb/late")
+			alice.mkdir("Site.gdb/late/deep")
+			alice.close(handles[0])
+			f.world.Sleep(20 * time.Second)
+			f.leeds.isCut = false
+			f.world.Sleep(30 * time.Second)
+			_, err := f.perth.as(99).lookup("Site.gdb/late")
+			require.ErrorIs(f, err, filesystem.ErrNotFound)
+		},
 		"in an outage": func(f *testCluster, alice user, handles []filesystem.HandleID) {
 			f.leeds.isCut = true
 			f.world.Sleep(10 * time.Second)
@@ -302,6 +314,32 @@ func TestNewDirectoryOfARejectedTreeEndsOnlyInTheCopy(t *testing.T) {
 					_, err = viewer.lookup("Site.gdb/" + path)
 					require.ErrorIs(t, err, filesystem.ErrNotFound)
 				}
+			})
+		})
+	}
+}
+
+func TestSaveInANewDirectoryKeepsTheBranchOfItsTree(t *testing.T) {
+	t.Parallel()
+	for name, isDirectoryCommitted := range map[string]bool{"made before the outage": true, "made in the outage": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithTree(t, func(f *testCluster, alice, bob user) {
+				handles := f.rejectTreeSave(alice, bob)
+				if f.leeds.isCut = !isDirectoryCommitted; f.leeds.isCut {
+					f.world.Sleep(10 * time.Second)
+				}
+				alice.mkdir("Site.gdb/new")
+				f.world.Sleep(2 * time.Second)
+				f.leeds.isCut = true
+				f.world.Sleep(10 * time.Second)
+				alice.rewrite("aaa", "Site.gdb/new/part")
+				alice.close(handles[0])
+				f.world.Sleep(20 * time.Second)
+				f.healAndCommit()
+				expected := addTree(map[string]string{}, "Site.gdb", map[string]string{"table": "bbb"})
+				f.requireSets(addTree(expected, "Site~1.gdb", map[string]string{"table": "aaa", "new/part": "aaa"}))
+				_, err := f.perth.as(99).lookup("Site.gdb/new")
+				require.ErrorIs(t, err, filesystem.ErrNotFound)
 			})
 		})
 	}

@@ -269,7 +269,7 @@ func (fs *FileSystem) reviewBranch(id namespace.SetID, isUnreferenced bool) {
 	if branch.GetTreeID() != "" {
 		isUnreferenced = !fs.isTreeReferenced(branch)
 	}
-	isEdited := slices.ContainsFunc(branch.ListTree(), func(other *fileset.Branch) bool { return fs.isSetEdited(other.ID) })
+	isEdited := slices.ContainsFunc(branch.ListTree(), func(other *fileset.Branch) bool { return fs.isSetEdited(other.ID) }) || fs.joinEditedDirectories(branch)
 	switch {
 	case branch == nil:
 	case !isEdited || isUnreferenced && !branch.IsDiverged():

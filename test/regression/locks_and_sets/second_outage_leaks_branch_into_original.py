@@ -1,0 +1,46 @@
+"""After a lost lease, none of the office's changes of a contested *.gdb takes effect (docs/file-sets.md, After a lost lease).
+
+The editor still has the rejected document open, and makes a subdirectory. In a second outage it saves a file there, and exits.
+With --control there is no second outage.
+"""
+
+import os
+import time
+
+from harness.checks import IS_CONTROL
+from harness.cluster import run_scenario
+from harness.files import print_tree, save_through_descriptor, write_file
+from harness.processes import ALICE_UID, BOB_UID, Program, run_shell
+from harness.project import find_copy, run_and_commit
+
+
+def check_document(cluster):
+    run_shell("mkdir -m 777 project", cluster.get_path(0))
+    run_and_commit(cluster, 0, ALICE_UID, "mkdir x.gdb; printf base > x.gdb/table")
+    document, editor = cluster.get_path(0, "project/x.gdb"), Program(ALICE_UID)
+    cluster.read_tree(0)
+    descriptor = editor.call(os.open, f"{document}/table", os.O_RDWR)
+    cluster.cut_link(0)
+    editor.call(save_through_descriptor, descriptor, b"+alice")
+    cluster.wait_for_regrant()
+    run_and_commit(cluster, 1, BOB_UID, "printf +bob >> x.gdb/table")
+    cluster.heal_link(0)
+    cluster.wait_for_status(0, "connected", True)
+    cluster.wait_committed()
+    editor.call(os.mkdir, f"{document}/index")
+    cluster.wait_committed()
+    if not IS_CONTROL:
+        cluster.cut_link(0)
+    editor.call(write_file, f"{document}/index/part", b"alice")
+    editor.exit()
+    time.sleep(2)
+    cluster.heal_link(0)
+    cluster.wait_for_status(0, "connected", True)
+    cluster.wait_committed()
+    time.sleep(5)
+    print_tree("office1", cluster.read_tree(1, "project"))
+    original, copy = cluster.read_tree(1, "project/x.gdb"), cluster.read_tree(1, find_copy(cluster))
+    return ["the original has index/part"] * ("index/part" in original) + ["the copy lacks index/part"] * ("index/part" not in copy)
+
+
+run_scenario(check_document, "--lease-term", "8s")
