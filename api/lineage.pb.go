@@ -131,7 +131,7 @@ type VersionLimits struct {
 	EndDirectories   []*Inode `protobuf:"bytes,4,rep,name=end_directories,json=endDirectories,proto3" json:"end_directories,omitempty"`
 	// The names that the document and those directories have now. An office adds its uncommitted changes of them.
 	PresentKeys []*Key `protobuf:"bytes,5,rep,name=present_keys,json=presentKeys,proto3" json:"present_keys,omitempty"`
-	// Of the head of an unresolved visible copy: those of directories that are above its original.
+	// Of an unresolved visible copy: those of directories that are above its original, and not above the copy.
 	OriginalDirectories []*Inode `protobuf:"bytes,6,rep,name=original_directories,json=originalDirectories,proto3" json:"original_directories,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -433,7 +433,7 @@ type NameTrace struct {
 	DirectoryId   string       `protobuf:"bytes,9,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`  // if the version is a directory
 	IsListed      bool         `protobuf:"varint,10,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`         // the version is a listed copy
 	Sources       []*NameVisit `protobuf:"bytes,11,rep,name=sources,proto3" json:"sources,omitempty"`                            // the documents of which the version is a backup or a copy
-	VisibleCopy   *CopyVisit   `protobuf:"bytes,19,opt,name=visible_copy,json=visibleCopy,proto3" json:"visible_copy,omitempty"` // if the version has the present contents of an unresolved visible copy
+	VisibleCopy   *CopyVisit   `protobuf:"bytes,19,opt,name=visible_copy,json=visibleCopy,proto3" json:"visible_copy,omitempty"` // if the name is an unresolved visible copy
 	// Of a DIRECTORY visit, oldest first: its permissions, each with the commit_time and save_time from which it had them under the name.
 	States            []*Entry     `protobuf:"bytes,12,rep,name=states,proto3" json:"states,omitempty"`
 	FormerKeys        []*Key       `protobuf:"bytes,13,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"` // the names from which the directory, or any file, has arrived

@@ -12,7 +12,7 @@
 - cbefb73f gave backups and undo files a copy of the document's ACL. That [exposed documents and blocked Vim](copied-backup-lifts-later-restriction.md).
 
 **Fix.** These files keep the ACL of their directory. At each open or rename, the mount also requires that the present ACL of the document lets the user read, unless the user owns the file.
-Nothing is stored, so a change of that ACL counts at once, and the right to delete stays. Their snapshots are limited like their earlier versions.
+Nothing is stored, so a change of that ACL counts at once, and the right to delete stays. The same check applies to their snapshots and downloads, but not to `restore`.
 
 The check finds the document by name. It ends when the document is deleted or renamed, and does not stop a user who may take ownership of the file.
 

@@ -54,7 +54,7 @@ func (c *Client) applyLimits(version *api.Entry, limits *api.VersionLimits) (*ap
 	return access.ApplyLimits(version.GetInode(), limits.GetFiles(), access.RootUID), nil
 }
 
-// checkDocumentLimits applies filesystem.Past.ReadDocumentLimits to a file that exists.
+// checkDocumentLimits applies filesystem.Past.ReadDocumentLimits to the node of target.
 func (c *Client) checkDocumentLimits(target *location) error {
 	if c.caller.IsAdministrator() {
 		return nil

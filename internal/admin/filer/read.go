@@ -45,7 +45,8 @@ func (c *Client) DownloadFile(request admin.DownloadRequest, send func(name stri
 		if _, err := c.limitVersion(version); err != nil {
 			return target.wrapError(err)
 		}
-	} else if err := c.checkDocumentLimits(target); err != nil {
+	}
+	if err := c.checkDocumentLimits(&location{path: target.path, attributes: file}); err != nil {
 		return err
 	}
 	if file.Inode.GetKind() != api.Kind_KIND_FILE {

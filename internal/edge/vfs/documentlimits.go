@@ -28,15 +28,16 @@ type copyLimitCache = *simplelru.LRU[namespace.Key, []*api.Inode]
 func (fs *FileSystem) ReadDocumentLimits(uid uint32, id filesystem.NodeID) (limits *api.VersionLimits) {
 	_ = fs.run(filesystem.Caller{UID: uid}, func(op *operation) error { // fails only after Close, as the request itself then does
 		file := fs.nodes[id]
-		if file == nil || file.link == linkHistoric || file.inode.GetKind() != api.Kind_KIND_FILE {
+		if file == nil || file.inode.GetKind() != api.Kind_KIND_FILE {
 			return nil
 		}
 		var documents, directories []*api.Inode
 		if file.inode.GetUid() != uid {
 			documents = fs.readSwapDocuments(op, file)
 		}
-		if file.inode.GetAuthor().GetUid() != uid { // the author has the contents anyway
-			directories = fs.readOriginalDirectories(file.key)
+		// The author has the contents anyway, and ReadLimits has the directories of an earlier version.
+		if file.inode.GetAuthor().GetUid() != uid && file.link != linkHistoric {
+			directories = fs.readOriginalDirectories(file)
 		}
 		if documents != nil || directories != nil {
 			limits = &api.VersionLimits{Files: documents, Directories: directories}
@@ -59,10 +60,14 @@ func (fs *FileSystem) readSwapDocuments(op *operation, file *node) (documents []
 	return documents
 }
 
-// readOriginalDirectories returns nil unless key is a visible conflict copy. It releases the mutex while it asks the hub.
-func (fs *FileSystem) readOriginalDirectories(key namespace.Key) []*api.Inode {
-	head := fs.catalog.Get(key)
-	if head.GetInode() == nil || head.GetHidden() || head.GetConflictId() == "" && !namespace.IsConflictName(key.Name) {
+// readOriginalDirectories returns nil unless file is a visible conflict copy. It releases the mutex while it asks the hub.
+func (fs *FileSystem) readOriginalDirectories(file *node) []*api.Inode {
+	key, head := file.key, fs.catalog.Get(file.key)
+	versionNumber, isDeleted := head.GetVersionNumber(), head.GetInode() == nil
+	if isDeleted { // a descriptor can still open it
+		versionNumber = file.versionNumber
+	}
+	if isDeleted && (file.link != linkRemoved || versionNumber == 0) || head.GetHidden() || head.GetConflictId() == "" && !namespace.IsConflictName(key.Name) {
 		return nil
 	}
 	if fs.copyLimits == nil {
@@ -71,11 +76,14 @@ func (fs *FileSystem) readOriginalDirectories(key namespace.Key) []*api.Inode {
 	if fs.isConnected(fs.getShard(key.DirectoryID)) {
 		var response []*api.VersionLimits
 		err := fs.runUnlocked(func() (err error) {
-			response, err = fs.fetchCommittedLimits([]*api.VersionRef{{Key: key.Encode(), VersionNumber: head.GetVersionNumber()}}, copyLimitsTimeout)
+			response, err = fs.fetchCommittedLimits([]*api.VersionRef{{Key: key.Encode(), VersionNumber: versionNumber}}, copyLimitsTimeout)
 			return err
 		})
 		if err == nil {
 			limits := &api.VersionLimits{Directories: response[0].GetOriginalDirectories(), PresentKeys: response[0].GetPresentKeys()}
+			if isDeleted { // it is an earlier version now
+				limits.Directories = response[0].GetDirectories()
+			}
 			fs.copyLimits.Add(key, slices.Clone(limits.GetDirectories()))
 			fs.addUncommittedLimits(limits)
 			return limits.GetDirectories()

@@ -68,6 +68,9 @@ func (w *Walker) limitVersion(version *api.VersionRef) *api.VersionLimits {
 	}
 	if own.VisibleCopy != nil {
 		states, keys := w.locateOriginal(own.VisibleCopy)
+		for _, shared := range w.listAncestors(version.Key.DirectoryId, getPresentState) {
+			states = slices.DeleteFunc(states, func(state *api.Entry) bool { return proto.Equal(state.Key, shared.Key) })
+		}
 		limits.OriginalDirectories = slices.DeleteFunc(appendDirectoryLimits(nil, states), isClosedDirectory)
 		for _, directory := range limits.OriginalDirectories {
 			limits.Directories = access.AppendDirectoryLimit(limits.Directories, directory)

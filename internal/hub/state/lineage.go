@@ -95,10 +95,10 @@ func (t *Tracer) traceVersion(h *nameHistory, visit *api.NameVisit) *api.NameTra
 	return trace
 }
 
-// findVisibleCopy returns nil unless version has the present contents of an unresolved visible copy of a related file.
+// findVisibleCopy returns nil unless the name of h is an unresolved visible copy of a related file. An office may not know its head yet.
 func (t *Tracer) findVisibleCopy(h *nameHistory, version *api.Entry) *api.CopyVisit {
 	conflict := t.getConflict(t.getName(h.key).ConflictId)
-	if conflict == nil || conflict.Resolved || conflict.Applied || conflict.Cause == api.Conflict_NAME_COLLISION || !h.hasPresentContents(version) {
+	if conflict == nil || conflict.Resolved || conflict.Applied || conflict.Cause == api.Conflict_NAME_COLLISION {
 		return nil
 	}
 	return t.describeCopy(conflict, version.Inode)
@@ -129,16 +129,16 @@ func (t *Tracer) traceListedCopy(key namespace.Key, listed *api.Entry) *api.Name
 }
 
 // listSources returns the documents of which version, which precedes the index end in h, is a backup, a swap file or a conflict copy.
-// Contents that the name still has are a file of their own, unless it is hidden or namespace.ListSwapDocumentKeys has its document.
+// Contents that the name still has are a file of their own, unless it is hidden.
 func (t *Tracer) listSources(h *nameHistory, end int, version *api.Entry) (sources []*api.NameVisit) {
-	for _, document := range namespace.ListSwapDocumentKeys(h.key) {
-		sources = append(sources, &api.NameVisit{Key: document.Encode(), Time: version.CommitTime})
-	}
 	if h.hasPresentContents(version) && !version.Hidden {
-		return sources
+		return nil
 	}
 	if conflict := t.getConflict(version.Inode.FileId); conflict != nil && (conflict.Applied || conflict.Cause != api.Conflict_NAME_COLLISION) {
 		sources = append(sources, t.describeCopy(conflict, version.Inode).Original)
+	}
+	for _, document := range namespace.ListSwapDocumentKeys(h.key) {
+		sources = append(sources, &api.NameVisit{Key: document.Encode(), Time: version.CommitTime})
 	}
 	hasArrival := false
 	for index := end - 1; index >= 0 && haveSameContentID(h.versions[index], version); index-- {

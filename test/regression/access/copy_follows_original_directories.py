@@ -33,7 +33,7 @@ def make_copy(cluster, case):
     paths = list(cluster.get_mount(1).glob(f"{case}/pay (conflict*"))
     require_condition(len(paths) == 1, f"{case} has the copies {paths}, expected one")
     if case == "edited_copy":
-        run_shell("echo edited >> pay\\ *", paths[0].parent, CAROL_UID)
+        run_shell(f"echo edited >> '{paths[0].name}'", paths[0].parent, CAROL_UID)
         cluster.wait_committed()
     return paths[0]
 

@@ -118,3 +118,11 @@ func (f *FileSystem) guardAppliedCopy(caller filesystem.Caller, attributes files
 	}
 	return attributes, nil
 }
+
+// ReadDocumentLimits implements filesystem.Past.
+func (f *FileSystem) ReadDocumentLimits(uid uint32, id filesystem.NodeID) *api.VersionLimits {
+	if isComputed(id) {
+		id = f.getNode(id).version
+	}
+	return f.FileSystem.ReadDocumentLimits(uid, id)
+}
