@@ -45,7 +45,6 @@ type lockedName struct {
 	followsSaveStep bool
 	// isTermUnconfirmed says that the standby has not vouched for the lease, so this machine's clock may have been frozen.
 	isTermUnconfirmed bool
-	isUnleasedBackup  bool // see isBackupOfOwnEdit
 }
 
 func newName(directory *node, spelling string, purpose intent) *lockedName {
@@ -108,7 +107,7 @@ func (fs *FileSystem) hasLockLapsed(name *lockedName) bool {
 	case fs.getSession(name.key) != nil || name.role != editsession.Document && name.fence == 0:
 		return false
 	case name.fence == 0:
-		return !name.isUnleasedBackup && !fs.isProvisional(name.key) && !fs.isOnBranch(name.key)
+		return !fs.isProvisional(name.key) && !fs.isOnBranch(name.key)
 	}
 	return fs.leases.GetFence(name.key) != name.fence
 }
@@ -156,7 +155,7 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 	shard := fs.getShard(key.DirectoryID)
 	isGranted := false // the hub has confirmed the lease during this operation
 	for {
-		name.fence, name.role, name.isUnleasedBackup = 0, editsession.Document, false
+		name.fence, name.role = 0, editsession.Document
 		needsNoLease, err := fs.classifyName(op, name)
 		if err == nil && !needsNoLease {
 			needsNoLease, err = fs.followsBranch(op, name)
@@ -407,7 +406,7 @@ func (fs *FileSystem) lockWhileCutOff(op *operation, name *lockedName) error {
 	switch {
 	case mayContinue, name.role != editsession.Document && !fs.isForeignOwnerFile(name):
 	case session == nil && fs.getLiveInode(name.key) != nil && fs.isBackupOfOwnEdit(op, name):
-		name.isUnleasedBackup = true
+		name.role = editsession.Companion // a refusal of its lease must not reject the save
 	case !fs.isProvisional(name.key) || session != nil && session.Fence != 0:
 		return filesystem.ErrCutOff
 	default:

@@ -30,23 +30,13 @@ func TestSaveInAnOutageReplacesAnUnleasedBackup(t *testing.T) {
 					}
 					editor.rename("plan.dwg", backup)
 					editor.rename("sav1.tmp", "plan.dwg")
-					if !isContested {
-						f.healAndCommit()
-						f.requireTree(map[string]string{"plan.dwg": "next", backup: "base", "other.txt": "other"})
-						return
+					expected := map[string]string{"plan.dwg": "next", backup: "base", "other.txt": "other"}
+					if isContested {
+						colleague.write(backup, "theirs")
+						expected[backup] = "theirs"
 					}
-					colleague.write(backup, "theirs")
 					f.healAndCommit()
-					f.waitUntilConverged()
-					entries, err := colleague.fs.ReadDirectory(colleague.caller, filesystem.RootNode)
-					require.NoError(t, err)
-					var texts []string
-					for _, entry := range entries {
-						texts = append(texts, colleague.read(entry.Name))
-					}
-					require.Contains(t, texts, "next")
-					require.Equal(t, "theirs", colleague.read(backup))
-					require.Contains(t, []string{"base", "next"}, colleague.read("plan.dwg"))
+					f.requireTree(expected)
 				})
 			})
 		}

@@ -123,6 +123,9 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 	completesSave := to.replaced == nil && !to.IsAuxiliary() && isOwnNewFile
 	mayReplaceBackup := fs.mayReplaceBackup(op, source, destination)
 	removed, replaced := fs.judgeRename(op, source, destination, moved)
+	if to.IsCompanion() && fs.findDocumentSession(to.Key) == nil && fs.isBackupOfOwnEdit(op, destination) {
+		inode.Backup = true // see lockWhileCutOff
+	}
 	fs.inheritOnRename(op, inode, from, to, source.directory, fs.isOwnTemporaryFile(op.UID, from, inode), isOwnNewFile, moved.explicit)
 	fs.linkNode(moved, destination.directory, destination.key)
 	for _, writer := range moved.writers {
