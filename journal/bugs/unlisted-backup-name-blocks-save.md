@@ -6,7 +6,10 @@
 
 **Cause.** Only the backups of a companion rule could be replaced without their lease.
 
-**Fix.** While cut off, a user who edits a document may rename it over an existing name beside it, if that looks like its backup or the same client has a temporary file. That client may also delete such a backup.
-Cost: if another office changes the backup meanwhile, the save and its backup become visible copies. Treating the name as a companion did not avoid that, because a backup without a rule is promoted to an ordinary name at its commit.
+**Fix.** While cut off, the name counts as a companion if a leased or open document is renamed to it and it looks like its backup, or if the editing client has a temporary file. That client may also delete such a backup.
+Cost: if another office has the backup's lease, or has changed it, the new backup becomes a listed copy.
 
-**Test.** `unlisted_backup_name_blocks_save`, `TestSaveInAnOutageReplacesAnUnleasedBackup`.
+The first attempt (967e0063) used the name as an ordinary one without a lease. An independent, model-run test of it found that a refusal of that lease then made the whole save a conflict copy,
+and that `sed -i.orig` and `cp --backup`, which never open the document for writing, still failed.
+
+**Test.** `unlisted_backup_name_blocks_save`, `idle_backup_lease_diverts_leased_save`, `existing_backup_blocks_command_line_save`, `TestSaveInAnOutageReplacesAnUnleasedBackup`, `TestRenameOntoAContestedBackupKeepsTheDocumentVisible`.

@@ -420,18 +420,25 @@ func (fs *FileSystem) lockWhileCutOff(op *operation, name *lockedName) error {
 	return fs.confirmEpoch(op, name)
 }
 
-// isBackupOfOwnEdit reports whether op replaces or deletes name to make room for the previous version of a document that its user edits.
+// isBackupOfOwnEdit reports whether op replaces or deletes name to make room for the previous version of a document that
+// is leased, or that its user edits. A rotated log is no such version.
 func (fs *FileSystem) isBackupOfOwnEdit(op *operation, name *lockedName) bool {
+	isBackupOf := func(document namespace.Key) bool {
+		return document.DirectoryID == name.key.DirectoryID && fs.config.Patterns.IsBackup(name.key.Name, document.Name) &&
+			!fs.config.Patterns.IsTemporary(name.key.Name) && !savehint.IsRotatedName(name.key.Name, document.Name)
+	}
+	if isBackupOf(name.source) && fs.isLeaseValid(name.source) {
+		return true
+	}
 	return fs.sessions.Find(editsession.EditedBy(name.key.DirectoryID, op.UID), func(edited *editSession) bool {
-		hasBackupName := fs.config.Patterns.IsBackup(name.key.Name, edited.Key.Name) && !fs.config.Patterns.IsTemporary(name.key.Name)
 		// A temporary file does not age here, since the call may have waited until the outage was noticed.
 		hasTemporary := slices.ContainsFunc(fs.hints.ListTemporaries(edited.Key.DirectoryID, op.UID), func(temporary *savehint.Temporary) bool {
 			return temporary.Client == uint64(op.Client) && temporary.MayReplace(edited.Key) && fs.config.Patterns.IsTemporary(temporary.Name)
 		})
 		if name.source == edited.Key {
-			return hasBackupName || hasTemporary
+			return isBackupOf(edited.Key) || hasTemporary
 		}
-		return name.intent == intentChange && hasBackupName && hasTemporary
+		return name.intent == intentChange && isBackupOf(edited.Key) && hasTemporary
 	}) != nil
 }
 

@@ -2,9 +2,12 @@ package vfs_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/core/filesystem"
@@ -40,5 +43,31 @@ func TestSaveInAnOutageReplacesAnUnleasedBackup(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestRenameOntoAContestedBackupKeepsTheDocumentVisible(t *testing.T) {
+	t.Parallel()
+	for _, isOpen := range []bool{false, true} {
+		runClusterWithTerm(t, 30*time.Minute, func(f *testCluster) {
+			f.perth.as(2).write("plan.dwg.old", "older")
+			editor, colleague, handle := f.startEdit()
+			if !isOpen {
+				editor.close(handle)
+			}
+			editor.readTree("")
+			f.leeds.isCut = true
+			f.world.Sleep(10 * time.Second)
+			editor.rename("plan.dwg", "plan.dwg.old")
+			if isOpen {
+				editor.close(handle)
+			}
+			colleague.write("plan.dwg.old", "theirs")
+			f.healAndCommit()
+			f.world.Sleep(3 * time.Minute)
+			f.waitUntilConverged()
+			texts := slices.Collect(maps.Values(colleague.readTree("")))
+			assert.ElementsMatch(t, []string{"base", "theirs"}, texts, "isOpen=%t", isOpen)
+		})
 	}
 }
