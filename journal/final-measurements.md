@@ -119,3 +119,26 @@ The command and method are those of [the earlier comparison](#what-the-correctne
 | p99 save, ms | 143, 148, 159 | 381, 443, 397 |
 | Slowest save, ms | 793, 663, 716 | 2,292, 2,246, 2,442 |
 | CPU time, s | 820, 752, 772 | 860, 874, 888 |
+
+## Real faults and seeds from e294ace9
+
+`go test ./test/faults -v -timeout 1h -offices 4 -faults N -mean-gap 20s -seed S`, with N of 60 or 120, on 32 cores at a load average of 100 to 400 from other work.
+The ten runs had 1,030 faults and 38,009 successful saves. None broke P1, P3, P4, P5, integrity or a file set. Six failed.
+
+| Commit | Seed | Faults | Violations |
+|---|---|---|---|
+| e294ace9 | 3106 | 61 | None |
+| e294ace9 | 3101 | 61 | A [refused reopen](bugs/long-absent-standby-refuses-leased-files.md) |
+| 232d1abc | 3107 | 61 | The same |
+| f912a2f1 | 3108 | 121 | [`O_EXCL` in two offices](bugs/exclusive-create-in-merging-directory.md); [failed final reads](bugs/queued-history-request-fails.md) |
+| 33b5ba90 | 3109 | 121 | None |
+| 0345cbcb | 3110 | 121 | `O_EXCL` again, before its fix; a needless visible copy |
+| 7753396f | 3101 | 121 | None |
+| 66659ac6 | 3111 | 121 | None |
+| 82677b32 | 3106 | 121 | Two needless visible copies; a refused reopen |
+| d099581d | 3112 | 121 | A needless visible copy |
+
+The linked bugs are fixed. From 33b5ba90 on, the checker accepts the first one's remaining refusals. The four copies and the last refusal are [open](rare-failures.md#open).
+A run of 121 faults took 8 to 10 minutes, 25 to 38 minutes of CPU time and under 5 GB of disk. The faults took six of those minutes, now that the final state is read concurrently.
+
+5 of 33,000 simulation seeds from 960000000 failed. The first 12,000 ran at e294ace9, and the others with the fixes above as they were made. [rare-failures.md](rare-failures.md#seeds-from-960000000) has them.
