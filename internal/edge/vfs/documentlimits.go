@@ -22,7 +22,13 @@ const (
 )
 
 // copyLimitCache has the last api.VersionLimits.original_directories of each copy, for use during an outage.
-type copyLimitCache = *simplelru.LRU[namespace.Key, []*api.Inode]
+// Its keys have the head's version, because a resolution makes a new one and ends the limits.
+type copyLimitCache = *simplelru.LRU[copyVersion, []*api.Inode]
+
+type copyVersion struct {
+	key    namespace.Key
+	number uint64
+}
 
 // ReadDocumentLimits implements filesystem.Past.
 func (fs *FileSystem) ReadDocumentLimits(uid uint32, id filesystem.NodeID) (limits *api.VersionLimits) {
@@ -71,7 +77,7 @@ func (fs *FileSystem) readOriginalDirectories(file *node) []*api.Inode {
 		return nil
 	}
 	if fs.copyLimits == nil {
-		fs.copyLimits, _ = simplelru.NewLRU[namespace.Key, []*api.Inode](maxCachedCopyLimits, nil) // fails only for a size below 1
+		fs.copyLimits, _ = simplelru.NewLRU[copyVersion, []*api.Inode](maxCachedCopyLimits, nil) // fails only for a size below 1
 	}
 	if fs.isConnected(fs.getShard(key.DirectoryID)) {
 		var response []*api.VersionLimits
@@ -84,11 +90,11 @@ func (fs *FileSystem) readOriginalDirectories(file *node) []*api.Inode {
 			if isDeleted { // it is an earlier version now
 				limits.Directories = response[0].GetDirectories()
 			}
-			fs.copyLimits.Add(key, slices.Clone(limits.GetDirectories()))
+			fs.copyLimits.Add(copyVersion{key, versionNumber}, slices.Clone(limits.GetDirectories()))
 			fs.addUncommittedLimits(limits)
 			return limits.GetDirectories()
 		}
 	}
-	directories, _ := fs.copyLimits.Get(key)
+	directories, _ := fs.copyLimits.Get(copyVersion{key, versionNumber})
 	return directories
 }
