@@ -39,6 +39,9 @@ func (fs *FileSystem) queueWitnessedEntries(shard *shard) {
 			isChanged[namespace.SetID{DirectoryID: directoryID}] = true
 		}
 	}
+	if shard.getBackupRestorePosition() != 0 {
+		fs.queueBranchMembers(shard, edited)
+	}
 	for cursor := ""; !fs.isClosed; fs.sleep(scanPause) {
 		var entries []*api.Entry
 		sched.RunUnlocked(&fs.mutex, func() { entries, cursor = fs.catalog.ListShardPage(shard.index, cursor, scanPageEntries) })
@@ -76,6 +79,25 @@ func (fs *FileSystem) queueWitnessedEntries(shard *shard) {
 		}
 		for _, id := range ids {
 			fs.queueWitnessedSet(shard, id, edited, archivedPosition, isResent)
+		}
+	}
+}
+
+// queueBranchMembers resends the saves that the open branches of shard have only in their copies, which a backup may lack.
+// A group without a position is not trusted, so they join the history, from which the next copy takes them.
+func (fs *FileSystem) queueBranchMembers(shard *shard, edited editedSets) {
+	for _, id := range slices.SortedFunc(fs.fileSets.ListBranchedSets(), compareSetIDs) {
+		branch := fs.fileSets.GetBranch(id)
+		if fs.getShard(id.DirectoryID) != shard || !branch.HasCopy() {
+			continue
+		}
+		pathLimits := edited.findPathLimits(id)
+		for _, name := range branch.ListNames() {
+			if member := branch.GetMember(name); member.GetPosition() == 0 && namespace.HasContents(member.GetInode()) {
+				mutation := newWitnessedMutation(member, pathLimits)
+				mutation.WitnessedPosition = max(shard.Cursor, 1)
+				fs.queueWitnessedGroup(shard, identifier.Derive("branch", member.GetVersionId()), 0, nil, mutation)
+			}
 		}
 	}
 }

@@ -192,7 +192,9 @@ func (c *change) relinkDirectory(removal *api.DirectoryRemoval) {
 		c.createTreeCopy(removal.ParentCopy, removal.RestoringUser)
 	}
 	if c.GetOutcome(c.holder.Office, operationID) == nil {
-		if c.blockIfLocked(key) || c.runBehindBarrier(func() { c.writeRestoredLink(key, removal, operationID) }) == nil {
+		// After the restore of a backup, a witness has linked the directories of a copy that its branch then makes again.
+		isLinked := removal.IsDocumentCopy && c.GetBackupRestorePosition() != 0 && c.GetLink(removal.Directory.FileId) != nil
+		if !isLinked && (c.blockIfLocked(key) || c.runBehindBarrier(func() { c.writeRestoredLink(key, removal, operationID) }) == nil) {
 			return
 		}
 		c.putOutcome(operationID, &api.OutcomeRecord{})
