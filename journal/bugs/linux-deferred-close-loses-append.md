@@ -6,6 +6,7 @@
 
 **Cause, by inference.** The first close precedes the break of handle caching, which comes 25 ms after the open. The client reuses that handle, and defers its SMB close although the break has then arrived.
 
-**Fix.** None. With the break at 0.2 ms the script passed in 7 of 7 runs. That was not kept: [a break at 1 ms](../smb-client-caching.md#breaking-a-lease) overtook the reply to the open, and the client then kept rights that Samba had withdrawn.
+**Fix.** None. With the break at 0.2 ms the script passed in 7 of 7 runs. But `TestLinuxClientCaching` then failed in 2 of 2 runs on a busy machine: another office was refused a file that the client had closed.
+Such a break can [overtake the reply to the open](../smb-client-caching.md#breaking-a-lease), so it was not kept.
 
 **Test.** `linux_deferred_close_loses_append` is an expected failure.

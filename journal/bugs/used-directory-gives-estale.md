@@ -7,13 +7,14 @@
 **Cause.** The kernel cannot drop an entry that is in use. It moves it instead, and gives up unless it gets the lock of all renames between directories at once.
 
 **Fix.** The first lookup under the new parent waits for those renames, and for calls that wait for another office in the former parent.
-A rename holds that lock while it looks up its names, so a waiting lookup counts too if `/proc` shows its thread in a rename.
-The lookup then waits another 0.5 s, in which the kernel gets that reply and unlocks. Without that, the script failed in 3 of 16 runs.
+It then waits another 0.5 s, in which the kernel gets that reply and unlocks. Without that, the script failed in 3 of 16 runs.
 A second node for the directory would need no lock, but the kernel would then no longer serialize the calls in it.
 
 **Cost.** That lookup takes as long as the rename, even if nobody uses the directory: 4.4 s at the start of a cut, in an independent test. The error remains possible if another rename begins in the instant of its reply, or the former parent stays locked for over 8 s.
 
-**Test.** `directories/used_directory_gives_estale_after_move`, `directories/rename_lookup_gives_moved_directory_estale`, `TestLookupOfAMovedDirectoryWaitsForARenameBetweenDirectories`.
+**Test.** `directories/used_directory_gives_estale_after_move`, `hangs/exchanged_directories_stall_lookups`, `TestLookupOfAMovedDirectoryWaitsForARenameBetweenDirectories`.
 
-**Open.** `hangs/moved_directory_lookup_waits_for_rename` requires an answer within 2 s at the start of a cut. Counting the rename's lookups ended its `ESTALE`, but the answer then took 2.2 to 2.3 s in three runs.
-The kernel holds its lock until that rename fails, and a lookup that returns the directory's node earlier gets `ESTALE`.
+**Open.** `hangs/moved_directory_lookup_waits_for_rename` and `directories/rename_lookup_gives_moved_directory_estale` get `ESTALE` at once, at the start of a cut. The unrelated rename holds the kernel's lock while it still looks up its names, and the filer does not count it yet.
+
+**Failed attempt.** Also waiting for each blocked lookup whose thread is in a rename ended that `ESTALE`, with an answer after 2.3 s. But an independent, model-run test showed that two lookups of moved directories then waited for each other
+for 8 s, also on a working link, and could still get `ESTALE`. It was reverted.

@@ -47,8 +47,6 @@ type Caller struct {
 	ThreadID uint32
 	// ReadGroups, if set, returns the supplementary groups of ThreadID.
 	ReadGroups func(threadID uint32) []uint32
-	// IsRenaming, if set for a Lookup, reports whether ThreadID is in a rename system call. It is called without locks.
-	IsRenaming func(threadID uint32) bool
 	// MaxWait, if positive, bounds the wait for a hand-off. After it the operation returns ErrPending
 	// while the acquisition continues.
 	MaxWait time.Duration

@@ -17,7 +17,6 @@ type leaseTable struct {
 	recalls          map[namespace.Key]*recall
 	nameLockCounts   map[namespace.Key]int
 	lockedWaitCounts map[string]int // by directory ID: the calls that wait for a hand-off under its lock
-	lookups          []*operation   // those that are resolving their names
 	failingCommits   map[*oplog.Group]failingCommit
 	orderingTable
 }

@@ -20,7 +20,7 @@ const cacheTimeout = filesystem.CacheLifetime + 400*time.Millisecond
 func (fs *FileSystem) Lookup(caller filesystem.Caller, parent filesystem.NodeID, spelling string) (attributes filesystem.Attributes, err error) {
 	err = fs.run(caller, func(op *operation) error {
 		repeatedOpen := fs.getStaleRead(op) // it may expire during the wait
-		name, err := fs.resolveLookup(op, parent, spelling)
+		name, err := fs.resolveName(op, parent, spelling, intentChange)
 		if errors.Is(err, namespace.ErrInvalidName) {
 			return filesystem.ErrNotFound
 		} else if err != nil {

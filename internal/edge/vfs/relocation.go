@@ -10,7 +10,6 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
-	"leasefs/internal/core/sched"
 )
 
 // formerEntry is where the adapter last found a directory that has since changed its parent.
@@ -42,41 +41,16 @@ func (fs *FileSystem) awaitFormerEntry(op *operation, name *lockedName) (former 
 	}
 	fs.countLockedWait(op, 1)
 	defer fs.countLockedWait(op, -1)
-	renameLookups := fs.listRenameLookups()
 	areLocksFree := func() bool {
-		if slices.ContainsFunc(renameLookups, func(lookup *operation) bool { return slices.Contains(fs.lookups, lookup) }) {
-			return false
-		}
 		// Two such lookups can each hold the lock that the other waits for.
 		return fs.renameCount == 0 && (fs.lockedWaitCounts[former.parentID] == 0 || fs.now()-op.start > maxRecallStall)
 	}
 	// After a signal, the kernel may return ESTALE.
-	for needsPause := true; !areLocksFree() && fs.waitUntil(op, nil, fs.changed, areLocksFree) == nil && needsPause; {
+	if !areLocksFree() && fs.waitUntil(op, nil, fs.changed, areLocksFree) == nil {
 		fs.sleep(cacheTimeout) // the kernel keeps the locks of that call until it has processed the reply
-		renameLookups = fs.listRenameLookups()
-		needsPause = len(renameLookups) > 0 && fs.now()-op.start < maxRecallStall
+		_ = fs.waitUntil(op, nil, fs.changed, areLocksFree)
 	}
 	return former
-}
-
-// resolveLookup is resolveName for a Lookup, which may be part of a rename that holds the kernel's lock.
-func (fs *FileSystem) resolveLookup(op *operation, parent filesystem.NodeID, spelling string) (*lockedName, error) {
-	fs.lookups = append(fs.lookups, op)
-	defer func() {
-		fs.lookups = slices.DeleteFunc(fs.lookups, func(lookup *operation) bool { return lookup == op })
-	}()
-	return fs.resolveName(op, parent, spelling, intentChange)
-}
-
-// listRenameLookups may block. It returns the waiting lookups whose threads are in a rename.
-func (fs *FileSystem) listRenameLookups() []*operation {
-	lookups := slices.DeleteFunc(slices.Clone(fs.lookups), func(lookup *operation) bool { return lookup.IsRenaming == nil })
-	if len(lookups) > 0 {
-		sched.RunUnlocked(&fs.mutex, func() {
-			lookups = slices.DeleteFunc(lookups, func(lookup *operation) bool { return !lookup.IsRenaming(lookup.ThreadID) })
-		})
-	}
-	return lookups
 }
 
 // beginRenameBetweenDirectories returns the function that must follow that rename.

@@ -52,7 +52,6 @@ func (a *adapter) dropFormerEntry(attributes filesystem.Attributes) {
 // (see smbd.RealNamePrefix) and could not otherwise change a name's case.
 func (a *adapter) Lookup(cancel <-chan struct{}, header *gofuse.InHeader, name string, out *gofuse.EntryOut) gofuse.Status {
 	origin := a.parseRequest(cancel, header)
-	origin.caller.IsRenaming = procinfo.IsRenaming
 	attributes, err := a.lookUpAfterWait(origin, name)
 	isMissing := errors.Is(err, filesystem.ErrNotFound)
 	if err == nil && attributes.Inode.GetName() != name && (origin.isSamba || a.isRespelling(origin, name)) {

@@ -14,10 +14,3 @@ func ReadRenamePaths(threadID uint32) (source, target string, isRename bool) {
 	}
 	return ReadPathArgument(threadID, arguments[indexes[0]]), ReadPathArgument(threadID, arguments[indexes[1]]), true
 }
-
-// IsRenaming reports whether the thread is blocked in a rename system call.
-func IsRenaming(threadID uint32) bool {
-	number, _ := ReadSystemCall(threadID)
-	_, isRename := renamePathIndexes[number]
-	return isRename
-}
