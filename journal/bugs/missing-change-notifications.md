@@ -9,7 +9,7 @@
 **Fix.** It announces the changes of local programs too, and asks the hub for an unknown path. Cost: at most two such requests a second from each office that serves SMB.
 At first those changes reached watches that began after them, and `TestFeatures` failed. They are now delivered as soon as a client looks up their directory.
 
-Beneath a directory that not everybody may search, names would reach [recursive watches of other users](watch-reveals-private-names.md). Omitting those changes also silenced the owner's watch, as an independent, model-run test showed.
+Beneath a directory that not everybody may search and list, names would reach [recursive watches of other users](watch-reveals-private-names.md). Omitting those changes also silenced the owner's watch, as an independent, model-run test showed.
 So the filer announces them under a name that Samba cannot encode. Samba then answers `STATUS_NOTIFY_ENUM_DIR`, which has no path and makes the client list its directory again.
 Cost: each recursive watch above that directory gets this answer too, in place of the names that were queued for it, and learns that something has changed.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Samba passes each name to a recursive watch without a check, and that fix announced more changes.
 
-**Fix.** A change by a local program, or in a directory that the office has not visited, is announced by name only if everybody may search the directories above it.
+**Fix.** A change by a local program, or in a directory that the office has not visited, is announced by name only if the modes and ACLs of the directories above it let everybody search and list them.
 
 **Open.** Changes by SMB clients, and by other offices in visited directories, still reach such a watch, as in earlier releases.
 
@@ -14,4 +14,4 @@
 after a request on `IPC$` or a tree disconnect. On 4.17 and 4.22, a watch of a public directory then got no notification of a colleague's new file: after a DFS referral request on the same connection, and after the disconnect of that tree.
 Clients make both in ordinary use, so the setting was removed. The filer cannot filter the changes of SMB clients, which go from `smbd` to `notifyd`.
 
-**Test.** `recursive_watch_reveals_private_names`. The open cases: `recursive_watch_reveals_colleagues_names`, an expected failure.
+**Test.** `recursive_watch_reveals_private_names`, `watch_reveals_local_names_in_unlistable_directory`. The open cases: `recursive_watch_reveals_colleagues_names`, an expected failure.

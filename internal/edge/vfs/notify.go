@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/access"
+	"leasefs/internal/core/access/ntacl"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/catalog"
@@ -83,14 +85,16 @@ func (fs *FileSystem) queueLocalNotification(directoryID string, before, after *
 	}
 }
 
-// hasPublicPath reports whether everybody may reach directory. Samba gives a recursive watch each name without a check.
+// hasPublicPath reports whether everybody may list directory and those above it. Samba gives a recursive watch each name without a check.
 func (fs *FileSystem) hasPublicPath(directory *node) bool {
-	return !slices.ContainsFunc(directory.listAncestors(), func(ancestor *node) bool { return restrictsSearch(fs.getCurrentInode(ancestor)) })
+	return !slices.ContainsFunc(directory.listAncestors(), func(ancestor *node) bool { return restrictsListing(fs.getCurrentInode(ancestor)) })
 }
 
-// restrictsSearch is also true for an unknown directory.
-func restrictsSearch(directory *api.Inode) bool {
-	return len(access.AppendDirectoryLimit(nil, directory)) > 0
+// restrictsListing reports whether the mode or ACL of directory keeps anybody from searching or listing it, or directory is unknown.
+func restrictsListing(directory *api.Inode) bool {
+	const listingBits = 0o555
+	stranger := access.User{UID: math.MaxUint32, GID: math.MaxUint32}
+	return directory.GetMode()&listingBits != listingBits || !access.AllowsRights(directory, stranger, ntacl.ReadData)
 }
 
 // queueNotification reports that a name in directoryID has changed from before to after. nil is an absent file.
@@ -154,7 +158,7 @@ func (fs *FileSystem) flushUnresolvedChanges(directory *node) {
 }
 
 // fetchDirectoryPath blocks. It returns the path of the directory of key with a final slash, or "" if it is unknown.
-// isPrivate is set unless everybody may reach it.
+// isPrivate is set unless everybody may list it and those above it.
 func (fs *FileSystem) fetchDirectoryPath(key namespace.Key) (prefix string, isPrivate bool) {
 	request := &api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: &api.LookupRequest{Key: key.Encode(), IncludePath: true}}}
 	response, err := fs.call(&operation{}, fs.getShard(key.DirectoryID), request, callTimeout)
@@ -166,7 +170,7 @@ func (fs *FileSystem) fetchDirectoryPath(key namespace.Key) (prefix string, isPr
 		if directory == nil {
 			return "", false
 		}
-		prefix, isPrivate = prefix+directory.GetName()+"/", isPrivate || restrictsSearch(directory)
+		prefix, isPrivate = prefix+directory.GetName()+"/", isPrivate || restrictsListing(directory)
 	}
 	return prefix, isPrivate
 }
