@@ -10,4 +10,4 @@ A directory that she made in that outage stayed in the original too.
 **Fix.** Before a diverged tree ends, the edited directories of its document join it, and keep it until they have committed. Directories that an outage keeps in the log are moved to the copy after their commit,
 unless the filer fails over first.
 
-**Test.** `second_outage_leaks_branch_into_original`, `TestSaveInANewDirectoryKeepsTheBranchOfItsTree`, `TestNewDirectoryOfARejectedTreeEndsOnlyInTheCopy`.
+**Test.** `second_outage_leaks_branch_into_original`, `mkdir_after_offline_save_stays_in_original`, `TestSaveInANewDirectoryKeepsTheBranchOfItsTree`, `TestNewDirectoryOfARejectedTreeEndsOnlyInTheCopy`.

@@ -106,3 +106,6 @@ func DeriveTreeBranchID(treeID, directoryID string) string {
 
 // IsSharedMemoryName reports whether name is SQLite's index of a journal, which is never flushed and is rebuilt by the next open.
 func IsSharedMemoryName(name string) bool { return strings.HasSuffix(name, "-shm") }
+
+// DeriveTreeCopyID returns the TreeId of the conflicts in the first copy of an office's tree.
+func DeriveTreeCopyID(office, treeID string) string { return identifier.Derive("tree", office, treeID) }

@@ -6,6 +6,7 @@ package vfs
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -17,6 +18,9 @@ import (
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/oplog"
 )
+
+// conflictPageLength bounds the conflicts in one response to checkUnresolvedCopy.
+const conflictPageLength = 256
 
 // findDocumentRoot returns the name of the nearest document directory at or above n, or nil. n may be nil.
 func (n *node) findDocumentRoot() *api.Key {
@@ -357,12 +361,15 @@ func (fs *FileSystem) removeCopiedDirectories(branch *fileset.Branch) {
 				directories, isComplete = append(directories, made), false
 			}
 		}
-		if !isComplete {
-			completion := fs.newTreeCompletion(sets, directories[len(directories)-1])
-			if err := fs.repeatAfterOutages(func() error { return fs.sendTreeCompletion(completion) }); err != nil {
-				fs.config.Logger.Info("the directories of a rejected save stay in the original", "count", len(directories), "error", err)
-				return
+		err := fs.repeatAfterOutages(func() error {
+			if err := fs.checkUnresolvedCopy(branch.GetTreeID()); err != nil || isComplete {
+				return err
 			}
+			return fs.sendTreeCompletion(fs.newTreeCompletion(sets, directories[len(directories)-1]))
+		})
+		if err != nil {
+			fs.config.Logger.Info("the directories of a rejected save stay in the original", "count", len(directories), "error", err)
+			return
 		}
 		for _, made := range slices.Backward(directories) {
 			if len(fs.listLocalNames(made.GetInode().GetFileId())) > 0 { // a later edit uses it
@@ -383,7 +390,24 @@ func (fs *FileSystem) removeCopiedDirectories(branch *fileset.Branch) {
 	})
 }
 
-// listUnsentDirectories returns the directories that an outage keeps in the log, if the tree of branch has a copy.
+// checkUnresolvedCopy blocks. It fails if the copy of a tree has been resolved or deleted, since the original may then be that copy.
+func (fs *FileSystem) checkUnresolvedCopy(treeID string) error {
+	copyID := namespace.DeriveTreeCopyID(fs.config.Office, treeID)
+	for filter := (&api.ListFilter{Text: fs.config.Office}); ; {
+		request := &api.ListConflictsRequest{Filter: filter, Limit: conflictPageLength}
+		response, err := fs.call(&operation{}, fs.shards[0], &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: request}}, callTimeout)
+		conflicts := response.GetListConflicts().GetConflicts()
+		if err != nil || slices.ContainsFunc(conflicts, func(conflict *api.Conflict) bool { return conflict.GetTreeId() == copyID }) {
+			return err
+		}
+		if !response.GetListConflicts().GetMore() || len(conflicts) == 0 {
+			return fmt.Errorf("the copy with tree ID %s has no unresolved conflict", copyID)
+		}
+		filter.After = conflicts[len(conflicts)-1].GetCursor()
+	}
+}
+
+// listUnsentDirectories returns the directories that an outage has left in the log, if the tree of branch has a copy.
 func (fs *FileSystem) listUnsentDirectories(branch *fileset.Branch) []treeDirectory {
 	if branch.GetTreeID() == "" || !slices.ContainsFunc(branch.ListTree(), (*fileset.Branch).HasCopy) {
 		return nil
@@ -393,7 +417,8 @@ func (fs *FileSystem) listUnsentDirectories(branch *fileset.Branch) []treeDirect
 		return nil // another document has the name
 	}
 	return slices.DeleteFunc(shown[1:], func(directory treeDirectory) bool {
-		return fs.log.GetNewDirectory(directory.id.DirectoryID) == nil || fs.isConnected(fs.getShard(directory.key.DirectoryID))
+		creation := fs.log.GetNewDirectory(directory.id.DirectoryID)
+		return creation == nil || creation.Mutation.GetFence() != 0 && fs.isConnected(fs.getShard(directory.key.DirectoryID))
 	})
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 func (g *group) deriveTreeID(tree *api.DocumentTree) string {
-	return identifier.Derive("tree", g.holder.Office, tree.Id)
+	return namespace.DeriveTreeCopyID(g.holder.Office, tree.Id)
 }
 
 // deriveTreeSetID returns the SetId of the first copy of a directory of tree.

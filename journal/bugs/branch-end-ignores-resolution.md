@@ -1,0 +1,12 @@
+# The end of a branch ignored that its copy had been resolved
+
+**Found by.** An independent, model-run test of the fix for [a rejected geodatabase's new directories](rejected-geodatabase-leaves-directories.md), of which this was a regression.
+
+**How it showed.** Bob kept Alice's copy of a `*.gdb` while she still had it open. When she closed it, her empty subdirectory was deleted from the document, or the copy came back with only that directory.
+
+**Cause.** The filer moved the new directories to the copy without knowing whether that still existed.
+
+**Fix.** It first asks the hub whether the copy has an unresolved conflict, and otherwise leaves the directories. So after `--keep original` they stay in the original, empty, if the editor closes later.
+A resolution between that answer and the move is not noticed.
+
+**Test.** `branch_end_deletes_directory_of_kept_copy`, `branch_end_recreates_resolved_copy`.
