@@ -42,6 +42,8 @@ def check_file_sets(cluster):
     cluster.wait_committed()
     tree = {path: content for path, content in cluster.read_tree(1).items() if "OFFLINE" not in path}
     print_tree("after the restore", tree)
+    if not wait_until(lambda: not any(cluster.get_mount(1).glob("OFFLINE*")), 40):
+        return ["office1 still lists the offline notice 40 s after its tree was read"]
     return [f"{path} is {content!r}, expected {expected.get(path)!r}" for path, content in tree.items() if "(conflict" not in path and content != expected.get(path)]
 
 
