@@ -33,7 +33,7 @@ func (fs *FileSystem) loadLeases() {
 }
 
 // addLease stores a name lease. A provisional edit session gets its fence, unless the name has
-// changed since the session began.
+// changed since the session began. A reader's empty journal is no such change.
 func (fs *FileSystem) addLease(held *leaseclient.Lease) {
 	held.UseTime = fs.now()
 	if last := fs.log.GetLast(held.Key); (last != nil || fs.getSession(held.Key) != nil) && fs.catalog.Get(held.Key).GetInode() == nil {
@@ -42,7 +42,7 @@ func (fs *FileSystem) addLease(held *leaseclient.Lease) {
 	fs.leases.AddNameLease(held)
 	if edited := fs.getSession(held.Key); edited != nil && edited.Lease == editsession.Provisional {
 		entry := fs.catalog.Get(held.Key)
-		facts := editsession.Facts{Fence: held.Fence, IsLatest: entry != nil && fs.isDescendedFrom(edited, entry)}
+		facts := editsession.Facts{Fence: held.Fence, IsLatest: entry != nil && (fs.isDescendedFrom(edited, entry) || fs.mayReplaceReadersJournal(held.Key))}
 		fs.stepSession(edited, editsession.Event{Kind: editsession.Grant, Facts: facts})
 	}
 }

@@ -78,14 +78,22 @@ func (fs *FileSystem) publishWAL(used *editSession) {
 	}
 }
 
-// replaceReadersJournal follows the lease of a record that was made without one. A journal of the office that has
-// the database's lease replaces the empty file that a reader elsewhere has made during an outage.
+// mayReplaceReadersJournal reports whether the first record of key was made without a lease, and may replace the head. A journal of
+// the office that has the database's lease replaces the empty file that a reader elsewhere has made during an outage.
+func (fs *FileSystem) mayReplaceReadersJournal(key namespace.Key) bool {
+	database, isJournal := namespace.GetDatabaseKey(key)
+	if !isJournal || fs.log.GetLast(key) == nil {
+		return false
+	}
+	first, head := fs.log.GetQueue(key)[0], fs.catalog.Get(key)
+	return first.Mutation.GetFence() == 0 && first.Mutation.GetMode() == api.Mutation_NORMAL && fs.isLeaseValid(database) &&
+		head.GetInode().GetKind() == api.Kind_KIND_FILE && head.GetUser().GetOffice() != fs.config.Office && isCollisionHarmless(first, head)
+}
+
+// replaceReadersJournal follows the lease of a record that was made without one.
 func (fs *FileSystem) replaceReadersJournal(record *oplog.Record, mutation *api.Mutation) {
-	database, isJournal := namespace.GetDatabaseKey(record.Key())
-	head := fs.catalog.Get(record.Key())
-	if isJournal && mutation.GetFence() != 0 && fs.log.GetQueue(record.Key())[0] == record && fs.isLeaseValid(database) &&
-		head.GetInode().GetKind() == api.Kind_KIND_FILE && head.GetUser().GetOffice() != fs.config.Office && isCollisionHarmless(record, head) {
-		mutation.BaseVersionId = head.GetVersionId()
+	if key := record.Key(); mutation.GetFence() != 0 && fs.mayReplaceReadersJournal(key) && fs.log.GetQueue(key)[0] == record {
+		mutation.BaseVersionId = fs.catalog.Get(key).GetVersionId()
 	}
 }
 
