@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
 )
 
 // Open describes a handle that the process of an SMB connection has opened on the mount.
@@ -131,8 +132,10 @@ func (f *File) NeedsDirectIO() bool {
 
 func (f *File) isOutdated() bool { return f.breaker.control.IsOutdated(f.open.Handle) }
 
+// isActive is always true for a database's shared memory, which a client uses through a mapping, without requests. After a break
+// the client would send SQLite's shared locks, Samba would refuse the write-back of the locked page, and the client would discard it.
 func (f *File) isActive() bool {
-	return time.Since(f.openTime)-time.Duration(f.lastAccess.Load()) < idleTimeout
+	return namespace.IsSharedMemoryName(f.path) || time.Since(f.openTime)-time.Duration(f.lastAccess.Load()) < idleTimeout
 }
 
 // isOpening reports whether the client may not have processed the reply to the open yet. Linux's client would
