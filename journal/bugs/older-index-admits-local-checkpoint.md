@@ -12,4 +12,4 @@
 
 **Still open.** With `mmap_size`, the fix misses pages that another process has brought into the kernel's cache. It is not applied to SMB clients, whose processes the filer cannot tell apart; that case has not been run.
 
-**Test.** `locks_and_sets/older_index_admits_local_checkpoint`; `locks_and_sets/older_index_admits_checkpoint_into_mapping` is expected to fail.
+**Test.** `locks_and_sets/older_index_admits_local_checkpoint`, and `locks_and_sets/second_connection_reads_across_local_checkpoint` from an independent, model-run test; `locks_and_sets/older_index_admits_checkpoint_into_mapping` is expected to fail.

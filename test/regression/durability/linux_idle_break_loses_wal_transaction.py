@@ -1,59 +1,14 @@
 """A committed SQLite transaction in WAL mode on a Linux workstation must survive an idle period and a listing of its directory.
 
-After 10 idle seconds the filer breaks the SMB lease. With --control the connection is not idle between its transactions.
+After 10 idle seconds the filer breaks the SMB leases of ordinary files. With --control the connection is not idle between its transactions.
 """
 
-import os
-import re
-import shutil
 import time
 
-from harness.checks import IS_CONTROL, require_condition, wait_until
+from harness.checks import IS_CONTROL
 from harness.cluster import run_scenario
-from harness.databases import UPDATE_ALL_ROWS, create_database, execute_once
-from harness.processes import call_as, run_process
-from harness.smbguest import start_guest
+from harness.guestdatabase import check_transactions
 
 IDLE_SECONDS = 12
-QUERY = "select distinct revision from parts"
-SQLITE_COMMAND = "/tools/ld-linux-x86-64.so.2 --library-path /tools /tools/sqlite3 /share/project/parts.db"
 
-
-def install_sqlite(cluster, guest):
-    os.mkdir(directory := cluster.get_path(1, "tools"))
-    program = shutil.which("sqlite3")
-    for path in [program, *re.findall(r"(/\S+) \(", run_process(["ldd", program]).stdout)]:
-        shutil.copy(path, directory)
-    guest.run_script("cp -r /share/tools /tools && chmod +x /tools/*")
-
-
-def execute_in_session(guest, statement):
-    """Returns the output of the long-lived connection for statement and a subsequent QUERY."""
-    guest.run_script(f": > /output; echo '{statement}; {QUERY};' > /input")
-    require_condition(wait_until(lambda: guest.run_script("cat /output"), 20), f"no output for {statement!r} after 20 s")
-    return guest.run_script("sleep 0.5; cat /output").split()
-
-
-def check_transactions(cluster):
-    os.mkdir(directory := cluster.get_path(0, "project"))
-    os.chmod(directory, 0o777)
-    call_as(0, create_database, path := os.path.join(directory, "parts.db"))
-    os.chmod(path, 0o666)
-    cluster.wait_committed()
-    with start_guest() as guest:
-        guest.mount_share("/share", cluster, 1, "alice")
-        install_sqlite(cluster, guest)
-        guest.run_script(f"mkfifo /input; (sleep 999 > /input 2> /dev/null &); ({SQLITE_COMMAND} < /input >> /output 2>&1 &); sleep 1")
-        require_condition(execute_in_session(guest, UPDATE_ALL_ROWS) == ["1"], "the first update has failed")
-        time.sleep(0 if IS_CONTROL else IDLE_SECONDS)
-        require_condition(execute_in_session(guest, UPDATE_ALL_ROWS) == ["2"], "the second update has failed")
-        print(guest.try_script("for index in 1 2; do sleep 1; ls -l /share/project > /dev/null; done; dmesg | grep 'CIFS: VFS'", 20))
-        print("checkpoint and query:", execute_in_session(guest, "pragma wal_checkpoint(truncate)"))
-        print("third update:", execute_in_session(guest, UPDATE_ALL_ROWS))
-        cluster.wait_committed()
-        rows = call_as(0, execute_once, path, QUERY)
-    print(f"revisions in office0 after 3 committed updates: {rows}")
-    return rows != [(3,)]
-
-
-run_scenario(check_transactions, "--smb")
+run_scenario(lambda cluster: check_transactions(cluster, lambda: time.sleep(0 if IS_CONTROL else IDLE_SECONDS)), "--smb")

@@ -1,4 +1,4 @@
-"""A finished query in an office with a short outage must not keep a connected office's later SQLite transactions from it.
+"""A finished query in an office with a short outage must not cause a conflict for a connected office's SQLite transactions.
 
 Office1 is cut off before it has published the reader's empty log. The writer in office0 has the database's lease, and commits
 during the outage and after it. With --control no query runs.
