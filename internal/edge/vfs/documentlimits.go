@@ -17,8 +17,9 @@ import (
 
 const (
 	// copyLimitsTimeout bounds the delay of an open at the start of an outage.
-	copyLimitsTimeout   = 3 * time.Second
-	maxCachedCopyLimits = 8192
+	copyLimitsTimeout       = 3 * time.Second
+	copyLimitsRetryInterval = 100 * time.Millisecond
+	maxCachedCopyLimits     = 8192
 )
 
 // copyLimitCache has the last api.VersionLimits.original_directories of each copy, for use during an outage.
@@ -79,10 +80,12 @@ func (fs *FileSystem) readOriginalDirectories(file *node) []*api.Inode {
 	if fs.copyLimits == nil {
 		fs.copyLimits, _ = simplelru.NewLRU[copyVersion, []*api.Inode](maxCachedCopyLimits, nil) // fails only for a size below 1
 	}
-	if fs.isConnected(fs.getShard(key.DirectoryID)) {
+	// A request fails at once while the connection moves to another hub node.
+	for deadline := fs.now() + copyLimitsTimeout; !fs.isClosed && fs.now() < deadline && fs.isConnected(fs.getShard(key.DirectoryID)); fs.sleep(copyLimitsRetryInterval) {
+		timeout := deadline - fs.now()
 		var response []*api.VersionLimits
 		err := fs.runUnlocked(func() (err error) {
-			response, err = fs.fetchCommittedLimits([]*api.VersionRef{{Key: key.Encode(), VersionNumber: versionNumber}}, copyLimitsTimeout)
+			response, err = fs.fetchCommittedLimits([]*api.VersionRef{{Key: key.Encode(), VersionNumber: versionNumber}}, timeout)
 			return err
 		})
 		if err == nil {
