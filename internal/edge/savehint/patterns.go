@@ -177,6 +177,11 @@ func (p *Patterns) IsBackup(name, document string) bool {
 		name != document && name == strings.TrimSuffix(document, path.Ext(document))+".bak"
 }
 
+// HasBackupSuffix reports whether name ends as only backups do. IsBackup also accepts "minutes-final" and "app.log.1".
+func HasBackupSuffix(name string) bool {
+	return strings.HasSuffix(name, "~") || slices.Contains([]string{".bak", ".old", ".orig"}, path.Ext(name))
+}
+
 // IsTemporary reports whether name matches a pattern of temporary names.
 func (p *Patterns) IsTemporary(name string) bool {
 	return slices.ContainsFunc(p.Temporary, func(pattern string) bool {

@@ -421,11 +421,10 @@ func (fs *FileSystem) lockWhileCutOff(op *operation, name *lockedName) error {
 }
 
 // isBackupOfOwnEdit reports whether op replaces or deletes name to make room for the previous version of a document that
-// is leased, or that its user edits. A rotated log is no such version.
+// is leased, or that its user edits.
 func (fs *FileSystem) isBackupOfOwnEdit(op *operation, name *lockedName) bool {
 	isBackupOf := func(document namespace.Key) bool {
-		return document.DirectoryID == name.key.DirectoryID && fs.config.Patterns.IsBackup(name.key.Name, document.Name) &&
-			!fs.config.Patterns.IsTemporary(name.key.Name) && !savehint.IsRotatedName(name.key.Name, document.Name)
+		return document.DirectoryID == name.key.DirectoryID && fs.config.Patterns.IsBackup(name.key.Name, document.Name) && savehint.HasBackupSuffix(name.key.Name)
 	}
 	if isBackupOf(name.source) && fs.isLeaseValid(name.source) {
 		return true
