@@ -471,6 +471,34 @@ func TestSplitPairMergesWhatItsClientsKnow(t *testing.T) {
 	})
 }
 
+func TestSplitPairMergesARecordWithAKeptStampOnlyAfterAnotherChange(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		const unchangedKey, changedKey = replica.PrefixKnowledge + "unchanged", replica.PrefixKnowledge + "changed"
+		putRead := func(m *testMachine, key string, client uint64, keepsStamp bool) {
+			record := provenance.NewRecord(nil)
+			record.NoteRead(client, provenance.Version{ContentID: "head", Size: 1}, nil)
+			stored := replica.NewRecord(key, record.KnowledgeRecord)
+			stored.KeepsStamp = keepsStamp
+			m.primaryTerm.Apply(stored)
+		}
+		putRead(a, unchangedKey, 9, false)
+		putRead(a, changedKey, 9, false)
+		a.save("x")
+		healWAN, healLAN := o.cutWAN(), o.cutLAN()
+		for index, m := range []*testMachine{a, b} {
+			m.waitForMode(replica.ModeAlone)
+			putRead(m, unchangedKey, uint64(index+1), true)
+			putRead(m, changedKey, uint64(index+1), false)
+			putRead(m, changedKey, uint64(index+1), true)
+		}
+		healLAN()
+		healWAN()
+		term := o.waitForAnyPair().primaryTerm
+		require.Len(t, replica.Load[api.KnowledgeRecord](term, unchangedKey).GetClients(), 1)
+		require.Len(t, replica.Load[api.KnowledgeRecord](term, changedKey).GetClients(), 2)
+	})
+}
+
 func TestMachineAloneSyncsItsOwnDiskBeforeItFails(t *testing.T) {
 	runPair(t, func(o *testOffice, a, b *testMachine) {
 		o.cutWAN()

@@ -232,6 +232,11 @@ func (t *PrimaryTerm) applyLocked(records []replica.Record) (position uint64) {
 		if !record.Delete {
 			batch[index] = &api.PairRecord{Key: []byte(record.Key), Value: record.Value, Draft: record.Draft, Stamp: stamp}
 		}
+		if record.KeepsStamp {
+			if former := m.records.readRecord(m.config.Store, record.Key); former != nil {
+				batch[index].Stamp = former.GetStamp()
+			}
+		}
 		if strings.HasPrefix(record.Key, replica.PrefixSave) {
 			t.savePosition = position
 			m.noteUseLocked()

@@ -21,12 +21,27 @@ func UndoesEdit(older, head, saved []byte) bool {
 	isUndone := func(editedCount, undoneCount int) bool { return editedCount > 0 && 10*undoneCount >= 9*editedCount }
 	editedCount, undoneCount, keepsMost := compareParts(splitWords, older, head, saved)
 	if isText := bytes.IndexByte(older, 0) < 0; editedCount > 0 || !keepsMost || !isText {
-		return keepsMost && isUndone(editedCount, undoneCount)
+		return keepsMost && isUndone(editedCount, undoneCount) && (utf8.Valid(older) || sharesSequences(older, saved))
 	}
 	return slices.ContainsFunc([]splitter{pairNeighbors(splitTokens), bytes.Lines, pairNeighbors(bytes.Lines)}, func(split splitter) bool {
 		editedCount, undoneCount, _ := compareParts(split, older, head, saved)
 		return isUndone(editedCount, undoneCount)
 	})
+}
+
+// sharesSequences reports whether saved has at least a tenth of the distinct 4-byte sequences of older. Most words of
+// compressed data have one or two letters, so two unrelated files share them by chance, but under 1% of these sequences.
+func sharesSequences(older, saved []byte) bool {
+	const sequenceBytes = 4
+	unmatched := map[[sequenceBytes]byte]struct{}{}
+	for rest := older; len(rest) >= sequenceBytes; rest = rest[1:] {
+		unmatched[[sequenceBytes]byte(rest)] = struct{}{}
+	}
+	sequenceCount := len(unmatched)
+	for rest := saved; len(rest) >= sequenceBytes; rest = rest[1:] {
+		delete(unmatched, [sequenceBytes]byte(rest))
+	}
+	return 10*(sequenceCount-len(unmatched)) >= sequenceCount
 }
 
 // splitter yields the parts of a text.

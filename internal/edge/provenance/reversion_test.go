@@ -1,6 +1,8 @@
 package provenance
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +32,16 @@ func TestUndoesEdit(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, UndoesEdit([]byte(test.older), []byte(test.head), []byte(test.saved)), name)
 	}
+}
+
+func TestUndoesEditIgnoresWordsThatCompressedFilesShareByChance(t *testing.T) {
+	source := rand.NewChaCha8([32]byte{})
+	generateBytes := func(size int) []byte {
+		data := make([]byte, size)
+		_, _ = source.Read(data) // never fails
+		return data
+	}
+	older, head := generateBytes(4000), generateBytes(200_000)
+	require.False(t, UndoesEdit(older, head, generateBytes(8000)), "an unrelated file")
+	require.True(t, UndoesEdit(older, slices.Concat(older, head), slices.Concat(older[:3000], generateBytes(5000))), "a changed copy")
 }

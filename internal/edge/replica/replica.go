@@ -59,6 +59,8 @@ type Record struct {
 	Draft  *api.Draft
 	Delete bool
 	End    string // with Delete: delete the range [Key, End), which holds no drafts
+	// KeepsStamp is for a PrefixKnowledge record. A pair that re-forms merges it only if it would have merged the value that it replaces.
+	KeepsStamp bool
 }
 
 // State can change at any time during a PrimaryTerm.

@@ -252,6 +252,11 @@ func (fs *FileSystem) updateKnowledge(uid uint32, directory *node, name string, 
 
 // updateRecord is updateKnowledge for the record of keys.
 func (fs *FileSystem) updateRecord(keys knowledgeKeys, update func(provenance.Record)) (former replica.Record) {
+	return fs.storeRecordUpdate(keys, false, update)
+}
+
+// storeRecordUpdate is updateRecord with a value for replica.Record.KeepsStamp.
+func (fs *FileSystem) storeRecordUpdate(keys knowledgeKeys, keepsStamp bool, update func(provenance.Record)) (former replica.Record) {
 	stored, record := fs.findKnowledge(keys)
 	former = replica.Record{Key: keys.formatKey(0), Value: stored.Value, Delete: stored.Key == ""}
 	record.SetDirectory(keys.directoryID)
@@ -265,7 +270,7 @@ func (fs *FileSystem) updateRecord(keys knowledgeKeys, update func(provenance.Re
 	record.ServiceHour = fs.knowledge.serviceClock.GetHours() / 24 * 24 // an unchanged record is renewed once a day
 	// A pair that re-forms merges only the records that were written while it was split, so a machine alone writes each that it uses.
 	next, isAlone := replica.NewRecord(former.Key, record.KnowledgeRecord), fs.primaryTerm.State().Mode == replica.ModeAlone
-	if next.Key != stored.Key || !bytes.Equal(next.Value, stored.Value) || isAlone {
+	if next.KeepsStamp = keepsStamp; next.Key != stored.Key || !bytes.Equal(next.Value, stored.Value) || isAlone {
 		fs.primaryTerm.Apply(append(fs.listRecordedPathWrites(keys, record.GetServiceHour()), next)...)
 	}
 	return former

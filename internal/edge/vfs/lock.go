@@ -408,7 +408,7 @@ func (fs *FileSystem) lockWhileCutOff(op *operation, name *lockedName) error {
 	case session == nil && fs.getLiveInode(name.key) != nil && fs.isBackupOfOwnEdit(op, name):
 		name.role = editsession.Companion // a refusal of its lease must not reject the save
 	case !fs.isProvisional(name.key) || session != nil && session.Fence != 0:
-		return filesystem.ErrCutOff
+		return fs.findCutOffCause(name.key)
 	default:
 		// An expired lease on the absent name must not make the new file look leased.
 		if held := fs.leases.Get(name.key); held != nil {
@@ -418,6 +418,17 @@ func (fs *FileSystem) lockWhileCutOff(op *operation, name *lockedName) error {
 	name.fence = 0
 	fs.markNameLocked(op, name.key)
 	return fs.confirmEpoch(op, name)
+}
+
+// findCutOffCause may block. It returns replica.ErrNoQuorum if the lease on key is valid and no second party is left
+// to confirm it, and otherwise filesystem.ErrCutOff.
+func (fs *FileSystem) findCutOffCause(key namespace.Key) error {
+	if fs.primaryTerm.State().Mode != replica.ModePaired && fs.isLeaseValid(key) {
+		if err := fs.runUnlocked(func() error { return fs.primaryTerm.Confirm(replica.ClockReading{}, 0) }); errors.Is(err, replica.ErrNoQuorum) {
+			return err
+		}
+	}
+	return filesystem.ErrCutOff
 }
 
 // isBackupOfOwnEdit reports whether op replaces or deletes name to make room for the previous version of a document that

@@ -47,12 +47,13 @@ func (fs *FileSystem) advanceSharedBranch(saved *node, previousID string) {
 	}
 }
 
-// noteLostHandles follows a failover that has taken the write handles of an edit session's members.
+// noteLostHandles follows a failover that has taken the write handles of an edit session's members. Its records keep their stamps:
+// if the partner remains the primary, it still has the handles, or has noted their loss itself.
 func (fs *FileSystem) noteLostHandles(recovered *editSession) {
 	contentID := getContentID(fs.findLastDocument(recovered).inode)
 	for _, member := range recovered.Members {
 		if member.HasFileOpen() && !recovered.IsAuxiliary() && contentID != "" {
-			fs.updateRecord(newKnowledgeKeys(member.UID, recovered.Key, recovered.Path), func(record provenance.Record) { record.NoteLostEdit(contentID) })
+			fs.storeRecordUpdate(newKnowledgeKeys(member.UID, recovered.Key, recovered.Path), true, func(record provenance.Record) { record.NoteLostEdit(contentID) })
 		}
 	}
 }

@@ -88,6 +88,7 @@ func (fs *FileSystem) answerRecall(ref leaseclient.Ref, answer *api.AnswerRecall
 func (fs *FileSystem) handleRecall(ref leaseclient.Ref, running *recall) {
 	key, start := ref.Key, fs.now()
 	shard, stallTime, probe := fs.getShard(key.DirectoryID), start, fs.newStallProbe(key)
+	unusedTime := start // when no edit session last kept key
 	for (key.Name == "" || fs.preloadName(key) == nil) && !fs.isClosed && fs.isConnected(shard) && fs.now()-running.repeatTime < recallTimeout {
 		held := fs.leases.Get(key)
 		if held == nil && key.Name != "" && !fs.isUnpublishedTemporary(key) {
@@ -104,7 +105,9 @@ func (fs *FileSystem) handleRecall(ref leaseclient.Ref, running *recall) {
 			fs.surrenderLeases(ref)
 			return
 		}
-		if session := fs.findRefusingSession(key); session != nil && (session.isBeingReleased() || fs.now()-start < fs.getReleaseTimeout(session) && (fs.isBeingClosed(session) || fs.isCompanionOfBranch(session))) {
+		if session := fs.findRefusingSession(key); session != nil && (session.isBeingReleased() ||
+			fs.now()-start < fs.getReleaseTimeout(session) && fs.isBeingClosed(session) ||
+			fs.now()-unusedTime < fs.getReleaseTimeout(session) && fs.isCompanionOfBranch(session)) {
 			fs.changed.WaitTimeout(pollInterval)
 			continue
 		} else if session != nil {
@@ -112,6 +115,7 @@ func (fs *FileSystem) handleRecall(ref leaseclient.Ref, running *recall) {
 			fs.answerRecall(ref, &api.AnswerRecallRequest{Refusal: session.newRefusal()})
 			return
 		}
+		unusedTime = fs.now()
 		if refusal := fs.findFileLockRefusal(key); refusal != nil {
 			fs.answerRecall(ref, &api.AnswerRecallRequest{Refusal: refusal})
 			return
