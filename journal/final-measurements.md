@@ -138,7 +138,7 @@ The ten runs had 1,030 faults and 38,009 successful saves. None broke P1, P3, P4
 | 82677b32 | 3106 | 121 | Two needless visible copies; a refused reopen |
 | d099581d | 3112 | 121 | A needless visible copy |
 
-The linked bugs are fixed. From 33b5ba90 on, the checker accepts the first one's remaining refusals. The four copies and the last refusal are [open](rare-failures.md#open).
+The linked bugs are fixed. From 33b5ba90 on, the checker accepts the first one's remaining refusals. The four copies and the last refusal have [later fixes](rare-failures.md#open), which no long run has tested.
 A run of 121 faults took 8 to 10 minutes, 25 to 38 minutes of CPU time and under 5 GB of disk. The faults took six of those minutes, now that the final state is read concurrently.
 
 5 of 33,000 simulation seeds from 960000000 failed. The first 12,000 ran at e294ace9, and the others with the fixes above as they were made. [rare-failures.md](rare-failures.md#seeds-from-960000000) has them.

@@ -162,15 +162,12 @@ No check of the simulation was changed.
 | 960002562 | `causeless-conflict` | [A deleted backup became a visible copy](bugs/deleted-backup-becomes-visible-copy.md). It is fixed |
 | 960007537, 960010059 | `needless-copy` | A file was moved or deleted without proof, and a directory's move put another file under one of its paths. That [lists the version](bugs/swapped-directory-hides-edit.md), as documented |
 | 960004913 | `missing` | A stalled save recreated its document, deleted a backup with the same stem, and stalled in its next save. The commit had not come after 4.9 s. By the code, it waited for that member of its file set |
-| 960031751 | `save-refused` | An office on a branch kept saving after its link had returned, and refused the recall of the backup. The lease holder's save failed at the deletion of that backup. It is a variant of [a fixed bug](bugs/recall-of-backup-misses-lost-lease.md), and no fix was attempted |
+| 960031751 | `save-refused` | An office on a branch kept saving after its link had returned, and refused the recall of the backup. The lease holder's save failed at the deletion of that backup. It is [fixed](bugs/late-save-on-branch-refuses-recall.md) |
 
 ## Open
 
-- The [real faults from e294ace9](final-measurements.md#real-faults-and-seeds-from-e294ace9) left five violations. No fix was attempted, and none lost a save.
-  - Twice an editor's save made a visible copy of its own previous one (seeds 3106 and 3112). Both times the LAN had been cut, the standby had served for about a second, and it had just rejoined.
-    The likely cause is the merge of the two machines' records: a client that knows different versions on the two may hold either.
-  - A head that a user had read through a write handle became a visible copy just after a failover in an outage (3106). So did one that an editor without a handle had read, with no fault nearby (3110). Neither is traced.
-  - A reopen after a save in place failed with `EACCES` on a filer that reached neither its partner nor the hub (3106). The refusal is necessary, but the check expects `EROFS` there.
+- The [real faults from e294ace9](final-measurements.md#real-faults-and-seeds-from-e294ace9) left five violations, and none lost a save: two copies after [a brief takeover](bugs/brief-takeover-ends-proof.md),
+  two probably from [a chance match of words](bugs/chance-words-reveal-copy.md), and [a wrong error](bugs/lone-filer-reports-missing-lease.md). Each has a fix with a directed test, and its entry says what remains. The long runs have not been repeated.
 - The findings of the real faults are [traced and fixed](real-fault-traces.md). That entry has the later runs, and what they left open.
 - The 12 seeds from 9000000 that failed at 3cb6a61 are [traced and fixed](set-recovery.md). That entry has the later runs.
 - Not traced, and not seen in those runs: two listed copies that should be visible (1011546, 1052453) and a recovery copy without a cause (1035256), all at `267c2d0`.
