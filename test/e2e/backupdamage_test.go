@@ -45,7 +45,7 @@ func TestBackupRecoversOrNamesLostPacks(t *testing.T) {
 	require.ErrorContains(t, err, "which this backup has from earlier ones")
 	f.requireRestorable(repository, strings.Fields(output)[0])
 
-	f.writeFile(0, "new.dwg", 100_000)
+	require.NoError(t, os.WriteFile(f.Path(0, "new.dwg"), generateContent(100_000), 0o644)) // a chmod could commit as a second version
 	removePacks()
 	output, err = harness.Run(t, "backup", "create", repository, f.getHubConfigFlag())
 	require.ErrorContains(t, err, "lacks the contents of 1 versions")
