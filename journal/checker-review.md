@@ -191,7 +191,7 @@ but its replacement accepted a copy of every application if the slowest was late
 
 ## Changes since e294ace9
 
-An independent, model-run review read every change to an existing test, checker or script up to 4e1435c1. No change hides a loss of contents. It ran only the scripts that it changed or added, and nobody has reviewed those changes.
+An independent, model-run review read every change to an existing test, checker or script up to a77c2474. No change hides a loss of contents. It ran only the scripts that it changed or added, and nobody has reviewed those changes.
 
 | Change | Verdict |
 |---|---|
@@ -206,6 +206,7 @@ An independent, model-run review read every change to an existing test, checker 
 | `credentials_bit_flip_is_misreported` deletes the ID's copy | Right. `damaged_deployment_id_demands_two_wipes` has the case with the copy. |
 | `unwritable_root_file_blocks_deletion` is deleted | Right. It is a case of `stream_removal_hits_file_in_root`. |
 | `copy_follows_original_directories`, `directory_stream_copy_ignores_restriction` | Stricter. |
+| `TestBackupRecoversOrNamesLostPacks` writes its file without a `chmod` | Right, and as strict. It still requires exactly one lost version, and the `chmod` could commit a second. |
 | The callback of `FlushInherited`, and the other changed files | Set-up or additions. The callback's `false` is the former behavior. |
 | `expected_failures.txt` | No script was deleted with its line. Of those that left the list, only `group_directory_sends_no_notification` accepts more. |
 
