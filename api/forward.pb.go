@@ -853,12 +853,13 @@ func (x *PrepareResult) GetDirectory() *Inode {
 }
 
 type FindLinksRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	DirectoryIds   []string               `protobuf:"bytes,1,rep,name=directory_ids,json=directoryIds,proto3" json:"directory_ids,omitempty"`
-	IncludeRemoved bool                   `protobuf:"varint,2,opt,name=include_removed,json=includeRemoved,proto3" json:"include_removed,omitempty"` // a removed directory gets its last link
-	MustBeSettled  bool                   `protobuf:"varint,3,opt,name=must_be_settled,json=mustBeSettled,proto3" json:"must_be_settled,omitempty"`  // fail with BUSY if a move or a resend may yet link one of the directories
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	DirectoryIds       []string               `protobuf:"bytes,1,rep,name=directory_ids,json=directoryIds,proto3" json:"directory_ids,omitempty"`
+	IncludeRemoved     bool                   `protobuf:"varint,2,opt,name=include_removed,json=includeRemoved,proto3" json:"include_removed,omitempty"`             // a removed directory gets its last link
+	MustBeSettled      bool                   `protobuf:"varint,3,opt,name=must_be_settled,json=mustBeSettled,proto3" json:"must_be_settled,omitempty"`              // fail with BUSY if a move or a resend may yet link one of the directories
+	AwaitsTransactions bool                   `protobuf:"varint,4,opt,name=awaits_transactions,json=awaitsTransactions,proto3" json:"awaits_transactions,omitempty"` // first wait for the prepared moves and removals of the directories
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FindLinksRequest) Reset() {
@@ -908,6 +909,13 @@ func (x *FindLinksRequest) GetIncludeRemoved() bool {
 func (x *FindLinksRequest) GetMustBeSettled() bool {
 	if x != nil {
 		return x.MustBeSettled
+	}
+	return false
+}
+
+func (x *FindLinksRequest) GetAwaitsTransactions() bool {
+	if x != nil {
+		return x.AwaitsTransactions
 	}
 	return false
 }
@@ -1132,11 +1140,12 @@ const file_forward_proto_rawDesc = "" +
 	"\x10VOTE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bPREPARED\x10\x01\x12\f\n" +
 	"\bREJECTED\x10\x02\x12\r\n" +
-	"\tCOMPLETED\x10\x03\"\x88\x01\n" +
+	"\tCOMPLETED\x10\x03\"\xb9\x01\n" +
 	"\x10FindLinksRequest\x12#\n" +
 	"\rdirectory_ids\x18\x01 \x03(\tR\fdirectoryIds\x12'\n" +
 	"\x0finclude_removed\x18\x02 \x01(\bR\x0eincludeRemoved\x12&\n" +
-	"\x0fmust_be_settled\x18\x03 \x01(\bR\rmustBeSettled\"N\n" +
+	"\x0fmust_be_settled\x18\x03 \x01(\bR\rmustBeSettled\x12/\n" +
+	"\x13awaits_transactions\x18\x04 \x01(\bR\x12awaitsTransactions\"N\n" +
 	"\x1aFindHeldDirectoriesRequest\x120\n" +
 	"\bexcluded\x18\x01 \x03(\v2\x14.leasefs.LeaseHolderR\bexcluded\"b\n" +
 	"\x0fHeldDirectories\x12*\n" +

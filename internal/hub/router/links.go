@@ -37,19 +37,30 @@ func (r *Router) findLinks(directoryIDs []string, includeRemoved bool, timeout t
 		if len(request.DirectoryIds) == 0 {
 			return links, nil
 		}
-		responses, err := r.CallShards(&api.ForwardRequest{Body: &api.ForwardRequest_FindLinks{FindLinks: request}},
-			deadline-r.config.Scheduler.Now())
-		directoryIDs = nil
-		for _, response := range responses {
-			for _, link := range response.Links {
-				links[link.DirectoryId] = link
-				directoryIDs = append(directoryIDs, link.ParentId)
-			}
+		found, err := r.readLinks(request, links, deadline)
+		directoryIDs = found
+		// A move or removal unlinks a directory in one shard and records it in another, and a read can fall between the two.
+		missingIDs := slices.DeleteFunc(slices.Clone(request.DirectoryIds), func(directoryID string) bool { return links[directoryID] != nil })
+		if err == nil && includeRemoved && len(missingIDs) > 0 {
+			found, err = r.readLinks(&api.FindLinksRequest{DirectoryIds: missingIDs, IncludeRemoved: true, AwaitsTransactions: true}, links, deadline)
+			directoryIDs = append(directoryIDs, found...)
 		}
 		if err != nil {
 			return links, err
 		}
 	}
+}
+
+// readLinks adds the answers of all shards to links, and returns their parents.
+func (r *Router) readLinks(request *api.FindLinksRequest, links Links, deadline time.Duration) (parentIDs []string, err *api.HubError) {
+	responses, err := r.CallShards(&api.ForwardRequest{Body: &api.ForwardRequest_FindLinks{FindLinks: request}}, deadline-r.config.Scheduler.Now())
+	for _, response := range responses {
+		for _, link := range response.Links {
+			links[link.DirectoryId] = link
+			parentIDs = append(parentIDs, link.ParentId)
+		}
+	}
+	return parentIDs, err
 }
 
 // ListAncestors returns directoryID and its ancestors, up to the root or a directory without a known link.

@@ -257,6 +257,11 @@ func (c *call) findLinks(request *api.FindLinksRequest) (links []*api.DirectoryL
 	if request.IncludeRemoved {
 		getLink = findLastLink
 	}
+	if request.AwaitsTransactions {
+		if err := c.awaitDirectoryTransactions(request.DirectoryIds); err != nil {
+			return nil, err
+		}
+	}
 	var unsettledErr *api.HubError
 	err = c.readConfirmed(func(view state.View) {
 		if request.MustBeSettled {
@@ -269,4 +274,17 @@ func (c *call) findLinks(request *api.FindLinksRequest) (links []*api.DirectoryL
 		}
 	})
 	return links, cmp.Or(err, unsettledErr)
+}
+
+// awaitDirectoryTransactions waits until this shard has no prepared move or removal of one of directoryIDs.
+func (c *call) awaitDirectoryTransactions(directoryIDs []string) *api.HubError {
+	return c.retryWhileBlocked(func() (isBlocked bool, err *api.HubError) {
+		err = c.readConfirmed(func(view state.View) {
+			for _, prepared := range view.ListPrepared() {
+				directoryID := cmp.Or(prepared.Part.GetMoveDirectory().GetDirectoryId(), prepared.Part.GetRemoveDirectory().GetDirectoryId())
+				isBlocked = isBlocked || directoryID != "" && slices.Contains(directoryIDs, directoryID)
+			}
+		})
+		return isBlocked && err == nil, err
+	})
 }
