@@ -123,16 +123,44 @@ type resolution struct {
 	copyDirectory                *location                // set if the copies have a directory of their own
 	isTree                       bool                     // copyDirectory has copies of subdirectories
 	difference                   treeDifference
+	missingDirectories           []*location // of the original, each after its parent; those with attributes have been made
 }
 
 func (r *resolution) applySet(members []*api.Conflict) error {
-	if err := r.addSet(members); err != nil {
-		return err
+	err := r.addSet(members)
+	if err == nil {
+		if err = r.applyChanges(); err == nil {
+			return nil
+		}
+		err = r.target.wrapError(err)
 	}
-	if err := r.applyChanges(); err != nil {
-		return r.target.wrapError(err)
+	if !errors.Is(err, filesystem.ErrUnconfirmed) && !errors.Is(err, filesystem.ErrIncomplete) {
+		r.removeCreatedDirectories(members[0].GetCopyPath())
 	}
-	return nil
+	return err
+}
+
+// recordMissingDirectories precedes the creation of directory and its ancestors.
+func (r *resolution) recordMissingDirectories(directory *location) {
+	if directory != nil && directory.attributes == nil {
+		r.recordMissingDirectories(directory.parent)
+		r.missingDirectories = append(r.missingDirectories, directory)
+	}
+}
+
+// removeCreatedDirectories follows a refusal. It keeps them if the conflict at copyPath is gone, since a concurrent resolution may use them.
+func (r *resolution) removeCreatedDirectories(copyPath string) {
+	if len(r.missingDirectories) == 0 {
+		return
+	}
+	if _, _, err := r.findConflict(copyPath); err != nil {
+		return
+	}
+	for _, directory := range slices.Backward(r.missingDirectories) {
+		if directory.attributes != nil {
+			r.removeEmptyDirectories(directory, false)
+		}
+	}
 }
 
 func (r *resolution) addSet(members []*api.Conflict) error {
@@ -320,6 +348,7 @@ func (r *resolution) addMember(member *api.Conflict) error {
 		return err
 	}
 	if r.keep == admin.KeepCopy && member.GetCopy().GetDirectoryId() != member.GetOriginal().GetDirectoryId() {
+		r.recordMissingDirectories(original.parent)
 		if err := (&restoration{Client: r.Client}).recreateAncestors(original); err != nil {
 			return err
 		}

@@ -154,6 +154,7 @@ func (r *resolution) makeOriginalDirectory(relativePath string) error {
 	if err != nil {
 		return err
 	}
+	r.recordMissingDirectories(original)
 	restorer := &restoration{Client: r.Client}
 	if err := restorer.recreateAncestors(original); err != nil {
 		return err
