@@ -1,4 +1,4 @@
-# The conflict copy of a journal or a backup ignores the document's ACL (open)
+# The conflict copy of a journal or a backup ignores the document's ACL
 
 **Found by.** An independent, model-run test of [the check at each open](copied-backup-and-journal-lack-acl.md).
 
@@ -6,7 +6,7 @@
 
 **Cause.** The check finds the document by the file's name, and the name of a copy has another suffix.
 
-**Fix.** None. A trial that removed the conflict suffix from the name passed the script, and went on refusing both copies after `conflicts resolve --keep both`.
-It was not kept, and has not been run with the copy of a whole database, whose journal belongs to the copy.
+**Fix.** If no document matches the copy's name, the check uses that name without its conflict suffix. The journal of a copied database thus follows the ACL of that copy.
+The check goes by names: it lasts after `conflicts resolve --keep both` until the file is renamed, and it ends if a user creates a document that matches the copy's name.
 
-**Test.** `copy_of_backup_ignores_document_acl` is an expected failure.
+**Test.** `copy_of_backup_ignores_document_acl`, `copied_journal_admits_rightful_users`.

@@ -55,16 +55,29 @@ func (fs *FileSystem) ReadDocumentLimits(uid uint32, id filesystem.NodeID) (limi
 }
 
 // readSwapDocuments returns the permissions of the documents of file that have an ACL. It may block.
-func (fs *FileSystem) readSwapDocuments(op *operation, file *node) (documents []*api.Inode) {
-	for _, key := range namespace.ListSwapDocumentKeys(file.key) {
+// A conflict copy has the documents of its original, unless it has one of its own, as the journal of a copied database does.
+func (fs *FileSystem) readSwapDocuments(op *operation, file *node) []*api.Inode {
+	key := file.key
+	documents, hasDocument := fs.readDocumentPermissions(op, key)
+	if originalName := namespace.RemoveConflictSuffixes(key.Name); !hasDocument && originalName != key.Name {
+		documents, _ = fs.readDocumentPermissions(op, namespace.Key{DirectoryID: key.DirectoryID, Name: originalName})
+	}
+	return documents
+}
+
+// readDocumentPermissions is readSwapDocuments for exactly the name swapKey. hasDocument also counts a document without an ACL.
+func (fs *FileSystem) readDocumentPermissions(op *operation, swapKey namespace.Key) (documents []*api.Inode, hasDocument bool) {
+	for _, key := range namespace.ListSwapDocumentKeys(swapKey) {
 		if fs.preloadName(key) == nil && fs.catalog.Get(key) == nil && fs.isConnected(fs.getShard(key.DirectoryID)) {
 			_ = fs.fetchEntry(op, key) // after a failure the document is unknown, as during an outage
 		}
-		if document := fs.getLiveInode(key); document.GetKind() == api.Kind_KIND_FILE && access.HasACL(document) {
-			documents = append(documents, access.ExtractPermissions(document))
+		if document := fs.getLiveInode(key); document.GetKind() == api.Kind_KIND_FILE {
+			if hasDocument = true; access.HasACL(document) {
+				documents = append(documents, access.ExtractPermissions(document))
+			}
 		}
 	}
-	return documents
+	return documents, hasDocument
 }
 
 // readOriginalDirectories returns nil unless file is a visible conflict copy. It releases the mutex while it asks the hub.
