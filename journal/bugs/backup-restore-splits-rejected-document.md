@@ -8,7 +8,6 @@
 
 **Fix.** The office adds those saves to the history of their names, from which the new copy takes them. After the restore of a backup the hub does not link a copy's directory that has a link.
 
-**Open.** The office also restores the other office's newer files of the original, but not those in a subdirectory that the other office has made since the branch began. The original is then mixed.
-That showed on simulated time, with and without this fix. By reading, `findEditedSets` takes the document's directories from `listShownDirectories`, which omits such a one. No fix has been tried, and it has no script.
+The original had [a bug of its own](backup-restore-omits-foreign-subdirectory.md).
 
 **Test.** `backup_restore_splits_rejected_document`.

@@ -9,4 +9,8 @@
 **Fix.** It first asks the hub whether the copy has an unresolved conflict, and otherwise leaves the directories. So after `--keep original` they stay in the original, empty, if the editor closes later.
 A resolution between that answer and the move is not noticed.
 
-**Test.** `branch_end_deletes_directory_of_kept_copy`, `branch_end_recreates_resolved_copy`.
+**Failed attempt.** The hub does not record which side a resolution has kept. A trial removed the directories unless a rejected member of the branch had the content ID of its head in the original.
+It passed `discarded_copy_leaves_directory`, but deleted the directory of a kept copy in `branch_end_deletes_directory_of_kept_copy` and `edited_kept_copy_retains_directory`.
+No comparison with the heads can pass the latter, in which Bob edits the kept copy before Alice closes it.
+
+**Test.** `branch_end_deletes_directory_of_kept_copy`, `branch_end_recreates_resolved_copy`, `edited_kept_copy_retains_directory`. `discarded_copy_leaves_directory` is expected to fail.

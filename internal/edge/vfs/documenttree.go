@@ -114,7 +114,13 @@ func (fs *FileSystem) listEditedDirectories() []namespace.SetID {
 
 // listShownDirectories returns up to namespace.MaxDocumentDirectories directories that this office shows from root down, each after
 // its parent.
-func (fs *FileSystem) listShownDirectories(root namespace.Key) (directories []treeDirectory) {
+func (fs *FileSystem) listShownDirectories(root namespace.Key) []treeDirectory {
+	return fs.listDocumentDirectories(root, false)
+}
+
+// listDocumentDirectories is listShownDirectories. With includesForeignChanges it also returns the directories that other offices
+// have made or changed since a branch began.
+func (fs *FileSystem) listDocumentDirectories(root namespace.Key, includesForeignChanges bool) (directories []treeDirectory) {
 	for pending := []namespace.Key{root}; len(pending) > 0 && len(directories) < namespace.MaxDocumentDirectories; pending = pending[1:] {
 		shown := fs.getView(pending[0])
 		if !isDirectory(shown.inode) {
@@ -126,7 +132,7 @@ func (fs *FileSystem) listShownDirectories(root namespace.Key) (directories []tr
 		branch := fs.fileSets.GetBranch(id)
 		maps.DeleteFunc(entries, func(_ string, entry *api.Entry) bool {
 			isForeignChange := branch != nil && entry.GetUser().GetOffice() != fs.config.Office && entry.GetPosition() > branch.GetFeedPosition()
-			return !isDirectory(entry.GetInode()) || isForeignChange
+			return !isDirectory(entry.GetInode()) || isForeignChange && !includesForeignChanges
 		})
 		names := slices.AppendSeq(fs.log.ListNames(id.DirectoryID), maps.Keys(entries))
 		slices.Sort(names)

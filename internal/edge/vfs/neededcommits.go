@@ -84,7 +84,7 @@ func (fs *FileSystem) findEditedSets() editedSets {
 			continue
 		}
 		editLimits := newPathLimits(0, fs.listEditLimits(id)).GetDirectories()
-		for _, shown := range fs.listShownDirectories(namespace.DecodeKey(root)) {
+		for _, shown := range fs.listDocumentDirectories(namespace.DecodeKey(root), true) { // the original of a rejected edit is resent too
 			if known := directories[shown.id.DirectoryID]; !slices.Contains(known.edits, id) {
 				ancestors := append(slices.Clone(directories[shown.key.DirectoryID].ancestors), fs.getView(shown.key).inode)
 				limits := newPathLimits(0, slices.Concat(known.limits, editLimits)).GetDirectories()
