@@ -9,6 +9,7 @@ package access
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"leasefs/api"
@@ -58,6 +59,12 @@ func Allows(inode *api.Inode, user User, bits uint32) bool {
 func AllowsRights(inode *api.Inode, user User, rights ntacl.Rights) bool {
 	return !HasACL(inode) || inode.GetUid() == user.UID ||
 		parseACL(inode).Allows(user.UID, append([]uint32{user.GID}, user.Groups...), user.Groups != nil, rights)
+}
+
+// AllowsRightsToAll is AllowsRights for every user.
+func AllowsRightsToAll(inode *api.Inode, rights ntacl.Rights) bool {
+	stranger := User{UID: math.MaxUint32, GID: math.MaxUint32}
+	return AllowsRights(inode, stranger, rights) && (!HasACL(inode) || !parseACL(inode).HasDenial(rights))
 }
 
 // AllowsRemoval reports whether ACLs let user remove a name: by the right to delete any name of directory,

@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -93,8 +92,7 @@ func (fs *FileSystem) hasPublicPath(directory *node) bool {
 // restrictsListing reports whether the mode or ACL of directory keeps anybody from searching or listing it, or directory is unknown.
 func restrictsListing(directory *api.Inode) bool {
 	const listingBits = 0o555
-	stranger := access.User{UID: math.MaxUint32, GID: math.MaxUint32}
-	return directory.GetMode()&listingBits != listingBits || !access.AllowsRights(directory, stranger, ntacl.ReadData)
+	return directory.GetMode()&listingBits != listingBits || !access.AllowsRightsToAll(directory, ntacl.ReadData)
 }
 
 // queueNotification reports that a name in directoryID has changed from before to after. nil is an absent file.
