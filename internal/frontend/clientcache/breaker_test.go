@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 )
 
@@ -24,6 +25,7 @@ const (
 type fixture struct {
 	*Breaker
 	processID uint64
+	path      string
 
 	stateMutex  sync.Mutex
 	grants      []Grant
@@ -36,7 +38,7 @@ func runWithFixture(t *testing.T, check func(*testing.T, *fixture)) {
 	processID, err := findNamespacedID(uint32(os.Getpid()))
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
-		f, done := &fixture{processID: processID}, make(chan struct{})
+		f, done := &fixture{processID: processID, path: "plan.dwg"}, make(chan struct{})
 		f.Breaker = NewBreaker(f, f, slog.New(slog.DiscardHandler))
 		var sweeps sync.WaitGroup
 		sweeps.Go(func() { f.RunSweeps(done) })
@@ -55,7 +57,7 @@ func (f *fixture) runLocked(call func()) {
 func (f *fixture) AllowsCaching() bool                      { return true }
 func (f *fixture) SetClientCaches(filesystem.ClientCaches)  {}
 func (f *fixture) MarkCached(filesystem.HandleID)           {}
-func (f *fixture) GetFoldedPath(filesystem.HandleID) string { return "plan.dwg" }
+func (f *fixture) GetFoldedPath(filesystem.HandleID) string { return f.path }
 func (f *fixture) ListOpenInodes() ([]uint64, error)        { return []uint64{testInode}, nil }
 
 func (f *fixture) ListDeletingProcesses(uint64) ([]uint64, bool, error) { return nil, false, nil }
@@ -193,5 +195,27 @@ func TestLocalProgramWaitsForTheEndOfWriteCaching(t *testing.T) {
 		require.ErrorIs(t, f.EndWriteCaching(2, func() bool { return false }), filesystem.ErrUnavailable)
 		f.acknowledgeBreaks()
 		require.NoError(t, f.EndWriteCaching(2, nil))
+	})
+}
+
+func TestSharedMemoryKeepsItsModifyTimeUntilTheLastWritableHandleCloses(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		file := filesystem.Attributes{Node: 2, Inode: &api.Inode{Name: "parts.db-shm"}}
+		openAndModify := func(isWritable bool) *File {
+			opened := f.AddFile(Open{Client: 1, ThreadID: uint32(os.Getpid()), Node: file.Node, Inode: testInode, ModifyTime: f.GetReportedModifyTime(file), IsWritable: isWritable})
+			file.Inode.ModifyTime++
+			return opened
+		}
+		f.path = file.Inode.GetName()
+		openAndModify(false)
+		require.EqualValues(t, 1, f.GetReportedModifyTime(file))
+		first, second := openAndModify(true), openAndModify(true)
+		first.Remove()
+		require.EqualValues(t, 1, f.GetReportedModifyTime(file))
+		f.RecordModifyTime(file)
+		file.Inode.ModifyTime++
+		require.EqualValues(t, 3, f.GetReportedModifyTime(file))
+		second.Remove()
+		require.EqualValues(t, 4, f.GetReportedModifyTime(file))
 	})
 }

@@ -18,6 +18,8 @@ type Open struct {
 	Node       filesystem.NodeID
 	Inode      uint64
 	Size       uint64
+	ModifyTime int64 // from GetReportedModifyTime
+	IsWritable bool
 	IsLocked   bool // the file has a byte-range lock
 	HasStreams bool // named ones
 }
@@ -38,6 +40,7 @@ type File struct {
 	recordWait                     sync.Mutex // held during waitForRecords
 	knownSize                      uint64     // see findKnownSize
 	firstBreakTime                 time.Time  // of the first access, if that has broken all rights
+	modifyTime                     int64      // see GetReportedModifyTime; guarded by the breaker's mutex
 	hasFailedRead                  atomic.Bool
 	isShared                       atomic.Bool // a local program may write the file, or have a lock on it
 }
@@ -69,6 +72,7 @@ func (b *Breaker) AddFile(open Open) *File {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	file.isShared.Store(open.IsLocked)
+	file.modifyTime = open.ModifyTime
 	file.knownSize = b.findKnownSize(file)
 	b.filesByInode.add(open.Inode, file)
 	b.filesByNode.add(open.Node, file)

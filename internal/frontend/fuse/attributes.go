@@ -28,13 +28,13 @@ func convertTime(nanoseconds int64) gofuse.SxTime {
 	return gofuse.SxTime{Sec: uint64(instant.Unix()), Nsec: uint32(instant.Nanosecond())}
 }
 
-func convertAttributes(attributes filesystem.Attributes) gofuse.Attr {
+func (a *adapter) convertAttributes(attributes filesystem.Attributes) gofuse.Attr {
 	inode, size := attributes.Inode, attributes.Size
 	blockBytes := uint32(maxRequestBytes)
 	if inode.GetKind() != api.Kind_KIND_FILE {
 		blockBytes = statfsBlockBytes // readdir(3) reads this much ahead, and the entries must not expire before their use
 	}
-	access, modify := convertTime(inode.GetAccessTime()), convertTime(inode.GetModifyTime())
+	access, modify := convertTime(inode.GetAccessTime()), convertTime(a.breaker.GetReportedModifyTime(attributes))
 	// A new root has no times, and Samba rounds every time to seconds if the root's have no fraction.
 	change := convertTime(cmp.Or(inode.GetChangeTime(), 1))
 	return gofuse.Attr{
@@ -53,7 +53,7 @@ func (a *adapter) GetAttr(cancel <-chan struct{}, in *gofuse.GetAttrIn, out *gof
 	if err != nil {
 		return a.convertError(a.parseRequest(cancel, &in.InHeader), err)
 	}
-	out.Attr = convertAttributes(attributes)
+	out.Attr = a.convertAttributes(attributes)
 	out.SetTimeout(a.selectAttributeTimeout(attributes.Node))
 	return gofuse.OK
 }
@@ -64,11 +64,11 @@ func (a *adapter) Statx(cancel <-chan struct{}, in *gofuse.StatxIn, out *gofuse.
 		return a.convertError(a.parseRequest(cancel, &in.InHeader), err)
 	}
 	out.SetTimeout(a.selectAttributeTimeout(attributes.Node))
-	basic, inode := convertAttributes(attributes), attributes.Inode
+	basic, inode := a.convertAttributes(attributes), attributes.Inode
 	out.Statx = gofuse.Statx{
 		Mask: unix.STATX_BASIC_STATS | unix.STATX_BTIME, Ino: basic.Ino, Size: basic.Size, Blocks: basic.Blocks,
 		Blksize: basic.Blksize, Nlink: basic.Nlink, Uid: basic.Uid, Gid: basic.Gid, Mode: uint16(basic.Mode),
-		Atime: convertTime(inode.GetAccessTime()), Mtime: convertTime(inode.GetModifyTime()),
+		Atime: convertTime(inode.GetAccessTime()), Mtime: gofuse.SxTime{Sec: basic.Mtime, Nsec: basic.Mtimensec},
 		Ctime: convertTime(inode.GetChangeTime()), Btime: convertTime(inode.GetBirthTime()),
 	}
 	return gofuse.OK
@@ -97,10 +97,13 @@ func (a *adapter) SetAttr(cancel <-chan struct{}, in *gofuse.SetAttrIn, out *gof
 	if err != nil {
 		return a.convertNodeError(origin, err)
 	}
+	if change.ModifyTime != nil {
+		a.breaker.RecordModifyTime(attributes)
+	}
 	if origin.isSamba && handle != 0 && *change.Size == 0 {
 		a.smbd.RecordEmptying(origin.threadID, origin.node, in.Fh)
 	}
-	out.Attr = convertAttributes(attributes)
+	out.Attr = a.convertAttributes(attributes)
 	out.SetTimeout(a.selectAttributeTimeout(attributes.Node))
 	return gofuse.OK
 }

@@ -11,13 +11,14 @@ import (
 )
 
 // trackCaching registers a handle that Samba has opened for a client, and returns nil for any other.
-func (a *adapter) trackCaching(origin request, node filesystem.NodeID, handle filesystem.HandleID) *clientcache.File {
+func (a *adapter) trackCaching(origin request, node filesystem.NodeID, handle filesystem.HandleID, isWritable bool) *clientcache.File {
 	if !origin.isSamba || origin.caller.UID == 0 {
 		return nil
 	}
 	attributes, _ := a.fileSystem.GetAttributes(node) // with a wrong inode number, the client may cache nothing
 	return a.breaker.AddFile(clientcache.Open{
 		Client: origin.caller.Client, ThreadID: origin.threadID, Handle: handle, Node: node, Size: attributes.Size,
+		ModifyTime: a.breaker.GetReportedModifyTime(attributes), IsWritable: isWritable,
 		Inode: filesystem.ComputeInodeNumber(attributes.Inode.GetFileId(), attributes.Generation), IsLocked: a.hasRangeLock(attributes),
 		HasStreams: slices.ContainsFunc(attributes.Inode.GetXattrs(), func(xattr *api.Xattr) bool { return namespace.IsStreamName(xattr.GetName()) }),
 	})

@@ -63,7 +63,7 @@ func (a *adapter) Create(cancel <-chan struct{}, in *gofuse.CreateIn, name strin
 		attributes, result, err := a.fileSystem.Create(origin.caller, origin.node, name, mode, flags)
 		a.recordOpenResult(origin, name, err)
 		if err == nil {
-			cached := a.trackCaching(origin, attributes.Node, result.Handle)
+			cached := a.trackCaching(origin, attributes.Node, result.Handle, flags.Write)
 			out.Fh, out.OpenFlags = a.addFile(origin, attributes.Node, result.Handle, true, cached), a.selectUncachedFlags(origin)
 		}
 		return attributes, err
@@ -88,7 +88,7 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 	if flags.Write {
 		a.connection.InvalidateAttributes(uint64(origin.node)) // the grant may have brought newer times
 	}
-	cached := a.trackCaching(origin, origin.node, result.Handle)
+	cached := a.trackCaching(origin, origin.node, result.Handle, flags.Write)
 	if err = a.checkCaches(origin, cached, flags.Write); err == nil && in.Mode&gofuse.OPEN_KILL_SUIDGID != 0 {
 		err = a.clearSetIDBits(origin)
 	}
@@ -245,6 +245,9 @@ func (a *adapter) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
 	file := a.files.remove(in.Fh)
 	a.releaseFileLock(file)
 	file.cached.Remove()
+	if file.cached.PinsModifyTime() {
+		a.connection.InvalidateAttributes(in.NodeId)
+	}
 	a.forgetSambaWriter(filesystem.NodeID(in.NodeId), file)
 	if file.isWritable {
 		a.localWriters.remove(filesystem.NodeID(in.NodeId), file)

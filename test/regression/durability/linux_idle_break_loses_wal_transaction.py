@@ -11,4 +11,4 @@ from harness.guestdatabase import check_transactions
 
 IDLE_SECONDS = 12
 
-run_scenario(lambda cluster: check_transactions(cluster, lambda: time.sleep(0 if IS_CONTROL else IDLE_SECONDS)), "--smb")
+run_scenario(lambda cluster: check_transactions(cluster, lambda _: time.sleep(0 if IS_CONTROL else IDLE_SECONDS)), "--smb")

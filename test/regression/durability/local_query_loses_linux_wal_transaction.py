@@ -15,4 +15,4 @@ def query_on_filer(cluster):
         print("query on the filer:", call_as(0, execute_once, cluster.get_path(1, DATABASE_PATH), QUERY))
 
 
-run_scenario(lambda cluster: check_transactions(cluster, lambda: query_on_filer(cluster)), "--smb")
+run_scenario(lambda cluster: check_transactions(cluster, lambda _: query_on_filer(cluster)), "--smb")

@@ -31,7 +31,7 @@ def execute_in_session(guest: Guest, statement: str) -> list[str]:
     return guest.run_script("sleep 0.5; cat /output").split()
 
 
-def check_transactions(cluster: Cluster, run_trigger: Callable[[], object]) -> bool:
+def check_transactions(cluster: Cluster, run_trigger: Callable[[Guest], object]) -> bool:
     """Commits three updates, and calls run_trigger after the first. Returns True if office0 lacks one."""
     os.mkdir(directory := cluster.get_path(0, "project"))
     os.chmod(directory, 0o777)
@@ -43,7 +43,7 @@ def check_transactions(cluster: Cluster, run_trigger: Callable[[], object]) -> b
         install_sqlite(cluster, guest)
         guest.run_script(f"mkfifo /input; (sleep 999 > /input 2> /dev/null &); ({SQLITE_COMMAND} < /input >> /output 2>&1 &); sleep 1")
         require_condition(execute_in_session(guest, UPDATE_ALL_ROWS) == ["1"], "the first update has failed")
-        run_trigger()
+        run_trigger(guest)
         require_condition(execute_in_session(guest, UPDATE_ALL_ROWS) == ["2"], "the second update has failed")
         print(guest.try_script("for index in 1 2; do sleep 1; ls -l /share/project > /dev/null; done; dmesg | grep 'CIFS: VFS'", 20))
         print("checkpoint and query:", execute_in_session(guest, "pragma wal_checkpoint(truncate)"))
