@@ -445,10 +445,7 @@ func (fs *FileSystem) isBackupOfOwnEdit(op *operation, name *lockedName) bool {
 		hasTemporary := slices.ContainsFunc(fs.hints.ListTemporaries(edited.Key.DirectoryID, op.UID), func(temporary *savehint.Temporary) bool {
 			return temporary.Client == uint64(op.Client) && temporary.MayReplace(edited.Key) && fs.config.Patterns.IsTemporary(temporary.Name)
 		})
-		if name.source == edited.Key {
-			return isBackupOf(edited.Key) || hasTemporary
-		}
-		return name.intent == intentChange && isBackupOf(edited.Key) && hasTemporary
+		return isBackupOf(edited.Key) && (name.source == edited.Key || name.intent == intentChange && hasTemporary)
 	}) != nil
 }
 

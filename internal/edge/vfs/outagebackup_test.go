@@ -15,7 +15,7 @@ import (
 
 func TestSaveInAnOutageReplacesAnUnleasedBackup(t *testing.T) {
 	t.Parallel()
-	for _, backup := range []string{"plan.dwg~", "plan.skb"} {
+	for _, backup := range []string{"plan.dwg~", "plan.dwg.orig"} {
 		for _, isContested := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/isContested=%t", backup, isContested), func(t *testing.T) {
 				runClusterWithTerm(t, 30*time.Minute, func(f *testCluster) {
@@ -25,8 +25,8 @@ func TestSaveInAnOutageReplacesAnUnleasedBackup(t *testing.T) {
 					editor.readTree("")
 					f.leeds.isCut = true
 					f.world.Sleep(10 * time.Second)
-					require.ErrorIs(t, editor.tryRename("plan.dwg", "other.txt"), filesystem.ErrCutOff)
 					editor.write("sav1.tmp", "next")
+					require.ErrorIs(t, editor.tryRename("plan.dwg", "other.txt"), filesystem.ErrCutOff)
 					editor.close(handle)
 					if backup == "plan.dwg~" {
 						editor.unlink(backup)

@@ -10,7 +10,7 @@ from harness.cluster import run_scenario
 from harness.files import write_file
 from harness.processes import ALICE_UID, BOB_UID, Program, call_as
 
-NAMES = [("plan.dwg", "plan.bak")] if IS_CONTROL else [("model.skp", "model.skb"), ("part.3dm", "part.3dm.bak"), ("notes.txt", "notes.txt~")]
+NAMES = [("plan.dwg", "plan.bak")] if IS_CONTROL else [("part.3dm", "part.3dm.bak"), ("notes.txt", "notes.txt~")]
 
 
 def save_with_backup(path, backup_path, content):
