@@ -33,6 +33,15 @@ func TestWriteOpenUnderAnExpiredLeaseIsRefusedOutsideASave(t *testing.T) {
 			u.saveAndClose("branch", handle)
 			return u
 		},
+		"before the release that follows a close": func(u user, handle filesystem.HandleID) user {
+			u.writeHandle(handle, "branch")
+			require.NoError(u.testCluster, u.fs.Flush(handle))
+			u.testCluster.world.Root().Go(func() {
+				u.testCluster.world.Sleep(500 * time.Millisecond)
+				u.fs.Release(handle)
+			})
+			return u
+		},
 		"after a refused step of a save": func(u user, handle filesystem.HandleID) user {
 			u.write("sav.tmp", "branch")
 			require.ErrorIs(u.testCluster, u.fs.Unlink(u.caller, filesystem.RootNode, "previous.dwg"), filesystem.ErrCutOff)

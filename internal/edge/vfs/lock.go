@@ -299,8 +299,14 @@ func (fs *FileSystem) requestAdmission(op *operation, name *lockedName) (isAdmit
 		if fs.updateLoss(edited); edited.IsBranch() && edited.isPlaceholder() {
 			fs.endSession(edited)
 		}
-		return !edited.IsBranch() || name.intent != intentOpen || !fs.isConnected(shard) ||
-			fs.isOpen(shard) && (!fs.isBeingClosed(edited) || fs.now()-op.start > releaseGrace)
+		switch {
+		case name.intent != intentOpen:
+			return true
+		case !fs.isConnected(shard): // a handle that its client has closed must not admit the next one
+			return name.followsSaveStep || !fs.mayHaveExpired(shard) || !edited.hasWriterOf(op.Client) ||
+				!edited.isBeingReleased() && (!fs.isBeingClosed(edited) || fs.now()-op.start > maxHandOffDelay)
+		}
+		return !edited.IsBranch() || fs.isOpen(shard) && (!fs.isBeingClosed(edited) || fs.now()-op.start > releaseGrace)
 	}); err != nil {
 		return false, err
 	}
