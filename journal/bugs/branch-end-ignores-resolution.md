@@ -14,3 +14,5 @@ It passed `discarded_copy_leaves_directory`, but deleted the directory of a kept
 No comparison with the heads can pass the latter, in which Bob edits the kept copy before Alice closes it.
 
 **Test.** `branch_end_deletes_directory_of_kept_copy`, `branch_end_recreates_resolved_copy`, `edited_kept_copy_retains_directory`. `discarded_copy_leaves_directory` is expected to fail.
+
+An independent, model-run test found that `--keep both`, or a rename of the copy, leaves those directories too. That is a cost of this fix, and `kept_copy_leaves_directories_in_original` is expected to fail.

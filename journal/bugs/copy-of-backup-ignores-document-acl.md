@@ -10,3 +10,5 @@
 The check goes by names: it lasts after `conflicts resolve --keep both` until the file is renamed, and it ends if a user creates a document that matches the copy's name.
 
 **Test.** `copy_of_backup_ignores_document_acl`, `copied_journal_admits_rightful_users`.
+
+`created_file_lifts_limit_of_backup_copy`, from an independent, model-run test, shows that a new document with a matching name lifts the limit. It is expected to fail, and has had no attempt.

@@ -6,6 +6,6 @@
 
 **Cause.** 863ae8f1 let the document limit only the earlier contents of such a file, so that a database's users could read the snapshot of its log. `restore` has no check of the present document.
 
-**Fix.** The document limits the present contents of a swap or undo file too. Cost: where the two ACLs admit a user by different entries, that user cannot read such a file's snapshot.
+**Fix.** The document limits the present contents of a swap file, an undo file or `NAME~` too. Cost: where the two ACLs admit a user by different entries, that user cannot read such a file's snapshot.
 
-**Test.** `restore_exposes_swap_file_of_renamed_directory`.
+**Test.** `restore_exposes_swap_file_of_renamed_directory`, `restore_exposes_backup_without_extension`.

@@ -129,14 +129,16 @@ func (t *Tracer) traceListedCopy(key namespace.Key, listed *api.Entry) *api.Name
 }
 
 // listSources returns the documents of which version, which precedes the index end in h, is a backup, a swap file or a conflict copy.
-// Contents that the name still has are a file of their own, unless it is hidden or an editor's swap or undo file.
+// Contents that the name still has are a file of their own, unless it is hidden or an editor's swap file, undo file or backup.
 func (t *Tracer) listSources(h *nameHistory, end int, version *api.Entry) (sources []*api.NameVisit) {
 	for _, document := range namespace.ListSwapDocumentKeys(h.key) {
 		sources = append(sources, &api.NameVisit{Key: document.Encode(), Time: version.CommitTime})
 	}
 	if h.hasPresentContents(version) && !version.Hidden {
-		// The document's name is a prefix of a journal's or a backup's, which its other readers need.
-		return slices.DeleteFunc(sources, func(source *api.NameVisit) bool { return strings.HasPrefix(h.key.Name, source.Key.Name) })
+		if namespace.IsJournalName(h.key.Name) { // each reader of its database needs it
+			return nil
+		}
+		return sources
 	}
 	if conflict := t.getConflict(version.Inode.FileId); conflict != nil && (conflict.Applied || conflict.Cause != api.Conflict_NAME_COLLISION) {
 		sources = append(sources, t.describeCopy(conflict, version.Inode).Original)
