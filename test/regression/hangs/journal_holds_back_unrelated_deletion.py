@@ -4,42 +4,16 @@ With --control the database is in another directory.
 """
 
 import os
-import sqlite3
 
-from harness.checks import IS_CONTROL, wait_until
+from harness.checks import wait_until
 from harness.cluster import run_scenario
 from harness.files import write_file
-from harness.processes import ALICE_UID, BOB_UID, Program, call_as, try_call_as
-
-connections = []
-
-
-def process_job(database_path, job_path):
-    connections.append(connection := sqlite3.connect(database_path, isolation_level=None))
-    connection.execute("PRAGMA journal_mode=PERSIST")
-    with open(job_path, "r+b") as file:
-        job = file.read()
-        file.write(b" done")
-    connection.execute("INSERT INTO jobs VALUES (?)", (job,))
-    os.unlink(job_path)
-
-
-def create_database(database_path):
-    connection = sqlite3.connect(database_path, isolation_level=None)
-    connection.execute("CREATE TABLE jobs (job)")
-    connection.close()
+from harness.jobs import run_job
+from harness.processes import BOB_UID, try_call_as
 
 
 def check_deletion(cluster):
-    for name in ("site", "other"):
-        os.mkdir(cluster.get_path(0, name))
-        os.chmod(cluster.get_path(0, name), 0o777)
-    database_path = cluster.get_path(0, "other/index.db" if IS_CONTROL else "site/index.db")
-    call_as(ALICE_UID, create_database, database_path)
-    call_as(ALICE_UID, write_file, cluster.get_path(0, "site/job.txt"), b"job")
-    cluster.wait_committed()
-    program = Program(ALICE_UID)
-    program.call(process_job, database_path, cluster.get_path(0, "site/job.txt"))
+    _program = run_job(cluster)  # noqa: F841 (it keeps running)
     if wait_until(lambda: not os.path.exists(cluster.get_path(1, "site/job.txt")), 20):
         return []
     return [f"office1 has job.txt 20 s after its deletion; a save of that name gives {try_call_as(BOB_UID, write_file, cluster.get_path(1, 'site/job.txt'), b'next')}"]
