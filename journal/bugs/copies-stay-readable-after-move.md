@@ -23,3 +23,4 @@ During an outage the filer uses the last answer in its memory, and without one o
 A backup is the user's own file, and the hub cannot tell it from [a renamed document](unrelated-file-restricts-renamed-document.md). This check has not been tried on backups.
 
 **Test.** `copy_follows_original_directories`, `geodatabase_copy_ignores_restriction`. For their backups, `copies_stay_readable_after_move`, `opened_directory_exposes_copies_of_moved_file` and `existing_backup_ignores_restriction` are expected failures.
+So is `deleted_original_exposes_copy`: a copy has only its own permissions once its original is deleted.

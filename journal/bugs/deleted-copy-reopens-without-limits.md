@@ -8,4 +8,4 @@
 
 **Fix.** A deleted file with a conflict name gets the directory limits of an earlier version. That does not cover the members of a `*.gdb` copy, which keep their names.
 
-**Test.** `deleted_copy_reopens_without_limits`.
+**Test.** `deleted_copy_reopens_without_limits`. `deleted_member_of_copy_is_readable` is expected to fail.

@@ -9,4 +9,4 @@
 **Fix.** The first child's close of a handle ends the save, unless the writer continues or no release follows within a second. Only later ones are unfinished from the start.
 The filer cannot tell a child's last close from an earlier one, so two short intervals remain: after the first of several children a failover makes its output the head, and after the last it makes the complete output a visible copy.
 
-**Test.** `failover_reverts_successful_redirect`, `TestFirstChildsCloseSurvivesAFailover`.
+**Test.** `failover_reverts_successful_redirect`, `TestFirstChildsCloseSurvivesAFailover`. `failover_commits_first_childs_output` is expected to fail.

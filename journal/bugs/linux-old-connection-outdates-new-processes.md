@@ -9,4 +9,4 @@ without an error, also 12 s after the writer had closed the database. They retur
 
 **Fix.** None has been attempted.
 
-**Test.** None. It showed in two of two runs with Linux 6.1 and Samba 4.17.
+**Test.** `linux_old_connection_outdates_new_processes` is expected to fail. The bug has shown with Linux 6.1 and Samba 4.17.

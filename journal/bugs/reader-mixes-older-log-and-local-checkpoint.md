@@ -14,3 +14,4 @@ Returning `ESTALE` for the reader's reads of the database was not kept: the wron
 **Cost.** Such a reader sees no later transaction of its own office until it connects again. A connection that had made no query by then fails if its office writes to the log.
 
 **Test.** `locks_and_sets/reader_mixes_older_log_and_local_checkpoint`, `locks_and_sets/reader_mixes_older_database_and_restarted_log`.
+`stale_checks/older_connection_misses_local_transaction` shows the cost, and is expected to fail.

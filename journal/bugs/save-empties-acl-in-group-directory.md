@@ -12,4 +12,4 @@ and now also the document's entries for its owner. Copying the ACL always was no
 In such a directory, an unrelated file that replaces a document by the calls of a save gets the document's readers, also those outside the group.
 If the directory's ACL names the saver, the document's other users still lose their rights. An exact fix needs the groups of each user in the ACL.
 
-**Test.** `save_empties_acl_in_group_directory`, `unrelated_file_gains_no_reader`.
+**Test.** `save_empties_acl_in_group_directory`, `unrelated_file_gains_no_reader`. `replacement_in_group_directory_gains_reader` and `save_drops_group_member_from_acl` are expected to fail.

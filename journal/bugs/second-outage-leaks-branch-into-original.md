@@ -11,3 +11,4 @@ A directory that she made in that outage stayed in the original too.
 unless the filer fails over first.
 
 **Test.** `second_outage_leaks_branch_into_original`, `mkdir_after_offline_save_stays_in_original`, `TestSaveInANewDirectoryKeepsTheBranchOfItsTree`, `TestNewDirectoryOfARejectedTreeEndsOnlyInTheCopy`.
+`failover_leaves_directory_in_original` is expected to fail. Its directory has committed before the failover.

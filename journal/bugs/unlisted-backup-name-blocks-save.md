@@ -16,4 +16,4 @@ The second (cda30c3b) accepted any continued name, so `mv minutes minutes-final.
 Still refused, unless a companion rule names it: a backup such as `model.skb`, and a deletion of the backup before the save's other calls, as by vim with `set backup`. Nothing shows yet that the deletion is part of a save.
 
 **Test.** `unlisted_backup_name_blocks_save`, `idle_backup_lease_diverts_leased_save`, `existing_backup_blocks_command_line_save`, `rename_onto_contested_name_hides_edit`, `rename_beside_temporary_file_hides_edit`, `TestSaveInAnOutageReplacesAnUnleasedBackup`, `TestRenameOntoAContestedBackupKeepsTheDocumentVisible`.
-`unknown_backup_suffix_blocks_save` is expected to fail.
+`unknown_backup_suffix_blocks_save` and `backup_deletion_blocks_save` are expected to fail.
