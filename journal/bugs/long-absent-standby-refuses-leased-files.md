@@ -17,3 +17,4 @@ The fault test had required every such reopen to succeed. It now accepts a refus
 a term or more after it went down. It cannot model the addition, because its record lacks the times of readings and renewals. So it also accepts the two runs above, and the script checks the addition.
 
 **Test.** `long_absent_standby_refuses_leased_files`, `TestStandbyDurationIncludesOnlyTimeThatBothClocksMeasured`.
+`standby_absence_shortens_term` shows the remaining refusal, and is expected to fail.

@@ -12,4 +12,4 @@ An exemption after an open of the current database was not kept. It left an olde
 
 **Cost.** The copy is still refused if the workstation has both the index open and an outdated handle without a log.
 
-**Test.** `hangs/open_viewer_blocks_copy_of_log`, `hangs/open_viewer_blocks_first_read_of_log`.
+**Test.** `hangs/open_viewer_blocks_copy_of_log`, `hangs/open_viewer_blocks_first_read_of_log`. `hangs/outdated_connection_blocks_copy_of_log` shows the cost, and is expected to fail.
