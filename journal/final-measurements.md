@@ -142,3 +142,20 @@ The linked bugs are fixed. From 33b5ba90 on, the checker accepts the first one's
 A run of 121 faults took 8 to 10 minutes, 25 to 38 minutes of CPU time and under 5 GB of disk. The faults took six of those minutes, now that the final state is read concurrently.
 
 5 of 33,000 simulation seeds from 960000000 failed. The first 12,000 ran at e294ace9, and the others with the fixes above as they were made. [rare-failures.md](rare-failures.md#seeds-from-960000000) has them.
+
+## Recorded histories at 58518ed0
+
+An independent, model-run test wrote the recorder and the checker. They ran once with a new seed, through the mount and SMB, under overlapping faults of links, pairs, disks, the hub and the object store.
+They do not cover clocks, packet loss, power loss, Windows clients or the brief's scale.
+
+No acknowledged contents were lost in 3,769 saves of shared documents, 6,553 modeled calls, 800 cases of two diverging offices, 582 saves of file sets and 1,517 directed checks.
+Besides known issues, the checker reported 12 violations:
+
+| Count | Violation | Reading of the record |
+|---|---|---|
+| 7 | A document was missing in one office | A failover in an outage stopped a save through a temporary directory between its renames. It was back after the reconnection. |
+| 3 | A document was missing for its own user, for over a minute | That user's save had stopped between its renames, and further faults followed. |
+| 1 | A version was only in a listed copy | The same user, who had loaded that version, then created the document again. |
+| 1 | A write-open beyond the term | The document was named `x.tmp`. It was not traced. |
+
+Seeds 980013135 and 980020572 refuse a write-open in a LibreOffice save that a stalled standby has delayed, in an outage. Both fail at e294ace9 too. Neither has had an attempt.
