@@ -158,4 +158,24 @@ Besides known issues, the checker reported 12 violations:
 | 1 | A version was only in a listed copy | The same user, who had loaded that version, then created the document again. |
 | 1 | A write-open beyond the term | The document was named `x.tmp`. It was not traced. |
 
-Seeds 980013135 and 980020572 refuse a write-open in a LibreOffice save that a stalled standby has delayed, in an outage. Both fail at e294ace9 too. Neither has had an attempt.
+## Seeds, real faults and the morning peak with the code of 58518ed0
+
+4 of 100,000 seeds from 980000000 failed, and none lost a save. None has had an attempt.
+
+- 980013135 and 980020572 refuse a write-open in a LibreOffice save that a stalled standby has delayed, in an outage. Both fail at e294ace9 too.
+- 980076717 and 980077176 make a needless visible copy. They are not traced. The second fails at e294ace9 too, and the first does not.
+
+Another 22 exceeded the time limit while the run was suspended, and passed when repeated.
+
+Five runs of `go test ./test/faults -offices 4 -faults 200 -mean-gap 20s`, with the seeds 4001 to 4005, ran at once at a load average of up to 360. They had 1,005 faults and 28,597 successful saves, and lost none.
+Four passed. Seed 4003 failed with two needless visible copies, which are not traced: one held a save that the head already included, and one repeated another copy.
+
+The morning peak has the command and method of [the earlier comparison](#what-the-correctness-fixes-cost). All six runs exited with 0.
+
+| Each run | 2f11672 | 340bc2e |
+|---|---|---|
+| p99 open wait, ms | 529, 531, 499 | 524, 511, 506 |
+| Median save, ms | 44, 46, 36 | 51, 48, 51 |
+| p99 save, ms | 173, 206, 137 | 405, 375, 391 |
+| Slowest save, ms | 953, 770, 704 | 2,497, 2,365, 2,513 |
+| CPU time, s | 872, 836, 737 | 898, 874, 911 |
