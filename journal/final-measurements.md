@@ -179,3 +179,6 @@ The morning peak has the command and method of [the earlier comparison](#what-th
 | p99 save, ms | 173, 206, 137 | 405, 375, 391 |
 | Slowest save, ms | 953, 770, 704 | 2,497, 2,365, 2,513 |
 | CPU time, s | 872, 836, 737 | 898, 874, 911 |
+
+[The ten-minute peak](#the-ten-minute-peak-at-e5dba0f) ran once more with the same command, at first beside other tests. It finished its read-back with no lost save, double grant, stale write-open, wrong refusal, conflict copy or failed operation.
+The p99 open wait was 1,019 ms, against an ideal of 378.
