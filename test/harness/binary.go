@@ -16,10 +16,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// packageDirectory is the working directory that `go test` has set, before any test changes it.
+var packageDirectory, _ = os.Getwd()
+
 // FindModuleRoot returns the directory of go.mod.
 func FindModuleRoot() string {
-	_, sourcePath, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(sourcePath), "..", "..")
+	for directory := packageDirectory; directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
+		if _, err := os.Stat(filepath.Join(directory, "go.mod")); err == nil {
+			return directory
+		}
+	}
+	panic("no go.mod above the working directory " + packageDirectory)
 }
 
 func getToolPath(name string) string {
