@@ -36,4 +36,6 @@ package api
 //   - The copy of a set for an outdated save has none of the later saves of its group.
 //   - An expired lease on an absent name does not contest a file set.
 //   - A contested group deletes a leased name whose file it has renamed into a save on a branch.
-const MutationRevision = 3
+//
+// Revision 4 accompanies ControlVersion 6.
+const MutationRevision = 4

@@ -22,7 +22,10 @@ type release struct {
 	canCloseOffices bool
 }
 
-var releases = []release{{commit: "fd041ae"}, {commit: "a0a6348"}, {commit: "2f11672"}, {commit: "ca78e8e", canCloseOffices: true}}
+var releases = []release{
+	{commit: "fd041ae"}, {commit: "a0a6348"}, {commit: "2f11672"},
+	{commit: "ca78e8e", canCloseOffices: true}, {commit: "c2f7336e", canCloseOffices: true},
+}
 
 // runWithEachRelease calls check with a cluster whose nodes all run that release.
 func runWithEachRelease(t *testing.T, check func(*testing.T, *harness.Cluster, release)) {

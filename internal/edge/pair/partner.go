@@ -97,7 +97,7 @@ func (m *Machine) decodePartnerClock(response *api.PairResponse) replica.ClockRe
 
 // streamVersion is the format version of a primary's requests. During an upgrade a new machine follows an old
 // one, and both answer probes, but an old machine does not follow a new one, whose records it could not serve.
-const streamVersion = 5
+const streamVersion = 6
 
 // callPartnerLocked blocks for one call, and records the partner's clock.
 func (m *Machine) callPartnerLocked(request *api.PairRequest, timeout time.Duration) (response *api.PairResponse, err error) {

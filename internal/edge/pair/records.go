@@ -28,7 +28,7 @@ const (
 	formatVersion = 1 // of probes, which every version answers
 	// stateVersion 2 keeps a program that would ignore the log of package logkv from opening the store.
 	// Version 3 has spare segment files. Later versions have the filer records of their number.
-	stateVersion = 5
+	stateVersion = 6
 	stampBytes   = 16
 	// keyLimit is above every key of a record, because those start with an ASCII prefix.
 	keyLimit = "\xff"

@@ -43,7 +43,7 @@ import (
 
 const (
 	formatKey     = replica.PrefixUser + "format"
-	formatVersion = 5 // version 4 would ignore fields of the records, and send them under an earlier api.MutationRevision
+	formatVersion = 6 // version 5 would ignore fields of the records, and send them under an earlier api.MutationRevision
 )
 
 // Config holds the collaborators of a FileSystem.
