@@ -1184,6 +1184,8 @@ type ShardRecord struct {
 	RestoreFence         uint64                 `protobuf:"varint,51,opt,name=restore_fence,json=restoreFence,proto3" json:"restore_fence,omitempty"`                          // lower fences and session generations precede the last restore
 	CollectionGeneration uint64                 `protobuf:"varint,7,opt,name=collection_generation,json=collectionGeneration,proto3" json:"collection_generation,omitempty"`   // odd while packs are condemned
 	HasLineage           bool                   `protobuf:"varint,70,opt,name=has_lineage,json=hasLineage,proto3" json:"has_lineage,omitempty"`                                // a command of control version 4 has been applied, so every replica knows moves and expired versions
+	HasNtfsFolding       bool                   `protobuf:"varint,80,opt,name=has_ntfs_folding,json=hasNtfsFolding,proto3" json:"has_ntfs_folding,omitempty"`                  // a command of control version 6 has been applied, so names fold as on NTFS
+	FoldingCursor        []byte                 `protobuf:"bytes,81,opt,name=folding_cursor,json=foldingCursor,proto3" json:"folding_cursor,omitempty"`                        // the stored key at which the migration to that folding continues; empty once it has ended
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1293,6 +1295,20 @@ func (x *ShardRecord) GetHasLineage() bool {
 		return x.HasLineage
 	}
 	return false
+}
+
+func (x *ShardRecord) GetHasNtfsFolding() bool {
+	if x != nil {
+		return x.HasNtfsFolding
+	}
+	return false
+}
+
+func (x *ShardRecord) GetFoldingCursor() []byte {
+	if x != nil {
+		return x.FoldingCursor
+	}
+	return nil
 }
 
 type OfficeRecord struct {
@@ -2341,7 +2357,7 @@ const file_shard_proto_rawDesc = "" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12,\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x0e.leasefs.InodeR\tdirectory\x12\"\n" +
 	"\fparticipants\x18\x04 \x03(\rR\fparticipants\x12%\n" +
-	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\"\xc9\x03\n" +
+	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\"\x9a\x04\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2357,7 +2373,9 @@ const file_shard_proto_rawDesc = "" +
 	"\rrestore_fence\x183 \x01(\x04R\frestoreFence\x123\n" +
 	"\x15collection_generation\x18\a \x01(\x04R\x14collectionGeneration\x12\x1f\n" +
 	"\vhas_lineage\x18F \x01(\bR\n" +
-	"hasLineage\"$\n" +
+	"hasLineage\x12(\n" +
+	"\x10has_ntfs_folding\x18P \x01(\bR\x0ehasNtfsFolding\x12%\n" +
+	"\x0efolding_cursor\x18Q \x01(\fR\rfoldingCursor\"$\n" +
 	"\fOfficeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xe0\x02\n" +
 	"\rSessionRecord\x12,\n" +

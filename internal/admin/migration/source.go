@@ -29,7 +29,7 @@ func isImported(entry *api.Entry) bool {
 // hashSource returns the Inode.import_source of the name at path. It is that of the folded name in the share, which is
 // all that remains of a name that has left the source.
 func hashSource(path string) []byte {
-	digest := sha256.Sum256([]byte(namespace.FoldName(path)))
+	digest := sha256.Sum256([]byte(namespace.FoldFormat5Name(path))) // stored hashes cannot be migrated
 	return digest[:sourceHashBytes]
 }
 

@@ -12,10 +12,7 @@ import (
 	"hash/crc32"
 	"strconv"
 	"strings"
-	"unicode"
 	"unicode/utf8"
-
-	"golang.org/x/text/unicode/norm"
 
 	"leasefs/api"
 	"leasefs/internal/core/identifier"
@@ -71,22 +68,6 @@ func (k Key) String() string { return k.DirectoryID + "/" + k.Name }
 // Compare orders keys by directory ID, then name.
 func (k Key) Compare(other Key) int {
 	return cmp.Or(cmp.Compare(k.DirectoryID, other.DirectoryID), cmp.Compare(k.Name, other.Name))
-}
-
-// FoldName removes differences of case and Unicode normalization. Like Windows it maps one
-// character to one character, so "Maße" and "Masse" stay different names.
-func FoldName(spelling string) string {
-	if !strings.ContainsFunc(spelling, func(character rune) bool { return character > unicode.MaxASCII }) {
-		return strings.ToLower(spelling)
-	}
-	return norm.NFC.String(strings.Map(foldRune, norm.NFD.String(spelling)))
-}
-
-func foldRune(character rune) rune {
-	if character == 'ı' { // the dotless i would otherwise fold to "i"
-		return character
-	}
-	return unicode.ToLower(unicode.ToUpper(character))
 }
 
 // ValidateName checks that spelling can name a directory entry.

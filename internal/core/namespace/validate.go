@@ -40,12 +40,12 @@ func (k Key) Validate() error {
 	return nil
 }
 
-// ValidateSpelling checks that spelling is a valid name that folds to key.
+// ValidateSpelling checks that spelling is a valid name that folds to key, now or in a change that format 5 has stored.
 func ValidateSpelling(key Key, spelling string) error {
 	if err := ValidateName(spelling); err != nil {
 		return err
 	}
-	if FoldName(spelling) != key.Name {
+	if FoldName(spelling) != key.Name && FoldFormat5Name(spelling) != key.Name {
 		return fmt.Errorf("%w: %q does not fold to %q", ErrInvalidName, spelling, key.Name)
 	}
 	return nil

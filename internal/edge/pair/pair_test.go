@@ -45,7 +45,7 @@ func TestNewRejectsInvalidInput(t *testing.T) {
 		config.Partner = "b"
 		config.Store.Apply([]kv.Write{{Key: stateKey, Value: wire.MustMarshal(&api.PairState{FormatVersion: stateVersion + 1})}})
 		_, err = New(config)
-		require.ErrorContains(t, err, "format version 6")
+		require.ErrorContains(t, err, fmt.Sprint("format version ", stateVersion+1))
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 
 const (
 	maintenanceInterval = 250 * time.Millisecond
+	migrationInterval   = time.Millisecond // between the log entries that advance a migration
 	backgroundTimeout   = 15 * time.Second
 )
 
@@ -56,6 +57,7 @@ type leader struct {
 	finishedMoveID  string
 	mayNeedRestore  bool
 	isRestoring     bool
+	isMigrating     bool // see state.View.IsMigrating
 }
 
 func startLeader(config Config, group *multiraft.Group, term uint64) *leader {
@@ -73,7 +75,7 @@ func startLeader(config Config, group *multiraft.Group, term uint64) *leader {
 	view := state.NewView(snapshot)
 	position := view.GetFeedPosition()
 	l.feed = feed{position: position, published: position, appended: l.newCond(), advanced: l.newCond()}
-	l.officeList = view.GetOfficeList()
+	l.officeList, l.isMigrating = view.GetOfficeList(), view.IsMigrating()
 	for _, record := range view.ListSessions() {
 		office := record.Holder.Office
 		l.epochs[office] = view.GetEpoch(office)
@@ -132,7 +134,7 @@ func (l *leader) observeResult(result *state.Result) {
 	for _, record := range result.Sessions {
 		l.observeSessionLocked(record, result.RegrantWait)
 	}
-	l.officeList = cmp.Or(result.OfficeList, l.officeList)
+	l.officeList, l.isMigrating = cmp.Or(result.OfficeList, l.officeList), result.IsMigrating
 	if result.Feed != nil {
 		l.feed.appendRecord(result.Feed, result.HasAnnouncement)
 	}
@@ -167,9 +169,13 @@ func (l *leader) runMaintenance() {
 		for _, name := range l.contentions {
 			l.dropIfUnusedLocked(name)
 		}
-		if checkpoints := l.startCheckpointsLocked(now); checkpoints != nil {
+		if checkpoints := l.startCheckpointsLocked(now); checkpoints != nil || l.isMigrating {
 			sched.RunUnlocked(&l.mutex, func() { l.commitCheckpoints(checkpoints) })
 		}
-		sched.WaitUntil(l.Scheduler, l.closed, maintenanceInterval, func() bool { return l.isClosed })
+		interval := maintenanceInterval
+		if l.isMigrating {
+			interval = migrationInterval
+		}
+		sched.WaitUntil(l.Scheduler, l.closed, interval, func() bool { return l.isClosed })
 	}
 }

@@ -26,7 +26,7 @@ func (c *change) writeCopy(conflict *api.Conflict, version *api.Entry) *api.Key 
 	inode := proto.CloneOf(version.Inode)
 	if conflict.Copy == nil {
 		inode.Name = c.chooseConflictName(conflict, inode)
-		conflict.Copy = namespace.NewKey(conflict.Original.DirectoryId, inode.Name).Encode()
+		conflict.Copy = c.newKey(conflict.Original.DirectoryId, inode.Name).Encode()
 		conflict.OriginalPath, conflict.CopyPath = version.Inode.Name, inode.Name // completed by the reader
 	} else {
 		inode.Name = conflict.CopyPath
@@ -70,7 +70,7 @@ func (c *change) chooseEligibleConflictName(conflict *api.Conflict, original *ap
 	saveTime := time.Unix(0, cmp.Or(conflict.SaveTime, original.ModifyTime))
 	findOrdinal(c.isResent, func(ordinal int, mustBeResent bool) bool {
 		spelling = namespace.FormatConflictName(original, conflict.User, saveTime, ordinal)
-		key := namespace.NewKey(conflict.Original.DirectoryId, spelling)
+		key := c.newKey(conflict.Original.DirectoryId, spelling)
 		return (!mustBeResent || c.isResentCopy(key)) && c.isCopyNameFree(key) && isEligible(key)
 	})
 	return spelling

@@ -22,7 +22,7 @@ func (g *group) mergeDirectoryPermissions(m *api.Mutation) {
 	}
 	base := g.findVersion(key, m.BaseVersionId).GetInode()
 	if link := g.GetLink(m.Inode.FileId); link != nil {
-		key = namespace.NewKey(link.ParentId, link.Spelling)
+		key = g.newKey(link.ParentId, link.Spelling)
 		base = cmp.Or(base, g.findVersion(key, m.BaseVersionId).GetInode())
 	}
 	head := g.getName(key).Head

@@ -239,7 +239,7 @@ func (c *change) writeDirectoryCopy(part *api.DirectoryCopy) {
 			original = branch.Original
 		}
 		copyKey := c.writeCopy(&api.Conflict{
-			Id: identifier.Derive(copyID, key.Name), SetId: copyID, TreeId: document.Id, Original: original, Copy: namespace.NewKey(copyID, spelling).Encode(),
+			Id: identifier.Derive(copyID, key.Name), SetId: copyID, TreeId: document.Id, Original: original, Copy: c.newKey(copyID, spelling).Encode(),
 			OriginalPath: spelling, CopyPath: spelling, User: author, SaveTime: document.Unseen.SaveTime, Cause: api.Conflict_UNSEEN_HEAD,
 			PresentDirectoryId: presentID, IsSetIncomplete: len(files) > MaxCopiedMembers,
 		}, &api.Entry{Inode: version.Inode, VersionId: version.VersionId, SaveTime: version.SaveTime, User: author})

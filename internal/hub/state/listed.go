@@ -40,7 +40,7 @@ func (c *change) listVersion(key namespace.Key, version *api.Entry, cause api.Co
 	var copyKey namespace.Key
 	for ordinal := 1; ; ordinal++ { // two long names can be shortened to the same one
 		inode.Name = namespace.FormatListedName(version, author, saveTime, ordinal)
-		copyKey = namespace.NewKey(key.DirectoryID, inode.Name)
+		copyKey = c.newKey(key.DirectoryID, inode.Name)
 		existing := getRecord[api.VersionRecord](c.View, formatVersionKey(copyKey, version.VersionNumber))
 		if existing == nil && c.getName(copyKey).LastVersionNumber == 0 {
 			break

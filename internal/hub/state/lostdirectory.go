@@ -69,7 +69,7 @@ func (c *change) recoverDirectory(directoryID string) {
 		BirthTime: c.command.Time, ModifyTime: c.command.Time, ChangeTime: c.command.Time,
 	}
 	c.putRecord(joinParts(prefixRemoval, directory.FileId),
-		&api.DirectoryRemoval{TransactionId: recoveryID, Key: namespace.NewKey(namespace.RootID, directory.Name).Encode(), Directory: directory})
+		&api.DirectoryRemoval{TransactionId: recoveryID, Key: c.newKey(namespace.RootID, directory.Name).Encode(), Directory: directory})
 	for index, entry := range entries {
 		c.writeHubVersion(keys[index], &api.Entry{SaveTime: c.command.Time})
 		c.writeHubVersion(namespace.Key{DirectoryID: directory.FileId, Name: keys[index].Name},

@@ -46,6 +46,7 @@ type Result struct {
 	Decision   *api.TransactionDecision
 	Restoring  []string // the command's directories that still need a link
 
+	IsMigrating     bool            // see View.IsMigrating
 	Position        uint64          // the feed position after the command
 	Feed            *api.FeedRecord // nil if no name changed
 	HasAnnouncement bool
@@ -99,12 +100,15 @@ func (m Machine) Apply(store Store, entry []byte) *Result {
 	c.setRequester(command.Requester)
 	c.result.Requester, c.result.Time = command.Requester, command.Time
 	c.shard.HasLineage = c.shard.HasLineage || command.FormatVersion >= LineageVersion
+	c.startFoldingMigration()
 	c.result.Error = c.runCommand()
 	if !c.result.IsBlocked && c.result.Announced == nil {
 		for _, key := range command.AnnouncedKeys {
 			c.clearUnusedAnnouncement(namespace.DecodeKey(key))
 		}
+		c.continueFoldingMigration()
 	}
+	c.result.IsMigrating = len(c.shard.FoldingCursor) > 0
 	c.publishChanges()
 	c.result.Position = c.shard.FeedPosition
 	c.putRecord(keyShard, c.shard)

@@ -29,7 +29,7 @@ func (g *group) listMissingMembers(set *fileSet, target *setCopy, save *mutation
 		_, isCopied := target.keys[name]
 		placeholder := &api.Inode{Name: name}
 		if isCopied && g.hasLaterVersion(set, name) ||
-			!isCopied && mutations == nil && namespace.ValidateName(target.formatName(placeholder)) == nil && g.isCopyNameFree(target.getKey(placeholder)) {
+			!isCopied && mutations == nil && namespace.ValidateName(target.formatName(placeholder)) == nil && g.isCopyNameFree(target.getKey(g.View, placeholder)) {
 			missing = append(missing, member)
 		}
 	}

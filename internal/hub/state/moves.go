@@ -82,12 +82,12 @@ func (v View) loadNameHistory(key namespace.Key, first, before uint64) *nameHist
 		h.moves[index] = append(h.moves[index], list.Moves...)
 		return afterNumber < before-1
 	})
-	h.deriveMoves()
+	h.deriveMoves(v)
 	return h
 }
 
 // deriveMoves adds the renames of the filers before revision 2, which left only a destination or an origin.
-func (h *nameHistory) deriveMoves() {
+func (h *nameHistory) deriveMoves(v View) {
 	var previous *api.Entry
 	for index, version := range h.versions {
 		hasMove := func(isArrival bool) bool {
@@ -95,7 +95,7 @@ func (h *nameHistory) deriveMoves() {
 		}
 		if destination := version.RenamedTo; destination != nil && !hasMove(false) {
 			h.moves[index] = append(h.moves[index], &api.Move{
-				Key: namespace.NewKey(destination.DirectoryId, destination.Name).Encode(), Id: previous.GetVersionId(), Time: version.CommitTime,
+				Key: v.newKey(destination.DirectoryId, destination.Name).Encode(), Id: previous.GetVersionId(), Time: version.CommitTime,
 			})
 		}
 		origin := version.Inode.GetOrigin()

@@ -145,7 +145,7 @@ func (g *group) writePreservedSet(set *fileSet, unseenName string, versions map[
 	for _, name := range names {
 		key, version := set.getKey(name), versions[name]
 		conflict := &api.Conflict{
-			Id: identifier.Derive(target.SetId, name), SetId: target.SetId, Original: key.Encode(), Copy: target.getKey(version.Inode).Encode(),
+			Id: identifier.Derive(target.SetId, name), SetId: target.SetId, Original: key.Encode(), Copy: target.getKey(g.View, version.Inode).Encode(),
 			OriginalPath: version.Inode.Name, CopyPath: target.formatName(version.Inode), User: author, SaveTime: unseen.SaveTime, Cause: api.Conflict_UNSEEN_HEAD,
 		}
 		if set.Stem == "" {

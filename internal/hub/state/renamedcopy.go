@@ -21,7 +21,7 @@ func (v View) IsReplacedByCopy(setID string, original namespace.Key) (isReplaced
 	if v.isDeletedByBranch(copyKey, copyHead) {
 		return false
 	}
-	if renamedTo := copyHead.RenamedTo; renamedTo != nil && namespace.NewKey(renamedTo.DirectoryId, renamedTo.Name) == original {
+	if renamedTo := copyHead.RenamedTo; renamedTo != nil && v.newKey(renamedTo.DirectoryId, renamedTo.Name) == original {
 		return true
 	}
 	v.ScanWithExpired(copyKey, 0, func(version *api.Entry, _ bool) bool {

@@ -57,7 +57,7 @@ func (g *group) isSubdirectoryOutdated(set *api.FileSet, head *api.Entry, link *
 
 // relinkSubdirectory links the directory of former as link says, or under a conflict name if link is nil or its name is taken.
 func (g *group) relinkSubdirectory(set *api.FileSet, former *api.Entry, link *api.SubdirectoryList_Link) {
-	directoryID, key := former.Inode.FileId, namespace.NewKey(set.DirectoryId, link.GetSpelling())
+	directoryID, key := former.Inode.FileId, g.newKey(set.DirectoryId, link.GetSpelling())
 	version := &api.Entry{
 		Inode: proto.CloneOf(former.Inode), VersionId: identifier.Derive("subdirectory", set.BranchId, directoryID), SaveTime: g.command.Time,
 		User: former.User, FirstPosition: set.FeedPosition,
@@ -77,7 +77,7 @@ func (g *group) relinkSubdirectory(set *api.FileSet, former *api.Entry, link *ap
 		Cause: api.Conflict_NAME_COLLISION,
 	}
 	conflict.OriginalPath, conflict.CopyPath = former.Inode.Name, g.chooseConflictName(conflict, version.Inode)
-	conflict.Copy = namespace.NewKey(set.DirectoryId, conflict.CopyPath).Encode()
+	conflict.Copy = g.newKey(set.DirectoryId, conflict.CopyPath).Encode()
 	g.recordMoves(namespace.DecodeKey(conflict.Copy), arrival)
 	g.writeCopy(conflict, version)
 }

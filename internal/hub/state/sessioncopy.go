@@ -82,7 +82,7 @@ func (g *group) writeSessionCopy(m *mutation, base string, cause api.Conflict_Ca
 // reserveCopyStem names a new copy with a stem that no other copy has or gets, so that it joins no file set.
 func (g *group) reserveCopyStem(conflict *api.Conflict, original *api.Inode) {
 	conflict.OriginalPath, conflict.CopyPath = original.Name, g.chooseEligibleConflictName(conflict, original, g.isStemUnused)
-	key := namespace.NewKey(conflict.Original.DirectoryId, conflict.CopyPath)
+	key := g.newKey(conflict.Original.DirectoryId, conflict.CopyPath)
 	conflict.Copy = key.Encode()
 	g.setValue(formatStemKey(key), nil)
 }

@@ -29,8 +29,8 @@ func (s *setCopy) formatName(original *api.Inode) string {
 	return s.CopyStem + suffix
 }
 
-func (s *setCopy) getKey(original *api.Inode) namespace.Key {
-	return namespace.NewKey(s.CopyDirectoryId, s.formatName(original))
+func (s *setCopy) getKey(v View, original *api.Inode) namespace.Key {
+	return v.newKey(s.CopyDirectoryId, s.formatName(original))
 }
 
 func (g *group) formatBranchKey(set *fileSet) string {
@@ -124,13 +124,13 @@ func (g *group) copySet(set *fileSet) (displaced []*api.Inode) {
 	}
 	newConflict := func(name string, inode *api.Inode, by *mutation) *api.Conflict {
 		return &api.Conflict{
-			Id: identifier.Derive(target.SetId, name), SetId: target.SetId, Original: set.getKey(name).Encode(), Copy: target.getKey(inode).Encode(),
+			Id: identifier.Derive(target.SetId, name), SetId: target.SetId, Original: set.getKey(name).Encode(), Copy: target.getKey(g.View, inode).Encode(),
 			OriginalPath: inode.Name, CopyPath: target.formatName(inode), User: by.User, SaveTime: by.SaveTime, Cause: cause,
 			IsSetIncomplete: g.isCopyIncomplete(set, target), TreeId: g.getTreeID(set, target),
 		}
 	}
 	writeMember := func(name string, version *api.Entry, by *mutation) {
-		target.keys[name] = target.getKey(version.Inode)
+		target.keys[name] = target.getKey(g.View, version.Inode)
 		g.reportCopy(g.writeCopy(newConflict(name, version.Inode, by), version))
 	}
 	writeBase := func(name string, base *api.Entry) {
@@ -207,9 +207,9 @@ func (g *group) canUpdateCopy(target *setCopy, inodes []*api.Inode) bool {
 		}
 	}
 	return !slices.ContainsFunc(inodes, func(inode *api.Inode) bool {
-		_, isCopied := target.keys[namespace.FoldName(inode.Name)]
-		return namespace.ValidateName(target.formatName(inode)) != nil || !isCopied && !g.isCopyNameFree(target.getKey(inode)) ||
-			g.isResent && !g.isResentCopy(target.getKey(inode))
+		_, isCopied := target.keys[g.foldName(inode.Name)]
+		return namespace.ValidateName(target.formatName(inode)) != nil || !isCopied && !g.isCopyNameFree(target.getKey(g.View, inode)) ||
+			g.isResent && !g.isResentCopy(target.getKey(g.View, inode))
 	})
 }
 
@@ -278,10 +278,10 @@ func (g *group) placeSetCopy(set *fileSet, save *mutation, inodes []*api.Inode) 
 	}
 	findOrdinal(g.isResent, func(ordinal int, mustBeResent bool) bool {
 		placed.CopyStem = namespace.FormatConflictStem(spellings, save.User, time.Unix(0, save.SaveTime), ordinal)
-		return (!mustBeResent || g.isResentCopy(placed.getKey(save.Inode))) && g.isStemUnused(placed.getKey(save.Inode)) &&
-			!slices.ContainsFunc(inodes, func(inode *api.Inode) bool { return !g.isCopyNameFree(placed.getKey(inode)) })
+		return (!mustBeResent || g.isResentCopy(placed.getKey(g.View, save.Inode))) && g.isStemUnused(placed.getKey(g.View, save.Inode)) &&
+			!slices.ContainsFunc(inodes, func(inode *api.Inode) bool { return !g.isCopyNameFree(placed.getKey(g.View, inode)) })
 	})
-	g.setValue(formatStemKey(placed.getKey(save.Inode)), nil)
+	g.setValue(formatStemKey(placed.getKey(g.View, save.Inode)), nil)
 	return placed
 }
 
@@ -342,5 +342,5 @@ func (c *change) nameDocumentCopy(removal *api.DirectoryRemoval) (namespace.Key,
 		directory.Name = c.chooseConflictName(
 			&api.Conflict{Original: key.Encode(), User: removal.RestoringUser, SaveTime: removal.RestoreTime}, &api.Inode{Name: directory.Name})
 	}
-	return namespace.NewKey(key.DirectoryID, directory.Name), directory
+	return c.newKey(key.DirectoryID, directory.Name), directory
 }
