@@ -2,6 +2,8 @@
 # Installs the test tools that are missing, then runs the linters and every test. As root it then runs the
 # SMB tests again with the Samba of Debian 13, and the regression scripts.
 # Arguments go to `go test`, and leave the regression scripts out: scripts/test.sh -run TestDemo
+# --fast is for use before a commit: the linters, every Go test without the race detector, and only those regression
+# scripts that differ from HEAD.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
@@ -21,6 +23,17 @@ go vet ./...
 golangci-lint run
 shellcheck .ci/run scripts/*.sh test/harness/guest/init.sh
 flake8 --config test/regression/.flake8 test/regression
+if [[ ${1:-} == --fast ]]; then
+  go test ./...
+  mapfile -t changed_scripts < <(
+    { git diff --name-only --diff-filter=d HEAD && git ls-files --others --exclude-standard; } |
+      sed -n '\|/harness/|d; s|^test/regression/\(.*/.*\)\.py$|\1|p'
+  )
+  if ((EUID == 0 && ${#changed_scripts[@]} > 0)); then
+    test/regression/run.py "${changed_scripts[@]}"
+  fi
+  exit
+fi
 # These simulate sets of thousands of files on one thread. With the race detector they take 10 minutes and 20 GB.
 large_set_tests='TestCopyOfAGeodatabaseSkipsNoFile|TestIncompleteCopyOfASet'
 go test -race -count=1 -timeout 90m -skip "$large_set_tests" "$@" ./...
