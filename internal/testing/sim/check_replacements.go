@@ -106,6 +106,24 @@ func (s *simulation) isReloadAfterMove(name string, replacement, replaced *save)
 	}) != nil
 }
 
+// isReloadOfOwnVersion reports whether the user of both saves has saved name in between, in a version that replacement lacks.
+// That save was rejected, and the user may still hold it.
+func (s *simulation) isReloadOfOwnVersion(name string, replacement, replaced *save) bool {
+	return replacement.uid == replaced.uid && slices.ContainsFunc(s.history.saves[:replacement.id], func(other *save) bool {
+		return other.id > replaced.id && other.uid == replacement.uid && other.author != replacement.author && other.path == name &&
+			other.acknowledgeTime != 0 && !replacement.contains(other)
+	})
+}
+
+// isReloadOfSuccessor reports whether a file that was moved to name before replaced was created there descends from a save by the
+// user of replacement. The filer takes a creation just after a rename for a save, so that user knows an older version of the document.
+func (s *simulation) isReloadOfSuccessor(name string, replacement, replaced *save) bool {
+	return replaced.path == name && slices.ContainsFunc(s.history.saves[:replaced.id], func(moved *save) bool {
+		return slices.Contains(moved.movedTo, name) && !replaced.contains(moved) &&
+			moved.findAncestor(func(ancestor *save) bool { return ancestor.uid == replacement.uid }) != nil
+	})
+}
+
 // mayPartnerMissRefusal reports whether the partner of the machine that refused a save took over before it had to know of the
 // refusal, which an acknowledged later save would have brought along.
 func (s *simulation) mayPartnerMissRefusal(refused *save) bool {
@@ -145,6 +163,10 @@ func (s *simulation) checkReplacedHeadCopy(final *finalState, conflict *api.Conf
 	case !isVisible && s.isReload(conflict.GetOriginalPath()[1:], replacement, content): // a reload is no proof
 		return
 	case !isVisible && s.isReloadAfterMove(conflict.GetOriginalPath()[1:], replacement, content):
+		return
+	case !isVisible && s.isReloadOfOwnVersion(conflict.GetOriginalPath()[1:], replacement, content):
+		return
+	case !isVisible && s.isReloadOfSuccessor(conflict.GetOriginalPath()[1:], replacement, content):
 		return
 	case !isVisible && isMovedOnto(conflict.GetOriginalPath()[1:], replacement, content): // a move onto the name has no proof
 		return
