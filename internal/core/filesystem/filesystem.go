@@ -180,6 +180,8 @@ type FileSystem interface {
 	Read(handle HandleID, buffer []byte, offset int64) (int, error)
 	// After a Write, Flush or Fsync has failed, Flush and Fsync fail until the file's content has been replaced.
 	Write(handle HandleID, data []byte, offset int64) (int, error)
+	// WritePart is Write for a part of a remote client's request. The Write of the last part makes all parts durable.
+	WritePart(handle HandleID, data []byte, offset int64) (int, error)
 	// WriteMapped is Write for the pages of a mapping, which the kernel writes back through any handle of the file.
 	WriteMapped(handle HandleID, data []byte, offset int64) (int, error)
 	// ZeroRange is a Write of zeros that takes no space and does not extend the file.

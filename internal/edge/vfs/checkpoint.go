@@ -31,12 +31,17 @@ type checkpoint struct {
 	storeKey string
 	record   *oplog.Record // nil until it is stored
 	serial   uint64        // the node's changeSerial at its snapshot
+	// replication is the copy of a snapshot to its second place that is in progress, or nil.
+	replication *checkpointReplication
 	// holdsUnreportedWrites marks a recovered one with writes whose loss no call has reported. No later save repeats those.
 	holdsUnreportedWrites bool
 	// Of a recovered one: its user has since changed existing bytes of the file, and has made these writes.
 	isOverwritten bool
 	rewritten     provenance.Coverage
 }
+
+// checkpointReplication gives its result to the writes that wait for it.
+type checkpointReplication struct{ err error }
 
 func (c *checkpoint) getWriterKey() writerKey {
 	return writerKey{c.record.Key(), c.record.Mutation.GetUser().GetUid()}
@@ -63,22 +68,39 @@ func (fs *FileSystem) isTemporaryFile(written *node) bool {
 	return fs.isUnpublishedTemporary(written.key) || temporary != nil && temporary.UID == uid && fs.isTemporaryName(uid, written.key)
 }
 
-// storeCheckpoint blocks until the node's unsaved writes are durable in two places.
-func (fs *FileSystem) storeCheckpoint(written *node) error {
+// storeCheckpoint blocks until the node's unsaved writes are durable in two places. A node replicates one snapshot at a
+// time, so the writes that arrive meanwhile share the next checkpoint.
+func (fs *FileSystem) storeCheckpoint(written *node) (err error) {
 	state, serial := fs.getCheckpoint(written), written.changeSerial
 	if written.link == linkRemoved || fs.isOwnerFileInUse(written.key) {
 		state.serial = serial
 		return nil
 	}
-	draft := written.file.Snapshot()
-	defer fs.config.Content.Release(draft)
-	if err := fs.runUnlocked(func() error { return fs.primaryTerm.ReplicateDraft(draft) }); err != nil {
+	for err == nil && fs.checkpoints[written] == state && state.serial < serial {
+		if running := state.replication; running == nil {
+			err = fs.replicateCheckpoint(written, state)
+		} else if err = fs.waitUntil(&operation{}, nil, fs.changed, func() bool { return state.replication != running }); err == nil {
+			err = running.err
+		}
+	}
+	if err != nil {
 		return err
 	}
-	if fs.checkpoints[written] == state && serial > state.serial {
+	return fs.waitDurable(fs.primaryTerm.Apply())
+}
+
+// replicateCheckpoint blocks until the node's present bytes are in two places, and stores their record.
+func (fs *FileSystem) replicateCheckpoint(written *node, state *checkpoint) error {
+	draft, serial, running := written.file.Snapshot(), written.changeSerial, &checkpointReplication{}
+	defer fs.config.Content.Release(draft)
+	state.replication = running
+	running.err = fs.runUnlocked(func() error { return fs.primaryTerm.ReplicateDraft(draft) })
+	state.replication = nil
+	if running.err == nil && fs.checkpoints[written] == state && serial > state.serial {
 		fs.putCheckpoint(written, draft, serial)
 	}
-	return fs.waitDurable(fs.primaryTerm.Apply())
+	fs.changed.Broadcast()
+	return running.err
 }
 
 // putCheckpoint stores a draft that is durable in two places.

@@ -11,7 +11,16 @@ import (
 // Write implements filesystem.FileSystem.
 func (fs *FileSystem) Write(id filesystem.HandleID, data []byte, offset int64) (count int, err error) {
 	err = fs.runOnHandle(id, func(writer *handle) error {
-		count, err = fs.writeData(writer, data, offset)
+		count, err = fs.writeData(writer, data, offset, true)
+		return err
+	})
+	return count, err
+}
+
+// WritePart implements filesystem.FileSystem.
+func (fs *FileSystem) WritePart(id filesystem.HandleID, data []byte, offset int64) (count int, err error) {
+	err = fs.runOnHandle(id, func(writer *handle) error {
+		count, err = fs.writeData(writer, data, offset, false)
 		return err
 	})
 	return count, err
@@ -21,7 +30,7 @@ func (fs *FileSystem) Write(id filesystem.HandleID, data []byte, offset int64) (
 func (fs *FileSystem) WriteMapped(id filesystem.HandleID, data []byte, offset int64) (count int, err error) {
 	err = fs.runOnHandle(id, func(writer *handle) error {
 		writer.hasMappedWrites = true
-		count, err = fs.writeData(writer, data, offset)
+		count, err = fs.writeData(writer, data, offset, true)
 		return err
 	})
 	return count, err
@@ -35,7 +44,7 @@ func (fs *FileSystem) ZeroRange(id filesystem.HandleID, offset, length uint64) e
 			return nil
 		}
 		length = min(length, size-offset)
-		_, err := fs.changeRange(writer, int64(offset), int(length), func(file content.File) (int, error) {
+		_, err := fs.changeRange(writer, int64(offset), int(length), true, func(file content.File) (int, error) {
 			file.ZeroRange(offset, offset+length)
 			return int(length), nil
 		})
@@ -44,17 +53,19 @@ func (fs *FileSystem) ZeroRange(id filesystem.HandleID, offset, length uint64) e
 }
 
 // writeData blocks.
-func (fs *FileSystem) writeData(writer *handle, data []byte, offset int64) (count int, err error) {
-	count, err = fs.changeRange(writer, offset, len(data), func(file content.File) (int, error) { return file.WriteAt(data, offset) })
-	if err == nil {
+func (fs *FileSystem) writeData(writer *handle, data []byte, offset int64, endsRequest bool) (count int, err error) {
+	count, err = fs.changeRange(writer, offset, len(data), endsRequest, func(file content.File) (int, error) { return file.WriteAt(data, offset) })
+	if err == nil && !writer.isRemote { // a remote client waits for its checkpoints
 		fs.throttleWrites(writer.node, count)
+	}
+	if err == nil {
 		err = fs.extendWALHeader(writer)
 	}
 	return count, err
 }
 
 // changeRange blocks. change runs without the mutex, and returns how many of the length bytes at offset it has changed.
-func (fs *FileSystem) changeRange(writer *handle, offset int64, length int, change func(content.File) (int, error)) (count int, err error) {
+func (fs *FileSystem) changeRange(writer *handle, offset int64, length int, endsRequest bool, change func(content.File) (int, error)) (count int, err error) {
 	if !writer.isWriter() {
 		return 0, filesystem.ErrBadHandle
 	}
@@ -71,7 +82,7 @@ func (fs *FileSystem) changeRange(writer *handle, offset int64, length int, chan
 		fs.markWritten(writer)
 		written.failure.recordWrite(uint64(offset), count)
 	}
-	if count > 0 && err == nil {
+	if count > 0 && err == nil && endsRequest {
 		err = fs.checkpointChange(writer)
 	}
 	// A database handles a failed write to its journal, whose earlier records are committed transactions.

@@ -124,7 +124,8 @@ func (a *adapter) isLarge(node filesystem.NodeID) bool {
 func (a *adapter) selectUncachedFlags(origin request) uint32 {
 	if origin.isSamba {
 		// Dropping the pages would wait for a colleague's download into them, and stall the client's connection.
-		return gofuse.FOPEN_DIRECT_IO | gofuse.FOPEN_KEEP_CACHE
+		// Parallel writes share checkpoints. The kernel still serializes those that extend the file.
+		return gofuse.FOPEN_DIRECT_IO | gofuse.FOPEN_KEEP_CACHE | gofuse.FOPEN_PARALLEL_DIRECT_WRITES
 	}
 	if a.connection.HasCapability(gofuse.CAP_DIRECT_IO_ALLOW_MMAP) {
 		return gofuse.FOPEN_DIRECT_IO
@@ -168,6 +169,8 @@ func (a *adapter) Write(cancel <-chan struct{}, in *gofuse.WriteIn, data []byte)
 	handle, write := a.getModifiedHandle(origin.node, in.Fh), a.fileSystem.Write
 	if in.WriteFlags&gofuse.WRITE_CACHE != 0 {
 		write = a.fileSystem.WriteMapped
+	} else if partLength := computePartLength(in); origin.isSamba && partLength > 0 {
+		write, data = a.fileSystem.WritePart, data[:partLength]
 	}
 	byteCount, err := write(handle, data, int64(offset))
 	// The kernel sends no fsync after a direct write. O_SYNC includes O_DSYNC, and so do RWF_SYNC and RWF_DSYNC.
@@ -177,6 +180,17 @@ func (a *adapter) Write(cancel <-chan struct{}, in *gofuse.WriteIn, data []byte)
 		}
 	}
 	return uint32(byteCount), a.convertError(origin, err)
+}
+
+// computePartLength returns how many bytes to accept of a write that the kernel may have split off a larger one, or else 0.
+// Nothing marks the last of such writes. After a short count, Samba writes the rest of its client's request before it replies.
+func computePartLength(in *gofuse.WriteIn) uint64 {
+	pageBytes := uint64(unix.Getpagesize())
+	// A request has a maximum number of pages, and the buffer may start anywhere in the first.
+	if uint64(in.Size) <= maxRequestBytes-pageBytes || in.Flags&(unix.O_APPEND|unix.O_DSYNC) != 0 {
+		return 0
+	}
+	return (in.Offset+uint64(in.Size)-1)/pageBytes*pageBytes - in.Offset
 }
 
 // Fallocate reserves no space, which only a write can do. It changes the size and the bytes as specified.
