@@ -26,7 +26,7 @@ func newBackupCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		repository, err := objects.OpenOther(command.Flags().Arg(0))
+		repository, err := openWithBackoff(bucket.OpenRepository, command.Flags().Arg(0), objects.GetKey())
 		if err != nil {
 			return err
 		}
@@ -48,7 +48,7 @@ func newBackupListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "list REPOSITORY", Short: "List the complete backups, with the bucket key on standard input", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			repository, _, err := openBucketWithInput(command, arguments[0])
+			repository, _, err := openBucketWithInput(command, bucket.OpenRepository, arguments[0])
 			if err != nil {
 				return err
 			}
@@ -63,11 +63,11 @@ func newBackupRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "restore REPOSITORY ID", Short: "Fill an empty object store from a backup, with the bucket key on standard input", Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			repository, key, err := openBucketWithInput(command, arguments[0])
+			repository, key, err := openBucketWithInput(command, bucket.OpenRepository, arguments[0])
 			if err != nil {
 				return err
 			}
-			objects, err := bucket.OpenWithKey(location, key)
+			objects, err := openWithBackoff(bucket.OpenWithKey, location, key)
 			if err != nil {
 				return err
 			}

@@ -35,8 +35,18 @@ func readInputText(command *cobra.Command, maxBytes int64) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(transform.NewReader(command.InOrStdin(), unicode.BOMOverride(transform.Nop)), maxBytes))
 }
 
+type bucketOpener func(location string, key bucket.Key) (*bucket.Store, error)
+
+func openWithBackoff(open bucketOpener, location string, key bucket.Key) (*bucket.Store, error) {
+	objects, err := open(location, key)
+	if err == nil {
+		objects.EnableBackoff()
+	}
+	return objects, err
+}
+
 // openBucketWithInput opens location with the key on standard input.
-func openBucketWithInput(command *cobra.Command, location string) (objects *bucket.Store, key bucket.Key, err error) {
+func openBucketWithInput(command *cobra.Command, open bucketOpener, location string) (objects *bucket.Store, key bucket.Key, err error) {
 	text, err := readInputText(command, maxKeyFileBytes)
 	if err == nil {
 		key, err = bucket.ParseKey(text)
@@ -47,14 +57,14 @@ func openBucketWithInput(command *cobra.Command, location string) (objects *buck
 	if _, err := os.Stat(location); err != nil && !config.IsURL(location) {
 		return nil, key, fmt.Errorf("open object store: %w", err)
 	}
-	objects, err = bucket.OpenWithKey(location, key)
+	objects, err = openWithBackoff(open, location, key)
 	return objects, key, err
 }
 
 func newHubRestoreCommand() *cobra.Command {
 	var flags config.Hub
 	command := newNodeCommand("restore", "Rebuild a hub node from the object store and the bucket key on standard input", func(command *cobra.Command, configPath string) error {
-		objects, key, err := openBucketWithInput(command, flags.ObjectStore)
+		objects, key, err := openBucketWithInput(command, bucket.OpenWithKey, flags.ObjectStore)
 		if err != nil {
 			return err
 		}
@@ -127,7 +137,7 @@ func newFsckCommand() *cobra.Command {
 // openForCheck returns a lagErr if a hub node's archive may lack commits.
 func openForCheck(command *cobra.Command, configPath, location string, archiveTimeout time.Duration) (objects *bucket.Store, hub deployment.Summary, lagErr, err error) {
 	if location != "" {
-		if objects, _, err = openBucketWithInput(command, location); err == nil {
+		if objects, _, err = openBucketWithInput(command, bucket.OpenWithKey, location); err == nil {
 			hub, err = deployment.Check(command.Context(), objects)
 		}
 		if err == nil {
@@ -140,6 +150,7 @@ func openForCheck(command *cobra.Command, configPath, location string, archiveTi
 		objects, err = bucket.Open(hubConfig)
 	}
 	if err == nil {
+		objects.EnableBackoff()
 		err = objects.CheckKey(command.Context())
 	}
 	if err != nil {

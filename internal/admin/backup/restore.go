@@ -131,9 +131,14 @@ func claimGeneration(ctx context.Context, repository objectstore.Store, manifest
 		for _, object := range page {
 			used, err := strconv.ParseUint(path.Base(object.Key), 10, 64)
 			if err != nil {
-				return err
+				continue // no restore has written it
 			}
-			generation = max(generation, used)
+			// A damaged record still counts if a restore can have written it. Any other was added without the bucket key.
+			if _, err := readObject(ctx, repository, object.Key); err != nil && !isDamage(err) {
+				return err
+			} else if err == nil || used <= generation+generationGap {
+				generation = max(generation, used)
+			}
 		}
 		return nil
 	}); err != nil {

@@ -70,7 +70,7 @@ type Collector struct {
 // New returns an idle Collector.
 func New(config Config) *Collector {
 	created := &Collector{config: config}
-	created.config.Store = retryingStore{store: config.Store, config: &created.config}
+	created.config.Store = newRetryingStore(config.Store, &created.config)
 	return created
 }
 

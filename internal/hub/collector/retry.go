@@ -36,33 +36,10 @@ func isPermanent(err error) bool {
 	return isMissing(err) || errors.Is(err, objectstore.ErrExists)
 }
 
-// retryingStore applies retryRequest to each request. A late repetition is as safe as the request of a paused collector.
-type retryingStore struct {
-	store  objectstore.Store
-	config *Config
-}
-
-func (s retryingStore) retryWrite(ctx context.Context, write func() error) error {
-	_, err := retryRequest(ctx, s.config, func() (struct{}, error) { return struct{}{}, write() })
-	return err
-}
-
-func (s retryingStore) Put(ctx context.Context, key string, data []byte) error {
-	return s.retryWrite(ctx, func() error { return s.store.Put(ctx, key, data) })
-}
-
-func (s retryingStore) Create(ctx context.Context, key string, data []byte) error {
-	return s.retryWrite(ctx, func() error { return s.store.Create(ctx, key, data) })
-}
-
-func (s retryingStore) Delete(ctx context.Context, key string) error {
-	return s.retryWrite(ctx, func() error { return s.store.Delete(ctx, key) })
-}
-
-func (s retryingStore) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	return retryRequest(ctx, s.config, func() ([]byte, error) { return s.store.Get(ctx, key, offset, length) })
-}
-
-func (s retryingStore) List(ctx context.Context, prefix, startAfter string, pageSize int) ([]objectstore.Object, error) {
-	return retryRequest(ctx, s.config, func() ([]objectstore.Object, error) { return s.store.List(ctx, prefix, startAfter, pageSize) })
+// newRetryingStore applies retryRequest to each request. A late repetition is as safe as the request of a paused collector.
+func newRetryingStore(store objectstore.Store, config *Config) objectstore.Store {
+	return objectstore.RetryingStore{Store: store, Retry: func(ctx context.Context, request func() error) error {
+		_, err := retryRequest(ctx, config, func() (struct{}, error) { return struct{}{}, request() })
+		return err
+	}}
 }

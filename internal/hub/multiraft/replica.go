@@ -20,6 +20,8 @@ const (
 	// Replicas campaign campaignStaggerTicks apart, so that votes seldom split.
 	campaignStaggerTicks = 2
 	maxCampaignBackoff   = 4
+	// readRetryTicks is when a ReadIndex is repeated, which Raft may drop without notice.
+	readRetryTicks = 2 * heartbeatTicks
 
 	requestIDBytes      = 8
 	maxAppendBytes      = 1 << 20
@@ -51,6 +53,8 @@ type replica struct {
 	sentRound      *request   // awaits a quorum
 	awaitingApply  []*request // confirmed rounds, by index
 	silentTicks    int        // since the last sign of a leader, or the last campaign
+	silentLeaderID uint64     // the leader at the start of silentTicks, if any
+	roundTicks     int        // since the last ReadIndex of sentRound
 	campaignJitter int
 	campaignCount  int // consecutive elections without a leader
 
@@ -92,15 +96,22 @@ func (r *replica) newRequest() *request {
 	return &request{id: r.lastRequestID, done: r.host.scheduler.NewCond(&r.host.mutex)}
 }
 
-// tickLocked keeps the election timer outside Raft, whose own timer cannot be seeded.
+// tickLocked keeps the election timer outside Raft, whose own timer cannot be seeded. So only a leader ticks Raft.
 func (r *replica) tickLocked() {
 	if r.state == raft.StateLeader {
 		r.node.Tick()
+		if r.roundTicks++; r.sentRound != nil && r.roundTicks >= readRetryTicks {
+			r.requestReadIndex()
+		}
 		r.processReadyLocked()
 		r.reconcilePlacementLocked()
 	} else {
-		r.node.TickQuiesced() //nolint:staticcheck // the only way to age the leader's lease without campaigning
-		if r.silentTicks++; r.silentTicks >= r.computeElectionTicks() {
+		if r.silentTicks++; r.silentTicks == 1 {
+			r.silentLeaderID = r.leaderID
+		} else if r.silentTicks == leaderLeaseTicks {
+			mustSucceed(r.node.ForgetLeader()) // from now on it grants votes
+		}
+		if r.silentTicks >= r.computeElectionTicks() {
 			r.campaign()
 		}
 	}
@@ -117,7 +128,7 @@ func (r *replica) computeElectionTicks() int {
 		if node == r.host.config.Node {
 			break
 		}
-		if hashNode(node) != extractNodeHash(r.leaderID) {
+		if hashNode(node) != extractNodeHash(r.silentLeaderID) {
 			rank++
 		}
 	}
@@ -188,8 +199,13 @@ func (r *replica) processReadyLocked() {
 func (r *replica) startRound() {
 	if r.nextRound != nil && r.sentRound == nil {
 		r.sentRound, r.nextRound = r.nextRound, nil
-		r.node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.sentRound.id))
+		r.requestReadIndex()
 	}
+}
+
+func (r *replica) requestReadIndex() {
+	r.roundTicks = 0
+	r.node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.sentRound.id))
 }
 
 // trackStateLocked reports whether the term or the vote changed.

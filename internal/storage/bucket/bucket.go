@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/net/pki"
@@ -27,6 +28,8 @@ const (
 	usedMarkerName = "bucket.used"
 	// MaxObjectBytes is a length at which Get returns any whole object.
 	MaxObjectBytes = 1 << 30
+	// backoffTimeout is how long a command repeats one request to a service that is throttling or unavailable.
+	backoffTimeout = 2 * time.Minute
 )
 
 // ErrWrongKey reports an object store that another key has written.
@@ -82,8 +85,20 @@ func OpenWithKey(location string, key Key) (*Store, error) {
 	return &Store{objects: objects, key: key}, nil
 }
 
-// OpenOther opens location with the key of s.
-func (s *Store) OpenOther(location string) (*Store, error) { return OpenWithKey(location, s.key) }
+// OpenRepository is OpenWithKey for a repository of backups. See objectstore.OpenWriteOnce.
+func OpenRepository(location string, key Key) (*Store, error) {
+	objects, err := objectstore.OpenWriteOnce(location)
+	if err != nil {
+		return nil, fmt.Errorf("open repository: %w", err)
+	}
+	return &Store{objects: objects, key: key}, nil
+}
+
+// GetKey returns the key that encrypts the objects.
+func (s *Store) GetKey() Key { return s.key }
+
+// EnableBackoff precedes the first request of a command, which has no rate limiter or retry loop of its own.
+func (s *Store) EnableBackoff() { s.objects = objectstore.NewBackoffStore(s.objects, backoffTimeout) }
 
 // CheckKey returns ErrWrongKey if another key has written the store. It never writes.
 func (s *Store) CheckKey(ctx context.Context) error {

@@ -94,6 +94,15 @@ func Open(location string) (Store, error) {
 		ErrInvalidArgument, location)
 }
 
+// OpenWriteOnce is Open for a store whose objects are never replaced or deleted. In a versioned bucket it reads each object as it was created.
+func OpenWriteOnce(location string) (Store, error) {
+	store, err := Open(location)
+	if bucket, isS3 := store.(*s3Store); isS3 {
+		return &s3WriteOnceStore{s3Store: bucket}, nil
+	}
+	return store, err
+}
+
 var keyPattern = regexp.MustCompile(`^[\w-][\w.-]*(/[\w-][\w.-]*)*$`)
 
 func validateKey(key string) error {

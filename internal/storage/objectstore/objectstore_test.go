@@ -58,6 +58,7 @@ func TestContract(t *testing.T) {
 	for name, getLocation := range map[string]func(*testing.T) string{
 		"directory": func(t *testing.T) string { return "file://" + t.TempDir() + "/new/store" },
 		"s3":        startMinIO,
+		"versioned": startVersionedMinIO,
 	} {
 		t.Run(name, func(t *testing.T) {
 			location := getLocation(t)

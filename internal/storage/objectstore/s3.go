@@ -13,11 +13,13 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
@@ -30,6 +32,8 @@ type s3Store struct {
 	client *s3.Client
 	bucket string
 	prefix string // empty, or ends in "/"
+	// isVersioned is set once a write has created a version.
+	isVersioned atomic.Bool
 }
 
 // openS3 builds the client from explicit options. The SDK's default configuration would query
@@ -76,41 +80,58 @@ func openS3(location *url.URL, stallTimeout time.Duration) (Store, error) {
 }
 
 func (s *s3Store) Put(ctx context.Context, key string, data []byte) error {
-	return s.write(ctx, key, data, nil)
+	if s.isVersioned.Load() { // most keys are new, and need no search for earlier versions
+		if err := s.Create(ctx, key, data); !errors.Is(err, ErrExists) {
+			return err
+		}
+	}
+	isVersioned, err := s.write(ctx, key, data, nil)
+	if !isVersioned {
+		return err
+	}
+	s.isVersioned.Store(true)
+	return s.deleteNoncurrentVersions(ctx, key)
 }
 
 func (s *s3Store) Create(ctx context.Context, key string, data []byte) error {
-	return s.write(ctx, key, data, new("*"))
+	_, err := s.write(ctx, key, data, new("*"))
+	return err
 }
 
-func (s *s3Store) write(ctx context.Context, key string, data []byte, ifNoneMatch *string) error {
+func (s *s3Store) write(ctx context.Context, key string, data []byte, ifNoneMatch *string) (isVersioned bool, err error) {
 	if err := validateKey(key); err != nil {
-		return err
+		return false, err
 	}
 	checksum := sha256.Sum256(data)
-	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{
+	output, err := s.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: &s.bucket, Key: new(s.prefix + key), Body: bytes.NewReader(data), IfNoneMatch: ifNoneMatch,
-		ChecksumSHA256: new(base64.StdEncoding.EncodeToString(checksum[:])),
+		// A bucket with Object Lock requires the algorithm's header.
+		ChecksumAlgorithm: types.ChecksumAlgorithmSha256, ChecksumSHA256: new(base64.StdEncoding.EncodeToString(checksum[:])),
 	})
-	return s.convertError(key, err)
+	return err == nil && output.VersionId != nil, s.convertError(key, err)
 }
 
 func (s *s3Store) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	if err := validateRange(key, offset, length); err != nil {
 		return nil, err
 	}
+	return s.readVersion(ctx, key, nil, offset, length)
+}
+
+// readVersion reads the current version if versionID is nil.
+func (s *s3Store) readVersion(ctx context.Context, key string, versionID *string, offset, length int64) ([]byte, error) {
 	// The SDK's retries end when the response's header has arrived.
 	for attempt := 1; ; attempt++ {
-		data, err := s.readRange(ctx, key, offset, length)
+		data, err := s.readRange(ctx, key, versionID, offset, length)
 		if !errors.Is(err, errIncompleteBody) || attempt == retry.DefaultMaxAttempts {
 			return data, err
 		}
 	}
 }
 
-func (s *s3Store) readRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+func (s *s3Store) readRange(ctx context.Context, key string, versionID *string, offset, length int64) ([]byte, error) {
 	output, err := s.client.GetObject(ctx, &s3.GetObjectInput{
-		Bucket: &s.bucket, Key: new(s.prefix + key), Range: new(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)),
+		Bucket: &s.bucket, Key: new(s.prefix + key), VersionId: versionID, Range: new(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)),
 	})
 	if getErrorCode(err) == "InvalidRange" {
 		return []byte{}, nil
@@ -172,9 +193,12 @@ func (s *s3Store) Delete(ctx context.Context, key string) error {
 	if err := validateKey(key); err != nil {
 		return err
 	}
-	_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: new(s.prefix + key)})
+	output, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: new(s.prefix + key)})
 	if getErrorCode(err) == "NoSuchKey" { // Amazon S3 reports success; other services need not
 		return nil
+	}
+	if err == nil && aws.ToBool(output.DeleteMarker) {
+		return s.deleteNoncurrentVersions(ctx, key)
 	}
 	return s.convertError(key, err)
 }
@@ -199,8 +223,15 @@ func (s *s3Store) convertError(key string, err error) error {
 func isThrottled(err error) bool {
 	code := getErrorCode(err)
 	_, isThrottleCode := retry.DefaultThrottleErrorCodes[code]
-	response, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
-	return isThrottleCode || strings.HasPrefix(code, "SlowDown") || hasResponse && response.HTTPStatusCode() == http.StatusTooManyRequests
+	return isThrottleCode || strings.HasPrefix(code, "SlowDown") || getStatusCode(err) == http.StatusTooManyRequests
+}
+
+// getStatusCode returns 0 if err has no HTTP response.
+func getStatusCode(err error) int {
+	if response, hasResponse := errors.AsType[*smithyhttp.ResponseError](err); hasResponse {
+		return response.HTTPStatusCode()
+	}
+	return 0
 }
 
 func getErrorCode(err error) string {

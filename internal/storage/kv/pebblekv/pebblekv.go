@@ -117,9 +117,6 @@ func openDatabase(options *pebble.Options, directory string, synced *watermark, 
 		logger.Fatalf("%v", errors.Join(info.Details, os.WriteFile(markerPath, []byte(info.String()), 0o600)))
 	}}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	// The default scheduler polls every 100 ms, which is most of an idle node's CPU time. The poll only
-	// notices a raised concurrency limit, which each flush or compaction also does.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.Cache = pebble.NewCache(options.CacheSize)
 	defer options.Cache.Unref() // the database holds a reference of its own
 	lastBatch, err := verifyDatabase(options, directory)
