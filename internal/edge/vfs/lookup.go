@@ -38,6 +38,7 @@ func (fs *FileSystem) Lookup(caller filesystem.Caller, parent filesystem.NodeID,
 			return filesystem.ErrNotFound
 		}
 		fs.noteRepeatedLookup(op, repeatedOpen, found)
+		fs.endDepartures(found)
 		found.referenceCount++
 		found.cachedUntil = fs.now() + cacheTimeout
 		attributes = fs.exportAttributes(found)

@@ -67,6 +67,7 @@ type node struct {
 	openedVersionNumber uint64
 	streamRevisions     []streamRevision // oldest first
 	formerLabel         formerLabel
+	departures          []departure // oldest first
 	// The state of that version when the node last had its name, for the label of a superseded node.
 	isUncommitted, isRejected bool
 	times                     derivedTimes // of a directory

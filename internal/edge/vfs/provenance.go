@@ -24,6 +24,7 @@ type trackedHandle struct {
 	path         clientPath // at the open
 	openedKey    namespace.Key
 	openedParent *node
+	departures   []departure        // that the open may have overlapped
 	access       *provenance.Access // shared by one client's write handles on a node; nil for a version from the history
 	isWriteOnly  bool
 	isCached     bool // the kernel may serve reads, and none has arrived yet
@@ -131,6 +132,8 @@ func (fs *FileSystem) trackHandle(op *operation, opened *handle) {
 	opened.path = clientPath{formatKnowledgeKey(op.UID, file.parent.joinPath(file.key.Name)), op.Client}
 	opened.openedKey, opened.openedParent, opened.access = file.key, file.parent, provenance.NewAccess(getContentID(file.inode))
 	file.openedVersionNumber = cmp.Or(file.openedVersionNumber, file.getFormerVersionNumber())
+	opened.departures = listOverlappingDepartures(op, file)
+	opened.setFormerName(op)
 	if !opened.isWriter() || op.readsContent && !opened.isWriteOnly {
 		fs.noteEmptyLoad(opened)
 	}
@@ -160,6 +163,9 @@ func (fs *FileSystem) noteEmptyLoad(reader *handle) {
 		fs.updateKnowledge(reader.uid, read.parent, read.key.Name, func(record provenance.Record) {
 			reader.hasUnconfirmedLoad = record.NoteEmptyLoad(uint64(reader.client), head, reader.isWriter(), fs.newStamp())
 		})
+		fs.updateFormerKnowledge(reader, func(record provenance.Record, version provenance.Version) {
+			record.NoteEmptyLoad(uint64(reader.client), version, reader.isWriter(), fs.newStamp())
+		})
 	}
 }
 
@@ -187,6 +193,9 @@ func (fs *FileSystem) trackReader(op *operation, reader *handle) (needsDirectIO 
 	fs.trackHandle(op, reader)
 	fs.updateKnowledge(op.UID, read.parent, read.key.Name, func(record provenance.Record) {
 		needsDirectIO = record.NoteOpen(uint64(op.Client), fs.describeOpenVersion(reader), read.mayBeCached, fs.newStamp())
+	})
+	fs.updateFormerKnowledge(reader, func(record provenance.Record, version provenance.Version) {
+		needsDirectIO = record.NoteOpen(uint64(op.Client), version, read.mayBeCached, fs.newStamp()) || needsDirectIO
 	})
 	if source, _ := fs.findRenameSource(reader); source != nil && !fs.isAuthor(op.UID, read.inode) || fs.needsReadChecks(reader) {
 		needsDirectIO = true // the kernel's cache would hide its reads
@@ -231,9 +240,8 @@ func (fs *FileSystem) noteRead(reader *handle, start, end uint64) {
 			record.NoteRead(client, version, reader.access.GetFirstRead())
 		}
 	})
-	if isLearned && !reader.isWriter() && read.key != reader.openedKey { // its program saves to the name that it opened
-		version.HeadContentID = fs.describeHead(reader.uid, reader.openedKey).ContentID
-		fs.updateKnowledge(reader.uid, reader.openedParent, reader.openedKey.Name, func(record provenance.Record) {
+	if isLearned { // its program saves to the name that it opened
+		fs.updateFormerKnowledge(reader, func(record provenance.Record, version provenance.Version) {
 			record.NoteRead(client, version, reader.access.GetFirstRead())
 		})
 	}
@@ -489,7 +497,7 @@ func (fs *FileSystem) judgeRename(op *operation, source, destination *lockedName
 		if writer.uid == op.UID && writer.client == op.Client || writer.formerName != nil && writer.formerName.key == destination.key {
 			writer.formerName = nil
 		} else if writer.formerName == nil && !writer.isCreator && !writer.isAppend {
-			writer.formerName = &node{key: source.key, inode: &api.Inode{Name: source.spelling}}
+			writer.formerName = newFormerName(source.key, source.spelling)
 		}
 		if writer.access.IsPatching() { // a version of the former name
 			*writer.access = provenance.Access{}
@@ -503,6 +511,7 @@ func (fs *FileSystem) judgeRename(op *operation, source, destination *lockedName
 	staysOutdated := !isBackup && fs.isOutdatedClient(op, source)
 	_, sourceRecord := fs.findKnowledge(listKnowledgeKeys(op.UID, source.directory, source.key.Name))
 	if mayHaveEditors {
+		fs.recordDeparture(op, moved, source)
 		former := &api.FormerName{Key: source.key.Encode(), DocumentId: getDocumentID(moved.inode), Edited: !moved.inode.GetBlind()}
 		moved.inode.FormerNames = append([]*api.FormerName{former}, moved.inode.GetFormerNames()...)
 	}
