@@ -240,6 +240,7 @@ type HubRequest struct {
 	//	*HubRequest_Inspect
 	//	*HubRequest_ReadReferences
 	//	*HubRequest_StoreReferences
+	//	*HubRequest_StoreSettings
 	Body          isHubRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -528,6 +529,15 @@ func (x *HubRequest) GetStoreReferences() *ReferenceList {
 	return nil
 }
 
+func (x *HubRequest) GetStoreSettings() *FirmSettings {
+	if x != nil {
+		if x, ok := x.Body.(*HubRequest_StoreSettings); ok {
+			return x.StoreSettings
+		}
+	}
+	return nil
+}
+
 type isHubRequest_Body interface {
 	isHubRequest_Body()
 }
@@ -632,6 +642,10 @@ type HubRequest_StoreReferences struct {
 	StoreReferences *ReferenceList `protobuf:"bytes,96,opt,name=store_references,json=storeReferences,proto3,oneof"`
 }
 
+type HubRequest_StoreSettings struct {
+	StoreSettings *FirmSettings `protobuf:"bytes,120,opt,name=store_settings,json=storeSettings,proto3,oneof"`
+}
+
 func (*HubRequest_Describe) isHubRequest_Body() {}
 
 func (*HubRequest_OpenSession) isHubRequest_Body() {}
@@ -681,6 +695,8 @@ func (*HubRequest_Inspect) isHubRequest_Body() {}
 func (*HubRequest_ReadReferences) isHubRequest_Body() {}
 
 func (*HubRequest_StoreReferences) isHubRequest_Body() {}
+
+func (*HubRequest_StoreSettings) isHubRequest_Body() {}
 
 // HubResponse has either an error or the field that matches the request.
 type HubResponse struct {
@@ -5956,7 +5972,7 @@ var File_hub_proto protoreflect.FileDescriptor
 const file_hub_proto_rawDesc = "" +
 	"\n" +
 	"\thub.proto\x12\aleasefs\x1a\rarchive.proto\x1a\rcontent.proto\x1a\rinspect.proto\x1a\n" +
-	"pair.proto\x1a\x0eprefetch.proto\x1a\vtypes.proto\"\xdc\f\n" +
+	"pair.proto\x1a\x0eprefetch.proto\x1a\x0esettings.proto\x1a\vtypes.proto\"\x9c\r\n" +
 	"\n" +
 	"HubRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
@@ -5988,7 +6004,8 @@ const file_hub_proto_rawDesc = "" +
 	"\freport_usage\x18( \x01(\v2\x1b.leasefs.ReportUsageRequestH\x00R\vreportUsage\x123\n" +
 	"\ainspect\x18F \x01(\v2\x17.leasefs.InspectRequestH\x00R\ainspect\x127\n" +
 	"\x0fread_references\x18_ \x01(\v2\f.leasefs.KeyH\x00R\x0ereadReferences\x12C\n" +
-	"\x10store_references\x18` \x01(\v2\x16.leasefs.ReferenceListH\x00R\x0fstoreReferencesB\x06\n" +
+	"\x10store_references\x18` \x01(\v2\x16.leasefs.ReferenceListH\x00R\x0fstoreReferences\x12>\n" +
+	"\x0estore_settings\x18x \x01(\v2\x15.leasefs.FirmSettingsH\x00R\rstoreSettingsB\x06\n" +
 	"\x04body\"\xc7\t\n" +
 	"\vHubResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.leasefs.HubErrorR\x05error\x125\n" +
@@ -6583,15 +6600,16 @@ var file_hub_proto_goTypes = []any{
 	(*InspectRequest)(nil),         // 72: leasefs.InspectRequest
 	(*Key)(nil),                    // 73: leasefs.Key
 	(*ReferenceList)(nil),          // 74: leasefs.ReferenceList
-	(*RegistryResponse)(nil),       // 75: leasefs.RegistryResponse
-	(*ConfirmArchiveResponse)(nil), // 76: leasefs.ConfirmArchiveResponse
-	(*InspectResponse)(nil),        // 77: leasefs.InspectResponse
-	(*User)(nil),                   // 78: leasefs.User
-	(*Entry)(nil),                  // 79: leasefs.Entry
-	(*Content)(nil),                // 80: leasefs.Content
-	(*Inode)(nil),                  // 81: leasefs.Inode
-	(*Move)(nil),                   // 82: leasefs.Move
-	(*ListFilter)(nil),             // 83: leasefs.ListFilter
+	(*FirmSettings)(nil),           // 75: leasefs.FirmSettings
+	(*RegistryResponse)(nil),       // 76: leasefs.RegistryResponse
+	(*ConfirmArchiveResponse)(nil), // 77: leasefs.ConfirmArchiveResponse
+	(*InspectResponse)(nil),        // 78: leasefs.InspectResponse
+	(*User)(nil),                   // 79: leasefs.User
+	(*Entry)(nil),                  // 80: leasefs.Entry
+	(*Content)(nil),                // 81: leasefs.Content
+	(*Inode)(nil),                  // 82: leasefs.Inode
+	(*Move)(nil),                   // 83: leasefs.Move
+	(*ListFilter)(nil),             // 84: leasefs.ListFilter
 }
 var file_hub_proto_depIdxs = []int32{
 	7,   // 0: leasefs.HubRequest.describe:type_name -> leasefs.DescribeRequest
@@ -6619,135 +6637,136 @@ var file_hub_proto_depIdxs = []int32{
 	72,  // 22: leasefs.HubRequest.inspect:type_name -> leasefs.InspectRequest
 	73,  // 23: leasefs.HubRequest.read_references:type_name -> leasefs.Key
 	74,  // 24: leasefs.HubRequest.store_references:type_name -> leasefs.ReferenceList
-	5,   // 25: leasefs.HubResponse.error:type_name -> leasefs.HubError
-	8,   // 26: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
-	11,  // 27: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
-	19,  // 28: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
-	23,  // 29: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
-	28,  // 30: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
-	43,  // 31: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
-	46,  // 32: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
-	48,  // 33: leasefs.HubResponse.follow:type_name -> leasefs.FollowResponse
-	51,  // 34: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
-	53,  // 35: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
-	57,  // 36: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
-	59,  // 37: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
-	61,  // 38: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
-	64,  // 39: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
-	75,  // 40: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
-	76,  // 41: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
-	14,  // 42: leasefs.HubResponse.reclaim:type_name -> leasefs.ReclaimResponse
-	68,  // 43: leasefs.HubResponse.report_usage:type_name -> leasefs.ReportUsageResponse
-	77,  // 44: leasefs.HubResponse.inspect:type_name -> leasefs.InspectResponse
-	74,  // 45: leasefs.HubResponse.references:type_name -> leasefs.ReferenceList
-	0,   // 46: leasefs.HubError.code:type_name -> leasefs.HubError.Code
-	6,   // 47: leasefs.HubError.refusal:type_name -> leasefs.Refusal
-	78,  // 48: leasefs.Refusal.user:type_name -> leasefs.User
-	15,  // 49: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
-	24,  // 50: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
-	10,  // 51: leasefs.OpenSessionResponse.clock:type_name -> leasefs.HubClock
-	13,  // 52: leasefs.ReclaimRequest.leases:type_name -> leasefs.ReclaimedLease
-	73,  // 53: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
-	24,  // 54: leasefs.ReclaimResponse.leases:type_name -> leasefs.Grant
-	73,  // 55: leasefs.LeaseRef.key:type_name -> leasefs.Key
-	17,  // 56: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
-	18,  // 57: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
-	73,  // 58: leasefs.ShardHeartbeat.closed_files:type_name -> leasefs.Key
-	73,  // 59: leasefs.OpenFile.key:type_name -> leasefs.Key
-	78,  // 60: leasefs.OpenFile.user:type_name -> leasefs.User
-	20,  // 61: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
-	5,   // 62: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
-	21,  // 63: leasefs.ShardRenewal.office_list:type_name -> leasefs.OfficeList
-	10,  // 64: leasefs.ShardRenewal.clock:type_name -> leasefs.HubClock
-	73,  // 65: leasefs.AcquireRequest.key:type_name -> leasefs.Key
-	78,  // 66: leasefs.AcquireRequest.user:type_name -> leasefs.User
-	24,  // 67: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
-	31,  // 68: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
-	79,  // 69: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
-	73,  // 70: leasefs.Grant.key:type_name -> leasefs.Key
-	79,  // 71: leasefs.Grant.entry:type_name -> leasefs.Entry
-	26,  // 72: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
-	73,  // 73: leasefs.LeaseRelease.key:type_name -> leasefs.Key
-	15,  // 74: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
-	29,  // 75: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
-	15,  // 76: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
-	15,  // 77: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
-	6,   // 78: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
-	31,  // 79: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	80,  // 80: leasefs.RecallProgress.partial:type_name -> leasefs.Content
-	39,  // 81: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
-	38,  // 82: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
-	34,  // 83: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
-	33,  // 84: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
-	81,  // 85: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
-	37,  // 86: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
-	79,  // 87: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
-	36,  // 88: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
-	35,  // 89: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
-	69,  // 90: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
-	79,  // 91: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
-	78,  // 92: leasefs.DocumentTree.user:type_name -> leasefs.User
-	73,  // 93: leasefs.DocumentTree.root:type_name -> leasefs.Key
-	73,  // 94: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
-	73,  // 95: leasefs.Mutation.key:type_name -> leasefs.Key
-	81,  // 96: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	78,  // 97: leasefs.Mutation.user:type_name -> leasefs.User
-	1,   // 98: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	42,  // 99: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
-	41,  // 100: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
-	73,  // 101: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
-	82,  // 102: leasefs.Mutation.moves:type_name -> leasefs.Move
-	40,  // 103: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
-	81,  // 104: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
-	73,  // 105: leasefs.Mutation.document_root:type_name -> leasefs.Key
-	81,  // 106: leasefs.PathLimits.directories:type_name -> leasefs.Inode
-	79,  // 107: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
-	79,  // 108: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	45,  // 109: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	73,  // 110: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,   // 111: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	79,  // 112: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	49,  // 113: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
-	79,  // 114: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
-	73,  // 115: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	79,  // 116: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	73,  // 117: leasefs.LookupResponse.path:type_name -> leasefs.Key
-	73,  // 118: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	54,  // 119: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	73,  // 120: leasefs.ListPage.start:type_name -> leasefs.Key
-	79,  // 121: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	15,  // 122: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	78,  // 123: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 124: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	15,  // 125: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 126: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	78,  // 127: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 128: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	79,  // 129: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	73,  // 130: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	79,  // 131: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	73,  // 132: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	83,  // 133: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	62,  // 134: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	73,  // 135: leasefs.Lock.key:type_name -> leasefs.Key
-	78,  // 136: leasefs.Lock.user:type_name -> leasefs.User
-	78,  // 137: leasefs.Lock.waiters:type_name -> leasefs.User
-	31,  // 138: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	83,  // 139: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	65,  // 140: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	73,  // 141: leasefs.Conflict.original:type_name -> leasefs.Key
-	73,  // 142: leasefs.Conflict.copy:type_name -> leasefs.Key
-	78,  // 143: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 144: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	79,  // 145: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	79,  // 146: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	79,  // 147: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	80,  // 148: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	149, // [149:149] is the sub-list for method output_type
-	149, // [149:149] is the sub-list for method input_type
-	149, // [149:149] is the sub-list for extension type_name
-	149, // [149:149] is the sub-list for extension extendee
-	0,   // [0:149] is the sub-list for field type_name
+	75,  // 25: leasefs.HubRequest.store_settings:type_name -> leasefs.FirmSettings
+	5,   // 26: leasefs.HubResponse.error:type_name -> leasefs.HubError
+	8,   // 27: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
+	11,  // 28: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
+	19,  // 29: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
+	23,  // 30: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
+	28,  // 31: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
+	43,  // 32: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
+	46,  // 33: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
+	48,  // 34: leasefs.HubResponse.follow:type_name -> leasefs.FollowResponse
+	51,  // 35: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
+	53,  // 36: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
+	57,  // 37: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
+	59,  // 38: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
+	61,  // 39: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
+	64,  // 40: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
+	76,  // 41: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
+	77,  // 42: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
+	14,  // 43: leasefs.HubResponse.reclaim:type_name -> leasefs.ReclaimResponse
+	68,  // 44: leasefs.HubResponse.report_usage:type_name -> leasefs.ReportUsageResponse
+	78,  // 45: leasefs.HubResponse.inspect:type_name -> leasefs.InspectResponse
+	74,  // 46: leasefs.HubResponse.references:type_name -> leasefs.ReferenceList
+	0,   // 47: leasefs.HubError.code:type_name -> leasefs.HubError.Code
+	6,   // 48: leasefs.HubError.refusal:type_name -> leasefs.Refusal
+	79,  // 49: leasefs.Refusal.user:type_name -> leasefs.User
+	15,  // 50: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
+	24,  // 51: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
+	10,  // 52: leasefs.OpenSessionResponse.clock:type_name -> leasefs.HubClock
+	13,  // 53: leasefs.ReclaimRequest.leases:type_name -> leasefs.ReclaimedLease
+	73,  // 54: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
+	24,  // 55: leasefs.ReclaimResponse.leases:type_name -> leasefs.Grant
+	73,  // 56: leasefs.LeaseRef.key:type_name -> leasefs.Key
+	17,  // 57: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
+	18,  // 58: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
+	73,  // 59: leasefs.ShardHeartbeat.closed_files:type_name -> leasefs.Key
+	73,  // 60: leasefs.OpenFile.key:type_name -> leasefs.Key
+	79,  // 61: leasefs.OpenFile.user:type_name -> leasefs.User
+	20,  // 62: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
+	5,   // 63: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
+	21,  // 64: leasefs.ShardRenewal.office_list:type_name -> leasefs.OfficeList
+	10,  // 65: leasefs.ShardRenewal.clock:type_name -> leasefs.HubClock
+	73,  // 66: leasefs.AcquireRequest.key:type_name -> leasefs.Key
+	79,  // 67: leasefs.AcquireRequest.user:type_name -> leasefs.User
+	24,  // 68: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
+	31,  // 69: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
+	80,  // 70: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
+	73,  // 71: leasefs.Grant.key:type_name -> leasefs.Key
+	80,  // 72: leasefs.Grant.entry:type_name -> leasefs.Entry
+	26,  // 73: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
+	73,  // 74: leasefs.LeaseRelease.key:type_name -> leasefs.Key
+	15,  // 75: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
+	29,  // 76: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
+	15,  // 77: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
+	15,  // 78: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
+	6,   // 79: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
+	31,  // 80: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
+	81,  // 81: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	39,  // 82: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
+	38,  // 83: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
+	34,  // 84: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
+	33,  // 85: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
+	82,  // 86: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
+	37,  // 87: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
+	80,  // 88: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
+	36,  // 89: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
+	35,  // 90: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
+	69,  // 91: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
+	80,  // 92: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
+	79,  // 93: leasefs.DocumentTree.user:type_name -> leasefs.User
+	73,  // 94: leasefs.DocumentTree.root:type_name -> leasefs.Key
+	73,  // 95: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
+	73,  // 96: leasefs.Mutation.key:type_name -> leasefs.Key
+	82,  // 97: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	79,  // 98: leasefs.Mutation.user:type_name -> leasefs.User
+	1,   // 99: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	42,  // 100: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
+	41,  // 101: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
+	73,  // 102: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
+	83,  // 103: leasefs.Mutation.moves:type_name -> leasefs.Move
+	40,  // 104: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
+	82,  // 105: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
+	73,  // 106: leasefs.Mutation.document_root:type_name -> leasefs.Key
+	82,  // 107: leasefs.PathLimits.directories:type_name -> leasefs.Inode
+	80,  // 108: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
+	80,  // 109: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	45,  // 110: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	73,  // 111: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 112: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	80,  // 113: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	49,  // 114: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
+	80,  // 115: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
+	73,  // 116: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	80,  // 117: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	73,  // 118: leasefs.LookupResponse.path:type_name -> leasefs.Key
+	73,  // 119: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	54,  // 120: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	73,  // 121: leasefs.ListPage.start:type_name -> leasefs.Key
+	80,  // 122: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	15,  // 123: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	79,  // 124: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 125: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	15,  // 126: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 127: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	79,  // 128: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 129: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	80,  // 130: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	73,  // 131: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	80,  // 132: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	73,  // 133: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	84,  // 134: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	62,  // 135: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	73,  // 136: leasefs.Lock.key:type_name -> leasefs.Key
+	79,  // 137: leasefs.Lock.user:type_name -> leasefs.User
+	79,  // 138: leasefs.Lock.waiters:type_name -> leasefs.User
+	31,  // 139: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	84,  // 140: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	65,  // 141: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	73,  // 142: leasefs.Conflict.original:type_name -> leasefs.Key
+	73,  // 143: leasefs.Conflict.copy:type_name -> leasefs.Key
+	79,  // 144: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 145: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	80,  // 146: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	80,  // 147: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	80,  // 148: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	81,  // 149: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	150, // [150:150] is the sub-list for method output_type
+	150, // [150:150] is the sub-list for method input_type
+	150, // [150:150] is the sub-list for extension type_name
+	150, // [150:150] is the sub-list for extension extendee
+	0,   // [0:150] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }
@@ -6760,6 +6779,7 @@ func file_hub_proto_init() {
 	file_inspect_proto_init()
 	file_pair_proto_init()
 	file_prefetch_proto_init()
+	file_settings_proto_init()
 	file_types_proto_init()
 	file_hub_proto_msgTypes[0].OneofWrappers = []any{
 		(*HubRequest_Describe)(nil),
@@ -6787,6 +6807,7 @@ func file_hub_proto_init() {
 		(*HubRequest_Inspect)(nil),
 		(*HubRequest_ReadReferences)(nil),
 		(*HubRequest_StoreReferences)(nil),
+		(*HubRequest_StoreSettings)(nil),
 	}
 	file_hub_proto_msgTypes[10].OneofWrappers = []any{}
 	file_hub_proto_msgTypes[14].OneofWrappers = []any{}

@@ -94,6 +94,9 @@ type InspectRequest struct {
 	//	*InspectRequest_LimitVersions
 	//	*InspectRequest_FindListedCopy
 	//	*InspectRequest_FindDamage
+	//	*InspectRequest_Activity
+	//	*InspectRequest_ListBursts
+	//	*InspectRequest_SettingsUnlessRevision
 	Body          isInspectRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -199,6 +202,33 @@ func (x *InspectRequest) GetFindDamage() *ContentRangeList {
 	return nil
 }
 
+func (x *InspectRequest) GetActivity() *ActivityRequest {
+	if x != nil {
+		if x, ok := x.Body.(*InspectRequest_Activity); ok {
+			return x.Activity
+		}
+	}
+	return nil
+}
+
+func (x *InspectRequest) GetListBursts() bool {
+	if x != nil {
+		if x, ok := x.Body.(*InspectRequest_ListBursts); ok {
+			return x.ListBursts
+		}
+	}
+	return false
+}
+
+func (x *InspectRequest) GetSettingsUnlessRevision() int64 {
+	if x != nil {
+		if x, ok := x.Body.(*InspectRequest_SettingsUnlessRevision); ok {
+			return x.SettingsUnlessRevision
+		}
+	}
+	return 0
+}
+
 type isInspectRequest_Body interface {
 	isInspectRequest_Body()
 }
@@ -231,6 +261,18 @@ type InspectRequest_FindDamage struct {
 	FindDamage *ContentRangeList `protobuf:"bytes,7,opt,name=find_damage,json=findDamage,proto3,oneof"` // reads the chunks from the object store
 }
 
+type InspectRequest_Activity struct {
+	Activity *ActivityRequest `protobuf:"bytes,20,opt,name=activity,proto3,oneof"`
+}
+
+type InspectRequest_ListBursts struct {
+	ListBursts bool `protobuf:"varint,21,opt,name=list_bursts,json=listBursts,proto3,oneof"`
+}
+
+type InspectRequest_SettingsUnlessRevision struct {
+	SettingsUnlessRevision int64 `protobuf:"varint,22,opt,name=settings_unless_revision,json=settingsUnlessRevision,proto3,oneof"`
+}
+
 func (*InspectRequest_LocateDirectoryId) isInspectRequest_Body() {}
 
 func (*InspectRequest_Browse) isInspectRequest_Body() {}
@@ -244,6 +286,12 @@ func (*InspectRequest_LimitVersions) isInspectRequest_Body() {}
 func (*InspectRequest_FindListedCopy) isInspectRequest_Body() {}
 
 func (*InspectRequest_FindDamage) isInspectRequest_Body() {}
+
+func (*InspectRequest_Activity) isInspectRequest_Body() {}
+
+func (*InspectRequest_ListBursts) isInspectRequest_Body() {}
+
+func (*InspectRequest_SettingsUnlessRevision) isInspectRequest_Body() {}
 
 type ContentRangeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -362,6 +410,9 @@ type InspectResponse struct {
 	Limits          []*VersionLimits `protobuf:"bytes,7,rep,name=limits,proto3" json:"limits,omitempty"`                                  // for a prefix of limit_versions, at least one
 	ListedCopy      *Key             `protobuf:"bytes,8,opt,name=listed_copy,json=listedCopy,proto3" json:"listed_copy,omitempty"`
 	Damages         []string         `protobuf:"bytes,9,rep,name=damages,proto3" json:"damages,omitempty"` // for each range of find_damage: why a chunk is unreadable, or empty
+	Activity        *ActivityPage    `protobuf:"bytes,20,opt,name=activity,proto3" json:"activity,omitempty"`
+	Bursts          []*Burst         `protobuf:"bytes,21,rep,name=bursts,proto3" json:"bursts,omitempty"`
+	Settings        *FirmSettings    `protobuf:"bytes,22,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -455,6 +506,27 @@ func (x *InspectResponse) GetListedCopy() *Key {
 func (x *InspectResponse) GetDamages() []string {
 	if x != nil {
 		return x.Damages
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetActivity() *ActivityPage {
+	if x != nil {
+		return x.Activity
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetBursts() []*Burst {
+	if x != nil {
+		return x.Bursts
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetSettings() *FirmSettings {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -740,12 +812,12 @@ var File_inspect_proto protoreflect.FileDescriptor
 
 const file_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\rinspect.proto\x12\aleasefs\x1a\x10collection.proto\x1a\rcontent.proto\x1a\rlineage.proto\x1a\vtypes.proto\"N\n" +
+	"\rinspect.proto\x12\aleasefs\x1a\x0eactivity.proto\x1a\x10collection.proto\x1a\rcontent.proto\x1a\rlineage.proto\x1a\x0esettings.proto\x1a\vtypes.proto\"N\n" +
 	"\n" +
 	"ListFilter\x12\x16\n" +
 	"\x06within\x18\x01 \x01(\tR\x06within\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\tR\x05after\"\xb0\x03\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\"\xc7\x04\n" +
 	"\x0eInspectRequest\x120\n" +
 	"\x13locate_directory_id\x18\x01 \x01(\tH\x00R\x11locateDirectoryId\x120\n" +
 	"\x06browse\x18\x02 \x01(\v2\x16.leasefs.BrowseRequestH\x00R\x06browse\x126\n" +
@@ -754,14 +826,18 @@ const file_inspect_proto_rawDesc = "" +
 	"\x0elimit_versions\x18\x05 \x01(\v2\x17.leasefs.VersionRefListH\x00R\rlimitVersions\x128\n" +
 	"\x10find_listed_copy\x18\x06 \x01(\v2\f.leasefs.KeyH\x00R\x0efindListedCopy\x12<\n" +
 	"\vfind_damage\x18\a \x01(\v2\x19.leasefs.ContentRangeListH\x00R\n" +
-	"findDamageB\x06\n" +
+	"findDamage\x126\n" +
+	"\bactivity\x18\x14 \x01(\v2\x18.leasefs.ActivityRequestH\x00R\bactivity\x12!\n" +
+	"\vlist_bursts\x18\x15 \x01(\bH\x00R\n" +
+	"listBursts\x12:\n" +
+	"\x18settings_unless_revision\x18\x16 \x01(\x03H\x00R\x16settingsUnlessRevisionB\x06\n" +
 	"\x04body\"A\n" +
 	"\x10ContentRangeList\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.leasefs.ContentRangeR\x06ranges\"j\n" +
 	"\fContentRange\x12*\n" +
 	"\acontent\x18\x01 \x01(\v2\x10.leasefs.ContentR\acontent\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x04R\x06length\"\xe5\x02\n" +
+	"\x06length\x18\x03 \x01(\x04R\x06length\"\xf3\x03\n" +
 	"\x0fInspectResponse\x12/\n" +
 	"\tancestors\x18\x01 \x03(\v2\x11.leasefs.AncestorR\tancestors\x12*\n" +
 	"\x05names\x18\x02 \x03(\v2\x14.leasefs.BrowsedNameR\x05names\x12\x18\n" +
@@ -772,7 +848,10 @@ const file_inspect_proto_rawDesc = "" +
 	"\x06limits\x18\a \x03(\v2\x16.leasefs.VersionLimitsR\x06limits\x12-\n" +
 	"\vlisted_copy\x18\b \x01(\v2\f.leasefs.KeyR\n" +
 	"listedCopy\x12\x18\n" +
-	"\adamages\x18\t \x03(\tR\adamages\"A\n" +
+	"\adamages\x18\t \x03(\tR\adamages\x121\n" +
+	"\bactivity\x18\x14 \x01(\v2\x15.leasefs.ActivityPageR\bactivity\x12&\n" +
+	"\x06bursts\x18\x15 \x03(\v2\x0e.leasefs.BurstR\x06bursts\x121\n" +
+	"\bsettings\x18\x16 \x01(\v2\x15.leasefs.FirmSettingsR\bsettings\"A\n" +
 	"\x0eVersionRefList\x12/\n" +
 	"\bversions\x18\x01 \x03(\v2\x13.leasefs.VersionRefR\bversions\"{\n" +
 	"\bAncestor\x12!\n" +
@@ -816,11 +895,15 @@ var file_inspect_proto_goTypes = []any{
 	(*BrowsedName)(nil),        // 8: leasefs.BrowsedName
 	(*ScanChangesRequest)(nil), // 9: leasefs.ScanChangesRequest
 	(*Key)(nil),                // 10: leasefs.Key
-	(*Content)(nil),            // 11: leasefs.Content
-	(*VersionLimits)(nil),      // 12: leasefs.VersionLimits
-	(*VersionRef)(nil),         // 13: leasefs.VersionRef
-	(*Inode)(nil),              // 14: leasefs.Inode
-	(*Entry)(nil),              // 15: leasefs.Entry
+	(*ActivityRequest)(nil),    // 11: leasefs.ActivityRequest
+	(*Content)(nil),            // 12: leasefs.Content
+	(*VersionLimits)(nil),      // 13: leasefs.VersionLimits
+	(*ActivityPage)(nil),       // 14: leasefs.ActivityPage
+	(*Burst)(nil),              // 15: leasefs.Burst
+	(*FirmSettings)(nil),       // 16: leasefs.FirmSettings
+	(*VersionRef)(nil),         // 17: leasefs.VersionRef
+	(*Inode)(nil),              // 18: leasefs.Inode
+	(*Entry)(nil),              // 19: leasefs.Entry
 }
 var file_inspect_proto_depIdxs = []int32{
 	7,  // 0: leasefs.InspectRequest.browse:type_name -> leasefs.BrowseRequest
@@ -828,22 +911,26 @@ var file_inspect_proto_depIdxs = []int32{
 	5,  // 2: leasefs.InspectRequest.limit_versions:type_name -> leasefs.VersionRefList
 	10, // 3: leasefs.InspectRequest.find_listed_copy:type_name -> leasefs.Key
 	2,  // 4: leasefs.InspectRequest.find_damage:type_name -> leasefs.ContentRangeList
-	3,  // 5: leasefs.ContentRangeList.ranges:type_name -> leasefs.ContentRange
-	11, // 6: leasefs.ContentRange.content:type_name -> leasefs.Content
-	6,  // 7: leasefs.InspectResponse.ancestors:type_name -> leasefs.Ancestor
-	8,  // 8: leasefs.InspectResponse.names:type_name -> leasefs.BrowsedName
-	12, // 9: leasefs.InspectResponse.limits:type_name -> leasefs.VersionLimits
-	10, // 10: leasefs.InspectResponse.listed_copy:type_name -> leasefs.Key
-	13, // 11: leasefs.VersionRefList.versions:type_name -> leasefs.VersionRef
-	14, // 12: leasefs.Ancestor.permissions:type_name -> leasefs.Inode
-	10, // 13: leasefs.BrowseRequest.start:type_name -> leasefs.Key
-	15, // 14: leasefs.BrowsedName.latest:type_name -> leasefs.Entry
-	15, // 15: leasefs.BrowsedName.deletion:type_name -> leasefs.Entry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 5: leasefs.InspectRequest.activity:type_name -> leasefs.ActivityRequest
+	3,  // 6: leasefs.ContentRangeList.ranges:type_name -> leasefs.ContentRange
+	12, // 7: leasefs.ContentRange.content:type_name -> leasefs.Content
+	6,  // 8: leasefs.InspectResponse.ancestors:type_name -> leasefs.Ancestor
+	8,  // 9: leasefs.InspectResponse.names:type_name -> leasefs.BrowsedName
+	13, // 10: leasefs.InspectResponse.limits:type_name -> leasefs.VersionLimits
+	10, // 11: leasefs.InspectResponse.listed_copy:type_name -> leasefs.Key
+	14, // 12: leasefs.InspectResponse.activity:type_name -> leasefs.ActivityPage
+	15, // 13: leasefs.InspectResponse.bursts:type_name -> leasefs.Burst
+	16, // 14: leasefs.InspectResponse.settings:type_name -> leasefs.FirmSettings
+	17, // 15: leasefs.VersionRefList.versions:type_name -> leasefs.VersionRef
+	18, // 16: leasefs.Ancestor.permissions:type_name -> leasefs.Inode
+	10, // 17: leasefs.BrowseRequest.start:type_name -> leasefs.Key
+	19, // 18: leasefs.BrowsedName.latest:type_name -> leasefs.Entry
+	19, // 19: leasefs.BrowsedName.deletion:type_name -> leasefs.Entry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_inspect_proto_init() }
@@ -851,9 +938,11 @@ func file_inspect_proto_init() {
 	if File_inspect_proto != nil {
 		return
 	}
+	file_activity_proto_init()
 	file_collection_proto_init()
 	file_content_proto_init()
 	file_lineage_proto_init()
+	file_settings_proto_init()
 	file_types_proto_init()
 	file_inspect_proto_msgTypes[1].OneofWrappers = []any{
 		(*InspectRequest_LocateDirectoryId)(nil),
@@ -863,6 +952,9 @@ func file_inspect_proto_init() {
 		(*InspectRequest_LimitVersions)(nil),
 		(*InspectRequest_FindListedCopy)(nil),
 		(*InspectRequest_FindDamage)(nil),
+		(*InspectRequest_Activity)(nil),
+		(*InspectRequest_ListBursts)(nil),
+		(*InspectRequest_SettingsUnlessRevision)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

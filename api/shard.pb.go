@@ -181,6 +181,7 @@ type ShardCommand struct {
 	//	*ShardCommand_Collect
 	//	*ShardCommand_ReportUsage
 	//	*ShardCommand_StoreReferences
+	//	*ShardCommand_StoreSettings
 	//	*ShardCommand_Restrict
 	//	*ShardCommand_CopyDocument
 	//	*ShardCommand_LostDirectoryId
@@ -432,6 +433,15 @@ func (x *ShardCommand) GetStoreReferences() *ReferenceList {
 	return nil
 }
 
+func (x *ShardCommand) GetStoreSettings() *FirmSettings {
+	if x != nil {
+		if x, ok := x.Body.(*ShardCommand_StoreSettings); ok {
+			return x.StoreSettings
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetRestrict() *RestrictCommand {
 	if x != nil {
 		if x, ok := x.Body.(*ShardCommand_Restrict); ok {
@@ -539,6 +549,10 @@ type ShardCommand_StoreReferences struct {
 	StoreReferences *ReferenceList `protobuf:"bytes,96,opt,name=store_references,json=storeReferences,proto3,oneof"`
 }
 
+type ShardCommand_StoreSettings struct {
+	StoreSettings *FirmSettings `protobuf:"bytes,120,opt,name=store_settings,json=storeSettings,proto3,oneof"`
+}
+
 type ShardCommand_Restrict struct {
 	Restrict *RestrictCommand `protobuf:"bytes,70,opt,name=restrict,proto3,oneof"`
 }
@@ -588,6 +602,8 @@ func (*ShardCommand_Collect) isShardCommand_Body() {}
 func (*ShardCommand_ReportUsage) isShardCommand_Body() {}
 
 func (*ShardCommand_StoreReferences) isShardCommand_Body() {}
+
+func (*ShardCommand_StoreSettings) isShardCommand_Body() {}
 
 func (*ShardCommand_Restrict) isShardCommand_Body() {}
 
@@ -2275,7 +2291,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\aleasefs\x1a\rarchive.proto\x1a\x10collection.proto\x1a\x12documentcopy.proto\x1a\thub.proto\x1a\rlineage.proto\x1a\x0eprefetch.proto\x1a\vtypes.proto\"O\n" +
+	"\vshard.proto\x12\aleasefs\x1a\rarchive.proto\x1a\x10collection.proto\x1a\x12documentcopy.proto\x1a\thub.proto\x1a\rlineage.proto\x1a\x0eprefetch.proto\x1a\x0esettings.proto\x1a\vtypes.proto\"O\n" +
 	"\vLeaseHolder\x12\x16\n" +
 	"\x06office\x18\x01 \x01(\tR\x06office\x12(\n" +
 	"\x10lease_session_id\x18\x02 \x01(\tR\x0eleaseSessionId\"\xc1\x01\n" +
@@ -2284,7 +2300,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x10lease_session_id\x18\x02 \x01(\tR\x0eleaseSessionId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x123\n" +
 	"\x15collection_generation\x18\x04 \x01(\x04R\x14collectionGeneration\x12'\n" +
-	"\x0fcontrol_version\x18\x05 \x01(\rR\x0econtrolVersion\"\xef\v\n" +
+	"\x0fcontrol_version\x18\x05 \x01(\rR\x0econtrolVersion\"\xaf\f\n" +
 	"\fShardCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x120\n" +
@@ -2312,7 +2328,8 @@ const file_shard_proto_rawDesc = "" +
 	"\fclose_office\x185 \x01(\bH\x00R\vcloseOffice\x126\n" +
 	"\acollect\x18\x16 \x01(\v2\x1a.leasefs.CollectionCommandH\x00R\acollect\x12@\n" +
 	"\freport_usage\x18\x17 \x01(\v2\x1b.leasefs.ReportUsageRequestH\x00R\vreportUsage\x12C\n" +
-	"\x10store_references\x18` \x01(\v2\x16.leasefs.ReferenceListH\x00R\x0fstoreReferences\x126\n" +
+	"\x10store_references\x18` \x01(\v2\x16.leasefs.ReferenceListH\x00R\x0fstoreReferences\x12>\n" +
+	"\x0estore_settings\x18x \x01(\v2\x15.leasefs.FirmSettingsH\x00R\rstoreSettings\x126\n" +
 	"\brestrict\x18F \x01(\v2\x18.leasefs.RestrictCommandH\x00R\brestrict\x12@\n" +
 	"\rcopy_document\x18e \x01(\v2\x19.leasefs.DocumentCopyStepH\x00R\fcopyDocument\x12,\n" +
 	"\x11lost_directory_id\x18\x18 \x01(\tH\x00R\x0flostDirectoryIdB\x06\n" +
@@ -2508,17 +2525,18 @@ var file_shard_proto_goTypes = []any{
 	(*CollectionCommand)(nil),      // 32: leasefs.CollectionCommand
 	(*ReportUsageRequest)(nil),     // 33: leasefs.ReportUsageRequest
 	(*ReferenceList)(nil),          // 34: leasefs.ReferenceList
-	(*RestrictCommand)(nil),        // 35: leasefs.RestrictCommand
-	(*DocumentCopyStep)(nil),       // 36: leasefs.DocumentCopyStep
-	(*LeaseRelease)(nil),           // 37: leasefs.LeaseRelease
-	(*CommitRequest)(nil),          // 38: leasefs.CommitRequest
-	(*RemoveDirectoryRequest)(nil), // 39: leasefs.RemoveDirectoryRequest
-	(*MoveDirectoryRequest)(nil),   // 40: leasefs.MoveDirectoryRequest
-	(*Inode)(nil),                  // 41: leasefs.Inode
-	(*User)(nil),                   // 42: leasefs.User
-	(*Entry)(nil),                  // 43: leasefs.Entry
-	(*ImposedRestriction)(nil),     // 44: leasefs.ImposedRestriction
-	(*Conflict)(nil),               // 45: leasefs.Conflict
+	(*FirmSettings)(nil),           // 35: leasefs.FirmSettings
+	(*RestrictCommand)(nil),        // 36: leasefs.RestrictCommand
+	(*DocumentCopyStep)(nil),       // 37: leasefs.DocumentCopyStep
+	(*LeaseRelease)(nil),           // 38: leasefs.LeaseRelease
+	(*CommitRequest)(nil),          // 39: leasefs.CommitRequest
+	(*RemoveDirectoryRequest)(nil), // 40: leasefs.RemoveDirectoryRequest
+	(*MoveDirectoryRequest)(nil),   // 41: leasefs.MoveDirectoryRequest
+	(*Inode)(nil),                  // 42: leasefs.Inode
+	(*User)(nil),                   // 43: leasefs.User
+	(*Entry)(nil),                  // 44: leasefs.Entry
+	(*ImposedRestriction)(nil),     // 45: leasefs.ImposedRestriction
+	(*Conflict)(nil),               // 46: leasefs.Conflict
 }
 var file_shard_proto_depIdxs = []int32{
 	1,  // 0: leasefs.ShardCommand.requester:type_name -> leasefs.Requester
@@ -2540,44 +2558,45 @@ var file_shard_proto_depIdxs = []int32{
 	32, // 16: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
 	33, // 17: leasefs.ShardCommand.report_usage:type_name -> leasefs.ReportUsageRequest
 	34, // 18: leasefs.ShardCommand.store_references:type_name -> leasefs.ReferenceList
-	35, // 19: leasefs.ShardCommand.restrict:type_name -> leasefs.RestrictCommand
-	36, // 20: leasefs.ShardCommand.copy_document:type_name -> leasefs.DocumentCopyStep
-	6,  // 21: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
-	0,  // 22: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
-	37, // 23: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
-	8,  // 24: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
-	1,  // 25: leasefs.Successor.requester:type_name -> leasefs.Requester
-	28, // 26: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
-	38, // 27: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
-	38, // 28: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
-	39, // 29: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
-	40, // 30: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
-	41, // 31: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
-	14, // 32: leasefs.ShardRecord.unknown_office_session:type_name -> leasefs.SessionRecord
-	0,  // 33: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
-	0,  // 34: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
-	42, // 35: leasefs.LeaseRecord.user:type_name -> leasefs.User
-	43, // 36: leasefs.NameRecord.head:type_name -> leasefs.Entry
-	44, // 37: leasefs.NameRecord.imposed:type_name -> leasefs.ImposedRestriction
-	45, // 38: leasefs.MissingMember.conflict:type_name -> leasefs.Conflict
-	43, // 39: leasefs.VersionRecord.version:type_name -> leasefs.Entry
-	43, // 40: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
-	27, // 41: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
-	23, // 42: leasefs.BranchRecord.copies:type_name -> leasefs.MemberCopy
-	27, // 43: leasefs.MemberCopy.copy:type_name -> leasefs.Key
-	41, // 44: leasefs.DirectoryLink.removed_directory:type_name -> leasefs.Inode
-	27, // 45: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
-	41, // 46: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
-	42, // 47: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
-	25, // 48: leasefs.DirectoryRemoval.parent_copy:type_name -> leasefs.DirectoryRemoval
-	10, // 49: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
-	1,  // 50: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
-	27, // 51: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	35, // 19: leasefs.ShardCommand.store_settings:type_name -> leasefs.FirmSettings
+	36, // 20: leasefs.ShardCommand.restrict:type_name -> leasefs.RestrictCommand
+	37, // 21: leasefs.ShardCommand.copy_document:type_name -> leasefs.DocumentCopyStep
+	6,  // 22: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
+	0,  // 23: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
+	38, // 24: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
+	8,  // 25: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
+	1,  // 26: leasefs.Successor.requester:type_name -> leasefs.Requester
+	28, // 27: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
+	39, // 28: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
+	39, // 29: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
+	40, // 30: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
+	41, // 31: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
+	42, // 32: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
+	14, // 33: leasefs.ShardRecord.unknown_office_session:type_name -> leasefs.SessionRecord
+	0,  // 34: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
+	0,  // 35: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
+	43, // 36: leasefs.LeaseRecord.user:type_name -> leasefs.User
+	44, // 37: leasefs.NameRecord.head:type_name -> leasefs.Entry
+	45, // 38: leasefs.NameRecord.imposed:type_name -> leasefs.ImposedRestriction
+	46, // 39: leasefs.MissingMember.conflict:type_name -> leasefs.Conflict
+	44, // 40: leasefs.VersionRecord.version:type_name -> leasefs.Entry
+	44, // 41: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
+	27, // 42: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
+	23, // 43: leasefs.BranchRecord.copies:type_name -> leasefs.MemberCopy
+	27, // 44: leasefs.MemberCopy.copy:type_name -> leasefs.Key
+	42, // 45: leasefs.DirectoryLink.removed_directory:type_name -> leasefs.Inode
+	27, // 46: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
+	42, // 47: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
+	43, // 48: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
+	25, // 49: leasefs.DirectoryRemoval.parent_copy:type_name -> leasefs.DirectoryRemoval
+	10, // 50: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
+	1,  // 51: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
+	27, // 52: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -2591,6 +2610,7 @@ func file_shard_proto_init() {
 	file_hub_proto_init()
 	file_lineage_proto_init()
 	file_prefetch_proto_init()
+	file_settings_proto_init()
 	file_types_proto_init()
 	file_shard_proto_msgTypes[2].OneofWrappers = []any{
 		(*ShardCommand_OpenSession)(nil),
@@ -2612,6 +2632,7 @@ func file_shard_proto_init() {
 		(*ShardCommand_Collect)(nil),
 		(*ShardCommand_ReportUsage)(nil),
 		(*ShardCommand_StoreReferences)(nil),
+		(*ShardCommand_StoreSettings)(nil),
 		(*ShardCommand_Restrict)(nil),
 		(*ShardCommand_CopyDocument)(nil),
 		(*ShardCommand_LostDirectoryId)(nil),

@@ -93,6 +93,8 @@ func (n *Node) dispatchRequest(requester *api.Requester, request *api.HubRequest
 		group = n.selectShard(body.StoreReferences.Document.DirectoryId)
 	case *api.HubRequest_ReportUsage:
 		group = state.UsageShard
+	case *api.HubRequest_StoreSettings:
+		group = state.SettingsShard
 	case *api.HubRequest_Registry:
 		group = n.config.ShardCount
 	}

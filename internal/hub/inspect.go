@@ -9,8 +9,11 @@ import (
 	"leasefs/internal/hub/state"
 )
 
-// maxOriginVersionNumber keeps version numbers far from an overflow.
-const maxOriginVersionNumber = 1 << 48
+const (
+	// maxOriginVersionNumber keeps version numbers far from an overflow.
+	maxOriginVersionNumber = 1 << 48
+	maxSettingsBytes       = 256 << 10
+)
 
 func (v *validator) checkOrigin(origin *api.Origin) {
 	if origin != nil {
@@ -54,6 +57,10 @@ func (v *validator) checkInspect(request *api.InspectRequest) {
 			totalLength += int(min(part.GetLength(), api.MaxDamageSearchBytes+1))
 		}
 		v.checkCount("the length of the ranges", totalLength, 1, api.MaxDamageSearchBytes)
+	case *api.InspectRequest_Activity:
+		v.checkFilter(body.Activity)
+		v.checkCount("limit", int(body.Activity.GetLimit()), 1, maxLimit)
+	case *api.InspectRequest_ListBursts, *api.InspectRequest_SettingsUnlessRevision:
 	default:
 		v.require(false, "the inspection has no body that an office may send")
 	}
@@ -64,7 +71,14 @@ func newInspection(request *api.InspectRequest) *api.HubRequest {
 }
 
 func (n *Node) inspectTree(requester *api.Requester, request *api.InspectRequest) (*api.HubResponse, *api.HubError) {
+	group := uint32(state.SettingsShard)
 	switch body := request.Body.(type) {
+	case *api.InspectRequest_Browse:
+		group = n.selectShard(body.Browse.Start.DirectoryId)
+	case *api.InspectRequest_Activity:
+		return n.listActivity(requester, body.Activity)
+	case *api.InspectRequest_ListBursts:
+		return &api.HubResponse{Inspect: &api.InspectResponse{Bursts: n.ListBursts()}}, nil
 	case *api.InspectRequest_LocateDirectoryId:
 		return n.locateDirectory(requester, body.LocateDirectoryId)
 	case *api.InspectRequest_LimitVersions:
@@ -76,7 +90,7 @@ func (n *Node) inspectTree(requester *api.Requester, request *api.InspectRequest
 	case *api.InspectRequest_SnapshotsDirectoryId:
 		return n.listSnapshots(requester, body.SnapshotsDirectoryId)
 	}
-	response, err := n.router.Call(newForward(n.selectShard(request.GetBrowse().Start.DirectoryId), requester, newInspection(request)), requestTimeout)
+	response, err := n.router.Call(newForward(group, requester, newInspection(request)), requestTimeout)
 	return response.Response, err
 }
 

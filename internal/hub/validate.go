@@ -235,6 +235,8 @@ func (v *validator) checkRequest(office string, request *api.HubRequest) {
 		}
 	case *api.HubRequest_Inspect:
 		v.checkInspect(body.Inspect)
+	case *api.HubRequest_StoreSettings:
+		v.checkCount("the settings' size in bytes", proto.Size(body.StoreSettings), 0, maxSettingsBytes)
 	case *api.HubRequest_ReportUsage:
 		v.checkID("machine", body.ReportUsage.Machine)
 		v.checkCount("the number of bases", len(body.ReportUsage.Bases), 0, maxListItems)

@@ -13,9 +13,17 @@ import (
 
 func (c *call) inspectTree(request *api.InspectRequest) (response *api.InspectResponse, err *api.HubError) {
 	err = c.readConfirmed(func(view state.View) {
-		if browse := request.GetBrowse(); browse != nil {
-			response = browseDirectory(view, browse)
-		} else {
+		switch body := request.Body.(type) {
+		case *api.InspectRequest_Browse:
+			response = browseDirectory(view, body.Browse)
+		case *api.InspectRequest_Activity:
+			response = &api.InspectResponse{Activity: view.ReadActivity(body.Activity)}
+		case *api.InspectRequest_SettingsUnlessRevision:
+			response = &api.InspectResponse{}
+			if settings := view.GetSettings(); settings.Revision != body.SettingsUnlessRevision {
+				response.Settings = settings
+			}
+		default:
 			response = scanChanges(view, request.GetScanChanges())
 		}
 	})

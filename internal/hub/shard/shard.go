@@ -229,6 +229,8 @@ func (c *call) serveRequest(request *api.HubRequest) (response *api.HubResponse,
 		})
 	case *api.HubRequest_StoreReferences:
 		_, err = c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_StoreReferences{StoreReferences: body.StoreReferences}})
+	case *api.HubRequest_StoreSettings:
+		_, err = c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_StoreSettings{StoreSettings: body.StoreSettings}})
 	case *api.HubRequest_ReportUsage:
 		response.ReportUsage, err = c.reportUsage(body.ReportUsage)
 	case *api.HubRequest_ResolveConflict:

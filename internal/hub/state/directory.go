@@ -155,6 +155,7 @@ func (c *change) moveDirectory(request *api.MoveDirectoryRequest, directory *api
 	source, destination := namespace.DecodeKey(request.Source.Key), namespace.DecodeKey(request.Destination.Key)
 	if c.containsDirectory(source.DirectoryID) && destination != source {
 		c.writeHead(source, &api.Entry{Fence: request.Source.Fence, SaveTime: c.command.Time, User: request.User})
+		c.nameIndex[source].directoryDestination = &api.Key{DirectoryId: destination.DirectoryID, Name: request.DestinationSpelling}
 	}
 	if c.containsDirectory(destination.DirectoryID) {
 		moved := proto.CloneOf(directory)
@@ -166,6 +167,7 @@ func (c *change) moveDirectory(request *api.MoveDirectoryRequest, directory *api
 			Inode: moved, VersionId: identifier.Derive("move", c.holder.Office, request.OperationId),
 			Fence: request.Destination.Fence, SaveTime: c.command.Time, User: request.User,
 		})
+		c.nameIndex[destination].isDirectoryArrival = true
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 // The key layout. Each part ends with a NUL byte, except numbers, which are 8 bytes, big-endian.
 // A key is (directory ID, folded name), and a holder is (office, lease session ID).
 //
+//	a ^commit time, key, version number    Activity
 //	A                                see package archive
 //	b office, branch ID              BranchRecord
 //	b office, version ID             BranchRecord of a copy that ends with this save and lacks a member
@@ -48,6 +49,7 @@ import (
 //	r holder, ordinal                LeaseRef of a revocation
 //	R slot                           ReferenceList
 //	s holder                         SessionRecord
+//	S                                FirmSettings, in shard 0
 //	t transaction ID                 PreparedRecord
 //	T transaction ID                 TransactionDecision, in the coordinator
 //	u key, content ID, set ID        MissingMember
@@ -57,6 +59,7 @@ import (
 //	x key                            empty: excluded from the directory lease
 //	y office, machine                UsageRecord, in shard 0
 const (
+	prefixActivity      = "a"
 	prefixBranch        = "b"
 	prefixCopied        = "B"
 	prefixConflict      = "c"
@@ -82,6 +85,7 @@ const (
 	prefixRevocation    = "r"
 	prefixReferences    = "R"
 	prefixSession       = "s"
+	keySettings         = "S"
 	prefixPrepared      = "t"
 	prefixDecision      = "T"
 	prefixMissing       = "u"

@@ -109,6 +109,7 @@ func (m Machine) Apply(store Store, entry []byte) *Result {
 		c.continueFoldingMigration()
 	}
 	c.result.IsMigrating = len(c.shard.FoldingCursor) > 0
+	c.logActivity()
 	c.publishChanges()
 	c.result.Position = c.shard.FeedPosition
 	c.putRecord(keyShard, c.shard)
@@ -184,6 +185,8 @@ func (c *change) runCommand() *api.HubError {
 		c.runDocumentCopyStep(body.CopyDocument)
 	case *api.ShardCommand_StoreReferences:
 		c.storeReferences(body.StoreReferences)
+	case *api.ShardCommand_StoreSettings:
+		c.storeSettings(body.StoreSettings)
 	case *api.ShardCommand_ReportUsage:
 		return c.recordUsage(body.ReportUsage)
 	case *api.ShardCommand_ResolveConflict:

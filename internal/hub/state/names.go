@@ -104,6 +104,9 @@ func (v View) findVersion(key namespace.Key, versionID string) (found *api.Entry
 type nameChange struct {
 	key           namespace.Key
 	before, after *api.Entry
+	// For the activity log: a directory has moved to directoryDestination, or here.
+	directoryDestination *api.Key
+	isDirectoryArrival   bool
 }
 
 // needsAnnouncement reports whether a stale catalog would make a write-open fail or reach another file.

@@ -1,0 +1,140 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/core/access"
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/storage/kv"
+)
+
+const (
+	// ActivityRetention is the least age at which a row leaves the activity log.
+	ActivityRetention = 90 * 24 * time.Hour
+	// One change of names in activityPruneInterval removes up to maxPrunedRows.
+	activityPruneInterval = 256
+	maxPrunedRows         = 4096
+	// creationPeriod is how long the changes that follow a creation count as a part of it, as with a copy through a temporary name.
+	creationPeriod = 10 * time.Second
+)
+
+// formatActivityKey sorts the newest rows first.
+func formatActivityKey(commitTime int64) string {
+	return joinNumber(prefixActivity, ^uint64(commitTime))
+}
+
+// logActivity records what users have changed in this log entry.
+func (c *change) logActivity() {
+	if !c.shard.HasNtfsFolding || len(c.names) == 0 { // a replica of format 5 may still apply this log
+		return
+	}
+	for _, name := range c.names {
+		if row := c.describeChange(name); row != nil {
+			c.putRecord(joinNumber(joinKey(formatActivityKey(row.CommitTime), name.key), row.VersionNumber), row)
+		}
+	}
+	if c.shard.FeedPosition%activityPruneInterval == 0 {
+		var expiredKeys []string
+		c.reader.Scan(formatActivityKey(max(0, c.command.Time-int64(ActivityRetention))), kv.ComputePrefixEnd(prefixActivity), func(key string, _ []byte) bool {
+			expiredKeys = append(expiredKeys, key)
+			return len(expiredKeys) < maxPrunedRows
+		})
+		for _, key := range expiredKeys {
+			c.deleteKey(key)
+		}
+	}
+}
+
+// describeChange returns nil unless a user has changed what the name shows.
+func (c *change) describeChange(name *nameChange) *api.Activity {
+	before, after := name.before, name.after
+	inode := cmp.Or(after.Inode, before.Inode)
+	if inode == nil || after.VersionNumber == before.VersionNumber || after.CommitTime != c.command.Time || after.Hidden || before.Hidden ||
+		after.User.GetOffice() == "" || after.User.GetOffice() == ImportOffice {
+		return nil
+	}
+	row := &api.Activity{
+		Key: after.Key, Spelling: inode.Name, Kind: inode.Kind, User: after.User, CommitTime: after.CommitTime, SaveTime: after.SaveTime,
+		VersionNumber: after.VersionNumber, PreviousVersionNumber: before.VersionNumber,
+	}
+	if namespace.IsDirectory(inode) {
+		row.DirectoryId = inode.FileId
+	}
+	switch destination := cmp.Or(name.directoryDestination, after.RenamedTo); {
+	case after.Inode == nil && destination != nil:
+		row.Action, row.Destination = api.Activity_RENAME, destination
+	case after.Inode == nil:
+		row.Action = api.Activity_DELETE
+	case before.Inode == nil:
+		row.Action = c.classifyCreation(name)
+	case before.Inode.ContentId != inode.ContentId || !bytes.Equal(before.Inode.SymlinkTarget, inode.SymlinkTarget):
+		row.Action = api.Activity_SAVE
+	case before.Inode.Name != inode.Name && name.key != namespace.RootKey:
+		row.Action, row.Spelling, row.Destination = api.Activity_RENAME, before.Inode.Name, &api.Key{DirectoryId: name.key.DirectoryID, Name: inode.Name}
+	case !access.HaveEqualPermissions(before.Inode, inode):
+		row.Action = api.Activity_PERMISSIONS
+	default:
+		row.Action = api.Activity_ATTRIBUTES
+	}
+	isNew := before.VersionNumber == 1 && proto.Equal(before.User, after.User) && after.SaveTime-before.SaveTime < int64(creationPeriod)
+	row.IsDestructive = !isNew && before.Inode.GetContent().GetSize() > 0 && row.Action != api.Activity_PERMISSIONS && row.Action != api.Activity_ATTRIBUTES
+	return row
+}
+
+// classifyCreation tells a new file from one that a rename has brought.
+func (c *change) classifyCreation(name *nameChange) api.Activity_Action {
+	origin := name.after.Inode.GetOrigin()
+	switch source := c.nameIndex[namespace.DecodeKey(origin.GetKey())]; {
+	case name.isDirectoryArrival:
+		return api.Activity_ARRIVAL
+	case origin.GetVersionId() == "" || name.after.ConflictId != "":
+		return api.Activity_CREATE
+	case source != nil && source.before.Inode == nil: // its first name was never committed
+		return api.Activity_CREATE
+	case source != nil && source.before.Inode.ContentId != name.after.Inode.ContentId:
+		return api.Activity_SAVE
+	}
+	return api.Activity_ARRIVAL
+}
+
+// MatchesUser reports whether text is the name of user in any case, or its decimal UID.
+func MatchesUser(user *api.User, text string) bool {
+	return strings.EqualFold(user.GetName(), text) || strconv.FormatUint(uint64(user.GetUid()), 10) == text
+}
+
+// ReadActivity returns a page of this shard's rows. The caller applies the filters that need paths.
+func (v View) ReadActivity(request *api.ActivityRequest) *api.ActivityPage {
+	page, rowBytes, isPast := &api.ActivityPage{}, 0, false
+	var last string
+	more := v.scanPage(prefixActivity, []byte(prefixActivity+string(request.After)+terminator), func(key string, value []byte) bool {
+		row := decodeRecord[api.Activity](key, value)
+		if last, isPast = key[len(prefixActivity):], row.CommitTime < request.StartTime; isPast {
+			return true
+		}
+		isListed := row.Action != api.Activity_ARRIVAL && row.Action != api.Activity_ATTRIBUTES
+		if (isListed || request.IncludesVersions) && (request.User == "" || MatchesUser(row.User, request.User)) {
+			if row.Cursor = []byte(last); request.IncludesVersions {
+				v.addVersions(row)
+			}
+			page.Rows, rowBytes = append(page.Rows, row), rowBytes+proto.Size(row)
+		}
+		return rowBytes >= maxPageBytes
+	})
+	if more != nil && !isPast {
+		page.Next = []byte(last)
+	}
+	return page
+}
+
+func (v View) addVersions(row *api.Activity) {
+	key := namespace.DecodeKey(row.Key)
+	row.Head = v.GetEntry(key)
+	row.Previous = getRecord[api.VersionRecord](v, formatVersionKey(key, row.PreviousVersionNumber)).GetVersion()
+}

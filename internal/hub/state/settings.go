@@ -1,0 +1,26 @@
+package state
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+)
+
+// SettingsShard holds the firm's settings.
+const SettingsShard = 0
+
+// GetSettings returns revision 0 until somebody has stored any.
+func (v View) GetSettings() *api.FirmSettings {
+	return cmp.Or(getRecord[api.FirmSettings](v, keySettings), &api.FirmSettings{})
+}
+
+// storeSettings has no effect unless the stored settings have the revision of settings. The caller reads the outcome.
+func (c *change) storeSettings(settings *api.FirmSettings) {
+	if settings.Revision == c.GetSettings().Revision {
+		stored := proto.CloneOf(settings)
+		stored.Revision = max(c.command.Time, settings.Revision+1)
+		c.putRecord(keySettings, stored)
+	}
+}
