@@ -28,6 +28,7 @@ One run each, without a standby, at 250 ms and 50 Mbit/s, on a shared machine. T
 | Load | Before | After | Gained by |
 |---|---|---|---|
 | `smbclient`, 30 MB | Timeout after 21.9 s | 9.1 s (the link needs 4.8 s) | One checkpoint for each request |
+| `smbclient`, 2 GB, with its timeout of 20 s | Not run | 454 s (the link needs 320 s) | The same |
 | 32 concurrent writes of 32 KiB, within the size | 23.9 s | 1.0 s | Parallel writes |
 
 ## Costs

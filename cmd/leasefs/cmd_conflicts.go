@@ -37,6 +37,9 @@ func printConflicts(output *printer, response *admin.ConflictsResponse) {
 		if conflict.SetID != "" {
 			notes = append(notes, "Copies with the same suffix belong to one file set, and are resolved together.")
 		}
+		if original := conflict.Original; original != nil && original.RenamedTo != "" {
+			notes = append(notes, formatPath(original.Path)+" has been renamed to "+formatPath(original.RenamedTo)+". Keeping the copy recreates the former name.")
+		}
 		for _, unmatchedPath := range conflict.OnlyInOriginal {
 			notes = append(notes, "Keeping the copy of its file set removes "+formatPath(unmatchedPath)+".")
 		}

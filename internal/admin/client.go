@@ -9,8 +9,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -79,12 +81,17 @@ func (c *Client) sendRequest(ctx context.Context, methodName string, request any
 	if err != nil {
 		return nil, err
 	}
+	var isConnected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://node"+pathPrefix+methodName, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	httpResponse, err := c.http.Do(httpRequest)
 	if urlError, ok := errors.AsType[*url.Error](err); ok {
+		if (methodName == Restore.name || methodName == ResolveConflict.name) && isConnected.Load() {
+			return nil, fmt.Errorf("no answer from the node at %s, so %s may have taken effect wholly or in part: %w", c.socketPath, methodName, urlError.Err)
+		}
 		return nil, fmt.Errorf("no answer from the node at %s: %w", c.socketPath, urlError.Err)
 	}
 	if httpResponse.StatusCode == http.StatusOK {

@@ -170,6 +170,8 @@ type BrowseRequest struct {
 type BrowseResponse struct {
 	Path  string        `json:"path"`
 	Names []BrowsedName `json:"names"`
+	// RenamedTo is the later path of the directory that last had Path, if no directory has Path now.
+	RenamedTo string `json:"renamed_to,omitempty"`
 	Page
 }
 

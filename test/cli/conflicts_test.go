@@ -93,7 +93,7 @@ func TestResolutionIsRefusedAfterAChange(t *testing.T) {
 	c, s := startCluster(t, shortLeaseTerm)
 	copyPaths := makeConflicts(s, c, "edited", "merged", "deleted")
 	revision := listConflicts(s, c.Path(1, "edited"))[0].Revision
-	require.Contains(t, s.run("conflicts", "list", c.Path(1)), "lease-lost: The file was saved after its office had lost the lock.\n")
+	require.Contains(t, s.run("conflicts", "list", c.Path(1)), "lease-lost: The save reached the hub after its office had lost the lock.\n")
 	first := runJSON[admin.ConflictsResponse](s, "conflicts", "list", c.Path(1), "--limit", "2")
 	require.Equal(t, listConflicts(s, c.Path(1)), append(first.Conflicts, listConflicts(s, c.Path(1), "--after", first.Next)...))
 	require.Len(t, listConflicts(s, c.Path(1), "--filter", "MERGED"), 1)

@@ -34,7 +34,7 @@ func TestConsoleFollowsAFailover(t *testing.T) {
 	cluster.Kill(office.Primary)
 	harness.WaitUntil(t, "the standby serves", func() bool { return cluster.Office(0).Primary == office.Standby })
 	cluster.WaitServing(0)
-	require.Contains(t, b.clickElement(`button[value="copy"]`), "Nothing was changed")
+	require.Contains(t, b.clickElement(`button[value="copy"]`), "may have taken effect wholly, in part or not at all")
 	requireContent(t, cluster, "from office1")
 	require.Contains(t, b.load(chromedp.SendKeys(chromedp.CSS("input"), password+"\r")), hostileName, "the login returns to the list")
 	require.Contains(t, b.clickElement(`button[value="copy"]`), "now has the content of the copy")

@@ -64,8 +64,11 @@ func (a *authenticator) requireSession(next http.Handler) http.Handler {
 			return
 		}
 		parameters := []string{"next", request.URL.RequestURI()}
+		// A browser repeats a POST whose connection has ended, so another process may have run it.
 		if request.Method == http.MethodPost && request.URL.Path != "/logout" {
-			parameters = []string{"next", request.PostFormValue("return"), "discarded", "1"}
+			parameters = []string{"next", request.PostFormValue("return"), "interrupted", "1"}
+		} else if request.URL.Query().Has("outcome") { // the redirect after an action has reached another process
+			parameters = append(parameters, "interrupted", "1")
 		}
 		http.Redirect(writer, request, setParameters(&url.URL{Path: "/login"}, parameters...), http.StatusSeeOther)
 	})

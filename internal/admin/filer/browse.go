@@ -10,6 +10,7 @@ import (
 	"leasefs/internal/admin"
 	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
 )
 
 // BrowseDirectory implements admin.BrowseDirectory. A name's cursor is its folded form.
@@ -45,7 +46,22 @@ func (c *Client) BrowseDirectory(request admin.BrowseRequest) (admin.BrowseRespo
 		}
 	}
 	response := admin.BrowseResponse{Path: target.path, Names: []admin.BrowsedName{}}
-	for _, folded := range cutPage(slices.Sorted(maps.Keys(names)), limit, &response.Page, func(folded string) string { return folded }) {
+	foldedNames := cutPage(slices.Sorted(maps.Keys(names)), limit, &response.Page, func(folded string) string { return folded })
+	var departures []directoryDeparture
+	for _, folded := range foldedNames {
+		if inode := names[folded].GetLatest().GetInode(); namespace.IsDirectory(inode) && names[folded].GetDeletion() != nil {
+			departures = append(departures, directoryDeparture{names[folded].GetDeletion(), inode.GetFileId()})
+		}
+	}
+	ownDeletion := &api.Entry{Key: directories[0].version.GetKey()}
+	if target.attributes == nil {
+		departures = append(departures, directoryDeparture{ownDeletion, directories[0].id})
+	}
+	if err := c.linkRenamedDirectories(departures); err != nil {
+		return admin.BrowseResponse{}, err
+	}
+	response.RenamedTo = c.convertVersion(ownDeletion, target.path).RenamedTo
+	for _, folded := range foldedNames {
 		latest, deletion := names[folded].GetLatest(), names[folded].GetDeletion()
 		spelling := latest.GetInode().GetName()
 		name := admin.BrowsedName{Name: spelling, Version: c.convertVersion(latest, path.Join(target.path, spelling))}

@@ -28,7 +28,7 @@ type shownConflict struct {
 }
 
 var explanations = map[api.Conflict_Cause]string{
-	api.Conflict_LEASE_LOST:     "The file was saved after its office had lost the lock.",
+	api.Conflict_LEASE_LOST:     "The save reached the hub after its office had lost the lock.",
 	api.Conflict_NAME_COLLISION: "Another office had created the same name.",
 	api.Conflict_UNSEEN_HEAD:    "A later save replaced this version, and may not include its changes.",
 	api.Conflict_RECOVERY:       "The save was interrupted or its file had been replaced, so the copy may be incomplete.",
@@ -107,7 +107,7 @@ func groupByDirectory(members []*api.Conflict) (groups [][]*api.Conflict) {
 }
 
 // followRecreatedOriginal gives members, the conflicts of one set, the originals in the document directory that has
-// replaced their removed one, if there is any that the caller may list.
+// replaced their removed one, if there is any that the caller may list. It also follows renames.
 func (c *Client) followRecreatedOriginal(members []*api.Conflict) (isAnyRecreated bool, err error) {
 	isAnyRecreated = detachMovedOriginals(members)
 	for _, group := range groupByDirectory(members) {
@@ -116,6 +116,13 @@ func (c *Client) followRecreatedOriginal(members []*api.Conflict) (isAnyRecreate
 			return false, err
 		}
 		isAnyRecreated = isAnyRecreated || isRecreated
+	}
+	for _, member := range members {
+		isFollowed, err := c.followRenamedOriginal(member)
+		if err != nil {
+			return false, err
+		}
+		isAnyRecreated = isAnyRecreated || isFollowed
 	}
 	return isAnyRecreated, nil
 }
@@ -208,7 +215,6 @@ func (c *Client) convertSet(members []*api.Conflict, difference treeDifference) 
 		}
 		if member.GetCopyHead() != nil {
 			conflict.Revision, conflict.OnlyInOriginal = revision, unmatchedPaths
-			member.OriginalHead.RenamedTo = nil // its path would cost a round trip for each row
 			conflict.Original = new(c.convertVersion(member.GetOriginalHead(), conflict.OriginalPath))
 			conflict.Copy = new(c.convertVersion(member.GetCopyHead(), conflict.CopyPath))
 		}

@@ -103,6 +103,9 @@ func (c *Client) ListHistory(request admin.HistoryRequest) (admin.HistoryRespons
 		readLimit = min(2*readLimit, maxHistoryLength)
 		lineage, err = c.readLineage(target, readLimit)
 	}
+	if err == nil {
+		err = c.linkRenamedDirectories(listDirectoryDepartures(lineage))
+	}
 	switch {
 	case err != nil && response.Current == nil:
 		return response, err

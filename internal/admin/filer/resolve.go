@@ -15,7 +15,10 @@ import (
 	"leasefs/internal/core/namespace"
 )
 
-var errConflictChanged = errors.New("the conflict has changed since it was shown, so nothing was done; look at it again")
+var (
+	errConflictChanged = errors.New("the conflict has changed since it was shown, so nothing was done; look at it again")
+	errNoConflict      = errors.New("no unresolved conflict; somebody may have resolved it already")
+)
 
 // ResolveConflict implements admin.ResolveConflict. Every resolution locks and changes the copies, so of
 // two concurrent ones only the first takes effect. Both sides are committed versions before either is replaced or
@@ -32,6 +35,9 @@ func (c *Client) ResolveConflict(request admin.ResolveRequest) (admin.ResolveRes
 		return admin.ResolveResponse{}, err
 	}
 	members, index, err := c.findConflict(target.path)
+	if errors.Is(err, errNoConflict) && target.attributes != nil {
+		members, index, err = c.findConflictOfRenamed(target.path)
+	}
 	if err != nil {
 		return admin.ResolveResponse{}, target.wrapError(err)
 	}
@@ -105,11 +111,30 @@ func (c *Client) findConflict(sharePath string) (members []*api.Conflict, index 
 	case page.IsTruncated:
 		return nil, 0, errors.New("the hub has more conflicts than it can list; give the path of a copy that it lists")
 	case matchCount == 0:
-		return nil, 0, errors.New("no unresolved conflict; somebody may have resolved it already")
+		return nil, 0, errNoConflict
 	case matchCount > 1:
 		return nil, 0, fmt.Errorf("has %d unresolved conflicts; give the path of one copy", matchCount)
 	}
 	return members, index, nil
+}
+
+// findConflictOfRenamed is findConflict for the present path of a renamed original, which the hub's list does not have.
+func (c *Client) findConflictOfRenamed(sharePath string) (members []*api.Conflict, index int, err error) {
+	conflicts, _ := c.readConflicts(admin.ConflictsRequest{}) // findConflict reports a failure of the hub
+	var copyPaths []string
+	for _, conflict := range conflicts {
+		if isFollowed, err := c.followRenamedOriginal(conflict); err != nil {
+			return nil, 0, err
+		} else if isFollowed && isSamePath(conflict.GetOriginalPath(), sharePath) {
+			copyPaths = append(copyPaths, conflict.GetCopyPath())
+		}
+	}
+	if len(copyPaths) > 1 {
+		return nil, 0, fmt.Errorf("has %d unresolved conflicts; give the path of one copy", len(copyPaths))
+	} else if len(copyPaths) == 1 {
+		sharePath = copyPaths[0]
+	}
+	return c.findConflict(cleanPath(sharePath))
 }
 
 // resolution collects the changes that resolve the conflict of one file set.
@@ -117,7 +142,7 @@ type resolution struct {
 	*Client
 	target                       *location // the path of the request
 	keep                         string
-	isOriginalRecreated          bool // the hub's record of the conflict names a removed directory
+	isOriginalRecreated          bool // the hub's record of the conflict names a removed directory or a former name
 	originalChanges, copyChanges []filesystem.Replacement
 	openOriginals                []filesystem.Replacement // they stay as they are, and are listed as in use
 	copyDirectory                *location                // set if the copies have a directory of their own

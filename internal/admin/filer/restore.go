@@ -71,6 +71,9 @@ func (c *Client) Restore(request admin.RestoreRequest) (admin.RestoreResponse, e
 	} else if err == nil {
 		err = r.restoreFile(target, setMember{spelling: target.name, past: names[0], expectedVersionID: request.CurrentVersionID}, request.IsSet())
 	}
+	if err != nil && r.response.RestoredCount > 0 {
+		err = fmt.Errorf("stopped after it had restored %d names: %w", r.response.RestoredCount, err)
+	}
 	if err != nil {
 		return admin.RestoreResponse{}, err
 	}
