@@ -51,6 +51,10 @@ groups:
         expr: sum(increase(leasefs_hub_rejected_commits_total[15m])) > 0
         labels: {severity: info}
         annotations: {summary: "Saves became conflict copies; see `leasefs conflicts list`."}
+      - alert: LeasefsPermissionChangeRejected
+        expr: sum(increase(leasefs_hub_rejected_permission_changes_total[15m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A change of permissions has not taken effect. Find it with `leasefs conflicts list --all`, and repeat it."}
       - alert: LeasefsCertificateExpiring
         expr: leasefs_certificate_expiry_timestamp_seconds - time() < 90 * 86400
         for: 1h

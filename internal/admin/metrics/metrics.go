@@ -5,6 +5,7 @@ package metrics
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -46,6 +47,15 @@ func (r *Registry) ExportStatus(getStatus func() admin.Status) {
 	r.registerer.MustRegister(statusCollector(getStatus))
 }
 
+// hasRejectedPermissions reports whether request changes permissions, and outcome has rejected it or listed that change.
+// The change of a directory that has moved is listed without a rejection. Both may be nil.
+func hasRejectedPermissions(request *api.CommitRequest, outcome *api.CommitResponse) bool {
+	return slices.ContainsFunc(request.GetMutations(), (*api.Mutation).GetChangesPermissions) &&
+		(outcome.GetRejected() && !outcome.GetAppliedWhole() || slices.ContainsFunc(outcome.GetEntries(), func(entry *api.Entry) bool {
+			return entry.GetConflictId() != "" && entry.GetInode().GetKind() == api.Kind_KIND_DIRECTORY
+		}))
+}
+
 // ControlHandler serves one request of an office.
 type ControlHandler = func(office string, request *api.HubRequest) *api.HubResponse
 
@@ -58,7 +68,10 @@ func (r *Registry) ObserveControl(handle ControlHandler) ControlHandler {
 	rejections := prometheus.NewCounter(prometheus.CounterOpts{
 		Name: "leasefs_hub_rejected_commits_total", Help: "Commits whose saves became conflict copies.",
 	})
-	r.registerer.MustRegister(durations, rejections)
+	permissionRejections := prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "leasefs_hub_rejected_permission_changes_total", Help: "Commits with a change of permissions that has not taken effect.",
+	})
+	r.registerer.MustRegister(durations, rejections, permissionRejections)
 	bodyField := (&api.HubRequest{}).ProtoReflect().Descriptor().Oneofs().ByName("body")
 	return func(office string, request *api.HubRequest) *api.HubResponse {
 		startTime, kind, result := time.Now(), "unknown", "ok"
@@ -71,6 +84,9 @@ func (r *Registry) ObserveControl(handle ControlHandler) ControlHandler {
 		}
 		if response.GetCommit().GetRejected() {
 			rejections.Inc()
+		}
+		if hasRejectedPermissions(request.GetCommit(), response.GetCommit()) {
+			permissionRejections.Inc()
 		}
 		durations.WithLabelValues(kind, result).Observe(time.Since(startTime).Seconds())
 		return response

@@ -311,22 +311,6 @@ func TestRestrictionReachesAConflictCopy(t *testing.T) {
 	}
 }
 
-func TestRestrictionUnderAnExpiredLeaseReachesTheOriginal(t *testing.T) {
-	t.Parallel()
-	for steps, finalName := range map[string]string{"write d/a": "d/a", "mv d/a e/b": "e/b", "write d/s.tmp; mv d/s.tmp d/a; mv d/a d/b": "d/b"} {
-		runCluster(t, func(f *testCluster) {
-			owner := f.leeds.as(ownerUID)
-			owner.runSteps("mkdir d; mkdir e; write d/a; commit")
-			f.leeds.isCut = true
-			owner.runSteps("restrict d/a")
-			f.world.Sleep(2 * regrantWait)
-			f.perth.as(ownerUID).runSteps(steps + "; commit")
-			f.leeds.isCut = false
-			f.requireMode(0o600, finalName)
-		})
-	}
-}
-
 func TestUncontestedRestrictionLeavesLaterChangesOfItsGroup(t *testing.T) {
 	t.Parallel()
 	for steps, finalName := range map[string]string{"open d/a": "d/a", "mv d/a e/b; open e/b": "e/b", "rm d/a; write d/a; open d/a": "d/a"} {
@@ -366,27 +350,6 @@ func TestCopyFromAnOutageGetsTheRestrictionOfItsRenamedOriginal(t *testing.T) {
 		conflicts := f.callHub("leeds", request).GetListConflicts().GetConflicts()
 		require.Len(t, conflicts, 1)
 		f.requireMode(0o600, conflicts[0].CopyHead.Inode.Name)
-	})
-}
-
-func TestRestrictionUnderAnExpiredLeaseFollowsAMovedDirectory(t *testing.T) {
-	t.Parallel()
-	runCluster(t, func(f *testCluster) {
-		owner, count := f.leeds.as(ownerUID), 4 // so that some pairs of parents are in two shards
-		runForEach := func(u user, format string) {
-			for index := range count {
-				u.runSteps(strings.ReplaceAll(format, "#", fmt.Sprint(index)))
-			}
-		}
-		runForEach(owner, "mkdir p#; mkdir q#; mkdir p#/d; commit")
-		f.leeds.isCut = true
-		runForEach(owner, "restrict p#/d; write p#/d/a")
-		f.world.Sleep(2 * regrantWait)
-		runForEach(f.perth.as(ownerUID), "mv p#/d q#/d")
-		f.leeds.isCut = false
-		for index := range count {
-			f.requireMode(0o700, fmt.Sprintf("q%d/d", index))
-		}
 	})
 }
 

@@ -141,6 +141,12 @@ func (fs *FileSystem) markPermissionChanges(records []*oplog.Record) {
 		if session := fs.getSession(record.Key()); previous == nil && session != nil {
 			previous = session.replaced
 		}
+		if session := fs.getSession(record.Key()); session != nil {
+			for _, directory := range session.rejectedRestrictions {
+				record.KeepRestriction(directory)
+			}
+			mutation = record.Mutation
+		}
 		mutation.HasExactPermissions = true
 		mutation.ChangesPermissions = previous != nil && previous.GetKind() == mutation.GetInode().GetKind() &&
 			mutation.GetMode() != api.Mutation_RECOVERY && !access.HaveEqualPermissions(previous, mutation.GetInode())

@@ -44,6 +44,8 @@ type editSession struct {
 	replacedDirectory *api.Inode
 	// pathLimits is nil unless the edit session has outlasted a restore of the hub; see recordSessionPathLimits.
 	pathLimits *api.PathLimits
+	// rejectedRestrictions are the directories above the name, as a user had restricted them before the hub rejected that.
+	rejectedRestrictions []*api.Inode
 	// idsBySaver holds the ID under which each user has last saved, by UID.
 	idsBySaver map[uint32]saverID
 	// unconfirmedUIDs are the members whose write-open may not have returned before a failover. They keep the lock,

@@ -34,7 +34,7 @@ func (fs *FileSystem) mayBeWithin(directoryID, ancestorID string) bool {
 }
 
 // noteFailedRevocations precedes the removal of group from the log. A revocation has failed if the hub has not applied it, or
-// has put the replaced version in a visible copy. A restriction cannot fail, because the hub imposes it.
+// has put the replaced version in a visible copy.
 func (fs *FileSystem) noteFailedRevocations(group *oplog.Group, mutations []*api.Mutation, outcome *api.CommitResponse) {
 	hasVisibleCopy := slices.ContainsFunc(outcome.GetEntries(), func(entry *api.Entry) bool {
 		return entry.GetConflictId() != "" && !entry.GetHidden() && entry.GetInode() != nil &&
@@ -43,6 +43,9 @@ func (fs *FileSystem) noteFailedRevocations(group *oplog.Group, mutations []*api
 	isContested := outcome.GetRejected() && !outcome.GetAppliedWhole()
 	for index, record := range group.Records {
 		mutation := mutations[index]
+		if mutation.GetIsRestriction() {
+			fs.checkRestrictionOutcome(record, mutation, listLaterMutations(mutations, index))
+		}
 		if record.KeepsContents || isDirectory(mutation.GetInode()) || !hasVisibleCopy && !isContested && !mutation.GetCompanion() ||
 			mutation.GetMode() == api.Mutation_RECOVERY || fs.config.Patterns.IsOwnerFile(record.Key().Name) {
 			continue

@@ -54,7 +54,8 @@ func TestWideningDependsOnTheOutcomeOfEarlierRevocations(t *testing.T) {
 		{"rm p/d/a; open p; restrict p; open p", "write p/d/a", false},
 		{"write p/d/a; open p", "write p/d/b", true},
 		{"rm p/d/a; open p", "write p/d/b", true},
-		{"restrict p/d/a; open p", "write p/d/a", true},
+		{"restrict p/d/a; open p", "write p/d/a", false},
+		{"restrict p/d/a; open p", "write p/d/b", true},
 		{"write outside; open p", "write outside", true},
 	} {
 		for _, hasFailover := range []bool{false, true} {
@@ -80,7 +81,7 @@ func TestWideningDependsOnTheOutcomeOfEarlierRevocations(t *testing.T) {
 						return
 					}
 					f.requireMode(0o700, "p")
-					require.Equal(t, []uint32{0o755}, f.listConflictModes())
+					require.Equal(t, []uint32{0o755}, slices.DeleteFunc(f.listConflictModes(), func(mode uint32) bool { return mode == 0o600 })) // apart from a file's
 					owner.runSteps("open p")
 					f.requireMode(0o755, "p")
 				})

@@ -11,34 +11,6 @@ import (
 	"leasefs/internal/hub/state"
 )
 
-// PlanOriginalRestrictions returns the commands that give effect to rejected restrictions of files, under the names that
-// their documents have now.
-func (w *Walker) PlanOriginalRestrictions(rejected []*api.Mutation) ([]*api.RestrictCommand, *api.HubError) {
-	plans, err := evaluateAll(w, rejected, func(m *api.Mutation) (commands []*api.RestrictCommand) {
-		addPresentNames := func(start *api.NameVisit, fileID string) {
-			w.followDocument(start, func(branch *api.Branch, trace *api.NameTrace) bool {
-				if trace.Exists {
-					commands = append(commands, &api.RestrictCommand{
-						Key: branch.Visit.Key, Limits: []*api.Inode{access.ExtractPermissions(m.Inode)}, FileId: fileID, CauseId: m.VersionId,
-					})
-				}
-				return true
-			})
-		}
-		isCollision := slices.ContainsFunc(w.getTrace(&api.NameVisit{Key: m.Key, IsBackward: true}).GetCopies(), func(copied *api.CopyVisit) bool {
-			return copied.CollisionOffice == m.User.GetOffice()
-		})
-		if m.BaseVersionId != "" && !isCollision {
-			addPresentNames(&api.NameVisit{Key: m.Key, VersionId: m.BaseVersionId, Time: m.SaveTime}, "")
-		}
-		if origin := m.Inode.Origin; origin != nil { // the rename to the name of m may have been rejected too
-			addPresentNames(&api.NameVisit{Key: origin.Key, VersionId: origin.VersionId, Time: m.SaveTime}, m.Inode.FileId)
-		}
-		return commands
-	})
-	return slices.Concat(plans...), err
-}
-
 // PlanCopyRestrictions returns the commands that keep conflict copies within the later permissions of their documents.
 // It covers the copies of each document whose permissions one of changes has set, also those under its former names,
 // and of the others only those with a key in newCopies.

@@ -263,7 +263,7 @@ func (g *group) isAcceptable() bool {
 		if head == nil {
 			head = g.getName(m.key).Head
 		}
-		if m.isAuthorized(head.Inode) && (m.isCompanion || m.Mode == api.Mutation_NORMAL && m.BaseVersionId == head.VersionId) {
+		if m.isAuthorized(head.Inode) && (m.isCompanion || m.Mode == api.Mutation_NORMAL && m.BaseVersionId == head.VersionId && !m.FollowsRejectedRestriction) {
 			heads[m.key] = m.newVersion(m.Fence)
 		} else if !m.isCompanion {
 			return false

@@ -146,6 +146,11 @@ func (g *group) promoteRestrictions() {
 // keepPermissions runs after a group has been applied or rejected.
 func (g *group) keepPermissions() {
 	for _, m := range g.groupMutations {
+		if m.Revision >= 4 && m.ChangesPermissions && m.BaseVersionId != "" {
+			if g.listRejectedPermissions(m); namespace.IsDirectory(m.Inode) {
+				continue
+			}
+		}
 		if m.HasExactPermissions && namespace.IsDirectory(m.Inode) && (m.ChangesPermissions || m.BaseVersionId == "" && m.Inode.FileId != namespace.RootID) {
 			g.mergeDirectoryPermissions(m)
 		} else if m.ChangesPermissions && m.GetInode().GetKind() == api.Kind_KIND_FILE {

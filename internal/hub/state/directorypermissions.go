@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/proto"
@@ -12,7 +13,36 @@ import (
 	"leasefs/internal/core/namespace"
 )
 
-// mergeDirectoryPermissions gives effect to the permissions of a mkdir that merged, or of a rejected change to a directory.
+// listRejectedPermissions lists a change of permissions that its group has neither applied nor copied, unless the file has them anyway.
+func (g *group) listRejectedPermissions(m *api.Mutation) {
+	key := namespace.DecodeKey(m.Key)
+	if g.findVersion(key, m.VersionId) != nil || slices.ContainsFunc(g.groupMutations, func(later *api.Mutation) bool {
+		return later.Sequence > m.Sequence && later.Inode.GetFileId() == m.Inode.FileId && (later.ChangesPermissions || later.IsSave)
+	}) {
+		return
+	}
+	version := &api.Entry{Inode: m.Inode, VersionId: m.VersionId, SaveTime: m.SaveTime, User: m.User}
+	if !namespace.IsDirectory(m.Inode) {
+		isCopied := slices.ContainsFunc(g.mutations, func(other *mutation) bool { return other.Sequence == m.Sequence && (other.isSave || other.isCompanion) })
+		if head := g.getName(key).Head.Inode; !isCopied && (head == nil || !access.HaveEqualPermissions(head, m.Inode)) {
+			g.appendHistory(key, version)
+			g.listVersion(key, version, api.Conflict_PERMISSIONS)
+		}
+		return
+	}
+	presentKey := key
+	if link := g.GetLink(m.Inode.FileId); link != nil {
+		presentKey = g.newKey(link.ParentId, link.Spelling)
+	}
+	if head := g.getName(presentKey).Head.Inode; head.GetFileId() != m.Inode.FileId {
+		g.appendHistory(key, version) // see restrictRestoredDirectory
+		g.listDirectoryConflict(key, m)
+	} else if !access.HaveEqualPermissions(head, m.Inode) {
+		g.listDirectoryConflict(presentKey, m)
+	}
+}
+
+// mergeDirectoryPermissions gives effect to the permissions of a mkdir that merged, or before revision 4 of a rejected change to a directory.
 // The office's files go into that directory either way, so this cannot wait for a lease or an administrator.
 // If nobody else has set its permissions, they become those of m. Otherwise both apply, and a conflict is listed.
 func (g *group) mergeDirectoryPermissions(m *api.Mutation) {

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"leasefs/api"
 	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/lease"
@@ -8,13 +10,15 @@ import (
 )
 
 // isUncontended reports whether the head is the base of first, the group's first mutation of a name, and no other lease session holds it.
+// A name with a file that was saved beneath a rejected restriction is always contended.
 func (g *group) isUncontended(first *mutation) bool {
 	held, isHeld := lease.Find(g, first.key)
 	isFree := !isHeld || held.Holder == g.holder && (!g.salvaged || g.isReplay())
 	if g.isResent { // the lease table may be older than the first outcome
 		isFree = first.Fence != 0
 	}
-	return isFree && g.getName(first.key).Head.VersionId == first.BaseVersionId
+	return isFree && g.getName(first.key).Head.VersionId == first.BaseVersionId &&
+		!slices.ContainsFunc(g.mutations, func(m *mutation) bool { return m.key == first.key && m.FollowsRejectedRestriction })
 }
 
 func (g *group) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLastApplied bool) {

@@ -43,7 +43,7 @@ func (g *group) writeSessionCopy(m *mutation, base string, cause api.Conflict_Ca
 	if m.Mode == api.Mutation_RECOVERY {
 		cause = api.Conflict_RECOVERY
 	}
-	if !m.IsSave && m.ChangesPermissions && cause == api.Conflict_LEASE_LOST {
+	if (!m.IsSave && m.ChangesPermissions || m.FollowsRejectedRestriction) && cause == api.Conflict_LEASE_LOST {
 		cause = api.Conflict_PERMISSIONS
 	}
 	originalID := base

@@ -1,4 +1,4 @@
-"""After a conflict, the source of a successful rename returns, without the ACL of the document that it has replaced.
+"""After a conflict, the source of a successful rename returns. It must keep the ACL that its program has given it.
 
 In a cut-off office Alice writes the next version of a restricted document to draft.new, and renames it over the document 5 s later.
 After the lease has expired the other office saves the document. The link returns, and Carol reads draft.new.
@@ -23,6 +23,8 @@ def check_names(cluster):
     cluster.wait_committed()
     require_condition(capture_status(carol.read_file, DOCUMENT) == "ACCESS_DENIED", "Carol reads the document")
     cluster.cut_link(0)
+    alice.write_file(SOURCE, b"")
+    alice.set_dacl(SOURCE, [(0, 0, ACCESS_ALL, ALICE_SID)])
     alice.write_file(SOURCE, alice.read_file(DOCUMENT) + b", secret 2")
     time.sleep(5)
     alice.rename_file(SOURCE, DOCUMENT, replace_if_exists=True)

@@ -1,4 +1,6 @@
-"""A cut-off office restricts a directory and saves a file in it. Another office moves the directory, which stays open.
+"""A cut-off office restricts a directory and saves a file in it. Another office moves the directory.
+
+The restriction is rejected and listed, and the file becomes a conflict copy that has it.
 
 Four directories move, because the two parents must be in different shards. With --control no office moves them.
 """
@@ -35,7 +37,18 @@ def check_restriction():
         print({path: f"{call_as(0, os.stat, cluster.get_path(1, path)).st_mode & 0o777:o}" for path in tree if path.endswith("/") and "0/staff" in path})
         results = {path: try_call_as(BOB_UID, read_file, cluster.get_path(1, path)) for path, content in tree.items() if content == SECRET}
         print("another user's reads in office1:", results)
-        return SECRET in results.values()
+        listed_paths = {conflict["original_path"] for conflict in cluster.list_conflicts() if conflict["cause"] == "permissions"}
+        violations = [f"Bob reads {path}" for path, result in results.items() if result == SECRET]
+        for index in INDEXES:
+            directory = f"{'projects' if IS_CONTROL else 'archive'}{index}/staff"
+            mode = call_as(0, os.stat, cluster.get_path(1, directory)).st_mode & 0o777
+            if mode != (0o700 if IS_CONTROL else 0o775):
+                violations.append(f"{directory} has mode {mode:o}")
+            if [try_call_as(ALICE_UID, read_file, cluster.get_path(1, path)) for path in results if path.startswith(directory)] != [SECRET]:
+                violations.append(f"Alice does not read exactly one file in {directory}")
+            if not IS_CONTROL and not listed_paths & {directory, f"projects{index}/staff"}:
+                violations.append(f"the restriction of {directory} is not listed")
+        return violations
 
 
 run_script(check_restriction)
