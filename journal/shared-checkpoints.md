@@ -31,6 +31,8 @@ One run each, without a standby, at 250 ms and 50 Mbit/s, on a shared machine. T
 | `smbclient`, 2 GB, with its timeout of 20 s | Not run | 454 s (the link needs 320 s) | The same |
 | 32 concurrent writes of 32 KiB, within the size | 23.9 s | 1.0 s | Parallel writes |
 
+With a standby, three alternating copies of 100 MB ran at 127 to 156 MB/s before, and at 256 to 266 MB/s after.
+
 ## Costs
 
 - A client that extends a file with small writes still waits for one checkpoint for each.

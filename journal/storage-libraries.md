@@ -24,7 +24,7 @@ So the commands (`backup`, `fsck`, `hub restore`) repeat a request for up to two
 |---|---|---|
 | `s3.go` sends no checksum | Half true. It sent SHA-256, but `PutObject`'s documentation requires `Content-MD5` or `x-amz-sdk-checksum-algorithm` under Object Lock. MinIO does not; Amazon S3 was not tried. | The algorithm is named. |
 | A versioned bucket never frees space | True: a deletion adds a marker, and a compaction a version. | Both delete the noncurrent versions, unless a policy or lock refuses. A listing after every PUT would slow saves, so a PUT to such a bucket is conditional first. A replacement is then uploaded twice. |
-| Pebble's scheduler is meant for tests | True, and the comment was wrong: without its goroutine, nothing reacts when a flush raises the concurrency limit from 2 towards 4. | Pebble's default, which wakes ten times a second. |
+| Pebble's scheduler is meant for tests | True, and the comment was wrong: without its goroutine, nothing reacts when a flush raises the concurrency limit from 2 towards 4. | Pebble's default, which wakes ten times a second. In one idle run of 10 s, three nodes used 216 ms of CPU time instead of 176. |
 | `TickQuiesced` is deprecated | True. `Tick` would use Raft's unseeded election timer, which the simulation cannot repeat. | A follower calls `ForgetLeader` when the leader's lease ends. |
 | A dropped `ReadIndex` is not repeated | True by the documentation. One lost request blocked all later confirmations of the term. No run is known to have lost one. | Repeated after four ticks. |
 
