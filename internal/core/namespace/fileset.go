@@ -16,12 +16,8 @@ const MaxDocumentMutations = 1024
 // MaxDocumentDirectories bounds the directories of one document that an office describes, its own included. The hub adds the others.
 const MaxDocumentDirectories = 64
 
-var (
-	// journalSuffixes are what SQLite appends to the name of a database, which may have no extension.
-	journalSuffixes = []string{"-journal", "-shm", "-wal"}
-	// documentExtensions mark the directories whose files are one document: Esri file geodatabases.
-	documentExtensions = []string{".gdb"}
-)
+// journalSuffixes are what SQLite appends to the name of a database, which may have no extension.
+var journalSuffixes = sqliteProfile.SiblingSuffixes
 
 // SetID identifies a file set: the files of a directory that have one stem, such as the parts of a shapefile or a
 // database and its journal. With an empty Stem it is all the files of a document directory.
@@ -86,7 +82,7 @@ func GetDatabaseKey(key Key) (database Key, isJournal bool) {
 // IsDocumentDirectory reports whether the files in a directory with this folded name are one document.
 func IsDocumentDirectory(name string) bool {
 	_, extension := SplitSetName(name)
-	return slices.Contains(documentExtensions, extension)
+	return extension == geodatabaseProfile.DirectorySuffix
 }
 
 // IsDocumentSubdirectory reports whether a directory with this folded name belongs to the document directory above it.

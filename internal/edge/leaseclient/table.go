@@ -162,6 +162,9 @@ func (t *Table) ListNameLeases(directoryID string) []*Lease {
 	return slices.SortedFunc(maps.Values(t.nameLeases[directoryID]), compareLeases)
 }
 
+// LeasedDirectories yields the ID of each directory with a name lease, in no order.
+func (t *Table) LeasedDirectories(yield func(string) bool) { maps.Keys(t.nameLeases)(yield) }
+
 // ListDirectoryLeases returns the directory leases in key order.
 func (t *Table) ListDirectoryLeases() []*Lease {
 	return slices.SortedFunc(maps.Values(t.directoryLeases), compareLeases)

@@ -44,6 +44,11 @@ func (fs *FileSystem) acquireLease(op *operation, key namespace.Key, user *api.U
 		request := &api.AcquireRequest{Key: key.Encode(), User: user}
 		if op.user != nil {
 			request.OptionalNames = fs.config.Patterns.ListLikelyCompanions(key.Name)
+			for _, member := range namespace.ListSiblingMembers(key) {
+				if fs.catalog.Get(member) == nil || fs.mayExist(member) {
+					request.OptionalNames = append(request.OptionalNames, member.Name)
+				}
+			}
 		}
 		running = fs.startAcquisition(request)
 	}

@@ -129,9 +129,10 @@ func TestTreeThatNobodyContestedEndsWithItsOutage(t *testing.T) {
 		handles := alice.openAll("Site.gdb/table")
 		f.cutUntilRegrant()
 		f.healAndCommit()
-		bob.rewrite("bbb", "Site.gdb/logs/e.log")
-		f.waitUntilConverged()
+		_, err := bob.tryOpen("Site.gdb/logs/e.log", filesystem.OpenFlags{Write: true})
+		f.requireRefusal(err, "leeds")
 		alice.saveAndClose("aaa", handles...)
+		bob.rewrite("bbb", "Site.gdb/logs/e.log")
 		f.requireSets(addTree(map[string]string{}, "Site.gdb", map[string]string{"table": "aaa", "logs/e.log": "bbb"}))
 	})
 }

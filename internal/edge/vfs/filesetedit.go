@@ -11,7 +11,6 @@ import (
 	"leasefs/internal/edge/committer"
 	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/oplog"
-	"leasefs/internal/edge/savehint"
 )
 
 // memberWriteTimeout is how long unpublished writes to one member hold back the saves of the others.
@@ -172,17 +171,6 @@ func listJournalKeys(database namespace.Key) (keys []namespace.Key) {
 	return keys
 }
 
-// drainJournals hastens the commits of the journals of a database, and reports whether none is left.
-// Another office must not get the database without them.
-func (fs *FileSystem) drainJournals(database namespace.Key) (isDrained bool) {
-	isDrained = true
-	for _, key := range listJournalKeys(database) {
-		fs.drainName(key)
-		isDrained = isDrained && fs.log.GetLast(key) == nil
-	}
-	return isDrained
-}
-
 // GetSetActivity implements committer.Office.
 func (fs commitOffice) GetSetActivity(record *oplog.Record) (activity committer.SetActivity) {
 	id, _ := record.SetID()
@@ -218,23 +206,6 @@ func (fs commitOffice) GetSetActivity(record *oplog.Record) (activity committer.
 		}
 	}
 	return activity
-}
-
-// findUnfinishedMember returns the edit session of a member in which the uncommitted save of key seems to continue, or nil.
-// A hand-off of key would commit half of that save.
-func (fs *FileSystem) findUnfinishedMember(key namespace.Key) *editSession {
-	last := fs.log.GetLast(key)
-	if last == nil || last.Group().IsSealed || last.Group().Transfer.IsAwaited.Load() || !fs.isDependentMember(key) {
-		return nil
-	}
-	id, isMember := last.SetID()
-	for _, edited := range fs.listDocumentSessions(id) {
-		if isMember && edited.Key != key && edited.HasMember(last.Mutation.GetUser().GetUid()) && fs.isDependentMember(edited.Key) &&
-			(fs.isMemberBeingWritten(edited.Key) || edited.saveTime > 0 && fs.now()-edited.saveTime < savehint.HandOffDelay) {
-			return edited
-		}
-	}
-	return nil
 }
 
 // IsBeingReplaced implements committer.Office.

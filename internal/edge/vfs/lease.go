@@ -16,7 +16,8 @@ type leaseTable struct {
 	acquisitions     map[namespace.Key]*acquisition
 	recalls          map[namespace.Key]*recall
 	nameLockCounts   map[namespace.Key]int
-	lockedWaitCounts map[string]int // by directory ID: the calls that wait for a hand-off under its lock
+	setLockCounts    map[namespace.Key]int // by lease key
+	lockedWaitCounts map[string]int        // by directory ID: the calls that wait for a hand-off under its lock
 	failingCommits   map[*oplog.Group]failingCommit
 	orderingTable
 }
@@ -26,6 +27,7 @@ func (fs *FileSystem) loadLeases() {
 	fs.leaseTable = leaseTable{
 		leases: leases, orderingTable: newOrderingTable(), lockedWaitCounts: map[string]int{}, failingCommits: map[*oplog.Group]failingCommit{},
 		acquisitions: map[namespace.Key]*acquisition{}, recalls: map[namespace.Key]*recall{}, nameLockCounts: map[namespace.Key]int{},
+		setLockCounts: map[namespace.Key]int{},
 	}
 	if len(releases) > 0 {
 		fs.startReleases(releases, fs.primaryTerm.Apply())

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -56,13 +57,15 @@ func (n *lockedName) hasLostDirectory() bool {
 	return n.directory != nil && (n.directory.link == linkRemoved || n.directory.inode.GetFileId() != n.key.DirectoryID)
 }
 
-// lockNames blocks until op may change all of names. It takes them in key order and holds no later name
+// lockNames blocks until op may change all of names. It takes them in the order of their lease keys and holds no later name
 // while it waits, so two offices cannot deadlock. It returns ErrStale if a name then differs from what the caller has checked.
 func (fs *FileSystem) lockNames(op *operation, names ...*lockedName) error {
 	if fs.log.Len() >= maxLogRecords {
 		return content.ErrNoSpace
 	}
-	names = slices.SortedFunc(slices.Values(names), func(a, b *lockedName) int { return a.key.Compare(b.key) })
+	names = slices.SortedFunc(slices.Values(names), func(a, b *lockedName) int {
+		return cmp.Or(fs.findLeaseKey(a.key).Compare(fs.findLeaseKey(b.key)), a.key.Compare(b.key))
+	})
 	for _, name := range names {
 		fs.noteRetry(op, name.key)
 		fs.sustainSessions(op, name.key)
@@ -147,6 +150,7 @@ func (fs *FileSystem) unlockNames(op *operation) {
 	for len(op.lockedKeys) > 0 {
 		fs.unlockLastName(op)
 	}
+	fs.unlockSets(op)
 }
 
 // lockName blocks until it has locked name, under a lease or under one of the rules that need none.
@@ -154,6 +158,7 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 	key := name.key
 	shard := fs.getShard(key.DirectoryID)
 	isGranted := false // the hub has confirmed the lease during this operation
+	isSetLocked := !fs.isInSet(key)
 	for {
 		name.fence, name.role = 0, editsession.Document
 		needsNoLease, err := fs.classifyName(op, name)
@@ -168,6 +173,15 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 			return fs.confirmEpoch(op, name)
 		}
 		fs.sustainTargets(op, key) // a slow save has published its temporary file, which may now wait for a lease
+		if !isSetLocked {
+			if err := fs.lockSet(op, name); errors.Is(err, filesystem.ErrCutOff) {
+				return fs.lockWhileCutOff(op, name)
+			} else if err != nil {
+				return err
+			}
+			isSetLocked = true
+			continue // the mutex may have been released
+		}
 		switch {
 		case fs.isConnected(shard) && fs.isBehindOthers(key):
 			fs.drainName(key)

@@ -96,6 +96,7 @@ func (fs *FileSystem) noteSessionStep(edited *editSession) {
 	if running := fs.recalls[edited.Key]; running != nil {
 		running.stepCount++
 	}
+	fs.noteSetStep(edited.Key)
 }
 
 // noteRecord precedes a record that puts inode under the name of an edit session, or removes the name if inode is nil.

@@ -27,7 +27,7 @@ const (
 // recall is the hand-off of one name to another office.
 type recall struct {
 	repeatTime time.Duration // when the hub last asked
-	stepCount  int           // of the name's edit sessions since the recall arrived
+	stepCount  int           // of the set's edit sessions since the recall arrived
 	sequence   uint64        // of the first log record after the name's last use
 	isAccepted bool          // new local operations queue behind the waiter
 }
@@ -105,7 +105,8 @@ func (fs *FileSystem) handleRecall(ref leaseclient.Ref, running *recall) {
 			fs.surrenderLeases(ref)
 			return
 		}
-		if session := fs.findRefusingSession(key); session != nil && (session.isBeingReleased() ||
+		members := fs.listSetKeys(key)
+		if session := findInSet(members, fs.findRefusingSession); session != nil && (session.isBeingReleased() ||
 			fs.now()-start < fs.getReleaseTimeout(session) && fs.isBeingClosed(session) ||
 			fs.now()-unusedTime < fs.getReleaseTimeout(session) && fs.isCompanionOfBranch(session)) {
 			fs.changed.WaitTimeout(pollInterval)
@@ -116,11 +117,11 @@ func (fs *FileSystem) handleRecall(ref leaseclient.Ref, running *recall) {
 			return
 		}
 		unusedTime = fs.now()
-		if refusal := fs.findFileLockRefusal(key); refusal != nil {
+		if refusal := findInSet(members, fs.findFileLockRefusal); refusal != nil {
 			fs.answerRecall(ref, &api.AnswerRecallRequest{Refusal: refusal})
 			return
 		}
-		if deletion := fs.findPendingDeletion(key); deletion != nil && fs.now()-start < deletionRecallDelay {
+		if deletion := findInSet(members, fs.findPendingDeletion); deletion != nil && fs.now()-start < deletionRecallDelay {
 			running.isAccepted = false
 			fs.changed.WaitTimeout(pollInterval)
 			continue
@@ -128,15 +129,14 @@ func (fs *FileSystem) handleRecall(ref leaseclient.Ref, running *recall) {
 			fs.answerRecall(ref, &api.AnswerRecallRequest{Refusal: deletion.refusal})
 			return
 		}
-		if saving := fs.findUnfinishedMember(key); saving != nil && fs.now()-start < maxHandOffDelay {
-			running.isAccepted = false
-			fs.changed.WaitTimeout(pollInterval)
-			continue
-		} else if saving != nil {
-			fs.answerRecall(ref, &api.AnswerRecallRequest{Refusal: saving.newRefusal()})
-			return
+		var delay time.Duration
+		var refusal *api.Refusal
+		isStarved := fs.now()-start > maxHandOffDelay && running.stepCount > maxSaveSteps
+		for _, member := range members {
+			if memberDelay, memberRefusal := fs.computeHandOffDelay(member, isStarved); memberDelay > delay {
+				delay, refusal = memberDelay, memberRefusal
+			}
 		}
-		delay, refusal := fs.computeHandOffDelay(key, start)
 		if delay <= 0 {
 			stallTime = fs.now()
 		} else if fs.now()-stallTime > maxRecallStall && fs.lockedWaitCounts[key.DirectoryID] > 0 {
@@ -151,9 +151,9 @@ func (fs *FileSystem) handleRecall(ref leaseclient.Ref, running *recall) {
 		if running.isAccepted {
 			fs.publishStalledRemovals(held, running.sequence)
 		}
-		if running.isAccepted && fs.nameLockCounts[key] == 0 && fs.drainForHandOff(key) &&
+		if running.isAccepted && fs.drainSet(members) &&
 			!fs.guardsUncommittedSaves(held, running.sequence) && fs.findUnorderedUser(fs.getLiveInode(key).GetFileId()) == nil {
-			fs.surrenderLeases(fs.listWithCompanions(held)...)
+			fs.surrenderLeases(fs.listSetLeases(held)...)
 			return
 		}
 		if fs.detectStall(probe) {
@@ -205,13 +205,13 @@ func (fs *FileSystem) findOpenRemoval(key namespace.Key) *editSession {
 }
 
 // computeHandOffDelay returns the least time until an application can be presumed to have finished with key,
-// and the refusal that names its user. recallTime is when the recall arrived.
-func (fs *FileSystem) computeHandOffDelay(key namespace.Key, recallTime time.Duration) (time.Duration, *api.Refusal) {
+// and the refusal that names its user. isStarved disregards its edit session.
+func (fs *FileSystem) computeHandOffDelay(key namespace.Key, isStarved bool) (time.Duration, *api.Refusal) {
 	if retry := fs.findExpectedRetry(key); retry != nil {
 		return pollInterval, &api.Refusal{User: retry.user}
 	}
 	session := fs.getSession(key)
-	if session == nil || fs.now()-recallTime > maxHandOffDelay && fs.recalls[key].stepCount > maxSaveSteps {
+	if session == nil || isStarved {
 		return 0, nil
 	}
 	var delay time.Duration
@@ -242,20 +242,31 @@ func (s *editSession) isBeingReleased() bool {
 	return len(s.writers) > 0 && !slices.ContainsFunc(s.writers, func(writer *handle) bool { return writer.node.releasingCount < len(writer.node.writers) })
 }
 
+// drainSet calls drainForHandOff for each of members unless one is locked, and reports whether all are drained.
+func (fs *FileSystem) drainSet(members []namespace.Key) bool {
+	if slices.ContainsFunc(members, func(member namespace.Key) bool { return fs.nameLockCounts[member]+fs.setLockCounts[member] > 0 }) {
+		return false
+	}
+	isDrained := true
+	for _, member := range members {
+		isDrained = fs.drainForHandOff(member) && isDrained
+	}
+	return isDrained
+}
+
 // drainForHandOff hastens the commits of key and its companions, and reports whether key has none left.
 // Of the companions, it waits only for the removal of LibreOffice's owner file, which that program takes for a lock.
 func (fs *FileSystem) drainForHandOff(key namespace.Key) bool {
 	for _, drained := range append(fs.listCompanionKeys(key), key) {
 		fs.drainName(drained)
 	}
-	areJournalsDrained := fs.drainJournals(key)
 	if slices.ContainsFunc(fs.listCompanionKeys(key), func(other namespace.Key) bool {
 		last := fs.log.GetLast(other)
 		return last != nil && last.IsDeletion() && savehint.IsLibreOfficeOwner(other.Name)
 	}) {
 		return false
 	}
-	return fs.drainRemoval(key.DirectoryID) && areJournalsDrained && fs.getSession(key) == nil && fs.log.GetLast(key) == nil
+	return fs.drainRemoval(key.DirectoryID) && fs.getSession(key) == nil && fs.log.GetLast(key) == nil
 }
 
 // drainName ends the edit session on key unless it is in use, and gives the name's commits priority.

@@ -78,10 +78,15 @@ func (fs *FileSystem) sendReleases(shard *shard, releases []*api.LeaseRelease, p
 
 // isNameIdle reports whether nothing in this office depends on the lease on key.
 func (fs *FileSystem) isNameIdle(key namespace.Key) bool {
-	return fs.getSession(key) == nil && fs.log.GetLast(key) == nil && fs.nameLockCounts[key] == 0 && fs.findDocumentSession(key) == nil &&
+	return fs.isNameUnused(key) && !slices.ContainsFunc(fs.listSetKeys(key)[1:], func(member namespace.Key) bool { return !fs.isNameUnused(member) })
+}
+
+// isNameUnused is isNameIdle without regard to the other members of the set of key.
+func (fs *FileSystem) isNameUnused(key namespace.Key) bool {
+	return fs.getSession(key) == nil && fs.log.GetLast(key) == nil && fs.nameLockCounts[key]+fs.setLockCounts[key] == 0 && fs.findDocumentSession(key) == nil &&
 		fs.findPendingDeletion(key) == nil && fs.findFileLockRefusal(key) == nil &&
 		!fs.guardsUncommittedSaves(fs.leases.Get(key), fs.log.GetNextSequence()) &&
-		fs.findExpectedRetry(key) == nil && !slices.ContainsFunc(listJournalKeys(key), func(journal namespace.Key) bool { return fs.log.GetLast(journal) != nil })
+		fs.findExpectedRetry(key) == nil
 }
 
 // listIdleLeases returns the leases of a directory that nothing depends on, the directory lease last.
@@ -116,10 +121,10 @@ func (fs *FileSystem) returnIfMigratory(key namespace.Key) {
 		return
 	}
 	fs.spawn(func() {
-		keys := slices.Concat(fs.listCompanionKeys(key), listJournalKeys(key), []namespace.Key{key})
+		keys := append(fs.listCompanionKeys(key), key)
 		for deadline := fs.now() + sharedLeaseIdleTime; !fs.isClosed && fs.leases.Get(key) == held && fs.getSession(key) == nil && fs.now() < deadline; fs.sleep(pollInterval) {
 			if fs.isFresh(fs.getShard(key.DirectoryID)) && !slices.ContainsFunc(keys, func(other namespace.Key) bool { return !fs.isNameIdle(other) }) {
-				fs.surrenderLeases(fs.listWithCompanions(held)...)
+				fs.surrenderLeases(fs.listSetLeases(held)...)
 			}
 		}
 	})
@@ -138,7 +143,11 @@ func (fs *FileSystem) returnIdleLeases() {
 				continue
 			}
 		}
-		idle = append(idle, fs.listWithCompanions(held)...)
+		if namespace.GetLeaseKey(held.Key, nil) != held.Key && fs.catalog.Get(held.Key).GetInode() == nil {
+			idle = append(idle, held.Ref) // an absent member leaves its set
+			continue
+		}
+		idle = append(idle, fs.listSetLeases(held)...)
 	}
 	fs.surrenderLeases(idle...)
 }
@@ -162,18 +171,7 @@ func (fs *FileSystem) shouldReturnLease(held *leaseclient.Lease) bool {
 		return false
 	}
 	held.LookupTime = fs.now()
-	return isSurplus || fs.catalog.Get(held.Key).GetInode() == nil
-}
-
-// listWithCompanions returns a lease and the idle leases on its document's companions and journals.
-func (fs *FileSystem) listWithCompanions(held *leaseclient.Lease) []leaseclient.Ref {
-	refs := []leaseclient.Ref{held.Ref}
-	for _, key := range append(fs.listCompanionKeys(held.Key), listJournalKeys(held.Key)...) {
-		if companionLease := fs.leases.Get(key); companionLease != nil && fs.isNameIdle(key) {
-			refs = append(refs, companionLease.Ref)
-		}
-	}
-	return refs
+	return isSurplus || fs.catalog.Get(held.Key).GetInode() == nil && !fs.isLeaseKeyOfMember(held.Key)
 }
 
 func (fs *FileSystem) listCompanionKeys(document namespace.Key) []namespace.Key {

@@ -243,6 +243,7 @@ type operation struct {
 	endsSessions      bool            // the call is no step of a save, and needs its names unused
 	names             []*lockedName   // those that the call has resolved
 	lockedKeys        []namespace.Key // the names that no recall may take until the call returns
+	lockedSetKeys     []namespace.Key // the same for the lease keys of their sets
 	watchedNames      []watchedName   // see watchLocalChange
 }
 

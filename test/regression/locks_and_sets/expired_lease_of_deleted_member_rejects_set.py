@@ -1,6 +1,6 @@
 """After a lost lease, all changes of a file set take effect if no other office has touched it meanwhile (docs/file-sets.md).
 
-Before the outage, office1 creates and deletes the spatial index of a shapefile, and office0 sees that. Both links then fail,
+Before the outage, office1 creates and deletes the spatial index of a shapefile, and office0 takes the set back. Both links then fail,
 and office0 saves the shapefile and returns first, after the term. With --control office1 is drained before the outage.
 """
 
@@ -13,7 +13,7 @@ from harness.processes import run_shell
 
 
 def check_outage(cluster):
-    for office, script in ((0, "echo 1 | tee roads.shp roads.dbf"), (1, "echo 1 > roads.qix"), (1, "rm roads.qix")):
+    for office, script in ((0, "echo 1 | tee roads.shp roads.dbf"), (1, "echo 1 > roads.qix"), (1, "rm roads.qix"), (0, ": >> roads.shp")):
         run_shell(script, cluster.get_mount(office))
         cluster.wait_committed()
         time.sleep(4)
