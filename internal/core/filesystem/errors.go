@@ -28,6 +28,7 @@ var (
 	ErrSaveInterrupted = errors.New("earlier writes of this save were discarded; save the whole file again")
 	ErrCutOff          = errors.New("the hub is unreachable and this office holds no valid lease on the name")
 	ErrUnavailable     = errors.New("the hub is unreachable and the directory is not cached")
+	ErrOutcomeUnknown  = errors.New("the change has not been confirmed, and may have taken effect")
 	ErrClosed          = errors.New("this machine no longer serves the file system")
 )
 

@@ -94,7 +94,7 @@ func TestDirectoryRemovalWhoseResponseIsLostIsNotReportedAsRefused(t *testing.T)
 			f.leeds.isCut = f.leeds.isCut || request.GetRemoveDirectory() != nil
 			return 0
 		}
-		require.ErrorIs(t, f.leeds.fs.RemoveDirectory(first.caller, filesystem.RootNode, "site"), filesystem.ErrUnavailable)
+		require.ErrorIs(t, f.leeds.fs.RemoveDirectory(first.caller, filesystem.RootNode, "site"), filesystem.ErrOutcomeUnknown)
 		_, err := f.perth.as(2).lookup("site")
 		require.ErrorIs(t, err, filesystem.ErrNotFound)
 	})
@@ -130,7 +130,7 @@ func TestDelayedDirectoryRequestHasNoEffectAfterItsCallHasFailed(t *testing.T) {
 						f.leeds.restart()
 						f.world.Sleep(4 * time.Second)
 					} else {
-						require.ErrorIs(t, call(first), filesystem.ErrUnavailable)
+						require.ErrorIs(t, call(first), filesystem.ErrOutcomeUnknown)
 					}
 					require.NotEmpty(t, delayed)
 					for _, request := range delayed {
@@ -195,7 +195,7 @@ func TestAttemptsOfADirectoryMoveDuringACutHaveOneDeadline(t *testing.T) {
 			}
 			return 0
 		}
-		require.ErrorIs(t, alice.tryRename("Site.gdb", "moved"), filesystem.ErrUnavailable)
+		require.ErrorIs(t, alice.tryRename("Site.gdb", "moved"), filesystem.ErrOutcomeUnknown)
 		require.Greater(t, len(deadlines), 1)
 		require.Equal(t, deadlines[0], deadlines[len(deadlines)-1])
 	})

@@ -53,6 +53,7 @@ func (c *directoryCall) newAttempt(now time.Duration) *api.HubRequest {
 }
 
 // callDirectoryOperation blocks. Only a failed attempt lets a signal or directoryRetryTime end it, since the hub usually applies one in flight.
+// It returns ErrOutcomeUnknown if an attempt has had no answer, and ErrUnavailable if it has sent none.
 func (fs *FileSystem) callDirectoryOperation(op *operation, name *lockedName, request *api.HubRequest) error {
 	fs.blockingCallCount++
 	shard, retryEnd, isAbandoned := fs.getShard(name.key.DirectoryID), fs.now()+directoryRetryTime, false
@@ -72,8 +73,12 @@ func (fs *FileSystem) callDirectoryOperation(op *operation, name *lockedName, re
 		if isUnanswered || err != nil && call.attemptCount > 1 {
 			sched.WaitUntil(fs.scheduler, fs.changed, call.expiryTime-fs.now(), func() bool { return fs.isClosed || canRepeat() })
 		}
-		if !canRepeat() {
-			return convertHubError(convertReadError(err)) // ErrCutOff would be a refusal, and the hub may have applied request
+		switch {
+		case canRepeat():
+		case isUnanswered && call.attemptCount > 0:
+			return filesystem.ErrOutcomeUnknown
+		default:
+			return convertHubError(convertReadError(err))
 		}
 	}
 }

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,7 +20,9 @@ func (fs *FileSystem) replaceDirectory(op *operation, source, destination *locke
 	if _, err := fs.checkEmptyDirectory(op, destination.key); err != nil {
 		return err
 	}
-	if err := fs.probeMove(op, source, destination); err != nil {
+	if err := fs.probeMove(op, source, destination); errors.Is(err, filesystem.ErrOutcomeUnknown) {
+		return filesystem.ErrUnavailable // the probe changes nothing
+	} else if err != nil {
 		return err
 	}
 	replaced := fs.getLiveInode(destination.key)
@@ -29,9 +32,10 @@ func (fs *FileSystem) replaceDirectory(op *operation, source, destination *locke
 	// A restarted call would no longer know of the destination.
 	op.IsNonblocking = false
 	err := fs.moveDirectory(op, source, destination, noReplace)
-	if err != nil && !fs.isClosed && !errors.Is(err, filesystem.ErrUnavailable) { // after that error the hub may have moved it
+	if err != nil && !fs.isClosed && !errors.Is(err, filesystem.ErrOutcomeUnknown) {
 		if restoreErr := fs.restoreDirectory(op, destination, replaced); restoreErr != nil {
 			fs.config.Logger.Warn("a failed rename has removed its empty destination", "name", destination.key.String(), "error", restoreErr)
+			return fmt.Errorf("%w: %w", filesystem.ErrOutcomeUnknown, err)
 		}
 	}
 	return err

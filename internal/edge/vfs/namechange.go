@@ -4,9 +4,11 @@ package vfs
 // wait fails, the call must have no effect, so its records cannot commit meanwhile and are then withdrawn.
 
 import (
+	"fmt"
 	"slices"
 
 	"leasefs/api"
+	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/oplog"
@@ -67,6 +69,7 @@ func (fs *FileSystem) releaseNameChange(change *nameChange) {
 }
 
 // finishNameChange blocks until the change at position is durable in two places, or has been withdrawn.
+// It returns ErrOutcomeUnknown if it is neither.
 func (fs *FileSystem) finishNameChange(op *operation, change *nameChange, position uint64) error {
 	defer fs.releaseNameChange(change)
 	fs.log.Hold(change.checkpoint)
@@ -76,8 +79,10 @@ func (fs *FileSystem) finishNameChange(op *operation, change *nameChange, positi
 	}
 	defer fs.workDue.Broadcast()
 	if err == nil || !fs.log.CanWithdraw(change.checkpoint) || slices.ContainsFunc(change.names, fs.hasAcknowledgedSuccessor) {
-		fs.log.Confirm(change.checkpoint)
-		return err
+		if fs.log.Confirm(change.checkpoint); err != nil {
+			return fmt.Errorf("%w: %w", filesystem.ErrOutcomeUnknown, err)
+		}
+		return nil
 	}
 	fs.lastPosition = fs.log.Withdraw(change.checkpoint, change.knowledge...)
 	fs.restoreNames(op, change.names)

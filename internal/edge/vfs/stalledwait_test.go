@@ -73,7 +73,7 @@ func TestDirectoryMoveEndsIfTheHubAnswersNoAttempt(t *testing.T) {
 			}
 			mover := alice
 			mover.caller.IsInterrupted = func() bool { return isInterrupted && isSent }
-			require.Less(t, f.measure(func() { require.ErrorIs(t, mover.tryRename("Site.gdb", "moved"), filesystem.ErrUnavailable) }), timeout)
+			require.Less(t, f.measure(func() { require.ErrorIs(t, mover.tryRename("Site.gdb", "moved"), filesystem.ErrOutcomeUnknown) }), timeout)
 			f.waitUntilConverged()
 			alice.revise("moved/a", "new") // the hub has applied the move
 			f.waitUntilConverged()

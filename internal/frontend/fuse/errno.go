@@ -24,6 +24,7 @@ var errnoTable = []struct {
 	err          error
 	local, samba syscall.Errno
 }{
+	{filesystem.ErrOutcomeUnknown, syscall.ETIMEDOUT, syscall.ETIMEDOUT}, // before the errors that it wraps
 	{filesystem.ErrNotFound, syscall.ENOENT, syscall.ENOENT},
 	{filesystem.ErrNoXattr, syscall.ENODATA, syscall.ENODATA},
 	{filesystem.ErrExists, syscall.EEXIST, syscall.EEXIST},

@@ -34,7 +34,7 @@ def check_move(cluster):
         return [f"the move, or a save in its parent, has not returned after {TIMEOUT_SECONDS} s"]
     print("move:", capture_error(alice.finish_call))
     bob.finish_call()
-    # A move that has failed with EHOSTUNREACH may still take effect, and its repetition then fails.
+    # A move that has failed with ETIMEDOUT may have taken effect, and its repetition then fails.
     print("repeated move:", capture_error(alice.call, os.rename, f"{parent}/site", f"{parent}/archive"))
     cluster.wait_committed()
     alice.call(write_file, f"{parent}/archive/plan.dwg", b"new")

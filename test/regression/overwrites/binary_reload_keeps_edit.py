@@ -1,6 +1,7 @@
-"""An outdated editor rereads a document whose versions share no bytes, as compressed ones do, and saves its old buffer. The colleague's edit becomes only a listed copy.
+"""An outdated editor rereads a document whose versions share no bytes, as compressed ones do, and saves its old buffer.
+Those are the calls of a reload, so the colleague's edit may become a listed copy. It must be readable there.
 
-With --control there is no reread.
+With --control there is no reread, and the copy must be visible.
 """
 
 import random
@@ -25,7 +26,9 @@ def check_copy(cluster):
     alice.write_file("loads.xlsx", alice_content)
     cluster.wait_committed()
     tree = cluster.read_tree(1)
-    return [] if bob_content in tree.values() else [f"none of {sorted(tree)} has Bob's version; listed copies: {sorted(cluster.read_hidden_copies(1))}"]
+    copies = [*tree.values(), *(() if IS_CONTROL else cluster.read_hidden_copies(1).values())]
+    checks = {"the head is not Alice's save": tree["loads.xlsx"] == alice_content, "no conflict copy has Bob's version": bob_content in copies}
+    return [violation for violation, is_correct in checks.items() if not is_correct]
 
 
 run_scenario(check_copy, *SMB_FLAGS)

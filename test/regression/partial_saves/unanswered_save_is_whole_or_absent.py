@@ -1,6 +1,7 @@
-"""A save whose fsync fails becomes the head, if the primary dies while it waits for the standby.
+"""The primary dies while an fsync waits for the standby. The program gets a lost connection, so the outcome is unknown.
+The head is the whole save or the previous version, both offices agree, and the previous version stays in the history.
 
-The standby is paused for 0.3 s. With --control the primary dies before the fsync.
+The standby is paused for 0.3 s. With --control the primary dies before the fsync, and the save must not become the head.
 """
 
 import os
@@ -9,8 +10,9 @@ import time
 
 from harness.checks import IS_CONTROL, capture_error, run_script
 from harness.cluster import start_cluster
-from harness.files import read_file, write_file
+from harness.files import open_and_close, read_file, write_file
 from harness.processes import ALICE_UID, Program, call_as
+from harness.versions import restore_each_version
 
 
 def check_failed_save():
@@ -40,7 +42,17 @@ def check_failed_save():
         cluster.wait_committed()
         head = call_as(0, read_file, cluster.get_path(1, "plan.dwg"))
         print(f"fsync: {error}; head in office1: {head}")
-        return error is not None and head == b"new"
+        local_content = call_as(0, read_file, path)
+        editor.exit()
+        call_as(ALICE_UID, open_and_close, path)  # Her reopen ends the lock that the failover has kept.
+        history = restore_each_version(cluster, 0, "plan.dwg")
+        checks = {
+            f"fsync returns {error}": error in ("ECONNABORTED", "ENOTCONN", "EIO"),
+            f"the head is {head}": head == b"old" or head == b"new" and not IS_CONTROL,
+            f"office0 has {local_content}, office1 {head}": local_content == head,
+            f"the history is {history}": b"old" in history and set(history) <= {b"", b"old", b"new"},
+        }
+        return [violation for violation, is_correct in checks.items() if not is_correct]
 
 
 run_script(check_failed_save)

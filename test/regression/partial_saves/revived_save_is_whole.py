@@ -1,6 +1,8 @@
-"""A save whose fsync fails becomes the head, if its filer starts with an image of its disk from during that fsync.
+"""A filer starts with an image of its disk from during an fsync that then failed. The image is that of a crash before the answer,
+so the save may become the head. It must be whole, and the previous version must stay in the history.
 
-The link is cut and the standby is paused, so the save has no second party. With --control the image follows the refusal.
+The link is cut and the standby is paused, so the save has no second party. With --control the image follows the refusal,
+and the save must not become the head.
 """
 
 import os
@@ -12,6 +14,7 @@ from harness.checks import IS_CONTROL, capture_error, require_condition
 from harness.cluster import run_scenario
 from harness.files import read_file, write_file
 from harness.processes import ALICE_UID, Program, call_as
+from harness.versions import restore_each_version
 
 
 def list_files(directory):
@@ -62,7 +65,12 @@ def check_refused_save(cluster):
     cluster.wait_committed()
     head = call_as(0, read_file, cluster.get_path(1, "plan.dwg"))
     print(f"head in office1: {head}")
-    return ["the refused save is the head"] * (head != b"old")
+    history = restore_each_version(cluster, 1, "plan.dwg")
+    checks = {
+        f"the head is {head}": head == b"old" or head == b"new" and not IS_CONTROL,
+        f"the history is {history}": b"old" in history and set(history) <= {b"", b"old", b"new"},
+    }
+    return [violation for violation, is_correct in checks.items() if not is_correct]
 
 
 run_scenario(check_refused_save)
