@@ -31,6 +31,7 @@ type adapter struct {
 	files                      table[*openFile]
 	directories                table[*openDirectory]
 	restarts                   restartTable
+	blockedLookups             blockedLookupTable
 	flocks                     flockTable
 	ranges                     rangeTable
 	sambaWriters, localWriters writerTable

@@ -37,6 +37,7 @@ func (a *adapter) dropFormerEntry(attributes filesystem.Attributes) {
 	if attributes.FormerParent == 0 {
 		return
 	}
+	a.preemptRenames()
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -52,7 +53,7 @@ func (a *adapter) dropFormerEntry(attributes filesystem.Attributes) {
 // (see smbd.RealNamePrefix) and could not otherwise change a name's case.
 func (a *adapter) Lookup(cancel <-chan struct{}, header *gofuse.InHeader, name string, out *gofuse.EntryOut) gofuse.Status {
 	origin := a.parseRequest(cancel, header)
-	attributes, err := a.lookUpAfterWait(origin, name)
+	attributes, err := a.lookUpPreemptibly(origin, name)
 	isMissing := errors.Is(err, filesystem.ErrNotFound)
 	if err == nil && attributes.Inode.GetName() != name && (origin.isSamba || a.isRespelling(origin, name)) {
 		a.fileSystem.Forget(attributes.Node, 1)
