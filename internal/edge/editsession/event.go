@@ -38,14 +38,15 @@ type Event struct {
 
 // Facts are what the office knows for certain.
 type Facts struct {
-	IsConnected  bool
-	MayBeExpired bool   // the office is cut off, and its term may have ended
-	IsLeaseValid bool   // the office holds the edit session's fence, and the term has not expired
-	IsLatest     bool   // the latest commit is the edit session's base or one of its own versions
-	IsNameLocked bool   // a call relies on the edit session, which cannot end before that call returns
-	IsHandleLost bool   // of a Close that the end of Samba has caused; its client will reopen the file
-	IsDirectory  bool   // of a Save
-	Fence        uint64 // of a Grant
+	IsConnected     bool
+	MayBeExpired    bool   // the office is cut off, and its term may have ended
+	IsLeaseValid    bool   // the office holds the edit session's fence, and the term has not expired
+	IsLatest        bool   // the latest commit is the edit session's base or one of its own versions
+	IsNameLocked    bool   // a call relies on the edit session, which cannot end before that call returns
+	HasClientHandle bool   // of a RequestOpen whose client has a write handle
+	IsHandleLost    bool   // of a Close that the end of Samba has caused; its client will reopen the file
+	IsDirectory     bool   // of a Save
+	Fence           uint64 // of a Grant
 }
 
 // Hints are guesses from name patterns and idle times. A wrong one costs a refusal, a delay or a conflict copy.

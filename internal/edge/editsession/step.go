@@ -75,7 +75,7 @@ func (t *transition) applyEvent() {
 func (t *transition) answerRequest() EffectKind {
 	event := t.event
 	if member, isMember := t.FindMember(event.UID); isMember && event.Kind == RequestOpen && t.Content == Intact {
-		isOutdated := t.IsBranch() && t.Role == Document && (event.IsConnected || event.MayBeExpired) && !event.FollowsSaveStep
+		isOutdated := t.IsBranch() && t.Role == Document && (event.IsConnected || event.MayBeExpired) && !t.MayReopen(event)
 		switch {
 		case isOutdated && member.Phase == Open && event.IsConnected && event.IsLatest:
 			return RequireLease

@@ -20,7 +20,7 @@ type saveEvidence struct {
 	savedReplacements []namespace.Key     // since the last removal; see noteTemporarySave
 	mayBeRecreated    bool                // the last removal was an unlink of a saved document, or a rename to backup
 	isDeletedByReader bool                // it was an unlink by a client that has loaded the document
-	editor            filesystem.ClientID // has made the last save of this primary term, or before any has opened the document
+	editor            filesystem.ClientID // has made the last save of this primary term, or has since opened the document alone
 	saveTime          time.Duration       // of the last record
 	closeTime         time.Duration       // of the last write handle
 	reopenCount       int                 // since saveTime
@@ -147,9 +147,12 @@ func (s *editSession) isHandleReplaced() bool {
 	return s.isClosedForRename && (s.wasFlushedBeforeRename || s.closeTime <= s.saveTime || s.closesBeforeSaving)
 }
 
-// awaitsReopen reports whether the document has been saved, and not reopened since. LibreOffice reopens it twice.
+// maxReopenCount is the number of write-opens that follow a save by LibreOffice.
+const maxReopenCount = 2
+
+// awaitsReopen reports whether the document has been saved, and not reopened since.
 func (s *editSession) awaitsReopen() bool {
-	return s.hasSaved && (s.reopenCount == 0 || s.reopenCount == 1 && s.closesBeforeSaving)
+	return s.hasSaved && (s.reopenCount == 0 || s.reopenCount < maxReopenCount && s.closesBeforeSaving)
 }
 
 // hasOwnerFile reports whether a user of this office has written an owner file of a document.
@@ -226,8 +229,8 @@ func (fs *FileSystem) noteWriteOpen(op *operation, joined *editSession, opened *
 	}
 	fs.setOwnerFileWriter(op.UID, joined.Key, op.Client)
 	joined.isCopiedFromTemporary = joined.isCopiedFromTemporary || fs.hasTemporaryOfSave(op, joined)
-	if joined.reopenCount++; (!joined.hasSaved || joined.saveTime == 0) && len(joined.writers) == 1 {
-		joined.editor = op.Client
+	if joined.reopenCount++; len(joined.writers) == 1 && joined.editor != op.Client {
+		joined.editor, joined.reopenCount = op.Client, maxReopenCount // the last save was not this client's
 	}
 	if slices.ContainsFunc(joined.writers, func(writer *handle) bool { return writer.client == op.Client && !writer.isAppend }) {
 		joined.noteOpener(op.Client)

@@ -336,12 +336,10 @@ func (fs *FileSystem) requestAdmission(op *operation, name *lockedName) (isAdmit
 		if edited.HasMember(op.UID) && fs.findInterruptedSave(op.UID, name.key) != nil {
 			return false, &filesystem.BusyError{Refusal: edited.newRefusal()}
 		}
-		event.Kind, event.IsConnected, event.FollowsSaveStep = editsession.RequestOpen, fs.isConnected(shard), name.followsSaveStep
+		isOnBranch, _ := fs.followsBranch(op, name) // lockName reports a refusal
+		event = fs.newOpenRequest(op, edited, name.followsSaveStep || isOnBranch)
 		// A restored hub renews the term of an office before it serves it.
 		event.MayBeExpired = !event.IsConnected && (fs.mayHaveExpired(shard) || shard.hasListedLeases && fs.leases.GetFence(name.key) != edited.Fence)
-		if isOnBranch, _ := fs.followsBranch(op, name); isOnBranch || !event.IsConnected && edited.hasWriterOf(op.Client) { // lockName reports a refusal
-			event.FollowsSaveStep = true
-		}
 		event.IsLatest = edited.IsBranch() && fs.isDescendedFrom(edited, fs.catalog.Get(name.key))
 	}
 	switch fs.stepSession(edited, event) {
@@ -355,6 +353,14 @@ func (fs *FileSystem) requestAdmission(op *operation, name *lockedName) (isAdmit
 		return true, nil
 	}
 	return false, nil
+}
+
+// newOpenRequest returns the event for a write-open of edited by op.
+func (fs *FileSystem) newOpenRequest(op *operation, edited *editSession, followsSaveStep bool) editsession.Event {
+	request := editsession.Event{Kind: editsession.RequestOpen, UID: op.UID, Hints: fs.adviseSession(edited)}
+	request.IsConnected, request.HasClientHandle = fs.isConnected(fs.getShard(edited.Key.DirectoryID)), edited.hasWriterOf(op.Client)
+	request.FollowsSaveStep = followsSaveStep
+	return request
 }
 
 // isBehindOthers reports whether a new lock on key must wait for a hand-off, or for the outcome of
@@ -419,9 +425,11 @@ func (fs *FileSystem) isProvisional(key namespace.Key) bool {
 func (fs *FileSystem) lockWhileCutOff(op *operation, name *lockedName) error {
 	session := fs.getSession(name.key)
 	mayContinue := session != nil && session.HasMember(op.UID) && !slices.Contains(session.unconfirmedUIDs, op.UID)
-	if mayContinue && name.intent == intentOpen && session.Content == editsession.Intact &&
+	if mayContinue && name.intent == intentOpen &&
 		(fs.mayHaveExpired(fs.getShard(name.key.DirectoryID)) || name.isTermUnconfirmed && !session.IsOpenBy(op.UID)) {
-		mayContinue = name.followsSaveStep || fs.followsSaveStep(op, session) || session.hasWriterOf(op.Client) // another office may have committed
+		request := fs.newOpenRequest(op, session, name.followsSaveStep || fs.followsSaveStep(op, session))
+		request.IsConnected = false // the call has failed to reach the hub, so another office may have committed
+		mayContinue = session.MayReopen(request)
 	}
 	switch {
 	case mayContinue, name.role != editsession.Document && !fs.isForeignOwnerFile(name):

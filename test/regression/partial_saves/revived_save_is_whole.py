@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness.checks import IS_CONTROL, capture_error, require_condition
 from harness.cluster import run_scenario
-from harness.files import read_file, write_file
+from harness.files import open_and_close, read_file, write_file
 from harness.processes import ALICE_UID, Program, call_as
 from harness.versions import restore_each_version
 
@@ -65,7 +65,9 @@ def check_refused_save(cluster):
     cluster.wait_committed()
     head = call_as(0, read_file, cluster.get_path(1, "plan.dwg"))
     print(f"head in office1: {head}")
-    history = restore_each_version(cluster, 1, "plan.dwg")
+    editor.exit()
+    call_as(ALICE_UID, open_and_close, path)  # Her reopen ends the lock that the restart has kept.
+    history = restore_each_version(cluster, 0, "plan.dwg")
     checks = {
         f"the head is {head}": head == b"old" or head == b"new" and not IS_CONTROL,
         f"the history is {history}": b"old" in history and set(history) <= {b"", b"old", b"new"},
