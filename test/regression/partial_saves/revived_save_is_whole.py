@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness.checks import IS_CONTROL, capture_error, require_condition
 from harness.cluster import run_scenario
-from harness.files import open_and_close, read_file, write_file
+from harness.files import read_file, write_file
 from harness.processes import ALICE_UID, Program, call_as
 from harness.versions import restore_each_version
 
@@ -66,11 +66,12 @@ def check_refused_save(cluster):
     head = call_as(0, read_file, cluster.get_path(1, "plan.dwg"))
     print(f"head in office1: {head}")
     editor.exit()
-    call_as(ALICE_UID, open_and_close, path)  # Her reopen ends the lock that the restart has kept.
+    call_as(ALICE_UID, write_file, path, b"repeated")  # Her next save ends the lock that the restart has kept.
+    cluster.wait_committed()
     history = restore_each_version(cluster, 0, "plan.dwg")
     checks = {
         f"the head is {head}": head == b"old" or head == b"new" and not IS_CONTROL,
-        f"the history is {history}": b"old" in history and set(history) <= {b"", b"old", b"new"},
+        f"the history is {history}": b"old" in history and set(history) <= {b"", b"old", b"new", b"repeated"},
     }
     return [violation for violation, is_correct in checks.items() if not is_correct]
 

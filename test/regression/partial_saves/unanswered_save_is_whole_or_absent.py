@@ -10,7 +10,7 @@ import time
 
 from harness.checks import IS_CONTROL, capture_error, run_script
 from harness.cluster import start_cluster
-from harness.files import open_and_close, read_file, write_file
+from harness.files import read_file, write_file
 from harness.processes import ALICE_UID, Program, call_as
 from harness.versions import restore_each_version
 
@@ -44,13 +44,14 @@ def check_failed_save():
         print(f"fsync: {error}; head in office1: {head}")
         local_content = call_as(0, read_file, path)
         editor.exit()
-        call_as(ALICE_UID, open_and_close, path)  # Her reopen ends the lock that the failover has kept.
+        call_as(ALICE_UID, write_file, path, b"repeated")  # Her next save ends the lock that the failover has kept.
+        cluster.wait_committed()
         history = restore_each_version(cluster, 0, "plan.dwg")
         checks = {
             f"fsync returns {error}": error in ("ECONNABORTED", "ENOTCONN", "EIO"),
             f"the head is {head}": head == b"old" or head == b"new" and not IS_CONTROL,
             f"office0 has {local_content}, office1 {head}": local_content == head,
-            f"the history is {history}": b"old" in history and set(history) <= {b"", b"old", b"new"},
+            f"the history is {history}": b"old" in history and set(history) <= {b"", b"old", b"new", b"repeated"},
         }
         return [violation for violation, is_correct in checks.items() if not is_correct]
 
