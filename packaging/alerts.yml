@@ -55,6 +55,10 @@ groups:
         expr: sum(increase(leasefs_hub_rejected_permission_changes_total[15m])) > 0
         labels: {severity: warning}
         annotations: {summary: "A change of permissions has not taken effect. Find it with `leasefs conflicts list --all`, and repeat it."}
+      - alert: LeasefsRewriteBurst
+        expr: time() - max(leasefs_hub_last_rewrite_burst_timestamp_seconds) < 3600
+        labels: {severity: critical}
+        annotations: {summary: "A user rewrites or renames files at an unusual rate, as ransomware does; see `leasefs user list`."}
       - alert: LeasefsCertificateExpiring
         expr: leasefs_certificate_expiry_timestamp_seconds - time() < 90 * 86400
         for: 1h

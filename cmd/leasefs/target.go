@@ -69,6 +69,8 @@ type query[Request, Response any] struct {
 	// newRequest receives the share's path of the argument, or "" without one.
 	newRequest func(sharePath string) (Request, error)
 	print      func(*printer, *Response)
+	// export, if set, may replace the call and its output.
+	export func(*cobra.Command, *admin.Client, Request) (isExported bool, err error)
 	// follow, if set, runs before the response is printed and may update it.
 	follow func(context.Context, *admin.Client, *Response) error
 	// check, if set, makes the command fail after it has printed the response.
@@ -90,13 +92,23 @@ func (q query[Request, Response]) attach(command *cobra.Command) *cobra.Command 
 		if err != nil {
 			return err
 		}
+		if q.export != nil {
+			if isExported, err := q.export(command, target.client, request); isExported {
+				return err
+			}
+		}
 		ctx := command.Context()
 		if !q.isUnbounded {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, queryTimeout)
 			defer cancel()
 		}
-		response, err := q.method.Call(ctx, target.client, request)
+		progressCtx, stopProgress := ctx, func() {}
+		if q.isUnbounded {
+			progressCtx, stopProgress = followProgress(ctx, target.client, command.ErrOrStderr())
+		}
+		response, err := q.method.Call(progressCtx, target.client, request)
+		stopProgress()
 		if err == nil && q.follow != nil {
 			err = q.follow(ctx, target.client, response)
 		}

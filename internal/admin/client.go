@@ -87,6 +87,9 @@ func (c *Client) sendRequest(ctx context.Context, methodName string, request any
 	if err != nil {
 		return nil, err
 	}
+	if id, isFollowed := ctx.Value(progressIDKey{}).(string); isFollowed {
+		httpRequest.Header.Set(progressHeader, id)
+	}
 	httpResponse, err := c.http.Do(httpRequest)
 	if urlError, ok := errors.AsType[*url.Error](err); ok {
 		if (methodName == Restore.name || methodName == ResolveConflict.name) && isConnected.Load() {

@@ -47,6 +47,7 @@ type Server struct {
 	mux              *http.ServeMux
 	http             *http.Server
 	userRequestCount atomic.Int32
+	progresses       sync.Map     // the *Progress of each followedRequest
 	handlers         sync.RWMutex // read-locked by each handler
 }
 
@@ -69,6 +70,7 @@ func Listen(socketPath string) (*Server, error) {
 			return context.WithValue(ctx, callerKey{}, caller)
 		},
 	}
+	GetProgress.Handle(server, server.getProgress)
 	return server, nil
 }
 
@@ -116,6 +118,12 @@ func (s *Server) admit(writer http.ResponseWriter, request *http.Request) {
 			http.Error(writer, fmt.Sprintf("more than %d requests are in progress", maxUserRequests), http.StatusTooManyRequests)
 			return
 		}
+	}
+	if id := request.Header.Get(progressHeader); id != "" {
+		progress := &Progress{}
+		s.progresses.Store(followedRequest{caller.UID, id}, progress)
+		defer s.progresses.Delete(followedRequest{caller.UID, id})
+		request = request.WithContext(WithProgress(request.Context(), progress))
 	}
 	s.mux.ServeHTTP(writer, request)
 }

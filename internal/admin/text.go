@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -25,6 +26,11 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 	if duration, err := time.ParseDuration(text); err == nil && duration >= 0 {
 		return now.Add(-duration), nil
 	}
+	if digits, isDays := strings.CutSuffix(text, "d"); isDays {
+		if dayCount, err := strconv.ParseUint(digits, 10, 15); err == nil {
+			return now.AddDate(0, 0, -int(dayCount)), nil
+		}
+	}
 	for _, layout := range []string{time.RFC3339, TimeLayout, time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04", "2006-01-02T15:04", time.DateOnly} {
 		if instant, err := time.ParseInLocation(layout, text, now.Location()); err == nil {
 			if instant.Nanosecond() == 0 {
@@ -33,7 +39,16 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 			return instant, nil
 		}
 	}
-	return time.Time{}, fmt.Errorf("%q is not a time such as \"2027-01-08 09:00\" or a duration such as \"2h\"", text)
+	return time.Time{}, fmt.Errorf("%q is not a time such as \"2027-01-08 09:00\" or a duration such as \"2h\" or \"3d\"", text)
+}
+
+// ParseStartTime is ParseTime for the start of a period, which includes all of a time's second.
+func ParseStartTime(text string, now time.Time) (time.Time, error) {
+	instant, err := ParseTime(text, now)
+	if instant.Nanosecond() == int(time.Second-time.Nanosecond) {
+		instant = instant.Truncate(time.Second)
+	}
+	return instant, err
 }
 
 func (u User) String() string {

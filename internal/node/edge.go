@@ -13,6 +13,7 @@ import (
 	"leasefs/internal/admin"
 	"leasefs/internal/admin/enroll"
 	"leasefs/internal/admin/filer"
+	"leasefs/internal/admin/firm"
 	"leasefs/internal/core/control"
 	"leasefs/internal/edge/filestore"
 	"leasefs/internal/edge/pair"
@@ -35,6 +36,7 @@ type edge struct {
 	controlConn    *transport.Conn
 	hub            control.Caller
 	fileService    *filer.Service
+	firm           *firm.Service
 	packs          *bulk.Client
 	content        *filestore.Store
 	machine        *pair.Machine
@@ -82,6 +84,9 @@ func (e *edge) start() error {
 	}
 	e.controlConn = e.dialHub("control", 0, transport.DialOptions{KeepSpare: true})
 	e.hub = transport.NewFeedSplitter(e.controlConn, e.dialHub("feed", 0, transport.DialOptions{IsUnmirrored: true}))
+	if err := e.startFirmSettings(); err != nil {
+		return err
+	}
 	// On the control connection, a lost pacing probe would delay the calls behind it.
 	bulkOptions := bulk.Options{Probe: e.dialHub("pacing", 0, transport.DialOptions{}), MeasureOutage: e.controlConn.MeasureOutage, Logger: e.logger}
 	for index := range bulk.ConnectionCount {
@@ -135,7 +140,7 @@ func (e *edge) start() error {
 		primaryTerms.wait()
 	})
 	e.serveStatus(func(status *admin.Status) { status.Edge = e.describe() })
-	e.fileService = filer.NewService(e.hub, e.config.Companions)
+	e.fileService = filer.NewService(e.hub, e.config.Companions, e.firm.FindUser)
 	e.serveFileMethods()
 	startConsole()
 	e.hubs.Watch(e.followHubs)

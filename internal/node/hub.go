@@ -101,6 +101,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	}
 	api.RegisterReportsServer(server.Allow(transport.AnyEdge, transport.AnyHub), reports)
 	p.startCollector(hubConfig, hubs, hubNode, objects) // before serve, so that closing the node ends its calls
+	p.startBurstDetection(hubNode)                      // likewise
 	p.serve(server, hubNode.Close)
 	p.runPeriodically(0, isolationCheckInterval, func() {
 		server.SetDegraded(slices.Contains(hubs.List().GetLeaving(), hubConfig.Name) || !slices.ContainsFunc(hubNode.GroupStatuses(), hasLeader))

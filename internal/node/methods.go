@@ -17,6 +17,8 @@ func (e *edge) serveFileMethods() {
 	handleMounted(e, admin.ListHistory, (*filer.Client).ListHistory)
 	handleMounted(e, admin.BrowseDirectory, (*filer.Client).BrowseDirectory)
 	handleMounted(e, admin.ListConflicts, (*filer.Client).ShowConflicts)
+	handleMounted(e, admin.ListActivity, (*filer.Client).ListActivity)
+	handleChange(e, admin.Revert, (*filer.Client).Revert)
 	admin.HandleDownloads(e.admin, e.downloadFile)
 	handleChange(e, admin.ResolveConflict, (*filer.Client).ResolveConflict)
 	handleChange(e, admin.Restore, (*filer.Client).Restore)
@@ -40,8 +42,11 @@ func (e *edge) downloadFile(ctx context.Context, caller admin.Caller, request ad
 
 // handleChange serves a method that changes something, and logs who called it.
 func handleChange[Request, Response any](e *edge, method admin.Method[Request, Response], handle func(*filer.Client, Request) (Response, error)) {
-	handleMounted(e, method, func(client *filer.Client, request Request) (Response, error) {
-		response, err := handle(client, request)
+	handleMounted(e, method, func(client *filer.Client, request Request) (response Response, err error) {
+		if e.firm.IsBlocked(client.Caller().UID) {
+			return response, fmt.Errorf("permission denied: an administrator has blocked uid %d", client.Caller().UID)
+		}
+		response, err = handle(client, request)
 		e.logger.Info("administrative action", "method", method.Name(), "uid", client.Caller().UID, "request", request, "error", err)
 		time.Sleep(2 * filesystem.CacheLifetime) // the change bypassed the kernel, whose cache must lapse
 		return response, err

@@ -12,6 +12,7 @@ import (
 
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/edge/pair"
+	"leasefs/internal/edge/userblock"
 	"leasefs/internal/edge/vfs"
 	"leasefs/internal/frontend/fuse"
 )
@@ -102,8 +103,8 @@ func (l *primaryTermLoop) serveMount(ctx context.Context, fileSystem *vfs.FileSy
 	}
 	defer l.reserveMountPoint()
 	mountConfig := fuse.Config{
-		MountPoint: l.config.MountPoint, FileSystem: fileSystem, Hub: l.hub, AdminSocket: l.config.AdminSocket, Logger: l.logger,
-		AdmitsUser: l.config.AdmitsUnixAccount,
+		MountPoint: l.config.MountPoint, FileSystem: userblock.New(fileSystem, l.firm.IsBlocked), Hub: l.hub, AdminSocket: l.config.AdminSocket,
+		Logger: l.logger, AdmitsUser: l.config.AdmitsUnixAccount,
 	}
 	if l.samba != nil {
 		mountConfig.Samba, mountConfig.CacheControl = l.samba, fileSystem

@@ -12,36 +12,63 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"leasefs/internal/admin"
 	"leasefs/internal/admin/filer"
 )
 
-// maxOutcomes bounds the actions whose outcome is remembered.
-const maxOutcomes = 1024
+const (
+	// maxOutcomes bounds the actions whose outcome is remembered.
+	maxOutcomes = 1024
+	// actionWait is how long a form waits for its action. After that the next page shows the progress.
+	actionWait = 5 * time.Second
+)
 
 // outcome is what the page after an action says.
-type outcome struct{ Notice, Error string }
+type outcome struct {
+	Notice, Error string
+	IsPending     bool
+}
+
+// action is a change that a form has started.
+type action struct {
+	progress admin.Progress
+	done     chan struct{} // closed once outcome is set
+	outcome  outcome
+}
+
+func (a *action) getOutcome() outcome {
+	select {
+	case <-a.done:
+		return a.outcome
+	default:
+		return outcome{Notice: "In progress. " + a.progress.Text(), IsPending: true}
+	}
+}
 
 // runAction performs the change that a form asks for, then redirects to a page that shows its outcome, so that a
 // reload repeats nothing. A form that is sent twice, as by a double click, has one outcome.
 func (c *console) runAction(writer http.ResponseWriter, request *http.Request, defaultPage string, perform func(context.Context) (notice string, err error)) {
 	formID := cmp.Or(request.PostFormValue("form_id"), rand.Text())
 	outcomeID := fmt.Sprintf("%.12x", sha256.Sum256([]byte(formID+request.PostForm.Encode())))
-	getOutcome := sync.OnceValue(func() outcome {
-		// The browser drops the first request of a double click.
-		notice, err := perform(context.WithoutCancel(request.Context()))
-		if err != nil {
-			return outcome{Error: err.Error()}
-		}
-		return outcome{Notice: notice}
-	})
-	if getEarlier, isRepeated, _ := c.outcomes.PeekOrAdd(outcomeID, getOutcome); isRepeated {
-		getOutcome = getEarlier
+	started := &action{done: make(chan struct{})}
+	if earlier, isRepeated, _ := c.outcomes.PeekOrAdd(outcomeID, started); isRepeated {
+		started = earlier
+	} else {
+		go func() { // it outlives the request, and fails when the file system closes
+			defer close(started.done)
+			if notice, err := perform(admin.WithProgress(context.WithoutCancel(request.Context()), &started.progress)); err != nil {
+				started.outcome.Error = err.Error()
+			} else {
+				started.outcome.Notice = notice
+			}
+		}()
 	}
-	getOutcome()
+	select {
+	case <-started.done:
+	case <-time.After(actionWait):
+	}
 	destination := parseLocalURL(request.PostFormValue("return"), defaultPage)
 	http.Redirect(writer, request, setParameters(destination, "outcome", outcomeID), http.StatusSeeOther)
 }

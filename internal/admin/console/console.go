@@ -14,6 +14,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"leasefs/api"
+	"leasefs/internal/admin"
 	"leasefs/internal/admin/filer"
 )
 
@@ -33,17 +34,19 @@ type Config struct {
 	// ListReports asks the hub. GetOwnReport returns this filer's samples up to now.
 	ListReports  func(ctx context.Context) (*api.ListReportsResponse, error)
 	GetOwnReport func() *api.FilerReport
+	ListUsers    func() admin.UsersResponse
+	BlockUser    func(admin.BlockRequest) (admin.BlockedUser, error)
 	Logger       *slog.Logger
 }
 
 type console struct {
 	Config
 	*authenticator
-	outcomes *lru.Cache[string, func() outcome]
+	outcomes *lru.Cache[string, *action]
 }
 
 func newConsole(config Config) *console {
-	outcomes, _ := lru.New[string, func() outcome](maxOutcomes) // the size is positive
+	outcomes, _ := lru.New[string, *action](maxOutcomes) // the size is positive
 	return &console{Config: config, authenticator: newAuthenticator(config.Password), outcomes: outcomes}
 }
 
@@ -58,6 +61,11 @@ func NewHandler(config Config) http.Handler {
 	private.HandleFunc("GET /files", c.showFiles)
 	private.HandleFunc("GET /history", c.showHistory)
 	private.HandleFunc("POST /history", c.restorePath)
+	private.HandleFunc("GET /activity", c.showActivity)
+	private.HandleFunc("GET /activity.csv", c.exportActivity)
+	private.HandleFunc("POST /activity", c.revertChanges)
+	private.HandleFunc("GET /users", c.showUsers)
+	private.HandleFunc("POST /users", c.blockUser)
 	private.HandleFunc("GET /download", c.downloadFile)
 	private.HandleFunc("POST /logout", c.logOut)
 

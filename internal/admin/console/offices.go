@@ -60,14 +60,19 @@ func (c *console) showOffices(writer http.ResponseWriter, request *http.Request)
 	for _, office := range reports.GetOffices() {
 		rows[office] = cmp.Or(rows[office], &officeRow{Name: office})
 	}
-	content.Data = selectOffices(rows, parsePageRequest(request))
+	list := selectOffices(rows, parsePageRequest(request))
+	if err == nil && role == admin.PairRolePrimary {
+		list.Alerts = c.ListUsers().Alerts
+	}
+	content.Data = list
 	c.render(writer, request, http.StatusOK, content)
 }
 
 // officeList is a page of offices. An office's name is its cursor.
 type officeList struct {
 	admin.Page
-	Rows []*officeRow
+	Rows   []*officeRow
+	Alerts []admin.RateAlert
 }
 
 func selectOffices(rows map[string]*officeRow, request admin.PageRequest) (list officeList) {

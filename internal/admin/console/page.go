@@ -27,7 +27,7 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 }).ParseFS(assets, "templates/*.html"))
 
 // pagePaths are the only targets of a redirect that a request can choose.
-var pagePaths = []string{"/", "/locks", "/conflicts", "/files", "/history"}
+var pagePaths = []string{"/", "/locks", "/conflicts", "/files", "/history", "/activity", "/users"}
 
 // page is the data of every template.
 type page struct {
@@ -64,8 +64,8 @@ func (p page) FormatPageURL(after string) string {
 // render writes the template that content.Title names.
 func (c *console) render(writer http.ResponseWriter, request *http.Request, statusCode int, content page) {
 	content.Office, content.Node, content.URL, content.Time, content.FormID = c.Office, c.Node, request.URL, time.Now(), rand.Text()
-	if getOutcome, isKnown := c.outcomes.Get(content.Parameter("outcome")); isKnown && content.Title != loginTitle {
-		content.Outcome = getOutcome()
+	if started, isKnown := c.outcomes.Get(content.Parameter("outcome")); isKnown && content.Title != loginTitle {
+		content.Outcome = started.getOutcome()
 	}
 	var body bytes.Buffer
 	if err := templates.ExecuteTemplate(&body, content.Title, content); err != nil {

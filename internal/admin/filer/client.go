@@ -54,15 +54,18 @@ type FileSystem interface {
 type Service struct {
 	hub        control.Caller
 	companions *savehint.Patterns
+	findUser   func(text string) (admin.User, error)
 	// shownRevisions has the revision of each conflict as a user last listed it.
 	shownRevisions *lru.Cache[shownConflict, string]
 	startTime      time.Time // shownRevisions lacks the lists before it
 }
 
 // NewService returns a Service. If companions is nil, the default table applies.
-func NewService(hub control.Caller, companions *savehint.Patterns) *Service {
+func NewService(hub control.Caller, companions *savehint.Patterns, findUser func(text string) (admin.User, error)) *Service {
 	shownRevisions, _ := lru.New[shownConflict, string](maxShownRevisions) // the size is positive
-	return &Service{hub: hub, companions: cmp.Or(companions, savehint.NewDefaultPatterns()), shownRevisions: shownRevisions, startTime: time.Now()}
+	return &Service{
+		hub: hub, companions: cmp.Or(companions, savehint.NewDefaultPatterns()), findUser: findUser, shownRevisions: shownRevisions, startTime: time.Now(),
+	}
 }
 
 // Client performs one request of one caller. It is not safe for concurrent use.

@@ -24,10 +24,10 @@ func (s *scriptedStatus) GetStatus() filesystem.Status {
 
 func TestRequestWaitsWhileLeaseSessionsReopen(t *testing.T) {
 	fileSystem := &scriptedStatus{statuses: []filesystem.Status{{SinceContact: 40 * time.Millisecond}, {IsConnected: true}}}
-	require.NoError(t, NewService(nil, nil).NewClient(t.Context(), fileSystem, admin.Caller{}).checkConnected())
+	require.NoError(t, NewService(nil, nil, nil).NewClient(t.Context(), fileSystem, admin.Caller{}).checkConnected())
 }
 
 func TestRequestFailsAtOnceDuringAnOutage(t *testing.T) {
 	fileSystem := &scriptedStatus{statuses: []filesystem.Status{{SinceContact: time.Minute}}}
-	require.EqualError(t, NewService(nil, nil).NewClient(t.Context(), fileSystem, admin.Caller{}).checkConnected(), "the hub has been unreachable for 1m0s")
+	require.EqualError(t, NewService(nil, nil, nil).NewClient(t.Context(), fileSystem, admin.Caller{}).checkConnected(), "the hub has been unreachable for 1m0s")
 }

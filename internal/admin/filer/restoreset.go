@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"leasefs/api"
+	"leasefs/internal/admin"
 	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
@@ -77,6 +78,7 @@ func (r *restoration) restoreSet(directory *location, members []setMember) {
 			r.response.RestoredCount++
 		}
 	}
+	admin.ReportProgress(r.ctx, r.response.DescribeCounts())
 }
 
 // planMember returns nil if the member is absent and stays so. A member that stays as it is must still be unused.

@@ -1,0 +1,209 @@
+package filer
+
+import (
+	"errors"
+	"path"
+	"slices"
+
+	"leasefs/api"
+	"leasefs/internal/core/access"
+	"leasefs/internal/core/access/ntacl"
+	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
+)
+
+var errRemovedDirectory = errors.New("somebody else has removed its directory")
+
+// revertedDirectory has the rows of one directory that the user has changed, newest first.
+type revertedDirectory []*api.Activity
+
+func (d revertedDirectory) getFirst() *api.Activity { return d[len(d)-1] }
+
+func (d revertedDirectory) isNew() bool { return d.getFirst().Action == api.Activity_CREATE }
+
+func (d revertedDirectory) isRemoved() bool { return d[0].Action == api.Activity_DELETE }
+
+func (d revertedDirectory) findLast(action api.Activity_Action) *api.Activity {
+	if index := slices.IndexFunc(d, func(row *api.Activity) bool { return row.Action == action }); index >= 0 {
+		return d[index]
+	}
+	return nil
+}
+
+// directoryReversion is the part of a reversion that finds, recreates, moves and removes directories.
+type directoryReversion struct {
+	reversion *reversion
+	client    *Client
+	plan      revertPlan
+	opened    map[string]*location // by the ID that a directory had
+}
+
+// openParent returns the directory of row, which it recreates if the user has removed it. The paths of the plan must still hold.
+func (d *directoryReversion) openParent(row *api.Activity) (directory *location, err error) {
+	directoryID := row.Key.DirectoryId
+	if directory = d.opened[directoryID]; directory != nil {
+		return directory, nil
+	}
+	if rows := d.plan.directories[directoryID]; rows != nil && rows.isRemoved() {
+		directory, err = d.recreateDirectory(rows)
+	} else if directory, err = d.client.locate(path.Dir(row.Path)); err == nil && (!directory.isDirectory() || directory.getDirectoryID() != directoryID) {
+		err = errRemovedDirectory
+	}
+	if err != nil {
+		return nil, err
+	}
+	d.opened[directoryID] = directory
+	return directory, nil
+}
+
+// recreateDirectory also accepts a directory that has the name already, as after an interrupted revert.
+func (d *directoryReversion) recreateDirectory(rows revertedDirectory) (*location, error) {
+	row := rows.getFirst()
+	if rows.isNew() { // another user has had a file in it
+		row = rows[0]
+	}
+	parent, err := d.openParent(row)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := d.client.locateChild(parent, row.Spelling)
+	switch {
+	case err != nil:
+		return nil, err
+	case directory.isDirectory():
+		d.reversion.recordUnchanged()
+		return directory, nil
+	case row.Previous.GetInode() == nil:
+		return nil, errExpired
+	}
+	attributes, err := d.client.fileSystem.RestoreDirectory(d.client.fsCaller, parent.attributes.Node, row.Previous.Inode)
+	if err != nil {
+		return nil, directory.wrapError(err)
+	}
+	d.client.attach(directory, attributes)
+	d.reversion.recordStep(directory.path, false, nil)
+	return directory, nil
+}
+
+// recreateDirectories precedes every move.
+func (d *directoryReversion) recreateDirectories() {
+	for _, directoryID := range slices.Backward(d.plan.directoryIDs) {
+		rows := d.plan.directories[directoryID]
+		switch sharePath := cleanPath(rows.getFirst().Path); {
+		case !rows.isRemoved() || rows.isNew() || d.client.ctx.Err() != nil:
+		case d.reversion.isDryRun:
+			d.reversion.recordStep(sharePath, false, nil)
+		default:
+			if _, err := d.openParent(&api.Activity{Key: &api.Key{DirectoryId: directoryID}}); err != nil {
+				d.reversion.recordStep(sharePath, false, err)
+			}
+		}
+	}
+}
+
+// locatePresent returns nil if the directory has been removed.
+func (d *directoryReversion) locatePresent(directoryID string) (*location, error) {
+	if recreated := d.opened[directoryID]; recreated != nil {
+		directoryID = recreated.getDirectoryID()
+	}
+	clear(d.client.locatedDirectories)
+	located, err := d.client.locateDirectory(directoryID)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := d.client.locate(located.path)
+	if err != nil || !directory.isDirectory() || directory.getDirectoryID() != directoryID {
+		return nil, err
+	}
+	return directory, nil
+}
+
+// finishDirectories undoes the changes of the directories that exist, newest first, so that each finds the names that it needs free.
+func (d *directoryReversion) finishDirectories() {
+	for _, directoryID := range d.plan.directoryIDs {
+		rows := d.plan.directories[directoryID]
+		isChanged := rows.isNew() || rows.findLast(api.Activity_RENAME) != nil || rows.findLast(api.Activity_PERMISSIONS) != nil
+		if rows.isRemoved() || !isChanged || d.client.ctx.Err() != nil {
+			continue
+		}
+		directory, err := d.locatePresent(directoryID)
+		switch {
+		case err != nil:
+			d.reversion.recordStep(cleanPath(rows[0].Path), false, err)
+		case directory == nil && rows.isNew():
+			d.reversion.recordUnchanged()
+		case directory == nil:
+			d.reversion.recordKept(cleanPath(rows[0].Path), "removed by somebody else")
+		case rows.isNew():
+			d.removeDirectory(directory)
+		default:
+			d.restorePermissions(directory, rows)
+			d.moveBack(directory, rows)
+		}
+	}
+}
+
+func (d *directoryReversion) removeDirectory(directory *location) {
+	var err error
+	if !d.reversion.isDryRun {
+		err = d.client.fileSystem.RemoveDirectory(d.client.fsCaller, directory.parent.attributes.Node, directory.name)
+	}
+	if errors.Is(err, filesystem.ErrNotEmpty) {
+		d.reversion.recordKept(directory.path, "is not empty")
+	} else {
+		d.reversion.recordStep(directory.path, true, err)
+	}
+}
+
+func (d *directoryReversion) restorePermissions(directory *location, rows revertedDirectory) {
+	last, earlier := rows.findLast(api.Activity_PERMISSIONS), rows.getFirst().Previous.GetInode()
+	switch {
+	case last == nil:
+	case earlier == nil:
+		d.reversion.recordStep(directory.path, false, errExpired)
+	case access.HaveEqualPermissions(earlier, directory.getInode()):
+		d.reversion.recordUnchanged()
+	case last.Head.User.GetUid() != last.User.GetUid():
+		d.reversion.recordKept(directory.path, describeChange(last.Head))
+	case d.reversion.isDryRun:
+		d.reversion.recordStep(directory.path, false, nil)
+	default:
+		c, node := d.client, directory.attributes.Node
+		_, err := c.fileSystem.SetAttributes(c.fsCaller, node, 0, filesystem.Change{Mode: &earlier.Mode, UID: &earlier.Uid, GID: &earlier.Gid})
+		if err == nil && access.HasACL(earlier) {
+			err = c.fileSystem.SetXattr(c.fsCaller, node, ntacl.XattrName, access.GetACL(earlier), filesystem.XattrSet)
+		} else if err == nil && access.HasACL(directory.getInode()) {
+			err = c.fileSystem.RemoveXattr(c.fsCaller, node, ntacl.XattrName)
+		}
+		d.reversion.recordStep(directory.path, false, err)
+	}
+}
+
+func (d *directoryReversion) moveBack(directory *location, rows revertedDirectory) {
+	last, first := rows.findLast(api.Activity_RENAME), rows.getFirst()
+	if last == nil {
+		return
+	}
+	var parent *location
+	var err error
+	key := namespace.DecodeKey(directory.getKey())
+	if !d.reversion.isDryRun {
+		if parent, err = d.locatePresent(first.Key.DirectoryId); parent == nil && err == nil {
+			err = errRemovedDirectory
+		}
+	}
+	switch {
+	case err != nil:
+		d.reversion.recordStep(directory.path, false, err)
+	case directory.name == first.Spelling && (key.DirectoryID == first.Key.DirectoryId || parent != nil && key.DirectoryID == parent.getDirectoryID()):
+		d.reversion.recordUnchanged()
+	case key != namespace.NewKey(last.Destination.DirectoryId, last.Destination.Name):
+		d.reversion.recordKept(directory.path, "moved by somebody else")
+	case d.reversion.isDryRun:
+		d.reversion.recordStep(cleanPath(first.Path), false, nil)
+	default:
+		isRespelled := key == namespace.DecodeKey(first.Key)
+		err = d.client.fileSystem.Rename(d.client.fsCaller, directory.parent.attributes.Node, directory.name, parent.attributes.Node, first.Spelling, !isRespelled)
+		d.reversion.recordStep(path.Join(parent.path, first.Spelling), false, err)
+	}
+}

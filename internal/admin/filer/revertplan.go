@@ -1,0 +1,115 @@
+package filer
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/admin"
+	"leasefs/internal/core/access"
+	"leasefs/internal/core/namespace"
+)
+
+const maxRevertBytes = 512 << 20
+
+// revertedName is a name that the user has changed.
+type revertedName struct {
+	// first and last are the ends of the user's last series of changes that no other user's interrupts.
+	first, last *api.Activity
+	// isInterrupted is set if the user has also changed the name before somebody else's change.
+	isInterrupted bool
+}
+
+func omitDirectory(inode *api.Inode) *api.Inode {
+	if namespace.IsDirectory(inode) {
+		return nil
+	}
+	return inode
+}
+
+// getEarlier returns nil if the name had no file or symlink.
+func (n *revertedName) getEarlier() *api.Inode { return omitDirectory(n.first.Previous.GetInode()) }
+
+func (n *revertedName) getPresent() *api.Inode { return omitDirectory(n.last.Head.GetInode()) }
+
+func (n *revertedName) getPath() string { return cleanPath(n.last.Path) }
+
+// isExpired reports whether retention has removed the earlier version.
+func (n *revertedName) isExpired() bool {
+	isNew := n.first.Action == api.Activity_CREATE || n.first.Action == api.Activity_ARRIVAL
+	return n.first.Previous == nil && n.first.PreviousVersionNumber != 0 && !isNew
+}
+
+// isUnchanged reports whether the name has its earlier state, as after an interrupted revert.
+func (n *revertedName) isUnchanged() bool {
+	earlier, present := n.getEarlier(), n.getPresent()
+	if earlier == nil || present == nil {
+		return earlier == present && !n.isExpired()
+	}
+	return earlier.Kind == present.Kind && earlier.Name == present.Name && access.HaveEqualPermissions(earlier, present) && namespace.HaveEqualStreams(earlier, present) &&
+		proto.Equal(earlier.Content, present.Content) && string(earlier.SymlinkTarget) == string(present.SymlinkTarget)
+}
+
+// describeLaterChange returns "" if the name is unchanged or still has the user's version.
+func (n *revertedName) describeLaterChange() string {
+	if head := n.last.Head; head.VersionNumber != n.last.VersionNumber && !n.isUnchanged() {
+		return describeChange(head)
+	}
+	return ""
+}
+
+func describeChange(head *api.Entry) string {
+	return fmt.Sprintf("changed by %s at %s", convertUser(head.User), admin.FormatTime(convertTime(head.CommitTime)))
+}
+
+// getSetID groups the names that must be reverted together or not at all.
+func (n *revertedName) getSetID() namespace.SetID {
+	return namespace.NewSetID(namespace.DecodeKey(n.last.Key), namespace.IsDocumentDirectory(namespace.FoldName(path.Base(path.Dir(n.last.Path)))))
+}
+
+// revertPlan has what one user has changed.
+type revertPlan struct {
+	names        []*revertedName // of files and symlinks, newest first
+	directories  map[string]revertedDirectory
+	directoryIDs []string // by their first changes, newest first
+}
+
+func (r activityReader) readPlan(request admin.RevertRequest) (plan revertPlan, err error) {
+	namesByKey, byteCount := map[namespace.Key]*revertedName{}, 0
+	plan.directories = map[string]revertedDirectory{}
+	err = r.scanRows(&api.ActivityRequest{
+		StartTime: convertStartTime(request.Since), User: request.User, IncludesVersions: true, Limit: admin.MaxPageLength,
+	}, func(row *api.Activity) (bool, error) {
+		if byteCount += proto.Size(row); byteCount > maxRevertBytes {
+			return false, fmt.Errorf("the changes exceed the limit of %d MiB; revert one subdirectory at a time", maxRevertBytes>>20)
+		}
+		if row.DirectoryId != "" && row.Action != api.Activity_ARRIVAL {
+			plan.directories[row.DirectoryId] = append(plan.directories[row.DirectoryId], row)
+		}
+		key := namespace.DecodeKey(row.Key)
+		switch name := namesByKey[key]; {
+		case name == nil:
+			namesByKey[key] = &revertedName{first: row, last: row}
+			plan.names = append(plan.names, namesByKey[key])
+			admin.ReportProgress(r.ctx, fmt.Sprintf("Found %d changed names.", len(plan.names)))
+		case !name.isInterrupted && name.first.PreviousVersionNumber == row.VersionNumber:
+			name.first = row
+		default:
+			name.isInterrupted = true
+		}
+		return true, nil
+	})
+	plan.names = slices.DeleteFunc(plan.names, func(name *revertedName) bool {
+		return name.first.DirectoryId != "" && name.last.DirectoryId != "" && name.getEarlier() == nil
+	})
+	plan.directoryIDs = slices.SortedFunc(maps.Keys(plan.directories), func(first, second string) int {
+		one, other := plan.directories[first].getFirst(), plan.directories[second].getFirst()
+		return cmp.Or(cmp.Compare(other.SaveTime, one.SaveTime), cmp.Compare(len(other.Path), len(one.Path)), cmp.Compare(first, second))
+	})
+	return plan, err
+}

@@ -1,0 +1,95 @@
+// Package firm keeps a filer's copy of the settings that apply to every office, and changes them at the hub.
+//
+// Invariant: the last settings that a filer has received stay in force through outages and restarts.
+package firm
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/core/control"
+	"leasefs/internal/net/pki"
+	"leasefs/internal/net/wire"
+)
+
+const (
+	// RefreshInterval is how often to call Refresh.
+	RefreshInterval = 2 * time.Second
+	hubTimeout      = 5 * time.Second
+	maxAttempts     = 8
+)
+
+// Config holds the collaborators of a Service.
+type Config struct {
+	Hub  control.Caller
+	Path string // of the local copy
+	// FindUID knows the users that this machine's configuration and accounts name.
+	FindUID      func(name string) (uid uint32, isKnown bool)
+	FindUserName func(uid uint32) string
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	config       Config
+	settings     atomic.Pointer[api.FirmSettings]
+	refreshMutex sync.Mutex // keeps an earlier response from replacing a later one
+}
+
+// Open reads the local copy.
+func Open(config Config) (*Service, error) {
+	settings := &api.FirmSettings{}
+	data, err := pki.ReadPrivateFile(config.Path)
+	if err == nil {
+		err = proto.Unmarshal(data, settings)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read the firm's settings: %w; delete %s to fetch them from the hub", err, config.Path)
+	}
+	s := &Service{config: config}
+	s.settings.Store(settings)
+	return s, nil
+}
+
+func (s *Service) inspectHub(request *api.InspectRequest) (*api.InspectResponse, error) {
+	response, err := control.Call(s.config.Hub, &api.HubRequest{Body: &api.HubRequest_Inspect{Inspect: request}}, hubTimeout)
+	if err != nil {
+		return nil, fmt.Errorf("the hub does not respond: %w", err)
+	}
+	return response.GetInspect(), nil
+}
+
+// Refresh fetches the settings if they have changed. They take effect even if the local copy cannot be written.
+func (s *Service) Refresh() error {
+	s.refreshMutex.Lock()
+	defer s.refreshMutex.Unlock()
+	response, err := s.inspectHub(&api.InspectRequest{Body: &api.InspectRequest_SettingsUnlessRevision{SettingsUnlessRevision: s.settings.Load().Revision}})
+	if response.GetSettings() == nil {
+		return err
+	}
+	s.settings.Store(response.Settings)
+	return pki.WritePrivateFile(s.config.Path, wire.MustMarshal(response.Settings))
+}
+
+// updateSettings stores the result of update until update finds nothing to change.
+func (s *Service) updateSettings(update func(*api.FirmSettings) (hasChanged bool)) error {
+	var storeErr error
+	for range maxAttempts {
+		if err := s.Refresh(); err != nil {
+			return err
+		}
+		settings := proto.CloneOf(s.settings.Load())
+		if !update(settings) {
+			return nil
+		}
+		_, storeErr = control.Call(s.config.Hub, &api.HubRequest{Body: &api.HubRequest_StoreSettings{StoreSettings: settings}}, hubTimeout)
+	}
+	return cmp.Or(storeErr, errors.New("other administrators keep changing the settings; repeat the command"))
+}

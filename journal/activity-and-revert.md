@@ -1,0 +1,29 @@
+# The activity log, blocks and reverts
+
+An administrator could ask who had deleted a known path, but not what a user had done, and could undo only everybody's changes at once.
+
+## Where the rows come from
+
+| Option | Outcome |
+|---|---|
+| Scan every name's history | Exact, but a query costs the size of the tree, and its rows come in the order of names, so each page needs the whole scan. |
+| Read the change feed | In time order, but bounded by bytes, dropped by a rebuild of the hub, and without the previous state that tells a save from a `chmod`. |
+| **Write a row with each commit** | Chosen. The state machine has both heads in hand. It costs one more small key in a write that is made anyway, and is archived with the shard. |
+
+The log starts with the upgrade; earlier changes are not added. Rows are written only once a command of control version 6 has been applied, because an older replica would not write them.
+
+## The alert
+
+Counting calls in the filer would have put a lookup into every rename, and would count each editor's three renames. The hub's rows are net effects, so each hub node reads the last 70 s of them.
+My first rule ignored files that their own user had written in the last ten minutes, to spare copies through temporary names. That also spared ransomware that starts on a freshly copied tree,
+so only the first 10 s of a new file are exempt. The threshold of 100 files a minute follows from the slowest attacker, one thread that waits 385 ms for each lease. It has not been compared with a real firm's traffic.
+
+## Blocks
+
+The settings are one record in shard 0, which both filers of an office poll every 2 s and keep in a file. An attribute of the root would have needed no new message, but its change needs the root's lease,
+which a cut-off office can hold for 37 minutes.
+
+## Reverts
+
+A revert reads the user's rows with the earlier and the present version of each name, and uses `ReplaceFiles` with the expected version, so it cannot overwrite a colleague. It stores nothing of its own:
+a name that already equals its earlier state is skipped, which makes it resumable. Removals come after restorations, because a renamed file must not lose its new name while its former one is in use.
