@@ -1,0 +1,86 @@
+package vfs_test
+
+// These tests repeat the calls of failures of the fault test, the simulation and an audit; see journal/suspected-losses.md.
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/core/filesystem"
+	"leasefs/internal/edge/savehint"
+)
+
+// listVisibleCopies returns the sorted contents of the conflict copies that the user sees in the tree.
+func (u user) listVisibleCopies() []string {
+	tree := u.readTree("")
+	maps.DeleteFunc(tree, func(path, _ string) bool { return !strings.Contains(path, " (conflict") })
+	return slices.Sorted(maps.Values(tree))
+}
+
+func TestSaveInterruptedOnABranchDoesNotCopyAnAncestorOfTheHead(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		editor, bob, handle := f.startEdit()
+		f.cutUntilRegrant()
+		bob.revise("plan.dwg", "base, revised")
+		editor.write("8A3C71E0", "unfinished")
+		editor.close(handle)
+		editor.rename("plan.dwg", "F14D6FDA.tmp")
+		f.leeds.restart()
+		f.world.Sleep(2 * savehint.FailedSaveTimeout)
+		f.healAndCommit()
+		require.Equal(t, "base, revised", bob.read("plan.dwg"))
+		require.Empty(t, bob.listVisibleCopies())
+	})
+}
+
+func TestSecondProcessOfAUserFinishesASlowLibreOfficeSaveAfterTheTerm(t *testing.T) {
+	t.Parallel()
+	const owner = ".~lock.plan.ods#"
+	runWithFiles(t, []string{"plan.ods"}, func(f *testCluster, alice, _ user) {
+		alice.startClient(1).revise("plan.ods", "first process")
+		editor := alice.startClient(2)
+		handle, _ := editor.edit("plan.ods")
+		editor.write(owner, "owner")
+		f.cutUntilRegrant()
+		editor.close(handle)
+		editor.unlink(owner)
+		temporary, _ := editor.edit("lu31E587D4.tmp")
+		editor.writeHandle(temporary, "second process")
+		f.leeds.durableDelay = 2 * savehint.Linger // a stalled standby
+		editor.close(temporary)
+		handle, _ = editor.edit("plan.ods")
+		editor.write(owner, "owner")
+		editor.close(handle)
+		editor.rename("lu31E587D4.tmp", "plan.ods")
+		require.Equal(t, "second process", editor.read("plan.ods"))
+	})
+}
+
+func TestOpenThatOverlapsARenameIntoADirectoryLoadsTheDocument(t *testing.T) {
+	t.Parallel()
+	runWithFiles(t, []string{"plan.xlsx"}, func(f *testCluster, _, bob user) {
+		saver, reader := f.leeds.as(3).startClient(3), f.leeds.as(4).startClient(4)
+		saver.read("plan.xlsx")
+		saver.mkdir("plan.xlsx.9402F5D6")
+		saver.write("plan.xlsx.9402F5D6/new", "first edit")
+		resolved := reader.stat("plan.xlsx").Node
+		saver.rename("plan.xlsx", "plan.xlsx.9402F5D6/old")
+		opened, err := reader.fs.Open(reader.caller, resolved, filesystem.OpenFlags{})
+		require.NoError(t, err)
+		require.Equal(t, "old", reader.readHandle(opened.Handle))
+		reader.close(opened.Handle)
+		saver.rename("plan.xlsx.9402F5D6/new", "plan.xlsx")
+		saver.unlink("plan.xlsx.9402F5D6/old")
+		saver.removeEmptyDirectory("plan.xlsx.9402F5D6")
+		f.waitUntilConverged()
+		reader.write("D6E2AE6E.part", "outdated edit")
+		reader.rename("D6E2AE6E.part", "plan.xlsx")
+		f.waitUntilConverged()
+		require.Equal(t, []string{"first edit"}, bob.listVisibleCopies())
+	})
+}
