@@ -533,7 +533,6 @@ type FileSetBranch struct {
 	Members        []*Entry               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`                                     // apart from uncommitted mutations
 	DifferingNames []string               `protobuf:"bytes,3,rep,name=differing_names,json=differingNames,proto3" json:"differing_names,omitempty"` // another office has changed these
 	UnknownNames   []string               `protobuf:"bytes,4,rep,name=unknown_names,json=unknownNames,proto3" json:"unknown_names,omitempty"`       // shown as absent, because the catalog lacked them before that change
-	NewDirectories []*Entry               `protobuf:"bytes,5,rep,name=new_directories,json=newDirectories,proto3" json:"new_directories,omitempty"` // the office has made these in the original during its tree, each after its parent
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -592,13 +591,6 @@ func (x *FileSetBranch) GetDifferingNames() []string {
 func (x *FileSetBranch) GetUnknownNames() []string {
 	if x != nil {
 		return x.UnknownNames
-	}
-	return nil
-}
-
-func (x *FileSetBranch) GetNewDirectories() []*Entry {
-	if x != nil {
-		return x.NewDirectories
 	}
 	return nil
 }
@@ -1090,13 +1082,12 @@ const file_edge_proto_rawDesc = "" +
 	"\x12recreated_by_other\x18, \x01(\bR\x10recreatedByOther\x122\n" +
 	"\x15interrupted_idle_time\x18P \x01(\x03R\x13interruptedIdleTime\x124\n" +
 	"\vpath_limits\x18Z \x01(\v2\x13.leasefs.PathLimitsR\n" +
-	"pathLimits\"\xe4\x01\n" +
+	"pathLimits\"\xb1\x01\n" +
 	"\rFileSetBranch\x12\"\n" +
 	"\x03set\x18\x01 \x01(\v2\x10.leasefs.FileSetR\x03set\x12(\n" +
 	"\amembers\x18\x02 \x03(\v2\x0e.leasefs.EntryR\amembers\x12'\n" +
 	"\x0fdiffering_names\x18\x03 \x03(\tR\x0edifferingNames\x12#\n" +
-	"\runknown_names\x18\x04 \x03(\tR\funknownNames\x127\n" +
-	"\x0fnew_directories\x18\x05 \x03(\v2\x0e.leasefs.EntryR\x0enewDirectories\"O\n" +
+	"\runknown_names\x18\x04 \x03(\tR\funknownNamesJ\x04\b\x05\x10\x06\"O\n" +
 	"\fLeaseRevival\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12#\n" +
 	"\rfeed_position\x18\x02 \x01(\x04R\ffeedPosition\"\x9a\x01\n" +
@@ -1179,17 +1170,16 @@ var file_edge_proto_depIdxs = []int32{
 	17, // 7: leasefs.EditSession.path_limits:type_name -> leasefs.PathLimits
 	18, // 8: leasefs.FileSetBranch.set:type_name -> leasefs.FileSet
 	16, // 9: leasefs.FileSetBranch.members:type_name -> leasefs.Entry
-	16, // 10: leasefs.FileSetBranch.new_directories:type_name -> leasefs.Entry
-	13, // 11: leasefs.HeldLease.key:type_name -> leasefs.Key
-	9,  // 12: leasefs.ShardLease.primary:type_name -> leasefs.MachineClock
-	9,  // 13: leasefs.ShardLease.standby:type_name -> leasefs.MachineClock
-	13, // 14: leasefs.WriteMarker.key:type_name -> leasefs.Key
-	15, // 15: leasefs.WriteMarker.user:type_name -> leasefs.User
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 10: leasefs.HeldLease.key:type_name -> leasefs.Key
+	9,  // 11: leasefs.ShardLease.primary:type_name -> leasefs.MachineClock
+	9,  // 12: leasefs.ShardLease.standby:type_name -> leasefs.MachineClock
+	13, // 13: leasefs.WriteMarker.key:type_name -> leasefs.Key
+	15, // 14: leasefs.WriteMarker.user:type_name -> leasefs.User
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_edge_proto_init() }

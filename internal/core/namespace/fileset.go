@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"leasefs/internal/core/identifier"
@@ -105,3 +106,21 @@ func IsSharedMemoryName(name string) bool { return strings.HasSuffix(name, "-shm
 
 // DeriveTreeCopyID returns the TreeId of the conflicts in the first copy of an office's tree.
 func DeriveTreeCopyID(office, treeID string) string { return identifier.Derive("tree", office, treeID) }
+
+// DeriveTreeSetID returns the SetId of the first copy of a directory in an office's tree.
+func DeriveTreeSetID(office, treeID, directoryID string) string {
+	return identifier.Derive("set", DeriveTreeCopyID(office, treeID), directoryID)
+}
+
+// DeriveCopyDirectoryID returns the ID of the directory that has the copy setID of directoryID. Both are in one shard.
+func DeriveCopyDirectoryID(setID, directoryID string, shardCount uint32) string {
+	return DeriveDirectoryIDInShard(setID, SelectShard(directoryID, shardCount), shardCount)
+}
+
+// DeriveDirectoryIDInShard returns an ID that depends only on its arguments, and for which SelectShard returns shard.
+func DeriveDirectoryIDInShard(seed string, shard, shardCount uint32) (directoryID string) {
+	for attempt := 0; directoryID == "" || SelectShard(directoryID, shardCount) != shard; attempt++ {
+		directoryID = identifier.Derive(seed, strconv.Itoa(attempt), "directory")
+	}
+	return directoryID
+}

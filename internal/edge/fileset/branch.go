@@ -178,7 +178,9 @@ func (b *Branch) Encode(recorded []*api.FileSetMember) *api.FileSet {
 	set := proto.CloneOf(b.header.GetSet())
 	set.Tree = nil
 	for _, name := range b.ListNames() {
-		if member := b.members[name]; !slices.Contains(b.header.GetUnknownNames(), name) {
+		if member := b.members[name]; namespace.IsDirectory(member.GetInode()) { // it has a set of its own
+			set.Members = append(set.Members, &api.FileSetMember{Name: name})
+		} else if !slices.Contains(b.header.GetUnknownNames(), name) {
 			set.Members = append(set.Members, &api.FileSetMember{Name: name, VersionId: member.GetVersionId(), ContentId: member.GetInode().GetContentId()})
 		}
 	}

@@ -9,13 +9,9 @@ import (
 	"leasefs/internal/core/namespace"
 )
 
-// maxNewDirectories bounds those that the header of a branch records. A copy with more is incomplete anyway.
-const maxNewDirectories = 1024
-
 // tree has the branches of a document directory and of its subdirectories, in the order of their IDs.
 type tree struct {
-	branches  []*Branch
-	sentCount int // this many new directories precede the request of a save in this primary term
+	branches []*Branch
 }
 
 func (t *Table) joinTree(branch *Branch) {
@@ -84,49 +80,21 @@ func (b *Branch) DescribeTree() *api.DocumentTree {
 	return described
 }
 
-// AddNewDirectory records a directory that the office has made in the tree whose root has the branch b. b may be nil.
-func (b *Branch) AddNewDirectory(made *api.Entry) {
-	if b.GetTreeID() != "" && len(b.header.NewDirectories) < maxNewDirectories {
-		b.header.NewDirectories = append(b.header.NewDirectories, made)
-		b.storeMembers()
-	}
+// AddTreeBranch is AddBranch for a further directory in the tree of other.
+func (t *Table) AddTreeBranch(other *Branch, set *api.FileSet, members map[string]*api.Entry) {
+	set.Tree, set.BranchId = other.header.GetSet().GetTree(), namespace.DeriveTreeBranchID(other.GetTreeID(), set.GetDirectoryId())
+	t.AddBranch(set, members)
 }
 
-func (b *Branch) listNewDirectories() (directories []*api.Entry) {
+// PutDirectory records a subdirectory that only b and its copy have, whatever the number of members.
+func (b *Branch) PutDirectory(directory *api.Entry) {
+	name := directory.GetKey().GetName()
+	b.members[name] = directory
+	b.storeMembers(name)
 	for _, other := range b.ListTree() {
-		directories = append(directories, other.header.GetNewDirectories()...)
-	}
-	return directories
-}
-
-// HasNewDirectory reports whether AddNewDirectory has recorded directoryID. b may be nil.
-func (b *Branch) HasNewDirectory(directoryID string) bool {
-	return slices.ContainsFunc(b.listNewDirectories(), func(made *api.Entry) bool { return made.GetInode().GetFileId() == directoryID })
-}
-
-// NoteSaveRequest precedes the commit of a save in b. If the hub rejects it, the copy gets all new directories so far.
-func (b *Branch) NoteSaveRequest() {
-	if b.tree != nil {
-		b.tree.sentCount = len(b.listNewDirectories())
-	}
-}
-
-// KeepNewDirectories follows a commit in b that has taken effect. The new directories so far belong to the original.
-func (b *Branch) KeepNewDirectories() {
-	for _, other := range b.ListTree() {
-		if other.header.NewDirectories != nil {
-			other.header.NewDirectories, b.tree.sentCount = nil, 0
+		if other.ID.DirectoryID == directory.GetInode().GetFileId() {
+			other.header.Set.DocumentDirectory = DescribeDocument(directory.GetKey(), directory.GetInode())
 			other.storeMembers()
 		}
 	}
-}
-
-// ListCopiedDirectories returns the new directories that belong to the copy of the tree of b, each after its parent,
-// and whether that copy is known to have them all.
-func (b *Branch) ListCopiedDirectories() (directories []*api.Entry, isComplete bool) {
-	if b.tree == nil || !slices.ContainsFunc(b.tree.branches, (*Branch).HasCopy) {
-		return nil, true
-	}
-	directories = b.listNewDirectories()
-	return directories, b.tree.sentCount == len(directories)
 }

@@ -71,6 +71,11 @@ func (fs *FileSystem) attemptCommit(group *oplog.Group) error {
 	if fs.beginLeaseWait(group); group.Records[0].RemovedDirectoryID != "" {
 		return fs.commitRemoval(group)
 	}
+	if branch, err := fs.findDirectoryBranch(group.Records[0]); err != nil {
+		return err
+	} else if branch != nil {
+		return fs.commitBranchDirectory(group, branch)
+	}
 	if first := group.Records[0]; first.IsNewDirectory() && group.OperationID == "" {
 		if err := fs.prepareNewDirectory(first); err != nil {
 			return err

@@ -58,10 +58,8 @@ func (fs *FileSystem) removeDirectory(op *operation, name *lockedName, precedesM
 	if fs.isOnlyLocal(name.key) && !fs.hasPrunedObjects(directoryID) {
 		return fs.removeUnsentDirectory(op, name)
 	}
-	if !fs.fileSets.GetBranch(namespace.SetID{DirectoryID: name.key.DirectoryID}).HasNewDirectory(directoryID) {
-		if err := fs.checkOutsideBranch(op, name); err != nil {
-			return err
-		}
+	if err := fs.checkOutsideBranch(op, name); err != nil {
+		return err
 	}
 	for _, inside := range fs.listLocalNames(directoryID) {
 		fs.drainName(namespace.Key{DirectoryID: directoryID, Name: inside})

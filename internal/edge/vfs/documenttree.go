@@ -5,8 +5,6 @@ package vfs
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -14,13 +12,9 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
-	"leasefs/internal/edge/committer"
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/oplog"
 )
-
-// conflictPageLength bounds the conflicts in one response to checkUnresolvedCopy.
-const conflictPageLength = 256
 
 // findDocumentRoot returns the name of the nearest document directory at or above n, or nil. n may be nil.
 func (n *node) findDocumentRoot() *api.Key {
@@ -134,7 +128,7 @@ func (fs *FileSystem) listDocumentDirectories(root namespace.Key, includesForeig
 			isForeignChange := branch != nil && entry.GetUser().GetOffice() != fs.config.Office && entry.GetPosition() > branch.GetFeedPosition()
 			return !isDirectory(entry.GetInode()) || isForeignChange && !includesForeignChanges
 		})
-		names := slices.AppendSeq(fs.log.ListNames(id.DirectoryID), maps.Keys(entries))
+		names := slices.Concat(fs.log.ListNames(id.DirectoryID), slices.Collect(maps.Keys(entries)), fs.fileSets.ListDivergedNames(id.DirectoryID))
 		slices.Sort(names)
 		for _, name := range slices.Compact(names) {
 			if namespace.IsDocumentSubdirectory(name) {
@@ -328,143 +322,4 @@ func (fs *FileSystem) checkOutsideBranch(op *operation, names ...*lockedName) er
 		}
 	}
 	return nil
-}
-
-// noteTreeDirectory follows the commit of record. The hub makes a directory in the original, whatever becomes of the files of its tree.
-func (fs *FileSystem) noteTreeDirectory(record *oplog.Record) {
-	if !record.IsNewDirectory() || record.DocumentDirectory == nil || !namespace.IsDocumentSubdirectory(record.Key().Name) {
-		return
-	}
-	rootID := namespace.SetID{DirectoryID: fs.getView(namespace.DecodeKey(record.Mutation.GetDocumentRoot())).inode.GetFileId()}
-	sessions := slices.DeleteFunc(fs.listBranchSessions(fs.fileSets.GetBranch(rootID)), func(edited *editSession) bool {
-		return isDirectory(fs.getView(edited.Key).inode)
-	})
-	if len(sessions) > 0 && !slices.ContainsFunc(sessions, func(edited *editSession) bool {
-		return !edited.isOnlyRecoveredBy(record.Mutation.GetUser().GetUid()) || record.AppendTime <= edited.beginTime
-	}) {
-		return // it begins a new edit after a failover, whose first write-open ends the branch
-	}
-	if made := fs.catalog.Get(record.Key()); made.GetVersionId() == record.Mutation.GetVersionId() { // otherwise another office has made it too
-		fs.fileSets.GetBranch(rootID).AddNewDirectory(made)
-	}
-}
-
-// removeCopiedDirectories precedes the end of branch. It takes the new directories out of the original, once the copy has them.
-// The hub keeps one that has a file, or that somebody has changed.
-func (fs *FileSystem) removeCopiedDirectories(branch *fileset.Branch) {
-	directories, isComplete := branch.ListCopiedDirectories()
-	unsent := fs.listUnsentDirectories(branch)
-	if len(directories) == 0 && len(unsent) == 0 {
-		return
-	}
-	sets := describeKeptTree(branch)
-	fs.spawn(func() {
-		for _, directory := range unsent {
-			for !fs.isClosed && fs.log.GetNewDirectory(directory.id.DirectoryID) != nil {
-				fs.sleep(reconnectInterval)
-			}
-			if made := fs.catalog.Get(directory.key); fs.isOwnChange(made) && made.GetInode().GetFileId() == directory.id.DirectoryID {
-				directories, isComplete = append(directories, made), false
-			}
-		}
-		err := fs.repeatAfterOutages(func() error {
-			if err := fs.checkUnresolvedCopy(branch.GetTreeID()); err != nil || isComplete {
-				return err
-			}
-			return fs.sendTreeCompletion(fs.newTreeCompletion(sets, directories[len(directories)-1]))
-		})
-		if err != nil {
-			fs.config.Logger.Info("the directories of a rejected save stay in the original", "count", len(directories), "error", err)
-			return
-		}
-		for _, made := range slices.Backward(directories) {
-			if len(fs.listLocalNames(made.GetInode().GetFileId())) > 0 { // a later edit uses it
-				continue
-			}
-			if head := fs.catalog.Get(namespace.DecodeKey(made.GetKey())); fs.isOwnChange(head) && head.GetInode().GetFileId() == made.GetInode().GetFileId() {
-				made = head // programs set the permissions after mkdir
-			}
-			removal, operationID := &oplog.Record{
-				RemovedDirectoryID: made.GetInode().GetFileId(), Mutation: &api.Mutation{Key: made.GetKey(), Fence: made.GetFence(), BaseVersionId: made.GetVersionId(), User: made.GetUser()},
-			}, fs.generateID()
-			if err := fs.repeatAfterOutages(func() error {
-				return fs.sendDirectoryOperation(removal.Key(), func() *api.HubRequest { return committer.NewRemovalRequest(removal, operationID, true) })
-			}); err != nil {
-				fs.config.Logger.Info("a directory of a rejected save stays in the original", "name", removal.Key().String(), "error", err)
-			}
-		}
-	})
-}
-
-// checkUnresolvedCopy blocks. It fails if the copy of a tree has been resolved or deleted, since the original may then be that copy.
-func (fs *FileSystem) checkUnresolvedCopy(treeID string) error {
-	copyID := namespace.DeriveTreeCopyID(fs.config.Office, treeID)
-	for filter := (&api.ListFilter{Text: fs.config.Office}); ; {
-		request := &api.ListConflictsRequest{Filter: filter, Limit: conflictPageLength}
-		response, err := fs.call(&operation{}, fs.shards[0], &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: request}}, callTimeout)
-		conflicts := response.GetListConflicts().GetConflicts()
-		if err != nil || slices.ContainsFunc(conflicts, func(conflict *api.Conflict) bool { return conflict.GetTreeId() == copyID }) {
-			return err
-		}
-		if !response.GetListConflicts().GetMore() || len(conflicts) == 0 {
-			return fmt.Errorf("the copy with tree ID %s has no unresolved conflict", copyID)
-		}
-		filter.After = conflicts[len(conflicts)-1].GetCursor()
-	}
-}
-
-// listUnsentDirectories returns the directories that an outage has left in the log, if the tree of branch has a copy.
-func (fs *FileSystem) listUnsentDirectories(branch *fileset.Branch) []treeDirectory {
-	if branch.GetTreeID() == "" || !slices.ContainsFunc(branch.ListTree(), (*fileset.Branch).HasCopy) {
-		return nil
-	}
-	shown := fs.listShownDirectories(namespace.DecodeKey(branch.DescribeTree().GetRoot()))
-	if len(shown) == 0 || fs.fileSets.GetBranch(shown[0].id).GetTreeID() != branch.GetTreeID() {
-		return nil // another document has the name
-	}
-	return slices.DeleteFunc(shown[1:], func(directory treeDirectory) bool {
-		creation := fs.log.GetNewDirectory(directory.id.DirectoryID)
-		return creation == nil || creation.Mutation.GetFence() != 0 && fs.isConnected(fs.getShard(directory.key.DirectoryID))
-	})
-}
-
-func describeKeptTree(branch *fileset.Branch) (sets []*api.FileSet) {
-	for _, other := range branch.ListTree()[:min(len(branch.ListTree()), namespace.MaxDocumentMutations)] {
-		set := other.Encode(nil)
-		set.Kept, set.Tree = true, other.DescribeTree()
-		sets = append(sets, set)
-	}
-	return sets
-}
-
-// newTreeCompletion returns a commit that gives the copy of the tree in sets the directories that it lacks.
-// Its mutation repeats the creation of made, which the hub skips.
-func (fs *FileSystem) newTreeCompletion(sets []*api.FileSet, made *api.Entry) *api.CommitRequest {
-	for _, set := range sets {
-		set.Tree.User, set.Tree.SaveTime = made.GetUser(), made.GetSaveTime()
-	}
-	return &api.CommitRequest{OperationId: fs.generateID(), FileSets: sets, Mutations: []*api.Mutation{{
-		Key: made.GetKey(), VersionId: made.GetVersionId(), Inode: made.GetInode(), User: made.GetUser(), SaveTime: made.GetSaveTime(),
-		DirectoryGeneration: made.GetDirectoryGeneration(), Revision: api.MutationRevision,
-	}}}
-}
-
-// sendTreeCompletion blocks. The request presents one epoch, which the shards of its tree must have installed.
-func (fs *FileSystem) sendTreeCompletion(request *api.CommitRequest) error {
-	for _, shard := range fs.shards {
-		if err := fs.waitUntil(&operation{}, shard, fs.changed, func() bool { return fs.isOpen(shard) }); err != nil {
-			return err
-		}
-	}
-	shard := fs.getShard(request.GetMutations()[0].GetKey().GetDirectoryId())
-	_, err := fs.call(&operation{}, shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout)
-	return err
-}
-
-// repeatAfterOutages blocks until send returns anything but filesystem.ErrCutOff.
-func (fs *FileSystem) repeatAfterOutages(send func() error) (err error) {
-	for err = send(); errors.Is(err, filesystem.ErrCutOff); err = send() {
-		fs.sleep(reconnectInterval)
-	}
-	return err
 }

@@ -269,11 +269,11 @@ func (fs *FileSystem) reviewBranch(id namespace.SetID, isUnreferenced bool) {
 	if branch.GetTreeID() != "" {
 		isUnreferenced = !fs.isTreeReferenced(branch)
 	}
-	isEdited := slices.ContainsFunc(branch.ListTree(), func(other *fileset.Branch) bool { return fs.isSetEdited(other.ID) }) || fs.joinEditedDirectories(branch)
+	isEdited := slices.ContainsFunc(branch.ListTree(), func(other *fileset.Branch) bool { return fs.isSetEdited(other.ID) }) || fs.joinEditedDirectories(branch) ||
+		branch.IsDiverged() && slices.ContainsFunc(branch.ListTree(), fs.hasUnsentDirectory)
 	switch {
 	case branch == nil:
 	case !isEdited || isUnreferenced && !branch.IsDiverged():
-		fs.removeCopiedDirectories(branch)
 		fs.fileSets.RemoveBranch(id)
 		fs.changed.Broadcast()
 	case branch.IsDiverged():
@@ -321,9 +321,6 @@ func (fs *FileSystem) prepareFileSets(group *oplog.Group, mutations []*api.Mutat
 		}
 		if err := fs.recallMembers(branch, group); err != nil {
 			return nil, err
-		}
-		if slices.ContainsFunc(group.ListSetRecords(branch.ID), func(record *oplog.Record) bool { return record.Mutation.GetIsSave() }) {
-			branch.NoteSaveRequest()
 		}
 	}
 	return fs.describeFileSets(group), nil
@@ -439,7 +436,6 @@ func (fs *FileSystem) recallNames(keys []namespace.Key, group *oplog.Group, isNe
 // removeGroup moves a committed group from the log to the branches of its sets. The branches are stored first, so that
 // after a crash one of the two has the group's versions.
 func (fs *FileSystem) removeGroup(group *oplog.Group, mutations []*api.Mutation, outcome *api.CommitResponse) {
-	fs.noteTreeDirectory(group.Records[0])
 	ids := slices.Clone(group.Sets)
 	for _, id := range ids {
 		if outcome.GetRejected() && slices.ContainsFunc(mutations, func(mutation *api.Mutation) bool {
@@ -449,14 +445,14 @@ func (fs *FileSystem) removeGroup(group *oplog.Group, mutations []*api.Mutation,
 		}
 		if branch := fs.fileSets.GetBranch(id); branch != nil {
 			branch.NoteOutcome(mutations, outcome)
-			if !outcome.GetRejected() || !branch.IsDiverged() {
-				branch.KeepNewDirectories()
-			}
 		}
 	}
 	fs.log.RemovePrefix(group)
 	for _, id := range ids {
 		fs.reviewBranch(id, !fs.log.HasSet(id))
+	}
+	if first := mutations[0]; isDirectory(first.GetInode()) { // see hasUnsentDirectory
+		fs.reviewBranch(namespace.SetID{DirectoryID: first.GetKey().GetDirectoryId()}, false)
 	}
 }
 

@@ -102,7 +102,10 @@ func (fs *FileSystem) followsBranch(op *operation, name *lockedName) (bool, erro
 		}
 	}
 	branch := fs.fileSets.FindBranch(name.key)
-	if !fs.isOnBranch(name.key) || op.endsSessions || name.intent == intentMake { // a directory is no member, and needs its own lease
+	if name.intent == intentMake || fs.isBranchDirectory(name.key) {
+		return !op.endsSessions && fs.followsTree(op, name.key), nil
+	}
+	if !fs.isOnBranch(name.key) || op.endsSessions {
 		return false, nil
 	}
 	var err error
@@ -136,6 +139,13 @@ func (fs *FileSystem) followsBranch(op *operation, name *lockedName) (bool, erro
 		}
 	}
 	return false, err
+}
+
+// followsTree is followsBranch for a directory or a symlink at key. Anybody but an editor of the tree needs the lease for a new one.
+func (fs *FileSystem) followsTree(op *operation, key namespace.Key) bool {
+	branch := fs.fileSets.FindBranch(key)
+	return fs.isBranchDirectory(key) || branch.GetTreeID() != "" && fs.isOnBranch(key) && namespace.IsDocumentSubdirectory(key.Name) &&
+		slices.ContainsFunc(fs.listBranchSessions(branch), func(edited *editSession) bool { return edited.IsOpenBy(op.UID) && edited.HasHandle() })
 }
 
 // isOnlyRecoveredBy reports whether the edit session remains only for a handle of uid that a failover has lost, outside a save.

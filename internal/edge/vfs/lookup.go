@@ -167,6 +167,9 @@ func (fs *FileSystem) verifyPath(op *operation, directory *node, movableUntil ti
 // whose creation is uncommitted, since another office may have created and moved the same directory.
 func (fs *FileSystem) detectMove(op *operation, directory *node, movableUntil time.Duration) (bool, error) {
 	key, directoryID := directory.key, directory.inode.GetFileId()
+	if fs.isBranchDirectory(key) {
+		return false, nil
+	}
 	entry, shard := fs.catalog.Get(key), fs.getShard(key.DirectoryID)
 	isAnnounced := entry.GetAnnounced() && (isDirectory(entry.GetInode()) || fs.log.GetNewDirectory(directoryID) == nil)
 	isOwn := fs.log.GetLast(key) != nil && fs.isLeaseValid(key)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
@@ -55,6 +56,10 @@ func (fs *FileSystem) lockSet(op *operation, name *lockedName) error {
 	if err == nil {
 		op.lockedSetKeys = append(op.lockedSetKeys, leaseKey)
 		fs.setLockCounts[leaseKey]++
+		if held := fs.leases.Get(leaseKey); leaseKey.DirectoryID != name.key.DirectoryID && !held.IsOrdered {
+			err = fs.waitForFeeds(op, held.GrantTime) // a grant brings only the earlier commits of its own directory
+			held.IsOrdered = fs.hasCommitsBefore(held.GrantTime)
+		}
 	}
 	for _, sibling := range siblings {
 		// The grant has brought those that were free. Another office has one from an earlier release, or from a commit after an outage.
@@ -70,6 +75,18 @@ func (fs *FileSystem) lockSet(op *operation, name *lockedName) error {
 		return nil // no other office has passed the loop above while this one has the lease of a member
 	}
 	return err
+}
+
+// waitForFeeds blocks until the catalog has the commits of all connected shards from before since.
+func (fs *FileSystem) waitForFeeds(op *operation, since time.Duration) error {
+	isCurrent := func() bool {
+		return !slices.ContainsFunc(fs.shards, func(shard *shard) bool { return shard.CurrentTime < since && fs.isConnected(shard) })
+	}
+	if !isCurrent() {
+		fs.blockingCallCount++
+		fs.heartbeatDue.Broadcast()
+	}
+	return fs.waitForHandOff(op, nil, fs.changed, isCurrent)
 }
 
 // mayExist reports whether the catalog has a file under key, or the announcement of one.

@@ -70,7 +70,7 @@ func (v View) IsTreeIncomplete(treeID string) bool { return v.hasKey(formatIncom
 
 // DeriveDirectoryCopyID returns the ID of a directory's copy in document. It belongs to the shard of directoryID.
 func DeriveDirectoryCopyID(document *api.DocumentCopy, directoryID string, shardCount uint32) string {
-	return deriveDirectoryIDInShard(identifier.Derive("set", document.Id, directoryID), namespace.SelectShard(directoryID, shardCount), shardCount)
+	return namespace.DeriveCopyDirectoryID(identifier.Derive("set", document.Id, directoryID), directoryID, shardCount)
 }
 
 // HasDirectoryCopy reports whether a log entry has created the directory copyID.

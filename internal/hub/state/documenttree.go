@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
-	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/lease"
 	"leasefs/internal/core/namespace"
 )
@@ -20,7 +19,7 @@ func (g *group) deriveTreeID(tree *api.DocumentTree) string {
 
 // deriveTreeSetID returns the SetId of the first copy of a directory of tree.
 func (g *group) deriveTreeSetID(tree *api.DocumentTree, directoryID string) string {
-	return identifier.Derive("set", g.deriveTreeID(tree), directoryID)
+	return namespace.DeriveTreeSetID(g.holder.Office, tree.Id, directoryID)
 }
 
 // getTreeID returns the TreeId for the conflicts of target, or "" unless that belongs to a copy of a whole document directory.
@@ -139,7 +138,7 @@ func (g *group) newTreeSave(set *fileSet) *mutation {
 func (g *group) newDocumentCopy(setID, directoryID string, original *api.Entry, tree *api.DocumentTree, ancestors []*api.Entry) *api.DirectoryRemoval {
 	shardCount := g.machine.ShardCount
 	directory := proto.CloneOf(original.Inode)
-	directory.FileId = deriveDirectoryIDInShard(setID, namespace.SelectShard(directoryID, shardCount), shardCount)
+	directory.FileId = namespace.DeriveCopyDirectoryID(setID, directoryID, shardCount)
 	removal := &api.DirectoryRemoval{TransactionId: setID, Key: original.Key, Directory: directory, IsDocumentCopy: true}
 	if parentID := original.Key.DirectoryId; len(ancestors) > 0 {
 		removal.ParentCopy = g.newDocumentCopy(g.deriveTreeSetID(tree, parentID), parentID, ancestors[0], tree, ancestors[1:])

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -314,14 +313,7 @@ func (g *group) createDocumentCopy(set *fileSet, setID string, user *api.User) (
 
 // deriveLocalDirectoryID returns an ID that belongs to this shard.
 func (c *change) deriveLocalDirectoryID(seed string) string {
-	return deriveDirectoryIDInShard(seed, c.machine.Shard, c.machine.ShardCount)
-}
-
-func deriveDirectoryIDInShard(seed string, shard, shardCount uint32) (directoryID string) {
-	for attempt := 0; directoryID == "" || namespace.SelectShard(directoryID, shardCount) != shard; attempt++ {
-		directoryID = identifier.Derive(seed, strconv.Itoa(attempt), "directory")
-	}
-	return directoryID
+	return namespace.DeriveDirectoryIDInShard(seed, c.machine.Shard, c.machine.ShardCount)
 }
 
 // nameDocumentCopy returns the key and inode under which the directory of createDocumentCopy is linked.
