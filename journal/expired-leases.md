@@ -18,6 +18,9 @@ the cause `permissions`, and counted for an alert. Files that were saved beneath
 Edit sessions that are open beneath the directory keep the restriction for their later saves. A widening of a directory above used to rely on "a restriction cannot fail",
 so a failed restriction now forbids it like a failed deletion.
 
+**Wrong guess.** I assumed that a `chmod` or ACL after a `mkdir` is always folded into that record. It is not while the filer is trying to send the `mkdir`, so the outcome of a merge depended on
+timing (`TestPermissions/outage`). Such a change now names its `mkdir`, and merges if that has merged.
+
 **Deleted.** The leader's search for the present names of a restricted file or directory, and the restriction of a rejected rename's source: about 85 lines. The filer and the listing add about 130.
 The state machine keeps its forced merge for older revisions, which logs and old filers still have, and for a `mkdir` that merges, which has no fence.
 

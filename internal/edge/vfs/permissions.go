@@ -152,6 +152,9 @@ func (fs *FileSystem) markPermissionChanges(records []*oplog.Record) {
 			mutation.GetMode() != api.Mutation_RECOVERY && !access.HaveEqualPermissions(previous, mutation.GetInode())
 		mutation.IsRestriction = mutation.GetChangesPermissions() && previous.GetFileId() == mutation.GetInode().GetFileId() &&
 			!access.IsWithin(previous, mutation.GetInode())
+		if creation := fs.log.GetNewDirectory(previous.GetFileId()); creation != nil && mutation.GetChangesPermissions() {
+			mutation.CreationVersionId = creation.Mutation.GetVersionId()
+		}
 		if mutation.GetChangesPermissions() && !mutation.GetIsRestriction() && isDirectory(previous) &&
 			access.WidensSearch([]*api.Inode{previous}, []*api.Inode{mutation.GetInode()}) {
 			record.RevokingDirectoryIDs = fs.listRevokingDirectories(previous.GetFileId())

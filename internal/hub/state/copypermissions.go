@@ -146,7 +146,8 @@ func (g *group) promoteRestrictions() {
 // keepPermissions runs after a group has been applied or rejected.
 func (g *group) keepPermissions() {
 	for _, m := range g.groupMutations {
-		if m.Revision >= 4 && m.ChangesPermissions && m.BaseVersionId != "" {
+		isPartOfMerge := m.CreationVersionId != "" && g.findVersion(namespace.DecodeKey(m.Key), m.CreationVersionId) == nil
+		if m.Revision >= 4 && m.ChangesPermissions && m.BaseVersionId != "" && !isPartOfMerge {
 			if g.listRejectedPermissions(m); namespace.IsDirectory(m.Inode) {
 				continue
 			}
