@@ -278,6 +278,7 @@ type ActivityRequest struct {
 	Text             string                 `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`                                                  // occurs in a path, or in the name of the user or the office
 	IncludesVersions bool                   `protobuf:"varint,6,opt,name=includes_versions,json=includesVersions,proto3" json:"includes_versions,omitempty"` // and the rows that no list shows
 	Limit            uint32                 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	Action           Activity_Action        `protobuf:"varint,8,opt,name=action,proto3,enum=leasefs.Activity_Action" json:"action,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -359,6 +360,13 @@ func (x *ActivityRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ActivityRequest) GetAction() Activity_Action {
+	if x != nil {
+		return x.Action
+	}
+	return Activity_ACTION_UNSPECIFIED
 }
 
 type ActivityPage struct {
@@ -520,7 +528,7 @@ const file_activity_proto_rawDesc = "" +
 	"\vPERMISSIONS\x10\x05\x12\v\n" +
 	"\aARRIVAL\x10\x06\x12\x0e\n" +
 	"\n" +
-	"ATTRIBUTES\x10\a\"\xc9\x01\n" +
+	"ATTRIBUTES\x10\a\"\xfb\x01\n" +
 	"\x0fActivityRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\x12\x1d\n" +
 	"\n" +
@@ -529,7 +537,8 @@ const file_activity_proto_rawDesc = "" +
 	"\x06within\x18\x04 \x01(\tR\x06within\x12\x12\n" +
 	"\x04text\x18\x05 \x01(\tR\x04text\x12+\n" +
 	"\x11includes_versions\x18\x06 \x01(\bR\x10includesVersions\x12\x14\n" +
-	"\x05limit\x18\a \x01(\rR\x05limit\"I\n" +
+	"\x05limit\x18\a \x01(\rR\x05limit\x120\n" +
+	"\x06action\x18\b \x01(\x0e2\x18.leasefs.Activity.ActionR\x06action\"I\n" +
 	"\fActivityPage\x12%\n" +
 	"\x04rows\x18\x01 \x03(\v2\x11.leasefs.ActivityR\x04rows\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"\x8e\x01\n" +
@@ -566,20 +575,21 @@ var file_activity_proto_goTypes = []any{
 	(*Entry)(nil),           // 8: leasefs.Entry
 }
 var file_activity_proto_depIdxs = []int32{
-	5, // 0: leasefs.Activity.key:type_name -> leasefs.Key
-	6, // 1: leasefs.Activity.kind:type_name -> leasefs.Kind
-	0, // 2: leasefs.Activity.action:type_name -> leasefs.Activity.Action
-	7, // 3: leasefs.Activity.user:type_name -> leasefs.User
-	5, // 4: leasefs.Activity.destination:type_name -> leasefs.Key
-	8, // 5: leasefs.Activity.previous:type_name -> leasefs.Entry
-	8, // 6: leasefs.Activity.head:type_name -> leasefs.Entry
-	1, // 7: leasefs.ActivityPage.rows:type_name -> leasefs.Activity
-	7, // 8: leasefs.Burst.user:type_name -> leasefs.User
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	5,  // 0: leasefs.Activity.key:type_name -> leasefs.Key
+	6,  // 1: leasefs.Activity.kind:type_name -> leasefs.Kind
+	0,  // 2: leasefs.Activity.action:type_name -> leasefs.Activity.Action
+	7,  // 3: leasefs.Activity.user:type_name -> leasefs.User
+	5,  // 4: leasefs.Activity.destination:type_name -> leasefs.Key
+	8,  // 5: leasefs.Activity.previous:type_name -> leasefs.Entry
+	8,  // 6: leasefs.Activity.head:type_name -> leasefs.Entry
+	0,  // 7: leasefs.ActivityRequest.action:type_name -> leasefs.Activity.Action
+	1,  // 8: leasefs.ActivityPage.rows:type_name -> leasefs.Activity
+	7,  // 9: leasefs.Burst.user:type_name -> leasefs.User
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_activity_proto_init() }

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/csv"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,12 +37,13 @@ func newActivityCommand() *cobra.Command {
 		Example: "  leasefs activity bridge --user bob --since 1d\n  leasefs activity --since '2027-01-08 09:00' --csv > activity.csv",
 	}
 	readFlags, page := addChangeFlags(command), addPageFlags(command, defaultActivityLimit)
+	action := command.Flags().String("action", "", "list only this `kind`: "+strings.Join(admin.Actions, ", "))
 	isCSV := command.Flags().Bool("csv", false, "print all pages as CSV")
 	query[admin.ActivityRequest, admin.ActivityResponse]{
 		method: admin.ListActivity,
 		newRequest: func(sharePath string) (admin.ActivityRequest, error) {
 			user, since, err := readFlags()
-			return admin.ActivityRequest{PageRequest: *page, Path: sharePath, User: user, Since: since}, err
+			return admin.ActivityRequest{PageRequest: *page, Path: sharePath, User: user, Since: since, Action: *action}, err
 		},
 		print: printActivity,
 		export: func(command *cobra.Command, client *admin.Client, request admin.ActivityRequest) (isExported bool, err error) {

@@ -15,12 +15,16 @@ var (
 	BlockUser    = Method[BlockRequest, BlockedUser]{"block-user"}
 )
 
+// Actions are the kinds of changes.
+var Actions = []string{"create", "save", "rename", "delete", "permissions"}
+
 // ActivityRequest selects the changes of a file, or those beneath a directory.
 type ActivityRequest struct {
 	PageRequest
-	Path  string    `json:"path"`
-	User  string    `json:"user,omitempty"` // a name or a UID
-	Since time.Time `json:"since,omitzero"`
+	Path   string    `json:"path"`
+	User   string    `json:"user,omitempty"` // a name or a UID
+	Since  time.Time `json:"since,omitzero"`
+	Action string    `json:"action,omitempty"` // one of Actions
 }
 
 // ActivityResponse lists changes, newest first.
@@ -34,7 +38,7 @@ type Activity struct {
 	CommitTime  time.Time `json:"commit_time"`
 	SaveTime    time.Time `json:"save_time,omitzero"`
 	User        User      `json:"user"`
-	Action      string    `json:"action"` // "create", "save", "rename", "delete" or "permissions"
+	Action      string    `json:"action"` // one of Actions
 	Kind        string    `json:"kind"`
 	Path        string    `json:"path"`
 	Destination string    `json:"destination,omitempty"` // of a rename

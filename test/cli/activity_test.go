@@ -82,6 +82,9 @@ func TestActivityListsWhoDidWhat(t *testing.T) {
 	require.NotContains(t, strings.Join(visible, "\n"), "private/")
 	require.Empty(t, listChanges(s.asUser(bobUID), c.Path(1, "job"), "--filter=private/b"))
 
+	require.Equal(t, []string{"3001 in office0 delete job/private/pay.txt"}, listChanges(s, c.Path(1), "--action=delete", "--filter=PAY"))
+	s.requireFailure(`action is "erase"`, "activity", c.Path(0), "--action=erase")
+
 	rows, err := csv.NewReader(strings.NewReader(s.run("activity", c.Path(0), "--user=3002", "--since=1d", "--csv"))).ReadAll()
 	require.NoError(t, err)
 	require.Len(t, rows, 7)

@@ -53,3 +53,16 @@ func TestBlockAndUnblockAUser(t *testing.T) {
 	b.requireReadable("users")
 	require.Contains(t, b.clickElement(`[name="unblock"]`), "No user is blocked.")
 }
+
+func TestFindADeletedFileBelowADirectory(t *testing.T) {
+	cluster, b := startLoggedIn(t, harness.Options{})
+	path := cluster.Path(0, "jobs/P105/letters/pile-schedule  rev2.xlsx")
+	require.NoError(t, os.MkdirAll(cluster.Path(0, "jobs/P105/letters"), 0o755))
+	require.NoError(t, os.WriteFile(path, []byte("text"), 0o644))
+	cluster.WaitCommitted()
+	require.NoError(t, os.Remove(path))
+	cluster.WaitCommitted()
+	b.openPage("/files?path=jobs&filter=pile&deleted=on")
+	require.Contains(t, b.clickElement("#search"), "/jobs/P105/letters/pile-schedule  rev2.xlsx")
+	require.Contains(t, b.clickElement("td a"), "Restore")
+}

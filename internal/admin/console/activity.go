@@ -14,7 +14,8 @@ import (
 )
 
 func parseActivityRequest(values url.Values) (request admin.ActivityRequest, err error) {
-	request = admin.ActivityRequest{Path: parsePath(values), User: strings.TrimSpace(values.Get("user"))}
+	request = admin.ActivityRequest{Path: parsePath(values), User: strings.TrimSpace(values.Get("user")), Action: values.Get("kind")}
+	request.Filter = strings.TrimSpace(values.Get("filter"))
 	if text := strings.TrimSpace(values.Get("since")); text != "" {
 		request.Since, err = admin.ParseStartTime(text, time.Now())
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,7 +37,7 @@ func (r activityReader) scanRows(request *api.ActivityRequest, visit func(*api.A
 	for after := request.After; ; {
 		response, err := r.inspectTree(&api.InspectRequest{Body: &api.InspectRequest_Activity{Activity: &api.ActivityRequest{
 			After: after, StartTime: request.StartTime, User: request.User, Within: r.target.path, Text: request.Text,
-			IncludesVersions: request.IncludesVersions, Limit: request.Limit,
+			IncludesVersions: request.IncludesVersions, Action: request.Action, Limit: request.Limit,
 		}}})
 		if err != nil {
 			return err
@@ -104,6 +105,9 @@ func (c *Client) ListActivity(request admin.ActivityRequest) (admin.ActivityResp
 	if err != nil {
 		return response, fmt.Errorf("after is %q, expected the cursor that the previous page has returned", request.After)
 	}
+	if request.Action != "" && !slices.Contains(admin.Actions, request.Action) {
+		return response, fmt.Errorf("action is %q, expected one of %s", request.Action, strings.Join(admin.Actions, ", "))
+	}
 	reader, err := c.newActivityReader(request.Path, request.Since)
 	if err != nil {
 		return response, err
@@ -111,10 +115,12 @@ func (c *Client) ListActivity(request admin.ActivityRequest) (admin.ActivityResp
 	filter := namespace.NewFilter(reader.target.path, request.Filter)
 	err = reader.scanRows(&api.ActivityRequest{
 		After: after, StartTime: convertStartTime(request.Since), User: request.User, Text: request.Filter, Limit: uint32(min(limit+1, admin.MaxPageLength)),
+		Action: api.Activity_Action(api.Activity_Action_value[strings.ToUpper(request.Action)]),
 	}, func(row *api.Activity) (bool, error) {
 		change, err := reader.convertRow(row)
 		// The hub has also matched the name that the caller cannot see.
-		if change == nil || !filter.Matches(change.Path, change.User.Name, change.User.Office) && (change.Destination == "" || !filter.Matches(change.Destination)) {
+		if change == nil || request.Action != "" && change.Action != request.Action ||
+			!filter.Matches(change.Path, change.User.Name, change.User.Office) && (change.Destination == "" || !filter.Matches(change.Destination)) {
 			return true, err
 		}
 		if len(response.Changes) == limit {

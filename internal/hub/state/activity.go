@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// ActivityRetention is the least age at which a row leaves the activity log.
-	ActivityRetention = 90 * 24 * time.Hour
+	// activityRetention is the least age at which a row leaves the activity log.
+	activityRetention = 90 * 24 * time.Hour
 	// One change of names in activityPruneInterval removes up to maxPrunedRows.
 	activityPruneInterval = 256
 	maxPrunedRows         = 4096
@@ -42,7 +42,7 @@ func (c *change) logActivity() {
 	}
 	if c.shard.FeedPosition%activityPruneInterval == 0 {
 		var expiredKeys []string
-		c.reader.Scan(formatActivityKey(max(0, c.command.Time-int64(ActivityRetention))), kv.ComputePrefixEnd(prefixActivity), func(key string, _ []byte) bool {
+		c.reader.Scan(formatActivityKey(max(0, c.command.Time-int64(activityRetention))), kv.ComputePrefixEnd(prefixActivity), func(key string, _ []byte) bool {
 			expiredKeys = append(expiredKeys, key)
 			return len(expiredKeys) < maxPrunedRows
 		})
@@ -104,8 +104,8 @@ func (c *change) classifyCreation(name *nameChange) api.Activity_Action {
 	return api.Activity_ARRIVAL
 }
 
-// MatchesUser reports whether text is the name of user in any case, or its decimal UID.
-func MatchesUser(user *api.User, text string) bool {
+// matchesUser reports whether text is the name of user in any case, or its decimal UID.
+func matchesUser(user *api.User, text string) bool {
 	return strings.EqualFold(user.GetName(), text) || strconv.FormatUint(uint64(user.GetUid()), 10) == text
 }
 
@@ -119,7 +119,8 @@ func (v View) ReadActivity(request *api.ActivityRequest) *api.ActivityPage {
 			return true
 		}
 		isListed := row.Action != api.Activity_ARRIVAL && row.Action != api.Activity_ATTRIBUTES
-		if (isListed || request.IncludesVersions) && (request.User == "" || MatchesUser(row.User, request.User)) {
+		hasAction := request.Action == api.Activity_ACTION_UNSPECIFIED || request.Action == row.Action
+		if (isListed || request.IncludesVersions) && hasAction && (request.User == "" || matchesUser(row.User, request.User)) {
 			if row.Cursor = []byte(last); request.IncludesVersions {
 				v.addVersions(row)
 			}
