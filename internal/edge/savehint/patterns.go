@@ -1,11 +1,13 @@
 package savehint
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"leasefs/internal/core/namespace"
 )
@@ -180,6 +182,21 @@ func (p *Patterns) IsBackup(name, document string) bool {
 // HasBackupSuffix reports whether name ends as only backups do. IsBackup also accepts "minutes-final" and "app.log.1".
 func HasBackupSuffix(name string) bool {
 	return strings.HasSuffix(name, "~") || slices.Contains([]string{".bak", ".old", ".orig"}, path.Ext(name))
+}
+
+// ContainsStem reports whether name contains the name of document without its extension, and no letter or digit adjoins it.
+func ContainsStem(name, document string) bool {
+	stem := cmp.Or(strings.TrimSuffix(document, path.Ext(document)), document)
+	isWordCharacter := func(character rune) bool { return unicode.IsLetter(character) || unicode.IsDigit(character) }
+	for index := range name {
+		if suffix, isFound := strings.CutPrefix(name[index:], stem); isFound {
+			before, _ := utf8.DecodeLastRuneInString(name[:index])
+			if after, _ := utf8.DecodeRuneInString(suffix); !isWordCharacter(before) && !isWordCharacter(after) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // IsTemporary reports whether name matches a pattern of temporary names.

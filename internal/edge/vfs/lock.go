@@ -12,7 +12,6 @@ import (
 	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 )
 
 // maxLogRecords bounds the memory of an office that is cut off.
@@ -229,8 +228,8 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 		if isHolderUnreachable && name.intent == intentOpen && fs.isWALName(key) && fs.isProvisional(key) {
 			return fs.lockWhileCutOff(op, name) // a reader cannot do without it
 		}
-		if isHolderUnreachable && fs.findDocumentSession(key) != nil && name.role == editsession.Companion {
-			return fs.lockWhileCutOff(op, name) // an owner file never fails its document
+		if isHolderUnreachable && (fs.findDocumentSession(key) != nil && name.role == editsession.Companion || fs.mayChangeAsBackup(op, name)) {
+			return fs.lockWhileCutOff(op, name) // neither an owner file nor a backup fails its document
 		}
 		if errors.Is(err, filesystem.ErrCutOff) {
 			if fs.coverName(key) != nil && fs.isLeaseValid(key) && !fs.hasRecordsToBeRejected(key) && name.fence == 0 {
@@ -433,7 +432,7 @@ func (fs *FileSystem) lockWhileCutOff(op *operation, name *lockedName) error {
 	}
 	switch {
 	case mayContinue, name.role != editsession.Document && !fs.isForeignOwnerFile(name):
-	case session == nil && fs.getLiveInode(name.key) != nil && fs.isBackupOfOwnEdit(op, name):
+	case fs.mayChangeAsBackup(op, name):
 		name.role = editsession.Companion // a refusal of its lease must not reject the save
 	case !fs.isProvisional(name.key) || session != nil && session.Fence != 0:
 		return fs.findCutOffCause(name.key)
@@ -457,24 +456,6 @@ func (fs *FileSystem) findCutOffCause(key namespace.Key) error {
 		}
 	}
 	return filesystem.ErrCutOff
-}
-
-// isBackupOfOwnEdit reports whether op replaces or deletes name to make room for the previous version of a document that
-// is leased, or that its user edits.
-func (fs *FileSystem) isBackupOfOwnEdit(op *operation, name *lockedName) bool {
-	isBackupOf := func(document namespace.Key) bool {
-		return document.DirectoryID == name.key.DirectoryID && fs.config.Patterns.IsBackup(name.key.Name, document.Name) && savehint.HasBackupSuffix(name.key.Name)
-	}
-	if isBackupOf(name.source) && fs.isLeaseValid(name.source) {
-		return true
-	}
-	return fs.sessions.Find(editsession.EditedBy(name.key.DirectoryID, op.UID), func(edited *editSession) bool {
-		// A temporary file does not age here, since the call may have waited until the outage was noticed.
-		hasTemporary := slices.ContainsFunc(fs.hints.ListTemporaries(edited.Key.DirectoryID, op.UID), func(temporary *savehint.Temporary) bool {
-			return temporary.Client == uint64(op.Client) && temporary.MayReplace(edited.Key) && fs.config.Patterns.IsTemporary(temporary.Name)
-		})
-		return isBackupOf(edited.Key) && (name.source == edited.Key || name.intent == intentChange && hasTemporary)
-	}) != nil
 }
 
 // isForeignOwnerFile reports whether name is a committed file that only looks like a companion of one of this office's edits.

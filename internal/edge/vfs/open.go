@@ -118,7 +118,7 @@ func (fs *FileSystem) Open(caller filesystem.Caller, id filesystem.NodeID, flags
 		if err := fs.preloadNodeKnowledge(op, id); err != nil {
 			return err
 		}
-		op.readsContent = !flags.Truncate && !flags.Append
+		op.readsContent, op.truncatesFile = !flags.Truncate && !flags.Append, flags.Truncate
 		requested, err := fs.getNode(id)
 		if err != nil {
 			return err

@@ -26,7 +26,7 @@ func TestSaveInAnOutageReplacesAnUnleasedBackup(t *testing.T) {
 					f.leeds.isCut = true
 					f.world.Sleep(10 * time.Second)
 					editor.write("sav1.tmp", "next")
-					require.ErrorIs(t, editor.tryRename("plan.dwg", "other.txt"), filesystem.ErrCutOff)
+					require.ErrorIs(t, editor.tryRename("sav1.tmp", "other.txt"), filesystem.ErrCutOff)
 					editor.close(handle)
 					if backup == "plan.dwg~" {
 						editor.unlink(backup)
@@ -70,4 +70,91 @@ func TestRenameOntoAContestedBackupKeepsTheDocumentVisible(t *testing.T) {
 			assert.ElementsMatch(t, []string{"base", "theirs"}, texts, "isOpen=%t", isOpen)
 		})
 	}
+}
+
+func TestSaveInAnOutageSucceedsWhateverItDoesWithItsBackup(t *testing.T) {
+	t.Parallel()
+	renameToBackup := func(editor user, backup string) { editor.rename("plan.dwg", backup) }
+	for name, save := range map[string]struct {
+		backup     string
+		isAbsent   bool
+		makeBackup func(editor user, backup string)
+	}{
+		"unknown suffix": {backup: "plan.skb", makeBackup: renameToBackup},
+		"unrelated name": {backup: "previous.sav", makeBackup: renameToBackup},
+		"new name":       {backup: "previous.sav", isAbsent: true, makeBackup: renameToBackup},
+		"subdirectory":   {backup: "old/plan.dwg", makeBackup: renameToBackup},
+		"overwritten":    {backup: "plan.dwg~", makeBackup: func(editor user, backup string) { editor.write(backup, editor.read("plan.dwg")) }},
+		"deleted earlier": {backup: "Backup of plan.wbk", makeBackup: func(editor user, backup string) {
+			editor.unlink(backup)
+			editor.office.cluster.world.Sleep(5 * time.Second)
+			editor.rename("plan.dwg", backup)
+		}},
+		"deleted and copied": {backup: "plan.dwg1", makeBackup: func(editor user, backup string) {
+			editor.unlink(backup)
+			editor.write(backup, editor.read("plan.dwg"))
+		}},
+		"rotated": {backup: "plan.dwg1", makeBackup: func(editor user, backup string) {
+			editor.rename(backup, "plan.dwg2")
+			editor.rename("plan.dwg", backup)
+		}},
+	} {
+		for _, isContested := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/isContested=%t", name, isContested), func(t *testing.T) {
+				runClusterWithTerm(t, 30*time.Minute, func(f *testCluster) {
+					f.perth.as(2).mkdir("old")
+					if f.perth.as(2).write("plan.dwg2", "oldest"); !save.isAbsent {
+						f.perth.as(2).write(save.backup, "older")
+					}
+					editor, colleague, handle := f.startEdit()
+					editor.readTree("")
+					f.leeds.isCut = true
+					f.world.Sleep(10 * time.Second)
+					for _, text := range []string{"first", "second"} {
+						save.makeBackup(editor, save.backup)
+						editor.write("sav1.tmp", text)
+						editor.close(handle)
+						editor.rename("sav1.tmp", "plan.dwg")
+						handle, _ = editor.edit("plan.dwg")
+						f.world.Sleep(10 * time.Second)
+					}
+					editor.close(handle)
+					expectedBackup := "first"
+					if isContested {
+						expectedBackup = "theirs"
+						colleague.write(save.backup, expectedBackup)
+					}
+					f.healAndCommit()
+					require.Equal(t, "second", colleague.read("plan.dwg"))
+					require.Equal(t, expectedBackup, colleague.read(save.backup))
+					if isContested {
+						require.Contains(t, append(f.readConflictCopies(), f.readListedCopies()...), "first")
+					} else {
+						require.Empty(t, colleague.listVisibleCopies())
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestOutageRefusesChangesOfFilesThatAreNoBackups(t *testing.T) {
+	t.Parallel()
+	runClusterWithTerm(t, 30*time.Minute, func(f *testCluster) {
+		for _, name := range []string{"plan.xlsx", "planet.dwg"} {
+			f.perth.as(2).write(name, "theirs")
+		}
+		editor, _, _ := f.startEdit()
+		editor.readTree("")
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		editor.write("sav1.tmp", "ours")
+		require.ErrorIs(t, editor.tryRename("sav1.tmp", "plan.xlsx"), filesystem.ErrCutOff)
+		require.ErrorIs(t, editor.tryRename("planet.dwg", "moon.dwg"), filesystem.ErrCutOff)
+		require.ErrorIs(t, editor.startClient(77).tryRename("plan.xlsx", "moon.xlsx"), filesystem.ErrCutOff)
+		for _, flags := range []filesystem.OpenFlags{forWriting, {Write: true, Truncate: true}} {
+			_, err := editor.tryOpen("plan.xlsx", flags)
+			require.ErrorIs(t, err, filesystem.ErrCutOff)
+		}
+	})
 }

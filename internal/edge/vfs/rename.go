@@ -123,7 +123,7 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 	completesSave := to.replaced == nil && !to.IsAuxiliary() && isOwnNewFile
 	mayReplaceBackup := fs.mayReplaceBackup(op, source, destination)
 	removed, replaced := fs.judgeRename(op, source, destination, moved)
-	if to.IsCompanion() && fs.findDocumentSession(to.Key) == nil && fs.isBackupOfOwnEdit(op, destination) {
+	if to.IsCompanion() && fs.findDocumentSession(to.Key) == nil && fs.isRenameToBackup(op, destination) {
 		inode.Backup = true // see lockWhileCutOff
 	}
 	fs.inheritOnRename(op, inode, from, to, source.directory, fs.isOwnTemporaryFile(op.UID, from, inode), isOwnNewFile, moved.explicit)

@@ -233,6 +233,7 @@ type operation struct {
 	user              *api.User // nil for a background task, and for a call that changes nothing
 	start             time.Duration
 	readsContent      bool // the file is worth fetching while its lease is acquired
+	truncatesFile     bool // the call is an open with O_TRUNC
 	sustained         []*editSession
 	directoryCalls    []*savehint.Call
 	opening           *opening
