@@ -3504,7 +3504,8 @@ type Mutation struct {
 	// An owner file or a backup. It never fails its group and never becomes a visible copy. It is applied,
 	// whatever its base, if its fence is current and the group's other mutations took effect;
 	// otherwise a put is only added to the name's history.
-	Companion bool `protobuf:"varint,12,opt,name=companion,proto3" json:"companion,omitempty"`
+	Companion     bool `protobuf:"varint,12,opt,name=companion,proto3" json:"companion,omitempty"`
+	MayBeDocument bool `protobuf:"varint,140,opt,name=may_be_document,json=mayBeDocument,proto3" json:"may_be_document,omitempty"` // of a companion: a put that is not applied becomes a visible copy after all, if it is the last of its name
 	// Set in the uncommitted saves of format 1: a replaced version that is kept as a visible copy, whatever its contents.
 	PreserveVersionId   string `protobuf:"bytes,13,opt,name=preserve_version_id,json=preserveVersionId,proto3" json:"preserve_version_id,omitempty"`
 	DirectoryGeneration uint64 `protobuf:"varint,14,opt,name=directory_generation,json=directoryGeneration,proto3" json:"directory_generation,omitempty"` // a new directory: the generation that its ID was derived from
@@ -3669,6 +3670,13 @@ func (x *Mutation) GetIsSave() bool {
 func (x *Mutation) GetCompanion() bool {
 	if x != nil {
 		return x.Companion
+	}
+	return false
+}
+
+func (x *Mutation) GetMayBeDocument() bool {
+	if x != nil {
+		return x.MayBeDocument
 	}
 	return false
 }
@@ -6288,7 +6296,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12%\n" +
 	"\x0erequires_order\x18\x03 \x01(\bR\rrequiresOrder\x12$\n" +
-	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xf9\f\n" +
+	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xa2\r\n" +
 	"\bMutation\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12&\n" +
@@ -6303,7 +6311,8 @@ const file_hub_proto_rawDesc = "" +
 	"\x04mode\x18\n" +
 	" \x01(\x0e2\x16.leasefs.Mutation.ModeR\x04mode\x12\x17\n" +
 	"\ais_save\x18\v \x01(\bR\x06isSave\x12\x1c\n" +
-	"\tcompanion\x18\f \x01(\bR\tcompanion\x12.\n" +
+	"\tcompanion\x18\f \x01(\bR\tcompanion\x12'\n" +
+	"\x0fmay_be_document\x18\x8c\x01 \x01(\bR\rmayBeDocument\x12.\n" +
 	"\x13preserve_version_id\x18\r \x01(\tR\x11preserveVersionId\x121\n" +
 	"\x14directory_generation\x18\x0e \x01(\x04R\x13directoryGeneration\x12.\n" +
 	"\x13salvaged_session_id\x18\x0f \x01(\tR\x11salvagedSessionId\x124\n" +

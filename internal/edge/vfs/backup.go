@@ -14,7 +14,7 @@ import (
 
 // mayChangeAsBackup reports whether op may change name, whose lease is out of reach, as the backup of a document.
 func (fs *FileSystem) mayChangeAsBackup(op *operation, name *lockedName) bool {
-	if fs.getSession(name.key) != nil || fs.isProvisional(name.key) && fs.getLiveInode(name.key) == nil {
+	if fs.getSession(name.key) != nil || !fs.mayBeBackup(name.key) || fs.isProvisional(name.key) && fs.getLiveInode(name.key) == nil {
 		return false
 	}
 	switch name.intent {
@@ -29,6 +29,11 @@ func (fs *FileSystem) mayChangeAsBackup(op *operation, name *lockedName) bool {
 		return isEmptied || fs.getLiveInode(name.key) == nil && fs.isBackupName(op, name.key)
 	}
 	return false
+}
+
+// mayBeBackup reports whether key can commit apart from the other files of its stem.
+func (fs *FileSystem) mayBeBackup(key namespace.Key) bool {
+	return !fs.isInSet(key) && !fs.isDependentMember(key) && !namespace.IsJournalName(key.Name)
 }
 
 // isRenameToBackup reports whether op renames a document, or an older backup of it, to destination.
@@ -53,9 +58,9 @@ func (fs *FileSystem) isBackupName(op *operation, key namespace.Key) bool {
 // listOwnDocuments returns the documents of which key may be the backup: those that the client of op edits in or above its
 // directory and whose stem it contains, and the leased files whose name it extends.
 func (fs *FileSystem) listOwnDocuments(op *operation, key namespace.Key) (documents []namespace.Key) {
-	directoryIDs := []string{key.DirectoryID}
+	directoryIDs := []string{namespace.RootID}
 	if directory := fs.directoryNodes[key.DirectoryID]; directory != nil {
-		directoryIDs = directory.listAncestorIDs()
+		directoryIDs = append(directoryIDs, directory.listAncestorIDs()...)
 	}
 	for _, directoryID := range directoryIDs {
 		for edited := range fs.sessions.Select(editsession.EditedBy(directoryID, op.UID)) {
@@ -102,10 +107,22 @@ func (fs *FileSystem) demoteContestedBackups(mutations []*api.Mutation) {
 		head := fs.catalog.Get(key)
 		isContested := placement.GetFence() == 0 || head.GetInode() != nil && head.GetVersionId() != ofName[0].GetBaseVersionId()
 		isOwnWork := func(mutation *api.Mutation) bool { return mutation.GetIsSave() && !mutation.GetCompanion() }
-		if isSaved && isContested && !slices.ContainsFunc(ofName, isOwnWork) {
+		if isSaved && isContested && fs.mayBeBackup(key) && !fs.config.Patterns.IsTemporary(key.Name) && !slices.ContainsFunc(ofName, isOwnWork) {
 			for _, mutation := range ofName {
-				mutation.Companion = true
+				mutation.Companion, mutation.MayBeDocument = true, true
 			}
 		}
+	}
+}
+
+// markDoubtfulBackups gives a contested backup a visible copy unless a known pattern matches its name.
+// A user who files a document under another name and starts a new one makes the calls of a save.
+func (fs *FileSystem) markDoubtfulBackups(mutations []*api.Mutation) {
+	for _, mutation := range mutations {
+		name := namespace.DecodeKey(mutation.GetKey()).Name
+		isDoubtful := !savehint.HasBackupSuffix(name) && !fs.config.Patterns.IsTemporary(name) && !slices.ContainsFunc(mutation.GetMoves(), func(move *api.Move) bool {
+			return slices.Contains(fs.config.Patterns.ListCompanions(namespace.DecodeKey(move.GetKey()).Name), name)
+		})
+		mutation.MayBeDocument = mutation.GetMayBeDocument() || mutation.GetCompanion() && mutation.GetInode().GetBackup() && isDoubtful
 	}
 }

@@ -87,7 +87,7 @@ func TestSaveInAnOutageSucceedsWhateverItDoesWithItsBackup(t *testing.T) {
 		"overwritten":    {backup: "plan.dwg~", makeBackup: func(editor user, backup string) { editor.write(backup, editor.read("plan.dwg")) }},
 		"deleted earlier": {backup: "Backup of plan.wbk", makeBackup: func(editor user, backup string) {
 			editor.unlink(backup)
-			editor.office.cluster.world.Sleep(5 * time.Second)
+			editor.testCluster.world.Sleep(5 * time.Second)
 			editor.rename("plan.dwg", backup)
 		}},
 		"deleted and copied": {backup: "plan.dwg1", makeBackup: func(editor user, backup string) {
