@@ -13,7 +13,16 @@ The first attempt (967e0063) used the name as an ordinary one without a lease. A
 and that `sed -i.orig` and `cp --backup`, which never open the document for writing, still failed.
 The second (cda30c3b) accepted any continued name, so `mv minutes minutes-final.txt` over a colleague's edit left the renamed file in a listed copy. The third (c454bed7) still accepted any name beside a temporary file, with the same result.
 
-Still refused, unless a companion rule names it: a backup such as `model.skb`, and a deletion of the backup before the save's other calls, as by vim with `set backup`. Nothing shows yet that the deletion is part of a save.
+**The rule that replaced the suffixes.** `model.skb`, and vim's deletion of `notes.txt~` before its other calls, were still refused. The two earlier attempts had failed because one guess decided both admission and visibility. Now they are separate (`vfs/backup.go`):
+
+- Admission needs no suffix. The client that edits a document may rename it onto any file, and may delete, rotate or recreate a name that contains its stem. Members of file sets and journals are excluded.
+- The known suffixes only choose a listed copy instead of a visible one (`Mutation.may_be_document`). Without that field, 8 seeds of `TestRandomNameOperations` and both `hides_edit` scripts lost an edit to a listed copy again.
+- A backup whose name was free in the cut-off office, and that another office created too, used to reject the whole save. The commit now recognizes it by its moves.
+
+Cost: a contested backup with an unknown name is a visible copy. A contested deletion is not applied.
+Still refused: a write-open of an existing backup without `O_TRUNC`, because it could show an outdated version (P3). Samba truncates only after its open, so that includes a copy over a backup by an SMB client.
+
+`TestSaveInAnOutageReplacesAnUnleasedBackup` expected a refusal of the editor's rename of its document onto `other.txt`, which the rule admits. It now expects that for the temporary file.
 
 **Test.** `unlisted_backup_name_blocks_save`, `idle_backup_lease_diverts_leased_save`, `existing_backup_blocks_command_line_save`, `rename_onto_contested_name_hides_edit`, `rename_beside_temporary_file_hides_edit`, `TestSaveInAnOutageReplacesAnUnleasedBackup`, `TestRenameOntoAContestedBackupKeepsTheDocumentVisible`.
-`unknown_backup_suffix_blocks_save` and `backup_deletion_blocks_save` are expected to fail.
+For the rule: `unknown_backup_suffix_blocks_save`, `backup_deletion_blocks_save`, `TestSaveInAnOutageSucceedsWhateverItDoesWithItsBackup` and `TestOutageRefusesChangesOfFilesThatAreNoBackups`.

@@ -119,9 +119,10 @@ func (fs *FileSystem) demoteContestedBackups(mutations []*api.Mutation) {
 // A user who files a document under another name and starts a new one makes the calls of a save.
 func (fs *FileSystem) markDoubtfulBackups(mutations []*api.Mutation) {
 	for _, mutation := range mutations {
-		name := namespace.DecodeKey(mutation.GetKey()).Name
-		isDoubtful := !savehint.HasBackupSuffix(name) && !fs.config.Patterns.IsTemporary(name) && !slices.ContainsFunc(mutation.GetMoves(), func(move *api.Move) bool {
-			return slices.Contains(fs.config.Patterns.ListCompanions(namespace.DecodeKey(move.GetKey()).Name), name)
+		name, patterns := namespace.DecodeKey(mutation.GetKey()).Name, fs.config.Patterns
+		isDoubtful := !patterns.IsTemporary(name) && !slices.ContainsFunc(mutation.GetMoves(), func(move *api.Move) bool {
+			source := namespace.DecodeKey(move.GetKey()).Name
+			return slices.Contains(patterns.ListCompanions(source), name) || savehint.HasBackupSuffix(name) && patterns.IsBackup(name, source)
 		})
 		mutation.MayBeDocument = mutation.GetMayBeDocument() || mutation.GetCompanion() && mutation.GetInode().GetBackup() && isDoubtful
 	}

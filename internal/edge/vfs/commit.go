@@ -132,6 +132,8 @@ func (fs *FileSystem) setCommitFlags(records []*oplog.Record, mutations []*api.M
 	}
 	fs.promoteFalseBackups(mutations)
 	fs.demoteUnleasedTemporaries(records, mutations)
+	fs.demoteContestedBackups(mutations)
+	fs.markDoubtfulBackups(mutations)
 	fs.demoteReadersJournals(mutations)
 	fs.markUnfinishedSaves(mutations)
 	fs.followSplitFileIDs(mutations)

@@ -45,8 +45,6 @@ func (fs *FileSystem) promoteFalseBackups(mutations []*api.Mutation) {
 	for _, mutation := range mutations {
 		mutation.Companion = mutation.GetCompanion() && !isPromoted[namespace.DecodeKey(mutation.GetKey())]
 	}
-	fs.demoteContestedBackups(mutations)
-	fs.markDoubtfulBackups(mutations)
 }
 
 // listLaterMutations returns the mutations of the same name that follow the one at index.
