@@ -43,7 +43,7 @@ func (fs *FileSystem) isRenameToBackup(op *operation, destination *lockedName) b
 	if fs.config.Patterns.IsTemporary(source.Name) || fs.isUnpublishedTemporary(source) {
 		return false
 	}
-	if edited := fs.getSession(source); edited != nil && fs.isEditedByCaller(op, edited) && edited.head.GetInode() != nil {
+	if edited := fs.getSession(source); edited != nil && fs.mayBackUp(op, edited, destination.key) && edited.head.GetInode() != nil {
 		return true
 	}
 	documents := fs.listOwnDocuments(op, destination.key)
@@ -64,7 +64,7 @@ func (fs *FileSystem) listOwnDocuments(op *operation, key namespace.Key) (docume
 	}
 	for _, directoryID := range directoryIDs {
 		for edited := range fs.sessions.Select(editsession.EditedBy(directoryID, op.UID)) {
-			if edited.Key != key && savehint.ContainsStem(key.Name, edited.Key.Name) && fs.isEditedByCaller(op, edited) {
+			if edited.Key != key && savehint.ContainsStem(key.Name, edited.Key.Name) && fs.mayBackUp(op, edited, key) {
 				documents = append(documents, edited.Key)
 			}
 		}
@@ -78,10 +78,11 @@ func (fs *FileSystem) listOwnDocuments(op *operation, key namespace.Key) (docume
 	return documents
 }
 
-// isEditedByCaller reports whether the client of op has a document open, or has just closed or saved it, or has a temporary file for it.
-func (fs *FileSystem) isEditedByCaller(op *operation, edited *editSession) bool {
+// mayBackUp reports whether the client of op edits a document, and may keep its previous version at backup. A file that it has only
+// created or overwritten may be the new version of backup instead, so that needs a name such as backups have.
+func (fs *FileSystem) mayBackUp(op *operation, edited *editSession, backup namespace.Key) bool {
 	member, isMember := edited.FindMember(op.UID)
-	if !isMember || edited.IsAuxiliary() {
+	if !isMember || edited.IsAuxiliary() || !member.IsEditor && !fs.config.Patterns.IsBackup(backup.Name, edited.Key.Name) {
 		return false
 	}
 	// A failover loses the clients of an edit session.

@@ -146,9 +146,14 @@ func TestOutageRefusesChangesOfFilesThatAreNoBackups(t *testing.T) {
 		}
 		editor, _, _ := f.startEdit()
 		editor.readTree("")
+		slow, err := editor.tryCreateExclusively("planet.new")
+		require.NoError(t, err)
+		editor.saveAndSync("ours", slow)
+		f.waitUntilConverged()
 		f.leeds.isCut = true
 		f.world.Sleep(10 * time.Second)
 		editor.write("sav1.tmp", "ours")
+		require.ErrorIs(t, editor.tryRename("planet.new", "planet.dwg"), filesystem.ErrCutOff)
 		require.ErrorIs(t, editor.tryRename("sav1.tmp", "plan.xlsx"), filesystem.ErrCutOff)
 		require.ErrorIs(t, editor.tryRename("planet.dwg", "moon.dwg"), filesystem.ErrCutOff)
 		require.ErrorIs(t, editor.startClient(77).tryRename("plan.xlsx", "moon.xlsx"), filesystem.ErrCutOff)
