@@ -10,8 +10,10 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/control"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/core/sched"
 	"leasefs/internal/edge/committer"
+	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/storage/kv"
 )
@@ -248,4 +250,16 @@ func (fs *FileSystem) resendCommits(
 		}
 	}
 	return nil
+}
+
+// branchAfterResend keeps the office's state of the edited sets whose commit a restored hub has turned into a copy.
+// The later saves build on that commit, and the catalog still has it.
+func (fs *FileSystem) branchAfterResend(request *api.CommitRequest, outcome *api.CommitResponse) {
+	for _, set := range request.GetFileSets() {
+		id := namespace.SetID{DirectoryID: set.GetDirectoryId(), Stem: set.GetStem()}
+		if request.GetResent() && !set.GetKept() && fileset.IsKept(set, request.GetMutations(), outcome) {
+			fs.keepBranch(id)
+		}
+	}
+	fs.branchAfterWitness(request, outcome)
 }

@@ -456,18 +456,6 @@ func (fs *FileSystem) removeGroup(group *oplog.Group, mutations []*api.Mutation,
 	}
 }
 
-// branchAfterResend keeps the office's state of the edited sets whose commit a restored hub has turned into a copy.
-// The later saves build on that commit, and the catalog still has it.
-func (fs *FileSystem) branchAfterResend(request *api.CommitRequest, outcome *api.CommitResponse) {
-	for _, set := range request.GetFileSets() {
-		id := namespace.SetID{DirectoryID: set.GetDirectoryId(), Stem: set.GetStem()}
-		if request.GetResent() && !set.GetKept() && fileset.IsKept(set, request.GetMutations(), outcome) {
-			fs.keepBranch(id)
-		}
-	}
-	fs.branchAfterWitness(request, outcome)
-}
-
 // keepBranch sends the later saves of a set to a copy, if the set is being edited.
 func (fs *FileSystem) keepBranch(id namespace.SetID) {
 	if !fs.isSetEdited(id) {
