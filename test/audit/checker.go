@@ -32,7 +32,8 @@ type checker struct {
 	holds             map[string][]event // By path: write-opens, with the lifetime of the handle, and the kind of its last event in Detail.
 	versions          map[string][]event // By path, in order of version, with Content set.
 	sessionStarts     map[string]time.Duration
-	isAborted         map[string]bool // By session: the close of a write handle has failed.
+	outages           map[string][]event // The results of getOutages, by its arguments.
+	isAborted         map[string]bool    // By session: the close of a write handle has failed.
 }
 
 // verdict counts the cases to which a rule applied, and describes those that violate it.
@@ -54,8 +55,8 @@ func (v *verdict) require(condition bool, message string, evidence ...event) {
 func newChecker(events []event, term time.Duration) *checker {
 	c := &checker{
 		term: term, regrantWait: term * 11 / 9, byKind: map[string][]event{}, writes: map[string]event{}, isAborted: map[string]bool{},
-		sessionStarts: map[string]time.Duration{},
-		writesByPath:  map[string][]event{}, opensByPath: map[string][]event{}, holds: map[string][]event{}, versions: map[string][]event{},
+		sessionStarts: map[string]time.Duration{}, outages: map[string][]event{},
+		writesByPath: map[string][]event{}, opensByPath: map[string][]event{}, holds: map[string][]event{}, versions: map[string][]event{},
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Start, b.Start) })
 	holdIndexes := map[string]int{} // By session, while its handle is open.
@@ -81,6 +82,7 @@ func newChecker(events []event, term time.Duration) *checker {
 			c.byKind[kindFault][index].Detail = faultFiler
 		}
 	}
+	clear(c.outages)
 	for _, e := range c.getEvents(kindWrite, kindSave) {
 		c.writes[e.Content] = e
 	}
@@ -152,6 +154,11 @@ func (c *checker) isAtLeast(content string, version event) bool {
 
 // getOutages returns the faults of the given types that affect office. It extends each by recoveryTime and merges those that overlap.
 func (c *checker) getOutages(office string, faultTypes ...string) (outages []event) {
+	key := office + " " + strings.Join(faultTypes, " ")
+	if cached, isCached := c.outages[key]; isCached {
+		return cached
+	}
+	defer func() { c.outages[key] = outages }()
 	for _, fault := range c.byKind[kindFault] {
 		if !slices.Contains(faultTypes, fault.Detail) || (office != "" && fault.Office != "" && fault.Office != office) {
 			continue
@@ -207,7 +214,7 @@ func writeReport(output io.Writer, c *checker) error {
 			if e.Listed {
 				result += ", listed"
 			}
-			counts[fmt.Sprintf("%-8s %-5s %s", kind, e.Transport, result)]++
+			counts[fmt.Sprintf("%-11s %-5s %s", kind, e.Transport, result)]++
 		}
 	}
 	var summary strings.Builder

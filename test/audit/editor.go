@@ -49,6 +49,8 @@ type session struct {
 	handle   file
 	content  string // The ID of the save that the application has in memory.
 
+	mode fs.FileMode // Of the file that the save in progress creates.
+
 	largePercent int // The argument of pickSize.
 }
 
@@ -185,6 +187,10 @@ func (s *session) recordSave(id string, save func(data []byte) error) error {
 	data, sharedSize := generateContent(id, s.identity.Path, pickSize(s.largePercent))
 	e := s.beginEvent(kindWrite)
 	e.Content, e.Parent, e.Size, e.SharedSize = id, s.content, len(data), sharedSize
+	s.mode = getCreationMode(id)
+	if isNewFile := s.content == "" || isDocument(e.Path) && !isSavedInPlace(e.Path); isNewFile && e.Transport == transportMount {
+		e.Mode = s.mode
+	}
 	recordEvent(e, nil)
 	err := save(data)
 	e.Kind, s.content = kindSave, id
@@ -193,7 +199,7 @@ func (s *session) recordSave(id string, save func(data []byte) error) error {
 }
 
 func (s *session) writeFile(name string, flags int, data []byte, shouldSync bool) error {
-	handle, err := s.openFile(name, os.O_WRONLY|flags)
+	handle, err := s.openFileWithMode(name, os.O_WRONLY|flags, cmp.Or(s.mode, initialMode))
 	if err != nil {
 		return err
 	}
@@ -220,14 +226,14 @@ func (s *session) saveDocument(data []byte) error {
 		previous := s.generateSibling("%08X.tmp")
 		err := s.replaceDocument("%08X", data, true, func() error { return s.Rename(document, previous) })
 		if err == nil {
-			_ = s.Remove(previous)
+			_ = s.recordVacate(previous, s.content, func() error { return s.Remove(previous) })
 		}
 		return err
 	case styleWord:
 		return s.replaceDocument("~wrd%08x.tmp", data, true, func() error { return s.Remove(document) })
 	}
 	s.closeHandle()
-	return s.replaceDocument("lu%08x.tmp", data, false, func() error { return nil })
+	return s.replaceDocument("lu%08x.tmp", data, false, nil)
 }
 
 func (s *session) overwriteFile(data []byte) error {
@@ -244,7 +250,7 @@ func (s *session) generateSibling(format string) string {
 	return path.Join(path.Dir(s.identity.Path), fmt.Sprintf(format, rand.Uint32()))
 }
 
-// replaceDocument writes data to a temporary file, calls removeOriginal and renames the file to the document.
+// replaceDocument writes data to a temporary file, calls removeOriginal unless it is nil, and renames the file to the document.
 func (s *session) replaceDocument(temporaryFormat string, data []byte, shouldSync bool, removeOriginal func() error) error {
 	defer s.closeHandle()
 	temporary := s.generateSibling(temporaryFormat)
@@ -254,8 +260,19 @@ func (s *session) replaceDocument(temporaryFormat string, data []byte, shouldSyn
 	if s.identity.Transport == transportSMB {
 		s.closeHandle() // go-smb2 opens files without FILE_SHARE_DELETE.
 	}
-	if err := removeOriginal(); err != nil {
-		return err
+	if removeOriginal != nil {
+		if err := s.recordVacate(s.identity.Path, s.content, removeOriginal); err != nil {
+			return err
+		}
 	}
-	return s.Rename(temporary, s.identity.Path)
+	return s.recordVacate(temporary, string(data[:idLength]), func() error { return s.Rename(temporary, s.identity.Path) })
+}
+
+// recordVacate records call, which renames or deletes the file with the given content at name.
+func (s *session) recordVacate(name, content string, call func() error) error {
+	e := s.beginEvent(kindVacate)
+	e.Path, e.Content = name, content
+	err := call()
+	recordEvent(e, err)
+	return err
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -26,6 +27,8 @@ type officeStatus struct {
 	Paired                        bool
 	SMBPort                       int `json:"smb_port"`
 }
+
+func (o officeStatus) getSMBAddress() string { return fmt.Sprint("127.0.0.1:", o.SMBPort) }
 
 type clusterStatus struct {
 	Offices     []officeStatus
@@ -106,6 +109,8 @@ func (c *localCluster) repeatFaults(ctx context.Context, plan faultPlanner, mean
 		faultType, office, script := plan(status)
 		script = strings.ReplaceAll(script, "WAIT", fmt.Sprint("sleep ", rand.N(maximumDuration).Round(time.Millisecond)))
 		e := event{Kind: kindFault, Start: getTime(), Office: office, Detail: faultType, Target: script}
+		e.KeepsLeases = (faultType == faultFiler || faultType == faultStandby) && strings.Count(script, ";") == 2 && !strings.HasPrefix(script, "cut") &&
+			slices.ContainsFunc(status.Offices, func(pair officeStatus) bool { return pair.Name == office && pair.Paired })
 		err = c.runSteps(script)
 		recordEvent(e, nil)
 		if err != nil {

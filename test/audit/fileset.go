@@ -6,28 +6,41 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"path"
 	"slices"
 	"strings"
 	"time"
 )
 
-// A file set is a shapefile. Its state is the content IDs of its members, separated by commas.
+// A file set is a shapefile or a file geodatabase. Its state is the content IDs of its members, separated by commas.
 const (
 	setDirectory = "sets"
-	setCount     = 24
+	setCount     = 36
 )
 
-var memberExtensions = []string{".shp", ".shx", ".dbf"}
+var (
+	shapefileSuffixes   = []string{".shp", ".shx", ".dbf"}
+	geodatabaseSuffixes = []string{".gdb/a00000001.gdbtable", ".gdb/a00000001.gdbtablx", ".gdb/a00000002.gdbtable"}
+)
 
-func getSetStem(index int) string { return fmt.Sprintf("%s/roads%d", setDirectory, index) }
+// getMemberSuffixes accepts the stem of a set or of its copy, or the path of a member.
+func getMemberSuffixes(stem string) []string {
+	if strings.HasPrefix(stem, setDirectory+"/parcels") {
+		return geodatabaseSuffixes
+	}
+	return shapefileSuffixes
+}
+
+func getSetStem(index int) string {
+	return fmt.Sprintf("%s/%s%d", setDirectory, []string{"roads", "roads", "parcels"}[index%3], index)
+}
 
 // editFileSet opens all members with flags, and saves saveCount times. A new set gets all members, any other a random subset.
 func (s *session) editFileSet(flags, saveCount int, interval time.Duration) error {
 	var handles []file
-	open, state := s.beginEvent(kindSetOpen), make([]string, len(memberExtensions))
-	for _, extension := range memberExtensions {
-		handle, err := s.openFile(s.identity.Path+extension, os.O_RDWR|flags)
+	suffixes := getMemberSuffixes(s.identity.Path)
+	open, state := s.beginEvent(kindSetOpen), make([]string, len(suffixes))
+	for _, suffix := range suffixes {
+		handle, err := s.openFile(s.identity.Path+suffix, os.O_RDWR|flags)
 		if err != nil {
 			recordEvent(open, err)
 			return err
@@ -80,7 +93,7 @@ func (s *session) saveMembers(handles []file, state []string, changedIndexes []i
 	recordEvent(e, nil)
 	for _, index := range changedIndexes {
 		member := session{handle: handles[index]}
-		data, _ := generateContent(state[index], e.Path+memberExtensions[index], pickSize(s.largePercent))
+		data, _ := generateContent(state[index], e.Path+getMemberSuffixes(e.Path)[index], pickSize(s.largePercent))
 		if err = member.overwriteFile(data); err != nil {
 			break
 		}
@@ -138,15 +151,16 @@ func isPartOfSave(state string, save event) bool {
 func (c *checker) getFinalSets() (sets []event) {
 	states := map[string][]string{}
 	for _, entry := range c.getSuccesses(kindEntry) {
-		index := slices.Index(memberExtensions, path.Ext(entry.Path))
+		suffixes := getMemberSuffixes(entry.Path)
+		index := slices.IndexFunc(suffixes, func(suffix string) bool { return strings.HasSuffix(entry.Path, suffix) })
 		if index < 0 || slices.ContainsFunc(c.byKind[kindConflict], func(e event) bool {
 			return e.Target == entry.Path && (e.Detail == causeRecovery || e.Detail == causeUnseenHead) && !e.InSet
 		}) {
 			continue
 		}
-		stem := strings.TrimSuffix(entry.Path, memberExtensions[index])
+		stem := strings.TrimSuffix(entry.Path, suffixes[index])
 		if states[stem] == nil {
-			states[stem] = make([]string, len(memberExtensions))
+			states[stem] = make([]string, len(suffixes))
 		}
 		states[stem][index] = cmp.Or(states[stem][index], getMemberID(entry))
 	}

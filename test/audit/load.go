@@ -35,7 +35,10 @@ type client struct {
 // createTree creates the directories and the first version of each document.
 func createTree(office string, mount mountShare) error {
 	defer syscall.Umask(syscall.Umask(0))
-	directories := []string{poolDirectory, claimDirectory, setDirectory}
+	directories := []string{poolDirectory, claimDirectory, setDirectory, databaseDirectory, permissionDirectory}
+	for index := range setCount {
+		directories = append(directories, path.Dir(getSetStem(index)+getMemberSuffixes(getSetStem(index))[0]))
+	}
 	for index := range projectCount {
 		directories = append(directories, path.Dir(getDocumentPath(index)))
 	}
@@ -56,7 +59,7 @@ func createTree(office string, mount mountShare) error {
 			return err
 		}
 	}
-	return nil
+	return errors.Join(createPermissionFiles(mount), createDatabases(mount))
 }
 
 // runLoad starts editRate edits and as many reads a second until ctx ends, and waits for them.
@@ -65,7 +68,8 @@ func (c *client) runLoad(ctx context.Context, editRate float64) {
 	var generators sync.WaitGroup
 	generators.Go(func() { generateArrivals(ctx, editRate, c.runEditor) })
 	generators.Go(func() { generateArrivals(ctx, editRate, c.runReader) })
-	generators.Go(func() { generateArrivals(ctx, editRate/20, c.runSetEditor) })
+	generators.Go(func() { generateArrivals(ctx, editRate/8, c.runSetEditor) })
+	generators.Go(func() { generateArrivals(ctx, editRate/8, c.runPermissionUser) })
 	generators.Go(func() {
 		generateArrivals(ctx, editRate/5, func() { c.runSession(0, "", (*session).changeNamespace) })
 	})

@@ -73,7 +73,7 @@ func (c *localCluster) createStore(minio, directory string) (string, error) {
 	return fmt.Sprintf("s3://audit/leasefs?endpoint=http://%s&credentials_file=%s", address, credentials), c.runSteps("store start; sleep 3s")
 }
 
-// runClients injects faults while a mount client and an SMB client work in each office. Clients are separate processes,
+// runClients injects faults while a mount client, an SMB client and a SQLite client work in each office. Clients are separate processes,
 // because starting a command closes the child's copies of all descriptors, and each close acknowledges a save.
 func (c *localCluster) runClients(ctx context.Context, o *options, status clusterStatus) error {
 	executable, err := os.Executable()
@@ -82,8 +82,8 @@ func (c *localCluster) runClients(ctx context.Context, o *options, status cluste
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, office := range status.Offices {
-		for _, endpoint := range []string{"--mount=" + office.Mount, fmt.Sprint("--smb=127.0.0.1:", office.SMBPort)} {
-			command := exec.CommandContext(ctx, executable, "load", endpoint, "--office", office.Name, "--large-percent", strconv.Itoa(o.largePercent),
+		for _, endpoint := range [][2]string{{"load", "--mount=" + office.Mount}, {"load", "--smb=" + office.getSMBAddress()}, {"load-databases", "--mount=" + office.Mount}} {
+			command := exec.CommandContext(ctx, executable, endpoint[0], endpoint[1], "--office", office.Name, "--large-percent", strconv.Itoa(o.largePercent),
 				"--duration", o.duration.String(), "--rate", fmt.Sprint(o.rate/float64(2*len(status.Offices))))
 			command.Env = append(os.Environ(), passwordVariable+"="+status.SMBPassword)
 			command.Stdout, command.Stderr = os.Stdout, os.Stderr
@@ -111,6 +111,12 @@ func (c *localCluster) surveyCluster(exportDirectory string) error {
 	var group errgroup.Group
 	for _, office := range status.Offices {
 		group.Go(func() error { return surveyTree(office.Name, mountShare(office.Mount)) })
+		group.Go(func() error {
+			return surveyPermissions(office.Name, transportMount, func(int) (share, error) { return mountShare(office.Mount), nil })
+		})
+		group.Go(func() error {
+			return surveyPermissions(office.Name, transportSMB, newSMBConnector([]string{office.getSMBAddress()}, status.SMBPassword))
+		})
 	}
 	for _, arguments := range [][]string{{"fsck"}, {"export", exportDirectory}} {
 		_, err := runProgram(c.binary, append(arguments, "--config", status.Nodes[0].Config)...)

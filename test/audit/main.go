@@ -1,11 +1,11 @@
 // Command audit checks the promises in docs/guarantees.md from outside the product. It imports no package of leasefs, and
-// uses only the leasefs command, mounts and SMB. Every subcommand but check writes a record to standard output, and needs root:
+// uses only the leasefs command, mounts and SMB. Every subcommand but check writes a record to standard output, and needs root and sqlite3:
 //
 //	go run ./test/audit run --directory /tmp/audit > record.jsonl
 //	go run ./test/audit check record.jsonl
 //
-// On separate machines with synchronized clocks, run create once, load for each office's mount and SMB share, survey in each
-// office, and leases on the hub nodes' audit logs. Add an event for each fault, and pass all records to check.
+// On separate machines with synchronized clocks, run create once, load for each office's mount and SMB share, load-databases
+// and survey in each office, and leases on the hub nodes' audit logs. Add an event for each fault, and pass all records to check.
 package main
 
 import (
@@ -83,6 +83,12 @@ func newCommand() *cobra.Command {
 		ctx, cancel := context.WithTimeout(ctx, o.duration)
 		defer cancel()
 		c.runLoad(ctx, o.rate)
+		return nil
+	})
+	addCommand("load-databases", "Query and change SQLite databases", true, func(ctx context.Context, _ []string) error {
+		ctx, cancel := context.WithTimeout(ctx, o.duration)
+		defer cancel()
+		runDatabaseLoad(ctx, o.office, mountShare(o.mount), o.firstUID, o.rate/3)
 		return nil
 	})
 	addCommand("survey", "Record the final state", true, func(context.Context, []string) error {

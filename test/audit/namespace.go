@@ -83,7 +83,7 @@ func (s *session) changeNamespace() error {
 // editNewFile creates a file and keeps saving it through one handle, while others move it and its directories.
 func (s *session) editNewFile(id string) error {
 	err := s.recordSave(id, func(data []byte) (err error) {
-		if s.handle, err = s.openFile(s.identity.Path, os.O_RDWR|os.O_CREATE|os.O_EXCL); err != nil {
+		if s.handle, err = s.openFileWithMode(s.identity.Path, os.O_RDWR|os.O_CREATE|os.O_EXCL, s.mode); err != nil {
 			return err
 		}
 		recordEvent(s.beginEvent(kindOpen), nil)

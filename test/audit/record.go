@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"log"
 	"os"
 	"time"
@@ -25,11 +26,18 @@ const (
 	kindMarker  = "marker"  // A lookup of the offline marker.
 	kindFault   = "fault"   // A fault, from before its injection until after its repair. Detail is its type.
 
+	kindVacate      = "vacate"      // A rename or deletion within a save, which takes Content away from Path.
+	kindPermit      = "permit"      // A change of the mode or the ACL to Content.
+	kindPermissions = "permissions" // The mode or the ACL in Content, as a write-open or the survey found it.
+	kindQuery       = "query"       // The first query of a SQLite connection. Content is the last row.
+	kindTransaction = "transaction" // A SQLite transaction, which adds the row Content after the row Parent.
+
 	kindSetOpen  = "set-open"  // The write-opens and reads of all members of the file set whose stem is Path. Content is its state.
 	kindSetWrite = "set-write" // The client is about to change the set from the state Parent to Content.
 	kindSetSave  = "set-save"  // The result of that write.
 
 	kindEntry    = "entry"    // A file or directory in an office's final tree.
+	kindDatabase = "database" // A final database or a copy of one, with its Rows.
 	kindVersion  = "version"  // A line of `leasefs history`. Start is the save time and End the commit time.
 	kindConflict = "conflict" // A line of `leasefs conflicts list --all`. Target is the copy and Detail the cause.
 	kindLease    = "lease"    // A lease on the directory Path, from the hub's audit log.
@@ -55,26 +63,29 @@ const (
 
 // event is one line of a record. Start and End are nanoseconds since the Unix epoch.
 type event struct {
-	Kind       string        `json:"kind"`
-	Start      time.Duration `json:"start"`
-	End        time.Duration `json:"end"`
-	Office     string        `json:"office,omitzero"`
-	Transport  string        `json:"transport,omitzero"`
-	User       string        `json:"user,omitzero"`
-	Session    string        `json:"session,omitzero"`
-	Path       string        `json:"path,omitzero"`
-	Target     string        `json:"target,omitzero"`
-	Content    string        `json:"content,omitzero"`
-	Parent     string        `json:"parent,omitzero"`
-	Size       int           `json:"size,omitzero"`
-	SharedSize int           `json:"shared_size,omitzero"` // The bytes of a save that the other versions of Path can have too.
-	Torn       bool          `json:"torn,omitzero"`
-	Listed     bool          `json:"listed,omitzero"` // The conflict copy is absent from its directory.
-	InSet      bool          `json:"in_set,omitzero"` // The conflict copy is one of a file set.
-	Label      label         `json:"label,omitzero"`
-	Fence      uint64        `json:"fence,omitzero"`
-	Error      string        `json:"error,omitzero"`
-	Detail     string        `json:"detail,omitzero"`
+	Kind        string        `json:"kind"`
+	Start       time.Duration `json:"start"`
+	End         time.Duration `json:"end"`
+	Office      string        `json:"office,omitzero"`
+	Transport   string        `json:"transport,omitzero"`
+	User        string        `json:"user,omitzero"`
+	Session     string        `json:"session,omitzero"`
+	Path        string        `json:"path,omitzero"`
+	Target      string        `json:"target,omitzero"`
+	Content     string        `json:"content,omitzero"`
+	Parent      string        `json:"parent,omitzero"`
+	Size        int           `json:"size,omitzero"`
+	SharedSize  int           `json:"shared_size,omitzero"`  // The bytes of a save that the other versions of Path can have too.
+	Mode        fs.FileMode   `json:"mode,omitzero"`         // Of a save, the mode with which it creates its file.
+	Rows        string        `json:"rows,omitzero"`         // IDs, separated by spaces.
+	KeepsLeases bool          `json:"keeps_leases,omitzero"` // The fault affects one filer of a pair that is in sync.
+	Torn        bool          `json:"torn,omitzero"`
+	Listed      bool          `json:"listed,omitzero"` // The conflict copy is absent from its directory.
+	InSet       bool          `json:"in_set,omitzero"` // The conflict copy is one of a file set.
+	Label       label         `json:"label,omitzero"`
+	Fence       uint64        `json:"fence,omitzero"`
+	Error       string        `json:"error,omitzero"`
+	Detail      string        `json:"detail,omitzero"`
 }
 
 // label is what the filer says about the version that it served.

@@ -23,6 +23,10 @@ var rules = map[string]func(*checker, *verdict){
 	"visibility":       (*checker).checkVisibility,
 	"failed-save":      (*checker).checkFailedSaves,
 	"file-set":         (*checker).checkFileSets,
+	"final-call":       (*checker).checkFinalCalls,
+	"mode":             (*checker).checkModes,
+	"permissions":      (*checker).checkPermissions,
+	"database":         (*checker).checkDatabases,
 	"integrity":        (*checker).checkIntegrity,
 	"presence":         (*checker).checkPresence,
 	"namespace":        (*checker).checkNamespace,
@@ -397,7 +401,7 @@ func (c *checker) checkNamespace(v *verdict) {
 	changes := c.getSuccesses(kindRename, kindRemove)
 	isExempt := map[string]bool{}
 	for _, change := range changes {
-		isExempt[change.Content] = isExempt[change.Content] || c.writes[change.Content].Content != "" && c.mayHaveLostLease(change)
+		isExempt[change.Content] = isExempt[change.Content] || c.writes[change.Content].Content != "" && c.mayHaveExpired(change)
 	}
 	additions := c.getEvents(kindSave, kindMkdir, kindRename)
 	for _, change := range changes {
@@ -430,7 +434,7 @@ func (c *checker) checkConvergence(v *verdict) {
 	v.require(len(entries) > 0 && len(c.versions) > 0, "the record lacks the survey of a tree or of the hub")
 	for _, views := range entries {
 		v.require(len(views) == len(offices) && !slices.ContainsFunc(views, func(view event) bool {
-			return view.Error != "" || view.Content != views[0].Content || view.Size != views[0].Size || view.Torn != views[0].Torn
+			return view.Error != "" || view.Content != views[0].Content || view.Size != views[0].Size || view.Torn != views[0].Torn || view.Mode != views[0].Mode
 		}), "the offices disagree on an entry, or cannot read it", views...)
 	}
 	for _, probe := range c.byKind[kindProbe] {
@@ -479,7 +483,7 @@ func (c *checker) checkRefusals(v *verdict) {
 			hasCause = c.hasFault(e.Office, e.Start, e.End, faultFiler)
 		case e.Error == "EIO":
 			hasCause = c.followsDiscardedSave(e)
-		case e.Error == "EHOSTUNREACH":
+		case e.Error == "EHOSTUNREACH", e.Error == "ETIMEDOUT" && e.Kind == kindSave:
 			hasCause = isCutOff || c.hasFault("", e.Start, e.End+clockTolerance, faultStore)
 		case e.Error == "EACCES" && needsLease:
 			hasCause = isCutOff || c.mayBeLocked(e) || c.mayBeMidSave(e)

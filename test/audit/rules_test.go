@@ -34,7 +34,7 @@ func buildFault(faultType string, start, end time.Duration) event {
 
 func buildSet(stem string, contents ...string) (entries []event) {
 	for index, content := range contents {
-		entries = append(entries, event{Kind: kindEntry, Path: stem + memberExtensions[index], Content: content})
+		entries = append(entries, event{Kind: kindEntry, Path: stem + shapefileSuffixes[index], Content: content})
 	}
 	return entries
 }

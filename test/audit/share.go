@@ -1,20 +1,24 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/cloudsoda/go-smb2"
+	"github.com/cloudsoda/sddl"
 	"github.com/pkg/xattr"
 	"golang.org/x/sys/unix"
 )
@@ -37,6 +41,12 @@ type share interface {
 	Stat(path string) (fs.FileInfo, error)
 	isUnmounted() bool
 	openFile(path string, flags int) (file, error)
+	// openFileWithMode ignores mode over SMB.
+	openFileWithMode(path string, flags int, mode fs.FileMode) (file, error)
+	generatePermissions() string
+	setPermissions(path, permissions string) error
+	// getPermissions uses handle instead of path if it is not nil.
+	getPermissions(handle file, path string) (string, error)
 	listDirectory(path string) ([]fs.DirEntry, error)
 	readLabel(path string, handle file) label
 	// release ends the use of the share, whose last operation returned err.
@@ -89,8 +99,34 @@ func (m mountShare) Rename(source, target string) error {
 
 func (m mountShare) Stat(path string) (fs.FileInfo, error) { return os.Stat(m.resolvePath(path)) }
 
+func (m mountShare) generatePermissions() string { return formatMode(rand.N[fs.FileMode](0o1000)) }
+
+func (m mountShare) setPermissions(path, permissions string) error {
+	mode, err := strconv.ParseUint(permissions, 0, 32)
+	if err != nil {
+		mode = initialMode
+	}
+	return os.Chmod(m.resolvePath(path), fs.FileMode(mode))
+}
+
+func (m mountShare) getPermissions(handle file, path string) (string, error) {
+	getStatus := func() (fs.FileInfo, error) { return m.Stat(path) }
+	if handle != nil {
+		getStatus = handle.(*os.File).Stat
+	}
+	status, err := getStatus()
+	if err != nil {
+		return "", err
+	}
+	return formatMode(status.Mode()), nil
+}
+
 func (m mountShare) openFile(path string, flags int) (file, error) {
-	handle, err := os.OpenFile(m.resolvePath(path), flags, 0o666)
+	return m.openFileWithMode(path, flags, initialMode)
+}
+
+func (m mountShare) openFileWithMode(path string, flags int, mode fs.FileMode) (file, error) {
+	handle, err := os.OpenFile(m.resolvePath(path), flags, mode)
 	if err != nil {
 		return nil, err
 	}
@@ -191,6 +227,38 @@ func (s *smbShare) openFile(path string, flags int) (file, error) {
 	return handle, nil
 }
 
+func (s *smbShare) openFileWithMode(path string, flags int, _ fs.FileMode) (file, error) {
+	return s.openFile(path, flags)
+}
+
+// markerDomain is the domain of the SID that identifies an ACL. The ACL's other entry admits everybody.
+const markerDomain = "S-1-5-21-1-2-3-"
+
+var markerPattern = regexp.MustCompile(markerDomain + `\d+`)
+
+func (*smbShare) generatePermissions() string { return fmt.Sprint(markerDomain, 10_000+rand.N(1<<30)) }
+
+func (s *smbShare) setPermissions(path, permissions string) error {
+	descriptor, err := sddl.FromString("D:P(A;;FA;;;WD)(A;;FR;;;" + permissions + ")")
+	if err != nil {
+		return err
+	}
+	return s.SetSecurityInfo(path, smb2.DACLSecurityInformation, descriptor)
+}
+
+func (s *smbShare) getPermissions(handle file, path string) (_ string, err error) {
+	var descriptor *sddl.SecurityDescriptor
+	if handle != nil {
+		descriptor, err = handle.(*smb2.File).SecurityInfo(smb2.DACLSecurityInformation)
+	} else {
+		descriptor, err = s.SecurityInfo(path, smb2.DACLSecurityInformation)
+	}
+	if err != nil {
+		return "", err
+	}
+	return cmp.Or(markerPattern.FindString(descriptor.String()), initialPermissions), nil
+}
+
 func (s *smbShare) listDirectory(path string) ([]fs.DirEntry, error) {
 	return fs.ReadDir(s.DirFS("."), path)
 }
@@ -213,11 +281,14 @@ func (s *smbShare) readLabel(path string, _ file) label {
 // statusCodes names the NTSTATUS values that the rules use, by their equivalent on the mount if there is one.
 var statusCodes = map[uint32]string{
 	0xC0000043: "EACCES", 0xC000023D: "EHOSTUNREACH", 0xC00000A2: "EROFS", 0xC000007F: "ENOSPC", 0xC0000101: "ENOTEMPTY",
-	0xC0000056: "DELETE_PENDING", 0xC0000185: "EIO",
+	0xC0000056: "DELETE_PENDING", 0xC0000185: "EIO", 0xC00000B5: "ETIMEDOUT",
 }
 
 // getErrorCode returns the errno name of err, or of the mount's equivalent of an SMB error.
 func getErrorCode(err error) string {
+	if message, ok := errors.AsType[sqliteError](err); ok {
+		return message.getCode()
+	}
 	if response, ok := errors.AsType[*smb2.ResponseError](err); ok {
 		if code, ok := statusCodes[response.Code]; ok {
 			return code

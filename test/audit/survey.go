@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"path"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -56,6 +57,9 @@ func recordFile(e event, name string) {
 	if err == nil {
 		e.identifyContent(data)
 	}
+	if status, err := os.Stat(name); err == nil {
+		e.Mode = status.Mode().Perm()
+	}
 	recordEvent(e, err)
 }
 
@@ -77,7 +81,11 @@ func surveyHub(binary string, mount mountShare) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(surveyConcurrency)
+	var databaseCopyPaths []string
 	for _, conflict := range list.Conflicts {
+		if path.Ext(conflict.CopyPath) == databaseExtension {
+			databaseCopyPaths = append(databaseCopyPaths, conflict.CopyPath)
+		}
 		e := event{
 			Kind: kindConflict, End: time.Duration(conflict.SaveTime.UnixNano()), Office: conflict.User.Office,
 			User: conflict.User.Name, Path: conflict.OriginalPath, Target: conflict.CopyPath, Detail: conflict.Cause,
@@ -88,7 +96,9 @@ func surveyHub(binary string, mount mountShare) error {
 	for index := range documentCount {
 		group.Go(func() error { return surveyDocument(binary, mount, getDocumentPath(index)) })
 	}
-	return group.Wait()
+	err := group.Wait()
+	surveyDatabases(mount, databaseCopyPaths)
+	return err
 }
 
 func surveyDocument(binary string, mount mountShare, name string) error {

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"slices"
+	"strings"
+)
+
+// mayHaveExpired is mayHaveLostLease without the failovers of a pair that was in sync and stayed connected. Those keep all leases.
+func (c *checker) mayHaveExpired(e event) bool {
+	return c.mayHaveLostLease(e) && slices.ContainsFunc(c.getOutages(e.Office, allFaults...), func(outage event) bool {
+		if !outage.overlaps(e.Start, e.End+recoveryTime) {
+			return false
+		}
+		faults := slices.DeleteFunc(slices.Clone(c.byKind[kindFault]), func(fault event) bool {
+			return fault.Office != "" && fault.Office != e.Office || !fault.overlaps(outage.Start, outage.End+recoveryTime)
+		})
+		return len(faults) > 1 || !faults[0].KeepsLeases
+	})
+}
+
+// checkFinalCalls requires that no acknowledged rename or deletion within a save is undone.
+func (c *checker) checkFinalCalls(v *verdict) {
+	observations := map[string][]event{}
+	for _, e := range c.getSuccesses(kindOpen, kindEntry) {
+		observations[e.Path] = append(observations[e.Path], e)
+	}
+	for _, call := range c.getSuccesses(kindVacate) {
+		index := slices.IndexFunc(observations[call.Path], func(e event) bool { return e.Start > call.End && e.Content == call.Content })
+		if index < 0 {
+			v.caseCount++
+		} else {
+			seen := observations[call.Path][index]
+			v.require(c.mayHaveExpired(call) || seen.Kind == kindOpen && c.isBranchReopen(seen),
+				"a file is back under the name from which it was renamed or deleted", call, seen)
+		}
+	}
+}
+
+// checkModes requires that a file outside permissionDirectory has the mode with which it was created, whatever it has replaced.
+func (c *checker) checkModes(v *verdict) {
+	for _, entry := range c.getSuccesses(kindEntry) {
+		if save := c.writes[entry.Content]; save.Mode != 0 && !entry.Torn && !isConflictCopy(entry.Path) {
+			v.require(entry.Mode == save.Mode, "a file's mode has changed without a call", entry, save)
+		}
+	}
+}
+
+// checkPermissions requires that write-opens and the final state show the last acknowledged change of permissions or a concurrent one.
+// A change whose lease can have expired may be missing only if the hub lists its rejection.
+func (c *checker) checkPermissions(v *verdict) {
+	changes := map[string][]event{}
+	for _, change := range c.byKind[kindPermit] {
+		if change.Error != "" && change.Error != "EACCES" { // The outcome is unknown, and the call can outlive its connection.
+			change.End += recoveryTime
+		}
+		changes[change.Path] = append(changes[change.Path], change)
+	}
+	for _, seen := range c.getSuccesses(kindPermissions) {
+		var source event
+		for _, change := range changes[seen.Path] {
+			if change.Content == seen.Content && change.Start < seen.End && !slices.Contains(refusalErrors, change.Error) {
+				source = change
+			}
+		}
+		v.require(source.Content != "" || seen.Content == initialPermissions, "a file has permissions that nobody set, or that were refused", seen)
+		for _, change := range changes[seen.Path] {
+			if change.Error == "" && change.Start > source.End && change.End < seen.Start && !c.mayBeRejected(change) {
+				v.require(false, "an acknowledged change of permissions is missing", change, seen, source)
+				break
+			}
+		}
+	}
+}
+
+// refusalErrors say that a call was not applied.
+var refusalErrors = []string{"EACCES", "EHOSTUNREACH"}
+
+func (c *checker) mayBeRejected(change event) bool {
+	return c.mayHaveExpired(change) && slices.ContainsFunc(c.byKind[kindConflict], func(conflict event) bool {
+		return conflict.Path == change.Path && conflict.Office == change.Office && conflict.End > change.Start-clockTolerance
+	})
+}
+
+// checkDatabases requires intact databases, and each acknowledged transaction in the database or in a whole copy. A transaction
+// is in the database itself, and in each later transaction's snapshot, unless a lease can have expired.
+func (c *checker) checkDatabases(v *verdict) {
+	transactions, connectTimes := map[string]event{}, map[string]event{}
+	for _, e := range c.getEvents(kindQuery, kindTransaction) {
+		v.require(e.Error != errorCorrupt && e.Content != inconsistentHead && e.Parent != inconsistentHead, "SQLite read a corrupt database", e)
+		if e.Kind == kindQuery {
+			connectTimes[e.Session] = e
+		} else {
+			transactions[e.Content] = e
+		}
+	}
+	isKept, isInHead := map[string]bool{}, map[string]bool{}
+	for _, database := range c.byKind[kindDatabase] {
+		rows := strings.Fields(database.Rows)
+		database.Rows = ""
+		isChain := true
+		for index, id := range rows {
+			isChain = isChain && transactions[id].Content == id && (index == 0 || transactions[id].Parent == rows[index-1])
+			isKept[id], isInHead[id] = true, isInHead[id] || !isConflictCopy(database.Path)
+		}
+		v.require(database.Error == "" && database.Content != inconsistentHead && isChain, "a database or its copy is corrupt", database)
+	}
+	for _, e := range c.getSuccesses(kindTransaction) {
+		v.require(isKept[e.Content], "an acknowledged transaction is in no database and no copy", e)
+		if !isKept[e.Content] || isInHead[e.Content] {
+			continue
+		}
+		first := e // The first transaction of its branch. Other connections of the office can keep that branch open.
+		for parent := transactions[first.Parent]; parent.Office == e.Office && !isInHead[parent.Content]; parent = transactions[first.Parent] {
+			first = parent
+		}
+		lifetime := event{Office: e.Office, Start: connectTimes[first.Session].Start, End: e.End}
+		v.require(c.mayHaveExpired(lifetime), "a transaction under a valid lease is only in a copy", e, first)
+	}
+}
