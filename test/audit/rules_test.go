@@ -64,6 +64,14 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		twoVersions[0], {Kind: kindSave, Start: 200, Session: "1", Content: "second", Parent: "first"},
 		{Kind: kindConflict, Content: "first", Detail: causeUnseenHead, Listed: true},
 	}
+	failover := event{Kind: kindFault, Detail: faultFiler, Start: 28, End: 40, KeepsLeases: true}
+	modeChanges := []event{{Kind: kindPermit, Start: 1, Content: "0644"}, {Kind: kindPermit, Start: 27, Content: "0600"}}
+	oldMode, newMode := event{Kind: kindPermissions, Start: 70, Content: "0644"}, event{Kind: kindPermissions, Start: 70, Content: "0600"}
+	rejection := event{Kind: kindConflict, Start: 27}
+	transactions := []event{
+		{Kind: kindQuery, Start: 26}, {Kind: kindTransaction, Start: 27, Content: "a"}, {Kind: kindTransaction, Start: 29, Content: "b", Parent: "a"},
+	}
+	database, shortDatabase := event{Kind: kindDatabase, Rows: "a b"}, event{Kind: kindDatabase, Rows: "a"}
 	cases := []struct {
 		rule, name             string
 		common, invalid, valid []event
@@ -216,6 +224,28 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 			[]event{{Kind: kindVersion, Start: 20, End: 29, Path: testNoHandle, Office: "york"}},
 			[]event{{Kind: kindVersion, Start: 20, End: 33, Path: testNoHandle, Office: "york"}}},
 		{"refusal", "free file", []event{refusal}, nil, openInLeeds},
+		{"final-call", "rename undone by a failover", []event{{Kind: kindVacate, Start: 27, Content: "first"}, failover},
+			[]event{{Kind: kindOpen, Start: 70, Content: "first"}}, []event{{Kind: kindOpen, Start: 70, Error: "ENOENT"}}},
+		{"final-call", "rename under an expired lease", []event{{Kind: kindVacate, Start: 27, Content: "first"}, {Kind: kindEntry, Start: 70, Content: "first"}},
+			nil, []event{cut}},
+		{"namespace", "removal undone by a failover", []event{
+			{Kind: kindSave, Content: "id", Path: "pool/id-1"}, {Kind: kindRemove, Start: 27, Content: "id"}, {Kind: kindEntry, Path: "pool/id-1"},
+		}, []event{failover}, []event{cut}},
+		{"mode", "mode of the replaced file", []event{{Kind: kindSave, Content: "first", Mode: 0o777}},
+			[]event{{Kind: kindEntry, Content: "first", Mode: 0o666}}, []event{{Kind: kindEntry, Content: "first", Mode: 0o777}}},
+		{"permissions", "lost change", modeChanges, []event{oldMode}, []event{newMode}},
+		{"permissions", "unlisted rejection", slices.Concat(modeChanges, []event{cut, oldMode}), nil, []event{rejection}},
+		{"permissions", "rejection after a failover", slices.Concat(modeChanges, []event{rejection, oldMode}), []event{failover}, []event{cut}},
+		{"permissions", "stale change overrides a later one", slices.Concat(modeChanges, []event{cut, rejection, {Kind: kindPermit, Start: 40, Office: "york", Content: "0640"}}),
+			[]event{newMode}, []event{{Kind: kindPermissions, Start: 70, Content: "0640"}}},
+		{"permissions", "refused change", []event{newMode},
+			[]event{{Kind: kindPermit, Content: "0600", Error: "EHOSTUNREACH"}}, []event{{Kind: kindPermit, Content: "0600", Error: "ETIMEDOUT"}}},
+		{"database", "lost transaction", append(slices.Clone(transactions), cut), []event{shortDatabase}, []event{database}},
+		{"database", "missing row", transactions, []event{{Kind: kindDatabase, Rows: "b a"}}, []event{database}},
+		{"database", "corrupt copy", slices.Concat(transactions, []event{database}), []event{{Kind: kindDatabase, Path: testCopyName, Error: "OTHER"}}, nil},
+		{"database", "corrupt query", nil, []event{{Kind: kindQuery, Error: errorCorrupt}}, []event{{Kind: kindQuery, Error: "SQLITE_BUSY"}}},
+		{"database", "diverted transaction", slices.Concat(transactions, []event{shortDatabase, {Kind: kindDatabase, Path: testCopyName, Rows: "a b"}}),
+			[]event{failover}, []event{cut}},
 		{"offline-marker", "absent", []event{{Kind: kindMarker, Start: 30, Error: "ENOENT"}}, []event{cut}, nil},
 		{"offline-marker", "present", []event{{Kind: kindMarker, Start: 30}}, nil, []event{cut}},
 	}

@@ -43,7 +43,7 @@ func TestLibreOfficeThroughLinkDrop(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{LeaseTerm: shortLeaseTerm})
 	alice, bob := startCalc(t), startCalc(t)
-	alice("create", cluster.Path(0, sheet))
+	alice("create", cluster.Path(0, sheet), "Calc MS Excel 2007 XML")
 	alice("set", "A1", "original")
 	alice("save")
 	alice("close")

@@ -37,8 +37,8 @@ def serve_commands(desktop):
         reply = "ok"
         if command == "create":
             document = desktop.loadComponentFromURL("private:factory/scalc", "_blank", 0, hidden)
-            excel = (PropertyValue(Name="FilterName", Value="Calc MS Excel 2007 XML"),)
-            document.storeAsURL(uno.systemPathToFileUrl(arguments[0]), excel)
+            file_format = (PropertyValue(Name="FilterName", Value=arguments[1]),)
+            document.storeAsURL(uno.systemPathToFileUrl(arguments[0]), file_format)
         elif command == "open":
             document = desktop.loadComponentFromURL(uno.systemPathToFileUrl(arguments[0]), "_blank", 0, hidden)
             reply = "failed" if document is None else "read-only" if document.isReadonly() else "writable"
