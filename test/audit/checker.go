@@ -63,7 +63,7 @@ func newChecker(events []event, term time.Duration) *checker {
 	for _, e := range events {
 		c.byKind[e.Kind] = append(c.byKind[e.Kind], e)
 		c.sessionStarts[e.Session] = cmp.Or(c.sessionStarts[e.Session], e.Start)
-		if index, isOpen := holdIndexes[e.Session]; isOpen {
+		if index, isOpen := holdIndexes[e.Session]; isOpen && e.Kind != kindVacate {
 			c.holds[e.Path][index].End, c.holds[e.Path][index].Detail = e.Start, e.Kind
 		}
 		if e.Kind == kindClose {

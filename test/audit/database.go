@@ -14,9 +14,10 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A database is a chain of rows, and one more row that has the last ID and the row count. A transaction changes both tables.
@@ -156,19 +157,21 @@ func (s *session) useDatabase(mount mountShare, uid int, journalMode string) {
 
 // surveyDatabases records the rows of each database and of each copy in copyPaths, and then locks each database for writing.
 func surveyDatabases(mount mountShare, copyPaths []string) {
-	var group sync.WaitGroup
+	var group errgroup.Group
+	group.SetLimit(surveyConcurrency)
 	for _, name := range copyPaths {
-		recordDatabase(mount, name)
+		group.Go(func() error { recordDatabase(mount, name); return nil })
 	}
 	for index := range databaseCount {
-		group.Go(func() {
+		group.Go(func() error {
 			name := getDatabasePath(index)
 			recordDatabase(mount, name)
 			_, err := runProgram("sqlite3", mount.resolvePath(name), "BEGIN IMMEDIATE; UPDATE head SET id = id; COMMIT;")
 			recordEvent(event{Kind: kindProbe, Path: name}, err)
+			return nil
 		})
 	}
-	group.Wait()
+	_ = group.Wait()
 }
 
 func recordDatabase(mount mountShare, name string) {

@@ -33,7 +33,7 @@ type client struct {
 }
 
 // createTree creates the directories and the first version of each document.
-func createTree(office string, mount mountShare) error {
+func createTree(office string, mount mountShare, connectSMB connector) error {
 	defer syscall.Umask(syscall.Umask(0))
 	directories := []string{poolDirectory, claimDirectory, setDirectory, databaseDirectory, permissionDirectory}
 	for index := range setCount {
@@ -59,7 +59,12 @@ func createTree(office string, mount mountShare) error {
 			return err
 		}
 	}
-	return errors.Join(createPermissionFiles(mount), createDatabases(mount))
+	connected, err := connectSMB(0)
+	if err != nil {
+		return err
+	}
+	defer connected.release(nil)
+	return errors.Join(createPermissionFiles(transportMount, mount), createPermissionFiles(transportSMB, connected), createDatabases(mount))
 }
 
 // runLoad starts editRate edits and as many reads a second until ctx ends, and waits for them.

@@ -38,7 +38,8 @@ func runLocalAudit(ctx context.Context, o *options) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := createTree(status.Offices[0].Name, mountShare(status.Offices[0].Mount)); err != nil {
+	office := status.Offices[0]
+	if err := createTree(office.Name, mountShare(office.Mount), newSMBConnector([]string{office.getSMBAddress()}, status.SMBPassword)); err != nil {
 		return err
 	}
 	if err := cluster.runSteps("wait-committed"); err != nil {
@@ -110,12 +111,8 @@ func (c *localCluster) surveyCluster(exportDirectory string) error {
 	}
 	var group errgroup.Group
 	for _, office := range status.Offices {
-		group.Go(func() error { return surveyTree(office.Name, mountShare(office.Mount)) })
 		group.Go(func() error {
-			return surveyPermissions(office.Name, transportMount, func(int) (share, error) { return mountShare(office.Mount), nil })
-		})
-		group.Go(func() error {
-			return surveyPermissions(office.Name, transportSMB, newSMBConnector([]string{office.getSMBAddress()}, status.SMBPassword))
+			return surveyOffice(office.Name, mountShare(office.Mount), newSMBConnector([]string{office.getSMBAddress()}, status.SMBPassword))
 		})
 	}
 	for _, arguments := range [][]string{{"fsck"}, {"export", exportDirectory}} {

@@ -33,6 +33,10 @@ type options struct {
 	hasFaults, includesHub   bool
 }
 
+func (o *options) newSMBConnector() connector {
+	return newSMBConnector(o.smbAddresses, os.Getenv(passwordVariable))
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newCommand().ExecuteContext(ctx)
@@ -58,7 +62,7 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&o.office, "office", "office0", "create, load, survey: the office of the mount or SMB share")
 	flags.StringVar(&o.mount, "mount", "", "create, load, survey: the mount point")
 	flags.IntVar(&o.firstUID, "first-uid", 2000, "load: the first of two user IDs on the mount")
-	flags.StringSliceVar(&o.smbAddresses, "smb", nil, "load: HOST:PORT of the filers, with the password of alice and bob in "+passwordVariable)
+	flags.StringSliceVar(&o.smbAddresses, "smb", nil, "create, load, survey: HOST:PORT of the filers, with the password of alice and bob in "+passwordVariable)
 	flags.BoolVar(&o.includesHub, "hub", false, "survey: also record histories and conflicts; pass it in one office")
 
 	addCommand := func(usage, summary string, needsShare bool, run func(ctx context.Context, arguments []string) error) {
@@ -73,12 +77,12 @@ func newCommand() *cobra.Command {
 		return runLocalAudit(ctx, o)
 	})
 	addCommand("create", "Create the documents", true, func(context.Context, []string) error {
-		return createTree(o.office, mountShare(o.mount))
+		return createTree(o.office, mountShare(o.mount), o.newSMBConnector())
 	})
 	addCommand("load", "Edit, read, create, move and remove files", true, func(ctx context.Context, _ []string) error {
 		c := &client{office: o.office, transport: transportMount, connect: newMountConnector(o.mount, o.firstUID), largePercent: o.largePercent}
 		if o.smbAddresses != nil {
-			c.transport, c.connect = transportSMB, newSMBConnector(o.smbAddresses, os.Getenv(passwordVariable))
+			c.transport, c.connect = transportSMB, o.newSMBConnector()
 		}
 		ctx, cancel := context.WithTimeout(ctx, o.duration)
 		defer cancel()
@@ -92,7 +96,7 @@ func newCommand() *cobra.Command {
 		return nil
 	})
 	addCommand("survey", "Record the final state", true, func(context.Context, []string) error {
-		if err := surveyTree(o.office, mountShare(o.mount)); err != nil || !o.includesHub {
+		if err := surveyOffice(o.office, mountShare(o.mount), o.newSMBConnector()); err != nil || !o.includesHub {
 			return err
 		}
 		return surveyHub(o.binary, mountShare(o.mount))

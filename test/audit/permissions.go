@@ -23,14 +23,14 @@ func getPermissionPath(transport string, index int) string {
 	return fmt.Sprintf("%s/%s%d%s", permissionDirectory, transport, index, styleInPlace)
 }
 
-func createPermissionFiles(mount mountShare) error {
-	for _, transport := range []string{transportMount, transportSMB} {
-		for index := range permissionFileCount {
-			name := getPermissionPath(transport, index)
-			data, _ := generateContent(generateID(), name, minimumSize)
-			if err := os.WriteFile(mount.resolvePath(name), data, initialMode); err != nil {
-				return err
-			}
+// createPermissionFiles gives the files of transport permissions that every user may change.
+func createPermissionFiles(transport string, connected share) error {
+	s := session{share: connected}
+	for index := range permissionFileCount {
+		name := getPermissionPath(transport, index)
+		data, _ := generateContent(generateID(), name, minimumSize)
+		if err := cmp.Or(s.writeFile(name, os.O_CREATE|os.O_EXCL, data, false), s.setPermissions(name, initialPermissions)); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -84,17 +84,12 @@ func (s *session) observePermissions() (err error) {
 }
 
 // surveyPermissions records the final permissions of the files of transport.
-func surveyPermissions(office, transport string, connect connector) error {
-	connected, err := connect(0)
-	if err != nil {
-		return err
-	}
+func surveyPermissions(office, transport string, connected share) {
 	for index := range permissionFileCount {
 		e := event{Kind: kindPermissions, Start: getTime(), Office: office, Transport: transport, Path: getPermissionPath(transport, index)}
+		var err error
 		e.Content, err = connected.getPermissions(nil, e.Path)
 		recordEvent(e, err)
 		recordEvent(event{Kind: kindProbe, Office: office, Path: e.Path}, err)
 	}
-	connected.release(nil)
-	return nil
 }

@@ -317,6 +317,9 @@ func (c *checker) checkConflictCopies(v *verdict) {
 		if write := c.writes[conflict.Content]; write.isAcknowledged() || conflict.Error != "" && len(c.versions[conflict.Path]) > 0 {
 			v.require(conflict.Error == "" && (!conflict.Torn || conflict.Detail == causeRecovery), "a conflict copy is unreadable or torn", conflict)
 		}
+		if conflict.InSet { // The members of a copy have one suffix, whoever saved each.
+			conflict.User = ""
+		}
 		v.require(strings.Contains(conflict.Target, " (conflict, "+conflict.Office+", "+conflict.User),
 			"a conflict copy's name lacks its office or user", conflict)
 	}

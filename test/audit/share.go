@@ -172,6 +172,7 @@ func newSMBConnector(addresses []string, password string) connector {
 		idle[index] = make(chan *smbShare, 12)
 	}
 	return func(userIndex int) (_ share, err error) {
+		err = errors.New("--smb has no address")
 		select {
 		case s := <-idle[userIndex]:
 			_ = s.connection.SetDeadline(time.Now().Add(smbConnectTimeout))
@@ -239,7 +240,11 @@ var markerPattern = regexp.MustCompile(markerDomain + `\d+`)
 func (*smbShare) generatePermissions() string { return fmt.Sprint(markerDomain, 10_000+rand.N(1<<30)) }
 
 func (s *smbShare) setPermissions(path, permissions string) error {
-	descriptor, err := sddl.FromString("D:P(A;;FA;;;WD)(A;;FR;;;" + permissions + ")")
+	acl := "D:P(A;;FA;;;WD)"
+	if permissions != initialPermissions {
+		acl += "(A;;FR;;;" + permissions + ")"
+	}
+	descriptor, err := sddl.FromString(acl)
 	if err != nil {
 		return err
 	}

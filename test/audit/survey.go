@@ -35,6 +35,17 @@ func queryJSON(result any, program string, arguments ...string) error {
 	return json.Unmarshal(output, result)
 }
 
+func surveyOffice(office string, mount mountShare, connectSMB connector) error {
+	connected, err := connectSMB(0)
+	if err != nil {
+		return err
+	}
+	defer connected.release(nil)
+	surveyPermissions(office, transportMount, mount)
+	surveyPermissions(office, transportSMB, connected)
+	return surveyTree(office, mount)
+}
+
 // surveyTree records every file and directory below mount.
 func surveyTree(office string, mount mountShare) error {
 	var group errgroup.Group

@@ -3,6 +3,7 @@
 Expected: each answered write is in the file or in a conflict copy. The file is a flushed state, or a longer one without a hole.
 """
 
+import itertools
 import os
 import random
 import threading
@@ -125,9 +126,13 @@ def check_writes(cluster: Cluster) -> list[str]:
 
     def list_violations() -> list[str]:
         cluster.wait_committed(180)
-        return [violation for writer in writers for violation in writer.list_violations(cluster.read_tree(0, os.path.dirname(writer.path)))]
+        violations = []
+        for directory, group in itertools.groupby(writers, lambda writer: os.path.dirname(writer.path)):
+            tree = cluster.read_tree(0, directory)
+            violations += [violation for writer in group for violation in writer.list_violations(tree)]
+        return violations
 
-    wait_until(lambda: not list_violations(), 50, 5)  # A recovery copy can appear 30 s after a failover.
+    time.sleep(35)  # A recovery copy can appear 30 s after a failover.
     print("answered writes:", sum(len(writer.answered_writes) for writer in writers))
     return list_violations()
 
