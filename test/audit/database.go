@@ -105,10 +105,10 @@ func (p *sqliteProcess) Close() error {
 func createDatabases(mount mountShare) error {
 	for index := range databaseCount {
 		name := mount.resolvePath(getDatabasePath(index))
-		if _, err := runProgram("sqlite3", name, "PRAGMA journal_mode="+getJournalMode(index)+"; BEGIN;"+databaseSchema+"COMMIT;"); err != nil {
+		if err := os.WriteFile(name, nil, initialMode); err != nil { // Its journals get the same mode.
 			return err
 		}
-		if err := os.Chmod(name, 0o666); err != nil {
+		if _, err := runProgram("sqlite3", name, "PRAGMA journal_mode="+getJournalMode(index)+"; BEGIN;"+databaseSchema+"COMMIT;"); err != nil {
 			return err
 		}
 	}

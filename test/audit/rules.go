@@ -27,6 +27,8 @@ var rules = map[string]func(*checker, *verdict){
 	"mode":             (*checker).checkModes,
 	"permissions":      (*checker).checkPermissions,
 	"database":         (*checker).checkDatabases,
+	"database-access":  (*checker).checkDatabaseAccess,
+	"coverage":         (*checker).checkCoverage,
 	"integrity":        (*checker).checkIntegrity,
 	"presence":         (*checker).checkPresence,
 	"namespace":        (*checker).checkNamespace,

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"path"
 	"slices"
 	"strings"
 )
@@ -115,5 +116,52 @@ func (c *checker) checkDatabases(v *verdict) {
 		}
 		lifetime := event{Office: e.Office, Start: connectTimes[first.Session].Start, End: e.End}
 		v.require(c.mayHaveExpired(lifetime), "a transaction under a valid lease is only in a copy", e, first)
+	}
+}
+
+// checkDatabaseAccess requires a fault or another connection for each SQLite error, and a fault for each visible copy of a database.
+func (c *checker) checkDatabaseAccess(v *verdict) {
+	connections := map[string]map[string]event{} // By path and session.
+	for _, e := range c.getEvents(kindQuery, kindTransaction) {
+		if connections[e.Path] == nil {
+			connections[e.Path] = map[string]event{}
+		}
+		if first, isFound := connections[e.Path][e.Session]; isFound {
+			e.Start = first.Start
+		}
+		connections[e.Path][e.Session] = e
+	}
+	for _, e := range c.getEvents(kindQuery, kindTransaction) {
+		if e.Error == "" {
+			continue
+		}
+		own := connections[e.Path][e.Session]
+		hasCause := c.hasFault(e.Office, own.Start, e.End+clockTolerance, disconnections...) || c.hasFault("", own.Start, e.End, faultStore)
+		for _, other := range connections[e.Path] {
+			isConcurrent := other.Session != e.Session && other.overlaps(own.Start-reopenWindow, e.End)
+			hasCause = hasCause || isConcurrent && (other.Office != e.Office || e.Error == "SQLITE_BUSY" || c.mayHaveLostLease(other)) ||
+				other.Start < e.End && c.isUnreachable(other.Office, own)
+		}
+		v.require(hasCause, "SQLite failed without a fault or another connection", e)
+	}
+	for _, conflict := range c.byKind[kindConflict] {
+		if path.Dir(conflict.Path) == databaseDirectory && !conflict.Listed {
+			v.require(c.hasFault(conflict.Office, conflict.End-3*c.term, conflict.End+recoveryTime, disconnections...), "a database has a visible copy without a fault", conflict)
+		}
+	}
+}
+
+// checkCoverage requires that each kind of call has succeeded through each transport, and in each journal mode, that has tried it.
+func (c *checker) checkCoverage(v *verdict) {
+	attempts, hasSucceeded := map[string]event{}, map[string]bool{}
+	for _, e := range c.getEvents(kindSave, kindSetSave, kindRename, kindRemove, kindPermit, kindPermissions, kindTransaction) {
+		class := e.Kind + e.Transport
+		if e.Kind == kindTransaction {
+			class += strings.TrimRight(strings.TrimSuffix(e.Path, databaseExtension), "0123456789")
+		}
+		attempts[class], hasSucceeded[class] = e, hasSucceeded[class] || e.Error == ""
+	}
+	for class, e := range attempts {
+		v.require(hasSucceeded[class], "no call of this kind has succeeded", e)
 	}
 }

@@ -146,7 +146,11 @@ func (c *checker) mayUndoEdit(replaced, next event) bool {
 // followsLostEdit reports whether the user of next was editing another version than replaced when the office lost the lease or the
 // handle, and has committed no save in a later session since.
 func (c *checker) followsLostEdit(replaced, next event) bool {
-	return slices.ContainsFunc(c.holds[next.Path], func(hold event) bool {
+	edits := c.holds[next.Path]
+	if path.Ext(next.Path) == styleNoHandle {
+		edits = slices.DeleteFunc(slices.Clone(c.writesByPath[next.Path]), func(save event) bool { return !save.isAcknowledged() || c.isCommitted(save) })
+	}
+	return slices.ContainsFunc(edits, func(hold event) bool {
 		isLost := c.mayHaveLostHandle(hold) || c.mayHaveLostLease(hold)
 		return isSameUser(hold, next) && hold.Start < next.Start && hold.Session != replaced.Session && isLost &&
 			!slices.ContainsFunc(c.writesByPath[next.Path], func(own event) bool {

@@ -246,6 +246,11 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{"database", "corrupt query", nil, []event{{Kind: kindQuery, Error: errorCorrupt}}, []event{{Kind: kindQuery, Error: "SQLITE_BUSY"}}},
 		{"database", "diverted transaction", slices.Concat(transactions, []event{shortDatabase, {Kind: kindDatabase, Path: testCopyName, Rows: "a b"}}),
 			[]event{failover}, []event{cut}},
+		{"database-access", "refusal", []event{{Kind: kindQuery, Start: 70, Session: "1", Error: "SQLITE_IOERR"}},
+			[]event{{Kind: kindQuery, Start: 70, Session: "2"}}, []event{{Kind: kindQuery, Start: 70, Session: "2", Office: "york"}}},
+		{"database-access", "visible copy", []event{{Kind: kindConflict, Start: 30, Path: getDatabasePath(0)}}, nil, []event{cut}},
+		{"coverage", "only refusals", []event{{Kind: kindPermit, Transport: transportSMB, Error: "EPERM"}},
+			[]event{{Kind: kindPermit, Transport: transportMount}}, []event{{Kind: kindPermit, Transport: transportSMB}}},
 		{"offline-marker", "absent", []event{{Kind: kindMarker, Start: 30, Error: "ENOENT"}}, []event{cut}, nil},
 		{"offline-marker", "present", []event{{Kind: kindMarker, Start: 30}}, nil, []event{cut}},
 	}

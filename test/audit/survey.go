@@ -94,7 +94,8 @@ func surveyHub(binary string, mount mountShare) error {
 	group.SetLimit(surveyConcurrency)
 	var databaseCopyPaths []string
 	for _, conflict := range list.Conflicts {
-		if path.Ext(conflict.CopyPath) == databaseExtension {
+		// A listed copy of a replaced head is one version of one file, which needs the journal that it had at that time.
+		if path.Ext(conflict.CopyPath) == databaseExtension && (!conflict.Listed || conflict.Cause != causeUnseenHead) {
 			databaseCopyPaths = append(databaseCopyPaths, conflict.CopyPath)
 		}
 		e := event{
