@@ -483,7 +483,7 @@ func (c *checker) checkRefusals(v *verdict) {
 		var hasCause bool
 		switch {
 		case slices.Contains(disconnectionErrors, e.Error): // A client notices a power loss only after its keep-alive interval.
-			hasCause = c.hasFault(e.Office, c.getSessionStart(e), e.End, faultFiler)
+			hasCause = c.hasFault(e.Office, c.getConnectionStart(e), e.End, faultFiler)
 		case e.Kind == kindConnect, e.Error == "EROFS" && needsLease, e.Error == "EPERM" && e.Transport == transportSMB:
 			hasCause = c.hasFault(e.Office, e.Start, e.End, faultFiler)
 		case e.Error == "EIO":
@@ -499,6 +499,14 @@ func (c *checker) checkRefusals(v *verdict) {
 		}
 		v.require(hasCause || e.Kind == kindSave && hasShareModeConflict(e, c.byKind[kindRead]), "a call failed without a documented cause", e)
 	}
+}
+
+// getConnectionStart also covers an editor without a handle, which keeps its SMB connection from its read until its last save.
+func (c *checker) getConnectionStart(e event) time.Duration {
+	if e.Transport == transportSMB && e.Session != "" {
+		return min(c.getSessionStart(e), c.sessionStarts[e.Session])
+	}
+	return c.getSessionStart(e)
 }
 
 // isUploading reports whether another office had an uncommitted save of the file of e during e.
