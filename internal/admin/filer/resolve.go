@@ -148,6 +148,7 @@ type resolution struct {
 	copyDirectory                *location                // set if the copies have a directory of their own
 	isTree                       bool                     // copyDirectory has copies of subdirectories
 	difference                   treeDifference
+	replacedFiles                []string    // of the original, relative to its root; the copy has a directory in place of each
 	missingDirectories           []*location // of the original, each after its parent; those with attributes have been made
 }
 
@@ -198,6 +199,9 @@ func (r *resolution) addSet(members []*api.Conflict) error {
 	}
 	if r.keep == admin.KeepCopy {
 		for _, relativePath := range r.difference.copyDirectories {
+			if r.isInReplacingDirectory(path.Join(r.difference.copyRoot, relativePath)) {
+				continue
+			}
 			if err := r.makeOriginalDirectory(relativePath); err != nil {
 				return err
 			}
@@ -218,11 +222,17 @@ func (r *resolution) addSet(members []*api.Conflict) error {
 		return nil
 	}
 	for _, group := range groupByDirectory(members) {
+		if r.isInReplacingDirectory(group[0].GetCopyPath()) {
+			continue
+		}
 		if err := r.addOtherFiles(group); err != nil {
 			return err
 		}
 	}
-	return r.addTreeDifference()
+	if err := r.addTreeDifference(); err != nil {
+		return err
+	}
+	return r.addReplacingDirectories()
 }
 
 // addOtherFiles makes the original of members, which are in one directory, have the same names as their copy.
@@ -367,6 +377,9 @@ func (r *resolution) addMember(member *api.Conflict) error {
 				break
 			}
 		}
+	}
+	if r.isInReplacingDirectory(member.GetCopyPath()) {
+		return nil
 	}
 	original, err := r.locate(member.GetOriginalPath())
 	if err != nil {

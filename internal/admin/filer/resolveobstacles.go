@@ -1,40 +1,147 @@
 package filer
 
-// A name can be a file on one side of a document directory's conflict and a directory on the other. No commit turns one into the
-// other, so a resolution that would have to is refused: it could not take effect whole.
+// A name can be a file on one side of a document directory's conflict and a directory on the other. One commit can replace a file
+// by a directory with all its entries. None removes a directory, so a resolution that would have to is refused: it could not take effect whole.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 
 	"leasefs/api"
 	"leasefs/internal/admin"
+	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
 )
 
-// checkNoObstacle returns an error if an entry of the original has the other kind in the copy.
-func (c *Client) checkNoObstacle(difference treeDifference) error {
-	for _, relativePath := range slices.Concat(difference.copyDirectories, difference.originalDirectories) {
-		original, err := c.locateExisting(path.Join(difference.originalRoot, relativePath))
+// listObstacles returns those of relativePaths that exist on both sides of the conflict.
+func (r *resolution) listObstacles(relativePaths []string) (obstacles []string, err error) {
+	for _, relativePath := range relativePaths {
+		_, err := r.locateExisting(path.Join(r.difference.originalRoot, relativePath))
 		if err == nil {
-			_, err = c.locateExisting(path.Join(difference.copyRoot, relativePath))
+			_, err = r.locateExisting(path.Join(r.difference.copyRoot, relativePath))
 		}
 		if err == nil {
-			return fmt.Errorf("nothing was done, because %q is a file on one side of the conflict and a directory on the other; "+
-				"rename or delete it, and repeat the command", "/"+original.path)
+			obstacles = append(obstacles, relativePath)
 		} else if !errors.Is(err, filesystem.ErrNotFound) && !errors.Is(err, filesystem.ErrNotDirectory) {
-			return err
+			return nil, err
 		}
 	}
+	return obstacles, nil
+}
+
+// findReplacedFiles sets replacedFiles, or fails if the copy has a file in place of a directory.
+func (r *resolution) findReplacedFiles() error {
+	obstacles, err := r.listObstacles(r.difference.originalDirectories)
+	if err != nil {
+		return err
+	} else if len(obstacles) > 0 {
+		return fmt.Errorf("nothing was done, because %q is a directory in the original and a file in the copy; rename or delete it, and repeat the command",
+			path.Join("/", r.difference.originalRoot, obstacles[0]))
+	}
+	if r.replacedFiles, err = r.listObstacles(r.difference.copyDirectories); err != nil {
+		return err
+	}
+	r.difference.copyFiles = slices.DeleteFunc(slices.Clone(r.difference.copyFiles), func(file treeFile) bool {
+		return r.isInReplacingDirectory(path.Join(r.difference.copyRoot, file.path))
+	})
 	return nil
+}
+
+// isInReplacingDirectory reports whether copyPath is, or is beneath, the copy's directory for one of replacedFiles.
+func (r *resolution) isInReplacingDirectory(copyPath string) bool {
+	return slices.ContainsFunc(r.replacedFiles, func(relativePath string) bool {
+		return strings.HasPrefix(namespace.FoldName(path.Join("/", copyPath)+"/"), namespace.FoldName(path.Join("/", r.difference.copyRoot, relativePath)+"/"))
+	})
+}
+
+// addReplacingDirectories turns the removal of each of replacedFiles into its replacement by the copy's directory.
+func (r *resolution) addReplacingDirectories() error {
+	for _, relativePath := range r.replacedFiles {
+		original, err := r.locateExisting(path.Join(r.difference.originalRoot, relativePath))
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(r.originalChanges, func(change filesystem.Replacement) bool {
+			return change.Parent == original.parent.attributes.Node && isSamePath(change.Name, original.name) && change.Inode == nil && !change.IsKept
+		})
+		if index < 0 {
+			return original.wrapError(errConflictChanged)
+		}
+		directory, err := r.planDirectory(relativePath)
+		if err != nil {
+			return err
+		}
+		change := &r.originalChanges[index]
+		change.Name, change.Inode, change.Children = directory.Name, directory.Inode, directory.Children
+	}
+	return nil
+}
+
+// planDirectory returns a directory of the copy with all beneath it, and adds the removals of its files.
+func (r *resolution) planDirectory(relativePath string) (filesystem.Replacement, error) {
+	copied, err := r.locateExisting(path.Join(r.difference.copyRoot, relativePath))
+	if err != nil {
+		return filesystem.Replacement{}, err
+	}
+	if err := r.checkAccess(copied.getInode(), access.Read|access.Search); err != nil {
+		return filesystem.Replacement{}, copied.wrapError(err)
+	}
+	files, subdirectories, err := r.readTreeDirectory(r.difference.copyRoot, relativePath, true)
+	if err != nil {
+		return filesystem.Replacement{}, err
+	}
+	directory := filesystem.Replacement{Name: copied.getInode().GetName(), Inode: copied.getInode()}
+	for _, file := range files {
+		child, err := r.planMove(copied, file.head)
+		if err != nil {
+			return filesystem.Replacement{}, err
+		}
+		directory.Children = append(directory.Children, child)
+	}
+	for _, subdirectory := range subdirectories {
+		child, err := r.planDirectory(subdirectory)
+		if err != nil {
+			return filesystem.Replacement{}, err
+		}
+		directory.Children = append(directory.Children, child)
+	}
+	return directory, nil
+}
+
+// planMove returns a new file with the version head of a file in directory, and adds the removal of that file unless it is a member.
+func (r *resolution) planMove(directory *location, head *api.Entry) (filesystem.Replacement, error) {
+	copied, err := r.locateChild(directory, head.GetInode().GetName())
+	if err != nil {
+		return filesystem.Replacement{}, err
+	} else if copied.attributes == nil {
+		return filesystem.Replacement{}, copied.wrapError(errConflictChanged)
+	}
+	source, err := r.readHead(copied)
+	if err == nil {
+		err = cmp.Or(r.checkLink(copied), r.checkDocumentLimits(copied))
+	}
+	if err != nil {
+		return filesystem.Replacement{}, err
+	}
+	if !slices.ContainsFunc(r.copyChanges, func(change filesystem.Replacement) bool {
+		return change.Parent == directory.attributes.Node && isSamePath(change.Name, copied.name)
+	}) {
+		r.copyChanges = append(r.copyChanges, newRemoval(copied, head))
+	}
+	absent := *copied // the caller needs the rights to create such a file
+	absent.attributes = nil
+	return r.planReplacement(&absent, source)
 }
 
 // resolveSet applies the resolution to members, the conflicts of one set.
 func (r *resolution) resolveSet(members []*api.Conflict) error {
 	if r.keep == admin.KeepCopy {
-		if err := r.checkNoObstacle(r.difference); err != nil {
+		if err := r.findReplacedFiles(); err != nil {
 			return err
 		}
 	}

@@ -20,7 +20,10 @@ type Replacement struct {
 	// ExpectedVersionID, if set, is the version that the name must have. An empty one means that it must not exist.
 	ExpectedVersionID *string
 	// Inode is a committed file or symlink that becomes the head. If it is nil, the name is removed, unless IsKept is set.
+	// In a resolution it may be a directory, which replaces a file with a new directory that has its permissions.
 	Inode *api.Inode
+	// Children are the entries of that directory, which appear in the same commit. Each has only a Name, an Inode and Children.
+	Children []Replacement
 	// IsKept leaves the file as it is. With a Resolution it gets an equal version, which carries that to the hub.
 	IsKept bool
 	// Resolution is set if the name is a conflict copy whose conflict the change resolves.

@@ -12,7 +12,7 @@ import (
 const MaxSetMembers = 4096
 
 // MaxDocumentMutations takes the place of MaxGroupMutations for a group with the files of a document directory.
-const MaxDocumentMutations = 1024
+const MaxDocumentMutations = MaxSetMembers
 
 // MaxDocumentDirectories bounds the directories of one document that an office describes, its own included. The hub adds the others.
 const MaxDocumentDirectories = 64

@@ -11,6 +11,12 @@ import (
 
 // indexDocumentSets records the sets of group under the names of their document directories.
 func (d *Dispatcher) indexDocumentSets(group *oplog.Group) {
+	if len(group.Records) > 0 { // a large group changes with each of its saves, and its sets rarely do
+		indexed := d.setsByDocument[namespace.DecodeKey(group.Records[0].Mutation.GetDocumentRoot())]
+		if !slices.ContainsFunc(group.Sets, func(id namespace.SetID) bool { return !slices.Contains(indexed, id) }) {
+			return
+		}
+	}
 	for _, record := range group.Records {
 		if id, isMember := record.SetID(); isMember && record.Mutation.GetDocumentRoot() != nil {
 			if root := namespace.DecodeKey(record.Mutation.GetDocumentRoot()); !slices.Contains(d.setsByDocument[root], id) {

@@ -2,6 +2,7 @@ package committer
 
 import (
 	"errors"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,15 +12,23 @@ import (
 	"leasefs/internal/edge/oplog"
 )
 
-// maxMutationBytes bounds the mutations of one request, which must reach the hub within CommitTimeout.
+// MaxMutationBytes bounds the mutations of one request, which must reach the hub within CommitTimeout.
 // Only extended attributes make a group that large.
-const maxMutationBytes = 4 << 20
+const MaxMutationBytes = 4 << 20
+
+// mutationsPerTimeout is the number of mutations for which a commit gets each further CommitTimeout.
+const mutationsPerTimeout = 1024
+
+// ComputeCommitTimeout returns the timeout of request, which includes its transfer and that of its response.
+func ComputeCommitTimeout(request *api.CommitRequest) time.Duration {
+	return CommitTimeout * time.Duration(1+len(request.GetMutations())/mutationsPerTimeout)
+}
 
 // CountFittingRecords returns how many of the first records fit in one request. It is at least 1.
 func CountFittingRecords(records []*oplog.Record) int {
 	byteCount := 0
 	for index, record := range records {
-		if byteCount += proto.Size(record.Mutation); byteCount > maxMutationBytes {
+		if byteCount += proto.Size(record.Mutation); byteCount > MaxMutationBytes {
 			return max(index, 1)
 		}
 	}

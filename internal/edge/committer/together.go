@@ -1,6 +1,7 @@
 package committer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -63,11 +64,7 @@ func (d *Dispatcher) gatherSets(group *oplog.Group, state *groupState, now time.
 		firstTime, lastTime = min(firstTime, other.Records[0].AppendTime), max(lastTime, getAppendTime(other))
 	}
 	documentGap := min(max(lastTime-firstTime, memberGap), maxDocumentGap)
-	for _, other := range slices.Backward(together) {
-		for index := len(other.Records) - 1; index >= 0 && !isIncomplete; index-- {
-			isIncomplete = d.expectsMember(other.Records[index], now, documentGap)
-		}
-	}
+	isIncomplete = isIncomplete || slices.ContainsFunc(listLatestSaves(together), func(record *oplog.Record) bool { return d.expectsMember(record, now, documentGap) })
 	if isIncomplete && now < d.advanceDeadline(state, together, now) && !group.Transfer.IsAwaited.Load() {
 		if documentSets != nil && len(together) >= minSharedWaitGroups {
 			d.waitingDocuments[root] = timer{group, now + 2*pollInterval}
@@ -75,6 +72,32 @@ func (d *Dispatcher) gatherSets(group *oplog.Group, state *groupState, now time.
 		return nil
 	}
 	return together
+}
+
+// listLatestSaves returns the records of groups, but only the last two members of each user in each directory of a document.
+// The activity of a set omits the member of its record, so two members cover all.
+func listLatestSaves(groups []*oplog.Group) (selected []*oplog.Record) {
+	type saver struct {
+		id  namespace.SetID
+		uid uint32
+	}
+	var records []*oplog.Record
+	for _, group := range groups {
+		records = append(records, group.Records...)
+	}
+	slices.SortStableFunc(records, func(a, b *oplog.Record) int { return cmp.Compare(a.AppendTime, b.AppendTime) })
+	namesBySaver := map[saver][]string{}
+	for _, record := range slices.Backward(records) {
+		if id, isMember := record.SetID(); isMember && id.Stem == "" {
+			key := saver{id, record.Mutation.GetUser().GetUid()}
+			if len(namesBySaver[key]) == 2 || slices.Contains(namesBySaver[key], record.Key().Name) {
+				continue
+			}
+			namesBySaver[key] = append(namesBySaver[key], record.Key().Name)
+		}
+		selected = append(selected, record)
+	}
+	return selected
 }
 
 // advanceDeadline returns the end of the wait for the rest of the save in groups. The wait starts again while the save makes progress:

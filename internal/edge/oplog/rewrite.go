@@ -109,6 +109,9 @@ func (l *Log) joinSetInOrder(record *Record) {
 // those that were sealed before them, except that a rewrite can move a directory into one that was made later.
 // The moved directory then commits before its new parent, whose ID it already has.
 func (l *Log) closesCycle(group, predecessor *Group) bool {
+	if predecessor == group { // a resolution makes a directory and its entries in one group
+		return true
+	}
 	if !group.IsSealed || predecessor.sealOrder <= group.sealOrder || !predecessor.Records[0].IsNewDirectory() {
 		return false
 	}

@@ -216,10 +216,12 @@ func (l *Log) ListRecentRecords(id namespace.SetID, limit int) (records []*Recor
 	set := cmp.Or(l.sets[id], &setGroups{})
 	for _, groups := range [][]*Group{set.open, set.sealed} {
 		for _, group := range slices.Backward(groups) {
-			members := group.ListSetRecords(id)
-			slices.Reverse(members)
-			if records = append(records, members...); len(records) >= limit {
-				return records[:limit]
+			for _, record := range slices.Backward(group.Records) {
+				if len(records) >= limit {
+					return records
+				} else if other, isMember := record.SetID(); isMember && other == id {
+					records = append(records, record)
+				}
 			}
 		}
 	}

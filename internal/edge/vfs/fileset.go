@@ -14,6 +14,7 @@ import (
 	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/catalog"
+	"leasefs/internal/edge/committer"
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/oplog"
 )
@@ -116,7 +117,9 @@ func (fs *FileSystem) hasTermLapsed(shard *shard) bool {
 }
 
 func (fs *FileSystem) isSetEdited(id namespace.SetID) bool {
-	return fs.log.HasSet(id) || len(fs.listSetSessions(id)) > 0
+	return fs.log.HasSet(id) || slices.ContainsFunc(fs.fileSets.ListEditedNames(id), func(name string) bool {
+		return fs.getMemberSession(id, name) != nil
+	})
 }
 
 // isEditedAcrossLoss reports whether an edit of a set, or its commit, has outlasted a lease.
@@ -130,7 +133,7 @@ func (fs *FileSystem) isEditedAcrossLoss(id namespace.SetID) bool {
 }
 
 func (fs *FileSystem) hasLostFence(edited *editSession) bool {
-	return edited.Fence != 0 && fs.leases.GetFence(edited.Key) != edited.Fence
+	return edited.Fence != 0 && (fs.leases.GetFence(edited.Key) != edited.Fence || fs.lacksDocumentLease(edited))
 }
 
 // isCollisionHarmless reports whether record may be rejected without its set. A temporary name is created without a lease
@@ -296,7 +299,7 @@ func (fs *FileSystem) commitWithFileSets(op *operation, shard *shard, group *opl
 		for _, set := range request.GetFileSets() {
 			set.RequiresTree = set.GetRequiresTree() && !isLeaseLost
 		}
-		response, err = fs.call(op, shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout)
+		response, err = fs.call(op, shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, committer.ComputeCommitTimeout(request))
 		if err == nil || control.GetCode(err) != api.HubError_STALE_FENCE {
 			break
 		}

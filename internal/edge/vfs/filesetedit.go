@@ -71,12 +71,20 @@ func (fs *FileSystem) noteSessionEnd(ended *editSession) {
 // listSetSessions returns the edit sessions on the members of a set, in name order.
 func (fs *FileSystem) listSetSessions(id namespace.SetID) (sessions []*editSession) {
 	for _, name := range fs.fileSets.ListEditedNames(id) {
-		if edited := fs.getSession(namespace.Key{DirectoryID: id.DirectoryID, Name: name}); edited != nil && !edited.IsCompanion() && edited.Role != editsession.Directory &&
-			!fs.config.Patterns.IsOwnerFile(name) {
+		if edited := fs.getMemberSession(id, name); edited != nil {
 			sessions = append(sessions, edited)
 		}
 	}
 	return sessions
+}
+
+// getMemberSession returns the edit session on a name of a set, or nil if it has none or is no member.
+func (fs *FileSystem) getMemberSession(id namespace.SetID, name string) *editSession {
+	edited := fs.getSession(namespace.Key{DirectoryID: id.DirectoryID, Name: name})
+	if edited == nil || edited.IsCompanion() || edited.Role == editsession.Directory || fs.config.Patterns.IsOwnerFile(name) {
+		return nil
+	}
+	return edited
 }
 
 // isOnBranch reports whether this office shows its own state of key, because its set has diverged.

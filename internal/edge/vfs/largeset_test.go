@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,6 +44,33 @@ func TestSaveOfALargeGeodatabaseIsOneCommit(t *testing.T) {
 			require.Equal(t, "new", f.perth.as(2).read("Site.gdb/t0"))
 		})
 	}
+}
+
+func TestRejectedSaveOfALargeGeodatabaseIsOneCommitAndOneCopy(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		alice, ours := f.leeds.as(1), map[string]string{}
+		alice.mkdir("Site.gdb")
+		for index := range namespace.MaxDocumentMutations - 10 {
+			ours[fmt.Sprint("t", index)] = "new"
+			alice.write(fmt.Sprint("Site.gdb/t", index), "old")
+		}
+		f.waitUntilConverged()
+		f.leeds.isCut = true
+		f.world.Sleep(10 * time.Second)
+		alice.applyChanges(ours)
+		f.cutUntilRegrant()
+		f.perth.as(2).rewrite("bbb", "Site.gdb/t0")
+		sizes := f.recordCommitSizes()
+		f.healAndCommit()
+		require.Equal(t, []int{len(ours)}, slices.Compact(*sizes))
+		expected := map[string]string{}
+		for name, text := range ours {
+			expected["Site.gdb/"+name], expected["Site~1.gdb/"+name] = "old", text
+		}
+		expected["Site.gdb/t0"] = "bbb"
+		f.requireSets(expected)
+	})
 }
 
 func TestCopyOfAGeodatabaseSkipsNoFileForItsDeletedNames(t *testing.T) {

@@ -9,9 +9,13 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/committer"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/oplog"
 )
+
+// maxRestoredSets bounds a group of restored files outside a document directory. Its commit takes time in the square of its sets.
+const maxRestoredSets = 1024
 
 // ReplaceFiles implements filesystem.FileSystem.
 func (fs *FileSystem) ReplaceFiles(caller filesystem.Caller, replacements ...filesystem.Replacement) error {
@@ -19,6 +23,9 @@ func (fs *FileSystem) ReplaceFiles(caller filesystem.Caller, replacements ...fil
 	lockNames := fs.lockForChange // a restored tree does not wait for the commit of each new directory
 	if isResolution {
 		lockNames = fs.lockCommitted
+	}
+	if index := slices.IndexFunc(replacements, makesDirectory); index >= 0 && (!isResolution || !fitsOneCommit(replacements, namespace.MaxDocumentMutations)) {
+		return fmt.Errorf("%w: only a resolution that fits in one commit can replace %q by a directory", filesystem.ErrInvalid, replacements[index].Name)
 	}
 	return fs.runChange(caller, func(op *operation) error {
 		names, err := fs.lockReplacedNames(op, replacements, lockNames)
@@ -31,28 +38,36 @@ func (fs *FileSystem) ReplaceFiles(caller filesystem.Caller, replacements ...fil
 					record := fs.newReplacementRecord(op, names[index], replacement)
 					// A rejected resolution changes nothing, and its contents are still in the conflict copies.
 					record.Mutation.IsSave = !isResolution && !record.IsDeletion()
-					records = append(records, record)
+					records = fs.appendChildRecords(op, append(records, record), replacement.Children)
 				}
 			}
 			return records
 		}
-		if !isResolution {
-			return fs.waitDurable(fs.appendGroups(newRecords(needsRecord), namespace.MaxDocumentMutations))
+		maxRecords := maxRestoredSets
+		if slices.ContainsFunc(names, func(name *lockedName) bool { return fs.findDocumentDirectory(name.key.DirectoryID) != nil }) {
+			maxRecords = namespace.MaxDocumentMutations
+		} else if isResolution {
+			maxRecords = namespace.MaxGroupMutations
 		}
-		if countRecords(replacements) <= namespace.MaxGroupMutations {
-			return fs.commitRecords(op, newRecords(needsRecord))
+		if !isResolution {
+			return fs.waitDurable(fs.appendGroups(newRecords(needsRecord), maxRecords))
+		}
+		if fitsOneCommit(replacements, maxRecords) {
+			return fs.commitRecords(op, newRecords(needsRecord), maxRecords)
 		}
 		// The hub judges each group by itself, so no copy is removed until it has accepted every original.
-		if err := fs.commitRecords(op, newRecords(changesOriginal)); err != nil {
+		if err := fs.commitRecords(op, newRecords(changesOriginal), maxRecords); err != nil {
 			return fmt.Errorf("%w; every copy is kept, so repeat the resolution", filesystem.ErrIncomplete)
 		}
 		replacements = slices.DeleteFunc(slices.Clone(replacements), changesOriginal)
-		if names, err = fs.lockReplacedNames(op, replacements, lockNames); err != nil || fs.commitRecords(op, newRecords(changesCopy)) != nil {
+		if names, err = fs.lockReplacedNames(op, replacements, lockNames); err != nil || fs.commitRecords(op, newRecords(changesCopy), maxRecords) != nil {
 			return fmt.Errorf("%w; the originals are final, so resolve any remaining copies by keeping the original or both", filesystem.ErrIncomplete)
 		}
 		return nil
 	})
 }
+
+func makesDirectory(replacement filesystem.Replacement) bool { return isDirectory(replacement.Inode) }
 
 func changesCopy(replacement filesystem.Replacement) bool { return replacement.Resolution != nil }
 
@@ -64,13 +79,15 @@ func needsRecord(replacement filesystem.Replacement) bool {
 	return changesCopy(replacement) || changesOriginal(replacement)
 }
 
-func countRecords(replacements []filesystem.Replacement) (recordCount int) {
-	for _, replacement := range replacements {
-		if needsRecord(replacement) {
-			recordCount++
+// fitsOneCommit reports whether the records of replacements reach the hub in one request. Half of that is left for all but their inodes.
+func fitsOneCommit(replacements []filesystem.Replacement, maxRecords int) bool {
+	recordCount, byteCount := 0, 0
+	for pending := slices.Clone(replacements); len(pending) > 0; pending = append(pending[1:], pending[0].Children...) {
+		if needsRecord(pending[0]) {
+			recordCount, byteCount = recordCount+1, byteCount+proto.Size(pending[0].Inode)
 		}
 	}
-	return recordCount
+	return recordCount <= maxRecords && byteCount <= committer.MaxMutationBytes/2
 }
 
 // appendGroups logs records in as few groups as possible.
@@ -87,9 +104,6 @@ func (fs *FileSystem) lockReplacedNames(
 ) (names []*lockedName, err error) {
 	op.endsSessions = true
 	for _, replacement := range replacements {
-		if isDirectory(replacement.Inode) {
-			return nil, fmt.Errorf("%w: only a file or a symlink can replace %q", filesystem.ErrInvalid, replacement.Name)
-		}
 		name, err := fs.resolveName(op, replacement.Parent, replacement.Name, intentMake)
 		if err != nil {
 			return nil, err
@@ -111,7 +125,7 @@ func (fs *FileSystem) lockReplacedNames(
 		case replacement.IsKept && (current.inode != nil || replacement.Resolution == nil):
 		case isDirectory(current.inode):
 			return nil, filesystem.ErrIsDirectory
-		case current.inode == nil && replacement.Inode == nil:
+		case current.inode == nil && (replacement.Inode == nil || makesDirectory(replacement)):
 			return nil, filesystem.ErrNotFound
 		}
 	}
@@ -132,27 +146,55 @@ func (fs *FileSystem) newReplacementRecord(op *operation, name *lockedName, repl
 	var inode *api.Inode
 	var draft *api.Draft
 	var replaced *api.ReplacedVersion
+	var generation uint64
 	if current := fs.getView(name.key); replacement.IsKept {
 		inode, draft = proto.CloneOf(current.inode), current.draft
 		inode.Content = nil
-	} else if inode = proto.CloneOf(replacement.Inode); inode != nil {
-		if inode.GetKind() == api.Kind_KIND_FILE {
-			draft = content.NewDraft(inode.GetContent())
-		}
-		inode.Name, inode.ChangeTime, inode.Content, inode.Author, inode.Origin = name.spelling, fs.readWallTime(), nil, op.user, nil
-		inode.FileId, inode.ContentId, inode.LinkTime = fs.generateID(), fs.generateID(), inode.GetChangeTime()
+	} else if makesDirectory(replacement) {
+		generation = fs.catalog.Get(name.key).GetDirectoryGeneration()
+		inode, _ = fs.newReplacingInode(op, name.key, replacement, generation)
+	} else if replacement.Inode != nil {
+		inode, draft = fs.newReplacingInode(op, name.key, replacement, 0)
 		replaced = fs.judgeRestore(op, name, inode)
 	}
 	record := fs.newRecord(fs.joinSession(op, name), op.user, inode, draft)
+	record.Mutation.DirectoryGeneration = generation
 	if record.Mutation.Resolution = replacement.Resolution; replacement.Resolution == nil { // a resolution names the version that it replaces
 		record.Mutation.Replaced = replaced
 	}
 	return record
 }
 
+// newReplacingInode returns a new file with the contents and attributes of replacement. generation is that of a directory.
+func (fs *FileSystem) newReplacingInode(op *operation, key namespace.Key, replacement filesystem.Replacement, generation uint64) (inode *api.Inode, draft *api.Draft) {
+	if inode = proto.CloneOf(replacement.Inode); inode.GetKind() == api.Kind_KIND_FILE {
+		draft = content.NewDraft(inode.GetContent())
+	}
+	inode.Name, inode.ChangeTime, inode.Content, inode.Author, inode.Origin = replacement.Name, fs.readWallTime(), nil, op.user, nil
+	if inode.LinkTime = inode.GetChangeTime(); isDirectory(inode) {
+		inode.FileId = namespace.DeriveDirectoryID(key, generation)
+		fs.catalog.MarkListed(inode.GetFileId())
+	} else {
+		inode.FileId, inode.ContentId = fs.generateID(), fs.generateID()
+	}
+	return inode, draft
+}
+
+// appendChildRecords adds the records of all beneath the directory that the last of records makes. They get their leases when they commit.
+func (fs *FileSystem) appendChildRecords(op *operation, records []*oplog.Record, children []filesystem.Replacement) []*oplog.Record {
+	directoryID := records[len(records)-1].Mutation.GetInode().GetFileId()
+	for _, child := range children {
+		key := namespace.NewKey(directoryID, child.Name)
+		inode, draft := fs.newReplacingInode(op, key, child, 0)
+		mutation := &api.Mutation{Key: key.Encode(), Inode: inode, VersionId: fs.generateID(), EditSessionId: fs.generateID(), User: op.user, SaveTime: fs.readWallTime()}
+		records = fs.appendChildRecords(op, append(records, &oplog.Record{Mutation: mutation, Draft: draft, AppendTime: fs.now()}), child.Children)
+	}
+	return records
+}
+
 // commitRecords logs records and blocks until the hub has answered. Their names are locked until then, so no other office changes them.
-func (fs *FileSystem) commitRecords(op *operation, records []*oplog.Record) error {
-	err := fs.waitDurable(fs.appendGroups(records, namespace.MaxGroupMutations))
+func (fs *FileSystem) commitRecords(op *operation, records []*oplog.Record, maxRecords int) error {
+	err := fs.waitDurable(fs.appendGroups(records, maxRecords))
 	for _, record := range records {
 		if err == nil {
 			err = fs.waitUntilDrained(op, record.Key())

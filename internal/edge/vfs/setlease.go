@@ -224,3 +224,13 @@ func (fs *FileSystem) isLeaseKeyOfMember(key namespace.Key) bool {
 		return fs.leases.Get(member) != nil && fs.catalog.Get(member).GetInode() != nil
 	})
 }
+
+// lacksDocumentLease reports whether edited is on a member of a document directory whose lease the office does not have.
+// Another office can have taken that lease in an outage without the member's own.
+func (fs *FileSystem) lacksDocumentLease(edited *editSession) bool {
+	if fs.fileSets.GetDocumentDirectory(edited.Key.DirectoryID) == nil || namespace.HasMutexExtension(edited.Key.Name) {
+		return false
+	}
+	_, root := edited.findDocumentKeys()
+	return root != nil && fs.leases.Get(namespace.DecodeKey(root)) == nil
+}

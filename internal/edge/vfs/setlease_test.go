@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 )
 
@@ -52,5 +53,36 @@ func TestHolderOfASetEditsEveryMemberInAnOutage(t *testing.T) {
 		f.perth.isCut = false
 		f.waitUntilConverged()
 		require.Equal(t, "bbb", f.leeds.as(1).read("Roads.shx"))
+	})
+}
+
+func TestHandOffOfOneMemberCommitsTheBacklogOfItsSet(t *testing.T) {
+	t.Parallel()
+	runWithFiles(t, shapefile, func(f *testCluster, alice, bob user) {
+		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			if request.GetCommit() != nil {
+				return 3 * time.Second
+			}
+			return 0
+		}
+		alice.rewrite("aaa", "Roads.dbf")
+		bob.openAll("Roads.shx")
+		require.Equal(t, "aaa", bob.read("Roads.dbf"))
+	})
+}
+
+func TestEditThatLostOnlyTheLeaseOfItsSetIsCheckedAsAWhole(t *testing.T) {
+	t.Parallel()
+	runWithTree(t, func(f *testCluster, alice, bob user) {
+		handles := alice.openAll("Site.gdb/table")
+		f.cutUntilRegrant()
+		bob.close(bob.openAll("Site.gdb/logs/e.log")[0])
+		f.healAndCommit()
+		f.world.Sleep(time.Minute)
+		bob.rewrite("bbb", "Site.gdb/logs/e.log")
+		f.waitUntilConverged()
+		alice.saveAndClose("aaa", handles...)
+		expected := addTree(map[string]string{}, "Site.gdb", map[string]string{"logs/e.log": "bbb"})
+		f.requireSets(addTree(expected, "Site~1.gdb", map[string]string{"table": "aaa"}))
 	})
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -106,26 +107,36 @@ func (g *group) keepSets(byKey map[namespace.Key][]*mutation) {
 
 // promoteUnkeptContents turns each put with MustBeKept into a save, unless discarding it leaves its contents in a file.
 func (g *group) promoteUnkeptContents(byKey map[namespace.Key][]*mutation) {
+	keysByContent := map[string][]namespace.Key{}
+	for key := range byKey {
+		id := getContentIdentity(g.getName(key).Head.Inode)
+		keysByContent[id] = append(keysByContent[id], key)
+	}
 	// A promoted put can replace the head that another one relies on.
 	for isPromoted := true; isPromoted; {
 		isPromoted = false
 		for _, m := range g.mutations {
-			if m.MustBeKept && !m.isSave && !m.isCompanion && namespace.HasContents(m.Inode) && !g.canDiscard(m, byKey) {
+			if m.MustBeKept && !m.isSave && !m.isCompanion && namespace.HasContents(m.Inode) && !g.canDiscard(m, byKey, keysByContent[getContentIdentity(m.Inode)]) {
 				m.isSave, isPromoted = true, true
 			}
 		}
 	}
 }
 
-// canDiscard reports whether m puts back what its name had before the group, or a name that no save replaces has its contents.
-func (g *group) canDiscard(m *mutation, byKey map[namespace.Key][]*mutation) bool {
+// getContentIdentity is equal for inodes that namespace.HaveSameContents.
+func getContentIdentity(inode *api.Inode) string {
+	return cmp.Or(inode.GetContentId(), inode.GetFileId())
+}
+
+// canDiscard reports whether m puts back what its name had before the group, or one of candidates that no save replaces has its contents.
+func (g *group) canDiscard(m *mutation, byKey map[namespace.Key][]*mutation, candidates []namespace.Key) bool {
 	replacesHead := func(other *mutation) bool { return other.isSave || namespace.IsDirectory(other.Inode) }
 	if baseID := byKey[m.key][0].BaseVersionId; baseID != "" && !slices.ContainsFunc(byKey[m.key], replacesHead) &&
 		namespace.HaveSameContents(g.findVersion(m.key, baseID).GetInode(), m.Inode) {
 		return true
 	}
-	for key, mutations := range byKey {
-		if !slices.ContainsFunc(mutations, replacesHead) && g.isUncontended(mutations[0]) && namespace.HaveSameContents(g.getName(key).Head.Inode, m.Inode) {
+	for _, key := range candidates {
+		if mutations := byKey[key]; !slices.ContainsFunc(mutations, replacesHead) && g.isUncontended(mutations[0]) && namespace.HaveSameContents(g.getName(key).Head.Inode, m.Inode) {
 			return true
 		}
 	}

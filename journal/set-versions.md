@@ -1,0 +1,53 @@
+# One version for a file set
+
+## Problem
+
+A set's commit, conflict copy, resolution and restore should each be atomic. Five scripts showed where they were not:
+
+- A `mkdir` in a contested `*.gdb` went into the original, and the office took it out when its branch ended. A failover or a resolution before that left it there (three scripts).
+- A save of 1,100 files committed in two parts.
+- `--keep copy` refused a copy in which a file had become a directory.
+
+## Manifests: designed, not built
+
+- A set's version is an immutable tree of entries in the object store: name, inode and content of each member, and a child manifest for each subdirectory. Chunks give it deduplication.
+- The lease key's entry holds its hash. A commit uploads the changed manifests, and replaces that hash under the key's fence and base version: one mutation in one shard.
+- A rejected commit is the ordinary conflict copy of one name. A resolution or restore writes an earlier or another hash.
+- A filer expands manifests into its catalog, and replaces all members in one step when the hash changes. Lock files stay ordinary names beside them.
+- The collector, `fsck`, backups and export follow manifests to chunks. The history of a member is a walk over the key's versions, and its file ID is stored in the manifest.
+- A rename into or out of a set, and the rename of a directory to or from `*.gdb`, converts between names and a manifest in a transaction.
+- Migration: once no old filer has a lease session, the hub takes each set's lease, writes its manifest, and replaces the names in one transaction. Their earlier versions stay under the old keys until they expire.
+
+Every reader of the hub's names changes, and old filers can neither read nor commit a migrated set. So the code that reconstructs sets could be deleted only one release after the migration,
+and until then both would run. No part of this is useful without the rest, so none was begun. It remains the only design here without a limit on the number of members.
+
+## What was built
+
+**A directory is a member of the branch.** With [one lease](set-leases.md) the office can decide a `mkdir` before it sends it: it asks for the set and waits for the feeds. If it gets the set and nothing has changed,
+nobody can contest it any more. Otherwise the directory is stored in the branch, and the hub makes it in the copy alone. The original never has it, so the removal at the branch's end is gone,
+with its list of directories and its search of the hub's conflicts: 246 lines deleted, 250 added. The hub needed no change.
+
+**One commit holds 4,096 changes of a geodatabase,** as many as an office describes of a set. That was 1,024 for a save or restore, and 128 for a resolution.
+This moves the limit and does not remove it: `save_beyond_commit_limit_commits_in_parts` shows it with 4,200 files. Raising the constant alone was not usable:
+
+| At about 4,100 changes, CPU time in a test on a busy machine | Before | After |
+|---|---|---|
+| A rejected resolution: the hub read every head again for each mutation | did not end in 96 s | 31 s for the whole test, 8 s of it in the hub; outside a geodatabase the limit therefore stays 128 |
+| A save in an outage that is rejected: the dispatcher asked for the set's activity once for each record, and each ended edit session listed all others | 26.5 s | 12.5 s |
+| Four saves that are accepted: each record copied its group, and indexed it again | 18.2 s | 12.0 s |
+
+A rejected commit of that size still takes the shard about 2 s to apply, and the filer about as long under its mutex. Several loops remain quadratic, so a higher limit needs manifests.
+A commit's timeout grows with its mutations: at 2 Mbit/s, 4,000 files took 42 s from the last write to the answer.
+
+**A resolution replaces a file by a directory in one commit.** The hub always accepted a new directory over a file, and names in a directory of the same group. The resolution now sends both.
+
+## Costs and gaps
+
+- A subdirectory that the editor has made on a branch cannot be removed until the branch ends, like the others.
+- A `mkdir` on a branch after its copy has been resolved makes a copy with only that directory.
+- A `mkdir` still reaches the original if a failed filer delivers it, if its parent is beyond the 64 directories that an office describes, or if only the hub finds the tree contested.
+  It then stays there, empty. So do those that an office had recorded for removal when it was upgraded.
+- `--keep copy` still refuses a copy that has a file where the original has a directory, because no commit removes a directory. It makes the copy's other new directories before its commit, and removes the original's after it.
+- A resolution that keeps the copy has two changes for each file, so it is atomic up to 2,048 files.
+
+No test was changed or deleted.
