@@ -59,10 +59,10 @@ func (c *Client) Revert(request admin.RevertRequest) (admin.RevertResponse, erro
 	}
 	r.directories = &directoryReversion{reversion: r, client: c, plan: plan, opened: map[string]*location{}}
 	r.directories.recreateDirectories()
-	groups := r.selectGroups(plan.names)
-	r.changeGroups(groups, func(group []*revertedName) bool { return !isRemoval(group) })
-	r.changeGroups(groups, isRemoval)
+	groups, blockedGroups := r.splitBlocked(r.selectGroups(plan.names))
+	r.revertGroups(groups)
 	r.directories.finishDirectories()
+	r.revertGroups(blockedGroups)
 	if c.ctx.Err() != nil || request.IsDryRun {
 		return r.response, c.ctx.Err()
 	}
@@ -132,6 +132,37 @@ func (r *reversion) selectGroups(names []*revertedName) (groups [][]*revertedNam
 
 func isRemoval(group []*revertedName) bool {
 	return !slices.ContainsFunc(group, func(member *revertedName) bool { return member.getEarlier() != nil })
+}
+
+// splitBlocked separates the groups that need a name which the user has given to a directory, or that have the present name of such a file.
+func (r *reversion) splitBlocked(groups [][]*revertedName) (free, blocked [][]*revertedName) {
+	blockedIDs := map[string]bool{}
+	for _, group := range groups {
+		if slices.ContainsFunc(group, (*revertedName).isReplacedByDirectory) {
+			for _, member := range group {
+				blockedIDs[member.getEarlier().GetFileId()] = member.getEarlier() != nil
+			}
+		}
+	}
+	isBlocked := func(member *revertedName) bool {
+		return blockedIDs[member.getEarlier().GetFileId()] || blockedIDs[member.getPresent().GetFileId()]
+	}
+	for _, group := range groups {
+		if !slices.ContainsFunc(group, isBlocked) {
+			free = append(free, group)
+			continue
+		}
+		if blocked = append(blocked, group); !r.isDryRun {
+			_, _ = r.directories.openParent(group[0].last) // while its path holds; startChange reports a failure
+		}
+	}
+	return free, blocked
+}
+
+// revertGroups removes a renamed file only after its former name has been restored.
+func (r *reversion) revertGroups(groups [][]*revertedName) {
+	r.changeGroups(groups, func(group []*revertedName) bool { return !isRemoval(group) })
+	r.changeGroups(groups, isRemoval)
 }
 
 // changeGroups returns when the selected groups are durable.
@@ -233,6 +264,9 @@ func (r *reversion) startChange(changes *errgroup.Group, group []*revertedName) 
 		replacement := filesystem.Replacement{Name: member.last.Spelling, ExpectedVersionID: &member.last.Head.VersionId, Inode: member.getEarlier()}
 		if replacement.Inode != nil {
 			replacement.Name = replacement.Inode.Name
+		}
+		if member.isReplacedByDirectory() {
+			replacement.ExpectedVersionID = new("")
 		}
 		switch {
 		case r.isLastName(member):

@@ -55,9 +55,15 @@ func (n *revertedName) isUnchanged() bool {
 		proto.Equal(earlier.Content, present.Content) && string(earlier.SymlinkTarget) == string(present.SymlinkTarget)
 }
 
-// describeLaterChange returns "" if the name is unchanged or still has the user's version.
+// isReplacedByDirectory reports whether the user has put a directory where a file was, and no file has followed it.
+func (n *revertedName) isReplacedByDirectory() bool {
+	isPlaced := n.last.Action != api.Activity_DELETE && n.last.Action != api.Activity_RENAME
+	return n.last.DirectoryId != "" && isPlaced && n.getEarlier() != nil && n.getPresent() == nil
+}
+
+// describeLaterChange returns "" if the name is unchanged, still has the user's version, or has had only a directory since.
 func (n *revertedName) describeLaterChange() string {
-	if head := n.last.Head; head.VersionNumber != n.last.VersionNumber && !n.isUnchanged() {
+	if head := n.last.Head; head.VersionNumber != n.last.VersionNumber && !n.isUnchanged() && !n.isReplacedByDirectory() {
 		return describeChange(head)
 	}
 	return ""
