@@ -466,6 +466,7 @@ func hasShareModeConflict(e event, others []event) bool {
 
 const (
 	statusConnectionAborted = "NTSTATUS 0xc0000241"
+	statusNotSupported      = "NTSTATUS 0xc00000bb"
 	statusNetworkBusy       = "NTSTATUS 0xc00000bf"
 )
 
@@ -543,7 +544,14 @@ func (c *checker) mayBeLocked(open event) bool {
 		// After a failover, a file that was open over SMB refuses colleagues until its user has reopened it.
 		isRecovered := e.Kind == kindOpen && e.Error == "" && e.Transport == transportSMB && e.Office == open.Office && e.User != open.User &&
 			e.Detail != "" && c.mayHaveLostHandle(e) && open.Start < c.getReopenDeadline(e)
-		return isInUse || isRecovered || e.End >= lastGrant.Start && c.isUnreachable(e.Office, open)
+		// An open whose reply was lost can have succeeded.
+		isUnanswered := e.Kind == kindOpen && slices.Contains(disconnectionErrors, e.Error) && e.Transport == transportSMB && e.Office == open.Office &&
+			e.User != open.User && open.Start < c.getReopenDeadline(e)
+		// The hub can still grant the request of an open that has timed out, once the link is back.
+		isGrantedLate := e.Kind == kindOpen && e.Error == "EACCES" && slices.ContainsFunc(c.getOutages(e.Office, faultCut, faultLink), func(outage event) bool {
+			return e.End-e.Start > renewalAge && outage.overlaps(e.Start, e.End) && outage.End >= lastGrant.Start
+		})
+		return isInUse || isRecovered || isUnanswered || (e.End >= lastGrant.Start || isGrantedLate) && c.isUnreachable(e.Office, open)
 	}) || slices.ContainsFunc(c.byKind[kindLease], func(lease event) bool {
 		return lease.Path == path.Dir(open.Path) && lease.overlaps(open.Start, open.End) && c.isUnreachable(lease.Office, open)
 	})

@@ -74,7 +74,7 @@ func (c *checker) checkPermissions(v *verdict) {
 }
 
 // refusalErrors say that a call was not applied.
-var refusalErrors = []string{"EACCES", "EHOSTUNREACH"}
+var refusalErrors = []string{"EACCES", "EHOSTUNREACH", statusNotSupported}
 
 func (c *checker) mayBeRejected(change event) bool {
 	return c.mayHaveExpired(change) && slices.ContainsFunc(c.byKind[kindConflict], func(conflict event) bool {

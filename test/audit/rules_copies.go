@@ -95,7 +95,10 @@ func (c *checker) mayKnowOlderVersion(replaced, next event) bool {
 	isFromOutage := path.Ext(next.Path) == styleNoHandle && slices.ContainsFunc(c.versions[replaced.Path], func(version event) bool {
 		return version.Content == replaced.Content && version.Office != next.Office && c.hasFault(next.Office, version.End, version.End+renewalAge, disconnections...)
 	})
-	return !c.isDerived(next.Content, replaced.Content) || isFromOutage || c.mayHaveLostRecord(next)
+	hasOlderOpen := slices.ContainsFunc(c.byKind[kindRead], func(read event) bool {
+		return read.Path == next.Path && isSameUser(read, next) && read.Error == "" && read.Content != replaced.Content && read.overlaps(c.sessionStarts[next.Session], next.Start)
+	})
+	return !c.isDerived(next.Content, replaced.Content) || isFromOutage || hasOlderOpen || c.mayHaveLostRecord(next)
 }
 
 // mayHaveLostRecord reports whether a filer failed between the session's first read and save.
@@ -128,9 +131,10 @@ func (c *checker) listEarlierUses(replaced, next event) []event {
 	})
 }
 
-// isReload reports whether replaced is another user's, and the user of next can have known another version. A reload is no proof.
+// isReload reports whether replaced can be another client's, and the user of next can have known another version. A reload is no proof.
 func (c *checker) isReload(replaced, next event) bool {
-	return !isSameUser(replaced, next) && len(c.listEarlierUses(replaced, next)) > 0
+	isOtherConnection := next.Transport == transportSMB && next.Session != replaced.Session
+	return (isOtherConnection || !isSameUser(replaced, next)) && len(c.listEarlierUses(replaced, next)) > 0
 }
 
 // mayUndoEdit reports whether the bytes of next are much closer to an older version that its user knew than to replaced.
