@@ -104,7 +104,7 @@ func checkPermissionsAfterOutage(f *testCluster, random *rand.Rand) {
 	for _, workload := range workloads {
 		for path, acknowledged := range workload.acknowledged {
 			isListed := slices.ContainsFunc(conflicts, func(c *api.Conflict) bool { return c.GetOriginal().GetName() == path && !c.GetApplied() })
-			if !isListed || path == "new" || path == "old" && workload.name == "perth" { // only a stale change of leeds is rejected
+			if !isListed || path == "new" || workload.name == "perth" { // only a stale change of leeds is rejected
 				require.Empty(f, accesstest.ListExtraReaders(observer.stat(path).Inode, acknowledged, 0), "%s restricted %s", workload.name, path)
 			}
 		}

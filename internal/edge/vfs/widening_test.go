@@ -81,7 +81,11 @@ func TestWideningDependsOnTheOutcomeOfEarlierRevocations(t *testing.T) {
 						return
 					}
 					f.requireMode(0o700, "p")
-					require.Equal(t, []uint32{0o755}, slices.DeleteFunc(f.listConflictModes(), func(mode uint32) bool { return mode == 0o600 })) // apart from a file's
+					expectedModes := []uint32{0o755}
+					if strings.Contains(testCase.cutOffSteps, "restrict p/d/a") {
+						expectedModes = append(expectedModes, 0o600)
+					}
+					require.ElementsMatch(t, expectedModes, f.listConflictModes())
 					owner.runSteps("open p")
 					f.requireMode(0o755, "p")
 				})

@@ -71,7 +71,7 @@ def check_refused_save(cluster):
     history = restore_each_version(cluster, 0, "plan.dwg")
     checks = {
         f"the head is {head}": head == b"old" or head == b"new" and not IS_CONTROL,
-        f"the history is {history}": b"old" in history and set(history) <= {b"", b"old", b"new", b"repeated"},
+        f"the history is {history}": b"old" in history and set(history[history.index(b"old"):]) <= {b"old", head, b"repeated"},
     }
     return [violation for violation, is_correct in checks.items() if not is_correct]
 

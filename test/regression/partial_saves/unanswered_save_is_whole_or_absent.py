@@ -51,7 +51,7 @@ def check_failed_save():
             f"fsync returns {error}": error in ("ECONNABORTED", "ENOTCONN", "EIO"),
             f"the head is {head}": head == b"old" or head == b"new" and not IS_CONTROL,
             f"office0 has {local_content}, office1 {head}": local_content == head,
-            f"the history is {history}": b"old" in history and set(history) <= {b"", b"old", b"new", b"repeated"},
+            f"the history is {history}": b"old" in history and set(history[history.index(b"old"):]) <= {b"old", head, b"repeated"},
         }
         return [violation for violation, is_correct in checks.items() if not is_correct]
 
