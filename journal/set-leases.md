@@ -46,4 +46,4 @@ It deleted `findUnfinishedMember`, `drainJournals` and `listWithCompanions`, abo
 |---|---|
 | `TestTreeThatNobodyContestedEndsWithItsOutage` | The colleague edited a second member while the first was open. He is now refused, and edits after the close. The expected tree is the same. |
 | `TestDirectoriesBeyondTheLimitOfAnOfficeBelongToItsTree` | The colleague's edit in the set-up takes the set, so the editor takes it back before her outage. His idle lease on a member remains. |
-| `expired_lease_of_deleted_member_rejects_set` | The same. The lease of the deleted member now returns with the set, so the script's trigger no longer arises. |
+| `expired_lease_of_deleted_member_rejects_set` | The same. It now uses a geodatabase, because the lease of a shapefile's deleted member returns with the set. |
