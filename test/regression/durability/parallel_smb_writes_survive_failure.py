@@ -1,4 +1,4 @@
-"""SMB clients keep several writes in flight while their filer is killed or paused, with and without a standby.
+"""SMB clients keep several writes in flight while their filer is killed or paused or they disconnect, with and without a standby.
 
 Expected: each answered write is in the file or in a conflict copy. The file is a flushed state, or a longer one without a hole.
 """
@@ -16,7 +16,7 @@ from harness.smb2client import OPEN_IF, Session, SMBError
 MIB = 1 << 20
 WRITE_SIZES = (1, 4096, 32_768, 65_537, 300_000, MIB - 4096, MIB - 4095, MIB, MIB + 1, 2 * MIB)
 PATTERNS = ("overwrite", "append", "shuffled-append", "preallocate", "create")
-FAULTS = ("kill", "pause", "kill-both", "kill-without-standby")
+FAULTS = ("kill", "pause", "kill-both", "kill-without-standby", "disconnect", "disconnect-without-standby")
 MAXIMUM_FILE_BYTES = 40 * MIB
 ROUND_COUNT = int(os.environ.get("ROUND_COUNT", len(FAULTS)))
 
@@ -101,7 +101,7 @@ def run_round(cluster: Cluster, directory: str, fault: str) -> list[Writer]:
     cluster.connect_user(0, "alice").make_directory(directory)
     writers = [Writer(cluster.connect_user(0, "alice"), f"{directory}/{pattern}.dgn", pattern) for pattern in PATTERNS]
     cluster.wait_committed()
-    if fault == "kill-without-standby":
+    if fault.endswith("without-standby"):
         cluster.run_dev("kill", status["standby"])
         require_condition(cluster.wait_for_mode("write-through"), "office0 does not serve without its standby")
     for writer in writers:
@@ -109,7 +109,13 @@ def run_round(cluster: Cluster, directory: str, fault: str) -> list[Writer]:
     answer_count = random.randrange(10, 90)
     if not wait_until(lambda: sum(len(writer.answered_writes) for writer in writers) >= answer_count, 90, 0.005):
         raise SetupError(f"fewer than {answer_count} writes were answered in 90 s")
-    inject_fault(cluster, fault, status["primary"], status["standby"])
+    if fault.startswith("disconnect"):
+        for writer in writers:
+            writer.session.connection.disconnect()
+        if fault.endswith("without-standby"):
+            cluster.run_dev("start", status["standby"])
+    else:
+        inject_fault(cluster, fault, status["primary"], status["standby"])
     for writer in writers:
         writer.join()
         writer.session.connection.disconnect()
