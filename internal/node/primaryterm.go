@@ -104,7 +104,8 @@ func (l *primaryTermLoop) serveMount(ctx context.Context, fileSystem *vfs.FileSy
 	defer l.reserveMountPoint()
 	mountConfig := fuse.Config{
 		MountPoint: l.config.MountPoint, FileSystem: userblock.New(fileSystem, l.firm.IsBlocked), Hub: l.hub, AdminSocket: l.config.AdminSocket,
-		Logger: l.logger, AdmitsUser: l.config.AdmitsUnixAccount,
+		RangeLocker: fileSystem,
+		Logger:      l.logger, AdmitsUser: l.config.AdmitsUnixAccount,
 	}
 	if l.samba != nil {
 		mountConfig.Samba, mountConfig.CacheControl = l.samba, fileSystem

@@ -28,7 +28,7 @@ var (
 
 	// setProfiles must be the same in all offices. Offices with different ones still never write one name at once,
 	// because each member also has a fence of its own.
-	setProfiles = []SetProfile{shapefileProfile, mapInfoProfile, interchangeProfile, geodatabaseProfile, revitProfile}
+	setProfiles = []SetProfile{shapefileProfile, mapInfoProfile, interchangeProfile, geodatabaseProfile, revitProfile, sqliteProfile}
 )
 
 // GetLeaseKey returns the name whose lease an office needs to change key. ancestors are the names of the directories above key,

@@ -3,7 +3,6 @@ package savehint
 import (
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"leasefs/internal/core/namespace"
@@ -42,13 +41,12 @@ func (t *Temporary) IsRewritten() bool { return t.writeCount >= maxWriteCount }
 // SetTarget records that the file is a save of document, and so of no other.
 func (t *Temporary) SetTarget(document namespace.Key) { t.target = document }
 
-// MayReplace reports whether the file can be a save of document. A journal belongs to its own database.
+// MayReplace reports whether the file can be a save of document. A database's journal replaces nothing.
 func (t *Temporary) MayReplace(document namespace.Key) bool {
 	if t.Key() == document || t.target != (namespace.Key{}) {
 		return t.Key() != document && t.target == document
 	}
-	isJournal := namespace.IsJournalName(t.Name) || namespace.IsSharedMemoryName(t.Name)
-	return !isJournal || strings.HasPrefix(t.Name, document.Name+"-")
+	return !namespace.IsJournalName(t.Name) && !namespace.IsSharedMemoryName(t.Name)
 }
 
 type userDirectory struct {

@@ -138,12 +138,12 @@ func (fs *FileSystem) unlockFile(lock *fileLock, released *fileLockHolder) {
 	fs.changed.Broadcast()
 }
 
-// findFileLockRefusal returns the answer to a recall of key if a program holds its lock, and otherwise nil.
+// findFileLockRefusal returns the answer to a recall of key if a program holds its flock or a byte range of its file, and otherwise nil.
 func (fs *FileSystem) findFileLockRefusal(key namespace.Key) *api.Refusal {
 	if holder := fs.findLockHolder(key); holder != nil {
 		return holder.refusal
 	}
-	return nil
+	return fs.findRangeLockRefusal(key)
 }
 
 func (fs *FileSystem) findLockHolder(key namespace.Key) *fileLockHolder {

@@ -458,7 +458,11 @@ func TestJournalThatGetsNoLeaseIsKeptWithItsDatabase(t *testing.T) {
 		f.leeds.isCut = true
 		alice.rewrite("aaa", "roads.gpkg-wal")
 		alice.close(handles[0])
+		_, err := bob.tryOpen("roads.gpkg-wal", forWriting)
+		f.requireRefusal(err, "leeds")
+		f.perth.isCut = true
 		bob.rewrite("bbb", "roads.gpkg-wal")
+		f.perth.isCut = false
 		f.waitUntilConverged()
 		f.healAndCommit()
 		f.requireSets(map[string]string{"roads.gpkg": "old", "roads.gpkg-wal": "bbb", "roads~1.gpkg": "old", "roads~1.gpkg-wal": "aaa"})

@@ -19,6 +19,7 @@ type leaseTable struct {
 	setLockCounts    map[namespace.Key]int // by lease key
 	lockedWaitCounts map[string]int        // by directory ID: the calls that wait for a hand-off under its lock
 	failingCommits   map[*oplog.Group]failingCommit
+	rangeLockHolders map[*node][]*rangeLockHolder
 	orderingTable
 }
 
@@ -27,7 +28,7 @@ func (fs *FileSystem) loadLeases() {
 	fs.leaseTable = leaseTable{
 		leases: leases, orderingTable: newOrderingTable(), lockedWaitCounts: map[string]int{}, failingCommits: map[*oplog.Group]failingCommit{},
 		acquisitions: map[namespace.Key]*acquisition{}, recalls: map[namespace.Key]*recall{}, nameLockCounts: map[namespace.Key]int{},
-		setLockCounts: map[namespace.Key]int{},
+		setLockCounts: map[namespace.Key]int{}, rangeLockHolders: map[*node][]*rangeLockHolder{},
 	}
 	if len(releases) > 0 {
 		fs.startReleases(releases, fs.primaryTerm.Apply())
@@ -35,7 +36,7 @@ func (fs *FileSystem) loadLeases() {
 }
 
 // addLease stores a name lease. A provisional edit session gets its fence, unless the name has
-// changed since the session began. A reader's empty journal is no such change.
+// changed since the session began.
 func (fs *FileSystem) addLease(held *leaseclient.Lease) {
 	held.UseTime = fs.now()
 	if last := fs.log.GetLast(held.Key); (last != nil || fs.getSession(held.Key) != nil) && fs.catalog.Get(held.Key).GetInode() == nil {

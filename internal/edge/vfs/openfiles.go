@@ -57,10 +57,15 @@ func (fs *FileSystem) updateOpenFiles(shardIndex uint32, report *openFileReport)
 				report.candidates[key] = true
 			}
 		}
+		for file := range fs.rangeLockHolders {
+			if fs.getShard(file.key.DirectoryID).index == shardIndex {
+				report.candidates[file.key] = true
+			}
+		}
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(report.candidates), namespace.Key.Compare) {
 		open, reported := fs.getSession(key), report.files[key]
-		var refusal *api.Refusal
+		refusal := fs.findRangeLockRefusal(key)
 		var fileKey namespace.Key
 		var fileSpelling string
 		if holder := fs.findLockHolder(key); holder != nil {

@@ -10,7 +10,7 @@ import (
 	"leasefs/internal/core/namespace"
 )
 
-// readerLock is a flock or a pending deletion. It refuses other offices without an edit session, and an administrator
+// readerLock is a flock, a byte-range lock or a pending deletion. It refuses other offices without an edit session, and an administrator
 // finds and ends it like one.
 type readerLock struct {
 	file    *node
@@ -25,6 +25,11 @@ func (fs *FileSystem) listReaderLocks() (locks []readerLock) {
 			if holder.generation == fs.lockGenerations[lock.fileID] {
 				locks = append(locks, readerLock{holder.file, fs.findPresentKey(holder.file), holder.refusal})
 			}
+		}
+	}
+	for file, holders := range fs.rangeLockHolders {
+		if file.link == linkCurrent {
+			locks = append(locks, readerLock{file, file.key, holders[0].refusal})
 		}
 	}
 	for file, deletion := range fs.pendingDeletions {

@@ -353,9 +353,10 @@ func TestDeletedJournalThatGetsNoLeaseDoesNotRejectItsDatabase(t *testing.T) {
 		bob.rewrite("bbb", "db-wal")
 		bob.unlink("db-wal")
 		f.waitUntilConverged()
+		handles := alice.openAll("db") // takes the lease of the set
 		f.perth.isCut = true
 		f.world.Sleep(10 * time.Second)
-		handles := alice.openAll("db", "db-wal")
+		handles = append(handles, alice.openAll("db-wal")...)
 		alice.saveAndClose("aaa", handles[1], handles[0])
 		f.leeds.as(3).unlink("db-wal")
 		_, text := f.newOffice("tokyo").as(4).edit("db")

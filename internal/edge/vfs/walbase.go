@@ -101,11 +101,6 @@ func findWALPairID(saved *node, writers []*handle) string {
 	return ""
 }
 
-// listClientHandles returns the handles of a client on name, oldest first.
-func (fs *FileSystem) listClientHandles(uid uint32, client filesystem.ClientID, directory *node, name string) []*handle {
-	return fs.knowledge.clientHandles[clientPath{formatKnowledgeKey(uid, directory.joinPath(name)), client}]
-}
-
 // findLastHandle returns the newest handle of a client on name, or nil.
 func (fs *FileSystem) findLastHandle(uid uint32, client filesystem.ClientID, directory *node, name string) *handle {
 	if handles := fs.listClientHandles(uid, client, directory, name); len(handles) > 0 {

@@ -193,7 +193,8 @@ func (b *Breaker) checkProcess(grants []Grant, files []*File) (isStale bool) {
 	allowed := Read | Write
 	if isStale || !slices.ContainsFunc(files, (*File).isActive) {
 		allowed = 0
-	} else if slices.ContainsFunc(files, func(file *File) bool { return file.isShared.Load() }) {
+	} else if slices.ContainsFunc(files, func(file *File) bool { return file.isShared.Load() }) ||
+		!slices.ContainsFunc(files, func(file *File) bool { return file.open.IsWritable }) { // only a write handle keeps the office's lease
 		allowed = Read
 	}
 	for _, file := range files {

@@ -88,7 +88,7 @@ func (f *fixture) BreakGrant(_ Grant, state State) (err error) {
 }
 
 func (f *fixture) openHandle(handle filesystem.HandleID) *File {
-	return f.AddFile(Open{Client: 1, ThreadID: uint32(os.Getpid()), Handle: handle, Node: filesystem.NodeID(handle), Inode: testInode})
+	return f.AddFile(Open{Client: 1, ThreadID: uint32(os.Getpid()), Handle: handle, Node: filesystem.NodeID(handle), Inode: testInode, IsWritable: true})
 }
 
 func (f *fixture) grantLease() {
@@ -129,6 +129,15 @@ func TestHandleCachingIsBrokenOnceTheOpenHasFinished(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReadOnlyHandleLosesWriteCaching(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		file := f.AddFile(Open{Client: 1, ThreadID: uint32(os.Getpid()), Handle: 2, Node: 2, Inode: testInode})
+		f.grantLease()
+		file.PrepareAccess()
+		require.Equal(t, Read, f.acknowledgeBreaks())
+	})
 }
 
 func TestIdleHandleLosesItsLease(t *testing.T) {

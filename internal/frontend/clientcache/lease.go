@@ -8,6 +8,7 @@
 //   - No client keeps the right to cache a handle. A close acknowledges a save and ends an edit session, and an open
 //     checks the version and the office's lease, so the mount must see both.
 //   - A connection keeps no right on a file if one of its handles is outdated, or if it uses none on the mount.
+//   - A connection caches writes and byte-range locks only while it has a write handle, which keeps the office's lease.
 //   - An open does not succeed while its connection may have other contents cached for that path or file.
 //   - The file system has a record of each cache that would outlive its connection, before that cache gets any bytes.
 package clientcache

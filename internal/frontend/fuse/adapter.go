@@ -22,6 +22,7 @@ type adapter struct {
 	gofuse.RawFileSystem // answers ENOSYS, after which the kernel uses its generic implementation
 
 	fileSystem   *placeholderFileSystem
+	rangeLocker  filesystem.RangeLocker
 	samba        Samba
 	adminSocket  string
 	logger       *slog.Logger
@@ -34,6 +35,7 @@ type adapter struct {
 	blockedLookups             blockedLookupTable
 	flocks                     flockTable
 	ranges                     rangeTable
+	sharedMemories             sharedMemoryTable
 	sambaWriters, localWriters writerTable
 	symlinks                   symlinkTable
 
@@ -48,6 +50,7 @@ func newAdapter(config Config) *adapter {
 		breaker = clientcache.NewBreaker(config.Samba, config.CacheControl, config.Logger)
 	}
 	return &adapter{
+		rangeLocker:   config.RangeLocker,
 		RawFileSystem: gofuse.NewDefaultRawFileSystem(),
 		fileSystem:    &placeholderFileSystem{FileSystem: overlay.New(config.FileSystem, config.Hub)},
 		samba:         config.Samba,

@@ -20,6 +20,7 @@ type openFile struct {
 	samba           *smbd.File        // nil unless Samba opened the file for a user
 	cached          *clientcache.File // likewise
 	isWritable      bool
+	releaseMachine  func() // of admitMachine
 	// protectedBytes is the size at the open, if the user may only append. It is set before the reply to the open.
 	protectedBytes       uint64
 	lock                 fileLock
@@ -34,8 +35,9 @@ func convertOpenFlags(flags uint32) filesystem.OpenFlags {
 	}
 }
 
-func (a *adapter) addFile(origin request, node filesystem.NodeID, handle filesystem.HandleID, isWritable bool, cached *clientcache.File) uint64 {
+func (a *adapter) addFile(origin request, node filesystem.NodeID, handle filesystem.HandleID, isWritable bool, cached *clientcache.File, releaseMachine func()) uint64 {
 	file := &openFile{handle: handle, opener: origin.caller.Client, openerProcessID: a.clients.getProcessID(origin.threadID), isWritable: isWritable, cached: cached}
+	file.releaseMachine = releaseMachine
 	if origin.isSamba {
 		file.samba = a.smbd.NewFile(origin.threadID, origin.caller.UID)
 	} else if isWritable {
@@ -64,7 +66,8 @@ func (a *adapter) Create(cancel <-chan struct{}, in *gofuse.CreateIn, name strin
 		a.recordOpenResult(origin, name, err)
 		if err == nil {
 			cached := a.trackCaching(origin, attributes.Node, result.Handle, flags.Write)
-			out.Fh, out.OpenFlags = a.addFile(origin, attributes.Node, result.Handle, true, cached), a.selectUncachedFlags(origin)
+			releaseMachine, _ := a.admitMachine(origin, attributes.Node) // the kernel locks the directory until the reply
+			out.Fh, out.OpenFlags = a.addFile(origin, attributes.Node, result.Handle, true, cached, releaseMachine), a.selectUncachedFlags(origin)
 		}
 		return attributes, err
 	})
@@ -77,12 +80,17 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 	a.requireSambaCheck(&origin)
 	a.trackSizeReport(origin, a.breaker.DiscardSizeReport)
 	a.abandonDisconnectedWriters(origin.node, origin.caller.Client)
-	result, err := a.fileSystem.Open(origin.caller, origin.node, flags)
+	var result filesystem.OpenResult
+	releaseMachine, err := a.admitMachine(origin, origin.node)
+	if err == nil {
+		result, err = a.fileSystem.Open(origin.caller, origin.node, flags)
+	}
 	if flags.Write {
 		a.recordOpenResult(origin, "", err)
 		defer func() { a.prepareRepeatedOpen(origin, err) }()
 	}
 	if err != nil {
+		releaseMachine()
 		return a.convertNodeError(origin, err)
 	}
 	if flags.Write {
@@ -95,9 +103,10 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 	if err != nil {
 		cached.Remove()
 		a.fileSystem.Release(result.Handle)
+		releaseMachine()
 		return a.convertError(origin, err)
 	}
-	out.Fh, out.OpenFlags = a.addFile(origin, origin.node, result.Handle, flags.Write, cached), gofuse.FOPEN_KEEP_CACHE
+	out.Fh, out.OpenFlags = a.addFile(origin, origin.node, result.Handle, flags.Write, cached, releaseMachine), gofuse.FOPEN_KEEP_CACHE
 	if origin.isSamba && flags.Write {
 		a.smbd.RecordWriteOpen(origin.threadID, origin.node, out.Fh)
 	}
@@ -267,4 +276,5 @@ func (a *adapter) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
 		a.localWriters.remove(filesystem.NodeID(in.NodeId), file)
 	}
 	a.fileSystem.Release(file.handle)
+	file.releaseMachine()
 }

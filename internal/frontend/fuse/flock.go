@@ -19,7 +19,7 @@ const (
 	// releaseTimeout delays the refusal of a non-blocking request. The kernel reports the close that frees a lock
 	// only after close(2) has returned.
 	releaseTimeout = 50 * time.Millisecond
-	// maxReaderWait bounds the wait of a non-blocking shared request on a document for the uploads of
+	// maxReaderWait bounds the wait of a non-blocking request for a byte range, or for a shared flock on a document, for the uploads of
 	// the last holder. The request then fails with EAGAIN. It exceeds the time to detect an outage, in which the lock may be granted.
 	maxReaderWait = 10 * time.Second
 	// leasePollInterval is how often a blocking request asks for a file that another office has open.
@@ -55,6 +55,7 @@ type fileLock struct {
 	// isOutdated fails the reads of a file that another office has changed between the open and a lock.
 	isOutdated   atomic.Bool
 	outdatedNode filesystem.NodeID // set with isOutdated
+	isReleased   bool
 }
 
 // tryLock replaces the holder's lock with one of lockType. On a conflict it leaves the holder without a lock, as
@@ -279,6 +280,7 @@ func (g accessGuard) GetAttr(cancel <-chan struct{}, in *gofuse.GetAttrIn, out *
 func (a *adapter) releaseFileLock(file *openFile) {
 	file.lock.mutex.Lock()
 	fileID := file.lock.fileID
+	file.lock.isReleased = true
 	if file.lock.isOutdated.Swap(false) {
 		a.flocks.getOutdatedCount(file.lock.outdatedNode).Add(-1)
 	}

@@ -13,6 +13,11 @@ import (
 
 // changeAttributes runs change, which the kernel has requested under the lock of origin.node.
 func (a *adapter) changeAttributes(origin request, change func(filesystem.Caller) error) error {
+	releaseMachine, err := a.admitMachine(origin, origin.node)
+	if err != nil {
+		return err
+	}
+	defer releaseMachine()
 	previous := a.restarts.get(origin.threadID)
 	if previous != nil && previous.revision != 0 {
 		origin.caller.IsChecked = func(revision filesystem.Revision) bool {
@@ -20,7 +25,7 @@ func (a *adapter) changeAttributes(origin request, change func(filesystem.Caller
 		}
 	}
 	origin.caller.IsNonblocking = !a.restarts.remove(origin.threadID) && origin.threadID != 0 && !origin.isSamba
-	err := change(origin.caller)
+	err = change(origin.caller)
 	if errors.Is(err, filesystem.ErrStale) && previous != nil && (previous.revision != 0 || previous.awaited.Node != 0) {
 		return &filesystem.BusyError{} // another office has changed the file again, and the kernel makes no third attempt
 	} else if !errors.Is(err, filesystem.ErrWouldBlock) {

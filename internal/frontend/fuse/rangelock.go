@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -13,13 +14,21 @@ import (
 	"leasefs/internal/frontend/fuse/procinfo"
 )
 
-// This file implements the locks of fcntl(2) within the office. An exclusive one needs a descriptor that is open for writing,
-// which only one office can have. Between offices, a local program's range of a file with a mutex's name counts as a flock.
+// This file implements the locks of fcntl(2) within the office, which must have the file's lease. A local program's range of a file
+// with a mutex's name counts as a flock instead, which also orders the saves of its holders.
 //
 // A request does not say whether its owner is a process or an open file description, so only the system call shows that.
 
 // descriptionReleaseTimeout replaces releaseTimeout for a lock that has outlasted a close by its own process.
 const descriptionReleaseTimeout = 500 * time.Millisecond
+
+// viewerRange has the bytes that Windows programs lock to open a compound file, even for viewing. Through a read-only handle,
+// which keeps its version, these locks bind only the office. So viewing a document takes no lease, and works in an outage.
+var viewerRange = rangelock.Range{Start: 0x7FFFFF00, End: 0x7FFFFFFF}
+
+func isViewerLock(lock rangelock.Lock) bool {
+	return viewerRange.Start <= lock.Start && lock.End <= viewerRange.End
+}
 
 func parseRangeLock(in *gofuse.LkIn) rangelock.Lock {
 	lock := rangelock.Lock{Range: rangelock.Range{Start: in.Lk.Start, End: in.Lk.End}, Owner: in.Owner, Node: in.NodeId, Handle: in.Fh, ProcessID: in.Lk.Pid}
@@ -71,8 +80,13 @@ func (a *adapter) setRangeLock(cancel <-chan struct{}, in *gofuse.LkIn, isBlocki
 	if in.Lk.Typ == unix.F_RDLCK {
 		a.fileSystem.NoteSharedRangeLock(origin.caller, a.files.get(in.Fh).handle)
 	}
+	if !isBlocking && (origin.isSamba || !file.HasMutexName()) {
+		origin.caller.MaxWait = maxReaderWait
+	}
 	for {
 		switch conflict, err := a.tryRangeLock(origin, file, in); {
+		case errors.Is(err, filesystem.ErrStale): // no retry can succeed, and the kernel makes none
+			return gofuse.Status(unix.ESTALE)
 		case conflict == nil && !isLockRefusal(err):
 			return a.convertError(origin, err)
 		case isBlocking:
@@ -88,23 +102,49 @@ func (a *adapter) setRangeLock(cancel <-chan struct{}, in *gofuse.LkIn, isBlocki
 // tryRangeLock returns neither result if it has applied the request.
 func (a *adapter) tryRangeLock(origin request, file filesystem.Attributes, in *gofuse.LkIn) (*rangeConflict, error) {
 	lock := parseRangeLock(in)
-	if origin.isSamba || lock.Kind == rangelock.Unlocked {
-		return a.ranges.setLock(file, lock, nil)
+	if lock.Kind == rangelock.Unlocked {
+		return a.ranges.setLock(file, lock, nil, nil)
 	}
-	if err := a.breaker.EndWriteCaching(origin.node, origin.caller.IsInterrupted); err != nil {
-		return nil, err
+	if !origin.isSamba {
+		if err := a.breaker.EndWriteCaching(origin.node, origin.caller.IsInterrupted); err != nil {
+			return nil, err
+		}
 	}
-	if !file.HasMutexName() {
-		return a.ranges.setLock(file, lock, nil)
+	if isViewerLock(lock) {
+		return a.ranges.setLock(file, lock, nil, nil)
 	}
 	if conflict := a.ranges.findConflict(file, lock); conflict != nil {
 		return conflict, nil
 	}
-	officeLock := &fileLock{}
-	if err := a.takeOfficeLock(origin, a.files.get(in.Fh), officeLock, in.Lk.Typ, true); err != nil {
+	if file.HasMutexName() && !origin.isSamba {
+		officeLock := &fileLock{}
+		if err := a.takeOfficeLock(origin, a.files.get(in.Fh), officeLock, in.Lk.Typ, true); err != nil {
+			return nil, err
+		}
+		return a.ranges.setLock(file, lock, func() { a.releaseOfficeLock(officeLock) }, nil)
+	}
+	leased, err := a.rangeLocker.LockRange(origin.caller, a.files.get(in.Fh).handle)
+	if err != nil {
 		return nil, err
 	}
-	return a.ranges.setLock(file, lock, func() { a.releaseOfficeLock(officeLock) })
+	if !origin.isSamba {
+		a.failSupersededReads(leased.SupersededHandles)
+	}
+	return a.ranges.setLock(file, lock, nil, leased.Release)
+}
+
+// failSupersededReads follows a lock by the process that has opened handles. That lock covers all its descriptors of the file,
+// so the process would read an earlier version through them without a request of their own.
+func (a *adapter) failSupersededReads(handles []filesystem.NodeHandle) {
+	for _, superseded := range handles {
+		if file, isFound := a.files.find(func(file *openFile) bool { return file.handle == superseded.Handle }); isFound {
+			file.lock.mutex.Lock()
+			if !file.lock.isReleased && !file.lock.isOutdated.Load() {
+				a.markOutdated(&file.lock, superseded.Node)
+			}
+			file.lock.mutex.Unlock()
+		}
+	}
 }
 
 // waitForRange blocks until another attempt may succeed. conflict is nil if another office has refused the last one.

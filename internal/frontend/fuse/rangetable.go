@@ -26,8 +26,9 @@ type rangeLockedFile struct {
 	key     string
 	nodes   []filesystem.NodeID
 	changed chan struct{} // closed and replaced at each change
-	// unlockInOffices has a function for each kind of lock that binds the other offices.
+	// unlockInOffices has a function for each kind of lock that binds the other offices as a flock.
 	unlockInOffices map[rangelock.Kind]func()
+	releaseLease    func() // of the last lock through a read-only handle; may be nil
 }
 
 // rangeConflict is the refusal of a request by owner.
@@ -90,6 +91,9 @@ func (t *rangeTable) pruneFile(file *rangeLockedFile) (unlocks []func()) {
 			delete(file.unlockInOffices, kind)
 		}
 	}
+	if file.releaseLease != nil && !slices.ContainsFunc(file.ListLocks(), func(held rangelock.Lock) bool { return !isViewerLock(held) }) {
+		unlocks, file.releaseLease = append(unlocks, file.releaseLease), nil
+	}
 	file.nodes = slices.DeleteFunc(file.nodes, func(node filesystem.NodeID) bool {
 		isUnused := !slices.ContainsFunc(file.ListLocks(), func(held rangelock.Lock) bool { return held.Node == uint64(node) })
 		if isUnused {
@@ -118,8 +122,8 @@ func (t *rangeTable) findConflict(attributes filesystem.Attributes, request rang
 	return conflict
 }
 
-// setLock calls unlockInOffices, unless it is nil, once no lock needs it.
-func (t *rangeTable) setLock(attributes filesystem.Attributes, request rangelock.Lock, unlockInOffices func()) (conflict *rangeConflict, err error) {
+// setLock calls unlockInOffices and releaseLease, unless they are nil, once no lock needs them.
+func (t *rangeTable) setLock(attributes filesystem.Attributes, request rangelock.Lock, unlockInOffices, releaseLease func()) (conflict *rangeConflict, err error) {
 	t.accessFile(attributes, func(file *rangeLockedFile) bool {
 		if conflict = file.findConflict(request); conflict != nil {
 			return false
@@ -127,10 +131,15 @@ func (t *rangeTable) setLock(attributes filesystem.Attributes, request rangelock
 		if err = file.SetLock(request); unlockInOffices != nil {
 			file.unlockInOffices[request.Kind], unlockInOffices = unlockInOffices, file.unlockInOffices[request.Kind]
 		}
+		if releaseLease != nil {
+			file.releaseLease, releaseLease = releaseLease, file.releaseLease
+		}
 		return true
 	})
-	if unlockInOffices != nil {
-		unlockInOffices()
+	for _, release := range []func(){unlockInOffices, releaseLease} {
+		if release != nil {
+			release()
+		}
 	}
 	return conflict, err
 }

@@ -28,6 +28,15 @@ func (t *table[T]) remove(number uint64) T {
 	return value.(T)
 }
 
+func (t *table[T]) find(isMatch func(T) bool) (found T, isFound bool) {
+	for _, value := range t.values.Range {
+		if isMatch(value.(T)) {
+			return value.(T), true
+		}
+	}
+	return found, false
+}
+
 func (t *table[T]) removeAll() (values []T) {
 	for number := range t.values.Range {
 		values = append(values, t.remove(number.(uint64)))

@@ -49,6 +49,9 @@ def check_transactions(cluster: Cluster, run_trigger: Callable[[Guest], object])
         print("checkpoint and query:", execute_in_session(guest, "pragma wal_checkpoint(truncate)"))
         print("third update:", execute_in_session(guest, UPDATE_ALL_ROWS))
         cluster.wait_committed()
-        rows = call_as(0, execute_once, path, QUERY)
-    print(f"revisions in office0 after 3 committed updates: {rows}")
-    return rows != [(3,)]
+        copy_directory = shutil.copytree(directory, cluster.work_directory / "copy")  # The connection keeps the lease in office1.
+        results = [execute_once(copy_directory / "parts.db", QUERY)]
+        guest.run_script("echo .quit > /input; sleep 1")
+        results.append(call_as(0, execute_once, path, QUERY))
+    print(f"revisions in office0 after 3 committed updates, in a copy and after the close: {results}")
+    return results != [[(3,)]] * 2

@@ -5,9 +5,10 @@ import os
 import re
 
 from harness.checks import IS_CONTROL, require_condition
+from harness.cluster import Cluster
 from harness.files import write_file
 from harness.processes import Program, call_as, run_process, try_call_as
-from harness.smbguest import start_guest
+from harness.smbguest import Guest, start_guest
 
 LOCAL_LOCKS = {"exclusive": (os.O_RDWR, fcntl.LOCK_EX), "shared": (os.O_RDONLY, fcntl.LOCK_SH)}
 # 6 is F_SETLK, and the structure asks for F_WRLCK on the first 8 bytes.
@@ -28,14 +29,19 @@ def lock_in_guest(guest, name, delay_seconds):
     return result
 
 
+def install_perl(cluster: Cluster, guest: Guest) -> None:
+    """Copies the program through the share, which the guest has mounted at /share."""
+    libraries = re.findall(r"(/\S+) \(", run_process(["ldd", "/usr/bin/perl"]).stdout)
+    run_process(["tar", "--create", "--dereference", "--file", cluster.get_path(0, "perl.tar"), "/usr/bin/perl", *libraries])
+    guest.run_script("tar xf /share/perl.tar -C /")
+
+
 def check_lock_orders(cluster, orders):
     """Returns the violations. orders has pairs of the first holder, "smb" or "local", and the delay_seconds of the client's lock."""
     holder, violations = Program(0), []
-    libraries = re.findall(r"(/\S+) \(", run_process(["ldd", "/usr/bin/perl"]).stdout)
-    run_process(["tar", "--create", "--dereference", "--file", cluster.get_path(0, "perl.tar"), "/usr/bin/perl", *libraries])
     with start_guest() as guest:
         guest.mount_share("/share", cluster, 0, "alice", ",nolease" if IS_CONTROL else "")
-        guest.run_script("tar xf /share/perl.tar -C /")
+        install_perl(cluster, guest)
         for kind, arguments in LOCAL_LOCKS.items():
             for first_holder, delay_seconds in orders:
                 name = f"{first_holder}-{kind}.dat"

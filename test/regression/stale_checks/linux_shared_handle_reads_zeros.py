@@ -1,27 +1,38 @@
-"""Linux 6.12's SMB client reads zeros for a colleague's append while another of its programs has the file open. It is not the first open.
+"""Linux 6.12's SMB client may read zeros for a colleague's append while another of its programs has the file open, as with any Samba server.
 
-With --control no other program has the file open.
+The file must keep its bytes, and an open after that program's close must read them. A mount with cache=none must read no zeros.
 """
 
-from harness.checks import IS_CONTROL
+import time
+
 from harness.cluster import run_scenario
 from harness.smb import SMB_FLAGS
 from harness.smbguest import start_guest
 
+INITIAL, APPENDED = "i" * 100, "b" * 5000
+COMMANDS = ("tail -c 100 $path", "stat $path > /dev/null; tail -c 100 $path", "dd if=$path bs=64k 2> /dev/null")
+
 
 def check_reads(cluster):
     bob, violations = cluster.connect_user(0, "bob"), []
-    with start_guest("6.12") as guest:
-        guest.mount_share("/share", cluster, 0, "alice")
-        guest.run_script("echo first > /share/first.txt")
-        for index, command in enumerate(("tail -c 100 $path", "stat $path > /dev/null; tail -c 100 $path", "dd if=$path bs=64k")):
-            bob.write_file(name := f"log{index}.txt", b"i" * 100)
-            if not IS_CONTROL:
+    for options, allowed_characters in (("", "ib\0"), (",cache=none", "ib")):
+        with start_guest("6.12") as guest:
+            guest.mount_share("/share", cluster, 0, "alice", options)
+            guest.run_script("echo first > /share/first.txt")
+            names = [f"log{len(options)}_{index}.txt" for index in range(len(COMMANDS))]
+            for name, command in zip(names, COMMANDS):
+                bob.write_file(name, INITIAL.encode())
                 guest.run_script(f"exec 3< /share/{name}; sleep 5 > /dev/null 2>&1 &")
-            with bob.open_file(name) as log:
-                log.write(b"b" * 5000, 100)
-            if zero_count := guest.try_script(f"path=/share/{name}; {command}")[1].count("\0"):
-                violations.append(f"{command!r} prints {zero_count} zeros")
+                with bob.open_file(name) as log:
+                    log.write(APPENDED.encode(), len(INITIAL))
+                status, output = guest.try_script(f"path=/share/{name}; {command}")
+                if output.strip(allowed_characters) and (status == 0 or "busy" not in output):
+                    violations.append(f"{command!r}, options {options!r}: exit status {status}, output {output[-100:]!r}")
+            time.sleep(6.5)  # Exceeds the other program's lifetime and actimeo.
+            violations += [
+                f"{name}, options {options!r}: a later read differs from the saved bytes" for name in names
+                if {guest.run_script(f"cat /share/{name}"), bob.read_file(name).decode()} != {INITIAL + APPENDED}
+            ]
     return violations
 
 
