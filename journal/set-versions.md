@@ -27,8 +27,9 @@ and until then both would run. No part of this is useful without the rest, so no
 nobody can contest it any more. Otherwise the directory is stored in the branch, and the hub makes it in the copy alone. The original never has it, so the removal at the branch's end is gone,
 with its list of directories and its search of the hub's conflicts: 246 lines deleted, 250 added. The hub needed no change.
 
-**One commit holds 4,096 changes of a geodatabase,** as many as an office describes of a set. That was 1,024 for a save or restore, and 128 for a resolution.
-This moves the limit and does not remove it: `save_beyond_commit_limit_commits_in_parts` shows it with 4,200 files. Raising the constant alone was not usable:
+**One commit holds 2,048 changes of a geodatabase.** That was 1,024 for a save or restore, and 128 for a resolution.
+This moves the limit and does not remove it: `save_beyond_commit_limit_commits_in_parts` shows it with 2,100 files.
+The first attempt was 4,096, as many as an office describes of a set. It met quadratic loops, of which the worst are fixed:
 
 | At about 4,100 changes, CPU time in a test on a busy machine | Before | After |
 |---|---|---|
@@ -36,8 +37,19 @@ This moves the limit and does not remove it: `save_beyond_commit_limit_commits_i
 | A save in an outage that is rejected: the dispatcher asked for the set's activity once for each record, and each ended edit session listed all others | 26.5 s | 12.5 s |
 | Four saves that are accepted: each record copied its group, and indexed it again | 18.2 s | 12.0 s |
 
-A rejected commit of that size still takes the shard about 2 s to apply, and the filer about as long under its mutex. Several loops remain quadratic, so a higher limit needs manifests.
-A commit's timeout grows with its mutations: at 2 Mbit/s, 4,000 files took 42 s from the last write to the answer.
+A rejected commit of that size still took the shard about 2 s to apply, and the filer about as long under its mutex.
+
+Slow links ended that attempt. The change feed delivers a commit in one response, and repeats a poll that is silent for 2, 4, 8 and 16 s. By the code, each repetition brings the whole response again; the log showed polls that timed out after 55 s.
+
+| New files | Link | From the last write until `wait-committed` returns |
+|---|---|---|
+| 4,000 in commits of 1,024 | 1 Mbit/s | 7 s; most commits overlap the save |
+| 4,000 in one commit, with 2 MB of contents | 2 Mbit/s | 42 s |
+| 4,000 in one commit | 1 Mbit/s | no run saw it return; the longest waited 140 s |
+| 2,040 in one commit | 1 Mbit/s | 39 s in three runs |
+
+The first guess was the commit's timeout, which now grows with its mutations. The second was that late heartbeats made the office send the commit again; waiting through them changed nothing, and was dropped.
+A higher limit needs a feed that does not repeat a response in transit, or manifests, whose entry is one hash.
 
 **A resolution replaces a file by a directory in one commit.** The hub always accepted a new directory over a file, and names in a directory of the same group. The resolution now sends both.
 
@@ -48,6 +60,6 @@ A commit's timeout grows with its mutations: at 2 Mbit/s, 4,000 files took 42 s 
 - A `mkdir` still reaches the original if a failed filer delivers it, if its parent is beyond the 64 directories that an office describes, or if only the hub finds the tree contested.
   It then stays there, empty. So do those that an office had recorded for removal when it was upgraded.
 - `--keep copy` still refuses a copy that has a file where the original has a directory, because no commit removes a directory. It makes the copy's other new directories before its commit, and removes the original's after it.
-- A resolution that keeps the copy has two changes for each file, so it is atomic up to 2,048 files.
+- A resolution that keeps the copy has two changes for each file, so it is atomic up to 1,024 files.
 
 No test was changed or deleted.

@@ -12,7 +12,8 @@ import (
 const MaxSetMembers = 4096
 
 // MaxDocumentMutations takes the place of MaxGroupMutations for a group with the files of a document directory.
-const MaxDocumentMutations = MaxSetMembers
+// The change feed delivers a commit in one response, and one of twice this size congests a link of 1 Mbit/s; see journal/set-versions.md.
+const MaxDocumentMutations = 2048
 
 // MaxDocumentDirectories bounds the directories of one document that an office describes, its own included. The hub adds the others.
 const MaxDocumentDirectories = 64
