@@ -65,9 +65,15 @@ func (fs *FileSystem) holdLease(op *operation, reader *handle) (release func(), 
 		if name.hasLostDirectory() {
 			return nil, newSupersededLockError(file)
 		}
+		if err := fs.checkBranchReader(op, reader); err != nil {
+			return nil, err
+		}
 		holder.fence, isLocked = name.fence, name.key == file.key && !fs.hasLockLapsed(name)
 		if held := fs.leases.Get(name.key); held != nil {
 			held.UseTime, held.ReservedUntil = fs.now(), 0
+			if fs.isLeaseValid(name.key) { // an edit session may have admitted op
+				holder.fence = held.Fence
+			}
 		}
 		fs.noteSetStep(name.key)
 	}
@@ -79,6 +85,22 @@ func (fs *FileSystem) holdLease(op *operation, reader *handle) (release func(), 
 	fs.rangeLockHolders[file] = append(fs.rangeLockHolders[file], holder)
 	fs.getShard(file.key.DirectoryID).openFiles.noteChange(file.key, true)
 	return func() { fs.releaseRangeLock(file, holder) }, nil
+}
+
+// checkBranchReader refuses a lock on a file whose edit has outlasted the lease, except to its editor.
+// Any other program would take the office's own version for the current one.
+func (fs *FileSystem) checkBranchReader(op *operation, reader *handle) error {
+	key := reader.node.key
+	edited := fs.getSession(key)
+	if !fs.isOnBranch(key) && (edited == nil || !edited.IsBranch() && (edited.Fence == 0 || fs.isTermValid(fs.getShard(key.DirectoryID)))) {
+		return nil
+	}
+	if edited == nil {
+		return &filesystem.BusyError{}
+	} else if !edited.HasMember(op.UID) || !edited.hasWriterOf(reader.client) && edited.editor != reader.client {
+		return &filesystem.BusyError{Refusal: edited.newRefusal()}
+	}
+	return nil
 }
 
 func (fs *FileSystem) releaseRangeLock(file *node, released *rangeLockHolder) {

@@ -101,6 +101,10 @@ func TestEditorLocksARangeOnItsBranch(t *testing.T) {
 		_, err := editor.tryLockRange(handle)
 		require.NoError(t, err)
 		editor.lockForReading(t, "plan.ods")
+		for _, other := range []user{f.leeds.as(3), editor.startClient(9)} {
+			_, err = other.tryLockRange(other.openWithFlags("plan.ods", filesystem.OpenFlags{}))
+			f.requireRefusal(err, "leeds")
+		}
 	})
 }
 
