@@ -28,6 +28,7 @@ var rules = map[string]func(*checker, *verdict){
 	"permissions":      (*checker).checkPermissions,
 	"database":         (*checker).checkDatabases,
 	"database-access":  (*checker).checkDatabaseAccess,
+	"database-read":    (*checker).checkDatabaseReads,
 	"coverage":         (*checker).checkCoverage,
 	"integrity":        (*checker).checkIntegrity,
 	"presence":         (*checker).checkPresence,

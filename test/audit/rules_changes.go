@@ -165,3 +165,38 @@ func (c *checker) checkCoverage(v *verdict) {
 		v.require(hasSucceeded[class], "no call of this kind has succeeded", e)
 	}
 }
+
+// checkDatabaseReads requires that a query, which holds a lock, sees each earlier transaction of the final database. Only a
+// user whose own connection continues on a branch can miss one.
+func (c *checker) checkDatabaseReads(v *verdict) {
+	transactions, callsByPath := map[string]event{}, map[string][]event{}
+	for _, e := range c.getEvents(kindQuery, kindTransaction) {
+		callsByPath[e.Path] = append(callsByPath[e.Path], e)
+		if e.Kind == kindTransaction {
+			transactions[e.Content] = e
+		}
+	}
+	for _, database := range c.getSuccesses(kindDatabase) {
+		rows := strings.Fields(database.Rows)
+		for _, query := range callsByPath[database.Path] {
+			if query.Kind != kindQuery || query.Error != "" {
+				continue
+			}
+			ancestor := query.Content
+			for ancestor != "" && !slices.Contains(rows, ancestor) {
+				ancestor = transactions[ancestor].Parent
+			}
+			var missed event // A transaction whose lease has expired can be applied after the query.
+			for _, id := range slices.Backward(rows[slices.Index(rows, ancestor)+1:]) {
+				if e := transactions[id]; e.Error == "" && e.End < query.Start && !c.mayHaveExpired(e) {
+					missed = e
+				}
+			}
+			isOnBranch := slices.ContainsFunc(callsByPath[query.Path], func(e event) bool {
+				return isSameUser(e, query) && e.Session != query.Session && e.End > query.Start-reopenWindow && c.sessionStarts[e.Session] < missed.Start
+			})
+			v.require(missed.Content == "" || isOnBranch && c.mayHaveLostLease(query),
+				"a query under a lock missed an earlier transaction", query, missed)
+		}
+	}
+}

@@ -249,6 +249,8 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{"database-access", "refusal", []event{{Kind: kindQuery, Start: 70, Session: "1", Error: "SQLITE_IOERR"}},
 			[]event{{Kind: kindQuery, Start: 70, Session: "2"}}, []event{{Kind: kindQuery, Start: 70, Session: "2", Office: "york"}}},
 		{"database-access", "visible copy", []event{{Kind: kindConflict, Start: 30, Path: getDatabasePath(0)}}, nil, []event{cut}},
+		{"database-read", "outdated query", slices.Concat(transactions, []event{database}),
+			[]event{{Kind: kindQuery, Start: 30, Office: "york", Content: "a"}}, []event{{Kind: kindQuery, Start: 30, Office: "york", Content: "b"}}},
 		{"coverage", "only refusals", []event{{Kind: kindPermit, Transport: transportSMB, Error: "EPERM"}},
 			[]event{{Kind: kindPermit, Transport: transportMount}}, []event{{Kind: kindPermit, Transport: transportSMB}}},
 		{"offline-marker", "absent", []event{{Kind: kindMarker, Start: 30, Error: "ENOENT"}}, []event{cut}, nil},
