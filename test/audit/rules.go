@@ -419,6 +419,10 @@ func (c *checker) checkNamespace(v *verdict) {
 		isDeferred := change.Kind == kindRemove && change.Transport == transportSMB && slices.ContainsFunc(c.byKind[kindRemove], func(e event) bool {
 			return e.Error != "" && e.Path == change.Path && e.Office == change.Office && e.Transport == transportSMB && e.overlaps(change.End, change.End)
 		})
+		// Samba forgets a pending deletion when a handle that was already open renames the file, on any file system.
+		isDeferred = isDeferred || change.Kind == kindRemove && change.Transport == transportSMB && slices.ContainsFunc(changes, func(e event) bool {
+			return e.Kind == kindRename && e.Path == change.Path && e.Office == change.Office && e.Transport == transportSMB && e.overlaps(change.Start, change.End)
+		})
 		if remaining := entries[change.Content]; !isExempt[change.Content] && !isRestored && !isDeferred {
 			v.require(!slices.ContainsFunc(remaining, func(entry event) bool {
 				return change.Kind == kindRemove || path.Base(entry.Path) == path.Base(change.Path) || entry.Path != remaining[0].Path
