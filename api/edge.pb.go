@@ -347,27 +347,24 @@ func (x *SealedGroup) GetSealOrder() uint64 {
 }
 
 type EditSession struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Key                 *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	User                *User                  `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	Fence               uint64                 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"` // 0: provisional
-	Lost                bool                   `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
-	HandleUids          []uint32               `protobuf:"varint,13,rep,packed,name=handle_uids,json=handleUids,proto3" json:"handle_uids,omitempty"` // the members who have it open
-	HasSaved            bool                   `protobuf:"varint,6,opt,name=has_saved,json=hasSaved,proto3" json:"has_saved,omitempty"`
-	OpenTime            int64                  `protobuf:"varint,7,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
-	Head                *Entry                 `protobuf:"bytes,8,opt,name=head,proto3" json:"head,omitempty"` // what the name holds for this session, apart from uncommitted mutations
-	Path                string                 `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
-	AncestorIds         []string               `protobuf:"bytes,10,rep,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
-	MemberUids          []uint32               `protobuf:"varint,11,rep,packed,name=member_uids,json=memberUids,proto3" json:"member_uids,omitempty"`
-	Interrupted         bool                   `protobuf:"varint,12,opt,name=interrupted,proto3" json:"interrupted,omitempty"`                                              // a failover came between the two renames of a save
-	RemoteUids          []uint32               `protobuf:"varint,30,rep,packed,name=remote_uids,json=remoteUids,proto3" json:"remote_uids,omitempty"`                       // those of handle_uids who have it open over SMB
-	OwnerFileUids       []uint32               `protobuf:"varint,33,rep,packed,name=owner_file_uids,json=ownerFileUids,proto3" json:"owner_file_uids,omitempty"`            // those of handle_uids who had only its owner file open at a failover
-	RemovalFinished     bool                   `protobuf:"varint,31,opt,name=removal_finished,json=removalFinished,proto3" json:"removal_finished,omitempty"`               // the last removal of the document is no step of a save
-	RecreatedByOther    bool                   `protobuf:"varint,44,opt,name=recreated_by_other,json=recreatedByOther,proto3" json:"recreated_by_other,omitempty"`          // the unsaved file under the name is no step of a save that began with that removal
-	InterruptedIdleTime int64                  `protobuf:"varint,80,opt,name=interrupted_idle_time,json=interruptedIdleTime,proto3" json:"interrupted_idle_time,omitempty"` // with interrupted: for how long nobody has continued the save, in all primary terms
-	PathLimits          *PathLimits            `protobuf:"bytes,90,opt,name=path_limits,json=pathLimits,proto3" json:"path_limits,omitempty"`                               // of its directories when a restore of the hub found it open
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Key               *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	User              *User                  `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Fence             uint64                 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"` // 0: provisional
+	Lost              bool                   `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	HandleUids        []uint32               `protobuf:"varint,13,rep,packed,name=handle_uids,json=handleUids,proto3" json:"handle_uids,omitempty"` // the members who have it open
+	HasSaved          bool                   `protobuf:"varint,6,opt,name=has_saved,json=hasSaved,proto3" json:"has_saved,omitempty"`
+	OpenTime          int64                  `protobuf:"varint,7,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
+	Head              *Entry                 `protobuf:"bytes,8,opt,name=head,proto3" json:"head,omitempty"` // what the name holds for this session, apart from uncommitted mutations
+	Path              string                 `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
+	AncestorIds       []string               `protobuf:"bytes,10,rep,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
+	MemberUids        []uint32               `protobuf:"varint,11,rep,packed,name=member_uids,json=memberUids,proto3" json:"member_uids,omitempty"`
+	AwaitsReplacement bool                   `protobuf:"varint,12,opt,name=awaits_replacement,json=awaitsReplacement,proto3" json:"awaits_replacement,omitempty"` // a save has removed the document, and a file exists that is expected to replace it
+	RemoteUids        []uint32               `protobuf:"varint,30,rep,packed,name=remote_uids,json=remoteUids,proto3" json:"remote_uids,omitempty"`               // those of handle_uids who have it open over SMB
+	OwnerFileUids     []uint32               `protobuf:"varint,33,rep,packed,name=owner_file_uids,json=ownerFileUids,proto3" json:"owner_file_uids,omitempty"`    // those of handle_uids who had only its owner file open at a failover
+	PathLimits        *PathLimits            `protobuf:"bytes,90,opt,name=path_limits,json=pathLimits,proto3" json:"path_limits,omitempty"`                       // of its directories when a restore of the hub found it open
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EditSession) Reset() {
@@ -477,9 +474,9 @@ func (x *EditSession) GetMemberUids() []uint32 {
 	return nil
 }
 
-func (x *EditSession) GetInterrupted() bool {
+func (x *EditSession) GetAwaitsReplacement() bool {
 	if x != nil {
-		return x.Interrupted
+		return x.AwaitsReplacement
 	}
 	return false
 }
@@ -496,27 +493,6 @@ func (x *EditSession) GetOwnerFileUids() []uint32 {
 		return x.OwnerFileUids
 	}
 	return nil
-}
-
-func (x *EditSession) GetRemovalFinished() bool {
-	if x != nil {
-		return x.RemovalFinished
-	}
-	return false
-}
-
-func (x *EditSession) GetRecreatedByOther() bool {
-	if x != nil {
-		return x.RecreatedByOther
-	}
-	return false
-}
-
-func (x *EditSession) GetInterruptedIdleTime() int64 {
-	if x != nil {
-		return x.InterruptedIdleTime
-	}
-	return 0
 }
 
 func (x *EditSession) GetPathLimits() *PathLimits {
@@ -1058,7 +1034,7 @@ const file_edge_proto_rawDesc = "" +
 	"\vSealedGroup\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x1d\n" +
 	"\n" +
-	"seal_order\x18\x02 \x01(\x04R\tsealOrder\"\xff\x04\n" +
+	"seal_order\x18\x02 \x01(\x04R\tsealOrder\"\x91\x04\n" +
 	"\vEditSession\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12!\n" +
 	"\x04user\x18\x02 \x01(\v2\r.leasefs.UserR\x04user\x12\x14\n" +
@@ -1073,16 +1049,13 @@ const file_edge_proto_rawDesc = "" +
 	"\fancestor_ids\x18\n" +
 	" \x03(\tR\vancestorIds\x12\x1f\n" +
 	"\vmember_uids\x18\v \x03(\rR\n" +
-	"memberUids\x12 \n" +
-	"\vinterrupted\x18\f \x01(\bR\vinterrupted\x12\x1f\n" +
+	"memberUids\x12-\n" +
+	"\x12awaits_replacement\x18\f \x01(\bR\x11awaitsReplacement\x12\x1f\n" +
 	"\vremote_uids\x18\x1e \x03(\rR\n" +
 	"remoteUids\x12&\n" +
-	"\x0fowner_file_uids\x18! \x03(\rR\rownerFileUids\x12)\n" +
-	"\x10removal_finished\x18\x1f \x01(\bR\x0fremovalFinished\x12,\n" +
-	"\x12recreated_by_other\x18, \x01(\bR\x10recreatedByOther\x122\n" +
-	"\x15interrupted_idle_time\x18P \x01(\x03R\x13interruptedIdleTime\x124\n" +
+	"\x0fowner_file_uids\x18! \x03(\rR\rownerFileUids\x124\n" +
 	"\vpath_limits\x18Z \x01(\v2\x13.leasefs.PathLimitsR\n" +
-	"pathLimits\"\xb1\x01\n" +
+	"pathLimitsJ\x04\b\x1f\x10 J\x04\b,\x10-J\x04\bP\x10Q\"\xb1\x01\n" +
 	"\rFileSetBranch\x12\"\n" +
 	"\x03set\x18\x01 \x01(\v2\x10.leasefs.FileSetR\x03set\x12(\n" +
 	"\amembers\x18\x02 \x03(\v2\x0e.leasefs.EntryR\amembers\x12'\n" +

@@ -14,7 +14,6 @@ const (
 	Close                              // the user releases a write handle
 	BeginCall                          // a call of the user on the name or a companion starts
 	EndCall                            // that call returns
-	FailCall                           // that call has failed for lack of a second party
 	Save                               // the user puts a version under the name
 	Remove                             // the user deletes the name or renames it away
 	Replace                            // the last Save was a rename onto the name
@@ -69,7 +68,6 @@ const (
 	RestartTimer                   // reset the member's idle time, and send a Timeout later
 	RepeatTimer                    // keep the member's idle time, and send another Timeout later
 	StopTimer                      // send the member no Timeout
-	Undo                           // put the removed document back
 	End                            // drop the state, and publish a removal that has no replacement
 )
 

@@ -137,10 +137,8 @@ func (e *execution) apply(session *modelSession, event editsession.Event) (last 
 		case editsession.RestartTimer, editsession.RepeatTimer, editsession.StopTimer:
 			session.hasTimer[effect.UID] = last != editsession.StopTimer
 		case editsession.End:
-			isUndone := slices.ContainsFunc(effects, func(effect editsession.Effect) bool { return effect.Kind == editsession.Undo })
 			e.check(session.hasHandle == [clientCount]bool{}, "an edit session ended with a handle open")
 			e.check(session.hasTimer == [clientCount]bool{}, "a timer outlived its edit session")
-			e.check(isUndone == (after.Content == editsession.Interrupted), "an interrupted save was not undone, or a deletion was")
 			*session = modelSession{}
 		}
 	}
@@ -240,9 +238,7 @@ func (e *execution) runClientCall(office int, uid uint32, usedNameCount int) str
 	case call == "fsync" && session.hasHandle[uid]:
 		e.change(office, name, uid, editsession.Save)
 	case call == "unlink" && e.join(office, name, uid, editsession.RequestChange):
-		if e.change(office, name, uid, editsession.Remove); e.chooseBool() {
-			e.apply(session, editsession.Event{Kind: editsession.FailCall, UID: uid})
-		}
+		e.change(office, name, uid, editsession.Remove)
 	case call == "rename" && e.join(office, name, uid, editsession.RequestChange):
 		if source := e.choose(usedNameCount); source != name { // otherwise the source is outside the model
 			if !e.join(office, source, uid, editsession.RequestChange) {

@@ -8,7 +8,6 @@
 //   - An edit session that has lost its lease, or has saved without a valid one, is Branched until it ends.
 //   - Only a member can open a branch. While connected, or after the term, that also needs a save in progress.
 //   - A Failover keeps the lock of every user who had a document open.
-//   - An edit session that ends with its save Interrupted puts the document back.
 package editsession
 
 import "slices"
@@ -39,9 +38,8 @@ type Content uint8
 
 // The content states.
 const (
-	Intact      Content = iota
-	Replacing           // deleted or renamed away, and not replaced yet
-	Interrupted         // Replacing, when a failover or a failed call stopped the save
+	Intact    Content = iota
+	Replacing         // deleted or renamed away, and not replaced yet
 )
 
 // Phase is the progress of one user's edit.
@@ -62,7 +60,6 @@ type Member struct {
 	UID          uint32
 	Phase        Phase
 	IsEditor     bool // the user has opened the document to edit it, and not merely to copy over it
-	HadNoHandle  bool // Recovered only so that the user can finish an interrupted save
 	HadOwnerFile bool // Recovered only because the user had the owner file open
 	HadShareMode bool // Recovered from an SMB handle, whose share mode the new Samba lacks
 	HandleCount  int

@@ -25,7 +25,7 @@ func Step(state State, event Event) (State, []Effect) {
 
 // isStoredAlike reports whether two states are equal in all that Failover needs and the operation log does not hold.
 func isStoredAlike(a, b State) bool {
-	return a.Lease == b.Lease && a.Fence == b.Fence && (a.Content == Interrupted) == (b.Content == Interrupted) &&
+	return a.Lease == b.Lease && a.Fence == b.Fence &&
 		slices.EqualFunc(a.Members, b.Members, func(a, b Member) bool {
 			return a.UID == b.UID && a.HasFileOpen() == b.HasFileOpen() && (a.Phase == Suspended) == (b.Phase == Suspended) &&
 				(a.Phase == Recovered) == (b.Phase == Recovered)
@@ -46,10 +46,6 @@ func (t *transition) applyEvent() {
 		}
 	case Save, Remove:
 		t.changeContent()
-	case FailCall:
-		if t.Role == Document && t.Content == Replacing {
-			t.Content = Interrupted
-		}
 	case Recall:
 		if !t.endIfUnused() {
 			t.emit(Refuse)
@@ -90,7 +86,7 @@ func (t *transition) answerRequest() EffectKind {
 	case !isMember && t.endIfUnused():
 		return RequireLease
 	case !isMember && !t.HasHandle() && slices.ContainsFunc(t.Members, func(member Member) bool { return member.Phase == Recovered && member.HadShareMode }),
-		!isMember && (t.IsBranch() || t.Content == Interrupted || t.Content == Replacing && event.IsSaving):
+		!isMember && (t.IsBranch() || t.Content == Replacing && event.IsSaving):
 		return Refuse
 	case t.IsAuxiliary() || t.IsBranch() || isMember && event.Kind != RequestOpen:
 		return Admit
@@ -148,7 +144,7 @@ func (t *transition) advanceMember(member *Member) {
 	switch t.event.Kind {
 	case OpenToEdit, OpenToWrite:
 		member.Phase, member.IsEditor = Open, member.IsEditor || t.event.Kind == OpenToEdit
-		member.HandleCount, member.HadNoHandle, member.HadOwnerFile = member.HandleCount+1, false, false
+		member.HandleCount, member.HadOwnerFile = member.HandleCount+1, false
 		t.emit(StopTimer)
 	case Close:
 		if member.HandleCount--; member.HandleCount == 0 {
@@ -214,19 +210,18 @@ func (t *transition) removeMember() {
 
 // recoverMembers keeps the lock for clients, which reopen a document after a failover but not its companions.
 // An open file that looks temporary may be a document.
-// Any time may have passed since the other members closed the file.
+// Any time may have passed since the other members closed the file, unless they are between the renames of a save.
 func (t *transition) recoverMembers() {
-	if t.Role == Document && t.Content == Replacing && t.event.IsSaving {
-		t.Content = Interrupted
-	}
 	t.Members = slices.DeleteFunc(t.Members, func(member Member) bool { return member.Phase == Suspended })
 	for index, member := range t.Members {
 		recovered := Member{UID: member.UID, Phase: Suspended}
 		if t.IsCompanion() || t.IsTemporary() && (t.Content != Intact || !member.HasFileOpen()) {
 			recovered.Phase = Closed
-		} else if member.HasFileOpen() || t.Content == Interrupted {
+		} else if member.HasFileOpen() {
 			recovered.Phase, recovered.IsEditor = Recovered, true
-			recovered.HadNoHandle, recovered.HadOwnerFile, recovered.HadShareMode = !member.HasFileOpen(), member.HadOwnerFile, member.HadShareMode
+			recovered.HadOwnerFile, recovered.HadShareMode = member.HadOwnerFile, member.HadShareMode
+		} else if t.Content == Replacing && t.event.IsSaving {
+			recovered.Phase, recovered.IsEditor = Closed, true
 		}
 		t.Members[index] = recovered
 		t.effects = append(t.effects, Effect{RestartTimer, member.UID})
@@ -244,9 +239,6 @@ func (t *transition) endIfUnused() bool {
 }
 
 func (t *transition) end() {
-	if t.Content == Interrupted {
-		t.emit(Undo)
-	}
 	for _, member := range t.Members {
 		t.effects = append(t.effects, Effect{StopTimer, member.UID})
 	}

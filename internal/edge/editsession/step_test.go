@@ -47,7 +47,6 @@ func TestModelFindsEachBrokenRule(t *testing.T) {
 		"missed a commit":              changeEvent(func(event *editsession.Event) { event.IsConnected = false }),
 		"is no branch":                 changeEvent(func(event *editsession.Event) { event.IsLeaseValid = true }),
 		"dropped a lock":               dropEffect(editsession.Persist, editsession.OpenToEdit),
-		"was not undone":               dropEffect(editsession.Undo, editsession.Timeout),
 		"neither a handle nor a timer": dropEffect(editsession.RepeatTimer, editsession.Timeout),
 		"ended with a handle open": changeEvent(func(event *editsession.Event) {
 			if event.Kind == editsession.Recall {

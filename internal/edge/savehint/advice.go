@@ -22,9 +22,11 @@ const (
 	backupGap = 5 * time.Second
 	// pendingSaveTimeout is how long a save may stall after it has closed the document, and before it has removed it.
 	pendingSaveTimeout = 15 * time.Second
-	// FailedSaveTimeout replaces StalledSaveTimeout once the application has got an error.
+	// MaxPublicationDelay is the longest time for which a change of names waits for the rest of its save. It is no idle time.
+	MaxPublicationDelay = 30 * time.Second
+	// FailedSaveTimeout replaces StalledSaveTimeout for a save that is urgent.
 	FailedSaveTimeout = 30 * time.Second
-	// StalledSaveTimeout is how long a save may stall between its removal of the document and the replacement.
+	// StalledSaveTimeout is how long a save may stall, and still be finished in its edit session.
 	StalledSaveTimeout = 2 * time.Minute
 )
 
@@ -44,7 +46,7 @@ type Observation struct {
 	// The document is missing, and a file exists that is expected to replace it, or that looks like its backup.
 	HasReplacement, HasBackup bool
 	IsDeletedByReader         bool // the document is missing, and the client that deleted it had loaded it
-	IsUrgent                  bool // the save has failed, or an administrator waits for all commits
+	IsUrgent                  bool // the save has lost its lease, or an administrator waits for all commits
 }
 
 // Advise returns the hints for the observed member.

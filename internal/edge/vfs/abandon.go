@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"leasefs/internal/core/filesystem"
-	"leasefs/internal/edge/editsession"
 )
 
 // The handles of a file share its working copy. The unsaved writes of a client that has disconnected are half a save,
@@ -37,6 +36,9 @@ func (n *node) hasFinishedFlush(writer *handle) bool {
 func (fs *FileSystem) abandonHandle(abandoned *handle) {
 	abandoned.isAbandoned = true
 	torn := abandoned.node
+	if torn.hasOnlyAppends() {
+		return // its release saves them
+	}
 	if slices.Contains(torn.flushedWriters, abandoned) || torn.flushed != nil && torn.flushed.Draft.GetSize() == 0 && slices.Contains(torn.unsavedWriters, abandoned) {
 		fs.withdrawFlushed(torn)
 	}
@@ -48,12 +50,6 @@ func (fs *FileSystem) abandonHandle(abandoned *handle) {
 			fs.abandonedNodes[marker.writerKey] = torn
 		}
 	}
-	// A client that disconnects between the renames of a save leaves the document missing.
-	for _, stopped := range slices.Concat(abandoned.sessions, fs.sessions.List(editsession.WithReplacement(torn.key))) {
-		if fs.isMidSave(stopped) && stopped.hasUnfinishedSave() {
-			fs.interruptReplacement(writerKey{stopped.Key, abandoned.uid})
-		}
-	}
 	if torn.hasAbandonedWrites(slices.Concat(torn.unsavedWriters, torn.writers)...) {
 		_ = fs.discardAbandonedWrites(torn) // the other handles get the error
 	}
@@ -61,7 +57,7 @@ func (fs *FileSystem) abandonHandle(abandoned *handle) {
 
 // hasAbandonedWrites reports whether the node has unsaved writes of a disconnected client that none of successors may continue.
 func (n *node) hasAbandonedWrites(successors ...*handle) bool {
-	return slices.ContainsFunc(n.unsavedWriters, func(abandoned *handle) bool {
+	return !n.hasOnlyAppends() && slices.ContainsFunc(n.unsavedWriters, func(abandoned *handle) bool {
 		return abandoned.isAbandoned && !slices.ContainsFunc(successors, func(next *handle) bool {
 			return !next.isAbandoned && next.uid == abandoned.uid && uint64(next.id) > abandoned.lastIDAtChange
 		})

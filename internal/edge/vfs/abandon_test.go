@@ -61,16 +61,16 @@ func TestAppenderContinuesAfterOneError(t *testing.T) {
 	t.Parallel()
 	runFailedSave(t, func(f *testCluster, author user) {
 		author.caller.IsRemote = true
-		require.NoError(t, author.tryWriteAt(author.openWithFlags("plan.dwg", forWriting), "1", 4))
+		require.NoError(t, author.tryWriteAt(author.openWithFlags("plan.dwg", forWriting), "1", 5)) // the gap keeps it from becoming the head
 		f.leeds.restart()
 		f.waitUntilConverged()
-		for _, offset := range []int64{4, 5} {
+		for _, offset := range []int64{4, 6} {
 			handle := author.openWithFlags("plan.dwg", forWriting)
 			require.ErrorIs(t, errors.Join(author.tryWriteAt(handle, "2", offset), author.tryClose(handle)), filesystem.ErrSaveInterrupted)
 		}
 		handle := author.openWithFlags("plan.dwg", forWriting)
 		require.NoError(t, errors.Join(author.tryWriteAt(handle, "2", 4), author.tryClose(handle)))
-		f.requireTree(map[string]string{"plan.dwg": "base2", leedsCopy: "base1"})
+		f.requireTree(map[string]string{"plan.dwg": "base2", leedsCopy: "base\x001"})
 	})
 }
 
@@ -89,7 +89,7 @@ func TestDatabaseCanSyncItsJournalAfterOneError(t *testing.T) {
 	})
 }
 
-func TestRefusedReplacementPutsTheDocumentBack(t *testing.T) {
+func TestRefusedReplacementLeavesTheDocumentInItsBackup(t *testing.T) {
 	t.Parallel()
 	runFailedSave(t, func(f *testCluster, author user) {
 		f.perth.as(2).write("new.dat", "next")
@@ -100,7 +100,7 @@ func TestRefusedReplacementPutsTheDocumentBack(t *testing.T) {
 		f.requireRefusal(author.tryRename("new.dat", "plan.dwg"), "perth")
 		author.close(handle)
 		f.world.Sleep(3 * time.Minute)
-		require.Equal(t, "base", f.perth.as(2).read("plan.dwg"))
+		require.Equal(t, map[string]string{"plan.bak": "base", "new.dat": "next"}, f.perth.as(2).readTree(""))
 	})
 }
 

@@ -15,7 +15,7 @@ import (
 	"leasefs/internal/edge/replica"
 )
 
-// A checkpoint stores unsaved writes as a flush record that can only become a recovery copy. An SMB client that has no
+// A checkpoint stores unsaved writes as a flush record that becomes a recovery copy, unless they only append. An SMB client that has no
 // dirty pages reports a successful close after a failover, so its program never learns that its writes were discarded.
 
 const (
@@ -114,6 +114,7 @@ func (fs *FileSystem) putCheckpoint(written *node, draft *api.Draft, serial uint
 		}
 		if session := fs.getSession(written.key); session != nil && written.link == linkCurrent {
 			state.record.Mutation.EditSessionId = session.id // see Salvage
+			fs.promoteCheckpoint(written, state.record)
 		}
 		write = state.record.Encode(write.Key)
 	}

@@ -48,11 +48,11 @@ func TestRewriteKeepsACheckpointWhoseLossWasNotReported(t *testing.T) {
 	t.Parallel()
 	runFailedSave(t, func(f *testCluster, author user) {
 		author.caller.IsRemote = true
-		require.NoError(t, author.tryWriteAt(author.openWithFlags("plan.dwg", forWriting), "1", 4))
+		require.NoError(t, author.tryWriteAt(author.openWithFlags("plan.dwg", forWriting), "12", 3))
 		f.leeds.restart()
 		f.world.Sleep(3 * time.Second)
 		author.write("plan.dwg", "BASE")
-		f.requireTree(map[string]string{"plan.dwg": "BASE", leedsCopy: "base1"})
+		f.requireTree(map[string]string{"plan.dwg": "BASE", leedsCopy: "bas12"})
 	})
 }
 

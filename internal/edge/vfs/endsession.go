@@ -20,11 +20,6 @@ func (fs *FileSystem) EndSession(key *api.Key) error {
 			return fmt.Errorf("%w: this office has no edit session on %q", filesystem.ErrNotFound, key.GetName())
 		}
 		members := fs.listSessionsOfSameEdit(edited)
-		for _, member := range members {
-			if fs.isAwaitingReplacement(member) {
-				fs.notifySession(member, editsession.FailCall, 0) // its end then puts the document back
-			}
-		}
 		var orphans []*node
 		for _, member := range members {
 			for _, key := range append(fs.listCompanionKeys(member.Key), member.Key) {
@@ -46,12 +41,6 @@ func (fs *FileSystem) EndSession(key *api.Key) error {
 		fs.endReaderLocks(edited.Key)
 		return nil
 	})
-}
-
-// isAwaitingReplacement reports whether a save has removed the document of edited, and has not yet saved the file that replaces it.
-func (fs *FileSystem) isAwaitingReplacement(edited *editSession) bool {
-	isRecreated := fs.isDocumentMissing(edited) && fs.getLiveInode(edited.Key) != nil
-	return isRecreated && !edited.isRecreatedByOther || fs.isMidSave(edited) && edited.removal != removalFinished
 }
 
 // listSessionsOfSameEdit returns edited, and the edit sessions that its users have on the other members of its file set.

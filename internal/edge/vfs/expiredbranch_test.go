@@ -94,7 +94,7 @@ func TestSaveThatAFailoverInterruptsCommitsWithinAMinute(t *testing.T) {
 			editor.rename("plan.dwg", "plan.dwg.old")
 			editor.restart()
 			f.world.Sleep(savehint.FailedSaveTimeout + 10*time.Second)
-			require.Equal(t, map[string]string{"plan.dwg": "ours", "plan.dwg.old": "ours"}, colleague.readTree(""))
+			require.Equal(t, map[string]string{"plan.dwg.old": "ours"}, colleague.readTree(""))
 			_, err := colleague.tryOpen("plan.dwg", forWriting)
 			require.Equal(t, isOpen, err != nil, "only a user who had the file open keeps the lock: %v", err)
 		})
@@ -252,25 +252,23 @@ func TestWriteOpenIsAdmittedAgainIfItsNewFileIsRejectedWhileItWaitsForTheStandby
 	})
 }
 
-func TestRepeatedFailoversDoNotPostponeTheUndoOfAnInterruptedSave(t *testing.T) {
+func TestRepeatedFailoversDoNotPostponeThePublicationOfAnInterruptedSave(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		editor, _, _ := f.startEdit()
-		expected := editor.read("plan.dwg")
+		editor, colleague, _ := f.startEdit()
 		editor.write("x.tmp", "ours")
 		editor.unlink("plan.dwg")
-		for elapsed := time.Duration(0); elapsed < savehint.FailedSaveTimeout*3/2; elapsed += 5 * time.Second {
-			editor.restart()
-			if _, err := editor.lookup("plan.dwg"); elapsed < savehint.FailedSaveTimeout {
-				require.ErrorIs(t, err, filesystem.ErrNotFound, "the editor can still finish its save after %s", elapsed)
+		for elapsed := time.Duration(0); elapsed < savehint.MaxPublicationDelay+5*time.Second; elapsed += 5 * time.Second {
+			if editor.restart(); elapsed < savehint.MaxPublicationDelay {
+				require.Equal(t, "base", colleague.read("plan.dwg"), "the editor can still finish its save after %s", elapsed)
 			}
 			f.world.Sleep(5 * time.Second)
 		}
-		require.Equal(t, expected, editor.read("plan.dwg"))
+		require.Equal(t, map[string]string{"x.tmp": "ours"}, colleague.readTree(""))
 	})
 }
 
-func TestFailoverUndoesAnInterruptedSaveOfAnUncommittedDocument(t *testing.T) {
+func TestFailoverKeepsTheDeletionOfAnUncommittedDocument(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		editor := f.startOutage()
@@ -282,7 +280,7 @@ func TestFailoverUndoesAnInterruptedSaveOfAnUncommittedDocument(t *testing.T) {
 		editor.restart()
 		f.world.Sleep(savehint.FailedSaveTimeout * 3 / 2)
 		f.healAndCommit()
-		f.requireTree(map[string]string{"plan.dwg": "base", "new.dwg": "first", "x.tmp": "second"})
+		f.requireTree(map[string]string{"plan.dwg": "base", "x.tmp": "second"})
 	})
 }
 

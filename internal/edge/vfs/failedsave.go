@@ -1,13 +1,9 @@
 package vfs
 
 import (
-	"errors"
 	"slices"
 
-	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
-	"leasefs/internal/edge/content"
-	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/replica"
 )
 
@@ -46,19 +42,6 @@ func (fs *FileSystem) failSave(failed *node, failure *saveFailure) {
 	} else if !fs.isClosed && failed.link == linkCurrent && !fs.isOwnerFileInUse(failed.key) {
 		failed.failure = failure
 		fs.withdrawFlushed(failed)
-		for _, marker := range failed.markers {
-			fs.interruptReplacement(marker.writerKey)
-		}
-	}
-}
-
-// interruptReplacement makes the edit session of a failed save put back any document that it has removed.
-func (fs *FileSystem) interruptReplacement(writer writerKey) {
-	if stopped := fs.getSession(writer.key); stopped != nil && fs.isDocumentMissing(stopped) && !stopped.isRecreatedByOther &&
-		fs.log.GetLast(writer.key).Mutation.GetUser().GetUid() == writer.uid {
-		// A withdrawn flush has counted as the replacement. The removal is in the log already, so it needs no lease now.
-		fs.stepSession(stopped, editsession.Event{Kind: editsession.Remove, UID: writer.uid, Facts: editsession.Facts{IsLeaseValid: true}})
-		fs.notifySession(stopped, editsession.FailCall, writer.uid)
 	}
 }
 
@@ -88,24 +71,6 @@ func (fs *FileSystem) withdrawFlushed(failed *node) {
 func (n *node) addUnsavedWriter(writer *handle) {
 	if !slices.Contains(n.unsavedWriters, writer) {
 		n.unsavedWriters = append(n.unsavedWriters, writer)
-	}
-}
-
-// noteFailedReplacement follows a call that another office or a full log has refused. If the call was to put a file
-// under the name of a document that its user has removed in a save, that save has failed.
-func (fs *FileSystem) noteFailedReplacement(op *operation, err error) {
-	if !isRefusal(err) && !errors.Is(err, filesystem.ErrCutOff) && !errors.Is(err, filesystem.ErrPending) && !errors.Is(err, content.ErrNoSpace) {
-		return
-	}
-	if !errors.Is(err, filesystem.ErrPending) {
-		fs.noteRefusedStep(op)
-	}
-	for _, stopped := range op.sustained {
-		member, _ := stopped.FindMember(op.UID)
-		isSaveStep := (len(stopped.Replacements) > 0 || stopped.mayBeRecreated && member.IsEditor) && stopped.continuesRemoval(op)
-		if isSaveStep && fs.isDocumentMissing(stopped) && slices.ContainsFunc(op.names, func(name *lockedName) bool { return name.key == stopped.Key }) {
-			fs.notifySession(stopped, editsession.FailCall, op.UID)
-		}
 	}
 }
 

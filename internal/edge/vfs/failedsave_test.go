@@ -10,6 +10,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/replica"
 )
@@ -141,7 +142,7 @@ func TestFailedWriteKeepsTheFinishedSaveOfAnotherHandle(t *testing.T) {
 	})
 }
 
-func TestFailedReplacementPutsTheDocumentBack(t *testing.T) {
+func TestFailedReplacementKeepsTheDeletionAndThePreviousVersion(t *testing.T) {
 	t.Parallel()
 	faults := maps.Clone(saveInterruptions)
 	faults["full disk"] = func(u user, handle filesystem.HandleID) {
@@ -156,7 +157,12 @@ func TestFailedReplacementPutsTheDocumentBack(t *testing.T) {
 				author.writeHandle(handle, "ha")
 				interrupt(author, handle)
 				f.world.Sleep(2 * leaseTerm)
-				require.Equal(t, "base", f.perth.as(2).read("plan.dwg"))
+				_, err := f.perth.as(2).lookup("plan.dwg")
+				require.ErrorIs(t, err, filesystem.ErrNotFound)
+				versions := f.listVersions(namespace.NewKey(namespace.RootID, "plan.dwg").Encode())
+				require.Len(t, versions, 2)
+				require.Nil(t, versions[0].GetInode())
+				require.EqualValues(t, len("base"), versions[1].GetInode().GetContent().GetSize())
 			})
 		})
 	}

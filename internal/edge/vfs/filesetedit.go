@@ -233,7 +233,7 @@ func (fs commitOffice) IsBeingReplaced(record *oplog.Record) bool {
 		return true
 	}
 	// A failover has lost the evidence of a save in progress.
-	return edited != nil && (fs.isMidSave(edited) || edited.Content == editsession.Interrupted || edited.HasFileOpen() && !edited.HasHandle()) ||
+	return edited != nil && (fs.isMidSave(edited) || edited.HasFileOpen() && !edited.HasHandle()) ||
 		fs.nameLockCounts[record.Key()] > 0
 }
 

@@ -62,113 +62,117 @@ func TestWaitCommittedCommitsTheRemovalOfAnOpenFile(t *testing.T) {
 	runFinishedRemovals(t, (*testCluster).requireTree)
 }
 
-func TestFailoverUndoesARemovalOnlyInASaveOfOneClient(t *testing.T) {
+func TestFailoverUndoesNoRemoval(t *testing.T) {
 	t.Parallel()
-	const undone, kept = true, false
-	for name, scenario := range map[string]struct {
-		runCalls func(editor, other user)
-		isUndone bool
-	}{
-		"mv beside an editor": {func(editor, other user) {
+	for name, runCalls := range map[string]func(editor, other user){
+		"mv beside an editor": func(editor, other user) {
 			editor.edit("plan.dwg")
 			other.rename("plan.dwg", "plan.bak")
-		}, kept},
-		"rm beside an editor's temporary file": {func(editor, other user) {
+		},
+		"rm beside an editor's temporary file": func(editor, other user) {
 			editor.edit("plan.dwg")
 			editor.write("x.tmp", "new")
 			other.unlink("plan.dwg")
-		}, kept},
-		"rm and a temporary file beside an editor": {func(editor, other user) {
+		},
+		"rm and a temporary file beside an editor": func(editor, other user) {
 			editor.edit("plan.dwg")
 			other.write("x.tmp", "new")
 			other.unlink("plan.dwg")
-		}, kept},
-		"deletion beside another client's temporary file": {func(editor, other user) {
+		},
+		"deletion beside another client's temporary file": func(editor, other user) {
 			editor.edit("plan.dwg")
 			editor.unlink("plan.dwg")
 			other.write("x.tmp", "new")
-		}, kept},
-		"rotation of a log": {func(editor, _ user) {
+		},
+		"rotation of a log": func(editor, _ user) {
 			for _, newName := range []string{"plan.dwg.1", ""} {
 				_, err := editor.tryOpen("plan.dwg", filesystem.OpenFlags{Write: true, Append: true})
 				if require.NoError(editor.testCluster, err); newName != "" {
 					editor.rename("plan.dwg", newName)
 				}
 			}
-		}, kept},
-		"rename before the save of another document": {func(editor, _ user) {
+		},
+		"rename before the save of another document": func(editor, _ user) {
 			editor.rename("plan.dwg", "plan.dwg.1")
 			editor.write("state.json.tmp", "new")
-		}, kept},
-		"deletion after the start of such a save": {func(editor, _ user) {
+		},
+		"deletion after the start of such a save": func(editor, _ user) {
 			editor.edit("plan.dwg")
 			editor.write("plan.pdf.tmp", "new")
 			editor.unlink("plan.dwg")
-		}, kept},
-		"save that deletes first": {func(editor, _ user) {
+		},
+		"save that deletes first": func(editor, _ user) {
 			editor.close(editor.openAll("plan.dwg")[0])
 			editor.unlink("plan.dwg")
 			editor.write("x.tmp", "new")
-		}, undone},
-		"save with a child process": {func(editor, other user) {
+		},
+		"save with a child process": func(editor, other user) {
 			editor.edit("plan.dwg")
 			other.write("plan.dwg.tmp", "new")
 			editor.unlink("plan.dwg")
-		}, undone},
-		"save that deletes": {func(editor, _ user) {
+		},
+		"save that deletes": func(editor, _ user) {
 			editor.edit("plan.dwg")
 			editor.write("x.tmp", "new")
 			editor.unlink("plan.dwg")
-		}, undone},
-		"save that renames last": {func(editor, _ user) {
+		},
+		"save that renames last": func(editor, _ user) {
 			editor.write("x.tmp", "new")
 			editor.rename("plan.dwg", "plan.bak")
-		}, undone},
-		"rotation of an unread file before a temporary file": {func(editor, _ user) {
+		},
+		"rotation of an unread file before a temporary file": func(editor, _ user) {
 			editor.caller.Client = 78
 			editor.rename("plan.dwg", "plan.dwg.1")
 			editor.write("x.tmp", "new")
-		}, kept},
-		"rename of an unread file beside an open document": {func(editor, _ user) {
+		},
+		"rename of an unread file beside an open document": func(editor, _ user) {
 			editor.caller.Client = 78
 			editor.openWithFlags("report.docx", forWriting)
 			editor.rename("plan.dwg", "plan.bak")
 			editor.write("x.tmp", "new")
-		}, kept},
-		"save that renames an unread file first": {func(editor, _ user) {
+		},
+		"save that renames an unread file first": func(editor, _ user) {
 			editor.caller.Client = 78
 			editor.rename("plan.dwg", "plan.bak")
 			editor.write("x.tmp", "new")
-		}, undone},
-		"save that renames an unread file beside its owner file": {func(editor, _ user) {
+		},
+		"save that renames an unread file beside its owner file": func(editor, _ user) {
 			editor.caller.Client = 78
 			editor.write("plan.dwl", "alice")
 			editor.openWithFlags("plan.dwl", forWriting)
 			editor.rename("plan.dwg", "plan.bak")
 			editor.write("x.tmp", "new")
-		}, undone},
-		"save by a script": {func(editor, other user) {
+		},
+		"save by a script": func(editor, other user) {
 			editor.write("plan.dwg.tmp", "new")
 			other.rename("plan.dwg", "plan.bak")
-		}, undone},
-		"save that renames first": {func(editor, _ user) {
+		},
+		"save that renames first": func(editor, _ user) {
 			editor.read("plan.dwg")
 			editor.rename("plan.dwg", "plan.bak")
 			editor.testCluster.world.Sleep(1200 * time.Millisecond)
 			editor.write("x.tmp", "new")
 			editor.testCluster.world.Sleep(10 * time.Second)
-		}, undone},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFiles(t, []string{"plan.dwg"}, func(f *testCluster, alice, _ user) {
 				other := alice
 				other.caller.Client = 77
-				scenario.runCalls(alice, other)
+				runCalls(alice, other)
+				expected := map[string]string{}
+				for _, path := range alice.listFiles("", filesystem.RootNode) {
+					if path != "report.docx" && (path != "plan.dwg" || alice.read(path) != "") { // those are created, and never closed
+						expected[path] = alice.read(path)
+					}
+				}
+				require.NotContains(t, expected, "plan.dwg")
 				f.leeds.restart()
-				f.world.Sleep(savehint.FailedSaveTimeout - time.Second)
-				require.Empty(t, f.leeds.as(1).readTree("")["plan.dwg"], "a save has time to finish")
+				require.Equal(t, expected, alice.readTree(""))
+				f.world.Sleep(savehint.MaxPublicationDelay + 2*time.Second)
+				require.Equal(t, expected, f.perth.as(2).readTree(""))
 				f.world.Sleep(3 * time.Minute)
-				require.Equal(t, scenario.isUndone, f.perth.as(2).readTree("")["plan.dwg"] == "old")
+				f.requireTree(expected)
 			})
 		})
 	}
@@ -186,17 +190,16 @@ func TestFailoverDoesNotRestoreALockFile(t *testing.T) {
 	})
 }
 
-func TestMoveAfterASaveInPlaceIsPublishedWhenItsProcessHasEnded(t *testing.T) {
+func TestMoveAfterASaveInPlaceIsPublishedWhileItsProcessRuns(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
 		destination  string
-		runTime      time.Duration
 		hasTemporary bool
+		maxDelay     time.Duration
 	}{
-		"to a backup":               {"plan.txt.bak", 0, false},
-		"by a long-running process": {"plan.txt.bak", 20 * time.Second, false},
-		"into a new directory":      {"issued/plan.txt", 0, false},
-		"beside a temporary file":   {"plan.txt.bak", 0, true},
+		"to a backup":             {"plan.txt.bak", false, 8 * time.Second},
+		"into a new directory":    {"issued/plan.txt", false, 8 * time.Second},
+		"beside a temporary file": {"plan.txt.bak", true, savehint.MaxPublicationDelay + 2*time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFiles(t, []string{"plan.txt"}, func(f *testCluster, alice, bob user) {
@@ -208,11 +211,10 @@ func TestMoveAfterASaveInPlaceIsPublishedWhenItsProcessHasEnded(t *testing.T) {
 				}
 				mover := alice.startClient(77)
 				mover.rename("plan.txt", testCase.destination)
-				f.world.Sleep(testCase.runTime)
+				f.world.Sleep(savehint.Linger / 2)
 				require.False(t, isPublished())
-				f.leeds.endedClients = []filesystem.ClientID{mover.caller.Client}
-				f.world.Sleep(8 * time.Second)
-				require.Equal(t, !testCase.hasTemporary, isPublished())
+				f.world.Sleep(testCase.maxDelay)
+				require.True(t, isPublished())
 			})
 		})
 	}

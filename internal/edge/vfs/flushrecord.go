@@ -165,7 +165,7 @@ func (fs *FileSystem) publishFlushRecords() {
 	replica.ScanPrefix(fs.primaryTerm, flushPrefix, func(stored replica.Record) { storedRecords = append(storedRecords, stored) })
 	for _, stored := range storedRecords {
 		if strings.HasPrefix(stored.Key, checkpointPrefix) {
-			fs.holdRecoveredCheckpoint(stored)
+			fs.recoverCheckpoint(stored)
 			continue
 		}
 		record, _ := oplog.DecodeRecord(stored)

@@ -150,7 +150,7 @@ func TestLaterSaveDropsNoRecoveredCheckpoint(t *testing.T) {
 		runFailedSave(t, func(f *testCluster, author user) {
 			author.caller.IsRemote = true
 			handle, _ := author.edit("plan.dwg")
-			require.NoError(t, author.tryWriteAt(handle, "2", 4))
+			require.NoError(t, author.tryWriteAt(handle, "2", 5)) // the gap keeps it from becoming the head
 			f.world.Sleep(time.Second)
 			f.leeds.restart()
 			f.world.Sleep(3 * time.Second)
@@ -159,14 +159,14 @@ func TestLaterSaveDropsNoRecoveredCheckpoint(t *testing.T) {
 				require.Error(t, errors.Join(author.tryWriteAt(handle, "c", 0), author.tryClose(handle)))
 				handle, _ = author.edit("plan.dwg")
 				require.NoError(t, errors.Join(author.tryWriteAt(handle, "c", 0), author.tryClose(handle)))
-				f.requireTree(map[string]string{"plan.dwg": "case", leedsCopy: "base2"})
+				f.requireTree(map[string]string{"plan.dwg": "case", leedsCopy: "base\x002"})
 				return
 			}
 			handle = author.openWithFlags("plan.dwg", forWriting)
 			require.Error(t, errors.Join(author.tryWriteAt(handle, "3", 4), author.tryClose(handle)))
 			handle = author.openWithFlags("plan.dwg", forWriting)
 			require.NoError(t, errors.Join(author.tryWriteAt(handle, "3", 4), author.tryClose(handle)))
-			f.requireTree(map[string]string{"plan.dwg": "base3", leedsCopy: "base2"})
+			f.requireTree(map[string]string{"plan.dwg": "base3", leedsCopy: "base\x002"})
 		})
 	}
 }

@@ -17,7 +17,6 @@ import (
 // saveEvidence is what the calls of an application suggest about its save of a document.
 type saveEvidence struct {
 	backup            namespace.Key       // where the document has been renamed to, if that looks like a step of a save
-	savedReplacements []namespace.Key     // since the last removal; see noteTemporarySave
 	mayBeRecreated    bool                // the last removal was an unlink of a saved document, or a rename to backup
 	isDeletedByReader bool                // it was an unlink by a client that has loaded the document
 	editor            filesystem.ClientID // has made the last save of this primary term, or has since opened the document alone
@@ -32,7 +31,6 @@ type saveEvidence struct {
 	ownerFileWriter        filesystem.ClientID // another office that gets the document can replace or remove that file
 	isCopiedFromTemporary  bool                // a write-open has been a step of a save with a temporary file
 	wasLocal               bool                // see provenance.Save
-	removalEvidence
 }
 
 // isEditingBeside reports whether a user edits another document in the directory of key.
@@ -63,7 +61,7 @@ func (fs *FileSystem) adviseMember(edited *editSession, uid uint32) editsession.
 	}
 	isOutdated := edited.IsBranch() && fs.isConnected(fs.getShard(edited.Key.DirectoryID))
 	observed := savehint.Observation{
-		IsUrgent: edited.Content == editsession.Interrupted || isOutdated || fs.drainCount > 0, HasReplacement: fs.isMidSave(edited) && !fs.isRemovalDrained(edited),
+		IsUrgent: isOutdated || fs.drainCount > 0, HasReplacement: fs.isMidSave(edited) && !fs.isRemovalDrained(edited),
 		HasBackup: edited.backup.Name != "" && fs.isDocumentMissing(edited) && fs.getLiveInode(edited.backup) != nil,
 	}
 	observed.IsDeletedByReader = edited.isDeletedByReader && edited.mayBeRecreated && fs.isDocumentMissing(edited)
@@ -232,20 +230,11 @@ func (fs *FileSystem) noteWriteOpen(op *operation, joined *editSession, opened *
 	if joined.reopenCount++; len(joined.writers) == 1 && joined.editor != op.Client {
 		joined.editor, joined.reopenCount = op.Client, maxReopenCount // the last save was not this client's
 	}
-	if slices.ContainsFunc(joined.writers, func(writer *handle) bool { return writer.client == op.Client && !writer.isAppend }) {
-		joined.noteOpener(op.Client)
-	}
 	if temporary := fs.hints.GetTemporary(joined.Key); temporary != nil {
 		temporary.SetTarget(namespace.Key{})
 	}
 	if opened.versionID != "" || len(opened.writers) > 1 {
 		return // the file is not new
-	}
-	if !joined.IsAuxiliary() && fs.isDocumentMissing(joined) {
-		if fs.watchRemoval(op, joined); !joined.continuesRemoval(op) {
-			joined.isRecreatedByOther = true
-			fs.storeSession(joined)
-		}
 	}
 	if joined.IsTemporary() || fs.config.Patterns.IsTemporary(joined.Key.Name) {
 		fs.trackTemporary(joined.Key, op.UID, uint64(op.Client))
@@ -273,9 +262,6 @@ func (fs *FileSystem) noteRename(op *operation, from, to *editSession, directory
 		to.editor = op.Client
 		to.wasFlushedBeforeRename = !slices.ContainsFunc(to.writers, func(writer *handle) bool { return writer.flushTime == 0 })
 		to.isClosedForRename = to.IsOpenBy(op.UID) || to.closesBeforeSaving || temporary != nil && temporary.CreationTime <= to.closeTime
-		if to.replaced != nil {
-			to.noteOpener(op.Client)
-		}
 	}
 }
 
@@ -291,16 +277,29 @@ func (fs *FileSystem) noteNameRemoval(op *operation, from, to *editSession, dire
 	fs.setOwnerFileWriter(op.UID, from.Key, 0)
 	fs.followReplacement(from.Key, to)
 	hadReplacements := len(from.Replacements) > 0
-	from.Replacements, from.savedReplacements, from.backup, from.mayBeRecreated = nil, nil, namespace.Key{}, false
-	if from.isMovedAway = false; !from.IsAuxiliary() && !wasTracked && fs.isExistingDocument(from) {
+	from.Replacements, from.backup, from.mayBeRecreated, from.isRemovalAwaited = nil, namespace.Key{}, false, false
+	if !from.IsAuxiliary() && !wasTracked && fs.isExistingDocument(from) {
 		fs.predictReplacement(op, from, to, directory)
-	}
-	if fs.noteRemover(op, from); !from.IsAuxiliary() {
-		fs.watchRemoval(op, from)
 	}
 	if hadReplacements || len(from.Replacements) > 0 {
 		fs.sessions.Put(&from.Session, from)
 		fs.storeSession(from)
+	}
+}
+
+// noteLateReplacement follows the creation of a temporary file at key. A save may first delete its document, or move it to the backup.
+func (fs *FileSystem) noteLateReplacement(op *operation, key namespace.Key) {
+	for _, removed := range fs.sessions.List(editsession.EditedBy(key.DirectoryID, op.UID)) {
+		if removed.Key == key || !removed.mayBeRecreated || !fs.isDocumentMissing(removed) || fs.hasNewFile(removed) {
+			continue
+		}
+		member, _ := removed.FindMember(op.UID)
+		isRemover := fs.log.GetLast(removed.Key).Mutation.GetClient() == uint64(op.Client)
+		if (member.IsEditor || removed.backup.Name != "") && (isRemover || savehint.ContainsStem(key.Name, removed.Key.Name)) {
+			removed.Replacements = append(slices.Clone(removed.Replacements), key)
+			fs.sessions.Put(&removed.Session, removed)
+			fs.storeSession(removed)
+		}
 	}
 }
 
@@ -312,28 +311,7 @@ func (fs *FileSystem) isExistingDocument(removed *editSession) bool {
 	})
 }
 
-// noteTemporarySave precedes the record of a save of key. A file that is saved repeatedly both before and after the removal of a
-// document is no replacement that a save has prepared, whatever its name suggests. One later save may be its close.
-func (fs *FileSystem) noteTemporarySave(key namespace.Key) {
-	temporary := fs.hints.GetTemporary(key)
-	if temporary == nil || !temporary.IsRewritten() || fs.getView(key).getSize() == 0 {
-		return
-	}
-	for _, waiting := range fs.sessions.List(editsession.WithReplacement(key)) {
-		switch {
-		// The timer of temporary runs from the save that made it count as rewritten.
-		case fs.hints.MeasureIdleTime(&temporary.Timer, fs.now()) <= fs.hints.MeasureIdleTime(&waiting.removalTimer, fs.now()):
-		case !slices.Contains(waiting.savedReplacements, key):
-			waiting.savedReplacements = append(waiting.savedReplacements, key)
-		case slices.Contains(waiting.ownReplacements, key):
-			waiting.ownReplacements = slices.DeleteFunc(waiting.ownReplacements, func(other namespace.Key) bool { return other == key })
-			fs.storeSession(waiting)
-		}
-	}
-}
-
 // followReplacement precedes the removal of key, which may be expected to replace a document. to is nil for an unlink.
-// A failover must not undo the document's removal for a save that has nothing left to put in its place.
 func (fs *FileSystem) followReplacement(key namespace.Key, to *editSession) {
 	for _, waiting := range fs.sessions.List(editsession.WithReplacement(key)) {
 		if waiting == to || to != nil && to.IsAuxiliary() { // the save goes on
@@ -343,6 +321,19 @@ func (fs *FileSystem) followReplacement(key namespace.Key, to *editSession) {
 		fs.sessions.Put(&waiting.Session, waiting)
 		fs.storeSession(waiting)
 	}
+}
+
+// listNewFilesOfCaller returns the files beside from or to that the client of op has just created, whatever their names are.
+func (fs *FileSystem) listNewFilesOfCaller(op *operation, from, to *editSession) (keys []namespace.Key) {
+	for _, directoryID := range slices.Compact([]string{from.Key.DirectoryID, to.Key.DirectoryID}) {
+		for written := range fs.sessions.Select(editsession.InDirectory(directoryID)) {
+			isNew := written.hasSaved && !written.IsAuxiliary() && fs.getLiveInode(written.Key).GetBirthTime() >= written.openTime
+			if written != from && written != to && written.editor == op.Client && isNew {
+				keys = append(keys, written.Key)
+			}
+		}
+	}
+	return keys
 }
 
 // predictReplacement sets the Replacements and the backup of a document that op has removed.
@@ -360,19 +351,16 @@ func (fs *FileSystem) predictReplacement(op *operation, from, to *editSession, d
 		isNew := directory.inode.GetUid() == op.UID && fs.readWallTime()-directory.inode.GetBirthTime() < int64(savehint.SaveGap)
 		if isSaveStep = isNew; fs.config.Patterns.IsBackup(directory.key.Name, from.Key.Name) {
 			from.backup = to.Key
-		} else if first := fs.sessions.Find(editsession.InDirectory(to.Key.DirectoryID), nil); isEditor && isNew && first != to && first.hasSaved {
-			from.Replacements = append(from.Replacements, first.Key)
 		}
 	}
 	hasBackup := from.backup.Name != ""
-	from.isMovedAway = !isSaveStep && !hasBackup && !isEditor && to.Key.DirectoryID != from.Key.DirectoryID
 	from.mayBeRecreated, from.isDeletedByReader = hasBackup || to == nil, false
 	if directory := fs.directoryNodes[from.Key.DirectoryID]; to == nil && directory != nil && !fs.config.Patterns.IsLockFile(from.Key.Name) && !namespace.IsJournalName(from.Key.Name) {
 		_, record := fs.findKnowledge(listKnowledgeKeys(op.UID, directory, from.Key.Name))
 		from.isDeletedByReader = record.HasLoaded(uint64(op.Client))
 	}
-	if member.IsEditor && hasBackup { // a save that fails renames it back
-		from.Replacements = append(from.Replacements, from.backup)
+	if to != nil && isEditor && (hasBackup || isSaveStep) {
+		from.Replacements = fs.listNewFilesOfCaller(op, from, to)
 	}
 	for _, temporary := range temporaries {
 		if temporary.MayReplace(from.Key) && (isEditor && isSaveStep || hasBackup) && fs.hints.IsRecent(temporary, fs.now()) {

@@ -332,9 +332,6 @@ func (fs *FileSystem) requestAdmission(op *operation, name *lockedName) (isAdmit
 	case intentAttributes:
 		event.Kind = editsession.RequestAttributes
 	case intentOpen:
-		if edited.HasMember(op.UID) && fs.findInterruptedSave(op.UID, name.key) != nil {
-			return false, &filesystem.BusyError{Refusal: edited.newRefusal()}
-		}
 		isOnBranch, _ := fs.followsBranch(op, name) // lockName reports a refusal
 		event = fs.newOpenRequest(op, edited, name.followsSaveStep || isOnBranch)
 		// A restored hub renews the term of an office before it serves it.

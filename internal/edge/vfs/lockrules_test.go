@@ -178,7 +178,7 @@ func TestFileThatOnlyLooksTemporaryAppearsAndLocksNothing(t *testing.T) {
 	}
 }
 
-func TestDocumentStaysReadableElsewhereThroughAStalledSave(t *testing.T) {
+func TestDocumentStaysReadableElsewhereFor30SecondsOfAStalledSave(t *testing.T) {
 	t.Parallel()
 	saves := map[string]struct{ directory, temporary, backup string }{
 		"backup":         {"", "sav.tmp", "plan.bak"},
@@ -205,10 +205,13 @@ func TestDocumentStaysReadableElsewhereThroughAStalledSave(t *testing.T) {
 				} else {
 					first.rename("plan.dwg", save.backup)
 				}
-				for range 100 {
+				for range 29 {
 					f.world.Sleep(time.Second)
 					require.Equal(t, "base", second.read("plan.dwg"))
 				}
+				f.world.Sleep(3 * time.Second)
+				require.Equal(t, first.readTree(""), second.readTree(""), "the publication is due after 30 s")
+				f.world.Sleep(68 * time.Second)
 				if first.rename(save.temporary, "plan.dwg"); save.backup != "" {
 					first.unlink(save.backup)
 				}

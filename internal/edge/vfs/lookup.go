@@ -28,12 +28,7 @@ func (fs *FileSystem) Lookup(caller filesystem.Caller, parent filesystem.NodeID,
 		}
 		former := fs.awaitFormerEntry(op, name)
 		found := fs.getLinkedNode(name.directory, name.key)
-		if stopped := fs.findInterruptedSave(op.UID, name.key); found == nil && stopped != nil {
-			document := fs.findLastDocument(stopped)
-			found = fs.newNode(document.inode)
-			found.key, found.parent, found.link = name.key, name.directory, linkSuperseded
-			found.adoptView(document)
-		} else if found == nil {
+		if found == nil {
 			fs.endStaleRead(op)
 			return filesystem.ErrNotFound
 		}
@@ -46,18 +41,6 @@ func (fs *FileSystem) Lookup(caller filesystem.Caller, parent filesystem.NodeID,
 		return nil
 	})
 	return attributes, err
-}
-
-// resolveSource is resolveName for the name that op removes or renames.
-func (fs *FileSystem) resolveSource(op *operation, parent filesystem.NodeID, spelling string) (*lockedName, error) {
-	name, err := fs.resolveName(op, parent, spelling, intentChange)
-	if err != nil {
-		return nil, err
-	}
-	if stopped := fs.findInterruptedSave(op.UID, name.key); stopped != nil {
-		return nil, &filesystem.BusyError{Refusal: stopped.newRefusal()}
-	}
-	return name, nil
 }
 
 // resolveName may block until the office knows whether a name exists.

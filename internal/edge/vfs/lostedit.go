@@ -6,6 +6,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/provenance"
 )
 
@@ -92,5 +93,14 @@ func (fs *FileSystem) noteMissedName(writer *handle, key namespace.Key) {
 			record.NoteAbsence(uint64(writer.client))
 			record.NoteBranch(uint64(writer.client), writer.isRemote, getContentID(writer.node.inode))
 		})
+	}
+}
+
+// noteUnfinishedSave precedes the end of an edit session. If its save has stalled after the removal of the document, another user
+// may create a file under that name, which must stay visible when the save resumes.
+func (fs *FileSystem) noteUnfinishedSave(ended *editSession) {
+	contentID := getContentID(ended.replaced)
+	if ended.Content == editsession.Replacing && contentID != "" && slices.ContainsFunc(ended.Replacements, func(key namespace.Key) bool { return fs.getLiveInode(key) != nil }) {
+		fs.storeRecordUpdate(newKnowledgeKeys(ended.user.GetUid(), ended.Key, ended.Path), false, func(record provenance.Record) { record.NoteLostEdit(contentID) })
 	}
 }

@@ -33,8 +33,6 @@ func (fs *FileSystem) stepSession(stepped *editSession, event editsession.Event)
 				fs.hints.Stop(timer, fs.now())
 				delete(stepped.timers, effect.UID)
 			}
-		case editsession.Undo:
-			fs.undoInterruptedSave(stepped)
 		case editsession.End:
 			fs.dropSession(stepped)
 		}
@@ -54,24 +52,16 @@ func (fs *FileSystem) getMemberTimer(edited *editSession, uid uint32) *savehint.
 	return edited.timers[uid]
 }
 
-// expireMember follows the expiry of a member's timer. A user whose handle was lost in a failover has a lease term to return,
-// but a save that the failover has interrupted is undone long before that.
+// expireMember follows the expiry of a member's timer. A user whose handle was lost in a failover has a lease term to return.
 func (fs *FileSystem) expireMember(edited *editSession, uid uint32) {
 	timer, term := edited.timers[uid], fs.getShard(edited.Key.DirectoryID).term.Duration
 	idleTime := fs.hints.MeasureIdleTime(timer, fs.now())
 	member, _ := edited.FindMember(uid)
-	isInterrupted := member.Phase == editsession.Recovered && edited.Content == editsession.Interrupted
-	if isInterrupted && idleTime >= savehint.FailedSaveTimeout && !member.HadNoHandle && !edited.HasHandle() && fs.nameLockCounts[edited.Key] == 0 && member.CallCount == 0 {
-		fs.undoInterruptedSave(edited)
-	}
 	isRemoved := edited.Content == editsession.Replacing && edited.saveTime > 0 // in this primary term
 	switch {
-	case isInterrupted && idleTime < savehint.FailedSaveTimeout:
-		fs.hints.Repeat(timer, savehint.Linger, fs.now())
-		fs.storeSessionRecord(edited.Key) // the next primary term continues idleTime
 	case isRemoved && member.Phase == editsession.Recovered && fs.isSaveExpected(edited):
 		fs.hints.Repeat(timer, savehint.Linger, fs.now())
-	case member.HadNoHandle || isRemoved: // nobody will reopen a name that has been removed
+	case isRemoved: // nobody will reopen a name that has been removed
 		fs.stepSession(edited, editsession.Event{Kind: editsession.Timeout, UID: uid, Hints: fs.adviseMember(edited, uid)})
 	case edited.IsOpenBy(uid) && idleTime < term:
 		fs.hints.Repeat(timer, max((term-idleTime).Truncate(time.Second), savehint.TickInterval), fs.now())
@@ -133,15 +123,6 @@ func (fs *FileSystem) beginCalls(op *operation, sessions []*editSession) {
 		if own != nil && own.HasMember(op.UID) && !op.endsSessions && !slices.Contains(op.sustained, own) {
 			fs.notifySession(own, editsession.BeginCall, op.UID)
 			op.sustained = append(op.sustained, own)
-		}
-	}
-}
-
-// noteInterruption marks the saves that stop with their document missing because op has failed.
-func (fs *FileSystem) noteInterruption(op *operation) {
-	for _, stopped := range op.sustained {
-		if fs.isDocumentMissing(stopped) && stopped.continuesRemoval(op) {
-			fs.notifySession(stopped, editsession.FailCall, op.UID)
 		}
 	}
 }

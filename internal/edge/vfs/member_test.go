@@ -25,27 +25,22 @@ func TestFileClosedJustBeforeALongFailureIsNotReopened(t *testing.T) {
 	})
 }
 
-func TestColleagueReadsTheDocumentOfAnInterruptedSave(t *testing.T) {
+func TestColleagueCannotTakeTheNameOfAnInterruptedSave(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, _, _ := f.startEdit()
+		colleague := f.leeds.as(3)
+		require.Equal(t, "base", colleague.read("plan.dwg"))
 		first.write("sav.tmp", "ours")
 		first.unlink("plan.dwg")
 		f.leeds.restart()
-		colleague := f.leeds.as(3)
-		require.Equal(t, "base", colleague.read("plan.dwg"))
-		attributes := colleague.stat("plan.dwg")
-		require.True(t, attributes.IsUncacheable)
-		label, err := f.leeds.fs.GetLabel(attributes.Node)
-		require.NoError(t, err)
-		require.True(t, label.MayBeStale)
-		_, err = colleague.tryOpen("plan.dwg", forWriting)
+		for _, reader := range []user{first, colleague} {
+			_, err := reader.lookup("plan.dwg")
+			require.ErrorIs(t, err, filesystem.ErrNotFound)
+		}
+		_, err := colleague.tryOpen("plan.dwg", forWriting)
 		f.requireRefusal(err, "leeds")
-		f.requireRefusal(f.leeds.fs.Unlink(colleague.caller, filesystem.RootNode, "plan.dwg"), "leeds")
-		f.requireRefusal(colleague.tryRename("plan.dwg", "other.dwg"), "leeds")
 
-		_, err = first.lookup("plan.dwg")
-		require.ErrorIs(t, err, filesystem.ErrNotFound)
 		first.rename("sav.tmp", "plan.dwg")
 		colleague.write("plan.dwg", "from base")
 		f.requireTree(map[string]string{"plan.dwg": "from base", leedsCopy: "ours"})

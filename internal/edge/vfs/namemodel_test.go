@@ -26,9 +26,6 @@ type modelEntry struct {
 	Mode         uint32
 }
 
-// modelFile is the base name and the contents of a file.
-type modelFile struct{ name, text string }
-
 // modelTree has the entries by path.
 type modelTree map[string]modelEntry
 
@@ -69,12 +66,9 @@ type modelClient struct {
 	// isProcessPerCall makes the first files, and each rename or deletion of a closed file, come from a new process.
 	isProcessPerCall bool
 	log              []string
-	lastPath         string      // of the file of the last call
-	removed          []modelFile // by renames and deletions
-	removedByEditor  []modelFile // those of removed whose process keeps running
-	backupTexts      []string    // of the documents that were renamed to their backups
-	// interrupted has those of removed after which a failover came, or a call on their name failed.
-	interrupted []modelFile
+	lastPath         string   // of the file of the last call
+	hasEditorRemoved bool     // a process that keeps running has renamed or deleted a file
+	backupTexts      []string // of the documents that were renamed to their backups
 }
 
 // drawCall returns a call that is likely to meet its preconditions.
@@ -158,23 +152,14 @@ func (c *modelClient) runCall(call nameCall) {
 		c.caller.Client = filesystem.ClientID(1000 + call.serial)
 		defer func(client filesystem.ClientID) { c.endedClients = append(c.endedClients, client) }(c.caller.Client)
 	}
-	if call.kind == "rename" || call.kind == "rotate" || call.kind == "unlink" {
-		c.removed = append(c.removed, modelFile{path.Base(call.path), c.model[call.path].Text})
-		if c.caller.Client == filesystem.ClientID(c.caller.UID) {
-			c.removedByEditor = append(c.removedByEditor, c.removed[len(c.removed)-1])
-		}
-	}
+	isRemoval := call.kind == "rename" || call.kind == "rotate" || call.kind == "unlink"
+	c.hasEditorRemoved = c.hasEditorRemoved || isRemoval && c.caller.Client == filesystem.ClientID(c.caller.UID)
 	err := c.tryCall(call)
 	if errors.Is(err, filesystem.ErrStale) { // the kernel walks the path again
 		err = c.tryCall(call)
 	}
 	c.log = append(c.log, fmt.Sprintf("%s %s %s (t%d): %v", c.testCluster.world.Now(), c.name, call, call.serial, err))
 	if err != nil {
-		for _, removed := range c.removed {
-			if removed.name == path.Base(call.path) || removed.name == path.Base(call.target) {
-				c.interrupted = append(c.interrupted, removed)
-			}
-		}
 		return
 	}
 	for _, step := range listFurtherSteps(call) {

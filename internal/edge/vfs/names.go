@@ -93,7 +93,7 @@ func (fs *FileSystem) makeName(
 // Unlink implements filesystem.FileSystem.
 func (fs *FileSystem) Unlink(caller filesystem.Caller, parent filesystem.NodeID, spelling string) error {
 	return fs.runChange(caller, func(op *operation) error {
-		name, err := fs.resolveSource(op, parent, spelling)
+		name, err := fs.resolveName(op, parent, spelling, intentChange)
 		if err == nil && op.IsDeletionPending != nil && isDirectory(fs.getLiveInode(name.key)) {
 			return fs.prepareDirectoryDeletion(op, name)
 		}

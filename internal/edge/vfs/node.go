@@ -109,6 +109,7 @@ type workingState struct {
 	flushed                   *oplog.Record // acknowledged and not yet published
 	flushState                flushState
 	isRewritten               bool          // the unpublished changes include a truncation to 0
+	isOnlyAppended            bool          // see hasOnlyAppends
 	hasUnsavedReads           bool          // a client has read the file while it had another client's unsaved writes
 	flushedWriters            []*handle     // those that wrote the content of flushed
 	withdrawn                 *oplog.Record // a former value of flushed, whose changes are unsaved again
@@ -132,7 +133,7 @@ func (n *node) isUnchangedSince(serial uint64) bool {
 
 // isTorn reports whether all unsaved bytes come from clients that disconnected before they had finished.
 func (n *node) isTorn() bool {
-	return len(n.unsavedWriters) > 0 && !slices.ContainsFunc(n.unsavedWriters, func(writer *handle) bool { return !writer.isAbandoned })
+	return len(n.unsavedWriters) > 0 && !n.hasOnlyAppends() && !slices.ContainsFunc(n.unsavedWriters, func(writer *handle) bool { return !writer.isAbandoned })
 }
 
 // editInode replaces the node's inode with a copy, which the caller may change until it releases the mutex.

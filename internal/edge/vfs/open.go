@@ -6,7 +6,6 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/edge/content"
-	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/provenance"
 )
 
@@ -80,13 +79,12 @@ func (fs *FileSystem) Create(
 	return attributes, result, err
 }
 
-// keepInterruptedDocument precedes the creation of a file, and makes it keep the document that a save had removed from name at a failover.
+// keepInterruptedDocument precedes the creation of a file, and makes it keep a document that was removed from name just before a failover.
+// Its creator may be finishing that save, or may have started a new document.
 func (fs *FileSystem) keepInterruptedDocument(op *operation, name *lockedName) {
 	stopped := fs.getSession(name.key)
-	if stopped == nil || !fs.hasSaveToUndo(stopped) {
-		return
-	}
-	if member, _ := stopped.FindMember(op.UID); member.Phase == editsession.Recovered {
+	if stopped != nil && stopped.saveTime == 0 && !stopped.IsAuxiliary() && fs.isDocumentMissing(stopped) && !fs.isDependentMember(name.key) &&
+		(fs.isMidSave(stopped) || stopped.IsOpenBy(op.UID)) && fs.findLastDocument(stopped).inode.GetKind() == api.Kind_KIND_FILE {
 		document := fs.findLastDocument(stopped)
 		head := fs.describeVersion(op.UID, document.inode, document.getSize())
 		head.ID = document.versionID
@@ -174,12 +172,7 @@ func (fs *FileSystem) openForReading(op *operation, id filesystem.NodeID) (resul
 			return result, err
 		}
 	}
-	stopped := fs.findInterruptedSave(op.UID, opened.key)
-	if stopped != nil && opened.link == linkSuperseded && fs.findLastDocument(stopped).versionID == opened.versionID {
-		if opened.file == nil {
-			opened.file = fs.config.Content.Open(fs.findLastDocument(stopped).draft)
-		}
-	} else if opened.link != linkHistoric {
+	if opened.link != linkHistoric {
 		if err := fs.checkReadOpen(op, opened); err != nil {
 			return result, err
 		}

@@ -178,7 +178,7 @@ func (fs *FileSystem) publishStalledRemovals(held *leaseclient.Lease, sequence u
 // have been idle for maxRecallStall.
 func (fs *FileSystem) drainStalledRemovals(keys []namespace.Key) {
 	for _, key := range keys {
-		if removed := fs.getSession(key); removed != nil && !removed.HasFileOpen() && (removed.removal == removalFinished || fs.now()-removed.activityTime > maxRecallStall) {
+		if removed := fs.getSession(key); removed != nil && !removed.HasFileOpen() && (fs.isRemovalFinished(removed) || fs.now()-removed.activityTime > maxRecallStall) {
 			removed.isRemovalAwaited = true
 			fs.drainName(key)
 		}

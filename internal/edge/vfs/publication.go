@@ -30,6 +30,9 @@ func (fs *FileSystem) isCommitDeferred(record *oplog.Record) bool {
 	if fs.log.GetLast(key) != record {
 		return false
 	}
+	if fs.isPublicationOverdue(record) {
+		return fs.isEmptyingDeferred(record)
+	}
 	own, isAwaited := fs.getSession(key), record.Group().Transfer.IsAwaited.Load()
 	if record.IsDeletion() {
 		// The operation that awaits the group may be the one that stops the idle timer.
@@ -57,18 +60,39 @@ func (fs *FileSystem) isCommitDeferred(record *oplog.Record) bool {
 	}) != nil
 }
 
-// isRemovalFinal reports whether removal, the last record of own's name, commits although a handle keeps own from ending.
-// That can last for ever, and the other names of the group, its successors and any call that awaits it would wait as long.
+// isPublicationOverdue reports whether record is too old to wait for the rest of a save. Only the wall clock spans a failover.
+func (fs *FileSystem) isPublicationOverdue(record *oplog.Record) bool {
+	age := time.Duration(fs.readWallTime() - record.Mutation.GetSaveTime())
+	return max(age, fs.now()-record.AppendTime) >= savehint.MaxPublicationDelay
+}
+
+// hasNewFile reports whether a removed document has an unsaved file under its name, or one that is expected to replace it.
+func (fs *FileSystem) hasNewFile(removed *editSession) bool {
+	return fs.getLiveInode(removed.Key) != nil || fs.isMidSave(removed)
+}
+
+// isRemovalFinished reports whether no new file has followed the removal of a document within savehint.SaveGap.
+func (fs *FileSystem) isRemovalFinished(removed *editSession) bool {
+	return !fs.hasNewFile(removed) && fs.now()-removed.activityTime >= savehint.SaveGap
+}
+
+// isRemovalDrained reports whether a removal no longer waits for its replacement, because a mutex or WaitCommitted waits for it.
+func (fs *FileSystem) isRemovalDrained(removed *editSession) bool {
+	return removed.isRemovalAwaited || fs.drainCount > 0 && fs.now()-removed.activityTime >= savehint.SaveGap
+}
+
+// isRemovalFinal reports whether removal, the last record of own's name, commits although own has not ended.
+// The other names of the group, its successors and any call that awaits it wait as long as removal does.
 func (fs *FileSystem) isRemovalFinal(own *editSession, removal *oplog.Record) bool {
+	if fs.isPublicationOverdue(removal) {
+		return true
+	}
 	idleTime, group := fs.now()-own.activityTime, removal.Group()
-	if !own.HasFileOpen() || own.Content == editsession.Interrupted || idleTime < savehint.Linger {
+	if !own.HasFileOpen() || idleTime < savehint.Linger {
 		return false
 	}
 	remover, _ := own.FindMember(removal.Mutation.GetUser().GetUid())
-	if own.isRecreatedByOther && !own.HasHandle() && remover.CallCount == 0 {
-		return true // a failover has discarded the new file, and nothing undoes the removal
-	}
-	if remover.CallCount > 0 || (fs.isMidSave(own) || own.backup.Name != "") && idleTime < savehint.StalledSaveTimeout && !fs.isRemovalDrained(own) {
+	if remover.CallCount > 0 || (fs.isMidSave(own) || own.backup.Name != "") && !fs.isRemovalDrained(own) {
 		return false
 	}
 	if !remover.HasFileOpen() {
@@ -77,10 +101,8 @@ func (fs *FileSystem) isRemovalFinal(own *editSession, removal *oplog.Record) bo
 	// The remover's application may be saving if it has the renamed file open, or had it before a failover.
 	maySave := removal.AppendTime <= own.beginTime || slices.ContainsFunc(own.writers, func(writer *handle) bool { return writer.node.link == linkCurrent })
 	hasOtherNames := slices.ContainsFunc(group.Records, func(other *oplog.Record) bool { return other.Key() != own.Key })
-	isFinished := own.removal == removalFinished
-	isOverdue := (isFinished || !fs.hasTemporaryReplacement(own)) && (fs.drainCount > 0 || idleTime >= savehint.StalledSaveTimeout)
-	isAwaited := group.Transfer.IsAwaited.Load()
-	return hasOtherNames && (!maySave || isOverdue || isAwaited) || isOverdue && (isFinished || !own.HasHandle()) ||
+	isFinished, isDrained, isAwaited := fs.isRemovalFinished(own), fs.drainCount > 0, group.Transfer.IsAwaited.Load()
+	return hasOtherNames && (!maySave || isDrained || isAwaited) || isDrained && (isFinished || !own.HasHandle()) ||
 		isFinished && idleTime >= savehint.RecreationGap && (isAwaited || fs.dispatcher.HasSuccessors(group))
 }
 
@@ -95,8 +117,12 @@ func getRemovalDelay(own *editSession, removal *oplog.Record) time.Duration {
 
 // isAwaitingApplication reports whether record is a step of a save that an open application has yet to finish.
 func (fs *FileSystem) isAwaitingApplication(record *oplog.Record) bool {
+	isBeingWritten := func(key namespace.Key) bool {
+		return fs.linkedNodes[key] != nil && len(fs.linkedNodes[key].writers) > 0
+	}
 	isUnfinished := func(open *editSession) bool {
-		return open != nil && (open.removal == removalInSave || open.IsTemporary() || open.Content == editsession.Interrupted) && open.HasHandle() && fs.isDocumentMissing(open)
+		return open != nil && open.HasHandle() && fs.isDocumentMissing(open) &&
+			(open.IsTemporary() || slices.ContainsFunc(append(slices.Clone(open.Replacements), open.Key), isBeingWritten))
 	}
 	own := fs.getSession(record.Key())
 	return isUnfinished(own) && !fs.isRemovalFinal(own, fs.log.GetLast(own.Key)) || record.IsTemporary && fs.sessions.Find(editsession.WithReplacement(record.Key()), isUnfinished) != nil

@@ -219,7 +219,7 @@ func (r *nameRun) runPhases() {
 		r.rival.closeHandles()
 	}
 	if r.hasLostDisk {
-		if len(r.own.removedByEditor) > 0 {
+		if r.own.hasEditorRemoved {
 			r.own.closeHandles()
 		}
 		r.world.Sleep(savehint.StalledSaveTimeout + 10*time.Second) // no save is in progress any more
@@ -243,11 +243,9 @@ func (r *nameRun) runPhases() {
 	}
 }
 
-// failOver restarts Leeds, which may undo the removals of a process that makes several calls.
 func (r *nameRun) failOver() {
 	r.leeds.restart()
 	clear(r.own.handles)
-	r.own.interrupted = append(r.own.interrupted, r.own.removedByEditor...)
 }
 
 func (r *nameRun) checkResult() (violation, details string) {
@@ -292,10 +290,6 @@ func (r *nameRun) omitPermittedFiles(actual modelTree) modelTree {
 			}
 		}
 	}
-	maps.DeleteFunc(remaining, func(name string, entry modelEntry) bool {
-		_, isExpected := r.own.model[name]
-		return !isExpected && slices.Contains(r.own.interrupted, modelFile{path.Base(name), entry.Text})
-	})
 	return remaining
 }
 

@@ -14,23 +14,19 @@ import (
 	"leasefs/internal/edge/savehint"
 )
 
-func TestFailoverKeepsADeletionBesideAFileThatOnlyLooksTemporary(t *testing.T) {
+func TestFailoverKeepsADeletionBesideAFileThatLooksTemporary(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
 		earlierSaveCount, laterSaveCount int
-		isUndone                         bool
 	}{
-		"a log":                       {3, 2, false},
-		"a save that has synced":      {3, 1, true},
-		"a save that deletes earlier": {0, 4, true},
+		"a log":                       {3, 2},
+		"a save that has synced":      {3, 1},
+		"a save that deletes earlier": {0, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(f *testCluster) {
 				editor, _, document := f.startEdit()
 				expected := map[string]string{"20270108": "line"}
-				if testCase.isUndone {
-					expected["plan.dwg"] = editor.readHandle(document)
-				}
 				handle, _ := editor.edit("20270108")
 				editor.close(document)
 				saveRepeatedly := func(count int) {

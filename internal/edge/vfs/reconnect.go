@@ -93,7 +93,6 @@ func (fs *FileSystem) loadWriteMarkers() {
 	}
 	for _, marker := range fs.listStoredMarkers() {
 		fs.addStoredMarker(marker)
-		fs.spawn(func() { fs.interruptReplacement(marker.writerKey) }) // after New has recovered the edit sessions
 	}
 }
 
@@ -258,7 +257,6 @@ func (fs *FileSystem) recordDiscardedSaves(closed *node) {
 	}
 	for _, marker := range closed.markers {
 		fs.addDiscardedSave(marker)
-		fs.interruptReplacement(marker.writerKey)
 		if !slices.ContainsFunc(closed.unsavedWriters, func(writer *handle) bool { return writer.uid == marker.uid && writer.isAbandoned }) {
 			_ = fs.refuseResumedSave(marker.writerKey) // the call that failed has returned its own error
 		}

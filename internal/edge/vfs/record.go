@@ -38,7 +38,6 @@ func (fs *FileSystem) newRecord(session *editSession, user *api.User, inode *api
 func (fs *FileSystem) markAsSave(record *oplog.Record, session *editSession, client filesystem.ClientID, lacksProof bool) {
 	mutation := record.Mutation
 	mutation.IsSave, session.hasSaved = true, true
-	fs.noteTemporarySave(session.Key)
 	if last := fs.log.GetLast(session.Key); last != nil && last.Mutation.GetIsSave() && session.idsBySaver[mutation.GetUser().GetUid()].client != client {
 		last.MayBeCopied = true // a proof can be wrong, so the history must get the save of each client
 	}

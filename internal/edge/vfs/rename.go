@@ -17,7 +17,7 @@ func (fs *FileSystem) Rename(
 		if parent != newParent {
 			defer fs.beginRenameBetweenDirectories()()
 		}
-		source, err := fs.resolveSource(op, parent, spelling)
+		source, err := fs.resolveName(op, parent, spelling, intentChange)
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,7 @@
 package vfs
 
-// The log of an abandoned lease session can end in the middle of a save. This file separates the records of that
-// save, which are only salvaged, from the earlier ones, which are replayed.
+// The log of an abandoned lease session can end in the middle of the save of a file set, which must not be published in parts.
+// This file separates the records of that save, which are only salvaged, from the earlier ones, which are replayed.
 
 import (
 	"math"
@@ -29,12 +29,12 @@ func (s saveStartTimes) addStep(id namespace.SetID, stepTime int64) {
 	s[id] = min(s.getStartTime(id), stepTime)
 }
 
-// listSetsInSave returns the file sets whose records in groups may end in the middle of a save: one has removed or
-// emptied its document, or has saved one member and has unsaved writes of another.
+// listSetsInSave returns the file sets whose records in groups may end in the middle of a save: each has saved one member,
+// and has unsaved writes of another.
 func listSetsInSave(records []replica.Record, groups [][]*oplog.Record) saveStartTimes {
-	startTimes, lastRecords, savedKeys := saveStartTimes{}, map[namespace.Key]*oplog.Record{}, map[namespace.SetID][]namespace.Key{}
+	startTimes, savedKeys := saveStartTimes{}, map[namespace.SetID][]namespace.Key{}
 	for _, record := range slices.Concat(groups...) {
-		if lastRecords[record.Key()] = record; record.Mutation.GetIsSave() {
+		if record.Mutation.GetIsSave() {
 			savedKeys[getFileSet(record)] = append(savedKeys[getFileSet(record)], record.Key())
 		}
 	}
@@ -42,11 +42,7 @@ func listSetsInSave(records []replica.Record, groups [][]*oplog.Record) saveStar
 	for _, stored := range records {
 		if strings.HasPrefix(stored.Key, sessionPrefix) {
 			session := replica.Decode[api.EditSession](stored)
-			key := namespace.DecodeKey(session.GetKey())
-			if last := lastRecords[key]; last != nil && last.IsDeletion() && session.GetInterrupted() {
-				startTimes.addStep(getFileSet(last), session.GetOpenTime())
-			}
-			openTimes[key] = session.GetOpenTime()
+			openTimes[namespace.DecodeKey(session.GetKey())] = session.GetOpenTime()
 		}
 	}
 	for _, stored := range records {
@@ -54,14 +50,12 @@ func listSetsInSave(records []replica.Record, groups [][]*oplog.Record) saveStar
 			continue
 		}
 		record, _ := oplog.DecodeRecord(stored)
-		isEmptied := strings.HasPrefix(stored.Key, previousVersionPrefix) ||
-			record.Mutation.GetIsSave() && record.Draft.GetSize() == 0 && record.Mutation.GetBaseVersionId() != "" && !namespace.IsJournalName(record.Key().Name)
 		// A checkpoint does not say whether its directory is one document.
 		for _, id := range []namespace.SetID{namespace.NewSetID(record.Key(), false), namespace.NewSetID(record.Key(), true)} {
 			isSplit := record.Mutation.GetMode() == api.Mutation_RECOVERY && slices.ContainsFunc(savedKeys[id], func(key namespace.Key) bool { return key != record.Key() })
 			if record.Mutation.GetSequence() == 0 { // format 1 has no order
 				startTimes.addStep(id, 0)
-			} else if isEmptied || isSplit {
+			} else if isSplit {
 				startTimes.addStep(id, openTimes[record.Key()])
 			}
 		}

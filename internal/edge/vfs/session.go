@@ -7,14 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/editsession"
-	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/savehint"
 )
 
@@ -55,10 +52,7 @@ type editSession struct {
 	writers          []*handle
 	timers           map[uint32]*savehint.Timer // of the members without a handle, by UID
 	publicationTimer savehint.Timer             // of a new file
-	removalTimer     savehint.Timer             // see watchRemoval
-	removalCount     int                        // of calls of watchRemoval
-	removal          removalState
-	isRemovalAwaited bool // by the next holder of a mutex
+	isRemovalAwaited bool                       // by the next holder of a mutex
 	openTime         int64
 	activityTime     time.Duration
 	beginTime        time.Duration // in this primary term
@@ -174,9 +168,9 @@ func (fs *FileSystem) endSessionIfUnused(key namespace.Key) {
 
 // dropSession carries out editsession.End.
 func (fs *FileSystem) dropSession(ended *editSession) {
+	fs.noteUnfinishedSave(ended)
 	fs.sessions.Remove(&ended.Session)
 	fs.hints.Stop(&ended.publicationTimer, fs.now())
-	fs.hints.Stop(&ended.removalTimer, fs.now())
 	fs.storeSession(ended)
 	fs.changed.Broadcast()
 	fs.noteSessionEnd(ended)
@@ -198,29 +192,6 @@ func (fs *FileSystem) findLastDocument(session *editSession) view {
 	}
 }
 
-// undoInterruptedSave puts the document back if its application never finished the save that a failover
-// or a failure interrupted. The new version stays under its temporary name.
-func (fs *FileSystem) undoInterruptedSave(session *editSession) {
-	if fs.hasSaveToUndo(session) {
-		document := fs.findLastDocument(session)
-		inode := proto.CloneOf(document.inode)
-		inode.Content, inode.FileId = nil, namespace.DeriveSplitFileID(inode.GetFileId(), session.Key) // the renamed file stays
-		record := fs.newRecord(session, session.user, inode, document.draft)
-		record.Mutation.IsSave = false // an earlier record or the hub has these bytes
-		fs.appendRecords([]*oplog.Record{record}, false)
-	}
-}
-
-// hasSaveToUndo reports whether a save has stopped with its document missing. A database's journal is no such document:
-// its deletion ends a transaction, and putting it back would replay that transaction or roll it back.
-func (fs *FileSystem) hasSaveToUndo(session *editSession) bool {
-	if session.Content != editsession.Interrupted || !fs.isDocumentMissing(session) || fs.findLastDocument(session).inode.GetKind() != api.Kind_KIND_FILE {
-		return false
-	}
-	database, isJournal := namespace.GetDatabaseKey(session.Key)
-	return !isJournal || fs.getLiveInode(database).GetKind() != api.Kind_KIND_FILE
-}
-
 // isInUse reports whether an edit session refuses other offices.
 func (fs *FileSystem) isInUse(candidate *editSession) bool {
 	return candidate.HasFileOpen() || candidate.IsInUse(fs.adviseSession(candidate))
@@ -230,16 +201,6 @@ func (fs *FileSystem) isInUse(candidate *editSession) bool {
 func (fs *FileSystem) isDocumentMissing(session *editSession) bool {
 	last := fs.log.GetLast(session.Key)
 	return last != nil && last.IsDeletion() && !last.Group().IsSealed
-}
-
-// findInterruptedSave returns the session of a colleague of uid whose save of key has stopped between its renames,
-// or nil. The document exists in all other offices, so uid may read it, and is told that it is in use.
-func (fs *FileSystem) findInterruptedSave(uid uint32, key namespace.Key) *editSession {
-	if stopped := fs.getSession(key); stopped != nil && fs.hasSaveToUndo(stopped) &&
-		(!stopped.HasMember(uid) || fs.log.GetLast(key).Mutation.GetUser().GetUid() != uid) {
-		return stopped
-	}
-	return nil
 }
 
 func (fs *FileSystem) isUnpublishedTemporary(key namespace.Key) bool {

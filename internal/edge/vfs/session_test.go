@@ -10,6 +10,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/edge/replica"
+	"leasefs/internal/edge/savehint"
 )
 
 const leedsCopy = "plan (conflict, leeds, user1"
@@ -91,7 +92,7 @@ func TestDocumentIsNeverMissingInMidSave(t *testing.T) {
 		first.write("sav1.tmp", "new")
 		first.rename("plan.dwg", "plan.bak")
 		for range 2 {
-			f.world.Sleep(20 * time.Second)
+			f.world.Sleep(savehint.MaxPublicationDelay/2 - time.Second)
 			require.Equal(t, map[string]string{"plan.dwg": "base"}, second.readTree(""))
 			_, err := second.tryOpen("plan.dwg", forWriting)
 			f.requireRefusal(err, "leeds")
@@ -290,7 +291,7 @@ func TestLockSurvivesAPauseBeforeTheRename(t *testing.T) {
 	})
 }
 
-func TestSaveThatAFailoverInterruptsForGoodLeavesTheDocument(t *testing.T) {
+func TestSaveThatAFailoverInterruptsForGoodLeavesItsBackupAndTemporaryFile(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, _, _ := f.startEdit()
@@ -298,7 +299,7 @@ func TestSaveThatAFailoverInterruptsForGoodLeavesTheDocument(t *testing.T) {
 		first.rename("plan.dwg", "plan.bak")
 		f.leeds.restart()
 		f.world.Sleep(2 * leaseTerm)
-		f.requireTree(map[string]string{"plan.dwg": "base", "plan.bak": "base", "sav1.tmp": "new"})
+		f.requireTree(map[string]string{"plan.bak": "base", "sav1.tmp": "new"})
 	})
 }
 
@@ -366,7 +367,7 @@ func TestSessionOutlastsAColleaguesWaitInTheSameDirectory(t *testing.T) {
 	})
 }
 
-func TestSaveThatFailsBetweenItsRenamesLeavesTheDocument(t *testing.T) {
+func TestSaveThatFailsBetweenItsRenamesLeavesItsBackupAndTemporaryFile(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, _, handle := f.startEdit()
@@ -376,11 +377,12 @@ func TestSaveThatFailsBetweenItsRenamesLeavesTheDocument(t *testing.T) {
 		require.ErrorIs(t, first.tryRename("sav1.tmp", "plan.dwg"), replica.ErrNoQuorum)
 		f.leeds.durableErr = nil
 		first.close(handle)
-		require.Equal(t, "base", f.leeds.as(3).read("plan.dwg"))
+		expected := map[string]string{"plan.bak": "base", "sav1.tmp": "new"}
+		require.Equal(t, expected, f.leeds.as(3).readTree(""))
 		_, err := f.leeds.as(3).tryOpen("plan.dwg", forWriting)
 		f.requireRefusal(err, "leeds")
 		f.world.Sleep(leaseTerm)
-		f.requireTree(map[string]string{"plan.dwg": "base", "plan.bak": "base", "sav1.tmp": "new"})
+		f.requireTree(expected)
 	})
 }
 

@@ -3,7 +3,6 @@ package vfs
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
@@ -46,22 +45,18 @@ func (fs *FileSystem) storeSessionRecord(key namespace.Key) {
 	} else if edited == nil {
 		edited = openings[len(openings)-1].session
 	}
-	isInterrupted := edited.Content == editsession.Interrupted || edited.hasUnfinishedSave()
 	stored := &api.EditSession{
 		Key: key.Encode(), User: edited.user, Fence: edited.Fence, Lost: edited.IsBranch(), HasSaved: edited.hasSaved,
 		OpenTime: edited.openTime, Path: edited.Path, AncestorIds: edited.AncestorIDs, PathLimits: edited.pathLimits,
-		Interrupted: isInterrupted, RemovalFinished: !isInterrupted, RecreatedByOther: edited.isRecreatedByOther,
-	}
-	if edited.Content == editsession.Interrupted && !edited.HasHandle() && len(openings) == 0 {
-		stored.InterruptedIdleTime = int64(min(fs.measureSessionIdleTime(edited), savehint.FailedSaveTimeout))
+		AwaitsReplacement: len(edited.Replacements) > 0,
 	}
 	for _, member := range edited.Members {
 		// A handle that one failover has lost gives no access to a branch after the next, which would renew its term.
 		isLost := member.Phase == editsession.Recovered && edited.IsBranch() && edited.Content == editsession.Intact
-		if (member.Phase != editsession.Suspended || edited.hasUnfinishedSave() && fs.isDocumentMissing(edited)) && !isLost && !slices.Contains(edited.unconfirmedUIDs, member.UID) {
+		if (member.Phase != editsession.Suspended || fs.isMidSave(edited)) && !isLost && !slices.Contains(edited.unconfirmedUIDs, member.UID) {
 			stored.MemberUids = append(stored.MemberUids, member.UID)
 		}
-		if member.HasFileOpen() && !member.HadNoHandle {
+		if member.HasFileOpen() {
 			stored.HandleUids = append(stored.HandleUids, member.UID)
 		}
 		if member.Phase == editsession.Recovered && member.HadOwnerFile {
@@ -92,20 +87,17 @@ func (fs *FileSystem) storeSessionRecord(key namespace.Key) {
 func (fs *FileSystem) decodeSession(stored *api.EditSession) *editSession {
 	decoded := &editSession{
 		id: fs.generateID(), user: stored.GetUser(), hasSaved: stored.GetHasSaved(), head: stored.GetHead(), pathLimits: stored.GetPathLimits(),
-		openTime: stored.GetOpenTime(), activityTime: fs.now() - time.Duration(stored.GetInterruptedIdleTime()),
+		openTime: stored.GetOpenTime(), activityTime: fs.now(),
 	}
 	decoded.Session = editsession.Session{
 		State: editsession.NewState(editsession.Document, stored.GetFence()), Key: namespace.DecodeKey(stored.GetKey()),
 		Path: stored.GetPath(), AncestorIDs: stored.GetAncestorIds(),
 	}
-	decoded.isRecreatedByOther = stored.GetRecreatedByOther()
 	if stored.GetLost() {
 		decoded.Lease = editsession.Branched
 	}
-	if stored.GetInterrupted() {
-		decoded.Content = editsession.Interrupted
-	} else if stored.GetRemovalFinished() {
-		decoded.removal = removalFinished
+	if stored.GetAwaitsReplacement() {
+		decoded.Content = editsession.Replacing
 	}
 	for _, uid := range stored.GetMemberUids() {
 		member := editsession.Member{UID: uid}
@@ -179,54 +171,24 @@ func (fs *FileSystem) recoverSession(recovered *editSession) {
 	if last != nil {
 		fs.startMemberProbe(recovered)
 	}
-	if !fs.isDocumentMissing(recovered) {
-		recovered.Content = editsession.Intact
-	} else {
-		recovered.Content = max(recovered.Content, editsession.Replacing)
-		if recovered.replaced = fs.findLastDocument(recovered).inode; isUsedAfterRename(recovered.replaced, last) {
-			recovered.Content, recovered.removal = editsession.Replacing, removalFinished
-		}
+	awaitsReplacement := recovered.Content == editsession.Replacing
+	if recovered.Content = editsession.Intact; fs.isDocumentMissing(recovered) {
+		recovered.Content, recovered.replaced = editsession.Replacing, fs.findLastDocument(recovered).inode
 	}
-	// The record of format 1 does not say that a save was in progress. A rename to an ordinary name shows that none was.
-	if recovered.Content == editsession.Interrupted || recovered.Content == editsession.Replacing && recovered.removal != removalFinished &&
-		!slices.ContainsFunc(last.Group().Records, func(other *oplog.Record) bool {
-			return other.Key() != key && !other.IsDeletion() && !other.IsTemporary && !other.Mutation.GetCompanion()
-		}) {
+	if awaitsReplacement && recovered.Content == editsession.Replacing {
 		for _, member := range recovered.Members {
 			for _, temporary := range fs.hints.ListTemporaries(key.DirectoryID, member.UID) {
-				// Only a save that is known to be in progress may rename its backup back.
-				if recovered.Content == editsession.Interrupted || fs.getLiveInode(temporary.Key()).GetFileId() != recovered.replaced.GetFileId() {
-					recovered.Replacements = append(recovered.Replacements, temporary.Key())
-				}
+				recovered.Replacements = append(recovered.Replacements, temporary.Key())
 			}
 		}
 	}
 	fs.sessions.Put(&recovered.Session, recovered)
 	fs.noteLostHandles(recovered)
 	fs.stepSession(recovered, editsession.Event{Kind: editsession.Failover, Hints: editsession.Hints{IsSaving: fs.isMidSave(recovered)}})
-	if recovered.Content == editsession.Interrupted {
-		for _, timer := range recovered.timers {
-			timer.AddIdleTime(fs.now() - recovered.activityTime)
-		}
-	}
 	if last == nil && recovered.head.GetInode() == nil && (!recovered.isPlaceholder() || recovered.Lease != editsession.Leased) {
 		fs.endSession(recovered) // it would hide a file that another office creates
 	} else if fs.getSession(key) == recovered &&
 		(recovered.IsBranch() || slices.ContainsFunc(recovered.Members, func(member editsession.Member) bool { return member.HadOwnerFile })) {
 		fs.storeSession(recovered)
 	}
-}
-
-// isUsedAfterRename reports whether document, which removal has renamed away, has since been written or renamed to an
-// ordinary name. No save does either with its backup.
-func isUsedAfterRename(document *api.Inode, removal *oplog.Record) bool {
-	return slices.ContainsFunc(removal.Group().Records, func(later *oplog.Record) bool {
-		mutation := later.Mutation
-		if mutation.GetSequence() < removal.Mutation.GetSequence() || later.IsDeletion() || mutation.GetInode().GetFileId() != document.GetFileId() {
-			return false
-		}
-		moves, departures := mutation.GetMoves(), removal.Mutation.GetMoves()
-		isRenamedAgain := len(moves) > 0 && len(departures) > 0 && moves[len(moves)-1].GetId() != departures[len(departures)-1].GetId()
-		return mutation.GetInode().GetContentId() != document.GetContentId() || isRenamedAgain && !later.IsTemporary && !mutation.GetCompanion()
-	})
 }

@@ -1,7 +1,7 @@
 package vfs
 
-// A save that has stalled with its document missing holds back its group and that group's successors, for minutes or until its
-// program ends. A call or a recall that needs one of those groups is refused, like one for the document itself.
+// A save that has stalled with its document missing holds back its group and that group's successors, for up to
+// savehint.MaxPublicationDelay. A call or a recall that needs one of those groups is refused, like one for the document itself.
 
 import (
 	"slices"
@@ -84,7 +84,7 @@ func (fs *FileSystem) findStalledSave(groups []*oplog.Group) *editSession {
 		for _, record := range group.Records {
 			removed := fs.getSession(record.Key())
 			if removed != nil && fs.log.GetLast(removed.Key) == record && fs.isDocumentMissing(removed) && fs.isInUse(removed) &&
-				fs.now()-removed.activityTime > getStallTimeout(removed) && !fs.isRemovalFinal(removed, record) {
+				fs.now()-removed.activityTime > fs.getStallTimeout(removed) && !fs.isRemovalFinal(removed, record) {
 				return removed
 			}
 		}
@@ -93,8 +93,8 @@ func (fs *FileSystem) findStalledSave(groups []*oplog.Group) *editSession {
 }
 
 // getStallTimeout returns the idle time after which a removal is a stalled save. A finished one first gets the time to commit.
-func getStallTimeout(removed *editSession) time.Duration {
-	if removed.removal == removalFinished {
+func (fs *FileSystem) getStallTimeout(removed *editSession) time.Duration {
+	if fs.isRemovalFinished(removed) {
 		return max(maxRecallStall, savehint.RecreationGap)
 	}
 	return maxRecallStall

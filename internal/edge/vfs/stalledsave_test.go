@@ -68,7 +68,7 @@ func TestStalledSaveMakesAVisibleCopyOfADocumentThatAnotherOfficeHasRecreated(t 
 	})
 }
 
-func TestSaveThroughANewDirectoryIsUndoneAfterARefusedRename(t *testing.T) {
+func TestSaveThroughANewDirectoryKeepsItsMoveAfterARefusedRename(t *testing.T) {
 	t.Parallel()
 	runFailedSave(t, func(f *testCluster, author user) {
 		f.perth.as(2).edit("new 1.dat")
@@ -80,6 +80,7 @@ func TestSaveThroughANewDirectoryIsUndoneAfterARefusedRename(t *testing.T) {
 		author.rename("plan.dwg", "plan.dwg.1234/plan.dwg")
 		f.requireRefusal(author.tryRename("new 1.dat", "plan.dwg"), "perth")
 		f.world.Sleep(35 * time.Second)
-		require.Equal(t, "base", f.leeds.as(3).read("plan.dwg"))
+		require.Equal(t, map[string]string{"plan.dwg.1234/plan.dwg": "base", "new 1.dat": "next"}, f.leeds.as(3).readTree(""))
+		f.requireTree(f.leeds.as(3).readTree(""))
 	})
 }

@@ -36,7 +36,7 @@ func TestNoOtherCallPublishesAFlushWhoseSaveContinued(t *testing.T) {
 	}
 }
 
-func TestDisconnectBetweenTwoRenamesPutsTheDocumentBack(t *testing.T) {
+func TestDisconnectBetweenTwoRenamesKeepsTheFirst(t *testing.T) {
 	t.Parallel()
 	runFailedSave(t, func(f *testCluster, author user) {
 		author.caller.IsRemote = true
@@ -47,8 +47,7 @@ func TestDisconnectBetweenTwoRenamesPutsTheDocumentBack(t *testing.T) {
 		author.rename("plan.dwg", "plan.dwg~RF1.TMP")
 		saveInterruptions["disconnect"](author, replacement)
 		f.world.Sleep(3 * time.Minute)
-		require.Equal(t, "base", f.perth.as(2).read("plan.dwg"))
-		require.Equal(t, "next", f.perth.as(2).read("sav1.tmp"))
+		require.Equal(t, map[string]string{"plan.dwg~RF1.TMP": "base", "sav1.tmp": "next"}, f.perth.as(2).readTree(""))
 	})
 }
 

@@ -275,10 +275,8 @@ func (fs *FileSystem) runAs(caller filesystem.Caller, user *api.User, call func(
 	if errors.Is(err, filesystem.ErrWouldBlock) {
 		err = fs.deferChange(op)
 	}
-	if errors.Is(err, replica.ErrNoQuorum) || errors.Is(err, filesystem.ErrSaveInterrupted) {
-		fs.noteInterruption(op)
-	} else if err != nil {
-		fs.noteFailedReplacement(op, err)
+	if isRefusal(err) || errors.Is(err, filesystem.ErrCutOff) || errors.Is(err, content.ErrNoSpace) {
+		fs.noteRefusedStep(op)
 	}
 	return err
 }

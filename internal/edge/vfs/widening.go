@@ -95,8 +95,8 @@ func (fs *FileSystem) commitRevocations(op *operation, directoryID string, sourc
 	return nil
 }
 
-// commitRevocation blocks until the hub has revocation, unless that is a step of a save in progress, which can last for
-// hours and leaves the document in its directory. A deletion that an open handle defers is published at once.
+// commitRevocation blocks until the hub has revocation, unless that is a step of a save in progress, which
+// leaves the document in its directory. A deletion that an open handle defers is published at once.
 func (fs *FileSystem) commitRevocation(op *operation, revocation *oplog.Record, directoryID string) error {
 	key := revocation.Key()
 	isSaveStep := func(record *oplog.Record) bool {
@@ -106,7 +106,7 @@ func (fs *FileSystem) commitRevocation(op *operation, revocation *oplog.Record, 
 			backup := namespace.DecodeKey(move.GetKey())
 			return move.GetIsBackup() && !move.GetIsArrival() && fs.getLiveInode(backup) != nil && fs.mayBeWithin(backup.DirectoryID, directoryID)
 		})
-		return isMissing && (hasBackup || session.removal == removalInSave) || fs.isAwaitingApplication(record)
+		return isMissing && (hasBackup || fs.hasNewFile(session)) || fs.isAwaitingApplication(record)
 	}
 	isSettled := func() bool {
 		group := revocation.Group()

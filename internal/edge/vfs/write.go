@@ -131,6 +131,7 @@ func (fs *FileSystem) beginChange(writer *handle, offset int64) (markerPosition 
 		fs.publishFlushed(written)
 	}
 	fs.noteWriteAfterEmptying(writer)
+	fs.noteAppend(writer, offset)
 	if slices.Contains(written.flushedWriters, writer) {
 		fs.markFlushUnfinished(written)
 	}

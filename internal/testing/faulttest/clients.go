@@ -106,6 +106,11 @@ func writeFirstVersion(path string, save *history.Save) error {
 	if strings.HasPrefix(save.Document, tableRoot) {
 		data = history.GenerateTable(save.Document, save.ID)
 	}
+	if filepath.Dir(filepath.Dir(save.Document)) == movingRoot {
+		if err := os.WriteFile(filepath.Join(filepath.Dir(path), formatMarkerName(save.Document)), nil, 0o666); err != nil {
+			return err
+		}
+	}
 	return errors.Join(os.WriteFile(path, data, 0o666), os.Chmod(path, 0o666))
 }
 
@@ -126,14 +131,15 @@ type shareModes struct {
 
 type office struct {
 	Workload
-	name       string
-	shareModes sync.Map // by machine and document
+	name          string
+	chooseMachine func(*rand.Rand) Machine // for retrySave
+	shareModes    sync.Map                 // by machine and document
 }
 
 // RunClients starts edits and reads at random times until ctx ends, and then waits for those in progress.
 // A client whose call blocks does not delay the next arrival.
 func (w Workload) RunClients(ctx context.Context, name string, random *rand.Rand, chooseMachine func(*rand.Rand) Machine) {
-	o := &office{Workload: w, name: name}
+	o := &office{Workload: w, name: name, chooseMachine: chooseMachine}
 	idleUsers, readerSlots := newUserPool(), make(chan struct{}, maxReadersPerOffice)
 	// Half of the arrivals go to documents that are busy in all offices, and half to this office's own.
 	popularity, ownOffset := rand.NewZipf(random, 1.2, 2, uint64(w.DocumentCount-1)), random.IntN(w.DocumentCount)
@@ -165,7 +171,7 @@ func (w Workload) RunClients(ctx context.Context, name string, random *rand.Rand
 		case client.User = <-idleUsers:
 			clients.Go(func() {
 				defer func() { idleUsers <- client.User }()
-				o.edit(ctx, clientRandom, client, path, style)
+				o.retrySave(o.edit(ctx, clientRandom, client, path, style))
 			})
 		default:
 		}
@@ -228,12 +234,13 @@ func isDocumentMissing(err error) bool {
 	return ok && pathError.Op == "openat" && errors.Is(err, fs.ErrNotExist)
 }
 
-func (o *office) edit(ctx context.Context, random *rand.Rand, client history.Client, path string, style editor.Style) {
+// edit runs one session, and returns its last save if that has failed.
+func (o *office) edit(ctx context.Context, random *rand.Rand, client history.Client, path string, style editor.Style) (session *history.Session, failed *history.Save) {
 	modes := o.getShareModes(client)
-	session := &history.Session{Client: client, ID: generateID(), Style: string(style), HasLock: style != editor.Handleless}
+	session = &history.Session{Client: client, ID: generateID(), Style: string(style), HasLock: style != editor.Handleless}
 	if session.HasLock {
 		if !modes.editing.TryLock() {
-			return
+			return session, nil
 		}
 		defer modes.editing.Unlock()
 	}
@@ -262,7 +269,7 @@ func (o *office) edit(ctx context.Context, random *rand.Rand, client history.Cli
 		session.Content = &history.Content{IsMissing: true}
 	}
 	if err != nil {
-		return
+		return session, nil
 	}
 	session.Content = new(history.IdentifyContent(client.Document, data))
 	o.Recorder.Record(history.Event{Session: session})
@@ -274,20 +281,21 @@ func (o *office) edit(ctx context.Context, random *rand.Rand, client history.Cli
 	}
 	parent := session.Content.Save
 	for count := 0; count < saveCount && parent != "" && sleep(ctx, drawExponential(random, meanPause)); count++ {
-		if parent = o.save(session, parent, editor.Style(session.Style).IsInPlace(), func(saveID string) (bool, error) {
+		if parent, failed = o.save(session, parent, editor.Style(session.Style).IsInPlace(), func(saveID string) (bool, error) {
 			return document.Save(history.GenerateContent(client.Document, saveID, min(int(40_000*math.Exp(1.4*random.NormFloat64())), maxContentSize)))
 		}); !session.HasLock {
 			break
 		}
 	}
+	return session, failed
 }
 
-// save records a call of write. It returns the ID of the new version, or "" if the session cannot go on.
-func (o *office) save(session *history.Session, parent string, isInPlace bool, write func(saveID string) (isAcknowledged bool, err error)) string {
+// save records a call of write. It returns the ID of the new version, or "" and any save that has failed if the session cannot go on.
+func (o *office) save(session *history.Session, parent string, isInPlace bool, write func(saveID string) (isAcknowledged bool, err error)) (saveID string, failed *history.Save) {
 	modes := o.getShareModes(session.Client)
 	if !session.HasLock {
 		if !modes.editing.TryLock() {
-			return ""
+			return "", nil
 		}
 		defer modes.editing.Unlock()
 	}
@@ -309,9 +317,9 @@ func (o *office) save(session *history.Session, parent string, isInPlace bool, w
 	save.IsRefused = errors.Is(err, unix.EACCES) && !isOrdinaryBackup
 	o.Recorder.Record(history.Event{Save: save})
 	if err != nil {
-		return ""
+		return "", save
 	}
-	return save.ID
+	return save.ID, nil
 }
 
 func (o *office) read(client history.Client, path string) {

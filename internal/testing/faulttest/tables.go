@@ -141,7 +141,7 @@ func (o *office) editTable(ctx context.Context, random *rand.Rand, client histor
 	defer o.closeTable(writer)
 	parent := writer.getParent()
 	for count := random.IntN(3); count > 0 && parent != "" && sleep(ctx, drawExponential(random, 100*time.Millisecond)); count-- {
-		parent = o.save(writer.Session, parent, true, func(saveID string) (bool, error) {
+		parent, _ = o.save(writer.Session, parent, true, func(saveID string) (bool, error) {
 			var err error
 			if appendsRows {
 				row := history.FormatTableRow(saveID, parent)

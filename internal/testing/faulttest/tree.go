@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,20 +43,25 @@ func locateDocument(mount, document string) string {
 	found := document
 	if path.Dir(path.Dir(document)) == movingRoot {
 		_ = fs.WalkDir(os.DirFS(mount), movingRoot, func(candidate string, _ fs.DirEntry, _ error) error { // a concurrent move fails a listing
-			if path.Base(candidate) != path.Base(document) {
+			if path.Base(candidate) != formatMarkerName(document) {
 				return nil
 			}
-			found = candidate
+			found = path.Join(path.Dir(candidate), path.Base(document))
 			return fs.SkipAll
 		})
 	}
 	return found
 }
 
+// formatMarkerName returns the name of an empty file that identifies the directory of a moving document, even while that is missing.
+func formatMarkerName(document string) string {
+	return "marker-of-" + strings.ReplaceAll(path.Base(document), ".", "-")
+}
+
 // RunTreeClients is RunClients for clients that create documents and directories, move directories, and edit
 // the documents in those.
 func (w Workload) RunTreeClients(ctx context.Context, name string, random *rand.Rand, chooseMachine func(*rand.Rand) Machine) {
-	o, idleUsers := &office{Workload: w, name: name}, newUserPool()
+	o, idleUsers := &office{Workload: w, name: name, chooseMachine: chooseMachine}, newUserPool()
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	for sleep(ctx, drawExponential(random, treeArrivalInterval)) {
@@ -76,7 +82,7 @@ func (o *office) runTreeClient(ctx context.Context, random *rand.Rand, client hi
 	switch choice := random.IntN(10); {
 	case choice == 0:
 		style := editor.LockingStyles[random.IntN(len(editor.LockingStyles))]
-		o.edit(ctx, random, client, filepath.Join(mount, locateDocument(mount, client.Document)), style)
+		o.retrySave(o.edit(ctx, random, client, filepath.Join(mount, locateDocument(mount, client.Document)), style))
 	case choice == 1:
 		o.moveDirectory(random, client, mount)
 	case choice < 5:

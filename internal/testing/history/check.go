@@ -17,8 +17,6 @@ const (
 	recoveryTime = 6 * time.Second
 	// continuationDelay bounds how long after a close the same user's open continues the edit session.
 	continuationDelay = 3 * time.Second
-	// undoDelay bounds how long a serving filer waits for an application to finish an interrupted save.
-	undoDelay = 30 * time.Second
 	// labelDelay bounds how long an office may serve an old version without the stale label.
 	labelDelay = 10 * time.Second
 

@@ -8,7 +8,7 @@ import (
 )
 
 // checkIntegrity verifies every read. A save by rename that failed halfway may leave the document missing
-// for its own user, whose application can still complete it.
+// until its user saves again.
 func (d *document) checkIntegrity() {
 	verifyContent := func(reader string, client Client, end Time, content *Content) {
 		if content == nil {
@@ -44,19 +44,12 @@ func (d *document) checkIntegrity() {
 	}
 }
 
-// hasUnfinishedSave reports whether a save by rename of client has failed, and at readTime has been neither followed by
-// another save in its office nor undone.
+// hasUnfinishedSave reports whether a save by rename has failed, and its user's retry may not have reached client at readTime.
 func (d *document) hasUnfinishedSave(client Client, readTime Time) bool {
-	for _, save := range slices.Backward(d.saves) {
-		switch {
-		case save.Start >= readTime || d.getOffice(save.ID) != client.Office:
-		case save.IsAcknowledged && save.End < readTime:
-			return false
-		case !save.IsAcknowledged && !save.IsInPlace && d.isSavedBy(save, client):
-			return readTime < d.findCommitDeadline(client.Office, d.findCommitDeadline(client.Office, save.End)+undoDelay)
-		}
-	}
-	return false
+	return slices.ContainsFunc(d.saves, func(save *Save) bool {
+		return !save.IsAcknowledged && !save.IsInPlace && save.Start < readTime+d.Settings.ClockSkew &&
+			readTime < d.findCommitDeadline(client.Office, d.findCommitDeadline(d.getOffice(save.ID), max(save.End, save.RecoveryTime)))
+	})
 }
 
 // checkExclusion verifies each grant that another office got while a session surely had the file open.

@@ -1,6 +1,6 @@
 """`end-session` frees a name in every office, also if Alice's program has removed its file (docs/operations.md).
 
-A save that has stalled before its replacement is undone. If it resumes after Bob's edit, both versions are visible.
+A save that has stalled before its replacement stays as it is, so Bob starts an empty file. If it resumes after his edit, both versions are visible.
 With --control the program has only opened the document.
 """
 
@@ -14,10 +14,10 @@ from harness.processes import ALICE_UID, BOB_UID, Program, call_as, format_resul
 
 # The steps before the stall and after it, and what Bob must load in between.
 CASES = {
-    "closed": (["write_temporary", "close", "rename_to_backup"], ["rename_temporary"], b"old"),
-    "open": (["write_temporary", "rename_to_backup"], ["rename_temporary", "close"], b"old"),
-    "unlinked": (["write_temporary", "unlink"], ["rename_temporary", "close"], b"old"),
-    "recreated": (["close", "rename_to_backup", "create"], ["write", "close"], b"old"),
+    "closed": (["write_temporary", "close", "rename_to_backup"], ["rename_temporary"], b""),
+    "open": (["write_temporary", "rename_to_backup"], ["rename_temporary", "close"], b""),
+    "unlinked": (["write_temporary", "unlink"], ["rename_temporary", "close"], b""),
+    "recreated": (["close", "rename_to_backup", "create"], ["write", "close"], b""),
     "deleted": (["unlink"], ["write", "close"], b""),
 }
 
@@ -78,7 +78,7 @@ def check_end_session(cluster):
     cluster.wait_committed()
     for name, (_, _, expected) in cases.items():
         print_tree(name, tree := cluster.read_tree(1, name))
-        required = [expected + b"+bob"] + ([] if name == "deleted" else [b"alice"])
+        required = [expected + b"+bob"] + ([] if name == "deleted" else [b"alice"]) + [b"old"] * ("rename_to_backup" in cases[name][0])
         violations += [f"{name}: no file has {contents}" for contents in required if contents not in tree.values()]
         read_file(cluster.get_path(1, f"{name}/plan.dwg"))
     return violations

@@ -1,4 +1,4 @@
-"""A save that fails between its two renames leaves the document missing and locked for over 30 s.
+"""A save that fails between its two renames leaves both files where its program put them, and must not keep the name locked.
 
 The primary dies after the replacement is written, and then the link fails. The program moves the document into its temporary
 directory, and cannot rename the replacement, whose lease is gone. The link returns at once. With --control the link stays up.
@@ -7,10 +7,10 @@ directory, and cannot rename the replacement, whose lease is gone. The link retu
 import os
 import time
 
-from harness.checks import IS_CONTROL, capture_error, run_script
+from harness.checks import IS_CONTROL, capture_error, run_script, wait_until
 from harness.cluster import start_cluster
-from harness.files import open_and_close, print_tree, read_file, write_file
-from harness.processes import ALICE_UID, BOB_UID, Program, call_as, try_call_as
+from harness.files import open_and_close, print_tree, write_file
+from harness.processes import ALICE_UID, Program, call_as, try_call_as
 
 DOCUMENT, REPLACEMENT, DIRECTORY = "site/plan.dwg", "site/new 32F0A6FC.dat", "site/plan.dwg.DF80AF5B"
 TIMEOUT_SECONDS = float(os.environ.get("TIMEOUT_SECONDS", 45))
@@ -35,17 +35,16 @@ def check_failed_save():
             cluster.cut_link(0)
         print("move of the document:", capture_error(editor.call, os.rename, cluster.get_path(0, DOCUMENT), cluster.get_path(0, DIRECTORY + "/plan.dwg")))
         print("rename of the replacement:", capture_error(editor.call, os.rename, cluster.get_path(0, REPLACEMENT), cluster.get_path(0, DOCUMENT)))
-        start_time, last_results = time.monotonic(), None
         cluster.heal_link(0)
-        while (elapsed := time.monotonic() - start_time) < TIMEOUT_SECONDS:
-            results = [try_call_as(BOB_UID, function, cluster.get_path(office_index, DOCUMENT)) for office_index in (0, 1) for function in (read_file, open_and_close)]
-            if results != last_results:
-                print(f"{elapsed:.0f} s: a colleague's read and write-open in office0: {results[:2]}, in office1: {results[2:]}")
-            if (last_results := results)[1::2] == ["opened", "opened"]:
-                return False
-            time.sleep(1)
-        print_tree(f"office1 after {TIMEOUT_SECONDS} s", cluster.read_tree(1))
-        return True
+        expected = {DIRECTORY + "/plan.dwg": b"old", DOCUMENT if IS_CONTROL else REPLACEMENT: b"new"}
+
+        def have_expected_files():
+            return all({name: content for name, content in cluster.read_tree(office).items() if content is not None} == expected for office in (0, 1))
+
+        if not wait_until(have_expected_files, TIMEOUT_SECONDS, 1):
+            print_tree(f"office1 after {TIMEOUT_SECONDS} s", cluster.read_tree(1))
+            return True
+        return not wait_until(lambda: try_call_as(0, open_and_close, cluster.get_path(1, DOCUMENT), os.O_RDWR | os.O_CREAT) == "opened", 15, 1)
 
 
 run_script(check_failed_save)

@@ -1,4 +1,4 @@
-"""An orderly stop between the two renames of `sed -i.bak` leaves the document missing in every office.
+"""An orderly stop between the two renames of `sed -i.bak` leaves its backup and its complete temporary file in every office, as on a local disk.
 
 A preloaded library pauses the real sed before its second rename. With --control the filer is not stopped until sed has finished.
 """
@@ -48,7 +48,13 @@ def check_documents(cluster):
     time.sleep(38)
     cluster.wait_committed()
     trees = {(office, name): cluster.read_tree(office, name) for office in (0, 1) for name in CASES}
-    return [f"office{office} has {tree} in {name}, and no plan.txt" for (office, name), tree in trees.items() if "plan.txt" not in tree]
+    violations = []
+    for (office, name), tree in trees.items():
+        previous = b"old\n" if name == "first_save" else b"new\n"
+        files = {"temporary" if key.startswith("sed") else key: content for key, content in tree.items()}
+        if len(tree) != 2 or files != {"plan.txt.bak": previous, "plan.txt" if IS_CONTROL else "temporary": previous[:-1] + b" edited\n"}:
+            violations.append(f"office{office} has {tree} in {name}")
+    return violations
 
 
 run_scenario(check_documents)
