@@ -64,3 +64,18 @@ The controls of the three scripts that a single server also fails were repeated 
 
 The fault test's editors never saved again after a failure, so a document would have stayed missing. That user now looks for it, and saves the buffer again if it is missing.
 A marker file identifies each moving directory meanwhile. The simulation's checks are unchanged.
+
+## The failures that had no trace
+
+Their commits had not been recorded, so the seeds ran on every sixth of the 209 candidate commits.
+
+| Seed | Fails at | Cause | Does the rule end it? |
+|---|---|---|---|
+| 700563, 710216, 710623 | 02921788 | The lease holder's save was refused at the deletion of its backup, which an office that had lost the document still held | No. That is [a branch's lock on its backup](bugs/save-on-branch-locks-backup.md), fixed since |
+| 700262, 711626 | 02921788 | A user who had written an earlier version loaded and replaced the head after its directory had moved. A reload is no proof, so the head was listed | No. It is documented, like seed 900001669 |
+| 79000482 | 129036c2 | A save deleted its document in an outage, and its rename failed. The user created the document 23 s later, which continued that branch | No. It is the outcome of seed 7201353 |
+| 1035256 | 267c2d0 with a6caa78 | The close of a duplicate descriptor had saved a version. The next save through that handle failed its `fsync`, and withdrew that version into a recovery copy | No. A close after which the handle writes on still counts as part of one save |
+| 33 | None of the 35 commits | Not reproduced, and so not traced | Unknown |
+
+AutoCAD's refusal after a restore, the audit's refusal, and the copies after a failed rename and an unanswered move have no seed and no record.
+The copy after a failed rename matches the undo on a branch, which logged a committed version again and is gone. The others remain untraced.
