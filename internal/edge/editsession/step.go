@@ -215,12 +215,13 @@ func (t *transition) recoverMembers() {
 	t.Members = slices.DeleteFunc(t.Members, func(member Member) bool { return member.Phase == Suspended })
 	for index, member := range t.Members {
 		recovered := Member{UID: member.UID, Phase: Suspended}
-		if t.IsCompanion() || t.IsTemporary() && (t.Content != Intact || !member.HasFileOpen()) {
+		switch {
+		case t.IsCompanion() || t.IsTemporary() && (t.Content != Intact || !member.HasFileOpen()):
 			recovered.Phase = Closed
-		} else if member.HasFileOpen() {
+		case member.HasFileOpen():
 			recovered.Phase, recovered.IsEditor = Recovered, true
 			recovered.HadOwnerFile, recovered.HadShareMode = member.HadOwnerFile, member.HadShareMode
-		} else if t.Content == Replacing && t.event.IsSaving {
+		case t.Content == Replacing && t.event.IsSaving:
 			recovered.Phase, recovered.IsEditor = Closed, true
 		}
 		t.Members[index] = recovered

@@ -243,7 +243,7 @@ func TestSetIsAppliedWithAMemberThatWasSalvagedIntoACopy(t *testing.T) {
 	})
 }
 
-func TestFailoverAfterARenameToBakPutsAnyDocumentBack(t *testing.T) {
+func TestFailoverAfterARenameToBakDelaysItsPublicationAndKeepsIt(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"plan.dgn"}, func(f *testCluster, alice, bob user) {
 		handle, _ := alice.edit("plan.dgn")
@@ -251,8 +251,11 @@ func TestFailoverAfterARenameToBakPutsAnyDocumentBack(t *testing.T) {
 		alice.close(handle)
 		alice.rename("plan.dgn", "plan.bak")
 		f.leeds.restart()
-		require.Equal(t, "old", f.leeds.as(3).read("plan.dgn"))
-		f.world.Sleep(3 * leaseTerm)
+		expected := map[string]string{"plan.bak": "old", "sav1.tmp": "next"}
+		require.Equal(t, expected, f.leeds.as(3).readTree(""))
+		f.world.Sleep(25 * time.Second)
 		require.Equal(t, "old", bob.read("plan.dgn"))
+		f.world.Sleep(7 * time.Second)
+		require.Equal(t, expected, bob.readTree(""))
 	})
 }

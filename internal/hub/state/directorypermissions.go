@@ -21,7 +21,7 @@ func (g *group) listRejectedPermissions(m *api.Mutation) {
 	}) {
 		return
 	}
-	version := &api.Entry{Inode: m.Inode, VersionId: m.VersionId, SaveTime: m.SaveTime, User: m.User}
+	version := &api.Entry{Inode: m.Inode, VersionId: m.VersionId, Fence: g.getName(key).Head.Fence, SaveTime: m.SaveTime, User: m.User}
 	if !namespace.IsDirectory(m.Inode) {
 		isCopied := slices.ContainsFunc(g.mutations, func(other *mutation) bool { return other.Sequence == m.Sequence && (other.isSave || other.isCompanion) })
 		if head := g.getName(key).Head.Inode; !isCopied && (head == nil || !access.HaveEqualPermissions(head, m.Inode)) {
