@@ -129,8 +129,10 @@ func (h *History) addRefusedReopen(startSeconds, endSeconds float64) {
 	h.Add(Event{Fault: &Fault{Kind: FaultFailover, Office: "leeds", Start: start, Injected: start, Removed: end, End: end}})
 }
 
-// addMiss lets a user fail a save by rename at 300 s, save again at 320 s, and find the document missing at readSeconds.
-func (h *History) addMiss(readSeconds float64) {
+// addMiss lets a user of Leeds fail a save by rename at 300 s, save again at 320 s, and find the document missing at readSeconds.
+// A filer of faultOffice fails during that save.
+func (h *History) addMiss(faultOffice string, readSeconds float64) {
+	h.Add(Event{Fault: &Fault{Kind: FaultFailover, Office: faultOffice, Start: toTime(300.5), Injected: toTime(300.5), Removed: toTime(302), End: toTime(302)}})
 	failed := h.addSave("failed", "late", "bob1", 300.5)
 	failed.IsAcknowledged, failed.RecoveryTime = false, newCall(320).End
 	h.Reads = append(h.Reads, &Read{Client: h.Sessions["late"].Client, Call: newCall(readSeconds), Content: &Content{IsMissing: true}})
@@ -319,8 +321,9 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		"listed recovery copy after a rename":                        {func(h *History) { h.addMovedCopy("aside") }, []Rule{RuleCause}},
 		"listed copy beside the last temporary file":                 {func(h *History) { h.addListedCopy(0) }, nil},
 		"listed copy beside an earlier temporary file":               {func(h *History) { h.addListedCopy(1) }, []Rule{RuleCause}},
-		"document missing before the retry of a failed save":         {func(h *History) { h.addMiss(319) }, nil},
-		"document missing after the retry of a failed save":          {func(h *History) { h.addMiss(335) }, []Rule{RuleIntegrity}},
+		"document missing before the retry of a failed save":         {func(h *History) { h.addMiss("leeds", 319) }, nil},
+		"document missing after a save that failed without a fault":  {func(h *History) { h.addMiss("perth", 319) }, []Rule{RuleIntegrity}},
+		"document missing after the retry of a failed save":          {func(h *History) { h.addMiss("leeds", 335) }, []Rule{RuleIntegrity}},
 
 		"offices disagree": {func(h *History) { h.Finals[1].Head.Save = "second" }, []Rule{RuleProgress}},
 		"locked for good":  {func(h *History) { h.Finals[1].Error = "permission denied" }, []Rule{RuleProgress}},

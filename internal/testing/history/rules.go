@@ -44,11 +44,15 @@ func (d *document) checkIntegrity() {
 	}
 }
 
-// hasUnfinishedSave reports whether a save by rename has failed, and its user's retry may not have reached client at readTime.
+// hasUnfinishedSave reports whether a fault has failed a save by rename, and its user's retry may not have reached client at readTime.
+// Without a fault in its office, a save is refused before it removes the document or not at all.
 func (d *document) hasUnfinishedSave(client Client, readTime Time) bool {
 	return slices.ContainsFunc(d.saves, func(save *Save) bool {
-		return !save.IsAcknowledged && !save.IsInPlace && save.Start < readTime+d.Settings.ClockSkew &&
-			readTime < d.findCommitDeadline(client.Office, d.findCommitDeadline(d.getOffice(save.ID), max(save.End, save.RecoveryTime)))
+		session := d.Sessions[save.Session]
+		return session != nil && !save.IsAcknowledged && !save.IsInPlace && save.Start < readTime+d.Settings.ClockSkew &&
+			readTime < d.findCommitDeadline(client.Office, d.findCommitDeadline(session.Office, max(save.End, save.RecoveryTime))) &&
+			d.hasFault(session.Office, d.findContinued(session).Open.Start, max(save.Start, save.End),
+				FaultCut, FaultLink, FaultFiler, FaultFailover, FaultHub, FaultHubMinority, FaultObjectStore)
 	})
 }
 
