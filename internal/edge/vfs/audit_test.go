@@ -21,6 +21,27 @@ func (u user) listVisibleCopies() []string {
 	return slices.Sorted(maps.Values(tree))
 }
 
+func TestSaveInterruptedOnABranchDoesNotCopyAColleaguesSaveAgain(t *testing.T) {
+	t.Parallel()
+	runWithFiles(t, []string{"plan.dwg"}, func(f *testCluster, alice, bob user) {
+		handle, _ := alice.edit("plan.dwg")
+		f.leeds.isCut = true
+		alice.saveAndClose("alice", handle)
+		colleague := f.leeds.as(3).startClient(3)
+		handle, _ = colleague.edit("plan.dwg")
+		f.world.Sleep(regrantWait)
+		bob.revise("plan.dwg", "bob")
+		colleague.write("8A3C71E0", "unfinished")
+		colleague.close(handle)
+		colleague.rename("plan.dwg", "F14D6FDA.tmp")
+		f.leeds.restart()
+		f.world.Sleep(2 * savehint.FailedSaveTimeout)
+		f.healAndCommit()
+		require.Equal(t, "bob", bob.read("plan.dwg"))
+		require.Equal(t, []string{"alice"}, bob.listVisibleCopies())
+	})
+}
+
 func TestSaveInterruptedOnABranchDoesNotCopyAnAncestorOfTheHead(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
