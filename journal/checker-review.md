@@ -212,3 +212,47 @@ An independent, model-run review read every change to an existing test, checker 
 
 The manual has three weaker promises: leased files are refused early after a filer returns in an outage, and during the wait after a backup's restore; and in a group's directory,
 an unrelated file that replaces a document by the calls of a save gets the document's readers. The README's known issues lacked several remainders of fixed bugs, and now list them.
+
+## Changes since c2f7336e
+
+An independent, model-run review read the changes to existing tests, checkers and scripts that came with the rules below. None hides a loss of contents. Nobody has reviewed the review's own changes.
+
+| Change | Verdict |
+|---|---|
+| **[Expired leases](expired-leases.md) and [defined limits](defined-limits.md)** | |
+| `TestOutageGivesNobodyAccess` | Was too wide: any conflict on the file excused the connected office's restriction too. Now only the cut-off office's may be rejected. |
+| `TestWideningDependsOnTheOutcomeOfEarlierRevocations` | Was too wide: every row ignored conflicts with mode 0600. It now has the exact list. |
+| `unanswered_save_is_whole_or_absent`, `revived_save_is_whole` | Were too wide: the history could have an empty version anywhere, or the failed save although it was not the head. Both are now violations. |
+| `rejected_rename_leaves_open_source` | **Weaker on purpose.** The program now restricts its own file, so the script checks only that a rejection keeps that ACL. |
+| `standby_absence_only_refuses_early` | **Weaker on purpose.** It accepts a refusal at any time in the outage. Only its control requires the term. |
+| The other replaced scripts and tests of both entries | Right. Each requires the defined outcome and the bytes, where its predecessor required only that one outcome did not occur. |
+| **[Set leases](set-leases.md) and backups** | |
+| `expired_lease_of_deleted_member_rejects_set` | **Had lost its trigger:** it passed with its fix removed. It now uses a geodatabase, and fails without the fix. |
+| `TestTreeThatNobodyContestedEndsWithItsOutage`, `TestDirectoriesBeyondTheLimitOfAnOfficeBelongToItsTree` | Right, with the same trees. The first also requires the refusal. |
+| `TestSaveInAnOutageReplacesAnUnleasedBackup` | Right. An editor may now rename its document onto any file, so the required refusal is that of a temporary file's rename. |
+| `oversized_save_commits_in_parts` | Unchanged. The limit has only moved, and `save_beyond_commit_limit_commits_in_parts` is an expected failure. |
+| **Byte-range locks** | |
+| 22 deleted SQLite scripts | Right. Run unchanged on the new code, 2 pass and 20 meet only a refusal, 13 of them in their set-up. None reads a wrong row. The tables that replace them require each refusal and each success, and compare every query with a model. |
+| `concurrent_offices_lose_no_transaction` | **Weaker than `reader_displaces_database_transactions`:** it accepts visible copies of replaced versions. Forbidding them failed in one run of one, with 1 visible and 170 listed copies for 297 transactions. A lock proves nothing about an editor's buffer, so that was not changed. The tables still forbid them. |
+| `touch_loses_linux_wal_transaction`, `pending_open_cancels_share_mode`, `guestdatabase.py` | As strict. The last checks a copy and the closed database. |
+| The four scripts for Linux's client | **Weaker on purpose,** because stock Samba fails their predecessors. Each requires the bytes afterwards, and three the correct answer with the documented mount option. |
+| **[Acknowledged calls](acknowledged-calls.md)** | |
+| `hasUnfinishedSave` in `history` | Was too wide: an ordinary refusal without any fault excused a missing document in all offices. It now needs a fault in the saver's office. **It is still weaker than before:** in one run it would have excused 320 of 2,613 loads, of which none found its document missing. |
+| The fault test's retry and marker files | Additions to the workload, without which a document stays missing. Limits, timing and seeds are unchanged. |
+| `TestRandomNameOperations`, `TestFailoverUndoesNoRemoval`, and the tests that now expect an exact tree | Stricter. |
+| The three tests whose append now leaves a gap or overlaps | As strict for writes that stay out of the head. |
+| **Others** | |
+| `isReloadOfOwnVersion`, `isReloadOfSuccessor` in the simulation | Wider, and harmless. They accept only a surplus listed copy of a version that its replacement contains. |
+| `hasUnconfirmedTerm` | Unchanged. Its only caller decides whether a refusal is excused, and `TestWriteOpenAfterTheTermIsRejectedWhateverFilerWasAbsent` shows that no absence excuses a late write-open. |
+| `TestFoldNameJoinsSpellings`, `TestConsoleFollowsAFailover`, the format versions, `FindModuleRoot` | Right, or set-up. |
+
+### Attempts to break the new mechanisms
+
+Each ran on a real cluster, through the mount.
+
+| Attempt | Result |
+|---|---|
+| 2,800 random sequences of saves, backups, renames, deletions and `chmod` in two separated offices, within and beyond the term, 800 of them with a failover | No version was lost or became readable by another user, no commit was displaced, and the failover changed no name. An office differed only while a file was open or its lock was recovered. One needless copy followed a rename of an unleased file onto the document. |
+| 300 sequences in which both offices change the backups of a leased document | In 11 the leased save became a visible copy. Its client had written or renamed another file of its stem, which the other office changed too, so the two were one set. Two of those were repeated at c2f7336e, with the same result. |
+| Shared range locks across renames, a directory's move, a restart of the hub and an uncontested expiry | The other office was always refused. |
+| `revert` of 400 random sequences | **A bug:** a file whose name the user had given to a directory was never restored, because the first run failed and the second took its own `rmdir` for a colleague's change. Such files now follow the directories. 900 further sequences passed. |
