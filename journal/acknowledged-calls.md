@@ -10,7 +10,7 @@ The undo also logged a colleague's bytes again on another user's branch, which m
 ## Rule
 
 No failover, restart or timeout undoes an acknowledged rename, deletion, `close` or `fsync`. Only the publication of names waits for the rest of a save, for at most 30 s.
-That bound is checked in one place, `isPublicationOverdue`, and spans failovers by the record's wall time.
+That bound is checked in one place, `isPublicationOverdue`, and spans failovers by the record's wall time. Using that time within one term too split a save when the clock jumped (seed 6062).
 
 Writes that no call has acknowledged stay out of the head, unless they only append, contiguously and without a truncation (`vfs/append.go`). Their checkpoint is stored as a version with its base,
 and the next primary publishes it if that base is still the last version. Members of file sets are exempt, because half of their save must not be published.

@@ -19,6 +19,8 @@ The second (cda30c3b) accepted any continued name, so `mv minutes minutes-final.
 - The known suffixes only choose a listed copy instead of a visible one (`Mutation.may_be_document`). Without that field, 8 seeds of `TestRandomNameOperations` and both `hides_edit` scripts lost an edit to a listed copy again.
 - A backup whose name was free in the cut-off office, and that another office created too, used to reject the whole save. The commit now recognizes it by its moves.
 
+The visible copy was first reported as a replaced head, which nothing had replaced; 7 of 2,500 seeds objected. Its cause is the lost lease.
+
 Cost: a contested backup with an unknown name is a visible copy. A contested deletion is not applied.
 Still refused: a write-open of an existing backup without `O_TRUNC`, because it could show an outdated version (P3). Samba truncates only after its open, so that includes a copy over a backup by an SMB client.
 

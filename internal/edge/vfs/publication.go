@@ -60,10 +60,14 @@ func (fs *FileSystem) isCommitDeferred(record *oplog.Record) bool {
 	}) != nil
 }
 
-// isPublicationOverdue reports whether record is too old to wait for the rest of a save. Only the wall clock spans a failover.
+// isPublicationOverdue reports whether record is too old to wait for the rest of a save. The wall clock can jump,
+// so it counts only for a record from before a failover, which no other clock spans.
 func (fs *FileSystem) isPublicationOverdue(record *oplog.Record) bool {
-	age := time.Duration(fs.readWallTime() - record.Mutation.GetSaveTime())
-	return max(age, fs.now()-record.AppendTime) >= savehint.MaxPublicationDelay
+	age := fs.now() - record.AppendTime
+	if own := fs.getSession(record.Key()); own != nil && own.saveTime == 0 {
+		age = max(age, time.Duration(fs.readWallTime()-record.Mutation.GetSaveTime()))
+	}
+	return age >= savehint.MaxPublicationDelay
 }
 
 // hasNewFile reports whether a removed document has an unsaved file under its name, or one that is expected to replace it.
