@@ -29,16 +29,17 @@ func (g *group) applyCompanion(m *mutation, othersTookEffect bool) {
 		}
 		g.appendHistory(m.key, version)
 		isLast := !slices.ContainsFunc(g.mutations[index+1:], hasSameKey)
-		if isLast && m.MayBeDocument {
+		switch {
+		case isLast && m.MayBeDocument:
 			conflict := &api.Conflict{Id: deriveUnseenID(m.key, version.VersionId), Original: m.Key, User: m.User, SaveTime: m.SaveTime, Cause: cause}
 			if g.getConflict(conflict.Id) == nil {
 				g.reportCopy(g.writeCopy(conflict, m.newVersion(0)))
 			}
-		} else if g.revision >= 2 && isLast && m.Inode.Backup && slices.ContainsFunc(g.mutations, func(removal *mutation) bool {
+		case g.revision >= 2 && isLast && m.Inode.Backup && slices.ContainsFunc(g.mutations, func(removal *mutation) bool {
 			return removal.Inode == nil && removal.Sequence == m.Sequence-1 && g.getName(removal.key).Head.Inode == nil
-		}) {
+		}):
 			g.preserveVersion(m, version.VersionId) // the rename was no step of a save, so no other name has the document
-		} else if m.ComparesWithHead && hasBytes(m.Inode) && (m.MustBeKept || isLast) {
+		case m.ComparesWithHead && hasBytes(m.Inode) && (m.MustBeKept || isLast):
 			g.listVersion(m.key, version, cause)
 		}
 		if replacedID := m.Replaced.GetVersionId(); g.revision >= 2 && m.BaseVersionId == "" && replacedID != head.VersionId { // an earlier group has removed it
