@@ -331,3 +331,34 @@ func TestSaveReopensItsBranchAfterAnotherOfficeHasRemovedItsOwnerFile(t *testing
 		})
 	}
 }
+
+// LibreOffice reopens its document a number of times that depends on the file format.
+func TestLibreOfficeReopensItsBranchUntilItRemovesItsOwnerFile(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		const ownerName = ".~lock.plan.dwg#"
+		editor, colleague, handle := f.startEdit()
+		editor.write(ownerName, "owner")
+		f.waitUntilConverged()
+		f.cutUntilRegrant()
+		colleague.write("plan.dwg", "theirs")
+		editor.close(handle)
+		editor.unlink(ownerName)
+		editor.write("lu1234abcd.tmp", "branch")
+		handle = editor.openPlan(forWriting)
+		editor.write(ownerName, "owner")
+		editor.close(handle)
+		editor.rename("lu1234abcd.tmp", "plan.dwg")
+		for range 5 {
+			handle, text := editor.edit("plan.dwg")
+			require.Equal(t, "branch", text)
+			editor.close(handle)
+		}
+		_, err := editor.startClient(1).tryOpen("plan.dwg", forWriting)
+		require.Error(t, err, "another process")
+		editor.unlink(ownerName)
+		f.world.Sleep(2 * time.Second)
+		_, err = editor.tryOpen("plan.dwg", forWriting)
+		require.Error(t, err, "after the edit")
+	})
+}

@@ -22,7 +22,7 @@ type saveEvidence struct {
 	editor            filesystem.ClientID // has made the last save of this primary term, or has since opened the document alone
 	saveTime          time.Duration       // of the last record
 	closeTime         time.Duration       // of the last write handle
-	reopenCount       int                 // since saveTime
+	isReopened        bool                // since saveTime
 	// closesBeforeSaving is set if the application begins each save with the calls that also end an edit.
 	closesBeforeSaving bool
 	// isClosedForRename is set if the last save was a rename by a client that had the document open when it began that save.
@@ -145,12 +145,10 @@ func (s *editSession) isHandleReplaced() bool {
 	return s.isClosedForRename && (s.wasFlushedBeforeRename || s.closeTime <= s.saveTime || s.closesBeforeSaving)
 }
 
-// maxReopenCount is the number of write-opens that follow a save by LibreOffice.
-const maxReopenCount = 2
-
-// awaitsReopen reports whether the document has been saved, and not reopened since.
+// awaitsReopen reports whether the document has been saved, and not reopened since. An application that closes its document
+// to save it reopens it any number of times, until it removes its owner file.
 func (s *editSession) awaitsReopen() bool {
-	return s.hasSaved && (s.reopenCount == 0 || s.reopenCount < maxReopenCount && s.closesBeforeSaving)
+	return s.hasSaved && (!s.isReopened || s.closesBeforeSaving && s.editor != 0 && s.ownerFileWriter == s.editor)
 }
 
 // hasOwnerFile reports whether a user of this office has written an owner file of a document.
@@ -227,8 +225,8 @@ func (fs *FileSystem) noteWriteOpen(op *operation, joined *editSession, opened *
 	}
 	fs.setOwnerFileWriter(op.UID, joined.Key, op.Client)
 	joined.isCopiedFromTemporary = joined.isCopiedFromTemporary || fs.hasTemporaryOfSave(op, joined)
-	if joined.reopenCount++; len(joined.writers) == 1 && joined.editor != op.Client {
-		joined.editor, joined.reopenCount = op.Client, maxReopenCount // the last save was not this client's
+	if joined.isReopened = true; len(joined.writers) == 1 {
+		joined.editor = op.Client
 	}
 	if temporary := fs.hints.GetTemporary(joined.Key); temporary != nil {
 		temporary.SetTarget(namespace.Key{})

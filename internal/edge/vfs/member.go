@@ -100,7 +100,7 @@ func (fs *FileSystem) noteRecord(edited *editSession, uid uint32, inode *api.Ino
 	fs.noteSessionStep(edited)
 	fs.startMemberProbe(edited)
 	fs.hints.NoteWrite(edited.Key, fs.now())
-	edited.saveTime, edited.reopenCount = fs.now(), 0
+	edited.saveTime, edited.isReopened = fs.now(), false
 	edited.isClosedForRename = edited.isClosedForRename && getContentID(inode) == getContentID(fs.getView(edited.Key).inode)
 }
 
