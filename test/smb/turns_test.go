@@ -13,7 +13,7 @@ func TestLibreOfficeTakingTurnsMakesNoVisibleCopy(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{})
 	editors := []func(...string) string{startCalc(t), startCalc(t)}
-	editors[0]("create", cluster.Path(0, sheet))
+	editors[0]("create", cluster.Path(0, sheet), "Calc MS Excel 2007 XML")
 	editors[0]("close")
 	for turn := 1; turn <= 5; turn++ {
 		cluster.WaitCommitted()
