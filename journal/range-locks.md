@@ -26,18 +26,21 @@ A write handle has the lease already, so only a read-only handle adds state: a h
   Taking turns failed with `journal_mode=truncate`, and after an exit without a close.
 - **Write caching needs a write handle**, because a client with that right sends no locks. The break that ends handle caching takes it along, so it costs no message.
 
-## A wrong guess
+## Wrong guesses
 
 - That the fixed write time of an open `-shm` file could go, once no other machine can touch the file. A `chmod` of its directory still breaks the SMB lease.
   Without the fixed time, Linux then lost the second of three transactions (`directory_change_loses_linux_wal_transaction`). So `clientcache/sharedmemory.go` stays.
+- That provenance needs no database case. A checkpoint overwrites pages that it has not read, so one stays: a write by a client that has the log open counts as a reload.
 
-## Costs
+## Deleted, and costs
 
-`walbase.go`, `walconnection.go` and `walname.go` (486 lines) are no longer needed, but not yet deleted. `outdated_connection_blocks_copy_of_log` passes without them.
+`walbase.go`, `walconnection.go` and `walname.go` had 486 lines. The product is about 180 lines shorter, and the tests about 500.
 
 - One office at a time queries a database, and only the holder in an outage. Permission to read a file is enough to keep other offices from writing it.
+- A blocked user gets no byte-range lock, and so cannot query a database.
 - A read-only connection that is opened before another office's last save has arrived fails with "disk I/O error" until it reconnects.
   With `mmap_size`, a superseded connection beside a newer one of its process can get `SIGBUS` instead.
+- The filer no longer knows a log's base. A leftover log that is checkpointed into a database that was since replaced makes a listed copy of that database, and no longer a visible one. A single server keeps none.
 - Offices that update a database in turn still get needless visible copies of replaced versions: 4 to 6 in about 330 transactions, and 4 before the rule. No verdict on a database's save asked for them, so the comparison of contents probably does.
 - A local program's lock on a file with a mutex's name still counts as a `flock`, which orders its holders' saves. A shared one does not exclude an SMB client in another office.
 
@@ -56,6 +59,7 @@ compare each row with a model, and end with every committed transaction in both 
 |---|---|
 | `touch_loses_linux_wal_transaction` | The touch is now refused, which its set-up took for a failure. |
 | `harness/guestdatabase.py` | The open connection refuses the other office's query. That office queries a copy, and the database after the close. |
+| `checkpoint_makes_visible_copy`, `checkpointed_log_hides_replaced_database`, `transaction_on_older_log_hides_replaced_database` | **Weaker:** the replaced database may be in a listed copy. See the costs. |
 | `pending_open_cancels_share_mode` | Its reader locks a viewer's range, since any other would refuse the saves of its set-up. |
 | `immediate_cached_lock_ignores_local_lock`, `linux_first_open_reads_zeros`, `linux_shared_handle_reads_zeros` | They fail in the same way on stock Samba 4.17.12 with a local disk. They now assert the outcomes in `docs/smb.md`, that no bytes are lost, and that the documented mount option prevents the fault. |
 | `linux_read_beside_reader_is_refused` | It asserts `EBUSY` or the right bytes, success after 1 s, and a copy with the colleague's lines. |

@@ -104,8 +104,7 @@ func (l *primaryTermLoop) serveMount(ctx context.Context, fileSystem *vfs.FileSy
 	defer l.reserveMountPoint()
 	mountConfig := fuse.Config{
 		MountPoint: l.config.MountPoint, FileSystem: userblock.New(fileSystem, l.firm.IsBlocked), Hub: l.hub, AdminSocket: l.config.AdminSocket,
-		RangeLocker: fileSystem,
-		Logger:      l.logger, AdmitsUser: l.config.AdmitsUnixAccount,
+		Logger: l.logger, AdmitsUser: l.config.AdmitsUnixAccount,
 	}
 	if l.samba != nil {
 		mountConfig.Samba, mountConfig.CacheControl = l.samba, fileSystem

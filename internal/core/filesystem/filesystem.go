@@ -208,8 +208,9 @@ type FileSystem interface {
 	// LockFile keeps other offices from a conflicting LockFile of the node's file, or returns a BusyError. The adapter
 	// arbitrates within the office. An exclusive lock follows an Open for writing, or with LockOnly.
 	LockFile(caller Caller, node NodeID, isExclusive bool) (FileLock, error)
-	// NoteSharedRangeLock precedes a shared lock of fcntl(2) through handle. It shows which SQLite connection opens its log next.
-	NoteSharedRangeLock(caller Caller, handle HandleID)
+	// LockRange precedes each byte-range lock through handle, which the adapter arbitrates within the office. It blocks until the office has
+	// the lease of the file's set, or returns a BusyError or ErrCutOff. It returns ErrStale if another office has replaced the handle's version.
+	LockRange(caller Caller, handle HandleID) (RangeLock, error)
 	// SyncMetadata waits until the metadata changes made so far are durable.
 	SyncMetadata() error
 

@@ -49,7 +49,6 @@ type Access struct {
 	hasPositionedChange bool
 	// changeCount counts the writes and emptyings since evidence, and copiedPageCount those of NoteCopiedPage.
 	changeCount, copiedPageCount int
-	isHeadFromLog                bool // of the last NoteCopiedPage
 }
 
 // NewAccess returns the Access of a client that opens contentID.
@@ -150,16 +149,12 @@ func (a *Access) NoteAppend(start, end uint64, now *api.Stamp) {
 // NoteAppendingCreation follows the NoteTruncation of a creation with O_APPEND.
 func (a *Access) NoteAppendingCreation() { a.hasPositionedChange = false }
 
-// NoteCopiedPage follows the NoteWrite of a page that the client has read from the write-ahead log of the head.
-// isHeadFromLog says that a client of that log has saved the head.
-func (a *Access) NoteCopiedPage(isHeadFromLog bool) {
-	a.copiedPageCount++
-	a.isHeadFromLog = isHeadFromLog
-}
+// NoteCopiedPage follows the NoteWrite of a client that has the file's write-ahead log open.
+func (a *Access) NoteCopiedPage() { a.copiedPageCount++ }
 
-// isCheckpoint reports whether the client has read some of the head or shares a log with its author, and has since only copied pages from its log.
+// isCheckpoint reports whether the client has only copied pages from its log.
 func (a *Access) isCheckpoint() bool {
-	return (a.evidence.hasSampled || a.isHeadFromLog) && a.copiedPageCount > 0 && a.copiedPageCount == a.changeCount
+	return a.copiedPageCount > 0 && a.copiedPageCount == a.changeCount
 }
 
 // NoteMappedWrite follows the NoteWrite of a page that the client may have changed through a mapping.

@@ -54,6 +54,14 @@ func (f *FileSystem) Open(caller filesystem.Caller, node filesystem.NodeID, flag
 	return result, err
 }
 
+// LockRange implements filesystem.FileSystem. Even a shared lock would keep other offices from writing.
+func (f *FileSystem) LockRange(caller filesystem.Caller, handle filesystem.HandleID) (filesystem.RangeLock, error) {
+	if f.isBlocked(caller.UID) {
+		return filesystem.RangeLock{}, filesystem.ErrPermission
+	}
+	return f.FileSystem.LockRange(caller, handle)
+}
+
 // Release implements filesystem.FileSystem.
 func (f *FileSystem) Release(handle filesystem.HandleID) {
 	f.writers.Delete(handle)

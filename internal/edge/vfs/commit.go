@@ -134,7 +134,6 @@ func (fs *FileSystem) setCommitFlags(records []*oplog.Record, mutations []*api.M
 	fs.demoteUnleasedTemporaries(records, mutations)
 	fs.demoteContestedBackups(mutations)
 	fs.markDoubtfulBackups(mutations)
-	fs.demoteReadersJournals(mutations)
 	fs.markUnfinishedSaves(mutations)
 	fs.followSplitFileIDs(mutations)
 	pairMoves(mutations)
@@ -170,7 +169,6 @@ func (fs *FileSystem) obtainFence(record *oplog.Record, mutation *api.Mutation) 
 		}
 	}
 	mutation.Fence = fs.leases.GetFence(key)
-	fs.replaceReadersJournal(record, mutation)
 	return nil
 }
 

@@ -45,7 +45,7 @@ func (fs *FileSystem) addLease(held *leaseclient.Lease) {
 	fs.leases.AddNameLease(held)
 	if edited := fs.getSession(held.Key); edited != nil && edited.Lease == editsession.Provisional {
 		entry := fs.catalog.Get(held.Key)
-		facts := editsession.Facts{Fence: held.Fence, IsLatest: entry != nil && (fs.isDescendedFrom(edited, entry) || fs.mayReplaceReadersJournal(held.Key))}
+		facts := editsession.Facts{Fence: held.Fence, IsLatest: entry != nil && fs.isDescendedFrom(edited, entry)}
 		fs.stepSession(edited, editsession.Event{Kind: editsession.Grant, Facts: facts})
 	}
 }

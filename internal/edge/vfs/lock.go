@@ -225,9 +225,6 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 			name.role = editsession.Temporary // a slow save has published it
 			return fs.lockWhileCutOff(op, name)
 		}
-		if isHolderUnreachable && name.intent == intentOpen && fs.isWALName(key) && fs.isProvisional(key) {
-			return fs.lockWhileCutOff(op, name) // a reader cannot do without it
-		}
 		if isHolderUnreachable && (fs.findDocumentSession(key) != nil && name.role == editsession.Companion || fs.mayChangeAsBackup(op, name)) {
 			return fs.lockWhileCutOff(op, name) // neither an owner file nor a backup fails its document
 		}

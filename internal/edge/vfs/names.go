@@ -106,9 +106,6 @@ func (fs *FileSystem) Unlink(caller filesystem.Caller, parent filesystem.NodeID,
 		if err == nil {
 			err = checkRemovable(fs.getLiveInode(name.key))
 		}
-		if err == nil {
-			err = fs.checkWALRemoval(op, name)
-		}
 		if err != nil {
 			return err
 		}

@@ -33,7 +33,6 @@ type nodeTable struct {
 	isExpiringStaleReads bool
 	pendingDeletions     map[*node]*pendingDeletion
 	fileLocks            map[namespace.Key]*fileLock
-	walHandles           map[namespace.Key][]*handle // by database; those that have a database handle
 	inodeClaimTable
 	renameCount int // the renames between directories that are in progress
 }
@@ -256,7 +255,6 @@ func (fs *FileSystem) initNodes() {
 		handles:          map[filesystem.HandleID]*handle{},
 		pendingDeletions: map[*node]*pendingDeletion{},
 		fileLocks:        map[namespace.Key]*fileLock{},
-		walHandles:       map[namespace.Key][]*handle{},
 	}
 	fs.staleReads, _ = simplelru.NewLRU(maxStaleReads, fs.releaseStaleRead) // fails only for a size below 1
 }
@@ -344,7 +342,6 @@ func (fs *FileSystem) orphanNode(orphan *node) {
 
 // getLinkedNode returns the node that key leads to, creating it if necessary, or nil if the name does not exist.
 func (fs *FileSystem) getLinkedNode(directory *node, key namespace.Key) *node {
-	fs.detachWALReaders(key)
 	if linked := fs.linkedNodes[key]; linked != nil {
 		if fs.refreshNode(linked); linked.link == linkCurrent {
 			linked.parent = directory

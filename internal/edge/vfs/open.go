@@ -29,9 +29,6 @@ func (fs *FileSystem) Create(
 		if err := fs.acquirePredictableName(op, name, flags); err != nil {
 			return err
 		}
-		if err := fs.acquireWALName(op, name); err != nil {
-			return err
-		}
 		if err := fs.lockNames(op, name); err != nil {
 			return err
 		}
@@ -43,9 +40,6 @@ func (fs *FileSystem) Create(
 		}
 		fs.finishRetry(op, name.key)
 		if err := fs.checkMemberReads(op, name.key); err != nil {
-			return err
-		}
-		if err := fs.checkWALIndex(op, name.directory, name.key); err != nil {
 			return err
 		}
 		guard, err := fs.selectResumeGuard(op, name.key, flags)
@@ -136,9 +130,6 @@ func (fs *FileSystem) Open(caller filesystem.Caller, id filesystem.NodeID, flags
 		if err := fs.checkMemberReads(op, name.key); err != nil {
 			return err
 		}
-		if err := fs.checkWALIndex(op, name.directory, name.key); err != nil {
-			return err
-		}
 		guard, err := fs.selectResumeGuard(op, name.key, flags)
 		if err != nil {
 			return err
@@ -166,11 +157,6 @@ func (fs *FileSystem) openForReading(op *operation, id filesystem.NodeID) (resul
 	}
 	if err := fs.checkSessionPathLimits(op, opened); err != nil {
 		return result, err
-	}
-	if len(opened.writers) > 0 {
-		if err := fs.checkWALIndex(op, opened.parent, opened.key); err != nil {
-			return result, err
-		}
 	}
 	if opened.link != linkHistoric {
 		if err := fs.checkReadOpen(op, opened); err != nil {

@@ -37,8 +37,6 @@ type trackedHandle struct {
 	// formerName stands for the name that another client has renamed the file from. It is in no table.
 	formerName *node
 	loadedHandle
-	walHandle
-	checkpointHandle
 }
 
 // getContentID also identifies a symlink or an imported file.
@@ -142,7 +140,6 @@ func (fs *FileSystem) trackHandle(op *operation, opened *handle) {
 	}
 	fs.knowledge.clientHandles[opened.path] = append(fs.knowledge.clientHandles[opened.path], opened)
 	fs.trackMember(opened)
-	fs.trackWAL(op, opened)
 	if opened.isWriter() && fs.config.Patterns.IsTemporary(file.key.Name) {
 		fs.knowledge.lastTemporaries.Add(clientDirectory{op.UID, op.Client, file.key.DirectoryID}, file.key)
 	}
@@ -177,7 +174,6 @@ func (fs *FileSystem) untrackHandle(closed *handle) {
 	}
 	fs.releaseClaim(closed.claim)
 	fs.untrackMember(closed)
-	fs.untrackWAL(closed)
 	handles := fs.knowledge.clientHandles
 	if handles[closed.path] = slices.DeleteFunc(handles[closed.path], func(open *handle) bool { return open == closed }); len(handles[closed.path]) == 0 {
 		delete(handles, closed.path)
@@ -197,7 +193,7 @@ func (fs *FileSystem) trackReader(op *operation, reader *handle) (needsDirectIO 
 	fs.updateFormerKnowledge(reader, func(record provenance.Record, version provenance.Version) {
 		needsDirectIO = record.NoteOpen(uint64(op.Client), version, read.mayBeCached, fs.newStamp()) || needsDirectIO
 	})
-	if source, _ := fs.findRenameSource(reader); source != nil && !fs.isAuthor(op.UID, read.inode) || fs.needsReadChecks(reader) {
+	if source, _ := fs.findRenameSource(reader); source != nil && !fs.isAuthor(op.UID, read.inode) {
 		needsDirectIO = true // the kernel's cache would hide its reads
 	}
 	reader.isCached = !needsDirectIO && !read.mayBeCached
@@ -326,10 +322,16 @@ func (fs *FileSystem) noteWrite(writer *handle, start, end uint64) {
 	if writer.access.NoteWrite(start, end, fs.newStamp()); writer.hasMappedWrites {
 		writer.access.NoteMappedWrite()
 	}
-	if writer.takeCopiedPage(end - start) {
-		writer.access.NoteCopiedPage(writer.wal.base.isAdvanced)
+	if fs.hasOpenLog(writer) {
+		writer.access.NoteCopiedPage()
 	}
 	writer.access.CheckSharedWrite(func() bool { return fs.isOpenDatabase(writer.node.key) })
+}
+
+// hasOpenLog reports whether the client of writer has the file's write-ahead log open for writing.
+func (fs *FileSystem) hasOpenLog(writer *handle) bool {
+	log := fs.linkedNodes[namespace.Key{DirectoryID: writer.node.key.DirectoryID, Name: writer.node.key.Name + "-wal"}]
+	return log != nil && slices.ContainsFunc(log.writers, func(other *handle) bool { return other.client == writer.client })
 }
 
 // isOpenDatabase reports whether key is a journal or lock file, or a file whose SQLite journal or Access lock file is being edited.
@@ -355,7 +357,6 @@ func (fs *FileSystem) judgeSave(saved *node, inode *api.Inode, writers []*handle
 	}
 	var savers []*handle
 	for _, writer := range writers {
-		writer.advanceWALBase(previousID, contentID)
 		if !slices.ContainsFunc(savers, func(other *handle) bool { return other.access == writer.access }) {
 			savers = append(savers, writer)
 		}

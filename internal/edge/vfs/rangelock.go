@@ -18,7 +18,7 @@ type rangeLockHolder struct {
 	fence   uint64 // 0 if the name was locked without a lease
 }
 
-// LockRange implements filesystem.RangeLocker.
+// LockRange implements filesystem.FileSystem.
 func (fs *FileSystem) LockRange(caller filesystem.Caller, id filesystem.HandleID) (result filesystem.RangeLock, err error) {
 	err = fs.runChange(caller, func(op *operation) error {
 		locker := fs.handles[id]

@@ -23,10 +23,6 @@ func (fs *FileSystem) Read(id filesystem.HandleID, buffer []byte, offset int64) 
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if err := fs.noteWALRead(reader, count); err != nil {
-			count = 0
-			return err
-		}
 		if reader.node.inode.GetContentId() == contentID {
 			fs.noteRead(reader, uint64(offset), uint64(offset)+uint64(count))
 		} else {

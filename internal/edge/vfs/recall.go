@@ -112,7 +112,6 @@ func (fs *FileSystem) handleRecall(ref leaseclient.Ref, running *recall) {
 			fs.changed.WaitTimeout(pollInterval)
 			continue
 		} else if session != nil {
-			fs.publishWAL(session)
 			fs.answerRecall(ref, &api.AnswerRecallRequest{Refusal: session.newRefusal()})
 			return
 		}

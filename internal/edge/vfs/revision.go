@@ -65,7 +65,6 @@ func (fs *FileSystem) findUncheckedName(op *operation, names []*lockedName) *loc
 
 // isOutdated reports whether the node's name no longer leads to it, or the catalog has forgotten the name of a closed file.
 func (fs *FileSystem) isOutdated(target *node) bool {
-	fs.detachWALReaders(target.key)
 	fs.refreshNode(target)
 	return target.link != linkCurrent || target.file == nil && fs.getView(target.key).inode == nil
 }

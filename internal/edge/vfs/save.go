@@ -107,7 +107,6 @@ func (fs *FileSystem) recordChanges(saved *node, draft *api.Draft, hasNewContent
 		previousID := getContentID(inode)
 		replaced, inode.Author = fs.judgeSave(saved, inode, writers), saved.editor
 		fs.advanceSharedBranch(saved, previousID)
-		inode.WalPairId = findWALPairID(saved, writers)
 	}
 	for _, writer := range writers {
 		if writer.isMovedInSave && replaced != nil { // the verdict is on the version under the former name

@@ -58,9 +58,6 @@ func (fs *FileSystem) writeData(writer *handle, data []byte, offset int64, endsR
 	if err == nil && !writer.isRemote { // a remote client waits for its checkpoints
 		fs.throttleWrites(writer.node, count)
 	}
-	if err == nil {
-		err = fs.extendWALHeader(writer)
-	}
 	return count, err
 }
 

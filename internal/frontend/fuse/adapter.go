@@ -22,7 +22,6 @@ type adapter struct {
 	gofuse.RawFileSystem // answers ENOSYS, after which the kernel uses its generic implementation
 
 	fileSystem   *placeholderFileSystem
-	rangeLocker  filesystem.RangeLocker
 	samba        Samba
 	adminSocket  string
 	logger       *slog.Logger
@@ -50,7 +49,6 @@ func newAdapter(config Config) *adapter {
 		breaker = clientcache.NewBreaker(config.Samba, config.CacheControl, config.Logger)
 	}
 	return &adapter{
-		rangeLocker:   config.RangeLocker,
 		RawFileSystem: gofuse.NewDefaultRawFileSystem(),
 		fileSystem:    &placeholderFileSystem{FileSystem: overlay.New(config.FileSystem, config.Hub)},
 		samba:         config.Samba,

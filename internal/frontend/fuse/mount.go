@@ -55,7 +55,6 @@ type Samba interface {
 type Config struct {
 	MountPoint   string
 	FileSystem   filesystem.FileSystem
-	RangeLocker  filesystem.RangeLocker  // of FileSystem
 	Hub          control.Caller          // reads history; nil disables the snapshot directories
 	AdminSocket  string                  // the value of XattrAdminSocket
 	Samba        Samba                   // nil if the mount is not exported

@@ -77,9 +77,6 @@ func (a *adapter) setRangeLock(cancel <-chan struct{}, in *gofuse.LkIn, isBlocki
 		return a.convertError(origin, err)
 	}
 	a.unlockFormerDescription(origin, file, parseRangeLock(in))
-	if in.Lk.Typ == unix.F_RDLCK {
-		a.fileSystem.NoteSharedRangeLock(origin.caller, a.files.get(in.Fh).handle)
-	}
 	if !isBlocking && (origin.isSamba || !file.HasMutexName()) {
 		origin.caller.MaxWait = maxReaderWait
 	}
@@ -123,7 +120,7 @@ func (a *adapter) tryRangeLock(origin request, file filesystem.Attributes, in *g
 		}
 		return a.ranges.setLock(file, lock, func() { a.releaseOfficeLock(officeLock) }, nil)
 	}
-	leased, err := a.rangeLocker.LockRange(origin.caller, a.files.get(in.Fh).handle)
+	leased, err := a.fileSystem.LockRange(origin.caller, a.files.get(in.Fh).handle)
 	if err != nil {
 		return nil, err
 	}
