@@ -27,3 +27,10 @@ which a cut-off office can hold for 37 minutes.
 
 A revert reads the user's rows with the earlier and the present version of each name, and uses `ReplaceFiles` with the expected version, so it cannot overwrite a colleague. It stores nothing of its own:
 a name that already equals its earlier state is skipped, which makes it resumable. Removals come after restorations, because a renamed file must not lose its new name while its former one is in use.
+
+The first version ran its steps in a fixed order: recreate directories, restore files, remove files, and move or remove directories. It took any directory under a deleted one's name for the recreated one.
+After `cp -r d new; rm -r d; mv new d` it therefore removed the user's `d`, restored nothing, and reported no failure. It also restored private files into an open directory.
+No fixed order works, because each kind of step can need a name that any other frees. The steps now repeat until none can proceed. Of 60 random series of 7 commands, 59 then revert exactly.
+The other has a cycle, which is listed. A temporary name would break a cycle, but an interrupted revert would leave it behind, so that was not built.
+
+A set was first the names of one directory that the user had changed, so a colleague's later change of another member did not keep it. It is now the lease key, and a second scan of the log finds such changes.

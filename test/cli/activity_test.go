@@ -228,3 +228,32 @@ func TestRevertRestoresFilesWhoseNamesADirectoryHasTaken(t *testing.T) {
 	s.run(arguments...)
 	require.Equal(t, expected, describeTree(t, c.Path(0, "job")))
 }
+
+func TestRevertRestoresDirectoriesWhoseNamesTheUserHasReused(t *testing.T) {
+	c, s := startWithJob(t)
+	commitScript(t, c, 0, aliceUID, "for name in copied recreated zipped replaced moved emptied; do mkdir -p $name/deep; echo $name | tee $name/a > $name/deep/b; done")
+	commitScript(t, c, 1, bobUID, "mkdir -m 700 private; echo secret > private/a")
+	expected, since := describeTree(t, c.Path(0, "job")), time.Now().Format(time.RFC3339Nano)
+	commitScript(t, c, 1, bobUID, "cp -r copied new; echo encrypted > new/a; mv emptied/deep outside", "rm -r copied recreated zipped replaced emptied private",
+		"mv new copied; mv moved replaced; mkdir recreated private; echo encrypted | tee recreated/a > zipped")
+	arguments := []string{"revert", c.Path(0, "job"), "--user=3002", "--since", since}
+
+	require.Empty(t, runJSON[admin.RevertResponse](s, arguments...).Kept)
+	require.Equal(t, expected, describeTree(t, c.Path(0, "job")))
+	second := runJSON[admin.RevertResponse](s, arguments...)
+	require.Zero(t, second.RestoredCount+second.RemovedCount+second.KeptCount, "%+v", second)
+}
+
+func TestRevertKeepsASetWithALaterChangeOfAnyMember(t *testing.T) {
+	c, s := startWithJob(t)
+	commitScript(t, c, 0, aliceUID, "mkdir -p x.gdb/deep; echo base | tee roads.shp roads.dbf rivers.shp rivers.dbf x.gdb/a x.gdb/deep/b")
+	since := time.Now().Format(time.RFC3339Nano)
+	commitScript(t, c, 0, aliceUID, "echo earlier >> rivers.dbf")
+	commitScript(t, c, 1, bobUID, "echo bob | tee -a roads.shp rivers.shp x.gdb/a x.gdb/deep/b")
+	commitScript(t, c, 0, aliceUID, "echo later | tee -a roads.dbf x.gdb/a")
+	expected := describeTree(t, c.Path(0, "job"))
+	expected["/rivers.shp"] = strings.TrimSuffix(expected["/rivers.shp"], "bob\n")
+
+	require.Contains(t, s.run("revert", c.Path(0, "job"), "--user=3002", "--since", since), `belongs with "roads.dbf"`)
+	require.Equal(t, expected, describeTree(t, c.Path(0, "job")))
+}

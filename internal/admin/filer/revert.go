@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"leasefs/api"
 	"leasefs/internal/admin"
 	"leasefs/internal/core/filesystem"
-	"leasefs/internal/core/namespace"
 )
 
 // maxConcurrentReverts lets the round trips of the leases overlap.
@@ -22,6 +22,8 @@ type reversion struct {
 	client      *Client
 	directories *directoryReversion
 	isDryRun    bool
+	// stallCount is the number of passes of runSteps in which every remaining step has waited for another.
+	stallCount int
 
 	mutex    sync.Mutex // guards the fields below
 	response admin.RevertResponse
@@ -57,18 +59,32 @@ func (c *Client) Revert(request admin.RevertRequest) (admin.RevertResponse, erro
 	if err != nil {
 		return admin.RevertResponse{}, err
 	}
-	r.directories = &directoryReversion{reversion: r, client: c, plan: plan, opened: map[string]*location{}}
-	r.directories.recreateDirectories()
-	groups, blockedGroups := r.splitBlocked(r.selectGroups(plan.names))
-	r.revertGroups(groups)
-	r.directories.finishDirectories()
-	r.revertGroups(blockedGroups)
+	r.directories = newDirectoryReversion(r, plan)
+	r.runSteps(r.selectGroups(plan))
 	if c.ctx.Err() != nil || request.IsDryRun {
 		return r.response, c.ctx.Err()
 	}
 	admin.ReportProgress(c.ctx, r.response.DescribeCounts()+" Waiting for the commits.")
 	return r.response, c.waitInSlices(time.Hour, c.fileSystem.WaitCommitted)
 }
+
+// runSteps repeats the steps that wait for another, because any of them may need a name or a directory that another provides.
+// After the first stall, the directories that are not empty are kept. After the second, nothing waits.
+func (r *reversion) runSteps(groups [][]*revertedName) {
+	countSteps := func() int { return len(groups) + len(r.directories.pendingIDs) }
+	for stepCount := countSteps(); stepCount > 0 && r.client.ctx.Err() == nil; stepCount = countSteps() {
+		r.directories.recreateDirectories()
+		var free [][]*revertedName
+		free, groups = r.splitBlocked(groups)
+		r.revertGroups(free)
+		r.directories.finishDirectories()
+		if countSteps() == stepCount {
+			r.stallCount++
+		}
+	}
+}
+
+func (r *reversion) mayWait() bool { return r.stallCount < 2 }
 
 // recordStep counts a change, which has failed unless err is nil.
 func (r *reversion) recordStep(sharePath string, isRemoved bool, err error) {
@@ -111,20 +127,16 @@ func appendBounded[Row any](rows []Row, row Row) []Row {
 }
 
 // selectGroups returns the names that need a change. Those of a group are in one directory, and change in one commit.
-func (r *reversion) selectGroups(names []*revertedName) (groups [][]*revertedName) {
-	var setIDs []namespace.SetID
-	sets := map[namespace.SetID][]*revertedName{}
-	for _, name := range names {
-		setID := name.getSetID()
-		if sets[setID] = append(sets[setID], name); len(sets[setID]) == 1 {
-			setIDs = append(setIDs, setID)
-		}
-	}
-	for _, setID := range setIDs {
-		for _, members := range splitIndependent(sets[setID]) {
-			if members = r.selectChanges(members); len(members) > 0 {
-				groups = append(groups, members)
+func (r *reversion) selectGroups(plan revertPlan) (groups [][]*revertedName) {
+	for _, set := range plan.sets {
+		indexes := map[string]int{}
+		for _, member := range r.selectChanges(set) {
+			index, isKnown := indexes[member.last.Key.DirectoryId]
+			if !isKnown {
+				index, groups = len(groups), append(groups, nil)
+				indexes[member.last.Key.DirectoryId] = index
 			}
+			groups[index] = append(groups[index], member)
 		}
 	}
 	return groups
@@ -134,29 +146,44 @@ func isRemoval(group []*revertedName) bool {
 	return !slices.ContainsFunc(group, func(member *revertedName) bool { return member.getEarlier() != nil })
 }
 
-// splitBlocked separates the groups that need a name which the user has given to a directory, or that have the present name of such a file.
+// waitsForDirectory reports whether group needs a directory that cannot be recreated yet, or a name that a directory has yet to leave.
+func (r *reversion) waitsForDirectory(group []*revertedName) bool {
+	if !r.isDryRun {
+		// The first pass opens every parent while its path holds. startChange reports any other error.
+		if _, err := r.directories.openParent(group[0].last); errors.Is(err, filesystem.ErrExists) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(group, func(member *revertedName) bool {
+		return member.isReplacedByDirectory() && r.directories.pendingIDs[member.last.DirectoryId]
+	})
+}
+
+// splitBlocked separates the groups that wait for a directory, and those that have the present name of a file which waits.
 func (r *reversion) splitBlocked(groups [][]*revertedName) (free, blocked [][]*revertedName) {
-	blockedIDs := map[string]bool{}
-	for _, group := range groups {
-		if slices.ContainsFunc(group, (*revertedName).isReplacedByDirectory) {
+	if !r.mayWait() {
+		return groups, nil
+	}
+	blockedIDs, isBlocked := map[string]bool{}, r.waitsForDirectory
+	for free = groups; ; {
+		blockedCount := len(blocked)
+		free = slices.DeleteFunc(free, func(group []*revertedName) bool {
+			if !isBlocked(group) {
+				return false
+			}
 			for _, member := range group {
 				blockedIDs[member.getEarlier().GetFileId()] = member.getEarlier() != nil
 			}
+			blocked = append(blocked, group)
+			return true
+		})
+		if len(blocked) == blockedCount {
+			return free, blocked
+		}
+		isBlocked = func(group []*revertedName) bool {
+			return slices.ContainsFunc(group, func(member *revertedName) bool { return blockedIDs[member.getPresent().GetFileId()] })
 		}
 	}
-	isBlocked := func(member *revertedName) bool {
-		return blockedIDs[member.getEarlier().GetFileId()] || blockedIDs[member.getPresent().GetFileId()]
-	}
-	for _, group := range groups {
-		if !slices.ContainsFunc(group, isBlocked) {
-			free = append(free, group)
-			continue
-		}
-		if blocked = append(blocked, group); !r.isDryRun {
-			_, _ = r.directories.openParent(group[0].last) // while its path holds; startChange reports a failure
-		}
-	}
-	return free, blocked
 }
 
 // revertGroups removes a renamed file only after its former name has been restored.
@@ -192,25 +219,9 @@ func (r *reversion) isLastName(name *revertedName) bool {
 	return name.getEarlier() == nil && r.unrestoredIDs[name.getPresent().GetFileId()]
 }
 
-// splitIndependent separates the names of one stem that belong to no format of several files, such as plan.dwg and plan.pdf.
-func splitIndependent(names []*revertedName) (groups [][]*revertedName) {
-	var members []*revertedName
-	for _, name := range names {
-		key := namespace.DecodeKey(name.last.Key)
-		hasJournal := slices.ContainsFunc(names, func(other *revertedName) bool {
-			return slices.Contains(namespace.ListJournalNames(key.Name), other.last.Key.Name) || slices.Contains(namespace.ListJournalNames(other.last.Key.Name), key.Name)
-		})
-		if name.getSetID().Stem == "" || namespace.HasMultiFileSuffix(key.Name) || hasJournal {
-			members = append(members, name)
-		} else {
-			groups = append(groups, []*revertedName{name})
-		}
-	}
-	return append(groups, members)
-}
-
 // selectChanges returns the members that need a change, or none if somebody else has changed one.
-func (r *reversion) selectChanges(members []*revertedName) (changes []*revertedName) {
+func (r *reversion) selectChanges(set *revertedSet) (changes []*revertedName) {
+	members := set.members
 	changedIndex := slices.IndexFunc(members, func(member *revertedName) bool { return member.describeLaterChange() != "" })
 	expiredIndex := slices.IndexFunc(members, (*revertedName).isExpired)
 	for _, member := range members {
@@ -222,6 +233,9 @@ func (r *reversion) selectChanges(members []*revertedName) (changes []*revertedN
 			r.recordKept(member.getPath(), member.describeLaterChange())
 		case changedIndex >= 0:
 			r.recordKept(member.getPath(), fmt.Sprintf("belongs with %q, which was %s", members[changedIndex].last.Spelling, members[changedIndex].describeLaterChange()))
+		case set.laterChange != nil:
+			r.recordKept(member.getPath(), fmt.Sprintf("belongs with %q, which was %s", set.laterChange.Spelling,
+				describeChange(&api.Entry{User: set.laterChange.User, CommitTime: set.laterChange.CommitTime})))
 		case expiredIndex >= 0:
 			r.recordStep(member.getPath(), false, fmt.Errorf("%q: %w", members[expiredIndex].last.Spelling, errExpired))
 		default:

@@ -36,6 +36,19 @@ type directoryReversion struct {
 	client    *Client
 	plan      revertPlan
 	opened    map[string]*location // by the ID that a directory had
+	// pendingIDs has the directories that are yet to be recreated, removed, moved back or given their permissions.
+	pendingIDs map[string]bool
+}
+
+func newDirectoryReversion(parent *reversion, plan revertPlan) *directoryReversion {
+	d := &directoryReversion{reversion: parent, client: parent.client, plan: plan, opened: map[string]*location{}, pendingIDs: map[string]bool{}}
+	for directoryID, rows := range plan.directories {
+		isChanged := rows.findLast(api.Activity_RENAME) != nil || rows.findLast(api.Activity_PERMISSIONS) != nil
+		if rows.isNew() != rows.isRemoved() || isChanged && !rows.isRemoved() {
+			d.pendingIDs[directoryID] = true
+		}
+	}
+	return d
 }
 
 // openParent returns the directory of row, which it recreates if the user has removed it. The paths of the plan must still hold.
@@ -56,7 +69,8 @@ func (d *directoryReversion) openParent(row *api.Activity) (directory *location,
 	return directory, nil
 }
 
-// recreateDirectory also accepts a directory that has the name already, as after an interrupted revert.
+// recreateDirectory also accepts a directory that has the name already, as after an interrupted revert,
+// unless this revert is yet to change it, or it admits more users. It then returns filesystem.ErrExists.
 func (d *directoryReversion) recreateDirectory(rows revertedDirectory) (*location, error) {
 	row := rows.getFirst()
 	if rows.isNew() { // another user has had a file in it
@@ -70,11 +84,13 @@ func (d *directoryReversion) recreateDirectory(rows revertedDirectory) (*locatio
 	switch {
 	case err != nil:
 		return nil, err
-	case directory.isDirectory():
-		d.reversion.recordUnchanged()
-		return directory, nil
 	case row.Previous.GetInode() == nil:
 		return nil, errExpired
+	case directory.isDirectory() && !d.pendingIDs[directory.getDirectoryID()] && !access.WidensSearch([]*api.Inode{row.Previous.Inode}, []*api.Inode{directory.getInode()}):
+		d.reversion.recordUnchanged()
+		return directory, nil
+	case directory.attributes != nil:
+		return nil, directory.wrapError(filesystem.ErrExists)
 	}
 	attributes, err := d.client.fileSystem.RestoreDirectory(d.client.fsCaller, parent.attributes.Node, row.Previous.Inode)
 	if err != nil {
@@ -85,26 +101,30 @@ func (d *directoryReversion) recreateDirectory(rows revertedDirectory) (*locatio
 	return directory, nil
 }
 
-// recreateDirectories precedes every move.
+// recreateDirectories first runs before any move.
 func (d *directoryReversion) recreateDirectories() {
 	for _, directoryID := range slices.Backward(d.plan.directoryIDs) {
 		rows := d.plan.directories[directoryID]
-		switch sharePath := cleanPath(rows.getFirst().Path); {
-		case !rows.isRemoved() || rows.isNew() || d.client.ctx.Err() != nil:
-		case d.reversion.isDryRun:
-			d.reversion.recordStep(sharePath, false, nil)
-		default:
-			if _, err := d.openParent(&api.Activity{Key: &api.Key{DirectoryId: directoryID}}); err != nil {
-				d.reversion.recordStep(sharePath, false, err)
-			}
+		if !d.pendingIDs[directoryID] || !rows.isRemoved() || d.client.ctx.Err() != nil {
+			continue
+		}
+		var err error
+		if !d.reversion.isDryRun {
+			_, err = d.openParent(&api.Activity{Key: &api.Key{DirectoryId: directoryID}})
+		}
+		if errors.Is(err, filesystem.ErrExists) && d.reversion.mayWait() {
+			continue
+		}
+		if delete(d.pendingIDs, directoryID); err != nil || d.reversion.isDryRun {
+			d.reversion.recordStep(cleanPath(rows.getFirst().Path), false, err)
 		}
 	}
 }
 
 // locatePresent returns nil if the directory has been removed.
 func (d *directoryReversion) locatePresent(directoryID string) (*location, error) {
-	if recreated := d.opened[directoryID]; recreated != nil {
-		directoryID = recreated.getDirectoryID()
+	if rows := d.plan.directories[directoryID]; rows != nil && rows.isRemoved() {
+		return d.openParent(&api.Activity{Key: &api.Key{DirectoryId: directoryID}})
 	}
 	clear(d.client.locatedDirectories)
 	located, err := d.client.locateDirectory(directoryID)
@@ -118,14 +138,14 @@ func (d *directoryReversion) locatePresent(directoryID string) (*location, error
 	return directory, nil
 }
 
-// finishDirectories undoes the changes of the directories that exist, newest first, so that each finds the names that it needs free.
+// finishDirectories undoes the changes of the directories that exist, newest first, so that most find the names that they need free.
 func (d *directoryReversion) finishDirectories() {
 	for _, directoryID := range d.plan.directoryIDs {
 		rows := d.plan.directories[directoryID]
-		isChanged := rows.isNew() || rows.findLast(api.Activity_RENAME) != nil || rows.findLast(api.Activity_PERMISSIONS) != nil
-		if rows.isRemoved() || !isChanged || d.client.ctx.Err() != nil {
+		if !d.pendingIDs[directoryID] || rows.isRemoved() || d.client.ctx.Err() != nil {
 			continue
 		}
+		isFinished := true
 		directory, err := d.locatePresent(directoryID)
 		switch {
 		case err != nil:
@@ -135,24 +155,33 @@ func (d *directoryReversion) finishDirectories() {
 		case directory == nil:
 			d.reversion.recordKept(cleanPath(rows[0].Path), "removed by somebody else")
 		case rows.isNew():
-			d.removeDirectory(directory)
+			isFinished = d.removeDirectory(directory)
 		default:
-			d.restorePermissions(directory, rows)
-			d.moveBack(directory, rows)
+			if isFinished = d.moveBack(directory, rows); isFinished {
+				d.restorePermissions(directory, rows)
+			}
+		}
+		if isFinished {
+			delete(d.pendingIDs, directoryID)
 		}
 	}
 }
 
-func (d *directoryReversion) removeDirectory(directory *location) {
+// removeDirectory returns false if it waits for other steps to empty directory.
+func (d *directoryReversion) removeDirectory(directory *location) bool {
 	var err error
 	if !d.reversion.isDryRun {
 		err = d.client.fileSystem.RemoveDirectory(d.client.fsCaller, directory.parent.attributes.Node, directory.name)
 	}
-	if errors.Is(err, filesystem.ErrNotEmpty) {
-		d.reversion.recordKept(directory.path, "is not empty")
-	} else {
+	switch {
+	case !errors.Is(err, filesystem.ErrNotEmpty):
 		d.reversion.recordStep(directory.path, true, err)
+	case d.reversion.stallCount == 0:
+		return false
+	default:
+		d.reversion.recordKept(directory.path, "is not empty")
 	}
+	return true
 }
 
 func (d *directoryReversion) restorePermissions(directory *location, rows revertedDirectory) {
@@ -179,10 +208,11 @@ func (d *directoryReversion) restorePermissions(directory *location, rows revert
 	}
 }
 
-func (d *directoryReversion) moveBack(directory *location, rows revertedDirectory) {
+// moveBack returns false if it waits for other steps to provide the destination.
+func (d *directoryReversion) moveBack(directory *location, rows revertedDirectory) bool {
 	last, first := rows.findLast(api.Activity_RENAME), rows.getFirst()
 	if last == nil {
-		return
+		return true
 	}
 	var parent *location
 	var err error
@@ -192,7 +222,12 @@ func (d *directoryReversion) moveBack(directory *location, rows revertedDirector
 			err = errRemovedDirectory
 		}
 	}
+	mustWait := func(err error) bool {
+		return d.reversion.mayWait() && (errors.Is(err, filesystem.ErrExists) || errors.Is(err, filesystem.ErrInvalid))
+	}
 	switch {
+	case mustWait(err):
+		return false
 	case err != nil:
 		d.reversion.recordStep(directory.path, false, err)
 	case directory.name == first.Spelling && (key.DirectoryID == first.Key.DirectoryId || parent != nil && key.DirectoryID == parent.getDirectoryID()):
@@ -204,6 +239,10 @@ func (d *directoryReversion) moveBack(directory *location, rows revertedDirector
 	default:
 		isRespelled := key == namespace.DecodeKey(first.Key)
 		err = d.client.fileSystem.Rename(d.client.fsCaller, directory.parent.attributes.Node, directory.name, parent.attributes.Node, first.Spelling, !isRespelled)
+		if mustWait(err) {
+			return false
+		}
 		d.reversion.recordStep(path.Join(parent.path, first.Spelling), false, err)
 	}
+	return true
 }

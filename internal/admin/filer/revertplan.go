@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"path"
 	"slices"
 
@@ -73,14 +74,28 @@ func describeChange(head *api.Entry) string {
 	return fmt.Sprintf("changed by %s at %s", convertUser(head.User), admin.FormatTime(convertTime(head.CommitTime)))
 }
 
-// getSetID groups the names that must be reverted together or not at all.
-func (n *revertedName) getSetID() namespace.SetID {
-	return namespace.NewSetID(namespace.DecodeKey(n.last.Key), namespace.IsDocumentDirectory(namespace.FoldName(path.Base(path.Dir(n.last.Path)))))
+// findSetKey returns the lease key of the name in row. Folded paths stand for the IDs of directories.
+func findSetKey(row *api.Activity) namespace.Key {
+	var keys []namespace.Key
+	for rest := "/" + namespace.FoldName(cleanPath(row.Path)); len(keys) == 0 || rest != "/"; rest = path.Dir(rest) {
+		keys = append(keys, namespace.Key{DirectoryID: path.Dir(rest), Name: path.Base(rest)})
+	}
+	return namespace.GetLeaseKey(keys[0], keys[1:])
+}
+
+// revertedSet has the names of one file set, which are reverted together or not at all.
+type revertedSet struct {
+	members []*revertedName
+	// startTime is the commit time of the first change that the revert undoes.
+	startTime int64
+	// laterChange is somebody else's change, since startTime, of a name of the set that is not among members.
+	laterChange *api.Activity
 }
 
 // revertPlan has what one user has changed.
 type revertPlan struct {
 	names        []*revertedName // of files and symlinks, newest first
+	sets         []*revertedSet
 	directories  map[string]revertedDirectory
 	directoryIDs []string // by their first changes, newest first
 }
@@ -117,5 +132,32 @@ func (r activityReader) readPlan(request admin.RevertRequest) (plan revertPlan, 
 		one, other := plan.directories[first].getFirst(), plan.directories[second].getFirst()
 		return cmp.Or(cmp.Compare(other.SaveTime, one.SaveTime), cmp.Compare(len(other.Path), len(one.Path)), cmp.Compare(first, second))
 	})
+	if err == nil && len(plan.names) > 0 {
+		plan.sets, err = r.readSets(plan.names)
+	}
 	return plan, err
+}
+
+// readSets groups names by their file sets, and finds the changes of their other members.
+func (r activityReader) readSets(names []*revertedName) (sets []*revertedSet, err error) {
+	setsByKey, plannedPaths, startTime := map[namespace.Key]*revertedSet{}, map[string]bool{}, int64(math.MaxInt64)
+	for _, name := range names {
+		key := findSetKey(name.last)
+		if setsByKey[key] == nil {
+			setsByKey[key] = &revertedSet{startTime: math.MaxInt64}
+			sets = append(sets, setsByKey[key])
+		}
+		set := setsByKey[key]
+		set.members, set.startTime = append(set.members, name), min(set.startTime, name.first.CommitTime)
+		plannedPaths[namespace.FoldName(name.getPath())], startTime = true, min(startTime, set.startTime)
+	}
+	err = r.scanRows(&api.ActivityRequest{StartTime: startTime, Limit: admin.MaxPageLength}, func(row *api.Activity) (bool, error) {
+		set := setsByKey[findSetKey(row)]
+		changesContents := row.DirectoryId == "" && row.Action != api.Activity_PERMISSIONS && !namespace.IsSharedMemoryName(row.Key.Name)
+		if set != nil && changesContents && row.CommitTime >= set.startTime && !plannedPaths[namespace.FoldName(cleanPath(row.Path))] {
+			set.laterChange = cmp.Or(set.laterChange, row)
+		}
+		return true, nil
+	})
+	return sets, err
 }
