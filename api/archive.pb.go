@@ -461,14 +461,12 @@ func (x *OfficeRegistration) GetUnknownOffices() []string {
 	return nil
 }
 
-// ConfirmArchive returns the missing operations at once. If there are none, it returns when the archive
-// holds all that the shard has applied.
+// Without resynchronized_generation, ConfirmArchive returns when the archive holds all that the shard has applied.
 type ConfirmArchiveRequest struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Shard        uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	OperationIds []string               `protobuf:"bytes,2,rep,name=operation_ids,json=operationIds,proto3" json:"operation_ids,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// If set, the generation of the lease session: since the restore, the office has durably dropped the
-	// terms and the leases that the shard does not know, and has resent every missing commit.
+	// terms and the leases that the shard does not know.
 	ResynchronizedGeneration uint64   `protobuf:"varint,3,opt,name=resynchronized_generation,json=resynchronizedGeneration,proto3" json:"resynchronized_generation,omitempty"`
 	Offices                  []string `protobuf:"bytes,4,rep,name=offices,proto3" json:"offices,omitempty"`                                // with resynchronized_generation: the last OfficeList that the office received
 	ClosureCount             uint64   `protobuf:"varint,5,opt,name=closure_count,json=closureCount,proto3" json:"closure_count,omitempty"` // of that OfficeList
@@ -513,13 +511,6 @@ func (x *ConfirmArchiveRequest) GetShard() uint32 {
 	return 0
 }
 
-func (x *ConfirmArchiveRequest) GetOperationIds() []string {
-	if x != nil {
-		return x.OperationIds
-	}
-	return nil
-}
-
 func (x *ConfirmArchiveRequest) GetResynchronizedGeneration() uint64 {
 	if x != nil {
 		return x.ResynchronizedGeneration
@@ -542,11 +533,9 @@ func (x *ConfirmArchiveRequest) GetClosureCount() uint64 {
 }
 
 type ConfirmArchiveResponse struct {
-	state                 protoimpl.MessageState `protogen:"open.v1"`
-	MissingOperationIds   []string               `protobuf:"bytes,1,rep,name=missing_operation_ids,json=missingOperationIds,proto3" json:"missing_operation_ids,omitempty"`        // lost in a restore
-	BackupRestorePosition uint64                 `protobuf:"varint,2,opt,name=backup_restore_position,json=backupRestorePosition,proto3" json:"backup_restore_position,omitempty"` // the feed position of the last restore, if that was of a backup
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmArchiveResponse) Reset() {
@@ -577,20 +566,6 @@ func (x *ConfirmArchiveResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ConfirmArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmArchiveResponse) Descriptor() ([]byte, []int) {
 	return file_archive_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *ConfirmArchiveResponse) GetMissingOperationIds() []string {
-	if x != nil {
-		return x.MissingOperationIds
-	}
-	return nil
-}
-
-func (x *ConfirmArchiveResponse) GetBackupRestorePosition() uint64 {
-	if x != nil {
-		return x.BackupRestorePosition
-	}
-	return 0
 }
 
 // DeploymentRecord is what a hub node needs, besides the bucket key, to be rebuilt.
@@ -695,16 +670,13 @@ const file_archive_proto_rawDesc = "" +
 	"\x12OfficeRegistration\x12\x1f\n" +
 	"\vis_archived\x18\x01 \x01(\bR\n" +
 	"isArchived\x12'\n" +
-	"\x0funknown_offices\x18\x02 \x03(\tR\x0eunknownOffices\"\xce\x01\n" +
+	"\x0funknown_offices\x18\x02 \x03(\tR\x0eunknownOffices\"\xaf\x01\n" +
 	"\x15ConfirmArchiveRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
-	"\roperation_ids\x18\x02 \x03(\tR\foperationIds\x12;\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\x19resynchronized_generation\x18\x03 \x01(\x04R\x18resynchronizedGeneration\x12\x18\n" +
 	"\aoffices\x18\x04 \x03(\tR\aoffices\x12#\n" +
-	"\rclosure_count\x18\x05 \x01(\x04R\fclosureCount\"\x84\x01\n" +
-	"\x16ConfirmArchiveResponse\x122\n" +
-	"\x15missing_operation_ids\x18\x01 \x03(\tR\x13missingOperationIds\x126\n" +
-	"\x17backup_restore_position\x18\x02 \x01(\x04R\x15backupRestorePosition\"\xd5\x01\n" +
+	"\rclosure_count\x18\x05 \x01(\x04R\fclosureCountJ\x04\b\x02\x10\x03\"$\n" +
+	"\x16ConfirmArchiveResponseJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xd5\x01\n" +
 	"\x10DeploymentRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12$\n" +
 	"\rconfiguration\x18\x02 \x01(\fR\rconfiguration\x12:\n" +

@@ -362,7 +362,7 @@ type EditSession struct {
 	AwaitsReplacement bool                   `protobuf:"varint,12,opt,name=awaits_replacement,json=awaitsReplacement,proto3" json:"awaits_replacement,omitempty"` // a save has removed the document, and a file exists that is expected to replace it
 	RemoteUids        []uint32               `protobuf:"varint,30,rep,packed,name=remote_uids,json=remoteUids,proto3" json:"remote_uids,omitempty"`               // those of handle_uids who have it open over SMB
 	OwnerFileUids     []uint32               `protobuf:"varint,33,rep,packed,name=owner_file_uids,json=ownerFileUids,proto3" json:"owner_file_uids,omitempty"`    // those of handle_uids who had only its owner file open at a failover
-	PathLimits        *PathLimits            `protobuf:"bytes,90,opt,name=path_limits,json=pathLimits,proto3" json:"path_limits,omitempty"`                       // of its directories when a restore of the hub found it open
+	EpochPosition     uint64                 `protobuf:"varint,91,opt,name=epoch_position,json=epochPosition,proto3" json:"epoch_position,omitempty"`             // see Mutation
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -495,11 +495,11 @@ func (x *EditSession) GetOwnerFileUids() []uint32 {
 	return nil
 }
 
-func (x *EditSession) GetPathLimits() *PathLimits {
+func (x *EditSession) GetEpochPosition() uint64 {
 	if x != nil {
-		return x.PathLimits
+		return x.EpochPosition
 	}
-	return nil
+	return 0
 }
 
 // FileSetBranch is an office's own state of a file set that it edits across a lost lease.
@@ -702,19 +702,18 @@ func (x *HeldLease) GetFeedPosition() uint64 {
 
 // ShardLease is the last recorded renewal of a lease session.
 type ShardLease struct {
-	state                 protoimpl.MessageState `protogen:"open.v1"`
-	RevocationCursor      uint64                 `protobuf:"varint,1,opt,name=revocation_cursor,json=revocationCursor,proto3" json:"revocation_cursor,omitempty"`
-	Term                  int64                  `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Primary               *MachineClock          `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`
-	Standby               *MachineClock          `protobuf:"bytes,4,opt,name=standby,proto3" json:"standby,omitempty"`
-	Generation            uint64                 `protobuf:"varint,50,opt,name=generation,proto3" json:"generation,omitempty"`                                                      // of the last OpenSession response that the lease table reflects
-	RequiredCursor        uint64                 `protobuf:"varint,51,opt,name=required_cursor,json=requiredCursor,proto3" json:"required_cursor,omitempty"`                        // the catalog must reach this feed position before the leases are used
-	MayLackCommits        bool                   `protobuf:"varint,52,opt,name=may_lack_commits,json=mayLackCommits,proto3" json:"may_lack_commits,omitempty"`                      // only the other machine may know of commits that the archive lacks
-	LastRenewalTime       int64                  `protobuf:"varint,80,opt,name=last_renewal_time,json=lastRenewalTime,proto3" json:"last_renewal_time,omitempty"`                   // see OpenSessionRequest
-	IsStandbyClockOld     bool                   `protobuf:"varint,81,opt,name=is_standby_clock_old,json=isStandbyClockOld,proto3" json:"is_standby_clock_old,omitempty"`           // standby may be from long before the renewal
-	BackupRestorePosition uint64                 `protobuf:"varint,53,opt,name=backup_restore_position,json=backupRestorePosition,proto3" json:"backup_restore_position,omitempty"` // the highest of any OpenSessionResponse
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	RevocationCursor  uint64                 `protobuf:"varint,1,opt,name=revocation_cursor,json=revocationCursor,proto3" json:"revocation_cursor,omitempty"`
+	Term              int64                  `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Primary           *MachineClock          `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`
+	Standby           *MachineClock          `protobuf:"bytes,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	Generation        uint64                 `protobuf:"varint,50,opt,name=generation,proto3" json:"generation,omitempty"`                                            // of the last OpenSession response that the lease table reflects
+	RequiredCursor    uint64                 `protobuf:"varint,51,opt,name=required_cursor,json=requiredCursor,proto3" json:"required_cursor,omitempty"`              // the catalog must reach this feed position before the leases are used
+	LastRenewalTime   int64                  `protobuf:"varint,80,opt,name=last_renewal_time,json=lastRenewalTime,proto3" json:"last_renewal_time,omitempty"`         // see OpenSessionRequest
+	IsStandbyClockOld bool                   `protobuf:"varint,81,opt,name=is_standby_clock_old,json=isStandbyClockOld,proto3" json:"is_standby_clock_old,omitempty"` // standby may be from long before the renewal
+	EpochStart        uint64                 `protobuf:"varint,54,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`                          // see OpenSessionResponse
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardLease) Reset() {
@@ -789,13 +788,6 @@ func (x *ShardLease) GetRequiredCursor() uint64 {
 	return 0
 }
 
-func (x *ShardLease) GetMayLackCommits() bool {
-	if x != nil {
-		return x.MayLackCommits
-	}
-	return false
-}
-
 func (x *ShardLease) GetLastRenewalTime() int64 {
 	if x != nil {
 		return x.LastRenewalTime
@@ -810,9 +802,9 @@ func (x *ShardLease) GetIsStandbyClockOld() bool {
 	return false
 }
 
-func (x *ShardLease) GetBackupRestorePosition() uint64 {
+func (x *ShardLease) GetEpochStart() uint64 {
 	if x != nil {
-		return x.BackupRestorePosition
+		return x.EpochStart
 	}
 	return 0
 }
@@ -1034,7 +1026,7 @@ const file_edge_proto_rawDesc = "" +
 	"\vSealedGroup\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x1d\n" +
 	"\n" +
-	"seal_order\x18\x02 \x01(\x04R\tsealOrder\"\x91\x04\n" +
+	"seal_order\x18\x02 \x01(\x04R\tsealOrder\"\x88\x04\n" +
 	"\vEditSession\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12!\n" +
 	"\x04user\x18\x02 \x01(\v2\r.leasefs.UserR\x04user\x12\x14\n" +
@@ -1053,9 +1045,8 @@ const file_edge_proto_rawDesc = "" +
 	"\x12awaits_replacement\x18\f \x01(\bR\x11awaitsReplacement\x12\x1f\n" +
 	"\vremote_uids\x18\x1e \x03(\rR\n" +
 	"remoteUids\x12&\n" +
-	"\x0fowner_file_uids\x18! \x03(\rR\rownerFileUids\x124\n" +
-	"\vpath_limits\x18Z \x01(\v2\x13.leasefs.PathLimitsR\n" +
-	"pathLimitsJ\x04\b\x1f\x10 J\x04\b,\x10-J\x04\bP\x10Q\"\xb1\x01\n" +
+	"\x0fowner_file_uids\x18! \x03(\rR\rownerFileUids\x12%\n" +
+	"\x0eepoch_position\x18[ \x01(\x04R\repochPositionJ\x04\b\x1f\x10 J\x04\b,\x10-J\x04\bP\x10QJ\x04\bZ\x10[\"\xb1\x01\n" +
 	"\rFileSetBranch\x12\"\n" +
 	"\x03set\x18\x01 \x01(\v2\x10.leasefs.FileSetR\x03set\x12(\n" +
 	"\amembers\x18\x02 \x03(\v2\x0e.leasefs.EntryR\amembers\x12'\n" +
@@ -1069,7 +1060,7 @@ const file_edge_proto_rawDesc = "" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x16\n" +
 	"\x06shared\x18\x03 \x01(\bR\x06shared\x12\x1a\n" +
 	"\bimplicit\x18\x04 \x01(\bR\bimplicit\x12#\n" +
-	"\rfeed_position\x18\x05 \x01(\x04R\ffeedPosition\"\xbd\x03\n" +
+	"\rfeed_position\x18\x05 \x01(\x04R\ffeedPosition\"\x88\x03\n" +
 	"\n" +
 	"ShardLease\x12+\n" +
 	"\x11revocation_cursor\x18\x01 \x01(\x04R\x10revocationCursor\x12\x12\n" +
@@ -1079,11 +1070,11 @@ const file_edge_proto_rawDesc = "" +
 	"\n" +
 	"generation\x182 \x01(\x04R\n" +
 	"generation\x12'\n" +
-	"\x0frequired_cursor\x183 \x01(\x04R\x0erequiredCursor\x12(\n" +
-	"\x10may_lack_commits\x184 \x01(\bR\x0emayLackCommits\x12*\n" +
+	"\x0frequired_cursor\x183 \x01(\x04R\x0erequiredCursor\x12*\n" +
 	"\x11last_renewal_time\x18P \x01(\x03R\x0flastRenewalTime\x12/\n" +
-	"\x14is_standby_clock_old\x18Q \x01(\bR\x11isStandbyClockOld\x126\n" +
-	"\x17backup_restore_position\x185 \x01(\x04R\x15backupRestorePositionJ\x04\b\x05\x10\x06\"U\n" +
+	"\x14is_standby_clock_old\x18Q \x01(\bR\x11isStandbyClockOld\x12\x1f\n" +
+	"\vepoch_start\x186 \x01(\x04R\n" +
+	"epochStartJ\x04\b\x05\x10\x06J\x04\b4\x105J\x04\b5\x106\"U\n" +
 	"\fMachineClock\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\tR\x06bootId\x12\x12\n" +
@@ -1129,8 +1120,7 @@ var file_edge_proto_goTypes = []any{
 	(*FileSetMember)(nil), // 14: leasefs.FileSetMember
 	(*User)(nil),          // 15: leasefs.User
 	(*Entry)(nil),         // 16: leasefs.Entry
-	(*PathLimits)(nil),    // 17: leasefs.PathLimits
-	(*FileSet)(nil),       // 18: leasefs.FileSet
+	(*FileSet)(nil),       // 17: leasefs.FileSet
 }
 var file_edge_proto_depIdxs = []int32{
 	12, // 0: leasefs.LogRecord.mutation:type_name -> leasefs.Mutation
@@ -1140,19 +1130,18 @@ var file_edge_proto_depIdxs = []int32{
 	13, // 4: leasefs.EditSession.key:type_name -> leasefs.Key
 	15, // 5: leasefs.EditSession.user:type_name -> leasefs.User
 	16, // 6: leasefs.EditSession.head:type_name -> leasefs.Entry
-	17, // 7: leasefs.EditSession.path_limits:type_name -> leasefs.PathLimits
-	18, // 8: leasefs.FileSetBranch.set:type_name -> leasefs.FileSet
-	16, // 9: leasefs.FileSetBranch.members:type_name -> leasefs.Entry
-	13, // 10: leasefs.HeldLease.key:type_name -> leasefs.Key
-	9,  // 11: leasefs.ShardLease.primary:type_name -> leasefs.MachineClock
-	9,  // 12: leasefs.ShardLease.standby:type_name -> leasefs.MachineClock
-	13, // 13: leasefs.WriteMarker.key:type_name -> leasefs.Key
-	15, // 14: leasefs.WriteMarker.user:type_name -> leasefs.User
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 7: leasefs.FileSetBranch.set:type_name -> leasefs.FileSet
+	16, // 8: leasefs.FileSetBranch.members:type_name -> leasefs.Entry
+	13, // 9: leasefs.HeldLease.key:type_name -> leasefs.Key
+	9,  // 10: leasefs.ShardLease.primary:type_name -> leasefs.MachineClock
+	9,  // 11: leasefs.ShardLease.standby:type_name -> leasefs.MachineClock
+	13, // 12: leasefs.WriteMarker.key:type_name -> leasefs.Key
+	15, // 13: leasefs.WriteMarker.user:type_name -> leasefs.User
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_edge_proto_init() }

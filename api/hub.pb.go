@@ -155,6 +155,7 @@ const (
 	Conflict_UNSEEN_HEAD       Conflict_Cause = 3
 	Conflict_RECOVERY          Conflict_Cause = 4
 	Conflict_PERMISSIONS       Conflict_Cause = 20 // the user's permissions did not take effect as set; a directory's copy is empty
+	Conflict_RESTORED_BACKUP   Conflict_Cause = 21 // the save precedes the restore of a backup of the hub
 )
 
 // Enum value maps for Conflict_Cause.
@@ -166,6 +167,7 @@ var (
 		3:  "UNSEEN_HEAD",
 		4:  "RECOVERY",
 		20: "PERMISSIONS",
+		21: "RESTORED_BACKUP",
 	}
 	Conflict_Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -174,6 +176,7 @@ var (
 		"UNSEEN_HEAD":       3,
 		"RECOVERY":          4,
 		"PERMISSIONS":       20,
+		"RESTORED_BACKUP":   21,
 	}
 )
 
@@ -1321,14 +1324,12 @@ type OpenSessionResponse struct {
 	FeedPosition uint64   `protobuf:"varint,6,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
 	// The shard has been restored from the archive, and lists the leases. See ConfirmArchiveRequest.
 	MustResynchronize bool `protobuf:"varint,50,opt,name=must_resynchronize,json=mustResynchronize,proto3" json:"must_resynchronize,omitempty"`
-	HasArchive        bool `protobuf:"varint,51,opt,name=has_archive,json=hasArchive,proto3" json:"has_archive,omitempty"` // the office keeps each commit until ConfirmArchive has returned
 	// Set after a restore until every office has resynchronized or the regrant wait has passed. The shard then
 	// renews leases, but grants none, and accepts no new commit and no read of an office.
-	AwaitedOffice         string `protobuf:"bytes,52,opt,name=awaited_office,json=awaitedOffice,proto3" json:"awaited_office,omitempty"`
-	MayReclaim            bool   `protobuf:"varint,53,opt,name=may_reclaim,json=mayReclaim,proto3" json:"may_reclaim,omitempty"`                                    // the archive lacks no revocation made since previous_generation
-	ArchivedPosition      uint64 `protobuf:"varint,54,opt,name=archived_position,json=archivedPosition,proto3" json:"archived_position,omitempty"`                  // with must_resynchronize: the shard may lack the changes after this feed position
-	RestorePosition       uint64 `protobuf:"varint,55,opt,name=restore_position,json=restorePosition,proto3" json:"restore_position,omitempty"`                     // the first feed position after the last restore, or 0
-	BackupRestorePosition uint64 `protobuf:"varint,57,opt,name=backup_restore_position,json=backupRestorePosition,proto3" json:"backup_restore_position,omitempty"` // restore_position if that was the restore of a backup, or 0
+	AwaitedOffice   string `protobuf:"bytes,52,opt,name=awaited_office,json=awaitedOffice,proto3" json:"awaited_office,omitempty"`
+	MayReclaim      bool   `protobuf:"varint,53,opt,name=may_reclaim,json=mayReclaim,proto3" json:"may_reclaim,omitempty"`                // the archive lacks no revocation made since previous_generation
+	RestorePosition uint64 `protobuf:"varint,55,opt,name=restore_position,json=restorePosition,proto3" json:"restore_position,omitempty"` // the first feed position after the last restore, or 0
+	EpochStart      uint64 `protobuf:"varint,58,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`                // the first feed position and fence after the last restore of a backup, or 0
 	// The session may have expired at a lost hub. It gets no term and commits nothing until it is opened again after
 	// the wait and its office's resynchronization, which gives each of its leases a new fence.
 	HasUnconfirmedFences bool      `protobuf:"varint,56,opt,name=has_unconfirmed_fences,json=hasUnconfirmedFences,proto3" json:"has_unconfirmed_fences,omitempty"`
@@ -1417,13 +1418,6 @@ func (x *OpenSessionResponse) GetMustResynchronize() bool {
 	return false
 }
 
-func (x *OpenSessionResponse) GetHasArchive() bool {
-	if x != nil {
-		return x.HasArchive
-	}
-	return false
-}
-
 func (x *OpenSessionResponse) GetAwaitedOffice() string {
 	if x != nil {
 		return x.AwaitedOffice
@@ -1438,13 +1432,6 @@ func (x *OpenSessionResponse) GetMayReclaim() bool {
 	return false
 }
 
-func (x *OpenSessionResponse) GetArchivedPosition() uint64 {
-	if x != nil {
-		return x.ArchivedPosition
-	}
-	return 0
-}
-
 func (x *OpenSessionResponse) GetRestorePosition() uint64 {
 	if x != nil {
 		return x.RestorePosition
@@ -1452,9 +1439,9 @@ func (x *OpenSessionResponse) GetRestorePosition() uint64 {
 	return 0
 }
 
-func (x *OpenSessionResponse) GetBackupRestorePosition() uint64 {
+func (x *OpenSessionResponse) GetEpochStart() uint64 {
 	if x != nil {
-		return x.BackupRestorePosition
+		return x.EpochStart
 	}
 	return 0
 }
@@ -2898,7 +2885,7 @@ type CommitRequest struct {
 	Mutations   []*Mutation            `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// The saves come from a machine that has left the pair. No epoch is checked and no fence is valid.
 	Salvaged bool `protobuf:"varint,3,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
-	// The group, of one shard, had an outcome before a restore; with salvaged, a rejection. Each fence is the
+	// Only in the log entries of format 5 and earlier: the group, of one shard, had an outcome before a restore; with salvaged, a rejection. Each fence is the
 	// one under which the name changed, or zero if it did not, and is trusted while the shard waits for the office.
 	Resent        bool          `protobuf:"varint,50,opt,name=resent,proto3" json:"resent,omitempty"`
 	Outcome       *KnownOutcome `protobuf:"bytes,51,opt,name=outcome,proto3" json:"outcome,omitempty"`                          // with resent
@@ -3532,15 +3519,17 @@ type Mutation struct {
 	MustBeKept bool `protobuf:"varint,43,opt,name=must_be_kept,json=mustBeKept,proto3" json:"must_be_kept,omitempty"`
 	// Selects the state machine's rules, so that an older log entry applies as it did; see MutationRevision.
 	Revision uint32 `protobuf:"varint,44,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The mutation is a head that another office committed at this feed position, and that a restore may have lost.
+	// Only in the log entries of format 5 and earlier: the mutation is a head that another office committed at this feed position, and that a restore may have lost.
 	// Its group has only such mutations, and changes no head unless it is resent and trusted. Its file sets have all the names that exist.
 	WitnessedPosition uint64 `protobuf:"varint,45,opt,name=witnessed_position,json=witnessedPosition,proto3" json:"witnessed_position,omitempty"`
 	// With witnessed_position, trusted or not: the name has at least directory_generation, and inode, if set, is a directory that
 	// was moved here. The hub links that directory if it has no link and has not been removed.
 	WitnessesMove bool `protobuf:"varint,46,opt,name=witnesses_move,json=witnessesMove,proto3" json:"witnesses_move,omitempty"`
 	// The renames from and to this name since the base, in order. The group has both halves of each.
-	Moves         []*Move     `protobuf:"bytes,72,rep,name=moves,proto3" json:"moves,omitempty"`
-	IsWholeSave   bool        `protobuf:"varint,80,opt,name=is_whole_save,json=isWholeSave,proto3" json:"is_whole_save,omitempty"`     // the filer has every byte, so the hub takes none of the chunks on trust
+	Moves       []*Move `protobuf:"bytes,72,rep,name=moves,proto3" json:"moves,omitempty"`
+	IsWholeSave bool    `protobuf:"varint,80,opt,name=is_whole_save,json=isWholeSave,proto3" json:"is_whole_save,omitempty"` // the filer has every byte, so the hub takes none of the chunks on trust
+	// A feed position of the tree in which the edit began, or 0 if it is unknown. See OpenSessionResponse.epoch_start.
+	EpochPosition uint64      `protobuf:"varint,150,opt,name=epoch_position,json=epochPosition,proto3" json:"epoch_position,omitempty"`
 	PathLimits    *PathLimits `protobuf:"bytes,81,opt,name=path_limits,json=pathLimits,proto3" json:"path_limits,omitempty"`           // the leader removes it before it logs the request
 	IsRestriction bool        `protobuf:"varint,73,opt,name=is_restriction,json=isRestriction,proto3" json:"is_restriction,omitempty"` // with changes_permissions: a user has taken some access to this file or directory away
 	// The directory may hold contents that the user had removed. If the change would let more users search it, it is not
@@ -3800,6 +3789,13 @@ func (x *Mutation) GetIsWholeSave() bool {
 	return false
 }
 
+func (x *Mutation) GetEpochPosition() uint64 {
+	if x != nil {
+		return x.EpochPosition
+	}
+	return 0
+}
+
 func (x *Mutation) GetPathLimits() *PathLimits {
 	if x != nil {
 		return x.PathLimits
@@ -3870,11 +3866,10 @@ func (x *Mutation) GetClient() uint64 {
 	return 0
 }
 
-// PathLimits is the modes and owners of the directories above a save that exclude a user, as of the office's feed position.
+// PathLimits is the modes and owners of the directories above a save that exclude a user.
 type PathLimits struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Directories   []*Inode               `protobuf:"bytes,1,rep,name=directories,proto3" json:"directories,omitempty"`
-	FeedPosition  uint64                 `protobuf:"varint,2,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3914,13 +3909,6 @@ func (x *PathLimits) GetDirectories() []*Inode {
 		return x.Directories
 	}
 	return nil
-}
-
-func (x *PathLimits) GetFeedPosition() uint64 {
-	if x != nil {
-		return x.FeedPosition
-	}
-	return 0
 }
 
 // Resolution marks a conflict as resolved when its group is accepted. The group is rejected if the conflict is
@@ -6096,7 +6084,7 @@ const file_hub_proto_rawDesc = "" +
 	"\bHubClock\x12\x1b\n" +
 	"\traft_term\x18\x01 \x01(\x04R\braftTerm\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1b\n" +
-	"\twall_time\x18\x03 \x01(\x03R\bwallTime\"\xab\x05\n" +
+	"\twall_time\x18\x03 \x01(\x03R\bwallTime\"\xd8\x04\n" +
 	"\x13OpenSessionResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -6107,19 +6095,17 @@ const file_hub_proto_rawDesc = "" +
 	"\x11revocation_cursor\x18\x04 \x01(\x04R\x10revocationCursor\x12&\n" +
 	"\x06leases\x18\x05 \x03(\v2\x0e.leasefs.GrantR\x06leases\x12#\n" +
 	"\rfeed_position\x18\x06 \x01(\x04R\ffeedPosition\x12-\n" +
-	"\x12must_resynchronize\x182 \x01(\bR\x11mustResynchronize\x12\x1f\n" +
-	"\vhas_archive\x183 \x01(\bR\n" +
-	"hasArchive\x12%\n" +
+	"\x12must_resynchronize\x182 \x01(\bR\x11mustResynchronize\x12%\n" +
 	"\x0eawaited_office\x184 \x01(\tR\rawaitedOffice\x12\x1f\n" +
 	"\vmay_reclaim\x185 \x01(\bR\n" +
-	"mayReclaim\x12+\n" +
-	"\x11archived_position\x186 \x01(\x04R\x10archivedPosition\x12)\n" +
-	"\x10restore_position\x187 \x01(\x04R\x0frestorePosition\x126\n" +
-	"\x17backup_restore_position\x189 \x01(\x04R\x15backupRestorePosition\x124\n" +
+	"mayReclaim\x12)\n" +
+	"\x10restore_position\x187 \x01(\x04R\x0frestorePosition\x12\x1f\n" +
+	"\vepoch_start\x18: \x01(\x04R\n" +
+	"epochStart\x124\n" +
 	"\x16has_unconfirmed_fences\x188 \x01(\bR\x14hasUnconfirmedFences\x12\x1f\n" +
 	"\vwas_expired\x18\a \x01(\bR\n" +
 	"wasExpired\x12'\n" +
-	"\x05clock\x18P \x01(\v2\x11.leasefs.HubClockR\x05clock\"w\n" +
+	"\x05clock\x18P \x01(\v2\x11.leasefs.HubClockR\x05clockJ\x04\b3\x104J\x04\b6\x107J\x04\b9\x10:\"w\n" +
 	"\x0eReclaimRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +
@@ -6296,7 +6282,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12%\n" +
 	"\x0erequires_order\x18\x03 \x01(\bR\rrequiresOrder\x12$\n" +
-	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xa2\r\n" +
+	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xca\r\n" +
 	"\bMutation\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12&\n" +
@@ -6333,7 +6319,8 @@ const file_hub_proto_rawDesc = "" +
 	"\x12witnessed_position\x18- \x01(\x04R\x11witnessedPosition\x12%\n" +
 	"\x0ewitnesses_move\x18. \x01(\bR\rwitnessesMove\x12#\n" +
 	"\x05moves\x18H \x03(\v2\r.leasefs.MoveR\x05moves\x12\"\n" +
-	"\ris_whole_save\x18P \x01(\bR\visWholeSave\x124\n" +
+	"\ris_whole_save\x18P \x01(\bR\visWholeSave\x12&\n" +
+	"\x0eepoch_position\x18\x96\x01 \x01(\x04R\repochPosition\x124\n" +
 	"\vpath_limits\x18Q \x01(\v2\x13.leasefs.PathLimitsR\n" +
 	"pathLimits\x12%\n" +
 	"\x0eis_restriction\x18I \x01(\bR\risRestriction\x12$\n" +
@@ -6351,11 +6338,10 @@ const file_hub_proto_rawDesc = "" +
 	"\x06NORMAL\x10\x00\x12\n" +
 	"\n" +
 	"\x06BRANCH\x10\x01\x12\f\n" +
-	"\bRECOVERY\x10\x02\"c\n" +
+	"\bRECOVERY\x10\x02\"D\n" +
 	"\n" +
 	"PathLimits\x120\n" +
-	"\vdirectories\x18\x01 \x03(\v2\x0e.leasefs.InodeR\vdirectories\x12#\n" +
-	"\rfeed_position\x18\x02 \x01(\x04R\ffeedPosition\"z\n" +
+	"\vdirectories\x18\x01 \x03(\v2\x0e.leasefs.InodeR\vdirectoriesJ\x04\b\x02\x10\x03\"z\n" +
 	"\n" +
 	"Resolution\x12\x1f\n" +
 	"\vconflict_id\x18\x01 \x01(\tR\n" +
@@ -6485,7 +6471,7 @@ const file_hub_proto_rawDesc = "" +
 	"matchCount\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18G \x01(\bR\n" +
-	"incomplete\"\xb6\x06\n" +
+	"incomplete\"\xcc\x06\n" +
 	"\bConflict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\boriginal\x18\x02 \x01(\v2\f.leasefs.KeyR\boriginal\x12 \n" +
@@ -6506,7 +6492,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0funmatched_heads\x18I \x03(\v2\x0e.leasefs.EntryR\x0eunmatchedHeads\x12*\n" +
 	"\x11is_set_incomplete\x18J \x01(\bR\x0fisSetIncomplete\x12\x17\n" +
 	"\atree_id\x18  \x01(\tR\x06treeId\x120\n" +
-	"\x14present_directory_id\x18! \x01(\tR\x12presentDirectoryId\"r\n" +
+	"\x14present_directory_id\x18! \x01(\tR\x12presentDirectoryId\"\x87\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -6514,7 +6500,8 @@ const file_hub_proto_rawDesc = "" +
 	"\x0eNAME_COLLISION\x10\x02\x12\x0f\n" +
 	"\vUNSEEN_HEAD\x10\x03\x12\f\n" +
 	"\bRECOVERY\x10\x04\x12\x0f\n" +
-	"\vPERMISSIONS\x10\x14\"K\n" +
+	"\vPERMISSIONS\x10\x14\x12\x13\n" +
+	"\x0fRESTORED_BACKUP\x10\x15\"K\n" +
 	"\x16ResolveConflictRequest\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"\xb7\x01\n" +

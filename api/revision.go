@@ -39,3 +39,6 @@ package api
 //
 // Revision 4 accompanies ControlVersion 6.
 const MutationRevision = 4
+
+// PreviousEpochPosition is a Mutation.epoch_position that precedes every restore.
+const PreviousEpochPosition = 1

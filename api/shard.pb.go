@@ -938,7 +938,8 @@ func (x *Successor) GetRequest() *AcquireRequest {
 type CommitCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *CommitRequest         `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Reject        bool                   `protobuf:"varint,2,opt,name=reject,proto3" json:"reject,omitempty"` // the other shard cannot accept its mutations
+	Reject        bool                   `protobuf:"varint,2,opt,name=reject,proto3" json:"reject,omitempty"`                                    // the other shard cannot accept its mutations
+	PreviousEpoch *PreviousEpoch         `protobuf:"bytes,80,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"` // set if the group precedes the restore of a backup
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -987,6 +988,57 @@ func (x *CommitCommand) GetReject() bool {
 	return false
 }
 
+func (x *CommitCommand) GetPreviousEpoch() *PreviousEpoch {
+	if x != nil {
+		return x.PreviousEpoch
+	}
+	return nil
+}
+
+type PreviousEpoch struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	DirectorySpellings map[string]string      `protobuf:"bytes,1,rep,name=directory_spellings,json=directorySpellings,proto3" json:"directory_spellings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by ID; empty if the backup lacks the directory
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *PreviousEpoch) Reset() {
+	*x = PreviousEpoch{}
+	mi := &file_shard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreviousEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreviousEpoch) ProtoMessage() {}
+
+func (x *PreviousEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreviousEpoch.ProtoReflect.Descriptor instead.
+func (*PreviousEpoch) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PreviousEpoch) GetDirectorySpellings() map[string]string {
+	if x != nil {
+		return x.DirectorySpellings
+	}
+	return nil
+}
+
 // TransactionPart is one shard's work in a two-phase transaction.
 type TransactionPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1005,7 +1057,7 @@ type TransactionPart struct {
 
 func (x *TransactionPart) Reset() {
 	*x = TransactionPart{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1069,7 @@ func (x *TransactionPart) String() string {
 func (*TransactionPart) ProtoMessage() {}
 
 func (x *TransactionPart) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1082,7 @@ func (x *TransactionPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionPart.ProtoReflect.Descriptor instead.
 func (*TransactionPart) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TransactionPart) GetTransactionId() string {
@@ -1123,7 +1175,7 @@ type TransactionDecision struct {
 
 func (x *TransactionDecision) Reset() {
 	*x = TransactionDecision{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1187,7 @@ func (x *TransactionDecision) String() string {
 func (*TransactionDecision) ProtoMessage() {}
 
 func (x *TransactionDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1200,7 @@ func (x *TransactionDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionDecision.ProtoReflect.Descriptor instead.
 func (*TransactionDecision) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TransactionDecision) GetTransactionId() string {
@@ -1200,6 +1252,8 @@ type ShardRecord struct {
 	RestoreFence         uint64                 `protobuf:"varint,51,opt,name=restore_fence,json=restoreFence,proto3" json:"restore_fence,omitempty"`                          // lower fences and session generations precede the last restore
 	CollectionGeneration uint64                 `protobuf:"varint,7,opt,name=collection_generation,json=collectionGeneration,proto3" json:"collection_generation,omitempty"`   // odd while packs are condemned
 	HasLineage           bool                   `protobuf:"varint,70,opt,name=has_lineage,json=hasLineage,proto3" json:"has_lineage,omitempty"`                                // a command of control version 4 has been applied, so every replica knows moves and expired versions
+	EpochStart           uint64                 `protobuf:"varint,82,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`                                // the restore_fence of the last restore of a backup
+	EpochId              uint64                 `protobuf:"varint,83,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`                                         // of that restore
 	HasNtfsFolding       bool                   `protobuf:"varint,80,opt,name=has_ntfs_folding,json=hasNtfsFolding,proto3" json:"has_ntfs_folding,omitempty"`                  // a command of control version 6 has been applied, so names fold as on NTFS
 	FoldingCursor        []byte                 `protobuf:"bytes,81,opt,name=folding_cursor,json=foldingCursor,proto3" json:"folding_cursor,omitempty"`                        // the stored key at which the migration to that folding continues; empty once it has ended
 	unknownFields        protoimpl.UnknownFields
@@ -1208,7 +1262,7 @@ type ShardRecord struct {
 
 func (x *ShardRecord) Reset() {
 	*x = ShardRecord{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1274,7 @@ func (x *ShardRecord) String() string {
 func (*ShardRecord) ProtoMessage() {}
 
 func (x *ShardRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1287,7 @@ func (x *ShardRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecord.ProtoReflect.Descriptor instead.
 func (*ShardRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardRecord) GetFormatVersion() uint32 {
@@ -1313,6 +1367,20 @@ func (x *ShardRecord) GetHasLineage() bool {
 	return false
 }
 
+func (x *ShardRecord) GetEpochStart() uint64 {
+	if x != nil {
+		return x.EpochStart
+	}
+	return 0
+}
+
+func (x *ShardRecord) GetEpochId() uint64 {
+	if x != nil {
+		return x.EpochId
+	}
+	return 0
+}
+
 func (x *ShardRecord) GetHasNtfsFolding() bool {
 	if x != nil {
 		return x.HasNtfsFolding
@@ -1336,7 +1404,7 @@ type OfficeRecord struct {
 
 func (x *OfficeRecord) Reset() {
 	*x = OfficeRecord{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1416,7 @@ func (x *OfficeRecord) String() string {
 func (*OfficeRecord) ProtoMessage() {}
 
 func (x *OfficeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1429,7 @@ func (x *OfficeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfficeRecord.ProtoReflect.Descriptor instead.
 func (*OfficeRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OfficeRecord) GetEpoch() uint64 {
@@ -1389,7 +1457,7 @@ type SessionRecord struct {
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1469,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1482,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SessionRecord) GetHolder() *LeaseHolder {
@@ -1486,7 +1554,7 @@ type LeaseRecord struct {
 
 func (x *LeaseRecord) Reset() {
 	*x = LeaseRecord{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1566,7 @@ func (x *LeaseRecord) String() string {
 func (*LeaseRecord) ProtoMessage() {}
 
 func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1579,7 @@ func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
 func (*LeaseRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LeaseRecord) GetHolder() *LeaseHolder {
@@ -1563,7 +1631,7 @@ type NameRecord struct {
 
 func (x *NameRecord) Reset() {
 	*x = NameRecord{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1643,7 @@ func (x *NameRecord) String() string {
 func (*NameRecord) ProtoMessage() {}
 
 func (x *NameRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1656,7 @@ func (x *NameRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRecord.ProtoReflect.Descriptor instead.
 func (*NameRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NameRecord) GetHead() *Entry {
@@ -1646,7 +1714,7 @@ type MissingMember struct {
 
 func (x *MissingMember) Reset() {
 	*x = MissingMember{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1726,7 @@ func (x *MissingMember) String() string {
 func (*MissingMember) ProtoMessage() {}
 
 func (x *MissingMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1739,7 @@ func (x *MissingMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingMember.ProtoReflect.Descriptor instead.
 func (*MissingMember) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MissingMember) GetConflict() *Conflict {
@@ -1712,7 +1780,7 @@ type VersionRecord struct {
 
 func (x *VersionRecord) Reset() {
 	*x = VersionRecord{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1792,7 @@ func (x *VersionRecord) String() string {
 func (*VersionRecord) ProtoMessage() {}
 
 func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1805,7 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
 func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VersionRecord) GetVersion() *Entry {
@@ -1764,7 +1832,7 @@ type FeedRecord struct {
 
 func (x *FeedRecord) Reset() {
 	*x = FeedRecord{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1844,7 @@ func (x *FeedRecord) String() string {
 func (*FeedRecord) ProtoMessage() {}
 
 func (x *FeedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1857,7 @@ func (x *FeedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRecord.ProtoReflect.Descriptor instead.
 func (*FeedRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FeedRecord) GetEntries() []*Entry {
@@ -1810,7 +1878,7 @@ type OutcomeRecord struct {
 
 func (x *OutcomeRecord) Reset() {
 	*x = OutcomeRecord{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1890,7 @@ func (x *OutcomeRecord) String() string {
 func (*OutcomeRecord) ProtoMessage() {}
 
 func (x *OutcomeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1903,7 @@ func (x *OutcomeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRecord.ProtoReflect.Descriptor instead.
 func (*OutcomeRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OutcomeRecord) GetRejected() bool {
@@ -1874,7 +1942,7 @@ type EditRecord struct {
 
 func (x *EditRecord) Reset() {
 	*x = EditRecord{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1954,7 @@ func (x *EditRecord) String() string {
 func (*EditRecord) ProtoMessage() {}
 
 func (x *EditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1967,7 @@ func (x *EditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditRecord.ProtoReflect.Descriptor instead.
 func (*EditRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EditRecord) GetSequence() uint64 {
@@ -1957,7 +2025,7 @@ type BranchRecord struct {
 
 func (x *BranchRecord) Reset() {
 	*x = BranchRecord{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2037,7 @@ func (x *BranchRecord) String() string {
 func (*BranchRecord) ProtoMessage() {}
 
 func (x *BranchRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2050,7 @@ func (x *BranchRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BranchRecord.ProtoReflect.Descriptor instead.
 func (*BranchRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BranchRecord) GetSetId() string {
@@ -2023,7 +2091,7 @@ type MemberCopy struct {
 
 func (x *MemberCopy) Reset() {
 	*x = MemberCopy{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2103,7 @@ func (x *MemberCopy) String() string {
 func (*MemberCopy) ProtoMessage() {}
 
 func (x *MemberCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2116,7 @@ func (x *MemberCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberCopy.ProtoReflect.Descriptor instead.
 func (*MemberCopy) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MemberCopy) GetName() string {
@@ -2078,7 +2146,7 @@ type DirectoryLink struct {
 
 func (x *DirectoryLink) Reset() {
 	*x = DirectoryLink{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2158,7 @@ func (x *DirectoryLink) String() string {
 func (*DirectoryLink) ProtoMessage() {}
 
 func (x *DirectoryLink) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2171,7 @@ func (x *DirectoryLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryLink.ProtoReflect.Descriptor instead.
 func (*DirectoryLink) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DirectoryLink) GetDirectoryId() string {
@@ -2150,7 +2218,7 @@ type DirectoryRemoval struct {
 
 func (x *DirectoryRemoval) Reset() {
 	*x = DirectoryRemoval{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2230,7 @@ func (x *DirectoryRemoval) String() string {
 func (*DirectoryRemoval) ProtoMessage() {}
 
 func (x *DirectoryRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2243,7 @@ func (x *DirectoryRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRemoval.ProtoReflect.Descriptor instead.
 func (*DirectoryRemoval) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DirectoryRemoval) GetTransactionId() string {
@@ -2238,7 +2306,7 @@ type PreparedRecord struct {
 
 func (x *PreparedRecord) Reset() {
 	*x = PreparedRecord{}
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2318,7 @@ func (x *PreparedRecord) String() string {
 func (*PreparedRecord) ProtoMessage() {}
 
 func (x *PreparedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2331,7 @@ func (x *PreparedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedRecord.ProtoReflect.Descriptor instead.
 func (*PreparedRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PreparedRecord) GetPart() *TransactionPart {
@@ -2356,10 +2424,16 @@ const file_shard_proto_rawDesc = "" +
 	"successors\"p\n" +
 	"\tSuccessor\x120\n" +
 	"\trequester\x18\x01 \x01(\v2\x12.leasefs.RequesterR\trequester\x121\n" +
-	"\arequest\x18\x02 \x01(\v2\x17.leasefs.AcquireRequestR\arequest\"Y\n" +
+	"\arequest\x18\x02 \x01(\v2\x17.leasefs.AcquireRequestR\arequest\"\x98\x01\n" +
 	"\rCommitCommand\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.leasefs.CommitRequestR\arequest\x12\x16\n" +
-	"\x06reject\x18\x02 \x01(\bR\x06reject\"\xc2\x02\n" +
+	"\x06reject\x18\x02 \x01(\bR\x06reject\x12=\n" +
+	"\x0eprevious_epoch\x18P \x01(\v2\x16.leasefs.PreviousEpochR\rpreviousEpoch\"\xb7\x01\n" +
+	"\rPreviousEpoch\x12_\n" +
+	"\x13directory_spellings\x18\x01 \x03(\v2..leasefs.PreviousEpoch.DirectorySpellingsEntryR\x12directorySpellings\x1aE\n" +
+	"\x17DirectorySpellingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc2\x02\n" +
 	"\x0fTransactionPart\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\rR\vcoordinator\x12\x16\n" +
@@ -2374,7 +2448,7 @@ const file_shard_proto_rawDesc = "" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12,\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x0e.leasefs.InodeR\tdirectory\x12\"\n" +
 	"\fparticipants\x18\x04 \x03(\rR\fparticipants\x12%\n" +
-	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\"\x9a\x04\n" +
+	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\"\xd6\x04\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2390,7 +2464,10 @@ const file_shard_proto_rawDesc = "" +
 	"\rrestore_fence\x183 \x01(\x04R\frestoreFence\x123\n" +
 	"\x15collection_generation\x18\a \x01(\x04R\x14collectionGeneration\x12\x1f\n" +
 	"\vhas_lineage\x18F \x01(\bR\n" +
-	"hasLineage\x12(\n" +
+	"hasLineage\x12\x1f\n" +
+	"\vepoch_start\x18R \x01(\x04R\n" +
+	"epochStart\x12\x19\n" +
+	"\bepoch_id\x18S \x01(\x04R\aepochId\x12(\n" +
 	"\x10has_ntfs_folding\x18P \x01(\bR\x0ehasNtfsFolding\x12%\n" +
 	"\x0efolding_cursor\x18Q \x01(\fR\rfoldingCursor\"$\n" +
 	"\fOfficeRecord\x12\x14\n" +
@@ -2488,7 +2565,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_shard_proto_goTypes = []any{
 	(*LeaseHolder)(nil),            // 0: leasefs.LeaseHolder
 	(*Requester)(nil),              // 1: leasefs.Requester
@@ -2500,103 +2577,107 @@ var file_shard_proto_goTypes = []any{
 	(*ReleaseCommand)(nil),         // 7: leasefs.ReleaseCommand
 	(*Successor)(nil),              // 8: leasefs.Successor
 	(*CommitCommand)(nil),          // 9: leasefs.CommitCommand
-	(*TransactionPart)(nil),        // 10: leasefs.TransactionPart
-	(*TransactionDecision)(nil),    // 11: leasefs.TransactionDecision
-	(*ShardRecord)(nil),            // 12: leasefs.ShardRecord
-	(*OfficeRecord)(nil),           // 13: leasefs.OfficeRecord
-	(*SessionRecord)(nil),          // 14: leasefs.SessionRecord
-	(*LeaseRecord)(nil),            // 15: leasefs.LeaseRecord
-	(*NameRecord)(nil),             // 16: leasefs.NameRecord
-	(*MissingMember)(nil),          // 17: leasefs.MissingMember
-	(*VersionRecord)(nil),          // 18: leasefs.VersionRecord
-	(*FeedRecord)(nil),             // 19: leasefs.FeedRecord
-	(*OutcomeRecord)(nil),          // 20: leasefs.OutcomeRecord
-	(*EditRecord)(nil),             // 21: leasefs.EditRecord
-	(*BranchRecord)(nil),           // 22: leasefs.BranchRecord
-	(*MemberCopy)(nil),             // 23: leasefs.MemberCopy
-	(*DirectoryLink)(nil),          // 24: leasefs.DirectoryLink
-	(*DirectoryRemoval)(nil),       // 25: leasefs.DirectoryRemoval
-	(*PreparedRecord)(nil),         // 26: leasefs.PreparedRecord
-	(*Key)(nil),                    // 27: leasefs.Key
-	(*AcquireRequest)(nil),         // 28: leasefs.AcquireRequest
-	(*ResolveConflictRequest)(nil), // 29: leasefs.ResolveConflictRequest
-	(*OfficeRegistration)(nil),     // 30: leasefs.OfficeRegistration
-	(*ReclaimRequest)(nil),         // 31: leasefs.ReclaimRequest
-	(*CollectionCommand)(nil),      // 32: leasefs.CollectionCommand
-	(*ReportUsageRequest)(nil),     // 33: leasefs.ReportUsageRequest
-	(*ReferenceList)(nil),          // 34: leasefs.ReferenceList
-	(*FirmSettings)(nil),           // 35: leasefs.FirmSettings
-	(*RestrictCommand)(nil),        // 36: leasefs.RestrictCommand
-	(*DocumentCopyStep)(nil),       // 37: leasefs.DocumentCopyStep
-	(*LeaseRelease)(nil),           // 38: leasefs.LeaseRelease
-	(*CommitRequest)(nil),          // 39: leasefs.CommitRequest
-	(*RemoveDirectoryRequest)(nil), // 40: leasefs.RemoveDirectoryRequest
-	(*MoveDirectoryRequest)(nil),   // 41: leasefs.MoveDirectoryRequest
-	(*Inode)(nil),                  // 42: leasefs.Inode
-	(*User)(nil),                   // 43: leasefs.User
-	(*Entry)(nil),                  // 44: leasefs.Entry
-	(*ImposedRestriction)(nil),     // 45: leasefs.ImposedRestriction
-	(*Conflict)(nil),               // 46: leasefs.Conflict
+	(*PreviousEpoch)(nil),          // 10: leasefs.PreviousEpoch
+	(*TransactionPart)(nil),        // 11: leasefs.TransactionPart
+	(*TransactionDecision)(nil),    // 12: leasefs.TransactionDecision
+	(*ShardRecord)(nil),            // 13: leasefs.ShardRecord
+	(*OfficeRecord)(nil),           // 14: leasefs.OfficeRecord
+	(*SessionRecord)(nil),          // 15: leasefs.SessionRecord
+	(*LeaseRecord)(nil),            // 16: leasefs.LeaseRecord
+	(*NameRecord)(nil),             // 17: leasefs.NameRecord
+	(*MissingMember)(nil),          // 18: leasefs.MissingMember
+	(*VersionRecord)(nil),          // 19: leasefs.VersionRecord
+	(*FeedRecord)(nil),             // 20: leasefs.FeedRecord
+	(*OutcomeRecord)(nil),          // 21: leasefs.OutcomeRecord
+	(*EditRecord)(nil),             // 22: leasefs.EditRecord
+	(*BranchRecord)(nil),           // 23: leasefs.BranchRecord
+	(*MemberCopy)(nil),             // 24: leasefs.MemberCopy
+	(*DirectoryLink)(nil),          // 25: leasefs.DirectoryLink
+	(*DirectoryRemoval)(nil),       // 26: leasefs.DirectoryRemoval
+	(*PreparedRecord)(nil),         // 27: leasefs.PreparedRecord
+	nil,                            // 28: leasefs.PreviousEpoch.DirectorySpellingsEntry
+	(*Key)(nil),                    // 29: leasefs.Key
+	(*AcquireRequest)(nil),         // 30: leasefs.AcquireRequest
+	(*ResolveConflictRequest)(nil), // 31: leasefs.ResolveConflictRequest
+	(*OfficeRegistration)(nil),     // 32: leasefs.OfficeRegistration
+	(*ReclaimRequest)(nil),         // 33: leasefs.ReclaimRequest
+	(*CollectionCommand)(nil),      // 34: leasefs.CollectionCommand
+	(*ReportUsageRequest)(nil),     // 35: leasefs.ReportUsageRequest
+	(*ReferenceList)(nil),          // 36: leasefs.ReferenceList
+	(*FirmSettings)(nil),           // 37: leasefs.FirmSettings
+	(*RestrictCommand)(nil),        // 38: leasefs.RestrictCommand
+	(*DocumentCopyStep)(nil),       // 39: leasefs.DocumentCopyStep
+	(*LeaseRelease)(nil),           // 40: leasefs.LeaseRelease
+	(*CommitRequest)(nil),          // 41: leasefs.CommitRequest
+	(*RemoveDirectoryRequest)(nil), // 42: leasefs.RemoveDirectoryRequest
+	(*MoveDirectoryRequest)(nil),   // 43: leasefs.MoveDirectoryRequest
+	(*Inode)(nil),                  // 44: leasefs.Inode
+	(*User)(nil),                   // 45: leasefs.User
+	(*Entry)(nil),                  // 46: leasefs.Entry
+	(*ImposedRestriction)(nil),     // 47: leasefs.ImposedRestriction
+	(*Conflict)(nil),               // 48: leasefs.Conflict
 }
 var file_shard_proto_depIdxs = []int32{
 	1,  // 0: leasefs.ShardCommand.requester:type_name -> leasefs.Requester
-	27, // 1: leasefs.ShardCommand.announced_keys:type_name -> leasefs.Key
+	29, // 1: leasefs.ShardCommand.announced_keys:type_name -> leasefs.Key
 	3,  // 2: leasefs.ShardCommand.open_session:type_name -> leasefs.OpenSessionCommand
 	4,  // 3: leasefs.ShardCommand.renew:type_name -> leasefs.RenewCommand
 	5,  // 4: leasefs.ShardCommand.checkpoint:type_name -> leasefs.CheckpointCommand
-	28, // 5: leasefs.ShardCommand.acquire:type_name -> leasefs.AcquireRequest
+	30, // 5: leasefs.ShardCommand.acquire:type_name -> leasefs.AcquireRequest
 	7,  // 6: leasefs.ShardCommand.release:type_name -> leasefs.ReleaseCommand
 	9,  // 7: leasefs.ShardCommand.commit:type_name -> leasefs.CommitCommand
-	10, // 8: leasefs.ShardCommand.prepare:type_name -> leasefs.TransactionPart
-	11, // 9: leasefs.ShardCommand.decide:type_name -> leasefs.TransactionDecision
-	11, // 10: leasefs.ShardCommand.finish:type_name -> leasefs.TransactionDecision
-	25, // 11: leasefs.ShardCommand.relink:type_name -> leasefs.DirectoryRemoval
-	25, // 12: leasefs.ShardCommand.complete_restoration:type_name -> leasefs.DirectoryRemoval
-	29, // 13: leasefs.ShardCommand.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	30, // 14: leasefs.ShardCommand.register_office:type_name -> leasefs.OfficeRegistration
-	31, // 15: leasefs.ShardCommand.reclaim:type_name -> leasefs.ReclaimRequest
-	32, // 16: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
-	33, // 17: leasefs.ShardCommand.report_usage:type_name -> leasefs.ReportUsageRequest
-	34, // 18: leasefs.ShardCommand.store_references:type_name -> leasefs.ReferenceList
-	35, // 19: leasefs.ShardCommand.store_settings:type_name -> leasefs.FirmSettings
-	36, // 20: leasefs.ShardCommand.restrict:type_name -> leasefs.RestrictCommand
-	37, // 21: leasefs.ShardCommand.copy_document:type_name -> leasefs.DocumentCopyStep
+	11, // 8: leasefs.ShardCommand.prepare:type_name -> leasefs.TransactionPart
+	12, // 9: leasefs.ShardCommand.decide:type_name -> leasefs.TransactionDecision
+	12, // 10: leasefs.ShardCommand.finish:type_name -> leasefs.TransactionDecision
+	26, // 11: leasefs.ShardCommand.relink:type_name -> leasefs.DirectoryRemoval
+	26, // 12: leasefs.ShardCommand.complete_restoration:type_name -> leasefs.DirectoryRemoval
+	31, // 13: leasefs.ShardCommand.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
+	32, // 14: leasefs.ShardCommand.register_office:type_name -> leasefs.OfficeRegistration
+	33, // 15: leasefs.ShardCommand.reclaim:type_name -> leasefs.ReclaimRequest
+	34, // 16: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
+	35, // 17: leasefs.ShardCommand.report_usage:type_name -> leasefs.ReportUsageRequest
+	36, // 18: leasefs.ShardCommand.store_references:type_name -> leasefs.ReferenceList
+	37, // 19: leasefs.ShardCommand.store_settings:type_name -> leasefs.FirmSettings
+	38, // 20: leasefs.ShardCommand.restrict:type_name -> leasefs.RestrictCommand
+	39, // 21: leasefs.ShardCommand.copy_document:type_name -> leasefs.DocumentCopyStep
 	6,  // 22: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
 	0,  // 23: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
-	38, // 24: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
+	40, // 24: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
 	8,  // 25: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
 	1,  // 26: leasefs.Successor.requester:type_name -> leasefs.Requester
-	28, // 27: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
-	39, // 28: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
-	39, // 29: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
-	40, // 30: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
-	41, // 31: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
-	42, // 32: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
-	14, // 33: leasefs.ShardRecord.unknown_office_session:type_name -> leasefs.SessionRecord
-	0,  // 34: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
-	0,  // 35: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
-	43, // 36: leasefs.LeaseRecord.user:type_name -> leasefs.User
-	44, // 37: leasefs.NameRecord.head:type_name -> leasefs.Entry
-	45, // 38: leasefs.NameRecord.imposed:type_name -> leasefs.ImposedRestriction
-	46, // 39: leasefs.MissingMember.conflict:type_name -> leasefs.Conflict
-	44, // 40: leasefs.VersionRecord.version:type_name -> leasefs.Entry
-	44, // 41: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
-	27, // 42: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
-	23, // 43: leasefs.BranchRecord.copies:type_name -> leasefs.MemberCopy
-	27, // 44: leasefs.MemberCopy.copy:type_name -> leasefs.Key
-	42, // 45: leasefs.DirectoryLink.removed_directory:type_name -> leasefs.Inode
-	27, // 46: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
-	42, // 47: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
-	43, // 48: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
-	25, // 49: leasefs.DirectoryRemoval.parent_copy:type_name -> leasefs.DirectoryRemoval
-	10, // 50: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
-	1,  // 51: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
-	27, // 52: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	30, // 27: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
+	41, // 28: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
+	10, // 29: leasefs.CommitCommand.previous_epoch:type_name -> leasefs.PreviousEpoch
+	28, // 30: leasefs.PreviousEpoch.directory_spellings:type_name -> leasefs.PreviousEpoch.DirectorySpellingsEntry
+	41, // 31: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
+	42, // 32: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
+	43, // 33: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
+	44, // 34: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
+	15, // 35: leasefs.ShardRecord.unknown_office_session:type_name -> leasefs.SessionRecord
+	0,  // 36: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
+	0,  // 37: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
+	45, // 38: leasefs.LeaseRecord.user:type_name -> leasefs.User
+	46, // 39: leasefs.NameRecord.head:type_name -> leasefs.Entry
+	47, // 40: leasefs.NameRecord.imposed:type_name -> leasefs.ImposedRestriction
+	48, // 41: leasefs.MissingMember.conflict:type_name -> leasefs.Conflict
+	46, // 42: leasefs.VersionRecord.version:type_name -> leasefs.Entry
+	46, // 43: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
+	29, // 44: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
+	24, // 45: leasefs.BranchRecord.copies:type_name -> leasefs.MemberCopy
+	29, // 46: leasefs.MemberCopy.copy:type_name -> leasefs.Key
+	44, // 47: leasefs.DirectoryLink.removed_directory:type_name -> leasefs.Inode
+	29, // 48: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
+	44, // 49: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
+	45, // 50: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
+	26, // 51: leasefs.DirectoryRemoval.parent_copy:type_name -> leasefs.DirectoryRemoval
+	11, // 52: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
+	1,  // 53: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
+	29, // 54: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -2637,19 +2718,19 @@ func file_shard_proto_init() {
 		(*ShardCommand_CopyDocument)(nil),
 		(*ShardCommand_LostDirectoryId)(nil),
 	}
-	file_shard_proto_msgTypes[10].OneofWrappers = []any{
+	file_shard_proto_msgTypes[11].OneofWrappers = []any{
 		(*TransactionPart_Commit)(nil),
 		(*TransactionPart_RemoveDirectory)(nil),
 		(*TransactionPart_MoveDirectory)(nil),
 	}
-	file_shard_proto_msgTypes[15].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

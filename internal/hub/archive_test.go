@@ -17,7 +17,7 @@ import (
 	"leasefs/internal/testing/sim/simobjects"
 )
 
-const testPutTime = 40 * time.Millisecond
+const testPutTime = 50 * time.Millisecond
 
 func runArchivedCluster(t *testing.T, body func(c *testCluster, objects *simobjects.Store)) {
 	runCluster(t, func(c *testCluster) {
@@ -136,7 +136,7 @@ func TestRestoredShardWaitsForEveryOffice(t *testing.T) {
 	runArchivedCluster(t, func(c *testCluster, objects *simobjects.Store) {
 		leeds, perth, key := c.addOffice("leeds"), c.addOffice("perth"), newRootKey("plan")
 		objects.OutageCount++
-		lost := perth.writeFile(key)
+		lost := perth.acquire(key)
 		perth.cut()
 		start := c.world.Now()
 		c.world.After(time.Second, func() { objects.OutageCount-- })
@@ -146,9 +146,6 @@ func TestRestoredShardWaitsForEveryOffice(t *testing.T) {
 		require.Contains(t, leeds.send(leeds.newAcquire(key, time.Second), time.Minute).Error.GetMessage(), `waits for office "perth"`)
 		reclaim := &api.ReclaimRequest{Shard: rootShard, Generation: leeds.generations[rootShard], Leases: []*api.ReclaimedLease{{Key: lost.Key, Fence: lost.Fence}}}
 		require.Empty(t, leeds.mustCall(&api.HubRequest{Body: &api.HubRequest_Reclaim{Reclaim: reclaim}}).Reclaim.Leases)
-		forged := leeds.newCommit(leeds.newSave(&api.Grant{Key: lost.Key, Fence: lost.Fence}))
-		forged.GetCommit().Resent = true
-		leeds.requireError(api.HubError_SESSION_INACTIVE, forged)
 
 		require.Greater(t, leeds.acquireWithRetries(key).Fence, lost.Fence)
 		require.Greater(t, c.world.Now()-start, testWait)
@@ -226,32 +223,6 @@ func TestReplacedHubCollectsNothing(t *testing.T) {
 	})
 }
 
-type refusingVerifier struct{ ContentVerifier }
-
-func (refusingVerifier) Verify(uint64, []*api.Content, []*api.Content) *api.HubError {
-	return &api.HubError{Code: api.HubError_UPLOAD_AGAIN}
-}
-
-func TestResentCommitMayNameACondemnedPack(t *testing.T) {
-	runArchivedCluster(t, func(c *testCluster, _ *simobjects.Store) {
-		leeds := c.addOffice("leeds")
-		mutation := leeds.newSave(leeds.acquire(newRootKey("plan")))
-		mutation.Inode.Content = &api.Content{Size: 1, Chunks: []*api.ChunkRef{{Hash: make([]byte, 32), Length: 1, PackId: strings.Repeat("0", 26)}}}
-		_, err := c.nodes[0].node.Collect(rootShard, &api.CollectionRequest{Generation: 1, Step: &api.CollectionRequest_RaiseGeneration{RaiseGeneration: true}}, time.Minute)
-		require.Nil(t, err)
-		require.True(t, leeds.isArchiveCurrent())
-		c.config.Verifier = refusingVerifier{}
-		c.destroyAll()
-		request := leeds.newCommit(mutation)
-		request.GetCommit().Resent = true
-		require.False(t, leeds.mustCall(request).Commit.Rejected)
-		leeds.resynchronize()
-		request = leeds.newCommit(mutation)
-		request.GetCommit().Salvaged = true
-		leeds.requireError(api.HubError_UPLOAD_AGAIN, request)
-	})
-}
-
 func TestSessionThatTheArchiveLacksGetsANewGeneration(t *testing.T) {
 	runArchivedCluster(t, func(c *testCluster, objects *simobjects.Store) {
 		require.True(t, c.addOffice("leeds").isArchiveCurrent())
@@ -264,23 +235,19 @@ func TestSessionThatTheArchiveLacksGetsANewGeneration(t *testing.T) {
 	})
 }
 
-func TestResentCommitWithoutAPositionWaitsForItsBase(t *testing.T) {
-	runArchivedCluster(t, func(c *testCluster, _ *simobjects.Store) {
-		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
-		c.destroyAll()
-		grant := &api.Grant{Key: newRootKey("plan").Encode()}
-		var requests []*api.HubRequest
-		for _, author := range []*testOffice{leeds, leeds, perth} {
-			author.openSession(rootShard, 0)
-			grant.Fence++
-			mutation := author.newSave(grant)
-			request := author.newCommit(mutation)
-			request.GetCommit().Resent = true
-			requests, grant.Entry = append(requests, request), &api.Entry{VersionId: mutation.VersionId}
+func TestCommitIsAnsweredOnlyOnceItIsArchived(t *testing.T) {
+	runArchivedCluster(t, func(c *testCluster, objects *simobjects.Store) {
+		leeds := c.addOffice("leeds")
+		first, second := leeds.newCommit(leeds.newSave(leeds.acquire(newRootKey("first")))), leeds.newCommit(leeds.newSave(leeds.acquire(newRootKey("second"))))
+		objects.OutageCount++
+		for _, request := range []*api.HubRequest{first, first, second} {
+			require.True(t, isUnavailable(leeds.send(request, 20*time.Second)))
 		}
-		leeds.mustCall(requests[0])
-		require.True(t, isUnavailable(perth.send(requests[2], time.Minute)))
-		require.False(t, leeds.mustCall(requests[1]).Commit.Rejected)
-		require.False(t, perth.mustCall(requests[2]).Commit.Rejected)
+		require.Nil(t, leeds.lookUp(newRootKey("second")).Inode, "a shard that knows of the outage applies no commit")
+		objects.OutageCount--
+		leeds.mustCall(first)
+		c.destroyAll()
+		leeds.resynchronize()
+		require.Equal(t, []string{"first"}, leeds.listNames(namespace.RootID))
 	})
 }

@@ -78,6 +78,9 @@ func (o *testOffice) getUser() *api.User { return &api.User{Office: o.name, Name
 // sendTo makes one attempt. A transport error becomes UNAVAILABLE.
 func (o *testOffice) sendTo(node *testNode, request *api.HubRequest, timeout time.Duration) *api.HubResponse {
 	stamped := &api.HubRequest{FormatVersion: api.FormatVersion, Epoch: o.epoch, LeaseSessionId: o.sessionID, Body: request.Body}
+	if o.cluster.config.Objects != nil { // a restored hub serves no earlier filer
+		stamped.FormatVersion = api.ControlVersion
+	}
 	response, err := o.host.Call(node.name, timeout, func(server any) any { return server.(*Node).Handle(o.name, stamped) })
 	if err != nil {
 		return &api.HubResponse{Error: &api.HubError{Message: err.Error()}}

@@ -23,10 +23,6 @@ const (
 	maxListItems     = 1 << 16 // leases to release, names to keep, open files, vetoes, directories to list
 	maxUserNameBytes = 256
 	maxFilterBytes   = 64 << 10 // with a path and a cursor
-	// maxCopiesPerMutation exceeds a mutation's own conflict copy and those of the two versions that it can preserve.
-	maxCopiesPerMutation = 4
-	// maxSetCopies covers the members that an office names and those that the shard finds.
-	maxSetCopies = 4 * namespace.MaxSetMembers
 )
 
 // prepareRequest validates request, and returns it with office in each User.
@@ -192,13 +188,9 @@ func (v *validator) checkRequest(office string, request *api.HubRequest) {
 		v.checkReclaim(body.Reclaim)
 	case *api.HubRequest_ConfirmArchive:
 		v.checkShard(body.ConfirmArchive.Shard)
-		v.checkCount("the number of operation_ids", len(body.ConfirmArchive.OperationIds), 0, maxListItems)
 		v.checkCount("the number of offices", len(body.ConfirmArchive.Offices), 0, maxListItems)
 		for _, office := range body.ConfirmArchive.Offices {
 			v.checkID("offices", office)
-		}
-		for _, operationID := range body.ConfirmArchive.OperationIds {
-			v.checkID("operation_id", operationID)
 		}
 	case *api.HubRequest_Watch:
 		v.checkWatch(body.Watch)
@@ -317,8 +309,7 @@ func (v *validator) checkCommit(request *api.CommitRequest) {
 		first := request.Mutations[0]
 		v.checkCount("revision", int(mutation.GetRevision()), 0, api.MutationRevision)
 		v.require(mutation.GetRevision() == first.GetRevision(), "the mutations of the group differ in revision")
-		v.require((mutation.GetWitnessedPosition() == 0) == (first.GetWitnessedPosition() == 0), "only some mutations have a witnessed_position")
-		v.require(mutation.GetWitnessedPosition() == 0 || request.Resent, "witnessed_position is set in a group that is not resent")
+		v.require(mutation.GetWitnessedPosition() == 0, "witnessed_position is set, which only earlier log entries have")
 	}
 	v.require(len(request.CopyLimits) == 0, "copy_limits is set, which only the hub may do")
 	v.checkCount("the number of file_sets", len(request.FileSets), 0, maxMutations)
@@ -326,14 +317,10 @@ func (v *validator) checkCommit(request *api.CommitRequest) {
 		v.checkFileSet(set)
 		v.require(set.GetTree() == nil || maxShards > 2, "a file set has a tree, but the revision of the mutations is below 2")
 	}
-	v.checkCount("the number of copies", len(request.Outcome.GetCopies()), 0, maxCopiesPerMutation*maxMutations+len(request.FileSets)*maxSetCopies)
-	for _, copyKey := range request.Outcome.GetCopies() {
-		v.checkNameKey(copyKey)
-	}
+	v.require(!request.Resent && request.Outcome == nil, "resent or outcome is set, which only earlier log entries have")
 	if v.err == nil {
 		shardCount := len(shard.ListCommitShards(request, v.shardCount))
 		v.checkCount("the number of shards in the group", shardCount, 1, maxShards)
-		v.require(!request.Resent || shardCount == 1, "a resent group spans more than one shard")
 	}
 }
 

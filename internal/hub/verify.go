@@ -54,11 +54,8 @@ func (n *Node) dispatchVerified(requester *api.Requester, request *api.HubReques
 }
 
 func (n *Node) verifyAndDispatch(requester *api.Requester, request *api.HubRequest, contents []*api.Content) (*api.HubResponse, *api.HubError) {
-	// A resent commit cannot upload its bytes again, so it may name condemned packs: the collector has not marked
-	// since the restore. It may not name packs that a backup lacks. In generation 0 no pack has ever been collected,
-	// so only a filer's new save is verified, against the loss of a pack. An import reuses no chunk.
-	generation, isResent := requester.CollectionGeneration, state.HasKnownOutcome(request.GetCommit())
-	if generation > 0 && generation%2 == 0 || !isResent && (generation > 0 || request.GetCommit() != nil && requester.Office != state.ImportOffice) {
+	// In generation 0 no pack has ever been collected, so only a filer's save is verified, against the loss of a pack. An import reuses no chunk.
+	if generation := requester.CollectionGeneration; generation > 0 || request.GetCommit() != nil && requester.Office != state.ImportOffice {
 		if err := n.verifyContents(generation, request.GetCommit(), contents); err != nil {
 			n.config.Logger.Info("a manifest was not verified", "office", requester.Office, "code", err.Code, "cause", err.Message)
 			return nil, err

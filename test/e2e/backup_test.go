@@ -63,15 +63,19 @@ func TestBackupIsRestoredUnderFilersThatAreNewer(t *testing.T) {
 	_, err = writer.WriteAt(patched[1<<20:][:100], 1<<20)
 	require.NoError(t, err)
 	require.NoError(t, writer.Close())
-	destroyHub := f.freezeArchive()
-	f.writeFile(0, "bridge/unarchived.rvt", 100_000)
-	harness.WaitUntil(t, "office0 has committed", func() bool { return f.getEdgeStatus(0).UncommittedCount == 0 })
 	lastFence := f.getFence(0, "bridge/plan.dwg")
-	destroyHub()
 
 	f.restoreBackup(repository, id)
 	f.Heal(1)
-	f.waitForContent(0, "tunnel/patched.rvt", patched)
+	var copies []string
+	harness.WaitUntil(t, "the uncommitted save is a conflict copy", func() bool {
+		copies, _ = filepath.Glob(f.Path(0, "recovered*/*/patched.rvt"))
+		return len(copies) == 1
+	})
+	f.waitForContent(0, strings.TrimPrefix(copies[0], f.Path(0, "")+"/"), patched)
+	require.Equal(t, "restored-backup", f.listConflicts()[0].Cause)
+	_, err = harness.Run(t, "conflicts", "resolve", "--keep", "both", f.Path(0, f.listConflicts()[0].CopyPath))
+	require.NoError(t, err)
 	for isSecond := range 2 {
 		if isSecond == 1 {
 			f.restoreBackup(repository, id)

@@ -10,12 +10,12 @@ import (
 	"leasefs/test/harness"
 )
 
-func TestExportWaitsForTheCommitsThatARestoredHubLacks(t *testing.T) {
+func TestExportWaitsForARestoredHub(t *testing.T) {
 	f := startCluster(t, harness.Options{})
 	f.createDocument("plan.dwg")
-	destroyHub := f.freezeArchive()
-	f.writeFile(0, "unarchived.dwg", 1000)
+	f.writeFile(0, "last.dwg", 1000)
 	f.WaitCommitted()
+	destroyHub := f.freezeArchive()
 	f.Cut(0)
 	destroyHub()
 	f.startNodes(hubNames...)
@@ -26,5 +26,5 @@ func TestExportWaitsForTheCommitsThatARestoredHubLacks(t *testing.T) {
 	})
 	exported := f.hashExport("/")
 	require.NoError(t, <-healErrors)
-	require.Contains(t, exported, "/unarchived.dwg")
+	require.Contains(t, exported, "/last.dwg")
 }

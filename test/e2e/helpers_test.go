@@ -221,7 +221,7 @@ func (f *fixture) requireNoConflict() {
 	f.t.Helper()
 	require.Empty(f.t, slices.DeleteFunc(f.listConflicts(), func(conflict admin.Conflict) bool {
 		if !conflict.IsListed || conflict.Cause != "unseen-head" {
-			return false
+			return conflict.IsResolved && conflict.Cause == "restored-backup"
 		}
 		var status admin.Status
 		if harness.RunJSON(f.t, &status, "status", f.Path(0)); status.Edge.Epoch > 1 {

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -87,7 +86,7 @@ func (f *fixture) getFence(office int, name string) uint64 {
 	return history.Versions[0].Fence
 }
 
-func TestDestroyedHubIsRestoredWithTheCommitsThatTheArchiveLacked(t *testing.T) {
+func TestDestroyedHubIsRestoredWithEveryCommitAndTheSavesOfAStoreOutage(t *testing.T) {
 	f := startCluster(t, harness.Options{})
 	for _, directory := range []string{"tree", "tree/a", "tree/a/moved", "tree/b", "tree/removed"} {
 		f.makeDirectory(0, directory)
@@ -101,7 +100,6 @@ func TestDestroyedHubIsRestoredWithTheCommitsThatTheArchiveLacked(t *testing.T) 
 	require.NoError(t, os.Remove(f.Path(0, "tree/removed")))
 	f.WaitCommitted()
 
-	destroyHub := f.freezeArchive()
 	for _, office := range []int{1, 0, 1, 0} {
 		plan = f.edit(office, "tree/plan.dwg", alice, plan)
 	}
@@ -111,6 +109,8 @@ func TestDestroyedHubIsRestoredWithTheCommitsThatTheArchiveLacked(t *testing.T) 
 	require.NoError(t, os.Rename(f.Path(1, "tree/a/3.dwg"), f.Path(1, "tree/a/renamed.dwg")))
 	f.WaitCommitted()
 	lostFence, expected := f.getFence(0, "tree/plan.dwg"), f.hashExport("/tree")
+	destroyHub := f.freezeArchive()
+	expected["/new/lost.dwg"] = fmt.Sprintf("%x", sha256.Sum256(f.writeFile(1, "tree/new/lost.dwg", 70_000)))
 	destroyHub()
 	expected["/large.rvt"] = fmt.Sprintf("%x", sha256.Sum256(f.writeFile(0, "tree/large.rvt", 50_000)))
 
@@ -129,12 +129,11 @@ func TestDestroyedHubIsRestoredWithTheCommitsThatTheArchiveLacked(t *testing.T) 
 	f.waitForMode(0, "write-through")
 	f.WaitServing(0)
 	require.Greater(t, f.getEdgeStatus(0).Epoch, uint64(1<<32))
-	destroyHub = f.freezeArchive()
 	last := f.writeFile(0, "tree/last.dwg", 1000)
 	f.WaitCommitted()
-	destroyHub()
+	f.freezeArchive()()
 	f.startNodes(hubNames...)
-	harness.WaitUntil(t, "the commit is resent", func() bool { return f.hashExport("/tree")["/last.dwg"] != "" })
+	harness.WaitUntil(t, "the hub has the commit", func() bool { return f.hashExport("/tree")["/last.dwg"] != "" })
 	f.waitForContent(1, "tree/last.dwg", last)
 	f.requireNoConflict()
 }
@@ -146,8 +145,7 @@ func TestRestoredHubGrantsNothingWhileAnOfficeMayHoldALostLease(t *testing.T) {
 	f.WaitCommitted()
 	destroyHub := f.freezeArchive()
 	document := f.open(0, "plan.dwg", editor.InPlace, alice)
-	unarchived := f.save(document)
-	f.WaitCommitted()
+	f.save(document)
 	f.Cut(0)
 	destroyHub()
 	uncommitted := f.save(document)
@@ -157,14 +155,7 @@ func TestRestoredHubGrantsNothingWhileAnOfficeMayHoldALostLease(t *testing.T) {
 	// The archive says that office1 holds the lease.
 	other := f.open(1, "plan.dwg", editor.InPlace, bob)
 	require.Greater(t, time.Since(restoreTime).Seconds(), f.Status().RegrantWaitSeconds)
-	// If the feed brought the lost commit to office1 in time, that office restores it, and the next save derives from it.
-	loaded, err := os.ReadFile(f.Path(1, "plan.dwg"))
-	require.NoError(t, err)
-	copyVersionCount := 1
-	if !bytes.Equal(loaded, unarchived) {
-		f.requireContent(1, "plan.dwg", archived)
-		copyVersionCount = 2
-	}
+	f.requireContent(1, "plan.dwg", archived)
 	head := f.save(other)
 	require.NoError(t, other.Close())
 	require.NoError(t, document.Close())
@@ -176,9 +167,6 @@ func TestRestoredHubGrantsNothingWhileAnOfficeMayHoldALostLease(t *testing.T) {
 	harness.WaitUntil(t, "the conflict copy appears", func() bool { return len(f.listCopies(1, ".")) == 1 })
 	copyName := f.listCopies(1, ".")[0]
 	f.waitForContent(1, copyName, uncommitted)
-	var history admin.HistoryResponse
-	harness.RunJSON(t, &history, "history", f.Path(1, copyName))
-	require.Len(t, history.Versions, copyVersionCount, "the later save, and the lost commit unless it was restored")
 }
 
 func TestFsckNamesTheDamagedVersions(t *testing.T) {

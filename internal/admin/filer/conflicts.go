@@ -28,11 +28,12 @@ type shownConflict struct {
 }
 
 var explanations = map[api.Conflict_Cause]string{
-	api.Conflict_LEASE_LOST:     "The save reached the hub after its office had lost the lock.",
-	api.Conflict_NAME_COLLISION: "Another office had created the same name.",
-	api.Conflict_UNSEEN_HEAD:    "A later save replaced this version, and may not include its changes.",
-	api.Conflict_RECOVERY:       "The save was interrupted or its file had been replaced, so the copy may be incomplete.",
-	api.Conflict_PERMISSIONS:    "Permissions that were set during an outage did not take effect as set.",
+	api.Conflict_LEASE_LOST:      "The save reached the hub after its office had lost the lock.",
+	api.Conflict_NAME_COLLISION:  "Another office had created the same name.",
+	api.Conflict_UNSEEN_HEAD:     "A later save replaced this version, and may not include its changes.",
+	api.Conflict_RECOVERY:        "The save was interrupted or its file had been replaced, so the copy may be incomplete.",
+	api.Conflict_PERMISSIONS:     "Permissions that were set during an outage did not take effect as set.",
+	api.Conflict_RESTORED_BACKUP: "The edit began before the hub was restored from a backup.",
 }
 
 // ShowConflicts implements admin.ListConflicts. It notes the revisions that it shows, for ResolveConflict.

@@ -19,10 +19,9 @@ import (
 
 // Replayer commits whole groups from the log of a lease session that its office has left.
 type Replayer struct {
-	config    Config
-	patterns  *savehint.Patterns
-	branches  map[namespace.SetID]*fileset.Branch
-	committed []*api.CommitRequest
+	config   Config
+	patterns *savehint.Patterns
+	branches map[namespace.SetID]*fileset.Branch
 	// heads has the versions that the hub should have now under the names in the log. A record's own OtherMembers may
 	// be earlier or later, because groups are not replayed in the order of all their records.
 	heads map[namespace.SetID]map[string]string
@@ -112,7 +111,6 @@ func (r *Replayer) Replay(records []*oplog.Record) (isApplied bool, err error) {
 	MarkContentsToKeep(records, request.GetMutations())
 	switch err := sendSalvage(r.config, records, request); {
 	case err == nil:
-		r.committed = append(r.committed, request)
 		for _, record := range records {
 			r.setHead(record, record.Mutation.GetVersionId())
 		}
@@ -143,9 +141,6 @@ func NewRemovalRequest(removal *oplog.Record, operationID string, isSalvaged boo
 		Name:          &api.LeaseRef{Key: removal.Mutation.GetKey(), Fence: removal.Mutation.GetFence()},
 	}}}
 }
-
-// AwaitArchived blocks until the archive has the groups that Replay has applied.
-func (r *Replayer) AwaitArchived() error { return awaitArchived(r.config.Hub, r.committed) }
 
 // MarkSalvaged gives a record of the log an edit session of its own; see api.Mutation.SalvagedSessionId.
 func MarkSalvaged(record *oplog.Record) {

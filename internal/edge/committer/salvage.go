@@ -2,11 +2,11 @@ package committer
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +20,9 @@ import (
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/savehint"
 )
+
+// CommitTimeout bounds one call that commits.
+const CommitTimeout = 15 * time.Second
 
 // Salvage commits the saves among records, which come from a machine whose partner went on without them.
 // The hub skips those that it has, and keeps the others as conflict copies. records are in key order.
@@ -43,7 +46,6 @@ func Salvage(config Config, patterns *savehint.Patterns, records []replica.Recor
 		}
 	}
 	branches, branchIDs := fileset.DecodeBranches(records), map[namespace.SetID]string{}
-	var committed []*api.CommitRequest
 	var persistentErr error
 	all := slices.Concat(logged, flushed)
 	mutations := make([]*api.Mutation, len(all))
@@ -56,7 +58,6 @@ func Salvage(config Config, patterns *savehint.Patterns, records []replica.Recor
 		request := addTreeBranches(newSalvageRequest(batch, branches, branchIDs, patterns), branches, all)
 		err := sendSalvage(config, batch, request)
 		if err == nil {
-			committed = append(committed, request)
 			continue
 		} else if !IsPersistent(err) {
 			return fmt.Errorf("salvage %q: %w", batch[0].Key().Name, err)
@@ -68,7 +69,6 @@ func Salvage(config Config, patterns *savehint.Patterns, records []replica.Recor
 			}
 			switch err := sendSalvage(config, single, request); {
 			case err == nil:
-				committed = append(committed, request)
 			case !IsPersistent(err):
 				return fmt.Errorf("salvage %q: %w", single[0].Key().Name, err)
 			case single[0].IsUnacknowledged:
@@ -78,7 +78,7 @@ func Salvage(config Config, patterns *savehint.Patterns, records []replica.Recor
 			}
 		}
 	}
-	return errors.Join(awaitArchived(config.Hub, committed), persistentErr)
+	return persistentErr
 }
 
 // isDispensable reports whether record holds nobody's work. The deletion of a journal does, because the journal would be replayed.

@@ -140,7 +140,6 @@ func (m *Machine) listUnmatchedUserRecordsLocked(collect *api.PairCollect) (reco
 		nextKey = []byte(replica.PrefixWriteMarker)
 	}
 	return slices.DeleteFunc(records, func(record *api.PairRecord) bool {
-		// A history that was taken over from the hub includes batches of which it lacks the PrefixUser records.
-		return includesBatch(collect.GetHistory(), record.GetStamp()) && !strings.HasPrefix(string(record.GetKey()), replica.PrefixUnarchived)
+		return includesBatch(collect.GetHistory(), record.GetStamp())
 	}), nextKey
 }

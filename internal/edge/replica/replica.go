@@ -27,9 +27,6 @@ const (
 	PrefixUser = "u/"
 	// PrefixKnowledge records are the PrefixUser records of package provenance. A pair that re-forms merges them.
 	PrefixKnowledge = PrefixUser + "seen/"
-	// PrefixUnarchived records are the PrefixUser records that hold commits until the hub has archived them.
-	// A needless one is harmless, so a pair that re-forms keeps those of both machines.
-	PrefixUnarchived = PrefixUser + "unarchived/"
 )
 
 // Errors of a PrimaryTerm.

@@ -1,7 +1,6 @@
 package vfs_test
 
 import (
-	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -55,25 +54,6 @@ func (o *office) delayOpenSession(shard uint32, duration time.Duration) {
 		}
 		return 0
 	}
-}
-
-func TestBackupRestoreResendsASubdirectoryAfterTheEditHasCommitted(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		alice := f.leeds.as(1)
-		_, subdirectoryShard := f.createGeodatabase()
-		backup := f.createBackup()
-		alice.rewrite("new", geodatabaseMembers...)
-		f.awaitConfirmations()
-		f.leeds.isCut = true
-		alice.rewrite("end", "x.gdb/table")
-		f.world.Sleep(time.Second)
-		f.leeds.delayOpenSession(subdirectoryShard, 15*time.Second)
-		f.leeds.isCut = false
-		f.restoreBackup(backup)
-		f.world.Sleep(20 * time.Second)
-		f.requireSets(map[string]string{"plan": "v1", "x.gdb/table": "end", "x.gdb/catalog": "new", "x.gdb/maps/index": "new"})
-	})
 }
 
 func TestSecondBackupRestoreIgnoresTheEditsOfTheFirst(t *testing.T) {
@@ -141,60 +121,5 @@ func TestEditDoesNotBeginOnAVersionThatTheRestoredBackupLacks(t *testing.T) {
 				require.ErrorIs(t, err, filesystem.ErrCutOff)
 			})
 		})
-	}
-}
-
-func TestBackupRestoreRepeatsTheChangesOfSubdirectories(t *testing.T) {
-	t.Parallel()
-	removeSubdirectory := func(editor user) {
-		editor.unlink("x.gdb/maps/index")
-		editor.testCluster.waitUntilConverged()
-		parent, name := editor.resolveParent("x.gdb/maps")
-		require.NoError(editor.testCluster, editor.fs.RemoveDirectory(editor.caller, parent, name))
-	}
-	for name, testCase := range map[string]struct {
-		change   func(editor user)
-		expected map[string]string
-	}{
-		"unchanged": {func(user) {}, map[string]string{"x.gdb/maps/index": "old"}},
-		"removed":   {removeSubdirectory, map[string]string{"x.gdb/maps~1/index": "old"}},
-		"renamed": {func(editor user) {
-			editor.rename("x.gdb/maps", "x.gdb/Tiles")
-			editor.rewrite("new", "x.gdb/Tiles/index")
-		}, map[string]string{"x.gdb/Tiles/index": "new"}},
-		"made again": {func(editor user) {
-			removeSubdirectory(editor)
-			editor.mkdir("x.gdb/maps")
-			editor.rewrite("new", "x.gdb/maps/other")
-		}, map[string]string{"x.gdb/maps/other": "new", "x.gdb/maps~1/index": "old"}},
-		"renamed and made again": {func(editor user) {
-			editor.rename("x.gdb/maps", "x.gdb/previous")
-			editor.mkdir("x.gdb/maps")
-			editor.rewrite("new", "x.gdb/maps/index")
-		}, map[string]string{"x.gdb/maps/index": "new", "x.gdb/previous/index": "old"}},
-		"replaced by a file": {func(editor user) {
-			removeSubdirectory(editor)
-			editor.rewrite("new", "x.gdb/maps")
-		}, map[string]string{"x.gdb/maps": "new", "x.gdb/maps~1/index": "old"}},
-	} {
-		for _, isConfirmed := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", confirmed: ", isConfirmed), func(t *testing.T) {
-				runArchivedCluster(t, func(f archivedCluster) {
-					alice := f.leeds.as(1)
-					f.createGeodatabase()
-					backup := f.createBackup()
-					testCase.change(alice)
-					if f.waitUntilConverged(); isConfirmed {
-						f.awaitConfirmations()
-					}
-					handles := alice.openAll("x.gdb/table")
-					f.restoreBackup(backup)
-					alice.saveAndClose("end", handles...)
-					expected := map[string]string{"plan": "v1", "x.gdb/table": "end", "x.gdb/catalog": "old"}
-					maps.Copy(expected, testCase.expected)
-					f.requireSets(expected)
-				})
-			})
-		}
 	}
 }

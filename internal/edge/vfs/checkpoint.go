@@ -127,7 +127,7 @@ func (fs *FileSystem) newCheckpointRecord(key namespace.Key, inode *api.Inode, u
 	inode.Content, inode.ContentId, inode.Author = nil, fs.generateID(), user
 	return &oplog.Record{Draft: draft, Mutation: &api.Mutation{
 		Key: key.Encode(), VersionId: fs.generateID(), Inode: inode, EditSessionId: fs.generateID(), Sequence: fs.log.GetNextSequence(),
-		User: user, SaveTime: fs.readWallTime(), Mode: api.Mutation_RECOVERY, IsSave: true, Companion: fs.isCompanion(key),
+		User: user, SaveTime: fs.readWallTime(), Mode: api.Mutation_RECOVERY, IsSave: true, Companion: fs.isCompanion(key), EpochPosition: fs.getEpochPosition(key),
 	}}
 }
 

@@ -117,9 +117,11 @@ func (fs *FileSystem) attemptCommit(group *oplog.Group) error {
 			return err
 		}
 	}
+	if err := fs.preparePreviousEpoch(group, request.GetMutations()); err != nil {
+		return err
+	}
 	response, err := fs.commitWithFileSets(op, shard, group, request)
 	if err == nil {
-		fs.keepUntilArchived(request, response.GetCommit())
 		fs.applyOutcome(group, request.GetMutations(), response.GetCommit())
 	}
 	return err

@@ -2,13 +2,11 @@ package vfs_test
 
 import (
 	"fmt"
-	"maps"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 )
 
@@ -121,32 +119,6 @@ func TestRewrittenRecordHasTheFeedPositionOfItsNewShard(t *testing.T) {
 		f.requireSets(map[string]string{
 			name + "/roads.shp": "bbb", name + "/roads.dbf": "bbb", name + "/roads.prj": "bbb", name + "/roads~1.shp": "aaa", name + "/roads~1.dbf": "aaa",
 		})
-	})
-}
-
-func TestRestoreOfABackupLinksAMovedDirectoryOnce(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		alice, other := f.leeds.as(1), findDirectoryOfOtherShard()
-		alice.mkdir(other)
-		alice.mkdir("archived")
-		alice.write("archived/old", "old")
-		f.world.Sleep(10 * time.Second)
-		backup := maps.Clone(f.objects.Objects)
-		alice.mkdir("New folder")
-		alice.rename("New folder", other+"/Bridge")
-		alice.rename("archived", other+"/moved")
-		f.world.Sleep(20 * time.Second)
-		alice.listFiles("", filesystem.RootNode)
-		f.leeds.isCut = true
-		f.world.Sleep(10 * time.Second)
-		alice.write(other+"/Bridge/notes", "aaa")
-		f.hub.Close()
-		f.objects.Objects, f.leeds.isCut = backup, false
-		f.restoreHub()
-		f.world.Sleep(20 * time.Second)
-		alice.mkdir("New folder")
-		f.requireTree(map[string]string{"plan": "v1", "archived/old": "old", other + "/Bridge/notes": "aaa"})
 	})
 }
 

@@ -534,7 +534,6 @@ func TestRestoredHubRepeatsTheOutcomeOfASet(t *testing.T) {
 			f.leeds.delayRequest = delayCommits(12 * time.Second)
 			f.leeds.isCut = false
 			f.world.Sleep(4 * time.Second)
-			f.freezeArchive()
 			f.requireSets(expected)
 			f.leeds.delayRequest = nil
 			f.restoreHub()
@@ -732,28 +731,6 @@ func TestCollisionOfAnUncommittedOwnerFileCopiesNoDocumentWithItsStem(t *testing
 		require.Equal(t, []string{"doc.xlsx"}, slices.DeleteFunc(bob.listFiles("", filesystem.RootNode), func(path string) bool {
 			return !strings.HasSuffix(path, ".xlsx")
 		}))
-	})
-}
-
-func TestUnansweredGroupIsRepeatedWithItsSetAfterARestore(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		f.freezeArchive()
-		var resentStems []string
-		f.perth.delayResponse = func(request *api.HubRequest) time.Duration {
-			if commit := request.GetCommit(); commit.GetResent() && len(commit.GetFileSets()) > 0 {
-				resentStems = append(resentStems, commit.GetFileSets()[0].GetStem())
-			} else if commit != nil && f.objects.OutageCount > 0 {
-				return time.Minute
-			}
-			return 0
-		}
-		bob := f.perth.as(2)
-		bob.saveAndClose("bbb", bob.openAll("roads.gpkg", "roads.gpkg-wal")...)
-		f.world.Sleep(2 * time.Second)
-		f.restoreHub()
-		f.world.Sleep(10 * time.Second)
-		require.Contains(t, resentStems, "roads")
 	})
 }
 

@@ -43,7 +43,6 @@ type link struct {
 	isAwaitingStandby bool // renewOnStandbyReturn is running
 	blockingCallCount uint64
 	officeList        *api.OfficeList // that of the first shard, or nil
-	restoredEdits
 }
 
 // shard is the lease session and the feed of one hub shard.
@@ -83,7 +82,7 @@ type shard struct {
 	// requiredCursor must be reached before the leases found at the hub may be used.
 	requiredCursor uint64
 
-	unarchived
+	recovery
 	recallPollSerial uint64
 	openFiles        openFileReport
 }
@@ -99,6 +98,7 @@ func (fs *FileSystem) loadLink(shardCount uint32) {
 	for index := range shardCount {
 		cursors[index] = fs.catalog.LoadCursor(index)
 	}
+	fs.deleteUnarchivedCommits()
 	fs.officeList = replica.Load[api.OfficeList](fs.primaryTerm, officeListKey)
 	fs.follower = feed.New(feedOffice{fs}, fs.scheduler, &fs.mutex, cursors)
 	for index := range shardCount {
@@ -107,9 +107,8 @@ func (fs *FileSystem) loadLink(shardCount uint32) {
 		shard.Progress, shard.contactRunTime = fs.follower.GetProgress(index), fs.primaryTerm.ReadRunTime()
 		stored := replica.Load[api.ShardLease](fs.primaryTerm, formatShardLeaseKey(index))
 		shard.revocationCursor, shard.lastGeneration, shard.requiredCursor = stored.GetRevocationCursor(), stored.GetGeneration(), stored.GetRequiredCursor()
-		shard.backupRestorePosition = stored.GetBackupRestorePosition()
+		shard.epochStart = stored.GetEpochStart()
 		shard.lastRenewalTime, shard.lastLeaseTerm = stored.GetLastRenewalTime(), stored.GetTerm()
-		shard.isPartnerUnconfirmed = stored.GetMayLackCommits() || stored == nil && fs.primaryTerm.State().Epoch > 1
 		if primary := stored.GetPrimary(); primary.GetMachine() == fs.config.Machine && primary.GetBootId() == fs.scheduler.BootID() {
 			shard.term.Duration, shard.term.Start = time.Duration(stored.GetTerm()), time.Duration(primary.GetTime())
 			shard.term.StandbyStart, shard.term.IsStandbyStartOld = decodeClock(stored.GetStandby()), stored.GetIsStandbyClockOld()
@@ -119,7 +118,6 @@ func (fs *FileSystem) loadLink(shardCount uint32) {
 		if standby := stored.GetStandby(); standby.GetMachine() == fs.config.Machine && standby.GetBootId() == fs.scheduler.BootID() {
 			shard.formerTermEnd = time.Duration(standby.GetTime() + stored.GetTerm())
 		}
-		fs.loadLastOrder(shard)
 		fs.shards = append(fs.shards, shard)
 	}
 }
@@ -133,14 +131,13 @@ func (fs *FileSystem) encodeShardLease(shard *shard) replica.Record {
 		RevocationCursor: shard.revocationCursor,
 		Generation:       shard.lastGeneration,
 		RequiredCursor:   shard.requiredCursor,
-		MayLackCommits:   shard.isPartnerUnconfirmed,
 		LastRenewalTime:  shard.lastRenewalTime,
 		Term:             int64(shard.term.Duration),
 		Primary:          &api.MachineClock{Machine: fs.config.Machine, BootId: fs.scheduler.BootID(), Time: int64(shard.term.Start)},
 		Standby:          &api.MachineClock{Machine: shard.term.StandbyStart.Machine, BootId: shard.term.StandbyStart.BootID, Time: int64(shard.term.StandbyStart.Time)},
 
-		BackupRestorePosition: shard.backupRestorePosition,
-		IsStandbyClockOld:     shard.term.IsStandbyStartOld,
+		EpochStart:        shard.epochStart,
+		IsStandbyClockOld: shard.term.IsStandbyStartOld,
 	})
 }
 
@@ -270,6 +267,7 @@ func (fs *FileSystem) openLeaseSession(shard *shard) {
 	if opened.GetHasUnconfirmedFences() {
 		fs.endTerm(shard)
 	}
+	opened.MayReclaim = opened.GetMayReclaim() && opened.GetEpochStart() == shard.epochStart // a new epoch ends every lease
 	fs.noteRevival(shard, opened)
 	for _, revocation := range opened.GetRevocations() {
 		fs.leases.Revoke(leaseclient.DecodeRef(revocation))
@@ -286,10 +284,10 @@ func (fs *FileSystem) openLeaseSession(shard *shard) {
 		}
 		fs.reconcileLeases(shard, opened.GetLeases())
 	}
-	shard.hasArchive, shard.mustResynchronize, shard.awaitedOffice = opened.GetHasArchive(), opened.GetMustResynchronize(), opened.GetAwaitedOffice()
+	shard.mustResynchronize, shard.awaitedOffice = opened.GetMustResynchronize(), opened.GetAwaitedOffice()
 	shard.generation, shard.lastGeneration, shard.revocationCursor = opened.GetGeneration(), opened.GetGeneration(), opened.GetRevocationCursor()
 	shard.openFiles, shard.hasListedLeases = openFileReport{}, true
-	shard.backupRestorePosition = max(shard.backupRestorePosition, opened.GetBackupRestorePosition())
+	shard.epochStart = opened.GetEpochStart()
 	shard.restoredCursor, shard.hasUnconfirmedFences = opened.GetRestorePosition(), opened.GetHasUnconfirmedFences()
 	// A shard that waits verifies no path, and none has moved above the leases unless their term has lapsed.
 	if shard.awaitedOffice == "" || !fs.isTermValid(shard) || !fs.primaryTerm.IsTermConfirmed(shard.term.StandbyStart, shard.term.GetStandbyDuration()) {
@@ -297,7 +295,7 @@ func (fs *FileSystem) openLeaseSession(shard *shard) {
 	}
 	fs.extendTerm(shard, sendTime, standby, time.Duration(opened.GetLeaseTerm()))
 	fs.primaryTerm.Apply(fs.encodeShardLease(shard))
-	fs.startConfirmations(shard)
+	fs.startResynchronization(shard)
 	fs.restartPolls(shard)
 	fs.changed.Broadcast()
 	fs.spawn(func() { fs.sendHeartbeat(fs.shards[shard.index:shard.index+1], 0) })
@@ -373,10 +371,8 @@ func (fs *FileSystem) applyRenewal(shard *shard, renewal *api.ShardRenewal, send
 		fs.restartPolls(shard)
 	}
 	shard.isLastHeartbeatRenewed = true
-	fs.expireRestoredEdits()
 	shard.contactTimeout.Observe(fs.now(), fs.now()-sendTime-lease.OrdinaryRenewalLatency)
-	fs.startConfirmations(shard)  // a partner that returns brings the commits that it made alone
-	if shard.term.Duration == 0 { // while a restored hub gave no term, other offices may have resent changes of this one's names
+	if shard.term.Duration == 0 { // while a restored hub gave no term, other offices may have changed this one's names
 		shard.requiredCursor = max(shard.requiredCursor, renewal.GetFeedPosition())
 	}
 	fs.extendTerm(shard, sendTime, standby, time.Duration(renewal.GetLeaseTerm()))

@@ -124,7 +124,7 @@ func (fs *FileSystem) Open(caller filesystem.Caller, id filesystem.NodeID, flags
 		if opened.inode.GetKind() != api.Kind_KIND_FILE {
 			return filesystem.ErrIsDirectory
 		}
-		if err := fs.checkSessionPathLimits(op, opened); err != nil {
+		if err := fs.checkEpochAccess(op, opened); err != nil {
 			return err
 		}
 		if err := fs.checkMemberReads(op, name.key); err != nil {
@@ -155,7 +155,7 @@ func (fs *FileSystem) openForReading(op *operation, id filesystem.NodeID) (resul
 	if opened.inode.GetKind() != api.Kind_KIND_FILE {
 		return result, filesystem.ErrIsDirectory
 	}
-	if err := fs.checkSessionPathLimits(op, opened); err != nil {
+	if err := fs.checkEpochAccess(op, opened); err != nil {
 		return result, err
 	}
 	if opened.link != linkHistoric {

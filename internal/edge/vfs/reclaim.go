@@ -1,28 +1,30 @@
 package vfs
 
-// A restored shard recovers until every office has reclaimed its leases and resent its commits. Meanwhile
+// A restored shard recovers until every office has reclaimed its leases. Meanwhile
 // the office works as if it were cut off from the shard, except that a term which has not lapsed is renewed.
 
 import (
-	"cmp"
 	"errors"
 	"slices"
-	"strings"
-
-	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
-	"leasefs/internal/edge/committer"
-	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/leaseclient"
-	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
 )
 
 const maxReclaimsPerCall = 1024
 
 var errOpenOvertaken = errors.New("a later OpenSession call has started")
+
+// recovery is what the office knows of a shard's restores.
+type recovery struct {
+	mustResynchronize bool
+	isResynchronizing bool
+	awaitedOffice     string
+	restoredCursor    uint64 // a catalog with a lower cursor is from before a restore
+	epochStart        uint64 // see api.OpenSessionResponse
+}
 
 func (s *shard) isRecovering() bool { return s.mustResynchronize || s.awaitedOffice != "" }
 
@@ -35,9 +37,6 @@ func (fs *FileSystem) isRenewing(shard *shard) bool {
 // The office may have released any other, or a name of any directory lease, and the name may since have had a higher fence.
 func (fs *FileSystem) reconcileRestoredLeases(shard *shard, opened *api.OpenSessionResponse) error {
 	fs.resetCount++ // a delayed response of the lost hub would confirm a release or a commit that this one lacks
-	shard.archivedPosition, shard.hasReclaimed = opened.GetArchivedPosition(), opened.GetMayReclaim()
-	fs.recordSessionPathLimits()
-	fs.recordEditedSets(opened.GetBackupRestorePosition())
 	grants := opened.GetLeases()
 	if opened.GetMayReclaim() {
 		reclaimed, err := fs.reclaimLeases(shard, opened)
@@ -52,7 +51,7 @@ func (fs *FileSystem) reconcileRestoredLeases(shard *shard, opened *api.OpenSess
 		ref := leaseclient.DecodeRef(grant)
 		// The archive lacks an expiry during an outage of the object store, so only a lease that is in use outlasts its term.
 		isInUse := !fs.isNameIdle(ref.Key) || ref.Key.Name == "" && len(fs.listLocalNames(ref.Key.DirectoryID)) > 0
-		isHeld := fs.leases.IsHeld(ref) && (isInUse || !fs.mayHaveExpired(shard))
+		isHeld := fs.leases.IsHeld(ref) && ref.Fence >= opened.GetEpochStart() && (isInUse || !fs.mayHaveExpired(shard))
 		if isHeld {
 			held = append(held, grant)
 		}
@@ -91,7 +90,7 @@ func (fs *FileSystem) reclaimLeases(shard *shard, opened *api.OpenSessionRespons
 	}
 	var missing []*api.ReclaimedLease
 	for _, held := range fs.leases.Select(func(held *leaseclient.Lease) bool {
-		return !isListed[held.Ref] && fs.getShard(held.Key.DirectoryID) == shard
+		return !isListed[held.Ref] && held.Fence >= opened.GetEpochStart() && fs.getShard(held.Key.DirectoryID) == shard
 	}) {
 		missing = append(missing, &api.ReclaimedLease{Key: held.Key.Encode(), Fence: held.Fence, HeadVersionId: fs.findCommittedHeadID(held.Key)})
 	}
@@ -127,63 +126,49 @@ func (fs *FileSystem) hasSurrendered(shard *shard) bool {
 	return fs.leases.HasSurrendered(func(directoryID string) bool { return fs.getShard(directoryID) == shard })
 }
 
-// repeatUnansweredCreations may block. It commits the frozen groups that create a name, since the lost hub may have
-// accepted them. The lease makes other offices wait for any other change, but a lookup would miss a new name.
-// Each group's own task gets the recorded outcome later.
-func (fs *FileSystem) repeatUnansweredCreations(shard *shard) error {
-	if !shard.hasReclaimed || shard.awaitedOffice == "" || shard.isTermWithheld {
-		return nil
+// startResynchronization runs a task until a restored shard knows that the office has reconciled its leases.
+func (fs *FileSystem) startResynchronization(shard *shard) {
+	if shard.isResynchronizing || !shard.mustResynchronize {
+		return
 	}
-	var groups []*oplog.Group
-	for record := range fs.log.Records {
-		mutation, group := record.Mutation, record.Group()
-		isCreation := mutation.GetBaseVersionId() == "" && mutation.GetMode() == api.Mutation_NORMAL && !mutation.GetCompanion()
-		if isCreation && group.OperationID != "" && !slices.Contains(groups, group) {
-			groups = append(groups, group)
+	shard.isResynchronizing = true
+	fs.spawn(func() {
+		for !fs.isClosed && shard.mustResynchronize {
+			if !fs.isOpen(shard) || !fs.isRenewing(shard) || fs.reportResynchronization(shard) != nil {
+				fs.sleep(reconnectInterval)
+			}
 		}
-	}
-	slices.SortFunc(groups, func(a, b *oplog.Group) int { return strings.Compare(a.OperationID, b.OperationID) })
-	for _, group := range groups {
-		if err := fs.repeatGroup(shard, group); isRetryable(err) && !errors.Is(err, content.ErrCorrupt) {
-			return err
-		}
-	}
-	return nil
+		shard.isResynchronizing = false
+	})
 }
 
-// repeatGroup may block. It skips a group that lacks a lease, and one of two shards, which is archived before it takes effect.
-func (fs *FileSystem) repeatGroup(shard *shard, group *oplog.Group) error {
-	if len(group.Records) == 0 || len(fs.log.ListPredecessors(group)) > 0 { // it has committed meanwhile, or has not been sent
-		return nil
-	}
-	group = fs.selectRecordsToSend(group)
-	request := &api.CommitRequest{OperationId: group.OperationID, Resent: true, Outcome: &api.KnownOutcome{}}
-	for _, record := range group.Records {
-		mutation := proto.CloneOf(record.Mutation)
-		mutation.Fence = cmp.Or(mutation.GetFence(), fs.leases.GetFence(record.Key()))
-		if fs.getShard(record.Key().DirectoryID) != shard || mutation.GetFence() == 0 && !mutation.GetCompanion() {
-			return nil
-		}
-		request.Mutations = append(request.Mutations, mutation)
-	}
-	fs.setCommitFlags(group.Records, request.GetMutations())
-	fs.branchBeforeCommit(group, request.GetMutations())
-	request.FileSets = fs.describeFileSets(group)
-	if err := fs.runUnlocked(func() error {
-		return committer.UploadDrafts(fs.config.newCommitterConfig(), group.Records, request.GetMutations(), &content.Transfer{})
-	}); err != nil {
+// reportResynchronization blocks.
+func (fs *FileSystem) reportResynchronization(shard *shard) error {
+	generation := shard.generation
+	// A late commit would turn an archived directory lease into a lease on a released name.
+	if err := fs.waitUntil(&operation{isPartOfRecovery: true}, shard, fs.changed, func() bool { return !fs.hasSurrendered(shard) }); err != nil {
 		return err
 	}
-	if err := fs.waitDurable(fs.primaryTerm.Apply()); err != nil { // the group's operation ID
+	// After a crash this machine and its partner must not return to a term or a lease from before the restore.
+	if err := fs.waitDurable(fs.primaryTerm.Apply(fs.encodeShardLease(shard))); err != nil {
 		return err
 	}
-	_, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, commitTimeout)
+	_, err := fs.callOnce(shard, &api.HubRequest{Body: &api.HubRequest_ConfirmArchive{ConfirmArchive: &api.ConfirmArchiveRequest{
+		Shard: shard.index, ResynchronizedGeneration: generation, Offices: fs.officeList.GetOffices(), ClosureCount: fs.officeList.GetClosureCount(),
+	}}}, commitTimeout)
+	if err == nil && shard.generation == generation {
+		shard.mustResynchronize = false
+		fs.config.Logger.Warn("resynchronized with the restored hub", "shard", shard.index)
+		fs.heartbeatDue.Broadcast()
+	}
 	return err
 }
 
-// mayLackCommits reports whether this machine has taken over without being in sync, and since then neither the
-// archive nor the partner has accounted for the partner's last commits.
-func (fs *FileSystem) mayLackCommits(shard *shard) bool {
-	shard.isPartnerUnconfirmed = shard.isPartnerUnconfirmed && fs.primaryTerm.State().Mode != replica.ModePaired
-	return shard.isPartnerUnconfirmed && shard.hasArchive
+// deleteUnarchivedCommits removes the copies of answered commits that format 5 kept.
+func (fs *FileSystem) deleteUnarchivedCommits() {
+	var deletions []replica.Record
+	replica.ScanPrefix(fs.primaryTerm, replica.PrefixUser+"unarchived/", func(record replica.Record) { deletions = append(deletions, replica.NewDeletion(record.Key)) })
+	if deletions != nil {
+		fs.primaryTerm.Apply(deletions...)
+	}
 }

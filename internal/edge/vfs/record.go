@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"maps"
 
 	"leasefs/api"
@@ -15,7 +16,7 @@ func (fs *FileSystem) newRecord(session *editSession, user *api.User, inode *api
 	fs.noteRecord(session, user.GetUid(), inode)
 	mutation := &api.Mutation{
 		Key: session.Key.Encode(), Fence: session.Fence, BaseVersionId: fs.getView(session.Key).versionID, Inode: inode,
-		EditSessionId: session.id, User: user, SaveTime: fs.readWallTime(), Companion: session.IsCompanion(),
+		EditSessionId: session.id, User: user, SaveTime: fs.readWallTime(), Companion: session.IsCompanion(), EpochPosition: session.epochPosition,
 	}
 	if inode != nil {
 		mutation.VersionId = fs.generateID()
@@ -77,6 +78,7 @@ func (fs *FileSystem) appendRecords(records []*oplog.Record, endsGroup bool, oth
 	fs.markPathLimits(records)
 	fs.markCommitOrders(records)
 	for _, record := range records {
+		record.Mutation.EpochPosition = cmp.Or(record.Mutation.GetEpochPosition(), fs.getEpochPosition(record.Key()))
 		record.KeepsContents = namespace.HaveSameContents(fs.getView(record.Key()).inode, record.Mutation.GetInode())
 	}
 	fs.lastPosition = fs.log.Append(records, endsGroup, otherWrites...)

@@ -145,26 +145,6 @@ func TestSaveTakesEffectAlthoughItsBackupsNameIsRefused(t *testing.T) {
 	})
 }
 
-func TestSaveByDeletionOnALostVersionKeepsTheRestoredHead(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		alice := f.leeds.as(1)
-		f.commitEdit(f.perth.as(2), "archived")
-		f.freezeArchive()
-		f.perth.as(4).write("plan", "blind")
-		f.waitUntilConverged()
-		handle := alice.openWithFlags("plan", forWriting)
-		f.perth.isCut = true
-		f.restoreHub()
-		f.world.Sleep(regrantWait)
-		alice.unlink("plan")
-		alice.write("plan", "next")
-		alice.close(handle)
-		f.waitUntilConverged()
-		require.Contains(t, f.readConflictCopies(), "archived")
-	})
-}
-
 func TestSlowFlushOfATemporaryFileKeepsTheClosedDocumentLocked(t *testing.T) {
 	t.Parallel()
 	runFailedSave(t, func(f *testCluster, author user) {

@@ -74,7 +74,7 @@ func replayLog(config Config, records []replica.Record, sessionID string) (remai
 			isHeldBack[getFileSet(record)] = isHeldBack[getFileSet(record)] || !isApplied
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(records), func(stored replica.Record) bool { return isDone[stored.Key] }), replayer.AwaitArchived()
+	return slices.DeleteFunc(slices.Clone(records), func(stored replica.Record) bool { return isDone[stored.Key] }), nil
 }
 
 // decodeGroups returns the commit groups among records that can change a name, in the order of their last records, and then

@@ -71,47 +71,6 @@ func (f archivedCluster) requireRisingFences() (fences []uint64) {
 	return fences
 }
 
-func TestResentVersionFollowsALateOneWithoutALowerFence(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		f.commitEdit(f.perth.as(2), "v1")
-		f.world.Sleep(2 * *vfs.SharedLeaseIdleTime)
-		f.freezeArchive()
-		f.commitEdit(f.perth.as(2), "v2")
-		f.commitEdit(f.leeds.as(1), "v3")
-		f.leeds.isCut, f.perth.isCut = true, true
-		f.restoreHub()
-		f.world.Sleep(regrantWait)
-		f.perth.isCut = false
-		f.freezeArchive()
-		f.restoreHub()
-		f.leeds.isCut = false
-		f.requireTree(map[string]string{"plan": "v3"})
-		require.Len(t, f.requireRisingFences(), 4)
-	})
-}
-
-func TestLateCommitStillPreservesTheVersionThatItReplacedUnseen(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		alice, bob := f.leeds.as(1), f.perth.as(2)
-		bob.read("plan")
-		f.commitEdit(alice, "v2")
-		f.freezeArchive()
-		bob.write("plan", "v3")
-		f.waitUntilConverged()
-		require.Equal(t, "v3", alice.read("plan"))
-		f.perth.isCut = true
-		f.restoreHub()
-		f.world.Sleep(regrantWait)
-		f.leeds.as(3).unlink("plan")
-		f.waitUntilConverged()
-		f.perth.isCut = false
-		f.world.Sleep(restoreDuration)
-		f.requireTree(map[string]string{"plan (conflict, leeds, user1": "v2", "plan (conflict, perth, user2": "v3"})
-	})
-}
-
 func TestSalvageSucceedsOnlyOnceItsSavesAreArchived(t *testing.T) {
 	t.Parallel()
 	runArchivedCluster(t, func(f archivedCluster) {
@@ -125,7 +84,7 @@ func TestSalvageSucceedsOnlyOnceItsSavesAreArchived(t *testing.T) {
 		f.leeds.Apply(replica.NewPrefixDeletion(replica.PrefixSave))
 		f.leeds.restart()
 		config := vfs.Config{Hub: f.leeds, Content: f.blobs, Logger: slog.New(slog.DiscardHandler)}
-		require.ErrorContains(t, vfs.Salvage(config, records), "archive")
+		require.ErrorContains(t, vfs.Salvage(config, records), "the object store is down")
 		f.restoreHub()
 		require.NoError(t, vfs.Salvage(config, records))
 		f.restoreHub()
@@ -211,24 +170,6 @@ func TestLeaseExpiresDuringAStoreOutageAndARestoreDoesNotReviveIt(t *testing.T) 
 	}
 }
 
-func TestResentCommitEndsTheLeaseThatExpiredDuringAStoreOutage(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		f.freezeArchive()
-		f.leeds.isCut = true
-		f.world.Sleep(regrantWait + 5*time.Second)
-		f.commitEdit(f.perth.as(2), "v2")
-		f.world.Sleep(2 * *vfs.SharedLeaseIdleTime)
-		f.restoreHub()
-		f.leeds.isCut = false
-		f.world.Sleep(restoreDuration)
-		f.commitEdit(f.leeds.as(1), "v3")
-		f.requireTree(map[string]string{"plan": "v3"})
-		fences := f.requireRisingFences()
-		require.Greater(t, fences[2], fences[1])
-	})
-}
-
 func TestOpenFileStaysLockedThroughARestoreThatOutlastsTheTerm(t *testing.T) {
 	t.Parallel()
 	runArchivedCluster(t, func(f archivedCluster) {
@@ -266,73 +207,6 @@ func TestCommitWhoseResponseArrivesAfterTheRestoreIsRepeated(t *testing.T) {
 	})
 }
 
-func TestWorkThatBuildsOnAnAbsentOfficeKeepsItsPath(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		alice, bob := f.leeds.as(1), f.perth.as(2)
-		carol := f.newOffice("quito").as(4)
-		alice.write("notes", "v1")
-		alice.write("budget", "v1")
-		f.freezeArchive()
-		bob.mkdir("bridge")
-		bob.rename("notes", "old-notes")
-		bob.write("notes", "v2")
-		bob.write("budget", "v2")
-		f.commitEdit(bob, "v2")
-		alice.write("bridge/deck", "v1")
-		f.leeds.as(3).write("notes", "v3")
-		f.commitEdit(alice, "v3")
-		carol.edit("plan")
-		handle, _ := alice.edit("budget")
-		f.perth.isCut = true
-		f.restoreHub()
-		f.world.Sleep(regrantWait)
-		alice.writeHandle(handle, "v3")
-		alice.close(handle)
-		f.requireTree(map[string]string{"plan": "v3", "budget": "v3", "bridge/deck": "v1", "notes": "v3", "notes (conflict, leeds, user1": "v1"})
-		f.requireRisingFences()
-	})
-}
-
-func TestMachineThatWasNotInSyncWaitsForItsPartnersCommits(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		f.freezeArchive()
-		f.commitEdit(f.perth.as(2), "v2")
-		var partnerRecords []replica.Record
-		replica.ScanPrefix(f.perth, replica.PrefixUser, func(record replica.Record) { partnerRecords = append(partnerRecords, record) })
-		for _, prefix := range []string{replica.PrefixUser, replica.PrefixSave, replica.PrefixLease, replica.PrefixCache} {
-			f.perth.Apply(replica.NewPrefixDeletion(prefix))
-		}
-		f.perth.pairState = replica.State{Mode: replica.ModeWriteThrough, Epoch: 2}
-		f.perth.restart()
-		f.restoreHub()
-		require.Equal(t, "perth", f.leeds.fs.GetStatus().AwaitedOffice)
-		f.perth.Apply(partnerRecords...)
-		f.perth.pairState.Mode = replica.ModePaired
-		f.requireTree(map[string]string{"plan": "v2"})
-		f.requireNoConflicts()
-	})
-}
-
-func TestEditedConflictCopyIsRestoredUnderItsName(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		bob := f.perth.as(2)
-		bob.read("plan")
-		f.commitEdit(f.leeds.as(1), "v2")
-		f.freezeArchive()
-		bob.write("plan", "v3")
-		f.waitUntilConverged()
-		entries, err := f.leeds.fs.ReadDirectory(filesystem.Caller{}, filesystem.RootNode)
-		require.NoError(t, err)
-		f.leeds.as(1).write(entries[1].Name, "v4")
-		f.waitUntilConverged()
-		f.restoreHub()
-		f.requireTree(map[string]string{"plan": "v3", "plan (conflict, leeds, user1": "v4"})
-	})
-}
-
 func TestPathOfAnOpenFileResolvesWithoutTheHubAfterACatalogReset(t *testing.T) {
 	t.Parallel()
 	runArchivedCluster(t, func(f archivedCluster) {
@@ -356,7 +230,7 @@ func TestOfficeThatMissedOneRestoreIsNotTrustedInTheNext(t *testing.T) {
 	runArchivedCluster(t, func(f archivedCluster) {
 		alice := f.leeds.as(1)
 		f.freezeArchive()
-		f.commitEdit(f.perth.as(2), "v2")
+		f.perth.as(2).write("plan", "v2")
 		f.perth.isCut = true
 		f.restoreHub()
 		f.world.Sleep(regrantWait)
@@ -370,88 +244,9 @@ func TestOfficeThatMissedOneRestoreIsNotTrustedInTheNext(t *testing.T) {
 	})
 }
 
-func TestRecreationIsResentAfterTheEarlierFileOfThatName(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		f.freezeArchive()
-		f.perth.as(2).write("notes", "v1")
-		f.waitUntilConverged()
-		f.perth.as(2).rename("notes", "old-notes")
-		f.waitUntilConverged()
-		f.leeds.as(1).write("notes", "v2")
-		f.waitUntilConverged()
-		f.perth.isCut = true
-		f.restoreHub()
-		f.perth.isCut = false
-		f.requireTree(map[string]string{"plan": "v1", "old-notes": "v1", "notes": "v2"})
-	})
-}
-
-func TestCommitsAreResentInOrderAfterAStepOfTheWallClock(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		f.freezeArchive()
-		f.commitEdit(f.leeds.as(1), "v2")
-		f.leeds.machine.StepWallClock(-time.Hour)
-		f.leeds.restart()
-		f.commitEdit(f.leeds.as(1), "v3")
-		f.restoreHub()
-		f.requireTree(map[string]string{"plan": "v3"})
-	})
-}
-
-func TestConflictCopiesOfOneAuthorDoNotSwapNames(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		alice, bob, carol := f.leeds.as(1), f.perth.as(2), f.leeds.as(3)
-		bob.read("plan")
-		carol.read("plan")
-		f.commitEdit(alice, "v2")
-		f.freezeArchive()
-		bob.write("plan", "v3")
-		f.commitEdit(alice, "v4")
-		carol.write("plan", "v5")
-		f.waitUntilConverged()
-		entries, err := f.leeds.fs.ReadDirectory(filesystem.Caller{}, filesystem.RootNode)
-		require.NoError(t, err)
-		second := entries[len(entries)-1].Name
-		require.Equal(t, "v4", carol.read(second))
-		f.perth.isCut = true
-		f.restoreHub()
-		f.world.Sleep(regrantWait)
-		f.perth.isCut = false
-		f.waitUntilConverged()
-		require.Equal(t, "v4", carol.read(second))
-	})
-}
-
-func TestNewNameWhoseResponseWasLostIsNeverMissingAfterTheRestore(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		f.freezeArchive()
-		f.perth.delayResponse = func(request *api.HubRequest) time.Duration {
-			if request.GetCommit() != nil && f.objects.OutageCount > 0 {
-				return time.Minute
-			}
-			return 0
-		}
-		f.perth.as(2).write("notes", "v1")
-		f.world.Sleep(time.Second)
-		f.hub.Close()
-		f.objects.OutageCount = 0
-		f.startEmptyHub()
-		for range 1000 {
-			f.leeds.as(1).stat("notes")
-			f.world.Sleep(10 * time.Millisecond)
-		}
-		f.requireNoConflicts()
-	})
-}
-
 func TestWriteOpenAfterTheWaitGetsTheRestoredHead(t *testing.T) {
 	t.Parallel()
 	runArchivedCluster(t, func(f archivedCluster) {
-		f.freezeArchive()
 		f.commitEdit(f.perth.as(2), "v2")
 		f.waitUntilConverged()
 		f.perth.isCut = true
@@ -465,7 +260,11 @@ func TestWriteOpenAfterTheWaitGetsTheRestoredHead(t *testing.T) {
 		for f.leeds.fs.GetStatus().AwaitedOffice != "" {
 			f.world.Sleep(roundTrip)
 		}
-		f.commitEdit(f.leeds.as(1), "v3")
+		handle, text := f.leeds.as(4).edit("plan")
+		require.Equal(t, "v2", text)
+		f.leeds.as(4).writeHandle(handle, "v3")
+		f.leeds.as(4).close(handle)
+		require.NoError(t, f.leeds.fs.WaitCommitted(time.Minute))
 		f.leeds.delayResponse = nil
 		require.Equal(t, "v3", f.leeds.as(3).readTree("")["plan"])
 		f.requireNoConflicts()
@@ -502,9 +301,10 @@ func TestLateCommitDoesNotReviveTheFenceOfADirectoryLease(t *testing.T) {
 			alice.write(fmt.Sprint("bridge/part", index), "v1")
 			f.world.Sleep(time.Second)
 		}
-		f.objects.OutageCount = 1
 		alice.write("bridge/deck", "v1")
-		f.world.Sleep(time.Second)
+		require.NoError(t, alice.fs.WaitCommitted(time.Minute))
+		f.objects.OutageCount = 1
+		alice.write("bridge/part0", "v2")
 		f.perth.as(2).edit("bridge/deck")
 		f.leeds.isCut, f.perth.isCut = true, true
 		f.restoreHub()
@@ -523,11 +323,11 @@ func TestMoveIsInvisibleUntilItsDirectoryIsArchived(t *testing.T) {
 	t.Parallel()
 	runArchivedCluster(t, func(f archivedCluster) {
 		alice, bob := f.leeds.as(1), f.perth.as(2)
-		f.freezeArchive()
 		bob.mkdir("draft")
 		f.waitUntilConverged()
 		alice.write("draft/deck", "v1")
 		f.waitUntilConverged()
+		f.freezeArchive()
 		f.world.Root().Go(func() { _ = bob.tryRename("draft", "issued") })
 		f.world.Sleep(3 * time.Second)
 		f.perth.isCut = true
@@ -548,4 +348,53 @@ func TestRestoredHubHasTheLastCommitsOfAnAbsentOffice(t *testing.T) {
 		f.world.Sleep(regrantWait)
 		require.Equal(t, map[string]string{"issued": "v2"}, f.perth.as(2).readTree(""))
 	})
+}
+
+// Whether the lost hub has applied a change or not, nobody has been told that it is committed, and its office repeats it.
+func TestChangesOfAStoreOutageCommitOnceAfterTheRebuild(t *testing.T) {
+	t.Parallel()
+	unchanged := map[string]string{"plan": "v1", "notes": "v1", "Roads.shp": "old", "Roads.shx": "old", "Roads.dbf": "old"}
+	for name, testCase := range map[string]struct {
+		change  func(alice user)
+		changed map[string]string // "" for a deleted name
+	}{
+		"saves":     {func(alice user) { alice.write("plan", "v2"); alice.write("plan", "v3") }, map[string]string{"plan": "v3"}},
+		"deletion":  {func(alice user) { alice.unlink("notes") }, map[string]string{"notes": ""}},
+		"rename":    {func(alice user) { alice.rename("notes", "plan") }, map[string]string{"notes": "", "plan": "v1"}},
+		"recreated": {func(alice user) { alice.rename("notes", "old"); alice.write("notes", "v2") }, map[string]string{"notes": "v2", "old": "v1"}},
+		"directory": {func(alice user) { alice.mkdir("bridge"); alice.write("bridge/deck", "v1") }, map[string]string{"bridge/deck": "v1"}},
+		"set": {
+			func(alice user) { alice.saveAndClose("aaa", alice.openAll(shapefile...)...) },
+			map[string]string{"Roads.shp": "aaa", "Roads.shx": "aaa", "Roads.dbf": "aaa"},
+		},
+		"journal": {
+			func(alice user) { alice.saveAndClose("aaa", alice.openAll("site.gpkg", "site.gpkg-wal")...) },
+			map[string]string{"site.gpkg": "aaa", "site.gpkg-wal": "aaa"},
+		},
+	} {
+		for _, isLate := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", late: ", isLate), func(t *testing.T) {
+				runArchivedCluster(t, func(f archivedCluster) {
+					alice := f.leeds.as(1)
+					alice.write("notes", "v1")
+					alice.rewrite("old", shapefile...)
+					f.waitUntilConverged()
+					f.freezeArchive()
+					testCase.change(alice)
+					require.Error(t, alice.fs.WaitCommitted(10*time.Second))
+					f.leeds.isCut = isLate
+					if f.restoreHub(); isLate {
+						f.world.Sleep(regrantWait)
+						require.Equal(t, unchanged, f.perth.as(2).readTree(""))
+						f.leeds.isCut = false
+					}
+					expected := maps.Clone(unchanged)
+					maps.Copy(expected, testCase.changed)
+					maps.DeleteFunc(expected, func(_, text string) bool { return text == "" })
+					f.requireTree(expected)
+					f.requireRisingFences()
+				})
+			})
+		}
+	}
 }

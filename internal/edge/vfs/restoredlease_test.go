@@ -105,31 +105,6 @@ func TestOpenFileKeepsItsLockIfTheResponseWithItsNewFenceIsLost(t *testing.T) {
 	})
 }
 
-func TestOfficeDoesNotWitnessPartOfItsOwnUnansweredGroup(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		alice := f.leeds.as(1)
-		alice.rewrite("old", shapefile...)
-		f.world.Sleep(20 * time.Second)
-		f.freezeArchive()
-		alice.rewrite("aaa", "Roads.shp")
-		f.waitUntilConverged()
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
-			if request.GetCommit() != nil && f.objects.OutageCount > 0 {
-				return time.Hour
-			}
-			return 0
-		}
-		f.perth.isCut = true
-		alice.saveAndClose("bbb", alice.openAll(shapefile...)...)
-		f.world.Sleep(2 * time.Second)
-		f.restoreHub()
-		f.world.Sleep(2 * regrantWait)
-		f.perth.isCut = false
-		f.requireSets(map[string]string{"plan": "v1", "Roads.shp": "bbb", "Roads.shx": "bbb", "Roads.dbf": "bbb"})
-	})
-}
-
 func TestRestoreReplacesTheFenceOfAnOfficeWhoseClockStoodStill(t *testing.T) {
 	t.Parallel()
 	for name, isHubClockSetBack := range map[string]bool{"by the hub's clock": false, "by the standby's clock": true} {

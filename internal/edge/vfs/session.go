@@ -39,8 +39,8 @@ type editSession struct {
 	replaced *api.Inode
 	// replacedDirectory is its directory at that time, or nil after a failover.
 	replacedDirectory *api.Inode
-	// pathLimits is nil unless the edit session has outlasted a restore of the hub; see recordSessionPathLimits.
-	pathLimits *api.PathLimits
+	// epochPosition is the api.Mutation.EpochPosition of its records.
+	epochPosition uint64
 	// rejectedRestrictions are the directories above the name, as a user had restricted them before the hub rejected that.
 	rejectedRestrictions []*api.Inode
 	// idsBySaver holds the ID under which each user has last saved, by UID.
@@ -81,7 +81,7 @@ func (fs *FileSystem) getSession(key namespace.Key) *editSession { return fs.ses
 
 // newSession returns the edit session that op would begin on a locked name.
 func (fs *FileSystem) newSession(op *operation, name *lockedName) *editSession {
-	begun := &editSession{id: fs.generateID(), user: op.user, openTime: fs.readWallTime(), head: fs.getBaseEntry(name.key)}
+	begun := &editSession{id: fs.generateID(), user: op.user, openTime: fs.readWallTime(), head: fs.getBaseEntry(name.key), epochPosition: fs.findEpochPosition(name)}
 	begun.Session = editsession.Session{
 		State: editsession.NewState(name.role, name.fence), Key: name.key,
 		Path: name.directory.joinPath(name.spelling), AncestorIDs: name.directory.listAncestorIDs(),

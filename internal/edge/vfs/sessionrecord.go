@@ -47,7 +47,7 @@ func (fs *FileSystem) storeSessionRecord(key namespace.Key) {
 	}
 	stored := &api.EditSession{
 		Key: key.Encode(), User: edited.user, Fence: edited.Fence, Lost: edited.IsBranch(), HasSaved: edited.hasSaved,
-		OpenTime: edited.openTime, Path: edited.Path, AncestorIds: edited.AncestorIDs, PathLimits: edited.pathLimits,
+		OpenTime: edited.openTime, Path: edited.Path, AncestorIds: edited.AncestorIDs, EpochPosition: edited.epochPosition,
 		AwaitsReplacement: len(edited.Replacements) > 0,
 	}
 	for _, member := range edited.Members {
@@ -86,7 +86,7 @@ func (fs *FileSystem) storeSessionRecord(key namespace.Key) {
 
 func (fs *FileSystem) decodeSession(stored *api.EditSession) *editSession {
 	decoded := &editSession{
-		id: fs.generateID(), user: stored.GetUser(), hasSaved: stored.GetHasSaved(), head: stored.GetHead(), pathLimits: stored.GetPathLimits(),
+		id: fs.generateID(), user: stored.GetUser(), hasSaved: stored.GetHasSaved(), head: stored.GetHead(), epochPosition: stored.GetEpochPosition(),
 		openTime: stored.GetOpenTime(), activityTime: fs.now(),
 	}
 	decoded.Session = editsession.Session{

@@ -112,7 +112,7 @@ func (fs *FileSystem) setAside(group *oplog.Group, failed []*oplog.Record, cause
 			copies = append(copies, &oplog.Record{Draft: record.Draft, AppendTime: fs.now(), Mutation: &api.Mutation{
 				Key: mutation.GetKey(), VersionId: mutation.GetVersionId(), Inode: proto.CloneOf(mutation.GetInode()), EditSessionId: fs.generateID(),
 				User: mutation.GetUser(), SaveTime: mutation.GetSaveTime(), Mode: api.Mutation_RECOVERY, IsSave: true,
-				Companion: mutation.GetCompanion(), HasExactPermissions: mutation.GetHasExactPermissions(),
+				Companion: mutation.GetCompanion(), HasExactPermissions: mutation.GetHasExactPermissions(), EpochPosition: mutation.GetEpochPosition(),
 			}})
 		}
 	}

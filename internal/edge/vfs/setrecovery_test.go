@@ -193,69 +193,6 @@ func delayFeed(delay time.Duration) func(*api.HubRequest) time.Duration {
 	}
 }
 
-func TestCopyAfterARestoreOmitsAJournalThatItsOfficeNeverHad(t *testing.T) {
-	t.Parallel()
-	for _, isArchived := range []bool{false, true} {
-		runArchivedCluster(t, func(f archivedCluster) {
-			alice := f.leeds.as(1)
-			alice.rewrite("old", "roads.gpkg")
-			f.waitUntilConverged()
-			handles := alice.openAll("roads.gpkg")
-			f.cutUntilRegrant()
-			f.freezeArchive()
-			f.perth.as(2).rewrite("bbb", "roads.gpkg-wal")
-			if f.waitUntilConverged(); isArchived {
-				f.objects.OutageCount = 0
-				f.freezeArchive()
-			}
-			alice.saveAndClose("aaa", handles...)
-			f.restoreHub()
-			f.healAndCommit()
-			f.requireSets(map[string]string{"plan": "v1", "roads.gpkg": "old", "roads.gpkg-wal": "bbb", "roads~1.gpkg": "aaa"})
-		})
-	}
-}
-
-// restoreHubWithoutLeeds returns once the restored hub has stopped waiting for leeds.
-func (f archivedCluster) restoreHubWithoutLeeds() {
-	f.leeds.isCut = true
-	f.restoreHub()
-	f.world.Sleep(regrantWait)
-}
-
-func TestResentMemberBringsTheMembersOfAnOfficeThatMissesTheRestore(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		alice, bob := f.leeds.as(1), f.perth.as(2)
-		alice.rewrite("old", append(shapefile, "db", "db-wal")...)
-		f.freezeArchive()
-		alice.rewrite("aaa", append(shapefile, "db")...)
-		alice.unlink("db-wal")
-		f.waitUntilConverged()
-		bob.rewrite("bbb", "Roads.dbf", "db")
-		f.waitUntilConverged()
-		f.restoreHubWithoutLeeds()
-		f.requireSets(map[string]string{"plan": "v1", "Roads.shp": "aaa", "Roads.shx": "aaa", "Roads.dbf": "bbb", "db": "bbb"})
-	})
-}
-
-func TestJournalIsCopiedWithADatabaseWhoseCreationWasResentLate(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		alice := f.leeds.as(1)
-		f.freezeArchive()
-		alice.rewrite("aa1", "db")
-		f.waitUntilConverged()
-		database := alice.openAll("db")[0]
-		f.restoreHubWithoutLeeds()
-		alice.rewrite("aa2", "db-wal")
-		alice.close(database)
-		f.perth.as(2).rewrite("bbb", "db")
-		f.healAndCommit()
-		f.requireSets(map[string]string{"plan": "v1", "db": "bbb", "db~1": "aa1", "db~2": "aa1", "db~2-wal": "aa2"})
-	})
-}
-
 func TestReplacedJournalIsListedAndNotVisible(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"db", "db-wal"}, func(f *testCluster, alice, bob user) {
@@ -309,44 +246,6 @@ func TestRejectedSaveFromBeforeARestoreKeepsAVersionThatWasDeletedUnseen(t *test
 	})
 }
 
-func TestGroupThatIsPartlyTheHeadIsCopiedWithItsOwnVersions(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		alice := f.leeds.as(1)
-		alice.rewrite("old", shapefile...)
-		f.freezeArchive()
-		handles := alice.openAll(shapefile...)
-		f.cutUntilRegrant()
-		alice.saveAndClose("aaa", handles...)
-		f.healAndCommit()
-		f.perth.as(2).rewrite("bbb", "Roads.dbf")
-		f.waitUntilConverged()
-		f.restoreHubWithoutLeeds()
-		f.healAndCommit()
-		f.requireSets(map[string]string{
-			"plan": "v1", "Roads.shp": "aaa", "Roads.shx": "aaa", "Roads.dbf": "bbb", "Roads~1.shp": "aaa", "Roads~1.shx": "aaa", "Roads~1.dbf": "aaa",
-		})
-	})
-}
-
-func TestLateDatabaseIsCopiedWithoutTheJournalThatItsOfficeHadDeleted(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		alice := f.leeds.as(1)
-		alice.rewrite("old", "db", "db-wal")
-		f.freezeArchive()
-		alice.rewrite("aa1", "db")
-		alice.unlink("db-wal")
-		f.world.Sleep(10 * time.Second)
-		alice.rewrite("aa2", "db")
-		f.waitUntilConverged()
-		f.restoreHubWithoutLeeds()
-		f.perth.as(2).openAll("db")
-		f.healAndCommit()
-		f.requireSets(map[string]string{"plan": "v1", "db": "old", "db-wal": "old", "db~1": "aa1", "db~2": "aa2"})
-	})
-}
-
 func TestDeletedJournalThatGetsNoLeaseDoesNotRejectItsDatabase(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"db"}, func(f *testCluster, alice, bob user) {
@@ -395,25 +294,6 @@ func TestReopenThatWaitedDuringASaveKeepsTheBranch(t *testing.T) {
 			require.Equal(t, "aaa", text)
 			alice.close(handle)
 		}
-	})
-}
-
-func TestLateGroupWhoseHeadAWitnessRestoredKeepsItsEarlierSaves(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		f.leeds.as(1).rewrite("old", shapefile...)
-		f.freezeArchive()
-		f.leeds.isCut = true // the two saves form one group
-		f.world.Sleep(10 * time.Second)
-		f.leeds.as(1).rewrite("aaa", "Roads.shp")
-		f.leeds.as(3).write("Roads.shp", "ccc")
-		f.healAndCommit()
-		f.waitUntilConverged()
-		f.perth.as(2).rewrite("bbb", "Roads.dbf")
-		f.waitUntilConverged()
-		f.restoreHubWithoutLeeds()
-		f.healAndCommit()
-		require.Subset(t, f.readListedCopies(), []string{"old", "aaa"})
 	})
 }
 
@@ -499,31 +379,6 @@ func TestSecondSalvageEndsWithTheVersionThatTheFirstHasKept(t *testing.T) {
 	})
 }
 
-func TestUncommittedJournalStaysWithADatabaseWhoseResentSaveIsRejected(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		alice := f.leeds.as(1)
-		alice.rewrite("aa1", "db")
-		f.freezeArchive()
-		handles := alice.openAll("db")
-		alice.saveAndSync("aa2", handles...)
-		f.waitUntilConverged()
-		f.restoreHubWithoutLeeds()
-		f.perth.as(2).openAll("db")
-		alice.rewrite("aa3", "db-wal")
-		alice.close(handles[0])
-		f.world.Sleep(3 * time.Minute) // ends the edit sessions
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
-			if request.GetCommit() != nil && !request.GetCommit().GetResent() {
-				return time.Minute
-			}
-			return 0
-		}
-		f.healAndCommit()
-		require.Equal(t, "aa2", alice.read("db"))
-	})
-}
-
 func TestLoadOfANewFileStaysProofOnceTheFileHasALease(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, nil, func(f *testCluster, alice, _ user) {
@@ -565,21 +420,6 @@ func TestSecondSalvageRepeatsTheDeletionOfAJournal(t *testing.T) {
 		f.salvageRecords(f.selectRecords(records, func(_, text string) bool { return text == "" }))
 		f.salvageRecords(records)
 		f.requireSets(map[string]string{"db": "old", "db-wal": "old", "db~1": "aaa"})
-	})
-}
-
-func TestNewJournalBringsTheDatabaseOfAnOfficeThatMissesTheRestore(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		bob := f.perth.as(2)
-		f.leeds.as(1).rewrite("old", "db")
-		f.freezeArchive()
-		f.leeds.as(1).rewrite("aaa", "db")
-		database := bob.openAll("db")[0]
-		bob.rewrite("bbb", "db-wal")
-		bob.close(database)
-		f.restoreHubWithoutLeeds()
-		f.requireSets(map[string]string{"plan": "v1", "db": "aaa", "db-wal": "bbb"})
 	})
 }
 
@@ -648,29 +488,6 @@ func TestReopenOfASaveContinuesABranchThatBeganWhileItWaited(t *testing.T) {
 		})
 		_, text := alice.edit("plan.ods")
 		require.Equal(t, "old", text)
-	})
-}
-
-func TestOfficeThatMissesTheWaitItselfKeepsTheMembersThatItWitnessed(t *testing.T) {
-	t.Parallel()
-	runArchivedCluster(t, func(f archivedCluster) {
-		bob := f.perth.as(2)
-		f.leeds.as(1).rewrite("old", shapefile...)
-		f.freezeArchive()
-		f.leeds.as(1).rewrite("aaa", shapefile...)
-		f.waitUntilConverged()
-		bob.openAll("Roads.shp")
-		f.perth.delayRequest = func(request *api.HubRequest) time.Duration {
-			if request.GetConfirmArchive() != nil {
-				return regrantWait + 10*time.Second
-			}
-			return 0
-		}
-		f.restoreHubWithoutLeeds()
-		f.perth.delayRequest = nil
-		f.world.Sleep(30 * time.Second)
-		_, text := bob.edit("Roads.dbf")
-		require.Equal(t, "aaa", text)
 	})
 }
 

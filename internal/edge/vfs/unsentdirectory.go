@@ -157,6 +157,7 @@ func (fs *FileSystem) appendCopyBeside(key namespace.Key, record *oplog.Record, 
 	mutation := &api.Mutation{
 		Key: namespace.Key{DirectoryID: key.DirectoryID, Name: record.Key().Name}.Encode(), VersionId: fs.generateID(), Inode: inode, EditSessionId: fs.generateID(),
 		User: author, SaveTime: record.Mutation.GetSaveTime(), Mode: api.Mutation_RECOVERY, IsSave: true, Companion: !isVisible,
+		EpochPosition: record.Mutation.GetEpochPosition(),
 	}
 	fs.appendRecords([]*oplog.Record{{Mutation: mutation, Draft: record.Draft, IsUnacknowledged: record.IsUnacknowledged, AppendTime: fs.now()}}, true)
 }

@@ -148,39 +148,6 @@ func TestMoveOutOfAPrivateDirectoryPublishesTheDeletionOfAnOpenFile(t *testing.T
 	})
 }
 
-func TestChangeBeforeTheRestoreOfABackupWidensNoRestoredDirectory(t *testing.T) {
-	t.Parallel()
-	for _, testCase := range []struct {
-		committedSteps, uncommittedSteps, path string
-		expectedMode                           uint32
-		expectedConflictModes                  []uint32
-	}{
-		{"rm p/a", "open p", "p", 0o700, []uint32{0o755}},
-		{"mkdir q; restrict q", "open q", "q", 0o755, nil},
-		{"rm p/a", "restrict public", "public", 0o700, nil},
-	} {
-		t.Run(testCase.uncommittedSteps, func(t *testing.T) {
-			runArchivedCluster(t, func(f archivedCluster) {
-				owner := f.leeds.as(ownerUID)
-				owner.runSteps("mkdir public; mkdir p; restrict p; write p/a; commit")
-				f.world.Sleep(10 * time.Second)
-				backup := maps.Clone(f.objects.Objects)
-				owner.runSteps(testCase.committedSteps)
-				f.world.Sleep(20 * time.Second)
-				f.leeds.isCut = true
-				owner.runSteps(testCase.uncommittedSteps)
-				f.restoreBackup(backup)
-				f.leeds.isCut = false
-				f.world.Sleep(20 * time.Second)
-				f.requireMode(testCase.expectedMode, testCase.path)
-				require.Equal(t, testCase.expectedConflictModes, f.listConflictModes())
-				owner.runSteps("open p")
-				f.requireMode(0o755, "p")
-			})
-		})
-	}
-}
-
 func TestConflictCopyKeepsTheLimitOfADirectoryThatAnotherOfficeHasOpened(t *testing.T) {
 	t.Parallel()
 	for otherSteps, expectedMode := range map[string]uint32{"rm p/d/a; open p": 0o600, "write p/d/a; mv p/d d": 0o600, "write p/d/a": 0o644} {

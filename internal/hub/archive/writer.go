@@ -79,7 +79,7 @@ func (w *writer) readHeader() (header *api.ArchiveHeader, err error) {
 // Await blocks until the archive holds all that this leader has applied.
 func (a *Archiver) Await(timeout time.Duration) error { return a.awaitWriter(timeout, untilArchived) }
 
-// AwaitUnlessFailing is Await, except that it returns nil at once while the archive fails. A timeout counts as a failure.
+// AwaitUnlessFailing is Await, except that it returns the error at once while the archive fails. A timeout counts as a failure.
 func (a *Archiver) AwaitUnlessFailing(timeout time.Duration) error {
 	return a.awaitWriter(timeout, untilArchivedOrFailing)
 }
@@ -114,14 +114,17 @@ func (a *Archiver) awaitWriter(timeout time.Duration, condition waitCondition) (
 	if !sched.WaitUntil(a.config.Scheduler, w.changed, timeout, func() bool {
 		return w.isStopped() || mayFail && w.lastError != nil || w.isChainKnown && w.chain.sequence >= header.Sequence && (!mustList || w.listTime >= start)
 	}) {
-		if err = errors.Join(fmt.Errorf("timeout waiting for the archive of group %d", a.config.Group), w.lastError); !mayFail {
-			return err
+		if err = errors.Join(fmt.Errorf("timeout waiting for the archive of group %d", a.config.Group), w.lastError); mayFail {
+			w.lastError = err // until the request in progress ends
+			w.changed.Broadcast()
 		}
-		w.lastError = err // until the request in progress ends
-		w.changed.Broadcast()
+		return err
 	}
-	if w.isStopped() {
+	switch {
+	case w.isStopped():
 		return multiraft.ErrNotLeader
+	case !w.isChainKnown || w.chain.sequence < header.Sequence:
+		return w.lastError
 	}
 	return nil
 }

@@ -168,14 +168,6 @@ func (w *Walker) ReadEnforcedLimits(directoryID string) ([]*api.Inode, *api.HubE
 	return slices.DeleteFunc(limits, isClosedDirectory), err
 }
 
-// ReadRestoredLimits returns ReadEnforcedLimits and the limits at restoreTime, which only a user can have lifted since.
-func (w *Walker) ReadRestoredLimits(directoryID string, restoreTime int64) ([]*api.Inode, *api.HubError) {
-	limits, err := evaluateAll(w, []string{directoryID}, func(directoryID string) []*api.Inode {
-		return appendDirectoryLimits(w.listPastLimits(directoryID, restoreTime, 0), w.listAncestors(directoryID, getPresentState))
-	})
-	return slices.DeleteFunc(slices.Concat(limits...), isClosedDirectory), err
-}
-
 func isClosedDirectory(limit *api.Inode) bool {
 	return access.HaveEqualPermissions(limit, newClosedDirectory())
 }

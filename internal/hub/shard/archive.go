@@ -1,19 +1,20 @@
 package shard
 
 import (
-	"slices"
+	"errors"
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/hub/state"
 )
 
 const (
-	// resendRetention is how long after a restore garbage collection waits for an office's missing commits.
-	resendRetention = 90 * 24 * time.Hour
+	// resynchronizationTimeout is how long after a restore garbage collection waits for an office, whose uncommitted saves may need any pack.
+	resynchronizationTimeout = 90 * 24 * time.Hour
 	// expiryArchiveTimeout bounds how long an object store outage holds up the leader's other maintenance.
 	expiryArchiveTimeout = time.Second
-	// commitArchiveTimeout is how long a silent object store delays the response to a commit.
+	// commitArchiveTimeout is how long a commit waits for a silent object store.
 	commitArchiveTimeout = 5 * time.Second
 )
 
@@ -22,6 +23,8 @@ type Archive interface {
 	Await(timeout time.Duration) error
 	// AwaitUnlessFailing does not wait for an object store that fails.
 	AwaitUnlessFailing(timeout time.Duration) error
+	// LastError returns nil unless the object store fails. It does not block.
+	LastError() error
 	// AwaitListed also verifies that no restored hub has replaced this one.
 	AwaitListed(timeout time.Duration) error
 }
@@ -43,13 +46,20 @@ func (c *call) awaitArchive() *api.HubError {
 	return c.convertArchiveError(c.Archive.Await(c.getRemainingTime()))
 }
 
-// archiveCommit precedes the response to a commit, so that a restored hub has it even if its office stays away. While the
-// object store fails, hand-offs go on, and only the office keeps the commit. An import confirms its commits in bulk.
-func (c *call) archiveCommit(request *api.CommitRequest) *api.HubError {
-	if c.Archive == nil || request.Resent || c.holder.Office == state.ImportOffice {
+// archiveCommit precedes the response to a commit, so every answered commit outlasts the hub. An import confirms its commits in bulk.
+func (c *call) archiveCommit() *api.HubError {
+	if c.Archive == nil || c.holder.Office == state.ImportOffice {
 		return nil
 	}
 	return c.convertArchiveError(c.Archive.AwaitUnlessFailing(commitArchiveTimeout))
+}
+
+// checkArchiveWorks precedes a commit, so that other offices see none that cannot be answered.
+func (c *call) checkArchiveWorks() *api.HubError {
+	if c.Archive == nil {
+		return nil
+	}
+	return c.convertArchiveError(c.Archive.LastError())
 }
 
 // awaitArchiveIfShared archives a command before another shard can act on its result. Shards are archived
@@ -82,7 +92,7 @@ func (l *leader) commitCheckpoints(checkpoints []*api.SessionCheckpoint) {
 		}
 		announced = append(announced, checkpoint)
 	}
-	if commit(announced) == nil && expiries != nil && l.Archive.AwaitUnlessFailing(expiryArchiveTimeout) == nil {
+	if commit(announced) == nil && expiries != nil && !errors.Is(l.Archive.AwaitUnlessFailing(expiryArchiveTimeout), multiraft.ErrNotLeader) {
 		_ = commit(expiries)
 	}
 }
@@ -91,12 +101,12 @@ func (l *leader) commitCheckpoints(checkpoints []*api.SessionCheckpoint) {
 func (c *call) awaitCollectable() *api.HubError {
 	var office string
 	if err := c.readConfirmed(func(view state.View) {
-		office = view.FindUnsynchronizedOffice(c.Scheduler.WallTime().Add(-resendRetention))
+		office = view.FindUnsynchronizedOffice(c.Scheduler.WallTime().Add(-resynchronizationTimeout))
 	}); err != nil {
 		return err
 	}
 	if office != "" {
-		return state.NewError(api.HubError_UNAVAILABLE, "office %q has not connected since the restore, and may resend commits", office)
+		return state.NewError(api.HubError_UNAVAILABLE, "office %q has not connected since the restore", office)
 	}
 	return c.convertArchiveError(c.Archive.AwaitListed(c.getRemainingTime()))
 }
@@ -145,16 +155,11 @@ func (c *call) confirmArchive(request *api.ConfirmArchiveRequest) (*api.ConfirmA
 		_, err := c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_ResynchronizedGeneration{ResynchronizedGeneration: generation}})
 		return response, err
 	}
-	if err := c.readConfirmed(func(view state.View) {
-		response.BackupRestorePosition = view.GetBackupRestorePosition()
-		response.MissingOperationIds = slices.DeleteFunc(slices.Clone(request.OperationIds), func(operationID string) bool {
-			return view.GetOutcome(c.holder.Office, operationID) != nil
-		})
-	}); err != nil || len(response.MissingOperationIds) > 0 {
-		return response, err
+	if c.Archive == nil {
+		return response, nil
 	}
-	if c.Archive != nil && c.holder.Office == state.ImportOffice { // an administrative program resends nothing, and may read the archive next
-		return response, c.convertArchiveError(c.Archive.AwaitListed(c.getRemainingTime()))
+	if err := c.confirmLeadership(); err != nil {
+		return nil, err
 	}
-	return response, c.awaitArchive()
+	return response, c.convertArchiveError(c.Archive.AwaitListed(c.getRemainingTime())) // an administrative program may read the archive next
 }

@@ -18,12 +18,11 @@ var errRetry = state.NewError(api.HubError_UNAVAILABLE, "the shard's leader has 
 // call is one request on a leader.
 type call struct {
 	*leader
-	requester       *api.Requester // nil for the hub's own work
-	holder          lease.Holder
-	salvaged        bool
-	isTrustedResend bool
-	waitStart       time.Duration // when the request reached the hub
-	deadline        time.Duration
+	requester *api.Requester // nil for the hub's own work
+	holder    lease.Holder
+	salvaged  bool
+	waitStart time.Duration // when the request reached the hub
+	deadline  time.Duration
 }
 
 func (c *call) getRemainingTime() time.Duration { return c.deadline - c.Scheduler.Now() }

@@ -15,7 +15,7 @@ func ListCommitShards(request *api.CommitRequest, shardCount uint32) []uint32 {
 		shards = append(shards, namespace.SelectShard(mutation.Key.DirectoryId, shardCount))
 	}
 	for _, set := range request.FileSets {
-		if set.Tree != nil && !request.Resent {
+		if set.Tree != nil {
 			shards = append(shards, namespace.SelectShard(set.DirectoryId, shardCount))
 		}
 	}
@@ -23,13 +23,29 @@ func ListCommitShards(request *api.CommitRequest, shardCount uint32) []uint32 {
 	return slices.Compact(shards)
 }
 
+func (c *call) serveCommit(request *api.CommitRequest) (*api.CommitResponse, *api.HubError) {
+	if err := c.checkArchiveWorks(); err != nil {
+		return nil, err
+	}
+	if isPrevious, err := c.precedesEpoch(request); err != nil {
+		return nil, err
+	} else if isPrevious {
+		return c.keepPreviousEpoch(request)
+	}
+	response, err := c.commitGroup(request)
+	if err == nil {
+		err = c.copyOutdatedDocuments(request)
+	}
+	if err == nil {
+		err = c.spreadRestrictions(request, response)
+	}
+	return response, err
+}
+
 func (c *call) commitGroup(request *api.CommitRequest) (*api.CommitResponse, *api.HubError) {
 	request, err := c.applyPathLimits(request)
 	if err != nil {
 		return nil, err
-	}
-	if request.Resent {
-		return c.recommitGroup(request)
 	}
 	if request, err = c.expandTrees(linkRenames(request)); err != nil {
 		return nil, err
@@ -120,7 +136,7 @@ func (c *call) commitLocally(command *api.CommitCommand) (*api.CommitResponse, *
 	if err := c.restoreDirectories(restoring); err != nil {
 		return nil, err
 	}
-	return result.Commit, c.archiveCommit(command.Request)
+	return result.Commit, c.archiveCommit()
 }
 
 // findAnnouncement returns the highest position at which a name that request creates is announced. It returns 0

@@ -94,7 +94,7 @@ func (c *call) logCopyStep(step *api.DocumentCopyStep) *api.HubError {
 	if _, err := c.executeBehindBarrier(&api.ShardCommand{Body: &api.ShardCommand_CopyDocument{CopyDocument: step}}, 0); err != nil {
 		return err
 	}
-	return c.archiveCommit(&api.CommitRequest{})
+	return c.archiveCommit()
 }
 
 func listCopiedSubdirectories(view state.View, part *api.DirectoryCopy) (subdirectories []*api.Entry) {

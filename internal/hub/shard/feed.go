@@ -207,9 +207,6 @@ func (c *call) awaitBarrier(position uint64) (barrierPosition uint64, err *api.H
 	own := readerKey{c.requester.GetOffice(), c.requester.GetEpoch()}
 	// Freshness that is granted from now on includes the present position.
 	barrierPosition = c.feed.position
-	if c.isTrustedResend {
-		return barrierPosition, nil // the lost hub has announced the group's names, and nobody may read the feed yet
-	}
 	now := c.Scheduler.Now()
 	for _, reader := range c.readerList {
 		if reader.key == own && !c.salvaged {

@@ -13,46 +13,23 @@ import (
 	"leasefs/internal/hub/state"
 )
 
-// applyPathLimits returns request with CopyLimits in place of its PathLimits. A save that precedes the restore of a backup is first
-// restricted by those that its restored directories do not enforce. Such a change of a directory must not widen it,
-// because the backup may have files that had been deleted or overwritten.
+// applyPathLimits returns request with CopyLimits in place of its PathLimits.
 func (c *call) applyPathLimits(request *api.CommitRequest) (*api.CommitRequest, *api.HubError) {
 	if !slices.ContainsFunc(request.Mutations, func(m *api.Mutation) bool { return m.PathLimits != nil }) {
 		return request, nil
 	}
-	var restorePosition uint64
-	var restoreTime int64
 	var mayMakeCopy bool
-	if err := c.readState(func(view state.View) {
-		restorePosition, restoreTime, mayMakeCopy = view.GetBackupRestorePosition(), view.GetRestoreTime(), view.MayMakeCopy(request, c.holder)
-	}); err != nil {
+	if err := c.readState(func(view state.View) { mayMakeCopy = view.MayMakeCopy(request, c.holder) }); err != nil {
 		return nil, err
 	}
 	request = proto.CloneOf(request)
-	walker := c.newWalker()
 	if mayMakeCopy {
-		if err := setCopyLimits(request, walker); err != nil {
+		if err := setCopyLimits(request, c.newWalker()); err != nil {
 			return nil, err
 		}
 	}
 	for _, m := range request.Mutations {
-		limits := m.PathLimits
-		if m.PathLimits = nil; limits == nil || m.Inode == nil || limits.FeedPosition >= restorePosition {
-			continue
-		}
-		if namespace.IsDirectory(m.Inode) {
-			if err := c.readState(func(view state.View) {
-				m.MustNotWiden = m.MustNotWiden || view.HadDirectoryBefore(namespace.DecodeKey(m.Key), m.Inode.FileId, restorePosition)
-			}); err != nil {
-				return nil, err
-			}
-			continue
-		}
-		ancestors, err := walker.ReadRestoredLimits(m.Key.DirectoryId, restoreTime)
-		if err != nil {
-			return nil, err
-		}
-		access.RestrictToDirectories(m.Inode, &api.VersionLimits{Directories: limits.Directories}, ancestors, m.User.GetUid())
+		m.PathLimits = nil
 	}
 	return request, nil
 }

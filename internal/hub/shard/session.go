@@ -21,7 +21,6 @@ type leaseSession struct {
 	timer       lease.Timer
 	contactTime time.Duration
 	timeout     lease.AdaptiveTimeout // the larger of the office's and the leader's
-	resendProgress
 
 	openFiles       map[namespace.Key]*api.OpenFile
 	openFilesSerial uint64
@@ -102,9 +101,6 @@ func (l *leader) observeSessionLocked(record *api.SessionRecord, regrantWait tim
 
 func (l *leader) startCheckpointsLocked(now time.Duration) (checkpoints []*api.SessionCheckpoint) {
 	for _, session := range l.sessionList {
-		if now < session.resendDeadline {
-			continue
-		}
 		if serial, remainingWait, isDue := session.timer.StartCheckpoint(now); isDue {
 			checkpoints = append(checkpoints, &api.SessionCheckpoint{Holder: session.record.Holder, Serial: serial, RemainingWait: int64(remainingWait)})
 		}
@@ -155,6 +151,12 @@ func (c *call) openSession(request *api.OpenSessionRequest) (*api.OpenSessionRes
 	}); err != nil {
 		return nil, err
 	}
+	mustResynchronize := false
+	if err := c.readState(func(view state.View) { mustResynchronize = view.MustResynchronize(c.holder.Office) }); err != nil {
+		return nil, err
+	} else if mustResynchronize && c.requester.ControlVersion < api.ControlVersion {
+		return nil, state.NewError(api.HubError_UNAVAILABLE, "the hub has been restored, and serves office %q once its filers have the hub's version", c.holder.Office)
+	}
 	if err := c.registerOffice(); err != nil {
 		return nil, err
 	}
@@ -169,17 +171,17 @@ func (c *call) openSession(request *api.OpenSessionRequest) (*api.OpenSessionRes
 		return nil, err
 	}
 	response := &api.OpenSessionResponse{
-		Generation: result.Sessions[0].Generation, LeaseTerm: int64(c.LeaseTerm), HasArchive: c.Archive != nil, AwaitedOffice: c.getAwaitedOffice(),
+		Generation: result.Sessions[0].Generation, LeaseTerm: int64(c.LeaseTerm), AwaitedOffice: c.getAwaitedOffice(),
 		WasExpired: result.WasExpired, HasUnconfirmedFences: result.Sessions[0].HasUnconfirmedFences, Clock: c.readClock(),
 	}
 	return response, c.readState(func(view state.View) {
 		response.Revocations = view.ListRevocations(c.holder, request.RevocationCursor)
 		response.RevocationCursor = view.GetSession(c.holder).RevocationCount
 		response.FeedPosition, response.RestorePosition = view.GetFeedPosition(), view.GetRestorePosition()
-		response.BackupRestorePosition = view.GetBackupRestorePosition()
+		response.EpochStart = view.GetEpochStart()
 		if response.MustResynchronize = view.MustResynchronize(c.holder.Office); request.ListLeases || response.MustResynchronize {
 			response.Leases = view.ListGrants(c.holder)
 		}
-		response.MayReclaim, response.ArchivedPosition = view.MayReclaim(c.holder, request.PreviousGeneration), view.GetArchivedPosition(c.holder.Office)
+		response.MayReclaim = view.MayReclaim(c.holder, request.PreviousGeneration)
 	})
 }

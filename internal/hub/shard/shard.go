@@ -195,12 +195,7 @@ func (c *call) serveRequest(request *api.HubRequest) (response *api.HubResponse,
 	case *api.HubRequest_AnswerRecall:
 		err = c.answerRecall(body.AnswerRecall)
 	case *api.HubRequest_Commit:
-		if response.Commit, err = c.commitGroup(body.Commit); err == nil {
-			err = c.copyOutdatedDocuments(body.Commit)
-		}
-		if err == nil {
-			err = c.spreadRestrictions(body.Commit, response.Commit)
-		}
+		response.Commit, err = c.serveCommit(body.Commit)
 	case *api.HubRequest_ConfirmArchive:
 		response.ConfirmArchive, err = c.confirmArchive(body.ConfirmArchive)
 	case *api.HubRequest_Reclaim:

@@ -34,7 +34,11 @@ func (c *change) commitGroup(command *api.CommitCommand) *api.HubError {
 		if err := c.checkTreesAreDescribed(request); err != nil && !command.Reject {
 			return err
 		}
-		if c.blockIfLocked(keys...) || c.runBehindBarrier(func() { outcome = c.applyGroup(request, selectVerdict(command.Reject)).outcome }) == nil {
+		apply := func() { outcome = c.applyGroup(request, selectVerdict(command.Reject)).outcome }
+		if command.PreviousEpoch != nil {
+			apply = func() { outcome = c.keepPreviousEpoch(command) }
+		}
+		if c.blockIfLocked(keys...) || c.runBehindBarrier(apply) == nil {
 			return nil
 		}
 		c.putOutcome(request.OperationId, outcome)

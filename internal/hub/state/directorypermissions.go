@@ -89,15 +89,6 @@ func isForbiddenWidening(m *api.Mutation, head *api.Inode) bool {
 	return m.MustNotWiden && namespace.IsDirectory(head) && head.FileId == m.Inode.GetFileId() && access.WidensSearch([]*api.Inode{head}, []*api.Inode{m.Inode})
 }
 
-// HadDirectoryBefore reports whether key had the directory with directoryID before a feed position.
-func (v View) HadDirectoryBefore(key namespace.Key, directoryID string, position uint64) (isFound bool) {
-	v.ScanVersions(key, 0, func(version *api.Entry, _ bool) bool {
-		isFound = version.Position < position && version.GetInode().GetFileId() == directoryID
-		return !isFound
-	})
-	return isFound
-}
-
 // findLastOfDirectory returns the newest version of a directory in the history of key, or nil.
 func (v View) findLastOfDirectory(key namespace.Key, directoryID string) (last *api.Inode) {
 	remaining := maxLimitingVersions

@@ -53,7 +53,7 @@ func Restore(store Store, restoration *api.Restoration) {
 	template := &api.SessionRecord{MinReclaimGeneration: previousBase + 1, ArchivedPosition: archivedPosition, RemainingWait: regrantWait}
 	offices := c.ListOffices()
 	if isBackup := restoration.CollectionGeneration != 0; isBackup {
-		shard.UnknownOfficeSession = template
+		shard.UnknownOfficeSession, shard.EpochStart, shard.EpochId = template, base, restoration.CollectionGeneration
 	} else if !slices.ContainsFunc(offices, c.MustResynchronize) {
 		shard.UnknownOfficeSession = nil
 	}
@@ -184,9 +184,6 @@ func (c *change) precedesRestore(fence uint64) bool {
 // GetRestorePosition returns the first feed position after the last restore, or 0.
 func (v View) GetRestorePosition() uint64 { return v.getShard().RestoreFence }
 
-// GetRestoreTime returns the time of the last restore, or 0.
-func (v View) GetRestoreTime() int64 { return v.getShard().RestoreTime }
-
 // GetBackupRestorePosition is GetRestorePosition if the last restore was that of a backup, and otherwise 0.
 func (v View) GetBackupRestorePosition() uint64 {
 	if v.getShard().UnknownOfficeSession == nil {
@@ -195,18 +192,8 @@ func (v View) GetBackupRestorePosition() uint64 {
 	return v.GetRestorePosition()
 }
 
-// GetArchivedPosition returns the feed position after which office may know of changes that the shard lacks.
-func (v View) GetArchivedPosition(office string) uint64 {
-	return v.GetSession(newRestoreHolder(office)).GetArchivedPosition()
-}
-
 // IsAwaited reports whether the shard has granted nothing since a restore, because it waits for office.
 func (v View) IsAwaited(office string) bool { return !v.IsExpired(newRestoreHolder(office)) }
-
-// HasKnownOutcome reports whether request is resent by an office that knows a lost hub to have applied it.
-func HasKnownOutcome(request *api.CommitRequest) bool {
-	return request.GetResent() && (request.Outcome == nil || request.Outcome.LastPosition != 0)
-}
 
 // IsTrusted reports whether request is resent with fences that need no check: no name can have been
 // granted since its last outcome without knowledge of that outcome.

@@ -61,9 +61,6 @@ func (s *simulation) drainOffices() {
 
 func (s *simulation) checkProgress() {
 	s.waitForPairs("healing")
-	if len(s.history.restores) > 0 {
-		s.world.Sleep(resendDelay)
-	}
 	s.drainOffices()
 	for _, o := range s.offices {
 		edited := pick(s.random, s.history.documents...)

@@ -45,7 +45,7 @@ func (c *client) observeOpenFailure(observation *openObservation, err error) {
 				unfinished.office.failoverTime > unfinished.startTime
 		})
 		isAlone := c.mount.primaryTerm.State().Mode == replica.ModeAlone // it may have stopped in the middle of an old save
-		if opened.isPermanent && !mayBeMissing && !isAlone && !c.isCreationRolledBack(opened.path) {
+		if opened.isPermanent && !mayBeMissing && !isAlone {
 			c.fail("missing", "%s does not find %s", c, opened.path)
 		}
 		// While it is cut off, an office may miss a new name and create it provisionally.
@@ -147,21 +147,12 @@ func (s *simulation) checkOpens(final *finalState) {
 // listCurrentVersions returns the newest version that was committed before an open, or nil, and all that are no older.
 func (s *simulation) listCurrentVersions(observation *openObservation, versions []*api.Entry) (newest *api.Entry, current []*api.Entry) {
 	for _, head := range observation.heads {
-		if s.mayBeRolledBack(head) {
-			continue
-		}
 		index := slices.IndexFunc(versions, head.isVersion)
 		if index < 0 {
 			s.fail("P3", "the history of %s lacks %s, which was committed at %s", observation.document.path, s.findSave(head.entry), head.time)
 		}
 		if newest == nil || index+1 < len(current) {
 			newest, current = versions[index], slices.Clone(versions[:index+1])
-		}
-	}
-	newestIndex := slices.IndexFunc(observation.heads, func(head observedHead) bool { return head.isVersion(newest) })
-	for _, head := range s.history.heads[observation.key][newestIndex+1:] {
-		if s.mayBeRolledBack(head) {
-			current = append(current, head.entry)
 		}
 	}
 	return newest, current
@@ -180,7 +171,6 @@ func (s *simulation) checkWriteOpenIsCurrent(observation *openObservation, versi
 		}
 	}
 	switch {
-	case content == nil && s.isCreationRolledBack(path.Dir(observation.document.path)):
 	case content == nil && (!observation.document.isPermanent && s.hasLocalRemoval(observation) || len(observation.document.unfinishedSaves) > 0):
 	case isUncommitted && (committed == nil || content.findAncestor(func(ancestor *save) bool { return ancestor.isBlind }) != nil):
 	case observation.label.IsUncommitted && (s.hasLocalRemoval(observation) || s.isProvisional(content)):
@@ -213,10 +203,7 @@ func (s *simulation) checkLabel(observation *openObservation, versions []*api.En
 		return
 	}
 	index := slices.IndexFunc(versions, func(version *api.Entry) bool { return version.GetVersionId() == label.VersionID })
-	isRolledBack := slices.ContainsFunc(s.history.heads[observation.key], func(head observedHead) bool {
-		return head.entry.GetVersionId() == label.VersionID && s.mayBeRolledBack(head)
-	})
-	if index < 0 && !label.MayBeStale && !isRolledBack || index >= 0 && s.findSave(versions[index]) != observation.content {
+	if index < 0 && !label.MayBeStale || index >= 0 && s.findSave(versions[index]) != observation.content {
 		s.fail("P3", "%s read %s from %s at %s, which is not the version in its label %+v",
 			observation.client, observation.content, observation.document.path, observation.startTime, label)
 	}

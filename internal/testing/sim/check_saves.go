@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	"leasefs/api"
 	"leasefs/internal/edge/savehint"
 )
@@ -53,7 +51,7 @@ func (s *simulation) checkConflictsHaveCause(final *finalState) {
 		switch {
 		case !isUncooperative && !isExclusiveCreate && conflict.GetListedVersionNumber() == 0 && savehint.NewDefaultPatterns().IsOwnerFile(conflict.GetOriginal().GetName()):
 			s.fail("causeless-conflict", "an owner file became the conflict copy %s", conflict.GetCopyPath())
-		case content == nil || s.hasRolledBackCommit(func(entry *api.Entry) bool { return proto.Equal(entry.GetKey(), conflict.GetOriginal()) }):
+		case content == nil:
 		case conflict.GetCause() == api.Conflict_UNSEEN_HEAD:
 			if !s.isPreservedForLostHub(conflict) {
 				s.checkReplacedHeadCopy(final, conflict, content)

@@ -110,7 +110,7 @@ func (s *simulation) observeResponse(exchange *hubExchange) {
 		}
 		for _, entry := range outcome.GetEntries() {
 			if entry.GetVersionNumber() > 0 {
-				s.observeHead(exchange, entry)
+				s.observeHead(entry)
 			}
 		}
 	}
@@ -123,40 +123,19 @@ func (s *simulation) observeRecalls(response *api.HubResponse) {
 	}
 }
 
-// observedOutcome is the response to a commit.
-type observedOutcome struct {
-	requestTime, time time.Duration // when the group first reached the hub, and when the response left it
-	isRejected        bool
-	isResent          bool // the hub answers such a group before it has archived it
-	isRecorded        bool // a filer has since asked whether the archive has it
-}
-
 // observedHead is an entry in the response to a commit.
 type observedHead struct {
-	officeShard
 	entry *api.Entry
-	*observedOutcome
-	isOwn      bool // the group wrote the entry; another group's is observed in that group's response too
-	isAccepted bool // the entry is a mutation of the group, which was accepted
+	time  time.Duration // when the response left the hub
 }
 
 func (h observedHead) isVersion(version *api.Entry) bool {
 	return h.entry.GetVersionId() == version.GetVersionId() && h.entry.GetSaveTime() == version.GetSaveTime()
 }
 
-func (s *simulation) observeHead(exchange *hubExchange, entry *api.Entry) {
-	key, request := namespace.DecodeKey(entry.GetKey()), exchange.request.GetCommit()
-	s.history.heads[key] = append(s.history.heads[key], observedHead{
-		officeShard: officeShard{exchange.office, namespace.SelectShard(key.DirectoryID, s.ShardCount)},
-		entry:       entry, observedOutcome: s.history.outcomes[request.GetOperationId()],
-		isOwn: slices.ContainsFunc(request.GetMutations(), func(mutation *api.Mutation) bool {
-			return mutation.GetVersionId() == entry.GetVersionId() && mutation.GetSaveTime() == entry.GetSaveTime() ||
-				entry.GetConflictId() != "" && mutation.GetPreserveVersionId() == entry.GetVersionId()
-		}),
-		isAccepted: !exchange.response.GetCommit().GetRejected() && slices.ContainsFunc(request.GetMutations(), func(mutation *api.Mutation) bool {
-			return namespace.DecodeKey(mutation.GetKey()) == key && mutation.GetVersionId() == entry.GetVersionId()
-		}),
-	})
+func (s *simulation) observeHead(entry *api.Entry) {
+	key := namespace.DecodeKey(entry.GetKey())
+	s.history.heads[key] = append(s.history.heads[key], observedHead{entry, s.world.Now()})
 }
 
 // isAwaitingOffice reports whether a shard that has renewed a lease session waits for an office after a restore.

@@ -116,9 +116,6 @@ func (s *simulation) checkFileSet(final *finalState, set *fileSet) {
 		for index, extension := range set.Extensions {
 			state[index] = s.history.parseSave(final.files[stem+extension])
 		}
-		if state.findNewest() == nil && stem == set.stem && s.hasRolledBackCommit(func(entry *api.Entry) bool { return strings.HasPrefix(entry.GetKey().GetName(), fileSetStem) }) {
-			continue // a restore has lost the set's creation, which came back as a copy
-		}
 		if state.findNewest() == nil || set.isMixed(state) {
 			s.fail(map[bool]string{true: "mixed-set", false: "incomplete-set-copy"}[stem == set.stem], "%s has the members %v, which no program has had together", stem, state)
 		}

@@ -56,8 +56,7 @@ func newHistory() history {
 		isPathInUse: map[officePath]bool{}, isNewName: map[string]bool{}, useEndTimes: map[userDirectory]time.Duration{},
 		reads: map[userPath][]observedRead{},
 		restoreHistory: restoreHistory{
-			outcomes:     map[string]*observedOutcome{},
-			archiveTimes: map[uint32]time.Duration{}, takeoverTimes: map[officeShard][]time.Duration{},
+			archiveTimes:   map[uint32]time.Duration{},
 			openedSessions: map[renewalKey]*api.OpenSessionResponse{},
 		},
 	}

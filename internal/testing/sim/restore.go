@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,45 +10,23 @@ import (
 	"leasefs/internal/core/namespace"
 )
 
-// resendDelay exceeds the time until an office asks about the commits that a returning machine has brought.
-const resendDelay = 8 * time.Second
-
-// archiveRetryDelay exceeds the time until a hub notices that its store works again.
-const archiveRetryDelay = 5 * time.Second
-
 // restoreHistory is what the hub's API has shown of its archive and its restores.
 type restoreHistory struct {
 	preservedVersionIDs []string // that a group would have replaced which a restored shard has rejected
 	restores            []*restore
-	storeOutages        []storeOutage
 	archiveTimes        map[uint32]time.Duration // the archive of each shard has all that it had applied by then
-	// takeoverTimes are when a machine that was not in sync, and so has no lease table, opened a lease session.
-	takeoverTimes map[officeShard][]time.Duration
-	outcomes      map[string]*observedOutcome // the last one of each operation ID
 	// openedSessions has each holder's last OpenSession response, with the leases that it has reclaimed since.
 	openedSessions map[renewalKey]*api.OpenSessionResponse
-}
-
-type storeOutage struct{ startTime, endTime time.Duration }
-
-// mayBeUnarchived reports whether the hub may have answered a commit at answerTime without the archive, because its store had failed.
-func (h *restoreHistory) mayBeUnarchived(answerTime time.Duration) bool {
-	return slices.ContainsFunc(h.storeOutages, func(outage storeOutage) bool {
-		return outage.startTime <= answerTime && answerTime <= outage.endTime+archiveRetryDelay
-	})
 }
 
 // restore is one loss of every hub node.
 type restore struct {
 	destroyTime, restartTime time.Duration
-	endTime                  time.Duration // of the next loss, or 0
-	archiveTimes             map[uint32]time.Duration
 	resynchronizeTimes       map[officeShard]time.Duration
 }
 
 func (s *simulation) stopObjectStore() {
 	duration := s.drawFaultDuration()
-	s.history.storeOutages = append(s.history.storeOutages, storeOutage{s.world.Now(), s.world.Now() + duration})
 	s.objects.OutageCount++
 	s.world.Sleep(duration)
 	s.objects.OutageCount--
@@ -64,10 +40,7 @@ func (s *simulation) destroyHub() {
 		return
 	}
 	h := &s.history
-	started := &restore{destroyTime: s.world.Now(), archiveTimes: maps.Clone(h.archiveTimes), resynchronizeTimes: map[officeShard]time.Duration{}}
-	if previous := h.getLastRestore(); previous != nil {
-		previous.endTime = started.destroyTime
-	}
+	started := &restore{destroyTime: s.world.Now(), resynchronizeTimes: map[officeShard]time.Duration{}}
 	h.restores, s.faults.hasHubLostDisk = append(h.restores, started), true
 	s.counts["restores"]++
 	for _, m := range machines {
@@ -104,7 +77,7 @@ func (h *restoreHistory) getLastRestore() *restore {
 	return h.restores[len(h.restores)-1]
 }
 
-// isResynchronizing reports whether some office has yet to resend its commits.
+// isResynchronizing reports whether some office has yet to reconcile its leases.
 func (s *simulation) isResynchronizing() bool {
 	last := s.history.getLastRestore()
 	return last != nil && len(last.resynchronizeTimes) < len(s.offices)*int(s.ShardCount)
@@ -118,37 +91,21 @@ func (h *restoreHistory) mustResynchronize(key officeShard) bool {
 func (s *simulation) observeRestore(exchange *hubExchange) {
 	h, request, response := &s.history, exchange.request, exchange.response
 	requester, confirm := holder{exchange.office, request.GetLeaseSessionId()}, request.GetConfirmArchive()
-	for _, operationID := range confirm.GetOperationIds() {
-		if outcome := h.outcomes[operationID]; outcome != nil && requester.leaseSessionID != "" { // a salvage resends nothing
-			outcome.isRecorded = true
-		}
-	}
 	switch {
 	case response.GetCommit() != nil:
-		operationID := request.GetCommit().GetOperationId()
-		h.outcomes[operationID] = &observedOutcome{
-			requestTime: h.operations[operationID], time: s.world.Now(),
-			isRecorded: request.GetCommit().GetOutcome().GetLastPosition() != 0, isRejected: response.GetCommit().GetRejected(),
-			isResent: request.GetCommit().GetResent(),
-		}
 		for _, mutation := range request.GetCommit().GetMutations() {
+			shard := namespace.SelectShard(mutation.GetKey().GetDirectoryId(), s.ShardCount)
+			h.archiveTimes[shard] = max(h.archiveTimes[shard], exchange.sendTime)
 			if len(h.restores) > 0 && response.GetCommit().GetRejected() && mutation.GetReplaced() != nil {
 				h.preservedVersionIDs = append(h.preservedVersionIDs, mutation.GetReplaced().GetVersionId())
 			}
 		}
 	case response.GetOpenSession() != nil:
-		key := officeShard{exchange.office, request.GetOpenSession().GetShard()}
-		if request.GetOpenSession().GetPreviousGeneration() == 0 {
-			h.takeoverTimes[key] = append(h.takeoverTimes[key], s.world.Now())
-		}
-		h.openedSessions[renewalKey{requester, key.shard}] = proto.CloneOf(response.GetOpenSession())
+		h.openedSessions[renewalKey{requester, request.GetOpenSession().GetShard()}] = proto.CloneOf(response.GetOpenSession())
 	case response.GetReclaim() != nil:
 		opened := h.openedSessions[renewalKey{requester, request.GetReclaim().GetShard()}]
 		opened.Leases = append(opened.Leases, response.GetReclaim().GetLeases()...)
-	case response.GetConfirmArchive() == nil || response.GetConfirmArchive().GetMissingOperationIds() != nil:
-	case confirm.GetResynchronizedGeneration() == 0:
-		h.archiveTimes[confirm.GetShard()] = max(h.archiveTimes[confirm.GetShard()], exchange.sendTime)
-	case h.mustResynchronize(officeShard{exchange.office, confirm.GetShard()}):
+	case response.GetConfirmArchive() != nil && h.mustResynchronize(officeShard{exchange.office, confirm.GetShard()}):
 		h.getLastRestore().resynchronizeTimes[officeShard{exchange.office, confirm.GetShard()}] = s.world.Now()
 		h.epochs[officeShard{exchange.office, confirm.GetShard()}] = installedEpoch{request.GetEpoch(), s.world.Now()}
 	}
@@ -184,51 +141,6 @@ func (s *simulation) hasExpiredUnreclaimed(key namespace.Key, granted grant) boo
 	opened := s.history.openedSessions[renewalKey{granted.holder, namespace.SelectShard(key.DirectoryID, s.ShardCount)}]
 	return opened.GetMustResynchronize() && !containsGrant(opened, key, granted) &&
 		float64(s.world.Now()-s.history.getLastRestore().destroyTime)*(1-maxDrift) >= float64(s.LeaseTerm)
-}
-
-// mayBeRolledBack reports whether a restored shard may go on without head. That requires that the object store had failed,
-// that the hub had not confirmed it as archived, and that no machine that knew of it resynchronized within the term.
-func (s *simulation) mayBeRolledBack(head observedHead) bool {
-	commitTime := head.time
-	if !head.isResent && !s.history.mayBeUnarchived(commitTime) {
-		return false
-	}
-	for _, r := range s.history.restores {
-		if r.destroyTime < commitTime {
-			continue
-		}
-		if r.archiveTimes[head.shard] > commitTime {
-			return false
-		}
-		resendTime := cmp.Or(r.resynchronizeTimes[head.officeShard], r.endTime, s.world.Now())
-		isReplaced := slices.ContainsFunc(s.history.takeoverTimes[head.officeShard], func(takeoverTime time.Duration) bool {
-			return head.requestTime < takeoverTime && takeoverTime <= resendTime
-		})
-		// An office that has no record of the outcome repeats the group like any uncommitted one, which needs its lease.
-		hasLostLease := !head.isAccepted || isReplaced || head.office.expiryTime > r.destroyTime
-		if !head.isOwn || resendTime-r.restartTime > s.LeaseTerm || !head.isRecorded && hasLostLease {
-			return true
-		}
-		commitTime = resendTime
-	}
-	return false
-}
-
-// hasRolledBackCommit reports whether a restored shard may have gone on without an accepted commit for which isMatch is true.
-func (s *simulation) hasRolledBackCommit(isMatch func(*api.Entry) bool) bool {
-	for _, heads := range s.history.heads {
-		if slices.ContainsFunc(heads, func(head observedHead) bool { return head.isAccepted && isMatch(head.entry) && s.mayBeRolledBack(head) }) {
-			return true
-		}
-	}
-	return false
-}
-
-// isCreationRolledBack reports whether a restored shard may lack the first version of a component of name.
-func (s *simulation) isCreationRolledBack(name string) bool {
-	return s.hasRolledBackCommit(func(entry *api.Entry) bool {
-		return entry.GetVersionNumber() == 1 && slices.Contains(splitPath(name), entry.GetInode().GetName())
-	})
 }
 
 // isPreservedForLostHub reports whether a restored shard wrote conflict for a group that it rejected.

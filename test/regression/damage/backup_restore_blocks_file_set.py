@@ -42,7 +42,7 @@ def check_saves():
         cluster.restore_backup(backup_id)
 
         def is_committed():
-            return any(path.read_bytes() == expected for path in other_mount.glob("*.txt"))
+            return any(path.read_bytes() == expected for path in other_mount.rglob("*.txt"))
 
         if not wait_until(is_committed, 45, 1):
             violations.append("45 s after the restore, the complete save of model.txt is neither the head nor a conflict copy")

@@ -1,4 +1,4 @@
-"""The restore of a backup beside edited file sets whose last commits the hub has not confirmed as archived."""
+"""The restore of a backup beside edited file sets whose commit is in flight."""
 
 import time
 
@@ -9,7 +9,7 @@ from harness.processes import BOB_UID, run_shell, try_call_as
 EDITED_PATHS = ["plain/r.dbf", "renamed/s.dbf", "tree/g.gdb/r.dbf"]
 
 
-def check_file_sets(cluster, is_late, is_confirmed):
+def check_file_sets(cluster, is_late):
     mount = cluster.get_mount(0)
     members = "plain/r.dbf plain/r.shp renamed/r.dbf renamed/r.shp tree/g.gdb/r.dbf tree/g.gdb/sub/r.shp"
     indexes = "plain/r.qix renamed/r.qix tree/g.gdb/r.qix"
@@ -20,11 +20,9 @@ def check_file_sets(cluster, is_late, is_confirmed):
     run_shell("cd renamed; mv r.dbf s.dbf; mv r.shp s.shp", mount)
     cluster.wait_committed()
     cluster.read_tree(0)
-    time.sleep(7)  # the hub confirms that it has archived the commits
     for path in EDITED_PATHS:
         edit_file(mount / path, b"+unconfirmed")
     cluster.wait_committed()
-    time.sleep(7 if is_confirmed else 0)
     cluster.run_dev("cut", "office0")
     for path in EDITED_PATHS:
         edit_file(mount / path, b"+uncommitted")
@@ -41,7 +39,8 @@ def check_file_sets(cluster, is_late, is_confirmed):
     files = {path: content for path, content in tree.items() if isinstance(content, bytes) and ".gdb/r (conflict" not in path}
     sets = {}
     for path, content in files.items():
-        sets.setdefault(path.partition(".gdb/")[0] if ".gdb/" in path else path[:-4], {})[path[-3:]] = content
+        stem = path.replace("/sub (", "/g (").replace(")/r.shp", ").gdb/r.shp") if "/sub (" in path else path
+        sets.setdefault(stem.partition(".gdb/")[0] if ".gdb/" in stem else stem[:-4], {})[path[-3:]] = content
     expected = {"dbf": b"v2+unconfirmed+uncommitted", "shp": b"v2"}
     problems = [f"Bob reads {path}" for path in files if b"v2" in files[path] and try_call_as(BOB_UID, read_file, cluster.get_path(1, path)) != "EACCES"]
     problems += [f"{stem} has {state}" for stem, state in sets.items() if state not in (expected, dict.fromkeys(("dbf", "shp", "qix"), b"v1"))]

@@ -7,4 +7,4 @@ from harness.checks import IS_CONTROL
 from harness.cluster import RECOVERY_FLAGS, run_scenario
 from harness.restored_sets import check_file_sets
 
-run_scenario(lambda cluster: check_file_sets(cluster, is_late=not IS_CONTROL, is_confirmed=False), *RECOVERY_FLAGS, "--lease-term", "12s")
+run_scenario(lambda cluster: check_file_sets(cluster, is_late=not IS_CONTROL), *RECOVERY_FLAGS, "--lease-term", "12s")

@@ -1,10 +1,10 @@
-"""The restore of a backup mixes no edited file set whose last commit is not confirmed as archived.
+"""The restore of a backup mixes no edited file set whose commit is in flight.
 
-With --control it is confirmed.
+With --control the office misses the wait.
 """
 
 from harness.checks import IS_CONTROL
 from harness.cluster import RECOVERY_FLAGS, run_scenario
 from harness.restored_sets import check_file_sets
 
-run_scenario(lambda cluster: check_file_sets(cluster, is_late=False, is_confirmed=IS_CONTROL), *RECOVERY_FLAGS, "--lease-term", "12s")
+run_scenario(lambda cluster: check_file_sets(cluster, is_late=IS_CONTROL), *RECOVERY_FLAGS, "--lease-term", "12s")

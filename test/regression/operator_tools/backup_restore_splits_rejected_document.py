@@ -1,6 +1,5 @@
-"""After the restore of a backup, the office restores the file sets of its open files from its cache (docs/recovery.md).
+"""Alice has a rejected *.gdb open during the restore of a backup, and saves again. Her copies must have each member once.
 
-Alice has a rejected *.gdb open during the restore, and saves again. One copy must have her whole document.
 With --control the hub is rebuilt from its own object store.
 """
 
@@ -20,11 +19,13 @@ def check_document(cluster):
     editor.exit()
     cluster.wait_committed()
     time.sleep(3)
-    print_tree("office1", cluster.read_tree(1, "project"))
-    print(cluster.run_in_office(1, "conflicts", "list").stdout)
-    expected = {"index": b"alice", "sub/": None, "sub/part": b"base", "table": b"base+alice+again"}
-    documents = [cluster.read_tree(1, f"project/{name}") for name in os.listdir(cluster.get_path(1, "project"))]
-    return [] if expected in documents else [f"no document equals {expected}"]
+    print_tree("office1", tree := cluster.read_tree(1))
+    copies = {}
+    for path, content in tree.items():
+        if "(conflict" in path and isinstance(content, bytes):
+            copies.setdefault(os.path.basename(path), []).append(content)
+    expected = {"index": [b"alice"], "part": [b"base"], "table": [b"base+alice+again"]}
+    return [] if copies == expected else [f"the copies are {copies}, expected {expected}"]
 
 
 run_scenario(check_document, *RECOVERY_FLAGS, "--lease-term", "8s")

@@ -1,0 +1,40 @@
+# Only the object store defines a commit
+
+## Before
+
+While the object store failed, the hub answered commits that it had not archived. Each office kept them, resent them to a rebuilt hub, and "witnessed" the commits of absent offices
+from its catalog. After the restore of a backup the same code repaired file sets from partial caches. It had about thirty regression scripts, and four still failed.
+
+## Decision
+
+- The hub answers a commit once it is archived, and refuses commits while the archive fails. The resending, the witnesses and the path limits of edit sessions are deleted: about 1,400 lines net, with tests.
+- `backup restore` starts an epoch. Each edit session and mutation carries the feed position of the tree in which it began. The hub turns earlier work into copies in a directory that only the author can enter,
+  and changes no head. That needs no knowledge of the directories and permissions that the backup lacks.
+- The office first sends the unchanged members of an edited set from its cache, so the copy has the state that the author saw.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Also hold the feed and all reads until a commit is archived | Not built. A grant carries the head, so no office could open any file in an outage of the store. A reader can therefore see a commit for one PUT before it is archived. Its office still has it in the log, and repeats it. |
+| Copies beside their originals | The backup may lack the directory or its restriction. That was the source of the path limits and of six exposures. |
+| Decide by the fence alone | Wrong guess. New files, journals and directories have no fence, and reached the restored tree. |
+| Prepare a group once | Wrong guess. A commit that was in flight during the restore was repeated without its set. `call` now ends when the epoch changes. |
+| Skip the members of a branch that has a copy | Wrong guess. That copy can be from the lost epoch. Each save of an earlier set now offers its members again, one request each. |
+
+## Cost
+
+With a working store the hub already archived before it answered, so there is no new request. With a PUT of 50 ms in virtual time, a hand-off takes one PUT longer than without an archive,
+and the removal of a directory two (`internal/hub/archive_test.go`). It was not measured on a real store.
+
+In an outage of the store, deletions and renames stay in their office. After the restore of a backup, users copy their work back; the subdirectories of a `*.gdb` are separate copies.
+An editor whose filer also fails over cannot reopen the file until her edit session ends. The recovery copy of a file that was deleted while open has no edit session, so it counts as new work.
+
+## Replaced tests
+
+`backup_restore_starts_new_epoch` and its two variants require that the tree equals the backup, that each save has a copy with its set, and that no other user reads one. The simulation's checker has lost its exceptions for undone commits.
+`rebuild_undoes_commit_of_store_outage` requires that a deletion is either not reported as committed or survives.
+
+These scripts required that earlier work becomes the head, or a commit in an outage of the store, and are deleted: `backup_restore_restricts_file_in_opened_directory`, `backup_restore_refuses_open_set_to_group_member`, `backup_restore_open_file_loses_restriction`, `backup_restore_adds_foreign_subdirectory_to_copy`, `backup_restore_resends_part_of_renames`, `backup_restore_mixes_set_of_late_office`, `backup_restore_revives_unlisted_member`, `backup_restore_revives_deleted_member`, `backup_restore_revives_member_deleted_elsewhere`, `rebuild_after_failover_mixes_set`.
+
+So are these tests of resending: `TestResentVersionFollowsALateOneWithoutALowerFence`, `TestLateCommitStillPreservesTheVersionThatItReplacedUnseen`, `TestResentCommitEndsTheLeaseThatExpiredDuringAStoreOutage`, `TestWorkThatBuildsOnAnAbsentOfficeKeepsItsPath`, `TestMachineThatWasNotInSyncWaitsForItsPartnersCommits`, `TestEditedConflictCopyIsRestoredUnderItsName`, `TestRecreationIsResentAfterTheEarlierFileOfThatName`, `TestCommitsAreResentInOrderAfterAStepOfTheWallClock`, `TestConflictCopiesOfOneAuthorDoNotSwapNames`, `TestNewNameWhoseResponseWasLostIsNeverMissingAfterTheRestore`, `TestOfficeDoesNotWitnessPartOfItsOwnUnansweredGroup`, `TestUnansweredGroupIsRepeatedWithItsSetAfterARestore`, `TestRestoreOfABackupLinksAMovedDirectoryOnce`, `TestSaveByDeletionOnALostVersionKeepsTheRestoredHead`, `TestChangeBeforeTheRestoreOfABackupWidensNoRestoredDirectory`, `TestBackupRestoreResendsASubdirectoryAfterTheEditHasCommitted`, `TestBackupRestoreRepeatsTheChangesOfSubdirectories`, `TestOfficeThatMissesTheWaitItselfKeepsTheMembersThatItWitnessed`, `TestUncommittedJournalStaysWithADatabaseWhoseResentSaveIsRejected`, `TestJournalIsCopiedWithADatabaseWhoseCreationWasResentLate`, `TestLateDatabaseIsCopiedWithoutTheJournalThatItsOfficeHadDeleted`, `TestLateGroupWhoseHeadAWitnessRestoredKeepsItsEarlierSaves`, `TestResentMemberBringsTheMembersOfAnOfficeThatMissesTheRestore`, `TestCopyAfterARestoreOmitsAJournalThatItsOfficeNeverHad`, `TestNewJournalBringsTheDatabaseOfAnOfficeThatMissesTheRestore`, `TestGroupThatIsPartlyTheHeadIsCopiedWithItsOwnVersions`, `TestResentCommitMayNameACondemnedPack`, `TestResentCommitWithoutAPositionWaitsForItsBase`.
