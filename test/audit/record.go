@@ -46,8 +46,9 @@ const (
 
 // Causes of conflict copies.
 const (
-	causeUnseenHead = "unseen-head"
-	causeRecovery   = "recovery"
+	causeUnseenHead  = "unseen-head"
+	causePermissions = "permissions"
+	causeRecovery    = "recovery"
 )
 
 // Fault types.

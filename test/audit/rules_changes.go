@@ -76,9 +76,20 @@ func (c *checker) checkPermissions(v *verdict) {
 // refusalErrors say that a call was not applied.
 var refusalErrors = []string{"EACCES", "EHOSTUNREACH", statusNotSupported}
 
+// isSupersededRejection reports whether conflict lists a later change that the office of change has made before change could commit.
+func (c *checker) isSupersededRejection(change, conflict event) bool {
+	return conflict.Detail == causePermissions && slices.ContainsFunc(c.byKind[kindPermit], func(later event) bool {
+		return later.Path == change.Path && later.Office == change.Office && later.Start > change.Start && later.Start < change.End+c.regrantWait &&
+			conflict.overlaps(later.Start, later.End)
+	})
+}
+
 func (c *checker) mayBeRejected(change event) bool {
 	return c.mayHaveExpired(change) && slices.ContainsFunc(c.byKind[kindConflict], func(conflict event) bool {
-		return conflict.Path == change.Path && conflict.Office == change.Office && conflict.End > change.Start-clockTolerance
+		// A listed rejection names the author of the contents. A later save of the same office can carry the change into its copy instead.
+		isRejection := conflict.Detail == causePermissions && conflict.overlaps(change.Start, change.End)
+		isCopied := conflict.Detail != causeUnseenHead && conflict.Office == change.Office && conflict.End > change.Start
+		return conflict.Path == change.Path && (isRejection || isCopied || c.isSupersededRejection(change, conflict))
 	})
 }
 

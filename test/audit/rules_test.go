@@ -67,7 +67,7 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 	failover := event{Kind: kindFault, Detail: faultFiler, Start: 28, End: 40, KeepsLeases: true}
 	modeChanges := []event{{Kind: kindPermit, Start: 1, Content: "0644"}, {Kind: kindPermit, Start: 27, Content: "0600"}}
 	oldMode, newMode := event{Kind: kindPermissions, Start: 70, Content: "0644"}, event{Kind: kindPermissions, Start: 70, Content: "0600"}
-	rejection := event{Kind: kindConflict, Start: 27}
+	rejection := event{Kind: kindConflict, Start: 27, Office: "york", Detail: causePermissions}
 	transactions := []event{
 		{Kind: kindQuery, Start: 26}, {Kind: kindTransaction, Start: 27, Content: "a"}, {Kind: kindTransaction, Start: 29, Content: "b", Parent: "a"},
 	}
