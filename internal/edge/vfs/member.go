@@ -18,6 +18,7 @@ const defaultRecoveryTimeout = 30 * time.Minute
 // stepSession applies event to an edit session, and returns the kind of the last effect.
 func (fs *FileSystem) stepSession(stepped *editSession, event editsession.Event) (last editsession.EffectKind) {
 	event.IsNameLocked = fs.nameLockCounts[stepped.Key] > 0
+	wasOpen := stepped.IsOpenBy(event.UID)
 	for _, effect := range fs.sessions.Step(&stepped.Session, event) {
 		switch last = effect.Kind; last {
 		case editsession.Persist:
@@ -37,7 +38,22 @@ func (fs *FileSystem) stepSession(stepped *editSession, event editsession.Event)
 			fs.dropSession(stepped)
 		}
 	}
+	if wasOpen && !stepped.IsOpenBy(event.UID) {
+		fs.expireLostJournalHandles(stepped.Key, event.UID)
+	}
 	return last
+}
+
+// expireLostJournalHandles follows a user's last close of database. A handle on a journal that a failover has lost was part of
+// a connection to that database. No later connection needs to reopen it, so it would keep the set's lease for a term.
+func (fs *FileSystem) expireLostJournalHandles(database namespace.Key, uid uint32) {
+	for _, key := range listJournalKeys(database) {
+		if journal := fs.getSession(key); journal != nil {
+			if member, _ := journal.FindMember(uid); member.Phase == editsession.Recovered {
+				fs.stepSession(journal, editsession.Event{Kind: editsession.Timeout, UID: uid, Hints: fs.adviseMember(journal, uid)})
+			}
+		}
+	}
 }
 
 // notifySession applies an event that has neither facts nor hints.

@@ -128,3 +128,21 @@ func TestLogOfAnOutageCommitsWithItsDatabase(t *testing.T) {
 		f.requireTree(map[string]string{"parts.db": "two", "parts.db-wal": "two"})
 	})
 }
+
+func TestLostJournalHandleEndsWithItsUsersCloseOfTheDatabase(t *testing.T) {
+	t.Parallel()
+	runWithFiles(t, []string{"parts.db", "parts.db-journal"}, func(f *testCluster, writer, reader user) {
+		writer.edit("parts.db")
+		writer.edit("parts.db-journal")
+		writer.restart()
+		f.world.Sleep(5 * time.Second)
+		colleague := f.leeds.as(3)
+		handle, _ := colleague.edit("parts.db")
+		colleague.close(handle)
+		_, err := reader.tryOpen("parts.db-journal", forWriting)
+		f.requireRefusal(err, "leeds")
+		handle, _ = writer.edit("parts.db")
+		writer.close(handle)
+		reader.lockForReading(t, "parts.db")
+	})
+}
