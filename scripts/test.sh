@@ -48,7 +48,8 @@ if ((EUID == 0)); then
     if (($# == 0)); then
       # These depend on which checks Samba makes itself.
       test/regression/run.py right_to_delete replaces_protected_file smb_delet smb_replacement smb_query \
-        smb_directory_deletion random_smb_changes restricts_successor directory_handle_blocks
+        smb_directory_deletion random_smb_changes restricts_successor directory_handle_blocks \
+        smb_rmdir follows_present_symlink restored_deleted_file restore_skips_only
     fi
   )
   if (($# == 0)); then

@@ -1,4 +1,4 @@
-# Previous Versions follows the present target of a symlink (open)
+# Previous Versions follows the present target of a symlink
 
 **Found by.** An independent, model-run test of clients.
 
@@ -12,4 +12,6 @@ It was not kept, because every directory would offer the times of the whole shar
 
 With 4.17 the mount gets the same requests as for a read of the present symlink that is followed by a request for the earlier `rev2/plan.dwg`, whose right answer is the one that it gives.
 
-**Test.** `previous_versions_follows_present_symlink` is an expected failure.
+**Fix.** [The mount refuses the request](../smb-deletions-and-previous-versions.md).
+
+**Test.** `previous_versions_follows_present_symlink`.

@@ -11,4 +11,4 @@ the source, the absent destination, the source and the directory's ACL. The moun
 
 **Not covered.** A rename over an existing stream makes the same calls as reads do, and covering it [refused such a read](stream-read-mistaken-for-rename.md). A write that fails for another cause, such as a full disk, is still reported as a success, with the stream unchanged.
 
-**Test.** `refused_stream_rename_reports_success`, `rename_needs_right_to_delete`. `refused_stream_replacement_reports_success` is an expected failure.
+**Test.** `refused_stream_rename_reports_success`, `rename_needs_right_to_delete`. `refused_stream_replacement_keeps_streams` covers the rest, which [stock Samba shares](../smb-deletions-and-previous-versions.md).

@@ -6,7 +6,9 @@
 
 **Cause.** Samba removes each stream before it deletes the file, and that removal commits as a version.
 
-**Fix.** Open. Ignoring the removal of a stream while the file has a pending deletion passed the script. But the filer counts every handle with the right to delete as one,
+**Fix.** [`restore` skips that version](../smb-deletions-and-previous-versions.md).
+
+**Failed attempt.** Ignoring the removal of a stream while the file has a pending deletion passed the script. But the filer counts every handle with the right to delete as one,
 so a client's deletion of only a stream then reported success beside such a handle, and the stream stayed.
 
-**Test.** `restored_deleted_file_lacks_streams` is expected to fail.
+**Test.** `restored_deleted_file_lacks_streams`.

@@ -6,6 +6,6 @@
 
 **Cause.** [The earlier fix](smb-deletion-ignores-directory-mode.md) changed only the descriptor that stands for a mode.
 
-**Fix.** The mount fails the open for deletion. For a directory with an ACL, the refusal still comes at the close.
+**Fix.** The mount first failed the open for deletion, which did not cover directories. Now [the ACL decides](../smb-deletions-and-previous-versions.md).
 
-**Test.** `smb_deletion_with_acl_ignores_directory_mode`.
+**Test.** `acl_decides_smb_deletion`.

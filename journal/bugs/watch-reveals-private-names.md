@@ -14,4 +14,4 @@
 after a request on `IPC$` or a tree disconnect. On 4.17 and 4.22, a watch of a public directory then got no notification of a colleague's new file: after a DFS referral request on the same connection, and after the disconnect of that tree.
 Clients make both in ordinary use, so the setting was removed. The filer cannot filter the changes of SMB clients, which go from `smbd` to `notifyd`.
 
-**Test.** `recursive_watch_reveals_private_names`, `watch_reveals_local_names_in_unlistable_directory`. The open cases: `recursive_watch_reveals_colleagues_names`, an expected failure.
+**Test.** `recursive_watch_reveals_private_names`, `watch_reveals_local_names_in_unlistable_directory`. `recursive_watch_grants_no_access` covers the rest, which [stock Samba shares](../smb-deletions-and-previous-versions.md).

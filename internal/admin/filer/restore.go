@@ -49,7 +49,9 @@ func (c *Client) Restore(request admin.RestoreRequest) (admin.RestoreResponse, e
 	var version *api.Entry
 	wallTime := request.Time.UnixNano()
 	if request.IsSet() {
-		version, err = c.findVersion(target, request.VersionSelector)
+		if version, err = c.findVersion(target, request.VersionSelector); err == nil {
+			version, err = c.skipStreamRemovals(version)
+		}
 		wallTime = version.GetCommitTime()
 	} else {
 		version, err = c.findVersionAtTime(target, wallTime)

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/frontend/fuse/overlay"
 	"leasefs/internal/frontend/fuse/procinfo"
 	"leasefs/internal/frontend/fuse/smbd"
 )
@@ -53,6 +54,9 @@ func (a *adapter) dropFormerEntry(attributes filesystem.Attributes) {
 // (see smbd.RealNamePrefix) and could not otherwise change a name's case.
 func (a *adapter) Lookup(cancel <-chan struct{}, header *gofuse.InHeader, name string, out *gofuse.EntryOut) gofuse.Status {
 	origin := a.parseRequest(cancel, header)
+	if origin.isSamba && overlay.IsSnapshotName(name) {
+		origin.caller.Symlinks = a.symlinks.listRecent(origin.threadID)
+	}
 	attributes, err := a.lookUpPreemptibly(origin, name)
 	isMissing := errors.Is(err, filesystem.ErrNotFound)
 	if err == nil && attributes.Inode.GetName() != name && (origin.isSamba || a.isRespelling(origin, name)) {

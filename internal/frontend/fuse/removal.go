@@ -58,7 +58,7 @@ func (r *removal) checkName(parent filesystem.NodeID, name string, isSource bool
 	}
 	r.checked = append(r.checked, removed)
 	r.needsExpiry = r.needsExpiry || removed.Inode.GetName() != name // the kernel may also have it under the stored spelling
-	if r.origin.isSamba && r.header.Uid == r.ownerUID {              // Samba repeats a refused deletion as root
+	if r.origin.isSamba && r.header.Uid == r.ownerUID && !r.authorizeSambaRetry(parent, removed.Inode) {
 		return gofuse.EACCES
 	}
 	if isSource && (access.HasACL(removed.Inode) || r.origin.isSamba && access.HasRestrictingMode(removed.Inode)) {
@@ -90,6 +90,22 @@ func (r *removal) checkName(parent filesystem.NodeID, name string, isSource bool
 		return gofuse.EACCES
 	}
 	return gofuse.OK
+}
+
+// authorizeSambaRetry precedes a request that Samba makes as root. Samba repeats in this way a deletion that the mode of parent
+// has denied, because a refusal at the close would not reach the program. It takes effect, as the user's, only if an ACL allows it.
+func (r *removal) authorizeSambaRetry(parent filesystem.NodeID, removed *api.Inode) bool {
+	directory, err := r.fileSystem.GetAttributes(parent)
+	uid := r.smbd.FindAuthor(r.origin.threadID, 0)
+	if err != nil || r.isRename || uid == 0 {
+		return false
+	}
+	r.origin.caller.UID = uid
+	token := r.samba.ListUserSIDs(uid, r.samba.ListUserGroups(uid))
+	isGranted := func(inode *api.Inode, rights ntacl.Rights) bool {
+		return access.HasACL(inode) && ntacl.Parse(access.GetACL(inode)).AllowsToken(token, rights)
+	}
+	return isGranted(removed, ntacl.Delete) || isGranted(directory.Inode, ntacl.DeleteChild)
 }
 
 func isProtectedByStickyBit(directory, file *api.Inode, uid uint32) bool {
@@ -146,12 +162,6 @@ func (g accessGuard) prepareSambaRemoval(cancel <-chan struct{}, header *gofuse.
 	directory, err := g.fileSystem.GetAttributes(file.Parent)
 	if err != nil || !g.allowsSambaRemoval(header, directory.Inode, file.Inode, true) {
 		return gofuse.OK // Samba refuses the open
-	}
-	if access.HasACL(file.Inode) { // restrictDeletion covers the others
-		user := access.User{UID: header.Uid, GID: header.Gid, Groups: procinfo.ReadGroups(header.Pid)}
-		if !access.Allows(omitACL(directory.Inode), user, access.Write) || isProtectedByStickyBit(directory.Inode, file.Inode, user.UID) {
-			return gofuse.EACCES
-		}
 	}
 	return g.reserveForDeletion(origin, file)
 }

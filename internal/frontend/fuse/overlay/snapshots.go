@@ -1,8 +1,11 @@
 package overlay
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,6 +25,9 @@ const (
 	SnapshotLayout = "@GMT-2006.01.02-15.04.05"
 )
 
+// IsSnapshotName reports whether name may have SnapshotLayout.
+func IsSnapshotName(name string) bool { return strings.HasPrefix(name, "@GMT-") }
+
 // referenceDirectory returns a computed directory with the given name and the permissions of inode, which shows the past
 // of the directory base.
 func (f *FileSystem) referenceDirectory(inode *api.Inode, name string, base filesystem.NodeID, directoryID string, second int64) filesystem.Attributes {
@@ -39,9 +45,35 @@ func (f *FileSystem) lookupSnapshots(parent filesystem.NodeID) (filesystem.Attri
 	return f.referenceDirectory(attributes.Inode, SnapshotsName, parent, attributes.Inode.GetFileId(), 0), nil
 }
 
+// checkSymlinks returns ErrPermission if one of symlinks had another target or kind at second. Samba resolves the directories
+// of an earlier version's path in the present tree, and would serve the past of the present target.
+func (f *FileSystem) checkSymlinks(symlinks []filesystem.NodeID, second int64) error {
+	for _, id := range symlinks {
+		key, keyErr := f.GetKey(id) // fails for a symlink in a snapshot, and for one that the kernel has forgotten
+		if keyErr != nil {
+			continue
+		}
+		present, presentErr := f.FileSystem.GetAttributes(id)
+		past, err := f.history.findVersion(namespace.DecodeKey(key), second)
+		switch {
+		case presentErr != nil || errors.Is(err, filesystem.ErrNotFound): // as in hasOtherDirectoryAt
+		case err != nil:
+			return err
+		case !bytes.Equal(past.GetInode().GetSymlinkTarget(), present.Inode.GetSymlinkTarget()):
+			return filesystem.ErrPermission
+		}
+	}
+	return nil
+}
+
 func (f *FileSystem) lookupInSnapshots(caller filesystem.Caller, parent *node, name string) (filesystem.Attributes, error) {
 	if parent.second == 0 {
 		instant, err := time.Parse(SnapshotLayout, name)
+		if err == nil && instant.Unix() > 0 && caller.IsRemote {
+			if err := f.checkSymlinks(caller.Symlinks, instant.Unix()); err != nil {
+				return filesystem.Attributes{}, err
+			}
+		}
 		// Before the directory was made, Samba looks in the parent's snapshot, which may have a predecessor.
 		isTooEarly := parent.directoryID != namespace.RootID && instant.Unix() < toSecond(parent.attributes.Inode.GetBirthTime())
 		if err != nil || isTooEarly || instant.Unix() <= 0 || time.Until(instant) > time.Hour {

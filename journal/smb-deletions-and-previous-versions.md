@@ -1,0 +1,47 @@
+# SMB deletions, restored streams and symlinks in Previous Versions
+
+The filer sees Samba's system calls, and not its clients' requests. That caused three wrong answers. Two more reports are Samba's own behavior.
+
+## An ACL decides a deletion
+
+**Problem.** Samba accepts a deletion by the ACL and carries it out at the close, whose error clients ignore. If the directory's mode denied it, the name stayed without an error.
+The mount failed the open of a file to prevent that. [The same for directories](bugs/smb-rmdir-ignores-directory-mode.md) refused ordinary listings.
+
+**Decision.** Samba repeats such a deletion as root, which the mount used to refuse. It now checks the ACL for the thread's user, and deletes as that user.
+The refusal at the open is gone. Without an ACL on the name or its directory, the mode still decides.
+
+**Wrong guess.** The first test expected the directory's right to delete any name to apply in a sticky directory. Samba refuses that deletion itself, with an error that the program sees.
+
+**Cost.** `chmod 555` of a directory no longer keeps SMB users from deleting a name whose ACL allows it. The sticky bit does not either.
+
+## `restore` skips the removal of streams
+
+**Problem.** [Samba removes the streams first](bugs/restored-deleted-file-lacks-streams.md), so the last version of a deleted file has none.
+
+**Decision.** If the selected version precedes a deletion and has no stream, `restore` goes back over the versions that only removed streams.
+
+**Failed attempts.** Requiring the deletion's client never matched, because a change of attributes records none. Requiring its user was unreliable:
+such a change is recorded under the user of the file's edit session, who was a colleague in the test. That attribution in `history` is still open.
+
+**Cost.** A stream that a user removed on purpose, with no other change before the deletion, comes back too. `restore --version` of a file without streams makes one more request to the hub.
+
+## Previous Versions refuses a changed symlink
+
+**Problem.** [Samba resolves a path's directories in the present tree](bugs/previous-versions-follows-present-symlink.md). With 4.17, the request for the earlier `current/plan.dwg` equals that for `rev2/plan.dwg`.
+
+**Decision.** The mount already records the symlinks that a thread has read in the last 5 s, for write-opens. It refuses Samba's lookup of a snapshot if one of them had another target at that time.
+Serving the earlier target instead would give wrong contents for `rev2/plan.dwg` in those 5 s. `ENOENT` would make Samba try the parent's snapshot, and claim that the file did not exist.
+
+**Cost.** For 5 s after it has passed through such a symlink, a connection is also refused other files of those times.
+
+## Replaced tests
+
+All pass with Samba 4.17 and 4.22. The first three fail with c2f7336e.
+
+| Script | Change | Reason |
+|---|---|---|
+| `smb_deletion_with_acl_ignores_directory_mode` | Replaced by `acl_decides_smb_deletion` | It still passed, but its premise that the mode denies the deletion is gone. The new one requires the exact outcome in 24 cases, and the deleting user. |
+| `previous_versions_follows_present_symlink` | Accepts `ACCESS_DENIED` | The rule allows a refusal. It now also requires the right contents through an unchanged symlink and through both targets. |
+| `restore_skips_only_streams_removed_by_deletion` | New | Several streams, and streams that were removed before a save. |
+| `recursive_watch_reveals_colleagues_names` | Replaced by `recursive_watch_grants_no_access` | It fails in the same way on one stock Samba 4.17. The watcher must be notified, and can neither list nor read. |
+| `refused_stream_replacement_reports_success` | Replaced by `refused_stream_replacement_keeps_streams` | It fails in the same way on one stock Samba 4.22. Both streams must be unchanged in both offices. |
