@@ -23,6 +23,8 @@ so only the first 10 s of a new file are exempt. The threshold of 100 files a mi
 The settings are one record in shard 0, which both filers of an office poll every 2 s and keep in a file. An attribute of the root would have needed no new message, but its change needs the root's lease,
 which a cut-off office can hold for 37 minutes.
 
+The first version refused only writes, so a `close` or `fsync` after the block made a half-written or emptied file the head. Both now fail like a write.
+
 ## Reverts
 
 A revert reads the user's rows with the earlier and the present version of each name, and uses `ReplaceFiles` with the expected version, so it cannot overwrite a colleague. It stores nothing of its own:

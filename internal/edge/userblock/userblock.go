@@ -1,6 +1,6 @@
 // Package userblock refuses the changes of the users whom an administrator has blocked.
 //
-// Invariant: a save that a block interrupts becomes a recovery copy, never the head.
+// Invariant: a save that a block interrupts becomes a recovery copy, never the head, unless it has only appended.
 package userblock
 
 import (
@@ -66,6 +66,30 @@ func (f *FileSystem) LockRange(caller filesystem.Caller, handle filesystem.Handl
 func (f *FileSystem) Release(handle filesystem.HandleID) {
 	f.writers.Delete(handle)
 	f.FileSystem.Release(handle)
+}
+
+// Flush implements filesystem.FileSystem.
+func (f *FileSystem) Flush(handle filesystem.HandleID) error {
+	if err := f.checkWriter(handle); err != nil {
+		return err
+	}
+	return f.FileSystem.Flush(handle)
+}
+
+// FlushInherited implements filesystem.FileSystem.
+func (f *FileSystem) FlushInherited(handle filesystem.HandleID, isHeldByOpener func() bool) error {
+	if err := f.checkWriter(handle); err != nil {
+		return err
+	}
+	return f.FileSystem.FlushInherited(handle, isHeldByOpener)
+}
+
+// Fsync implements filesystem.FileSystem.
+func (f *FileSystem) Fsync(handle filesystem.HandleID) error {
+	if err := f.checkWriter(handle); err != nil {
+		return err
+	}
+	return f.FileSystem.Fsync(handle)
 }
 
 // ZeroRange implements filesystem.FileSystem.
