@@ -21,6 +21,10 @@ so a failed restriction now forbids it like a failed deletion.
 **Wrong guess.** I assumed that a `chmod` or ACL after a `mkdir` is always folded into that record. It is not while the filer is trying to send the `mkdir`, so the outcome of a merge depended on
 timing (`TestPermissions/outage`). Such a change now names its `mkdir`, and merges if that has merged.
 
+**A gap in the first version.** It marked only records with contents. After `chmod 700 d; chmod 666 d/pay` the hub rejected the first and applied the second, so everybody could read the file.
+Widenings are now marked too. Two shortcuts for unsent directories also let a record overtake the restriction, because both rewrite earlier records: folding a `chmod` into the `mkdir`, and a move.
+Neither is taken if it would expose contents (`access/widening_relies_on_rejected_restriction`). A change that both widens and restricts, such as a new owner, is still applied.
+
 **Deleted.** The leader's search for the present names of a restricted file or directory, and the restriction of a rejected rename's source: about 85 lines. The filer and the listing add about 130.
 The state machine keeps its forced merge for older revisions, which logs and old filers still have, and for a `mkdir` that merges, which has no fence.
 

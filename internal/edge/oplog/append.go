@@ -84,6 +84,10 @@ func (l *Log) amendUnsentDirectory(change *Record) (writes []replica.Record) {
 	if slices.ContainsFunc(append(slices.Clone(l.GetQueue(change.Key())), change), func(record *Record) bool { return len(record.RevokingDirectoryIDs) > 0 }) {
 		return nil
 	}
+	followsRestriction := len(change.RestrictedAncestorIDs) > 0 || l.HasRestriction(change.Key().DirectoryID)
+	if followsRestriction && !change.Mutation.GetIsRestriction() && len(l.ListRecordsIn(directory.GetFileId())) > 0 {
+		return nil // the earlier records may commit before that restriction, and the hub may reject it
+	}
 	for _, earlier := range l.GetQueue(change.Key()) {
 		if earlier.Mutation.GetInode().GetFileId() == directory.GetFileId() {
 			earlier.Mutation = proto.CloneOf(earlier.Mutation)

@@ -26,14 +26,19 @@ func (l *Log) KeepRejectedRestriction(restriction *Record) {
 }
 
 // KeepRestriction makes a record that brings contents beneath directory go to a conflict copy, which admits only the
-// users who may search directory. It reports whether it has changed the record.
+// users who may search directory. One that only widens permissions there is rejected. It reports whether it has changed the record.
 func (r *Record) KeepRestriction(directory *api.Inode) bool {
 	mutation := r.Mutation
-	if mutation.GetInode().GetKind() != api.Kind_KIND_FILE || !mutation.GetIsSave() && len(mutation.GetMoves()) == 0 && mutation.GetBaseVersionId() != "" {
+	isFile := mutation.GetInode().GetKind() == api.Kind_KIND_FILE
+	bringsContents := isFile && (mutation.GetIsSave() || len(mutation.GetMoves()) > 0 || mutation.GetBaseVersionId() == "")
+	widens := mutation.GetChangesPermissions() && !mutation.GetIsRestriction() && !r.IsNewDirectory()
+	if !bringsContents && !widens {
 		return false
 	}
 	r.Mutation = proto.CloneOf(mutation)
 	r.Mutation.FollowsRejectedRestriction = true
-	access.RestrictByDirectory(r.Mutation.GetInode(), directory, mutation.GetUser().GetUid())
+	if isFile {
+		access.RestrictByDirectory(r.Mutation.GetInode(), directory, mutation.GetUser().GetUid())
+	}
 	return true
 }

@@ -1,6 +1,8 @@
 package vfs
 
 import (
+	"slices"
+
 	"leasefs/api"
 	"leasefs/internal/core/access"
 	"leasefs/internal/edge/editsession"
@@ -30,4 +32,14 @@ func (fs *FileSystem) checkRestrictionOutcome(record *oplog.Record, restriction 
 			}
 		}
 	}
+}
+
+// reliesOnRestriction reports whether a move from the directory source to destination would admit more users
+// without the uncommitted restrictions that only destination is beneath.
+func (fs *FileSystem) reliesOnRestriction(source, destination *node) bool {
+	ancestors, sourceIDs := fs.listAncestorInodes(destination), source.listAncestorIDs()
+	certain := slices.DeleteFunc(slices.Clone(ancestors), func(ancestor *api.Inode) bool {
+		return fs.log.HasRestriction(ancestor.GetFileId()) && !slices.Contains(sourceIDs, ancestor.GetFileId())
+	})
+	return len(certain) < len(ancestors) && access.WidensSearch(fs.listAncestorInodes(source), certain)
 }

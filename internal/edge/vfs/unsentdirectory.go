@@ -176,6 +176,8 @@ func (fs *FileSystem) moveUnsentDirectory(op *operation, source, destination *lo
 		return filesystem.ErrExists
 	case fs.log.GetLast(destination.key) != nil || fs.getSession(destination.key) != nil:
 		return filesystem.ErrCutOff // the removal of the name's former file must commit first
+	case fs.reliesOnRestriction(source.directory, destination.directory):
+		return filesystem.ErrCutOff // the moved records would not wait for that restriction
 	}
 	fs.publishUnsentCheckpoints()
 	rewrites := fs.listMoveRewrites(fs.listDirectoryRecords(source.key), destination)
