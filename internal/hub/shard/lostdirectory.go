@@ -85,7 +85,7 @@ func (l *leader) recoverLostDirectories(directoryIDs []string) *api.HubError {
 	return nil
 }
 
-// checkLinksSettled returns an error if a prepared move, or an office's resend after a restore, may yet link one of directoryIDs.
+// checkLinksSettled returns an error if a prepared move, or an office's uncommitted directory after a restore, may yet link one of directoryIDs.
 func checkLinksSettled(view state.View, directoryIDs []string) *api.HubError {
 	if office := view.FindUnsynchronizedOffice(time.Unix(0, 0)); office != "" {
 		return state.NewError(api.HubError_BUSY, "office %q has not resynchronized since the restore", office)

@@ -35,7 +35,6 @@ def check_older_files():
             else:
                 (mount / f"src{index}/project").rename(mount / f"dst{index}/project")
         cluster.wait_committed()
-        time.sleep(12)  # the archive confirms these commits, so the filer will not resend them
         cluster.stop_hub()
         increments = sorted(name for name in set(os.listdir(shard_directory)) - older_names if name.startswith("log-"))
         require_condition(len(increments) >= 2, f"shard 1 has only {len(increments)} new increments")
@@ -45,7 +44,7 @@ def check_older_files():
         for name in increments[1:]:  # the documented action
             (shard_directory / name).unlink()
         cluster.wait_committed()
-        time.sleep(3)
+        wait_until(lambda: set(expected) <= set(read_files(cluster.get_mount("office1")).values()), 60, 2)  # the hub links lost directories
         found = read_files(cluster.get_mount("office1"))
         print("files:", sorted(path for path in found if path.endswith("plan.txt")))
         print("fsck:", format_result(cluster.run_on_node("hub0", "fsck", check=False)))
