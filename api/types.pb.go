@@ -264,7 +264,7 @@ type Inode struct {
 	ImportSource      []byte                 `protobuf:"bytes,95,opt,name=import_source,json=importSource,proto3" json:"import_source,omitempty"`                  // of a name that an import wrote: a hash of its path in the source
 	DocumentId        string                 `protobuf:"bytes,32,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`                        // the file_id of the first file that saves by rename or by recreation have replaced; empty: file_id
 	FormerNames       []*FormerName          `protobuf:"bytes,33,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`                     // of the document, the latest first
-	WalPairId         string                 `protobuf:"bytes,34,opt,name=wal_pair_id,json=walPairId,proto3" json:"wal_pair_id,omitempty"`                         // of a SQLite database or its write-ahead log: derived from the content_id of both, if the log continues the database
+	OutdatedLogId     string                 `protobuf:"bytes,35,opt,name=outdated_log_id,json=outdatedLogId,proto3" json:"outdated_log_id,omitempty"`             // of a SQLite database: the file_id of a write-ahead log that has pages for an earlier version
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -460,9 +460,9 @@ func (x *Inode) GetFormerNames() []*FormerName {
 	return nil
 }
 
-func (x *Inode) GetWalPairId() string {
+func (x *Inode) GetOutdatedLogId() string {
 	if x != nil {
-		return x.WalPairId
+		return x.OutdatedLogId
 	}
 	return ""
 }
@@ -887,7 +887,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x94\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xa2\x06\n" +
 	"\x05Inode\x12!\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\r.leasefs.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -918,8 +918,8 @@ const file_types_proto_rawDesc = "" +
 	"\rimport_source\x18_ \x01(\fR\fimportSource\x12\x1f\n" +
 	"\vdocument_id\x18  \x01(\tR\n" +
 	"documentId\x126\n" +
-	"\fformer_names\x18! \x03(\v2\x13.leasefs.FormerNameR\vformerNames\x12\x1e\n" +
-	"\vwal_pair_id\x18\" \x01(\tR\twalPairId\"e\n" +
+	"\fformer_names\x18! \x03(\v2\x13.leasefs.FormerNameR\vformerNames\x12&\n" +
+	"\x0foutdated_log_id\x18# \x01(\tR\routdatedLogIdJ\x04\b\"\x10#\"e\n" +
 	"\n" +
 	"FormerName\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x1f\n" +
