@@ -88,13 +88,10 @@ type LogRecord struct {
 	Unacknowledged        bool                   `protobuf:"varint,47,opt,name=unacknowledged,proto3" json:"unacknowledged,omitempty"`                                             // a recovery copy of writes that no call has made durable
 	RestrictedAncestorIds []string               `protobuf:"bytes,70,rep,name=restricted_ancestor_ids,json=restrictedAncestorIds,proto3" json:"restricted_ancestor_ids,omitempty"` // the directories above the mutation's own that had an uncommitted restriction
 	RevokingDirectoryIds  []string               `protobuf:"bytes,71,rep,name=revoking_directory_ids,json=revokingDirectoryIds,proto3" json:"revoking_directory_ids,omitempty"`    // of a change that opens a directory: those beneath it whose earlier records it follows
-	// With temporary: a program has set the mode, or the owner or group, so the file keeps them when it replaces a document.
-	HasExplicitMode  bool           `protobuf:"varint,60,opt,name=has_explicit_mode,json=hasExplicitMode,proto3" json:"has_explicit_mode,omitempty"`
-	HasExplicitOwner bool           `protobuf:"varint,61,opt,name=has_explicit_owner,json=hasExplicitOwner,proto3" json:"has_explicit_owner,omitempty"`
-	Orders           []*CommitOrder `protobuf:"bytes,62,rep,name=orders,proto3" json:"orders,omitempty"`
-	SessionOpenTime  int64          `protobuf:"varint,80,opt,name=session_open_time,json=sessionOpenTime,proto3" json:"session_open_time,omitempty"` // of the mutation's edit session, or 0
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Orders                []*CommitOrder         `protobuf:"bytes,62,rep,name=orders,proto3" json:"orders,omitempty"`
+	SessionOpenTime       int64                  `protobuf:"varint,80,opt,name=session_open_time,json=sessionOpenTime,proto3" json:"session_open_time,omitempty"` // of the mutation's edit session, or 0
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
@@ -202,20 +199,6 @@ func (x *LogRecord) GetRevokingDirectoryIds() []string {
 		return x.RevokingDirectoryIds
 	}
 	return nil
-}
-
-func (x *LogRecord) GetHasExplicitMode() bool {
-	if x != nil {
-		return x.HasExplicitMode
-	}
-	return false
-}
-
-func (x *LogRecord) GetHasExplicitOwner() bool {
-	if x != nil {
-		return x.HasExplicitOwner
-	}
-	return false
 }
 
 func (x *LogRecord) GetOrders() []*CommitOrder {
@@ -1001,7 +984,7 @@ const file_edge_proto_rawDesc = "" +
 	"EdgeFormat\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
-	"shardCount\"\xb5\x05\n" +
+	"shardCount\"\xe7\x04\n" +
 	"\tLogRecord\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.leasefs.MutationR\bmutation\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1c\n" +
@@ -1013,11 +996,9 @@ const file_edge_proto_rawDesc = "" +
 	"\x0ekeeps_contents\x18+ \x01(\bR\rkeepsContents\x12&\n" +
 	"\x0eunacknowledged\x18/ \x01(\bR\x0eunacknowledged\x126\n" +
 	"\x17restricted_ancestor_ids\x18F \x03(\tR\x15restrictedAncestorIds\x124\n" +
-	"\x16revoking_directory_ids\x18G \x03(\tR\x14revokingDirectoryIds\x12*\n" +
-	"\x11has_explicit_mode\x18< \x01(\bR\x0fhasExplicitMode\x12,\n" +
-	"\x12has_explicit_owner\x18= \x01(\bR\x10hasExplicitOwner\x12,\n" +
+	"\x16revoking_directory_ids\x18G \x03(\tR\x14revokingDirectoryIds\x12,\n" +
 	"\x06orders\x18> \x03(\v2\x14.leasefs.CommitOrderR\x06orders\x12*\n" +
-	"\x11session_open_time\x18P \x01(\x03R\x0fsessionOpenTime\"n\n" +
+	"\x11session_open_time\x18P \x01(\x03R\x0fsessionOpenTimeJ\x04\b<\x10=J\x04\b=\x10>\"n\n" +
 	"\vCommitOrder\x12\x19\n" +
 	"\bscope_id\x18\x01 \x01(\tR\ascopeId\x12%\n" +
 	"\x0estart_sequence\x18\x02 \x01(\x04R\rstartSequence\x12\x1d\n" +

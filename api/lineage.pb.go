@@ -133,6 +133,7 @@ type VersionLimits struct {
 	PresentKeys []*Key `protobuf:"bytes,5,rep,name=present_keys,json=presentKeys,proto3" json:"present_keys,omitempty"`
 	// Of an unresolved visible copy: those of directories that are above its original, and not above the copy.
 	OriginalDirectories []*Inode `protobuf:"bytes,6,rep,name=original_directories,json=originalDirectories,proto3" json:"original_directories,omitempty"`
+	OriginalFiles       []*Inode `protobuf:"bytes,7,rep,name=original_files,json=originalFiles,proto3" json:"original_files,omitempty"` // likewise: the last permissions of its original, and of each later file under that name
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -205,6 +206,13 @@ func (x *VersionLimits) GetPresentKeys() []*Key {
 func (x *VersionLimits) GetOriginalDirectories() []*Inode {
 	if x != nil {
 		return x.OriginalDirectories
+	}
+	return nil
+}
+
+func (x *VersionLimits) GetOriginalFiles() []*Inode {
+	if x != nil {
+		return x.OriginalFiles
 	}
 	return nil
 }
@@ -431,6 +439,7 @@ type NameTrace struct {
 	StartSaveTime int64        `protobuf:"varint,16,opt,name=start_save_time,json=startSaveTime,proto3" json:"start_save_time,omitempty"` // the save times of the same two versions, or zero if unknown
 	EndSaveTime   int64        `protobuf:"varint,17,opt,name=end_save_time,json=endSaveTime,proto3" json:"end_save_time,omitempty"`
 	DirectoryId   string       `protobuf:"bytes,9,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`  // if the version is a directory
+	FileId        string       `protobuf:"bytes,20,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`                // without a version_number: of the version at the start, if that is a file
 	IsListed      bool         `protobuf:"varint,10,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`         // the version is a listed copy
 	Sources       []*NameVisit `protobuf:"bytes,11,rep,name=sources,proto3" json:"sources,omitempty"`                            // the documents of which the version is a backup or a copy
 	VisibleCopy   *CopyVisit   `protobuf:"bytes,19,opt,name=visible_copy,json=visibleCopy,proto3" json:"visible_copy,omitempty"` // if the name is an unresolved visible copy
@@ -553,6 +562,13 @@ func (x *NameTrace) GetEndSaveTime() int64 {
 func (x *NameTrace) GetDirectoryId() string {
 	if x != nil {
 		return x.DirectoryId
+	}
+	return ""
+}
+
+func (x *NameTrace) GetFileId() string {
+	if x != nil {
+		return x.FileId
 	}
 	return ""
 }
@@ -1041,14 +1057,15 @@ const file_lineage_proto_rawDesc = "" +
 	"\n" +
 	"\rlineage.proto\x12\aleasefs\x1a\vtypes.proto\"/\n" +
 	"\bMoveList\x12#\n" +
-	"\x05moves\x18\x01 \x03(\v2\r.leasefs.MoveR\x05moves\"\xd1\x02\n" +
+	"\x05moves\x18\x01 \x03(\v2\r.leasefs.MoveR\x05moves\"\x88\x03\n" +
 	"\rVersionLimits\x12$\n" +
 	"\x05files\x18\x01 \x03(\v2\x0e.leasefs.InodeR\x05files\x120\n" +
 	"\vdirectories\x18\x02 \x03(\v2\x0e.leasefs.InodeR\vdirectories\x12;\n" +
 	"\x11start_directories\x18\x03 \x03(\v2\x0e.leasefs.InodeR\x10startDirectories\x127\n" +
 	"\x0fend_directories\x18\x04 \x03(\v2\x0e.leasefs.InodeR\x0eendDirectories\x12/\n" +
 	"\fpresent_keys\x18\x05 \x03(\v2\f.leasefs.KeyR\vpresentKeys\x12A\n" +
-	"\x14original_directories\x18\x06 \x03(\v2\x0e.leasefs.InodeR\x13originalDirectories\"]\n" +
+	"\x14original_directories\x18\x06 \x03(\v2\x0e.leasefs.InodeR\x13originalDirectories\x125\n" +
+	"\x0eoriginal_files\x18\a \x03(\v2\x0e.leasefs.InodeR\roriginalFiles\"]\n" +
 	"\x0eLineageRequest\x12*\n" +
 	"\x06visits\x18\x01 \x03(\v2\x12.leasefs.NameVisitR\x06visits\x12\x1f\n" +
 	"\vlisted_name\x18\x02 \x01(\tR\n" +
@@ -1071,7 +1088,7 @@ const file_lineage_proto_rawDesc = "" +
 	"\aVERSION\x10\x00\x12\v\n" +
 	"\aARRIVAL\x10\x01\x12\r\n" +
 	"\tDEPARTURE\x10\x02\x12\r\n" +
-	"\tDIRECTORY\x10\x03\"\xe0\x05\n" +
+	"\tDIRECTORY\x10\x03\"\xf9\x05\n" +
 	"\tNameTrace\x12&\n" +
 	"\x06limits\x18\x01 \x03(\v2\x0e.leasefs.InodeR\x06limits\x12+\n" +
 	"\bbranches\x18\x02 \x03(\v2\x0f.leasefs.BranchR\bbranches\x12\x1b\n" +
@@ -1085,7 +1102,8 @@ const file_lineage_proto_rawDesc = "" +
 	"\bend_time\x18\b \x01(\x03R\aendTime\x12&\n" +
 	"\x0fstart_save_time\x18\x10 \x01(\x03R\rstartSaveTime\x12\"\n" +
 	"\rend_save_time\x18\x11 \x01(\x03R\vendSaveTime\x12!\n" +
-	"\fdirectory_id\x18\t \x01(\tR\vdirectoryId\x12\x1b\n" +
+	"\fdirectory_id\x18\t \x01(\tR\vdirectoryId\x12\x17\n" +
+	"\afile_id\x18\x14 \x01(\tR\x06fileId\x12\x1b\n" +
 	"\tis_listed\x18\n" +
 	" \x01(\bR\bisListed\x12,\n" +
 	"\asources\x18\v \x03(\v2\x12.leasefs.NameVisitR\asources\x125\n" +
@@ -1173,34 +1191,35 @@ var file_lineage_proto_depIdxs = []int32{
 	14, // 4: leasefs.VersionLimits.end_directories:type_name -> leasefs.Inode
 	15, // 5: leasefs.VersionLimits.present_keys:type_name -> leasefs.Key
 	14, // 6: leasefs.VersionLimits.original_directories:type_name -> leasefs.Inode
-	5,  // 7: leasefs.LineageRequest.visits:type_name -> leasefs.NameVisit
-	6,  // 8: leasefs.LineageResponse.traces:type_name -> leasefs.NameTrace
-	15, // 9: leasefs.LineageResponse.listed_copies:type_name -> leasefs.Key
-	15, // 10: leasefs.NameVisit.key:type_name -> leasefs.Key
-	0,  // 11: leasefs.NameVisit.start:type_name -> leasefs.NameVisit.Start
-	13, // 12: leasefs.NameVisit.move:type_name -> leasefs.Move
-	14, // 13: leasefs.NameTrace.limits:type_name -> leasefs.Inode
-	7,  // 14: leasefs.NameTrace.branches:type_name -> leasefs.Branch
-	5,  // 15: leasefs.NameTrace.sources:type_name -> leasefs.NameVisit
-	8,  // 16: leasefs.NameTrace.visible_copy:type_name -> leasefs.CopyVisit
-	16, // 17: leasefs.NameTrace.states:type_name -> leasefs.Entry
-	15, // 18: leasefs.NameTrace.former_keys:type_name -> leasefs.Key
-	8,  // 19: leasefs.NameTrace.copies:type_name -> leasefs.CopyVisit
-	5,  // 20: leasefs.Branch.visit:type_name -> leasefs.NameVisit
-	15, // 21: leasefs.CopyVisit.copy:type_name -> leasefs.Key
-	5,  // 22: leasefs.CopyVisit.original:type_name -> leasefs.NameVisit
-	15, // 23: leasefs.RestrictCommand.key:type_name -> leasefs.Key
-	14, // 24: leasefs.RestrictCommand.limits:type_name -> leasefs.Inode
-	14, // 25: leasefs.ImposedRestriction.unrestricted:type_name -> leasefs.Inode
-	14, // 26: leasefs.ImposedRestriction.limits:type_name -> leasefs.Inode
-	15, // 27: leasefs.NamedMove.key:type_name -> leasefs.Key
-	13, // 28: leasefs.NamedMove.move:type_name -> leasefs.Move
-	11, // 29: leasefs.NamedMoveList.moves:type_name -> leasefs.NamedMove
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	14, // 7: leasefs.VersionLimits.original_files:type_name -> leasefs.Inode
+	5,  // 8: leasefs.LineageRequest.visits:type_name -> leasefs.NameVisit
+	6,  // 9: leasefs.LineageResponse.traces:type_name -> leasefs.NameTrace
+	15, // 10: leasefs.LineageResponse.listed_copies:type_name -> leasefs.Key
+	15, // 11: leasefs.NameVisit.key:type_name -> leasefs.Key
+	0,  // 12: leasefs.NameVisit.start:type_name -> leasefs.NameVisit.Start
+	13, // 13: leasefs.NameVisit.move:type_name -> leasefs.Move
+	14, // 14: leasefs.NameTrace.limits:type_name -> leasefs.Inode
+	7,  // 15: leasefs.NameTrace.branches:type_name -> leasefs.Branch
+	5,  // 16: leasefs.NameTrace.sources:type_name -> leasefs.NameVisit
+	8,  // 17: leasefs.NameTrace.visible_copy:type_name -> leasefs.CopyVisit
+	16, // 18: leasefs.NameTrace.states:type_name -> leasefs.Entry
+	15, // 19: leasefs.NameTrace.former_keys:type_name -> leasefs.Key
+	8,  // 20: leasefs.NameTrace.copies:type_name -> leasefs.CopyVisit
+	5,  // 21: leasefs.Branch.visit:type_name -> leasefs.NameVisit
+	15, // 22: leasefs.CopyVisit.copy:type_name -> leasefs.Key
+	5,  // 23: leasefs.CopyVisit.original:type_name -> leasefs.NameVisit
+	15, // 24: leasefs.RestrictCommand.key:type_name -> leasefs.Key
+	14, // 25: leasefs.RestrictCommand.limits:type_name -> leasefs.Inode
+	14, // 26: leasefs.ImposedRestriction.unrestricted:type_name -> leasefs.Inode
+	14, // 27: leasefs.ImposedRestriction.limits:type_name -> leasefs.Inode
+	15, // 28: leasefs.NamedMove.key:type_name -> leasefs.Key
+	13, // 29: leasefs.NamedMove.move:type_name -> leasefs.Move
+	11, // 30: leasefs.NamedMoveList.moves:type_name -> leasefs.NamedMove
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_lineage_proto_init() }

@@ -13,7 +13,7 @@ Each directed test fails at c2f7336e. Those of the fixed faults are in `audit_te
 |---|---|---|
 | The fault test, seed 1: two visible copies of one save | One user saved in an outage. A colleague opened the document, and renamed it to `F14D6FDA.tmp` after the term; then both filers were killed. The recovery put the document back by logging the first user's bytes on the colleague's branch, and the hub keeps one copy per user | No recovery undoes a rename |
 | Seeds 980013135 and 980020572: LibreOffice's reopen is refused after the term | A second process of the same user had joined the edit session before it ended. The session's `editor` stayed the last process that had saved, so the second one's temporary file counted as a pending save only while it was younger than 1 s. A stalled standby made it 2.6 and 4.9 s old. With one process the test passes | One rule for the reopen of a save |
-| The audit: a wrong mode, twice | A rename gave a file the mode of the one that it replaced (0644), or that had been deleted there 1 s earlier (0664), because the filer took it for the temporary file of a save | Open at 452ebded. It needs the rule that a rename keeps the permissions |
+| The audit: a wrong mode, twice | A rename gave a file the mode of the one that it replaced (0644), or that had been deleted there 1 s earlier (0664), because the filer took it for the temporary file of a save | Fixed by [the rule that a rename keeps the permissions](ntfs-permissions.md): `TestRenameOverAFileKeepsTheModeOfTheRenamedFile` |
 | The audit: `roaming-1#3` only in a listed copy, without a fault | A colleague's open (18 ms) fell inside the save's rename into its temporary directory (381 ms). His load was recorded under the backup's name. With the open before the rename the test passes | A load counts for the name that was opened |
 
 The audit's reports of the missing `doc2.dwg` follow one `unlink` that took effect although it had returned `ECONNABORTED`.

@@ -161,11 +161,7 @@ func drawOperation(random *rand.Rand, model string) (string, operation) {
 			kind = "directory"
 		}
 		return fmt.Sprintf("rename %s %s to %s", kind, path, otherPath), func(root string, _ *openFiles) (string, error) {
-			err := unix.Rename(root+"/"+path, root+"/"+otherPath)
-			if info, _ := os.Lstat(root + "/" + otherPath); err == nil && info.Mode().IsRegular() && strings.HasSuffix(path, ".tmp") {
-				err = os.Chmod(root+"/"+otherPath, mode) // a temporary file inherits the mode of the document that it replaces
-			}
-			return "", err
+			return "", unix.Rename(root+"/"+path, root+"/"+otherPath)
 		}
 	case 10:
 		return onPath(fmt.Sprint("truncate ", offset), func(path string) error { return os.Truncate(path, offset) })

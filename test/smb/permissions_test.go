@@ -56,25 +56,25 @@ func testLocalFilesInheritACL(t *testing.T, o offices) {
 
 func testSaveByRenameKeepsRestrictions(t *testing.T, o offices) {
 	o.alice.setDescriptor(o.directory, "D:P(A;OICIIO;GA;;;CO)(A;OICI;FA;;;WD)")
+	require.NoError(t, o.alice.Mkdir(o.directory+"private", 0o777))
+	o.alice.setDescriptor(o.directory+"private", "D:P(A;OICI;FA;;;"+aliceSID+")(A;;FA;;;WD)")
 	o.WaitCommitted() // the other office opens the directory
-	for _, name := range []string{"explicit.xlsx", "inherited.xlsx", "sed", "moved-away"} {
-		path := o.directory + name
-		if o.alice.writeText(path, "old"); name != "explicit.xlsx" {
-			o.alice.admitOnly(path, aliceSID)
-		}
+	for _, name := range []string{"explicit.xlsx", "private/inherited.xlsx", "private/sed", "private/moved-away"} {
+		path, temporary := o.directory+name, filepath.Join(o.directory, filepath.Dir(name), "save.tmp")
+		o.alice.writeText(path, "old")
 		switch name {
-		case "sed":
-			require.Empty(t, runAsUser(t, aliceUID, o.Path(0, o.directory), "sed -i s/old/secret/ sed"))
-		case "moved-away":
-			require.Empty(t, runAsUser(t, aliceUID, o.Path(0, o.directory), "exec 4>> moved-away && mv moved-away backup && printf secret > moved-away"))
+		case "private/sed":
+			require.Empty(t, runAsUser(t, aliceUID, o.Path(0, o.directory, "private"), "sed -i s/old/secret/ sed"))
+		case "private/moved-away":
+			require.Empty(t, runAsUser(t, aliceUID, o.Path(0, o.directory, "private"), "exec 4>> moved-away && mv moved-away backup && printf secret > moved-away"))
 		default:
 			document := o.alice.openFile(path, os.O_RDWR)
-			if o.alice.writeText(o.directory+"save.tmp", "secret"); name == "explicit.xlsx" {
-				o.alice.admitOnly(o.directory+"save.tmp", aliceSID)
+			if o.alice.writeText(temporary, "secret"); name == "explicit.xlsx" {
+				o.alice.admitOnly(temporary, aliceSID)
 			}
 			require.NoError(t, document.Close())
 			require.NoError(t, o.alice.Remove(path))
-			require.NoError(t, o.alice.Rename(o.directory+"save.tmp", path))
+			require.NoError(t, o.alice.Rename(temporary, path))
 		}
 		harness.WaitUntil(t, name+" is committed", func() bool { return runAsUser(t, 0, o.Path(1, o.directory), "cat "+name) == "secret" })
 		o.assertPrivate(t, name, "secret")

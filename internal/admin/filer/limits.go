@@ -8,7 +8,6 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/access"
-	"leasefs/internal/core/access/ntacl"
 	"leasefs/internal/core/filesystem"
 )
 
@@ -54,13 +53,16 @@ func (c *Client) applyLimits(version *api.Entry, limits *api.VersionLimits) (*ap
 	return access.ApplyLimits(version.GetInode(), limits.GetFiles(), access.RootUID), nil
 }
 
-// checkDocumentLimits applies filesystem.Past.ReadDocumentLimits to the node of target.
-func (c *Client) checkDocumentLimits(target *location) error {
+// checkCopyLimits applies filesystem.Past.ReadCopyLimits to the node of target.
+func (c *Client) checkCopyLimits(target *location) error {
 	if c.caller.IsAdministrator() {
 		return nil
 	}
-	limits := c.fileSystem.ReadDocumentLimits(c.caller.UID, target.attributes.Node)
-	isExcluded := func(document *api.Inode) bool { return !access.AllowsRights(document, c.getUser(), ntacl.ReadData) }
+	limits, err := c.fileSystem.ReadCopyLimits(c.caller.UID, target.attributes.Node)
+	if err != nil {
+		return target.wrapError(err)
+	}
+	isExcluded := func(original *api.Inode) bool { return !access.Allows(original, c.getUser(), access.Read) }
 	if !access.CanReach(limits, c.getUser()) || slices.ContainsFunc(limits.GetFiles(), isExcluded) {
 		return target.wrapError(errPermission)
 	}

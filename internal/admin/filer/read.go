@@ -46,7 +46,7 @@ func (c *Client) DownloadFile(request admin.DownloadRequest, send func(name stri
 			return target.wrapError(err)
 		}
 	}
-	if err := c.checkDocumentLimits(&location{path: target.path, attributes: file}); err != nil {
+	if err := c.checkCopyLimits(&location{path: target.path, attributes: file}); err != nil {
 		return err
 	}
 	if file.Inode.GetKind() != api.Kind_KIND_FILE {

@@ -347,7 +347,7 @@ func (r *resolution) addMember(member *api.Conflict) error {
 		return err
 	}
 	if r.keep != admin.KeepOriginal {
-		if err := r.checkDocumentLimits(conflictCopy); err != nil {
+		if err := r.checkCopyLimits(conflictCopy); err != nil {
 			return err
 		}
 	}

@@ -123,7 +123,7 @@ func (r *resolution) planMove(directory *location, head *api.Entry) (filesystem.
 	}
 	source, err := r.readHead(copied)
 	if err == nil {
-		err = cmp.Or(r.checkLink(copied), r.checkDocumentLimits(copied))
+		err = cmp.Or(r.checkLink(copied), r.checkCopyLimits(copied))
 	}
 	if err != nil {
 		return filesystem.Replacement{}, err

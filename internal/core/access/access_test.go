@@ -91,24 +91,6 @@ func TestAnotherFileUnderTheNameLiftsNoRestriction(t *testing.T) {
 	require.Len(t, listReaders(restrictPublic([]*api.Entry{public, private})), 3, "the owner has lifted it")
 }
 
-func TestSaveByRename(t *testing.T) {
-	directory, document := makeFile(1, 0o777, 1, 2, 3), makeFile(1, 0o666, 1, 2)
-	for name, test := range map[string]struct {
-		temporary *api.Inode
-		explicit  Explicit
-		expected  []uint32
-	}{
-		"inherited ACL": {makeFile(2, 0o644, 1, 2, 3), Explicit{}, []uint32{1, 2}},
-		"creation mode": {makeFile(2, 0o600, 1, 2, 3), Explicit{}, []uint32{2}},
-		"explicit ACL":  {makeFile(2, 0o666, 2), Explicit{}, []uint32{2}},
-		"copied mode":   {makeFile(2, 0o666), Explicit{Mode: true, Owner: true}, []uint32{1, 2}},
-		"explicit mode": {makeFile(2, 0o600), Explicit{Mode: true}, []uint32{2}},
-	} {
-		InheritFromDocument(test.temporary, document, directory, test.explicit)
-		require.Equal(t, test.expected, listReaders(test.temporary), name)
-	}
-}
-
 func FuzzParsePOSIXACL(f *testing.F) {
 	f.Add([]byte{2, 0, 0, 0, tagUser, 0, 6, 0, 2, 0, 0, 0, tagOwningGroup, 0, 0, 0, 0, 0, 0, 0, tagOther, 0, 4, 0, 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, blob []byte) {

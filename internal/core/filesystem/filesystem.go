@@ -64,8 +64,6 @@ type Caller struct {
 	// IsChecked, if set, reports whether the caller has checked the permissions of a revision. An open, removal, rename or
 	// attribute change of any other returns ErrStale. It must neither block nor call the FileSystem.
 	IsChecked func(Revision) bool
-	// LacksEditRights is set if the user may not both read and write the restricted file that it removes or renames.
-	LacksEditRights bool
 	// Symlinks are those that the thread has just read, oldest first. The path of a write-open may have led through them.
 	Symlinks []NodeID
 }

@@ -18,10 +18,9 @@ type Past interface {
 	ListPath(node NodeID) []*api.Inode
 	// FindAppliedCopy returns the version of node if that is an applied conflict copy, which is an earlier version of its original.
 	FindAppliedCopy(node NodeID) *api.Entry
-	// ReadDocumentLimits returns what keeps uid from node besides its own permissions, or nil. The directories are those above the
-	// original of a visible conflict copy. The files are the documents of a journal, a swap file, an undo file or a backup "NAME~",
-	// and only their ACLs count. It may wait for the hub.
-	ReadDocumentLimits(uid uint32, node NodeID) *api.VersionLimits
+	// ReadCopyLimits returns the files and directories that uid must be able to read and to search because node is a visible
+	// conflict copy, or nil. It may wait for the hub, and returns ErrUnavailable without its answer.
+	ReadCopyLimits(uid uint32, node NodeID) (*api.VersionLimits, error)
 	// RestoreDirectory is MakeDirectory with the spelling, permissions and extended attributes of inode, in one change.
 	RestoreDirectory(caller Caller, parent NodeID, inode *api.Inode) (Attributes, error)
 }

@@ -37,16 +37,6 @@ var listedNamePattern = regexp.MustCompile(` \((?i)conflict, .*, version \d+\)`)
 // IsListedName reports whether FormatListedName may have returned name.
 func IsListedName(name string) bool { return listedNamePattern.MatchString(name) }
 
-var conflictSuffixPattern = regexp.MustCompile(` \((?i)conflict, .*?, \d{4}-\d\d-\d\d \d{4}(, \d+)?(, version \d+)?\)`)
-
-// RemoveConflictSuffixes returns name without the text that FormatConflictName, FormatConflictStem and FormatListedName add.
-func RemoveConflictSuffixes(name string) string {
-	if !IsConflictName(name) {
-		return name
-	}
-	return conflictSuffixPattern.ReplaceAllLiteralString(name, "")
-}
-
 func formatCopyName(original *api.Inode, user *api.User, saveTime time.Time, ordinal int, detail string) string {
 	stem, extension := replaceIllegalCharacters(original.GetName()), ""
 	if dot := strings.LastIndexByte(stem, '.'); dot > 0 && !IsDirectory(original) && isExtension(stem[dot:]) {

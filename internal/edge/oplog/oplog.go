@@ -27,7 +27,6 @@ import (
 	"time"
 
 	"leasefs/api"
-	"leasefs/internal/core/access"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/replica"
@@ -45,8 +44,6 @@ type Record struct {
 	Mutation    *api.Mutation // a file's Inode.Content is unset; Draft has the bytes
 	Draft       *api.Draft
 	IsTemporary bool
-	// Explicit has the changes that a program has made to the permissions of a temporary file.
-	Explicit access.Explicit
 	// RemovedDirectoryID is set if the record is an rmdir. It commits alone, after the records inside that directory.
 	RemovedDirectoryID string
 	// DocumentDirectory is the name of the record's directory, if that is one document.
@@ -118,7 +115,7 @@ func (r *Record) Encode(storeKey string) replica.Record {
 		Mutation: r.Mutation, Temporary: r.IsTemporary, RemovedDirectoryId: r.RemovedDirectoryID,
 		DocumentDirectory: r.DocumentDirectory, FeedPosition: r.FeedPosition, OtherMembers: r.OtherMembers, KeepsContents: r.KeepsContents, Unacknowledged: r.IsUnacknowledged,
 		RestrictedAncestorIds: r.RestrictedAncestorIDs, RevokingDirectoryIds: r.RevokingDirectoryIDs,
-		HasExplicitMode: r.Explicit.Mode, HasExplicitOwner: r.Explicit.Owner, Orders: r.Orders, SessionOpenTime: r.SessionOpenTime,
+		Orders: r.Orders, SessionOpenTime: r.SessionOpenTime,
 	}
 	if r.group != nil {
 		stored.GroupId = r.group.id
@@ -203,7 +200,7 @@ func DecodeRecord(stored replica.Record) (record *Record, groupID uint64) {
 		DocumentDirectory: decoded.GetDocumentDirectory(), FeedPosition: decoded.GetFeedPosition(), OtherMembers: decoded.GetOtherMembers(),
 		KeepsContents: decoded.GetKeepsContents(), IsUnacknowledged: decoded.GetUnacknowledged(), RestrictedAncestorIDs: decoded.GetRestrictedAncestorIds(),
 		Orders: decoded.GetOrders(), SessionOpenTime: decoded.GetSessionOpenTime(),
-		RevokingDirectoryIDs: decoded.GetRevokingDirectoryIds(), Explicit: access.Explicit{Mode: decoded.GetHasExplicitMode(), Owner: decoded.GetHasExplicitOwner()},
+		RevokingDirectoryIDs: decoded.GetRevokingDirectoryIds(),
 	}, decoded.GetGroupId()
 }
 

@@ -9,8 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
-	"leasefs/internal/core/access"
-	"leasefs/internal/core/access/ntacl"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/oplog"
@@ -27,8 +25,7 @@ func (fs *FileSystem) SetAttributes(
 		}
 	}
 	if change.Size = nil; change != (filesystem.Change{}) {
-		explicit := access.Explicit{Mode: change.Mode != nil, Owner: change.UID != nil || change.GID != nil}
-		err := fs.changeInode(caller, id, inodeChange{isResized: isResized, explicit: explicit}, func(inode *api.Inode) error {
+		err := fs.changeInode(caller, id, inodeChange{isResized: isResized}, func(inode *api.Inode) error {
 			applyChange(inode, change)
 			return nil
 		})
@@ -110,9 +107,6 @@ func (fs *FileSystem) SetXattr(caller filesystem.Caller, id filesystem.NodeID, n
 			inode.Xattrs = slices.Insert(inode.Xattrs, index, nil)
 		}
 		inode.Xattrs[index] = &api.Xattr{Name: name, Value: slices.Clone(value)}
-		if changed := fs.nodes[id]; changed != nil && name == ntacl.XattrName {
-			fs.keepReplacedACL(changed, inode)
-		}
 		totalBytes := 0
 		for _, xattr := range inode.GetXattrs() {
 			totalBytes += len(xattr.GetName()) + len(xattr.GetValue())
@@ -142,14 +136,13 @@ func findXattr(inode *api.Inode, name string) (index int, isFound bool) {
 
 // inodeChange describes a call that changes an inode.
 type inodeChange struct {
-	explicit  access.Explicit
 	isResized bool // the call has also changed the size
 	isStream  bool // the call writes a named stream
 }
 
 // changeInode applies edit to a copy of a node's inode and stores the result under the name's lease.
 func (fs *FileSystem) changeInode(caller filesystem.Caller, id filesystem.NodeID, change inodeChange, edit func(*api.Inode) error) error {
-	isResized, explicit := change.isResized, change.explicit
+	isResized := change.isResized
 	return fs.runChange(caller, func(op *operation) error {
 		changed, err := fs.loadNode(id)
 		if err != nil {
@@ -158,11 +151,6 @@ func (fs *FileSystem) changeInode(caller filesystem.Caller, id filesystem.NodeID
 		if fs.now() < changed.formerNameUntil && fs.isOrphanOfLinkedFile(changed) &&
 			!slices.ContainsFunc(changed.writers, func(writer *handle) bool { return writer.client == op.Client }) {
 			return filesystem.ErrStale // the call has come through the kernel's cached name
-		}
-		changed.explicit = access.Explicit{Mode: changed.explicit.Mode || explicit.Mode, Owner: changed.explicit.Owner || explicit.Owner}
-		edit := edit
-		if last := cmp.Or(changed.flushed, fs.log.GetLast(changed.key)); last != nil && last.IsTemporary && last.Explicit != changed.explicit {
-			edit = withChangeTime(edit, fs.readWallTime()) // the call needs a record even if it sets the present values
 		}
 		fs.refreshNode(changed)
 		// A change that fails does not move the lease.
@@ -202,14 +190,6 @@ func (fs *FileSystem) changeInode(caller filesystem.Caller, id filesystem.NodeID
 		record.Mutation.Replaced = fs.judgeStreamChange(op, changed, inode)
 		return fs.finishNameChange(op, withdrawable, fs.appendRecords([]*oplog.Record{record}, false))
 	})
-}
-
-// withChangeTime returns an edit that also sets the change time.
-func withChangeTime(edit func(*api.Inode) error, changeTime int64) func(*api.Inode) error {
-	return func(inode *api.Inode) error {
-		inode.ChangeTime = max(changeTime, inode.GetChangeTime()+1)
-		return edit(inode)
-	}
 }
 
 // applyEdit returns the node's inode after edit, or nil if edit changes nothing.

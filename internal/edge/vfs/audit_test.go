@@ -3,6 +3,7 @@ package vfs_test
 // These tests repeat the calls of failures of the fault test, the simulation and an audit; see journal/suspected-losses.md.
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -104,4 +105,25 @@ func TestOpenThatOverlapsARenameIntoADirectoryLoadsTheDocument(t *testing.T) {
 		f.waitUntilConverged()
 		require.Equal(t, []string{"first edit"}, bob.listVisibleCopies())
 	})
+}
+
+func TestRenameOverAFileKeepsTheModeOfTheRenamedFile(t *testing.T) {
+	t.Parallel()
+	for _, isUnlinked := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isUnlinked=%t", isUnlinked), func(t *testing.T) {
+			runCluster(t, func(f *testCluster) {
+				alice := f.leeds.as(1)
+				alice.write("a.log", "replaced")
+				alice.changeMode("a.log", 0o600)
+				alice.write("20270108", "renamed")
+				expected := alice.stat("20270108").Inode.GetMode()
+				if isUnlinked {
+					alice.unlink("a.log")
+				}
+				alice.rename("20270108", "a.log")
+				f.waitUntilConverged()
+				require.Equal(t, expected, f.perth.as(1).stat("a.log").Inode.GetMode())
+			})
+		})
+	}
 }

@@ -32,9 +32,6 @@ func formatFlushKey(record *oplog.Record) string { return flushPrefix + record.K
 
 // encodeFlushRecord returns the write that stores the node's flush record.
 func (n *node) encodeFlushRecord() replica.Record {
-	if n.flushed.IsTemporary {
-		n.flushed.Explicit = n.explicit
-	}
 	stored := *n.flushed
 	if n.flushState == flushUnfinished {
 		if stored.Draft.GetSize() == 0 {

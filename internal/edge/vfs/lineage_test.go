@@ -226,17 +226,19 @@ func TestRestrictionOfADocumentLimitsItsDeletedBackups(t *testing.T) {
 	}
 }
 
-func TestRestrictionOfADocumentLimitsItsDeletedSwapFiles(t *testing.T) {
+func TestDeletedSwapFileKeepsItsOwnLastPermissions(t *testing.T) {
 	t.Parallel()
-	for name, isLimited := range map[string]bool{".plan.txt.swp": true, ".plan.txt.swo": true, "#plan.txt#": true, ".other.txt.swp": false, ".swp": false, "#": false} {
-		runCluster(t, func(f *testCluster) {
-			owner := f.leeds.as(ownerUID)
-			owner.runSteps(fmt.Sprintf("write plan.txt; commit; write %s; commit; rm %[1]s; commit", name))
-			version := f.listVersions(owner.getKey(name))[1]
-			require.True(t, f.perth.as(outsiderUID).canRead(version), name)
-			owner.runSteps("mv plan.txt final.txt; commit; restrict final.txt; commit")
-			require.Equal(t, !isLimited, f.perth.as(outsiderUID).canRead(version), name)
-		})
+	for _, name := range []string{".plan.txt.swp", ".plan.txt.swo", "#plan.txt#", ".other.txt.swp", ".swp", "#"} {
+		for _, restricted := range []string{name, "plan.txt"} {
+			runCluster(t, func(f *testCluster) {
+				owner := f.leeds.as(ownerUID)
+				owner.runSteps(fmt.Sprintf("write plan.txt; commit; write %s; commit", name))
+				version := f.listVersions(owner.getKey(name))[0]
+				require.True(t, f.perth.as(outsiderUID).canRead(version), name)
+				owner.runSteps(fmt.Sprintf("restrict %s; commit; rm %s; commit", restricted, name))
+				require.Equal(t, restricted != name, f.perth.as(outsiderUID).canRead(version), name)
+			})
+		}
 	}
 }
 

@@ -121,7 +121,6 @@ func (fs *FileSystem) Unlink(caller filesystem.Caller, parent filesystem.NodeID,
 		if record.Mutation.Replaced, _ = fs.judgeRemoval(op, name); record.Mutation.Replaced != nil {
 			fs.recordUnderFormerPaths(op, name)
 		}
-		record.Mutation.RemovedPermissions = fs.selectRemovedPermissions(op, name)
 		record.Mutation.Client = uint64(op.Client)
 		fs.orderObjectDeletion(op.UID, name)
 		record.DiscardsPrevious = record.Mutation.Replaced == nil && (session.IsTemporary() || session.IsCompanion() && fs.config.Patterns.IsOwnerFile(name.key.Name))
@@ -163,6 +162,6 @@ func (fs *FileSystem) displaceName(op *operation, name *lockedName, session *edi
 func (fs *FileSystem) noteRemoval(name *lockedName, session *editSession) {
 	fs.endCriticalSection(name.key)
 	if inode := fs.getView(name.key).inode; inode != nil && !session.IsTemporary() && !session.IsCompanion() {
-		session.replaced, session.replacedDirectory = inode, fs.getCurrentInode(name.directory)
+		session.replaced = inode
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
-	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/content"
@@ -77,7 +76,6 @@ type node struct {
 	formerEntry                  *formerEntry // of a directory; may be nil
 	mayBeCached                  bool         // the kernel has read from it
 	revision                     filesystem.Revision
-	replacedDocument             *api.Inode // whose name a remote client has given to this new file
 	revisionTime                 time.Duration
 	// An adapter may use the attributes until attributesCachedUntil, and those of a former revision until formerRevisionUntil.
 	attributesCachedUntil, formerRevisionUntil time.Duration
@@ -114,7 +112,6 @@ type workingState struct {
 	withdrawn                 *oplog.Record // a former value of flushed, whose changes are unsaved again
 	failure                   *saveFailure
 	markers                   []writeMarker
-	explicit                  access.Explicit
 	formerKnowledge           []replica.Record // undoes what flushed has added to the records of package provenance
 	orphanedSet               *orphanedSet     // nil unless other members of its file set were orphaned with it
 	orphanSessionID           string
@@ -363,9 +360,6 @@ func (fs *FileSystem) getLinkedNode(directory *node, key namespace.Key) *node {
 	}
 	if linked == nil {
 		linked = fs.newNode(current.inode)
-		if last := fs.log.GetLast(key); last != nil {
-			linked.explicit = last.Explicit
-		}
 	}
 	fs.refreshAttributes(linked, current)
 	fs.linkNode(linked, directory, key)

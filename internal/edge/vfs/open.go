@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"leasefs/api"
+	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/provenance"
@@ -49,10 +50,7 @@ func (fs *FileSystem) Create(
 		fs.beginCriticalSection(op.UID, name)
 		fs.keepInterruptedDocument(op, name)
 		opened := fs.newNode(fs.newInode(op, api.Kind_KIND_FILE, spelling, mode))
-		fs.inheritOnCreate(op, opened.inode, name)
-		if op.IsRemote {
-			opened.replacedDocument = fs.findReplacedDocument(op.UID, name)
-		}
+		access.Inherit(opened.inode, fs.getCurrentInode(name.directory))
 		fs.linkNode(opened, name.directory, name.key)
 		fs.advanceDirectoryTime(name.key.DirectoryID, opened.inode.GetLinkTime())
 		opened.changeSerial, opened.hasNewContent, opened.editor = 1, true, op.user

@@ -51,6 +51,7 @@ func (w *permissionsWorkload) runStep(random *rand.Rand) {
 			w.writeHandle(handle, text)
 		} else if step == 2 {
 			w.write("save.tmp", text)
+			require.NoError(w.testCluster, w.trySetPermissions("save.tmp", w.stat(path).Inode))
 			w.rename("save.tmp", path)
 		}
 		return

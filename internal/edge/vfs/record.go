@@ -28,11 +28,8 @@ func (fs *FileSystem) newRecord(session *editSession, user *api.User, inode *api
 	} else if session.IsBranch() {
 		mutation.Mode, mutation.IsSave = api.Mutation_BRANCH, inode != nil && session.hasSaved
 	}
-	record := &oplog.Record{Mutation: mutation, Draft: draft, IsTemporary: session.IsTemporary(), SessionOpenTime: session.openTime, AppendTime: fs.now()}
-	if linked := fs.linkedNodes[session.Key]; linked != nil && record.IsTemporary {
-		record.Explicit = linked.explicit
-	}
-	return record
+	return &oplog.Record{Mutation: mutation, Draft: draft, IsTemporary: session.IsTemporary(), SessionOpenTime: session.openTime, AppendTime: fs.now()}
+
 }
 
 // markAsSave marks a record as carrying content that must survive a rejection.

@@ -119,14 +119,14 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 	fs.discardedSaves.Remove(writerKey{source.key, op.UID})
 	fs.displaceName(op, destination, to, true)
 	fs.noteRemoval(source, from)
-	isOwnNewFile := fs.isOwnNewFile(op, source)
-	completesSave := to.replaced == nil && !to.IsAuxiliary() && isOwnNewFile
-	mayReplaceBackup := fs.mayReplaceBackup(op, source, destination)
+	completesSave := to.replaced == nil && !to.IsAuxiliary() && fs.isOwnNewFile(op, source)
 	removed, replaced := fs.judgeRename(op, source, destination, moved)
 	if to.IsCompanion() && fs.findDocumentSession(to.Key) == nil && fs.isRenameToBackup(op, destination) {
 		inode.Backup = true // see lockWhileCutOff
 	}
-	fs.inheritOnRename(op, inode, from, to, source.directory, fs.isOwnTemporaryFile(op.UID, from, inode), isOwnNewFile, moved.explicit)
+	if to.replaced.GetKind() == api.Kind_KIND_FILE && fs.isOwnTemporaryFile(op.UID, from, inode) {
+		inode.BirthTime = to.replaced.GetBirthTime() // as on NTFS
+	}
 	fs.linkNode(moved, destination.directory, destination.key)
 	for _, writer := range moved.writers {
 		fs.attachHandle(writer, to, editsession.OpenToWrite)
@@ -145,9 +145,7 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 	isNew := last != nil && !last.Group().IsSealed && !to.IsCompanion() && removed == nil &&
 		(from.IsTemporary() || !isBackup && last.Mutation.GetBaseVersionId() == "" && last.Mutation.GetEditSessionId() == from.id && !mayEndExchange)
 	removal.DiscardsPrevious = isNew && (from.IsTemporary() || !fs.followsDeletedDocument(source.key))
-	if fs.setOrigin(removal, placement); to.replaced == nil || mayReplaceBackup || removal.Mutation.GetMoves()[0].GetIsBackup() { // otherwise it ends a save
-		removal.Mutation.RemovedPermissions = fs.selectRemovedPermissions(op, source)
-	}
+	fs.setOrigin(removal, placement)
 	fs.markPrivateDirectories(removal, placement, source.directory, destination.directory, current.inode)
 	if completesSave && !isBackup || isNew || to.replaced != nil || from.IsBranch() && !to.IsTemporary() {
 		fs.markAsSave(placement, to, op.Client, replaced != nil)

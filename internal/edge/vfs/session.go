@@ -37,8 +37,6 @@ type editSession struct {
 	encodedHead headEncoding
 	// replaced is the document that this edit session last removed from the name.
 	replaced *api.Inode
-	// replacedDirectory is its directory at that time, or nil after a failover.
-	replacedDirectory *api.Inode
 	// epochPosition is the api.Mutation.EpochPosition of its records.
 	epochPosition uint64
 	// rejectedRestrictions are the directories above the name, as a user had restricted them before the hub rejected that.

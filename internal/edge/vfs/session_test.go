@@ -249,7 +249,7 @@ func TestAbandonedWritesBecomeARecoveryCopy(t *testing.T) {
 	})
 }
 
-func TestPermissionsFollowTheNameThroughASaveByRename(t *testing.T) {
+func TestSaveByRenameLeavesEachFileItsOwnPermissions(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
@@ -258,7 +258,8 @@ func TestPermissionsFollowTheNameThroughASaveByRename(t *testing.T) {
 		first.saveLikeAutoCAD("plan", "new")
 		first.close(handle)
 		f.waitUntilConverged()
-		require.Equal(t, uint32(0o640), second.stat("plan.dwg").Inode.GetMode())
+		require.Equal(t, uint32(0o644), second.stat("plan.dwg").Inode.GetMode())
+		require.Equal(t, uint32(0o640), second.stat("plan.bak").Inode.GetMode())
 	})
 }
 

@@ -101,7 +101,6 @@ type FileSystem struct {
 	endedWriters   []*handle // see checkEndedSets
 	drainCount     int       // callers of WaitCommitted
 	notifications  notificationQueue
-	copyLimits     copyLimitCache
 }
 
 var _ filesystem.FileSystem = (*FileSystem)(nil)

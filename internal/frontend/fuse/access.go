@@ -64,7 +64,7 @@ func (g accessGuard) Lookup(cancel <-chan struct{}, header *gofuse.InHeader, nam
 }
 
 func (g accessGuard) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {
-	if status := g.checkDocumentLimits(&in.InHeader, filesystem.NodeID(in.NodeId)); !status.Ok() {
+	if status := g.checkCopyLimits(&in.InHeader, filesystem.NodeID(in.NodeId)); !status.Ok() {
 		return status
 	}
 	var rights ntacl.Rights
@@ -125,7 +125,7 @@ func (g accessGuard) SetXAttr(cancel <-chan struct{}, in *gofuse.SetXAttrIn, nam
 		return status
 	}
 	if namespace.IsStreamName(name) {
-		if status := g.checkDocumentLimits(&in.InHeader, filesystem.NodeID(in.NodeId)); !status.Ok() {
+		if status := g.checkCopyLimits(&in.InHeader, filesystem.NodeID(in.NodeId)); !status.Ok() {
 			return status
 		}
 	}
@@ -149,7 +149,7 @@ func (g accessGuard) SetAttr(cancel <-chan struct{}, in *gofuse.SetAttrIn, out *
 			return status
 		}
 		if in.Valid&gofuse.FATTR_SIZE != 0 {
-			if status := g.checkDocumentLimits(&in.InHeader, filesystem.NodeID(in.NodeId)); !status.Ok() {
+			if status := g.checkCopyLimits(&in.InHeader, filesystem.NodeID(in.NodeId)); !status.Ok() {
 				return status
 			}
 		}
@@ -179,7 +179,7 @@ func (g accessGuard) GetXAttr(cancel <-chan struct{}, header *gofuse.InHeader, n
 		}
 	}
 	if namespace.IsStreamName(name) {
-		if status := g.checkDocumentLimits(header, filesystem.NodeID(header.NodeId)); !status.Ok() {
+		if status := g.checkCopyLimits(header, filesystem.NodeID(header.NodeId)); !status.Ok() {
 			return 0, status
 		}
 	}

@@ -61,11 +61,8 @@ func (r *removal) checkName(parent filesystem.NodeID, name string, isSource bool
 	if r.origin.isSamba && r.header.Uid == r.ownerUID && !r.authorizeSambaRetry(parent, removed.Inode) {
 		return gofuse.EACCES
 	}
-	if isSource && (access.HasACL(removed.Inode) || r.origin.isSamba && access.HasRestrictingMode(removed.Inode)) {
-		r.origin.caller.LacksEditRights = !r.mayEdit(removed.Inode)
-	}
 	if r.isRename && isSource {
-		if status := r.checkDocumentLimits(r.header, removed.Node); !status.Ok() {
+		if status := r.checkCopyLimits(r.header, removed.Node); !status.Ok() {
 			return status
 		}
 	}
@@ -128,14 +125,6 @@ func (r *removal) apply(change func(filesystem.Caller) error) gofuse.Status {
 		time.Sleep(2 * filesystem.CacheLifetime)
 	}
 	return r.convertError(r.origin, err)
-}
-
-func (r *removal) mayEdit(file *api.Inode) bool {
-	user := access.User{UID: r.header.Uid, GID: r.header.Gid, Groups: procinfo.ReadGroups(r.header.Pid)}
-	if r.origin.isSamba && r.mayHaveOpenedWith(r.header, file, ntacl.ReadData|ntacl.WriteData) { // Samba's token has more SIDs than user
-		file = omitACL(file)
-	}
-	return user.UID == r.ownerUID || access.Allows(file, user, access.Read|access.Write)
 }
 
 func omitACL(inode *api.Inode) *api.Inode {

@@ -41,7 +41,7 @@ func (w *Walker) limitVersion(version *api.VersionRef) *api.VersionLimits {
 				limits.Files = access.AppendLimit(limits.Files, limit)
 			}
 			key := branch.Visit.Key
-			if !trace.Exists && ((branch.Visit.Move.GetIsBackup() || trace.IsDiscarded) && branch.IsFork || len(trace.Limits) == 0) {
+			if isTransient(branch, trace) {
 				return true
 			}
 			if addAncestors(key.DirectoryId); !trace.EndsHere {
@@ -67,7 +67,11 @@ func (w *Walker) limitVersion(version *api.VersionRef) *api.VersionLimits {
 		}
 	}
 	if own.VisibleCopy != nil {
-		states, keys := w.locateOriginal(own.VisibleCopy)
+		files, states, keys := w.locateOriginal(own.VisibleCopy)
+		limits.OriginalFiles = files
+		for _, file := range files {
+			limits.Files = access.AppendLimit(limits.Files, file)
+		}
 		for _, shared := range w.listAncestors(version.Key.DirectoryId, getPresentState) {
 			states = slices.DeleteFunc(states, func(state *api.Entry) bool { return proto.Equal(state.Key, shared.Key) })
 		}
@@ -86,14 +90,15 @@ func (w *Walker) limitVersion(version *api.VersionRef) *api.VersionLimits {
 	return limits
 }
 
-// locateOriginal returns the present states of the directories above the original of copied, and the keys of those and of the original.
-// It omits an original that has been deleted, and the previous versions that saves have moved away.
-func (w *Walker) locateOriginal(copied *api.CopyVisit) (states []*api.Entry, keys []*api.Key) {
-	addDirectory := func(directoryID string) {
-		if ancestors := w.listAncestors(directoryID, getPresentState); w.links[directoryID].GetRemovedDirectory() == nil {
-			states = append(states, ancestors...)
-		}
-	}
+// isTransient reports whether a document has only passed through the name of trace, or a save has deleted its previous version there.
+func isTransient(branch *api.Branch, trace *api.NameTrace) bool {
+	return !trace.Exists && ((branch.Visit.Move.GetIsBackup() || trace.IsDiscarded) && branch.IsFork || len(trace.Limits) == 0)
+}
+
+// locateOriginal returns the last permissions of the original of copied and of the later files under its name, the present states
+// of the directories above them, and the keys of all these. A deleted file keeps its last directory.
+func (w *Walker) locateOriginal(copied *api.CopyVisit) (files []*api.Inode, states []*api.Entry, keys []*api.Key) {
+	addDirectory := func(directoryID string) { states = append(states, w.listAncestors(directoryID, getPresentState)...) }
 	if copied.StreamDirectoryId != "" { // the copy's own permissions follow those of that directory
 		addDirectory(copied.StreamDirectoryId)
 		states = states[min(1, len(states)):]
@@ -101,19 +106,29 @@ func (w *Walker) locateOriginal(copied *api.CopyVisit) (states []*api.Entry, key
 		if directoryID := copied.Original.Key.DirectoryId; directoryID != copied.Copy.DirectoryId { // the original may lack this member
 			addDirectory(directoryID)
 		}
-		w.followDocument(copied.Original, func(branch *api.Branch, trace *api.NameTrace) bool {
-			if branch.IsFork {
-				return false
+		fileID := w.getTrace(copied.Original).GetFileId()
+		isOriginal := func(file *api.Inode) bool { return fileID == "" || file.FileId == fileID }
+		isComplete := w.followDocument(copied.Original, func(branch *api.Branch, trace *api.NameTrace) bool {
+			if branch.IsFork && !slices.ContainsFunc(trace.Limits, isOriginal) { // another file has left the name, where the document stays
+				return true
 			}
-			if trace.Exists {
+			for _, limit := range trace.Limits {
+				if limit.Kind == api.Kind_KIND_FILE {
+					files = access.AppendLimit(files, limit)
+				}
+			}
+			if !isTransient(branch, trace) && (trace.EndsHere || len(trace.Branches) == 0) {
 				addDirectory(branch.Visit.Key.DirectoryId)
 				keys = append(keys, branch.Visit.Key)
 			}
 			return true
 		})
+		if !isComplete {
+			files = append(files, &api.Inode{Kind: api.Kind_KIND_FILE})
+		}
 	}
 	for _, state := range states {
 		keys = append(keys, state.Key)
 	}
-	return states, keys
+	return files, states, keys
 }

@@ -64,7 +64,11 @@ func (t *Tracer) traceVersion(h *nameHistory, visit *api.NameVisit) *api.NameTra
 		if index < 0 {
 			index = h.findLast(func(version *api.Entry) bool { return version.CommitTime <= visit.Time })
 		}
-		return h.traceDocument(index+1, 0, false)
+		trace := h.traceDocument(index+1, 0, false)
+		if index >= 0 {
+			trace.FileId = h.versions[index].Inode.GetFileId()
+		}
+		return trace
 	}
 	index, wasHead := h.findNumber(visit.VersionNumber)
 	var version *api.Entry
@@ -128,19 +132,14 @@ func (t *Tracer) traceListedCopy(key namespace.Key, listed *api.Entry) *api.Name
 	return trace
 }
 
-// listSources returns the documents of which version, which precedes the index end in h, is a backup, a swap file or a conflict copy.
-// Contents that the name still has are a file of their own, unless it is hidden or an editor's swap file, undo file or backup.
+// listSources returns the documents of which version, which precedes the index end in h, is a conflict copy or a renamed previous
+// version. Contents that the name still has are a file of their own, unless it is hidden.
 func (t *Tracer) listSources(h *nameHistory, end int, version *api.Entry) (sources []*api.NameVisit) {
-	for _, document := range namespace.ListSwapDocumentKeys(h.key) {
-		sources = append(sources, &api.NameVisit{Key: document.Encode(), Time: version.CommitTime})
-	}
 	if h.hasPresentContents(version) && !version.Hidden {
-		if namespace.IsJournalName(h.key.Name) { // each reader of its database needs it
-			return nil
-		}
-		return sources
+		return nil
 	}
-	if conflict := t.getConflict(version.Inode.FileId); conflict != nil && (conflict.Applied || conflict.Cause != api.Conflict_NAME_COLLISION) {
+	conflict := cmp.Or(t.getConflict(version.Inode.FileId), t.getConflict(version.ConflictId))
+	if conflict != nil && (conflict.Applied || conflict.Cause != api.Conflict_NAME_COLLISION) {
 		sources = append(sources, t.describeCopy(conflict, version.Inode).Original)
 	}
 	hasArrival := false

@@ -25,6 +25,7 @@ func completeEntry(key namespace.Key, head *api.Entry, feedPosition uint64) *api
 		Position: head.Position, Announced: head.Announced, DirectoryGeneration: head.DirectoryGeneration,
 		ConflictId: head.ConflictId, Hidden: head.Hidden, Fence: head.Fence, RenamedTo: head.RenamedTo, RemovedPermissions: head.RemovedPermissions,
 		CommitTime: head.CommitTime, SaveTime: head.SaveTime, User: head.User, Client: head.Client, FirstPosition: head.FirstPosition,
+		IsEditedCopy: head.IsEditedCopy,
 	}
 	if entry.Position == 0 {
 		entry.Position = feedPosition
@@ -170,6 +171,8 @@ func (c *change) writeHead(key namespace.Key, version *api.Entry) {
 			c.resolveConflict(record.ConflictId)
 			record.ConflictId = ""
 		}
+		version.IsEditedCopy = record.ConflictId != "" && version.ConflictId == "" &&
+			(previous.IsEditedCopy || len(c.groupMutations) > 0 && c.groupMutations[0].Revision >= 4)
 		record.Head = version
 	})
 	if namespace.IsDirectory(version.Inode) && key != namespace.RootKey {

@@ -30,7 +30,9 @@ func (g *group) recordResolution(m *mutation) {
 	}
 	g.resolveConflict(m.Resolution.ConflictId)
 	wasHidden := g.nameIndex[m.key].before.Hidden
-	g.updateHead(m.key, func(record *api.NameRecord) { record.Head.Hidden, record.ConflictId = wasHidden, "" })
+	g.updateHead(m.key, func(record *api.NameRecord) {
+		record.Head.Hidden, record.Head.IsEditedCopy, record.ConflictId = wasHidden, false, ""
+	})
 }
 
 // discardResolution empties a rejected group that resolves a conflict, so that no part of it takes effect.

@@ -1,4 +1,4 @@
-"""Bob may use a visible conflict copy exactly while he can reach its original. Carol, who wrote the copy, always may.
+"""Bob may use a visible conflict copy exactly while he can reach its original. Carol, who wrote the copy, always may, and only she in an outage.
 
 With --control the original's directories are public.
 """
@@ -62,8 +62,9 @@ def check_copies(cluster):
                 return [*violations, f"Bob's {command} succeeds"]
 
     cluster.cut_and_disconnect(1)
-    check_reader("outage", ALICE_UID, copies["moved"], True)
-    check_reader("outage", BOB_UID, copies["moved"], IS_CONTROL)
+    for case in ("moved", "edited_copy"):
+        for uid in (ALICE_UID, BOB_UID, CAROL_UID):
+            check_reader("outage", uid, copies[case], uid == CAROL_UID)
     cluster.heal_link(1)
 
     run_shell("chmod 755 */work", cluster.get_mount(0), ALICE_UID)

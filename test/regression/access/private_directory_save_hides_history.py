@@ -1,6 +1,6 @@
-"""A save through a new private directory hides the earlier versions from the document's readers if it creates the new file in place.
+"""A document that is moved into a private directory and deleted there keeps that directory's restriction, also if a new file takes its name.
 
-new_private_directory_lifts_restriction makes the same calls and requires the opposite. With --control the directory is public.
+Its owner still reads the earlier version, and Bob the new file. With --control the directory is public.
 """
 
 from harness.checks import IS_CONTROL
@@ -13,8 +13,10 @@ def check_history(cluster):
     cluster.wait_committed()
     run_shell(f"mkdir -m {755 if IS_CONTROL else 700} work; mv plan.txt work; echo second > plan.txt; rm -r work", cluster.get_mount(0), ALICE_UID)
     cluster.wait_committed()
-    result = cluster.run_in_office(1, "download", "/plan.txt", "--version", 1, uid=BOB_UID, check=False)
-    return [] if result.stdout == "first\n" else [f"a reader of the document cannot download version 1: {result.stderr}"]
+    results = [cluster.run_in_office(1, "download", "/plan.txt", *arguments, uid=uid, check=False).stdout
+               for uid, arguments in ((ALICE_UID, ["--version", 1]), (BOB_UID, ["--version", 1]), (BOB_UID, []))]
+    expected = ["first\n", "first\n" if IS_CONTROL else "", "second\n"]
+    return [] if results == expected else [f"Alice's version 1, Bob's version 1 and Bob's head are {results}, expected {expected}"]
 
 
 run_scenario(check_history)

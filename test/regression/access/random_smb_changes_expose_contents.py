@@ -70,10 +70,22 @@ class Workload:
     def run_calls(self, office, uid, *calls):
         print(f"office{office}, uid {uid}: {calls}")
         for method, *arguments in calls:
-            retry_sharing_violation(lambda: getattr(self.sessions[office, uid], method)(*arguments))
+            if method == "change_mode":
+                self.change_mode(office, *arguments)
+            else:
+                retry_sharing_violation(lambda: getattr(self.sessions[office, uid], method)(*arguments))
 
     def list_writes(self, document, path):
         return [("write_file", path, document.content), ("write_file", f"{path}:note", document.content)]
+
+    def list_replacement_writes(self, document, path):
+        """The program gives the new file the permissions of document before its contents."""
+        calls = [("write_file", path, b"")]
+        if document.acl_uids != UIDS:
+            calls.append(("set_dacl", path, [(0, 0, ACCESS_ALL, ACCOUNTS[admitted][1]) for admitted in sorted(document.acl_uids)]))
+        if document.mode_uids != UIDS:
+            calls.append(("change_mode", path, 0o600))
+        return calls + self.list_writes(document, path)
 
     def change_content(self, document):
         document.content = self.generate_name(f"contents-{document.index}-{{}}").encode()
@@ -87,14 +99,14 @@ class Workload:
         self.change_content(document)
         path = document.format_path()
         backup, temporary, previous = path.replace(".dwg", ".bak"), *(self.generate_name(document.directory.name + "/{:08X}.tmp") for _ in range(2))
-        in_place, prepared = self.list_writes(document, path), self.list_writes(document, temporary)
+        recreated, prepared = self.list_replacement_writes(document, path), self.list_replacement_writes(document, temporary)
         loads = [("read_file", path)] * self.random.randrange(2)  # A save without a read leaves a listed copy.
         self.run_calls(office, uid, *loads, *self.random.choice([
-            in_place,
+            self.list_writes(document, path),
             [*prepared, ("rename_file", temporary, path, True)],
             [*prepared, ("rename_file", path, previous), ("rename_file", temporary, path), ("delete_file", previous)],
-            [("rename_file", path, backup), *in_place, ("delete_file", backup)],
-            [("delete_file", path), *in_place],
+            [("rename_file", path, backup), *recreated, ("delete_file", backup)],
+            [("delete_file", path), *recreated],
             [*prepared, ("delete_file", path), ("rename_file", temporary, path)],
         ]))
 

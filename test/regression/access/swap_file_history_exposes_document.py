@@ -1,4 +1,4 @@
-"""vim's deleted swap file keeps the text of a document with a restrictive ACL readable in .snapshots.
+"""vim's deleted swap file must not keep the text of a document readable in .snapshots, if the ACL of their directory is restrictive.
 
 The document was made over SMB, so its mode is 0666 and only its ACL excludes Carol. Alice edits it with vim on the mount, and quits.
 With --control, vim uses no swap file.
@@ -10,7 +10,7 @@ from harness.checks import IS_CONTROL, capture_status, require_condition
 from harness.cluster import run_scenario
 from harness.processes import run_shell
 from harness.smb import ALICE_SID, CAROL, SMB_FLAGS
-from harness.smb2client import ACCESS_ALL
+from harness.smb2client import ACCESS_ALL, ACCESS_READ, EVERYONE_SID
 
 ALICE_UID, CAROL_UID, SMB_GID = 61001, 61003, 61000
 
@@ -18,8 +18,8 @@ ALICE_UID, CAROL_UID, SMB_GID = 61001, 61003, 61000
 def check_history(cluster):
     alice = cluster.connect_user(0, "alice")
     alice.make_directory("staff")
+    alice.set_dacl("staff", [(0, 3, ACCESS_ALL, ALICE_SID), (0, 0, ACCESS_READ, EVERYONE_SID)])
     alice.write_file("staff/salaries.txt", b"secret 1\n")
-    alice.set_dacl("staff/salaries.txt", [(0, 0, ACCESS_ALL, ALICE_SID)])
     cluster.wait_committed()
     require_condition(capture_status(cluster.connect_user(1, CAROL).read_file, "staff/salaries.txt") == "ACCESS_DENIED", "Carol reads the document")
     start = int(time.time())

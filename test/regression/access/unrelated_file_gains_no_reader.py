@@ -23,6 +23,10 @@ SCRIPTS = {
 }
 
 
+def read_as_owner(cluster, path):
+    return run_shell(f"cat {path}", cluster.get_mount(0), ALICE_UID, [TEAM_GID], check=False).stdout
+
+
 def check_files(cluster):
     alice, bob, violations = cluster.connect_user(0, "alice"), cluster.connect_user(0, "bob"), []
     for directory in DIRECTORY_SIDS:
@@ -40,7 +44,7 @@ def check_files(cluster):
         run_shell(f"umask 0; {script}", (cluster.get_mount(0) / path).parent, ALICE_UID, [TEAM_GID])
         if (result := capture_status(bob.read_file, path)) != "ACCESS_DENIED":
             violations.append(f"bob gets {result} from {path}")
-        if not IS_CONTROL and (result := capture_status(alice.read_file, path)) != b"secret\n":
+        if not IS_CONTROL and (result := read_as_owner(cluster, path)) != "secret\n":
             violations.append(f"alice gets {result} from {path}")
     return violations
 

@@ -84,11 +84,6 @@ func (d Descriptor) evaluateEntries(token []SID, rights Rights, isKnown func(SID
 	return rights == 0
 }
 
-// ListUserGrants returns the entries that allow rights to uid itself, and not through a group.
-func (d Descriptor) ListUserGrants(uid uint32) []Entry {
-	return slices.DeleteFunc(d.listEffectiveEntries(), func(e Entry) bool { return e.Kind != Allow || !IsUserSID(e.SID, uid) })
-}
-
 // HasDenial reports whether an entry denies one of rights to anybody.
 func (d Descriptor) HasDenial(rights Rights) bool {
 	return slices.ContainsFunc(d.listEffectiveEntries(), func(e Entry) bool { return e.isDenial() && e.Mask&rights != 0 })

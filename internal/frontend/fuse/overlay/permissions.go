@@ -119,10 +119,10 @@ func (f *FileSystem) guardAppliedCopy(caller filesystem.Caller, attributes files
 	return attributes, nil
 }
 
-// ReadDocumentLimits implements filesystem.Past.
-func (f *FileSystem) ReadDocumentLimits(uid uint32, id filesystem.NodeID) *api.VersionLimits {
+// ReadCopyLimits implements filesystem.Past.
+func (f *FileSystem) ReadCopyLimits(uid uint32, id filesystem.NodeID) (*api.VersionLimits, error) {
 	if isComputed(id) {
 		id = f.getNode(id).version
 	}
-	return f.FileSystem.ReadDocumentLimits(uid, id)
+	return f.FileSystem.ReadCopyLimits(uid, id)
 }

@@ -1,0 +1,53 @@
+# NTFS permissions, and copies that follow their original
+
+## Problem
+
+Twelve regression scripts failed. The filer passed permissions from a document to the file that replaced it, and from a document to its journals, by name and timing.
+Each fix added a case, and the cases made three bugs that stock Samba lacks: two saves dropped a colleague from an ACL, and an unrelated file gained a reader.
+The audit found a fourth, a rename that changed a mode. Separately, a conflict copy was readable if its original had been deleted, if it was a deleted member of a `*.gdb`, or if the hub did not answer.
+
+## Decision
+
+1. A new file inherits from its directory, a rename keeps its permissions, and nothing else changes them. Backups, swap files and journals are ordinary files.
+2. A reader of a visible copy other than its author needs the present permissions of the original, found by its file ID, and of each later file under its name.
+   A deleted file keeps its last permissions and directory. Without the hub's answer the open fails.
+
+This deletes about 320 lines net: the transfer in `vfs/permissions.go` and `core/access`, `namespace/swapfile.go`, and the cache of the hub's answers.
+The hub still stores `removed_permissions`, which filers of format 5 read.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Store the original's ID with each copy and version, and index files by ID | Not built. `Inode.file_id` and the records of moves already find the file, also in existing data, so it would add only a migration. |
+| Delete the hub's link from a renamed previous version to its document | Built and rejected. After `chmod 600` of a document, `browse --deleted` offered its earlier contents under the temporary names of Excel, Word and Vim (`backup_name_exposes_restricted_document`). A single server does not keep such files. |
+| Delete the exemption of a save's private temporary directory | Built and rejected. It saves 20 lines, and hid the history from rightful readers in two passing scripts. |
+| Limit a copy by every file that has left its original's name | Built and rejected. A later Emacs backup in a private directory closed the copy for good (`slow_save_restricts_copies`). Only the file with the original's ID counts. |
+| Refuse every name that looks like a copy in an outage | Not built. `--keep both` leaves that name. `Entry.is_edited_copy` marks a copy whose edit has removed its conflict ID. |
+
+## Costs
+
+- A program that replaces a document without copying its ACL or mode leaves the directory's, which may admit more users. `sed -i` and Vim on the mount cannot copy a Windows ACL. The former release protected most such saves.
+- A journal or a swap file beside a restricted document is readable by the directory's users, and so are its earlier versions.
+- In an outage only authors open copies. A copy that only filers of format 5 have edited lacks `is_edited_copy`, and then needs only its own permissions.
+
+## Tests
+
+`existing_backup_ignores_restriction` and `slow_save_over_unrelated_name_drops_acl` were rerun against stock Samba 4.17 on a local disk, and fail there too.
+The three new scripts fail with c2f7336e. The replaced scripts required that Bob is refused, and their replacements require the exact permissions, which admit him if the program sets none.
+
+| Former test | Now | Reason |
+|---|---|---|
+| `smb_replacement_loses_acl`, `delayed_smb_recreation_loses_acl`, `delayed_smb_save_lifts_mode`, `leftover_temporary_file_lifts_mode`, `removed_document_restricts_successor`, `copied_backup_lifts_later_restriction`, `slow_save_over_existing_backup_drops_acl`, `slow_save_over_unrelated_name_drops_acl`, `slow_save_with_backup_directory_drops_acl` | `replacement_has_its_own_permissions`: 9 saves, with and without copied permissions, with no pause, 20 s or a failover. It has no save that spans two offices. | They required a transfer |
+| `auxiliary_file_follows_document_acl`, `copied_backup_and_journal_lack_acl`, `copied_journal_admits_rightful_users`, `copy_of_backup_ignores_document_acl`, `created_file_lifts_limit_of_backup_copy`, `existing_backup_ignores_restriction`, `smb_swap_file_exposes_document`, `restore_exposes_backup_without_extension`, `restore_exposes_swap_file_of_renamed_directory` | `auxiliary_file_has_its_own_permissions`: 7 names, their snapshots, copies and restores | They required the document's ACL |
+| `copies_stay_readable_after_move`, `opened_directory_exposes_copies_of_moved_file` | The copy must be refused, and the backup readable | A backup is an ordinary file |
+| `private_directory_save_hides_history` | The owner reads the earlier version, and Bob only the new one | A deleted file keeps its directory |
+| `copy_follows_original_directories` | In an outage only the author reads, also an edited copy | No answer, no access |
+| `unrelated_file_gains_no_reader` | Alice reads with the group that the inherited ACL names | She got an entry from the replaced document |
+| `swap_file_history_exposes_document`, `testSaveByRenameKeepsRestrictions` | The directory has the restrictive ACL | Inheritance protects the new file |
+| `random_smb_changes_expose_contents`, `TestOutageGivesNobodyAccess` | Their saves copy the permissions. The assertions are unchanged. | They relied on the transfer |
+| `TestPermissionsFollowTheNameThroughASaveByRename`, `TestSaveByRename` | `TestSaveByRenameLeavesEachFileItsOwnPermissions`, `TestRenameOverAFileKeepsTheModeOfTheRenamedFile` | They tested the transfer |
+| `TestRestrictionOfADocumentLimitsItsDeletedSwapFiles` | `TestDeletedSwapFileKeepsItsOwnLastPermissions` | A swap file is an ordinary file |
+| `TestRandomOperations` | No `chmod` after the rename of a temporary file, which is stricter | The mount now equals the model |
+
+`copy_follows_original_file` is new. The control of the auxiliary script showed that its first restore check was vacuous, because only an owner can restore a file with an ACL. It now uses modes.
