@@ -196,10 +196,14 @@ func (fs *FileSystem) storeWriteMarker(writer *handle) (position uint64) {
 
 // storeWriteMarkerAt is storeWriteMarker for a write at offset, or for any other change if offset is -1.
 func (fs *FileSystem) storeWriteMarkerAt(writer *handle, offset int64) (position uint64) {
-	written, marked := writer.node, writerKey{writer.node.key, writer.uid}
-	if writer.formerName != nil { // the client does not know of the rename, and reopens the name that it opened
-		marked.key = writer.formerName.key
+	if writer.formerName != nil { // the client reopens the name that it opened, which may be either
+		position = fs.storeNameMarker(writer, writerKey{writer.formerName.key, writer.uid}, offset)
 	}
+	return max(position, fs.storeNameMarker(writer, writer.getWriterKey(), offset))
+}
+
+func (fs *FileSystem) storeNameMarker(writer *handle, marked writerKey, offset int64) (position uint64) {
+	written := writer.node
 	if index := slices.IndexFunc(written.markers, func(marker writeMarker) bool { return marker.writerKey == marked }); index >= 0 {
 		marker := &written.markers[index]
 		if offset < marker.extendedSize {

@@ -201,3 +201,23 @@ func TestDirectoryWithTheStemOfABranchCanBeRemoved(t *testing.T) {
 		first.close(handle)
 	})
 }
+
+func TestResumedSaveOfAFileThatAnotherClientHadJustRenamedIntoPlaceFails(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"disconnect", "failover"} {
+		t.Run(name, func(t *testing.T) {
+			runFailedSave(t, func(f *testCluster, author user) {
+				f.leeds.as(3).write("draft.dwg", "other")
+				f.waitUntilConverged()
+				f.leeds.as(3).rename("draft.dwg", "plan.dwg")
+				handle, _ := author.edit("plan.dwg")
+				author.writeHandle(handle, "ne")
+				f.world.Sleep(time.Second)
+				saveInterruptions[name](author, handle)
+				f.waitUntilConverged()
+				_, err := author.tryOpen("plan.dwg", forWriting)
+				require.ErrorIs(t, err, filesystem.ErrSaveInterrupted)
+			})
+		})
+	}
+}
