@@ -126,23 +126,24 @@ func (Knowledge_Predecessor) EnumDescriptor() ([]byte, []int) {
 type KnowledgeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Format 1 had only these two in place of user.
-	Format1ContentId     string             `protobuf:"bytes,1,opt,name=format1_content_id,json=format1ContentId,proto3" json:"format1_content_id,omitempty"`
-	Format1OtherAuthor   bool               `protobuf:"varint,8,opt,name=format1_other_author,json=format1OtherAuthor,proto3" json:"format1_other_author,omitempty"`
-	User                 *Knowledge         `protobuf:"bytes,9,opt,name=user,proto3" json:"user,omitempty"`
-	Clients              []*Knowledge       `protobuf:"bytes,10,rep,name=clients,proto3" json:"clients,omitempty"`                                                            // least recently changed first
-	Removed              *RemovedVersion    `protobuf:"bytes,11,opt,name=removed,proto3" json:"removed,omitempty"`                                                            // the head that the user has deleted or renamed away, until the user's next save
-	ServiceHour          uint64             `protobuf:"varint,12,opt,name=service_hour,json=serviceHour,proto3" json:"service_hour,omitempty"`                                // ServiceClock.hours at the last change
-	Facts                []*ClientFacts     `protobuf:"bytes,13,rep,name=facts,proto3" json:"facts,omitempty"`                                                                // least recently changed first
-	BranchContentId      string             `protobuf:"bytes,14,opt,name=branch_content_id,json=branchContentId,proto3" json:"branch_content_id,omitempty"`                   // as in ClientFacts, for every remote client, because a reconnect makes a new one
-	DirectoryId          string             `protobuf:"bytes,15,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`                                 // of the directory that held the path's file at the last change; empty: unknown
-	Earlier              []*KnowledgeRecord `protobuf:"bytes,16,rep,name=earlier,proto3" json:"earlier,omitempty"`                                                            // the record as it was before each change of directory_id, newest first
-	DocumentId           string             `protobuf:"bytes,17,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`                                    // of the path's file at the last change that found one; see Inode.document_id
-	RemoteLoadExpiryHour uint64             `protobuf:"varint,18,opt,name=remote_load_expiry_hour,json=remoteLoadExpiryHour,proto3" json:"remote_load_expiry_hour,omitempty"` // until this ServiceClock.hours, ClientFacts.has_loaded holds for every remote client
-	LastFormerName       *FormerName        `protobuf:"bytes,19,opt,name=last_former_name,json=lastFormerName,proto3" json:"last_former_name,omitempty"`                      // of the file that document_id is from
-	PreviousDocument     *KnowledgeRecord   `protobuf:"bytes,20,opt,name=previous_document,json=previousDocument,proto3" json:"previous_document,omitempty"`                  // the record as it was before the last change of document_id
-	RemoteEditExpiryHour uint64             `protobuf:"varint,21,opt,name=remote_edit_expiry_hour,json=remoteEditExpiryHour,proto3" json:"remote_edit_expiry_hour,omitempty"` // as remote_load_expiry_hour, but only for a save over a head that is not Inode.blind
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	Format1ContentId        string             `protobuf:"bytes,1,opt,name=format1_content_id,json=format1ContentId,proto3" json:"format1_content_id,omitempty"`
+	Format1OtherAuthor      bool               `protobuf:"varint,8,opt,name=format1_other_author,json=format1OtherAuthor,proto3" json:"format1_other_author,omitempty"`
+	User                    *Knowledge         `protobuf:"bytes,9,opt,name=user,proto3" json:"user,omitempty"`
+	Clients                 []*Knowledge       `protobuf:"bytes,10,rep,name=clients,proto3" json:"clients,omitempty"`                                                                    // least recently changed first
+	Removed                 *RemovedVersion    `protobuf:"bytes,11,opt,name=removed,proto3" json:"removed,omitempty"`                                                                    // the head that the user has deleted or renamed away, until the user's next save
+	ServiceHour             uint64             `protobuf:"varint,12,opt,name=service_hour,json=serviceHour,proto3" json:"service_hour,omitempty"`                                        // ServiceClock.hours at the last change
+	Facts                   []*ClientFacts     `protobuf:"bytes,13,rep,name=facts,proto3" json:"facts,omitempty"`                                                                        // least recently changed first
+	BranchContentId         string             `protobuf:"bytes,14,opt,name=branch_content_id,json=branchContentId,proto3" json:"branch_content_id,omitempty"`                           // as in ClientFacts, for every remote client, because a reconnect makes a new one
+	DirectoryId             string             `protobuf:"bytes,15,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`                                         // of the directory that held the path's file at the last change; empty: unknown
+	Earlier                 []*KnowledgeRecord `protobuf:"bytes,16,rep,name=earlier,proto3" json:"earlier,omitempty"`                                                                    // the record as it was before each change of directory_id, newest first
+	DocumentId              string             `protobuf:"bytes,17,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`                                            // of the path's file at the last change that found one; see Inode.document_id
+	RemoteLoadExpiryHour    uint64             `protobuf:"varint,18,opt,name=remote_load_expiry_hour,json=remoteLoadExpiryHour,proto3" json:"remote_load_expiry_hour,omitempty"`         // until this ServiceClock.hours, ClientFacts.has_loaded holds for every remote client
+	LastFormerName          *FormerName        `protobuf:"bytes,19,opt,name=last_former_name,json=lastFormerName,proto3" json:"last_former_name,omitempty"`                              // of the file that document_id is from
+	PreviousDocument        *KnowledgeRecord   `protobuf:"bytes,20,opt,name=previous_document,json=previousDocument,proto3" json:"previous_document,omitempty"`                          // the record as it was before the last change of document_id
+	RemoteEditExpiryHour    uint64             `protobuf:"varint,21,opt,name=remote_edit_expiry_hour,json=remoteEditExpiryHour,proto3" json:"remote_edit_expiry_hour,omitempty"`         // as remote_load_expiry_hour, but only for a save over a head that is not Inode.blind
+	UnfinishedSaveContentId string             `protobuf:"bytes,22,opt,name=unfinished_save_content_id,json=unfinishedSaveContentId,proto3" json:"unfinished_save_content_id,omitempty"` // the contents that a stalled save by rename has removed, until the user's next save
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *KnowledgeRecord) Reset() {
@@ -278,6 +279,13 @@ func (x *KnowledgeRecord) GetRemoteEditExpiryHour() uint64 {
 		return x.RemoteEditExpiryHour
 	}
 	return 0
+}
+
+func (x *KnowledgeRecord) GetUnfinishedSaveContentId() string {
+	if x != nil {
+		return x.UnfinishedSaveContentId
+	}
+	return ""
 }
 
 // ClientFacts holds what a client has done under a path, whichever version it knows now.
@@ -851,7 +859,7 @@ var File_provenance_proto protoreflect.FileDescriptor
 
 const file_provenance_proto_rawDesc = "" +
 	"\n" +
-	"\x10provenance.proto\x12\aleasefs\x1a\vtypes.proto\"\xe7\x05\n" +
+	"\x10provenance.proto\x12\aleasefs\x1a\vtypes.proto\"\xa4\x06\n" +
 	"\x0fKnowledgeRecord\x12,\n" +
 	"\x12format1_content_id\x18\x01 \x01(\tR\x10format1ContentId\x120\n" +
 	"\x14format1_other_author\x18\b \x01(\bR\x12format1OtherAuthor\x12&\n" +
@@ -869,7 +877,8 @@ const file_provenance_proto_rawDesc = "" +
 	"\x17remote_load_expiry_hour\x18\x12 \x01(\x04R\x14remoteLoadExpiryHour\x12=\n" +
 	"\x10last_former_name\x18\x13 \x01(\v2\x13.leasefs.FormerNameR\x0elastFormerName\x12E\n" +
 	"\x11previous_document\x18\x14 \x01(\v2\x18.leasefs.KnowledgeRecordR\x10previousDocument\x125\n" +
-	"\x17remote_edit_expiry_hour\x18\x15 \x01(\x04R\x14remoteEditExpiryHourJ\x04\b\x02\x10\b\"\xcc\x01\n" +
+	"\x17remote_edit_expiry_hour\x18\x15 \x01(\x04R\x14remoteEditExpiryHour\x12;\n" +
+	"\x1aunfinished_save_content_id\x18\x16 \x01(\tR\x17unfinishedSaveContentIdJ\x04\b\x02\x10\b\"\xcc\x01\n" +
 	"\vClientFacts\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1d\n" +
 	"\n" +

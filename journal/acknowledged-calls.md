@@ -31,6 +31,8 @@ Two files that the plan had listed stay:
   `TestDocumentStaysReadableElsewhereFor30SecondsOfAStalledSave` published after 5 s. The sign is now a file that the same client has just created.
 - Once a stalled save's removal is published, a colleague can create a file under that name. The resumed save counted as a plot, and left his file in a listed copy.
   The first fix used the record of the removal, which a user who wrote the first version does not get. The end of such an edit session now counts as a lost edit, so the copy is visible.
+- That mark applied to any later save. After a plain `mv c/a save.tmp` beside a new file, an overwrite of the other office's new `c/a` made a visible copy (`TestRandomOperations`, seed 2).
+  It now applies only if the user's next save is a rename, which resumes or repeats the stalled one. Tying it to the temporary file would have missed a retry with a new one.
 
 ## Costs
 

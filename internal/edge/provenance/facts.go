@@ -91,6 +91,10 @@ func (r Record) NoteLostEdit(contentID string) {
 	}
 }
 
+// NoteUnfinishedSave records that a save by rename has removed contentID, and has stalled until the office gave up the name.
+// If the user's next save is a rename, it resumes or repeats that one, and counts as a lost edit.
+func (r Record) NoteUnfinishedSave(contentID string) { r.UnfinishedSaveContentId = contentID }
+
 // EndBranch records that contentID is the head under a valid lease, so that the clients who were editing it have missed nothing.
 func (r Record) EndBranch(contentID string) {
 	for _, facts := range r.GetFacts() {
@@ -114,6 +118,7 @@ func (r Record) isDiverged(save Save, facts *api.ClientFacts) bool {
 
 // advanceFacts follows a save of client that has changed the contents previousID into contentID.
 func (r Record) advanceFacts(client ClientID, evidence Evidence, change Change, previousID, contentID string) {
+	r.UnfinishedSaveContentId = ""
 	r.updateFacts(client, func(facts *api.ClientFacts) {
 		isSampled := facts.GetSampledContentId() == previousID
 		if facts.SampledContentId, facts.PatchedContentId = "", ""; change == Patch && isSampled {
@@ -144,6 +149,7 @@ func (r Record) mergeFacts(other Record) {
 		})
 	}
 	r.BranchContentId = max(r.GetBranchContentId(), other.GetBranchContentId())
+	r.UnfinishedSaveContentId = max(r.GetUnfinishedSaveContentId(), other.GetUnfinishedSaveContentId())
 	r.RemoteLoadExpiryHour = max(r.GetRemoteLoadExpiryHour(), other.GetRemoteLoadExpiryHour())
 	r.RemoteEditExpiryHour = max(r.GetRemoteEditExpiryHour(), other.GetRemoteEditExpiryHour())
 }

@@ -312,9 +312,12 @@ func (r Record) FindOrigin(contentID string) Origin {
 // in the one that wrote the file, so both need proof. isBlind is the flag of moved under its new name.
 func (r Record) NoteRename(save Save, moved Version, origin Origin) (evidence Evidence, isBlind bool) {
 	save.Start, save.FirstWrite = origin.Start, origin.FirstWrite
+	if removedID := r.GetUnfinishedSaveContentId(); removedID != "" && removedID != moved.ContentID {
+		r.NoteLostEdit(removedID)
+	}
 	evidence = r.judgeRename(save, moved)
 	if evidence.Head.ContentID == moved.ContentID { // a failed save puts the document back
-		r.Removed, evidence.Verdict = nil, History
+		r.Removed, r.UnfinishedSaveContentId, evidence.Verdict = nil, "", History
 		return evidence, evidence.Head.IsBlind
 	}
 	renamer, renamerEvidence := save.Client, evidence

@@ -101,6 +101,6 @@ func (fs *FileSystem) noteMissedName(writer *handle, key namespace.Key) {
 func (fs *FileSystem) noteUnfinishedSave(ended *editSession) {
 	contentID := getContentID(ended.replaced)
 	if ended.Content == editsession.Replacing && contentID != "" && slices.ContainsFunc(ended.Replacements, func(key namespace.Key) bool { return fs.getLiveInode(key) != nil }) {
-		fs.storeRecordUpdate(newKnowledgeKeys(ended.user.GetUid(), ended.Key, ended.Path), false, func(record provenance.Record) { record.NoteLostEdit(contentID) })
+		fs.storeRecordUpdate(newKnowledgeKeys(ended.user.GetUid(), ended.Key, ended.Path), false, func(record provenance.Record) { record.NoteUnfinishedSave(contentID) })
 	}
 }

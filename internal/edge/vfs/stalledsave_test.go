@@ -84,3 +84,17 @@ func TestSaveThroughANewDirectoryKeepsItsMoveAfterARefusedRename(t *testing.T) {
 		f.requireTree(f.leeds.as(3).readTree(""))
 	})
 }
+
+func TestOverwriteInPlaceDoesNotResumeAStalledSave(t *testing.T) {
+	t.Parallel()
+	runFailedSave(t, func(f *testCluster, author user) {
+		author.write("sav1.tmp", "unused")
+		author.rename("plan.dwg", "plan.bak")
+		f.world.Sleep(150 * time.Second)
+		author.unlink("sav1.tmp")
+		f.perth.as(2).write("plan.dwg", "theirs")
+		f.waitUntilConverged()
+		author.write("plan.dwg", "ours")
+		f.requireTree(map[string]string{"plan.dwg": "ours", "plan.bak": "base"})
+	})
+}
