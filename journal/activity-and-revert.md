@@ -36,3 +36,6 @@ No fixed order works, because each kind of step can need a name that any other f
 The other has a cycle, which is listed. A temporary name would break a cycle, but an interrupted revert would leave it behind, so that was not built.
 
 A set was first the names of one directory that the user had changed, so a colleague's later change of another member did not keep it. It is now the lease key, and a second scan of the log finds such changes.
+
+A row was first the net effect of a commit on a name. An office's backlog commits several users' saves of a name together, so the earlier user had no row, and reverting the later one removed her work too.
+A row is now the net effect of one user's consecutive changes. A revert also removed a conflict copy of the user's earlier save, because a colleague's outdated save had made it within the period.

@@ -257,3 +257,35 @@ func TestRevertKeepsASetWithALaterChangeOfAnyMember(t *testing.T) {
 	require.Contains(t, s.run("revert", c.Path(0, "job"), "--user=3002", "--since", since), `belongs with "roads.dbf"`)
 	require.Equal(t, expected, describeTree(t, c.Path(0, "job")))
 }
+
+func TestRevertKeepsAColleaguesSavesOfTheSameCommit(t *testing.T) {
+	c, s := startWithJob(t)
+	commitScript(t, c, 0, aliceUID, "echo base | tee saved renamed deleted")
+	since := time.Now().Format(time.RFC3339Nano)
+	c.Cut(0)
+	harness.WaitUntil(t, "the office notices the cut", func() bool { return !c.Office(0).IsConnected })
+	require.NoError(t, newUserScript(t, aliceUID, c.Path(0, "job"), "echo alice | tee -a saved renamed deleted new-saved new-renamed new-deleted").Run())
+	expected := describeTree(t, c.Path(0, "job"))
+	require.NoError(t, newUserScript(t, bobUID, c.Path(0, "job"), `for prefix in "" new-; do
+		echo encrypted > ${prefix}saved; mv ${prefix}renamed ${prefix}locked; rm ${prefix}deleted; done`).Run())
+	c.Heal(0)
+	c.WaitCommitted()
+
+	require.Len(t, listChanges(s, c.Path(0, "job"), "--user=3001", "--since", since), 6)
+	require.Len(t, listChanges(s, c.Path(0, "job"), "--user=3002", "--since", since), 6)
+	s.run("revert", c.Path(0, "job"), "--user=3002", "--since", since)
+	require.Equal(t, expected, describeTree(t, c.Path(0, "job")))
+}
+
+func TestRevertKeepsAConflictCopyOfEarlierWork(t *testing.T) {
+	c, s := startWithJob(t)
+	commitScript(t, c, 0, aliceUID, "echo base > plan.txt")
+	commitScript(t, c, 1, bobUID, "echo bob >> plan.txt")
+	since := time.Now().Format(time.RFC3339Nano)
+	commitScript(t, c, 0, aliceUID, "echo outdated > plan.txt")
+	expected := describeTree(t, c.Path(0, "job"))
+	require.Len(t, expected, 3)
+
+	require.Contains(t, s.run("revert", c.Path(0, "job"), "--user=3002", "--since", since), "is a conflict copy")
+	require.Equal(t, expected, describeTree(t, c.Path(0, "job")))
+}

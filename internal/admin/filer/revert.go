@@ -231,6 +231,8 @@ func (r *reversion) selectChanges(set *revertedSet) (changes []*revertedName) {
 			continue
 		case member.describeLaterChange() != "":
 			r.recordKept(member.getPath(), member.describeLaterChange())
+		case member.isEarlierCopy:
+			r.recordKept(member.getPath(), "is a conflict copy of a save at "+admin.FormatTime(convertTime(member.first.SaveTime)))
 		case changedIndex >= 0:
 			r.recordKept(member.getPath(), fmt.Sprintf("belongs with %q, which was %s", members[changedIndex].last.Spelling, members[changedIndex].describeLaterChange()))
 		case set.laterChange != nil:

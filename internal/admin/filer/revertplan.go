@@ -24,6 +24,8 @@ type revertedName struct {
 	first, last *api.Activity
 	// isInterrupted is set if the user has also changed the name before somebody else's change.
 	isInterrupted bool
+	// isEarlierCopy is set if the name began as a conflict copy of a save from before the reverted period.
+	isEarlierCopy bool
 }
 
 func omitDirectory(inode *api.Inode) *api.Inode {
@@ -128,6 +130,9 @@ func (r activityReader) readPlan(request admin.RevertRequest) (plan revertPlan, 
 	plan.names = slices.DeleteFunc(plan.names, func(name *revertedName) bool {
 		return name.first.DirectoryId != "" && name.last.DirectoryId != "" && name.getEarlier() == nil
 	})
+	for _, name := range plan.names {
+		name.isEarlierCopy = name.last.Head.GetConflictId() != "" && name.getEarlier() == nil && name.first.SaveTime < convertStartTime(request.Since)
+	}
 	plan.directoryIDs = slices.SortedFunc(maps.Keys(plan.directories), func(first, second string) int {
 		one, other := plan.directories[first].getFirst(), plan.directories[second].getFirst()
 		return cmp.Or(cmp.Compare(other.SaveTime, one.SaveTime), cmp.Compare(len(other.Path), len(one.Path)), cmp.Compare(first, second))

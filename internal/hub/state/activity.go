@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -36,8 +37,10 @@ func (c *change) logActivity() {
 		return
 	}
 	for _, name := range c.names {
-		if row := c.describeChange(name); row != nil {
-			c.putRecord(joinNumber(joinKey(formatActivityKey(row.CommitTime), name.key), row.VersionNumber), row)
+		for _, part := range c.splitByUser(name) {
+			if row := c.describeChange(part); row != nil {
+				c.putRecord(joinNumber(joinKey(formatActivityKey(row.CommitTime), name.key), ^row.VersionNumber), row)
+			}
 		}
 	}
 	if c.shard.FeedPosition%activityPruneInterval == 0 {
@@ -50,6 +53,25 @@ func (c *change) logActivity() {
 			c.deleteKey(key)
 		}
 	}
+}
+
+// splitByUser returns the net effect of each user's consecutive changes of name, newest first.
+func (c *change) splitByUser(name *nameChange) []*nameChange {
+	oldest := new(*name)
+	parts := []*nameChange{oldest}
+	if name.after.VersionNumber <= name.before.VersionNumber+1 {
+		return parts
+	}
+	c.ScanVersions(name.key, name.after.VersionNumber, func(version *api.Entry, wasHead bool) bool {
+		isInEntry := version.VersionNumber > name.before.VersionNumber
+		if isInEntry && wasHead && version.User.GetUid() != oldest.after.User.GetUid() {
+			oldest.before = version
+			oldest = &nameChange{key: name.key, before: name.before, after: version}
+			parts = append(parts, oldest)
+		}
+		return isInEntry
+	})
+	return parts
 }
 
 // describeChange returns nil unless a user has changed what the name shows.
@@ -91,7 +113,14 @@ func (c *change) describeChange(name *nameChange) *api.Activity {
 // classifyCreation tells a new file from one that a rename has brought.
 func (c *change) classifyCreation(name *nameChange) api.Activity_Action {
 	origin := name.after.Inode.GetOrigin()
-	switch source := c.nameIndex[namespace.DecodeKey(origin.GetKey())]; {
+	source := c.nameIndex[namespace.DecodeKey(origin.GetKey())]
+	if source != nil {
+		parts := c.splitByUser(source)
+		if index := slices.IndexFunc(parts, func(part *nameChange) bool { return part.before.VersionId == origin.GetVersionId() }); index >= 0 {
+			source = parts[index]
+		}
+	}
+	switch {
 	case name.isDirectoryArrival:
 		return api.Activity_ARRIVAL
 	case origin.GetVersionId() == "" || name.after.ConflictId != "":
