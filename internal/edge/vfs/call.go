@@ -103,13 +103,18 @@ func isRetryable(err error) bool {
 // call blocks on an idempotent request and repeats it until the hub answers or the shard is disconnected.
 // The entries in the response are safe to put in the catalog before the mutex is released.
 func (fs *FileSystem) call(op *operation, shard *shard, request *api.HubRequest, timeout time.Duration) (*api.HubResponse, error) {
+	return fs.callRepeatedly(op, shard, timeout, repeatWithinEpoch(shard, request))
+}
+
+// repeatWithinEpoch returns the newAttempt of callRepeatedly for a request that does not change.
+func repeatWithinEpoch(shard *shard, request *api.HubRequest) func() *api.HubRequest {
 	epochStart, knowsEpoch := shard.epochStart, shard.lastGeneration != 0
-	return fs.callRepeatedly(op, shard, timeout, func() *api.HubRequest {
+	return func() *api.HubRequest {
 		if knowsEpoch && shard.epochStart != epochStart { // request was built for the tree before the restore of a backup
 			return nil
 		}
 		return request
-	})
+	}
 }
 
 // callRepeatedly is call with a request from newAttempt for each attempt. It also returns ErrCutOff if that request is nil.

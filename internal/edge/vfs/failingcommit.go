@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"leasefs/api"
+	"leasefs/internal/core/filesystem"
 	"leasefs/internal/edge/committer"
 	"leasefs/internal/edge/oplog"
 )
@@ -36,6 +38,18 @@ func (fs *FileSystem) noteCommitAttempt(group *oplog.Group, err error) {
 	}
 	failing.lastTime = fs.now()
 	fs.failingCommits[group] = failing
+}
+
+// sendCommit is call for the request that commits group. Each repetition counts as a failure, since the hub refuses a commit that it cannot archive.
+func (fs *FileSystem) sendCommit(op *operation, shard *shard, group *oplog.Group, request *api.CommitRequest) (*api.HubResponse, error) {
+	newAttempt, isRepeated := repeatWithinEpoch(shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}), false
+	return fs.callRepeatedly(op, shard, committer.ComputeCommitTimeout(request), func() *api.HubRequest {
+		if isRepeated {
+			fs.noteCommitAttempt(group, filesystem.ErrUnavailable)
+		}
+		isRepeated = true
+		return newAttempt()
+	})
 }
 
 // clearFailingCommits follows an outage of the link to shard, in which an attempt can fail before the shard counts as disconnected.

@@ -104,3 +104,19 @@ func TestHandOffWaitsForAQueuedUploadThatHasFailedOnce(t *testing.T) {
 		require.Equal(t, "second", text)
 	})
 }
+
+func TestHandOffIsRefusedIfTheHubCannotArchiveItsCommit(t *testing.T) {
+	t.Parallel()
+	runArchivedCluster(t, func(f archivedCluster) {
+		f.freezeArchive()
+		f.leeds.as(1).unlink("plan") // needs no upload
+		var err error
+		f.world.Root().Go(func() { _, err = f.perth.as(2).tryOpen("plan", forWriting) })
+		f.world.Sleep(45 * time.Second)
+		require.True(t, f.requireRefusal(err, "leeds").GetIsCommitFailing())
+		f.objects.OutageCount = 0
+		f.waitUntilConverged()
+		f.perth.as(2).write("plan", "v2")
+		f.requireTree(map[string]string{"plan": "v2"})
+	})
+}

@@ -14,7 +14,6 @@ import (
 	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/catalog"
-	"leasefs/internal/edge/committer"
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/oplog"
 )
@@ -299,7 +298,7 @@ func (fs *FileSystem) commitWithFileSets(op *operation, shard *shard, group *opl
 		for _, set := range request.GetFileSets() {
 			set.RequiresTree = set.GetRequiresTree() && !isLeaseLost
 		}
-		response, err = fs.call(op, shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, committer.ComputeCommitTimeout(request))
+		response, err = fs.sendCommit(op, shard, group, request)
 		if err == nil || control.GetCode(err) != api.HubError_STALE_FENCE {
 			break
 		}

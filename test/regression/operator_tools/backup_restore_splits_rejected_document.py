@@ -1,4 +1,5 @@
-"""Alice has a rejected *.gdb open during the restore of a backup, and saves again. Her copies must have each member once.
+"""Alice has a rejected *.gdb open during the restore of a backup, and saves again. Her copies must have each member once,
+and the members of one directory together.
 
 With --control the hub is rebuilt from its own object store.
 """
@@ -23,9 +24,9 @@ def check_document(cluster):
     copies = {}
     for path, content in tree.items():
         if "(conflict" in path and isinstance(content, bytes):
-            copies.setdefault(os.path.basename(path), []).append(content)
-    expected = {"index": [b"alice"], "part": [b"base"], "table": [b"base+alice+again"]}
-    return [] if copies == expected else [f"the copies are {copies}, expected {expected}"]
+            copies.setdefault(os.path.dirname(path), {})[os.path.basename(path)] = content
+    expected = [{"part": b"base"}, {"index": b"alice", "table": b"base+alice+again"}]
+    return [] if sorted(copies.values(), key=len) == expected else [f"the copies are {copies}, expected {expected}"]
 
 
 run_scenario(check_document, *RECOVERY_FLAGS, "--lease-term", "8s")

@@ -1,6 +1,6 @@
 """A deletion that is reported as committed survives the loss of the hub, also if its office misses the wait.
 
-The object store is down during the deletion, so `drain` must fail. With --control the object store works, and `drain` must succeed.
+The object store is down during the deletion, so `drain` may fail. With --control the object store works, and `drain` must succeed.
 """
 
 import os
