@@ -25,6 +25,13 @@ A write handle has the lease already, so only a read-only handle adds state: a h
 - **A journal is no save of its database.** The hints took one that a program had left for a save in progress, and refused the next office for seconds.
   Taking turns failed with `journal_mode=truncate`, and after an exit without a close.
 - **Write caching needs a write handle**, because a client with that right sends no locks. The break that ends handle caching takes it along, so it costs no message.
+- **A journal's lost handle ends with its user's close of the database.** After a failover no connection opens an empty or invalid journal for writing, so its recovered edit session
+  kept the set's lease for a term (`journal_mode=truncate` and `persist`). It does not end at the database's reopen, because an SMB client then still has to reopen its `-shm` file.
+- **An outdated log.** Without the log's base, a leftover log that was checkpointed into a replaced database made only a listed copy of it. The lease covers both files, so the office that replaces a database
+  sees the log, and stores its file ID in `Inode.outdated_log_id`. That takes about 20 lines, where tracking the base took 187, and one more catalog read in each change. A restore needs none, since it restores the log too.
+  A database that format 5 replaced lacks the mark, and gets a listed copy.
+- **A transaction may undo another.** The comparison of contents took one that restored earlier values for an outdated buffer: 3 to 6 needless visible copies in about 300 transactions, and now none in 345.
+  A database with an open journal is exempt, like a document with an owner file. With `journal_mode=memory` or `off` it is still compared.
 
 ## Wrong guesses
 
@@ -40,8 +47,6 @@ A write handle has the lease already, so only a read-only handle adds state: a h
 - A blocked user gets no byte-range lock, and so cannot query a database.
 - A read-only connection that is opened before another office's last save has arrived fails with "disk I/O error" until it reconnects.
   With `mmap_size`, a superseded connection beside a newer one of its process can get `SIGBUS` instead.
-- The filer no longer knows a log's base. A leftover log that is checkpointed into a database that was since replaced makes a listed copy of that database, and no longer a visible one. A single server keeps none.
-- Offices that update a database in turn still get needless visible copies of replaced versions: 4 to 6 in about 330 transactions, and 4 before the rule. No verdict on a database's save asked for them, so the comparison of contents probably does.
 - A local program's lock on a file with a mutex's name still counts as a `flock`, which orders its holders' saves. A shared one does not exclude an SMB client in another office.
 
 ## Tests
@@ -59,7 +64,6 @@ compare each row with a model, and end with every committed transaction in both 
 |---|---|
 | `touch_loses_linux_wal_transaction` | The touch is now refused, which its set-up took for a failure. |
 | `harness/guestdatabase.py` | The open connection refuses the other office's query. That office queries a copy, and the database after the close. |
-| `checkpoint_makes_visible_copy`, `checkpointed_log_hides_replaced_database`, `transaction_on_older_log_hides_replaced_database` | **Weaker:** the replaced database may be in a listed copy. See the costs. |
 | `pending_open_cancels_share_mode` | Its reader locks a viewer's range, since any other would refuse the saves of its set-up. |
 | `immediate_cached_lock_ignores_local_lock`, `linux_first_open_reads_zeros`, `linux_shared_handle_reads_zeros` | They fail in the same way on stock Samba 4.17.12 with a local disk. They now assert the outcomes in `docs/smb.md`, that no bytes are lost, and that the documented mount option prevents the fault. |
 | `linux_read_beside_reader_is_refused` | It asserts `EBUSY` or the right bytes, success after 1 s, and a copy with the colleague's lines. |
@@ -68,6 +72,6 @@ compare each row with a model, and end with every committed transaction in both 
 | `TestDeletedJournalThatGetsNoLeaseDoesNotRejectItsDatabase` | The log's lease now leaves with the database's, so the cut follows that hand-off. |
 | The fixture of `breaker_test.go` | Its handles are writable. `TestReadOnlyHandleLosesWriteCaching` has the other case. |
 
-`concurrent_offices_lose_no_transaction` runs 24 programs at random through two outages. Before the rule, it had at least 35 outdated results; now it has none.
-It accepts the needless visible copies under costs, which the tables forbid only for their own steps.
+`concurrent_offices_lose_no_transaction` runs 24 programs at random through two outages. Before the rule, it had at least 35 outdated results; now it has none, and accepts no visible copy.
+`database_is_released_after_failover` fails over with each kind of journal open.
 `viewing_takes_no_lease` runs LibreOffice and a compound file's locks, and `geopackage_layers_in_turn` runs GDAL. No Windows program was tested.

@@ -10,6 +10,8 @@
 
 Deriving the base from the order of the last changes was not kept: it [hid a replaced database](transaction-on-older-log-hides-replaced-database.md).
 
+Since [locks need the lease](../range-locks.md), `Inode.outdated_log_id` marks the opposite case, and `wal_pair_id` is gone.
+
 **Cost.** A new field in format 5. A log that an earlier release, a copy or an import has written has no known base.
 
 **Test.** `overwrites/inherited_log_makes_visible_copy`. `overwrites/checkpointed_log_hides_replaced_database` checks that a replaced database keeps its visible copy.

@@ -196,6 +196,7 @@ func (fs *FileSystem) findDirectoryID(prefix string) string {
 func (fs *FileSystem) preloadKnowledge(op *operation, directory *node, name string) error {
 	keys, changeKeys := listKnowledgeKeys(op.UID, directory, name), []string{formatDeletedPathKey(directory.joinPath(name))}
 	formerNames := fs.findDocument(keys).GetFormerNames()
+	logKey := getLogKey(namespace.Key{DirectoryID: directory.inode.GetFileId(), Name: name})
 	var ended []provenance.ClientID
 	for _, ancestor := range directory.listAncestors() {
 		changeKeys = append(changeKeys, prefixMovedDirectory+ancestor.inode.GetFileId())
@@ -205,6 +206,7 @@ func (fs *FileSystem) preloadKnowledge(op *operation, directory *node, name stri
 			for _, key := range changeKeys {
 				fs.primaryTerm.Get(key)
 			}
+			fs.catalog.Preload(logKey) // for findOutdatedLogID
 		}
 		keys := fs.addRecordedPaths(keys)
 		_, record := fs.loadKnowledge(keys.formatKey(0))

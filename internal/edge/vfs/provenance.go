@@ -27,6 +27,7 @@ type trackedHandle struct {
 	departures   []departure        // that the open may have overlapped
 	access       *provenance.Access // shared by one client's write handles on a node; nil for a version from the history
 	isWriteOnly  bool
+	usesLog      bool // the client has written through the handle while it had the file's write-ahead log open
 	isCached     bool // the kernel may serve reads, and none has arrived yet
 	// hasUnconfirmedLoad says that the client has loaded an empty version, unless it writes through the handle.
 	hasUnconfirmedLoad bool
@@ -322,16 +323,33 @@ func (fs *FileSystem) noteWrite(writer *handle, start, end uint64) {
 	if writer.access.NoteWrite(start, end, fs.newStamp()); writer.hasMappedWrites {
 		writer.access.NoteMappedWrite()
 	}
-	if fs.hasOpenLog(writer) {
-		writer.access.NoteCopiedPage()
-	}
+	fs.noteCheckpointWrite(writer)
 	writer.access.CheckSharedWrite(func() bool { return fs.isOpenDatabase(writer.node.key) })
 }
 
-// hasOpenLog reports whether the client of writer has the file's write-ahead log open for writing.
-func (fs *FileSystem) hasOpenLog(writer *handle) bool {
-	log := fs.linkedNodes[namespace.Key{DirectoryID: writer.node.key.DirectoryID, Name: writer.node.key.Name + "-wal"}]
-	return log != nil && slices.ContainsFunc(log.writers, func(other *handle) bool { return other.client == writer.client })
+func getLogKey(database namespace.Key) namespace.Key {
+	return namespace.Key{DirectoryID: database.DirectoryID, Name: database.Name + "-wal"}
+}
+
+// noteCheckpointWrite counts a write as a page from the file's write-ahead log, if its client has that open for writing.
+// The pages of an outdated log derive from an earlier version of the file.
+func (fs *FileSystem) noteCheckpointWrite(writer *handle) {
+	log := fs.linkedNodes[getLogKey(writer.node.key)]
+	if log == nil || !slices.ContainsFunc(log.writers, func(other *handle) bool { return other.client == writer.client }) {
+		return
+	}
+	if writer.usesLog = true; log.inode.GetFileId() != writer.node.inode.GetOutdatedLogId() {
+		writer.access.NoteCopiedPage()
+	}
+}
+
+// findOutdatedLogID returns api.Inode.OutdatedLogId for new contents under key that no checkpoint has written.
+// The lease of key covers its log, so the office knows the latest one.
+func (fs *FileSystem) findOutdatedLogID(key namespace.Key) string {
+	if logKey := getLogKey(key); fs.describeHead(0, logKey).Size > 0 {
+		return fs.getLiveInode(logKey).GetFileId()
+	}
+	return ""
 }
 
 // isOpenDatabase reports whether key is a journal or lock file, or a file whose SQLite journal or Access lock file is being edited.
@@ -354,6 +372,9 @@ func (fs *FileSystem) judgeSave(saved *node, inode *api.Inode, writers []*handle
 	defer func() { inode.ContentId, inode.Backup = contentID, false }()
 	if saved.link != linkCurrent {
 		return nil
+	}
+	if inode.OutdatedLogId = ""; !slices.ContainsFunc(writers, func(writer *handle) bool { return writer.usesLog }) {
+		inode.OutdatedLogId = fs.findOutdatedLogID(saved.key)
 	}
 	var savers []*handle
 	for _, writer := range writers {
@@ -457,8 +478,8 @@ func (fs *FileSystem) encodeVerdict(key namespace.Key, evidence provenance.Evide
 		evidence.LimitToListedCopy()
 	}
 	replaced := evidence.Encode()
-	// A program that locks its document with an owner file has loaded what it read for writing, so its user means to undo an edit.
-	if replaced.GetOlderContentId() != "" && evidence.IsReadByWriter() && session != nil && fs.hasOwnerFile(session, session.user.GetUid()) {
+	// A database, or a program that locks its document with an owner file, has loaded what it read for writing, so its user means to undo an edit.
+	if replaced.GetOlderContentId() != "" && evidence.IsReadByWriter() && session != nil && (fs.hasOwnerFile(session, session.user.GetUid()) || fs.isOpenDatabase(key)) {
 		replaced.OlderContentId = ""
 	}
 	return replaced
@@ -504,6 +525,7 @@ func (fs *FileSystem) judgeRename(op *operation, source, destination *lockedName
 			*writer.access = provenance.Access{}
 		}
 	}
+	moved.inode.OutdatedLogId = fs.findOutdatedLogID(destination.key)
 	fs.noteLostName(op, moved)
 	fs.keepFormerLabel(moved, source, destination)
 	fs.noteRunSave(newRunKey(op.UID, op.Client, op.IsRemote), destination.key)

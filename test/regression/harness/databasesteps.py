@@ -19,7 +19,8 @@ STATEMENTS = {
     "query": QUERY, "update": UPDATE_ALL_ROWS, "patch": "update parts set padding = randomblob(1000) where rowid = 1",
     "checkpoint": "pragma wal_checkpoint", "truncate": "pragma wal_checkpoint(truncate)", "mmap": "pragma mmap_size=10000000",
     "normal": "pragma synchronous=normal", "begin": "begin", "commit": "commit", "peek": "select revision from parts limit 1",
-    "truncate_journal": "pragma journal_mode=truncate", "small_cache": "pragma cache_size=10", "grow": "update parts set padding = zeroblob(10000)",
+    "truncate_journal": "pragma journal_mode=truncate", "persist_journal": "pragma journal_mode=persist",
+    "small_cache": "pragma cache_size=10", "grow": "update parts set padding = zeroblob(10000)",
 }
 REFUSALS = ("database is locked", "disk I/O error", "unable to open database file", "attempt to write a readonly database")
 CONNECTIONS: dict[str, sqlite3.Connection] = {}
@@ -44,6 +45,9 @@ def run_cluster_step(cluster: Cluster, verb: str, argument: str = "") -> None:
         cluster.wait_committed()
     elif verb == "sleep":
         time.sleep(float(argument))
+    elif verb == "fail_over":
+        cluster.restart_node(int(argument), cluster.fail_over_and_connect(int(argument)))
+        cluster.wait_paired(int(argument))
     elif verb == "cut":
         cluster.cut_link(int(argument))
     else:
@@ -61,7 +65,7 @@ def check_steps(cluster: Cluster, name: str, journal_mode: str, steps: str) -> l
     programs, revision, snapshots, violations = collections.defaultdict(lambda: Program(0)), 0, {}, []
     for step in map(str.strip, steps.split(",")):
         connection, *arguments = step.rstrip("!?").split()
-        if connection in ("wait_committed", "sleep", "cut", "heal"):
+        if connection in ("wait_committed", "sleep", "fail_over", "cut", "heal"):
             run_cluster_step(cluster, connection, *arguments)
             continue
         if (action := arguments[0]) == "exit":

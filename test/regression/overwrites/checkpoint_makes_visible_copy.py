@@ -1,7 +1,7 @@
 """Two offices that use a SQLite database in WAL mode in turn, or restore it, must get no visible conflict copy.
 
 In each turn one process updates all rows. Another closes last, so its checkpoint overwrites pages that it has not read.
-A log that is older than the database must not discard it: a visible or listed copy keeps it. With --control the writer closes last.
+A log that is older than the database must still make a visible copy. With --control the writer closes last.
 """
 
 import os
@@ -58,8 +58,8 @@ def check_turns(cluster):
     cluster.wait_committed()
     call_as(0, execute_once, path, "select revision from parts limit 1")
     cluster.wait_committed()
-    visible, listed = cluster.collect_kept_contents("project")
-    return [] if read_file(other_path) in [*visible.values(), *listed] else ["an older log has overwritten the database without a copy"]
+    copies = [read_file(cluster.get_path(0, f"project/{name}")) for name in list_copies(cluster)]
+    return [] if read_file(other_path) in copies else ["an older log has overwritten the database without a visible copy"]
 
 
 run_scenario(check_turns)

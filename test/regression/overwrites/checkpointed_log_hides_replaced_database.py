@@ -1,6 +1,6 @@
-"""A checkpointed SQLite log that was left behind must not overwrite a database that has since been replaced without a visible or listed copy.
+"""A checkpointed SQLite log that was left behind must not overwrite a database that has since been replaced without a visible copy.
 
-office1 creates and replaces the database, and office0 leaves the log. With --control the database is not replaced, and there must be no visible copy.
+office1 creates and replaces the database, and office0 leaves the log. With --control the database is not replaced, and there must be no copy.
 """
 
 import os
@@ -32,9 +32,8 @@ def check_copies(cluster):
         cluster.wait_committed()
     call_as(0, execute_once, path, "select revision from parts limit 1")
     cluster.wait_committed()
-    if IS_CONTROL:
-        return any("(conflict" in name for name in os.listdir(cluster.get_path(0)))
-    return read_file(other_path) not in [read_file(cluster.get_path(0, conflict["copy_path"])) for conflict in cluster.list_conflicts()]
+    copies = [read_file(cluster.get_path(0, name)) for name in os.listdir(cluster.get_path(0)) if "(conflict" in name]
+    return bool(copies) if IS_CONTROL else read_file(other_path) not in copies
 
 
 run_scenario(check_copies)

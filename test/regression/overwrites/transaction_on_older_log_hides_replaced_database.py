@@ -1,4 +1,4 @@
-"""A checkpoint of a log that is older than its database must keep that database as a visible or listed copy, also after a further transaction on that log.
+"""A checkpoint of a log that is older than its database must make a visible copy, also after a further transaction on that log.
 
 A program leaves a log in office0, and office1 copies another database over the file. A second program in office0 changes one row and
 leaves the log too. A third makes the checkpoint. With --control the second program does not run. With --touch it only sets the log's times.
@@ -38,7 +38,9 @@ def check_copy(cluster):
     cluster.wait_committed()
     print("last row:", call_as(0, execute_once, paths[0], "select revision from parts where rowid = 60"))
     cluster.wait_committed()
-    return read_file(other_path) not in [read_file(cluster.get_path(1, conflict["copy_path"])) for conflict in cluster.list_conflicts()]
+    tree = cluster.read_tree(1)
+    print("files:", list(tree))
+    return read_file(other_path) not in tree.values()
 
 
 run_scenario(check_copy)
