@@ -218,11 +218,13 @@ func TestRevertRestoresFilesWhoseNamesADirectoryHasTaken(t *testing.T) {
 	commitScript(t, c, 0, aliceUID, "mkdir site old; for name in deleted renamed blocked site/displaced; do echo $name > $name; done")
 	expected, since := describeTree(t, c.Path(0, "job")), time.Now().Format(time.RFC3339Nano)
 	commitScript(t, c, 1, bobUID, "rm deleted blocked site/displaced; mv renamed renamed.locked",
-		"mkdir deleted renamed blocked; echo pay > deleted/ransom.txt; mv old site/displaced; mv site hidden")
+		"mkdir -p deleted/deep renamed blocked; echo pay > deleted/ransom.txt; mv old site/displaced; mv site hidden")
 	commitScript(t, c, 0, aliceUID, "echo alice > blocked/notes.txt")
 	arguments := []string{"revert", c.Path(0, "job"), "--user=3002", "--since", since}
 
-	require.Contains(t, s.run(arguments...), "is not empty")
+	output := s.run(arguments...)
+	require.Contains(t, output, "is not empty")
+	require.Contains(t, output, "a directory still has the name")
 	require.Equal(t, "alice\n", readFile(t, c.Path(0, "job/blocked/notes.txt")))
 	commitScript(t, c, 0, aliceUID, "rm -r blocked")
 	s.run(arguments...)

@@ -255,7 +255,11 @@ func (r *reversion) recordOutcome(members []*revertedName, err error) {
 			r.markUnrestored(member)
 		}
 		if errors.Is(err, filesystem.ErrChanged) {
-			r.recordKept(member.getPath(), "somebody else has used the name since")
+			reason := "somebody else has used the name since"
+			if member.isReplacedByDirectory() {
+				reason = "a directory still has the name"
+			}
+			r.recordKept(member.getPath(), reason)
 			continue
 		}
 		if r.recordStep(member.getPath(), member.getEarlier() == nil, err); member.isInterrupted && err == nil {

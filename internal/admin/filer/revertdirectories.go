@@ -132,6 +132,9 @@ func (d *directoryReversion) locatePresent(directoryID string) (*location, error
 		return nil, err
 	}
 	directory, err := d.client.locate(located.path)
+	if errors.Is(err, filesystem.ErrNotDirectory) { // a file has the name of a removed directory above
+		return nil, nil
+	}
 	if err != nil || !directory.isDirectory() || directory.getDirectoryID() != directoryID {
 		return nil, err
 	}
