@@ -35,6 +35,7 @@ An editor whose filer also fails over cannot reopen the file until her edit sess
 `backup_restore_starts_new_epoch` and its two variants require that the tree equals the backup, that each save has a copy with its set, and that no other user reads one. The simulation's checker has lost its exceptions for undone commits.
 `rebuild_undoes_commit_of_store_outage` requires that a deletion is either not reported as committed or survives.
 
-These scripts required that earlier work becomes the head, or a commit in an outage of the store, and are deleted: `backup_restore_restricts_file_in_opened_directory`, `backup_restore_refuses_open_set_to_group_member`, `backup_restore_open_file_loses_restriction`, `backup_restore_adds_foreign_subdirectory_to_copy`, `backup_restore_resends_part_of_renames`, `backup_restore_mixes_set_of_late_office`, `backup_restore_revives_unlisted_member`, `backup_restore_revives_deleted_member`, `backup_restore_revives_member_deleted_elsewhere`, `rebuild_after_failover_mixes_set`.
+These scripts required that earlier work becomes the head, or a commit in an outage of the store, and are deleted: `backup_restore_restricts_file_in_opened_directory`, `backup_restore_refuses_open_set_to_group_member`, `backup_restore_open_file_loses_restriction`, `backup_restore_resends_part_of_renames`, `backup_restore_mixes_set_of_late_office`, `backup_restore_revives_unlisted_member`, `backup_restore_revives_deleted_member`, `backup_restore_revives_member_deleted_elsewhere`.
+`backup_restore_adds_foreign_subdirectory_to_copy` and `rebuild_after_failover_mixes_set` keep their steps, and require the new outcome.
 
 So are these tests of resending: `TestResentVersionFollowsALateOneWithoutALowerFence`, `TestLateCommitStillPreservesTheVersionThatItReplacedUnseen`, `TestResentCommitEndsTheLeaseThatExpiredDuringAStoreOutage`, `TestWorkThatBuildsOnAnAbsentOfficeKeepsItsPath`, `TestMachineThatWasNotInSyncWaitsForItsPartnersCommits`, `TestEditedConflictCopyIsRestoredUnderItsName`, `TestRecreationIsResentAfterTheEarlierFileOfThatName`, `TestCommitsAreResentInOrderAfterAStepOfTheWallClock`, `TestConflictCopiesOfOneAuthorDoNotSwapNames`, `TestNewNameWhoseResponseWasLostIsNeverMissingAfterTheRestore`, `TestOfficeDoesNotWitnessPartOfItsOwnUnansweredGroup`, `TestUnansweredGroupIsRepeatedWithItsSetAfterARestore`, `TestRestoreOfABackupLinksAMovedDirectoryOnce`, `TestSaveByDeletionOnALostVersionKeepsTheRestoredHead`, `TestChangeBeforeTheRestoreOfABackupWidensNoRestoredDirectory`, `TestBackupRestoreResendsASubdirectoryAfterTheEditHasCommitted`, `TestBackupRestoreRepeatsTheChangesOfSubdirectories`, `TestOfficeThatMissesTheWaitItselfKeepsTheMembersThatItWitnessed`, `TestUncommittedJournalStaysWithADatabaseWhoseResentSaveIsRejected`, `TestJournalIsCopiedWithADatabaseWhoseCreationWasResentLate`, `TestLateDatabaseIsCopiedWithoutTheJournalThatItsOfficeHadDeleted`, `TestLateGroupWhoseHeadAWitnessRestoredKeepsItsEarlierSaves`, `TestResentMemberBringsTheMembersOfAnOfficeThatMissesTheRestore`, `TestCopyAfterARestoreOmitsAJournalThatItsOfficeNeverHad`, `TestNewJournalBringsTheDatabaseOfAnOfficeThatMissesTheRestore`, `TestGroupThatIsPartlyTheHeadIsCopiedWithItsOwnVersions`, `TestResentCommitMayNameACondemnedPack`, `TestResentCommitWithoutAPositionWaitsForItsBase`.

@@ -215,7 +215,7 @@ an unrelated file that replaces a document by the calls of a save gets the docum
 
 ## Changes since c2f7336e
 
-An independent, model-run review read the changes to existing tests, checkers and scripts that came with the rules below. None hides a loss of contents. Nobody has reviewed the review's own changes.
+An independent, model-run review read the changes to existing tests, checkers and scripts that came with the rules below, up to 9f914db5, except those in `test/audit`. None hides a loss of contents. Nobody has reviewed the review's own changes.
 
 | Change | Verdict |
 |---|---|
@@ -233,7 +233,8 @@ An independent, model-run review read the changes to existing tests, checkers an
 | `oversized_save_commits_in_parts` | Unchanged. The limit has only moved, and `save_beyond_commit_limit_commits_in_parts` is an expected failure. |
 | **Byte-range locks** | |
 | 22 deleted SQLite scripts | Right. Run unchanged on the new code, 2 pass and 20 meet only a refusal, 13 of them in their set-up. None reads a wrong row. The tables that replace them require each refusal and each success, and compare every query with a model. |
-| `concurrent_offices_lose_no_transaction` | **Weaker than `reader_displaces_database_transactions`:** it accepts visible copies of replaced versions. Forbidding them failed in one run of one, with 1 visible and 170 listed copies for 297 transactions. A lock proves nothing about an editor's buffer, so that was not changed. The tables still forbid them. |
+| `concurrent_offices_lose_no_transaction` | Was too wide: it accepted visible copies of replaced versions. Forbidding them failed, with 1 visible and 170 listed copies for 297 transactions. de8b15a2 fixed the visible ones, and forbids them. |
+| `checkpoint_makes_visible_copy`, `checkpointed_log_hides_replaced_database`, `transaction_on_older_log_hides_replaced_database` | They accepted a listed copy for some commits. Since de8b15a2 they require a visible one again. |
 | `touch_loses_linux_wal_transaction`, `pending_open_cancels_share_mode`, `guestdatabase.py` | As strict. The last checks a copy and the closed database. |
 | The four scripts for Linux's client | **Weaker on purpose,** because stock Samba fails their predecessors. Each requires the bytes afterwards, and three the correct answer with the documented mount option. |
 | **[Acknowledged calls](acknowledged-calls.md)** | |
@@ -241,6 +242,17 @@ An independent, model-run review read the changes to existing tests, checkers an
 | The fault test's retry and marker files | Additions to the workload, without which a document stays missing. Limits, timing and seeds are unchanged. |
 | `TestRandomNameOperations`, `TestFailoverUndoesNoRemoval`, and the tests that now expect an exact tree | Stricter. |
 | The three tests whose append now leaves a gap or overlaps | As strict for writes that stay out of the head. |
+| **[Archived commits](archived-commits.md)** | |
+| `rebuild_after_failover_mixes_set`, `backup_restore_adds_foreign_subdirectory_to_copy` | **Had been deleted although they were open bugs,** and no new script had their steps. Both are back, with the rule's outcome. The first found the hang below. The second accepts a surplus, partial copy of the `*.gdb` in the restored tree, which the editor's `mkdir` makes. |
+| The other 8 deleted scripts | Right. Run unchanged, each fails because earlier work is no longer the head or beside it. `epochs.py` requires the exact tree, private copies and their sets. |
+| `backup_restore_splits_rejected_document` | Was too wide: each member could be in another copy. Those of one directory must now be together. **Weaker than before,** when one copy had to have the whole tree. |
+| The deleted Go tests of resending | Right, judged by their subjects. `TestChangesOfAStoreOutageCommitOnceAfterTheRebuild` has seven kinds of change. |
+| The simulation's checks | Stricter: no restore excuses a missing commit. |
+| `archive_gap_unlinks_older_files` | **Weaker:** it waits up to 60 s for the files instead of 3 s. |
+| **[NTFS permissions](ntfs-permissions.md)** | |
+| 18 deleted scripts | **Weaker on purpose.** Run unchanged, each fails because another user reads or renames a replacement, backup or journal of a restricted document. Their two replacements require the exact permissions, and that earlier versions stay closed. No save in them spans two offices. |
+| `testSaveByRenameKeepsRestrictions`, `swap_file_history_exposes_document`, `random_smb_changes_expose_contents` | The same assertions, but the directory or the program now provides the restriction. |
+| `copy_follows_original_directories`, `private_directory_save_hides_history`, `TestRandomOperations`, the test of swap files | As strict or stricter. |
 | **Others** | |
 | `isReloadOfOwnVersion`, `isReloadOfSuccessor` in the simulation | Wider, and harmless. They accept only a surplus listed copy of a version that its replacement contains. |
 | `hasUnconfirmedTerm` | Unchanged. Its only caller decides whether a refusal is excused, and `TestWriteOpenAfterTheTermIsRejectedWhateverFilerWasAbsent` shows that no absence excuses a late write-open. |
@@ -252,7 +264,9 @@ Each ran on a real cluster, through the mount.
 
 | Attempt | Result |
 |---|---|
-| 2,800 random sequences of saves, backups, renames, deletions and `chmod` in two separated offices, within and beyond the term, 800 of them with a failover | No version was lost or became readable by another user, no commit was displaced, and the failover changed no name. An office differed only while a file was open or its lock was recovered. One needless copy followed a rename of an unleased file onto the document. |
+| 3,300 random sequences of saves, backups, renames, deletions and `chmod` in two separated offices, within and beyond the term, 800 of them with a failover | No version was lost or became readable by another user, no commit was displaced, and the failover changed no name. An office differed only while a file was open or its lock was recovered. One needless copy followed a rename of an unleased file onto the document. |
 | 300 sequences in which both offices change the backups of a leased document | In 11 the leased save became a visible copy. Its client had written or renamed another file of its stem, which the other office changed too, so the two were one set. Two of those were repeated at c2f7336e, with the same result. |
 | Shared range locks across renames, a directory's move, a restart of the hub and an uncontested expiry | The other office was always refused. |
 | `revert` of 400 random sequences | **A bug:** a file whose name the user had given to a directory was never restored, because the first run failed and the second took its own `rmdir` for a colleague's change. Such files now follow the directories. 900 further sequences passed. |
+| 500 sequences across the restore of a backup, half with a failover, and 120 across an outage of the store and a rebuild | Each tree equaled the backup, with every save in a copy, or after the rebuild had every change. Two needless copies followed a rename of another office's file onto the document. |
+| A deletion or rename in an outage of the store, and another office's write-open | **A bug:** the open waited without limit, instead of failing after 30 s. Only a failed upload had counted as a failing commit; the hub's refusal was repeated inside one call. Each repetition now counts. |
