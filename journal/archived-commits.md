@@ -30,9 +30,12 @@ and the removal of a directory two (`internal/hub/archive_test.go`). It was not 
 In an outage of the store, deletions and renames stay in their office. After the restore of a backup, users copy their work back; the subdirectories of a `*.gdb` are separate copies.
 An editor whose filer also fails over cannot reopen the file until her edit session ends. The recovery copy of a file that was deleted while open has no edit session, so it counts as new work.
 
+Seed 1000011514 (at 6d58674b) fails `P2` without a loss: a hub was destroyed 0.2 s after it had given an office's lease a new fence, and the next one listed the former fence to the same office. No commit had used the new one. It is not fixed.
+
 ## Replaced tests
 
 `backup_restore_starts_new_epoch` and its two variants require that the tree equals the backup, that each save has a copy with its set, and that no other user reads one. The simulation's checker has lost its exceptions for undone commits.
+`archive_gap_unlinks_older_files` now waits until the hub links the lost directories in `lost+found`, since no office resends them.
 `rebuild_undoes_commit_of_store_outage` requires that a deletion is either not reported as committed or survives.
 
 These scripts required that earlier work becomes the head, or a commit in an outage of the store, and are deleted: `backup_restore_restricts_file_in_opened_directory`, `backup_restore_refuses_open_set_to_group_member`, `backup_restore_open_file_loses_restriction`, `backup_restore_resends_part_of_renames`, `backup_restore_mixes_set_of_late_office`, `backup_restore_revives_unlisted_member`, `backup_restore_revives_deleted_member`, `backup_restore_revives_member_deleted_elsewhere`.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
+	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/oplog"
@@ -186,7 +187,7 @@ func (fs *FileSystem) changeInode(caller filesystem.Caller, id filesystem.NodeID
 		changed.inode, inode.Content = inode, nil
 		fs.restrictEmptiedVersion(changed)
 		fs.logRestrictionFirst(session, inode)
-		record := fs.newRecord(session, session.user, inode, fs.getView(name.key).draft)
+		record := fs.newRecord(session, session.selectAuthor(op), inode, fs.getView(name.key).draft)
 		record.Mutation.Replaced = fs.judgeStreamChange(op, changed, inode)
 		return fs.finishNameChange(op, withdrawable, fs.appendRecords([]*oplog.Record{record}, false))
 	})
@@ -202,4 +203,12 @@ func (fs *FileSystem) applyEdit(changed *node, edit func(*api.Inode) error) (*ap
 	// A name from an office whose clock is ahead must not override the times that are set here.
 	inode.ChangeTime = max(fs.readWallTime(), changed.times.record.GetLinkTime())
 	return inode, nil
+}
+
+// selectAuthor returns the user to whom a change of attributes by op is credited. Samba makes some of an editor's calls as root.
+func (s *editSession) selectAuthor(op *operation) *api.User {
+	if op.UID == access.RootUID {
+		return s.user
+	}
+	return op.user
 }

@@ -33,3 +33,25 @@ func TestAttributeChangeDuringTheLastReleaseIsSaved(t *testing.T) {
 		}
 	})
 }
+
+func TestAttributeChangeIsCreditedToItsCallerBesideAColleaguesEditSession(t *testing.T) {
+	t.Parallel()
+	for _, isWritten := range []bool{false, true} {
+		runCluster(t, func(f *testCluster) {
+			owner, editor := f.leeds.as(1), f.leeds.as(2)
+			owner.write("plan.dwg", "base")
+			f.waitUntilConverged()
+			f.world.Sleep(time.Minute)
+			handle, _ := editor.edit("plan.dwg")
+			if isWritten {
+				editor.writeHandle(handle, "next")
+			}
+			owner.changeMode("plan.dwg", 0o606)
+			require.NoError(t, owner.fs.WaitCommitted(time.Minute))
+			head := f.listVersions(owner.getKey("plan.dwg"))[0]
+			require.EqualValues(t, 0o606, head.GetInode().GetMode())
+			require.EqualValues(t, 1, head.GetUser().GetUid())
+			editor.close(handle)
+		})
+	}
+}

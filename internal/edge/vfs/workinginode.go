@@ -60,7 +60,7 @@ func (fs *FileSystem) saveOrphanedStream(op *operation, orphan *node, inode *api
 func (fs *FileSystem) storeWorkingInode(op *operation, changed *node, name *lockedName, inode *api.Inode, isResized bool) (position uint64) {
 	if saved := fs.applyToSavedVersion(op, changed, inode, isResized); saved != nil && name != nil {
 		session := fs.joinSession(op, name)
-		record := fs.newSavedStateRecord(session, session.user, changed, saved, cmp.Or(fs.getView(name.key).draft, content.NewDraft(nil)))
+		record := fs.newSavedStateRecord(session, session.selectAuthor(op), changed, saved, cmp.Or(fs.getView(name.key).draft, content.NewDraft(nil)))
 		record.Mutation.Replaced = fs.judgeStreamChange(op, changed, saved)
 		position = fs.appendRecords([]*oplog.Record{record}, false)
 	}
