@@ -212,6 +212,15 @@ func (b *Breaker) checkProcess(grants []Grant, files []*File) (isStale bool) {
 		if isOpening || grant.TargetState&^allowed == 0 {
 			continue
 		}
+		if grant.TargetState != grant.State {
+			// Samba would continue the break in progress under the same epoch, which Linux's client ignores and never acknowledges.
+			b.mutex.Lock()
+			if b.filesByInode[grant.Inode] != nil {
+				b.scheduleChecks(grant.Inode, retryInterval)
+			}
+			b.mutex.Unlock()
+			continue
+		}
 		if err := b.server.BreakGrant(grant, allowed); errors.Is(err, syscall.EAGAIN) {
 			b.requestSweep() // the process's queue is full
 		} else {

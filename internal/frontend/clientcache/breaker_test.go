@@ -140,6 +140,19 @@ func TestReadOnlyHandleLosesWriteCaching(t *testing.T) {
 	})
 }
 
+func TestBreakFollowsTheAcknowledgmentOfTheEarlierOne(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		file := f.openHandle(2)
+		f.grantLease()
+		file.PrepareAccess()
+		f.outdateHandle(2)
+		time.Sleep(2*sweepInterval + sweepInterval/2)
+		require.Equal(t, Read|Write, f.acknowledgeBreaks())
+		time.Sleep(retryInterval)
+		require.Zero(t, f.acknowledgeBreaks())
+	})
+}
+
 func TestIdleHandleLosesItsLease(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		file := f.openHandle(2)

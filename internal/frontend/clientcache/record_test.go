@@ -56,6 +56,7 @@ func TestOnlyTheClientsCloseEndsARetainedCache(t *testing.T) {
 func TestBreakEndsARetainedCacheOnlyAfterALaterRequest(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		file := f.readIntoRetainedCache(t)
+		require.Equal(t, Read|Write, f.acknowledgeBreaks())
 		f.outdateHandle(2)
 		require.Zero(t, f.acknowledgeBreaks())
 		file.PrepareAccess()
