@@ -39,3 +39,8 @@ A set was first the names of one directory that the user had changed, so a colle
 
 A row was first the net effect of a commit on a name. An office's backlog commits several users' saves of a name together, so the earlier user had no row, and reverting the later one removed her work too.
 A row is now the net effect of one user's consecutive changes. A revert also removed a conflict copy of the user's earlier save, because a colleague's outdated save had made it within the period.
+
+## Speed
+
+One run on a busy machine, before the steps were made to repeat: 10,000 files that were rewritten and renamed (20,000 names) were reverted in 31 s from another office, at a round trip of 100 ms.
+That is about 5 minutes for 100,000, against a target of 2, which was not run. Each name needs its own lease and commit; neither is batched yet. The activity of 30,000 rows took 2.8 s as CSV. A tree of millions was not measured.
