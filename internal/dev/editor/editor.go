@@ -47,17 +47,37 @@ func RunAs(uid int, function func() error) error {
 
 // Document is a file that a user has open in an application.
 type Document struct {
-	directory *Directory
+	directory *documentDirectory
 	document  program.Document
 	uid       int
 }
 
+// documentDirectory records the calls that remove the name of a document.
+type documentDirectory struct {
+	*Directory
+	documentName    string
+	hasTriedRemoval bool
+}
+
+// Rename implements program.Client.
+func (d *documentDirectory) Rename(source, destination string) error {
+	d.hasTriedRemoval = d.hasTriedRemoval || source == d.documentName
+	return d.Directory.Rename(source, destination)
+}
+
+// Remove implements program.Client.
+func (d *documentDirectory) Remove(name string) error {
+	d.hasTriedRemoval = d.hasTriedRemoval || name == d.documentName
+	return d.Directory.Remove(name)
+}
+
 // Open opens an existing document for editing as the user uid.
 func Open(path string, style Style, uid int) (*Document, error) {
-	directory, err := OpenDirectory(filepath.Dir(path))
+	opened, err := OpenDirectory(filepath.Dir(path))
 	if err != nil {
 		return nil, err
 	}
+	directory := &documentDirectory{Directory: opened, documentName: filepath.Base(path)}
 	d := &Document{directory, program.Document{
 		Client: directory, Name: filepath.Base(path), Style: style, Random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
 	}, uid}
@@ -86,9 +106,13 @@ func (d *Document) Read() (data []byte, err error) {
 // Save replaces the document's bytes. A save can be acknowledged and still fail in a later step, such as
 // the reopen. After any error the document can only be closed.
 func (d *Document) Save(data []byte) (isAcknowledged bool, err error) {
+	d.directory.hasTriedRemoval = false
 	err = RunAs(d.uid, func() error { return d.document.Save(data, func() { isAcknowledged = true }) })
 	return isAcknowledged, err
 }
+
+// HasTriedRemoval reports whether the last Save has tried to delete the document or to rename it away.
+func (d *Document) HasTriedRemoval() bool { return d.directory.hasTriedRemoval }
 
 // Close closes the document and deletes its owner files.
 func (d *Document) Close() error {

@@ -287,6 +287,10 @@ func (o *office) edit(ctx context.Context, random *rand.Rand, client history.Cli
 			break
 		}
 	}
+	if failed != nil {
+		failed.HasKeptName = !document.HasTriedRemoval()
+		o.Recorder.Record(history.Event{Save: failed})
+	}
 	return session, failed
 }
 

@@ -39,12 +39,17 @@ func (o *office) retrySave(failedSession *history.Session, failed *history.Save)
 		_, _, err := readDocument(session.Document, path)
 		modes.saving.RUnlock()
 		if isDocumentMissing(err) {
+			o.read(session.Client, path) // the retry must not hide the missing document from the checker
 			o.Recorder.Record(history.Event{Session: session})
-			saveID, _ := o.save(session, failed.Parent, false, func(saveID string) (bool, error) {
+			saveID, failedRetry := o.save(session, failed.Parent, false, func(saveID string) (bool, error) {
 				data := history.GenerateContent(session.Document, saveID, initialContentSize)
 				err := editor.RunAs(session.User, func() error { return createByRename(path, path+"."+saveID+".tmp", data) })
 				return err == nil, err
 			})
+			if failedRetry != nil {
+				failedRetry.HasKeptName = true
+				o.Recorder.Record(history.Event{Save: failedRetry})
+			}
 			session.End = history.Now()
 			if o.Recorder.Record(history.Event{Session: session}); saveID != "" {
 				err = nil

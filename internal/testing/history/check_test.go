@@ -325,6 +325,11 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		"document missing after a save that failed without a fault":  {func(h *History) { h.addMiss("perth", 319) }, []Rule{RuleIntegrity}},
 		"document missing after the retry of a failed save":          {func(h *History) { h.addMiss("leeds", 335) }, []Rule{RuleIntegrity}},
 
+		"document missing after a save that failed before its removal": {func(h *History) {
+			h.addMiss("leeds", 319)
+			h.Saves["failed"].HasKeptName = true
+		}, []Rule{RuleIntegrity}},
+
 		"offices disagree": {func(h *History) { h.Finals[1].Head.Save = "second" }, []Rule{RuleProgress}},
 		"locked for good":  {func(h *History) { h.Finals[1].Error = "permission denied" }, []Rule{RuleProgress}},
 		"no final state":   {func(h *History) { h.Finals = nil }, []Rule{RuleProgress}},

@@ -103,6 +103,8 @@ type Save struct {
 	IsDisconnected bool `json:",omitempty"`
 	// IsRefused reports that a step of the save was refused because the office lacked a lease.
 	IsRefused bool `json:",omitempty"`
+	// HasKeptName reports that the save failed without trying to delete the document or to rename it away.
+	HasKeptName bool `json:",omitempty"`
 	// RecoveryTime is when the user of a failed save by rename has found the document, or has saved it again.
 	RecoveryTime Time `json:",omitempty"`
 	// IsUncooperative reports that the save follows no real program's sequence.

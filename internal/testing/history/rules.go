@@ -49,7 +49,7 @@ func (d *document) checkIntegrity() {
 func (d *document) hasUnfinishedSave(client Client, readTime Time) bool {
 	return slices.ContainsFunc(d.saves, func(save *Save) bool {
 		session := d.Sessions[save.Session]
-		return session != nil && !save.IsAcknowledged && !save.IsInPlace && save.Start < readTime+d.Settings.ClockSkew &&
+		return session != nil && !save.IsAcknowledged && !save.IsInPlace && !save.HasKeptName && save.Start < readTime+d.Settings.ClockSkew &&
 			readTime < d.findCommitDeadline(client.Office, d.findCommitDeadline(session.Office, max(save.End, save.RecoveryTime))) &&
 			d.hasFault(session.Office, d.findContinued(session).Open.Start, max(save.Start, save.End),
 				FaultCut, FaultLink, FaultFiler, FaultFailover, FaultHub, FaultHubMinority, FaultObjectStore)
