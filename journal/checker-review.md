@@ -270,3 +270,24 @@ Each ran on a real cluster, through the mount.
 | `revert` of 400 random sequences | **A bug:** a file whose name the user had given to a directory was never restored, because the first run failed and the second took its own `rmdir` for a colleague's change. Such files now follow the directories. 900 further sequences passed. |
 | 500 sequences across the restore of a backup, half with a failover, and 120 across an outage of the store and a rebuild | Each tree equaled the backup, with every save in a copy, or after the rebuild had every change. Two needless copies followed a rename of another office's file onto the document. |
 | A deletion or rename in an outage of the store, and another office's write-open | **A bug:** the open waited without limit, instead of failing after 30 s. Only a failed upload had counted as a failing commit; the hub's refusal was repeated inside one call. Each repetition now counts. |
+
+### A second review of the fault test's missing documents
+
+A second independent, model-run review read the retry and the `integrity` rule that came with [acknowledged calls](acknowledged-calls.md). Nobody has reviewed its own changes.
+
+| Part | Verdict |
+|---|---|
+| Which saves excuse a missing document | **Was too wide:** also a save that failed at its temporary file, and LibreOffice's single rename, which never removes the name. The editor now records whether it has tried the removal (`HasKeptName`). Uncooperative editors do not, and keep the wider excuse. |
+| The retry | **Could hide a loss:** it recreated a missing document without recording that it was missing. It now records that read, and its own failure excuses nothing. |
+| The end of the excuse | Right. It is the commit of the retry, or of the failed save if no retry succeeds, so a document that stays missing fails the final read. |
+| Readers in all offices are excused | Right. The rule bounds the delay of publication only from above. |
+| A document that returns after an acknowledged removal | **Not checked here.** `TestRandomNameOperations` and the audit check it. |
+
+The stricter checker passed one run of 21 faults.
+
+| Attempt on a real cluster | Result |
+|---|---|
+| 12 deletions and renames by an editor in an outage, against 5 changes by the other office, within and beyond the term | No bytes were lost, and the offices agreed. A contested deletion is dropped and a contested rename acts as a copy, without a listed conflict. That copy keeps its mode if the other office has restricted the source. The guarantees now say so. |
+| 14 SMB sequences that begin with an append, and a failover, a split pair, a filer alone or an expired lease | The bytes were always in the head or a copy. On a branch, pure appends became a visible copy although nobody contested it. A split left copies that equal the head. |
+| 6 save sequences that stall for 40 s, or lose both filers on a branch, while a colleague takes the name | The colleague's file stayed visible, except that it is listed if the editor had written the first version and resumes without a rename. That is the rule for two plots. |
+| A close of a duplicate descriptor, a further write and a failover | Still a copy. The kernel reports the same close when a program starts a child in mid-save, so keeping that state would publish torn files. |
