@@ -83,9 +83,11 @@ func (fs *FileSystem) commitBranchDirectory(group *oplog.Group, branch *fileset.
 	}
 	fs.reviewBranch(branch.ID, false)
 	err := fs.waitDurable(max(position, fs.primaryTerm.Apply()))
-	if err == nil && record.IsNewDirectory() {
+	switch {
+	case err != nil || fs.isFromPreviousEpoch(record): // the hub keeps only the files of earlier work
+	case record.IsNewDirectory():
 		err = fs.completeTreeCopy(group, branch)
-	} else if err == nil {
+	default:
 		err = fs.updateCopiedDirectory(group, branch)
 	}
 	if err != nil {

@@ -33,6 +33,8 @@ def check_document(cluster):
     expected_copies = {("index", b"alice"), ("part", b"base"), ("part", b"alice"), ("table", b"base+alice+again")}
     violations = [f"x.gdb has {original}, expected {expected}"] * (original != expected)
     violations += [f"{path} is Bob's" for path in tree if "(conflict" in path and ("/new" in path or "/deep" in path)]
+    if not IS_CONTROL and (names := os.listdir(cluster.get_path(1, "project"))) != ["x.gdb"]:
+        violations.append(f"the restored directory has {names}, expected only x.gdb")
     return violations + [f"the copies have {copies}, expected {expected_copies}"] * (copies != expected_copies)
 
 
