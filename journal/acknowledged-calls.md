@@ -33,6 +33,7 @@ Two files that the plan had listed stay:
   The first fix used the record of the removal, which a user who wrote the first version does not get. The end of such an edit session now counts as a lost edit, so the copy is visible.
 - That mark applied to any later save. After a plain `mv c/a save.tmp` beside a new file, an overwrite of the other office's new `c/a` made a visible copy (`TestRandomOperations`, seed 2).
   It now applies only if the user's next save is a rename, which resumes or repeats the stalled one. Tying it to the temporary file would have missed a retry with a new one.
+- Appends under an expired lease were exempt, on the guess that a branch becomes a copy anyway. An uncontested one is applied, so a failover made a needless visible copy. They now continue the branch.
 
 ## Costs
 

@@ -288,6 +288,6 @@ The stricter checker passed one run of 21 faults.
 | Attempt on a real cluster | Result |
 |---|---|
 | 12 deletions and renames by an editor in an outage, against 5 changes by the other office, within and beyond the term | No bytes were lost, and the offices agreed. A contested deletion is dropped and a contested rename acts as a copy, without a listed conflict. That copy keeps its mode if the other office has restricted the source. The guarantees now say so. |
-| 14 SMB sequences that begin with an append, and a failover, a split pair, a filer alone or an expired lease | The bytes were always in the head or a copy. On a branch, pure appends became a visible copy although nobody contested it. A split left copies that equal the head. |
+| 14 SMB sequences that begin with an append, and a failover, a split pair, a filer alone or an expired lease | The bytes were always in the head or a copy. On a branch, pure appends became a visible copy although nobody contested it, which is fixed. A split left copies that equal the head. |
 | 6 save sequences that stall for 40 s, or lose both filers on a branch, while a colleague takes the name | The colleague's file stayed visible, except that it is listed if the editor had written the first version and resumes without a rename. That is the rule for two plots. |
 | A close of a duplicate descriptor, a further write and a failover | Still a copy. The kernel reports the same close when a program starts a child in mid-save, so keeping that state would publish torn files. |

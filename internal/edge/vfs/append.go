@@ -31,10 +31,10 @@ func (fs *FileSystem) promoteCheckpoint(written *node, record *oplog.Record) {
 	if edited == nil || edited.Role != editsession.Document || !written.hasOnlyAppends() || written.flushed != nil || written.isSaving {
 		return
 	}
-	if edited.IsBranch() || edited.Lease == editsession.Leased && (!fs.isLeaseValid(written.key) || fs.leases.GetFence(written.key) != edited.Fence) {
-		return // a version would become a conflict copy too
-	}
 	mutation.Mode, mutation.Fence, mutation.BaseVersionId = api.Mutation_NORMAL, edited.Fence, fs.getView(written.key).versionID
+	if edited.IsBranch() {
+		mutation.Mode = api.Mutation_BRANCH
+	}
 	mutation.Client, mutation.Inode.Backup, record.SessionOpenTime = uint64(written.editorClient), false, edited.openTime
 	fs.markSetMembers(record)
 }

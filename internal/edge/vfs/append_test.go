@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -76,4 +77,29 @@ func TestStalledSaveKeepsAFileThatHasTakenItsNameVisible(t *testing.T) {
 		f.waitUntilConverged()
 		require.ElementsMatch(t, []string{"base", "ours", "theirs"}, slices.Collect(maps.Values(colleague.readTree(""))))
 	})
+}
+
+func TestAppendsOfALostHandleContinueItsBranch(t *testing.T) {
+	t.Parallel()
+	for name, interrupt := range saveInterruptions {
+		for _, isContested := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, contested=%t", name, isContested), func(t *testing.T) {
+				runFailedSave(t, func(f *testCluster, author user) {
+					author.caller.IsRemote = true
+					handle := author.openWithFlags("plan.dwg", forWriting)
+					f.cutUntilRegrant()
+					expected := map[string]string{"plan.dwg": "base12"}
+					if isContested {
+						f.perth.as(2).write("plan.dwg", "theirs")
+						expected = map[string]string{"plan.dwg": "theirs", leedsCopy: "base12"}
+					}
+					require.NoError(t, errors.Join(author.tryWriteAt(handle, "1", 4), author.tryWriteAt(handle, "2", 5)))
+					interrupt(author, handle)
+					f.healAndCommit()
+					f.world.Sleep(time.Minute)
+					f.requireTree(expected)
+				})
+			})
+		}
+	}
 }
