@@ -20,7 +20,7 @@ func TestMountMakesTheChecksThatSambaOmits(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, offices){
 		"replace": testReplacementNeedsTheRightToDelete, "read-only": testReadOnlyFileIsNotReplaced,
 		"stream": testStreamNeedsTheRightToWrite, "append": testAppendOnlyFileKeepsItsBytes,
-		"new-file": testNewFileKeepsTheDocumentsACL, "directory-mode": testDeletionNeedsTheDirectorysMode,
+		"new-file": testRenameKeepsTheACLAndANewFileInherits, "directory-mode": testDeletionNeedsTheDirectorysMode,
 	} {
 		t.Run(name, func(t *testing.T) {
 			o := connectOffices(t, cluster.ForTest(t), name)
@@ -97,12 +97,13 @@ func testAppendOnlyFileKeepsItsBytes(t *testing.T, o offices) {
 	require.Equal(t, "approved twice", o.bob.readText(path))
 }
 
-func testNewFileKeepsTheDocumentsACL(t *testing.T, o offices) {
+func testRenameKeepsTheACLAndANewFileInherits(t *testing.T, o offices) {
 	path := o.writeProtected("plan.dwg", "")
 	require.NoError(t, o.alice.Rename(path, o.directory+"plan.bak"))
-	o.alice.writeText(path, "secret")
+	o.alice.writeText(path, "new")
 	o.WaitCommitted()
-	o.assertPrivate(t, "plan.dwg", "secret")
+	o.assertPrivate(t, "plan.bak", "approved")
+	require.Equal(t, "new", o.bob.readText(path))
 }
 
 func testDeletionNeedsTheDirectorysMode(t *testing.T, o offices) {

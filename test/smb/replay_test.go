@@ -45,10 +45,10 @@ func startReplay(t *testing.T, cluster *harness.Cluster, name string) *replay {
 		}
 		e := newEditor(0, "alice", 1000)
 		require.NoError(t, e.Mkdir(e.directory, 0o777))
+		e.setDescriptor(e.directory, "D:P(A;OICI;FA;;;"+aliceSID+")(A;OICI;FA;;;"+bobSID+")")
 		for _, name := range append([]string{e.document}, e.leftovers...) {
 			e.writeText(e.getPath(name), generateContent("original", documentBytes))
 		}
-		e.admitOnly(e.getPath(e.document), aliceSID, bobSID)
 		r.alice, r.bob = append(r.alice, e), append(r.bob, newEditor(1, "bob", 2000))
 	}
 	cluster.WaitCommitted()
