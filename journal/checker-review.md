@@ -250,9 +250,16 @@ An independent, model-run review read the changes to existing tests, checkers an
 | The simulation's checks | Stricter: no restore excuses a missing commit. |
 | `archive_gap_unlinks_older_files` | **Weaker:** it waits up to 60 s for the files instead of 3 s. |
 | **[NTFS permissions](ntfs-permissions.md)** | |
-| 18 deleted scripts | **Weaker on purpose.** Run unchanged, each fails because another user reads or renames a replacement, backup or journal of a restricted document. Their two replacements require the exact permissions, and that earlier versions stay closed. No save in them spans two offices. |
+| 18 deleted scripts | **Weaker on purpose.** Run unchanged, each fails because another user reads or renames a replacement, backup or journal of a restricted document. Their two replacements require the exact permissions, and that earlier versions stay closed. **A case had been lost:** a save that spans two offices. Each of the 9 saves now has it. |
 | `testSaveByRenameKeepsRestrictions`, `swap_file_history_exposes_document`, `random_smb_changes_expose_contents` | The same assertions, but the directory or the program now provides the restriction. |
 | `copy_follows_original_directories`, `private_directory_save_hides_history`, `TestRandomOperations`, the test of swap files | As strict or stricter. |
+| `unrelated_file_gains_no_reader` | **Was too wide:** its owner's read had moved to the mount in all 5 cases, although only 3 need her group. The other 2 are read over SMB again. |
+| `copies_stay_readable_after_move`, `opened_directory_exposes_copies_of_moved_file`, `TestSaveByRenameLeavesEachFileItsOwnPermissions` | Right. Each requires the exact readers or modes of both files. |
+| The scripts that `scripts/test.sh` runs with Samba 4.22 | **Had lost a case:** two patterns matched only deleted scripts. It now runs their replacement. |
+| **[SMB deletions and Previous Versions](smb-deletions-and-previous-versions.md)** | |
+| `acl_decides_smb_deletion` | Stricter, but each deletion has a single handle. With a second one it can be accepted without effect, which is [an open bug](smb-deletions-and-previous-versions.md#an-acl-decides-a-deletion). |
+| `previous_versions_follows_present_symlink` | Wider by a refusal, and right. It requires the exact contents of three more paths. |
+| `recursive_watch_grants_no_access`, `refused_stream_replacement_keeps_streams` | **Weaker on purpose:** they accept a revealed name and a false success. They require the refusal of access and the exact streams. The review did not repeat the runs with stock Samba. |
 | **Others** | |
 | `isReloadOfOwnVersion`, `isReloadOfSuccessor` in the simulation | Wider, and harmless. They accept only a surplus listed copy of a version that its replacement contains. |
 | `hasUnconfirmedTerm` | Unchanged. Its only caller decides whether a refusal is excused, and `TestWriteOpenAfterTheTermIsRejectedWhateverFilerWasAbsent` shows that no absence excuses a late write-open. |

@@ -51,3 +51,15 @@ The three new scripts fail with c2f7336e. The replaced scripts required that Bob
 | `TestRandomOperations` | No `chmod` after the rename of a temporary file, which is stricter | The mount now equals the model |
 
 `copy_follows_original_file` is new. The control of the auxiliary script showed that its first restore check was vacuous, because only an owner can restore a file with an ACL. It now uses modes.
+
+## Review
+
+An independent, model-run review changed a copy's original in 10 ways, as a file and as a `*.gdb`, and read the copy on the mount and by commands. It repeated 7 sequences with ACLs over SMB, with streams and Previous Versions.
+Both ran again after a failover, and the first in an outage. `copy_follows_replaced_and_deleted_original` has the two fixes.
+
+| Finding | Outcome |
+|---|---|
+| A user deleted a member of a copy and downloaded its version, although the original `*.gdb` had been private when it was deleted | Fixed. A trace without a later version names no directory, so the version's limits now include its original's. |
+| After a `*.gdb` was replaced by a new directory, a restriction of that directory did not limit the copy | Fixed. The directories that have had the original's path count, as they do for versions. |
+| After a save by rename, `mv pay.txt private; echo public > pay.txt` leaves the copy readable | Open: `copy_stays_readable_after_saved_document_moves`. Exempting only moves that are marked as backups fixed it, and failed the Emacs case of `slow_save_restricts_copies`. The two differ only in a name. |
+| LibreOffice 7.4 on the mount replaces a restricted document by a file with the directory's ACL, which the excluded user then read | The rule's cost, and now named in the manual. An Office-style save that sets the ACL on its temporary file keeps it. |

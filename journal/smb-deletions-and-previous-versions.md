@@ -14,6 +14,9 @@ The refusal at the open is gone. Without an ACL on the name or its directory, th
 
 **Cost.** `chmod 555` of a directory no longer keeps SMB users from deleting a name whose ACL allows it. The sticky bit does not either.
 
+**Open.** If another handle is the last to close, the deletion has no effect and no error (`smb_deletion_with_open_reader_has_no_effect`, with 4.17 and 4.22). That is so even if both users may delete the name,
+so the inferred cause is that Samba repeats the deletion only for the handle that has requested it. For a file this is a regression: c2f7336e refused the open.
+
 ## `restore` skips the removal of streams
 
 **Problem.** [Samba removes the streams first](bugs/restored-deleted-file-lacks-streams.md), so the last version of a deleted file has none.

@@ -47,8 +47,8 @@ if ((EUID == 0)); then
     go test -race -count=1 -timeout 30m -skip TestLibreOffice "$@" ./internal/frontend/smb ./test/smb
     if (($# == 0)); then
       # These depend on which checks Samba makes itself.
-      test/regression/run.py right_to_delete replaces_protected_file smb_delet smb_replacement smb_query \
-        smb_directory_deletion random_smb_changes restricts_successor directory_handle_blocks \
+      test/regression/run.py right_to_delete replaces_protected_file smb_delet replacement_has_its_own smb_query \
+        smb_directory_deletion random_smb_changes directory_handle_blocks \
         smb_rmdir follows_present_symlink restored_deleted_file restore_skips_only
     fi
   )

@@ -35,6 +35,24 @@ func (w *Walker) limitVersion(version *api.VersionRef) *api.VersionLimits {
 		return nil
 	}
 	documents := append([]*api.NameVisit{start}, own.Sources...)
+	for _, source := range own.Sources {
+		if source.Start != api.NameVisit_VERSION || source.Key.DirectoryId == version.Key.DirectoryId {
+			continue
+		}
+		// The original of a deleted member of a copy may have no later version whose trace would name its directory.
+		for _, directoryID := range w.listDirectoryAndSuccessors(source.Key.DirectoryId) {
+			states := w.listAncestors(directoryID, getPresentState)
+			for _, directory := range slices.DeleteFunc(appendDirectoryLimits(nil, states), isClosedDirectory) {
+				limits.Directories = access.AppendDirectoryLimit(limits.Directories, directory)
+			}
+			for _, state := range states {
+				addKey(state.Key)
+			}
+			if directoryID != source.Key.DirectoryId {
+				documents = append(documents, &api.NameVisit{Key: &api.Key{DirectoryId: directoryID, Name: source.Key.Name}})
+			}
+		}
+	}
 	for index := 0; index < len(documents); index++ {
 		if len(documents) > maxVisits || !w.followDocument(documents[index], func(branch *api.Branch, trace *api.NameTrace) bool {
 			for _, limit := range trace.Limits {
@@ -90,6 +108,12 @@ func (w *Walker) limitVersion(version *api.VersionRef) *api.VersionLimits {
 	return limits
 }
 
+// listDirectoryAndSuccessors returns directoryID, and the directories that have had its path since its removal.
+func (w *Walker) listDirectoryAndSuccessors(directoryID string) []string {
+	w.listAncestors(directoryID, getPresentState) // fetches the links that listSuccessors reads
+	return append([]string{directoryID}, w.listSuccessors(directoryID)...)
+}
+
 // isTransient reports whether a document has only passed through the name of trace, or a save has deleted its previous version there.
 func isTransient(branch *api.Branch, trace *api.NameTrace) bool {
 	return !trace.Exists && ((branch.Visit.Move.GetIsBackup() || trace.IsDiscarded) && branch.IsFork || len(trace.Limits) == 0)
@@ -103,12 +127,17 @@ func (w *Walker) locateOriginal(copied *api.CopyVisit) (files []*api.Inode, stat
 		addDirectory(copied.StreamDirectoryId)
 		states = states[min(1, len(states)):]
 	} else {
-		if directoryID := copied.Original.Key.DirectoryId; directoryID != copied.Copy.DirectoryId { // the original may lack this member
-			addDirectory(directoryID)
+		key, documents := copied.Original.Key, []*api.NameVisit{copied.Original}
+		if key.DirectoryId != copied.Copy.DirectoryId { // the original may lack this member, and a save may replace its directory
+			for _, directoryID := range w.listDirectoryAndSuccessors(key.DirectoryId) {
+				if addDirectory(directoryID); directoryID != key.DirectoryId {
+					documents = append(documents, &api.NameVisit{Key: &api.Key{DirectoryId: directoryID, Name: key.Name}})
+				}
+			}
 		}
 		fileID := w.getTrace(copied.Original).GetFileId()
 		isOriginal := func(file *api.Inode) bool { return fileID == "" || file.FileId == fileID }
-		isComplete := w.followDocument(copied.Original, func(branch *api.Branch, trace *api.NameTrace) bool {
+		addLimits := func(branch *api.Branch, trace *api.NameTrace) bool {
 			if branch.IsFork && !slices.ContainsFunc(trace.Limits, isOriginal) { // another file has left the name, where the document stays
 				return true
 			}
@@ -122,8 +151,8 @@ func (w *Walker) locateOriginal(copied *api.CopyVisit) (files []*api.Inode, stat
 				keys = append(keys, branch.Visit.Key)
 			}
 			return true
-		})
-		if !isComplete {
+		}
+		if slices.ContainsFunc(documents, func(document *api.NameVisit) bool { return !w.followDocument(document, addLimits) }) {
 			files = append(files, &api.Inode{Kind: api.Kind_KIND_FILE})
 		}
 	}

@@ -1,7 +1,7 @@
 """A file that replaces a document has the ACL, mode and owner that it had or inherited, whatever its name and the pause before it.
 
 Each kind of save runs with a program that copies the document's ACL and mode, and with one that does not. Bob, whom the document
-excludes, must never read its earlier version. With --control no save pauses, and no filer fails.
+excludes, must never read its earlier version. With --control no save pauses or ends in another office, and no filer fails.
 """
 
 import itertools
@@ -15,7 +15,7 @@ from harness.smb import ALICE_SID, retry_sharing_violation
 from harness.smb2client import ACCESS_ALL, EVERYONE_SID
 
 DOCUMENT_ACL, INHERIT_FLAGS = [(0, 0, ACCESS_ALL, ALICE_SID)], 3
-PAUSES = ("none", "long", "failover")
+PAUSES = ("none", "long", "other_office", "failover")
 # The steps before and after the pause. "write" creates the new version, and "leave" is a file that Bob has left behind.
 SAVES = {
     "deletion": (["delete plan.dwg"], ["write plan.dwg"]),
@@ -40,15 +40,17 @@ def check_saves(cluster):
              for kind, is_copied, pause in itertools.product(SAVES, (False, True), PAUSES)}
     alice, bob, expected, violations = cluster.connect_user(0, "alice"), cluster.connect_user(0, "bob"), {}, []
 
+    office = 0
+
     def write_version(directory, path):
         alice.write_file(path, b"")
         if cases[directory][1]:
             alice.set_dacl(path, DOCUMENT_ACL)
-            os.chmod(cluster.get_path(0, path), 0o660)
-            expected[directory] = read_permissions(cluster, alice, 0, path)
+            os.chmod(cluster.get_path(office, path), 0o660)
+            expected[directory] = read_permissions(cluster, alice, office, path)
         else:
             reference = f"{directory}/{'bob' if directory.startswith('leftover') else 'alice'}.txt"
-            expected[directory] = read_permissions(cluster, alice, 0, reference)
+            expected[directory] = read_permissions(cluster, alice, office, reference)
         alice.write_file(path, b"second")
 
     def run_steps(directory, steps):
@@ -76,10 +78,13 @@ def check_saves(cluster):
         for directory, (first_steps, last_steps) in selected.items():
             run_steps(directory, first_steps if is_paused else first_steps + last_steps)
         if is_paused:
-            time.sleep(20) if selected_pause == "long" else cluster.fail_over_and_connect(0)
-            alice, bob = cluster.connect_user(0, "alice"), cluster.connect_user(0, "bob")
+            {"long": lambda: time.sleep(20), "other_office": cluster.wait_committed, "failover": lambda: cluster.fail_over_and_connect(0)}[selected_pause]()
+            office = 1 if selected_pause == "other_office" else 0
+            alice, bob = cluster.connect_user(office, "alice"), cluster.connect_user(office, "bob")
             for directory, (_, last_steps) in selected.items():
                 run_steps(directory, last_steps)
+            office = 0
+            alice, bob = cluster.connect_user(office, "alice"), cluster.connect_user(office, "bob")
     cluster.wait_committed()
     alice, bob = cluster.connect_user(1, "alice"), cluster.connect_user(1, "bob")
     for directory, (_, is_copied, _) in cases.items():

@@ -46,6 +46,8 @@ def check_files(cluster):
             violations.append(f"bob gets {result} from {path}")
         if not IS_CONTROL and (result := read_as_owner(cluster, path)) != "secret\n":
             violations.append(f"alice gets {result} from {path}")
+        if not IS_CONTROL and path.startswith("private/") and (result := capture_status(alice.read_file, path)) != b"secret\n":
+            violations.append(f"alice gets {result} from {path} over SMB")
     return violations
 
 
