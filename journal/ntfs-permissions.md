@@ -48,6 +48,8 @@ The three new scripts fail with c2f7336e. The replaced scripts required that Bob
 | `random_smb_changes_expose_contents`, `TestOutageGivesNobodyAccess` | Their saves copy the permissions. The assertions are unchanged. | They relied on the transfer |
 | `TestPermissionsFollowTheNameThroughASaveByRename`, `TestSaveByRename` | `TestSaveByRenameLeavesEachFileItsOwnPermissions`, `TestRenameOverAFileKeepsTheModeOfTheRenamedFile` | They tested the transfer |
 | `TestRestrictionOfADocumentLimitsItsDeletedSwapFiles` | `TestDeletedSwapFileKeepsItsOwnLastPermissions` | A swap file is an ordinary file |
+| `TestApplications*` in `test/smb` | The directory has the ACL, and each document and copy must have exactly that | The replays copy no ACL |
+| `testNewFileKeepsTheDocumentsACL` | The renamed file stays private, and the new one inherits | It tested the transfer |
 | `TestRandomOperations` | No `chmod` after the rename of a temporary file, which is stricter | The mount now equals the model |
 
 `copy_follows_original_file` is new. The control of the auxiliary script showed that its first restore check was vacuous, because only an owner can restore a file with an ACL. It now uses modes.

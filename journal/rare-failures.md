@@ -166,6 +166,7 @@ No check of the simulation was changed.
 
 ## Open
 
+- A fault test once left [a rejected save under its temporary name](bugs/rejected-save-stays-under-temporary-name.md).
 - At 50109993, 2 of 4,900 seeds failed. 1000003960 (`P5`) is fixed: an open just after a colleague's rename had its write marker only under the former name, so after a failover the rest of the save landed on the colleague's version.
   112 is open: a user who had just found a document missing read and saved it, and the version that she had read became a needless listed copy.
 - Seed 1000000128 failed `P5` on an intermediate commit, after a colleague had deleted and recreated an open document during a hub's rebuild. It was not traced, and did not recur.

@@ -22,7 +22,6 @@ SUITE_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SUITE_DIRECTORY.parent.parent
 TIMEOUT_SECONDS = 420
 CLEANUP_TIMEOUT_SECONDS = 90
-CORES_PER_JOB = 2
 LOG_TAIL_LINE_COUNT, MAX_LINE_LENGTH = 40, 400
 PASSED, KNOWN_BUG, KNOWN_BUG_ABSENT = "ok", "known bug", "known bug absent"
 
@@ -70,7 +69,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("patterns", nargs="*", help="parts of script names, such as access/ or rotated_file; default: all")
     parser.add_argument("--binary", type=Path, help="the leasefs program; default: a build of this checkout")
     parser.add_argument("--control", action="store_true", help="leave out each trigger; every script must then pass")
-    parser.add_argument("--jobs", type=int, default=max(2, len(os.sched_getaffinity(0)) // CORES_PER_JOB))
+    parser.add_argument("--jobs", type=int, default=max(2, len(os.sched_getaffinity(0))))
     return parser.parse_args()
 
 
