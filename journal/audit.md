@@ -36,6 +36,12 @@ sudo /tmp/bin/audit run --leasefs /tmp/bin/leasefs --minio .tools/bin/minio --di
 | Moves and removals last, and one path leads to each name | Architecture, recovery | `namespace` |
 | An open file keeps saving while the link, the hub or the object store is down | Guarantees | `save-progress` |
 | An open, or a save without a handle, fails only for a listed cause, with the listed error | Design, mount | `refusal` |
+| No failover, restart or timeout undoes an acknowledged rename or deletion within a save | Guarantees | `final-call` |
+| A rename keeps a file's mode, whatever it replaces | Permissions | `mode` |
+| A write-open sees the last acknowledged change of a mode or an ACL; a change under an expired lease is applied or listed, and overrides no later one | Permissions | `permissions` |
+| Each acknowledged SQLite transaction is in the database or in an intact copy, and in a copy only after a lost lease | File sets | `database` |
+| A query under a lock sees every earlier transaction; SQLite fails, or gets a visible copy, only for a listed cause | Mount | `database-read`, `database-access` |
+| The load itself: each kind of call succeeds through each transport | | `coverage` |
 | The offline marker is there during an outage, and only then | Mount | `offline-marker` |
 | Nodes with empty disks catch up; afterwards all offices and `export` agree, `fsck` passes and every file can be edited | Guarantees, recovery | `convergence` |
 
@@ -427,3 +433,49 @@ None is in a rule for P1 to P5.
 | A save failed with `EROFS` 7.5 s after both filers had restarted | 1 | One disk was empty and the link was down, so the office stayed `alone`. | Documented. Still reported. |
 | An SMB read found its document missing at the moment when its filer was killed | 1 | As before, Samba presumably answered from the dead mount. | Documented. Still reported. |
 | An SMB save by rename, without a handle, failed with `NETWORK_BUSY` after 2 s | 92 of 1,327 in the largest run; no rule rejects it | Samba cannot defer a rename while another office hands the file over. At 3cb6a61 it was 18 of 568. | The docs spoke only of a delay, and now state the error. The user must save again. |
+
+## The audit of the rules for final calls, expiry, locks, sets and commits
+
+### What the load gained
+
+| Addition | Detail |
+|---|---|
+| SQLite | The `sqlite3` program, 24 databases in the journal modes `delete`, `truncate` and `wal`, several connections in each office. A transaction appends a row that names its predecessor. Only on the mounts: the audit's SMB library has no byte-range locks. |
+| Permissions | Root changes modes on the mounts, and users change ACLs over SMB, between saves in place. Each new file on a mount has its own execute bits. |
+| File sets | 12 geodatabases beside 24 shapefiles, at 2.5 times the former rate |
+| Renames and deletions within a save | Each is recorded, so that its undoing shows. |
+
+The new rules, and `namespace`, no longer accept the failover of a connected pair in sync as the loss of a lease.
+My first load never committed in the mode `truncate`, whose journal belonged to root, and never changed an ACL. All rules passed. The rule `coverage` now rejects that.
+
+### Planted losses
+
+| Loss | Findings |
+|---|---|
+| An office is cut off for 7 s, and both of its disks are erased | 67 saves, 18 transactions and 6 saves of sets. Two lost changes of a mode were overwritten before anybody looked, and went unnoticed. |
+| A build without the checkpoint after a large SMB write | `durability/parallel_smb_writes_survive_failure` reports the missing write. |
+| Invalid records in `rules_test.go` | 18 new pairs of an invalid and a valid record |
+
+### Changes of the checker
+
+| It now accepts | Reason |
+|---|---|
+| A set's copy that is named after another user of the office | Its members have one suffix. |
+| `ETIMEDOUT` for a save during a fault | The defined error for an unknown outcome |
+| A lost SMB connection of an editor without a handle, after a filer's fault since its read | The checker had dated the session from the save. |
+| A copy when the saver's process has an older version open, or its last save without a handle was rejected, or it saves through another SMB connection than the replaced version | Rows 2, 4 and 5 of "What a save may replace" |
+| A refusal after a colleague's SMB open whose reply was lost | The file then counts as open for one term. |
+| A refusal because of a lease that the hub granted after its open had timed out | The hub's log shows the grant, 2 s after a heal. The holder was then cut off again. |
+| An SMB deletion that a concurrent SMB rename in that office cancels | Stock Samba 4.17 on a local disk does the same: open twice, delete through one handle, rename through the other. |
+
+A listed copy of a replaced database is not opened with SQLite. It is one version of one file, and a listed journal with the same version number is unrelated to it.
+
+### Findings of the short runs
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| LibreOffice's `.ods` file got two visible copies after a long outage, and the other office's version lost the name. Also in c2f7336e. | It write-opens that format three times after a save, and the filer admitted two. | Fixed in 4b5c9798, which deletes the count: reopens continue until the saver removes its owner file. `overwrites/link_drop_with_libreoffice` |
+| A new SQLite process in a connected office missed another office's committed rows: 3 of 867 queries | It fell back to a read-only open, got a colleague's lost branch, and could lock it. | Fixed in 42d8867e |
+| A refused WAL connection made visible copies in an office without a fault | It could still create `-wal` and `-shm`. | Not seen since 40814521 |
+| A rejected change of a file's permissions is listed under the author of its contents | `listVersion` prefers the inode's author. | **Open.** The list does not say who must repeat the change. |
+| Setting an ACL over SMB fails with `NOT_SUPPORTED` during a hand-off of more than 2 s | Presumably Samba's translation of the error that a rename reports as `NETWORK_BUSY` | **Open.** The change is not applied. |
