@@ -59,6 +59,13 @@ func (c *checker) checkDurability(v *verdict) {
 			c.addAncestors(kept, conflict.Content)
 		}
 	}
+	// A save that stops between its renames leaves the previous version under the name of its backup.
+	for _, entry := range c.getSuccesses(kindEntry) {
+		document := c.writes[entry.Content].Path
+		if !entry.Torn && path.Dir(entry.Path) == path.Dir(document) && c.findInterruptedSave(event{Path: document, Start: entry.Start, End: entry.End}).Parent == entry.Content {
+			c.addAncestors(kept, entry.Content)
+		}
+	}
 	removals := c.getRemovals()
 	for _, e := range c.getEvents(kindOpen, kindRead, kindProbe) {
 		if e.Error == "ENOENT" && path.Ext(e.Path) == styleWord {

@@ -65,7 +65,7 @@ func (c *checker) checkPermissions(v *verdict) {
 		}
 		v.require(source.Content != "" || seen.Content == initialPermissions, "a file has permissions that nobody set, or that were refused", seen)
 		for _, change := range changes[seen.Path] {
-			if change.Error == "" && change.Start > source.End && change.End < seen.Start && !c.mayBeRejected(change) {
+			if change.Error == "" && change.Start > source.End && change.End < seen.Start && !c.mayBeRejected(change) && !c.mayBePending(change, seen) {
 				v.require(false, "an acknowledged change of permissions is missing", change, seen, source)
 				break
 			}
@@ -75,6 +75,13 @@ func (c *checker) checkPermissions(v *verdict) {
 
 // refusalErrors say that a call was not applied.
 var refusalErrors = []string{"EACCES", "EHOSTUNREACH", statusNotSupported}
+
+// mayBePending reports whether the outage that can have ended the lease of change lasted until seen, in another office.
+func (c *checker) mayBePending(change, seen event) bool {
+	return seen.Office != change.Office && c.mayHaveExpired(change) && slices.ContainsFunc(c.getOutages(change.Office, allFaults...), func(outage event) bool {
+		return outage.Start < change.End+recoveryTime && outage.End > seen.Start
+	})
+}
 
 // isSupersededRejection reports whether conflict lists a later change that the office of change has made before change could commit.
 func (c *checker) isSupersededRejection(change, conflict event) bool {

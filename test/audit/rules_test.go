@@ -251,6 +251,8 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{"database-access", "visible copy", []event{{Kind: kindConflict, Start: 30, Path: getDatabasePath(0)}}, nil, []event{cut}},
 		{"database-read", "outdated query", slices.Concat(transactions, []event{database}),
 			[]event{{Kind: kindQuery, Start: 30, Office: "york", Content: "a"}}, []event{{Kind: kindQuery, Start: 30, Office: "york", Content: "b"}}},
+		{"P1-durable", "backup of an interrupted save", []event{twoVersions[0], {Kind: kindEntry, Start: 70, Path: "documents/plan.bak", Content: "first"}},
+			nil, []event{failedSave}},
 		{"coverage", "only refusals", []event{{Kind: kindPermit, Transport: transportSMB, Error: "EPERM"}},
 			[]event{{Kind: kindPermit, Transport: transportMount}}, []event{{Kind: kindPermit, Transport: transportSMB}}},
 		{"offline-marker", "absent", []event{{Kind: kindMarker, Start: 30, Error: "ENOENT"}}, []event{cut}, nil},

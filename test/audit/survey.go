@@ -74,26 +74,42 @@ func recordFile(e event, name string) {
 	recordEvent(e, err)
 }
 
-// surveyHub records the conflict list and each document's history, and opens each document for writing.
-func surveyHub(binary string, mount mountShare) error {
-	var list struct {
-		Conflicts []struct {
-			OriginalPath string    `json:"original_path"`
-			CopyPath     string    `json:"copy_path"`
-			SaveTime     time.Time `json:"save_time"`
-			User         struct{ Office, Name string }
-			Cause        string
-			Listed       bool
-			SetID        string `json:"set_id"`
+type conflictRow struct {
+	OriginalPath string    `json:"original_path"`
+	CopyPath     string    `json:"copy_path"`
+	SaveTime     time.Time `json:"save_time"`
+	User         struct{ Office, Name string }
+	Cause        string
+	Listed       bool
+	SetID        string `json:"set_id"`
+}
+
+// listConflicts returns all pages of the conflict list.
+func listConflicts(binary string, mount mountShare) (conflicts []conflictRow, err error) {
+	for cursor := ""; ; {
+		var page struct {
+			Conflicts []conflictRow
+			Next      string
+		}
+		if err := queryJSON(&page, binary, "conflicts", "list", "--all", "--after="+cursor, string(mount)); err != nil {
+			return nil, err
+		}
+		if conflicts, cursor = append(conflicts, page.Conflicts...), page.Next; cursor == "" {
+			return conflicts, nil
 		}
 	}
-	if err := queryJSON(&list, binary, "conflicts", "list", "--all", string(mount)); err != nil {
+}
+
+// surveyHub records the conflict list and each document's history, and opens each document for writing.
+func surveyHub(binary string, mount mountShare) error {
+	conflicts, err := listConflicts(binary, mount)
+	if err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(surveyConcurrency)
 	var databaseCopyPaths []string
-	for _, conflict := range list.Conflicts {
+	for _, conflict := range conflicts {
 		// A listed copy of a replaced head is one version of one file, which needs the journal that it had at that time.
 		if path.Ext(conflict.CopyPath) == databaseExtension && (!conflict.Listed || conflict.Cause != causeUnseenHead) {
 			databaseCopyPaths = append(databaseCopyPaths, conflict.CopyPath)
@@ -108,7 +124,7 @@ func surveyHub(binary string, mount mountShare) error {
 	for index := range documentCount {
 		group.Go(func() error { return surveyDocument(binary, mount, getDocumentPath(index)) })
 	}
-	err := group.Wait()
+	err = group.Wait()
 	surveyDatabases(mount, databaseCopyPaths)
 	return err
 }
