@@ -8,14 +8,14 @@ The filer sees Samba's system calls, and not its clients' requests. That caused 
 The mount failed the open of a file to prevent that. [The same for directories](bugs/smb-rmdir-ignores-directory-mode.md) refused ordinary listings.
 
 **Decision.** Samba repeats such a deletion as root, which the mount used to refuse. It now checks the ACL for the thread's user, and deletes as that user.
-The refusal at the open is gone. Without an ACL on the name or its directory, the mode still decides.
+Without an ACL on the name or its directory, the mode still decides.
 
 **Wrong guess.** The first test expected the directory's right to delete any name to apply in a sticky directory. Samba refuses that deletion itself, with an error that the program sees.
 
-**Cost.** `chmod 555` of a directory no longer keeps SMB users from deleting a name whose ACL allows it. The sticky bit does not either.
+**Cost.** `chmod 555` of a directory no longer keeps SMB users from deleting a subdirectory whose ACL allows it. The sticky bit does not either.
 
 **Open.** If another handle is the last to close, the deletion has no effect and no error (`smb_deletion_with_open_reader_has_no_effect`, with 4.17 and 4.22). That is so even if both users may delete the name,
-so the inferred cause is that Samba repeats the deletion only for the handle that has requested it. For a file this is a regression: c2f7336e refused the open.
+so the inferred cause is that Samba repeats the deletion only for the handle that has requested it. For a file with an ACL that was a regression, so the refusal at its open, which had been deleted, is back.
 
 ## `restore` skips the removal of streams
 

@@ -152,6 +152,13 @@ func (g accessGuard) prepareSambaRemoval(cancel <-chan struct{}, header *gofuse.
 	if err != nil || !g.allowsSambaRemoval(header, directory.Inode, file.Inode, true) {
 		return gofuse.OK // Samba refuses the open
 	}
+	// Samba does not repeat the deletion as root if another handle closes last. restrictDeletion covers the files without an ACL.
+	if access.HasACL(file.Inode) {
+		user := access.User{UID: header.Uid, GID: header.Gid, Groups: procinfo.ReadGroups(header.Pid)}
+		if !access.Allows(omitACL(directory.Inode), user, access.Write) || isProtectedByStickyBit(directory.Inode, file.Inode, user.UID) {
+			return gofuse.EACCES
+		}
+	}
 	return g.reserveForDeletion(origin, file)
 }
 

@@ -1,4 +1,6 @@
-"""Over SMB an ACL decides a deletion, also if the directory's mode admits no writer. An accepted deletion takes effect, as its user's.
+"""Over SMB an ACL decides a deletion, also if the directory's mode admits no writer. A file with an ACL needs that mode too.
+
+An accepted deletion takes effect, as its user's.
 
 With --control the directory's mode admits everybody.
 """
@@ -45,14 +47,15 @@ def check_deletions(cluster):
                 alice.set_dacl(name, [(0, 0, ACCESS_ALL, ALICE_SID), (0, 0, mask, EVERYONE_SID)])
         path.chmod(0o777 if IS_CONTROL else mode)
         is_sticky = mode == 0o1777 and not IS_CONTROL  # Samba then ignores the directory's right to delete any name.
-        expectations[directory] = "allow" in case and not (is_sticky and case.startswith("directory_allows"))
+        needs_mode = kind == "file" and rights[1] is not None and not IS_CONTROL
+        expectations[directory] = "allow" in case and not needs_mode and not (is_sticky and case.startswith("directory_allows"))
     cluster.wait_committed()
     for directory, is_allowed in expectations.items():
         status, names = delete_name(bob, f"{directory}/plan"), list(bob.list_directory(directory))
         if (status, names) != ((None, []) if is_allowed else ("ACCESS_DENIED", ["plan"])):
             violations.append(f"{directory}: the deletion returns {status}, and the names are {names}")
     cluster.wait_committed()
-    deletion = cluster.query_office(0, "history", "/both_allow_755_file/plan")["versions"][0]
+    deletion = cluster.query_office(0, "history", "/directory_allows_without_acl_755_file/plan")["versions"][0]
     if "bob" not in str(deletion) and str(BOB_SMB_UID) not in str(deletion):
         violations.append(f"the last version is {deletion}, expected a deletion by bob")
     return violations
