@@ -479,3 +479,29 @@ A listed copy of a replaced database is not opened with SQLite. It is one versio
 | A refused WAL connection made visible copies in an office without a fault | It could still create `-wal` and `-shm`. | Not seen since 40814521 |
 | A rejected change of a file's permissions is listed under the author of its contents | `listVersion` prefers the inode's author. | **Open.** The list does not say who must repeat the change. |
 | Setting an ACL over SMB fails with `NOT_SUPPORTED` during a hand-off of more than 2 s | Presumably Samba's translation of the error that a rename reports as `NETWORK_BUSY` | **Open.** The change is not applied. |
+
+### The long runs
+
+Four offices with pairs, three hub nodes, MinIO, 30 to 250 ms, a term of 10 s. Other work kept the load average of the 32 cores between 100 and 760.
+
+| Commit | Minutes | Faults | Acknowledged saves (SMB) | Saves of sets | Transactions | Moves and deletions | Changes of permissions | Disk |
+|---|---|---|---|---|---|---|---|---|
+| 50109993, before the NTFS permissions | 13.5 | 104 | 33,110 (16,348) | 3,182 | 6,370 | 2,208 | 1,859 | 9.2 GB |
+| af199379, with them | 4 | 32 | 8,800 (4,275) | 831 | 1,369 | Not counted | 479 | 3.4 GB |
+
+No acknowledged save or transaction is missing. The first survey of the long run read only 10,000 of 22,033 conflicts, and so reported 49 saves and 53 transactions as lost.
+The survey now reads every page. The cluster was restarted to read the rest, and `P1-durable`, `P5-copy`, `database`, `file-set` and `permissions` were checked again.
+`conflict-cause`, `visibility` and `database-access` have seen only the first 10,000. A survey of that many conflicts takes over ten minutes.
+
+| Finding | Count | Cause | Outcome |
+|---|---|---|---|
+| A conflict copy of a database in the mode `delete` fails `integrity_check` | 5, all of one database and one office | Not traced | **Open.** The database itself is intact. |
+| A file has the mode of the one that it replaced | 820 at 50109993 | The transfer of permissions by name | None at af199379 |
+| A refusal, or an error of SQLite, without a recorded cause | 5 and 2 at 50109993, 17 at af199379 | Not traced. The machine's overload is no recorded fault. | **Open** |
+| A renamed version was back, and the save was in a `lease-lost` copy | 1 at af199379 | The office was paused 7 s later and then cut off, while commits took over 7 s. The checker allows 5 s. | Still reported |
+| A document was missing, and its last version had a backup's name | 2 documents, 11 saves | Both filers died between two renames. | The defined outcome. The checker now counts that file, after an interrupted save only. |
+| Another office read the former ACL after the changing office's lease had expired | 1 | That office's filers were still down. | The checker now accepts that until the outage ends. |
+
+The link drop passed with nine replayed applications over SMB and with LibreOffice in three formats, within and beyond the term, at 50109993 and af199379.
+At af199379 the first run of the replays failed in an open after its failover, at a load average of several hundred; that was not traced, and a second run passed.
+Parallel SMB writes lost nothing in 66 kills, pauses and disconnects, with and without a standby, at four commits up to 50109993.
