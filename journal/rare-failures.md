@@ -166,6 +166,13 @@ No check of the simulation was changed.
 
 ## Open
 
+- At 6d58674b, 4000010628 (`P5`) and 4000011272 (`P1`) lost a save, 1000011467 (`torn`) committed an empty version, and 4000010513 failed `hidden-copy`. All four have one cause, which
+  [the rule for backups in an outage](bugs/unlisted-backup-name-blocks-save.md) introduced after c2f7336e, and pass at 6d58674b with the fix. No check was changed.
+  - A client that had created `~$Draft0.3C9E8AB3` counted as its editor, so `~$Draft0.xlsx` counted as that file's backup and needed no lease. The document then had a companion's
+    edit session, in which a second client's save superseded the first in the log. The test of `IsEditor` was meant to exclude new files, but their creators have that flag too.
+  - Now an edit session that has neither found nor replaced a file admits only a backup with a known name (`TestDocumentIsNoBackupOfItsTemporaryFile`). The seeds' calls are refused, as in any outage without a lease.
+  - Still open, by the code and not reproduced: a document can be taken for a backup if the client edits another existing file whose stem its name contains. That includes a committed temporary file
+    that is reopened in a later edit session or after a failover. A second client's save in the same outage could then supersede the first in the same way.
 - A fault test once left [a rejected save under its temporary name](bugs/rejected-save-stays-under-temporary-name.md).
 - At 50109993, 2 of 4,900 seeds failed. 1000003960 (`P5`) is fixed: an open just after a colleague's rename had its write marker only under the former name, so after a failover the rest of the save landed on the colleague's version.
   112 is open: a user who had just found a document missing read and saved it, and the version that she had read became a needless listed copy.

@@ -82,7 +82,8 @@ func (fs *FileSystem) listOwnDocuments(op *operation, key namespace.Key) (docume
 // created or overwritten may be the new version of backup instead, so that needs a name such as backups have.
 func (fs *FileSystem) mayBackUp(op *operation, edited *editSession, backup namespace.Key) bool {
 	member, isMember := edited.FindMember(op.UID)
-	if !isMember || edited.IsAuxiliary() || !member.IsEditor && !fs.config.Patterns.IsBackup(backup.Name, edited.Key.Name) {
+	isEditor := member.IsEditor && !edited.hasOnlyNewFile() // IsEditor is also set for the creator of a file
+	if !isMember || edited.IsAuxiliary() || !isEditor && !fs.config.Patterns.IsBackup(backup.Name, edited.Key.Name) {
 		return false
 	}
 	// A failover loses the clients of an edit session.

@@ -163,3 +163,40 @@ func TestOutageRefusesChangesOfFilesThatAreNoBackups(t *testing.T) {
 		}
 	})
 }
+
+func TestDocumentIsNoBackupOfItsTemporaryFile(t *testing.T) {
+	t.Parallel()
+	for _, document := range []string{"~$draft.xlsx", "draft.dwl", "draft.txt"} {
+		for _, isCommitted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/isCommitted=%t", document, isCommitted), func(t *testing.T) {
+				runClusterWithTerm(t, 30*time.Minute, func(f *testCluster) {
+					f.perth.as(2).write(document, "theirs")
+					f.waitUntilConverged()
+					editor, temporary := f.leeds.as(1), document+".3c9e8ab3"
+					editor.readTree("")
+					cutLink := func() {
+						f.leeds.isCut = true
+						f.world.Sleep(10 * time.Second)
+					}
+					if !isCommitted {
+						cutLink()
+					}
+					creator, err := editor.tryCreateExclusively(temporary)
+					require.NoError(t, err)
+					editor.saveAndSync("part", creator)
+					handle, _ := editor.edit(temporary)
+					editor.close(creator)
+					if editor.saveAndSync("ours", handle); isCommitted {
+						f.waitUntilConverged()
+						cutLink()
+					}
+					require.ErrorIs(t, editor.tryRename(document, document+".9de7d3a9"), filesystem.ErrCutOff)
+					require.ErrorIs(t, editor.tryRename(temporary, document), filesystem.ErrCutOff)
+					editor.close(handle)
+					f.healAndCommit()
+					f.requireTree(map[string]string{document: "theirs", temporary: "ours"})
+				})
+			})
+		}
+	}
+}

@@ -32,6 +32,8 @@ type editSession struct {
 	id       string
 	user     *api.User
 	hasSaved bool
+	// beganAbsent says that the name had no file when the edit session began. It is not stored.
+	beganAbsent bool
 	// head is what the name holds for this edit session, apart from uncommitted records. The feed does not change it.
 	head        *api.Entry
 	encodedHead headEncoding
@@ -64,6 +66,11 @@ func (s *editSession) isPlaceholder() bool {
 	return s.head.GetInode() == nil && s.HasFileOpen() && !s.HasHandle() && !s.hasSaved && s.Content == editsession.Intact
 }
 
+// hasOnlyNewFile reports whether the edit session has neither found a file under its name nor replaced one.
+func (s *editSession) hasOnlyNewFile() bool {
+	return s.replaced == nil && (s.beganAbsent || s.head.GetInode() == nil)
+}
+
 func (s *editSession) hasWriterOf(client filesystem.ClientID) bool {
 	return slices.ContainsFunc(s.writers, func(writer *handle) bool { return writer.client == client })
 }
@@ -80,6 +87,7 @@ func (fs *FileSystem) getSession(key namespace.Key) *editSession { return fs.ses
 // newSession returns the edit session that op would begin on a locked name.
 func (fs *FileSystem) newSession(op *operation, name *lockedName) *editSession {
 	begun := &editSession{id: fs.generateID(), user: op.user, openTime: fs.readWallTime(), head: fs.getBaseEntry(name.key), epochPosition: fs.findEpochPosition(name)}
+	begun.beganAbsent = fs.getView(name.key).inode == nil
 	begun.Session = editsession.Session{
 		State: editsession.NewState(name.role, name.fence), Key: name.key,
 		Path: name.directory.joinPath(name.spelling), AncestorIDs: name.directory.listAncestorIDs(),
