@@ -126,3 +126,24 @@ func TestFilesBeneathARejectedRestrictionBecomeCopiesThatHaveIt(t *testing.T) {
 		}
 	}
 }
+
+func TestRejectedChangeOfPermissionsIsListedUnderItsUser(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		owner := f.leeds.as(ownerUID)
+		owner.runSteps("write a; commit")
+		f.perth.as(outsiderUID).revise("a", "theirs")
+		f.waitUntilConverged()
+		handle, _ := owner.edit("a")
+		owner.close(handle)
+		f.leeds.isCut = true
+		owner.changeMode("a", 0o666)
+		f.world.Sleep(2 * regrantWait)
+		f.perth.as(outsiderUID).revise("a", "later")
+		f.healAndCommit()
+		conflicts := f.callHub("leeds", &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{IncludeResolved: true}}}).GetListConflicts().GetConflicts()
+		conflicts = slices.DeleteFunc(conflicts, func(conflict *api.Conflict) bool { return conflict.GetCause() != api.Conflict_PERMISSIONS })
+		require.Len(t, conflicts, 1)
+		require.EqualValues(t, ownerUID, conflicts[0].GetUser().GetUid())
+	})
+}

@@ -37,6 +37,9 @@ func formatListedKey(copyKey namespace.Key, listed *api.Entry) string {
 func (c *change) listVersion(key namespace.Key, version *api.Entry, cause api.Conflict_Cause) {
 	inode := proto.CloneOf(version.Inode)
 	author, saveTime := cmp.Or(inode.Author, version.User), time.Unix(0, cmp.Or(version.SaveTime, inode.ModifyTime))
+	if cause == api.Conflict_PERMISSIONS { // the user who must repeat the change
+		author = version.User
+	}
 	var copyKey namespace.Key
 	for ordinal := 1; ; ordinal++ { // two long names can be shortened to the same one
 		inode.Name = namespace.FormatListedName(version, author, saveTime, ordinal)
