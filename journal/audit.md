@@ -505,3 +505,18 @@ The survey now reads every page. The cluster was restarted to read the rest, and
 The link drop passed with nine replayed applications over SMB and with LibreOffice in three formats, within and beyond the term, at 50109993 and af199379.
 At af199379 the first run of the replays failed in an open after its failover, at a load average of several hundred; that was not traced, and a second run passed.
 Parallel SMB writes lost nothing in 66 kills, pauses and disconnects, with and without a standby, at four commits up to 50109993.
+
+### The run at a0ccebdc
+
+Twelve minutes with 91 faults, 26,138 acknowledged saves (12,776 over SMB), 2,508 saves of sets and 5,201 transactions. The survey read every conflict. No save or transaction is missing, and no permission is wrong. The checker reports 31 findings:
+
+| Finding | Count | Cause |
+|---|---|---|
+| Two offices had one document open, and write-opens missed a commit | 8 | An office found the document missing, lost its link and created that name. Its saves became `name-collision` copies, as the limit on new names defines. Why the document was missing is not traced. |
+| A document was missing | 1 | Not traced |
+| A conflict copy of a database in WAL mode is corrupt | 3 | [Open](bugs/database-copies-are-corrupt.md) |
+| A query under a lock missed an earlier transaction | 1 | Not traced |
+| A replaced version is only in a listed copy, and should be visible | 1 | Not traced |
+| A visible copy of a database without a fault | 9 | Not traced |
+| Another copy without a cause | 3 | Not traced |
+| A refusal without a documented cause | 5 | Not traced |

@@ -1,6 +1,6 @@
 # Conflict copies of a database were corrupt (open)
 
-**Found by.** The [audit's long run](../audit.md#the-long-runs) at 50109993: five copies of one database with a rollback journal failed `integrity_check`. The database was intact, and no transaction was missing.
+**Found by.** The [audit's long run](../audit.md#the-long-runs) at 50109993: five copies of one database with a rollback journal failed `integrity_check`. The database was intact, and no transaction was missing. At a0ccebdc three copies of two databases in WAL mode failed too, and their logs' copies had other numbers and users.
 
 **What the hub's log shows.** After the kill of both filers and a cut, one group held about 14 transactions of two users, each from its own process. Its lease had expired and nobody contested it,
 so the hub applied it and kept each save as a copy: first 14 of `delete4.db-journal`, then those of `delete4.db`. Each name was numbered by itself, such as `(conflict, office2, 2001, 2027-01-10 0233, 6)`.
