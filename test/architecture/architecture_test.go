@@ -56,6 +56,9 @@ func parseModule(t *testing.T, fileSet *token.FileSet) map[string]*sourcePackage
 	packages := map[string]*sourcePackage{}
 	for _, directory := range []string{"internal", "cmd", "test"} {
 		require.NoError(t, filepath.WalkDir(filepath.Join(moduleRoot, directory), func(filePath string, _ fs.DirEntry, err error) error {
+			if path.Base(filePath) == "testdata" {
+				return fs.SkipDir
+			}
 			if err != nil || !strings.HasSuffix(filePath, ".go") || strings.HasSuffix(filePath, "_test.go") {
 				return err
 			}
