@@ -13,6 +13,33 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+var layoutChecks = map[string]func(*program, edgeLayout, violations){
+	"back-references": checkBackReferences,
+	"dynamic-types":   checkDynamicTypes,
+	"single-writer":   checkSingleWriter,
+	"import-order":    checkImportOrder,
+	"blocking":        checkBlocking,
+}
+
+var fixtureLayout = edgeLayout{
+	rows: []edgeRow{
+		{"internal/edge/loop", sequence},
+		{"internal/edge/backward", component},
+		{"internal/edge/dynamic", component},
+		{"internal/edge/state", component},
+		{"internal/edge/blocking", component},
+		{"internal/edge/later", component},
+		{"internal/edge/missing", component},
+		{"internal/edge/vfs", sequence},
+	},
+	waitLoop: "internal/edge/loop",
+	backgroundTasks: []string{
+		"internal/edge/blocking.Sessions.runHeartbeats", "internal/edge/blocking.Sessions.runRequest", "internal/edge/blocking.Sessions.ReadState",
+	},
+	savehintImporters: []string{"internal/edge/later", "internal/edge/state"},
+	dynamicTypes:      []string{"error", "iter.Seq", "internal/core/sched.Scheduler", "internal/core/sched.Cond"},
+}
+
 // violations maps the name of each violation to its details. A name has no count and no position, so that it stays
 // valid in the baseline while the code changes.
 type violations map[string]string
@@ -60,6 +87,9 @@ func TestStructureMatchesBaseline(t *testing.T) {
 	require.NoError(t, err)
 	found := violations{}
 	checkSizes(product, productSizeLimits, found)
+	for _, check := range layoutChecks {
+		check(product, productLayout, found)
+	}
 	for _, difference := range compareWithBaseline(found, readBaseline(t, "baseline")) {
 		t.Error(difference)
 	}
@@ -79,11 +109,16 @@ func TestStructureChecksDetectFixtureViolations(t *testing.T) {
 	require.NoError(t, err)
 	datadriven.RunTest(t, "testdata/violations", func(t *testing.T, data *datadriven.TestData) string {
 		found := violations{}
+		if check := layoutChecks[data.Cmd]; check != nil {
+			check(fixture, fixtureLayout, found)
+			return strings.Join(compareWithBaseline(found, nil), "\n")
+		}
 		var limits sizeLimits
 		data.ScanArgs(t, "methods", &limits.methodCount)
 		data.ScanArgs(t, "fields", &limits.fieldCount)
 		data.ScanArgs(t, "lines", &limits.edgeLineCount)
 		checkSizes(fixture, limits, found)
+		maps.DeleteFunc(found, func(name, _ string) bool { return !strings.Contains(name, "internal/edge/size") })
 		return strings.Join(compareWithBaseline(found, nil), "\n")
 	})
 }
