@@ -11,13 +11,13 @@ import (
 const officeActivityTerm = 30 * time.Second
 
 // trackOfficeActivity records an office's request. For a request of an import it reports whether an office is active.
-func (c *call) trackOfficeActivity(request *api.HubRequest) (hasActiveOffice bool) {
+func (l *leader) trackOfficeActivity(c *call, request *api.HubRequest) (hasActiveOffice bool) {
 	now := c.Scheduler.Now()
 	if c.holder.Office == state.ImportOffice {
-		return int64(now) < c.officeActiveUntil.Load()
+		return int64(now) < l.officeActiveUntil.Load()
 	}
 	if request.GetAcquire() != nil || request.GetCommit() != nil {
-		c.officeActiveUntil.Store(int64(now + officeActivityTerm))
+		l.officeActiveUntil.Store(int64(now + officeActivityTerm))
 	}
 	return false
 }

@@ -1,11 +1,9 @@
 package shard
 
 import (
-	"errors"
 	"time"
 
 	"leasefs/api"
-	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/hub/state"
 )
 
@@ -75,30 +73,8 @@ func (c *call) awaitArchiveIfShared(command *api.ShardCommand, result *state.Res
 	return nil
 }
 
-// commitCheckpoints blocks. Unless the object store fails, a session expires only once the archive has it as about to expire,
-// so that a restore knows whose leases may have been revoked. After a failure the checkpoints are due again.
-func (l *leader) commitCheckpoints(checkpoints []*api.SessionCheckpoint) {
-	commit := func(checkpoints []*api.SessionCheckpoint) *api.HubError {
-		_, err := l.newCall(nil, backgroundTimeout).executeCommand(&api.ShardCommand{
-			Body: &api.ShardCommand_Checkpoint{Checkpoint: &api.CheckpointCommand{Sessions: checkpoints}},
-		})
-		return err
-	}
-	var announced, expiries []*api.SessionCheckpoint
-	for _, checkpoint := range checkpoints {
-		if l.Archive != nil && checkpoint.RemainingWait == 0 {
-			expiries = append(expiries, checkpoint)
-			checkpoint = &api.SessionCheckpoint{Holder: checkpoint.Holder, Serial: checkpoint.Serial, RemainingWait: state.ExpiringWait}
-		}
-		announced = append(announced, checkpoint)
-	}
-	if commit(announced) == nil && expiries != nil && !errors.Is(l.Archive.AwaitUnlessFailing(expiryArchiveTimeout), multiraft.ErrNotLeader) {
-		_ = commit(expiries)
-	}
-}
-
 // awaitCollectable returns once the archive names no pack that the shard does not, and no commit is missing.
-func (c *call) awaitCollectable() *api.HubError {
+func awaitCollectable(c *call) *api.HubError {
 	var office string
 	if err := c.readConfirmed(func(view state.View) {
 		office = view.FindUnsynchronizedOffice(c.Scheduler.WallTime().Add(-resynchronizationTimeout))
@@ -109,57 +85,4 @@ func (c *call) awaitCollectable() *api.HubError {
 		return state.NewError(api.HubError_UNAVAILABLE, "office %q has not connected since the restore", office)
 	}
 	return c.convertArchiveError(c.Archive.AwaitListed(c.getRemainingTime()))
-}
-
-// registerOffice archives the name of a new office before it gets a lease, so that a restore waits for it.
-func (c *call) registerOffice() *api.HubError {
-	isArchived := c.Archive == nil || c.holder.Office == state.ImportOffice
-	err := c.readState(func(view state.View) { isArchived = isArchived || view.IsOfficeArchived(c.holder.Office) })
-	if err != nil || isArchived {
-		return err
-	}
-	register := func(isArchived bool) *api.HubError {
-		_, err := c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_RegisterOffice{RegisterOffice: &api.OfficeRegistration{IsArchived: isArchived}}})
-		return err
-	}
-	if err := register(false); err != nil {
-		return err
-	}
-	if err := c.awaitArchive(); err != nil {
-		return err
-	}
-	return register(true)
-}
-
-// awaitUnknownOffices extends the wait of a restored backup to those offices that it lacks among the result of listOffices.
-func (c *call) awaitUnknownOffices(listOffices func(state.View) []string) *api.HubError {
-	registration := &api.OfficeRegistration{}
-	err := c.readState(func(view state.View) { registration.UnknownOffices = view.SelectUnknownOffices(listOffices(view)) })
-	if err == nil && len(registration.UnknownOffices) > 0 {
-		_, err = c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_RegisterOffice{RegisterOffice: registration}})
-	}
-	return err
-}
-
-func (c *call) confirmArchive(request *api.ConfirmArchiveRequest) (*api.ConfirmArchiveResponse, *api.HubError) {
-	response := &api.ConfirmArchiveResponse{}
-	if generation := request.ResynchronizedGeneration; generation != 0 {
-		if err := c.awaitUnknownOffices(func(view state.View) []string {
-			if !view.IsAwaited(c.holder.Office) { // a late office may name one that has been closed since
-				return nil
-			}
-			return view.OmitClosedOffices(request.Offices, request.ClosureCount)
-		}); err != nil {
-			return nil, err
-		}
-		_, err := c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_ResynchronizedGeneration{ResynchronizedGeneration: generation}})
-		return response, err
-	}
-	if c.Archive == nil {
-		return response, nil
-	}
-	if err := c.confirmLeadership(); err != nil {
-		return nil, err
-	}
-	return response, c.convertArchiveError(c.Archive.AwaitListed(c.getRemainingTime())) // an administrative program may read the archive next
 }

@@ -5,7 +5,7 @@ import (
 	"leasefs/internal/hub/state"
 )
 
-func (c *call) checkOfficeIsDrained() *api.HubError {
+func checkOfficeIsDrained(c *call) *api.HubError {
 	var leaseCount int
 	if err := c.readConfirmed(func(view state.View) { leaseCount = view.CountLeases(c.holder.Office) }); err != nil || leaseCount == 0 {
 		return err
@@ -13,8 +13,8 @@ func (c *call) checkOfficeIsDrained() *api.HubError {
 	return state.NewError(api.HubError_INVALID, "office %q holds %d leases in shard %d; drain it first", c.holder.Office, leaseCount, c.Machine.Shard)
 }
 
-func (c *call) closeOffice() *api.HubError {
-	if _, err := c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_CloseOffice{CloseOffice: true}}); err != nil {
+func (s *sessionService) closeOffice(c *call) *api.HubError {
+	if _, err := s.proposer.executeCommand(c, &api.ShardCommand{Body: &api.ShardCommand_CloseOffice{CloseOffice: true}}); err != nil {
 		return err
 	}
 	return c.awaitArchive()

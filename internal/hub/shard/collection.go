@@ -7,8 +7,8 @@ import (
 	"leasefs/internal/hub/state"
 )
 
-func (c *call) reportUsage(request *api.ReportUsageRequest) (*api.ReportUsageResponse, *api.HubError) {
-	result, err := c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_ReportUsage{ReportUsage: request}})
+func (l *leader) reportUsage(c *call, request *api.ReportUsageRequest) (*api.ReportUsageResponse, *api.HubError) {
+	result, err := l.proposer.executeCommand(c, &api.ShardCommand{Body: &api.ShardCommand_ReportUsage{ReportUsage: request}})
 	if err != nil {
 		return nil, err
 	}
@@ -16,7 +16,7 @@ func (c *call) reportUsage(request *api.ReportUsageRequest) (*api.ReportUsageRes
 }
 
 // runCollectionStep scans outside the log, and proposes only what it finds.
-func (c *call) runCollectionStep(request *api.CollectionRequest) (*api.CollectionResponse, *api.HubError) {
+func (l *leader) runCollectionStep(c *call, request *api.CollectionRequest) (*api.CollectionResponse, *api.HubError) {
 	response := &api.CollectionResponse{}
 	command := &api.CollectionCommand{
 		Generation: request.Generation, RaisesGeneration: request.GetRaiseGeneration(), Retain: request.GetRetain().GetContents(),
@@ -44,18 +44,18 @@ func (c *call) runCollectionStep(request *api.CollectionRequest) (*api.Collectio
 			}
 		})
 		if err == nil && command.Retire != nil {
-			command.Retire, err = c.planRetirement(command.Retire, request.GetRetireVersions().MinVersions)
+			command.Retire, err = planRetirement(c, command.Retire, request.GetRetireVersions().MinVersions)
 		}
 		if response.Count = uint32(len(command.Retire) + len(command.Release) + len(command.RecordMoves)); err != nil || response.Count == 0 {
 			return response, err
 		}
 	}
-	_, err := c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_Collect{Collect: command}})
+	_, err := l.proposer.executeCommand(c, &api.ShardCommand{Body: &api.ShardCommand_Collect{Collect: command}})
 	return response, err
 }
 
 // planRetirement leaves out the versions of expired that a file under another name keeps.
-func (c *call) planRetirement(expired []*api.VersionRef, minVersions uint32) (planned []*api.VersionRef, err *api.HubError) {
+func planRetirement(c *call, expired []*api.VersionRef, minVersions uint32) (planned []*api.VersionRef, err *api.HubError) {
 	var renamed []*api.VersionRef
 	if err := c.readState(func(view state.View) { renamed = view.SelectRenamed(expired, minVersions) }); err != nil {
 		return nil, err

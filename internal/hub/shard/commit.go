@@ -8,6 +8,15 @@ import (
 	"leasefs/internal/hub/state"
 )
 
+// commitService commits groups of mutations, in this shard or in a transaction of several.
+type commitService struct {
+	recalls      *recallTable
+	transactions *transactionTable
+	proposer     *proposer
+	coordinator  *coordinator
+	restorer     *restorer
+}
+
 // ListCommitShards returns the shards of a commit group in ascending order, with those of the directories of its trees.
 func ListCommitShards(request *api.CommitRequest, shardCount uint32) []uint32 {
 	var shards []uint32
@@ -23,40 +32,40 @@ func ListCommitShards(request *api.CommitRequest, shardCount uint32) []uint32 {
 	return slices.Compact(shards)
 }
 
-func (c *call) serveCommit(request *api.CommitRequest) (*api.CommitResponse, *api.HubError) {
+func (s *commitService) serveCommit(c *call, request *api.CommitRequest) (*api.CommitResponse, *api.HubError) {
 	if err := c.checkArchiveWorks(); err != nil {
 		return nil, err
 	}
-	if isPrevious, err := c.precedesEpoch(request); err != nil {
+	if isPrevious, err := precedesEpoch(c, request); err != nil {
 		return nil, err
 	} else if isPrevious {
-		return c.keepPreviousEpoch(request)
+		return keepPreviousEpoch(c, request)
 	}
-	response, err := c.commitGroup(request)
+	response, err := s.commitGroup(c, request)
 	if err == nil {
-		err = c.copyOutdatedDocuments(request)
+		err = copyOutdatedDocuments(c, request)
 	}
 	if err == nil {
-		err = c.spreadRestrictions(request, response)
+		err = spreadRestrictions(c, request, response)
 	}
 	return response, err
 }
 
-func (c *call) commitGroup(request *api.CommitRequest) (*api.CommitResponse, *api.HubError) {
-	request, err := c.applyPathLimits(request)
+func (s *commitService) commitGroup(c *call, request *api.CommitRequest) (*api.CommitResponse, *api.HubError) {
+	request, err := applyPathLimits(c, request)
 	if err != nil {
 		return nil, err
 	}
-	if request, err = c.expandTrees(linkRenames(request)); err != nil {
+	if request, err = expandTrees(c, linkRenames(request)); err != nil {
 		return nil, err
 	}
 	shards := ListCommitShards(request, c.Machine.ShardCount)
 	isReplay := request.Salvaged && c.holder.SessionID != ""
 	if len(shards) == 1 && !isReplay {
-		if err := c.recallUnlistedMembers(request); err != nil {
+		if err := s.recalls.recallUnlistedMembers(c, request); err != nil {
 			return nil, err
 		}
-		return c.commitLocally(&api.CommitCommand{Request: request})
+		return s.commitLocally(c, &api.CommitCommand{Request: request})
 	}
 	selectPart := func(shard uint32) *api.CommitRequest {
 		part := &api.CommitRequest{OperationId: request.OperationId, Salvaged: request.Salvaged, FileSets: request.FileSets, CopyLimits: request.CopyLimits}
@@ -68,12 +77,12 @@ func (c *call) commitGroup(request *api.CommitRequest) (*api.CommitResponse, *ap
 		return part
 	}
 	commitAtomically := func(isRejected bool) (api.PrepareResult_Vote, *api.HubError) {
-		return c.runTransaction(shards, func(shard uint32) *api.TransactionPart {
+		return s.coordinator.runTransaction(c, shards, func(shard uint32) *api.TransactionPart {
 			return &api.TransactionPart{Reject: isRejected, Work: &api.TransactionPart_Commit{Commit: selectPart(shard)}}
 		}, func(*api.TransactionDecision) *api.HubError { return nil })
 	}
 	if isReplay {
-		return c.replayGroup(request, func() (api.PrepareResult_Vote, *api.HubError) { return commitAtomically(true) })
+		return replayGroup(c, request, func() (api.PrepareResult_Vote, *api.HubError) { return commitAtomically(true) })
 	}
 	if !request.Salvaged {
 		vote, err := commitAtomically(false)
@@ -81,7 +90,7 @@ func (c *call) commitGroup(request *api.CommitRequest) (*api.CommitResponse, *ap
 			return nil, err
 		}
 		if vote != api.PrepareResult_REJECTED {
-			entries, err := c.collectEntries(request.OperationId, state.ListMutationKeys(request.Mutations))
+			entries, err := collectEntries(c, request.OperationId, state.ListMutationKeys(request.Mutations))
 			return &api.CommitResponse{Entries: entries}, err
 		}
 		isResolution := slices.ContainsFunc(request.Mutations, func(mutation *api.Mutation) bool { return mutation.Resolution != nil })
@@ -120,9 +129,9 @@ func (c *call) commitGroup(request *api.CommitRequest) (*api.CommitResponse, *ap
 	return response, nil
 }
 
-func (c *call) commitLocally(command *api.CommitCommand) (*api.CommitResponse, *api.HubError) {
-	c.salvaged = command.Request.Salvaged
-	result, err := c.executeBehindBarrier(&api.ShardCommand{Body: &api.ShardCommand_Commit{Commit: command}}, c.findAnnouncement(command.Request))
+func (s *commitService) commitLocally(c *call, command *api.CommitCommand) (*api.CommitResponse, *api.HubError) {
+	c.isSalvaged = command.Request.Salvaged
+	result, err := s.proposer.executeBehindBarrier(c, &api.ShardCommand{Body: &api.ShardCommand_Commit{Commit: command}}, findAnnouncement(c, command.Request))
 	if err != nil {
 		return nil, err
 	}
@@ -133,15 +142,30 @@ func (c *call) commitLocally(command *api.CommitCommand) (*api.CommitResponse, *
 			return nil, err
 		}
 	}
-	if err := c.restoreDirectories(restoring); err != nil {
+	if err := s.restorer.restoreDirectories(c, restoring); err != nil {
 		return nil, err
 	}
 	return result.Commit, c.archiveCommit()
 }
 
+func (s *commitService) preparePart(c *call, part *api.TransactionPart) (*api.PrepareResult, *api.HubError) {
+	if c.isSalvaged = part.GetCommit().GetSalvaged(); c.isSalvaged {
+		if err := s.recalls.recallForReplay(c, part.GetCommit()); err != nil {
+			return nil, err
+		}
+	} else if err := s.recalls.recallUnlistedMembers(c, part.GetCommit()); err != nil {
+		return nil, err
+	}
+	result, err := s.proposer.executeBehindBarrier(c, &api.ShardCommand{Body: &api.ShardCommand_Prepare{Prepare: part}}, findAnnouncement(c, part.GetCommit()))
+	if err != nil {
+		return nil, err
+	}
+	return result.Prepare, nil
+}
+
 // findAnnouncement returns the highest position at which a name that request creates is announced. It returns 0
 // if one is not announced yet, because the barrier of that announcement will cover the earlier ones.
-func (c *call) findAnnouncement(request *api.CommitRequest) (position uint64) {
+func findAnnouncement(c *call, request *api.CommitRequest) (position uint64) {
 	isCreation := func(mutation *api.Mutation) bool { return mutation.Inode != nil && mutation.BaseVersionId == "" }
 	if !slices.ContainsFunc(request.GetMutations(), isCreation) {
 		return 0
@@ -166,7 +190,7 @@ func (c *call) findAnnouncement(request *api.CommitRequest) (position uint64) {
 }
 
 // collectEntries returns the heads of keys in any shards, and the conflict copies that the operation wrote.
-func (c *call) collectEntries(operationID string, keys []namespace.Key) ([]*api.Entry, *api.HubError) {
+func collectEntries(c *call, operationID string, keys []namespace.Key) ([]*api.Entry, *api.HubError) {
 	var shards []uint32
 	requests := map[uint32]*api.ReadEntriesRequest{}
 	for _, key := range keys {
@@ -187,9 +211,9 @@ func (c *call) collectEntries(operationID string, keys []namespace.Key) ([]*api.
 }
 
 // readOutcomeEntries also completes the restorations that the operation has started.
-func (c *call) readOutcomeEntries(request *api.ReadEntriesRequest) (entries []*api.Entry, err *api.HubError) {
+func (s *commitService) readOutcomeEntries(c *call, request *api.ReadEntriesRequest) (entries []*api.Entry, err *api.HubError) {
 	var directoryIDs []string
-	err = c.readUnlocked(request.Keys, func(view state.View) {
+	err = s.transactions.readUnlocked(c, request.Keys, func(view state.View) {
 		for _, key := range slices.Concat(request.Keys, view.GetOutcome(c.holder.Office, request.OperationId).GetCopies()) {
 			entries = append(entries, view.GetEntry(namespace.DecodeKey(key)))
 			directoryIDs = append(directoryIDs, key.DirectoryId)
@@ -198,5 +222,5 @@ func (c *call) readOutcomeEntries(request *api.ReadEntriesRequest) (entries []*a
 	if err != nil {
 		return nil, err
 	}
-	return entries, c.restoreDirectories(slices.Compact(directoryIDs))
+	return entries, s.restorer.restoreDirectories(c, slices.Compact(directoryIDs))
 }

@@ -21,7 +21,7 @@ func trimConflicts(response *api.ListConflictsResponse, limit uint32) {
 }
 
 // listConflicts leaves only the spellings in the paths.
-func (c *call) listConflicts(request *api.ListConflictsRequest) (*api.ListConflictsResponse, *api.HubError) {
+func listConflicts(c *call, request *api.ListConflictsRequest) (*api.ListConflictsResponse, *api.HubError) {
 	response := &api.ListConflictsResponse{}
 	return response, c.readConfirmed(func(view state.View) {
 		view.ScanConflicts(func(conflict *api.Conflict) {

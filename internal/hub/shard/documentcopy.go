@@ -21,8 +21,14 @@ const (
 	maxConcurrentDirectories = 32
 )
 
+// documentCopier serves the steps of a copy that write to this shard.
+type documentCopier struct {
+	proposer *proposer
+	restorer *restorer
+}
+
 // copyOutdatedDocuments follows a commit, and carries out the copies that it has left pending.
-func (c *call) copyOutdatedDocuments(request *api.CommitRequest) *api.HubError {
+func copyOutdatedDocuments(c *call, request *api.CommitRequest) *api.HubError {
 	var shards []uint32
 	run := &api.DocumentCopyStep_RunPending{}
 	for _, m := range request.Mutations {
@@ -35,7 +41,7 @@ func (c *call) copyOutdatedDocuments(request *api.CommitRequest) *api.HubError {
 	}
 	slices.Sort(shards)
 	for _, shard := range slices.Compact(shards) {
-		if _, err := c.callCopyStep(shard, &api.DocumentCopyStep{Body: &api.DocumentCopyStep_RunPending_{RunPending: run}}); err != nil {
+		if _, err := callCopyStep(c, shard, &api.DocumentCopyStep{Body: &api.DocumentCopyStep_RunPending_{RunPending: run}}); err != nil {
 			return err
 		}
 	}
@@ -50,14 +56,14 @@ func newCopyRequest(shard uint32, step *api.DocumentCopyStep) *api.ForwardReques
 	return &api.ForwardRequest{Group: shard, Requester: &api.Requester{ControlVersion: documentCopyVersion}, Body: &api.ForwardRequest_CopyDocument{CopyDocument: step}}
 }
 
-func (c *call) callCopyStep(shard uint32, step *api.DocumentCopyStep) (*api.ForwardResponse, *api.HubError) {
+func callCopyStep(c *call, shard uint32, step *api.DocumentCopyStep) (*api.ForwardResponse, *api.HubError) {
 	return c.Router.Call(newCopyRequest(shard, step), c.getRemainingTime())
 }
 
-func (c *call) serveCopyStep(step *api.DocumentCopyStep, response *api.ForwardResponse) (err *api.HubError) {
+func (d *documentCopier) serveCopyStep(c *call, step *api.DocumentCopyStep, response *api.ForwardResponse) (err *api.HubError) {
 	switch body := step.Body.(type) {
 	case *api.DocumentCopyStep_RunPending_:
-		return c.runPendingCopies(body.RunPending.PathLimits)
+		return d.runPendingCopies(c, body.RunPending.PathLimits)
 	case *api.DocumentCopyStep_ReadRootId:
 		return c.readConfirmed(func(view state.View) {
 			response.DocumentCopy = view.GetLastDocumentCopy(body.ReadRootId)
@@ -82,16 +88,16 @@ func (c *call) serveCopyStep(step *api.DocumentCopyStep, response *api.ForwardRe
 			response.DocumentCopy, response.Entries = view.ReadCopyTimes(body.ReadTimes), listCopiedSubdirectories(view, body.ReadTimes)
 		})
 	case *api.DocumentCopyStep_Write:
-		response.Entries, err = c.copyDirectory(step)
+		response.Entries, err = d.copyDirectory(c, step)
 		return err
 	default:
-		return c.logCopyStep(step)
+		return d.logCopyStep(c, step)
 	}
 }
 
 // logCopyStep archives step before another shard builds on it.
-func (c *call) logCopyStep(step *api.DocumentCopyStep) *api.HubError {
-	if _, err := c.executeBehindBarrier(&api.ShardCommand{Body: &api.ShardCommand_CopyDocument{CopyDocument: step}}, 0); err != nil {
+func (d *documentCopier) logCopyStep(c *call, step *api.DocumentCopyStep) *api.HubError {
+	if _, err := d.proposer.executeBehindBarrier(c, &api.ShardCommand{Body: &api.ShardCommand_CopyDocument{CopyDocument: step}}, 0); err != nil {
 		return err
 	}
 	return c.archiveCommit()
@@ -108,8 +114,8 @@ func listCopiedSubdirectories(view state.View, part *api.DirectoryCopy) (subdire
 }
 
 // readCopyTimes advances document to the last changes by others in any of its directories, and reports whether one has its unseen version.
-func (c *call) readCopyTimes(document *api.DocumentCopy) (hasUnseen bool, err *api.HubError) {
-	err = c.traverseDocument(document.Root, func(directory *api.Entry) *api.ForwardRequest {
+func readCopyTimes(c *call, document *api.DocumentCopy) (hasUnseen bool, err *api.HubError) {
+	err = traverseDocument(c, document.Root, func(directory *api.Entry) *api.ForwardRequest {
 		part := &api.DirectoryCopy{Document: proto.CloneOf(document), Directory: directory}
 		return newCopyRequest(c.selectShard(directory.Inode.FileId), &api.DocumentCopyStep{Body: &api.DocumentCopyStep_ReadTimes{ReadTimes: part}})
 	}, func(directory *api.Entry, response *api.ForwardResponse) bool {
@@ -122,7 +128,7 @@ func (c *call) readCopyTimes(document *api.DocumentCopy) (hasUnseen bool, err *a
 }
 
 // copyDirectory writes and links the copy of one directory, and returns the subdirectories that are to follow.
-func (c *call) copyDirectory(step *api.DocumentCopyStep) (subdirectories []*api.Entry, err *api.HubError) {
+func (d *documentCopier) copyDirectory(c *call, step *api.DocumentCopyStep) (subdirectories []*api.Entry, err *api.HubError) {
 	part, isWritten := step.GetWrite(), false
 	copyID := state.DeriveDirectoryCopyID(part.Document, part.Directory.Inode.FileId, c.Machine.ShardCount)
 	err = c.readConfirmed(func(view state.View) {
@@ -130,15 +136,15 @@ func (c *call) copyDirectory(step *api.DocumentCopyStep) (subdirectories []*api.
 		subdirectories = listCopiedSubdirectories(view, part)
 	})
 	if err == nil && !isWritten {
-		err = c.logCopyStep(step)
+		err = d.logCopyStep(c, step)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return subdirectories, c.restoreDirectories([]string{copyID})
+	return subdirectories, d.restorer.restoreDirectories(c, []string{copyID})
 }
 
-func (c *call) runPendingCopies(pathLimits []*api.Inode) *api.HubError {
+func (d *documentCopier) runPendingCopies(c *call, pathLimits []*api.Inode) *api.HubError {
 	for {
 		var page []*api.DocumentCopy
 		if err := c.readConfirmed(func(view state.View) { page = view.ListPendingCopies(pendingCopyPageLength) }); err != nil || page == nil {
@@ -146,7 +152,7 @@ func (c *call) runPendingCopies(pathLimits []*api.Inode) *api.HubError {
 		}
 		settled := &api.DocumentCopyStep_Settle{}
 		for _, pending := range page {
-			isCopied, err := c.ensureDocumentCopy(pending, pathLimits)
+			isCopied, err := ensureDocumentCopy(c, pending, pathLimits)
 			if err != nil {
 				return err
 			}
@@ -154,42 +160,42 @@ func (c *call) runPendingCopies(pathLimits []*api.Inode) *api.HubError {
 				settled.UncopiedIds = append(settled.UncopiedIds, pending.Id)
 			}
 		}
-		if err := c.logCopyStep(&api.DocumentCopyStep{Body: &api.DocumentCopyStep_Settle_{Settle: settled}}); err != nil {
+		if err := d.logCopyStep(c, &api.DocumentCopyStep{Body: &api.DocumentCopyStep_Settle_{Settle: settled}}); err != nil {
 			return err
 		}
 	}
 }
 
 // ensureDocumentCopy reports whether the unseen version of pending is in a complete copy of its document. It begins one if needed.
-func (c *call) ensureDocumentCopy(pending *api.DocumentCopy, pathLimits []*api.Inode) (isCopied bool, err *api.HubError) {
-	source, present, err := c.findDocumentRoots(pending)
+func ensureDocumentCopy(c *call, pending *api.DocumentCopy, pathLimits []*api.Inode) (isCopied bool, err *api.HubError) {
+	source, present, err := findDocumentRoots(c, pending)
 	if err != nil || source == nil {
 		return false, err
 	}
 	for {
-		root, err := c.callCopyStep(c.selectShard(source.DirectoryId), &api.DocumentCopyStep{Body: &api.DocumentCopyStep_ReadRootId{ReadRootId: source.DirectoryId}})
+		root, err := callCopyStep(c, c.selectShard(source.DirectoryId), &api.DocumentCopyStep{Body: &api.DocumentCopyStep_ReadRootId{ReadRootId: source.DirectoryId}})
 		if err != nil {
 			return false, err
 		}
 		last := root.DocumentCopy
 		if last != nil && !last.IsComplete {
-			if err := c.completeDocumentCopy(last); err != nil {
+			if err := completeDocumentCopy(c, last); err != nil {
 				return false, err
 			}
 		}
 		unseen := &api.Entry{Key: pending.Unseen.Key, VersionId: pending.Unseen.VersionId}
-		copied, err := c.callCopyStep(c.selectShard(unseen.Key.DirectoryId), &api.DocumentCopyStep{Body: &api.DocumentCopyStep_FindCopied{FindCopied: unseen}})
+		copied, err := callCopyStep(c, c.selectShard(unseen.Key.DirectoryId), &api.DocumentCopyStep{Body: &api.DocumentCopyStep_FindCopied{FindCopied: unseen}})
 		if isCopied = len(copied.GetEntries()) > 0; err != nil || isCopied || last.GetId() == pending.Id {
 			return isCopied, err
 		}
-		if pending.Root, err = c.describeCopiedRoot(source, present, root.Entries, pathLimits); err != nil {
+		if pending.Root, err = describeCopiedRoot(c, source, present, root.Entries, pathLimits); err != nil {
 			return false, err
 		}
-		if hasUnseen, err := c.readCopyTimes(pending); err != nil || !hasUnseen {
+		if hasUnseen, err := readCopyTimes(c, pending); err != nil || !hasUnseen {
 			return false, err
 		}
 		pending.PresentRootId = present.DirectoryId
-		if err := c.storeDocumentCopy(pending, last.GetId()); err != nil {
+		if err := storeDocumentCopy(c, pending, last.GetId()); err != nil {
 			return false, err
 		}
 	}
@@ -197,7 +203,7 @@ func (c *call) ensureDocumentCopy(pending *api.DocumentCopy, pathLimits []*api.I
 
 // findDocumentRoots returns the link of the document directory that the save has written, and the last link of the one that had the
 // unseen version at that path. Both are nil outside a document directory.
-func (c *call) findDocumentRoots(pending *api.DocumentCopy) (source, present *api.DirectoryLink, err *api.HubError) {
+func findDocumentRoots(c *call, pending *api.DocumentCopy) (source, present *api.DirectoryLink, err *api.HubError) {
 	sourceID := pending.Unseen.Key.GetDirectoryId()
 	links, err := c.Router.FindLastLinks([]string{pending.Key.DirectoryId, sourceID}, c.getRemainingTime())
 	if err != nil {
@@ -220,7 +226,7 @@ func (c *call) findDocumentRoots(pending *api.DocumentCopy) (source, present *ap
 	if state.IsCopyOfBranch(pending) || source.RemovedDirectory != nil && namespace.FoldName(source.Spelling) == key.Name {
 		return source, present, nil
 	}
-	hadPath, err := c.hadPath(links, source, present)
+	hadPath, err := hadPath(c, links, source, present)
 	if !hadPath {
 		source = present
 	}
@@ -228,14 +234,14 @@ func (c *call) findDocumentRoots(pending *api.DocumentCopy) (source, present *ap
 }
 
 // hadPath reports whether source has left the path of present by its own move, or by that of an ancestor.
-func (c *call) hadPath(links map[string]*api.DirectoryLink, source, present *api.DirectoryLink) (bool, *api.HubError) {
+func hadPath(c *call, links map[string]*api.DirectoryLink, source, present *api.DirectoryLink) (bool, *api.HubError) {
 	for range len(links) { // the links of several shards can form a cycle during a move
 		if source == nil || present == nil || source == present {
 			break
 		}
 		key := namespace.NewKey(present.ParentId, present.Spelling)
 		directory := &api.Entry{Key: key.Encode(), Inode: &api.Inode{FileId: source.DirectoryId}}
-		linked, err := c.callCopyStep(c.selectShard(key.DirectoryID), &api.DocumentCopyStep{Body: &api.DocumentCopyStep_FindLinked{FindLinked: directory}})
+		linked, err := callCopyStep(c, c.selectShard(key.DirectoryID), &api.DocumentCopyStep{Body: &api.DocumentCopyStep_FindLinked{FindLinked: directory}})
 		if isLinked := len(linked.GetEntries()) > 0; err != nil || isLinked || namespace.FoldName(source.Spelling) != key.Name {
 			return isLinked, err
 		}
@@ -245,9 +251,9 @@ func (c *call) hadPath(links map[string]*api.DirectoryLink, source, present *api
 }
 
 // describeCopiedRoot returns DocumentCopy.Root. entries has the inode of source if that has been removed.
-func (c *call) describeCopiedRoot(source, present *api.DirectoryLink, entries []*api.Entry, pathLimits []*api.Inode) (root *api.Entry, err *api.HubError) {
+func describeCopiedRoot(c *call, source, present *api.DirectoryLink, entries []*api.Entry, pathLimits []*api.Inode) (root *api.Entry, err *api.HubError) {
 	if entries == nil {
-		if entries, err = c.collectEntries("", []namespace.Key{namespace.NewKey(source.ParentId, source.Spelling)}); err != nil {
+		if entries, err = collectEntries(c, "", []namespace.Key{namespace.NewKey(source.ParentId, source.Spelling)}); err != nil {
 			return nil, err
 		}
 	}
@@ -269,15 +275,15 @@ func (c *call) describeCopiedRoot(source, present *api.DirectoryLink, entries []
 	return &api.Entry{Key: namespace.NewKey(present.ParentId, present.Spelling).Encode(), Inode: inode}, nil
 }
 
-func (c *call) storeDocumentCopy(document *api.DocumentCopy, previousID string) *api.HubError {
+func storeDocumentCopy(c *call, document *api.DocumentCopy, previousID string) *api.HubError {
 	store := &api.DocumentCopyStep_Store{Document: document, PreviousId: previousID}
-	_, err := c.callCopyStep(c.selectShard(document.Root.Inode.FileId), &api.DocumentCopyStep{Body: &api.DocumentCopyStep_Store_{Store: store}})
+	_, err := callCopyStep(c, c.selectShard(document.Root.Inode.FileId), &api.DocumentCopyStep{Body: &api.DocumentCopyStep_Store_{Store: store}})
 	return err
 }
 
-func (c *call) completeDocumentCopy(document *api.DocumentCopy) *api.HubError {
+func completeDocumentCopy(c *call, document *api.DocumentCopy) *api.HubError {
 	var shards []uint32
-	err := c.traverseDocument(document.Root, func(directory *api.Entry) *api.ForwardRequest {
+	err := traverseDocument(c, document.Root, func(directory *api.Entry) *api.ForwardRequest {
 		shard := c.selectShard(directory.Inode.FileId)
 		if !slices.Contains(shards, shard) {
 			shards = append(shards, shard)
@@ -286,18 +292,19 @@ func (c *call) completeDocumentCopy(document *api.DocumentCopy) *api.HubError {
 	}, func(*api.Entry, *api.ForwardResponse) bool { return true })
 	for _, shard := range shards {
 		if err == nil {
-			_, err = c.callCopyStep(shard, &api.DocumentCopyStep{Body: &api.DocumentCopyStep_CompleteId{CompleteId: document.Id}})
+			_, err = callCopyStep(c, shard, &api.DocumentCopyStep{Body: &api.DocumentCopyStep_CompleteId{CompleteId: document.Id}})
 		}
 	}
 	if err != nil {
 		return err
 	}
 	document.IsComplete = true
-	return c.storeDocumentCopy(document, document.Id)
+	return storeDocumentCopy(c, document, document.Id)
 }
 
 // traverseDocument sends a request for root, and then for each directory in the entries of a response, until visit returns false.
-func (c *call) traverseDocument(
+func traverseDocument(
+	c *call,
 	root *api.Entry, newRequest func(directory *api.Entry) *api.ForwardRequest, visit func(directory *api.Entry, response *api.ForwardResponse) bool,
 ) *api.HubError {
 	isFound := map[string]bool{root.Inode.FileId: true}

@@ -23,7 +23,7 @@ const (
 func hasTree(set *api.FileSet) bool { return len(set.Tree.GetFeedPositions()) > 0 }
 
 // expandTrees returns request with a set for each directory of its trees.
-func (c *call) expandTrees(request *api.CommitRequest) (*api.CommitRequest, *api.HubError) {
+func expandTrees(c *call, request *api.CommitRequest) (*api.CommitRequest, *api.HubError) {
 	if !slices.ContainsFunc(request.FileSets, hasTree) {
 		return request, nil
 	}
@@ -32,7 +32,7 @@ func (c *call) expandTrees(request *api.CommitRequest) (*api.CommitRequest, *api
 	for _, set := range slices.Clone(request.FileSets) {
 		if hasTree(set) && !isExpanded[set.Tree.Id] {
 			isExpanded[set.Tree.Id] = true
-			if err := c.expandTree(request, set.Tree); err != nil {
+			if err := expandTree(c, request, set.Tree); err != nil {
 				return nil, err
 			}
 		}
@@ -40,8 +40,8 @@ func (c *call) expandTrees(request *api.CommitRequest) (*api.CommitRequest, *api
 	return request, nil
 }
 
-func (c *call) expandTree(request *api.CommitRequest, tree *api.DocumentTree) *api.HubError {
-	root, err := c.findTreeRoot(request, tree)
+func expandTree(c *call, request *api.CommitRequest, tree *api.DocumentTree) *api.HubError {
+	root, err := findTreeRoot(c, request, tree)
 	if err != nil || root == nil {
 		return err
 	}
@@ -53,8 +53,8 @@ func (c *call) expandTree(request *api.CommitRequest, tree *api.DocumentTree) *a
 	}
 	var sets []*api.FileSet
 	var fileCount uint64
-	err = c.traverseDocument(root, func(directory *api.Entry) *api.ForwardRequest {
-		return c.newSubdirectoryRequest(&api.Key{DirectoryId: directory.Inode.FileId}, tree)
+	err = traverseDocument(c, root, func(directory *api.Entry) *api.ForwardRequest {
+		return newSubdirectoryRequest(c, &api.Key{DirectoryId: directory.Inode.FileId}, tree)
 	}, func(directory *api.Entry, response *api.ForwardResponse) bool {
 		id := directory.Inode.FileId
 		if setsByDirectory[id] == nil {
@@ -89,7 +89,7 @@ func (c *call) expandTree(request *api.CommitRequest, tree *api.DocumentTree) *a
 }
 
 // findTreeRoot returns nil if the document directory of tree has never been committed.
-func (c *call) findTreeRoot(request *api.CommitRequest, tree *api.DocumentTree) (*api.Entry, *api.HubError) {
+func findTreeRoot(c *call, request *api.CommitRequest, tree *api.DocumentTree) (*api.Entry, *api.HubError) {
 	for _, set := range request.FileSets {
 		if set.Tree.GetId() == tree.Id && namespace.IsDocumentDirectory(set.DocumentDirectory.Key.Name) {
 			return &api.Entry{Inode: &api.Inode{FileId: set.DirectoryId}}, nil
@@ -98,31 +98,22 @@ func (c *call) findTreeRoot(request *api.CommitRequest, tree *api.DocumentTree) 
 	if tree.Root == nil {
 		return nil, nil
 	}
-	response, err := c.Router.Call(c.newSubdirectoryRequest(tree.Root, tree), c.getRemainingTime())
+	response, err := c.Router.Call(newSubdirectoryRequest(c, tree.Root, tree), c.getRemainingTime())
 	if err != nil || len(response.Entries) == 0 {
 		return nil, err
 	}
 	return response.Entries[0], nil
 }
 
-func (c *call) newSubdirectoryRequest(key *api.Key, tree *api.DocumentTree) *api.ForwardRequest {
+func newSubdirectoryRequest(c *call, key *api.Key, tree *api.DocumentTree) *api.ForwardRequest {
 	shard := c.selectShard(key.DirectoryId)
 	list := &api.ListSubdirectoriesRequest{Key: key, FeedPosition: tree.FeedPositions[shard], OrphanTime: state.GetOrphanTime(tree)}
 	return &api.ForwardRequest{Group: shard, Requester: c.requester, Body: &api.ForwardRequest_ListSubdirectories{ListSubdirectories: list}}
 }
 
-func (c *call) listSubdirectories(request *api.ListSubdirectoriesRequest, response *api.ForwardResponse) *api.HubError {
+func listSubdirectories(c *call, request *api.ListSubdirectoriesRequest, response *api.ForwardResponse) *api.HubError {
 	return c.readConfirmed(func(view state.View) {
 		known := state.OfficeState{Office: c.holder.Office, FeedPosition: request.FeedPosition, OrphanTime: request.OrphanTime}
 		response.Entries, response.FileCount = view.ListKnownSubdirectories(namespace.DecodeKey(request.Key), known, maxCheckedDirectories)
 	})
-}
-
-// recallUnlistedMembers recalls the leases that the office of request cannot name. Only a member in use should contest its set.
-func (c *call) recallUnlistedMembers(request *api.CommitRequest) *api.HubError {
-	sets := slices.DeleteFunc(slices.Clone(request.GetFileSets()), func(set *api.FileSet) bool { return !set.IsSparse || set.Kept })
-	if len(sets) == 0 || request.Salvaged {
-		return nil
-	}
-	return c.recallForReplay(&api.CommitRequest{FileSets: sets})
 }

@@ -9,7 +9,7 @@ import (
 
 // precedesEpoch reports whether request has work from before the restore of a backup. The filer marks all mutations of a
 // group that has such work in another shard.
-func (c *call) precedesEpoch(request *api.CommitRequest) (isPrevious bool, err *api.HubError) {
+func precedesEpoch(c *call, request *api.CommitRequest) (isPrevious bool, err *api.HubError) {
 	err = c.readState(func(view state.View) {
 		isPrevious = view.GetEpochStart() != 0 && slices.ContainsFunc(request.Mutations, func(m *api.Mutation) bool {
 			return m.EpochPosition == api.PreviousEpochPosition || c.selectShard(m.Key.DirectoryId) == c.Machine.Shard && view.PrecedesEpoch(m)
@@ -19,7 +19,7 @@ func (c *call) precedesEpoch(request *api.CommitRequest) (isPrevious bool, err *
 }
 
 // keepPreviousEpoch only adds files, so it need not be atomic across shards.
-func (c *call) keepPreviousEpoch(request *api.CommitRequest) (*api.CommitResponse, *api.HubError) {
+func keepPreviousEpoch(c *call, request *api.CommitRequest) (*api.CommitResponse, *api.HubError) {
 	var directoryIDs []string
 	for _, m := range request.Mutations {
 		directoryIDs = append(directoryIDs, m.Key.DirectoryId)

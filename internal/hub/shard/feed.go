@@ -1,16 +1,13 @@
 package shard
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
-	"leasefs/internal/core/lease"
 	"leasefs/internal/core/sched"
-	"leasefs/internal/hub/state"
 )
 
 const (
@@ -25,6 +22,7 @@ const (
 
 // feed is the end of the change feed, decoded once for all polls.
 type feed struct {
+	*term
 	position    uint64
 	published   uint64 // polls see the changes up to here
 	recent      []recentRecord
@@ -38,7 +36,23 @@ type recentRecord struct {
 	byteCount int
 }
 
-func (f *feed) appendRecord(record *api.FeedRecord, hasAnnouncement bool) {
+func newFeed(t *term, position uint64) *feed {
+	return &feed{term: t, position: position, published: position, appended: t.newCond(), advanced: t.newCond()}
+}
+
+func (f *feed) getPositionLocked() uint64 { return f.position }
+
+func (f *feed) wakeAllLocked() {
+	f.appended.Broadcast()
+	f.advanced.Broadcast()
+}
+
+// awaitPublishedLocked waits until a change after cursor is published, the term ends, or waitEnd.
+func (f *feed) awaitPublishedLocked(cursor uint64, waitEnd time.Duration) {
+	sched.WaitUntil(f.Scheduler, f.advanced, waitEnd-f.Scheduler.Now(), func() bool { return f.isClosed || f.published > cursor })
+}
+
+func (f *feed) appendRecordLocked(record *api.FeedRecord, hasAnnouncement bool) {
 	byteCount := proto.Size(record)
 	f.position++
 	f.recent, f.recentBytes = append(f.recent, recentRecord{record.Entries, byteCount}), f.recentBytes+byteCount
@@ -47,19 +61,19 @@ func (f *feed) appendRecord(record *api.FeedRecord, hasAnnouncement bool) {
 		f.recent[0], f.recent = recentRecord{}, f.recent[1:]
 	}
 	if hasAnnouncement {
-		f.wakePolls()
+		f.wakePollsLocked()
 	} else {
 		f.appended.Broadcast()
 	}
 }
 
-func (f *feed) wakePolls() {
+func (f *feed) wakePollsLocked() {
 	f.published = f.position
 	f.advanced.Broadcast()
 }
 
-// readRecent returns nil if the changes after cursor are no longer in memory.
-func (f *feed) readRecent(cursor uint64) *api.WatchResponse {
+// readRecentLocked returns nil if the changes after cursor are no longer in memory.
+func (f *feed) readRecentLocked(cursor uint64) *api.WatchResponse {
 	count := f.position - cursor
 	if count > uint64(len(f.recent)) {
 		return nil
@@ -71,9 +85,9 @@ func (f *feed) readRecent(cursor uint64) *api.WatchResponse {
 	return response
 }
 
-// listChangesIn returns the last entry of each name of a directory that has changed after cursor. isComplete is false
+// listChangesInLocked returns the last entry of each name of a directory that has changed after cursor. isComplete is false
 // if they exceed maxGrantChangeBytes, or are no longer in memory.
-func (f *feed) listChangesIn(directoryID string, cursor uint64) (entries []*api.Entry, isComplete bool) {
+func (f *feed) listChangesInLocked(directoryID string, cursor uint64) (entries []*api.Entry, isComplete bool) {
 	count := f.position - min(cursor, f.position)
 	if count > uint64(len(f.recent)) {
 		return nil, false
@@ -93,133 +107,15 @@ func (f *feed) listChangesIn(directoryID string, cursor uint64) (entries []*api.
 	return entries, true
 }
 
-func (l *leader) publishFeed() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for !l.isClosed {
-		if l.feed.published == l.feed.position {
-			l.feed.appended.Wait()
+func (f *feed) runPublisher() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for !f.isClosed {
+		if f.published == f.position {
+			f.appended.Wait()
 			continue
 		}
-		l.feed.wakePolls()
-		l.closed.WaitTimeout(coalesceInterval)
+		f.wakePollsLocked()
+		f.closed.WaitTimeout(coalesceInterval)
 	}
-}
-
-func (c *call) watchFeed(request *api.WatchRequest) (response *api.WatchResponse, err *api.HubError) {
-	if response, err = c.awaitRecent(request); response != nil || err != nil {
-		return response, err
-	}
-	response = &api.WatchResponse{Cursor: request.Cursor}
-	err = c.readConfirmed(func(view state.View) {
-		byteCount := 0
-		if !view.ScanFeed(request.Cursor, func(record *api.FeedRecord) bool {
-			response.Entries = append(response.Entries, record.Entries...)
-			response.Cursor++
-			byteCount += proto.Size(record)
-			return byteCount < MaxResponseBytes
-		}) {
-			response.Cursor, response.ResetCatalog = view.GetFeedPosition(), true
-		}
-	})
-	return response, err
-}
-
-// awaitRecent returns nil results if the response must come from the stored feed.
-// It needs no quorum: only a heartbeat makes a catalog fresh.
-func (c *call) awaitRecent(request *api.WatchRequest) (*api.WatchResponse, *api.HubError) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if request.Cursor == 0 || request.Cursor > c.feed.position {
-		return nil, nil
-	}
-	for _, veto := range request.Vetoes {
-		c.recordVetoLocked(veto)
-	}
-	c.recordCursorLocked(c.requester, request.Cursor)
-	sched.WaitUntil(c.Scheduler, c.feed.advanced, c.computeWaitEnd(request.Wait)-c.Scheduler.Now(), func() bool {
-		return c.isClosed || c.feed.published > request.Cursor
-	})
-	if c.isClosed {
-		return nil, errRetry
-	}
-	return c.feed.readRecent(request.Cursor), nil
-}
-
-func (l *leader) acknowledgeFeed(batch *api.FeedAcknowledgements) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, item := range batch.Items {
-		if item.Cursor <= l.feed.position {
-			l.recordCursorLocked(item.Requester, item.Cursor)
-		}
-	}
-}
-
-func (l *leader) recordCursorLocked(requester *api.Requester, cursor uint64) {
-	if holder := lease.DecodeHolder(requester); holder.Office != "" && state.CheckEpoch(requester, l.epochs[holder.Office]) == nil {
-		reader := l.getReaderLocked(holder.Office, requester.Epoch)
-		reader.holder = holder
-		reader.Acknowledge(cursor)
-		reader.acknowledged.Broadcast()
-	}
-}
-
-// readerKey includes the epoch, so that a machine's acknowledgement never stands for its partner's catalog.
-type readerKey struct {
-	office string
-	epoch  uint64
-}
-
-// reader is one catalog that follows the feed.
-type reader struct {
-	lease.Freshness
-	key          readerKey
-	holder       lease.Holder // of the last acknowledgement
-	acknowledged sched.Cond
-}
-
-func (l *leader) getReaderLocked(office string, epoch uint64) *reader {
-	key := readerKey{office, epoch}
-	if l.readers[key] == nil {
-		l.readers[key] = &reader{key: key, acknowledged: l.newCond()}
-		l.readerList = append(l.readerList, l.readers[key])
-	}
-	return l.readers[key]
-}
-
-func (l *leader) dropUnusedReadersLocked(now time.Duration) {
-	isUnused := func(reader *reader) bool {
-		return reader.key.epoch != l.epochs[reader.key.office] && reader.ComputeBarrierPosition(now) == math.MaxUint64
-	}
-	if index := slices.IndexFunc(l.readerList, isUnused); index >= 0 {
-		delete(l.readers, l.readerList[index].key)
-		// A new slice, because a call that waits for the barrier may be ranging over the old one.
-		l.readerList = slices.Concat(l.readerList[:index], l.readerList[index+1:])
-	}
-}
-
-// awaitBarrier waits until no other office can miss the announcements up to position.
-// It returns the highest position of which that is true.
-func (c *call) awaitBarrier(position uint64) (barrierPosition uint64, err *api.HubError) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	own := readerKey{c.requester.GetOffice(), c.requester.GetEpoch()}
-	// Freshness that is granted from now on includes the present position.
-	barrierPosition = c.feed.position
-	now := c.Scheduler.Now()
-	for _, reader := range c.readerList {
-		if reader.key == own && !c.salvaged {
-			continue
-		}
-		for wait := reader.ComputeRemainingWait(now, position); wait > 0; wait = reader.ComputeRemainingWait(now, position) {
-			if c.isClosed || now >= c.deadline {
-				return 0, errRetry
-			}
-			reader.acknowledged.WaitTimeout(min(wait, c.deadline-now))
-			now = c.Scheduler.Now()
-		}
-		barrierPosition = min(barrierPosition, reader.ComputeBarrierPosition(now))
-	}
-	return barrierPosition, nil
 }

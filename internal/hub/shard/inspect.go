@@ -11,7 +11,7 @@ import (
 	"leasefs/internal/hub/state"
 )
 
-func (c *call) inspectTree(request *api.InspectRequest) (response *api.InspectResponse, err *api.HubError) {
+func inspectTree(c *call, request *api.InspectRequest) (response *api.InspectResponse, err *api.HubError) {
 	err = c.readConfirmed(func(view state.View) {
 		switch body := request.Body.(type) {
 		case *api.InspectRequest_Browse:

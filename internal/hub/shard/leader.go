@@ -1,18 +1,11 @@
 package shard
 
 import (
-	"cmp"
-	"maps"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"leasefs/api"
 	"leasefs/internal/core/lease"
-	"leasefs/internal/core/namespace"
 	"leasefs/internal/core/sched"
-	"leasefs/internal/hub/admission"
 	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/hub/state"
 )
@@ -23,159 +16,108 @@ const (
 	backgroundTimeout   = 15 * time.Second
 )
 
-// leader is the memory of one term.
+// leader is the memory of one term. A component owns its fields, and refers only to the components that are listed before it.
 type leader struct {
-	Config
-	group                   *multiraft.Group
-	term                    uint64
-	foreground, background  *admission.Gate
-	regrantWait             time.Duration
-	hasUnsynchronizedOffice bool         // at the start of the term
-	officeActiveUntil       atomic.Int64 // a time of Scheduler
+	term *term
 
-	mutex    sync.Mutex // guards the fields below, and all that they refer to
-	isClosed bool
-	closed   sched.Cond
+	// The tables follow the applied entries, and propose nothing.
+	sessions     *sessionTable
+	feed         *feed
+	recalls      *recallTable
+	transactions *transactionTable
+	readers      *readerTable
 
-	epochs              map[string]uint64 // by office
-	sessions            map[lease.Holder]*leaseSession
-	sessionList         []*leaseSession       // the same unexpired sessions, in a reproducible order
-	confirmationTimeout lease.AdaptiveTimeout // follows the time that the quorum takes to confirm a heartbeat
-	contentions         map[namespace.Key]*contention
-	recentHolders       recentHolders
-	isRestoreWaitOver   bool
-	officeList          *api.OfficeList
-	feed                feed
-	readers             map[readerKey]*reader
-	readerList          []*reader
+	proposer       *proposer
+	coordinator    *coordinator
+	restorer       *restorer
+	sessionService *sessionService
+	leases         *leaseService
+	commits        *commitService
+	directories    *directoryService
+	copier         *documentCopier
+	queries        *queryService
 
-	prepared        map[string]*preparedTransaction // by transaction ID
-	coordinating    map[string]bool                 // the transactions that a call may still commit
-	finishCount     uint64
-	transactionDone sched.Cond // finishCount has risen, or isMoving has been cleared
-	isMoving        bool
-	finishedMoveID  string
-	mayNeedRestore  bool
-	isRestoring     bool
-	isMigrating     bool // see state.View.IsMigrating
+	officeActiveUntil atomic.Int64 // a time of Scheduler
+	isMigrating       bool         // see state.View.IsMigrating
 }
 
-func startLeader(config Config, group *multiraft.Group, term uint64) *leader {
-	l := &leader{
-		Config: config, group: group, term: term, regrantWait: lease.ComputeRegrantWait(config.LeaseTerm),
-		epochs: map[string]uint64{}, sessions: map[lease.Holder]*leaseSession{}, contentions: map[namespace.Key]*contention{},
-		readers: map[readerKey]*reader{}, prepared: map[string]*preparedTransaction{}, coordinating: map[string]bool{},
-		foreground: admission.NewGate(config.Scheduler, maxForegroundCost), background: admission.NewGate(config.Scheduler, maxBackgroundCost),
-		mayNeedRestore: true,
-	}
-	l.closed, l.transactionDone = l.newCond(), l.newCond()
-	now := l.Scheduler.Now()
+func startLeader(config Config, group *multiraft.Group, raftTerm uint64) *leader {
 	snapshot := group.NewSnapshot()
 	defer snapshot.Close()
-	view := state.NewView(snapshot)
-	position := view.GetFeedPosition()
-	l.feed = feed{position: position, published: position, appended: l.newCond(), advanced: l.newCond()}
-	l.officeList, l.isMigrating = view.GetOfficeList(), view.IsMigrating()
-	for _, record := range view.ListSessions() {
-		office := record.Holder.Office
-		l.epochs[office] = view.GetEpoch(office)
-		l.hasUnsynchronizedOffice = l.hasUnsynchronizedOffice || record.Holder.LeaseSessionId == state.RestoreSessionID
-		if record.RemainingWait > 0 {
-			l.addSessionLocked(record)
-			// An earlier leader may have granted freshness just before this term began.
-			l.getReaderLocked(office, l.epochs[office]).Grant(now, 0, lease.MaxFreshnessTerm)
-		}
+	t, view := newTerm(config, group, raftTerm), state.NewView(snapshot)
+
+	sessions, feed, transactions := newSessionTable(t, view), newFeed(t, view.GetFeedPosition()), newTransactionTable(t, view)
+	recalls, readers := newRecallTable(t, sessions), newReaderTable(t, sessions, feed, transactions)
+	proposer := newProposer(t, recalls, transactions, readers)
+	coordinator := &coordinator{term: t, transactions: transactions, proposer: proposer, coordinating: map[string]bool{}}
+	restorer := &restorer{term: t, proposer: proposer, mayBeNeeded: true}
+	l := &leader{
+		term: t, sessions: sessions, feed: feed, recalls: recalls, transactions: transactions, readers: readers,
+		proposer: proposer, coordinator: coordinator, restorer: restorer,
+		sessionService: &sessionService{
+			term: t, sessions: sessions, feed: feed, readers: readers, proposer: proposer,
+			regrantWait: lease.ComputeRegrantWait(config.LeaseTerm), officeList: view.GetOfficeList(),
+		},
+		leases:      &leaseService{sessions: sessions, recalls: recalls, feed: feed, proposer: proposer},
+		commits:     &commitService{recalls: recalls, transactions: transactions, proposer: proposer, coordinator: coordinator, restorer: restorer},
+		directories: &directoryService{sessions: sessions, recalls: recalls, transactions: transactions, proposer: proposer, coordinator: coordinator},
+		copier:      &documentCopier{proposer: proposer, restorer: restorer},
+		queries:     &queryService{term: t, sessions: sessions, recalls: recalls, transactions: transactions},
+		isMigrating: view.IsMigrating(),
 	}
-	for _, record := range view.ListPrepared() {
-		l.prepared[record.Part.TransactionId] = &preparedTransaction{coordinator: record.Part.Coordinator}
-	}
-	l.Scheduler.Go(l.runMaintenance)
-	l.Scheduler.Go(l.publishFeed)
-	l.Scheduler.Go(l.runLinkScans)
+	t.Scheduler.Go(l.runMaintenance)
+	t.Scheduler.Go(feed.runPublisher)
+	t.Scheduler.Go(restorer.runLinkScans)
 	return l
 }
 
-func (l *leader) newCond() sched.Cond { return l.Scheduler.NewCond(&l.mutex) }
-
 func (l *leader) close() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.isClosed = true
-	for _, cond := range []sched.Cond{l.closed, l.transactionDone, l.feed.appended, l.feed.advanced} {
-		cond.Broadcast()
-	}
-	for _, session := range l.sessionList {
-		session.recallsChanged.Broadcast()
-	}
-	for _, reader := range l.readerList {
-		reader.acknowledged.Broadcast()
-	}
-	l.wakeContentionsLocked(func(namespace.Key) bool { return true })
+	l.term.mutex.Lock()
+	defer l.term.mutex.Unlock()
+	l.term.isClosed = true
+	l.term.closed.Broadcast()
+	l.transactions.wakeAllLocked()
+	l.feed.wakeAllLocked()
+	l.recalls.wakeAllPollsLocked()
+	l.readers.wakeAllLocked()
+	l.recalls.wakeAllWaitersLocked()
 }
 
-// readState reads the applied state, which may be ahead of the leader's memory by the entries in progress.
-// It does not call read after the term has ended.
-func (l *leader) readState(read func(state.View)) *api.HubError {
-	snapshot, err := l.group.NewLeaderSnapshot(l.term)
-	if err != nil {
-		return errRetry
-	}
-	defer snapshot.Close()
-	read(state.NewView(snapshot))
-	return nil
-}
-
+// observeResult updates every component under one hold of the mutex, so no call sees a part of an entry.
 func (l *leader) observeResult(result *state.Result) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if result.RegrantWait > 0 {
-		l.epochs[result.Requester.Office] = result.Requester.Epoch
+	l.term.mutex.Lock()
+	defer l.term.mutex.Unlock()
+	for _, holder := range l.sessions.observeResultLocked(result) {
+		l.recalls.observeExpiryLocked(holder)
 	}
-	for _, record := range result.Sessions {
-		l.observeSessionLocked(record, result.RegrantWait)
-	}
-	l.officeList, l.isMigrating = cmp.Or(result.OfficeList, l.officeList), result.IsMigrating
 	if result.Feed != nil {
-		l.feed.appendRecord(result.Feed, result.HasAnnouncement)
+		l.feed.appendRecordLocked(result.Feed, result.HasAnnouncement)
 	}
-	l.observeReleasesLocked(result)
-	if part := result.Prepared; part != nil {
-		l.prepared[part.TransactionId] = &preparedTransaction{
-			coordinator: part.Coordinator, position: result.Position, resolveTime: l.Scheduler.Now() + resolveInterval,
-		}
-	}
-	if result.FinishedID != "" {
-		delete(l.prepared, result.FinishedID)
-		l.finishCount++
-		l.transactionDone.Broadcast()
-	}
-	l.mayNeedRestore = l.mayNeedRestore || result.Restoring != nil
+	l.recalls.observeReleasesLocked(result)
+	l.transactions.observeResultLocked(result)
+	l.restorer.observeResultLocked(result)
+	l.sessionService.observeResultLocked(result)
+	l.isMigrating = result.IsMigrating
 }
 
 // runMaintenance expires sessions and completes the work that a failed call or leader left unfinished.
 func (l *leader) runMaintenance() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for !l.isClosed {
-		now := l.Scheduler.Now()
-		for _, transactionID := range slices.Sorted(maps.Keys(l.prepared)) {
-			l.startResolutionLocked(now, transactionID)
-		}
-		if l.mayNeedRestore && !l.isRestoring {
-			l.mayNeedRestore, l.isRestoring = false, true
-			l.Scheduler.Go(l.resumeRestorations)
-		}
-		l.dropUnusedReadersLocked(now)
-		for _, name := range l.contentions {
-			l.dropIfUnusedLocked(name)
-		}
-		if checkpoints := l.startCheckpointsLocked(now); checkpoints != nil || l.isMigrating {
-			sched.RunUnlocked(&l.mutex, func() { l.commitCheckpoints(checkpoints) })
+	t := l.term
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for !t.isClosed {
+		now := t.Scheduler.Now()
+		l.coordinator.startResolutionsLocked(now)
+		l.restorer.resumeRestorationsLocked()
+		l.readers.dropUnusedReadersLocked(now)
+		l.recalls.dropUnusedContentionsLocked()
+		if checkpoints := l.sessions.startCheckpointsLocked(now); checkpoints != nil || l.isMigrating {
+			sched.RunUnlocked(&t.mutex, func() { l.sessionService.commitCheckpoints(checkpoints) })
 		}
 		interval := maintenanceInterval
 		if l.isMigrating {
 			interval = migrationInterval
 		}
-		sched.WaitUntil(l.Scheduler, l.closed, interval, func() bool { return l.isClosed })
+		sched.WaitUntil(t.Scheduler, t.closed, interval, func() bool { return t.isClosed })
 	}
 }

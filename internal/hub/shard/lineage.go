@@ -15,14 +15,14 @@ func (c *call) newWalker() *lineage.Walker {
 
 // traceNames waits for the transactions on its names, so that it sees the second half of each rename whose first half
 // another shard has shown.
-func (c *call) traceNames(request *api.LineageRequest) (response *api.LineageResponse, err *api.HubError) {
+func (s *queryService) traceNames(c *call, request *api.LineageRequest) (response *api.LineageResponse, err *api.HubError) {
 	var keys []*api.Key
 	for _, visit := range request.Visits {
 		if visit.Start != api.NameVisit_DIRECTORY {
 			keys = append(keys, visit.Key)
 		}
 	}
-	err = c.readUnlocked(keys, func(view state.View) {
+	err = s.transactions.readUnlocked(c, keys, func(view state.View) {
 		response = &api.LineageResponse{}
 		tracer, byteCount := &state.Tracer{View: view}, 0
 		for index := 0; index < len(request.Visits) && byteCount < MaxResponseBytes; index++ {

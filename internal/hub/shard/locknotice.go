@@ -7,15 +7,15 @@ import (
 
 // deliverLockNotice returns once the holder of the request's name has answered the notice of a shared lock, or the name has no other
 // unexpired holder. The notice travels like a recall, but has a contention of its own and moves no lease.
-func (c *call) deliverLockNotice(request *api.AcquireRequest) (*api.AcquireResponse, *api.HubError) {
+func (r *recallTable) deliverLockNotice(c *call, request *api.AcquireRequest) (*api.AcquireResponse, *api.HubError) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if _, err := c.getSessionLocked(); err != nil {
+	if _, err := r.sessions.getSessionLocked(c); err != nil {
 		return nil, c.confirmErrorLocked(err)
 	}
 	name := &contention{key: namespace.DecodeKey(request.Key), changed: c.newCond(), notice: &lockNotice{id: c.Scheduler.Uint64() | 1, fileID: request.SharedLockFileId}}
 	defer name.cancelRecall()
-	queued := &queuedCall{call: c, name: name, waitEnd: c.computeWaitEnd(request.Wait)}
+	queued := &queuedCall{call: c, recalls: r, name: name, waitEnd: c.computeWaitEnd(request.Wait)}
 	for !name.notice.isAnswered {
 		held, otherHolder, isCurrent := queued.findOtherHolderLocked()
 		if !isCurrent {
@@ -23,7 +23,7 @@ func (c *call) deliverLockNotice(request *api.AcquireRequest) (*api.AcquireRespo
 		} else if otherHolder == nil {
 			return &api.AcquireResponse{}, c.confirmErrorLocked(nil)
 		}
-		name.startRecall(otherHolder, held.Fence)
+		queued.recallFromLocked(otherHolder, held)
 		if err := queued.checkReachableLocked(held, otherHolder); err != nil {
 			return nil, err
 		} else if !queued.awaitChangeLocked() {
@@ -43,8 +43,8 @@ type lockNotice struct {
 	refusal    *api.Refusal
 }
 
-func (s *leaseSession) answerLockNotice(answer *api.AnswerRecallRequest) {
-	for _, name := range s.recalls {
+func (q *recallQueue) answerLockNotice(answer *api.AnswerRecallRequest) {
+	for _, name := range q.recalls {
 		if name.notice != nil && name.notice.id == answer.LockNoticeId {
 			name.notice.isAnswered, name.notice.refusal = true, answer.Refusal
 			name.wakeWaiters()

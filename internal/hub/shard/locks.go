@@ -13,16 +13,16 @@ import (
 
 // listLocks leaves only the spellings in the paths. A request for one name includes its idle lease,
 // and a request with an empty name covers the directory. The leases that can refuse somebody come first.
-func (c *call) listLocks(request *api.ListLocksRequest) (*api.ListLocksResponse, *api.HubError) {
+func (s *queryService) listLocks(c *call, request *api.ListLocksRequest) (*api.ListLocksResponse, *api.HubError) {
 	response, scope := &api.ListLocksResponse{}, namespace.DecodeKey(request.Key)
 	return response, c.readConfirmed(func(view state.View) {
 		keys := []namespace.Key{scope}
 		if scope.Name == "" {
-			keys = c.listActiveKeys(scope.DirectoryID)
+			keys = s.listActiveKeys(scope.DirectoryID)
 		}
 		isListed := map[namespace.Key]bool{}
 		addLock := func(key namespace.Key, held lease.Lease, includeIdle bool) bool {
-			lock := c.describeLock(key, held, request.Key == nil)
+			lock := s.describeLock(key, held, request.Key == nil)
 			if isListed[key] || !includeIdle && !lock.InUse && len(lock.Waiters) == 0 {
 				return true
 			}
@@ -40,7 +40,7 @@ func (c *call) listLocks(request *api.ListLocksRequest) (*api.ListLocksResponse,
 		if scope.Name != "" {
 			return
 		}
-		for _, holder := range c.listUnreachableHolders() {
+		for _, holder := range s.sessions.listUnreachableHolders() {
 			for _, grant := range view.ListGrants(holder) {
 				key := namespace.DecodeKey(grant.Key)
 				if held, _ := view.GetLease(key); (scope.DirectoryID == "" || key.DirectoryID == scope.DirectoryID) && !addLock(key, held, true) {
@@ -54,24 +54,12 @@ func (c *call) listLocks(request *api.ListLocksRequest) (*api.ListLocksResponse,
 	})
 }
 
-// listUnreachableHolders returns the unexpired lease sessions that cannot answer a recall, so that all their leases refuse other offices.
-func (c *call) listUnreachableHolders() (holders []lease.Holder) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, session := range c.sessionList {
-		if !session.isReachable(c.Scheduler.Now()) {
-			holders = append(holders, session.holder)
-		}
-	}
-	return holders
-}
-
 // listActiveKeys returns the open and contended names of a directory, or of all if directoryID is empty.
-func (c *call) listActiveKeys(directoryID string) []namespace.Key {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	keys := slices.Collect(maps.Keys(c.contentions))
-	for _, session := range c.sessionList {
+func (s *queryService) listActiveKeys(directoryID string) []namespace.Key {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	keys := s.recalls.listContendedKeysLocked()
+	for session := range s.sessions.iterateSessionsLocked() {
 		keys = slices.AppendSeq(keys, maps.Keys(session.openFiles))
 	}
 	keys = slices.DeleteFunc(keys, func(key namespace.Key) bool { return directoryID != "" && key.DirectoryID != directoryID })
@@ -79,12 +67,12 @@ func (c *call) listActiveKeys(directoryID string) []namespace.Key {
 	return keys
 }
 
-func (c *call) describeLock(key namespace.Key, held lease.Lease, namesLockedFile bool) *api.Lock {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now := c.Scheduler.Now()
+func (s *queryService) describeLock(key namespace.Key, held lease.Lease, namesLockedFile bool) *api.Lock {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := s.Scheduler.Now()
 	lock := &api.Lock{Key: key.Encode(), Fence: held.Fence, User: cmp.Or(held.User, &api.User{Office: held.Holder.Office}), Unreachable: true}
-	if session := c.sessions[held.Holder]; session != nil {
+	if session := s.sessions.findSessionLocked(held.Holder); session != nil {
 		lock.Unreachable, lock.AvailableIn = !session.isReachable(now), int64(session.timer.ComputeRemainingWait(now))
 		if open := session.openFiles[key]; open != nil {
 			lock.InUse, lock.User, lock.OpenTime = true, open.User, open.OpenTime
@@ -93,13 +81,6 @@ func (c *call) describeLock(key namespace.Key, held lease.Lease, namesLockedFile
 			}
 		}
 	}
-	if name := c.contentions[key]; name != nil {
-		lock.Progress = name.progress
-		for _, waiter := range name.ListWaiters(now) {
-			if waiter.Holder != held.Holder {
-				lock.Waiters = append(lock.Waiters, cmp.Or(waiter.Successor.GetRequest().GetUser(), &api.User{Office: waiter.Holder.Office}))
-			}
-		}
-	}
+	lock.Waiters, lock.Progress = s.recalls.describeWaitersLocked(key, held.Holder)
 	return lock
 }

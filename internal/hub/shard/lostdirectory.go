@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"leasefs/api"
-	"leasefs/internal/core/sched"
 	"leasefs/internal/hub/state"
 )
 
@@ -19,12 +18,12 @@ const (
 )
 
 // runLinkScans recovers the entries of the directories that have no link, as earlier releases could leave them.
-func (l *leader) runLinkScans() {
+func (r *restorer) runLinkScans() {
 	previousID := ""
-	for delay := linkCheckInterval; l.sleepWhileLeading(delay); {
+	for delay := linkCheckInterval; r.sleepWhileLeading(delay); {
 		var directoryIDs []string
 		canRecover := false
-		err := l.readState(func(view state.View) {
+		err := r.readState(func(view state.View) {
 			if canRecover = view.CanRecoverDirectories(); canRecover {
 				directoryIDs = view.ListDirectoryIDs(previousID, linkCheckSize)
 			}
@@ -33,7 +32,7 @@ func (l *leader) runLinkScans() {
 		case err != nil || !canRecover:
 		case len(directoryIDs) == 0:
 			previousID, delay = "", linkScanInterval
-		case l.recoverLostDirectories(directoryIDs) == nil:
+		case r.recoverLostDirectories(directoryIDs) == nil:
 			previousID = directoryIDs[len(directoryIDs)-1]
 		default:
 			delay = backgroundTimeout
@@ -41,18 +40,11 @@ func (l *leader) runLinkScans() {
 	}
 }
 
-// sleepWhileLeading returns false if the term has ended.
-func (l *leader) sleepWhileLeading(duration time.Duration) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return !sched.WaitUntil(l.Scheduler, l.closed, duration, func() bool { return l.isClosed })
-}
-
 // recoverLostDirectories blocks.
-func (l *leader) recoverLostDirectories(directoryIDs []string) *api.HubError {
+func (r *restorer) recoverLostDirectories(directoryIDs []string) *api.HubError {
 	for range linkCheckCount {
 		request := &api.FindLinksRequest{DirectoryIds: directoryIDs, MustBeSettled: true}
-		responses, err := l.Router.CallShards(&api.ForwardRequest{Body: &api.ForwardRequest_FindLinks{FindLinks: request}}, backgroundTimeout)
+		responses, err := r.Router.CallShards(&api.ForwardRequest{Body: &api.ForwardRequest_FindLinks{FindLinks: request}}, backgroundTimeout)
 		if err != nil {
 			return err
 		}
@@ -62,24 +54,24 @@ func (l *leader) recoverLostDirectories(directoryIDs []string) *api.HubError {
 				isLinked[link.DirectoryId] = true
 			}
 		}
-		if err := l.readState(func(view state.View) {
+		if err := r.readState(func(view state.View) {
 			directoryIDs = slices.DeleteFunc(slices.Clone(directoryIDs), func(id string) bool { return isLinked[id] || !view.NeedsLink(id) })
 		}); err != nil || len(directoryIDs) == 0 {
 			return err
 		}
-		if !l.sleepWhileLeading(linkCheckInterval) {
+		if !r.sleepWhileLeading(linkCheckInterval) {
 			return errRetry
 		}
 	}
 	for len(directoryIDs) > 0 {
-		result, err := l.newCall(nil, backgroundTimeout).executeCommand(&api.ShardCommand{Body: &api.ShardCommand_LostDirectoryId{LostDirectoryId: directoryIDs[0]}})
+		result, err := r.proposer.executeCommand(r.newCall(nil, backgroundTimeout), &api.ShardCommand{Body: &api.ShardCommand_LostDirectoryId{LostDirectoryId: directoryIDs[0]}})
 		if err != nil {
 			return err
 		}
 		if result.Restoring == nil {
 			directoryIDs = directoryIDs[1:]
 		} else {
-			l.Logger.Warn("moved the entries of a directory without a path to a lost+found directory in the root", "directory_id", directoryIDs[0])
+			r.Logger.Warn("moved the entries of a directory without a path to a lost+found directory in the root", "directory_id", directoryIDs[0])
 		}
 	}
 	return nil

@@ -14,7 +14,7 @@ import (
 )
 
 // applyPathLimits returns request with CopyLimits in place of its PathLimits.
-func (c *call) applyPathLimits(request *api.CommitRequest) (*api.CommitRequest, *api.HubError) {
+func applyPathLimits(c *call, request *api.CommitRequest) (*api.CommitRequest, *api.HubError) {
 	if !slices.ContainsFunc(request.Mutations, func(m *api.Mutation) bool { return m.PathLimits != nil }) {
 		return request, nil
 	}
@@ -65,7 +65,7 @@ func setCopyLimits(request *api.CommitRequest, walker *lineage.Walker) *api.HubE
 
 // limitNewCopies repeats the check of setCopyLimits for the copies that request has made. A directory in another shard may have
 // been opened during the commit.
-func (c *call) limitNewCopies(request *api.CommitRequest, outcome *api.CommitResponse) *api.HubError {
+func limitNewCopies(c *call, request *api.CommitRequest, outcome *api.CommitResponse) *api.HubError {
 	walker, keys := c.newWalker(), state.ListMutationKeys(request.Mutations)
 	for _, entry := range outcome.Entries {
 		if entry.ConflictId == "" || entry.Hidden || entry.Inode.GetKind() != api.Kind_KIND_FILE || slices.Contains(keys, namespace.DecodeKey(entry.Key)) {
@@ -83,7 +83,7 @@ func (c *call) limitNewCopies(request *api.CommitRequest, outcome *api.CommitRes
 		if access.RestrictToDirectories(restricted, limits, ancestors, authorUID); access.HaveEqualPermissions(restricted, entry.Inode) {
 			continue
 		}
-		if err := c.restrictHeads(&api.RestrictCommand{
+		if err := restrictHeads(c, &api.RestrictCommand{
 			Key: entry.Key, Limits: []*api.Inode{restricted}, TrustedUid: authorUID, CauseId: identifier.Derive("path", request.OperationId),
 		}); err != nil {
 			return err

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"slices"
+	"cmp"
 
 	"google.golang.org/protobuf/proto"
 
@@ -10,24 +10,17 @@ import (
 	"leasefs/internal/hub/state"
 )
 
-// readUnlocked is readConfirmed on a state in which no transaction locks keys.
-func (c *call) readUnlocked(keys []*api.Key, read func(state.View)) *api.HubError {
-	if err := c.confirmLeadership(); err != nil {
-		return err
-	}
-	return c.retryWhileBlocked(func() (isBlocked bool, err *api.HubError) {
-		err = c.readState(func(view state.View) {
-			if isBlocked = slices.ContainsFunc(keys, func(key *api.Key) bool { return view.IsLocked(namespace.DecodeKey(key)) }); !isBlocked {
-				read(view)
-			}
-		})
-		return isBlocked, err
-	})
+// queryService serves the reads that depend on the leader's memory.
+type queryService struct {
+	*term
+	sessions     *sessionTable
+	recalls      *recallTable
+	transactions *transactionTable
 }
 
-func (c *call) lookUpName(request *api.LookupRequest) (*api.LookupResponse, *api.HubError) {
+func (s *queryService) lookUpName(c *call, request *api.LookupRequest) (*api.LookupResponse, *api.HubError) {
 	response := &api.LookupResponse{}
-	return response, c.readUnlocked([]*api.Key{request.Key}, func(view state.View) {
+	return response, s.transactions.readUnlocked(c, []*api.Key{request.Key}, func(view state.View) {
 		response.Entry = view.GetEntry(namespace.DecodeKey(request.Key))
 	})
 }
@@ -52,7 +45,7 @@ func (b *Budget) Spend(entry *api.Entry) bool {
 }
 
 // listDirectories returns pages for a prefix of the request's directories. An empty page counts as an entry.
-func (c *call) listDirectories(request *api.ListRequest) (*api.ListResponse, *api.HubError) {
+func listDirectories(c *call, request *api.ListRequest) (*api.ListResponse, *api.HubError) {
 	response := &api.ListResponse{}
 	return response, c.readConfirmed(func(view state.View) {
 		budget, position := Budget{EntryCount: int(request.EntryLimit)}, view.GetFeedPosition()
@@ -78,7 +71,7 @@ func (c *call) listDirectories(request *api.ListRequest) (*api.ListResponse, *ap
 	})
 }
 
-func (c *call) listHistory(request *api.HistoryRequest) (*api.HistoryResponse, *api.HubError) {
+func listHistory(c *call, request *api.HistoryRequest) (*api.HistoryResponse, *api.HubError) {
 	response, budget := &api.HistoryResponse{}, Budget{EntryCount: int(request.Limit)}
 	addVersion := func(version *api.Entry) bool {
 		if version.Recovered || version.Expired && !request.IncludeExpired {
@@ -111,4 +104,28 @@ func (c *call) listHistory(request *api.HistoryRequest) (*api.HistoryResponse, *
 			})
 		}
 	})
+}
+
+func (s *queryService) findLinks(c *call, request *api.FindLinksRequest) (links []*api.DirectoryLink, err *api.HubError) {
+	getLink := state.View.GetLink
+	if request.IncludeRemoved {
+		getLink = findLastLink
+	}
+	if request.AwaitsTransactions {
+		if err := s.transactions.awaitDirectoryTransactions(c, request.DirectoryIds); err != nil {
+			return nil, err
+		}
+	}
+	var unsettledErr *api.HubError
+	err = c.readConfirmed(func(view state.View) {
+		if request.MustBeSettled {
+			unsettledErr = checkLinksSettled(view, request.DirectoryIds)
+		}
+		for _, directoryID := range request.DirectoryIds {
+			if link := getLink(view, directoryID); link != nil {
+				links = append(links, link)
+			}
+		}
+	})
+	return links, cmp.Or(err, unsettledErr)
 }

@@ -5,8 +5,21 @@ import (
 	"leasefs/internal/hub/state"
 )
 
+// restorer links the directories that have entries and no path.
+type restorer struct {
+	*term
+	proposer *proposer
+
+	mayBeNeeded bool // a restoration may have lost its caller
+	isResuming  bool
+}
+
+func (r *restorer) observeResultLocked(result *state.Result) {
+	r.mayBeNeeded = r.mayBeNeeded || result.Restoring != nil
+}
+
 // restoreDirectories links those of directoryIDs that were removed and have since received a put.
-func (c *call) restoreDirectories(directoryIDs []string) *api.HubError {
+func (r *restorer) restoreDirectories(c *call, directoryIDs []string) *api.HubError {
 	for _, directoryID := range directoryIDs {
 		var removal *api.DirectoryRemoval
 		if err := c.readState(func(view state.View) { removal = view.GetRemoval(directoryID) }); err != nil {
@@ -21,7 +34,7 @@ func (c *call) restoreDirectories(directoryIDs []string) *api.HubError {
 		}, c.getRemainingTime()); err != nil {
 			return err
 		}
-		if _, err := c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_CompleteRestoration{CompleteRestoration: removal}}); err != nil {
+		if _, err := r.proposer.executeCommand(c, &api.ShardCommand{Body: &api.ShardCommand_CompleteRestoration{CompleteRestoration: removal}}); err != nil {
 			return err
 		}
 	}
@@ -29,22 +42,28 @@ func (c *call) restoreDirectories(directoryIDs []string) *api.HubError {
 }
 
 // relinkDirectory also restores the parent if that has been removed too.
-func (c *call) relinkDirectory(removal *api.DirectoryRemoval) *api.HubError {
-	result, err := c.executeBehindBarrier(&api.ShardCommand{Body: &api.ShardCommand_Relink{Relink: removal}}, 0)
+func (r *restorer) relinkDirectory(c *call, removal *api.DirectoryRemoval) *api.HubError {
+	result, err := r.proposer.executeBehindBarrier(c, &api.ShardCommand{Body: &api.ShardCommand_Relink{Relink: removal}}, 0)
 	if err != nil {
 		return err
 	}
-	return c.restoreDirectories(result.Restoring)
+	return r.restoreDirectories(c, result.Restoring)
 }
 
-// resumeRestorations completes the restorations whose callers have failed.
-func (l *leader) resumeRestorations() {
-	var directoryIDs []string
-	err := l.readState(func(view state.View) { directoryIDs = view.ListRestorations() })
-	if err == nil {
-		err = l.newCall(nil, backgroundTimeout).restoreDirectories(directoryIDs)
+// resumeRestorationsLocked starts a task that completes the restorations whose callers have failed.
+func (r *restorer) resumeRestorationsLocked() {
+	if !r.mayBeNeeded || r.isResuming {
+		return
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.isRestoring, l.mayNeedRestore = false, l.mayNeedRestore || err != nil
+	r.mayBeNeeded, r.isResuming = false, true
+	r.Scheduler.Go(func() {
+		var directoryIDs []string
+		err := r.readState(func(view state.View) { directoryIDs = view.ListRestorations() })
+		if err == nil {
+			err = r.restoreDirectories(r.newCall(nil, backgroundTimeout), directoryIDs)
+		}
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.isResuming, r.mayBeNeeded = false, r.mayBeNeeded || err != nil
+	})
 }

@@ -11,11 +11,11 @@ import (
 
 // spreadRestrictions follows a commit with the restrictions that concern other names, which may be in any shard. The office
 // gets its outcome only afterwards and repeats the commit until then, so none is lost, and its later changes follow them.
-func (c *call) spreadRestrictions(request *api.CommitRequest, outcome *api.CommitResponse) *api.HubError {
+func spreadRestrictions(c *call, request *api.CommitRequest, outcome *api.CommitResponse) *api.HubError {
 	if request.Mutations[0].Revision < 2 {
 		return nil
 	}
-	if err := c.limitNewCopies(request, outcome); err != nil {
+	if err := limitNewCopies(c, request, outcome); err != nil {
 		return err
 	}
 	keys := state.ListMutationKeys(request.Mutations)
@@ -34,7 +34,7 @@ func (c *call) spreadRestrictions(request *api.CommitRequest, outcome *api.Commi
 		switch {
 		// A mkdir that merges is skipped without a rejection.
 		case !isApplied && namespace.IsDirectory(m.Inode) && m.BaseVersionId == "" && m.HasExactPermissions:
-			if err := c.restrictMovedDirectory(m); err != nil {
+			if err := restrictMovedDirectory(c, m); err != nil {
 				return err
 			}
 		case m.Inode.GetKind() != api.Kind_KIND_FILE:
@@ -49,7 +49,7 @@ func (c *call) spreadRestrictions(request *api.CommitRequest, outcome *api.Commi
 	if err != nil {
 		return err
 	}
-	return c.restrictHeads(commands...)
+	return restrictHeads(c, commands...)
 }
 
 func isHeadAmong(entries []*api.Entry, m *api.Mutation) bool {
@@ -59,7 +59,7 @@ func isHeadAmong(entries []*api.Entry, m *api.Mutation) bool {
 }
 
 // restrictMovedDirectory applies m, a mkdir that has merged, if the name of its directory is now in another shard. Otherwise the commit has done so.
-func (c *call) restrictMovedDirectory(m *api.Mutation) *api.HubError {
+func restrictMovedDirectory(c *call, m *api.Mutation) *api.HubError {
 	for missed := (namespace.Key{}); ; {
 		links, err := c.Router.FindLastLinks([]string{m.Inode.FileId}, c.getRemainingTime())
 		link := links[m.Inode.FileId]
@@ -70,7 +70,7 @@ func (c *call) restrictMovedDirectory(m *api.Mutation) *api.HubError {
 		if key == missed { // it has been removed
 			return nil
 		}
-		missed, err = key, c.restrictHeads(&api.RestrictCommand{
+		missed, err = key, restrictHeads(c, &api.RestrictCommand{
 			Key: key.Encode(), Limits: []*api.Inode{access.ExtractPermissions(m.Inode)}, FileId: m.Inode.FileId, CauseId: m.VersionId,
 		})
 		if err.GetCode() != api.HubError_NOT_FOUND {
@@ -79,7 +79,7 @@ func (c *call) restrictMovedDirectory(m *api.Mutation) *api.HubError {
 	}
 }
 
-func (c *call) restrictHeads(commands ...*api.RestrictCommand) *api.HubError {
+func restrictHeads(c *call, commands ...*api.RestrictCommand) *api.HubError {
 	for _, command := range commands {
 		request := &api.ForwardRequest{Body: &api.ForwardRequest_Restrict{Restrict: command}}
 		if _, err := c.callShard(c.selectShard(command.Key.DirectoryId), request); err != nil {

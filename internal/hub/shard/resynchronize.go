@@ -10,43 +10,43 @@ import (
 )
 
 // listRestoreSessionsLocked returns the sessions that a restored shard waits for before it grants anything.
-func (l *leader) listRestoreSessionsLocked() (awaited []*leaseSession) {
-	if !l.isRestoreWaitOver {
-		for _, session := range l.sessionList {
+func (s *sessionTable) listRestoreSessionsLocked() (awaited []*leaseSession) {
+	if !s.isRestoreWaitOver {
+		for _, session := range s.ordered {
 			if session.holder.SessionID == state.RestoreSessionID {
 				awaited = append(awaited, session)
 			}
 		}
-		l.isRestoreWaitOver = awaited == nil
+		s.isRestoreWaitOver = awaited == nil
 	}
 	return awaited
 }
 
 // getAwaitedOfficeLocked returns "" once the wait has ended.
-func (l *leader) getAwaitedOfficeLocked() string {
-	awaited := l.listRestoreSessionsLocked()
+func (s *sessionTable) getAwaitedOfficeLocked() string {
+	awaited := s.listRestoreSessionsLocked()
 	if awaited == nil {
 		return ""
 	}
 	return awaited[0].holder.Office
 }
 
-func (l *leader) getAwaitedOffice() string {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.getAwaitedOfficeLocked()
+func (s *sessionTable) getAwaitedOffice() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getAwaitedOfficeLocked()
 }
 
-func (l *leader) checkNoOfficeIsAwaited() *api.HubError {
-	if office := l.getAwaitedOffice(); office != "" {
+func (s *sessionTable) checkNoOfficeIsAwaited() *api.HubError {
+	if office := s.getAwaitedOffice(); office != "" {
 		return state.NewError(api.HubError_UNAVAILABLE, "the hub has been restored and waits for office %q", office)
 	}
 	return nil
 }
 
 // checkRestoreWait refuses the requests whose outcome depends on leases that the shard may still lack.
-func (c *call) checkRestoreWait(forwarded *api.ForwardRequest) *api.HubError {
-	if !c.hasUnsynchronizedOffice {
+func (s *sessionTable) checkRestoreWait(c *call, forwarded *api.ForwardRequest) *api.HubError {
+	if !s.hasUnsynchronizedOffice {
 		return nil
 	}
 	request := forwarded.GetRequest()
@@ -65,13 +65,5 @@ func (c *call) checkRestoreWait(forwarded *api.ForwardRequest) *api.HubError {
 	if mustResynchronize {
 		return state.NewError(api.HubError_UNAVAILABLE, "the hub has been restored, and office %q has yet to reconcile its leases", c.holder.Office)
 	}
-	return c.checkNoOfficeIsAwaited()
-}
-
-func (c *call) reclaimLeases(request *api.ReclaimRequest) (*api.ReclaimResponse, *api.HubError) {
-	result, err := c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_Reclaim{Reclaim: request}})
-	if err != nil {
-		return nil, err
-	}
-	return &api.ReclaimResponse{Leases: result.Grants}, nil
+	return s.checkNoOfficeIsAwaited()
 }

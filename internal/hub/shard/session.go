@@ -1,13 +1,13 @@
 package shard
 
 import (
+	"iter"
 	"slices"
 	"time"
 
 	"leasefs/api"
 	"leasefs/internal/core/lease"
 	"leasefs/internal/core/namespace"
-	"leasefs/internal/core/sched"
 	"leasefs/internal/hub/state"
 )
 
@@ -24,10 +24,6 @@ type leaseSession struct {
 
 	openFiles       map[namespace.Key]*api.OpenFile
 	openFilesSerial uint64
-
-	recalls        []*contention
-	polls          []*call // the WaitRecalls in progress, oldest first
-	recallsChanged sched.Cond
 }
 
 func (s *leaseSession) isReachable(now time.Duration) bool {
@@ -67,40 +63,86 @@ func (s *leaseSession) describeUnreachable(now time.Duration, key namespace.Key,
 	return refusal
 }
 
-func (l *leader) addSessionLocked(record *api.SessionRecord) {
-	now := l.Scheduler.Now()
-	added := &leaseSession{
-		holder: lease.DecodeHolder(record.Holder), record: record, contactTime: now, recallsChanged: l.newCond(),
-		timer: lease.NewTimer(now, record.Serial, time.Duration(record.RemainingWait)),
-	}
-	l.sessions[added.holder], l.sessionList = added, append(l.sessionList, added)
+// sessionTable has the unexpired lease sessions and the epoch of each office.
+type sessionTable struct {
+	*term
+	hasUnsynchronizedOffice bool // at the start of the term
+
+	epochs            map[string]uint64 // by office
+	byHolder          map[lease.Holder]*leaseSession
+	ordered           []*leaseSession // the same sessions, in a reproducible order
+	isRestoreWaitOver bool
 }
 
-func (l *leader) observeSessionLocked(record *api.SessionRecord, regrantWait time.Duration) {
-	now, holder := l.Scheduler.Now(), lease.DecodeHolder(record.Holder)
-	recordedWait := time.Duration(record.RemainingWait)
-	if l.sessions[holder] == nil {
-		l.addSessionLocked(record)
+func newSessionTable(t *term, view state.View) *sessionTable {
+	s := &sessionTable{term: t, epochs: map[string]uint64{}, byHolder: map[lease.Holder]*leaseSession{}}
+	for _, record := range view.ListSessions() {
+		s.epochs[record.Holder.Office] = view.GetEpoch(record.Holder.Office)
+		s.hasUnsynchronizedOffice = s.hasUnsynchronizedOffice || record.Holder.LeaseSessionId == state.RestoreSessionID
+		if record.RemainingWait > 0 {
+			s.addSessionLocked(record)
+		}
 	}
-	observed := l.sessions[holder]
+	return s
+}
+
+func (s *sessionTable) getEpochLocked(office string) uint64 { return s.epochs[office] }
+
+// findSessionLocked returns nil if holder has no unexpired session.
+func (s *sessionTable) findSessionLocked(holder lease.Holder) *leaseSession {
+	return s.byHolder[holder]
+}
+
+// iterateSessionsLocked has a reproducible order.
+func (s *sessionTable) iterateSessionsLocked() iter.Seq[*leaseSession] {
+	return slices.Values(s.ordered)
+}
+
+func (s *sessionTable) addSessionLocked(record *api.SessionRecord) {
+	now := s.Scheduler.Now()
+	added := &leaseSession{
+		holder: lease.DecodeHolder(record.Holder), record: record, contactTime: now,
+		timer: lease.NewTimer(now, record.Serial, time.Duration(record.RemainingWait)),
+	}
+	s.byHolder[added.holder], s.ordered = added, append(s.ordered, added)
+}
+
+// observeResultLocked returns the sessions that result has expired.
+func (s *sessionTable) observeResultLocked(result *state.Result) (expired []lease.Holder) {
+	if result.RegrantWait > 0 {
+		s.epochs[result.Requester.Office] = result.Requester.Epoch
+	}
+	for _, record := range result.Sessions {
+		if s.observeRecordLocked(record, result.RegrantWait); record.RemainingWait == 0 {
+			expired = append(expired, lease.DecodeHolder(record.Holder))
+		}
+	}
+	return expired
+}
+
+func (s *sessionTable) observeRecordLocked(record *api.SessionRecord, regrantWait time.Duration) {
+	now, holder := s.Scheduler.Now(), lease.DecodeHolder(record.Holder)
+	recordedWait := time.Duration(record.RemainingWait)
+	if s.byHolder[holder] == nil {
+		s.addSessionLocked(record)
+	}
+	observed := s.byHolder[holder]
 	observed.record = record
 	if holder.SessionID == state.RestoreSessionID { // a new serial has extended the wait
-		regrantWait, l.isRestoreWaitOver = recordedWait, false
+		regrantWait, s.isRestoreWaitOver = recordedWait, false
 	} else if regrantWait > 0 {
 		observed.contactTime = now
 	}
 	observed.timer.ObserveRecord(now, record.Serial, recordedWait, regrantWait)
 	if recordedWait == 0 {
-		l.Logger.Info("lease session expired", "shard", l.Machine.Shard, "office", holder.Office, "session", holder.SessionID)
-		delete(l.sessions, holder)
-		l.sessionList = slices.DeleteFunc(l.sessionList, func(other *leaseSession) bool { return other == observed })
-		observed.recallsChanged.Broadcast()
-		l.wakeContentionsLocked(func(namespace.Key) bool { return true })
+		s.Logger.Info("lease session expired", "shard", s.Machine.Shard, "office", holder.Office, "session", holder.SessionID)
+		delete(s.byHolder, holder)
+		s.ordered = slices.DeleteFunc(s.ordered, func(other *leaseSession) bool { return other == observed })
 	}
 }
 
-func (l *leader) startCheckpointsLocked(now time.Duration) (checkpoints []*api.SessionCheckpoint) {
-	for _, session := range l.sessionList {
+func (s *sessionTable) startCheckpointsLocked(now time.Duration) (checkpoints []*api.SessionCheckpoint) {
+	for _, session := range s.ordered {
 		if serial, remainingWait, isDue := session.timer.StartCheckpoint(now); isDue {
 			checkpoints = append(checkpoints, &api.SessionCheckpoint{Holder: session.record.Holder, Serial: serial, RemainingWait: int64(remainingWait)})
 		}
@@ -109,79 +151,47 @@ func (l *leader) startCheckpointsLocked(now time.Duration) (checkpoints []*api.S
 }
 
 // getSessionLocked returns the requester's session if it is unexpired, whatever its generation.
-func (c *call) getSessionLocked() (*leaseSession, *api.HubError) {
+func (s *sessionTable) getSessionLocked(c *call) (*leaseSession, *api.HubError) {
 	if c.isClosed {
 		return nil, errRetry
 	}
-	if err := state.CheckEpoch(c.requester, c.epochs[c.holder.Office]); err != nil {
+	if err := state.CheckEpoch(c.requester, s.epochs[c.holder.Office]); err != nil {
 		return nil, err
 	}
-	session := c.sessions[c.holder]
+	session := s.byHolder[c.holder]
 	if session == nil {
 		return nil, state.CheckSession(nil, 0)
 	}
 	return session, nil
 }
 
-func (c *call) getGenerationLocked(generation uint64) (*leaseSession, *api.HubError) {
-	session, err := c.getSessionLocked()
+func (s *sessionTable) getGenerationLocked(c *call, generation uint64) (*leaseSession, *api.HubError) {
+	session, err := s.getSessionLocked(c)
 	if err != nil {
 		return nil, err
 	}
 	return session, state.CheckSession(session.record, generation)
 }
 
-// confirmErrorLocked returns err once this leader's memory is known to have been current. Without the
-// check, a deposed leader would deny the sessions that were opened after it.
-func (c *call) confirmErrorLocked(err *api.HubError) *api.HubError {
-	sched.RunUnlocked(&c.mutex, func() {
-		if confirmErr := c.confirmLeadership(); confirmErr != nil {
-			err = confirmErr
-		}
-	})
-	return err
+// checkDeadline is the last step before a decision. It fails if the user's call may have returned an error. deadline may be nil.
+func (s *sessionTable) checkDeadline(c *call, deadline *api.HubClock) *api.HubError {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.readClock()
+	if deadline != nil && (now.RaftTerm != deadline.RaftTerm || now.Time > deadline.Time || s.epochs[c.holder.Office] > c.requester.Epoch) {
+		return state.NewError(api.HubError_UNAVAILABLE, "the deadline of a directory operation of office %q has passed in shard %d", c.holder.Office, c.Machine.Shard)
+	}
+	return nil
 }
 
-func (c *call) openSession(request *api.OpenSessionRequest) (*api.OpenSessionResponse, *api.HubError) {
-	if err := c.awaitUnknownOffices(func(view state.View) []string {
-		if request.PreviousGeneration == 0 || request.PreviousGeneration >= view.GetRestorePosition() {
-			return nil
+// listUnreachableHolders returns the unexpired lease sessions that cannot answer a recall, so that all their leases refuse other offices.
+func (s *sessionTable) listUnreachableHolders() (holders []lease.Holder) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, session := range s.ordered {
+		if !session.isReachable(s.Scheduler.Now()) {
+			holders = append(holders, session.holder)
 		}
-		return []string{c.holder.Office} // it had a lease session with the lost hub
-	}); err != nil {
-		return nil, err
 	}
-	mustResynchronize := false
-	if err := c.readState(func(view state.View) { mustResynchronize = view.MustResynchronize(c.holder.Office) }); err != nil {
-		return nil, err
-	} else if mustResynchronize && c.requester.ControlVersion < api.ControlVersion {
-		return nil, state.NewError(api.HubError_UNAVAILABLE, "the hub has been restored, and serves office %q once its filers have the hub's version", c.holder.Office)
-	}
-	if err := c.registerOffice(); err != nil {
-		return nil, err
-	}
-	mayHaveExpired := request.MayHaveExpired || request.LastRenewalTime != 0 && c.readClock().WallTime-request.LastRenewalTime >= int64(c.LeaseTerm)
-	result, err := c.executeCommand(&api.ShardCommand{
-		Body: &api.ShardCommand_OpenSession{OpenSession: &api.OpenSessionCommand{
-			RegrantWait: int64(c.regrantWait), MayHaveExpired: mayHaveExpired,
-			LastRegrantWait: int64(lease.ComputeRegrantWait(min(max(time.Duration(request.LastLeaseTerm), 0), lease.MaxTerm))),
-		}},
-	})
-	if err != nil {
-		return nil, err
-	}
-	response := &api.OpenSessionResponse{
-		Generation: result.Sessions[0].Generation, LeaseTerm: int64(c.LeaseTerm), AwaitedOffice: c.getAwaitedOffice(),
-		WasExpired: result.WasExpired, HasUnconfirmedFences: result.Sessions[0].HasUnconfirmedFences, Clock: c.readClock(),
-	}
-	return response, c.readState(func(view state.View) {
-		response.Revocations = view.ListRevocations(c.holder, request.RevocationCursor)
-		response.RevocationCursor = view.GetSession(c.holder).RevocationCount
-		response.FeedPosition, response.RestorePosition = view.GetFeedPosition(), view.GetRestorePosition()
-		response.EpochStart = view.GetEpochStart()
-		if response.MustResynchronize = view.MustResynchronize(c.holder.Office); request.ListLeases || response.MustResynchronize {
-			response.Leases = view.ListGrants(c.holder)
-		}
-		response.MayReclaim = view.MayReclaim(c.holder, request.PreviousGeneration)
-	})
+	return holders
 }

@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"leasefs/api"
-	"leasefs/internal/core/identifier"
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/core/sched"
 	"leasefs/internal/hub/state"
 )
 
@@ -13,6 +16,7 @@ import (
 const resolveInterval = 500 * time.Millisecond
 
 type preparedTransaction struct {
+	id          string
 	coordinator uint32
 	position    uint64 // of its announcements; 0 if it was prepared in an earlier term
 	veto        *api.MoveVeto
@@ -20,120 +24,130 @@ type preparedTransaction struct {
 	isResolving bool
 }
 
-// runTransaction coordinates one attempt. It prepares shards in ascending order, which rules out
-// deadlocks, and commits if all vote PREPARED and approve returns nil. Otherwise it returns the first
-// other vote. If the call fails at any step, the participants learn the decision by asking.
-func (c *call) runTransaction(
-	shards []uint32,
-	newPart func(shard uint32) *api.TransactionPart,
-	approve func(*api.TransactionDecision) *api.HubError,
-) (api.PrepareResult_Vote, *api.HubError) {
-	decision := &api.TransactionDecision{TransactionId: identifier.Generate(c.Scheduler), Committed: true}
-	c.setCoordinating(decision.TransactionId, true)
-	defer c.setCoordinating(decision.TransactionId, false)
-	for _, shard := range shards {
-		part := newPart(shard)
-		part.TransactionId, part.Coordinator = decision.TransactionId, c.Machine.Shard
-		response, err := c.callShard(shard, &api.ForwardRequest{Body: &api.ForwardRequest_Prepare{Prepare: part}})
-		if vote := response.GetPrepare().GetVote(); vote != api.PrepareResult_PREPARED {
-			c.abortTransaction(decision)
-			return vote, err
+// transactionTable has the transactions that are prepared in this shard, and the calls that wait for their end.
+type transactionTable struct {
+	*term
+	prepared       map[string]*preparedTransaction // by ID
+	finishCount    uint64
+	finished       sched.Cond // finishCount has risen, or isMoving has been cleared
+	isMoving       bool
+	finishedMoveID string
+}
+
+func newTransactionTable(t *term, view state.View) *transactionTable {
+	table := &transactionTable{term: t, prepared: map[string]*preparedTransaction{}, finished: t.newCond()}
+	for _, record := range view.ListPrepared() {
+		table.prepared[record.Part.TransactionId] = &preparedTransaction{id: record.Part.TransactionId, coordinator: record.Part.Coordinator}
+	}
+	return table
+}
+
+func (t *transactionTable) wakeAllLocked() { t.finished.Broadcast() }
+
+func (t *transactionTable) observeResultLocked(result *state.Result) {
+	if part := result.Prepared; part != nil {
+		t.prepared[part.TransactionId] = &preparedTransaction{
+			id: part.TransactionId, coordinator: part.Coordinator, position: result.Position, resolveTime: t.Scheduler.Now() + resolveInterval,
 		}
-		decision.Participants = append(decision.Participants, shard)
-		if response.Prepare.Directory != nil {
-			decision.Directory = response.Prepare.Directory
+	}
+	if result.FinishedID != "" {
+		delete(t.prepared, result.FinishedID)
+		t.finishCount++
+		t.finished.Broadcast()
+	}
+}
+
+// findPrepared returns nil if transactionID is not prepared.
+func (t *transactionTable) findPrepared(transactionID string) *preparedTransaction {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.prepared[transactionID]
+}
+
+// beginResolutionsLocked returns the transactions whose coordinators are to be asked now. Each needs an endResolution.
+func (t *transactionTable) beginResolutionsLocked(now time.Duration) (due []*preparedTransaction) {
+	for _, transactionID := range slices.Sorted(maps.Keys(t.prepared)) {
+		if prepared := t.prepared[transactionID]; !prepared.isResolving && now >= prepared.resolveTime {
+			prepared.isResolving, due = true, append(due, prepared)
 		}
 	}
-	if err := approve(decision); err != nil {
-		c.abortTransaction(decision)
-		return api.PrepareResult_VOTE_UNSPECIFIED, err
-	}
-	result, err := c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_Decide{Decide: decision}})
-	if err != nil || !result.Decision.Committed {
-		return api.PrepareResult_VOTE_UNSPECIFIED, errRetry
-	}
-	return api.PrepareResult_COMPLETED, c.finishParticipants(decision)
+	return due
 }
 
-func (c *call) setCoordinating(transactionID string, isCoordinating bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.coordinating[transactionID] = true; !isCoordinating {
-		delete(c.coordinating, transactionID)
-	}
+func (t *transactionTable) endResolution(prepared *preparedTransaction) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	prepared.isResolving, prepared.resolveTime = false, t.Scheduler.Now()+resolveInterval
 }
 
-// abortTransaction needs no recorded decision, because the commit has not been proposed and never will be.
-// A participant that it does not reach asks the coordinator.
-func (c *call) abortTransaction(prepared *api.TransactionDecision) {
-	_ = c.finishParticipants(&api.TransactionDecision{TransactionId: prepared.TransactionId, Participants: prepared.Participants})
-}
-
-func (c *call) finishParticipants(decision *api.TransactionDecision) *api.HubError {
-	// The entry that records a commit also applies the coordinator's part.
-	shards := slices.DeleteFunc(slices.Clone(decision.Participants), func(shard uint32) bool {
-		return decision.Committed && shard == c.Machine.Shard
-	})
-	_, err := c.callShards(shards, func(uint32) *api.ForwardRequest {
-		return &api.ForwardRequest{Body: &api.ForwardRequest_Finish{Finish: decision}}
-	})
-	return err
-}
-
-func (c *call) preparePart(part *api.TransactionPart) (*api.PrepareResult, *api.HubError) {
-	if c.salvaged = part.GetCommit().GetSalvaged(); c.salvaged {
-		if err := c.recallForReplay(part.GetCommit()); err != nil {
-			return nil, err
+func (t *transactionTable) recordVetoLocked(veto *api.MoveVeto) {
+	for _, prepared := range t.prepared {
+		if prepared.position == veto.Position && prepared.veto == nil {
+			prepared.veto = veto
 		}
-	} else if err := c.recallUnlistedMembers(part.GetCommit()); err != nil {
-		return nil, err
 	}
-	result, err := c.executeBehindBarrier(&api.ShardCommand{Body: &api.ShardCommand_Prepare{Prepare: part}}, c.findAnnouncement(part.GetCommit()))
-	if err != nil {
-		return nil, err
-	}
-	return result.Prepare, nil
 }
 
-// resolveTransaction aborts a transaction that is undecided although no call coordinates it any more.
-func (c *call) resolveTransaction(transactionID string) (*api.TransactionDecision, *api.HubError) {
-	var decision *api.TransactionDecision
-	if err := c.readState(func(view state.View) { decision = view.GetDecision(transactionID) }); err != nil {
-		return nil, err
+// retryWhileBlocked repeats attempt after each finished transaction until it is no longer blocked.
+func (t *transactionTable) retryWhileBlocked(c *call, attempt func() (isBlocked bool, err *api.HubError)) *api.HubError {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for {
+		finishCount, isBlocked := t.finishCount, false
+		var err *api.HubError
+		sched.RunUnlocked(&t.mutex, func() { isBlocked, err = attempt() })
+		if !isBlocked {
+			return err
+		}
+		if err := c.waitLocked(t.finished, "a transaction", func() bool { return t.finishCount != finishCount }); err != nil {
+			return err
+		}
 	}
-	c.mutex.Lock()
-	isCoordinating := c.coordinating[transactionID]
-	c.mutex.Unlock()
-	if decision.GetCommitted() {
-		return decision, c.awaitArchive()
-	}
-	if decision != nil || isCoordinating {
-		return decision, nil
-	}
-	result, err := c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_Decide{Decide: &api.TransactionDecision{TransactionId: transactionID}}})
-	if err != nil {
-		return nil, err
-	}
-	return result.Decision, nil
 }
 
-func (l *leader) startResolutionLocked(now time.Duration, transactionID string) {
-	prepared := l.prepared[transactionID]
-	if prepared.isResolving || now < prepared.resolveTime {
-		return
+// readUnlocked is readConfirmed on a state in which no transaction locks keys.
+func (t *transactionTable) readUnlocked(c *call, keys []*api.Key, read func(state.View)) *api.HubError {
+	if err := c.confirmLeadership(); err != nil {
+		return err
 	}
-	prepared.isResolving = true
-	l.Scheduler.Go(func() {
-		// After any failure the transaction is still prepared, and is resolved again.
-		c := l.newCall(nil, backgroundTimeout)
-		response, _ := c.callShard(prepared.coordinator, &api.ForwardRequest{
-			Body: &api.ForwardRequest_ResolveTransactionId{ResolveTransactionId: transactionID},
+	return t.retryWhileBlocked(c, func() (isBlocked bool, err *api.HubError) {
+		err = c.readState(func(view state.View) {
+			if isBlocked = slices.ContainsFunc(keys, func(key *api.Key) bool { return view.IsLocked(namespace.DecodeKey(key)) }); !isBlocked {
+				read(view)
+			}
 		})
-		if response.Decision != nil {
-			_, _ = c.executeCommand(&api.ShardCommand{Body: &api.ShardCommand_Finish{Finish: response.Decision}})
-		}
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		prepared.isResolving, prepared.resolveTime = false, l.Scheduler.Now()+resolveInterval
+		return isBlocked, err
 	})
+}
+
+// awaitDirectoryTransactions waits until this shard has no prepared move or removal of one of directoryIDs.
+func (t *transactionTable) awaitDirectoryTransactions(c *call, directoryIDs []string) *api.HubError {
+	return t.retryWhileBlocked(c, func() (isBlocked bool, err *api.HubError) {
+		err = c.readConfirmed(func(view state.View) {
+			for _, prepared := range view.ListPrepared() {
+				directoryID := cmp.Or(prepared.Part.GetMoveDirectory().GetDirectoryId(), prepared.Part.GetRemoveDirectory().GetDirectoryId())
+				isBlocked = isBlocked || directoryID != "" && slices.Contains(directoryIDs, directoryID)
+			}
+		})
+		return isBlocked && err == nil, err
+	})
+}
+
+// beginMove waits until no other move is between its cycle check and its end.
+func (t *transactionTable) beginMove(c *call) (finishedMoveID string, err *api.HubError) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err := c.waitLocked(t.finished, "another directory move", func() bool { return !t.isMoving }); err != nil {
+		return "", err
+	}
+	t.isMoving = true
+	return t.finishedMoveID, nil
+}
+
+// endMove takes the ID of the move if all its participants have applied it, and otherwise "".
+func (t *transactionTable) endMove(finishedMoveID string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isMoving, t.finishedMoveID = false, finishedMoveID
+	t.finished.Broadcast()
 }

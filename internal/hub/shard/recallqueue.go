@@ -1,0 +1,116 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/core/lease"
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/core/sched"
+)
+
+const (
+	recallInterval = time.Second
+	// progressInterval is the delay from an answer with progress to the recall that asks for the next one.
+	progressInterval = 200 * time.Millisecond
+	// maxRecallsPerResponse also limits the leases that a directory removal recalls at a time.
+	maxRecallsPerResponse = 4096
+)
+
+// recallQueue has the outstanding recalls of one lease session.
+type recallQueue struct {
+	recalls []*contention
+	polls   []*call // the WaitRecalls in progress, oldest first
+	changed sched.Cond
+}
+
+func (r *recallTable) getQueueLocked(session *leaseSession) *recallQueue {
+	if r.queues[session.holder] == nil {
+		r.queues[session.holder] = &recallQueue{changed: r.newCond()}
+	}
+	return r.queues[session.holder]
+}
+
+// takeDueRecalls returns the recalls to send now, and when the next one is due.
+func (q *recallQueue) takeDueRecalls(now time.Duration) (response *api.WaitRecallsResponse, nextTime time.Duration) {
+	response, nextTime = &api.WaitRecallsResponse{}, now+recallInterval
+	for _, name := range q.recalls {
+		if name.recallTime <= now && len(response.Recalls)+len(response.LockNotices) < maxRecallsPerResponse {
+			name.recallTime = now + recallInterval
+			if ref := (&api.LeaseRef{Key: name.key.Encode(), Fence: name.fence}); name.notice != nil {
+				response.LockNotices = append(response.LockNotices, &api.LockNotice{Lease: ref, Id: name.notice.id, FileId: name.notice.fileID})
+			} else {
+				response.Recalls = append(response.Recalls, ref)
+			}
+			if slices.ContainsFunc(name.ListWaiters(now), func(waiter *lease.Waiter) bool { return waiter.Successor.GetRequest().GetDirectoryLease() }) {
+				response.BurstDirectoryIds = append(response.BurstDirectoryIds, name.key.DirectoryID)
+			}
+		}
+		nextTime = min(nextTime, name.recallTime)
+	}
+	slices.Sort(response.BurstDirectoryIds)
+	response.BurstDirectoryIds = slices.Compact(response.BurstDirectoryIds)
+	return response, nextTime
+}
+
+// waitRecalls serves the newest poll first, because an older one may belong to a dead connection.
+func (r *recallTable) waitRecalls(c *call, request *api.WaitRecallsRequest) (*api.WaitRecallsResponse, *api.HubError) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	session, err := r.sessions.getSessionLocked(c)
+	if err != nil {
+		return nil, c.confirmErrorLocked(err)
+	}
+	queue := r.getQueueLocked(session)
+	queue.polls = append(queue.polls, c)
+	defer func() {
+		queue.polls = slices.DeleteFunc(queue.polls, func(poll *call) bool { return poll == c })
+		queue.changed.Broadcast()
+	}()
+	for waitEnd := c.computeWaitEnd(request.Wait); ; {
+		now, wakeTime := c.Scheduler.Now(), waitEnd
+		if current, err := r.sessions.getSessionLocked(c); current != session {
+			return &api.WaitRecallsResponse{}, err
+		}
+		if queue.polls[len(queue.polls)-1] == c && len(queue.recalls) > 0 {
+			response, nextTime := queue.takeDueRecalls(now)
+			if response.Recalls != nil || response.LockNotices != nil {
+				return response, nil
+			}
+			wakeTime = min(wakeTime, nextTime)
+		}
+		if now >= waitEnd {
+			return &api.WaitRecallsResponse{}, nil
+		}
+		queue.changed.WaitTimeout(wakeTime - now)
+	}
+}
+
+func (r *recallTable) answerRecall(c *call, request *api.AnswerRecallRequest) *api.HubError {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	session, err := r.sessions.getSessionLocked(c)
+	if err != nil {
+		return c.confirmErrorLocked(err)
+	}
+	session.contactTime = c.Scheduler.Now()
+	queue := r.getQueueLocked(session)
+	if request.LockNoticeId != 0 {
+		queue.answerLockNotice(request)
+		return nil
+	}
+	name := r.contentions[namespace.DecodeKey(request.Lease.Key)]
+	if name == nil || name.recalled != queue || name.fence != request.Lease.Fence {
+		return nil
+	}
+	if name.progress = request.Progress; request.Refusal != nil {
+		name.Refuse(c.holder, request.Refusal)
+		name.cancelRecall()
+	} else {
+		name.recallTime = min(name.recallTime, session.contactTime+progressInterval)
+		queue.changed.Broadcast()
+	}
+	name.wakeWaiters()
+	return nil
+}
