@@ -113,10 +113,7 @@ func (g *Group) ConfirmLeadership(timeout time.Duration) (term uint64, err error
 		return 0, ErrNotLeader
 	}
 	term = r.servingTerm
-	if r.nextRound == nil {
-		r.nextRound = r.newRequest()
-	}
-	round := r.nextRound
+	round := r.readRounds.joinNext(r.newRequest)
 	r.processReadyLocked()
 	if !g.awaitRequestLocked(round, deadline) {
 		return 0, ErrUnknown

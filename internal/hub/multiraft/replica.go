@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"encoding/binary"
 	"log/slog"
 	"maps"
 	"slices"
@@ -20,8 +19,6 @@ const (
 	// Replicas campaign campaignStaggerTicks apart, so that votes seldom split.
 	campaignStaggerTicks = 2
 	maxCampaignBackoff   = 4
-	// readRetryTicks is when a ReadIndex is repeated, which Raft may drop without notice.
-	readRetryTicks = 2 * heartbeatTicks
 
 	requestIDBytes      = 8
 	maxAppendBytes      = 1 << 20
@@ -49,12 +46,9 @@ type replica struct {
 	lastRequestID  uint64
 	proposals      map[uint64]*request
 	queue          proposalQueue
-	nextRound      *request   // collects callers while sentRound is in flight
-	sentRound      *request   // awaits a quorum
-	awaitingApply  []*request // confirmed rounds, by index
-	silentTicks    int        // since the last sign of a leader, or the last campaign
-	silentLeaderID uint64     // the leader at the start of silentTicks, if any
-	roundTicks     int        // since the last ReadIndex of sentRound
+	readRounds     readRounds
+	silentTicks    int    // since the last sign of a leader, or the last campaign
+	silentLeaderID uint64 // the leader at the start of silentTicks, if any
 	campaignJitter int
 	campaignCount  int // consecutive elections without a leader
 
@@ -100,9 +94,7 @@ func (r *replica) newRequest() *request {
 func (r *replica) tickLocked() {
 	if r.state == raft.StateLeader {
 		r.node.Tick()
-		if r.roundTicks++; r.sentRound != nil && r.roundTicks >= readRetryTicks {
-			r.requestReadIndex()
-		}
+		r.readRounds.tick(r.node)
 		r.processReadyLocked()
 		r.reconcilePlacementLocked()
 	} else {
@@ -167,7 +159,7 @@ func (r *replica) stepLocked(message *raftpb.Message) {
 func (r *replica) processReadyLocked() {
 	for {
 		r.submitProposalsLocked()
-		if r.startRound(); !r.node.HasReady() {
+		if r.readRounds.startNext(r.node); !r.node.HasReady() {
 			break
 		}
 		ready := r.node.Ready()
@@ -182,30 +174,10 @@ func (r *replica) processReadyLocked() {
 				r.sendLocked(message)
 			}
 		}
-		for _, readState := range ready.ReadStates {
-			if r.sentRound != nil && r.sentRound.id == binary.BigEndian.Uint64(readState.RequestCtx) {
-				r.sentRound.index = readState.Index
-				r.awaitingApply, r.sentRound = append(r.awaitingApply, r.sentRound), nil
-			}
-		}
+		r.readRounds.observeReadStates(ready.ReadStates)
 	}
-	for len(r.awaitingApply) > 0 && r.awaitingApply[0].index <= r.log.applied.GetIndex() {
-		r.awaitingApply[0].finishLocked(nil, nil)
-		r.awaitingApply = r.awaitingApply[1:]
-	}
+	r.readRounds.finishAppliedLocked(r.log.applied.GetIndex())
 	r.group.publishStatusLocked()
-}
-
-func (r *replica) startRound() {
-	if r.nextRound != nil && r.sentRound == nil {
-		r.sentRound, r.nextRound = r.nextRound, nil
-		r.requestReadIndex()
-	}
-}
-
-func (r *replica) requestReadIndex() {
-	r.roundTicks = 0
-	r.node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.sentRound.id))
 }
 
 // trackStateLocked reports whether the term or the vote changed.
@@ -235,14 +207,10 @@ func (r *replica) failRequestsLocked() {
 	for _, id := range slices.Sorted(maps.Keys(r.proposals)) {
 		r.proposals[id].finishLocked(nil, ErrUnknown)
 	}
-	for _, round := range append(r.awaitingApply, r.sentRound, r.nextRound) {
-		if round != nil {
-			round.finishLocked(nil, ErrNotLeader)
-		}
-	}
+	r.readRounds.failAllLocked()
 	clear(r.proposals)
 	r.queue = proposalQueue{}
-	r.servingTerm, r.awaitingApply, r.sentRound, r.nextRound, r.placement = 0, nil, nil, nil, placementState{}
+	r.servingTerm, r.placement = 0, placementState{}
 	r.group.cond.Broadcast()
 }
 
