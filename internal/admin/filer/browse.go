@@ -8,6 +8,8 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/admin"
+	"leasefs/internal/admin/filer/history"
+	"leasefs/internal/admin/filer/share"
 	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
@@ -15,29 +17,29 @@ import (
 
 // BrowseDirectory implements admin.BrowseDirectory. A name's cursor is its folded form.
 func (c *Client) BrowseDirectory(request admin.BrowseRequest) (admin.BrowseResponse, error) {
-	limit, err := checkLimit(request.PageRequest)
+	limit, err := share.CheckLimit(request.PageRequest)
 	if err != nil {
 		return admin.BrowseResponse{}, err
 	}
-	target, err := c.locate(request.Path)
+	target, err := c.view.Locate(request.Path)
 	if err != nil {
 		return admin.BrowseResponse{}, err
 	}
-	if target.attributes != nil && !target.isDirectory() {
-		return admin.BrowseResponse{}, target.wrapError(filesystem.ErrNotDirectory)
+	if target.Attributes != nil && !target.IsDirectory() {
+		return admin.BrowseResponse{}, target.WrapError(filesystem.ErrNotDirectory)
 	}
-	directories, err := c.listDirectories(target)
+	directories, err := c.history.ListDirectories(target)
 	if err != nil {
 		return admin.BrowseResponse{}, err
 	}
 	names := map[string]*api.BrowsedName{}
 	for index, directory := range slices.Backward(directories) { // a newer directory's name replaces an older one's
-		err := c.checkAccess(directory.version.GetInode(), access.Read|access.Search)
-		if err == nil && directory.version.GetKey() != nil {
-			err = c.checkListing(directory.id)
+		err := c.view.CheckAccess(directory.Version.GetInode(), access.Read|access.Search)
+		if err == nil && directory.Version.GetKey() != nil {
+			err = c.view.CheckListing(directory.ID)
 		}
-		if err != nil && (index == 0 || !errors.Is(err, errPermission)) {
-			return admin.BrowseResponse{}, target.wrapError(err)
+		if err != nil && (index == 0 || !errors.Is(err, filesystem.ErrPermission)) {
+			return admin.BrowseResponse{}, target.WrapError(err)
 		} else if err != nil {
 			continue
 		}
@@ -45,28 +47,28 @@ func (c *Client) BrowseDirectory(request admin.BrowseRequest) (admin.BrowseRespo
 			return admin.BrowseResponse{}, err
 		}
 	}
-	response := admin.BrowseResponse{Path: target.path, Names: []admin.BrowsedName{}}
-	foldedNames := cutPage(slices.Sorted(maps.Keys(names)), limit, &response.Page, func(folded string) string { return folded })
-	var departures []directoryDeparture
+	response := admin.BrowseResponse{Path: target.Path, Names: []admin.BrowsedName{}}
+	foldedNames := share.CutPage(slices.Sorted(maps.Keys(names)), limit, &response.Page, func(folded string) string { return folded })
+	var departures []history.DirectoryDeparture
 	for _, folded := range foldedNames {
 		if inode := names[folded].GetLatest().GetInode(); namespace.IsDirectory(inode) && names[folded].GetDeletion() != nil {
-			departures = append(departures, directoryDeparture{names[folded].GetDeletion(), inode.GetFileId()})
+			departures = append(departures, history.DirectoryDeparture{Deletion: names[folded].GetDeletion(), DirectoryID: inode.GetFileId()})
 		}
 	}
-	ownDeletion := &api.Entry{Key: directories[0].version.GetKey()}
-	if target.attributes == nil {
-		departures = append(departures, directoryDeparture{ownDeletion, directories[0].id})
+	ownDeletion := &api.Entry{Key: directories[0].Version.GetKey()}
+	if target.Attributes == nil {
+		departures = append(departures, history.DirectoryDeparture{Deletion: ownDeletion, DirectoryID: directories[0].ID})
 	}
-	if err := c.linkRenamedDirectories(departures); err != nil {
+	if err := c.history.LinkRenamedDirectories(departures); err != nil {
 		return admin.BrowseResponse{}, err
 	}
-	response.RenamedTo = c.convertVersion(ownDeletion, target.path).RenamedTo
+	response.RenamedTo = c.history.ConvertVersion(ownDeletion, target.Path).RenamedTo
 	for _, folded := range foldedNames {
 		latest, deletion := names[folded].GetLatest(), names[folded].GetDeletion()
 		spelling := latest.GetInode().GetName()
-		name := admin.BrowsedName{Name: spelling, Version: c.convertVersion(latest, path.Join(target.path, spelling))}
+		name := admin.BrowsedName{Name: spelling, Version: c.history.ConvertVersion(latest, path.Join(target.Path, spelling))}
 		if deletion != nil {
-			name.Deletion = new(c.convertVersion(deletion, name.Path))
+			name.Deletion = new(c.history.ConvertVersion(deletion, name.Path))
 		}
 		response.Names = append(response.Names, name)
 	}
@@ -74,21 +76,21 @@ func (c *Client) BrowseDirectory(request admin.BrowseRequest) (admin.BrowseRespo
 }
 
 // collectNames adds up to limit names of directory, which has had the path of target. Those that moved away with it count as renamed.
-func (c *Client) collectNames(names map[string]*api.BrowsedName, directory pastDirectory, request admin.BrowseRequest, limit int, target *location) error {
-	isFormer := directory.version.GetKey() != nil
+func (c *Client) collectNames(names map[string]*api.BrowsedName, directory history.PastDirectory, request admin.BrowseRequest, limit int, target *share.Location) error {
+	isFormer := directory.Version.GetKey() != nil
 	for after := request.After; limit > 0; {
 		page, err := c.readNames(&api.BrowseRequest{
-			Start: &api.Key{DirectoryId: directory.id, Name: after}, Text: request.Filter,
+			Start: &api.Key{DirectoryId: directory.ID, Name: after}, Text: request.Filter,
 			OnlyDeleted: request.OnlyDeleted && !isFormer, Limit: uint32(min(limit, admin.MaxPageLength)),
 		})
 		for _, name := range page.GetNames() {
 			after = name.GetLatest().GetKey().GetName()
-			isLater := name.GetLatest().GetVersionNumber() == 1 && name.GetLatest().GetCommitTime() > directory.endTime
+			isLater := name.GetLatest().GetVersionNumber() == 1 && name.GetLatest().GetCommitTime() > directory.EndTime
 			if isLater || isFormer && request.OnlyDeleted && c.hasChild(target, after) {
 				continue
 			}
 			if isFormer && name.GetDeletion() == nil {
-				name.Deletion = &api.Entry{CommitTime: directory.endTime, RenamedTo: &api.Key{DirectoryId: directory.id, Name: name.GetLatest().GetInode().GetName()}}
+				name.Deletion = &api.Entry{CommitTime: directory.EndTime, RenamedTo: &api.Key{DirectoryId: directory.ID, Name: name.GetLatest().GetInode().GetName()}}
 			}
 			names[after] = name
 			limit--
@@ -101,12 +103,12 @@ func (c *Client) collectNames(names map[string]*api.BrowsedName, directory pastD
 }
 
 // hasChild reports whether name exists in directory.
-func (c *Client) hasChild(directory *location, name string) bool {
-	defer c.forgetSince(len(c.references))
-	child, err := c.locateChild(directory, name)
-	return err == nil && child.attributes != nil
+func (c *Client) hasChild(directory *share.Location, name string) bool {
+	defer c.view.ForgetSince(c.view.CountReferences())
+	child, err := c.view.LocateChild(directory, name)
+	return err == nil && child.Attributes != nil
 }
 
 func (c *Client) readNames(request *api.BrowseRequest) (*api.InspectResponse, error) {
-	return c.inspectTree(&api.InspectRequest{Body: &api.InspectRequest_Browse{Browse: request}})
+	return c.view.InspectTree(&api.InspectRequest{Body: &api.InspectRequest_Browse{Browse: request}})
 }

@@ -6,47 +6,48 @@ import (
 	"slices"
 
 	"leasefs/internal/admin"
+	"leasefs/internal/admin/filer/share"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 )
 
 // PinDirectory implements admin.PinDirectory.
 func (c *Client) PinDirectory(request admin.PathRequest) (admin.PinsResponse, error) {
-	if err := c.caller.RequireAdministrator(); err != nil {
+	if err := c.view.Caller.RequireAdministrator(); err != nil {
 		return admin.PinsResponse{}, err
 	}
 	// Without the link, what the catalog knows is pinned, and fetched later.
-	if c.checkConnected() == nil {
-		if err := c.catchUp(); err != nil {
+	if c.view.CheckConnected() == nil {
+		if err := c.view.CatchUp(); err != nil {
 			return admin.PinsResponse{}, err
 		}
 	}
-	target, err := c.locateExisting(request.Path)
+	target, err := c.view.LocateExisting(request.Path)
 	if err != nil {
 		return admin.PinsResponse{}, err
 	}
-	if err := c.fileSystem.PinDirectory(c.fsCaller, target.attributes.Node); err != nil {
-		return admin.PinsResponse{}, target.wrapError(err)
+	if err := c.view.FileSystem.PinDirectory(c.view.FsCaller, target.Attributes.Node); err != nil {
+		return admin.PinsResponse{}, target.WrapError(err)
 	}
-	response, _, err := c.selectPins(func(pin filesystem.Pin) bool { return pin.DirectoryID == target.getDirectoryID() })
+	response, _, err := c.selectPins(func(pin filesystem.Pin) bool { return pin.DirectoryID == target.GetDirectoryID() })
 	return response, err
 }
 
 // UnpinDirectory implements admin.UnpinDirectory. The path is the directory's present one, or the one
 // that it had when it was pinned.
 func (c *Client) UnpinDirectory(request admin.PathRequest) (admin.PinsResponse, error) {
-	if err := c.caller.RequireAdministrator(); err != nil {
+	if err := c.view.Caller.RequireAdministrator(); err != nil {
 		return admin.PinsResponse{}, err
 	}
-	target, locateErr := c.locate(request.Path)
+	target, locateErr := c.view.Locate(request.Path)
 	response, directoryIDs, err := c.selectPins(func(pin filesystem.Pin) bool {
-		return isSamePath(pin.Path, request.Path) || locateErr == nil && target.isDirectory() && pin.DirectoryID == target.getDirectoryID()
+		return share.IsSamePath(pin.Path, request.Path) || locateErr == nil && target.IsDirectory() && pin.DirectoryID == target.GetDirectoryID()
 	})
 	if err == nil && len(directoryIDs) == 0 {
-		err = (&location{path: cleanPath(request.Path)}).wrapError(errors.New("not pinned; 'leasefs pins' lists the pinned directories"))
+		err = (&share.Location{Path: share.CleanPath(request.Path)}).WrapError(errors.New("not pinned; 'leasefs pins' lists the pinned directories"))
 	}
 	for index, directoryID := range directoryIDs {
-		err = errors.Join(err, c.fileSystem.UnpinDirectory(directoryID))
+		err = errors.Join(err, c.view.FileSystem.UnpinDirectory(directoryID))
 		response.Pins[index].State = admin.PinRemoved
 	}
 	return response, err
@@ -54,12 +55,14 @@ func (c *Client) UnpinDirectory(request admin.PathRequest) (admin.PinsResponse, 
 
 // ListPins implements admin.ListPins.
 func (c *Client) ListPins(request admin.PathRequest) (admin.PinsResponse, error) {
-	response, _, err := c.selectPins(func(pin filesystem.Pin) bool { return namespace.IsWithin(pin.Path, request.Path) && c.canSee(pin.Path) })
+	response, _, err := c.selectPins(func(pin filesystem.Pin) bool {
+		return namespace.IsWithin(pin.Path, request.Path) && c.view.CanSee(pin.Path)
+	})
 	return response, err
 }
 
 func (c *Client) selectPins(isSelected func(filesystem.Pin) bool) (response admin.PinsResponse, directoryIDs []string, err error) {
-	pins, limitBytes, err := c.fileSystem.ListPins()
+	pins, limitBytes, err := c.view.FileSystem.ListPins()
 	slices.SortStableFunc(pins, func(a, b filesystem.Pin) int { return cmp.Compare(a.Path, b.Path) })
 	response = admin.PinsResponse{Pins: []admin.Pin{}, LimitBytes: limitBytes}
 	for _, pin := range pins {
