@@ -173,8 +173,7 @@ No check of the simulation was changed.
   - A client that had created `~$Draft0.3C9E8AB3` counted as its editor, so `~$Draft0.xlsx` counted as that file's backup and needed no lease. The document then had a companion's
     edit session, in which a second client's save superseded the first in the log. The test of `IsEditor` was meant to exclude new files, but their creators have that flag too.
   - Now an edit session that has neither found nor replaced a file admits only a backup with a known name (`TestDocumentIsNoBackupOfItsTemporaryFile`). The seeds' calls are refused, as in any outage without a lease.
-  - Still open, by the code and not reproduced: a document can be taken for a backup if the client edits another existing file whose stem its name contains. That includes a committed temporary file
-    that is reopened in a later edit session or after a failover. A second client's save in the same outage could then supersede the first in the same way.
+  - A document can still be admitted as a backup, but [that no longer changes how its saves are kept](backup-guess.md).
 - A fault test once left [a rejected save under its temporary name](bugs/rejected-save-stays-under-temporary-name.md).
 - At 50109993, 2 of 4,900 seeds failed. 1000003960 (`P5`) is fixed: an open just after a colleague's rename had its write marker only under the former name, so after a failover the rest of the save landed on the colleague's version.
   112 is open: a user who had just found a document missing read and saved it, and the version that she had read became a needless listed copy.

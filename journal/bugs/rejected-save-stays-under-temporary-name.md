@@ -15,7 +15,7 @@
 | 54.9 to 55.1 | Renames `draft6.09E726CB` to `draft6.txt`, opens it and exits | 55.9: grants `draft6.txt`. 58.0: a copy of the second save. 59.3: rejects the renames, and applies and copies only `draft6.bak` |
 
 **Cause.** Not confirmed. The hub undoes a rejected rename of a committed file unless `moveFile` has marked it as a save, so the mark was probably missing. That needs an edit session without `replaced`, or one with the role of a companion.
-Four simulation seeds of the same commit had the latter: a document passed as the backup of its own temporary file. df33d955 ends that for a new temporary file; [one case remains](../rare-failures.md#open).
+Four simulation seeds of the same commit had the latter: a document passed as the backup of its own temporary file. No guess about backups [gives a document that role any more](../backup-guess.md).
 
 **Tried.** 6,000 runs of these steps on the simulated cluster of `internal/edge/vfs`, with random pauses, cuts, delayed responses and an overlapping release, all kept the save. They lack FUSE's deferred renames.
 It is not known whether c2f7336e has the fault.

@@ -21,6 +21,8 @@ The second (cda30c3b) accepted any continued name, so `mv minutes minutes-final.
 
 The visible copy was first reported as a replaced head, which nothing had replaced; 7 of 2,500 seeds objected. Its cause is the lost lease.
 
+The admitted name then still had the role of a companion, which lost saves. [It is now a document](../backup-guess.md).
+
 Cost: a contested backup with an unknown name is a visible copy. A contested deletion is not applied.
 Still refused: a write-open of an existing backup without `O_TRUNC`, because it could show an outdated version (P3). Samba truncates only after its open, so that includes a copy over a backup by an SMB client.
 

@@ -1,7 +1,8 @@
 package vfs
 
-// A save must not fail because its backup has no lease. The call proceeds, and the backup commits as a companion: it is applied
-// if nobody contests its name, and otherwise kept as a copy. A wrong guess therefore replaces no other office's work.
+// A save must not fail because its backup has no lease. The guess that a name is a backup only admits the call: it is not
+// recorded, and the name is a document like any other, whose lease is acquired at the commit. If another office contests
+// the name then, its file becomes a conflict copy, and a name pattern only chooses between a listed and a visible one.
 
 import (
 	"slices"
@@ -9,12 +10,16 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/editsession"
+	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/savehint"
 )
 
 // mayChangeAsBackup reports whether op may change name, whose lease is out of reach, as the backup of a document.
 func (fs *FileSystem) mayChangeAsBackup(op *operation, name *lockedName) bool {
-	if fs.getSession(name.key) != nil || !fs.mayBeBackup(name.key) || fs.isProvisional(name.key) && fs.getLiveInode(name.key) == nil {
+	if edited := fs.getSession(name.key); edited != nil && (edited.Fence != 0 || !edited.HasMember(op.UID)) {
+		return false
+	}
+	if !fs.mayBeBackup(name.key) || fs.isProvisional(name.key) && fs.getLiveInode(name.key) == nil {
 		return false
 	}
 	switch name.intent {
@@ -93,39 +98,70 @@ func (fs *FileSystem) mayBackUp(op *operation, edited *editSession, backup names
 		})
 }
 
-// demoteContestedBackups treats a name as a companion if another office has it or has changed it, and mutations only move
-// the previous version of a document there before they save that document. The hub would otherwise reject the save.
-func (fs *FileSystem) demoteContestedBackups(mutations []*api.Mutation) {
-	for index, placement := range mutations {
-		arrival := slices.IndexFunc(placement.GetMoves(), (*api.Move).GetIsArrival)
-		if arrival < 0 || placement.GetCompanion() || placement.GetInode() == nil {
+// isUnleasedBesideDocument reports whether record was made without a lease, in a file set whose document has kept its own.
+// Offices that are connected can change the two names independently, so a collision of record does not affect the set.
+func (fs *FileSystem) isUnleasedBesideDocument(record *oplog.Record) bool {
+	id, isMember := record.SetID()
+	if !isMember || !fs.isSeparable(record) || fs.fileSets.GetBranch(id) != nil || fs.isEditedAcrossLoss(id) {
+		return false
+	}
+	return slices.ContainsFunc(fs.listSetSessions(id), func(edited *editSession) bool {
+		return edited.Lease == editsession.Leased && !edited.hasOnlyNewFile()
+	}) || slices.ContainsFunc(fs.log.ListRecentRecords(id, maxRecordedMembers), func(other *oplog.Record) bool {
+		return fs.isLeased(other.Mutation) && other.Mutation.GetBaseVersionId() != ""
+	})
+}
+
+// isSeparable reports whether record was made without a lease, and the hub may reject it apart from its commit group.
+func (fs *FileSystem) isSeparable(record *oplog.Record) bool {
+	mutation := record.Mutation
+	return mutation.GetFence() == 0 && mutation.GetMode() != api.Mutation_RECOVERY && !isDirectory(mutation.GetInode()) && fs.mayBeBackup(record.Key())
+}
+
+// isLeased reports whether mutation has the office's present fence of its name, and is on no branch.
+func (fs *FileSystem) isLeased(mutation *api.Mutation) bool {
+	fence := mutation.GetFence()
+	return mutation.GetMode() == api.Mutation_NORMAL && fence != 0 && fence == fs.leases.GetFence(namespace.DecodeKey(mutation.GetKey()))
+}
+
+// demoteContestedNames treats a name as a companion if it was changed without a lease beside a leased document, and another
+// office has it or has changed it. The hub would otherwise reject the document's change. The name's last file becomes a conflict copy.
+func (fs *FileSystem) demoteContestedNames(records []*oplog.Record, mutations []*api.Mutation) {
+	indexes, isSaved := map[namespace.Key][]int{}, map[namespace.Key]bool{}
+	for index, record := range records {
+		key := record.Key()
+		indexes[key] = append(indexes[key], index)
+		isSaved[key] = !record.IsDeletion() && fs.isLeased(record.Mutation) && (isSaved[key] || record.Mutation.GetIsSave())
+	}
+	for index, first := range records {
+		key, ofName := first.Key(), indexes[first.Key()]
+		last := mutations[ofName[len(ofName)-1]]
+		if index != ofName[0] || last.GetCompanion() || slices.ContainsFunc(ofName, func(index int) bool { return !fs.isSeparable(records[index]) }) {
 			continue
 		}
-		key, document := namespace.DecodeKey(placement.GetKey()), namespace.DecodeKey(placement.GetMoves()[arrival].GetKey())
-		isSaved := slices.ContainsFunc(mutations[index+1:], func(later *api.Mutation) bool {
-			return namespace.DecodeKey(later.GetKey()) == document && later.GetIsSave() && later.GetFence() != 0 && later.GetFence() == fs.leases.GetFence(document)
+		isContested := !fs.isLeased(mutations[index]) || fs.catalog.Get(key).GetVersionId() != first.Mutation.GetBaseVersionId()
+		if !isContested || !fs.endangersLeasedChange(first, records, isSaved) {
+			continue
+		}
+		isKnownBackup := savehint.HasBackupSuffix(key.Name) && slices.ContainsFunc(last.GetMoves(), func(move *api.Move) bool {
+			document := namespace.DecodeKey(move.GetKey())
+			return move.GetIsArrival() && isSaved[document] && fs.config.Patterns.IsBackup(key.Name, document.Name)
 		})
-		ofName := slices.DeleteFunc(slices.Clone(mutations), func(other *api.Mutation) bool { return namespace.DecodeKey(other.GetKey()) != key })
-		head := fs.catalog.Get(key)
-		isContested := placement.GetFence() == 0 || head.GetInode() != nil && head.GetVersionId() != ofName[0].GetBaseVersionId()
-		isOwnWork := func(mutation *api.Mutation) bool { return mutation.GetIsSave() && !mutation.GetCompanion() }
-		if isSaved && isContested && fs.mayBeBackup(key) && !fs.config.Patterns.IsTemporary(key.Name) && !slices.ContainsFunc(ofName, isOwnWork) {
-			for _, mutation := range ofName {
-				mutation.Companion, mutation.MayBeDocument = true, true
-			}
+		for _, index := range ofName {
+			mutations[index].Companion, mutations[index].MayBeDocument = true, !isKnownBackup
 		}
 	}
 }
 
-// markDoubtfulBackups gives a contested backup a visible copy unless a known pattern matches its name.
-// A user who files a document under another name and starts a new one makes the calls of a save.
-func (fs *FileSystem) markDoubtfulBackups(mutations []*api.Mutation) {
-	for _, mutation := range mutations {
-		name, patterns := namespace.DecodeKey(mutation.GetKey()).Name, fs.config.Patterns
-		isDoubtful := !patterns.IsTemporary(name) && !slices.ContainsFunc(mutation.GetMoves(), func(move *api.Move) bool {
-			source := namespace.DecodeKey(move.GetKey()).Name
-			return slices.Contains(patterns.ListCompanions(source), name) || savehint.HasBackupSuffix(name) && patterns.IsBackup(name, source)
-		})
-		mutation.MayBeDocument = mutation.GetMayBeDocument() || mutation.GetCompanion() && mutation.GetInode().GetBackup() && isDoubtful
+// endangersLeasedChange reports whether a rejection of unleased, the first of records with its name, would needlessly reject a leased
+// document. A member stays with its file set if the hub checks that, and a mere rename to a new name may be discarded.
+func (fs *FileSystem) endangersLeasedChange(unleased *oplog.Record, records []*oplog.Record, isSaved map[namespace.Key]bool) bool {
+	id, _ := unleased.SetID()
+	if slices.ContainsFunc(unleased.Group().ListSetRecords(id), func(other *oplog.Record) bool { return other.Key() != unleased.Key() }) &&
+		(fs.fileSets.GetBranch(id) != nil || fs.isEditedAcrossLoss(id)) {
+		return false
 	}
+	return fs.isUnleasedBesideDocument(unleased) || slices.ContainsFunc(records, func(other *oplog.Record) bool {
+		return isSaved[other.Key()] || unleased.Mutation.GetBaseVersionId() != "" && fs.isLeased(other.Mutation)
+	})
 }

@@ -134,8 +134,7 @@ func (fs *FileSystem) setCommitFlags(records []*oplog.Record, mutations []*api.M
 	}
 	fs.promoteFalseBackups(mutations)
 	fs.demoteUnleasedTemporaries(records, mutations)
-	fs.demoteContestedBackups(mutations)
-	fs.markDoubtfulBackups(mutations)
+	fs.demoteContestedNames(records, mutations)
 	fs.markUnfinishedSaves(mutations)
 	fs.followSplitFileIDs(mutations)
 	pairMoves(mutations)

@@ -159,7 +159,7 @@ func (fs *FileSystem) noteMemberChange(change catalog.Change) {
 	if fs.fileSets.GetBranch(id) == nil {
 		isChanged := change.Previous.GetVersionId() != head.GetVersionId() && head.GetPosition() > fs.getShard(key.DirectoryID).Cursor
 		last := fs.log.GetLast(key)
-		collides := last != nil && !last.Mutation.GetCompanion() && head.GetInode() != nil && !isCollisionHarmless(last, head)
+		collides := last != nil && !last.Mutation.GetCompanion() && head.GetInode() != nil && !isCollisionHarmless(last, head) && !fs.isUnleasedBesideDocument(last)
 		if !isChanged || !collides && !fs.isEditedAcrossLoss(id) && !fs.revealsLostLease(head) {
 			return
 		}
@@ -334,10 +334,8 @@ func (fs *FileSystem) branchBeforeCommit(group *oplog.Group, mutations []*api.Mu
 		fs.joinTree(id)
 	}
 	for index, record := range group.Records {
-		fence := mutations[index].GetFence()
-		hasLease := record.Mutation.GetMode() == api.Mutation_NORMAL && fence != 0 && fence == fs.leases.GetFence(record.Key())
 		isHarmless := isCollisionHarmless(record, fs.catalog.Get(record.Key()))
-		if id, isMember := record.SetID(); isMember && !hasLease && !mutations[index].GetCompanion() && !isHarmless {
+		if id, isMember := record.SetID(); isMember && !fs.isLeased(mutations[index]) && !mutations[index].GetCompanion() && !isHarmless {
 			fs.beginBranch(id)
 		}
 	}

@@ -38,6 +38,7 @@ type lockedName struct {
 
 	fence      uint64 // 0 if the name is used without a lease
 	role       editsession.Role
+	isBackup   bool // admitted without a lease by mayChangeAsBackup
 	isFileLock bool // the operation is flock(2)
 	wasAbsent  bool // see expectsAbsence
 	wasBranch  bool // the name had a branch when the operation was admitted
@@ -106,7 +107,7 @@ func (fs *FileSystem) hasLockLapsed(name *lockedName) bool {
 	switch {
 	case name.hasLostDirectory(), name.intent == intentOpen && !name.wasBranch && fs.hasBranch(name.key):
 		return true
-	case fs.getSession(name.key) != nil || name.role != editsession.Document && name.fence == 0:
+	case fs.getSession(name.key) != nil || (name.role != editsession.Document || name.isBackup) && name.fence == 0:
 		return false
 	case name.fence == 0:
 		return !fs.isProvisional(name.key) && !fs.isOnBranch(name.key)
@@ -159,7 +160,7 @@ func (fs *FileSystem) lockName(op *operation, name *lockedName) error {
 	isGranted := false // the hub has confirmed the lease during this operation
 	isSetLocked := !fs.isInSet(key)
 	for {
-		name.fence, name.role = 0, editsession.Document
+		name.fence, name.role, name.isBackup = 0, editsession.Document, false
 		needsNoLease, err := fs.classifyName(op, name)
 		if err == nil && !needsNoLease {
 			needsNoLease, err = fs.followsBranch(op, name)
@@ -427,7 +428,7 @@ func (fs *FileSystem) lockWhileCutOff(op *operation, name *lockedName) error {
 	switch {
 	case mayContinue, name.role != editsession.Document && !fs.isForeignOwnerFile(name):
 	case fs.mayChangeAsBackup(op, name):
-		name.role = editsession.Companion // a refusal of its lease must not reject the save
+		name.isBackup = true
 	case !fs.isProvisional(name.key) || session != nil && session.Fence != 0:
 		return fs.findCutOffCause(name.key)
 	default:

@@ -200,3 +200,56 @@ func TestDocumentIsNoBackupOfItsTemporaryFile(t *testing.T) {
 		}
 	}
 }
+
+func TestDocumentThatPassesAsBackupKeepsEverySave(t *testing.T) {
+	t.Parallel()
+	for _, document := range []string{"plan final.dwg", "plan.dxf", "~$plan.xlsx"} {
+		for _, isContested := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/isContested=%t", document, isContested), func(t *testing.T) {
+				runClusterWithTerm(t, 30*time.Minute, func(f *testCluster) {
+					f.perth.as(2).write(document, "older")
+					editor, colleague, handle := f.startEdit()
+					second := editor.startClient(77)
+					second.read(document)
+					editor.readTree("")
+					f.leeds.isCut = true
+					f.world.Sleep(10 * time.Second)
+					editor.saveAndClose("first", handle)
+					editor.rename("plan.dwg", document)
+					second.write(document, "second")
+					if isContested {
+						colleague.write(document, "theirs")
+					}
+					f.healAndCommit()
+					texts := slices.Concat(slices.Collect(maps.Values(colleague.readTree(""))), f.readListedCopies())
+					require.Subset(t, texts, []string{"first", "second"})
+					require.Equal(t, map[bool]string{false: "second", true: "theirs"}[isContested], colleague.read(document))
+				})
+			})
+		}
+	}
+}
+
+func TestCollisionOfNewFileLeavesLeasedSaveOfItsStem(t *testing.T) {
+	t.Parallel()
+	for _, isOpen := range []bool{false, true} {
+		runClusterWithTerm(t, 30*time.Minute, func(f *testCluster) {
+			editor, colleague, handle := f.startEdit()
+			editor.readTree("")
+			f.leeds.isCut = true
+			f.world.Sleep(10 * time.Second)
+			editor.write("plan.skb", "base")
+			if editor.saveAndSync("ours", handle); !isOpen {
+				editor.close(handle)
+			}
+			colleague.write("plan.skb", "theirs")
+			f.healAndCommit()
+			expected := "ours"
+			if isOpen {
+				expected = "next"
+				editor.saveAndClose(expected, handle)
+			}
+			f.requireTree(map[string]string{"plan.dwg": expected, "plan.skb": "theirs", "plan (conflict, leeds, user1": "base"})
+		})
+	}
+}

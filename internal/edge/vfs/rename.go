@@ -121,9 +121,6 @@ func (fs *FileSystem) moveFile(op *operation, source, destination *lockedName) (
 	fs.noteRemoval(source, from)
 	completesSave := to.replaced == nil && !to.IsAuxiliary() && fs.isOwnNewFile(op, source)
 	removed, replaced := fs.judgeRename(op, source, destination, moved)
-	if to.IsCompanion() && fs.findDocumentSession(to.Key) == nil && fs.isRenameToBackup(op, destination) {
-		inode.Backup = true // see lockWhileCutOff
-	}
 	if to.replaced.GetKind() == api.Kind_KIND_FILE && fs.isOwnTemporaryFile(op.UID, from, inode) {
 		inode.BirthTime = to.replaced.GetBirthTime() // as on NTFS
 	}

@@ -1,6 +1,6 @@
 """In an outage a program writes a backup under a new name of its document's stem, and another office creates that name too.
 
-The two files commit together, so the save becomes a conflict copy although its lease is valid. With --control the other office creates nothing.
+The save must be applied, because its lease is valid. With --control the other office creates nothing.
 """
 
 import os
