@@ -15,7 +15,7 @@ const (
 	witnessTimeoutSeconds = 2 * 60 * 60
 )
 
-// keyringWitness implements pair.Witness with the user keyring of keyrings(7). Where the kernel refuses that, it keeps no stamp.
+// keyringWitness implements localstore.Witness with the user keyring of keyrings(7). Where the kernel refuses that, it keeps no stamp.
 type keyringWitness struct{}
 
 func formatWitnessDescription(diskID uint64) string { return fmt.Sprintf("leasefs:disk:%016x", diskID) }

@@ -2,32 +2,15 @@ package pair
 
 import (
 	"log/slog"
-	"time"
 
-	"leasefs/api"
 	"leasefs/internal/core/control"
 	"leasefs/internal/core/sched"
-	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/pair/drafttable"
+	"leasefs/internal/edge/pair/localstore"
+	"leasefs/internal/edge/pair/partnerlink"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/storage/kv"
 )
-
-// Peer delivers a request to Machine.Handle on the partner.
-type Peer interface {
-	// Call blocks until the response arrives or timeout passes. Calls may be concurrent, and a
-	// message may have up to MaxMessageBytes.
-	Call(request *api.PairRequest, timeout time.Duration) (*api.PairResponse, error)
-}
-
-// MaxMessageBytes limits an encoded PairRequest or PairResponse.
-const MaxMessageBytes = 64 << 20
-
-// Content holds the bytes of drafts.
-type Content interface {
-	content.Staging
-	// Upload is that of content.Store.
-	Upload(draft *api.Draft, transfer *content.Transfer) (*api.Content, error)
-}
 
 // Config describes one machine of a pair.
 type Config struct {
@@ -35,8 +18,8 @@ type Config struct {
 	Machine, Partner string
 	Scheduler        sched.Scheduler
 	Store            kv.Store // owned entirely by the Machine; a method Fingerprint() string, if any, exposes copies
-	Content          Content
-	Peer             Peer
+	Content          drafttable.Content
+	Peer             partnerlink.Peer
 	Hub              control.Caller
 	// Salvage commits replica.PrefixSave records that the partner may lack. It may block, must be
 	// idempotent, and is retried until it returns nil. If records are the last state of a lease session that
@@ -46,7 +29,7 @@ type Config struct {
 	GetSalvageUnit func(record replica.Record) string
 	// GetSaveID, if set, returns what the records of one save share under any key, or "". A save that the partner has is not salvaged.
 	GetSaveID func(record replica.Record) string
-	Witness   Witness // may be nil
+	Witness   localstore.Witness // may be nil
 	Logger    *slog.Logger
 }
 

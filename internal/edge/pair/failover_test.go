@@ -9,6 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/api"
+	"leasefs/internal/edge/pair/partnerlink"
+	"leasefs/internal/edge/pair/recordset"
+	"leasefs/internal/edge/pair/registryclient"
+	"leasefs/internal/edge/pair/stream"
 	"leasefs/internal/edge/provenance"
 	"leasefs/internal/edge/replica"
 )
@@ -39,7 +43,7 @@ func TestShortStallsCauseNoFailover(t *testing.T) {
 		primaryTerm := a.primaryTerm
 		for range 50 {
 			a.process.Pause()
-			o.sleep(silenceTimeout - heartbeatInterval + partnerTimeout - 50*time.Millisecond)
+			o.sleep(stream.SilenceTimeout - stream.HeartbeatInterval + partnerlink.CallTimeout - 50*time.Millisecond)
 			a.process.Resume()
 			o.sleep(time.Duration(o.world.Random().Int64N(int64(time.Second))) + time.Millisecond)
 		}
@@ -164,9 +168,9 @@ func TestLateAnswerToAbandonedClaimIsIgnored(t *testing.T) {
 	runPair(t, func(o *testOffice, a, b *testMachine) {
 		epoch := a.primaryTerm.State().Epoch
 		cutLinks(o.listLinks("a", hubName)...)
-		o.network.Link(hubName, "b").Delay = hubTimeout - 2*wanDelay
+		o.network.Link(hubName, "b").Delay = registryclient.CallTimeout - 2*wanDelay
 		healLAN := o.cutLAN()
-		o.waitUntil("a claim", func() bool { return b.hub.claimID != 0 })
+		o.waitUntil("a claim", func() bool { return b.claim.id != 0 })
 		healLAN()
 		o.waitForPair(a)
 		a.kill()
@@ -230,7 +234,7 @@ func TestReaderYieldsToReturningPrimary(t *testing.T) {
 		reader := b.primaryTerm
 		b.putRecord("c/entry")
 		for index := range 3 {
-			b.primaryTerm.Apply(replica.Record{Key: fmt.Sprint("u/seen", index), Value: make([]byte, maxPageBytes)})
+			b.primaryTerm.Apply(replica.Record{Key: fmt.Sprint("u/seen", index), Value: make([]byte, recordset.MaxPageBytes)})
 		}
 		a.start()
 		o.waitForPair(a)

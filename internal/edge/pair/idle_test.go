@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasefs/internal/edge/pair/localstore"
+	"leasefs/internal/edge/pair/stream"
 	"leasefs/internal/edge/replica"
 )
 
@@ -22,7 +24,7 @@ func (m *testMachine) countHeartbeats() int {
 
 func TestIdlePairSendsFewerHeartbeats(t *testing.T) {
 	runPair(t, func(o *testOffice, a, _ *testMachine) {
-		o.sleep(idleDelay + time.Second)
+		o.sleep(stream.IdleDelay + time.Second)
 		require.InDelta(t, 8, a.countHeartbeats(), 1)
 		a.save("x")
 		require.InDelta(t, 20, a.countHeartbeats(), 1)
@@ -30,16 +32,16 @@ func TestIdlePairSendsFewerHeartbeats(t *testing.T) {
 }
 
 func TestIdlePairSurvivesFaults(t *testing.T) {
-	for phase := time.Duration(0); phase < idleHeartbeatInterval; phase += 60 * time.Millisecond {
+	for phase := time.Duration(0); phase < stream.IdleHeartbeatInterval; phase += 60 * time.Millisecond {
 		runPair(t, func(o *testOffice, a, b *testMachine) {
-			o.sleep(2*idleDelay + phase)
+			o.sleep(2*stream.IdleDelay + phase)
 			o.cutLAN()
 			o.sleep(10 * time.Second)
 			require.Nil(t, b.primaryTerm, "a split pair keeps its primary")
 			a.save("x")
 		})
 		runPair(t, func(o *testOffice, a, b *testMachine) {
-			o.sleep(2*idleDelay + phase)
+			o.sleep(2*stream.IdleDelay + phase)
 			a.crash()
 			require.Less(t, o.measure(func() { o.waitUntil("a save", func() bool { return b.trySave("x") == nil }) }), 3500*time.Millisecond)
 		})
@@ -52,12 +54,12 @@ func TestCatalogRecordsAreReplicatedLazily(t *testing.T) {
 		for index := range 10 {
 			key := fmt.Sprint(replica.PrefixCache, index)
 			a.putRecord(key)
-			if o.sleep(diskCheckInterval / 10); b.hasRecord(key) {
+			if o.sleep(localstore.DiskCheckInterval / 10); b.hasRecord(key) {
 				promptCount++
 			}
 		}
 		require.LessOrEqual(t, promptCount, 1)
-		o.sleep(diskCheckInterval)
+		o.sleep(localstore.DiskCheckInterval)
 		o.requireEqualRecords()
 		require.Less(t, o.measure(func() { require.NoError(t, a.primaryTerm.WaitDurable(a.putRecord(replica.PrefixCache+"awaited"))) }), 50*time.Millisecond)
 	})

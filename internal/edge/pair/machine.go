@@ -6,6 +6,9 @@
 // registry, which knows the lowest rank that is in sync. Ranks rise only under a new epoch or with both
 // machines present, so a machine that works alone never looks newer than its partner.
 //
+// A Machine decides the role, and a PrimaryTerm decides what is durable. All other state belongs to the subpackages,
+// which share one mutex (see package monitor). Methods here that end in Locked require it.
+//
 // Invariants:
 //   - Every acknowledgement and confirmation needs this machine and either the standby, on the current
 //     stream, or the registry, under the current epoch.
@@ -17,59 +20,42 @@ package pair
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
-	"leasefs/api"
-	"leasefs/internal/core/sched"
+	"leasefs/internal/edge/pair/drafttable"
+	"leasefs/internal/edge/pair/localstore"
+	"leasefs/internal/edge/pair/monitor"
+	"leasefs/internal/edge/pair/partnerlink"
+	"leasefs/internal/edge/pair/registryclient"
+	"leasefs/internal/edge/pair/salvage"
+	"leasefs/internal/edge/pair/stream"
+	"leasefs/internal/edge/pair/writethrough"
 	"leasefs/internal/edge/replica"
 )
-
-var errClosed = errors.New("the machine is stopping")
 
 // Machine is one member of a pair. It is safe for concurrent use.
 type Machine struct {
 	config    Config
-	logger    *slog.Logger
 	processID uint64
 
-	// mutex guards all that follows, and the fields of the Machine's primary terms and streams.
-	// Methods that end in Locked require it; those that block release it meanwhile.
-	mutex sync.Mutex
-	// There are several conditions so that a save wakes few tasks. notifyLocked signals them all.
-	roleChanged          sched.Cond
-	workDue              sched.Cond // a batch was applied, or an upload ended
-	progressMade         sched.Cond // something became durable
-	streamMoved          sched.Cond // batches were sent or received
-	confirmationEnded    sched.Cond
-	durablePositionMoved sched.Cond
+	monitor  *monitor.Monitor
+	drafts   *drafttable.Table
+	store    *localstore.Store
+	salvage  *salvage.Queue
+	registry *registryclient.Client
+	partner  *partnerlink.Link
 
-	isClosed bool
-	failure  error
-
-	state      *api.PairState // its messages are replaced, never modified
-	records    *recordSet
-	heldDrafts map[draftDigest]*heldDraft
-	idleDrafts *simplelru.LRU[draftDigest, *heldDraft]
-	salvage    []*salvageSet
-	disk       diskState
-
-	partner partnerView
-	hub     hubView
-	nonce   uint64
-
-	runClock     runClock
+	failure error
+	// nonce changes whenever the machine begins or ceases to follow.
+	nonce        uint64
+	claim        claim
 	handoverTime time.Duration // when the machine last began to hand over
 
-	// A machine has a primary term or follows a stream, never both. Only one with a primary term sends a stream.
+	// A machine has a primary term or follows a stream, never both.
 	primaryTerm *PrimaryTerm
-	stream      *stream
-	following   *following
+	following   *stream.Receiver
 }
 
 // New recovers the machine's state and starts its tasks. It does not wait for the partner or the hub.
@@ -77,134 +63,175 @@ func New(config Config) (*Machine, error) {
 	if config.Machine == "" || config.Partner == "" || config.Machine == config.Partner {
 		return nil, fmt.Errorf("a pair needs two distinct machine names, not %q and %q", config.Machine, config.Partner)
 	}
-	idleDrafts, err := simplelru.NewLRU[draftDigest, *heldDraft](maxIdleDraftCount, nil)
-	if err != nil {
-		return nil, err
-	}
-	m := &Machine{
-		config: config, logger: cmp.Or(config.Logger, slog.Default()),
-		heldDrafts: map[draftDigest]*heldDraft{}, idleDrafts: idleDrafts,
-	}
-	for _, cond := range m.listConds() {
-		*cond = config.Scheduler.NewCond(&m.mutex)
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.processID, m.nonce = m.generateID(), m.generateID()
+	m := &Machine{config: config, monitor: monitor.New(config.Scheduler, cmp.Or(config.Logger, slog.Default()))}
+	m.monitor.Lock()
+	defer m.monitor.Unlock()
+	m.processID, m.nonce = m.monitor.GenerateID(), m.monitor.GenerateID()
 	if err := m.recoverLocked(); err != nil {
 		return nil, err
 	}
-	m.partner.absentTime = m.now() + m.getStartupDelayLocked()
-	m.runClock.tickTime, m.handoverTime = m.now(), m.now()-minHandoverInterval
+	m.registry = registryclient.New(m.monitor, m.store.Flusher(), config.Hub)
+	m.partner = partnerlink.New(partnerlink.Config{
+		Partner: config.Partner, Peer: config.Peer, Monitor: m.monitor, Store: m.store, Registry: m.registry,
+	}, m.getStartupDelayLocked())
+	m.monitor.RunClock().Start()
+	m.handoverTime = m.monitor.Now() - minHandoverInterval
 	for _, task := range []func(){
-		m.runFlusherLocked, m.runDiskMonitorLocked, m.runStarvationMonitorLocked, m.runPartnerLoopLocked, m.runHubLoopLocked, m.runSalvagerLocked,
+		func() { m.store.Flusher().Run(m.handleFlushLocked) }, func() { m.store.RunWatchdog(m.leavePairLocked) },
+		m.runStarvationMonitorLocked, m.runPartnerLoopLocked, m.runHubLoopLocked, m.salvage.Run,
 	} {
-		m.spawn(task)
+		m.monitor.Spawn(task)
 	}
 	return m, nil
 }
 
+// recoverLocked loads the state, retains the drafts of all records, and deletes all other staged bytes.
+func (m *Machine) recoverLocked() (err error) {
+	config := m.config
+	if m.drafts, err = drafttable.New(m.monitor, config.Content, m.closeLocked); err != nil {
+		return err
+	}
+	m.store, err = localstore.Open(localstore.Config{
+		Machine: config.Machine, Partner: config.Partner, Monitor: m.monitor, Drafts: m.drafts, Database: config.Store, Witness: config.Witness,
+	})
+	if err != nil {
+		return err
+	}
+	m.salvage, err = salvage.Open(salvage.Config{
+		Monitor: m.monitor, Store: m.store, Drafts: m.drafts, Salvage: config.Salvage, GetUnit: config.GetSalvageUnit, GetSaveID: config.GetSaveID,
+	}, config.Store)
+	if err != nil {
+		return err
+	}
+	m.store.FinishRecovery()
+	config.Content.Sweep()
+	return nil
+}
+
+func (m *Machine) newStreamConfig() stream.Config {
+	return stream.Config{Monitor: m.monitor, Store: m.store, Drafts: m.drafts, Partner: m.partner, Salvage: m.salvage, Content: m.config.Content}
+}
+
 // WaitForPrimaryTerm blocks until the machine should serve, and returns nil once the Machine is closed.
 func (m *Machine) WaitForPrimaryTerm() *PrimaryTerm {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for m.primaryTerm == nil && !m.isClosed {
-		m.roleChanged.Wait()
+	m.monitor.Lock()
+	defer m.monitor.Unlock()
+	for m.primaryTerm == nil && !m.monitor.IsClosed() {
+		m.monitor.RoleChanged.Wait()
 	}
 	return m.primaryTerm
 }
 
 // Err returns the storage failure that closed the Machine, or nil.
 func (m *Machine) Err() error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.monitor.Lock()
+	defer m.monitor.Unlock()
 	return m.failure
 }
 
 // Status does not block.
 func (m *Machine) Status() Status {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	status := Status{Role: RoleWaiting, Partner: PartnerUnreachable, SalvageCount: m.countOfficeSalvageLocked(), MayLackSaves: m.state.GetMayLackSaves()}
+	m.monitor.Lock()
+	defer m.monitor.Unlock()
+	state, sender := m.store.State(), m.getSenderLocked()
+	status := Status{Role: RoleWaiting, Partner: PartnerUnreachable, SalvageCount: m.countOfficeSalvageLocked(), MayLackSaves: state.GetMayLackSaves()}
 	switch {
-	case m.isPairedLocked(), m.following != nil && m.following.isMember:
+	case sender.IsPaired(), m.following.IsMember():
 		status.Mode, status.Partner = replica.ModePaired, PartnerInSync
-		if status.SalvageCount > 0 || m.hasDamagedDraftsLocked() || m.following != nil && m.following.isPrimaryDamaged {
+		if status.SalvageCount > 0 || m.drafts.HasDamaged() || m.following.IsPrimaryDamaged() {
 			status.Partner = PartnerCatchingUp
 		}
-	case m.stream != nil, m.following != nil:
+	case sender != nil, m.following != nil:
 		status.Partner = PartnerCatchingUp
-	case m.partner.member != nil:
+	case m.partner.Member() != nil:
 		status.Partner = PartnerReachable
 	}
 	if m.following != nil {
-		status.Role, status.Epoch = RoleStandby, m.state.GetRank().GetEpoch()
+		status.Role, status.Epoch = RoleStandby, state.GetRank().GetEpoch()
 	} else if t := m.primaryTerm; t != nil {
-		status.Role, status.Mode, status.Epoch = RoleReader, t.mode, t.epoch
-		if t.mode == replica.ModeAlone && m.stream != nil && m.stream.memberPosition != 0 {
-			status.Mode = t.lastMode // for the one round trip in which the standby replaces the hub
+		status.Role, status.Mode, status.Epoch = RoleReader, t.mode.current, t.epoch
+		if t.mode.current == replica.ModeAlone && sender.IsMember() {
+			status.Mode = t.mode.previous // for the one round trip in which the standby replaces the hub
 		}
-		if m.state.GetPrimary() == m.config.Machine && !m.hub.isOutOfSync && !m.disk.isHung {
+		if m.store.IsPrimary() && !m.claim.isOutOfSync && !m.store.Flusher().IsHung() {
 			status.Role = RolePrimary
 		}
 	}
 	return status
 }
 
+func (m *Machine) countOfficeSalvageLocked() int {
+	return int(m.salvage.CountRecords() + m.store.State().GetPartnerSalvageCount())
+}
+
+// WaitSalvaged blocks until Status.SalvageCount is 0, and fails if timeout passes first.
+func (m *Machine) WaitSalvaged(timeout time.Duration) error {
+	m.monitor.Lock()
+	defer m.monitor.Unlock()
+	m.monitor.WaitUntil(m.monitor.ProgressMade, timeout, func() bool { return m.monitor.IsClosed() || m.countOfficeSalvageLocked() == 0 })
+	if m.countOfficeSalvageLocked() > 0 {
+		return fmt.Errorf("%d records on %s and %d on %s await salvage after %s",
+			m.salvage.CountRecords(), m.config.Machine, m.store.State().GetPartnerSalvageCount(), m.config.Partner, timeout)
+	}
+	return nil
+}
+
 // Close ends the PrimaryTerm and waits for the tasks that use the Store.
 func (m *Machine) Close() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.monitor.Lock()
+	defer m.monitor.Unlock()
 	m.closeLocked(nil)
-	for m.disk.isFlushing {
-		m.progressMade.Wait()
-	}
+	m.store.Flusher().WaitUntilIdle()
 }
 
 func (m *Machine) closeLocked(failure error) {
-	if m.isClosed {
+	if m.monitor.IsClosed() {
 		return
 	}
 	if failure != nil {
-		m.logger.Error("leaving the pair after a storage failure", "error", failure)
+		m.monitor.Logger.Error("leaving the pair after a storage failure", "error", failure)
 	}
-	m.stopFollowingLocked(errClosed)
-	m.endPrimaryTermLocked(errClosed)
-	m.isClosed, m.failure = true, failure
-	m.notifyLocked()
+	m.stopFollowingLocked(monitor.ErrClosed)
+	m.endPrimaryTermLocked(monitor.ErrClosed)
+	m.failure = failure
+	m.monitor.Close()
 }
 
-// notifyLocked follows every change of role, epoch or second party.
-func (m *Machine) notifyLocked() {
+// startPrimaryTermLocked starts a primary term that has no second party yet.
+func (m *Machine) startPrimaryTermLocked() {
+	m.primaryTerm = newPrimaryTerm(writethrough.Config{
+		Monitor: m.monitor, Store: m.store, Drafts: m.drafts, Partner: m.partner, Registry: m.registry,
+	}, func() { m.primaryTerm = nil })
+	m.monitor.BroadcastAll()
+}
+
+func (m *Machine) endPrimaryTermLocked(cause error) {
 	if m.primaryTerm != nil {
-		m.primaryTerm.updateModeLocked()
-	}
-	for _, cond := range m.listConds() {
-		(*cond).Broadcast()
+		m.primaryTerm.endLocked(cause)
 	}
 }
 
-func (m *Machine) listConds() []*sched.Cond {
-	return []*sched.Cond{&m.roleChanged, &m.workDue, &m.progressMade, &m.streamMoved, &m.confirmationEnded, &m.durablePositionMoved}
+// getSenderLocked returns nil unless the machine sends a stream.
+func (m *Machine) getSenderLocked() *stream.Sender {
+	if m.primaryTerm == nil {
+		return nil
+	}
+	return m.primaryTerm.sender
 }
 
-// spawn runs task with the mutex held.
-func (m *Machine) spawn(task func()) {
-	m.config.Scheduler.Go(func() {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		task()
-	})
+// leavePairLocked withdraws a machine whose disk or CPU is too slow, so that its partner takes over.
+func (m *Machine) leavePairLocked(cause error) {
+	m.stopFollowingLocked(cause)
+	if m.primaryTerm != nil {
+		m.primaryTerm.dropSecondPartyLocked(cause)
+	}
 }
 
-// sleepLocked returns false, early, if the Machine is closed.
-func (m *Machine) sleepLocked(duration time.Duration) bool {
-	return !sched.WaitUntil(m.config.Scheduler, m.roleChanged, duration, func() bool { return m.isClosed })
+func (m *Machine) handleFlushLocked(wasDiskAvailable bool) {
+	if m.primaryTerm != nil {
+		m.primaryTerm.advanceDurableLocked()
+	}
+	if !wasDiskAvailable {
+		m.monitor.BroadcastAll()
+	}
 }
-
-func (m *Machine) now() time.Duration { return m.config.Scheduler.Now() }
-
-// generateID returns a random number other than 0.
-func (m *Machine) generateID() uint64 { return m.config.Scheduler.Uint64() | 1 }
-
-func (m *Machine) getPositionLocked() uint64 { return getHead(m.state.GetHistory()).GetPosition() }

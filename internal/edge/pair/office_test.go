@@ -15,6 +15,8 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/pair/recordset"
+	"leasefs/internal/edge/pair/registryclient"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/hub/registry"
 	"leasefs/internal/hub/registry/registrytest"
@@ -79,7 +81,8 @@ type testMachine struct {
 	content            *testContent
 	isDiskHung         bool
 	copyCount          int // of its data directory, by file
-	witness            Witness
+	witness            testWitness
+	calls              callCounter
 	syncError          error
 	isDamaged          bool // Sync fails until it can read from a standby
 	repairFailureCount int  // that many of those reads fail
@@ -104,7 +107,7 @@ func (c *testContent) Sync(draft *api.Draft) error {
 		return c.machine.syncError
 	}
 	if m := c.machine; m.isDamaged {
-		if m.stream == nil {
+		if m.getSenderLocked() == nil {
 			return content.ErrCorrupt
 		}
 		if m.repairFailureCount--; m.repairFailureCount >= 0 {
@@ -145,12 +148,17 @@ type testServer struct {
 	content *testContent
 }
 
+type callCounter struct{ callCount, payloadCount int }
+
 type testPeer struct {
 	host    *simnet.Host
 	partner string
+	counter *callCounter
 }
 
 func (p testPeer) Call(request *api.PairRequest, timeout time.Duration) (*api.PairResponse, error) {
+	p.counter.callCount++
+	p.counter.payloadCount += len(request.GetAppend().GetPayloads())
 	request = proto.CloneOf(request)
 	response, err := p.host.Call(p.partner, timeout, func(server any) any {
 		return proto.CloneOf(server.(testServer).machine.Handle(proto.CloneOf(request)))
@@ -277,7 +285,7 @@ func (o *testOffice) waitForAnyPair() (primary *testMachine) {
 
 func (m *testMachine) waitForMode(mode replica.Mode) {
 	m.office.waitUntil(fmt.Sprintf("mode %s on %s", mode, m.name), func() bool {
-		return m.isRunning() && m.primaryTerm != nil && m.primaryTerm.mode == mode && m.primaryTerm.State().Mode == mode
+		return m.isRunning() && m.primaryTerm != nil && m.primaryTerm.mode.current == mode && m.primaryTerm.State().Mode == mode
 	})
 }
 
@@ -324,7 +332,7 @@ func (m *testMachine) start() {
 		Scheduler: process, WaitForDisk: m.waitForDisk,
 		Records: m.disk.store, IsSmall: func() bool { return o.isDraftSmall != nil && o.isDraftSmall() },
 		TransferWithHub: func(bool) error {
-			_, err := host.Call(hubName, hubTimeout, func(any) any { return nil })
+			_, err := host.Call(hubName, registryclient.CallTimeout, func(any) any { return nil })
 			return err
 		},
 		CallPartner: func(serve func(*simcontent.Store) error) error {
@@ -337,9 +345,9 @@ func (m *testMachine) start() {
 	})}
 	m.process, m.host, m.content = process, host, store
 	machine, err := New(Config{
-		Machine: m.name, Partner: m.partner.name, Scheduler: process, Content: store, Witness: m.witness,
+		Machine: m.name, Partner: m.partner.name, Scheduler: process, Content: store, Witness: &m.witness,
 		Store: fingerprintedStore{m.disk.store, fmt.Sprint(m.copyCount)},
-		Peer:  testPeer{host, m.partner.name}, Hub: testHubCaller{host, o}, Logger: o.newLogger(m.name),
+		Peer:  testPeer{host, m.partner.name, &m.calls}, Hub: testHubCaller{host, o}, Logger: o.newLogger(m.name),
 		Salvage: func(records []replica.Record, abandonedSessionID string) error {
 			o.abandonedSessionID = abandonedSessionID
 			return o.uploadRecords(store, records, o.salvaged)
@@ -436,20 +444,26 @@ func (m *testMachine) putRecord(key string) uint64 {
 }
 
 func (m *testMachine) hasRecord(key string) bool {
-	return m.records.readRecord(m.disk.store, key) != nil
+	return m.store.Records().ReadRecord(key) != nil
 }
 
 func (m *testMachine) listRecords() (records []string) {
-	m.records.scanValues(m.disk.store, "", keyLimit, func(key string, value []byte) bool {
-		records = append(records, fmt.Sprintf("%s %x %x", key, value, wire.MustMarshal(m.records.getDraft(key))))
+	m.store.Records().ScanValues("", recordset.KeyLimit, func(key string, _ []byte) bool {
+		records = append(records, fmt.Sprintf("%s %x", key, wire.MustMarshal(m.store.Records().ReadRecord(key))))
 		return true
 	})
 	return records
 }
 
+// hasPartialSnapshot reports whether the machine follows a stream, and has stored some but not all pages of a snapshot.
+func (m *testMachine) hasPartialSnapshot() bool {
+	records, _ := m.store.BeginSnapshot().ReadPage("", recordset.KeyLimit)
+	return m.following != nil && len(records) > 0
+}
+
 // requireEqualRecords waits until the standby has all batches, and compares the two machines.
 func (o *testOffice) requireEqualRecords() {
-	require.NoError(o.t, o.waitForAnyPair().primaryTerm.WaitDurable(max(o.a.getPositionLocked(), o.b.getPositionLocked())))
+	require.NoError(o.t, o.waitForAnyPair().primaryTerm.WaitDurable(max(o.a.store.Position(), o.b.store.Position())))
 	require.Equal(o.t, o.a.listRecords(), o.b.listRecords())
 }
 

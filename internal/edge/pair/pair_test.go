@@ -11,6 +11,9 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/pair/localstore"
+	"leasefs/internal/edge/pair/recordset"
+	"leasefs/internal/edge/pair/stream"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/net/wire"
 	"leasefs/internal/storage/kv"
@@ -43,9 +46,9 @@ func TestNewRejectsInvalidInput(t *testing.T) {
 		_, err := New(config)
 		require.ErrorContains(t, err, "two distinct machine names")
 		config.Partner = "b"
-		config.Store.Apply([]kv.Write{{Key: stateKey, Value: wire.MustMarshal(&api.PairState{FormatVersion: stateVersion + 1})}})
+		config.Store.Apply([]kv.Write{{Key: localstore.StateKey, Value: wire.MustMarshal(&api.PairState{FormatVersion: localstore.StateVersion + 1})}})
 		_, err = New(config)
-		require.ErrorContains(t, err, fmt.Sprint("format version ", stateVersion+1))
+		require.ErrorContains(t, err, fmt.Sprint("format version ", localstore.StateVersion+1))
 	})
 }
 
@@ -164,7 +167,7 @@ func TestCatchUpDoesNotStallSaves(t *testing.T) {
 		b.wipeDisk()
 		a.waitForMode(replica.ModeWriteThrough)
 		for index := range 100 {
-			a.primaryTerm.Apply(replica.Record{Key: fmt.Sprint("c/", index), Value: make([]byte, maxPageBytes/4)})
+			a.primaryTerm.Apply(replica.Record{Key: fmt.Sprint("c/", index), Value: make([]byte, recordset.MaxPageBytes/4)})
 		}
 		for _, link := range o.listLinks("a", "b") {
 			link.Delay = 80 * time.Millisecond
@@ -186,7 +189,7 @@ func TestStandbyJoinsAlthoughLogOverflowsDuringCopyOfCatalog(t *testing.T) {
 		b.wipeDisk()
 		a.waitForMode(replica.ModeWriteThrough)
 		putRecord := func(index int) {
-			a.primaryTerm.Apply(replica.Record{Key: fmt.Sprint("c/", index%recordCount), Value: make([]byte, maxPageBytes)})
+			a.primaryTerm.Apply(replica.Record{Key: fmt.Sprint("c/", index%recordCount), Value: make([]byte, recordset.MaxPageBytes)})
 		}
 		for index := range recordCount {
 			putRecord(index)
@@ -195,17 +198,17 @@ func TestStandbyJoinsAlthoughLogOverflowsDuringCopyOfCatalog(t *testing.T) {
 			link.Delay = 50 * time.Millisecond
 		}
 		b.start()
-		o.waitUntil("a partial snapshot", func() bool { return b.following != nil && b.following.incoming != nil })
-		firstStream, changeCount := a.stream, 0
-		for ; b.following != nil && b.following.incoming != nil; changeCount++ {
+		o.waitUntil("a partial snapshot", b.hasPartialSnapshot)
+		firstStream, changeCount := a.getSenderLocked(), 0
+		for ; b.hasPartialSnapshot(); changeCount++ {
 			putRecord(changeCount)
 			a.putRecord(fmt.Sprint("c/+", changeCount+1))
 			a.primaryTerm.Apply(replica.NewDeletion(fmt.Sprint("c/+", changeCount)))
 			o.sleep(50 * time.Millisecond)
 		}
-		require.Greater(t, changeCount*maxPageBytes, maxLogBytes)
+		require.Greater(t, changeCount*recordset.MaxPageBytes, maxLogBytes)
 		o.requireEqualRecords()
-		require.True(t, firstStream == a.stream, "the copy was repeated")
+		require.True(t, firstStream == a.getSenderLocked(), "the copy was repeated")
 	})
 }
 
@@ -214,15 +217,15 @@ func TestInterruptedCatchUpKeepsOldRecords(t *testing.T) {
 		o.cutWAN()
 		a.save("x")
 		b.kill()
-		for index := range 2 * maxLogBytes / maxPageBytes {
-			a.primaryTerm.Apply(replica.Record{Key: fmt.Sprint("c/", index%8), Value: make([]byte, maxPageBytes)})
+		for index := range 2 * maxLogBytes / recordset.MaxPageBytes {
+			a.primaryTerm.Apply(replica.Record{Key: fmt.Sprint("c/", index%8), Value: make([]byte, recordset.MaxPageBytes)})
 		}
-		require.LessOrEqual(t, a.primaryTerm.log.byteCount, maxLogBytes)
+		require.LessOrEqual(t, a.primaryTerm.log.ByteCount(), maxLogBytes)
 		for _, link := range o.listLinks("a", "b") {
 			link.Delay = 50 * time.Millisecond
 		}
 		b.start()
-		o.waitUntil("a partial snapshot", func() bool { return b.following != nil && b.following.incoming != nil })
+		o.waitUntil("a partial snapshot", b.hasPartialSnapshot)
 		a.crash()
 		b.waitForMode(replica.ModeAlone)
 		b.requireSaves("x")
@@ -252,12 +255,12 @@ func TestStandbyCountsOnlyAfterCatchingUp(t *testing.T) {
 		b.kill()
 		a.save("x")
 		for _, link := range o.listLinks("a", "b") {
-			link.Delay = caughtUpRoundDuration
+			link.Delay = stream.CaughtUpRoundDuration
 		}
 		b.start()
-		oldRank := b.state.GetRank()
+		oldRank := b.store.State().GetRank()
 		o.waitUntil("the save on the standby", func() bool { return b.hasRecord("s/x") })
-		require.Zero(t, oldRank.Compare(b.state.GetRank()))
+		require.Zero(t, oldRank.Compare(b.store.State().GetRank()))
 		require.Equal(t, PartnerCatchingUp, b.getStatus().Partner)
 		o.waitForPair(a)
 	})
@@ -269,14 +272,14 @@ func TestWriteThroughStoresManyPages(t *testing.T) {
 		a.waitForMode(replica.ModeWriteThrough)
 		var position uint64
 		for index := range 12 {
-			position = a.primaryTerm.Apply(replica.Record{Key: fmt.Sprintf("s/%02d", index), Value: make([]byte, maxPageBytes/2)})
+			position = a.primaryTerm.Apply(replica.Record{Key: fmt.Sprintf("s/%02d", index), Value: make([]byte, recordset.MaxPageBytes/2)})
 		}
 		require.NoError(t, a.primaryTerm.WaitDurable(position))
 		require.NoError(t, a.primaryTerm.WaitDurable(a.primaryTerm.Apply(replica.NewPrefixDeletion("s/1"))))
 		a.crash()
 		b.start()
 		b.waitForMode(replica.ModeWriteThrough)
-		require.Len(t, b.records.listSaveRecords(b.disk.store), 10)
+		require.Len(t, b.store.Records().ListSaveRecords(), 10)
 	})
 }
 
@@ -336,7 +339,7 @@ func TestMissingBytesAreRestoredFromPrimary(t *testing.T) {
 func FuzzHandle(f *testing.F) {
 	history := &api.PairHistory{Stamps: []*api.PairStamp{{Writer: 1, Position: 1000}}}
 	records := []*api.PairRecord{{Key: []byte("s/x"), Value: []byte("x")}, {Key: []byte("s/y"), End: []byte("s/z")}}
-	f.Add(wire.MustMarshal(newAppendRequest(&api.PairAppend{History: history, Records: records, WaitForSync: true})))
+	f.Add(wire.MustMarshal(&api.PairRequest{Body: &api.PairRequest_Append{Append: &api.PairAppend{History: history, Records: records, WaitForSync: true}}}))
 	f.Add(wire.MustMarshal(&api.PairRequest{Body: &api.PairRequest_Copy{Copy: &api.PairCopy{History: history, Records: records}}}))
 	f.Add(wire.MustMarshal(&api.PairRequest{Body: &api.PairRequest_Collect{Collect: &api.PairCollect{StartKey: []byte("z")}}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -351,10 +354,10 @@ func FuzzHandle(f *testing.F) {
 			o.b.start()
 			o.a.start()
 			o.waitForPair(o.a)
-			request.StreamId = o.a.stream.id
+			request.StreamId = o.a.getSenderLocked().ID()
 			response := o.b.Handle(request)
 			require.NotEqual(t, response.GetError() == "", response.GetMember() == nil)
-			require.NotPanics(t, func() { o.b.records.readPage(o.b.disk.store, "", keyLimit) })
+			require.NotPanics(t, func() { o.b.store.Records().ReadPage("", recordset.KeyLimit) })
 		})
 	})
 }

@@ -3,30 +3,14 @@ package pair
 import (
 	"errors"
 	"fmt"
-	"math/bits"
 	"time"
 
 	"leasefs/api"
-	"leasefs/internal/core/lease"
-	"leasefs/internal/core/sched"
 	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/pair/monitor"
+	"leasefs/internal/edge/pair/partnerlink"
+	"leasefs/internal/edge/pair/stream"
 	"leasefs/internal/edge/replica"
-)
-
-// When the LAN is cut, the primary notices within heartbeatInterval + partnerTimeout, and so reaches
-// the registry before the standby, which needs silenceTimeout - heartbeatInterval + partnerTimeout or more.
-const (
-	heartbeatInterval = 200 * time.Millisecond
-	silenceTimeout    = 500 * time.Millisecond // then the standby asks the primary whether it still sends
-	partnerTimeout    = 900 * time.Millisecond
-	// ordinaryLatency exceeds that of a call without an fsync between two unloaded machines.
-	ordinaryLatency = 100 * time.Millisecond
-
-	// These replace the first two after idleDelay without a write-open or a save; see journal/idle-filer.md.
-	// idleHeartbeatInterval is below silenceTimeout, which a standby of an older version always applies.
-	idleHeartbeatInterval = 480 * time.Millisecond
-	idleSilenceTimeout    = 1060 * time.Millisecond
-	idleDelay             = 30 * time.Second
 )
 
 // After a start, a machine waits this long for its partner before it serves without it.
@@ -38,28 +22,9 @@ const (
 
 var errOutranked = errors.New("the partner has a higher rank")
 
-// partnerView is what a machine knows of its partner.
-type partnerView struct {
-	member     *api.PairMember // nil while the partner does not answer
-	queryTime  time.Duration   // member was true at some time after this
-	absentTime time.Duration   // before this, a partner that does not answer may still be starting
-	// salvageTime is the start of the call whose response gave PairState.PartnerSalvageCount.
-	salvageTime time.Duration
-	clock       replica.ClockReading
-	clockTime   time.Duration // when clock arrived
-	// verifiedProcessID names a process of the partner that ran before the registry last found this machine
-	// in sync. A takeover since then would show in that process's rank, whatever happened to its disk before.
-	verifiedProcessID uint64
-	// timeout follows the lateness of the partner's responses, or on a standby that of its requests.
-	timeout     lease.AdaptiveTimeout
-	rejoinTime  time.Duration
-	rejoinDelay time.Duration
-	isFull      bool // the last stream ended for lack of space on the partner, which has answered since
-}
-
 func (m *Machine) getStartupDelayLocked() time.Duration {
 	switch {
-	case m.state.GetRank() != nil:
+	case m.store.State().GetRank() != nil:
 		return restartDelay
 	case m.config.Machine < m.config.Partner:
 		return firstStartDelay
@@ -69,134 +34,139 @@ func (m *Machine) getStartupDelayLocked() time.Duration {
 }
 
 func (m *Machine) describeLocked() *api.PairMember {
+	state := m.store.State()
 	member := &api.PairMember{
-		Rank: m.state.GetRank(), Primary: m.state.GetPrimary(), DiskId: m.state.GetDiskId(), ProcessId: m.processID, Nonce: m.nonce,
-		IsDiskCopied: m.state.GetIsDiskCopied(), LateTickCount: uint32(bits.OnesCount32(m.runClock.lateTicks)),
-		SalvageCount: m.countSalvageLocked(),
+		Rank: state.GetRank(), Primary: state.GetPrimary(), DiskId: state.GetDiskId(), ProcessId: m.processID, Nonce: m.nonce,
+		IsDiskCopied: state.GetIsDiskCopied(), LateTickCount: m.monitor.RunClock().CountLateTicks(), SalvageCount: m.salvage.CountRecords(),
 	}
-	if m.stream != nil {
-		member.StreamId = m.stream.id
+	if sender := m.getSenderLocked(); sender != nil {
+		member.StreamId = sender.ID()
 	}
-	if !m.disk.lacksDrafts {
-		member.Head = getHead(m.state.GetHistory())
+	if !m.drafts.LacksBytes() {
+		member.Head = m.store.Head()
 	}
 	return member
 }
 
-// outranksLocked is true on exactly one of two machines. Equal ranks have the same primary.
-func (m *Machine) outranksLocked(partner *api.PairMember) bool {
-	if order := m.state.GetRank().Compare(partner.GetRank()); order != 0 {
-		return order > 0
-	}
-	return m.state.GetPrimary() == m.config.Machine
-}
-
-func (m *Machine) decodePartnerClock(response *api.PairResponse) replica.ClockReading {
-	return replica.ClockReading{Machine: m.config.Partner, BootID: response.GetBootId(), Time: time.Duration(response.GetClock())}
-}
-
-// streamVersion is the format version of a primary's requests. During an upgrade a new machine follows an old
-// one, and both answer probes, but an old machine does not follow a new one, whose records it could not serve.
-const streamVersion = 6
-
-// callPartnerLocked blocks for one call, and records the partner's clock.
-func (m *Machine) callPartnerLocked(request *api.PairRequest, timeout time.Duration) (response *api.PairResponse, err error) {
-	if request.FormatVersion = formatVersion; request.GetBody() != nil {
-		request.FormatVersion = streamVersion
-	}
-	startTime := m.now()
-	err = m.retryWhileStarvedLocked(timeout, func(timeout time.Duration) (err error) {
-		sched.RunUnlocked(&m.mutex, func() { response, err = m.config.Peer.Call(request, timeout) })
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	if response.GetIsFull() {
-		return nil, fmt.Errorf("%w: %w", errStandbyStorage, content.ErrNoSpace)
-	}
-	if response.GetIsStorageError() {
-		return nil, fmt.Errorf("%w: %s", errStandbyStorage, response.GetError())
-	}
-	if response.GetError() != "" {
-		return nil, fmt.Errorf("refused by %s: %s", m.config.Partner, response.GetError())
-	}
-	if startTime >= m.partner.salvageTime {
-		m.partner.salvageTime = startTime
-		m.storePartnerSalvageCountLocked(response.GetMember().GetSalvageCount())
-	}
-	m.partner.clock = m.decodePartnerClock(response)
-	m.partner.clockTime = m.now()
-	if !request.GetAppend().GetWaitForSync() && request.GetCopy() == nil {
-		m.partner.timeout.Observe(m.now(), m.now()-startTime-ordinaryLatency)
-	}
-	return response, nil
-}
-
 // runPartnerLoopLocked watches the partner, and starts a stream when this machine should be the primary.
 func (m *Machine) runPartnerLoopLocked() {
-	for !m.isClosed {
-		switch {
-		case m.stream != nil:
-			m.sendHeartbeatsLocked(m.stream)
-		case m.following != nil && m.now() < m.following.computeProbeTime():
-			m.roleChanged.WaitTimeout(m.following.computeProbeTime() - m.now())
+	for !m.monitor.IsClosed() {
+		switch sender := m.getSenderLocked(); {
+		case sender != nil:
+			sender.SendHeartbeats()
+		case m.following != nil && m.monitor.Now() < m.following.ComputeProbeTime():
+			m.monitor.RoleChanged.WaitTimeout(m.following.ComputeProbeTime() - m.monitor.Now())
 		default:
 			m.probePartnerLocked()
 			if !m.mayPairLocked() || !m.startStreamLocked() {
-				m.roleChanged.WaitTimeout(heartbeatInterval)
+				m.monitor.RoleChanged.WaitTimeout(stream.HeartbeatInterval)
 			}
 		}
 	}
 }
 
 func (m *Machine) probePartnerLocked() {
-	nonce, queryTime := m.nonce, m.now()
-	response, err := m.callPartnerLocked(&api.PairRequest{}, partnerTimeout)
-	if m.nonce != nonce || m.isClosed {
+	nonce, queryTime := m.nonce, m.monitor.Now()
+	response, err := m.partner.Call(&api.PairRequest{}, partnerlink.CallTimeout)
+	if m.nonce != nonce || m.monitor.IsClosed() {
 		return
 	}
 	member := response.GetMember()
-	if f := m.following; f != nil {
-		if member.GetStreamId() == f.streamID {
-			f.contactTime = m.now()
-		}
-		if f.contactTime > queryTime || member.GetStreamId() == f.streamID {
+	if m.following != nil {
+		if m.following.ObserveProbe(member, queryTime) {
 			return
 		}
 		m.stopFollowingLocked(errors.Join(errors.New("the primary has stopped sending"), err))
 	}
-	hasChanged := member.GetProcessId() != m.partner.member.GetProcessId()
-	m.partner.member, m.partner.queryTime, m.partner.isFull = member, queryTime, m.partner.isFull && member != nil
-	if member != nil {
-		m.partner.absentTime = queryTime
-		if !m.outranksLocked(member) {
-			m.endPrimaryTermLocked(errOutranked)
-		}
+	hasProcessChanged := m.partner.ObserveProbe(member, queryTime)
+	if member != nil && !m.store.Outranks(member) {
+		m.endPrimaryTermLocked(errOutranked)
 	}
-	if hasChanged {
-		m.notifyLocked()
+	if hasProcessChanged {
+		m.monitor.BroadcastAll()
 	}
 }
 
 // mayPairLocked reports whether the two machines together form a quorum. Without the registry they do only
 // if neither has lost writes, because a lost disk may have held a takeover.
 func (m *Machine) mayPairLocked() bool {
-	partner := m.partner.member
-	if m.primaryTerm == nil || partner == nil || !m.disk.isAvailable() || m.isHandingOverLocked() || m.hub.isOutOfSync || m.now() < m.partner.rejoinTime {
+	partner := m.partner.Member()
+	if m.primaryTerm == nil || partner == nil || !m.store.Flusher().IsAvailable() || m.isHandingOverLocked() || m.claim.isOutOfSync ||
+		m.monitor.Now() < m.partner.RejoinTime() {
 		return false
 	}
-	if m.isHubFasterThanPartnerLocked() {
-		return false
+	if m.primaryTerm.mode.current == replica.ModeWriteThrough && m.partner.IsOnlyPartnerStarved() {
+		return false // the hub is the faster second party
 	}
-	if partner.GetProcessId() == m.partner.verifiedProcessID {
+	if !m.partner.AwaitsVerification() {
 		return true
 	}
-	return m.hub.isUnreachable && m.isPartnerCurrentLocked() && !partner.GetIsDiskCopied() && !m.state.GetIsDiskCopied()
+	return m.registry.IsUnreachable() && m.partner.IsCurrent() && !partner.GetIsDiskCopied() && !m.store.State().GetIsDiskCopied()
 }
 
-// isPartnerCurrentLocked reports whether the partner answers, and has all that it is known to have fsynced.
-func (m *Machine) isPartnerCurrentLocked() bool {
-	rank := m.partner.member.GetRank()
-	return rank != nil && rank.Compare(m.state.GetPartnerRank()) >= 0
+// startStreamLocked blocks to ask the partner to follow, and returns false if it does not.
+func (m *Machine) startStreamLocked() bool {
+	sender := m.primaryTerm.createSenderLocked(m.newStreamConfig())
+	return sender.Start(m.describeLocked())
+}
+
+// Handle serves a request from the partner's Config.Peer. It may block.
+func (m *Machine) Handle(request *api.PairRequest) *api.PairResponse {
+	m.monitor.Lock()
+	defer m.monitor.Unlock()
+	if err := m.handleLocked(request); err != nil {
+		isFull := errors.Is(err, content.ErrNoSpace)
+		return &api.PairResponse{Error: err.Error(), IsStorageError: isFull || errors.Is(err, stream.ErrPayloadsRefused), IsFull: isFull}
+	}
+	response := &api.PairResponse{Member: m.describeLocked(), BootId: m.config.Scheduler.BootID(), Clock: int64(m.monitor.Now())}
+	if collect := request.GetCollect(); collect != nil {
+		response.Records, response.NextKey = m.following.ListUnmatchedUserRecords(collect)
+	}
+	return response
+}
+
+func (m *Machine) handleLocked(request *api.PairRequest) error {
+	isCurrentStream := m.following != nil && m.following.StreamID() == request.GetStreamId()
+	switch {
+	case request.GetFormatVersion() > partnerlink.StreamVersion:
+		return fmt.Errorf("the request has format version %d, above %d", request.GetFormatVersion(), partnerlink.StreamVersion)
+	case m.monitor.IsClosed():
+		return monitor.ErrClosed
+	case !m.store.Flusher().IsAvailable():
+		return errors.New("the disk has not completed an fsync in time")
+	case m.isHandingOverLocked():
+		return errStarved
+	case request.GetBody() == nil, request.GetJoin() != nil && isCurrentStream:
+		return nil
+	case request.GetJoin() != nil:
+		return m.startFollowingLocked(request.GetStreamId(), request.GetJoin())
+	case !isCurrentStream:
+		return stream.ErrUnknownStream
+	}
+	return m.following.Handle(request)
+}
+
+func (m *Machine) startFollowingLocked(streamID uint64, join *api.PairJoin) error {
+	if join.GetNonce() != m.nonce {
+		return errors.New("this machine has changed its role since the probe")
+	}
+	if m.store.Outranks(join.GetSender()) {
+		return errors.New("this machine has the higher rank")
+	}
+	m.endPrimaryTermLocked(errOutranked)
+	m.stopFollowingLocked(errors.New("the primary has started a new stream"))
+	m.monitor.Logger.Info("following the partner")
+	m.nonce = m.monitor.GenerateID()
+	m.resetClaimLocked()
+	m.following = stream.NewReceiver(m.newStreamConfig(), streamID, join.GetSender())
+	m.monitor.BroadcastAll()
+	return nil
+}
+
+func (m *Machine) stopFollowingLocked(cause error) {
+	if m.following != nil {
+		m.following.End(cause)
+		m.following, m.nonce = nil, m.monitor.GenerateID()
+		m.monitor.BroadcastAll()
+	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasefs/api"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/storage/kv"
 )
@@ -34,21 +33,10 @@ func (m *testMachine) runConcurrently(count int, action func(index int)) {
 	m.office.waitUntil("the tasks", func() bool { return doneCount == count })
 }
 
-type countingPeer struct {
-	Peer
-	callCount, payloadCount int
-}
-
-func (p *countingPeer) Call(request *api.PairRequest, timeout time.Duration) (*api.PairResponse, error) {
-	p.callCount++
-	p.payloadCount += len(request.GetAppend().GetPayloads())
-	return p.Peer.Call(request, timeout)
-}
-
-func (m *testMachine) countCalls() *countingPeer {
-	counter := &countingPeer{Peer: m.config.Peer}
-	m.config.Peer = counter
-	return counter
+// countCalls returns the counts of the machine's calls to its partner from now on.
+func (m *testMachine) countCalls() *callCounter {
+	m.calls = callCounter{}
+	return &m.calls
 }
 
 func TestSmallSaveCostsOneRoundTripAndOneFsync(t *testing.T) {
@@ -111,7 +99,7 @@ func TestStandbyThatCannotLogIsRetriedWithBackoff(t *testing.T) {
 	runLoggingPair(t, func(o *testOffice, a, b *testMachine) {
 		b.syncError = syscall.ENOSPC
 		a.save("x")
-		require.Positive(t, a.Machine.partner.rejoinDelay)
+		require.Positive(t, a.Machine.partner.RejoinTime())
 		require.False(t, b.hasRecord(replica.PrefixSave+"x"))
 		b.syncError = nil
 		o.requireEqualRecords()
@@ -156,7 +144,7 @@ func TestConcurrentConfirmationsShareCalls(t *testing.T) {
 
 func TestSavesWaitForSlowStandbyInsteadOfLosingIt(t *testing.T) {
 	runLoggingPair(t, func(o *testOffice, a, b *testMachine) {
-		firstStream, padding := a.stream, strings.Repeat("x", maxLogBytes/64)
+		firstStream, padding := a.getSenderLocked(), strings.Repeat("x", maxLogBytes/64)
 		b.isDiskHung = true
 		o.world.After(2*time.Second, func() { b.isDiskHung = false })
 		a.runConcurrently(48, func(index int) {
@@ -164,10 +152,10 @@ func TestSavesWaitForSlowStandbyInsteadOfLosingIt(t *testing.T) {
 			draft := a.content.newDraft(fmt.Sprint(index))
 			defer a.content.Release(draft)
 			require.NoError(t, a.primaryTerm.ReplicateDraft(draft))
-			require.LessOrEqual(t, a.primaryTerm.log.byteCount, maxLagBytes)
+			require.LessOrEqual(t, a.primaryTerm.log.ByteCount(), maxLagBytes)
 			a.putRecord(fmt.Sprint(replica.PrefixSave, index, padding))
 		})
-		require.Same(t, firstStream, a.stream)
+		require.Same(t, firstStream, a.getSenderLocked())
 	})
 }
 

@@ -82,7 +82,7 @@ func runRandomFaults(o *testOffice, restoresDisks bool) {
 	require.NoError(o.t, o.waitForAnyPair().trySave("last"))
 	r.isStopping = true
 	o.waitUntil("the backlog to drain", func() bool {
-		return len(o.a.heldDrafts)+len(o.b.heldDrafts)+len(o.a.salvage)+len(o.b.salvage) == 0
+		return o.a.drafts.CountHeld()+o.b.drafts.CountHeld() == 0 && o.a.salvage.CountRecords()+o.b.salvage.CountRecords() == 0
 	})
 	o.sleep(time.Second)
 	o.requireEqualRecords()
@@ -132,7 +132,7 @@ func (r *randomRun) injectFault(restoresDisks bool) {
 		r.heals = append(r.heals, func() { m.clock.SetClockRate(1) })
 	case choice == 14:
 		r.oldDisks[m] = m.copyDisk()
-	case choice == 15 && (r.lostDisk == nil || r.lostDisk == m) && len(m.salvage) == 0:
+	case choice == 15 && (r.lostDisk == nil || r.lostDisk == m) && m.salvage.CountRecords() == 0:
 		m.crash()
 		r.lostDisk = m
 		if m.wipeDisk(); restoresDisks && r.oldDisks[m].store != nil {
@@ -151,8 +151,8 @@ func (r *randomRun) injectFault(restoresDisks bool) {
 // isInSync reports whether every acknowledged save that the hub lacks is on both disks.
 func (r *randomRun) isInSync() bool {
 	for _, m := range []*testMachine{r.a, r.b} {
-		if m.isPairedPrimary() && m.partner.following.streamID == m.stream.id {
-			return len(r.a.salvage)+len(r.b.salvage) == 0
+		if m.isPairedPrimary() && m.partner.following.StreamID() == m.getSenderLocked().ID() {
+			return r.a.salvage.CountRecords()+r.b.salvage.CountRecords() == 0
 		}
 	}
 	return false

@@ -191,7 +191,7 @@ func TestBacklogOfRecordsDoesNotDelayNewSaves(t *testing.T) {
 		a.putSaveRecords(5000, 400)
 		b.kill()
 		require.Less(t, o.measure(func() { a.save("x") }), 3*time.Second)
-		o.waitUntil("a drained set", func() bool { return a.primaryTerm.writeThrough.storedHistory != nil })
+		o.waitUntil("a drained set", func() bool { return a.primaryTerm.writeThrough.IsDrained() })
 	})
 }
 
@@ -206,7 +206,7 @@ func TestWriteThroughAndTakeoverProgressOnASlowLink(t *testing.T) {
 				a.primaryTerm.Apply(replica.Record{Key: fmt.Sprint(replica.PrefixSave, index), Value: make([]byte, 1000)})
 			}
 			position := a.putRecord(replica.PrefixSave + "last")
-			o.waitUntil("durable records", func() bool { return a.primaryTerm.durablePosition >= position })
+			o.waitUntil("durable records", func() bool { return a.primaryTerm.positions.durable >= position })
 			a.crash()
 			b.start()
 			b.waitForMode(replica.ModeWriteThrough)

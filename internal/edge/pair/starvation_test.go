@@ -43,13 +43,13 @@ func TestStarvedPairKeepsItsRolesAndFailsNothing(t *testing.T) {
 			if isLinkDown {
 				o.cutWAN()
 			}
-			firstStream := a.stream
+			firstStream := a.getSenderLocked()
 			a.starve(2 * time.Second)
 			b.starve(2 * time.Second)
 			for index := range 20 {
 				require.NoError(t, a.openAndSave(fmt.Sprint(index)))
 			}
-			require.Same(t, firstStream, a.stream)
+			require.Same(t, firstStream, a.getSenderLocked())
 		})
 	}
 }
@@ -62,7 +62,7 @@ func TestStarvedPrimaryHandsOverToHealthyStandby(t *testing.T) {
 			require.Less(t, o.measure(func() { o.waitUntil("a save on b", func() bool { return b.trySave("y") == nil }) }), 30*time.Second)
 			o.sleep(time.Minute)
 			for range 100 {
-				require.Equal(t, replica.ModeWriteThrough, b.primaryTerm.mode, "the starved machine stays out of the pair")
+				require.Equal(t, replica.ModeWriteThrough, b.primaryTerm.mode.current, "the starved machine stays out of the pair")
 				o.sleep(100 * time.Millisecond)
 			}
 			stop()
@@ -100,14 +100,14 @@ func TestPairWhoseCallsQueueKeepsItsRolesAndFailsNothing(t *testing.T) {
 			}
 		}
 		o.cutWAN()
-		firstStream := a.stream
+		firstStream := a.getSenderLocked()
 		for delay := 100 * time.Millisecond; delay < 1500*time.Millisecond; delay += delay + delay/3 {
 			setDelay(delay)
 			require.NoError(t, a.openAndSave(delay.String()))
 		}
 		setDelay(lanDelay)
 		o.sleep(20 * time.Second)
-		require.Same(t, firstStream, a.stream)
-		require.Zero(t, a.Machine.partner.timeout.Extra()+b.Machine.partner.timeout.Extra())
+		require.Same(t, firstStream, a.getSenderLocked())
+		require.Zero(t, a.Machine.partner.ExtraTimeout()+b.Machine.partner.ExtraTimeout())
 	})
 }

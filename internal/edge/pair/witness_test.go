@@ -9,16 +9,21 @@ import (
 	"leasefs/api"
 )
 
+// testWitness stores nothing while it is nil.
 type testWitness map[uint64]*api.PairStamp
 
-func (w testWitness) LoadStamp(diskID uint64) *api.PairStamp         { return w[diskID] }
-func (w testWitness) StoreStamp(diskID uint64, stamp *api.PairStamp) { w[diskID] = stamp }
+func (w testWitness) LoadStamp(diskID uint64) *api.PairStamp { return w[diskID] }
+
+func (w testWitness) StoreStamp(diskID uint64, stamp *api.PairStamp) {
+	if w != nil {
+		w[diskID] = stamp
+	}
+}
 
 func TestRestartedProcessesConfirmATermOnlyOnTheWitnessedDisk(t *testing.T) {
 	for _, isDiskRestored := range []bool{false, true} {
 		runPair(t, func(o *testOffice, a, b *testMachine) {
 			a.witness = testWitness{}
-			a.config.Witness = a.witness
 			b.kill()
 			a.save("x")
 			o.sleep(time.Second)

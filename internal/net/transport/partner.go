@@ -11,7 +11,7 @@ import (
 	"leasefs/internal/net/pki"
 )
 
-// Partner implements pair.Peer and content.Peer.
+// Partner implements partnerlink.Peer and content.Peer.
 type Partner struct {
 	records, largeRecords api.PartnerClient
 	segments              api.SegmentServiceClient
@@ -27,7 +27,7 @@ func NewPartner(recordConn, catchUpConn, segmentConn *Conn) *Partner {
 	}
 }
 
-// Call implements pair.Peer.
+// Call implements partnerlink.Peer.
 func (p *Partner) Call(request *api.PairRequest, timeout time.Duration) (*api.PairResponse, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()

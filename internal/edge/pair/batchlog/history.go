@@ -1,4 +1,4 @@
-package pair
+package batchlog
 
 import (
 	"slices"
@@ -9,7 +9,8 @@ import (
 // maxHistoryLength bounds the writers in a history. A record of a forgotten writer is salvaged needlessly.
 const maxHistoryLength = 32
 
-func getHead(history *api.PairHistory) *api.PairStamp {
+// GetHead returns the stamp of the last batch of history, or nil.
+func GetHead(history *api.PairHistory) *api.PairStamp {
 	stamps := history.GetStamps()
 	if len(stamps) == 0 {
 		return nil
@@ -17,9 +18,9 @@ func getHead(history *api.PairHistory) *api.PairStamp {
 	return stamps[len(stamps)-1]
 }
 
-// extendHistory returns history followed by one batch of writer.
-func extendHistory(history *api.PairHistory, writer uint64) *api.PairHistory {
-	head, stamps := getHead(history), history.GetStamps()
+// ExtendHistory returns history followed by one batch of writer.
+func ExtendHistory(history *api.PairHistory, writer uint64) *api.PairHistory {
+	head, stamps := GetHead(history), history.GetStamps()
 	if head != nil && head.GetWriter() == writer {
 		stamps = stamps[:len(stamps)-1]
 	} else if len(stamps) >= maxHistoryLength {
@@ -29,12 +30,13 @@ func extendHistory(history *api.PairHistory, writer uint64) *api.PairHistory {
 	return &api.PairHistory{Stamps: stamps, LeaseSessionId: history.GetLeaseSessionId(), AreLeasesUnwitnessed: history.GetAreLeasesUnwitnessed()}
 }
 
-func markLeasesUnwitnessed(history *api.PairHistory, areUnwitnessed bool) *api.PairHistory {
+// MarkLeasesUnwitnessed returns a copy of history with AreLeasesUnwitnessed set to areUnwitnessed.
+func MarkLeasesUnwitnessed(history *api.PairHistory, areUnwitnessed bool) *api.PairHistory {
 	return &api.PairHistory{Stamps: history.GetStamps(), LeaseSessionId: history.GetLeaseSessionId(), AreLeasesUnwitnessed: areUnwitnessed}
 }
 
-// includesBatch reports whether history descends from the batch with stamp.
-func includesBatch(history *api.PairHistory, stamp *api.PairStamp) bool {
+// IncludesBatch reports whether history descends from the batch with stamp.
+func IncludesBatch(history *api.PairHistory, stamp *api.PairStamp) bool {
 	return stamp != nil && slices.ContainsFunc(history.GetStamps(), func(last *api.PairStamp) bool {
 		return last.GetWriter() == stamp.GetWriter() && last.GetPosition() >= stamp.GetPosition()
 	})
