@@ -63,7 +63,7 @@ func (p *process) startCollector(hubConfig *config.Hub, hubs *enroll.Hubs, hubNo
 
 // usageReporter tells the hub which committed contents this machine still reads.
 type usageReporter struct {
-	*edge
+	edge         *edge
 	previousTime int64
 	wasCurrent   bool
 	nextTime     time.Time
@@ -78,20 +78,20 @@ func (r *usageReporter) reportIfDue() {
 	if time.Now().Before(r.nextTime) {
 		return
 	}
-	fileSystem := r.mounted.Load()
-	isCurrent := r.machine.Status().Role == pair.RoleStandby || fileSystem != nil && fileSystem.GetSummary().IsConnected && !fileSystem.NeedsReplacedVersions()
+	fileSystem := r.edge.mounted.Load()
+	isCurrent := r.edge.machine.Status().Role == pair.RoleStandby || fileSystem != nil && fileSystem.GetSummary().IsConnected && !fileSystem.NeedsReplacedVersions()
 	// A filer that has just reconnected may still open versions from its old catalog.
-	request := &api.ReportUsageRequest{Machine: r.config.Name, PreviousTime: r.previousTime, IsCurrent: isCurrent && r.wasCurrent}
+	request := &api.ReportUsageRequest{Machine: r.edge.config.Name, PreviousTime: r.previousTime, IsCurrent: isCurrent && r.wasCurrent}
 	var bases []*api.Content
 	if fileSystem != nil {
 		bases = fileSystem.ListSessionContents() // first, because an open takes its base from there
 	}
-	if bases = append(bases, r.content.ListUsedBases()...); len(bases) <= maxUsedBases {
+	if bases = append(bases, r.edge.content.ListUsedBases()...); len(bases) <= maxUsedBases {
 		request.HasBases, request.Bases = true, bases
 	}
-	response, err := control.Call(r.hub, &api.HubRequest{Body: &api.HubRequest_ReportUsage{ReportUsage: request}}, usageTimeout)
+	response, err := control.Call(r.edge.hub, &api.HubRequest{Body: &api.HubRequest_ReportUsage{ReportUsage: request}}, usageTimeout)
 	if r.wasCurrent = isCurrent && err == nil; err != nil {
-		r.logger.Debug("cannot report the contents in use", "error", err)
+		r.edge.logger.Debug("cannot report the contents in use", "error", err)
 		r.nextTime = time.Now().Add(usageRetryDelay)
 		return
 	}

@@ -46,8 +46,8 @@ func (e *edge) takeSample() *api.FilerSample {
 func (e *edge) sendReport() *api.FilerSample { return e.sendSample(e.takeSample()) }
 
 // sendFinalReport tells the hub what the filer has as it stops. The closure of a stopped office needs that.
-func (e *edge) sendFinalReport() {
-	sample := e.lastServingSample
+// It takes a new sample if sample is nil.
+func (e *edge) sendFinalReport(sample *api.FilerSample) {
 	if sample == nil {
 		sample = e.takeSample()
 	} else if !sample.GetConnected() {

@@ -3,13 +3,10 @@ package node
 import (
 	"context"
 	"fmt"
-	"hash/crc32"
 	"os/user"
-	"slices"
 	"strconv"
 	"sync/atomic"
 
-	"leasefs/api"
 	"leasefs/internal/admin"
 	"leasefs/internal/admin/enroll"
 	"leasefs/internal/admin/filer"
@@ -29,22 +26,16 @@ import (
 // edge is the process of a filer.
 type edge struct {
 	*process
-	config         *config.Edge
-	hubs           *enroll.Hubs
-	hubConns       []hubConn
-	hubPath        transport.Path
-	controlConn    *transport.Conn
-	hub            control.Caller
-	fileService    *filer.Service
-	firm           *firm.Service
-	packs          *bulk.Client
-	content        *filestore.Store
-	machine        *pair.Machine
-	samba          *smb.Server // nil without an SMB export
-	ownsMountPoint bool
-	mounted        atomic.Pointer[vfs.FileSystem] // nil while the machine does not serve
-
-	lastServingSample *api.FilerSample // nil unless the process was serving when its context ended
+	config      *config.Edge
+	controlConn *transport.Conn
+	hub         control.Caller
+	fileService *filer.Service
+	firm        *firm.Service
+	packs       *bulk.Client
+	content     *filestore.Store
+	machine     *pair.Machine
+	samba       *smb.Server                    // nil without an SMB export
+	mounted     atomic.Pointer[vfs.FileSystem] // nil while the machine does not serve
 }
 
 // RunEdge runs a filer until ctx ends.
@@ -62,7 +53,8 @@ func (e *edge) start() error {
 	if err := fuse.Preflight(e.config.MountPoint); err != nil {
 		return err
 	}
-	e.reserveMountPoint()
+	reservation := &mountPointReservation{path: e.config.MountPoint, logger: e.logger}
+	reservation.reserve()
 	if err := e.prepareSamba(); err != nil {
 		return err
 	}
@@ -79,18 +71,20 @@ func (e *edge) start() error {
 		return err
 	}
 
-	if e.hubs, err = enroll.LoadHubs(e.config.CredentialsDirectory, nil); err != nil {
+	hubs, err := enroll.LoadHubs(e.config.CredentialsDirectory, nil)
+	if err != nil {
 		return err
 	}
-	e.controlConn = e.dialHub("control", 0, transport.DialOptions{KeepSpare: true})
-	e.hub = transport.NewFeedSplitter(e.controlConn, e.dialHub("feed", 0, transport.DialOptions{IsUnmirrored: true}))
+	dialer := &hubDialer{process: e.process, office: e.config.Office, configuredAddresses: e.config.HubAddresses, hubs: hubs}
+	e.controlConn = dialer.dialHub("control", 0, transport.DialOptions{KeepSpare: true})
+	e.hub = transport.NewFeedSplitter(e.controlConn, dialer.dialHub("feed", 0, transport.DialOptions{IsUnmirrored: true}))
 	if err := e.startFirmSettings(); err != nil {
 		return err
 	}
 	// On the control connection, a lost pacing probe would delay the calls behind it.
-	bulkOptions := bulk.Options{Probe: e.dialHub("pacing", 0, transport.DialOptions{}), MeasureOutage: e.controlConn.MeasureOutage, Logger: e.logger}
+	bulkOptions := bulk.Options{Probe: dialer.dialHub("pacing", 0, transport.DialOptions{}), MeasureOutage: e.controlConn.MeasureOutage, Logger: e.logger}
 	for index := range bulk.ConnectionCount {
-		bulkOptions.Connections = append(bulkOptions.Connections, e.dialHub("bulk", index, transport.DialOptions{IsBulk: true}))
+		bulkOptions.Connections = append(bulkOptions.Connections, dialer.dialHub("bulk", index, transport.DialOptions{IsBulk: true}))
 	}
 	e.packs = bulk.NewClient(bulkOptions)
 	e.undo.push(e.packs.Close)
@@ -128,11 +122,11 @@ func (e *edge) start() error {
 
 	server := transport.NewServer(e.credentials, e.config.PartnerIdentity())
 	server.ServePartner(e.config.PartnerIdentity(), e.machine.Handle, e.content.CallSegment)
-	primaryTerms := e.startServingPrimaryTerms()
+	primaryTerms := e.startServingPrimaryTerms(reservation)
 	e.startUsageReports() // before serve, so that closing the connections ends its call
 	e.serve(server, func() {
 		primaryTerms.waitForUnmount()
-		e.sendFinalReport()
+		e.sendFinalReport(primaryTerms.lastServingSample)
 		for _, conn := range e.conns {
 			conn.Close() // fails the calls that the machine and the file system wait for
 		}
@@ -143,35 +137,15 @@ func (e *edge) start() error {
 	e.fileService = filer.NewService(e.hub, e.config.Companions, e.firm.FindUser)
 	e.serveFileMethods()
 	startConsole()
-	e.hubs.Watch(e.followHubs)
+	hubs.Watch(dialer.followHubs)
 	e.releaseMemoryWhenIdle(store.evictCaches)
 	e.maintainCertificates(func(ctx context.Context) error {
 		if err := enroll.MaintainFiler(ctx, e.credentials, e.config.CredentialsDirectory, e.controlConn); err != nil {
 			return err
 		}
-		return e.hubs.Exchange(ctx, e.controlConn)
+		return hubs.Exchange(ctx, e.controlConn)
 	})
 	return nil
-}
-
-// dialHub spreads the offices, and one office's connections, over the hub nodes.
-func (e *edge) dialHub(purpose string, index int, options transport.DialOptions) *transport.Conn {
-	rotation := uint64(crc32.ChecksumIEEE([]byte(e.config.Office))) + uint64(index)
-	options.Addresses = rotateAddresses(e.listHubAddresses(e.hubs.List()), rotation)
-	options.Peer, options.IsWideArea, options.Path = transport.AnyHub, true, &e.hubPath
-	conn := e.dial(purpose, options)
-	e.hubConns = append(e.hubConns, hubConn{conn, rotation})
-	return conn
-}
-
-type hubConn struct {
-	*transport.Conn
-	rotation uint64
-}
-
-func rotateAddresses(addresses []string, rotation uint64) []string {
-	firstIndex := rotation % uint64(len(addresses))
-	return slices.Concat(addresses[firstIndex:], addresses[:firstIndex])
 }
 
 func (e *edge) newFileSystemConfig(primaryTerm replica.PrimaryTerm) vfs.Config {

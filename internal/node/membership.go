@@ -133,21 +133,3 @@ func (p *process) serveMembershipMethods(issuer *enroll.Issuer, hubNode *hub.Nod
 		return response, cmp.Or(err, storeBackup())
 	})
 }
-
-// listHubAddresses adds the addresses of a changed list to the configured ones, which stay because they
-// may be the only ones that this office can reach.
-func (e *edge) listHubAddresses(list *api.HubList) []string {
-	addresses := slices.Clone(e.config.HubAddresses)
-	for _, name := range listHubNames(list) {
-		if address := list.GetAddresses()[name]; !slices.Contains(addresses, address) {
-			addresses = append(addresses, address)
-		}
-	}
-	return addresses
-}
-
-func (e *edge) followHubs(list *api.HubList) {
-	for _, conn := range e.hubConns {
-		conn.SetAddresses(rotateAddresses(e.listHubAddresses(list), conn.rotation))
-	}
-}

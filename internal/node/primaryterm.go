@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/edge/pair"
 	"leasefs/internal/edge/userblock"
@@ -21,13 +23,16 @@ const openRetryInterval = 200 * time.Millisecond
 
 // primaryTermLoop mounts the file system during each PrimaryTerm of the machine.
 type primaryTermLoop struct {
-	*edge
-	task       sync.WaitGroup
-	mountMutex sync.Mutex // held from before a mount until after its unmount
+	edge        *edge
+	reservation *mountPointReservation
+	task        sync.WaitGroup
+	mountMutex  sync.Mutex // held from before a mount until after its unmount
+
+	lastServingSample *api.FilerSample // nil unless the process was serving when its context ended
 }
 
-func (e *edge) startServingPrimaryTerms() *primaryTermLoop {
-	loop := &primaryTermLoop{edge: e}
+func (e *edge) startServingPrimaryTerms(reservation *mountPointReservation) *primaryTermLoop {
+	loop := &primaryTermLoop{edge: e, reservation: reservation}
 	loop.task.Go(func() {
 		for e.ctx.Err() == nil {
 			primaryTerm := e.machine.WaitForPrimaryTerm()
@@ -55,9 +60,9 @@ func (l *primaryTermLoop) waitForUnmount() {
 func (l *primaryTermLoop) wait() { l.task.Wait() }
 
 func (l *primaryTermLoop) servePrimaryTerm(primaryTerm *pair.PrimaryTerm) error {
-	ctx, cancel := context.WithCancel(l.ctx)
+	ctx, cancel := context.WithCancel(l.edge.ctx)
 	defer cancel()
-	l.tasks.Go(func() {
+	l.edge.tasks.Go(func() {
 		primaryTerm.WaitForEnd()
 		cancel()
 	})
@@ -75,7 +80,7 @@ func (l *primaryTermLoop) servePrimaryTerm(primaryTerm *pair.PrimaryTerm) error 
 			return err
 		}
 		if ctx.Err() == nil {
-			l.sleep(openRetryInterval)
+			l.edge.sleep(openRetryInterval)
 		}
 	}
 	return nil
@@ -84,30 +89,30 @@ func (l *primaryTermLoop) servePrimaryTerm(primaryTerm *pair.PrimaryTerm) error 
 // openFileSystem waits for the first contact with the hub. It returns neither result if ctx ends first.
 func (l *primaryTermLoop) openFileSystem(ctx context.Context, primaryTerm *pair.PrimaryTerm) (*vfs.FileSystem, error) {
 	for attempt := 0; ctx.Err() == nil; attempt++ {
-		fileSystem, err := vfs.New(l.newFileSystemConfig(primaryTerm))
+		fileSystem, err := vfs.New(l.edge.newFileSystemConfig(primaryTerm))
 		if !errors.Is(err, filesystem.ErrUnavailable) {
 			return fileSystem, err
 		}
 		if attempt == 0 {
-			l.logger.Warn("cannot open the file system yet", "error", err)
+			l.edge.logger.Warn("cannot open the file system yet", "error", err)
 		}
-		l.sleep(openRetryInterval)
+		l.edge.sleep(openRetryInterval)
 	}
 	return nil, nil
 }
 
 // serveMount returns when ctx ends or somebody else unmounts.
 func (l *primaryTermLoop) serveMount(ctx context.Context, fileSystem *vfs.FileSystem, closeFileSystem func()) error {
-	if err := fuse.Preflight(l.config.MountPoint); err != nil {
+	if err := fuse.Preflight(l.edge.config.MountPoint); err != nil {
 		return err
 	}
-	defer l.reserveMountPoint()
+	defer l.reservation.reserve()
 	mountConfig := fuse.Config{
-		MountPoint: l.config.MountPoint, FileSystem: userblock.New(fileSystem, l.firm.IsBlocked), Hub: l.hub, AdminSocket: l.config.AdminSocket,
-		Logger: l.logger, AdmitsUser: l.config.AdmitsUnixAccount,
+		MountPoint: l.edge.config.MountPoint, FileSystem: userblock.New(fileSystem, l.edge.firm.IsBlocked), Hub: l.edge.hub, AdminSocket: l.edge.config.AdminSocket,
+		Logger: l.edge.logger, AdmitsUser: l.edge.config.AdmitsUnixAccount,
 	}
-	if l.samba != nil {
-		mountConfig.Samba, mountConfig.CacheControl = l.samba, fileSystem
+	if l.edge.samba != nil {
+		mountConfig.Samba, mountConfig.CacheControl = l.edge.samba, fileSystem
 	}
 	mount, err := fuse.Mount(mountConfig)
 	if err != nil {
@@ -115,58 +120,65 @@ func (l *primaryTermLoop) serveMount(ctx context.Context, fileSystem *vfs.FileSy
 	}
 	defer func() {
 		if err := mount.Unmount(); err != nil {
-			l.logger.Error("unmount failed", "error", err)
+			l.edge.logger.Error("unmount failed", "error", err)
 		}
-		l.logger.Info("unmounted", "mount_point", l.config.MountPoint)
+		l.edge.logger.Info("unmounted", "mount_point", l.edge.config.MountPoint)
 	}()
-	if l.samba != nil {
-		if err := l.samba.Start(ctx); err != nil && ctx.Err() != nil {
+	if l.edge.samba != nil {
+		if err := l.edge.samba.Start(ctx); err != nil && ctx.Err() != nil {
 			return nil //nolint:nilerr // the primary term has ended, so Samba could not open the share
 		} else if err != nil {
 			return fmt.Errorf("start Samba: %w", err)
 		}
-		defer l.samba.Stop()
+		defer l.edge.samba.Stop()
 	}
-	l.mounted.Store(fileSystem)
-	l.packs.StartWarmUps()
-	defer l.mounted.Store(nil)
-	l.logger.Info("mounted", "mount_point", l.config.MountPoint)
+	l.edge.mounted.Store(fileSystem)
+	l.edge.packs.StartWarmUps()
+	defer l.edge.mounted.Store(nil)
+	l.edge.logger.Info("mounted", "mount_point", l.edge.config.MountPoint)
 	// An open file, or a copy of the mount in another namespace such as Samba's, keeps a removed mount from ending.
 	for isRemoved, ticks := false, time.Tick(time.Second); !isRemoved; {
 		select {
 		case <-ctx.Done():
-			if l.ctx.Err() != nil {
-				l.lastServingSample = l.takeSample()
+			if l.edge.ctx.Err() != nil {
+				l.lastServingSample = l.edge.takeSample()
 			}
 			closeFileSystem() // first, or the end of Samba would close its users' files and unlock them
 			return nil
 		case <-mount.Done():
 			isRemoved = true
 		case <-ticks:
-			isRemoved = fuse.IsDetached(l.config.MountPoint)
+			isRemoved = fuse.IsDetached(l.edge.config.MountPoint)
 		}
 	}
-	l.logger.Warn("another process removed the mount; mounting again")
+	l.edge.logger.Warn("another process removed the mount; mounting again")
 	return nil
 }
 
-// reserveMountPoint keeps programs from saving to the local disk while nothing is mounted.
+// mountPointReservation keeps programs from saving to the local disk while nothing is mounted.
+type mountPointReservation struct {
+	path    string
+	logger  *slog.Logger
+	isOwned bool // a reservation has succeeded
+}
+
+// reserve calls fuse.ReserveMountPoint.
 //
 // After another process has unmounted the share, root can create files in the directory beneath. They are set
 // aside, or the directory would stay and take more. One that was never empty is not this node's.
-func (e *edge) reserveMountPoint() {
-	mountPoint := e.config.MountPoint
+func (r *mountPointReservation) reserve() {
+	mountPoint := r.path
 	err := fuse.ReserveMountPoint(mountPoint)
-	if errors.Is(err, unix.ENOTEMPTY) && e.ownsMountPoint {
+	if errors.Is(err, unix.ENOTEMPTY) && r.isOwned {
 		strayDirectory := formatQuarantinePath(mountPoint, "unmounted")
 		if err = os.Rename(mountPoint, strayDirectory); err == nil {
-			e.logger.Error("files were saved to the mount point while nothing was mounted; they are not in the share", "moved_to", strayDirectory)
+			r.logger.Error("files were saved to the mount point while nothing was mounted; they are not in the share", "moved_to", strayDirectory)
 			err = fuse.ReserveMountPoint(mountPoint)
 		}
 	}
 	if err == nil {
-		e.ownsMountPoint = true
+		r.isOwned = true
 		return
 	}
-	e.logger.Warn("cannot remove the directory at the mount point", "mount_point", mountPoint, "error", err)
+	r.logger.Warn("cannot remove the directory at the mount point", "mount_point", mountPoint, "error", err)
 }
