@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -89,19 +88,6 @@ func (s *Server) Close() {
 	s.listener.Close()
 	s.handlers.Lock()
 	defer s.handlers.Unlock()
-}
-
-// ServeProfiles adds /debug/pprof for administrators.
-func (s *Server) ServeProfiles() {
-	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-		s.mux.HandleFunc("/debug/pprof/"+name, func(writer http.ResponseWriter, request *http.Request) {
-			if err := request.Context().Value(callerKey{}).(Caller).RequireAdministrator(); err != nil {
-				http.Error(writer, err.Error(), http.StatusForbidden)
-				return
-			}
-			handler(writer, request)
-		})
-	}
 }
 
 func (s *Server) admit(writer http.ResponseWriter, request *http.Request) {
