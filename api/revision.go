@@ -37,7 +37,7 @@ package api
 //   - An expired lease on an absent name does not contest a file set.
 //   - A contested group deletes a leased name whose file it has renamed into a save on a branch.
 //
-// Revision 4 accompanies ControlVersion 6.
+// Revision 4 accompanies ControlVersion 6. From it on, the rejected deletion of a rollback journal makes a copy of its database.
 const MutationRevision = 4
 
 // PreviousEpochPosition is a Mutation.epoch_position that precedes every restore.

@@ -11,7 +11,7 @@ readonly packages=(acl attr fio flake8 fuse3 gcc git libc6-dev rsync shellcheck 
 readonly root_packages=(
   busybox-static cpio kmod qemu-system-x86 xz-utils
   chromium debootstrap gdal-bin iproute2 keepalived libnss-winbind libreoffice-calc python3-uno samba
-  samba-ad-provision samba-dsdb-modules samba-testsuite samba-vfs-modules smbclient winbind
+  samba-ad-provision samba-dsdb-modules samba-testsuite samba-vfs-modules smbclient strace winbind
 )
 # Debian starts a service on installation. The tests start their own instances.
 declare -rA services_by_package=([samba]="smbd nmbd" [winbind]=winbind [keepalived]=keepalived)

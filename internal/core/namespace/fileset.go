@@ -102,6 +102,11 @@ func DeriveTreeBranchID(treeID, directoryID string) string {
 	return identifier.Derive("branch", treeID, directoryID)
 }
 
+// IsRollbackJournalName reports whether name is the journal from which SQLite undoes an unfinished transaction.
+func IsRollbackJournalName(name string) bool {
+	return IsJournalName(name) && strings.HasSuffix(name, "-journal")
+}
+
 // IsSharedMemoryName reports whether name is SQLite's index of a journal, which is never flushed and is rebuilt by the next open.
 func IsSharedMemoryName(name string) bool { return strings.HasSuffix(name, "-shm") }
 

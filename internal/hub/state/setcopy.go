@@ -105,7 +105,8 @@ func (g *group) findSaveToCopy(set *fileSet) (save *mutation) {
 // copySet applies the mutations of set to its copy, and returns the contents that they have displaced there.
 // A new copy also gets the members that have no mutation.
 func (g *group) copySet(set *fileSet) (displaced []*api.Inode) {
-	target, save := g.loadSetCopy(set), g.findSaveToCopy(set)
+	target, transaction := g.loadSetCopy(set), findTransactionSave(g, set)
+	save := cmp.Or(g.findSaveToCopy(set), transaction)
 	if save == nil && target.SetId == "" {
 		save = g.newTreeSave(set)
 	}
@@ -185,6 +186,9 @@ func (g *group) copySet(set *fileSet) (displaced []*api.Inode) {
 		} else {
 			g.recordMissingMember(member, target, newConflict(member.Name, &api.Inode{Name: member.Name}, save), save)
 		}
+	}
+	if transaction != nil {
+		g.putRecord(g.formatCopiedKey(transaction), target.getKey(g.View, transaction.Inode).Encode())
 	}
 	g.storeSetCopy(set, target)
 	return displaced
