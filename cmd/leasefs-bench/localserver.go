@@ -3,28 +3,28 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"leasefs/internal/testing/bench"
+	"leasefs/internal/testing/bench/comparison"
 )
 
 // addLocalServerCommands adds the scenarios that compare one filer with a plain directory and default Samba.
 func (r *runner) addLocalServerCommands(root *cobra.Command) {
-	netBench := &bench.NetBench{}
+	netBench := &comparison.NetBench{}
 	flags := r.addCommand(root, "netbench", "Replay dbench's trace over SMB, also on default Samba; needs root, Samba and dbench", netBench)
 	flags.StringVar(&netBench.TracePath, "trace", "/usr/share/dbench/client.txt", "path of the trace")
 	flags.IntSliceVar(&netBench.ClientCounts, "clients", []int{1, 10, 50}, "numbers of clients")
 	addCountFlag(flags, &netBench.OperationCount, "operations", 10_000, "number of operations of each client")
 
-	shared := &bench.SharedDirectory{}
+	shared := &comparison.SharedDirectory{}
 	flags = r.addCommand(root, "shared-directory", "Save over SMB in one directory, also on default Samba; needs root and Samba", shared)
 	addCountFlag(flags, &shared.ClientCount, "clients", 150, "number of clients")
 	addCountFlag(flags, &shared.CycleCount, "cycles", 10, "number of saves of each client")
 
-	listings := &bench.Listings{}
+	listings := &comparison.Listings{}
 	flags = r.addCommand(root, "listings", "List large directories, also on the plain disk and default Samba; needs root and Samba", listings)
 	addCountFlag(flags, &listings.EntryCount, "entries", 200_000, "number of entries for ls -l")
 	addCountFlag(flags, &listings.SMBEntryCount, "smb-entries", 5000, "number of entries to list over SMB")
 
-	handles := &bench.WriteHandles{}
+	handles := &comparison.WriteHandles{}
 	flags = r.addCommand(root, "write-handles", "Write-open many leased files, and keep them open", handles)
 	addCountFlag(flags, &handles.FileCount, "files", 25_000, "number of files")
 	addCountFlag(flags, &handles.UserCount, "users", 32, "number of concurrent opens")

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"leasefs/internal/testing/bench"
+	"leasefs/internal/testing/bench/report"
 )
 
 // maxThreadCount is far above Go's default because each blocked file operation holds a thread.
@@ -88,8 +89,8 @@ func (r *runner) addCommand(root *cobra.Command, name, description string, scena
 	return command.Flags()
 }
 
-func (r *runner) saveReport(name string, report *bench.Report) error {
-	for extension, write := range map[string]func(io.Writer) error{"txt": report.WriteTable, "json": report.WriteJSON, "svg": report.WriteSVG} {
+func (r *runner) saveReport(name string, result *report.Report) error {
+	for extension, write := range map[string]func(io.Writer) error{"txt": result.WriteTable, "json": result.WriteJSON, "svg": result.WriteSVG} {
 		var text bytes.Buffer
 		path := filepath.Join(r.outputDirectory, name+"."+extension)
 		if err := errors.Join(write(&text), os.WriteFile(path, text.Bytes(), 0o644)); err != nil {

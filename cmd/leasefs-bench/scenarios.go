@@ -10,6 +10,11 @@ import (
 	"github.com/spf13/pflag"
 
 	"leasefs/internal/testing/bench"
+	"leasefs/internal/testing/bench/opens"
+	"leasefs/internal/testing/bench/peak"
+	"leasefs/internal/testing/bench/saves"
+	"leasefs/internal/testing/bench/transfers"
+	"leasefs/internal/testing/bench/workload"
 )
 
 const (
@@ -20,10 +25,10 @@ const (
 )
 
 func (r *runner) addScenarioCommands(root *cobra.Command) {
-	peak := &bench.MorningPeak{}
-	addPeakFlags(r.addCommand(root, "morning-peak", "Open, edit and save files in every office on a fixed schedule", peak), peak)
+	morningPeak := &peak.MorningPeak{}
+	addPeakFlags(r.addCommand(root, "morning-peak", "Open, edit and save files in every office on a fixed schedule", morningPeak), morningPeak)
 
-	busyPeak := &bench.MorningPeak{}
+	busyPeak := &peak.MorningPeak{}
 	flags := r.addCommand(root, "busy-peak", "Run the morning peak while one office reconnects and another uploads large files", busyPeak)
 	addPeakFlags(flags, busyPeak)
 	addBacklogFlags(flags, &busyPeak.Backlog)
@@ -31,84 +36,84 @@ func (r *runner) addScenarioCommands(root *cobra.Command) {
 	addSizeFlag(flags, &busyPeak.LargeUploadBytes, "size", 2*gigabyte, "size of each of the three large files")
 	flags.StringSliceVar(&busyPeak.Victims, "victim", nil, victimUsage)
 
-	failover := &bench.MorningPeak{}
+	failover := &peak.MorningPeak{}
 	flags = r.addCommand(root, "failover", "Run the morning peak and kill a node halfway", failover)
 	addPeakFlags(flags, failover)
-	flags.StringSliceVar(&failover.Victims, "victim", []string{bench.VictimFiler}, victimUsage)
+	flags.StringSliceVar(&failover.Victims, "victim", []string{peak.VictimFiler}, victimUsage)
 
-	reconnect := &bench.Reconnect{}
+	reconnect := &transfers.Reconnect{}
 	flags = r.addCommand(root, "reconnect", "Heal the links of offices that have many leases and modified files", reconnect)
 	addBacklogFlags(flags, &reconnect.Backlog)
 	addCountFlag(flags, &reconnect.OfficeCount, "offices", 1, "number of offices that reconnect at once")
 	flags.DurationVar(&reconnect.Outage, "outage", 20*time.Minute, "length of the outage")
 	flags.DurationVar(&reconnect.LeaseTerm, "lease-term", 30*time.Minute, "lease term")
 
-	uploads := &bench.LargeUploads{}
+	uploads := &transfers.LargeUploads{}
 	flags = r.addCommand(root, "large-uploads", "Hand off small files while three large ones upload on the same link", uploads)
 	addSizeFlag(flags, &uploads.FileBytes, "size", 2*gigabyte, "size of each large file")
 
-	handOff := &bench.HandOff{}
+	handOff := &transfers.HandOff{}
 	flags = r.addCommand(root, "hand-off", "Save a file with every byte changed, and open it in another office", handOff)
 	addSizeFlag(flags, &handOff.FileBytes, "size", 2*gigabyte, "file size")
 	addCountFlag(flags, &handOff.RoundCount, "rounds", 1, "number of hand-offs")
 
-	delta := &bench.HandOff{IsDelta: true}
+	delta := &transfers.HandOff{IsDelta: true}
 	flags = r.addCommand(root, "delta-hand-off", "Save a file with 1% changed, and open it in another office", delta)
 	addSizeFlag(flags, &delta.FileBytes, "size", 200*megabyte, "file size")
 	addCountFlag(flags, &delta.RoundCount, "rounds", 5, "number of hand-offs")
 
-	r.addCommand(root, "repeat-open", "Write-open files whose leases the office holds", bench.RepeatOpen{})
-	r.addCommand(root, "first-open", "Write-open uncached files at depth 8, and move leases", bench.FirstOpen{})
+	r.addCommand(root, "repeat-open", "Write-open files whose leases the office holds", opens.RepeatOpen{})
+	r.addCommand(root, "first-open", "Write-open uncached files at depth 8, and move leases", opens.FirstOpen{})
 
-	uncached := &bench.Uncached{}
+	uncached := &transfers.Uncached{}
 	flags = r.addCommand(root, "uncached", "Read files, and edit a large one, that the office has never seen", uncached)
 	addSizeFlag(flags, &uncached.LargeBytes, "size", 2*gigabyte, "size of the large file")
 	addCountFlag(flags, &uncached.WriteCount, "writes", 5000, "number of scattered writes of 4 kB")
 
-	saves := &bench.Saves{}
-	flags = r.addCommand(root, "save", "Save files while the link is idle, saturated and cut", saves)
-	addSizeFlag(flags, &saves.LargeBytes, "size", gigabyte, "size of the large file")
+	fileSaves := &saves.Saves{}
+	flags = r.addCommand(root, "save", "Save files while the link is idle, saturated and cut", fileSaves)
+	addSizeFlag(flags, &fileSaves.LargeBytes, "size", gigabyte, "size of the large file")
 
-	drawings := &bench.Drawings{}
+	drawings := &saves.Drawings{}
 	flags = r.addCommand(root, "drawings", "Save and read cached files of several MB, beside the plain disk", drawings)
 	addSizeFlag(flags, &drawings.FileBytes, "size", 20_000_000, "size of each file")
 	addCountFlag(flags, &drawings.FileCount, "files", 20, "number of files")
 	flags.DurationVar(&drawings.Pause, "pause", 500*time.Millisecond, "idle time after each save's commit")
 
-	writePath := &bench.WritePath{}
+	writePath := &saves.WritePath{}
 	flags = r.addCommand(root, "write-path", "Time small saves and write-opens, and a failover with many uncommitted saves", writePath)
 	addCountFlag(flags, &writePath.UserCount, "users", 32, "number of concurrent users")
 	addCountFlag(flags, &writePath.SaveCount, "saves", 2000, "number of 50 kB saves")
 	addCountFlag(flags, &writePath.BacklogCount, "backlog", 50_000, "number of uncommitted saves at the failover")
 
-	tree := &bench.ForeignTree{}
+	tree := &opens.ForeignTree{}
 	flags = r.addCommand(root, "foreign-tree", "Run chmod -R, rm -r and restores on trees that another office holds", tree)
 	addCountFlag(flags, &tree.FileCount, "files", 2500, "number of files in each tree")
 	addCountFlag(flags, &tree.DirectoryCount, "directories", 250, "number of directories in each tree")
 
-	importLoad := &bench.ImportLoad{}
+	importLoad := &opens.ImportLoad{}
 	flags = r.addCommand(root, "import-load", "Time write-opens before and during an import", importLoad)
 	addCountFlag(flags, &importLoad.FileCount, "files", 30_000, "number of files to import")
 	addCountFlag(flags, &importLoad.OpenCount, "opens", 400, "number of write-opens per office in each phase")
 
-	fill := &bench.CatalogFill{}
+	fill := &opens.CatalogFill{}
 	flags = r.addCommand(root, "catalog-fill", "Time write-opens before and while new filers fill their catalogs", fill)
 	addCountFlag(flags, &fill.FileCount, "files", 150_000, "number of files in the tree")
 	addCountFlag(flags, &fill.OpenCount, "opens", 400, "number of write-opens per office in each phase")
 
-	turns := &bench.Turns{}
+	turns := &opens.Turns{}
 	flags = r.addCommand(root, "turns", "Pass one file from office to office", turns)
 	addCountFlag(flags, &turns.OfficeCount, "offices", 8, "number of offices")
 	addCountFlag(flags, &turns.TurnCount, "turns", 100, "number of lease moves of each kind")
 
-	bursts := &bench.Bursts{}
+	bursts := &opens.Bursts{}
 	flags = r.addCommand(root, "bursts", "Copy, open, probe and list many names at a round trip of 250 ms", bursts)
 	addCountFlag(flags, &bursts.CopyCount, "copies", 5000, "number of small files to copy in")
 	addCountFlag(flags, &bursts.PartCount, "parts", 500, "number of parts of the assembly")
 	addCountFlag(flags, &bursts.ProbeCount, "probes", 1000, "number of missing paths")
 	addCountFlag(flags, &bursts.EntryCount, "entries", 40_000, "number of entries to list")
 
-	references := &bench.References{}
+	references := &transfers.References{}
 	flags = r.addCommand(root, "references", "Open a document with its uncached references at a round trip of 250 ms", references)
 	addCountFlag(flags, &references.ReferenceCount, "references", 200, "number of references")
 	addCountFlag(flags, &references.DecoyCount, "decoys", 400, "number of other files in their directories")
@@ -116,22 +121,22 @@ func (r *runner) addScenarioCommands(root *cobra.Command) {
 	addSizeFlag(flags, &references.MeanBytes, "mean-size", 100_000, "mean file size")
 	flags.DurationVar(&references.ParseTime, "parse-time", 0, "time between two opens")
 
-	r.addCommand(root, "lossy-link", "Transfer files at 250 ms with 1% packet loss; needs root", bench.LossyLink{})
-	r.addCommand(root, "link-rates", "Transfer files over slow, fast and shared links", bench.LinkRates{})
+	r.addCommand(root, "lossy-link", "Transfer files at 250 ms with 1% packet loss; needs root", transfers.LossyLink{})
+	r.addCommand(root, "link-rates", "Transfer files over slow, fast and shared links", transfers.LinkRates{})
 }
 
-func addPeakFlags(flags *pflag.FlagSet, peak *bench.MorningPeak) {
-	addCountFlag(flags, &peak.OfficeCount, "offices", 40, "number of offices")
-	addCountFlag(flags, &peak.WriteOpenCount, "opens", 30_000, "number of write-opens; there are as many read-only opens")
-	flags.DurationVar(&peak.Duration, "duration", 10*time.Minute, "length of the schedule")
-	addSizeFlag(flags, &peak.MeanBytes, "mean-size", 0, "mean file size (default 2 MB, or less to keep the tree under 4 GB)")
-	addSizeFlag(flags, &peak.LargestBytes, "largest-size", 0, "size of one unseen file that is write-opened early in the schedule")
-	flags.UintVar(&peak.UnopenedCount, "unopened-files", 0, "files that nobody opens, beside each file of the shared and unseen projects")
-	addCountFlag(flags, &peak.UserCount, "users", 1, "number of users in each office; more than 1 needs root")
-	flags.DurationVar(&peak.PreviousDay, "previous-day", 0, "first work for this long, and then wait until the links are quiet")
-	addCountFlag(flags, &peak.NightMegabits, "night-megabits", 50, "link rate in Mbit/s during that wait; a higher one shortens it")
-	flags.StringVar(&peak.TracePath, "trace", "", "write a CSV file with the times, the ideal and the parts of each open")
-	flags.DurationVar(&peak.IdleTime, "idle", 0, "also measure the change feed, and the idle cluster for this long at the end")
+func addPeakFlags(flags *pflag.FlagSet, morningPeak *peak.MorningPeak) {
+	addCountFlag(flags, &morningPeak.OfficeCount, "offices", 40, "number of offices")
+	addCountFlag(flags, &morningPeak.WriteOpenCount, "opens", 30_000, "number of write-opens; there are as many read-only opens")
+	flags.DurationVar(&morningPeak.Duration, "duration", 10*time.Minute, "length of the schedule")
+	addSizeFlag(flags, &morningPeak.MeanBytes, "mean-size", 0, "mean file size (default 2 MB, or less to keep the tree under 4 GB)")
+	addSizeFlag(flags, &morningPeak.LargestBytes, "largest-size", 0, "size of one unseen file that is write-opened early in the schedule")
+	flags.UintVar(&morningPeak.UnopenedCount, "unopened-files", 0, "files that nobody opens, beside each file of the shared and unseen projects")
+	addCountFlag(flags, &morningPeak.UserCount, "users", 1, "number of users in each office; more than 1 needs root")
+	flags.DurationVar(&morningPeak.PreviousDay, "previous-day", 0, "first work for this long, and then wait until the links are quiet")
+	addCountFlag(flags, &morningPeak.NightMegabits, "night-megabits", 50, "link rate in Mbit/s during that wait; a higher one shortens it")
+	flags.StringVar(&morningPeak.TracePath, "trace", "", "write a CSV file with the times, the ideal and the parts of each open")
+	flags.DurationVar(&morningPeak.IdleTime, "idle", 0, "also measure the change feed, and the idle cluster for this long at the end")
 }
 
 func addBacklogFlags(flags *pflag.FlagSet, backlog *bench.Backlog) {
@@ -172,8 +177,8 @@ type sizeValue int64
 
 func (s *sizeValue) Set(text string) error {
 	byteCount, err := humanize.ParseBytes(text)
-	if err != nil || byteCount < bench.MinFileBytes || byteCount > 1000*gigabyte {
-		return fmt.Errorf("expected a size from %s to 1 TB, such as 200MB", humanize.Bytes(bench.MinFileBytes))
+	if err != nil || byteCount < workload.MinFileBytes || byteCount > 1000*gigabyte {
+		return fmt.Errorf("expected a size from %s to 1 TB, such as 200MB", humanize.Bytes(workload.MinFileBytes))
 	}
 	*s = sizeValue(byteCount)
 	return nil

@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"leasefs/internal/testing/bench"
+	"leasefs/internal/testing/bench/slowbucket"
 )
 
 func newSlowBucketCommand() *cobra.Command {
-	var bucket bench.SlowBucket
+	var bucket slowbucket.Proxy
 	server := &http.Server{ReadHeaderTimeout: time.Minute}
 	command := &cobra.Command{
 		Use: "slow-bucket", Short: "Serve an S3 service through a proxy that delays and throttles its requests", Args: cobra.NoArgs,

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/testing/bench"
+	"leasefs/internal/testing/bench/grants"
 	"leasefs/test/harness"
 )
 
@@ -17,7 +18,7 @@ func TestManyOfficesGetCorrectGrantsDuringABacklog(t *testing.T) {
 	t.Parallel()
 	executable := harness.BuildBinary(t)
 	harness.AcquireSlot(t)
-	report, err := bench.Run(t.Context(), "grants", &bench.Grants{
+	report, err := bench.Run(t.Context(), "grants", &grants.Load{
 		OfficeCount: 4, FileCount: 100, Concurrency: 8, MovePercent: 50, CommitPercent: 30, BusyProjectPercent: 50,
 		BacklogOfficeCount: 1, BacklogConcurrency: 4, Duration: 3 * time.Second,
 	}, bench.Options{Executable: executable, ScratchDirectory: os.TempDir(), Progress: io.Discard})

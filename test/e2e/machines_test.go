@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"leasefs/internal/testing/bench"
+	"leasefs/internal/testing/bench/peak"
+	"leasefs/internal/testing/bench/workload"
 	"leasefs/test/harness"
 )
 
@@ -27,7 +29,7 @@ func TestBenchmarkRunsOnSeveralMachines(t *testing.T) {
 	}
 	require.NoError(t, os.WriteFile(listPath, []byte(list), 0o600))
 	options := bench.Options{Executable: harness.BuildBinary(t), Seed: 1, Progress: io.Discard, MachineListPath: listPath}
-	scenario := bench.MorningPeak{OfficeCount: 2, WriteOpenCount: 20, Duration: 3 * time.Second, MeanBytes: bench.MinFileBytes}
+	scenario := peak.MorningPeak{OfficeCount: 2, WriteOpenCount: 20, Duration: 3 * time.Second, MeanBytes: workload.MinFileBytes}
 
 	tables := make([]strings.Builder, len(roles))
 	var machines errgroup.Group

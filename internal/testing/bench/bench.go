@@ -1,4 +1,4 @@
-// Package bench holds the scenarios of leasefs-bench.
+// Package bench runs the scenarios of leasefs-bench, which are in its subpackages, and controls their clusters.
 //
 // A scenario starts its own cluster with the `leasefs dev` commands and uses only the mounts or the SMB
 // shares, so it can measure any build of leasefs. File contents and schedules are functions of the seed.
@@ -19,11 +19,16 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
+
+	"leasefs/internal/testing/bench/group"
+	"leasefs/internal/testing/bench/report"
+	"leasefs/internal/testing/bench/workload"
 )
 
 // Options are common to all scenarios.
@@ -47,85 +52,101 @@ type Options struct {
 
 // Scenario is one benchmark.
 type Scenario interface {
-	run(ctx context.Context, e *environment) error
+	Run(ctx context.Context, e *Environment) error
 }
 
-// environment is the state of one run.
-type environment struct {
+// Environment is the state of one run.
+type Environment struct {
 	Options
-	*Report
-	directory       string
+	*report.Report
+	Directory       string
 	startTime       time.Time
 	cleanups        []func() error
-	userCount       int                  // per office; 0 means 1
-	group           *group               // nil on one machine
-	clockSkew       time.Duration        // bounds the difference between the machines' clocks
-	sharedDocuments map[string]*document // by path; those that other machines may also open
+	UserCount       int                           // per office; 0 means 1
+	Group           *group.Group                  // nil on one machine
+	ClockSkew       time.Duration                 // bounds the difference between the machines' clocks
+	sharedDocuments map[string]*workload.Document // by path; those that other machines may also open
 }
 
 // Run runs scenario and removes what it started. The report is valid up to the point of an error.
-func Run(ctx context.Context, name string, scenario Scenario, options Options) (report *Report, err error) {
-	report = newReport(name)
+func Run(ctx context.Context, name string, scenario Scenario, options Options) (result *report.Report, err error) {
+	result = report.New(name)
 	directory, err := os.MkdirTemp(options.ScratchDirectory, "leasefs-bench-")
 	if err != nil {
-		return report, err
+		return result, err
 	}
-	e := &environment{Options: options, Report: report, startTime: time.Now()}
-	if e.directory, err = filepath.Abs(directory); err != nil {
-		return report, err
+	e := &Environment{Options: options, Report: result, startTime: time.Now()}
+	if e.Directory, err = filepath.Abs(directory); err != nil {
+		return result, err
 	}
 	defer func() { err = errors.Join(err, e.cleanUp()) }()
-	e.addParameter("seed", "%d", options.Seed)
-	e.addParameter("machine", "%d cores, load average %.1f before the run", runtime.NumCPU(), readLoadAverage())
+	e.AddParameter("seed", "%d", options.Seed)
+	e.AddParameter("machine", "%d cores, load average %.1f before the run", runtime.NumCPU(), readLoadAverage())
 	if e.Executable == "" {
-		e.Executable = filepath.Join(e.directory, "leasefs")
-		e.logProgress("building leasefs")
-		if _, err := runCommand(ctx, "go", "build", "-o", e.Executable, "leasefs/cmd/leasefs"); err != nil {
-			return report, fmt.Errorf("build leasefs (run in the repository, or pass --leasefs): %w", err)
+		e.Executable = filepath.Join(e.Directory, "leasefs")
+		e.LogProgress("building leasefs")
+		if _, err := RunCommand(ctx, "go", "build", "-o", e.Executable, "leasefs/cmd/leasefs"); err != nil {
+			return result, fmt.Errorf("build leasefs (run in the repository, or pass --leasefs): %w", err)
 		}
 	}
 	if e.MachineListPath != "" {
 		return e.runInGroup(ctx, scenario)
 	}
-	err = scenario.run(ctx, e)
-	e.addParameter("load average at the end", "%.1f", readLoadAverage())
-	return report, err
+	err = scenario.Run(ctx, e)
+	e.AddParameter("load average at the end", "%.1f", readLoadAverage())
+	return result, err
+}
+
+// AddCleanup runs cleanup at the end of the run, before those that were added earlier.
+func (e *Environment) AddCleanup(cleanup func() error) { e.cleanups = append(e.cleanups, cleanup) }
+
+func (e *Environment) runCleanups() error {
+	var errs []error
+	for _, cleanup := range slices.Backward(e.cleanups) {
+		errs = append(errs, cleanup())
+	}
+	return errors.Join(errs...)
+}
+
+// NewChild returns an environment for a further cluster, in the subdirectory name. It shares the report, and ends with e.
+func (e *Environment) NewChild(name string) *Environment {
+	child := &Environment{Options: e.Options, Report: e.Report, Directory: filepath.Join(e.Directory, name), startTime: e.startTime}
+	e.AddCleanup(child.runCleanups)
+	return child
 }
 
 // cleanUp keeps the data if something may still be mounted in it.
-func (e *environment) cleanUp() error {
-	var errs []error
-	for index := len(e.cleanups) - 1; index >= 0; index-- {
-		errs = append(errs, e.cleanups[index]())
-	}
-	if err := errors.Join(errs...); err != nil || e.KeepData {
-		e.logProgress("data and logs are in %s", e.directory)
+func (e *Environment) cleanUp() error {
+	if err := e.runCleanups(); err != nil || e.KeepData {
+		e.LogProgress("data and logs are in %s", e.Directory)
 		return err
 	}
-	return os.RemoveAll(e.directory)
+	return os.RemoveAll(e.Directory)
 }
 
-func (e *environment) logProgress(format string, arguments ...any) {
+// LogProgress prints a line with the time since the start of the run.
+func (e *Environment) LogProgress(format string, arguments ...any) {
 	fmt.Fprintf(e.Progress, "[%4.0fs] %s\n", time.Since(e.startTime).Seconds(), fmt.Sprintf(format, arguments...))
 }
 
-// checkFreeSpace takes the needs of the whole cluster. Of several machines, it expects an equal share of each.
-func (e *environment) checkFreeSpace(requiredBytes int64) error {
-	if e.group != nil {
-		requiredBytes /= int64(len(e.group.list.Machines))
+// CheckFreeSpace takes the needs of the whole cluster. Of several machines, it expects an equal share of each.
+func (e *Environment) CheckFreeSpace(requiredBytes int64) error {
+	if e.Group != nil {
+		requiredBytes /= int64(len(e.Group.List.Machines))
 	}
 	var stat unix.Statfs_t
-	if err := unix.Statfs(e.directory, &stat); err != nil {
+	if err := unix.Statfs(e.Directory, &stat); err != nil {
 		return err
 	}
 	if freeBytes := int64(stat.Bavail) * stat.Bsize; freeBytes < requiredBytes {
 		return fmt.Errorf("the scenario needs about %s in %s, which has %s free",
-			formatBytes(requiredBytes), e.directory, formatBytes(freeBytes))
+			FormatBytes(requiredBytes), e.Directory, FormatBytes(freeBytes))
 	}
 	return nil
 }
 
-func formatBytes(byteCount int64) string { return humanize.Bytes(uint64(byteCount)) }
+// FormatBytes uses decimal units.
+func FormatBytes(byteCount int64) string { return humanize.Bytes(uint64(byteCount)) }
 
 func readLoadAverage() float64 {
 	var info unix.Sysinfo_t
@@ -133,7 +154,8 @@ func readLoadAverage() float64 {
 	return float64(info.Loads[0]) / (1 << unix.SI_LOAD_SHIFT)
 }
 
-func runCommand(ctx context.Context, program string, arguments ...string) ([]byte, error) {
+// RunCommand returns the program's standard output. Its error has the standard error.
+func RunCommand(ctx context.Context, program string, arguments ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, program, arguments...)
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	output, err := command.Output()
@@ -141,12 +163,4 @@ func runCommand(ctx context.Context, program string, arguments ...string) ([]byt
 		err = fmt.Errorf("%s %s: %w: %s", filepath.Base(program), strings.Join(arguments, " "), err, exitError.Stderr)
 	}
 	return output, err
-}
-
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-time.After(time.Until(deadline)):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

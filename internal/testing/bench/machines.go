@@ -10,60 +10,52 @@ import (
 	"slices"
 
 	"leasefs/internal/dev/devcluster"
+	"leasefs/internal/testing/bench/group"
+	"leasefs/internal/testing/bench/report"
+	"leasefs/internal/testing/bench/workload"
 )
 
 // spreadScenario is a scenario that skips the operations of remote offices.
 type spreadScenario interface {
-	allowSeveralMachines()
+	AllowSeveralMachines()
 }
 
 // runInGroup runs this machine's part of scenario. Only the first machine's report has results.
-func (e *environment) runInGroup(ctx context.Context, scenario Scenario) (*Report, error) {
+func (e *Environment) runInGroup(ctx context.Context, scenario Scenario) (*report.Report, error) {
 	if _, isAllowed := scenario.(spreadScenario); !isAllowed {
-		return e.Report, fmt.Errorf("--machines: the scenario %s runs only on one machine", e.scenario)
+		return e.Report, fmt.Errorf("--machines: the scenario %s runs only on one machine", e.Scenario)
 	}
 	list, err := devcluster.LoadMachineList(e.MachineListPath)
 	if err != nil {
 		return e.Report, fmt.Errorf("--machines: %w", err)
 	}
-	command := fmt.Sprintf("%s %+v with seed %d and machine list %.4x", e.scenario, scenario, e.Seed, sha256.Sum256(fmt.Append(nil, list.Machines)))
-	e.logProgress("waiting for %d machines", len(list.Machines))
-	if e.group, err = joinGroup(ctx, list, command); err != nil {
+	command := fmt.Sprintf("%s %+v with seed %d and machine list %.4x", e.Scenario, scenario, e.Seed, sha256.Sum256(fmt.Append(nil, list.Machines)))
+	e.LogProgress("waiting for %d machines", len(list.Machines))
+	if e.Group, err = group.Join(ctx, list, command); err != nil {
 		return e.Report, err
 	}
-	defer e.group.close()
-	e.sharedDocuments = map[string]*document{}
-	e.addParameter("machines", "%d, with %d hub nodes", len(list.Machines), list.HubCount)
-	if e.clockSkew, err = e.group.compareClocks(true); err == nil {
-		err = scenario.run(ctx, e)
+	defer e.Group.Close()
+	e.sharedDocuments = map[string]*workload.Document{}
+	e.AddParameter("machines", "%d, with %d hub nodes", len(list.Machines), list.HubCount)
+	if e.ClockSkew, err = e.Group.CompareClocks(true); err == nil {
+		err = scenario.Run(ctx, e)
 	}
-	if !e.group.isFirst() {
-		_, err = e.group.finish(encodePayload(e.takeResults()), err)
-		report := newReport(e.scenario)
-		report.addParameter("results", "on machine %s", list.Machines[0].Address)
-		return report, err
+	if !e.Group.IsFirst() {
+		_, err = e.Group.Finish(group.EncodePayload(e.TakeResults()), err)
+		result := report.New(e.Scenario)
+		result.AddParameter("results", "on machine %s", list.Machines[0].Address)
+		return result, err
 	}
-	payloads, err := e.group.finish(nil, err)
-	parts, decodeErr := decodePayloads[results](slices.DeleteFunc(payloads, func(payload []byte) bool { return payload == nil }), nil)
-	e.addResults(parts)
-	e.addDuration("bound on the difference between clocks", e.clockSkew)
+	payloads, err := e.Group.Finish(nil, err)
+	parts, decodeErr := group.DecodePayloads[report.Results](slices.DeleteFunc(payloads, func(payload []byte) bool { return payload == nil }), nil)
+	e.AddResults(parts)
+	e.AddDuration("bound on the difference between clocks", e.ClockSkew)
 	return e.Report, errors.Join(err, decodeErr)
 }
 
-func (g *group) countLocalFilers(officeIndex int) int {
-	if g == nil {
-		return 2
-	}
-	return g.list.Machines[g.index].CountFilers(officeIndex)
-}
-
-func (g *group) hasLocalNode(name string) bool {
-	return g == nil || slices.Contains(g.list.Machines[g.index].Nodes, name)
-}
-
 // prepareMachine gives the cluster in directory the keys of the first machine.
-func (e *environment) prepareMachine(directory string, officeCount int) error {
-	if listedCount := e.group.list.OfficeCount; listedCount < officeCount {
+func (e *Environment) prepareMachine(directory string, officeCount int) error {
+	if listedCount := e.Group.List.OfficeCount; listedCount < officeCount {
 		return fmt.Errorf("--machines has %d offices, but the scenario needs %d", listedCount, officeCount)
 	}
 	authorityDirectory, err := devcluster.CreateAuthority(directory)
@@ -78,7 +70,7 @@ func (e *environment) prepareMachine(directory string, officeCount int) error {
 		path := filepath.Join(authorityDirectory, entry.Name())
 		content, err := os.ReadFile(path)
 		if err == nil {
-			content, err = broadcast(e.group, "share "+entry.Name(), content)
+			content, err = group.Broadcast(e.Group, "share "+entry.Name(), content)
 		}
 		if err == nil {
 			err = os.WriteFile(path, content, 0o600)
@@ -90,37 +82,37 @@ func (e *environment) prepareMachine(directory string, officeCount int) error {
 	return nil
 }
 
-// mergeReports moves the other machines' samples and violations to the first machine's report.
-func (e *environment) mergeReports() error {
-	var own results
-	if !e.group.isFirst() {
-		own = e.takeResults()
+// MergeReports moves the other machines' samples and violations to the first machine's report.
+func (e *Environment) MergeReports() error {
+	var own report.Results
+	if !e.Group.IsFirst() {
+		own = e.TakeResults()
 	}
-	parts, err := gather(e.group, "merge reports", own)
-	e.addResults(parts)
+	parts, err := group.Gather(e.Group, "merge reports", own)
+	e.AddResults(parts)
 	return err
 }
 
-// mergeSessions copies all records to the first machine's documents, and checks every grant there.
+// MergeSessions copies all records to the first machine's documents, and checks every grant there.
 // No write-open may follow it. A second call does nothing.
-func (e *environment) mergeSessions() (err error) {
+func (e *Environment) MergeSessions() (err error) {
 	if e.sharedDocuments == nil {
 		return nil
 	}
-	documents, logs := e.sharedDocuments, map[string][]sessionRecord{}
+	documents, logs := e.sharedDocuments, map[string][]workload.SessionRecord{}
 	e.sharedDocuments = nil
 	for path, d := range documents {
-		d.mutex.Lock()
-		for _, record := range d.sessions {
+		d.Mutex.Lock()
+		for _, record := range d.Sessions {
 			logs[path] = append(logs[path], *record)
 		}
-		d.mutex.Unlock()
+		d.Mutex.Unlock()
 	}
-	if e.clockSkew, err = e.group.compareClocks(false); err != nil {
+	if e.ClockSkew, err = e.Group.CompareClocks(false); err != nil {
 		return err
 	}
-	parts, err := gather(e.group, "merge the records of write-opens", logs)
-	if err != nil || !e.group.isFirst() {
+	parts, err := group.Gather(e.Group, "merge the records of write-opens", logs)
+	if err != nil || !e.Group.IsFirst() {
 		return err
 	}
 	for _, part := range parts {
@@ -130,19 +122,19 @@ func (e *environment) mergeSessions() (err error) {
 				return fmt.Errorf("another machine opened %s, which is not in the workload", path)
 			}
 			for index := range records {
-				d.sessions = append(d.sessions, &records[index])
+				d.Sessions = append(d.Sessions, &records[index])
 			}
 		}
 	}
 	grantCount := 0
 	for path, d := range documents {
-		for _, record := range d.sessions {
+		for _, record := range d.Sessions {
 			if record.IsGranted {
 				grantCount++
-				e.recordError(record.Office+": "+path, d.sessions.checkGrant(record, e.clockSkew))
+				e.RecordError(record.Office+": "+path, d.Sessions.CheckGrant(record, e.ClockSkew))
 			}
 		}
 	}
-	e.addMetric("grants checked in the merged records", float64(grantCount), "")
+	e.AddMetric("grants checked in the merged records", float64(grantCount), "")
 	return nil
 }

@@ -11,10 +11,14 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"leasefs/internal/testing/bench/group"
+	"leasefs/internal/testing/bench/report"
+	"leasefs/internal/testing/bench/workload"
 )
 
-// treeConcurrency is the number of files that one office seeds or checks at a time.
-const treeConcurrency = 48
+// TreeConcurrency is the number of files that one office seeds or checks at a time.
+const TreeConcurrency = 48
 
 // seedingBatchBytes bounds an office's uncommitted files, so that it can seed more than its disk holds.
 const seedingBatchBytes = 2_000_000_000
@@ -25,160 +29,160 @@ const (
 	minSeedingOffices = 8
 )
 
-// runForEach calls work for each item, at most concurrency at a time, and returns the first error.
-func runForEach[Item any](ctx context.Context, items []Item, concurrency int, work func(Item) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(1, concurrency))
+// RunForEach calls work for each item, at most concurrency at a time, and returns the first error.
+func RunForEach[Item any](ctx context.Context, items []Item, concurrency int, work func(Item) error) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(max(1, concurrency))
 	for _, item := range items {
-		group.Go(func() error {
+		tasks.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
 			return work(item)
 		})
 	}
-	return group.Wait()
+	return tasks.Wait()
 }
 
-// newDocuments returns count documents. pathFormat formats an index divided by filesPerDirectory with
+// NewDocuments returns count documents. pathFormat formats an index divided by FilesPerDirectory with
 // %[1]d, and the index with %[2]d.
-func (e *environment) newDocuments(pathFormat string, count int, size int64) []*document {
-	documents := make([]*document, count)
+func (e *Environment) NewDocuments(pathFormat string, count int, size int64) []*workload.Document {
+	documents := make([]*workload.Document, count)
 	for index := range documents {
-		documents[index] = newDocument(e.Seed, fmt.Sprintf(pathFormat, index/filesPerDirectory, index), size)
+		documents[index] = workload.NewDocument(e.Seed, fmt.Sprintf(pathFormat, index/FilesPerDirectory, index), size)
 	}
 	return documents
 }
 
-// cacheDocuments reads documents in o, which takes no lease.
-func cacheDocuments(ctx context.Context, o *office, documents []*document) error {
-	if o.isRemote {
+// CacheDocuments reads documents in o, which takes no lease.
+func CacheDocuments(ctx context.Context, o *workload.Office, documents []*workload.Document) error {
+	if o.IsRemote {
 		return nil
 	}
-	return runForEach(ctx, documents, treeConcurrency, func(d *document) error {
-		_, err := d.readWith(o, mountClient(o.mount))
+	return RunForEach(ctx, documents, TreeConcurrency, func(d *workload.Document) error {
+		_, err := d.ReadWith(o, workload.MountClient(o.Mount))
 		return err
 	})
 }
 
-// seedTree creates documents in their offices, which then hold their leases and cache their bytes.
+// SeedTree creates documents in their offices, which then hold their leases and cache their bytes.
 // The first office creates the top-level directories, so that no two offices create one directory.
-func (e *environment) seedTree(ctx context.Context, c *cluster, documents map[*office][]*document) error {
+func (e *Environment) SeedTree(ctx context.Context, c *Cluster, documents map[*workload.Office][]*workload.Document) error {
 	fileCount, totalBytes := 0, int64(0)
 	topDirectories := map[string]bool{}
 	for _, officeDocuments := range documents {
 		for _, d := range officeDocuments {
 			fileCount++
-			totalBytes += d.versions[0].getSize()
-			top, _, _ := strings.Cut(d.path, "/")
+			totalBytes += d.Versions[0].GetSize()
+			top, _, _ := strings.Cut(d.Path, "/")
 			topDirectories[top] = true
-			if e.group != nil {
-				d.isPartial, e.sharedDocuments[d.path] = true, d
+			if e.Group != nil {
+				d.IsPartial, e.sharedDocuments[d.Path] = true, d
 			}
 		}
 	}
-	e.logProgress("seeding %d files, %s", fileCount, formatBytes(totalBytes))
-	if c.offices[0].isRemote {
+	e.LogProgress("seeding %d files, %s", fileCount, FormatBytes(totalBytes))
+	if c.Offices[0].IsRemote {
 		clear(topDirectories)
 	}
 	for name := range topDirectories {
-		if err := os.MkdirAll(c.offices[0].getPath(name), 0o777); err != nil {
+		if err := os.MkdirAll(c.Offices[0].GetPath(name), 0o777); err != nil {
 			return err
 		}
 	}
-	if err := c.waitCommitted(ctx); err != nil {
+	if err := c.WaitCommitted(ctx); err != nil {
 		return err
 	}
-	localCount := len(slices.DeleteFunc(slices.Clone(c.offices), func(o *office) bool { return o.isRemote }))
-	err := runForEach(ctx, c.offices, max(minSeedingOffices, seedingBudget/max(1, localCount)), func(o *office) error {
+	localCount := len(slices.DeleteFunc(slices.Clone(c.Offices), func(o *workload.Office) bool { return o.IsRemote }))
+	err := RunForEach(ctx, c.Offices, max(minSeedingOffices, seedingBudget/max(1, localCount)), func(o *workload.Office) error {
 		return c.seedOffice(ctx, o, documents[o])
 	})
 	if err != nil {
 		return fmt.Errorf("seed the tree: %w", err)
 	}
-	return c.waitCommitted(ctx)
+	return c.WaitCommitted(ctx)
 }
 
-func (c *cluster) seedOffice(ctx context.Context, o *office, documents []*document) error {
+func (c *Cluster) seedOffice(ctx context.Context, o *workload.Office, documents []*workload.Document) error {
 	for {
 		count := 0
-		for batchBytes := int64(0); count < len(documents) && (o.isRemote || batchBytes < seedingBatchBytes); count++ {
-			batchBytes += documents[count].versions[0].getSize()
+		for batchBytes := int64(0); count < len(documents) && (o.IsRemote || batchBytes < seedingBatchBytes); count++ {
+			batchBytes += documents[count].Versions[0].GetSize()
 		}
-		err := runForEach(ctx, documents[:count], treeConcurrency, func(d *document) error { return d.create(o) })
+		err := RunForEach(ctx, documents[:count], TreeConcurrency, func(d *workload.Document) error { return d.Create(o) })
 		if documents = documents[count:]; err != nil || len(documents) == 0 {
 			return err
 		}
-		if err := c.runDev(ctx, "wait-committed"); err != nil {
+		if err := c.RunDev(ctx, "wait-committed"); err != nil {
 			return err
 		}
 	}
 }
 
-// checkSaves verifies in reader that the last acknowledged save of each document was committed, and that
+// CheckSaves verifies in reader that the last acknowledged save of each document was committed, and that
 // no directory of a saved document has a conflict copy, except the recovery copy of a save that a failover has interrupted.
-func (e *environment) checkSaves(ctx context.Context, c *cluster, reader *office, documents []*document) error {
-	var saved []*document
+func (e *Environment) CheckSaves(ctx context.Context, c *Cluster, reader *workload.Office, documents []*workload.Document) error {
+	var saved []*workload.Document
 	directories := map[string]bool{}
 	for _, d := range documents {
-		if len(d.getVersions()) > 1 {
-			saved, directories[filepath.Dir(d.path)] = append(saved, d), true
+		if len(d.GetVersions()) > 1 {
+			saved, directories[filepath.Dir(d.Path)] = append(saved, d), true
 		}
 	}
-	e.logProgress("checking %d saved files in %s", len(saved), reader.name)
-	emulated := slices.DeleteFunc(slices.Clone(c.offices), func(o *office) bool { return o.bitsPerSecond == 0 })
-	if err := c.setLinkRate(ctx, setupBitsPerSecond, emulated...); err != nil {
+	e.LogProgress("checking %d saved files in %s", len(saved), reader.Name)
+	emulated := slices.DeleteFunc(slices.Clone(c.Offices), func(o *workload.Office) bool { return o.BitsPerSecond == 0 })
+	if err := c.SetLinkRate(ctx, SetupBitsPerSecond, emulated...); err != nil {
 		return err
 	}
-	if err := c.waitCommitted(ctx); err != nil {
+	if err := c.WaitCommitted(ctx); err != nil {
 		return err
 	}
-	if reader.isRemote {
+	if reader.IsRemote {
 		directories = nil
 	}
 	var copyPaths []string
 	for directory := range directories {
-		entries, err := os.ReadDir(reader.getPath(directory))
-		e.recordError("list "+directory, err)
+		entries, err := os.ReadDir(reader.GetPath(directory))
+		e.RecordError("list "+directory, err)
 		for _, entry := range entries {
 			if strings.Contains(entry.Name(), "(conflict") {
 				copyPaths = append(copyPaths, filepath.Join(directory, entry.Name()))
 			}
 		}
 	}
-	otherCopyPaths, err := gather(e.group, "list the conflict copies", copyPaths)
+	otherCopyPaths, err := group.Gather(e.Group, "list the conflict copies", copyPaths)
 	if err != nil {
 		return err
 	}
 	finalVersions, err := e.readFinalVersions(ctx, reader, saved)
 	if err == nil {
-		err = e.mergeSessions()
+		err = e.MergeSessions()
 	}
-	if err != nil || !e.group.isFirst() {
+	if err != nil || !e.Group.IsFirst() {
 		return err
 	}
 	for _, copyPath := range omitRecoveryCopies(append(copyPaths, slices.Concat(otherCopyPaths...)...), saved) {
-		e.recordError("list "+filepath.Dir(copyPath), &violation{violationConflictCopy, fmt.Errorf("found %q", filepath.Base(copyPath))})
+		e.RecordError("list "+filepath.Dir(copyPath), &report.Violation{Kind: report.ViolationConflictCopy, Cause: fmt.Errorf("found %q", filepath.Base(copyPath))})
 	}
 	for _, d := range saved {
-		if version, isRead := finalVersions[d.path]; !isRead {
-			e.recordError("check "+d.path, fmt.Errorf("no machine read the file in %s", reader.name))
-		} else if version != unknownVersion {
-			e.recordError("check "+d.path, d.sessions.checkFinalVersion(version))
+		if version, isRead := finalVersions[d.Path]; !isRead {
+			e.RecordError("check "+d.Path, fmt.Errorf("no machine read the file in %s", reader.Name))
+		} else if version != workload.UnknownVersion {
+			e.RecordError("check "+d.Path, d.Sessions.CheckFinalVersion(version))
 		}
 	}
 	return nil
 }
 
 // omitRecoveryCopies removes from copyPaths at most one copy for each save in place that a failover has interrupted.
-func omitRecoveryCopies(copyPaths []string, documents []*document) []string {
+func omitRecoveryCopies(copyPaths []string, documents []*workload.Document) []string {
 	for _, d := range documents {
-		extension := filepath.Ext(d.path)
-		for _, s := range d.sessions {
+		extension := filepath.Ext(d.Path)
+		for _, s := range d.Sessions {
 			if !s.IsInterrupted || !s.IsSavedInPlace || s.IsAcknowledged {
 				continue
 			}
-			prefix := fmt.Sprintf("%s (conflict, %s, ", strings.TrimSuffix(d.path, extension), s.Office)
+			prefix := fmt.Sprintf("%s (conflict, %s, ", strings.TrimSuffix(d.Path, extension), s.Office)
 			if index := slices.IndexFunc(copyPaths, func(copyPath string) bool {
 				return strings.HasPrefix(copyPath, prefix) && filepath.Ext(copyPath) == extension
 			}); index >= 0 {
@@ -190,28 +194,67 @@ func omitRecoveryCopies(copyPaths []string, documents []*document) []string {
 }
 
 // readFinalVersions reads documents in reader, and returns their versions by path on the first machine.
-func (e *environment) readFinalVersions(ctx context.Context, reader *office, documents []*document) (map[string]int, error) {
-	if reader.isRemote {
+func (e *Environment) readFinalVersions(ctx context.Context, reader *workload.Office, documents []*workload.Document) (map[string]int, error) {
+	if reader.IsRemote {
 		documents = nil
 	}
 	var mutex sync.Mutex
 	versions := map[string]int{}
-	err := runForEach(ctx, documents, treeConcurrency, func(d *document) error {
-		result, err := d.readWith(reader, mountClient(reader.mount))
-		if e.recordError("check "+d.path, err) {
-			result.version = unknownVersion
+	err := RunForEach(ctx, documents, TreeConcurrency, func(d *workload.Document) error {
+		result, err := d.ReadWith(reader, workload.MountClient(reader.Mount))
+		if e.RecordError("check "+d.Path, err) {
+			result.Version = workload.UnknownVersion
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		versions[d.path] = result.version
+		versions[d.Path] = result.Version
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	parts, err := gather(e.group, "read the final versions", versions)
+	parts, err := group.Gather(e.Group, "read the final versions", versions)
 	for _, part := range parts {
 		maps.Copy(versions, part)
 	}
 	return versions, err
 }
+
+// NewLargeDocuments returns LargeUploadCount documents.
+func (e *Environment) NewLargeDocuments(size int64) []*workload.Document {
+	documents := e.NewDocuments("large/model%[2]d.rvt", LargeUploadCount, workload.MinFileBytes)
+	for _, d := range documents {
+		d.ReplacementBytes = size
+	}
+	return documents
+}
+
+// ReplaceDocuments saves documents with every byte changed.
+func ReplaceDocuments(ctx context.Context, o *workload.Office, c workload.Client, documents []*workload.Document) error {
+	return RunForEach(ctx, documents, TreeConcurrency, func(d *workload.Document) error {
+		if o.IsRemote {
+			d.PlanVersion(0, workload.SaveReplaced, 0, nil)
+			return nil
+		}
+		_, err := d.EditWith(o, c, workload.SaveReplaced)
+		return err
+	})
+}
+
+// LargeUploadCount is the number of large files that saturate a link.
+const LargeUploadCount = 3
+
+// SmallFileBytes is the size of a file whose latency is measured.
+const SmallFileBytes = 1_000_000
+
+// RunForIndexes is RunForEach for the indexes below count.
+func RunForIndexes(ctx context.Context, count, concurrency int, work func(index int) error) error {
+	indexes := make([]int, count)
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return RunForEach(ctx, indexes, concurrency, work)
+}
+
+// FilesPerDirectory is the size of the directories of a generated tree.
+const FilesPerDirectory = 20

@@ -5,34 +5,39 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"leasefs/internal/testing/bench/group"
+	"leasefs/internal/testing/bench/workload"
 )
 
 // The roles of a process.
 const (
 	roleHub     = "hub node"
-	rolePrimary = "primary"
-	roleStandby = "standby"
+	RolePrimary = "primary"
+	RoleStandby = "standby"
 )
 
 // idleQuiescenceTime lets the filers return their shared leases, and then release their memory.
 const idleQuiescenceTime = 170 * time.Second
 
-// usage is the resources that the cluster has used in a period.
-type usage struct {
+// Usage is the resources that the cluster has used in a period.
+type Usage struct {
 	Elapsed   time.Duration
 	Links     map[string]linkUsage    // by office
-	Processes map[string]processUsage // by node
+	Processes map[string]ProcessUsage // by node
 	Machines  map[string]machineUsage // by description
 }
 
 type linkUsage struct{ BytesUp, BytesDown int64 }
 
-type processUsage struct {
+// ProcessUsage is the resources that one node has used.
+type ProcessUsage struct {
 	Role                        string
 	CPUSeconds                  float64
 	ResidentBytes, PrivateBytes uint64 // at the end
@@ -42,16 +47,16 @@ type processUsage struct {
 type machineUsage struct{ BusySeconds, IdleSeconds, StealSeconds float64 }
 
 // readUsage returns this machine's counters.
-func (c *cluster) readUsage(ctx context.Context) (usage, error) {
-	u := usage{Elapsed: readClock(), Links: map[string]linkUsage{}, Processes: map[string]processUsage{}}
-	status, err := c.readMachineStatus(ctx)
+func (c *Cluster) readUsage(ctx context.Context) (Usage, error) {
+	u := Usage{Elapsed: group.ReadClock(), Links: map[string]linkUsage{}, Processes: map[string]ProcessUsage{}}
+	status, err := c.ReadMachineStatus(ctx)
 	if err != nil {
 		return u, err
 	}
 	roles := map[string]string{}
 	for _, o := range status.Offices {
 		if u.Links[o.Name] = (linkUsage{o.BytesUp, o.BytesDown}); o.IsServing {
-			roles[o.Primary] = rolePrimary
+			roles[o.Primary] = RolePrimary
 		}
 	}
 	for _, node := range status.Nodes {
@@ -62,7 +67,7 @@ func (c *cluster) readUsage(ctx context.Context) (usage, error) {
 			times, timesErr := process.Stat()
 			memory, memoryErr := process.NewStatus()
 			if timesErr == nil && memoryErr == nil {
-				u.Processes[node.Name] = processUsage{cmp.Or(roles[node.Name], roleStandby), times.CPUTime(), memory.VmRSS, memory.RssAnon}
+				u.Processes[node.Name] = ProcessUsage{cmp.Or(roles[node.Name], RoleStandby), times.CPUTime(), memory.VmRSS, memory.RssAnon}
 			}
 		}
 	}
@@ -72,8 +77,8 @@ func (c *cluster) readUsage(ctx context.Context) (usage, error) {
 	}
 	stat, err := fileSystem.Stat()
 	name, cpu := "all nodes", stat.CPUTotal
-	if c.group != nil {
-		name = c.group.list.Machines[c.group.index].String()
+	if c.Group != nil {
+		name = c.Group.List.Machines[c.Group.Index].String()
 	}
 	u.Machines = map[string]machineUsage{
 		fmt.Sprintf("%s, %d cores", name, len(stat.CPU)): {cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal, cpu.Idle + cpu.Iowait, cpu.Steal},
@@ -81,9 +86,9 @@ func (c *cluster) readUsage(ctx context.Context) (usage, error) {
 	return u, err
 }
 
-// measureUsage returns what the cluster has used during work. Only the first machine gets all machines' usage.
-func (c *cluster) measureUsage(ctx context.Context, work func() error) (usage, error) {
-	var before usage
+// MeasureUsage returns what the cluster has used during work. Only the first machine gets all machines' usage.
+func (c *Cluster) MeasureUsage(ctx context.Context, work func() error) (Usage, error) {
+	var before Usage
 	readErr := make(chan error, 1)
 	go func() { // reading must not delay the start of work
 		var err error
@@ -91,14 +96,14 @@ func (c *cluster) measureUsage(ctx context.Context, work func() error) (usage, e
 		readErr <- err
 	}()
 	if err := cmp.Or(work(), <-readErr); err != nil {
-		return usage{}, err
+		return Usage{}, err
 	}
 	u, err := c.readUsage(ctx)
 	if err != nil {
 		return u, err
 	}
 	u.subtract(before)
-	parts, err := gather(c.group, "merge the usage", u)
+	parts, err := group.Gather(c.Group, "merge the usage", u)
 	for _, part := range parts {
 		maps.Copy(u.Processes, part.Processes)
 		maps.Copy(u.Machines, part.Machines)
@@ -109,7 +114,7 @@ func (c *cluster) measureUsage(ctx context.Context, work func() error) (usage, e
 	return u, err
 }
 
-func (u *usage) subtract(before usage) {
+func (u *Usage) subtract(before Usage) {
 	u.Elapsed -= before.Elapsed
 	for name, link := range u.Links {
 		u.Links[name] = linkUsage{link.BytesUp - before.Links[name].BytesUp, link.BytesDown - before.Links[name].BytesDown}
@@ -124,72 +129,80 @@ func (u *usage) subtract(before usage) {
 	}
 }
 
-// distribution summarizes one value of several links, processes or machines.
-type distribution struct {
-	sum, median, maximum float64
+// Distribution summarizes one value of several links, processes or machines.
+type Distribution struct {
+	sum, median, Maximum float64
 	maximumName          string
 }
 
-func computeDistribution[Item any](items map[string]Item, getValue func(Item) float64) (d distribution) {
+// ComputeDistribution summarizes getValue of items, which are indexed by name.
+func ComputeDistribution[Item any](items map[string]Item, getValue func(Item) float64) (d Distribution) {
 	names := slices.SortedFunc(maps.Keys(items), func(a, b string) int { return cmp.Compare(getValue(items[a]), getValue(items[b])) })
 	for index, name := range names {
-		d.maximum, d.maximumName = getValue(items[name]), name
-		if d.sum += d.maximum; index == len(names)/2 {
-			d.median = d.maximum
+		d.Maximum, d.maximumName = getValue(items[name]), name
+		if d.sum += d.Maximum; index == len(names)/2 {
+			d.median = d.Maximum
 		}
 	}
 	return d
 }
 
-func (u *usage) selectProcesses(role string) map[string]processUsage {
+// SelectProcesses returns the processes with role, by node.
+func (u *Usage) SelectProcesses(role string) map[string]ProcessUsage {
 	processes := maps.Clone(u.Processes)
-	maps.DeleteFunc(processes, func(_ string, process processUsage) bool { return process.Role != role })
+	maps.DeleteFunc(processes, func(_ string, process ProcessUsage) bool { return process.Role != role })
 	return processes
 }
 
-func (u *usage) computeCPUPercent(process processUsage) float64 {
+func (u *Usage) computeCPUPercent(process ProcessUsage) float64 {
 	return 100 * process.CPUSeconds / u.Elapsed.Seconds()
 }
 
-func (r *Report) addDistribution(name, unit string, d distribution) {
-	r.addMetric(name+", median", d.median, unit, fmt.Sprintf("maximum %.2f (%s)", d.maximum, d.maximumName))
+func (e *Environment) addDistribution(name, unit string, d Distribution) {
+	e.AddMetric(name+", median", d.median, unit, fmt.Sprintf("maximum %.2f (%s)", d.Maximum, d.maximumName))
 }
 
-func (r *Report) addProcessUsage(prefix string, u usage, roles ...string) {
+func (e *Environment) addProcessUsage(prefix string, u Usage, roles ...string) {
 	for _, role := range roles {
-		processes := u.selectProcesses(role)
-		r.addDistribution(prefix+role+" CPU", "% of a core", computeDistribution(processes, u.computeCPUPercent))
-		r.addDistribution(prefix+role+" resident memory", "MB", computeDistribution(processes, func(p processUsage) float64 { return float64(p.ResidentBytes) / 1e6 }))
-		r.addDistribution(prefix+role+" private memory", "MB", computeDistribution(processes, func(p processUsage) float64 { return float64(p.PrivateBytes) / 1e6 }))
+		processes := u.SelectProcesses(role)
+		e.addDistribution(prefix+role+" CPU", "% of a core", ComputeDistribution(processes, u.computeCPUPercent))
+		e.addDistribution(prefix+role+" resident memory", "MB", ComputeDistribution(processes, func(p ProcessUsage) float64 { return float64(p.ResidentBytes) / 1e6 }))
+		e.addDistribution(prefix+role+" private memory", "MB", ComputeDistribution(processes, func(p ProcessUsage) float64 { return float64(p.PrivateBytes) / 1e6 }))
 	}
-	r.addMetric(prefix+"hub CPU per office", computeDistribution(u.selectProcesses(roleHub), u.computeCPUPercent).sum/float64(len(u.Links)), "% of a core")
+	e.AddMetric(prefix+"hub CPU per office", ComputeDistribution(u.SelectProcesses(roleHub), u.computeCPUPercent).sum/float64(len(u.Links)), "% of a core")
 }
 
-// addLoad reports how close the links, processes and machines were to saturation.
-func (r *Report) addLoad(u usage) {
-	r.addDistribution("link load in the busier direction", "Mbit/s", computeDistribution(u.Links, func(link linkUsage) float64 {
-		return float64(max(link.BytesUp, link.BytesDown)) * 8 / megabit / u.Elapsed.Seconds()
+// AddLoad reports how close the links, processes and machines were to saturation.
+func (e *Environment) AddLoad(u Usage) {
+	e.addDistribution("link load in the busier direction", "Mbit/s", ComputeDistribution(u.Links, func(link linkUsage) float64 {
+		return float64(max(link.BytesUp, link.BytesDown)) * 8 / Megabit / u.Elapsed.Seconds()
 	}))
-	r.addDistribution("machine CPU", "%", computeDistribution(u.Machines, func(m machineUsage) float64 {
+	e.addDistribution("machine CPU", "%", ComputeDistribution(u.Machines, func(m machineUsage) float64 {
 		return 100 * m.BusySeconds / (m.BusySeconds + m.IdleSeconds)
 	}))
-	r.addDistribution("machine CPU steal time", "%", computeDistribution(u.Machines, func(m machineUsage) float64 {
+	e.addDistribution("machine CPU steal time", "%", ComputeDistribution(u.Machines, func(m machineUsage) float64 {
 		return 100 * m.StealSeconds / (m.BusySeconds + m.IdleSeconds)
 	}))
-	r.addProcessUsage("", u, rolePrimary, roleHub)
+	e.addProcessUsage("", u, RolePrimary, roleHub)
 }
 
-func (e *environment) measureIdleCluster(ctx context.Context, c *cluster, duration time.Duration) error {
-	e.logProgress("measuring the idle cluster")
-	if err := sleepUntil(ctx, time.Now().Add(idleQuiescenceTime)); err != nil {
+// MeasureIdleCluster waits for idleQuiescenceTime, and then reports the usage during duration.
+func (e *Environment) MeasureIdleCluster(ctx context.Context, c *Cluster, duration time.Duration) error {
+	e.LogProgress("measuring the idle cluster")
+	if err := group.SleepUntil(ctx, time.Now().Add(idleQuiescenceTime)); err != nil {
 		return err
 	}
-	u, err := c.measureUsage(ctx, func() error { return sleepUntil(ctx, time.Now().Add(duration)) })
+	u, err := c.MeasureUsage(ctx, func() error { return group.SleepUntil(ctx, time.Now().Add(duration)) })
 	if err != nil {
 		return err
 	}
-	e.addProcessUsage("idle: ", u, rolePrimary, roleStandby, roleHub)
-	e.addDistribution("idle: WAN up", "B/s", computeDistribution(u.Links, func(link linkUsage) float64 { return float64(link.BytesUp) / u.Elapsed.Seconds() }))
-	e.addDistribution("idle: WAN down", "B/s", computeDistribution(u.Links, func(link linkUsage) float64 { return float64(link.BytesDown) / u.Elapsed.Seconds() }))
+	e.addProcessUsage("idle: ", u, RolePrimary, RoleStandby, roleHub)
+	e.addDistribution("idle: WAN up", "B/s", ComputeDistribution(u.Links, func(link linkUsage) float64 { return float64(link.BytesUp) / u.Elapsed.Seconds() }))
+	e.addDistribution("idle: WAN down", "B/s", ComputeDistribution(u.Links, func(link linkUsage) float64 { return float64(link.BytesDown) / u.Elapsed.Seconds() }))
 	return nil
+}
+
+// AddLinkShare reports the link time of byteCount as a percentage of elapsed.
+func (e *Environment) AddLinkShare(name string, o *workload.Office, byteCount int64, elapsed time.Duration, notes ...string) {
+	e.AddMetric(name, math.Round(1000*o.ComputeLinkTime(byteCount).Seconds()/elapsed.Seconds())/10, "% of the link", notes...)
 }

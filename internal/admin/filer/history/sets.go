@@ -15,7 +15,7 @@ func (h *Reader) ReadSetAtTime(set namespace.SetID, wallTime int64) ([]*api.Entr
 	return slices.DeleteFunc(versions, func(version *api.Entry) bool { return namespace.IsDirectory(version.GetInode()) }), err
 }
 
-// readSetEntries is readSetAtTime with the directories that have the name of a member.
+// readSetEntries is ReadSetAtTime with the directories that have the name of a member.
 func (h *Reader) readSetEntries(set namespace.SetID, wallTime int64) (versions []*api.Entry, err error) {
 	request := &api.HistoryRequest{Key: &api.Key{DirectoryId: set.DirectoryID}, Limit: setPageLength, AtTime: wallTime, IncludeExpired: true, AfterName: set.Stem}
 	if set.Stem != "" {

@@ -5,7 +5,7 @@ import (
 	"leasefs/internal/core/namespace"
 )
 
-// maxStreamRemovals bounds the versions that skipStreamRemovals reads.
+// maxStreamRemovals bounds the versions that SkipStreamRemovals reads.
 const maxStreamRemovals = 1000
 
 // SkipStreamRemovals returns version, unless it only removed the last named streams of a file whose deletion follows it.

@@ -19,8 +19,8 @@ type Location struct {
 	Parent     *Location
 	Name       string
 	Attributes *filesystem.Attributes // nil if the name does not exist
-	files      PresentFiles           // see listPresentFiles
-	// See recallSets:
+	files      PresentFiles           // see ListPresentFiles
+	// See RecallSets:
 	locks            map[string][]string      // the folded names that are yet to be recalled, by stem
 	refusals         map[string][]nameRefusal // by stem
 	directoryRefusal error

@@ -107,7 +107,7 @@ func (l *Location) getStem(spelling string) string {
 	return namespace.NewSetID(namespace.NewKey(l.GetDirectoryID(), spelling), l.IsDocumentDirectory()).Stem
 }
 
-// GetRefusal returns why recallSets could not take the leases of the set of spelling, or nil.
+// GetRefusal returns why RecallSets could not take the leases of the set of spelling, or nil.
 func (l *Location) GetRefusal(spelling string) error {
 	refusals := l.refusals[l.getStem(spelling)]
 	if index := slices.IndexFunc(refusals, func(refusal nameRefusal) bool { return refusal.spelling == namespace.FoldName(spelling) }); index >= 0 {

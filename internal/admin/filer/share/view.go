@@ -17,6 +17,7 @@ import (
 	"leasefs/internal/edge/savehint"
 )
 
+// The limits of a request.
 const (
 	// HubTimeout bounds a call to the hub with its retries.
 	HubTimeout = 10 * time.Second

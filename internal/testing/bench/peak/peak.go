@@ -1,0 +1,381 @@
+// Package peak holds the morning peak, in which every office works on a fixed schedule, and its disturbances.
+package peak
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"leasefs/internal/testing/bench"
+	"leasefs/internal/testing/bench/group"
+	"leasefs/internal/testing/bench/report"
+	"leasefs/internal/testing/bench/workload"
+)
+
+const (
+	defaultMeanBytes = 2_000_000
+	// maxTreeBytes lowers the default mean size of a long run, because the disk holds several copies.
+	maxTreeBytes = 4_000_000_000
+	// Operations in progress at the end of the schedule have minDrainTimeout and the link time of LargestBytes.
+	minDrainTimeout = 3 * time.Minute
+)
+
+// The series of the morning peak.
+const (
+	seriesWriteOpens = "all write-opens"
+	seriesRepeat     = "repeat opens"
+	seriesFirst      = "first opens"
+	seriesMoves      = "lease moves"
+	seriesReads      = "read-only opens"
+	seriesSaves      = "save time"
+	prefixAbsolute   = "absolute: "
+	prefixIdeal      = "ideal "
+)
+
+// MorningPeak opens, edits and saves files in every office on a fixed schedule.
+//
+// An additional office beside the hub imports the files that nobody has opened yet, and at the end reads
+// every saved file. A write-open is a repeat open if its office was the file's last writer, a first open
+// if the importing office was, and otherwise a lease move.
+type MorningPeak struct {
+	OfficeCount    int
+	WriteOpenCount int
+	Duration       time.Duration
+	UserCount      int   // per office; above 1 it needs root
+	MeanBytes      int64 // 0 selects defaultMeanBytes, or less to keep the tree under maxTreeBytes
+	// LargestBytes, if not 0, is the size of one unseen file that is write-opened in the first third of the schedule.
+	LargestBytes int64
+	// UnopenedCount files lie beside each file of the shared projects and the archives. A prefetch of them is wasted.
+	UnopenedCount uint
+
+	// PreviousDay, if not 0, is how long the offices work before an idle night, which ends when the links are quiet.
+	PreviousDay time.Duration
+	// NightMegabits is the rate of the links during that night, in Mbit/s.
+	NightMegabits int
+	// TracePath, if not empty, is a CSV file that gets a row for each open.
+	TracePath string
+
+	// LargeUploadBytes, if not 0, is the size of three files that an office saves at the start.
+	LargeUploadBytes int64
+	// Backlog, if it has leases, is that of a further office, which reconnects after a third of the schedule.
+	Backlog bench.Backlog
+	// Outage, if not 0, is the minimum length of that office's outage, which then starts before the tree is seeded.
+	Outage time.Duration
+	// Victims are the nodes that fail, VictimFiler or VictimHub: the first halfway, the second after three quarters.
+	Victims []string
+	// IdleTime, if not 0, is how long the idle cluster is measured at the end. A further office then opens
+	// nothing, so that its link carries only heartbeats and the change feed.
+	IdleTime time.Duration
+}
+
+// AllowSeveralMachines lets bench.Run accept a list of machines.
+func (MorningPeak) AllowSeveralMachines() {}
+
+// peakRun is the state of one run of MorningPeak.
+type peakRun struct {
+	env       *bench.Environment
+	scenario  MorningPeak
+	cluster   *bench.Cluster
+	offices   []*workload.Office // those with traffic
+	importer  *workload.Office
+	schedule  *schedule
+	arrivals  []arrival // of all machines
+	documents []*workload.Document
+
+	disturbances []func(ctx context.Context) error
+	startTime    time.Time
+	mutex        sync.Mutex // guards record
+	record       peakRecord
+}
+
+// peakRecord is what one machine has measured.
+type peakRecord struct {
+	Outcomes         []outcome
+	ArrivalCount     int
+	InterruptedCount int
+	MaxLag           time.Duration
+	PreviousDay      dayRecord
+}
+
+// outcome is the result of one open.
+type outcome struct {
+	ArrivalIndex, OfficeIndex        int
+	Path                             string
+	ArrivalTime, EndTime             time.Duration // since the start of the schedule
+	OpenTime, AbsoluteTime, WaitTime time.Duration
+	FileBytes, UnseenBytes, NewBytes int64
+	Parts                            breakdown
+	SaveTime                         time.Duration // 0 without a save
+	IsFailed                         bool
+	Session                          *workload.SessionRecord // nil for a read-only open
+}
+
+func (o outcome) formatLabel() string {
+	return fmt.Sprintf("office%d at %.1fs: %s", o.OfficeIndex, o.ArrivalTime.Seconds(), o.Path)
+}
+
+// Run implements bench.Scenario.
+func (p MorningPeak) Run(ctx context.Context, e *bench.Environment) error {
+	r, err := p.prepare(ctx, e)
+	if err != nil {
+		return err
+	}
+	if r.startTime, err = e.Group.AgreeOnStartTime("start the schedule"); err != nil {
+		return err
+	}
+	used, err := r.cluster.MeasureUsage(ctx, func() error { return r.measureSchedule(ctx) })
+	if err != nil {
+		return err
+	}
+	if err := r.summarize(used); err != nil {
+		return err
+	}
+	if err := e.CheckSaves(ctx, r.cluster, r.importer, r.documents); err != nil || p.IdleTime == 0 {
+		return err
+	}
+	return e.MeasureIdleCluster(ctx, r.cluster, p.IdleTime)
+}
+
+// prepare returns a seeded cluster whose links have the offices' rate.
+func (p MorningPeak) prepare(ctx context.Context, e *bench.Environment) (*peakRun, error) {
+	if p.OfficeCount < 2 || p.Duration <= 0 || p.IdleTime < 0 || p.PreviousDay < 0 {
+		return nil, fmt.Errorf("--offices %d, --duration %s, --idle %s, --previous-day %s: expected at least 2 offices and positive durations",
+			p.OfficeCount, p.Duration, p.IdleTime, p.PreviousDay)
+	}
+	for index, victim := range p.Victims {
+		if victim != VictimFiler && victim != VictimHub || slices.Index(p.Victims, victim) != index {
+			return nil, fmt.Errorf("--victim %q: expected %q, %q or both", p.Victims, VictimFiler, VictimHub)
+		}
+	}
+	r := &peakRun{env: e, scenario: p, schedule: newSchedule(e.Seed, p.OfficeCount, p.WriteOpenCount, p.Duration)}
+	if p.MeanBytes == 0 {
+		r.scenario.MeanBytes = max(workload.MinFileBytes, min(defaultMeanBytes, maxTreeBytes/int64(len(r.schedule.files))))
+	}
+	if p.PreviousDay > 0 {
+		r.schedule.addPreviousDay(e.Seed, int(float64(p.WriteOpenCount)*p.PreviousDay.Seconds()/p.Duration.Seconds()), p.PreviousDay)
+	}
+	r.schedule.resizeLargestFile(p.LargestBytes, r.scenario.MeanBytes, p.Duration/3)
+	r.arrivals = r.schedule.arrivals
+	if p.UnopenedCount > 0 {
+		e.AddParameter("unopened files", "%d beside each file of the shared and unseen projects", p.UnopenedCount)
+		r.schedule.addUnopenedFiles(e.Seed, p.UnopenedCount)
+	}
+	if err := e.CheckFreeSpace(5*r.describeWorkload() + 4*bench.LargeUploadCount*p.LargeUploadBytes); err != nil {
+		return nil, err
+	}
+
+	if e.UserCount = p.UserCount; p.UserCount > 1 {
+		e.AddParameter("users", "%d per office", p.UserCount)
+		if err := e.AdmitUsers(); err != nil {
+			return nil, err
+		}
+	}
+	rtts := append(bench.SpreadRTTs(p.OfficeCount), bench.NearbyRTT)
+	if p.Backlog.LeaseCount > 0 {
+		rtts = append(rtts, bench.TypicalRTT)
+	}
+	if p.IdleTime > 0 {
+		rtts = append(rtts, bench.TypicalRTT)
+	}
+	var err error
+	if r.cluster, err = e.StartCluster(ctx, rtts); err != nil {
+		return nil, err
+	}
+	r.offices, r.importer = r.cluster.Offices[:p.OfficeCount], r.cluster.Offices[p.OfficeCount]
+	if p.Outage > 0 {
+		if err := r.prepareReconnection(ctx); err != nil {
+			return nil, err
+		}
+	}
+	earliestStartTime := time.Now().Add(p.Outage - r.getReconnectionTime())
+	if err := e.SeedTree(ctx, r.cluster, r.planDocuments()); err != nil {
+		return nil, err
+	}
+	for _, prefix := range []string{report.PrefixWait, prefixAbsolute} {
+		for _, name := range []string{seriesWriteOpens, seriesRepeat, seriesFirst, seriesMoves, seriesReads} {
+			e.AddSamples(prefix + name)
+		}
+	}
+	if err := r.prepareDisturbances(ctx); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(r.cluster.SetLinkRate(ctx, bench.OfficeBitsPerSecond, r.offices...), r.connectUsers(ctx)); err != nil {
+		return nil, err
+	}
+	if err := r.warmUpLinks(ctx); err != nil {
+		return nil, err
+	}
+	if p.PreviousDay > 0 {
+		if err := r.runPreviousDay(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return r, group.SleepUntil(ctx, earliestStartTime)
+}
+
+// describeWorkload adds the parameters to the report and returns the size of the tree.
+func (r *peakRun) describeWorkload() (totalBytes int64) {
+	var sizes []int64
+	for _, file := range r.schedule.files {
+		size := file.computeSize(r.scenario.MeanBytes)
+		sizes, totalBytes = append(sizes, size), totalBytes+size
+	}
+	slices.Sort(sizes)
+	delay := fmt.Sprintf("%s to %s", bench.MinRTT, bench.MaxRTT)
+	if r.env.HasNetworkDelay {
+		delay = "the network's own delay"
+	}
+	r.env.AddParameter("offices", "%d, %s, %s", r.scenario.OfficeCount, delay, bench.FormatRate(bench.OfficeBitsPerSecond))
+	r.env.AddParameter("opens", "%d write-opens and as many read-only opens in %s; %.0f%% to shared projects, %.0f%% to unseen files",
+		r.scenario.WriteOpenCount, r.scenario.Duration, 100*sharedOpenFraction, 100*archiveOpenFraction)
+	r.env.AddParameter("saves", "%.0f%% of write-opens: 1/4 in place (1%% changed), 1/2 by rename with insertions (1%%), 1/4 by rename (every byte)", 100*saveFraction)
+	r.env.AddParameter("files", "%d, incompressible, log-normal: minimum %s, median %s, mean %s, maximum %s", len(sizes),
+		bench.FormatBytes(sizes[0]), bench.FormatBytes(sizes[len(sizes)/2]), bench.FormatBytes(totalBytes/int64(len(sizes))), bench.FormatBytes(sizes[len(sizes)-1]))
+	return totalBytes
+}
+
+// planDocuments creates the documents that this machine needs, with every version that the schedule saves,
+// and returns them by owner.
+func (r *peakRun) planDocuments() map[*workload.Office][]*workload.Document {
+	isOpenedHere := map[*plannedFile]bool{}
+	for _, a := range slices.Concat(r.schedule.previousDay, r.schedule.arrivals) {
+		if r.offices[a.officeIndex].HasLocalFiler() || a.isSaved && !r.importer.IsRemote {
+			isOpenedHere[a.file] = true
+		}
+	}
+	documents := map[*workload.Office][]*workload.Document{}
+	for _, file := range r.schedule.files {
+		owner := r.importer
+		if file.ownerIndex != archiveOwner {
+			owner = r.offices[file.ownerIndex]
+		}
+		if r.env.Group.IsFirst() || !owner.IsRemote || isOpenedHere[file] {
+			file.document = workload.NewDocument(r.env.Seed, file.path, file.computeSize(r.scenario.MeanBytes))
+			r.documents, documents[owner] = append(r.documents, file.document), append(documents[owner], file.document)
+		}
+	}
+	for _, arrivals := range [][]arrival{r.schedule.previousDay, r.schedule.arrivals} {
+		for index, a := range arrivals {
+			if d := a.file.document; d != nil && a.isSaved {
+				arrivals[index].version = d.PlanVersion(len(d.Versions)-1, a.saveKind, workload.SaveRegionCount, rand.New(rand.NewPCG(a.seed, 0)))
+			}
+		}
+	}
+	return documents
+}
+
+func (r *peakRun) updateRecord(update func(*peakRecord)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(&r.record)
+}
+
+// measureSchedule is driveSchedule, and splits the time of each open into its parts.
+func (r *peakRun) measureSchedule(ctx context.Context) error {
+	samplingContext, stopSampling := context.WithCancel(ctx)
+	histories := make(chan map[string]linkHistory)
+	go func() { histories <- r.sampleLinks(samplingContext) }()
+	err := r.driveSchedule(ctx)
+	time.AfterFunc(2*linkSampleInterval, stopSampling)
+	sampled := <-histories
+	r.updateRecord(func(record *peakRecord) { r.splitOpens(record.Outcomes, sampled) })
+	return err
+}
+
+// driveSchedule starts each open at its time, whatever the state of the earlier ones.
+func (r *peakRun) driveSchedule(ctx context.Context) error {
+	r.env.LogProgress("running %d opens", len(r.arrivals))
+	var operations sync.WaitGroup
+	for _, disturb := range r.disturbances {
+		operations.Go(func() { r.env.RecordError("disturbance", disturb(ctx)) })
+	}
+	for _, a := range r.arrivals {
+		if !r.hasClients(r.offices[a.officeIndex], a.time) {
+			continue
+		}
+		if err := group.SleepUntil(ctx, r.startTime.Add(a.time)); err != nil {
+			return err
+		}
+		r.updateRecord(func(record *peakRecord) {
+			record.ArrivalCount++
+			record.MaxLag = max(record.MaxLag, time.Since(r.startTime)-a.time)
+		})
+		operations.Go(func() { r.runAsUser(a) })
+	}
+	isDrained, drainTimeout := make(chan struct{}), minDrainTimeout+r.offices[0].ComputeLinkTime(r.scenario.LargestBytes)
+	go func() { operations.Wait(); close(isDrained) }()
+	select {
+	case <-isDrained:
+	case <-ctx.Done():
+	case <-time.After(time.Until(r.startTime.Add(r.scenario.Duration + drainTimeout))):
+		r.env.RecordError("drain", fmt.Errorf("operations are still in progress %s after the last arrival; the figures omit them", drainTimeout))
+	}
+	return group.SleepUntil(ctx, r.startTime.Add(r.scenario.Duration))
+}
+
+func (r *peakRun) runArrival(a arrival, c workload.Client) {
+	o, d := r.offices[a.officeIndex], a.file.document
+	if d.IsAbandoned.Load() {
+		return
+	}
+	var session *workload.EditSession
+	result, err := r.openAcrossFailover(o, func() (result workload.Opening, err error) {
+		if !a.isWrite {
+			return d.ReadWith(o, c)
+		}
+		session, result, err = d.OpenForEditingWith(o, c)
+		return result, err
+	})
+	opened := outcome{
+		ArrivalIndex: a.index, OfficeIndex: a.officeIndex, Path: d.Path, ArrivalTime: a.time, EndTime: time.Since(r.startTime),
+		OpenTime: result.OpenTime, AbsoluteTime: result.AbsoluteTime, WaitTime: result.WaitTime, IsFailed: err != nil,
+		FileBytes: result.FileBytes, UnseenBytes: result.UnseenBytes, NewBytes: result.NewBytes,
+	}
+	// The clients of a failed machine end with it.
+	isInterrupted := err != nil && !r.hasClients(o, opened.EndTime)
+	if a.isWrite {
+		opened.Session = new(*session.Record)
+	}
+	isCounted := !isInterrupted
+	if a.isWrite && err == nil {
+		opened.SaveTime, err = r.editAndClose(session, a)
+		isInterrupted = err != nil && r.isFailingOver(o, time.Since(r.startTime))
+	}
+	if isCounted {
+		r.updateRecord(func(record *peakRecord) { record.Outcomes = append(record.Outcomes, opened) })
+	}
+	switch {
+	case isInterrupted:
+		r.updateRecord(func(record *peakRecord) { record.InterruptedCount++ })
+		if a.isWrite {
+			session.Abandon()
+		}
+	case !a.isWrite || !opened.Session.IsRefused: // summarize judges refusals
+		r.env.RecordError(opened.formatLabel(), err)
+	}
+}
+
+// editAndClose returns a saveTime of 0 without a save, or if a failover has interrupted it.
+func (r *peakRun) editAndClose(session *workload.EditSession, a arrival) (saveTime time.Duration, err error) {
+	ownerPath := session.GetSiblingPath(".dwl")
+	ownerFile, err := session.Client.OpenFile(ownerPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	if err == nil {
+		_, err = io.WriteString(ownerFile, session.Office.Name)
+		err = errors.Join(err, ownerFile.Close())
+	}
+	time.Sleep(a.holdTime)
+	if a.isSaved && err == nil {
+		if saveTime, err = session.SaveVersion(a.version, a.saveKind); err != nil {
+			if saveTime = report.InfiniteDuration; r.isFailingOver(session.Office, time.Since(r.startTime)) {
+				saveTime = 0
+			}
+		}
+	}
+	return saveTime, errors.Join(err, session.Client.Remove(ownerPath), session.Close())
+}
