@@ -23,6 +23,8 @@ func TestUnconfirmedFenceIsRefusedUntilItIsReplacedAndThenRejected(t *testing.T)
 		leeds.mustCall(newConfirmation(&api.ConfirmArchiveRequest{Shard: rootShard, ResynchronizedGeneration: opened.Generation}))
 		earlier := leeds.newSave(former)
 		require.Contains(t, leeds.send(leeds.newCommit(earlier), time.Minute).Error.GetMessage(), "has yet to get new fences")
+		leeds.generations[rootShard] = opened.Generation
+		require.Contains(t, leeds.send(leeds.newAcquire(newRootKey("report"), 0), time.Minute).Error.GetMessage(), "has yet to get new fences")
 
 		grants := leeds.openSession(rootShard, 0).Leases
 		replaced, other := grants[0], leeds.newSave(grants[1])

@@ -15,5 +15,8 @@ A new fence during the wait would outrank the one that the second office may sti
 The cost is an applied copy of each save that was uncommitted across such a restore, and a listed copy at an open file's next save. A save whose base the restored hub lacks becomes a conflict copy and not the head.
 A [frozen clock](frozen-clock-keeps-revoked-fence.md) needed a second fix.
 
+Between the end of the wait and the office's next `OpenSession`, the shard still answered a request for such a lease with the former fence (seeds 1000011514 and 2000000119 at 423e7237).
+The office had no term then and its commits were refused, so it could not use that grant. The leader now refuses the request too.
+
 **Test.** `rebuild_accepts_revoked_fence`, `TestRestoreReplacesTheFenceOfALeaseThatMayHaveExpired`, `TestOpenFileKeepsItsLockIfTheResponseWithItsNewFenceIsLost` and
 `TestUnconfirmedFenceIsRefusedUntilItIsReplacedAndThenRejected`. Both seeds pass at 80feee9 with the replacement of fences.

@@ -59,7 +59,9 @@ func (s *leaseService) acquireName(c *call, key namespace.Key, request *api.Acqu
 	if err != nil {
 		return nil, c.confirmErrorLocked(err)
 	}
-	session.contactTime = c.Scheduler.Now()
+	if session.contactTime = c.Scheduler.Now(); session.record.HasUnconfirmedFences { // the lost hub may have revoked the fence in its grant
+		return nil, state.NewUnconfirmedFencesError(c.holder.Office)
+	}
 	queued, err := s.recalls.joinQueueLocked(c, key, &api.Successor{Requester: c.requester, Request: request}, c.computeWaitEnd(request.Wait))
 	if err != nil {
 		return nil, err

@@ -50,7 +50,12 @@ func (c *change) checkFencesConfirmed() *api.HubError {
 		}
 		return NewError(api.HubError_BUSY, "lease session %q was abandoned before the restored hub had confirmed its fences", c.holder.SessionID)
 	}
-	return NewError(api.HubError_UNAVAILABLE, "the hub has been restored, and office %q has yet to get new fences for its leases", c.holder.Office)
+	return NewUnconfirmedFencesError(c.holder.Office)
+}
+
+// NewUnconfirmedFencesError returns the refusal of a request that office must repeat after it has reopened its lease session.
+func NewUnconfirmedFencesError(office string) *api.HubError {
+	return NewError(api.HubError_UNAVAILABLE, "the hub has been restored, and office %q has yet to get new fences for its leases", office)
 }
 
 // followsReplacedFence reports whether m was saved under a valid lease, and shares its group with a mutation whose fence has not outlasted a restore.
