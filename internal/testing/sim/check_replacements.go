@@ -106,23 +106,40 @@ func (s *simulation) isReloadAfterMove(name string, replacement, replaced *save)
 	}) != nil
 }
 
-// isReloadOfOwnVersion reports whether the user of both saves has saved name in between, in a version that replacement lacks.
-// That save was rejected, and the user may still hold it.
+// isReloadOfOwnVersion reports whether the user of both saves has saved name in between, in the office of replacement and in a
+// version that replacement lacks. That save was rejected, and the user may still hold it.
 func (s *simulation) isReloadOfOwnVersion(name string, replacement, replaced *save) bool {
 	return replacement.uid == replaced.uid && slices.ContainsFunc(s.history.saves[:replacement.id], func(other *save) bool {
-		return other.id > replaced.id && other.uid == replacement.uid && other.author != replacement.author && other.path == name &&
+		return other.id > replaced.id && other.hasUserOf(replacement) && other.author != replacement.author && other.path == name &&
 			other.acknowledgeTime != 0 && !replacement.contains(other)
 	})
 }
 
-// isReloadOfSuccessor reports whether a file that was moved to name before replaced was created there descends from a save by the
-// user of replacement. The filer takes a creation just after a rename for a save, so that user knows an older version of the document.
+// isReloadOfSuccessor reports whether a user moved a file away from name and at once created the first version of replaced there, and the
+// moved file descends from a save by the user of replacement. Those are the calls of a save, so that user knows an older version of the document.
 func (s *simulation) isReloadOfSuccessor(name string, replacement, replaced *save) bool {
-	return replaced.path == name && slices.ContainsFunc(s.history.saves[:replaced.id], func(moved *save) bool {
-		return slices.Contains(moved.movedTo, name) && !replaced.contains(moved) &&
-			moved.findAncestor(func(ancestor *save) bool { return ancestor.uid == replacement.uid }) != nil
+	created := replaced.findAncestor(func(ancestor *save) bool { return ancestor.parent == nil })
+	precedesCreation := func(read observedRead) bool {
+		return read.content == nil && read.time <= created.startTime && created.startTime-read.time <= maxLockLinger
+	}
+	return created.path == name && slices.ContainsFunc(s.history.saves[:created.id], func(moved *save) bool {
+		arrivalIndex := slices.Index(moved.movedTo, name)
+		return arrivalIndex >= 0 && moved.findAncestor(replacement.hasUserOf) != nil && slices.ContainsFunc(moved.movedTo[arrivalIndex+1:], func(destination string) bool {
+			return slices.ContainsFunc(s.history.reads[userPath{created.uid, destination}], precedesCreation)
+		})
 	})
 }
+
+// isLoadAfterCollision reports whether the user of replacement found name absent, and then met replaced when creating it.
+// That user may hold a new document, which counts as an older version.
+func (s *simulation) isLoadAfterCollision(name string, replacement, replaced *save) bool {
+	return replaced.office != replacement.office && slices.ContainsFunc(s.history.saves[:replacement.id], func(other *save) bool {
+		return other.hasUserOf(replacement) && other.path == name && other.collisionTime > replaced.startTime && other.collisionTime <= replacement.startTime
+	})
+}
+
+// hasUserOf reports whether s and other were made by one user in one office, and so share what that user knows.
+func (s *save) hasUserOf(other *save) bool { return s.uid == other.uid && s.office == other.office }
 
 // mayPartnerMissRefusal reports whether the partner of the machine that refused a save took over before it had to know of the
 // refusal, which an acknowledged later save would have brought along.
@@ -167,6 +184,8 @@ func (s *simulation) checkReplacedHeadCopy(final *finalState, conflict *api.Conf
 	case !isVisible && s.isReloadOfOwnVersion(conflict.GetOriginalPath()[1:], replacement, content):
 		return
 	case !isVisible && s.isReloadOfSuccessor(conflict.GetOriginalPath()[1:], replacement, content):
+		return
+	case !isVisible && s.isLoadAfterCollision(conflict.GetOriginalPath()[1:], replacement, content):
 		return
 	case !isVisible && isMovedOnto(conflict.GetOriginalPath()[1:], replacement, content): // a move onto the name has no proof
 		return

@@ -92,6 +92,8 @@ type save struct {
 	isContinued  bool     // at once by an acknowledged save of another member, in one save of the file set
 	movedTo      []string // the destination of each move of its file
 	isNewJournal bool
+	// collisionTime is when its creation of the file failed because the name exists, or 0.
+	collisionTime time.Duration
 	// missingTime is when its removal of the document may be committed by itself, or 0 if it has removed nothing.
 	missingTime time.Duration
 	setState    setState // of the file set, with this save of a member

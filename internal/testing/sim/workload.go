@@ -167,6 +167,8 @@ func (c *client) createFile(name string) error {
 	err := c.writeNewFile(name, []byte(created.formatData()))
 	if err == nil {
 		c.acknowledgeSave(created)
+	} else if errors.Is(err, filesystem.ErrExists) {
+		created.collisionTime = c.world.Now()
 	}
 	return err
 }
