@@ -298,3 +298,21 @@ The stricter checker passed one run of 21 faults.
 | 14 SMB sequences that begin with an append, and a failover, a split pair, a filer alone or an expired lease | The bytes were always in the head or a copy. On a branch, pure appends became a visible copy although nobody contested it, which is fixed. A split left copies that equal the head. |
 | 6 save sequences that stall for 40 s, or lose both filers on a branch, while a colleague takes the name | The colleague's file stayed visible, except that it is listed if the editor had written the first version and resumes without a rename. That is the rule for two plots. |
 | A close of a duplicate descriptor, a further write and a failover | Still a copy. The kernel reports the same close when a program starts a child in mid-save, so keeping that state would publish torn files. |
+
+### A third review: two excuses of the simulation, and the second review's changes
+
+An independent, model-run review compared each excuse with the one cause that it was added for.
+
+| Part | Verdict |
+|---|---|
+| `isReloadOfOwnVersion` | **Was too wide:** the rejected save could be in any office, although each office has its own record of what a user knows. It must now be in the office of the replacement. |
+| `isReloadOfSuccessor` | **Was too wide:** any earlier move to the name counted, whoever removed that file and however long ago. The creator of the new file must now have moved it away in the 3 s before, and the replacing user's save must be from the same office. |
+| `HasKeptName` | Right in what it excludes, and **still too wide:** a removal that was refused with `EACCES` excused a missing document, although it has no effect. Only a removal that succeeded, or whose outcome is unknown, does now. |
+| The retry's read | **Could still hide a loss:** it read a second time for the record, and skipped that if another client was about to save. It now records the read on which it acts. |
+| A failed retry excuses nothing | Right. It renames with `RENAME_NOREPLACE`, and so removes no name. |
+
+At 4af265a5, seeds 980076717 and 980077176 fail without their excuses, and pass with the narrower ones.
+
+The same review added one excuse, which nobody else has reviewed. In seed 112 a user found a document missing, and her exclusive creation met the file that another office had just created. Her next process loaded and replaced it.
+The [guarantees](../docs/guarantees.md#what-a-save-may-replace) count the absence as an older version, so the load was no proof and the copy was listed. That record is also what makes the copy visible if another process of hers overwrites the file unread.
+`isLoadAfterCollision` accepts a listed copy only after such a failed creation by the same user in the same office, between the two saves.

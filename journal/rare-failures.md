@@ -176,7 +176,7 @@ No check of the simulation was changed.
   - A document can still be admitted as a backup, but [that no longer changes how its saves are kept](backup-guess.md).
 - A fault test once left [a rejected save under its temporary name](bugs/rejected-save-stays-under-temporary-name.md).
 - At 50109993, 2 of 4,900 seeds failed. 1000003960 (`P5`) is fixed: an open just after a colleague's rename had its write marker only under the former name, so after a failover the rest of the save landed on the colleague's version.
-  112 is open: a user who had just found a document missing read and saved it, and the version that she had read became a needless listed copy.
+  112 was [an error of the check](checker-review.md#a-third-review-two-excuses-of-the-simulation-and-the-second-reviews-changes).
 - Seed 1000000128 failed `P5` on an intermediate commit, after a colleague had deleted and recreated an open document during a hub's rebuild. It was not traced, and did not recur.
 - The [real faults from e294ace9](final-measurements.md#real-faults-and-seeds-from-e294ace9) left five violations, and none lost a save: two copies after [a brief takeover](bugs/brief-takeover-ends-proof.md),
   two probably from [a chance match of words](bugs/chance-words-reveal-copy.md), and [a wrong error](bugs/lone-filer-reports-missing-lease.md). Each has a fix with a directed test, and its entry says what remains. The long runs have not been repeated.

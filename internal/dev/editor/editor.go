@@ -5,6 +5,8 @@
 package editor
 
 import (
+	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
@@ -55,20 +57,24 @@ type Document struct {
 // documentDirectory records the calls that remove the name of a document.
 type documentDirectory struct {
 	*Directory
-	documentName    string
-	hasTriedRemoval bool
+	documentName string
+	mayBeRemoved bool
 }
 
 // Rename implements program.Client.
 func (d *documentDirectory) Rename(source, destination string) error {
-	d.hasTriedRemoval = d.hasTriedRemoval || source == d.documentName
-	return d.Directory.Rename(source, destination)
+	return d.noteRemoval(source, d.Directory.Rename(source, destination))
 }
 
 // Remove implements program.Client.
 func (d *documentDirectory) Remove(name string) error {
-	d.hasTriedRemoval = d.hasTriedRemoval || name == d.documentName
-	return d.Directory.Remove(name)
+	return d.noteRemoval(name, d.Directory.Remove(name))
+}
+
+// noteRemoval returns err, the result of a call that removes name. A refused call has no effect, but any other failure may have one.
+func (d *documentDirectory) noteRemoval(name string, err error) error {
+	d.mayBeRemoved = d.mayBeRemoved || name == d.documentName && !errors.Is(err, fs.ErrPermission)
+	return err
 }
 
 // Open opens an existing document for editing as the user uid.
@@ -106,13 +112,13 @@ func (d *Document) Read() (data []byte, err error) {
 // Save replaces the document's bytes. A save can be acknowledged and still fail in a later step, such as
 // the reopen. After any error the document can only be closed.
 func (d *Document) Save(data []byte) (isAcknowledged bool, err error) {
-	d.directory.hasTriedRemoval = false
+	d.directory.mayBeRemoved = false
 	err = RunAs(d.uid, func() error { return d.document.Save(data, func() { isAcknowledged = true }) })
 	return isAcknowledged, err
 }
 
-// HasTriedRemoval reports whether the last Save has tried to delete the document or to rename it away.
-func (d *Document) HasTriedRemoval() bool { return d.directory.hasTriedRemoval }
+// MayBeRemoved reports whether the last Save may have deleted the document or renamed it away.
+func (d *Document) MayBeRemoved() bool { return d.directory.mayBeRemoved }
 
 // Close closes the document and deletes its owner files.
 func (d *Document) Close() error {

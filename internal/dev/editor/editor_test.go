@@ -1,6 +1,7 @@
 package editor_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -45,6 +46,23 @@ func TestEveryStyleSavesAndLeavesNoTemporaryFile(t *testing.T) {
 				require.Contains(t, []string{documentName, "plan.bak"}, entry.Name())
 			}
 		})
+	}
+}
+
+func TestRefusedRenameIsNoRemoval(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("saving as another user needs root")
+	}
+	for mode, isAllowed := range map[os.FileMode]bool{0o777: true, 0o777 | os.ModeSticky: false} {
+		path := createDocument(t)
+		directory := filepath.Dir(path)
+		require.NoError(t, errors.Join(os.Chmod(path, 0o666), os.Chmod(directory, mode), os.Chmod(filepath.Dir(directory), 0o755)))
+		document, err := editor.Open(path, program.AutoCAD, 1234)
+		require.NoError(t, err)
+		isAcknowledged, _ := document.Save([]byte("the second version"))
+		require.Equal(t, isAllowed, isAcknowledged)
+		require.Equal(t, isAllowed, document.MayBeRemoved())
+		require.NoError(t, document.Close())
 	}
 }
 

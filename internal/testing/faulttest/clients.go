@@ -288,7 +288,7 @@ func (o *office) edit(ctx context.Context, random *rand.Rand, client history.Cli
 		}
 	}
 	if failed != nil {
-		failed.HasKeptName = !document.HasTriedRemoval()
+		failed.HasKeptName = !document.MayBeRemoved()
 		o.Recorder.Record(history.Event{Save: failed})
 	}
 	return session, failed
@@ -332,12 +332,18 @@ func (o *office) read(client history.Client, path string) {
 		return
 	}
 	defer modes.saving.RUnlock()
-	read := &history.Read{Client: client}
-	read.Call, _ = recordCall(func() (err error) {
+	read, _ := recordRead(client, path)
+	o.Recorder.Record(history.Event{Read: read})
+}
+
+// recordRead reads the document of client at path, and describes that call.
+func recordRead(client history.Client, path string) (read *history.Read, err error) {
+	read = &history.Read{Client: client}
+	read.Call, err = recordCall(func() (err error) {
 		read.Content, read.Label, err = readDocument(client.Document, path)
 		return err
 	})
-	o.Recorder.Record(history.Event{Read: read})
+	return read, err
 }
 
 // readDocument reads path, which holds a version of document, and then its label.

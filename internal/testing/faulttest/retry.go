@@ -36,10 +36,10 @@ func (o *office) retrySave(failedSession *history.Session, failed *history.Save)
 		session.Machine = machine.Name
 		path, modes := filepath.Join(machine.MountPoint, locateDocument(machine.MountPoint, session.Document)), o.getShareModes(session.Client)
 		modes.saving.RLock()
-		_, _, err := readDocument(session.Document, path)
+		read, err := recordRead(session.Client, path)
 		modes.saving.RUnlock()
 		if isDocumentMissing(err) {
-			o.read(session.Client, path) // the retry must not hide the missing document from the checker
+			o.Recorder.Record(history.Event{Read: read}) // the retry must not hide the missing document from the checker
 			o.Recorder.Record(history.Event{Session: session})
 			saveID, failedRetry := o.save(session, failed.Parent, false, func(saveID string) (bool, error) {
 				data := history.GenerateContent(session.Document, saveID, initialContentSize)

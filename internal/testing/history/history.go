@@ -103,7 +103,7 @@ type Save struct {
 	IsDisconnected bool `json:",omitempty"`
 	// IsRefused reports that a step of the save was refused because the office lacked a lease.
 	IsRefused bool `json:",omitempty"`
-	// HasKeptName reports that the save failed without trying to delete the document or to rename it away.
+	// HasKeptName reports that the save failed before its removal of the document, or because that was refused.
 	HasKeptName bool `json:",omitempty"`
 	// RecoveryTime is when the user of a failed save by rename has found the document, or has saved it again.
 	RecoveryTime Time `json:",omitempty"`
