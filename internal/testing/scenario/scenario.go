@@ -18,27 +18,27 @@
 //	COMMAND async=LABEL  starts the command, and runs it until it blocks
 //	poll LABEL           prints "pending", or the output of that command
 //	await LABEL          waits for that command, and prints its output
-//	COMMAND timed        also prints the time that the command took
+//	COMMAND timed        also prints the time that the command took, rounded to 1ms or as in timed=100ms
 //
 // An unknown command, an argument that no handler reads and a label that is never collected fail the test.
 package scenario
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/datadriven"
 
+	"leasefs/internal/core/sched"
 	"leasefs/internal/testing/sim/simsched"
 )
 
-const (
-	// commandTimeout ends a command that never returns while other tasks keep time passing.
-	commandTimeout = 24 * time.Hour
-	awaitInterval  = time.Millisecond
-)
+// commandTimeout ends a command that never returns while other tasks keep time passing.
+const commandTimeout = 24 * time.Hour
 
 // Handlers has the commands of a test by name. A handler runs as a task of the World, so it may block.
 type Handlers map[string]func(*Command)
@@ -48,6 +48,7 @@ func Run(t *testing.T, directory string, setUp func(t *testing.T, world *simsche
 	datadriven.Walk(t, directory, func(t *testing.T, path string) {
 		r := &runner{world: simsched.NewWorld(1), started: map[string]*Command{}}
 		defer r.world.Close()
+		r.finished = r.world.Root().NewCond(&r.mutex)
 		r.handlers = Handlers{"advance": r.advanceTime, "poll": r.pollCommand, "await": r.awaitCommand}
 		r.world.Run(func() { maps.Copy(r.handlers, setUp(t, r.world)) })
 		datadriven.RunTest(t, path, r.runDirective)
@@ -61,6 +62,8 @@ type runner struct {
 	world    *simsched.World
 	handlers Handlers
 	started  map[string]*Command // by label, until the output is printed
+	mutex    sync.Mutex          // only for finished: one task runs at a time
+	finished sched.Cond          // a command is done
 }
 
 func (r *runner) runDirective(t *testing.T, data *datadriven.TestData) string {
@@ -81,6 +84,7 @@ func (r *runner) runDirective(t *testing.T, data *datadriven.TestData) string {
 
 func (r *runner) runCommand(command *Command) {
 	handler, startTime, isTimed := r.handlers[command.Name], r.world.Now(), command.Flag("timed")
+	resolution := cmp.Or(command.Duration("timed"), time.Millisecond)
 	if handler == nil {
 		command.Fatalf("unknown command; the commands are %q", slices.Sorted(maps.Keys(r.handlers)))
 	}
@@ -92,9 +96,10 @@ func (r *runner) runCommand(command *Command) {
 	handler(command)
 	command.checkArgumentsWereRead()
 	if isTimed {
-		command.Printf("after %s", (r.world.Now() - startTime).Round(time.Millisecond))
+		command.Printf("after %s", (r.world.Now() - startTime).Round(resolution))
 	}
 	command.isDone = true
+	r.finished.Broadcast()
 }
 
 func (r *runner) advanceTime(command *Command) {
@@ -121,8 +126,10 @@ func (r *runner) pollCommand(command *Command) {
 
 func (r *runner) awaitCommand(command *Command) {
 	label, started := r.findStarted(command)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for !started.isDone {
-		r.world.Sleep(awaitInterval)
+		r.finished.Wait()
 	}
 	delete(r.started, label)
 	command.Printf("%s", started.formatOutput())
