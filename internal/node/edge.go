@@ -13,6 +13,7 @@ import (
 	"leasefs/internal/admin/firm"
 	"leasefs/internal/core/control"
 	"leasefs/internal/edge/filestore"
+	"leasefs/internal/edge/outbox/replay"
 	"leasefs/internal/edge/pair"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs"
@@ -109,9 +110,9 @@ func (e *edge) start() error {
 		Peer:      partner,
 		Hub:       e.hub,
 		Salvage: func(records []replica.Record, abandonedSessionID string) error {
-			return vfs.ReplayAndSalvage(e.newFileSystemConfig(nil), records, abandonedSessionID)
+			return replay.RecoverLog(e.newFileSystemConfig(nil), records, abandonedSessionID)
 		},
-		GetSalvageUnit: vfs.GetSalvageUnit, GetSaveID: vfs.GetSaveID,
+		GetSalvageUnit: replay.GetSalvageUnit, GetSaveID: replay.GetSaveID,
 		Witness: keyringWitness{},
 		Logger:  e.logger,
 	})

@@ -15,6 +15,8 @@ const (
 	component packageRole = iota
 	// sequence orders the calls of components for each operation, and may block.
 	sequence
+	// contract has values that are immutable or belong to one call, so their fields are exported.
+	contract
 )
 
 type edgeRow struct {

@@ -151,29 +151,53 @@ const (
 // FileSystem is the tree as one office sees it. A method that returns Attributes for a name adds one
 // reference to the node, which Forget removes.
 type FileSystem interface {
+	NameCalls
+	AttributeCalls
+	OpenCalls
+	HandleCalls
+	FileLocker
+	StatusCalls
+	AdministrationCalls
+	ChangeSource
 	Past
+}
 
+// NameCalls look up and change names.
+type NameCalls interface {
 	Lookup(caller Caller, parent NodeID, name string) (Attributes, error)
 	Forget(node NodeID, referenceCount uint64)
-	GetAttributes(node NodeID) (Attributes, error)
-	// SetAttributes takes the handle of ftruncate(2), or 0.
-	SetAttributes(caller Caller, node NodeID, handle HandleID, change Change) (Attributes, error)
-	SetXattr(caller Caller, node NodeID, name string, value []byte, mode XattrMode) error
-	RemoveXattr(caller Caller, node NodeID, name string) error
 	// ReadDirectory returns the whole listing, sorted by folded name.
 	ReadDirectory(caller Caller, node NodeID) ([]DirectoryEntry, error)
-
-	// Create opens no existing file, because the adapter has not checked its permissions. It returns
-	// ErrExists if flags.Exclusive is set, and otherwise ErrStale.
-	Create(caller Caller, parent NodeID, name string, mode uint32, flags OpenFlags) (Attributes, OpenResult, error)
 	MakeDirectory(caller Caller, parent NodeID, name string, mode uint32) (Attributes, error)
 	MakeSymlink(caller Caller, parent NodeID, name, target string) (Attributes, error)
 	Unlink(caller Caller, parent NodeID, name string) error
 	RemoveDirectory(caller Caller, parent NodeID, name string) error
 	Rename(caller Caller, parent NodeID, name string, newParent NodeID, newName string, noReplace bool) error
+}
 
+// AttributeCalls read and change the attributes of a node.
+type AttributeCalls interface {
+	GetAttributes(node NodeID) (Attributes, error)
+	// SetAttributes takes the handle of ftruncate(2), or 0.
+	SetAttributes(caller Caller, node NodeID, handle HandleID, change Change) (Attributes, error)
+	SetXattr(caller Caller, node NodeID, name string, value []byte, mode XattrMode) error
+	RemoveXattr(caller Caller, node NodeID, name string) error
+}
+
+// OpenCalls take the lease for a handle or for its byte-range locks.
+type OpenCalls interface {
+	// Create opens no existing file, because the adapter has not checked its permissions. It returns
+	// ErrExists if flags.Exclusive is set, and otherwise ErrStale.
+	Create(caller Caller, parent NodeID, name string, mode uint32, flags OpenFlags) (Attributes, OpenResult, error)
 	// Open returns ErrStale if the name now leads to another node or revision; a new Lookup and Open then succeed.
 	Open(caller Caller, node NodeID, flags OpenFlags) (OpenResult, error)
+	// LockRange precedes each byte-range lock through handle, which the adapter arbitrates within the office. It blocks until the office has
+	// the lease of the file's set, or returns a BusyError or ErrCutOff. It returns ErrStale if another office has replaced the handle's version.
+	LockRange(caller Caller, handle HandleID) (RangeLock, error)
+}
+
+// HandleCalls read, write and save through a handle.
+type HandleCalls interface {
 	// Read returns a short count and no error at the end of the file.
 	Read(handle HandleID, buffer []byte, offset int64) (int, error)
 	// After a Write, Flush or Fsync has failed, Flush and Fsync fail until the file's content has been replaced.
@@ -203,27 +227,22 @@ type FileSystem interface {
 	AbandonUnlessSaved(handle HandleID)
 	// Release closes the handle. It publishes what the handle has flushed, and the last writer's publishes everything.
 	Release(handle HandleID)
+	// SyncMetadata waits until the metadata changes made so far are durable.
+	SyncMetadata() error
+}
+
+// FileLocker arbitrates flock(2) between offices.
+type FileLocker interface {
 	// LockFile keeps other offices from a conflicting LockFile of the node's file, or returns a BusyError. The adapter
 	// arbitrates within the office. An exclusive lock follows an Open for writing, or with LockOnly.
 	LockFile(caller Caller, node NodeID, isExclusive bool) (FileLock, error)
-	// LockRange precedes each byte-range lock through handle, which the adapter arbitrates within the office. It blocks until the office has
-	// the lease of the file's set, or returns a BusyError or ErrCutOff. It returns ErrStale if another office has replaced the handle's version.
-	LockRange(caller Caller, handle HandleID) (RangeLock, error)
-	// SyncMetadata waits until the metadata changes made so far are durable.
-	SyncMetadata() error
+}
 
+// StatusCalls describe a node or the office, and wait for the hub.
+type StatusCalls interface {
 	GetLabel(node NodeID) (Label, error)
 	// GetKey returns the name of node, for requests to the hub.
 	GetKey(node NodeID) (*api.Key, error)
-	// OpenVersion returns a read-only node, with one reference, for a file or symlink from a name's history.
-	OpenVersion(version *api.Entry) Attributes
-	// ReplaceFiles makes all of replacements or none. Their names must be unused, and in at most two directories.
-	// If one has a Resolution, it also waits for the hub to accept them.
-	ReplaceFiles(caller Caller, replacements ...Replacement) error
-	// EndSession ends the edit session on key, which need not have a file. Later saves through its handles become a conflict copy.
-	// A save that has removed the document and not yet replaced it is undone.
-	EndSession(key *api.Key) error
-
 	GetStatus() Status
 	// GetSummary is GetStatus in constant time, without OpenFiles, UncommittedBytes and OldestUncommittedTime.
 	GetSummary() Status
@@ -232,6 +251,22 @@ type FileSystem interface {
 	WaitCommitted(timeout time.Duration) error
 	// WaitCurrent waits until the catalog has every commit made before the call.
 	WaitCurrent(timeout time.Duration) error
+}
+
+// AdministrationCalls serve the commands that restore files and end edit sessions.
+type AdministrationCalls interface {
+	// OpenVersion returns a read-only node, with one reference, for a file or symlink from a name's history.
+	OpenVersion(version *api.Entry) Attributes
+	// ReplaceFiles makes all of replacements or none. Their names must be unused, and in at most two directories.
+	// If one has a Resolution, it also waits for the hub to accept them.
+	ReplaceFiles(caller Caller, replacements ...Replacement) error
+	// EndSession ends the edit session on key, which need not have a file. Later saves through its handles become a conflict copy.
+	// A save that has removed the document and not yet replaced it is undone.
+	EndSession(key *api.Key) error
+}
+
+// ChangeSource reports the changes that the adapter has not made.
+type ChangeSource interface {
 	// Subscribe sets the function that learns of changes by other offices and local programs, with paths relative to the root.
 	// It is called without locks, one change at a time; changes are dropped if it falls behind.
 	Subscribe(notify func(RemoteChange))

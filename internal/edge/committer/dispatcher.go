@@ -52,7 +52,7 @@ type Office interface {
 
 // Dispatcher decides when the groups of a log commit. It never blocks, and the caller serializes all calls.
 type Dispatcher struct {
-	office Office
+	office Office // of the running Dispatch
 	log    *oplog.Log
 	states map[*oplog.Group]*groupState
 	// urgent and ordinary have the groups to examine, by shard. Only the ordinary ones wait for room below maxCommitWeight.
@@ -86,16 +86,18 @@ type timer struct {
 }
 
 // NewDispatcher returns the dispatcher of log.
-func NewDispatcher(office Office, log *oplog.Log, shardCount uint32) *Dispatcher {
+func NewDispatcher(log *oplog.Log, shardCount uint32) *Dispatcher {
 	return &Dispatcher{
-		office: office, log: log, states: map[*oplog.Group]*groupState{}, successors: map[*oplog.Group][]*oplog.Group{},
+		log: log, states: map[*oplog.Group]*groupState{}, successors: map[*oplog.Group][]*oplog.Group{},
 		weights: map[*oplog.Group]uint64{}, paused: map[*oplog.Group]bool{}, setsByDocument: map[namespace.Key][]namespace.SetID{},
 		urgent: make([][]*oplog.Group, shardCount), ordinary: make([][]*oplog.Group, shardCount), waitingDocuments: map[namespace.Key]timer{},
 	}
 }
 
 // Dispatch starts the commits that are ready. It returns the time until it is due again, at most maxDelay.
-func (d *Dispatcher) Dispatch(now, maxDelay time.Duration) time.Duration {
+func (d *Dispatcher) Dispatch(office Office, now, maxDelay time.Duration) time.Duration {
+	d.office = office
+	defer func() { d.office = nil }()
 	maps.DeleteFunc(d.waitingDocuments, func(_ namespace.Key, wait timer) bool { return wait.expiry <= now })
 	for _, group := range d.log.TakeChanged() {
 		d.indexDocumentSets(group)            // an outage or a backlog delays its examination

@@ -37,7 +37,7 @@ func newOffice() *office {
 
 func (o *office) restart() {
 	o.log, o.started = oplog.Load(&o.store, o.now), nil
-	o.dispatcher = committer.NewDispatcher(o, o.log, 1)
+	o.dispatcher = committer.NewDispatcher(o.log, 1)
 }
 
 func (o *office) IsShardReady(uint32) bool {
@@ -68,7 +68,7 @@ func (o *office) saveFiles(names ...string) {
 // advanceTime returns the names in each group that is in flight afterwards.
 func (o *office) advanceTime(duration time.Duration) (groups [][]string) {
 	for end := o.now + duration; o.now < end; {
-		o.now += o.dispatcher.Dispatch(o.now, end-o.now)
+		o.now += o.dispatcher.Dispatch(o, o.now, end-o.now)
 	}
 	for _, group := range o.started {
 		var names []string

@@ -1,4 +1,4 @@
 package editsession
 
 // IsEdited reports whether EditedInShard selects the session.
-func (s *Session) IsEdited() bool { return len(s.stateEntries) > 0 }
+func (s *Session) IsEdited() bool { return len(s.entries.byState) > 0 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"leasefs/api"
 	"leasefs/internal/core/namespace"
 )
 
@@ -18,9 +19,21 @@ type Session struct {
 	Companions  []string
 	// Replacements are the files that an unfinished save may still rename onto Key.
 	Replacements []namespace.Key
+	// Head is what the name holds for this edit session, apart from uncommitted records. The feed does not change it.
+	Head     *api.Entry
+	HasSaved bool
 
-	nameEntries, stateEntries []entry
+	entries struct{ byName, byState []entry }
 }
+
+// IsPlaceholder reports whether the edit session only keeps the lock on a new file that a failover has lost.
+// It must not hide a file that another office creates after the lease has expired.
+func (s *Session) IsPlaceholder() bool {
+	return s.Head.GetInode() == nil && s.HasFileOpen() && !s.HasHandle() && !s.HasSaved && s.Content == Intact
+}
+
+// IsHeadRejected reports whether Head is a save that the hub has kept only as a conflict copy.
+func (s *Session) IsHeadRejected() bool { return s.IsBranch() && s.Head.GetPosition() == 0 }
 
 // Selector names a subset of a Table.
 type Selector struct {
@@ -126,24 +139,24 @@ func (t *Table[V]) Get(key namespace.Key) V { return t.values[key] }
 // Put adds session, or indexes it again after the caller has changed its fields.
 func (t *Table[V]) Put(session *Session, value V) {
 	t.values[session.Key] = value
-	session.nameEntries = t.replaceEntries(session.nameEntries, session.listNameSelectors(), value)
-	session.stateEntries = t.replaceEntries(session.stateEntries, session.listStateSelectors(), value)
+	session.entries.byName = t.replaceEntries(session.entries.byName, session.listNameSelectors(), value)
+	session.entries.byState = t.replaceEntries(session.entries.byState, session.listStateSelectors(), value)
 }
 
 // Remove drops session.
 func (t *Table[V]) Remove(session *Session) {
 	var none V
-	session.nameEntries = t.replaceEntries(session.nameEntries, nil, none)
-	session.stateEntries = t.replaceEntries(session.stateEntries, nil, none)
+	session.entries.byName = t.replaceEntries(session.entries.byName, nil, none)
+	session.entries.byState = t.replaceEntries(session.entries.byState, nil, none)
 	delete(t.values, session.Key)
 }
 
 // Step applies event to session, which stays in the table until the caller has carried out End.
 // It ignores a session that is not in the table.
 func (t *Table[V]) Step(session *Session, event Event) (effects []Effect) {
-	if len(session.nameEntries) > 0 {
+	if len(session.entries.byName) > 0 {
 		session.State, effects = Step(session.State, event)
-		session.stateEntries = t.replaceEntries(session.stateEntries, session.listStateSelectors(), t.values[session.Key])
+		session.entries.byState = t.replaceEntries(session.entries.byState, session.listStateSelectors(), t.values[session.Key])
 	}
 	return effects
 }

@@ -60,7 +60,7 @@ type Follower struct {
 }
 
 type shardFeed struct {
-	Progress
+	*Progress
 	vetoes      []*api.MoveVeto
 	watchSerial uint64
 	sendTime    time.Duration // of the last watch request
@@ -68,11 +68,11 @@ type shardFeed struct {
 	isStreamed  bool          // instead of watched; never while there are vetoes
 }
 
-// New returns a Follower that continues from cursors, by shard. It polls a shard after the first Restart.
-func New(office Office, scheduler sched.Scheduler, mutex sync.Locker, cursors []uint64) *Follower {
-	f := &Follower{office: office, scheduler: scheduler, mutex: mutex, advanced: scheduler.NewCond(mutex), shards: make([]shardFeed, len(cursors))}
-	for index, cursor := range cursors {
-		f.shards[index].Cursor = cursor
+// New returns a Follower that continues from progress, by shard, and keeps updating it. It polls a shard after the first Restart.
+func New(office Office, scheduler sched.Scheduler, mutex sync.Locker, progress []*Progress) *Follower {
+	f := &Follower{office: office, scheduler: scheduler, mutex: mutex, advanced: scheduler.NewCond(mutex), shards: make([]shardFeed, len(progress))}
+	for index := range progress {
+		f.shards[index].Progress = progress[index]
 	}
 	return f
 }
@@ -82,9 +82,6 @@ func (f *Follower) Close() {
 	f.isClosed = true
 	f.advanced.Broadcast()
 }
-
-// GetProgress returns a shard's progress, which the Follower keeps updating.
-func (f *Follower) GetProgress(index uint32) *Progress { return &f.shards[index].Progress }
 
 // NoteRenewal takes the feed position and the freshness term from the response to a heartbeat sent at sendTime.
 func (f *Follower) NoteRenewal(renewal *api.ShardRenewal, sendTime time.Duration) {

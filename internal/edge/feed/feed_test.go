@@ -63,11 +63,11 @@ func TestCatchUpOnASlowLinkDoesNotMultiplyItsRequests(t *testing.T) {
 		t.Run(pageTime.String(), func(t *testing.T) {
 			o := &slowOffice{world: simsched.NewWorld(1), pageTime: pageTime}
 			defer o.world.Close()
-			cursors := make([]uint64, testShardCount)
-			for shard := range cursors {
-				cursors[shard] = 1
+			progress := make([]*Progress, testShardCount)
+			for shard := range progress {
+				progress[shard] = &Progress{Cursor: 1}
 			}
-			f := New(o, o.world.Root(), &o.mutex, cursors)
+			f := New(o, o.world.Root(), &o.mutex, progress)
 			const missingPageCount = testShardCount * (testPosition - 1)
 			o.world.Run(func() {
 				for o.world.Now() < 3*missingPageCount*pageTime {
@@ -81,7 +81,7 @@ func TestCatchUpOnASlowLinkDoesNotMultiplyItsRequests(t *testing.T) {
 			})
 			t.Logf("%d pages for %d", o.pageCount, missingPageCount)
 			for shard := range uint32(testShardCount) {
-				require.EqualValues(t, testPosition, f.GetProgress(shard).Cursor)
+				require.EqualValues(t, testPosition, progress[shard].Cursor)
 			}
 			require.LessOrEqual(t, o.pageCount, 2*missingPageCount)
 		})

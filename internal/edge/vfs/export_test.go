@@ -1,13 +1,13 @@
 package vfs
 
-// SharedLeaseIdleTime lets BenchmarkOutage compare policies.
-var SharedLeaseIdleTime = &sharedLeaseIdleTime
+import "leasefs/internal/core/sched"
 
 // IsLocked reports whether the office-wide mutex is held.
 func (fs *FileSystem) IsLocked() bool {
-	isFree := fs.mutex.TryLock()
+	mutex := fs.monitor.GetMutex().(*sched.YieldingMutex)
+	isFree := mutex.TryLock()
 	if isFree {
-		fs.mutex.Unlock()
+		mutex.Unlock()
 	}
 	return !isFree
 }

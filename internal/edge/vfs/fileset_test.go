@@ -14,6 +14,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/edge/oplog"
+	"leasefs/internal/edge/outbox/replay"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs"
 )
@@ -413,7 +414,7 @@ func (o *office) listSaveRecords() (records []replica.Record) {
 }
 
 func (f *testCluster) salvageRecords(records []replica.Record) {
-	require.NoError(f, vfs.Salvage(vfs.Config{Hub: &office{testCluster: f, name: "leeds"}, Content: f.blobs, Scheduler: f.world.Root()}, records))
+	require.NoError(f, replay.Salvage(vfs.Config{Hub: &office{testCluster: f, name: "leeds"}, Content: f.blobs, Scheduler: f.world.Root()}, records))
 }
 
 func TestSalvagedSetIsKeptWholeAndOnlyOnce(t *testing.T) {
@@ -677,7 +678,7 @@ func TestSavesAndBranchOfASetAreOneSalvageUnit(t *testing.T) {
 		alice.saveAndSync("aaa", handles...)
 		recordCounts := map[string]int{}
 		for _, record := range f.leeds.listSaveRecords() {
-			recordCounts[vfs.GetSalvageUnit(record)]++
+			recordCounts[replay.GetSalvageUnit(record)]++
 		}
 		delete(recordCounts, "")
 		require.Equal(t, []int{1, 2 + 1 + len(shapefile)}, slices.Sorted(maps.Values(recordCounts)))

@@ -9,18 +9,18 @@ import (
 	"time"
 
 	"leasefs/internal/core/filesystem"
-	"leasefs/internal/edge/vfs"
+	"leasefs/internal/edge/leases/idle"
 )
 
 // BenchmarkOutage compares lease terms, and keeping shared leases against returning them, in virtual time.
 // Four offices edit for an hour, and then one is cut off for 20 minutes.
 func BenchmarkOutage(b *testing.B) {
-	defaultIdleTime := *vfs.SharedLeaseIdleTime
-	defer func() { *vfs.SharedLeaseIdleTime = defaultIdleTime }()
+	defaultIdleTime := idle.SharedLeaseIdleTime
+	defer func() { idle.SharedLeaseIdleTime = defaultIdleTime }()
 	for _, term := range []time.Duration{time.Minute, 5 * time.Minute, 30 * time.Minute} {
 		for _, idleTime := range []time.Duration{defaultIdleTime, 24 * time.Hour} {
 			b.Run(fmt.Sprintf("term=%s/return=%s", term, idleTime), func(b *testing.B) {
-				*vfs.SharedLeaseIdleTime = idleTime
+				idle.SharedLeaseIdleTime = idleTime
 				for b.Loop() {
 					runClusterWithTerm(b, term, func(f *testCluster) { measureOutage(b, f) })
 				}

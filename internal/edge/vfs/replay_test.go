@@ -8,6 +8,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/edge/outbox/replay"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs"
 )
@@ -21,7 +22,7 @@ func (f *testCluster) abandonSession() (salvage func()) {
 	f.world.Sleep(2 * time.Second)
 	return func() {
 		config := vfs.Config{Hub: &office{testCluster: f, name: "leeds"}, Content: f.blobs, Scheduler: f.world.Root()}
-		require.NoError(f, vfs.ReplayAndSalvage(config, records, sessionID))
+		require.NoError(f, replay.RecoverLog(config, records, sessionID))
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/outbox/replay"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs"
 	"leasefs/internal/hub"
@@ -84,9 +85,9 @@ func TestSalvageSucceedsOnlyOnceItsSavesAreArchived(t *testing.T) {
 		f.leeds.Apply(replica.NewPrefixDeletion(replica.PrefixSave))
 		f.leeds.restart()
 		config := vfs.Config{Hub: f.leeds, Content: f.blobs, Logger: slog.New(slog.DiscardHandler)}
-		require.ErrorContains(t, vfs.Salvage(config, records), "the object store is down")
+		require.ErrorContains(t, replay.Salvage(config, records), "the object store is down")
 		f.restoreHub()
-		require.NoError(t, vfs.Salvage(config, records))
+		require.NoError(t, replay.Salvage(config, records))
 		f.restoreHub()
 		require.Contains(t, f.perth.as(2).readTree(""), "plan (conflict, leeds, user1")
 	})

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/edge/outbox/replay"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs"
 )
@@ -119,7 +120,7 @@ func TestSalvagedFlushThatItsSessionSupersededMakesNoConflictCopy(t *testing.T) 
 		first.writeHandle(handle, "two.")
 		first.close(handle)
 		f.waitUntilConverged()
-		require.NoError(t, vfs.Salvage(vfs.Config{Hub: &office{testCluster: f, name: "leeds"}, Content: f.blobs}, records))
+		require.NoError(t, replay.Salvage(vfs.Config{Hub: &office{testCluster: f, name: "leeds"}, Content: f.blobs}, records))
 		f.requireTree(map[string]string{"plan.dwg": "two."})
 	})
 }

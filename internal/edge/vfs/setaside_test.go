@@ -13,6 +13,7 @@ import (
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/outbox/replay"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs"
 )
@@ -111,7 +112,7 @@ func TestSalvageReportsADamagedSaveAndCommitsTheOthers(t *testing.T) {
 		alice.write("first", damagedText)
 		alice.write("second", "aaa")
 		config := vfs.Config{Hub: &office{testCluster: f, name: "leeds"}, Content: &damagedStore{Store: f.blobs}, Scheduler: f.world.Root()}
-		require.ErrorIs(t, vfs.Salvage(config, f.leeds.listSaveRecords()), content.ErrCorrupt, "the pair must keep the records")
+		require.ErrorIs(t, replay.Salvage(config, f.leeds.listSaveRecords()), content.ErrCorrupt, "the pair must keep the records")
 		f.waitUntilConverged()
 		require.Equal(t, []string{"second=aaa"}, bob.listTexts())
 	})

@@ -12,6 +12,7 @@ import (
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/outbox/replay"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs"
 )
@@ -91,7 +92,7 @@ func TestSalvagedSaveDoesNotSupersedeThePartnersLog(t *testing.T) {
 
 		var records []replica.Record
 		replica.ScanPrefix(f.leeds, replica.PrefixSave, func(record replica.Record) { records = append(records, record) })
-		require.NoError(t, vfs.Salvage(vfs.Config{Hub: &office{testCluster: f, name: "leeds"}, Content: f.blobs}, records))
+		require.NoError(t, replay.Salvage(vfs.Config{Hub: &office{testCluster: f, name: "leeds"}, Content: f.blobs}, records))
 		f.leeds.isCut = false
 		f.waitUntilConverged()
 		require.Equal(t, "new", f.perth.as(2).read("plan"))

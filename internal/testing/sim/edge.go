@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/edge/outbox/replay"
 	"leasefs/internal/edge/pair"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs"
@@ -117,11 +118,11 @@ func (e *edge) startEdge() {
 	}
 	pairConfig := pair.Config{
 		Machine: e.name, Partner: e.partner.name, Scheduler: process, Store: fingerprintedStore{e.disk.store, e.disk.fingerprint},
-		Content: store, Peer: peer, Hub: caller, Logger: config.Logger, GetSalvageUnit: vfs.GetSalvageUnit, GetSaveID: vfs.GetSaveID,
+		Content: store, Peer: peer, Hub: caller, Logger: config.Logger, GetSalvageUnit: replay.GetSalvageUnit, GetSaveID: replay.GetSaveID,
 		Salvage: func(records []replica.Record, abandonedSessionID string) error {
 			e.salvageTime = math.MaxInt64
 			defer func() { e.salvageTime = s.world.Now() }()
-			return vfs.ReplayAndSalvage(config, records, abandonedSessionID)
+			return replay.RecoverLog(config, records, abandonedSessionID)
 		},
 	}
 	process.Go(func() {

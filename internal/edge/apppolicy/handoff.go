@@ -1,0 +1,88 @@
+package apppolicy
+
+import (
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/edits"
+	"leasefs/internal/edge/monitor"
+	"leasefs/internal/edge/oplog"
+	"leasefs/internal/edge/savehint"
+)
+
+// MaxRecallStall refuses a recall for which this office still cannot tell whether the name is in use, if a call
+// waits for another office under the directory's lock. Two offices can each hold the lock that the other's recall waits for.
+const MaxRecallStall = 8 * time.Second
+
+// FindRefusingSession returns the edit session that keeps key from other offices, or nil. A branch keeps none of its
+// document's companions, because the office that has the document needs them for each save.
+func (p *Policy) FindRefusingSession(key namespace.Key) *edits.Session {
+	session := p.FindUserOfName(key)
+	if session == nil {
+		return p.findOpenRemoval(key)
+	}
+	if session.Key != key {
+		if p.edits.UpdateLoss(session); session.IsBranch() {
+			return nil
+		}
+	}
+	return session
+}
+
+// findOpenRemoval returns the edit session of an open file whose removal drainForHandOff would await until its close, or nil.
+func (p *Policy) findOpenRemoval(key namespace.Key) *edits.Session {
+	owner := namespace.Key{DirectoryID: key.DirectoryID, Name: savehint.FormatLibreOfficeOwner(key.Name)}
+	for _, awaited := range append(edits.ListJournalKeys(key), owner) {
+		if removed := p.edits.GetSession(awaited); removed != nil && removed.HasFileOpen() && p.edits.IsDocumentMissing(removed) &&
+			p.monitor.Now()-GetEvidence(removed).activityTime > savehint.Linger {
+			return removed
+		}
+	}
+	return nil
+}
+
+// ComputeHandOffDelay returns the least time until an application can be presumed to have finished with key,
+// and the refusal that names its user. isStarved disregards its edit session.
+func (p *Policy) ComputeHandOffDelay(key namespace.Key, isStarved bool) (time.Duration, *api.Refusal) {
+	if retry := p.retries.FindExpectedRetry(key); retry != nil {
+		return monitor.PollInterval, &api.Refusal{User: retry.User()}
+	}
+	session := p.edits.GetSession(key)
+	if session == nil || isStarved {
+		return 0, nil
+	}
+	var delay time.Duration
+	for _, member := range session.Members {
+		delay = max(delay, savehint.GetHandOffDelay(member.Phase, GetEvidence(session).closesBeforeSaving))
+	}
+	if GetEvidence(session).mayBeRecreated && p.edits.IsDocumentMissing(session) {
+		delay = savehint.Linger
+	}
+	return delay - p.MeasureSessionIdleTime(session), session.NewRefusal()
+}
+
+// FindStalledSave returns the edit session whose unfinished save holds back one of groups, or nil.
+func (p *Policy) FindStalledSave(groups []*oplog.Group) *edits.Session {
+	for _, group := range groups {
+		if group.IsClaimed() {
+			continue
+		}
+		for _, record := range group.Records {
+			removed := p.edits.GetSession(record.Key())
+			if removed != nil && p.log.GetLast(removed.Key) == record && p.edits.IsDocumentMissing(removed) && p.IsInUse(removed) &&
+				p.monitor.Now()-GetEvidence(removed).activityTime > p.getStallTimeout(removed) && !p.IsRemovalFinal(removed, record) {
+				return removed
+			}
+		}
+	}
+	return nil
+}
+
+// getStallTimeout returns the idle time after which a removal is a stalled save. A finished one first gets the time to commit.
+func (p *Policy) getStallTimeout(removed *edits.Session) time.Duration {
+	if p.IsRemovalFinished(removed) {
+		return max(MaxRecallStall, savehint.RecreationGap)
+	}
+	return MaxRecallStall
+}

@@ -1,0 +1,118 @@
+package filesets
+
+import (
+	"maps"
+	"slices"
+
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/edits"
+	"leasefs/internal/edge/editsession"
+)
+
+// FindLeaseKey returns the name whose lease covers the set of key, which is in a directory that has a node.
+func (i *Index) FindLeaseKey(key namespace.Key) namespace.Key {
+	var ancestors []namespace.Key
+	for _, directory := range i.nodes.GetDirectoryByID(key.DirectoryID).ListAncestors() {
+		ancestors = append(ancestors, directory.Key())
+	}
+	return namespace.GetLeaseKey(key, ancestors)
+}
+
+// IsInSet reports whether a change of key needs any other lease than its own.
+func (i *Index) IsInSet(key namespace.Key) bool {
+	return i.FindLeaseKey(key) != key || len(namespace.ListSiblingMembers(key)) > 0
+}
+
+// NoteSetStep counts a call in the edit session on member as a use of the lease of its set.
+func (i *Index) NoteSetStep(member namespace.Key) {
+	leaseKey := i.FindLeaseKey(member)
+	if leaseKey == member {
+		return
+	}
+	i.leases.CountRecallStep(leaseKey)
+	if held, own := i.leaseTable.Get(leaseKey), i.leaseTable.Get(member); held != nil {
+		held.UseTime, held.ReservedUntil, held.IsShared = i.monitor.Now(), 0, held.IsShared || own != nil && own.IsShared
+	}
+}
+
+// ListSetKeys returns key, and the other names whose use or uncommitted changes keep its lease in this office.
+// A member on a branch does not, because its saves go to a copy.
+func (i *Index) ListSetKeys(key namespace.Key) []namespace.Key {
+	return append([]namespace.Key{key}, slices.DeleteFunc(i.listOtherMembers(key), i.edits.HasBranch)...)
+}
+
+// listOtherMembers returns the names in the set of key, except key. Of a directory it returns only those that the office has leased or changed.
+func (i *Index) listOtherMembers(key namespace.Key) []namespace.Key {
+	keys := edits.ListJournalKeys(key)
+	leaseKey := namespace.GetLeaseKey(key, nil)
+	if siblings := namespace.ListSiblingMembers(leaseKey); len(siblings) > 0 {
+		return append(keys, slices.DeleteFunc(append(siblings, leaseKey), func(member namespace.Key) bool { return member == key })...)
+	}
+	profile, directoryIDs := i.listMemberDirectories(key)
+	for _, directoryID := range directoryIDs {
+		names := map[string]bool{}
+		for _, name := range i.log.ListNames(directoryID) {
+			names[name] = true
+		}
+		for edited := range i.edits.SelectSessions(editsession.InDirectory(directoryID)) {
+			names[edited.Key.Name] = true
+		}
+		for _, held := range i.leaseTable.ListNameLeases(directoryID) {
+			names[held.Key.Name] = true
+		}
+		for _, name := range slices.Sorted(maps.Keys(names)) {
+			if profile.ContainsChild(name, 0) {
+				keys = append(keys, namespace.Key{DirectoryID: directoryID, Name: name})
+			}
+		}
+	}
+	return keys
+}
+
+// listMemberDirectories returns the profile of leaseKey, and the directories of its members: the one that the profile names,
+// and those beneath it in which the office has a lease, an edit session or a record.
+func (i *Index) listMemberDirectories(leaseKey namespace.Key) (profile namespace.SetProfile, directoryIDs []string) {
+	profile, stem, _ := namespace.FindSetProfile(leaseKey)
+	if profile.DirectorySuffix == "" {
+		return profile, nil
+	}
+	root := namespace.Key{DirectoryID: leaseKey.DirectoryID, Name: stem + profile.DirectorySuffix}
+	if inode := i.tree.GetLiveInode(root); namespace.IsDirectory(inode) {
+		directoryIDs = append(directoryIDs, inode.GetFileId())
+	}
+	if len(profile.ChildSuffixes) > 0 {
+		return profile, directoryIDs
+	}
+	for _, id := range i.listEditedDirectories() {
+		if namespace.DecodeKey(i.FindDocumentRoot(id.DirectoryID)) == root {
+			directoryIDs = append(directoryIDs, id.DirectoryID)
+		}
+	}
+	for directoryID := range i.leaseTable.LeasedDirectories {
+		if namespace.DecodeKey(i.nodes.GetDirectoryByID(directoryID).FindDocumentRoot()) == root {
+			directoryIDs = append(directoryIDs, directoryID)
+		}
+	}
+	slices.Sort(directoryIDs)
+	return profile, slices.Compact(directoryIDs)
+}
+
+// FindInSet returns the first result of find for keys that is not nil.
+func FindInSet[T any](keys []namespace.Key, find func(namespace.Key) *T) *T {
+	for _, key := range keys {
+		if found := find(key); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// lacksDocumentLease reports whether edited is on a member of a document directory whose lease the office does not have.
+// Another office can have taken that lease in an outage without the member's own.
+func (i *Index) lacksDocumentLease(edited *edits.Session) bool {
+	if i.fileSets.GetDocumentDirectory(edited.Key.DirectoryID) == nil || namespace.HasMutexExtension(edited.Key.Name) {
+		return false
+	}
+	_, root := edited.FindDocumentKeys()
+	return root != nil && i.leaseTable.Get(namespace.DecodeKey(root)) == nil
+}

@@ -1,0 +1,217 @@
+package edits
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"leasefs/api"
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/editsession"
+	"leasefs/internal/edge/nodes"
+	"leasefs/internal/edge/opens"
+	"leasefs/internal/edge/savehint"
+)
+
+// GetEpochPosition returns the api.Mutation.EpochPosition of a change of key.
+func (t *Table) GetEpochPosition(key namespace.Key) uint64 {
+	if edited := t.GetSession(key); edited != nil {
+		return edited.start.epochPosition
+	}
+	return t.hub.GetShard(key.DirectoryID).Cursor
+}
+
+// IsCompanion reports whether key has an edit session as an owner file or a backup.
+func (t *Table) IsCompanion(key namespace.Key) bool {
+	session := t.GetSession(key)
+	return session != nil && session.IsCompanion()
+}
+
+// IsOwnerFileInUse reports whether key is the owner file of a document with an edit session. Its saves are not
+// guarded against failures, so none of them has proof.
+func (t *Table) IsOwnerFileInUse(key namespace.Key) bool {
+	return t.config.Patterns.IsOwnerFile(key.Name) && t.FindDocumentSession(key) != nil
+}
+
+// IsOnlyRecoveredBy reports whether the edit session remains only for a handle of uid that a failover has lost, outside a save.
+func (s *Session) IsOnlyRecoveredBy(uid uint32) bool {
+	return len(s.Members) == 1 && s.Members[0].UID == uid && s.Members[0].Phase == editsession.Recovered && s.Content == editsession.Intact
+}
+
+// ListJournalKeys returns the names that the journals of database can have.
+func ListJournalKeys(database namespace.Key) (keys []namespace.Key) {
+	for _, name := range namespace.ListJournalNames(database.Name) {
+		keys = append(keys, namespace.Key{DirectoryID: database.DirectoryID, Name: name})
+	}
+	return keys
+}
+
+// IsEditingBeside reports whether a user edits another document in the directory of key.
+func (t *Table) IsEditingBeside(uid uint32, key namespace.Key) bool {
+	return t.FindSession(editsession.EditedBy(key.DirectoryID, uid), func(edited *Session) bool { return edited.Key != key }) != nil
+}
+
+// IsTemporaryName reports whether a file that a user creates at key needs no lease.
+func (t *Table) IsTemporaryName(uid uint32, key namespace.Key) bool {
+	if t.config.Patterns.IsTemporary(key.Name) {
+		return t.IsEditingBeside(uid, key)
+	}
+	return slices.ContainsFunc(savehint.ListExtendedNames(key.Name), func(name string) bool {
+		edited := t.GetSession(namespace.Key{DirectoryID: key.DirectoryID, Name: name})
+		return edited != nil && !edited.IsAuxiliary() && edited.IsOpenBy(uid)
+	})
+}
+
+// IsPartOfSave reports whether key is a temporary or companion name beside a document that the user edits.
+func (t *Table) IsPartOfSave(uid uint32, key namespace.Key) bool {
+	document := t.FindDocumentSession(key)
+	return document != nil && document.HasMember(uid) || t.IsTemporaryName(uid, key)
+}
+
+// HasOpenCompanion reports whether a companion of a document has a write handle for which isMatch is true.
+func (t *Table) HasOpenCompanion(edited *Session, isMatch func(*opens.Handle) bool) bool {
+	return slices.ContainsFunc(edited.Companions, func(name string) bool {
+		open := t.GetSession(namespace.Key{DirectoryID: edited.Key.DirectoryID, Name: name})
+		return open != nil && open.IsCompanion() && slices.ContainsFunc(open.writers, isMatch)
+	})
+}
+
+// IsMidSave reports whether a document is missing, and a file exists that is expected to replace it.
+func (t *Table) IsMidSave(edited *Session) bool {
+	return t.IsDocumentMissing(edited) && slices.ContainsFunc(edited.Replacements, func(key namespace.Key) bool { return t.tree.GetLiveInode(key) != nil })
+}
+
+// HasOwnerFile reports whether a user of this office has written an owner file of a document.
+func (t *Table) HasOwnerFile(edited *Session, uid uint32) bool {
+	return slices.ContainsFunc(t.config.Patterns.ListPossibleOwners(edited.Key.Name), func(name string) bool {
+		return t.nodes.IsAuthor(uid, t.tree.GetLiveInode(namespace.Key{DirectoryID: edited.Key.DirectoryID, Name: name}))
+	})
+}
+
+// HasBranch reports whether key has an edit session that has lost its lease.
+func (t *Table) HasBranch(key namespace.Key) bool {
+	edited := t.GetSession(key)
+	return edited != nil && edited.IsBranch()
+}
+
+// IsOwnerFileOfClosedDocument reports whether key is an owner file even if no document has an edit session.
+// A file such as "~$x.xlsx" is a document itself if there is no "x.xlsx".
+func (t *Table) IsOwnerFileOfClosedDocument(key namespace.Key) bool {
+	if !t.config.Patterns.HasOwnerPrefix(key.Name) {
+		return false
+	}
+	document := namespace.Key{DirectoryID: key.DirectoryID, Name: t.config.Patterns.FindOwnedDocument(key.Name)}
+	return document.Name == "" || t.tree.GetLiveInode(document) != nil
+}
+
+// IsAboveOwnSession reports whether key is a directory on the path of one of the user's edit sessions.
+func (t *Table) IsAboveOwnSession(uid uint32, key namespace.Key) bool {
+	linked := t.nodes.GetLinked(key)
+	return linked != nil && namespace.IsDirectory(linked.Inode()) &&
+		t.FindSession(editsession.Beneath(linked.Inode().GetFileId()), func(own *Session) bool { return own.HasMember(uid) }) != nil
+}
+
+// IsOpenDatabase reports whether key is a journal or lock file, or a file whose SQLite journal or Access lock file is being edited.
+func (t *Table) IsOpenDatabase(key namespace.Key) bool {
+	stem := strings.TrimSuffix(key.Name, path.Ext(key.Name))
+	return namespace.IsJournalName(key.Name) || t.config.Patterns.IsLockFile(key.Name) ||
+		slices.ContainsFunc(append(namespace.ListJournalNames(key.Name), stem+".laccdb", stem+".ldb"), func(name string) bool {
+			return t.GetSession(namespace.Key{DirectoryID: key.DirectoryID, Name: name}) != nil
+		})
+}
+
+// ExtendsEditedName reports whether key is a name such as "plan.c~" beside a document that is being edited.
+func (t *Table) ExtendsEditedName(key namespace.Key) bool {
+	return slices.ContainsFunc(savehint.ListExtendedNames(key.Name), func(name string) bool {
+		return t.GetSession(namespace.Key{DirectoryID: key.DirectoryID, Name: name}) != nil
+	})
+}
+
+// HasNewFile reports whether a removed document has an unsaved file under its name, or one that is expected to replace it.
+func (t *Table) HasNewFile(removed *Session) bool {
+	return t.tree.GetLiveInode(removed.Key) != nil || t.IsMidSave(removed)
+}
+
+// IsCompanionOfBranch reports whether used is on a companion of a document that has lost its lease. A save of that
+// document uses the companion only briefly, and a refusal would fail the save of the office that has the lease.
+func (t *Table) IsCompanionOfBranch(used *Session) bool {
+	document := t.FindDocumentSession(used.Key)
+	if !used.IsCompanion() || document == nil {
+		return false
+	}
+	t.UpdateLoss(document)
+	return document.IsBranch()
+}
+
+// FindSessionAtPath returns the edit session of a document that a user opened by path and still has open, or nil.
+func (t *Table) FindSessionAtPath(uid uint32, path string) *Session {
+	return t.FindSession(editsession.AtPath(path), func(other *Session) bool { return other.IsOpenBy(uid) && other.Head.GetInode() != nil })
+}
+
+// FindLastDocument returns the last file that a session's name has held.
+func (t *Table) FindLastDocument(session *Session) nodes.View {
+	for _, record := range slices.Backward(t.log.GetQueue(session.Key)) {
+		if !record.IsDeletion() {
+			return nodes.View{Inode: record.Mutation.GetInode(), Draft: record.Draft, VersionID: record.Mutation.GetVersionId(),
+				Entry: session.Head, IsUncommitted: true}
+		}
+	}
+	head := session.Head
+	return nodes.View{
+		Inode: head.GetInode(), Draft: content.NewDraft(head.GetInode().GetContent()), VersionID: head.GetVersionId(), Entry: head,
+		IsRejected: session.IsHeadRejected(),
+	}
+}
+
+// IsDocumentMissing reports whether the session has renamed away or deleted its name, and not yet replaced it.
+func (t *Table) IsDocumentMissing(session *Session) bool {
+	last := t.log.GetLast(session.Key)
+	return last != nil && last.IsDeletion() && !last.Group().IsSealed
+}
+
+// IsUnpublishedTemporary reports whether key has a temporary file that has not begun to commit.
+func (t *Table) IsUnpublishedTemporary(key namespace.Key) bool {
+	if session := t.GetSession(key); session != nil {
+		return session.IsTemporary()
+	}
+	last := t.log.GetLast(key)
+	return last != nil && last.IsTemporary && !last.Group().IsSealed
+}
+
+// FindDocumentSession returns the edit session of the document that key is a companion of, or nil.
+func (t *Table) FindDocumentSession(key namespace.Key) *Session {
+	return t.FindSession(editsession.WithCompanion(key), nil)
+}
+
+// IsDescendedFrom reports whether entry is the session's base or one of its own versions.
+func (t *Table) IsDescendedFrom(session *Session, entry *api.Entry) bool {
+	return session.Head.GetVersionId() == entry.GetVersionId() || t.tree.IsUncommittedVersion(session.Key, entry.GetVersionId())
+}
+
+// ListLocalNames returns the sorted names of a directory that have an edit session or uncommitted records.
+func (t *Table) ListLocalNames(directoryID string) []string {
+	names := t.log.ListNames(directoryID)
+	for edited := range t.SelectSessions(editsession.InDirectory(directoryID)) {
+		names = append(names, edited.Key.Name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// ListCompanionKeys returns the names that the owner files and backups of document can have.
+func (t *Table) ListCompanionKeys(document namespace.Key) []namespace.Key {
+	var keys []namespace.Key
+	for _, name := range t.config.Patterns.ListCompanions(document.Name) {
+		keys = append(keys, namespace.Key{DirectoryID: document.DirectoryID, Name: name})
+	}
+	return keys
+}
+
+// FindRejectedSessionBeneath returns an edit session that shows its rejected save in place of the hub's version, or nil.
+func (t *Table) FindRejectedSessionBeneath(directoryID string) *Session {
+	return t.FindSession(editsession.Beneath(directoryID), func(edited *Session) bool {
+		committed := t.catalog.Get(edited.Key)
+		return edited.IsBranch() && edited.HasSaved && committed.GetInode() != nil && edited.Head.GetVersionId() != committed.GetVersionId()
+	})
+}

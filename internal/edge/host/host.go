@@ -1,0 +1,36 @@
+// Package host describes the machine that runs a file system. Its values do not change during a primary term.
+//
+// Invariant: no component changes a Config.
+package host
+
+import (
+	"log/slog"
+
+	"leasefs/internal/core/control"
+	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/sched"
+	"leasefs/internal/edge/committer"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/edge/savehint"
+)
+
+// Config holds the collaborators of a FileSystem.
+type Config struct {
+	Office, Machine string
+	Scheduler       sched.Scheduler
+	Hub             control.Caller
+	PrimaryTerm     replica.PrimaryTerm
+	Content         content.Store
+	GetUserName     func(uid uint32) string        // may block; called without locks
+	IsClientRunning func(filesystem.ClientID) bool // likewise; nil if no client ends
+	IsSambaRunning  func() bool                    // does not block; nil without an SMB export
+	Patterns        *savehint.Patterns             // nil selects the defaults
+	CacheSize       uint64                         // of Content, in bytes; the catalog is filled in proportion
+	Logger          *slog.Logger
+}
+
+// NewCommitterConfig returns the collaborators that package committer needs.
+func (c Config) NewCommitterConfig() committer.Config {
+	return committer.Config{Scheduler: c.Scheduler, Hub: c.Hub, Content: c.Content, Logger: c.Logger}
+}

@@ -1,0 +1,84 @@
+package leases
+
+import (
+	"slices"
+
+	"leasefs/api"
+	"leasefs/internal/edge/call"
+	"leasefs/internal/edge/hubsession"
+	"leasefs/internal/edge/leaseclient"
+	"leasefs/internal/edge/vfs/hubcall"
+)
+
+const (
+	maxReleasesPerCall = 1024
+	// maxReleaseBytes takes 0.5 s at 2 Mbit/s, and holds fewer names than the hub accepts.
+	maxReleaseBytes = 128 << 10
+)
+
+// HasSurrendered reports whether shard has yet to acknowledge a release.
+func (m *Manager) HasSurrendered(shard *hubsession.Shard) bool {
+	return m.leaseTable.HasSurrendered(func(directoryID string) bool { return m.hub.GetShard(directoryID) == shard })
+}
+
+// SurrenderLeases gives up fences for good, whether or not the table has them, and releases them in the background.
+func (m *Manager) SurrenderLeases(refs ...leaseclient.Ref) {
+	for _, ref := range refs {
+		if ref.Key.Name == "" && !m.leaseTable.IsSurrendered(ref) {
+			m.coverLocalNames(ref.Key.DirectoryID)
+		}
+		for key, surrendered := range m.surrenderedInFlight {
+			if key.DirectoryID == ref.Key.DirectoryID {
+				m.surrenderedInFlight[key] = append(surrendered, ref)
+			}
+		}
+	}
+	if releases, position := m.leaseTable.Surrender(refs...); len(releases) > 0 {
+		m.startReleases(releases, position)
+		m.monitor.Changed().Broadcast()
+	}
+}
+
+func (m *Manager) startReleases(releases []*api.LeaseRelease, position uint64) {
+	byShard := make([][]*api.LeaseRelease, len(m.hub.Shards()))
+	for _, release := range releases {
+		index := m.hub.GetShard(release.GetKey().GetDirectoryId()).Index()
+		byShard[index] = append(byShard[index], release)
+	}
+	for index, shardReleases := range byShard {
+		for batch := range slices.Chunk(shardReleases, maxReleasesPerCall) {
+			m.monitor.Spawn(func() { m.sendReleases(m.hub.Shards()[index], batch, position) })
+		}
+	}
+}
+
+// sendReleases blocks until the hub has acknowledged releases, which are stored at position.
+func (m *Manager) sendReleases(shard *hubsession.Shard, releases []*api.LeaseRelease, position uint64) {
+	for requests := leaseclient.SplitReleases(releases, maxReleaseBytes); len(requests) > 0; {
+		err := m.monitor.WaitDurable(position)
+		if err == nil {
+			_, err = m.hubCalls.Call(&call.Operation{IsPartOfRecovery: true}, shard,
+				&api.HubRequest{Body: &api.HubRequest_Release{Release: requests[0]}}, hubcall.CallTimeout)
+		}
+		if m.monitor.IsClosed() {
+			return
+		}
+		if err == nil {
+			requests = requests[1:]
+		} else {
+			m.monitor.Sleep(hubsession.ReconnectInterval)
+		}
+	}
+	m.leaseTable.AcknowledgeReleases(releases)
+	m.monitor.Changed().Broadcast()
+}
+
+// ListOwnerNames returns the sorted owner files of the documents that this office holds in a directory. Their
+// leases stay and leave with the document's, so that a repeat edit creates them without a round trip.
+func (m *Manager) ListOwnerNames(directoryID string, listCompanions func(document string) []string) (names []string) {
+	for _, held := range m.leaseTable.ListNameLeases(directoryID) {
+		names = append(names, slices.DeleteFunc(listCompanions(held.Key.Name), func(name string) bool { return !m.config.Patterns.IsOwnerFile(name) })...)
+	}
+	slices.Sort(names)
+	return names
+}

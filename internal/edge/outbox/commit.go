@@ -1,0 +1,179 @@
+// Package outbox takes the groups of the operation log to the hub, in background tasks.
+//
+// Invariant: a group is frozen and durable in two places before it is sent, and leaves the log only with an outcome.
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/core/control"
+	"leasefs/internal/core/filesystem"
+	"leasefs/internal/edge/call"
+	"leasefs/internal/edge/committer"
+	"leasefs/internal/edge/conflicts/filesets"
+	"leasefs/internal/edge/conflicts/loadedsets"
+	"leasefs/internal/edge/fileset"
+	"leasefs/internal/edge/host"
+	"leasefs/internal/edge/hubsession"
+	"leasefs/internal/edge/leases"
+	"leasefs/internal/edge/monitor"
+	"leasefs/internal/edge/oplog"
+	"leasefs/internal/edge/outbox/ordering"
+	"leasefs/internal/edge/vfs/acquire"
+	"leasefs/internal/edge/vfs/directory"
+	"leasefs/internal/edge/vfs/hubcall"
+)
+
+const (
+	// CommitTimeout bounds one attempt of a commit.
+	CommitTimeout = committer.CommitTimeout
+	maxRetryDelay = 30 * time.Second
+)
+
+// Committer commits one group at a time for each caller.
+type Committer struct {
+	config      *host.Config
+	log         *oplog.Log
+	fileSets    *fileset.Table
+	monitor     *monitor.Monitor
+	hub         *hubsession.Sessions
+	hubCalls    *hubcall.Caller
+	leases      *leases.Manager
+	sets        *filesets.Index
+	branches    *filesets.Branches
+	ordering    *ordering.Order
+	loadedSets  *loadedsets.Table
+	acquirer    *acquire.Acquirer
+	directories *directory.Operations
+	outcomes    *Outcomes
+	preparer    *Preparer
+}
+
+// NewCommitter returns a Committer with its collaborators.
+func NewCommitter(
+	config *host.Config, log *oplog.Log, fileSets *fileset.Table, monitor *monitor.Monitor, hub *hubsession.Sessions,
+	hubCalls *hubcall.Caller, leases *leases.Manager, sets *filesets.Index, branches *filesets.Branches, ordering *ordering.Order,
+	loadedSets *loadedsets.Table, acquirer *acquire.Acquirer, directories *directory.Operations, outcomes *Outcomes, preparer *Preparer,
+) *Committer {
+	return &Committer{
+		config: config, log: log, fileSets: fileSets, monitor: monitor, hub: hub, hubCalls: hubCalls, leases: leases, sets: sets,
+		branches: branches, ordering: ordering, loadedSets: loadedSets, acquirer: acquirer, directories: directories, outcomes: outcomes,
+		preparer: preparer,
+	}
+}
+
+// commitGroup blocks until the hub has recorded an outcome for group, or the group waits again.
+func (c *Committer) commitGroup(group *oplog.Group) {
+	defer delete(c.outcomes.commitFailures, group)
+	defer c.ordering.ForgetCommitAttempts(group)
+	defer c.ordering.EndLeaseWait(group)
+	for retryDelay := hubcall.RetryInterval; len(group.Records) > 0; {
+		err := c.attemptCommit(group)
+		c.ordering.NoteCommitAttempt(group, err)
+		switch {
+		case c.monitor.IsClosed():
+			return
+		case err == nil: // the group may have more records than one request takes
+		case committer.IsPersistent(err):
+			if !c.outcomes.isolateFailure(group, err) {
+				c.config.Logger.Error("commit failed; the save stays in the log", "name", group.Records[0].Key().String(), "error", err)
+				retryDelay = min(2*retryDelay, maxRetryDelay)
+				c.outcomes.awaitRetry(group, retryDelay)
+			}
+		case control.GetCode(err) == api.HubError_UPLOAD_AGAIN:
+			group.Transfer.IgnoreStored = true
+			c.monitor.Sleep(hubcall.RetryInterval)
+		case control.GetCode(err) == api.HubError_UNAVAILABLE:
+			c.config.Logger.Debug("commit interrupted", "name", group.Records[0].Key().String(), "error", err)
+			c.monitor.Sleep(hubsession.ReconnectInterval)
+			if group.Records[0].IsNewDirectory() && group.OperationID == "" {
+				c.log.Unclaim(group) // the directory can be moved and removed during the outage
+				return
+			}
+			for shard := c.hub.GetShard(group.Records[0].Key().DirectoryID); !c.monitor.IsClosed() && !shard.IsConnected(); {
+				c.monitor.Sleep(hubsession.ReconnectInterval)
+			}
+		default:
+			c.config.Logger.Error("commit failed; the save stays in the log", "name", group.Records[0].Key().String(), "error", err)
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+			c.monitor.Sleep(retryDelay)
+		}
+	}
+}
+
+// attemptCommit blocks.
+func (c *Committer) attemptCommit(group *oplog.Group) error {
+	if c.ordering.BeginLeaseWait(group); group.Records[0].RemovedDirectoryID != "" {
+		return c.directories.CommitRemoval(group)
+	}
+	if branch, err := c.preparer.findDirectoryBranch(group.Records[0]); err != nil {
+		return err
+	} else if branch != nil {
+		return c.preparer.commitBranchDirectory(group, branch)
+	}
+	if first := group.Records[0]; first.IsNewDirectory() && group.OperationID == "" {
+		if err := c.preparer.prepareNewDirectory(first); err != nil {
+			return err
+		}
+	}
+	op := &call.Operation{}
+	request := &api.CommitRequest{}
+	for _, record := range group.Records {
+		mutation := proto.CloneOf(record.Mutation)
+		if err := c.preparer.obtainFence(record, mutation); err != nil {
+			return err
+		}
+		request.Mutations = append(request.Mutations, mutation)
+	}
+	c.ordering.EndLeaseWait(group)
+	position, transfer := c.log.Freeze(group, c.monitor.GenerateID()), &group.Transfer
+	group = c.outcomes.selectRecordsToSend(group)
+	request.OperationId, request.Mutations = group.OperationID, request.GetMutations()[:len(group.Records)]
+	c.preparer.setCommitFlags(group.Records, request.GetMutations())
+	if err := c.monitor.RunUnlocked(func() error {
+		return committer.UploadDrafts(c.config.NewCommitterConfig(), group.Records, request.GetMutations(), transfer)
+	}); err != nil {
+		return err
+	}
+	if err := c.preparer.loadDisplacedVersions(request.GetMutations()); err != nil {
+		return err
+	}
+	if err := c.preparer.revealUndoneEdits(group.Records, request.GetMutations()); err != nil {
+		return err
+	}
+	if err := c.monitor.WaitDurable(position); err != nil {
+		return err
+	}
+	// The request presents one epoch, which each of its shards must have installed.
+	var shard *hubsession.Shard
+	for _, record := range slices.Backward(group.Records) {
+		shard = c.hub.GetShard(record.Key().DirectoryID)
+		if err := c.hubCalls.WaitUntil(op, shard, c.monitor.Changed(), func() bool { return shard.IsOpen() }); err != nil {
+			return err
+		}
+	}
+	if err := c.preparePreviousEpoch(group, request.GetMutations()); err != nil {
+		return err
+	}
+	response, err := c.commitWithFileSets(op, shard, group, request)
+	if err == nil {
+		c.outcomes.applyOutcome(group, request.GetMutations(), response.GetCommit())
+	}
+	return err
+}
+
+// sendCommit is call for the request that commits group. Each repetition counts as a failure, since the hub refuses a commit that it cannot archive.
+func (c *Committer) sendCommit(op *call.Operation, shard *hubsession.Shard, group *oplog.Group, request *api.CommitRequest) (*api.HubResponse, error) {
+	newAttempt, isRepeated := hubcall.RepeatWithinEpoch(shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}), false
+	return c.hubCalls.CallRepeatedly(op, shard, committer.ComputeCommitTimeout(request), func() *api.HubRequest {
+		if isRepeated {
+			c.ordering.NoteCommitAttempt(group, filesystem.ErrUnavailable)
+		}
+		isRepeated = true
+		return newAttempt()
+	})
+}

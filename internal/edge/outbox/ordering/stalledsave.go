@@ -1,0 +1,78 @@
+package ordering
+
+import (
+	"slices"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/apppolicy"
+	"leasefs/internal/edge/edits"
+	"leasefs/internal/edge/oplog"
+)
+
+// stallProbeInterval lets a removal commit because it is awaited, and bounds the cost of FindStalledSave, which may visit the whole log.
+const stallProbeInterval = 2 * time.Second
+
+// StallProbe belongs to one wait for the commits of key.
+type StallProbe struct {
+	key     namespace.Key
+	dueTime time.Duration
+	refusal *filesystem.BusyError // nil until a stalled save or a failing commit is found
+	// remainingWork counts the records and bytes of the awaited groups, and progressTime is when it last changed.
+	remainingWork uint64
+	progressTime  time.Duration
+}
+
+// Refusal returns nil until a stalled save or a failing commit is found.
+func (s *StallProbe) Refusal() *filesystem.BusyError { return s.refusal }
+
+// NewStallProbe begins a wait for the commits of key.
+func (o *Order) NewStallProbe(key namespace.Key) *StallProbe {
+	return &StallProbe{key: key, dueTime: o.monitor.Now() + stallProbeInterval, progressTime: o.monitor.Now()}
+}
+
+// DetectStall reports whether the wait of probe must end with its refusal.
+func (o *Order) DetectStall(probe *StallProbe) bool {
+	if probe.refusal != nil || o.monitor.Now() <= probe.dueTime {
+		return probe.refusal != nil
+	}
+	probe.dueTime = o.monitor.Now() + stallProbeInterval
+	groups := o.listAwaitedGroups(probe.key)
+	var remainingWork uint64
+	for _, group := range groups {
+		remainingWork += uint64(len(group.Records)) + group.Transfer.RemainingBytes.Load()
+	}
+	if remainingWork != probe.remainingWork {
+		probe.remainingWork, probe.progressTime = remainingWork, o.monitor.Now()
+	}
+	if stalled := o.policy.FindStalledSave(groups); stalled != nil {
+		probe.refusal = &filesystem.BusyError{Refusal: stalled.NewRefusal()}
+	} else if slices.ContainsFunc(groups, o.isCommitFailing) || o.monitor.Now()-probe.progressTime > apppolicy.MaxRecallStall && o.isAnyCommitFailing() {
+		// The second case covers the waits for other names, such as the saves that a mutex guards.
+		probe.refusal = &filesystem.BusyError{Refusal: &api.Refusal{User: &api.User{Office: o.config.Office}, IsCommitFailing: true}}
+	}
+	return probe.refusal != nil
+}
+
+// listAwaitedGroups returns the groups of key, of its journals and of its ending branch, and their predecessors.
+func (o *Order) listAwaitedGroups(key namespace.Key) (groups []*oplog.Group) {
+	var pending []*oplog.Group
+	for _, awaited := range append(edits.ListJournalKeys(key), key) {
+		for _, record := range o.log.GetQueue(awaited) {
+			pending = append(pending, record.Group())
+		}
+	}
+	if o.policy.IsBranchEnding(key) {
+		pending = append(pending, o.log.ListOpenGroups(o.fileSets.FindBranch(key).ID)...)
+	}
+	for isVisited := map[*oplog.Group]bool{}; len(pending) > 0; pending = pending[1:] {
+		if group := pending[0]; !isVisited[group] {
+			if isVisited[group], groups = true, append(groups, group); !group.IsClaimed() {
+				pending = append(pending, o.log.ListPredecessors(group)...)
+			}
+		}
+	}
+	return groups
+}

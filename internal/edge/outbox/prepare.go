@@ -1,0 +1,223 @@
+package outbox
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/apppolicy"
+	"leasefs/internal/edge/call"
+	"leasefs/internal/edge/catalog"
+	"leasefs/internal/edge/committer"
+	"leasefs/internal/edge/conflicts/filesets"
+	"leasefs/internal/edge/edits"
+	"leasefs/internal/edge/edits/lifecycle"
+	"leasefs/internal/edge/editsession"
+	"leasefs/internal/edge/fileset"
+	"leasefs/internal/edge/host"
+	"leasefs/internal/edge/hubsession"
+	"leasefs/internal/edge/leaseclient"
+	"leasefs/internal/edge/leases"
+	"leasefs/internal/edge/monitor"
+	"leasefs/internal/edge/oplog"
+	"leasefs/internal/edge/outbox/appender"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/edge/savehint"
+	"leasefs/internal/edge/tree"
+	"leasefs/internal/edge/tree/notifier"
+	"leasefs/internal/edge/vfs/acquire"
+	"leasefs/internal/edge/vfs/directory"
+	"leasefs/internal/edge/vfs/hubcall"
+	"leasefs/internal/edge/vfs/listing"
+	"leasefs/internal/edge/vfs/saving"
+	"leasefs/internal/edge/workingcopy/records"
+)
+
+const (
+	// A record made without a lease waits this long for one at a time; see acquireForCommit.
+	provisionalWait = 10 * time.Second
+	companionWait   = time.Second
+	// A group whose new name is leased to an unreachable office asks again after deferredCommitInterval,
+	// and does not count as in flight meanwhile. Groups that the dispatcher cannot pause become conflict copies.
+	deferredCommitInterval = 3 * time.Second
+)
+
+// Preparer gives the mutations of a group their fences and flags.
+type Preparer struct {
+	config      *host.Config
+	primaryTerm replica.PrimaryTerm
+	catalog     *catalog.Catalog
+	log         *oplog.Log
+	leaseTable  *leaseclient.Table
+	fileSets    *fileset.Table
+	dispatcher  *committer.Dispatcher
+	monitor     *monitor.Monitor
+	hub         *hubsession.Sessions
+	tree        *tree.Tree
+	edits       *edits.Table
+	hubCalls    *hubcall.Caller
+	listings    *listing.Lister
+	notifier    *notifier.Notifier
+	leases      *leases.Manager
+	sets        *filesets.Index
+	branches    *filesets.Branches
+	policy      *apppolicy.Policy
+	lifecycle   *lifecycle.Driver
+	appender    *appender.Appender
+	checkpoints *records.Checkpoints
+	acquirer    *acquire.Acquirer
+	saver       *saving.Saver
+	rewriter    *directory.Rewriter
+}
+
+// NewPreparer returns a Preparer with its collaborators.
+func NewPreparer(
+	config *host.Config, primaryTerm replica.PrimaryTerm, catalog *catalog.Catalog, log *oplog.Log, leaseTable *leaseclient.Table,
+	fileSets *fileset.Table, dispatcher *committer.Dispatcher, monitor *monitor.Monitor, hub *hubsession.Sessions, tree *tree.Tree,
+	edits *edits.Table, hubCalls *hubcall.Caller, listings *listing.Lister, notifier *notifier.Notifier, leases *leases.Manager,
+	sets *filesets.Index, branches *filesets.Branches, policy *apppolicy.Policy, lifecycle *lifecycle.Driver, appender *appender.Appender,
+	checkpoints *records.Checkpoints, acquirer *acquire.Acquirer, saver *saving.Saver, rewriter *directory.Rewriter,
+) *Preparer {
+	return &Preparer{
+		config: config, primaryTerm: primaryTerm, catalog: catalog, log: log, leaseTable: leaseTable, fileSets: fileSets,
+		dispatcher: dispatcher, monitor: monitor, hub: hub, tree: tree, edits: edits, hubCalls: hubCalls, listings: listings,
+		notifier: notifier, leases: leases, sets: sets, branches: branches, policy: policy, lifecycle: lifecycle, appender: appender,
+		checkpoints: checkpoints, acquirer: acquirer, saver: saver, rewriter: rewriter,
+	}
+}
+
+// setCommitFlags completes the mutations of a group, which have their fences.
+func (p *Preparer) setCommitFlags(records []*oplog.Record, mutations []*api.Mutation) {
+	for _, mutation := range mutations {
+		mutation.ComparesWithHead, mutation.Revision = true, api.MutationRevision
+	}
+	p.promoteFalseBackups(mutations)
+	p.demoteUnleasedTemporaries(records, mutations)
+	p.policy.DemoteContestedNames(records, mutations)
+	p.markUnfinishedSaves(mutations)
+	p.followSplitFileIDs(mutations)
+	appender.PairMoves(mutations)
+	committer.MarkContentsToKeep(records, mutations)
+}
+
+// prepareNewDirectory may block. It gives a directory its final ID, and its directory lease before anybody can learn of it.
+func (p *Preparer) prepareNewDirectory(creation *oplog.Record) error {
+	if err := p.renewDirectoryID(creation); err != nil {
+		return err
+	}
+	if err := p.acquireForCommit(namespace.Key{DirectoryID: creation.Mutation.GetInode().GetFileId()}, creation, provisionalWait); err != nil {
+		return err
+	}
+	p.rewriter.FreezeAncestors(creation)
+	return nil
+}
+
+// obtainFence may block. It gives the mutation of a record that was made without a lease the present
+// fence, or none if another office keeps the name.
+func (p *Preparer) obtainFence(record *oplog.Record, mutation *api.Mutation) error {
+	key := record.Key()
+	if mutation.GetFence() != 0 || mutation.GetMode() != api.Mutation_NORMAL {
+		return nil
+	}
+	if p.leases.CoverName(key) == nil {
+		maxWait := provisionalWait
+		if mutation.GetCompanion() {
+			maxWait = companionWait
+		}
+		if err := p.acquireForCommit(key, record, maxWait); err != nil {
+			return err
+		}
+	}
+	mutation.Fence = p.leaseTable.GetFence(key)
+	return nil
+}
+
+// acquireForCommit blocks. A refusal is no error if the name collides: the hub then keeps the save as a conflict copy.
+// Neither is any wait beyond maxWait if somebody waits for a document of the group, since each may be waiting for the other.
+func (p *Preparer) acquireForCommit(key namespace.Key, record *oplog.Record, maxWait time.Duration) error {
+	err := p.acquirer.AcquireLease(&call.Operation{Caller: filesystem.Caller{MaxWait: maxWait}, Start: p.monitor.Now()}, key, record.Mutation.GetUser())
+	group := record.Group()
+	isAwaited := func() bool {
+		return group.Transfer.IsAwaited.Load() && slices.ContainsFunc(group.Records, func(other *oplog.Record) bool { return !other.Mutation.GetCompanion() })
+	}
+	if busy, isBusy := errors.AsType[*filesystem.BusyError](err); isBusy && !isAwaited() && p.shouldDeferCommit(record, busy.Refusal) {
+		resume := p.dispatcher.Pause(group)
+		defer resume()
+		p.monitor.WorkDue().Broadcast()
+		for end := p.monitor.Now() + min(time.Duration(busy.Refusal.GetAvailableIn()), deferredCommitInterval); p.monitor.Now() < end && !isAwaited() &&
+			!p.monitor.IsClosed(); {
+			p.monitor.Sleep(hubsession.ReconnectInterval)
+		}
+		return err
+	} else if isBusy || errors.Is(err, filesystem.ErrPending) && isAwaited() && p.hub.GetShard(key.DirectoryID).IsCatalogFresh() {
+		return nil
+	}
+	return err
+}
+
+// shouldDeferCommit reports whether a refused new name collides with nothing so far. An unreachable office
+// may hold it through a directory lease without using it, and two new directories of one name merge.
+func (p *Preparer) shouldDeferCommit(record *oplog.Record, refusal *api.Refusal) bool {
+	return (refusal.GetUnreachable() || record.IsNewDirectory()) && !record.Mutation.GetCompanion() && !record.IsDeletion() &&
+		p.catalog.Get(record.Key()).GetInode() == nil && p.dispatcher.CanPause()
+}
+
+// loadDisplacedVersions may block; see committer.LoadDisplacedVersions.
+func (p *Preparer) loadDisplacedVersions(mutations []*api.Mutation) error {
+	err := committer.LoadDisplacedVersions(mutations, func(request *api.HubRequest) (*api.HubResponse, error) {
+		return p.hubCalls.Call(&call.Operation{}, p.hub.GetShard(request.GetHistory().GetKey().GetDirectoryId()), request, hubcall.CallTimeout)
+	})
+	if p.monitor.IsClosed() {
+		return filesystem.ErrClosed
+	}
+	return err
+}
+
+// renewDirectoryID may block. It precedes the first commit of a mkdir. If another office has made a directory under that
+// name and moved or removed it, the two have one ID although they are unrelated, so this one gets that of the present generation.
+func (p *Preparer) renewDirectoryID(creation *oplog.Record) error {
+	key, directoryID := creation.Key(), creation.Mutation.GetInode().GetFileId()
+	if err := p.obtainFence(creation, proto.CloneOf(creation.Mutation)); err != nil {
+		return err
+	}
+	if !p.leases.IsLeaseValid(key) || p.catalog.Get(key) == nil { // otherwise the catalog is current
+		if err := p.listings.FetchEntry(&call.Operation{}, key); err != nil {
+			return err
+		}
+	}
+	hasPassed := func() bool {
+		entry := p.catalog.Get(key)
+		return entry.GetDirectoryGeneration() > creation.Mutation.GetDirectoryGeneration() && entry.GetInode().GetFileId() != directoryID
+	}
+	if !hasPassed() {
+		return nil
+	}
+	p.monitor.WaitForChange(savehint.SaveGap, func() bool { return p.edits.FindSession(editsession.Beneath(directoryID), p.policy.IsInUse) == nil })
+	if p.monitor.IsClosed() {
+		return filesystem.ErrClosed
+	}
+	for _, ended := range append(p.edits.ListSessions(editsession.Beneath(directoryID)), p.edits.GetSession(key)) {
+		if ended != nil && p.edits.GetSession(ended.Key) == ended {
+			p.saver.OrphanWriters(ended) // an edit session cannot change its key
+			p.lifecycle.EndSession(ended)
+		}
+	}
+	p.checkpoints.PublishUnsentCheckpoints()
+	records := slices.DeleteFunc(slices.Clone(p.log.GetQueue(key)), func(record *oplog.Record) bool { return record.Mutation.GetInode().GetFileId() != directoryID })
+	rewrites := p.rewriter.ListMoveRewrites(records, &call.Name{Key: key})
+	isMerged := namespace.IsDirectory(p.catalog.Get(key).GetInode())
+	for index := range rewrites {
+		if isMerged { // the office knew none of the other directory's files
+			rewrites[index].FeedPosition = 1
+		}
+	}
+	p.rewriter.FollowRewrites(rewrites, !isMerged)
+	p.appender.SetLastPosition(p.rewriter.ApplyRewrites(rewrites))
+	p.monitor.Changed().Broadcast()
+	return nil
+}

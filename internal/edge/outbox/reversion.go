@@ -1,0 +1,84 @@
+package outbox
+
+import (
+	"slices"
+
+	"leasefs/api"
+	"leasefs/internal/core/control"
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/call"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/nodes"
+	"leasefs/internal/edge/oplog"
+	"leasefs/internal/edge/provenance"
+	"leasefs/internal/edge/vfs/hubcall"
+)
+
+// maxSearchedVersions bounds the history in which revealUndoneEdits looks for the version that a client knew.
+const maxSearchedVersions = 32
+
+// revealUndoneEdits may block. It turns the listed copy of a reloaded head into a visible one if the save's bytes
+// lack the edit of that head. The mutations of records have their contents.
+func (p *Preparer) revealUndoneEdits(records []*oplog.Record, mutations []*api.Mutation) error {
+	histories := map[namespace.Key][]*api.Entry{} // a group can have many versions of one name
+	for index, save := range mutations {
+		replaced, record := save.GetReplaced(), records[index]
+		if replaced.GetOlderContentId() == "" || replaced.GetVisible() || save.GetInode() == nil || record.Draft.GetSize() > provenance.MaxComparedFileBytes {
+			continue
+		}
+		isOlder := func(version *api.Entry) bool {
+			return nodes.GetContentID(version.GetInode()) == replaced.GetOlderContentId()
+		}
+		var versions []*api.Entry
+		for _, earlier := range mutations[:index] {
+			versions = append(versions, &api.Entry{Inode: earlier.GetInode(), VersionId: earlier.GetVersionId()})
+		}
+		for _, name := range append([]*api.FormerName{{Key: save.GetKey()}}, save.GetInode().GetFormerNames()...) {
+			key := namespace.DecodeKey(name.GetKey())
+			if _, isFetched := histories[key]; !isFetched {
+				history := &api.HubRequest_History{History: &api.HistoryRequest{Key: name.GetKey(), Limit: maxSearchedVersions}}
+				response, err := p.hubCalls.Call(&call.Operation{}, p.hub.GetShard(key.DirectoryID), &api.HubRequest{Body: history}, hubcall.CallTimeout)
+				if err != nil && (control.GetCode(err) == api.HubError_UNAVAILABLE || p.monitor.IsClosed()) {
+					return err
+				}
+				histories[key] = response.GetHistory().GetVersions()
+			}
+			if versions = append(versions, histories[key]...); slices.ContainsFunc(versions, isOlder) {
+				break
+			}
+		}
+		olderIndex := slices.IndexFunc(versions, isOlder)
+		headIndex := slices.IndexFunc(versions, func(version *api.Entry) bool { return version.GetVersionId() == replaced.GetVersionId() })
+		if olderIndex < 0 || headIndex < 0 {
+			continue
+		}
+		older, head := versions[olderIndex].GetInode().GetContent(), versions[headIndex].GetInode().GetContent()
+		if max(older.GetSize(), head.GetSize()) > provenance.MaxComparedFileBytes {
+			continue
+		}
+		err := p.monitor.RunUnlocked(func() (err error) {
+			replaced.Visible, err = p.compareContents(older, head, save.GetInode().GetContent())
+			return err
+		})
+		if p.monitor.IsClosed() || err != nil && !p.hub.GetShard(record.Key().DirectoryID).IsConnected() {
+			return err
+		} // a version that cannot be read on a working link leaves the copy listed
+	}
+	return nil
+}
+
+// compareContents blocks without the mutex, and returns the result of provenance.DetectUndoneEdit.
+func (p *Preparer) compareContents(older, head, saved *api.Content) (undoesEdit bool, err error) {
+	var versions []provenance.ComparedVersion
+	for _, root := range []*api.Content{older, head, saved} {
+		file, chunks := p.config.Content.Open(content.NewDraft(root)), root.GetChunks()
+		defer file.Close()
+		if lister, isLister := p.config.Content.(content.ChunkLister); isLister && root.GetDepth() > 0 {
+			if chunks, err = lister.ListChunks(root); err != nil {
+				return false, err
+			}
+		}
+		versions = append(versions, provenance.ComparedVersion{Reader: file, Size: root.GetSize(), Chunks: chunks})
+	}
+	return provenance.DetectUndoneEdit(versions[0], versions[1], versions[2])
+}

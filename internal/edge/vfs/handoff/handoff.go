@@ -1,0 +1,253 @@
+// Package handoff gives a recalled lease to another office once its saves have committed, or refuses the recall.
+//
+// Invariant: a lease leaves only when its name has no edit session and no uncommitted record.
+package handoff
+
+import (
+	"slices"
+	"time"
+
+	"leasefs/api"
+	"leasefs/internal/core/attachment"
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/apppolicy"
+	"leasefs/internal/edge/conflicts/filesets"
+	"leasefs/internal/edge/edits"
+	"leasefs/internal/edge/edits/lifecycle"
+	"leasefs/internal/edge/hubsession"
+	"leasefs/internal/edge/leaseclient"
+	"leasefs/internal/edge/leases"
+	"leasefs/internal/edge/leases/idle"
+	"leasefs/internal/edge/leases/namelocks"
+	"leasefs/internal/edge/monitor"
+	"leasefs/internal/edge/opens/readerlocks"
+	"leasefs/internal/edge/oplog"
+	"leasefs/internal/edge/outbox/ordering"
+	"leasefs/internal/edge/savehint"
+	"leasefs/internal/edge/tree"
+	"leasefs/internal/edge/vfs/acquire"
+	"leasefs/internal/edge/vfs/filelock"
+	"leasefs/internal/edge/vfs/hubcall"
+)
+
+const (
+	// recallPollCount polls are outstanding, so that one waits at the hub while the other's response travels.
+	recallPollCount = 2
+	maxSaveSteps    = 64
+	// recallTimeout abandons a recall that the hub has stopped repeating.
+	recallTimeout = 4 * time.Second
+)
+
+// Server answers the recalls.
+type Server struct {
+	log         *oplog.Log
+	leaseTable  *leaseclient.Table
+	monitor     *monitor.Monitor
+	hub         *hubsession.Sessions
+	nameLocks   *namelocks.Table
+	tree        *tree.Tree
+	edits       *edits.Table
+	hubCalls    *hubcall.Caller
+	leases      *leases.Manager
+	sets        *filesets.Index
+	policy      *apppolicy.Policy
+	readerLocks *readerlocks.Table
+	ordering    *ordering.Order
+	idleLeases  *idle.Releaser
+	lifecycle   *lifecycle.Driver
+	acquirer    *acquire.Acquirer
+	fileLocks   *filelock.Locks
+}
+
+// New returns a Server with its collaborators.
+func New(
+	log *oplog.Log, leaseTable *leaseclient.Table, monitor *monitor.Monitor, hub *hubsession.Sessions, nameLocks *namelocks.Table,
+	tree *tree.Tree, edits *edits.Table, hubCalls *hubcall.Caller, leases *leases.Manager, sets *filesets.Index, policy *apppolicy.Policy,
+	readerLocks *readerlocks.Table, ordering *ordering.Order, idleLeases *idle.Releaser, lifecycle *lifecycle.Driver,
+	acquirer *acquire.Acquirer, fileLocks *filelock.Locks,
+) *Server {
+	return &Server{
+		log: log, leaseTable: leaseTable, monitor: monitor, hub: hub, nameLocks: nameLocks, tree: tree, edits: edits, hubCalls: hubCalls,
+		leases: leases, sets: sets, policy: policy, readerLocks: readerLocks, ordering: ordering, idleLeases: idleLeases, lifecycle: lifecycle,
+		acquirer: acquirer, fileLocks: fileLocks,
+	}
+}
+
+// recallPolls identifies the present polls for a shard's recalls.
+type recallPolls struct {
+	recallPollSerial uint64 // ends the polls of an earlier start
+}
+
+func getRecallPolls(s *hubsession.Shard) *recallPolls {
+	return attachment.Get[recallPolls](s.Attachments())
+}
+
+// RestartRecallPolls replaces the polls for the recalls of shard.
+func (s *Server) RestartRecallPolls(shard *hubsession.Shard) {
+	getRecallPolls(shard).recallPollSerial++
+	serial := getRecallPolls(shard).recallPollSerial
+	for range recallPollCount {
+		s.monitor.Spawn(func() {
+			for !s.monitor.IsClosed() && serial == getRecallPolls(shard).recallPollSerial && shard.IsOpen() && shard.IsConnected() {
+				s.pollRecalls(shard)
+			}
+		})
+	}
+}
+
+// pollRecalls blocks on one long poll.
+func (s *Server) pollRecalls(shard *hubsession.Shard) {
+	generation := shard.Generation()
+	request := &api.WaitRecallsRequest{Shard: shard.Index(), Wait: int64(hubsession.LongPollWait)}
+	response, err := s.hubCalls.CallOnce(shard, &api.HubRequest{Body: &api.HubRequest_WaitRecalls{WaitRecalls: request}},
+		hubsession.LongPollWait+hubcall.CallTimeout)
+	if err != nil {
+		s.monitor.Sleep(2 * hubcall.RetryInterval)
+		return
+	}
+	if generation != shard.Generation() {
+		return
+	}
+	for _, notice := range response.GetWaitRecalls().GetLockNotices() {
+		s.monitor.Spawn(func() { s.fileLocks.AnswerLockNotice(notice) })
+	}
+	for _, recalled := range response.GetWaitRecalls().GetRecalls() {
+		ref := leaseclient.DecodeRef(recalled)
+		if running := s.leases.GetRecall(ref.Key); running != nil {
+			running.SetRepeatTime(s.monitor.Now())
+			s.hubCalls.AnswerRecall(ref, &api.AnswerRecallRequest{Progress: s.measureProgress(ref.Key)})
+			continue
+		}
+		started := s.leases.BeginRecall(ref.Key)
+		s.monitor.Spawn(func() {
+			s.handleRecall(ref, started)
+			s.leases.EndRecall(ref.Key)
+		})
+	}
+}
+
+// handleRecall blocks until the lease is surrendered, or the recall is refused or abandoned.
+func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
+	key, start := ref.Key, s.monitor.Now()
+	shard, stallTime, probe := s.hub.GetShard(key.DirectoryID), start, s.ordering.NewStallProbe(key)
+	unusedTime := start // when no edit session last kept key
+	var sequence uint64 // of the first log record after the name's last use
+	for (key.Name == "" || s.hubCalls.PreloadName(key) == nil) && !s.monitor.IsClosed() && shard.IsConnected() &&
+		s.monitor.Now()-running.RepeatTime() < recallTimeout {
+		held := s.leaseTable.Get(key)
+		if held == nil && key.Name != "" && !s.edits.IsUnpublishedTemporary(key) {
+			held = s.leases.CoverName(key)
+		}
+		switch {
+		case held != nil && held.Fence > ref.Fence:
+			return
+		case (held == nil || held.Fence < ref.Fence) && s.acquirer.IsAcquiring(key) && s.monitor.Now()-start < acquire.AcquireWait:
+			// The recall has overtaken its grant.
+			s.monitor.Changed().WaitTimeout(monitor.PollInterval)
+			continue
+		case held == nil || held.Fence < ref.Fence || key.Name == "":
+			s.leases.SurrenderLeases(ref)
+			return
+		}
+		members := s.sets.ListSetKeys(key)
+		if session := filesets.FindInSet(members, s.policy.FindRefusingSession); session != nil && (session.IsBeingReleased() ||
+			s.monitor.Now()-start < s.edits.GetReleaseTimeout(session) && s.edits.IsBeingClosed(session) ||
+			s.monitor.Now()-unusedTime < s.edits.GetReleaseTimeout(session) && s.edits.IsCompanionOfBranch(session)) {
+			s.monitor.Changed().WaitTimeout(monitor.PollInterval)
+			continue
+		} else if session != nil {
+			s.hubCalls.AnswerRecall(ref, &api.AnswerRecallRequest{Refusal: session.NewRefusal()})
+			return
+		}
+		unusedTime = s.monitor.Now()
+		if refusal := filesets.FindInSet(members, s.readerLocks.FindFileLockRefusal); refusal != nil {
+			s.hubCalls.AnswerRecall(ref, &api.AnswerRecallRequest{Refusal: refusal})
+			return
+		}
+		if deletion := filesets.FindInSet(members, s.readerLocks.FindPendingDeletion); deletion != nil && s.monitor.Now()-start < readerlocks.DeletionRecallDelay {
+			running.SetAccepted(false)
+			s.monitor.Changed().WaitTimeout(monitor.PollInterval)
+			continue
+		} else if deletion != nil {
+			s.hubCalls.AnswerRecall(ref, &api.AnswerRecallRequest{Refusal: deletion.Refusal()})
+			return
+		}
+		var delay time.Duration
+		var refusal *api.Refusal
+		isStarved := s.monitor.Now()-start > edits.MaxHandOffDelay && running.StepCount() > maxSaveSteps
+		for _, member := range members {
+			if memberDelay, memberRefusal := s.policy.ComputeHandOffDelay(member, isStarved); memberDelay > delay {
+				delay, refusal = memberDelay, memberRefusal
+			}
+		}
+		if delay <= 0 {
+			stallTime = s.monitor.Now()
+		} else if s.monitor.Now()-stallTime > apppolicy.MaxRecallStall && s.nameLocks.CountLockedWaits(key.DirectoryID) > 0 {
+			s.hubCalls.AnswerRecall(ref, &api.AnswerRecallRequest{Refusal: refusal})
+			return
+		}
+		delay = max(delay, held.ReservedUntil-s.monitor.Now())
+		running.SetAccepted(delay <= 0)
+		if !running.IsAccepted() || sequence == 0 || s.edits.GetSession(key) != nil {
+			sequence = s.log.GetNextSequence()
+		}
+		if running.IsAccepted() {
+			s.lifecycle.PublishStalledRemovals(held, sequence)
+		}
+		if running.IsAccepted() && s.drainSet(members) &&
+			!s.ordering.GuardsUncommittedSaves(held, sequence) && s.fileLocks.FindUnorderedUser(s.tree.GetLiveInode(key).GetFileId()) == nil {
+			s.leases.SurrenderLeases(s.idleLeases.ListSetLeases(held)...)
+			return
+		}
+		if s.ordering.DetectStall(probe) {
+			s.hubCalls.AnswerRecall(ref, &api.AnswerRecallRequest{Refusal: probe.Refusal().Refusal})
+			return
+		}
+		if delay <= 0 {
+			delay = monitor.PollInterval
+		}
+		s.monitor.Changed().WaitTimeout(min(delay, monitor.PollInterval))
+	}
+}
+
+// drainSet calls drainForHandOff for each of members unless one is locked, and reports whether all are drained.
+func (s *Server) drainSet(members []namespace.Key) bool {
+	if slices.ContainsFunc(members, func(member namespace.Key) bool {
+		return s.nameLocks.CountNameLocks(member)+s.nameLocks.CountSetLocks(member) > 0
+	}) {
+		return false
+	}
+	isDrained := true
+	for _, member := range members {
+		isDrained = s.drainForHandOff(member) && isDrained
+	}
+	return isDrained
+}
+
+// drainForHandOff hastens the commits of key and its companions, and reports whether key has none left.
+// Of the companions, it waits only for the removal of LibreOffice's owner file, which that program takes for a lock.
+func (s *Server) drainForHandOff(key namespace.Key) bool {
+	for _, drained := range append(s.edits.ListCompanionKeys(key), key) {
+		s.lifecycle.DrainName(drained)
+	}
+	if slices.ContainsFunc(s.edits.ListCompanionKeys(key), func(other namespace.Key) bool {
+		last := s.log.GetLast(other)
+		return last != nil && last.IsDeletion() && savehint.IsLibreOfficeOwner(other.Name)
+	}) {
+		return false
+	}
+	return s.leases.DrainRemoval(key.DirectoryID) && s.edits.GetSession(key) == nil && s.log.GetLast(key) == nil
+}
+
+func (s *Server) measureProgress(key namespace.Key) *api.RecallProgress {
+	progress := &api.RecallProgress{}
+	for _, record := range s.log.GetQueue(key) {
+		if record.Group().IsClaimed() {
+			progress.RemainingBytes += record.Group().Transfer.RemainingBytes.Load()
+			progress.Partial = record.Group().Transfer.Partial.Load()
+		} else {
+			progress.RemainingBytes += record.Draft.GetSize()
+		}
+	}
+	return progress
+}

@@ -1,0 +1,91 @@
+package locking
+
+import (
+	"errors"
+	"time"
+
+	"leasefs/internal/edge/call"
+	"leasefs/internal/edge/edits"
+	"leasefs/internal/edge/editsession"
+	"leasefs/internal/edge/replica"
+)
+
+// confirmLease blocks until a second party agrees that the lease is valid, and the path still leads to the name.
+func (l *Locker) confirmLease(op *call.Operation, name *call.Name, isGranted bool) error {
+	if !isGranted {
+		shard := l.hub.GetShard(name.Key.DirectoryID)
+		standby, term := shard.GetStandbyTerm()
+		if err := l.confirmAtStandby(op, name, standby, term); err != nil {
+			name.IsTermUnconfirmed = true
+			// A standby that has merely restarted cannot vouch for the term either.
+			if standby == shard.Term().StandbyStart && shard.HasStandbyPassedTerm() {
+				shard.EndTerm()
+			}
+			return err
+		}
+	}
+	// No directory moves above an unexpired lease unless its holder has acknowledged the announcement.
+	movableUntil := l.hub.GetShard(name.Key.DirectoryID).RevivalTime()
+	if isGranted {
+		movableUntil = l.monitor.Now()
+	}
+	if err := l.resolver.confirmDirectory(op, name); err != nil {
+		return err
+	}
+	if err := l.replicateOpening(op, name); err != nil {
+		return err
+	}
+	return l.resolver.verifyPath(op, name.Directory, movableUntil)
+}
+
+// confirmEpoch may block. An operation that needs no lease still needs a second party.
+func (l *Locker) confirmEpoch(op *call.Operation, name *call.Name) error {
+	if name.Intent != call.IntentOpen && l.primaryTerm.State().Mode != replica.ModeAlone {
+		return nil // the operation waits until it is durable in two places
+	}
+	err := l.confirmAtStandby(op, name, replica.ClockReading{}, 0)
+	if errors.Is(err, replica.ErrNotPaired) {
+		return l.replicateOpening(op, name)
+	}
+	return err
+}
+
+// storeOpening stores the edit session that op is about to join, unless it has done so.
+// It returns nil if name needs none after a failover.
+func (l *Locker) storeOpening(op *call.Operation, name *call.Name) *edits.Opening {
+	if name.Intent != call.IntentOpen || name.Role != editsession.Document {
+		return nil
+	}
+	if stored := l.edits.FindOpening(op, name); stored != nil {
+		return stored
+	}
+	l.edits.RemoveOpening(op)
+	return l.edits.AddOpening(op, l.lifecycle.NewSession(op, name))
+}
+
+// confirmAtStandby blocks on replica.PrimaryTerm.Confirm, which carries the edit session of a write-open.
+func (l *Locker) confirmAtStandby(op *call.Operation, name *call.Name, renewal replica.ClockReading, term time.Duration) error {
+	stored := l.storeOpening(op, name)
+	err := l.monitor.RunUnlocked(func() error { return l.primaryTerm.Confirm(renewal, term) })
+	if stored != nil && err == nil {
+		if l.tree.GetView(name.Key).Inode != nil {
+			err = l.monitor.WaitDurable(stored.Position())
+		}
+		stored.SetReplicated(err == nil)
+	}
+	return err
+}
+
+// replicateOpening may block until a second party has the edit session of a write-open of name.
+func (l *Locker) replicateOpening(op *call.Operation, name *call.Name) error {
+	stored := l.storeOpening(op, name)
+	if stored == nil || stored.IsReplicated() {
+		return nil
+	}
+	err := l.confirmAtStandby(op, name, replica.ClockReading{}, 0)
+	if errors.Is(err, replica.ErrNotPaired) {
+		err = l.monitor.WaitDurable(stored.Position())
+		stored.SetReplicated(err == nil)
+	}
+	return err
+}

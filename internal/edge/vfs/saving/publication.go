@@ -1,0 +1,58 @@
+package saving
+
+import (
+	"leasefs/api"
+	"leasefs/internal/edge/apppolicy"
+	"leasefs/internal/edge/call"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/edits"
+	"leasefs/internal/edge/nodes"
+	"leasefs/internal/edge/opens"
+	"leasefs/internal/edge/savehint"
+	"leasefs/internal/edge/workingcopy"
+)
+
+// ScheduleNewFilePublication lets other offices list a small new file that its application keeps open without
+// flushing it. They could otherwise neither see the name nor create it.
+func (s *Saver) ScheduleNewFilePublication(op *call.Operation, joined *edits.Session, created *nodes.Node) {
+	user := op.User
+	s.policy.StartPublicationTimer(joined, savehint.Timer{DirectoryID: joined.Key.DirectoryID, UID: op.UID,
+		OnExpiry: func() { s.publishNewFile(user, joined, created) }})
+}
+
+// publishNewFile publishes the bytes of a lock file beside an open document.
+// Of any other file it publishes only what has been acknowledged, which may be the bare name.
+func (s *Saver) publishNewFile(user *api.User, joined *edits.Session, created *nodes.Node) {
+	working := workingcopy.Get(created)
+	isUnpublished := s.nodes.GetLinked(joined.Key) == created && len(opens.ListWriters(created)) > opens.CountReleasingWriters(created) && created.VersionID() == ""
+	switch {
+	case !isUnpublished || working.Failure() != nil || working.IsTorn() || created.File().Size() > apppolicy.MaxLockFileBytes:
+	case joined.IsCompanion() && s.edits.IsOwnerFileInUse(joined.Key):
+		s.publishOwnerFileSoon(created)
+	case s.config.Patterns.IsLockFile(joined.Key.Name) && !s.config.Patterns.IsOwnerFile(joined.Key.Name) && s.edits.IsEditingBeside(user.GetUid(), joined.Key):
+		s.publishOwnerFileSoon(created)
+	case s.edits.IsDocumentMissing(joined): // the file replaces a document, which must not become empty
+	case working.IsSaving() || working.ActiveWriteCount() > 0 || s.policy.IsBesideLibreOfficeSave(joined.Key, user.GetUid()):
+		s.policy.RepeatPublicationTimer(joined)
+	case working.FlushRecord() != nil:
+		s.flushes.PublishFlushed(created)
+	default:
+		s.appendSavedState(joined, user, created, apppolicy.NewUnsavedInode(created.Inode()), content.NewDraft(nil))
+	}
+}
+
+// publishOwnerFileSoon lets other offices see an owner file that its application keeps open.
+func (s *Saver) publishOwnerFileSoon(written *nodes.Node) {
+	progress := getSaveProgress(written)
+	if progress.isPublishScheduled {
+		return
+	}
+	progress.isPublishScheduled = true
+	s.monitor.Spawn(func() {
+		s.monitor.Sleep(ownerFileDelay)
+		if progress.isPublishScheduled = false; !s.monitor.IsClosed() && written.File() != nil &&
+			len(opens.ListWriters(written)) > opens.CountReleasingWriters(written) {
+			_ = s.saveNode(written, true) // the application's own close reports a failure
+		}
+	})
+}

@@ -1,0 +1,90 @@
+package records
+
+import (
+	"leasefs/internal/edge/nodes"
+	"leasefs/internal/edge/opens"
+	"leasefs/internal/edge/replica"
+	"leasefs/internal/edge/workingcopy"
+)
+
+// FailSave keeps what the node has not published from becoming the head.
+func (f *Flushes) FailSave(failed *nodes.Node, failure *workingcopy.SaveFailure) {
+	if !f.monitor.IsClosed() {
+		f.keepEmptiedVersion(failed)
+	}
+	if failed.Link() == nodes.LinkOrphaned {
+		workingcopy.Get(failed).SetFailure(failure) // it must not supersede a whole save in the recovery copy
+	} else if !f.monitor.IsClosed() && failed.Link() == nodes.LinkCurrent && !f.edits.IsOwnerFileInUse(failed.Key()) {
+		workingcopy.Get(failed).SetFailure(failure)
+		f.withdrawFlushed(failed)
+	}
+}
+
+// withdrawFlushed turns the node's flush record into a recovery copy, and its changes into unsaved ones.
+// A flush need not end a save: the close of any duplicate of a descriptor makes one.
+func (f *Flushes) withdrawFlushed(failed *nodes.Node) {
+	record := workingcopy.Get(failed).FlushRecord()
+	if record == nil || !record.Mutation.GetIsSave() {
+		return
+	}
+	f.retractFlushed(failed)
+	f.AppendRecoveryCopy(failed, record.Mutation.GetInode(), record.Draft, replica.NewDeletion(workingcopy.FormatFlushKey(record)))
+	workingcopy.Get(failed).SetOrphanSessionID("") // the flush may have been a whole save, so later writes get a copy of their own
+}
+
+// retractFlushed makes the changes of the node's flush record unsaved ones. The caller deletes the stored record.
+func (f *Flushes) retractFlushed(failed *nodes.Node) {
+	working := workingcopy.Get(failed)
+	for _, writer := range working.FlushedWriters() {
+
+		f.markers.StoreWriteMarker(writer)
+	}
+	working.MarkRetracted()
+	f.observed.NoteWithdrawal(failed)
+}
+
+// CheckGuardedRead precedes a read at offset.
+func (f *Flushes) CheckGuardedRead(reader *opens.Handle, offset int64) error {
+	if reader.IsWriter() {
+		if err := f.checkAbandonedWrites(reader); err != nil {
+			return err
+		}
+	}
+	if workingcopy.Get(reader.Node()).NoteSharedRead(reader); getResumeState(reader).guard == GuardAllAccess {
+		return f.markers.reportDiscardedSave(WriterKey{reader.Node().Key(), reader.UID()})
+	}
+	if offset == 0 {
+		getResumeState(reader).guard = GuardNone
+		if found := f.markers.findDiscardedSave(GetWriterKey(reader)); found != nil && f.markers.HasRefusalExpired(GetWriterKey(reader)) {
+			found.reloadedBy = reader.Client()
+		}
+	}
+	return nil
+}
+
+// CheckGuardedChange precedes a write at offset, or a change of the size with an offset of 0.
+func (f *Flushes) CheckGuardedChange(writer *opens.Handle, offset int64) error {
+	resume := getResumeState(writer)
+	if err := f.checkAbandonedWrites(writer); err != nil {
+		return err
+	}
+	if resume.guard == GuardBlindWrite && offset > 0 && uint64(offset) == writer.Node().File().Size() && f.markers.mayAppend(GetWriterKey(writer)) {
+		resume.guard = GuardNone
+	}
+	if resume.guard == GuardNone {
+		return nil
+	}
+	err := f.markers.RefuseResumedSave(WriterKey{writer.Node().Key(), writer.UID()})
+	if resume.guard == GuardAllAccess || offset > 0 {
+		if resume.guard = GuardAllAccess; writer.IsCreator() {
+			f.FailSave(writer.Node(), workingcopy.NewSaveFailure(err))
+		}
+		return err
+	}
+	resume.guard = GuardNone
+	if workingcopy.Get(writer.Node()).FlushState() != workingcopy.FlushUnfinished {
+		f.PublishFlushed(writer.Node())
+	}
+	f.FailSave(writer.Node(), workingcopy.NewRewritableFailure(err))
+	return nil
+}
