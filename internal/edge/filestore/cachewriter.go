@@ -7,6 +7,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/edge/filestore/task"
 )
 
 const (
@@ -31,7 +32,7 @@ type unwrittenChunk struct {
 
 func newCacheWriter(f *fetcher) *cacheWriter {
 	w := &cacheWriter{fetcher: f, queue: make(chan func(), maxUnwrittenChunkCount), unwritten: map[chunk.Hash]*unwrittenChunk{}}
-	f.store.tasks.Go(func() { drainQueue(f.store.tasks, w.queue, func(step func()) { step() }) })
+	f.config.Tasks.Go(func() { task.DrainQueue(f.config.Tasks, w.queue, func(step func()) { step() }) })
 	return w
 }
 
@@ -47,7 +48,7 @@ func (w *cacheWriter) put(ref *api.ChunkRef, data []byte) {
 		defer w.mutex.Unlock()
 		delete(w.unwritten, hash)
 		for _, reader := range added.readers {
-			w.fetcher.store.cache.MarkUsed(chunk.GetPrefix(ref.Hash), reader)
+			w.fetcher.config.Cache.MarkUsed(chunk.GetPrefix(ref.Hash), reader)
 		}
 	})
 }
@@ -55,7 +56,7 @@ func (w *cacheWriter) put(ref *api.ChunkRef, data []byte) {
 func (w *cacheWriter) enqueue(step func()) {
 	select {
 	case w.queue <- step:
-	case <-w.fetcher.store.tasks.Context().Done():
+	case <-w.fetcher.config.Tasks.Context().Done():
 	}
 }
 
@@ -78,5 +79,5 @@ func (w *cacheWriter) get(ref *api.ChunkRef, reader cache.Reader) []byte {
 func (w *cacheWriter) flush() {
 	done := make(chan struct{})
 	w.enqueue(func() { close(done) })
-	_ = w.fetcher.store.tasks.Wait(done)
+	_ = w.fetcher.config.Tasks.Wait(done)
 }

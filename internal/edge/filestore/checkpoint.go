@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"leasefs/api"
@@ -12,6 +11,7 @@ import (
 )
 
 const (
+	// maxCheckpointCount bounds the lineages of which an upload is remembered.
 	maxCheckpointCount       = 2048
 	maxCheckpointExtentCount = 1 << 20 // in all checkpoints but the newest
 )
@@ -30,21 +30,19 @@ type checkpointTable struct {
 	mutex       sync.Mutex
 	checkpoints *simplelru.LRU[string, *checkpoint]
 	extentCount int
-	// newChunks names, by lineage, the first chunks that unfinished uploads have submitted. A later upload finds
-	// them stored, perhaps before a checkpoint has them, but they are still new to other offices.
-	newChunks *lru.Cache[string, []uint64]
-	transfers map[string][]*content.Transfer // of the calls of Upload in progress, by lineage
+	transfers   map[string][]*content.Transfer // of the calls of Upload in progress, by lineage
 }
 
-func newCheckpointTable() *checkpointTable {
-	table := &checkpointTable{transfers: map[string][]*content.Transfer{}}
-	table.checkpoints = must(simplelru.NewLRU(maxCheckpointCount, func(_ string, evicted *checkpoint) {
+// newCheckpointTable returns an empty table.
+func newCheckpointTable() (table *checkpointTable, err error) {
+	table = &checkpointTable{transfers: map[string][]*content.Transfer{}}
+	table.checkpoints, err = simplelru.NewLRU(maxCheckpointCount, func(_ string, evicted *checkpoint) {
 		table.extentCount -= evicted.view.extents.getCount()
-	}))
-	table.newChunks = must(lru.New[string, []uint64](maxCheckpointCount))
-	return table
+	})
+	return table, err
 }
 
+// get returns nil if lineageID has no checkpoint.
 func (t *checkpointTable) get(lineageID string) *checkpoint {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -52,6 +50,7 @@ func (t *checkpointTable) get(lineageID string) *checkpoint {
 	return found
 }
 
+// put replaces the checkpoint of lineageID. added must not change afterwards.
 func (t *checkpointTable) put(lineageID string, added *checkpoint) {
 	if lineageID == "" {
 		return
@@ -87,6 +86,7 @@ func (t *checkpointTable) watch(lineageID string, transfer *content.Transfer) (s
 	}
 }
 
+// isUploading reports whether a transfer watches lineageID.
 func (t *checkpointTable) isUploading(lineageID string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -37,7 +37,7 @@ func (f *file) compactIfDue() {
 		return
 	}
 	extents, truncateCount := f.selectExtentsToMoveLocked(), f.truncateCount
-	defer f.store.retainExtents(extents)()
+	defer f.store.reader.retainExtents(extents)()
 	f.mutex.Unlock()
 
 	var batch []extent
@@ -50,7 +50,7 @@ func (f *file) compactIfDue() {
 			extents[0] = extents[0].clip(next.end, extents[0].end)
 		}
 		batch, data = append(batch, next), append(data, make([]byte, next.getLength())...)
-		err := f.store.readSegment(data[len(data)-int(next.getLength()):], next)
+		err := f.store.reader.readSegment(data[len(data)-int(next.getLength()):], next)
 		if err == nil && (len(data) == segment.MaxAppendSize || len(extents) == 0) {
 			err = f.moveExtents(batch, data, truncateCount)
 			batch, data = batch[:0], data[:0]
@@ -95,7 +95,7 @@ func (f *file) selectExtentsToMoveLocked() (extents []extent) {
 		return nil
 	}
 	f.dropLogLocked()
-	f.extents.visitAll(func(next extent) {
+	f.view.extents.visitAll(func(next extent) {
 		if victims[next.segmentID] {
 			extents = append(extents, next)
 		}

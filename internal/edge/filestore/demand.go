@@ -66,7 +66,7 @@ type dependent struct {
 
 func (f *fetcher) newBatch(isIndex bool) *batch {
 	b := &batch{isIndex: isIndex, done: make(chan struct{}), unfinished: map[*download]struct{}{}}
-	b.ctx, b.cancel = context.WithCancel(f.store.tasks.Context())
+	b.ctx, b.cancel = context.WithCancel(f.config.Tasks.Context())
 	b.dependents.Store(new([]dependent))
 	return b
 }
@@ -117,7 +117,7 @@ func (f *fetcher) endDemand(ended *demand) {
 	for left := range ended.batches {
 		remaining := slices.DeleteFunc(slices.Clone(*left.dependents.Load()), func(next dependent) bool { return next.demand == ended })
 		if left.dependents.Store(&remaining); len(remaining) == 0 && len(left.unfinished) > 0 {
-			f.store.tasks.Go(func() { f.cancelOrphan(left, &remaining) })
+			f.config.Tasks.Go(func() { f.cancelOrphan(left, &remaining) })
 		}
 	}
 	ended.batches, ended.err = nil, cmp.Or(ended.err, errFetchCanceled)
@@ -125,7 +125,7 @@ func (f *fetcher) endDemand(ended *demand) {
 
 // cancelOrphan cancels orphan unless a demand joins it, and so replaces dependents, within orphanTimeout.
 func (f *fetcher) cancelOrphan(orphan *batch, dependents *[]dependent) {
-	f.store.tasks.Sleep(orphanTimeout)
+	f.config.Tasks.Sleep(orphanTimeout)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if orphan.dependents.Load() == dependents {
@@ -178,7 +178,7 @@ func (f *fetcher) waitForSignal(signal <-chan struct{}, owner *demand) error {
 		return nil
 	case <-owner.ended:
 		return errFetchCanceled
-	case <-f.store.tasks.Context().Done():
-		return f.store.tasks.Context().Err()
+	case <-f.config.Tasks.Context().Done():
+		return f.config.Tasks.Context().Err()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/packstore"
 	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/filestore/cache"
 )
 
 const linkBytesPerSecond = 50_000_000 / 8
@@ -297,7 +298,7 @@ func TestReadThatOvertookItsPredecessorTakesThePriorityOfItsPass(t *testing.T) {
 		reader, _ := newLinkedMachine(t, hub)
 		source := reader.Open(content.NewDraft(longRoot))
 		defer source.Close()
-		require.NoError(t, reader.fetcher.walk(longRoot, 0, longRoot.Size, &contentSource{demand: newDemand(new(baseRead).getPriority)},
+		require.NoError(t, reader.fetcher.walk(longRoot, 0, longRoot.Size, newContentSource(cache.NoReader, func() packstore.Priority { return packstore.Priority{Class: packstore.ClassAwaited} }),
 			func(uint64, *api.ChunkRef) error { return nil }))
 		var reads sync.WaitGroup
 		for _, offset := range []int64{readSize, 0} {

@@ -1,7 +1,6 @@
 package filestore
 
 import (
-	"errors"
 	"time"
 
 	"leasefs/internal/edge/content"
@@ -79,27 +78,28 @@ func (f *file) runEarlyUploadPass() (shouldContinue bool) {
 		return false
 	}
 	state.passEnd = state.writeEnd
-	lineageID, truncateCount := f.lineageID, f.truncateCount
+	truncateCount := f.truncateCount
 	state.transfer = &content.Transfer{}
-	pass := store.newUpload(view{min(f.size, state.writeEnd), f.base, f.extents.clone()}, lineageID, state.transfer)
-	pass.isSpeculative = store.segments.GetRole() != content.RoleSolo
+	pass := earlyPass{
+		View:      view{size: min(f.view.size, state.writeEnd), base: f.view.base, extents: f.view.extents.clone()},
+		LineageID: f.lineageID, Transfer: state.transfer, IsSpeculative: store.segments.GetRole() != content.RoleSolo,
+	}
 	for _, use := range f.uses {
 		use.segment.Retain()
 		defer use.segment.Release()
 	}
 	f.mutex.Unlock()
 
-	pass.shouldStop = func() bool {
+	pass.IsObsolete = func() bool {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		return f.truncateCount != truncateCount || store.checkpoints.isUploading(lineageID)
+		return f.truncateCount != truncateCount
 	}
-	_, err := pass.run()
-	hasFailed := err != nil && !errors.Is(err, errEarlyUploadStopped)
+	err := store.uploader.uploadEarly(pass)
 	f.mutex.Lock()
-	state.transfer, state.hasFailed = nil, hasFailed
+	state.transfer, state.hasFailed = nil, err != nil
 	f.mutex.Unlock()
-	if hasFailed {
+	if err != nil {
 		store.config.Logger.Debug("early upload failed", "error", err)
 		return store.tasks.Sleep(earlyUploadRetryTime)
 	}

@@ -14,8 +14,10 @@ type extent struct {
 	isBase        bool // never set inside an extentMap
 }
 
+// getLength is in bytes.
 func (e extent) getLength() uint64 { return e.end - e.start }
 
+// isZero reports whether e reads as zeros.
 func (e extent) isZero() bool { return e.segmentID == "" && !e.isBase }
 
 // clip returns the part of e inside [start, end), which must overlap it.
@@ -35,6 +37,7 @@ func (e extent) isContinuedBy(next extent) bool {
 		(e.segmentID == "" || e.segmentOffset+e.getLength() == next.segmentOffset)
 }
 
+// encode requires that e is not of the base.
 func (e extent) encode() *api.Extent {
 	return &api.Extent{FileOffset: e.start, Length: e.getLength(), SegmentId: e.segmentID, SegmentOffset: e.segmentOffset}
 }
@@ -54,11 +57,13 @@ func newExtentMap() *extentMap {
 	return &extentMap{btree.NewG(16, func(a, b extent) bool { return a.end < b.end })}
 }
 
+// getCount is the number of extents.
 func (m *extentMap) getCount() int { return m.tree.Len() }
 
 // clone takes constant time and counts as a write.
 func (m *extentMap) clone() *extentMap { return &extentMap{m.tree.Clone()} }
 
+// visitAll visits the extents in file order.
 func (m *extentMap) visitAll(visit func(extent)) {
 	m.tree.Ascend(func(next extent) bool {
 		visit(next)
@@ -129,4 +134,11 @@ func (v view) resolveRange(start, end uint64) (extents []extent) {
 		extents = append(extents, v.resolve(start, end))
 	}
 	return extents
+}
+
+// putEncoded overlays extents in order.
+func (m *extentMap) putEncoded(extents []*api.Extent) {
+	for _, encoded := range extents {
+		m.put(decodeExtent(encoded), nil)
+	}
 }

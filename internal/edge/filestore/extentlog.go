@@ -9,6 +9,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/edge/content"
+	"leasefs/internal/net/wire"
 )
 
 // A draft lists at most maxInlineExtentCount extents. More go to the extent log, a chain of
@@ -21,6 +22,7 @@ const (
 	numbersPerExtent     = 4
 )
 
+// encodeLogRecord returns the record with extents that follows the one at previous, which may be nil.
 func encodeLogRecord(previous *api.Extent, extents *extentMap) []byte {
 	record := &api.ExtentLogRecord{Previous: previous, Extents: make([]uint64, 0, extents.getCount()*numbersPerExtent)}
 	indexes := map[string]uint64{"": 0}
@@ -33,7 +35,7 @@ func encodeLogRecord(previous *api.Extent, extents *extentMap) []byte {
 		record.Extents = append(record.Extents, next.start-end, next.getLength(), indexes[next.segmentID], next.segmentOffset)
 		end = next.end
 	})
-	return must(proto.Marshal(record))
+	return wire.MustMarshal(record)
 }
 
 func decodeLogRecord(data []byte) (previous *api.Extent, extents []extent, err error) {
@@ -62,7 +64,7 @@ type extentLog struct {
 }
 
 // readExtentLog returns the extents of the chain that ends with newest, which may be nil.
-func (s *Store) readExtentLog(newest *api.Extent) (*extentMap, extentLog, error) {
+func readExtentLog(newest *api.Extent, readSegment func(data []byte, location extent) error) (*extentMap, extentLog, error) {
 	log := extentLog{newest: newest, segmentIDs: map[string]bool{}}
 	var records [][]extent
 	for location := newest; location != nil; {
@@ -70,7 +72,7 @@ func (s *Store) readExtentLog(newest *api.Extent) (*extentMap, extentLog, error)
 			return nil, log, fmt.Errorf("%w: extent log record of %d bytes", content.ErrCorrupt, location.Length)
 		}
 		data := make([]byte, location.Length)
-		if err := s.readSegment(data, decodeExtent(location)); err != nil {
+		if err := readSegment(data, decodeExtent(location)); err != nil {
 			return nil, log, fmt.Errorf("read the extent log: %w", err)
 		}
 		log.segmentIDs[location.SegmentId] = true
@@ -87,10 +89,4 @@ func (s *Store) readExtentLog(newest *api.Extent) (*extentMap, extentLog, error)
 		}
 	}
 	return result, log, nil
-}
-
-func (m *extentMap) putEncoded(extents []*api.Extent) {
-	for _, encoded := range extents {
-		m.put(decodeExtent(encoded), nil)
-	}
 }

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -14,6 +16,7 @@ import (
 	"leasefs/internal/core/packstore"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/edge/filestore/task"
 )
 
 const (
@@ -26,12 +29,24 @@ const (
 	maxIndexedSize     = 16 << 30 // startIndex fetches about 16 MB at most
 )
 
+// fetchConfig holds the dependencies of a fetcher.
+type fetchConfig struct {
+	Cache *cache.Cache
+	Packs packstore.Client
+	Peer  content.Peer // nil without a partner
+	// EstimateCacheCapacity returns, without I/O, what the cache can hold now.
+	EstimateCacheCapacity func() uint64
+	Tasks                 *task.Group
+	Logger                *slog.Logger
+}
+
 // fetcher downloads chunks into the cache, each only once however many readers need it.
 type fetcher struct {
-	store    *Store
-	nodes    *lru.Cache[chunk.Hash, *api.Content]
-	writer   *cacheWriter
-	overflow *lru.Cache[chunk.Hash, []byte] // chunks that a full or failing disk did not take
+	config      fetchConfig
+	nodes       *lru.Cache[chunk.Hash, *api.Content]
+	writer      *cacheWriter
+	overflow    *lru.Cache[chunk.Hash, []byte] // chunks that a full or failing disk did not take
+	readerCount atomic.Uint32
 
 	mutex     sync.Mutex
 	downloads map[chunk.Hash]*download
@@ -47,18 +62,30 @@ type download struct {
 	err   error
 }
 
-func newFetcher(store *Store) *fetcher {
-	f := &fetcher{
-		store: store, downloads: map[chunk.Hash]*download{},
-		nodes: must(lru.New[chunk.Hash, *api.Content](nodeCacheCount)), overflow: must(lru.New[chunk.Hash, []byte](overflowChunkCount)),
+// newFetcher starts a task that writes to the cache.
+func newFetcher(config fetchConfig) (*fetcher, error) {
+	nodes, nodesErr := lru.New[chunk.Hash, *api.Content](nodeCacheCount)
+	overflow, overflowErr := lru.New[chunk.Hash, []byte](overflowChunkCount)
+	if err := errors.Join(nodesErr, overflowErr); err != nil {
+		return nil, err
 	}
+	f := &fetcher{config: config, nodes: nodes, overflow: overflow, downloads: map[chunk.Hash]*download{}}
 	f.writer = newCacheWriter(f)
-	return f
+	return f, nil
 }
 
+// newReader returns the cache's name for one pass over a file.
+func (f *fetcher) newReader() cache.Reader {
+	return cache.FirstReader + cache.Reader(f.readerCount.Add(1))
+}
+
+// flushCache returns when the chunks that have arrived are in the cache, or the store closes.
+func (f *fetcher) flushCache() { f.writer.flush() }
+
+// isLocal reports whether ref can be read without a download.
 func (f *fetcher) isLocal(ref *api.ChunkRef) bool {
 	return chunk.IsHole(ref) || f.writer.get(ref, cache.NoReader) != nil ||
-		f.store.cache.Contains(chunk.GetPrefix(ref.Hash)) || f.overflow.Contains(chunk.Hash(ref.Hash))
+		f.config.Cache.Contains(chunk.GetPrefix(ref.Hash)) || f.overflow.Contains(chunk.Hash(ref.Hash))
 }
 
 // getLocal returns the bytes of ref, which the caller must not change, or nil. buffer may be nil.
@@ -66,7 +93,7 @@ func (f *fetcher) getLocal(ref *api.ChunkRef, reader cache.Reader, buffer *cache
 	if data := f.writer.get(ref, reader); data != nil {
 		return data
 	}
-	if found, data := f.store.cache.Get(chunk.GetPrefix(ref.Hash), reader, buffer); found != nil && bytes.Equal(found.Hash, ref.Hash) {
+	if found, data := f.config.Cache.Get(chunk.GetPrefix(ref.Hash), reader, buffer); found != nil && bytes.Equal(found.Hash, ref.Hash) {
 		return data
 	}
 	data, _ := f.overflow.Get(chunk.Hash(ref.Hash))
@@ -75,72 +102,16 @@ func (f *fetcher) getLocal(ref *api.ChunkRef, reader cache.Reader, buffer *cache
 
 func (f *fetcher) markUsed(ref *api.ChunkRef, reader cache.Reader) {
 	if f.writer.get(ref, reader) == nil {
-		f.store.cache.MarkUsed(chunk.GetPrefix(ref.Hash), reader)
+		f.config.Cache.MarkUsed(chunk.GetPrefix(ref.Hash), reader)
 	}
 }
 
 // putLocal keeps a verified chunk that is durable at ref. data must not change afterwards.
 func (f *fetcher) putLocal(ref *api.ChunkRef, data []byte, sketch chunk.Sketch, reader cache.Reader) {
-	if err := f.store.cache.Put(ref, data, sketch, reader); err != nil {
-		f.store.config.Logger.Debug("cannot cache a chunk on disk", "error", err)
+	if err := f.config.Cache.Put(ref, data, sketch, reader); err != nil {
+		f.config.Logger.Debug("cannot cache a chunk on disk", "error", err)
 		f.overflow.Add(chunk.Hash(ref.Hash), data)
 	}
-}
-
-// walk is chunk.Walk with index chunks fetched as necessary.
-func (f *fetcher) walk(root *api.Content, start, end uint64, source *contentSource, visit func(uint64, *api.ChunkRef) error) error {
-	err := chunk.Walk(root, start, end, func(parent *api.Content, index int) (*api.Content, error) {
-		return f.loadNode(parent, index, source)
-	}, visit)
-	if errors.Is(err, chunk.ErrCorrupt) && !errors.Is(err, content.ErrCorrupt) {
-		return fmt.Errorf("%w: %w", content.ErrCorrupt, err)
-	}
-	return err
-}
-
-// startIndex requests the index chunks of root in one round trip for each level. A later walk reports any error.
-func (f *fetcher) startIndex(root *api.Content, source *contentSource) {
-	_ = chunk.Walk(root, 0, maxIndexedSize, func(parent *api.Content, index int) (*api.Content, error) {
-		if parent.Depth > 1 {
-			return f.loadNode(parent, index, source)
-		}
-		if index == slices.IndexFunc(parent.Chunks, func(ref *api.ChunkRef) bool { return !chunk.IsHole(ref) }) {
-			f.start(f.selectMissing(parent.Chunks), source.demand, true, nil)
-		}
-		return nil, nil
-	}, func(uint64, *api.ChunkRef) error { return nil })
-}
-
-// loadNode returns the index chunk parent.Chunks[index].
-func (f *fetcher) loadNode(parent *api.Content, index int, source *contentSource) (node *api.Content, err error) {
-	ref := parent.Chunks[index]
-	if node = f.getLocalNode(ref, source.reader); node != nil {
-		return node, nil
-	}
-	f.start(f.selectMissing(parent.Chunks[index:]), source.demand, true, nil) // the siblings share the round trip
-	err = f.fetch([]*api.ChunkRef{ref}, source, func(_ int, data []byte) (err error) {
-		node, err = chunk.DecodeNode(data)
-		return err
-	})
-	return node, err
-}
-
-func (f *fetcher) getLocalNode(ref *api.ChunkRef, reader cache.Reader) *api.Content {
-	node, isDecoded := f.nodes.Get(chunk.Hash(ref.Hash))
-	if isDecoded {
-		f.markUsed(ref, reader)
-		return node
-	}
-	data := f.getLocal(ref, reader, nil)
-	if data == nil {
-		return nil
-	}
-	node, err := chunk.DecodeNode(data)
-	if err != nil {
-		return nil // fetch reports the error
-	}
-	f.nodes.Add(chunk.Hash(ref.Hash), node)
-	return node
 }
 
 func (f *fetcher) selectMissing(refs []*api.ChunkRef) []*api.ChunkRef {
@@ -228,7 +199,7 @@ func (f *fetcher) start(refs []*api.ChunkRef, owner *demand, isIndex bool, onDon
 
 // estimateCost returns the bytes that the download of ref is expected to put on the link.
 func (f *fetcher) estimateCost(ref *api.ChunkRef) uint64 {
-	if slices.ContainsFunc(ref.Similar, f.store.cache.Contains) {
+	if slices.ContainsFunc(ref.Similar, f.config.Cache.Contains) {
 		return estimateSize(ref) / deltaCostDivisor
 	}
 	return estimateSize(ref)
@@ -243,7 +214,7 @@ func estimateSize(ref *api.ChunkRef) uint64 {
 }
 
 func (f *fetcher) runBatches(batches [][]*download, onDone func()) {
-	f.store.tasks.Go(func() {
+	f.config.Tasks.Go(func() {
 		var running sync.WaitGroup
 		for _, downloads := range batches {
 			started := downloads[0].batch
@@ -284,7 +255,7 @@ func (f *fetcher) runBatch(downloads []*download) (err error) {
 	}
 	chunks := make([][]byte, len(refs))
 	if downloads[0].batch.ctx.Err() == nil {
-		chunks = f.store.readFromPartner(refs)
+		chunks = f.readFromPartner(refs)
 	}
 	for index, data := range chunks {
 		if data == nil {
@@ -301,7 +272,7 @@ func (f *fetcher) readFromHub(downloads []*download, acceptsDeltas bool) ([]*dow
 	for index, next := range downloads {
 		requests[index] = &api.ChunkRequest{Chunk: &api.ChunkRef{Hash: next.ref.Hash, Length: next.ref.Length, PackId: next.ref.PackId}}
 		for _, prefix := range next.ref.Similar {
-			if base := f.store.cache.GetRef(prefix, cache.NoReader); base != nil && acceptsDeltas {
+			if base := f.config.Cache.GetRef(prefix, cache.NoReader); base != nil && acceptsDeltas {
 				base.Similar = nil
 				requests[index].Bases = append(requests[index].Bases, base)
 			}
@@ -309,7 +280,7 @@ func (f *fetcher) readFromHub(downloads []*download, acceptsDeltas bool) ([]*dow
 	}
 	remaining, running := downloads, downloads[0].batch
 	var decodeErr error
-	err := f.store.config.Packs.ReadChunks(running.ctx, requests, running.getPriority, func(index int, encoded *api.EncodedChunk) error {
+	err := f.config.Packs.ReadChunks(running.ctx, requests, running.getPriority, func(index int, encoded *api.EncodedChunk) error {
 		if index < 0 || index >= len(requests) || remaining[index] == nil {
 			return fmt.Errorf("%w: unexpected reply %d to %d requests", chunk.ErrCorrupt, index, len(requests))
 		}

@@ -12,7 +12,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/edge/content"
-	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/edge/filestore/randomid"
 	"leasefs/internal/edge/filestore/segment"
 )
 
@@ -23,15 +23,15 @@ type segmentUse struct {
 	liveBytes uint64 // in the file's extents; unknown until they are loaded
 }
 
-// file implements content.File. Lock order: writeMutex, mutex.
+// file implements content.File. Lock order: writeMutex, mutex, that of readAhead.
 type file struct {
-	store  *Store
-	reader cache.Reader
+	store     *Store
+	readAhead *readAhead
 
 	writeMutex sync.Mutex // serializes writes, compaction and the loading of the extent log
 
 	mutex         sync.Mutex // never held across I/O
-	view                     // extents is nil until the extent log is loaded
+	view          view       // extents is nil until the extent log is loaded
 	log           extentLog
 	recent        *extentMap // the extents put since log.newest; nil without a log
 	uses          map[string]*segmentUse
@@ -39,18 +39,17 @@ type file struct {
 	lineageID     string
 	truncateCount uint64
 	isClosed      bool
-	passes        []*readPass // least recently used first
 	earlyUpload   earlyUploadState
 }
 
 // Open implements content.Store.
 func (s *Store) Open(draft *api.Draft) content.File {
 	f := &file{
-		store: s, reader: s.newReader(),
+		store: s, readAhead: s.fetcher.newReadAhead(),
 		view: view{size: draft.GetSize(), base: draft.GetBase()},
 		uses: map[string]*segmentUse{}, lineageID: draft.GetLineageId(),
 	}
-	s.bases.add(f.base, 1)
+	s.retention.countUse(f.view.base, 1)
 	for _, ref := range draft.GetSegments() {
 		f.addUseLocked(ref.Id, ref.BlockCount*segment.PayloadSize)
 	}
@@ -88,7 +87,7 @@ func (f *file) countLiveBytesLocked(added extent) {
 }
 
 func (f *file) installExtentsLocked(extents *extentMap) {
-	f.extents = extents
+	f.view.extents = extents
 	extents.visitAll(f.countLiveBytesLocked)
 	for id := range f.uses {
 		f.dropUseIfDeadLocked(id)
@@ -103,7 +102,7 @@ func (f *file) lockLoaded(holdsWriteMutex bool) error {
 		f.mutex.Unlock()
 		return fs.ErrClosed
 	}
-	if f.extents != nil {
+	if f.view.extents != nil {
 		return nil
 	}
 	newest := f.log.newest
@@ -113,14 +112,14 @@ func (f *file) lockLoaded(holdsWriteMutex bool) error {
 		defer f.writeMutex.Unlock()
 		return f.lockLoaded(true)
 	}
-	extents, log, err := f.store.readExtentLog(newest)
+	extents, log, err := readExtentLog(newest, f.store.reader.readSegment)
 	f.mutex.Lock()
-	if f.extents == nil && err == nil { // neither truncated to nothing nor closed in the meantime
+	if f.view.extents == nil && err == nil { // neither truncated to nothing nor closed in the meantime
 		f.recent.visitAll(func(next extent) { extents.put(next, nil) })
 		f.log = log
 		f.installExtentsLocked(extents)
 	}
-	isLoaded := f.extents != nil
+	isLoaded := f.view.extents != nil
 	f.mutex.Unlock()
 	if !isLoaded {
 		return err
@@ -132,17 +131,17 @@ func (f *file) putLocked(added extent) {
 	if f.recent != nil {
 		f.recent.put(added, nil)
 	}
-	if f.extents == nil {
+	if f.view.extents == nil {
 		return
 	}
 	f.countLiveBytesLocked(added)
-	f.extents.put(added, func(replaced extent) {
+	f.view.extents.put(added, func(replaced extent) {
 		if replaced.segmentID != "" {
 			f.uses[replaced.segmentID].liveBytes -= replaced.getLength()
 			f.dropUseIfDeadLocked(replaced.segmentID)
 		}
 	})
-	if f.recent != nil && f.log.extentCount+f.recent.getCount() > 2*f.extents.getCount()+maxInlineExtentCount {
+	if f.recent != nil && f.log.extentCount+f.recent.getCount() > 2*f.view.extents.getCount()+maxInlineExtentCount {
 		f.dropLogLocked()
 	}
 }
@@ -164,23 +163,19 @@ func (f *file) ReadAt(data []byte, offset int64) (int, error) {
 	if err := f.lockLoaded(false); err != nil {
 		return 0, err
 	}
-	start := min(uint64(offset), f.size)
-	end := min(start+uint64(len(data)), f.size)
-	read := &baseRead{size: end - start}
-	source := &contentSource{base: f.base, lineageID: f.lineageID, reader: f.reader, demand: newDemand(read.getPriority)}
-	defer f.store.fetcher.endDemand(source.demand)
-	extents := f.resolveRange(start, end)
-	defer f.store.retainExtents(extents)()
+	start := min(uint64(offset), f.view.size)
+	end := min(start+uint64(len(data)), f.view.size)
+	extents, lineageID := f.view.resolveRange(start, end), f.lineageID
+	defer f.store.reader.retainExtents(extents)()
+	var base *api.Content
 	if slices.ContainsFunc(extents, func(next extent) bool { return next.isBase }) {
-		f.beginReadLocked(read, start, end)
+		base = f.view.base
 	}
+	read := f.readAhead.beginRead(base, start, end)
+	defer f.readAhead.endRead(read)
 	f.mutex.Unlock()
 
-	err := f.store.readExtents(data, extents, source)
-	if read.pass != nil {
-		f.endRead(read, source.hasDownloaded)
-	}
-	if err != nil {
+	if err := f.store.reader.readExtents(data, extents, base, lineageID, read.getSource()); err != nil {
 		return 0, fmt.Errorf("read %d bytes at offset %d: %w", end-start, start, err)
 	}
 	if end-start < uint64(len(data)) {
@@ -211,9 +206,9 @@ func (f *file) writePart(data []byte, offset uint64) error {
 	return f.stage(data, func(segmentID string, segmentOffset uint64) {
 		end := offset + uint64(len(data))
 		f.putLocked(extent{start: offset, end: end, segmentID: segmentID, segmentOffset: segmentOffset})
-		f.size = max(f.size, end)
+		f.view.size = max(f.view.size, end)
 		if f.lineageID == "" {
-			f.lineageID = generateID()
+			f.lineageID = randomid.Generate()
 		}
 		f.advanceEarlyUploadLocked(offset, end)
 	})
@@ -258,7 +253,7 @@ func (f *file) getActiveLocked() *segment.Segment {
 			return f.active
 		}
 	}
-	f.active = f.store.segments.Create(generateID())
+	f.active = f.store.segments.Create(randomid.Generate())
 	return f.active
 }
 
@@ -279,18 +274,18 @@ func (f *file) Truncate(size uint64) {
 		return
 	case size == 0:
 		f.clearLocked()
-	case size < f.size:
+	case size < f.view.size:
 		f.truncateCount++
-		f.putLocked(extent{start: size, end: f.size})
+		f.putLocked(extent{start: size, end: f.view.size})
 	}
-	f.size = size
+	f.view.size = size
 }
 
 // ZeroRange implements content.File.
 func (f *file) ZeroRange(start, end uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if end = min(end, f.size); start < end && !f.isClosed {
+	if end = min(end, f.view.size); start < end && !f.isClosed {
 		f.truncateCount++
 		f.putLocked(extent{start: start, end: end})
 	}
@@ -298,13 +293,13 @@ func (f *file) ZeroRange(start, end uint64) {
 
 func (f *file) clearLocked() {
 	f.truncateCount++
-	f.stopReadAheadLocked()
+	f.readAhead.stop()
 	f.releaseActiveLocked()
 	for _, use := range f.uses {
 		use.segment.Release()
 	}
 	clear(f.uses)
-	f.store.bases.add(f.base, -1)
+	f.store.retention.countUse(f.view.base, -1)
 	f.view, f.log, f.recent = view{extents: newExtentMap()}, extentLog{}, nil
 }
 
@@ -312,7 +307,7 @@ func (f *file) clearLocked() {
 func (f *file) Size() uint64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.size
+	return f.view.size
 }
 
 // Snapshot implements content.File.
@@ -322,15 +317,15 @@ func (f *file) Snapshot() *api.Draft {
 	if f.isClosed {
 		panic("snapshot of a closed file") // an empty draft in its place would lose data
 	}
-	inline := f.extents
+	inline := f.view.extents
 	if f.recent != nil {
 		inline = f.recent
 	}
-	if inline.getCount() > maxInlineExtentCount && f.extents != nil {
+	if inline.getCount() > maxInlineExtentCount && f.view.extents != nil {
 		f.appendToLogLocked(inline)
 		inline = f.recent
 	}
-	draft := &api.Draft{Size: f.size, Base: f.base, ExtentLog: f.log.newest}
+	draft := &api.Draft{Size: f.view.size, Base: f.view.base, ExtentLog: f.log.newest}
 	inline.visitAll(func(next extent) { draft.Extents = append(draft.Extents, next.encode()) })
 	for _, id := range slices.Sorted(maps.Keys(f.uses)) {
 		draft.Segments = append(draft.Segments, f.uses[id].segment.Seal(f.uses[id].end))
@@ -356,8 +351,8 @@ func (f *file) appendToLogLocked(extents *extentMap) {
 func (f *file) Close() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if len(f.passes) > 0 {
-		f.store.warmer.announce(f.base)
+	if f.readAhead.stop() {
+		f.store.warmer.announce(f.view.base)
 	}
 	f.isClosed = true
 	f.clearLocked()

@@ -264,3 +264,10 @@ func requireDraft(t require.TestingT, store content.Store, draft *api.Draft, exp
 func waitUntil(t require.TestingT, condition func() bool) {
 	require.Eventually(t, condition, time.Minute, 2*time.Millisecond)
 }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -14,6 +14,7 @@ import (
 	"leasefs/internal/core/packstore"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/edge/filestore/randomid"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 // packer groups new chunks into packs and sends them. A chunk in flight is sent once, however many uploads
 // contain it.
 type packer struct {
-	store       *Store
+	config      uploadConfig
 	limiter     *limiter
 	workerSlots chan struct{} // one value for each chunk that is being cut, hashed and encoded
 
@@ -66,9 +67,9 @@ type submission struct {
 	onDone       func(error)
 }
 
-func newPacker(store *Store) *packer {
+func newPacker(config uploadConfig) *packer {
 	return &packer{
-		store: store, limiter: &limiter{tasks: store.tasks}, inFlight: map[chunk.Hash]packedChunk{},
+		config: config, limiter: newLimiter(config.Tasks), inFlight: map[chunk.Hash]packedChunk{},
 		// While every processor is busy, Go polls the mount and the network only every 10 ms.
 		workerSlots: make(chan struct{}, min(max(runtime.GOMAXPROCS(0)-1, 1), maxWorkerCount)),
 	}
@@ -104,7 +105,7 @@ func (s *submission) addChunk(added *stepChunk) {
 		return
 	}
 	if !s.ignoreStored {
-		if added.ref = p.store.findStored(added.hash); added.ref != nil {
+		if added.ref = p.findStored(added.hash); added.ref != nil {
 			return
 		}
 	}
@@ -134,15 +135,15 @@ func (s *submission) getTarget() *pack {
 	shared := &p.shared[s.getPriority().Class]
 	switch {
 	case !s.usesShared:
-		s.target = &pack{id: generateID()}
+		s.target = &pack{id: randomid.Generate()}
 	case *shared != nil && !(*shared).isSealed:
 		s.target = *shared
 	default:
-		target, lingerTime := &pack{id: generateID(), isShared: true}, min(time.Duration(p.sharedCount)*time.Millisecond, maxLingerTime)
+		target, lingerTime := &pack{id: randomid.Generate(), isShared: true}, min(time.Duration(p.sharedCount)*time.Millisecond, maxLingerTime)
 		s.target, *shared = target, target
 		p.sharedCount++
-		p.store.tasks.Go(func() {
-			p.store.tasks.Sleep(lingerTime)
+		p.config.Tasks.Go(func() {
+			p.config.Tasks.Sleep(lingerTime)
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
 			p.sealLocked(target)
@@ -176,7 +177,7 @@ func (s *submission) end(onDone func(error)) {
 func (p *packer) sealLocked(sealed *pack) {
 	if !sealed.isSealed {
 		sealed.isSealed = true
-		p.store.tasks.Go(func() { p.finish(sealed, p.send(sealed)) })
+		p.config.Tasks.Go(func() { p.finish(sealed, p.send(sealed)) })
 	}
 }
 
@@ -185,19 +186,19 @@ func (p *packer) send(sealed *pack) error {
 	for index, next := range sealed.chunks {
 		chunks[index] = next.encoded
 	}
-	err := p.store.config.Packs.PutPack(p.store.tasks.Context(), sealed.id, chunks, sealed.priority.get)
+	err := p.config.Packs.PutPack(p.config.Tasks.Context(), sealed.id, chunks, sealed.priority.get)
 	if errors.Is(err, packstore.ErrNotFound) { // the hub lacks the base of a delta
 		chunks = slices.Clone(chunks)
 		for index, next := range sealed.chunks {
 			chunks[index] = chunk.Encode(next.hash, next.data)
 		}
-		err = p.store.config.Packs.PutPack(p.store.tasks.Context(), sealed.id, chunks, sealed.priority.get)
+		err = p.config.Packs.PutPack(p.config.Tasks.Context(), sealed.id, chunks, sealed.priority.get)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: put pack %s of %d bytes: %w", content.ErrUnavailable, sealed.id, sealed.size, err)
 	}
 	for _, next := range sealed.chunks {
-		p.store.fetcher.putLocal(next.ref, next.data, next.sketch, cache.Uploader)
+		p.config.Fetcher.putLocal(next.ref, next.data, next.sketch, cache.Uploader)
 	}
 	return nil
 }
@@ -224,4 +225,37 @@ func (p *packer) finish(sealed *pack, err error) {
 	for _, waiter := range done {
 		waiter.onDone(waiter.err)
 	}
+}
+
+// sharedPriority is the most urgent priority among those who depend on one transfer.
+type sharedPriority struct {
+	mutex      sync.Mutex
+	dependents []packstore.PriorityFunc
+}
+
+func (p *sharedPriority) add(getPriority packstore.PriorityFunc) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.dependents = append(p.dependents, getPriority)
+}
+
+func (p *sharedPriority) get() packstore.Priority {
+	p.mutex.Lock()
+	dependents := p.dependents
+	p.mutex.Unlock()
+	best := dependents[0]()
+	for _, getPriority := range dependents[1:] {
+		if priority := getPriority(); priority.IsBefore(best) {
+			best = priority
+		}
+	}
+	return best
+}
+
+// findStored returns the location of the chunk with hash if it is cached, and so durable at the hub.
+func (p *packer) findStored(hash chunk.Hash) *api.ChunkRef {
+	if ref := p.config.Cache.GetRef(chunk.GetPrefix(hash[:]), cache.Uploader); ref != nil && chunk.Hash(ref.Hash) == hash {
+		return ref
+	}
+	return nil
 }

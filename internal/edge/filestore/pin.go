@@ -25,7 +25,7 @@ const (
 // pinner fetches the bases of pinned drafts and tells the cache to keep them. A standby fetches from the
 // primary, so that pinned bytes cross the office's link once.
 type pinner struct {
-	store  *Store
+	config retentionConfig
 	signal chan struct{}
 
 	mutex       sync.Mutex
@@ -47,22 +47,18 @@ type pin struct {
 	progressTime time.Time
 }
 
-func newPinner(store *Store) *pinner {
+func newPinner(config retentionConfig) *pinner {
 	return &pinner{
-		store: store, signal: make(chan struct{}, 1),
+		config: config, signal: make(chan struct{}, 1),
 		pins: map[contentKey]*pin{}, unmarked: map[*pin]struct{}{}, chunkCounts: map[uint64]int32{},
 	}
 }
 
-// GetPinLimit implements content.Store.
-func (s *Store) GetPinLimit() uint64 { return s.config.CacheSize / 2 }
-
-// GetPinProgress implements content.Store.
-func (s *Store) GetPinProgress(base *api.Content) (cachedBytes uint64, isOverLimit bool) {
+func (p *pinner) getProgress(base *api.Content) (cachedBytes uint64, isOverLimit bool) {
 	key := getContentKey(base)
-	s.pinner.mutex.Lock()
-	defer s.pinner.mutex.Unlock()
-	if found := s.pinner.pins[key]; found != nil {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if found := p.pins[key]; found != nil {
 		return base.GetSize() - min(found.missingBytes, base.GetSize()), !found.isAdmitted
 	}
 	return 0, false
@@ -101,7 +97,7 @@ func (p *pinner) add(root *api.Content, delta int) {
 }
 
 func (p *pinner) admitLocked(waiting *pin) {
-	limit := p.store.GetPinLimit()
+	limit := p.config.PinLimit
 	if size := estimateCachedSize(waiting.root); waiting.root.Size <= limit && p.pinnedSize+size <= limit+limit/16 { // with room for overhead
 		p.dequeueLocked(waiting)
 		p.pinnedSize += size
@@ -136,14 +132,14 @@ func (p *pinner) inspect(inspected *pin) {
 	missingBytes, isManifestComplete := uint64(0), true
 	visit := func(ref *api.ChunkRef) (isCached bool) {
 		prefixes = append(prefixes, chunk.GetPrefix(ref.Hash))
-		if isCached = p.store.cache.Contains(chunk.GetPrefix(ref.Hash)); !isCached {
+		if isCached = p.config.Cache.Contains(chunk.GetPrefix(ref.Hash)); !isCached {
 			missingBytes += ref.Length
 		}
 		return isCached
 	}
 	err := chunk.Walk(inspected.root, 0, inspected.root.Size, func(parent *api.Content, index int) (node *api.Content, _ error) {
 		if visit(parent.Chunks[index]) {
-			if node = p.store.fetcher.getLocalNode(parent.Chunks[index], cache.NoReader); node == nil {
+			if node = p.config.Fetcher.getLocalNode(parent.Chunks[index], cache.NoReader); node == nil {
 				missingBytes += parent.Chunks[index].Length
 			}
 		}
@@ -173,9 +169,8 @@ func (p *pinner) inspect(inspected *pin) {
 	}
 }
 
-// getRetention marks new pins first, so that not even the first eviction after a restart drops their chunks.
-func (s *Store) getRetention() cache.Retention {
-	p := s.pinner
+// inspectUnmarked marks new pins, so that not even the first eviction after a restart drops their chunks.
+func (p *pinner) inspectUnmarked() {
 	var unmarked []*pin
 	p.mutex.Lock()
 	for next := range p.unmarked {
@@ -185,11 +180,12 @@ func (s *Store) getRetention() cache.Retention {
 	for _, next := range unmarked {
 		p.inspect(next)
 	}
-	return cache.Retention{PinnedSize: p.getPinnedSize(), InUse: s.listChunksInUse(), IsPinned: func(prefix uint64) bool {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		return p.chunkCounts[prefix] > 0
-	}}
+}
+
+func (p *pinner) isPinned(prefix uint64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.chunkCounts[prefix] > 0
 }
 
 func (p *pinner) run() {
@@ -197,7 +193,7 @@ func (p *pinner) run() {
 	defer recheck.Stop()
 	for {
 		for window := p.selectWindow(); len(window) > 0; window = p.selectWindow() {
-			if !p.advance(window) && !p.store.tasks.Sleep(pinPollTime) {
+			if !p.advance(window) && !p.config.Tasks.Sleep(pinPollTime) {
 				return
 			}
 		}
@@ -205,7 +201,7 @@ func (p *pinner) run() {
 		case <-p.signal:
 		case <-recheck.C:
 			p.requeueAll()
-		case <-p.store.tasks.Context().Done():
+		case <-p.config.Tasks.Context().Done():
 			return
 		}
 	}
@@ -250,19 +246,19 @@ func (p *pinner) selectWindow() (window []*pin) {
 func (p *pinner) advance(window []*pin) (isComplete bool) {
 	isComplete = true
 	// What a full disk cannot keep would be fetched again and again.
-	hasSpace := p.store.getAvailableSpace() > 0 || p.getPinnedSize() <= p.store.cache.GetSize()/4*3
+	hasSpace := p.config.GetAvailableSpace() > 0 || p.getPinnedSize() <= p.config.Cache.GetSize()/4*3
 	for _, next := range window {
 		p.inspect(next)
-		if cachedBytes, _ := p.store.GetPinProgress(next.root); cachedBytes == next.root.Size {
+		if cachedBytes, _ := p.getProgress(next.root); cachedBytes == next.root.Size {
 			continue
 		}
 		isComplete = false
 		switch {
 		case !hasSpace:
-		case p.store.segments.GetRole() == content.RoleStandby:
-			p.store.warmer.copyContent(next.root)
+		case p.config.Segments.GetRole() == content.RoleStandby:
+			p.config.Warmer.copyContent(next.root)
 		default:
-			p.store.Prefetch(next.root, content.UrgencyIdle)
+			p.config.Prefetcher.Prefetch(next.root, content.UrgencyIdle)
 		}
 	}
 	return isComplete

@@ -56,7 +56,7 @@ func (u *upload) listBaseRanges() (ranges []byteRange) {
 	addRange := func(start, end uint64) {
 		for _, next := range u.view.resolveRange(start, end) {
 			if next.isBase {
-				ranges = append(ranges, byteRange{next.start, next.end})
+				ranges = append(ranges, byteRange{start: next.start, end: next.end})
 			}
 		}
 	}
@@ -103,7 +103,7 @@ func (u *upload) visitSpan(current span, visit func(planItem) error) error {
 	if current.source == nil || length < chunk.MinSize && length < u.view.size {
 		return visit(planItem{start: current.start, end: current.end})
 	}
-	return u.store.fetcher.walk(current.source, current.start, current.end, u.source, func(offset uint64, ref *api.ChunkRef) error {
+	return u.config.Fetcher.walk(current.source, current.start, current.end, u.source, func(offset uint64, ref *api.ChunkRef) error {
 		item := planItem{start: max(offset, current.start), end: min(offset+ref.Length, current.end)}
 		if chunk.IsHole(ref) {
 			return visit(planZeros(item.start, item.end))

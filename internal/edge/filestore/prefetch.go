@@ -28,8 +28,9 @@ var (
 
 // prefetcher fetches what nobody has read yet.
 type prefetcher struct {
-	store   *Store
-	limiter *limiter
+	fetcher     *fetcher
+	onIdleFetch func(root *api.Content)
+	limiter     *limiter
 
 	mutex  sync.Mutex
 	queues [len(urgencyClasses)]prefetchQueue
@@ -59,8 +60,9 @@ type prefetchRequest struct {
 	cancel func()
 }
 
-func newPrefetcher(store *Store) *prefetcher {
-	p := &prefetcher{store: store, limiter: &limiter{tasks: store.tasks}}
+// newPrefetcher returns a prefetcher that calls onIdleFetch when a prefetch with content.UrgencyIdle has downloaded anything.
+func newPrefetcher(fetcher *fetcher, onIdleFetch func(root *api.Content)) *prefetcher {
+	p := &prefetcher{fetcher: fetcher, onIdleFetch: onIdleFetch, limiter: newLimiter(fetcher.config.Tasks)}
 	for index := range p.queues {
 		p.queues[index].running = map[contentKey]*prefetch{}
 	}
@@ -68,11 +70,11 @@ func newPrefetcher(store *Store) *prefetcher {
 }
 
 // Prefetch implements content.Store. It fetches at most half the size of the cache.
-func (s *Store) Prefetch(root *api.Content, urgency content.Urgency) content.Fetch {
+func (p *prefetcher) Prefetch(root *api.Content, urgency content.Urgency) content.Fetch {
 	if root.GetSize() == 0 {
 		return content.FinishedFetch{}
 	}
-	p, key := s.prefetcher, getContentKey(root)
+	key := getContentKey(root)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	queue := &p.queues[urgency]
@@ -88,13 +90,13 @@ func (s *Store) Prefetch(root *api.Content, urgency content.Urgency) content.Fet
 		}
 		shared = &prefetch{stream: p.newStreamLocked(root, urgency), done: make(chan struct{})}
 		queue.running[key] = shared
-		s.tasks.Go(func() {
+		p.fetcher.config.Tasks.Go(func() {
 			defer close(shared.done)
 			if shared.run(); shared.err != nil {
-				s.config.Logger.Debug("prefetch stopped", "size", root.Size, "error", shared.err)
+				p.fetcher.config.Logger.Debug("prefetch stopped", "size", root.Size, "error", shared.err)
 			}
 			if urgency == content.UrgencyIdle && shared.requestedBytes > 0 {
-				s.warmer.announce(root)
+				p.onIdleFetch(root)
 			}
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
@@ -125,7 +127,7 @@ func (p *prefetcher) newStreamLocked(root *api.Content, urgency content.Urgency)
 		queue.queuedBytes = rank
 	}
 	var created *stream
-	created = p.store.fetcher.newStream(root, []byteRange{{0, min(root.Size, p.store.estimateCacheCapacity()/2)}}, func() packstore.Priority {
+	created = p.fetcher.newStream(root, []byteRange{{0, min(root.Size, p.fetcher.config.EstimateCacheCapacity()/2)}}, func() packstore.Priority {
 		switch {
 		case created.demand.isEnded(): // it has only to leave the limiter's queue
 			return packstore.Priority{}
@@ -135,7 +137,7 @@ func (p *prefetcher) newStreamLocked(root *api.Content, urgency content.Urgency)
 		return packstore.Priority{Class: class, RemainingBytes: rank}
 	})
 	if created.usesShortcuts = true; urgency == content.UrgencyOpening {
-		size := p.store.computeWindowSize(0)
+		size := p.fetcher.computeWindowSize(0)
 		created.window = window{size: size, maxOffset: lookAheadFactor * size}
 	} else {
 		created.window, created.limiter = unlimitedWindow, p.limiter
@@ -156,7 +158,7 @@ func (r prefetchRequest) Cancel() { r.cancel() }
 
 // Wait implements content.Fetch.
 func (r prefetchRequest) Wait() (requestedBytes uint64, err error) {
-	if err := r.stream.fetcher.store.tasks.Wait(r.done); err != nil {
+	if err := r.stream.fetcher.config.Tasks.Wait(r.done); err != nil {
 		return 0, err
 	}
 	return r.requestedBytes, r.err

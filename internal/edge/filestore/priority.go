@@ -9,31 +9,6 @@ import (
 	"leasefs/internal/edge/filestore/task"
 )
 
-// sharedPriority is the most urgent priority among those who depend on one transfer.
-type sharedPriority struct {
-	mutex      sync.Mutex
-	dependents []packstore.PriorityFunc
-}
-
-func (p *sharedPriority) add(getPriority packstore.PriorityFunc) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.dependents = append(p.dependents, getPriority)
-}
-
-func (p *sharedPriority) get() packstore.Priority {
-	p.mutex.Lock()
-	dependents := p.dependents
-	p.mutex.Unlock()
-	best := dependents[0]()
-	for _, getPriority := range dependents[1:] {
-		if priority := getPriority(); priority.IsBefore(best) {
-			best = priority
-		}
-	}
-	return best
-}
-
 const (
 	smallTransferSize = 4 << 20
 	minPoolSize       = 16 << 20
@@ -72,6 +47,9 @@ type grant struct {
 	grantTime   time.Time
 	ready       chan struct{}
 }
+
+// newLimiter returns a limiter with empty pools.
+func newLimiter(tasks *task.Group) *limiter { return &limiter{tasks: tasks} }
 
 // acquire waits for size bytes. It fails only when the store closes.
 func (l *limiter) acquire(size uint64, getPriority packstore.PriorityFunc) (*grant, error) {

@@ -14,15 +14,16 @@ import (
 
 func TestLimiterFillsFastLinksAndHoldsLittleForSlowOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const batchSize = 1 << 20
+		const batchSize, roundTripTime = 1 << 20, 250 * time.Millisecond
 		tasks := task.NewGroup()
 		defer tasks.Close()
-		pools, linkFreeTime := &limiter{tasks: tasks}, time.Now()
+		pools, linkFreeTime := newLimiter(tasks), time.Now()
 		var inFlightCount atomic.Int64
 		sendBatches := func(timePerBatch time.Duration) (elapsed time.Duration) {
 			startTime := time.Now()
 			for range 1000 {
-				granted := must(pools.acquire(batchSize, func() packstore.Priority { return packstore.Priority{RemainingBytes: 1 << 30} }))
+				granted, err := pools.acquire(batchSize, func() packstore.Priority { return packstore.Priority{RemainingBytes: 1 << 30} })
+				require.NoError(t, err)
 				linkFreeTime = time.Now().Add(max(time.Until(linkFreeTime), 0) + timePerBatch)
 				inFlightCount.Add(1)
 				delay := time.Until(linkFreeTime) + roundTripTime

@@ -2,11 +2,14 @@ package filestore
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"leasefs/api"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/core/packstore"
+	"leasefs/internal/edge/filestore/cache"
 )
 
 const (
@@ -26,7 +29,7 @@ const (
 	maxPreviewSize = 512 << 10
 )
 
-// readPass is one sequential pass over a file's base. file.mutex guards what is not atomic.
+// readPass is one sequential pass over a file's base. readAhead.mutex guards what is not atomic.
 type readPass struct {
 	position    uint64
 	readBytes   uint64
@@ -50,15 +53,19 @@ func (p *readPass) stopStream() {
 	}
 }
 
-// baseRead is a read of a file's base in progress.
+// baseRead is a read of a file in progress.
 type baseRead struct {
-	pass      *readPass
-	stream    *stream // of pass when the read began, or nil
-	isCovered bool    // stream was then done with the read's range
-	isFirst   bool    // of pass
+	source    *contentSource
+	pass      *readPass // nil if it needs nothing of the base
+	stream    *stream   // of pass when the read began, or nil
+	isCovered bool      // stream was then done with the read's range
+	isFirst   bool      // of pass
 	startTime time.Time
 	size      uint64
 }
+
+// getSource returns the contentSource to read with.
+func (r *baseRead) getSource() *contentSource { return r.source }
 
 // getPriority ranks a sequential read by what is missing of the rest of its file, and a random one by its size.
 // A read that overtook its predecessors counts as random only until one of them arrives.
@@ -75,39 +82,62 @@ func (r *baseRead) getPriority() packstore.Priority {
 	return priority
 }
 
-// findPassLocked returns the pass that a read of [start, end) continues, or a new one, as the last of f.passes.
-func (f *file) findPassLocked(start, end uint64) *readPass {
+// readAhead detects the sequential readers of one file, and fetches ahead of them. It is safe for concurrent use.
+type readAhead struct {
+	fetcher *fetcher
+	reader  cache.Reader
+
+	mutex  sync.Mutex
+	passes []*readPass // least recently used first
+}
+
+// newReadAhead returns a readAhead that the caller ends with stop.
+func (f *fetcher) newReadAhead() *readAhead { return &readAhead{fetcher: f, reader: f.newReader()} }
+
+// beginRead precedes a read of [start, end). base is nil if the read needs nothing of it. It does not block, and the caller calls endRead.
+func (a *readAhead) beginRead(base *api.Content, start, end uint64) *baseRead {
+	read := &baseRead{size: end - start}
+	if read.source = newContentSource(a.reader, read.getPriority); base != nil {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.advancePassLocked(read, base, start, end)
+	}
+	return read
+}
+
+// findPassLocked returns the pass that a read of [start, end) continues, or a new one, as the last of a.passes.
+func (a *readAhead) findPassLocked(start, end uint64) *readPass {
 	found, index, minGap := &readPass{}, -1, uint64(maxReorderDistance)
-	for candidateIndex, candidate := range f.passes {
+	for candidateIndex, candidate := range a.passes {
 		distance := max(maxReorderCount*(end-start), chunk.MaxSize)
 		if candidate.stream.Load() != nil {
-			distance = max(distance, f.store.computeWindowSize(candidate.readBytes))
+			distance = max(distance, a.fetcher.computeWindowSize(candidate.readBytes))
 		}
 		if gap := max(start, candidate.position) - min(start, candidate.position); gap <= min(distance, minGap) {
 			found, index, minGap = candidate, candidateIndex, gap
 		}
 	}
-	if index < 0 && len(f.passes) == maxPassCount { // a random read is dropped before a sequential reader
-		index = max(0, slices.IndexFunc(f.passes, func(old *readPass) bool { return old.stream.Load() == nil || old.getClass() != packstore.ClassAwaited }))
-		f.passes[index].stopStream()
+	if index < 0 && len(a.passes) == maxPassCount { // a random read is dropped before a sequential reader
+		index = max(0, slices.IndexFunc(a.passes, func(old *readPass) bool { return old.stream.Load() == nil || old.getClass() != packstore.ClassAwaited }))
+		a.passes[index].stopStream()
 	}
 	if index >= 0 {
-		f.passes = slices.Delete(f.passes, index, index+1)
+		a.passes = slices.Delete(a.passes, index, index+1)
 	}
-	f.passes = append(f.passes, found)
+	a.passes = append(a.passes, found)
 	return found
 }
 
-// beginReadLocked keeps a window ahead of a sequential reader that grows with the bytes read.
-func (f *file) beginReadLocked(read *baseRead, start, end uint64) {
-	pass := f.findPassLocked(start, end)
+// advancePassLocked keeps a window ahead of a sequential reader that grows with the bytes read.
+func (a *readAhead) advancePassLocked(read *baseRead, base *api.Content, start, end uint64) {
+	pass := a.findPassLocked(start, end)
 	pass.activeReadCount.Add(1)
 	if start < pass.streamStart {
 		pass.stopStream() // its successor joins the downloads in flight
 	}
 	if read.isFirst = pass.readBytes == 0; pass.stream.Load() == nil && (start == 0 || !read.isFirst) {
 		var ahead *stream
-		ahead = f.store.fetcher.newStream(f.base, []byteRange{{start, f.base.Size}}, func() packstore.Priority {
+		ahead = a.fetcher.newStream(base, []byteRange{{start, base.Size}}, func() packstore.Priority {
 			return packstore.Priority{Class: pass.getClass(), RemainingBytes: ahead.estimateRemainingBytes()}
 		})
 		pass.streamStart, ahead.usesShortcuts = start, start < sequentialDistance
@@ -117,29 +147,37 @@ func (f *file) beginReadLocked(read *baseRead, start, end uint64) {
 	read.pass, read.stream, read.startTime = pass, pass.stream.Load(), time.Now()
 	if read.stream != nil {
 		read.isCovered = read.stream.hasPassed(end)
-		size := f.store.computeWindowSize(pass.readBytes)
+		size := a.fetcher.computeWindowSize(pass.readBytes)
 		// Rounding spares a cached file a walk for each read.
-		maxOffset := pass.position + min(lookAheadFactor*size, f.store.estimateCacheCapacity()/8)
+		maxOffset := pass.position + min(lookAheadFactor*size, a.fetcher.config.EstimateCacheCapacity()/8)
 		read.stream.advance(window{pass.position, size, maxOffset | (maxBatchSize/4 - 1)})
 	}
 }
 
 // endRead drops a stream whose chunks the read found neither cached nor in flight. The next read starts another.
-func (f *file) endRead(read *baseRead, hasDownloaded bool) {
+func (a *readAhead) endRead(read *baseRead) {
+	defer a.fetcher.endContentSource(read.source)
+	if read.pass == nil {
+		return
+	}
 	read.pass.lastReadTime.Store(new(time.Now()))
 	read.pass.activeReadCount.Add(-1)
-	if hasDownloaded && read.isCovered {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
+	if read.source.hasDownloaded && read.isCovered {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
 		if read.pass.stream.Load() == read.stream {
 			read.pass.stopStream()
 		}
 	}
 }
 
-func (f *file) stopReadAheadLocked() {
-	for _, pass := range f.passes {
+// stop ends all passes, and reports whether there was any.
+func (a *readAhead) stop() (hasRead bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, pass := range a.passes {
 		pass.stopStream()
 	}
-	f.passes = nil
+	hasRead, a.passes = len(a.passes) > 0, nil
+	return hasRead
 }

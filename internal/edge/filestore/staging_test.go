@@ -312,23 +312,6 @@ func TestConcurrentWritersReadersAndSnapshots(t *testing.T) {
 	writers.Wait()
 }
 
-func FuzzDecodeLogRecord(f *testing.F) {
-	extents := newExtentMap()
-	extents.put(extent{start: 5, end: 9, segmentID: "a", segmentOffset: 3}, nil)
-	extents.put(extent{start: 9, end: 20}, nil)
-	f.Add(encodeLogRecord(&api.Extent{SegmentId: "a", Length: 1}, extents))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		_, decoded, err := decodeLogRecord(data)
-		if err != nil {
-			require.ErrorIs(t, err, content.ErrCorrupt)
-		}
-		for index, next := range decoded {
-			require.Less(t, next.start, next.end)
-			require.True(t, index == 0 || decoded[index-1].end <= next.start)
-		}
-	})
-}
-
 func FuzzCallSegment(f *testing.F) {
 	m, data := newMachine(f, newFakeHub(), 0), generateBytes(1, 10_000)
 	draft := stageBytes(f, m, data)

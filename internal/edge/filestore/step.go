@@ -44,7 +44,7 @@ type stepChunk struct {
 
 // runStep chunks u.items and submits the new chunks. The final step returns the manifest.
 func (u *upload) runStep(isFinal bool) (*api.Content, error) {
-	granted, err := u.store.packer.limiter.acquire(max(u.changedBytes, minStepCost), u.getPriority)
+	granted, err := u.packer.limiter.acquire(max(u.changedBytes, minStepCost), u.getPriority)
 	if err != nil {
 		return nil, err
 	}
@@ -70,9 +70,9 @@ func (u *upload) runStep(isFinal bool) (*api.Content, error) {
 	}
 	current.changedBytes -= u.changedBytes
 
-	submission := u.store.packer.begin(chunks, u.getPriority, u.transfer.IgnoreStored)
+	submission := u.packer.begin(chunks, u.getPriority, u.transfer.IgnoreStored)
 	hasData := submission.size > 0
-	storeIndex, newChunks := submission.addIndexChunk, u.store.checkpoints.newChunks
+	storeIndex, newChunks := submission.addIndexChunk, u.newChunks
 	earlierChunks, _ := newChunks.Get(u.lineageID)
 	for _, next := range chunks {
 		u.builder.Add(next.ref, storeIndex)
@@ -119,23 +119,23 @@ func (u *upload) splitItems(buffer []byte, mayContinue bool) ([]*stepChunk, erro
 		data := buffer[:item.end-item.start]
 		buffer = buffer[len(data):]
 		u.advanceBaseStream(item.start)
-		if err := u.store.readExtents(data, u.view.resolveRange(item.start, item.end), u.source); err != nil {
+		if err := u.config.Reader.readExtents(data, u.view.resolveRange(item.start, item.end), u.view.base, u.lineageID, u.source); err != nil {
 			return nil, err
 		}
-		u.store.fetcher.writer.flush() // equal chunks and the bases of deltas are found only in the cache
+		u.config.Fetcher.flushCache() // equal chunks and the bases of deltas are found only in the cache
 		for len(data) > 0 {
-			u.store.packer.workerSlots <- struct{}{}
+			u.packer.workerSlots <- struct{}{}
 			length := chunk.FindBoundary(data)
 			if length == len(data) && length < chunk.MaxSize && mayContinue && index == len(items)-1 {
 				u.items, u.changedBytes = []planItem{{start: item.end - uint64(length), end: item.end}}, uint64(length)
-				<-u.store.packer.workerSlots
+				<-u.packer.workerSlots
 				break
 			}
 			next := &stepChunk{data: data[:length]}
 			chunks, data = append(chunks, next), data[length:]
 			workers.Go(func() {
 				u.prepare(next)
-				<-u.store.packer.workerSlots
+				<-u.packer.workerSlots
 			})
 		}
 	}
@@ -152,13 +152,13 @@ func (u *upload) prepare(next *stepChunk) {
 	var bases []*api.ChunkRef
 	var baseData [][]byte
 	if !u.transfer.IgnoreStored {
-		if next.ref = u.store.findStored(next.hash); next.ref != nil {
+		if next.ref = u.packer.findStored(next.hash); next.ref != nil {
 			return
 		}
 	}
 	if next.sketch = chunk.ComputeSketch(next.data); !u.transfer.IgnoreStored {
-		for _, prefix := range u.store.cache.FindSimilar(next.sketch) {
-			if base, data := u.store.cache.Get(prefix, cache.NoReader, nil); base != nil {
+		for _, prefix := range u.config.Cache.FindSimilar(next.sketch) {
+			if base, data := u.config.Cache.Get(prefix, cache.NoReader, nil); base != nil {
 				base.Similar = nil
 				bases, baseData = append(bases, base), append(baseData, data)
 			}
@@ -170,14 +170,6 @@ func (u *upload) prepare(next *stepChunk) {
 	} else {
 		next.data = bytes.Clone(next.data)
 	}
-}
-
-// findStored returns the location of the chunk with hash if it is cached, and so durable at the hub.
-func (s *Store) findStored(hash chunk.Hash) *api.ChunkRef {
-	if ref := s.cache.GetRef(chunk.GetPrefix(hash[:]), cache.Uploader); ref != nil && chunk.Hash(ref.Hash) == hash {
-		return ref
-	}
-	return nil
 }
 
 // finishStep publishes the longest durable prefix of the file.
@@ -195,7 +187,9 @@ func (u *upload) finishStep(finished *step, err error) {
 	}
 	for len(u.unfinished) > 0 && u.unfinished[0].isDurable {
 		if partial := u.unfinished[0].partial; partial != nil {
-			u.store.checkpoints.put(u.lineageID, &checkpoint{u.view, partial, u.transfer.IgnoreStored && partial.Size < u.view.size})
+			u.config.Checkpoints.put(u.lineageID, &checkpoint{
+				view: u.view, content: partial, isUnfinishedReupload: u.transfer.IgnoreStored && partial.Size < u.view.size,
+			})
 		}
 		u.unfinished = slices.Delete(u.unfinished, 0, 1)
 	}

@@ -12,14 +12,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"leasefs/api"
-	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/packstore"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/filestore/cache"
@@ -28,15 +25,8 @@ import (
 	"leasefs/internal/storage/kv"
 )
 
-const (
-	// DefaultCacheSize applies when Config.CacheSize is 0.
-	DefaultCacheSize = 10 << 30
-
-	// maxReservedSpace stays free for the replicated records, so that a full disk still drains.
-	maxReservedSpace = 256 << 20
-	// reserveCheckInterval is far below the time in which records can fill maxReservedSpace.
-	reserveCheckInterval = time.Second
-)
+// DefaultCacheSize applies when Config.CacheSize is 0.
+const DefaultCacheSize = 10 << 30
 
 // Config holds the settings and dependencies of a Store.
 type Config struct {
@@ -52,18 +42,16 @@ type Config struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	config      Config
-	tasks       *task.Group
-	segments    *segment.Store
-	cache       *cache.Cache
-	fetcher     *fetcher
-	packer      *packer
-	prefetcher  *prefetcher
-	checkpoints *checkpointTable
-	bases       *baseTable
-	pinner      *pinner
-	warmer      *warmer
-	readerCount atomic.Uint32
+	config     Config
+	tasks      *task.Group
+	segments   *segment.Store
+	cache      *cache.Cache
+	fetcher    *fetcher
+	prefetcher *prefetcher
+	reader     *extentReader
+	uploader   *uploader
+	warmer     *warmer
+	retention  *retentionTable
 
 	lastAvailableSpace atomic.Uint64
 }
@@ -83,13 +71,13 @@ func Open(config Config) (*Store, error) {
 	if err := errors.Join(makeDurableDirectory(config.FS, segmentDirectory), config.FS.MkdirAll(cacheDirectory, 0o700)); err != nil {
 		return nil, fmt.Errorf("create the file store in %s: %w", config.Directory, err)
 	}
-	store := &Store{config: config, tasks: task.NewGroup(), checkpoints: newCheckpointTable(), bases: newBaseTable()}
+	store := &Store{config: config, tasks: task.NewGroup()}
 	var err error
 	store.cache, err = cache.Open(cache.Config{
 		FS: config.FS, Directory: cacheDirectory, Limit: config.CacheSize, Logger: config.Logger,
 		HasSpace:     store.hasSpace,
 		IsStandby:    func() bool { return store.segments.GetRole() == content.RoleStandby },
-		GetRetention: store.getRetention,
+		GetRetention: func() cache.Retention { return store.retention.getRetention() },
 	})
 	if err != nil {
 		return nil, err
@@ -102,12 +90,41 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	store.getAvailableSpace()
-	store.fetcher, store.packer = newFetcher(store), newPacker(store)
-	store.prefetcher, store.warmer = newPrefetcher(store), newWarmer(store)
-	store.pinner = newPinner(store)
-	store.tasks.Go(store.pinner.run)
+	if err := store.startTransfers(); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
 	store.tasks.Go(store.maintainReserve)
 	return store, nil
+}
+
+// startTransfers creates the components that move bytes between the segments, the cache, the partner and the hub.
+func (s *Store) startTransfers() error {
+	checkpoints, err := newCheckpointTable()
+	if err != nil {
+		return err
+	}
+	s.fetcher, err = newFetcher(fetchConfig{
+		Cache: s.cache, Packs: s.config.Packs, Peer: s.config.Peer, EstimateCacheCapacity: s.estimateCacheCapacity, Tasks: s.tasks, Logger: s.config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	s.reader = newExtentReader(s.segments, s.fetcher, checkpoints)
+	s.uploader, err = newUploader(uploadConfig{
+		Cache: s.cache, Packs: s.config.Packs, Fetcher: s.fetcher, Reader: s.reader, Checkpoints: checkpoints, Tasks: s.tasks,
+	})
+	if err != nil {
+		return err
+	}
+	s.warmer = newWarmer(warmConfig{
+		Cache: s.cache, Segments: s.segments, Fetcher: s.fetcher, EstimateCacheCapacity: s.estimateCacheCapacity, Tasks: s.tasks, Logger: s.config.Logger,
+	})
+	s.prefetcher = newPrefetcher(s.fetcher, s.warmer.announce)
+	s.retention = newRetentionTable(retentionConfig{
+		PinLimit: s.GetPinLimit(), Cache: s.cache, Segments: s.segments, Fetcher: s.fetcher, Prefetcher: s.prefetcher, Warmer: s.warmer,
+		EstimateCacheCapacity: s.estimateCacheCapacity, GetAvailableSpace: s.getAvailableSpace, Tasks: s.tasks,
+	})
+	return nil
 }
 
 // makeDurableDirectory creates path and syncs the entry of each directory that it creates.
@@ -140,7 +157,7 @@ func (s *Store) Retain(draft *api.Draft) {
 	for _, ref := range draft.GetSegments() {
 		s.segments.Acquire(ref.Id)
 	}
-	s.countBase(draft, 1)
+	s.retention.countDraft(draft, 1)
 }
 
 // Release implements content.Store.
@@ -148,96 +165,43 @@ func (s *Store) Release(draft *api.Draft) {
 	for _, ref := range draft.GetSegments() {
 		s.segments.Release(ref.Id)
 	}
-	s.countBase(draft, -1)
+	s.retention.countDraft(draft, -1)
 }
 
-func (s *Store) countBase(draft *api.Draft, delta int) {
-	if draft.GetIsPinned() {
-		s.pinner.add(draft.GetBase(), delta)
-	} else {
-		s.bases.add(draft.GetBase(), delta)
+// Upload implements content.Store.
+func (s *Store) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Content, error) {
+	if transfer == nil {
+		transfer = &content.Transfer{}
 	}
-}
-
-// Sync implements content.Staging.
-func (s *Store) Sync(draft *api.Draft) error { return s.segments.Sync(draft.GetSegments()) }
-
-// Replicate implements content.Staging.
-func (s *Store) Replicate(draft *api.Draft) error { return s.segments.Replicate(draft.GetSegments()) }
-
-// SetRole implements content.Staging.
-func (s *Store) SetRole(role content.Role) {
-	if s.segments.SetRole(role); role == content.RoleStandby {
-		task.Notify(s.warmer.joinSignal)
+	if draft.GetSize() == 0 {
+		return &api.Content{}, nil
 	}
-}
-
-// Sweep implements content.Staging.
-func (s *Store) Sweep() { s.segments.Sweep() }
-
-// GetUsage implements content.Store. Staged bytes displace cached ones when the disk is full, and may
-// exceed the limit of the cache, so totalBytes is never below freeBytes.
-func (s *Store) GetUsage() (totalBytes, freeBytes uint64) {
-	freeBytes = s.getAvailableSpace() + s.cache.GetSize()
-	return max(s.config.CacheSize, freeBytes), freeBytes
-}
-
-func (s *Store) getAvailableSpace() uint64 {
-	usage, err := s.config.FS.GetDiskUsage(s.config.Directory)
-	if err != nil {
-		s.config.Logger.Error("cannot read the free disk space", "directory", s.config.Directory, "error", err)
-		return 0
+	if draft.Size == draft.Base.GetSize() && len(draft.Extents) == 0 && draft.ExtentLog == nil && !transfer.IgnoreStored {
+		return draft.Base, nil
 	}
-	available := usage.AvailBytes - min(usage.AvailBytes, maxReservedSpace, usage.TotalBytes/8)
-	s.lastAvailableSpace.Store(available)
-	return available
-}
-
-// estimateCacheCapacity returns, without I/O, what the cache can hold now. Fetching further ahead than that
-// would evict chunks before they are read.
-func (s *Store) estimateCacheCapacity() uint64 {
-	return min(s.config.CacheSize, max(s.lastAvailableSpace.Load()+s.cache.GetSize(), cache.MinLimit))
-}
-
-// hasSpace deletes spare segment files as necessary.
-func (s *Store) hasSpace(length uint64) bool {
-	for s.getAvailableSpace() < length {
-		if !s.segments.DeleteSpare() {
-			return false
-		}
+	s.Retain(draft)
+	defer s.Release(draft)
+	root, err := s.uploader.uploadRetained(draft, transfer)
+	if err == nil {
+		s.warmer.announce(root)
 	}
-	return true
+	return root, err
 }
 
-func (s *Store) reserveSpace(length uint64) error {
-	for !s.hasSpace(length) {
-		if !s.cache.Shrink() {
-			return fmt.Errorf("%w: %s cannot take %d more bytes", content.ErrNoSpace, s.config.Directory, length)
-		}
-	}
-	return nil
+// Prefetch implements content.Store.
+func (s *Store) Prefetch(root *api.Content, urgency content.Urgency) content.Fetch {
+	return s.prefetcher.Prefetch(root, urgency)
 }
 
-// maintainReserve blocks until the Store closes. It shrinks the cache when records or other programs use the reserved space.
-func (s *Store) maintainReserve() {
-	for s.tasks.Sleep(reserveCheckInterval) {
-		_ = s.reserveSpace(1) // the next write reports a disk that stays full
-	}
+// ListChunks implements content.ChunkLister.
+func (s *Store) ListChunks(root *api.Content) ([]*api.ChunkRef, error) {
+	return s.fetcher.ListChunks(root)
 }
 
-func (s *Store) newReader() cache.Reader {
-	return cache.FirstReader + cache.Reader(s.readerCount.Add(1))
+// GetPinProgress implements content.Store.
+func (s *Store) GetPinProgress(base *api.Content) (cachedBytes uint64, isOverLimit bool) {
+	return s.retention.GetPinProgress(base)
 }
 
-type systemSource struct{}
-
-func (systemSource) Uint64() uint64 { return rand.Uint64() }
-
-func generateID() string { return identifier.Generate(systemSource{}) }
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
+// ListUsedBases returns the committed contents that open files and retained drafts read from.
+func (s *Store) ListUsedBases() []*api.Content { return s.retention.ListUsedBases() }

@@ -19,6 +19,7 @@ const (
 
 var errBatchFull = errors.New("the batch is full")
 
+// byteRange excludes its end.
 type byteRange struct{ start, end uint64 }
 
 // window limits how far a stream runs ahead of its consumer.
@@ -31,8 +32,8 @@ type window struct {
 var unlimitedWindow = window{size: math.MaxUint64, maxOffset: math.MaxUint64}
 
 // computeWindowSize returns the window of a consumer that has used consumedBytes.
-func (s *Store) computeWindowSize(consumedBytes uint64) uint64 {
-	return min(minWindowSize+windowGrowth*consumedBytes, maxWindowSize, s.estimateCacheCapacity()/8)
+func (f *fetcher) computeWindowSize(consumedBytes uint64) uint64 {
+	return min(minWindowSize+windowGrowth*consumedBytes, maxWindowSize, f.config.EstimateCacheCapacity()/8)
 }
 
 // stream requests, in order, the missing chunks in some ranges of a manifest.
@@ -70,11 +71,17 @@ func (f *fetcher) newStream(root *api.Content, ranges []byteRange, getPriority p
 	return s
 }
 
+// stop cancels the downloads that only s needs.
 func (s *stream) stop() { s.fetcher.endDemand(s.demand) }
 
 // estimateRemainingBytes returns what has still to cross the link until all ranges are cached.
 func (s *stream) estimateRemainingBytes() uint64 {
 	return s.unwalkedCost.Load() + uint64(s.demand.pendingBytes.Load())
+}
+
+// advanceTo keeps the stream ahead of a consumer at position that has used consumedBytes. It does not block.
+func (s *stream) advanceTo(position, consumedBytes uint64) {
+	s.advance(window{position, s.fetcher.computeWindowSize(consumedBytes), s.root.GetSize()})
 }
 
 // advance moves the window, and fills it in the background.
@@ -87,7 +94,7 @@ func (s *stream) advance(next window) {
 	if !s.isRunning && s.canContinueLocked() {
 		s.isRunning = true
 		// After an error the consumer fetches for itself, and gets the error if it persists.
-		s.fetcher.store.tasks.Go(func() { _ = s.run() })
+		s.fetcher.config.Tasks.Go(func() { _ = s.run() })
 	}
 }
 

@@ -1,23 +1,24 @@
 package filestore
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"leasefs/api"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/core/packstore"
 	"leasefs/internal/edge/content"
-	"leasefs/internal/edge/filestore/cache"
 )
 
 // upload turns one view into a manifest. It works in steps, each of which chunks a few MiB and hands the
 // new chunks to the packer without waiting for them, so the limiter alone bounds what is in flight.
 type upload struct {
-	store     *Store
+	config    uploadConfig
+	packer    *packer
+	newChunks *lru.Cache[string, []uint64] // the uploader's
+
 	view      view
 	lineageID string
 	previous  *checkpoint // nil, or one with the same base
@@ -42,43 +43,6 @@ type upload struct {
 	isFinished atomic.Bool
 }
 
-// Upload implements content.Store.
-func (s *Store) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Content, error) {
-	if transfer == nil {
-		transfer = &content.Transfer{}
-	}
-	if draft.GetSize() == 0 {
-		return &api.Content{}, nil
-	}
-	if draft.Size == draft.Base.GetSize() && len(draft.Extents) == 0 && draft.ExtentLog == nil && !transfer.IgnoreStored {
-		return draft.Base, nil
-	}
-	s.Retain(draft)
-	defer s.Release(draft)
-	defer s.checkpoints.watch(draft.LineageId, transfer)()
-	extents, _, err := s.readExtentLog(draft.ExtentLog)
-	if err != nil {
-		return nil, err
-	}
-	extents.putEncoded(draft.Extents)
-	root, err := s.newUpload(view{draft.Size, draft.Base, extents}, draft.LineageId, transfer).run()
-	if err != nil {
-		return nil, fmt.Errorf("upload %d bytes: %w", draft.Size, err)
-	}
-	s.warmer.announce(root)
-	return root, nil
-}
-
-func (s *Store) newUpload(state view, lineageID string, transfer *content.Transfer) *upload {
-	u := &upload{store: s, view: state, lineageID: lineageID, transfer: transfer, progress: make(chan struct{}, 1)}
-	u.source = &contentSource{base: state.base, lineageID: lineageID, reader: cache.NoReader, demand: newDemand(u.getPriority)}
-	if previous := s.checkpoints.get(lineageID); previous != nil && proto.Equal(previous.view.base, state.base) &&
-		(!transfer.IgnoreStored || previous.isUnfinishedReupload) {
-		u.previous = previous
-	}
-	return u
-}
-
 func (u *upload) getPriority() packstore.Priority {
 	priority := packstore.Priority{Class: packstore.ClassOrdinary, RemainingBytes: u.transfer.RemainingBytes.Load()}
 	switch {
@@ -93,12 +57,12 @@ func (u *upload) getPriority() packstore.Priority {
 // run returns the manifest. That of an early upload lacks the last chunk, whose end is not known yet.
 func (u *upload) run() (*api.Content, error) {
 	defer u.isFinished.Store(true)
-	defer u.store.fetcher.endDemand(u.source.demand)
+	defer u.config.Fetcher.endContentSource(u.source)
 	u.transfer.RemainingBytes.Store(u.view.size)
 	if u.view.base.GetDepth() > 1 && u.previous == nil {
-		u.store.tasks.Go(func() { u.store.fetcher.startIndex(u.view.base, &contentSource{demand: u.source.demand}) })
+		u.config.Tasks.Go(func() { u.config.Fetcher.startIndex(u.view.base, u.source) })
 	}
-	u.baseStream = u.store.fetcher.newStream(u.view.base, u.listBaseRanges(), u.getPriority)
+	u.baseStream = u.config.Fetcher.newStream(u.view.base, u.listBaseRanges(), u.getPriority)
 	defer u.baseStream.stop()
 	u.advanceBaseStream(0)
 	var remainingBytes uint64
@@ -125,7 +89,7 @@ func (u *upload) run() (*api.Content, error) {
 }
 
 func (u *upload) advanceBaseStream(position uint64) {
-	u.baseStream.advance(window{position, u.store.computeWindowSize(u.chunkedBytes), u.view.base.GetSize()})
+	u.baseStream.advanceTo(position, u.chunkedBytes)
 }
 
 // addItem runs a step whenever enough has accumulated.
@@ -170,7 +134,7 @@ func (u *upload) waitUntilDurable() error {
 		if isDone || err != nil {
 			return err
 		}
-		if err := u.store.tasks.Wait(u.progress); err != nil {
+		if err := u.config.Tasks.Wait(u.progress); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"crypto/sha256"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/edge/filestore/segment"
 	"leasefs/internal/edge/filestore/task"
 )
 
@@ -18,25 +20,37 @@ const (
 	joinDelay          = time.Second // the pair's catch-up goes first
 )
 
+// warmConfig holds the dependencies of a warmer.
+type warmConfig struct {
+	Cache    *cache.Cache
+	Segments *segment.Store // knows the role, and calls the partner
+	Fetcher  *fetcher
+	// EstimateCacheCapacity returns, without I/O, what the cache can hold now.
+	EstimateCacheCapacity func() uint64
+	Tasks                 *task.Group
+	Logger                *slog.Logger
+}
+
 // warmer keeps the standby's cache close to the primary's, without using the office's link, so that files
 // stay readable after a failover during an outage. The primary announces each manifest that it uploaded or
 // read, and the standby copies the chunks that it lacks. Anything may be skipped.
 type warmer struct {
-	store                    *Store
+	config                   warmConfig
 	announceQueue, copyQueue chan *api.Content
 	joinSignal               chan struct{}
 }
 
-func newWarmer(store *Store) *warmer {
-	w := &warmer{store, make(chan *api.Content, maxWarmQueueLength), make(chan *api.Content, maxWarmQueueLength), make(chan struct{}, 1)}
-	store.tasks.Go(w.copyCacheOnJoin)
-	store.tasks.Go(func() { drainQueue(store.tasks, w.announceQueue, w.sendAnnouncement) })
-	store.tasks.Go(func() {
-		drainQueue(store.tasks, w.copyQueue, func(root *api.Content) {
-			if root.Size <= store.estimateCacheCapacity()/2 {
+// newWarmer starts the tasks of both roles.
+func newWarmer(config warmConfig) *warmer {
+	w := &warmer{config, make(chan *api.Content, maxWarmQueueLength), make(chan *api.Content, maxWarmQueueLength), make(chan struct{}, 1)}
+	config.Tasks.Go(w.copyCacheOnJoin)
+	config.Tasks.Go(func() { task.DrainQueue(config.Tasks, w.announceQueue, w.sendAnnouncement) })
+	config.Tasks.Go(func() {
+		task.DrainQueue(config.Tasks, w.copyQueue, func(root *api.Content) {
+			if root.Size <= config.EstimateCacheCapacity()/2 {
 				w.copyContent(root)
-				reader := store.newReader() // so that both caches protect the same files
-				store.visitLocalManifest(root, func(ref *api.ChunkRef) { store.cache.MarkUsed(chunk.GetPrefix(ref.Hash), reader) })
+				reader := config.Fetcher.newReader() // so that both caches protect the same files
+				config.Fetcher.visitLocalManifest(root, func(ref *api.ChunkRef) { config.Cache.MarkUsed(chunk.GetPrefix(ref.Hash), reader) })
 			}
 		})
 	})
@@ -50,27 +64,19 @@ func enqueue(queue chan<- *api.Content, root *api.Content) {
 	}
 }
 
-// drainQueue handles the items of queue until tasks closes.
-func drainQueue[Item any](tasks *task.Group, queue <-chan Item, handle func(Item)) {
-	for {
-		select {
-		case item := <-queue:
-			handle(item)
-		case <-tasks.Context().Done():
-			return
-		}
-	}
-}
+// startCacheCopy follows the start of a stream on the standby. It does not block.
+func (w *warmer) startCacheCopy() { task.Notify(w.joinSignal) }
 
+// announce does nothing except on a primary with a standby. It does not block.
 func (w *warmer) announce(root *api.Content) {
-	if root.GetSize() > 0 && w.store.segments.GetRole() == content.RolePrimary {
+	if root.GetSize() > 0 && w.config.Segments.GetRole() == content.RolePrimary {
 		enqueue(w.announceQueue, root)
 	}
 }
 
 func (w *warmer) sendAnnouncement(root *api.Content) {
-	if _, err := w.store.segments.CallPeer(&api.SegmentRequest{Operation: &api.SegmentRequest_Warm{Warm: root}}); err != nil {
-		w.store.config.Logger.Debug("cannot announce content to the standby", "error", err)
+	if _, err := w.config.Segments.CallPeer(&api.SegmentRequest{Operation: &api.SegmentRequest_Warm{Warm: root}}); err != nil {
+		w.config.Logger.Debug("cannot announce content to the standby", "error", err)
 	}
 }
 
@@ -80,8 +86,8 @@ func (w *warmer) copyContent(root *api.Content) {
 		var batch []*api.ChunkRef
 		var batchSize uint64
 		isPartnerUseful := true
-		w.store.visitLocalManifest(root, func(ref *api.ChunkRef) {
-			if !isPartnerUseful || w.store.fetcher.isLocal(ref) {
+		w.config.Fetcher.visitLocalManifest(root, func(ref *api.ChunkRef) {
+			if !isPartnerUseful || w.config.Fetcher.isLocal(ref) {
 				return
 			}
 			if batch, batchSize = append(batch, ref), batchSize+estimateSize(ref); batchSize >= maxBatchSize || len(batch) == maxBatchChunkCount {
@@ -97,21 +103,21 @@ func (w *warmer) copyContent(root *api.Content) {
 
 func (w *warmer) copyChunks(refs []*api.ChunkRef) (hasCopied bool) {
 	startTime := time.Now()
-	for index, data := range w.store.readFromPartner(refs) {
+	for index, data := range w.config.Fetcher.readFromPartner(refs) {
 		if data != nil {
-			w.store.fetcher.putLocal(refs[index], data, chunk.ComputeSketch(data), cache.NoReader)
+			w.config.Fetcher.putLocal(refs[index], data, chunk.ComputeSketch(data), cache.NoReader)
 			hasCopied = true
 		}
 	}
-	return w.store.tasks.Sleep(warmPauseFactor*time.Since(startTime)) && hasCopied
+	return w.config.Tasks.Sleep(warmPauseFactor*time.Since(startTime)) && hasCopied
 }
 
 // copyCacheOnJoin fills the cache of a machine that is new or was away, in the primary's order of age.
 func (w *warmer) copyCacheOnJoin() {
-	for w.store.tasks.Wait(w.joinSignal) == nil && w.store.tasks.Sleep(joinDelay) {
-		for list := (&api.CacheList{}); w.store.segments.GetRole() == content.RoleStandby; {
-			response, err := w.store.segments.CallPeer(&api.SegmentRequest{Operation: &api.SegmentRequest_CacheList{CacheList: list}})
-			if err != nil || response.NextSlab == 0 || !w.copyByPrefix(slices.DeleteFunc(response.Prefixes, w.store.cache.Contains)) {
+	for w.config.Tasks.Wait(w.joinSignal) == nil && w.config.Tasks.Sleep(joinDelay) {
+		for list := (&api.CacheList{}); w.config.Segments.GetRole() == content.RoleStandby; {
+			response, err := w.config.Segments.CallPeer(&api.SegmentRequest{Operation: &api.SegmentRequest_CacheList{CacheList: list}})
+			if err != nil || response.NextSlab == 0 || !w.copyByPrefix(slices.DeleteFunc(response.Prefixes, w.config.Cache.Contains)) {
 				break
 			}
 			list = &api.CacheList{FirstSlab: response.NextSlab}
@@ -122,17 +128,17 @@ func (w *warmer) copyCacheOnJoin() {
 func (w *warmer) copyByPrefix(prefixes []uint64) (shouldContinue bool) {
 	for len(prefixes) > 0 {
 		startTime, read := time.Now(), &api.CacheRead{Prefixes: prefixes[:min(len(prefixes), maxBatchChunkCount)]}
-		response, err := w.store.segments.CallPeer(&api.SegmentRequest{Operation: &api.SegmentRequest_CacheRead{CacheRead: read}})
+		response, err := w.config.Segments.CallPeer(&api.SegmentRequest{Operation: &api.SegmentRequest_CacheRead{CacheRead: read}})
 		count := len(response.GetChunks())
 		if err != nil || count == 0 || count > len(prefixes) || count != len(response.Refs) {
 			return false
 		}
 		for index, data := range response.Chunks {
 			if hash := sha256.Sum256(data); len(data) <= chunk.MaxSize && slices.Equal(hash[:], response.Refs[index].GetHash()) {
-				w.store.fetcher.putLocal(response.Refs[index], data, chunk.ComputeSketch(data), cache.NoReader)
+				w.config.Fetcher.putLocal(response.Refs[index], data, chunk.ComputeSketch(data), cache.NoReader)
 			}
 		}
-		if prefixes = prefixes[count:]; !w.store.tasks.Sleep(warmPauseFactor * time.Since(startTime)) {
+		if prefixes = prefixes[count:]; !w.config.Tasks.Sleep(warmPauseFactor * time.Since(startTime)) {
 			return false
 		}
 	}

@@ -71,3 +71,15 @@ func Notify(signal chan<- struct{}) {
 	default:
 	}
 }
+
+// DrainQueue handles the items of queue until group closes.
+func DrainQueue[Item any](group *Group, queue <-chan Item, handle func(Item)) {
+	for {
+		select {
+		case item := <-queue:
+			handle(item)
+		case <-group.ctx.Done():
+			return
+		}
+	}
+}
