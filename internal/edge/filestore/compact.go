@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"leasefs/internal/edge/filestore/extent"
 	"leasefs/internal/edge/filestore/segment"
 )
 
@@ -37,20 +38,20 @@ func (f *file) compactIfDue() {
 		return
 	}
 	extents, truncateCount := f.selectExtentsToMoveLocked(), f.truncateCount
-	defer f.store.reader.retainExtents(extents)()
+	defer f.store.reader.RetainExtents(extents)()
 	f.mutex.Unlock()
 
-	var batch []extent
+	var batch []extent.Extent
 	var data []byte
 	for len(extents) > 0 {
-		next := extents[0].clip(0, extents[0].start+uint64(segment.MaxAppendSize-len(data)))
-		if next.end == extents[0].end {
+		next := extents[0].Clip(0, extents[0].Start+uint64(segment.MaxAppendSize-len(data)))
+		if next.End == extents[0].End {
 			extents = extents[1:]
 		} else {
-			extents[0] = extents[0].clip(next.end, extents[0].end)
+			extents[0] = extents[0].Clip(next.End, extents[0].End)
 		}
-		batch, data = append(batch, next), append(data, make([]byte, next.getLength())...)
-		err := f.store.reader.readSegment(data[len(data)-int(next.getLength()):], next)
+		batch, data = append(batch, next), append(data, make([]byte, next.Length())...)
+		err := f.store.reader.ReadSegment(data[len(data)-int(next.Length()):], next)
 		if err == nil && (len(data) == segment.MaxAppendSize || len(extents) == 0) {
 			err = f.moveExtents(batch, data, truncateCount)
 			batch, data = batch[:0], data[:0]
@@ -62,20 +63,20 @@ func (f *file) compactIfDue() {
 	}
 }
 
-func (f *file) moveExtents(extents []extent, data []byte, truncateCount uint64) error {
+func (f *file) moveExtents(extents []extent.Extent, data []byte, truncateCount uint64) error {
 	return f.stage(data, func(segmentID string, segmentOffset uint64) {
 		if f.truncateCount != truncateCount {
 			return // the copy would bring back truncated bytes
 		}
 		for _, moved := range extents {
-			moved.segmentID, moved.segmentOffset = segmentID, segmentOffset
+			moved.SegmentID, moved.SegmentOffset = segmentID, segmentOffset
 			f.putLocked(moved)
-			segmentOffset += moved.getLength()
+			segmentOffset += moved.Length()
 		}
 	})
 }
 
-func (f *file) selectExtentsToMoveLocked() (extents []extent) {
+func (f *file) selectExtentsToMoveLocked() (extents []extent.Extent) {
 	if f.active != nil && f.hasRoomLocked(f.active) {
 		return nil
 	}
@@ -95,8 +96,8 @@ func (f *file) selectExtentsToMoveLocked() (extents []extent) {
 		return nil
 	}
 	f.dropLogLocked()
-	f.view.extents.visitAll(func(next extent) {
-		if victims[next.segmentID] {
+	f.view.Extents.VisitAll(func(next extent.Extent) {
+		if victims[next.SegmentID] {
 			extents = append(extents, next)
 		}
 	})

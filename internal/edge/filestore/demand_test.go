@@ -15,6 +15,7 @@ import (
 	"leasefs/internal/core/packstore"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/edge/filestore/fetch"
 )
 
 const linkBytesPerSecond = 50_000_000 / 8
@@ -80,7 +81,7 @@ func (l *priorityLink) sendChunk() {
 			best = call
 		}
 	}
-	size := int(estimateSize(best.unsent[0].Chunk))
+	size := int(fetch.EstimateSize(best.unsent[0].Chunk))
 	best.unsent, l.sentBytes = best.unsent[1:], l.sentBytes+size
 	best.arrivals <- time.Now().Add(computeLinkTime(size) + roundTripTime)
 	time.AfterFunc(computeLinkTime(size), l.sendChunk)
@@ -171,7 +172,7 @@ func TestSpeculativeDownloadsAreBoundedDemotedAndCanceled(t *testing.T) {
 		requestedBytes, err := reader.Prefetch(root, content.UrgencyOpening).Wait()
 		require.NoError(t, err)
 		require.EqualValues(t, link.getSentBytes(), requestedBytes)
-		require.InDelta(t, minWindowSize, requestedBytes, maxBatchSize)
+		require.InDelta(t, fetch.MinWindowSize, requestedBytes, fetch.MaxBatchSize)
 
 		reader, link = newLinkedMachine(t, hub)
 		first, second := reader.Prefetch(root, content.UrgencyAwaited), reader.Prefetch(root, content.UrgencyAwaited)
@@ -180,9 +181,9 @@ func TestSpeculativeDownloadsAreBoundedDemotedAndCanceled(t *testing.T) {
 		time.Sleep(time.Second)
 		second.Cancel()
 		_, err = second.Wait()
-		require.ErrorIs(t, err, errFetchCanceled)
+		require.ErrorIs(t, err, fetch.ErrCanceled)
 		time.Sleep(time.Minute)
-		require.InDelta(t, time.Second+orphanTimeout, computeLinkTime(link.getSentBytes()), float64(waitTolerance))
+		require.InDelta(t, time.Second+fetch.OrphanTimeout, computeLinkTime(link.getSentBytes()), float64(waitTolerance))
 
 		for _, isClosed := range []bool{false, true} {
 			reader, link = newLinkedMachine(t, hub)
@@ -191,7 +192,7 @@ func TestSpeculativeDownloadsAreBoundedDemotedAndCanceled(t *testing.T) {
 			if isClosed {
 				source.Close()
 			}
-			require.Less(t, measureWait(t, reader, longRoot, long, readerIdleTime), roundTripTime+waitTolerance)
+			require.Less(t, measureWait(t, reader, longRoot, long, fetch.ReaderIdleTime), roundTripTime+waitTolerance)
 			time.Sleep(time.Minute)
 			require.Equal(t, isClosed, link.getSentBytes()-len(long) < 5_000_000, "%d bytes sent", link.getSentBytes())
 			source.Close()
@@ -209,7 +210,7 @@ func TestOnlyTheFirstReadOvertakesShorterFiles(t *testing.T) {
 		source, startTime := reader.Open(content.NewDraft(longRoot)), time.Now()
 		defer source.Close()
 		must(source.ReadAt(make([]byte, 4096), 0))
-		require.Less(t, time.Since(startTime), maxFirstReadDelay+roundTripTime+waitTolerance)
+		require.Less(t, time.Since(startTime), fetch.MaxFirstReadDelay+roundTripTime+waitTolerance)
 		must(source.ReadAt(make([]byte, 4<<20), 4096))
 		require.Greater(t, time.Since(startTime), computeLinkTime(len(short)))
 	})
@@ -279,7 +280,7 @@ func TestReorderedReadsOfAnSMBClientAreOnePass(t *testing.T) {
 					}
 				})
 			}
-			// The short file has left the hub before maxFirstReadDelay, when the long file's first read may overtake it.
+			// The short file has left the hub before MaxFirstReadDelay, when the long file's first read may overtake it.
 			shortWait := measureWait(t, reader, shortRoot, short, 2*roundTripTime)
 			requests.Wait()
 			source.Close()
@@ -298,7 +299,7 @@ func TestReadThatOvertookItsPredecessorTakesThePriorityOfItsPass(t *testing.T) {
 		reader, _ := newLinkedMachine(t, hub)
 		source := reader.Open(content.NewDraft(longRoot))
 		defer source.Close()
-		require.NoError(t, reader.fetcher.walk(longRoot, 0, longRoot.Size, newContentSource(cache.NoReader, func() packstore.Priority { return packstore.Priority{Class: packstore.ClassAwaited} }),
+		require.NoError(t, reader.fetcher.Walk(longRoot, 0, longRoot.Size, fetch.NewConsumer(cache.NoReader, func() packstore.Priority { return packstore.Priority{Class: packstore.ClassAwaited} }),
 			func(uint64, *api.ChunkRef) error { return nil }))
 		var reads sync.WaitGroup
 		for _, offset := range []int64{readSize, 0} {
@@ -322,7 +323,7 @@ func TestLargeFirstReadDoesNotOvertakeAShorterFile(t *testing.T) {
 		defer read.Wait()
 		read.Go(func() {
 			time.Sleep(roundTripTime)
-			must(source.ReadAt(make([]byte, 2*maxPreviewSize), 0))
+			must(source.ReadAt(make([]byte, 2*fetch.MaxPreviewSize), 0))
 		})
 		require.Less(t, measureWait(t, reader, shortRoot, short, 0), roundTripTime+waitTolerance)
 	})
@@ -337,11 +338,11 @@ func TestDownloadOfAnOpenKeepsItsPriorityUntilTheFirstRead(t *testing.T) {
 			<-ctx.Done()
 			return ctx.Err()
 		})
-		fetch := reader.Prefetch(root, content.UrgencyOpening)
+		request := reader.Prefetch(root, content.UrgencyOpening)
 		getPriority := <-calls
-		fetch.Cancel()
+		request.Cancel()
 		for _, expected := range []packstore.Class{packstore.ClassAwaited, packstore.ClassPrefetch} {
-			time.Sleep(firstReadDelay * 2 / 3)
+			time.Sleep(fetch.FirstReadDelay * 2 / 3)
 			require.Equal(t, expected, getPriority().Class)
 		}
 	})

@@ -4,6 +4,9 @@ import (
 	"time"
 
 	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/filestore/extent"
+	"leasefs/internal/edge/filestore/fetch"
+	"leasefs/internal/edge/filestore/upload"
 )
 
 const (
@@ -31,7 +34,7 @@ func (e *earlyUploadState) isDue() bool { return e.writeEnd-e.passEnd >= earlyUp
 
 func (f *file) advanceEarlyUploadLocked(start, end uint64) {
 	state := &f.earlyUpload
-	if start > state.writeEnd+sequentialDistance || end+sequentialDistance < state.writeEnd {
+	if start > state.writeEnd+fetch.SequentialDistance || end+fetch.SequentialDistance < state.writeEnd {
 		state.passEnd, state.writeEnd = start, start
 	} else if start > state.writeEnd {
 		state.passEnd += start - state.writeEnd // a gap does not count
@@ -80,8 +83,8 @@ func (f *file) runEarlyUploadPass() (shouldContinue bool) {
 	state.passEnd = state.writeEnd
 	truncateCount := f.truncateCount
 	state.transfer = &content.Transfer{}
-	pass := earlyPass{
-		View:      view{size: min(f.view.size, state.writeEnd), base: f.view.base, extents: f.view.extents.clone()},
+	pass := upload.EarlyPass{
+		View:      extent.View{Size: min(f.view.Size, state.writeEnd), Base: f.view.Base, Extents: f.view.Extents.Clone()},
 		LineageID: f.lineageID, Transfer: state.transfer, IsSpeculative: store.segments.GetRole() != content.RoleSolo,
 	}
 	for _, use := range f.uses {
@@ -95,7 +98,7 @@ func (f *file) runEarlyUploadPass() (shouldContinue bool) {
 		defer f.mutex.Unlock()
 		return f.truncateCount != truncateCount
 	}
-	err := store.uploader.uploadEarly(pass)
+	err := store.uploader.UploadEarly(pass)
 	f.mutex.Lock()
 	state.transfer, state.hasFailed = nil, err != nil
 	f.mutex.Unlock()

@@ -12,6 +12,8 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/filestore/extent"
+	"leasefs/internal/edge/filestore/fetch"
 	"leasefs/internal/edge/filestore/randomid"
 	"leasefs/internal/edge/filestore/segment"
 )
@@ -26,14 +28,14 @@ type segmentUse struct {
 // file implements content.File. Lock order: writeMutex, mutex, that of readAhead.
 type file struct {
 	store     *Store
-	readAhead *readAhead
+	readAhead *fetch.ReadAhead
 
 	writeMutex sync.Mutex // serializes writes, compaction and the loading of the extent log
 
-	mutex         sync.Mutex // never held across I/O
-	view          view       // extents is nil until the extent log is loaded
-	log           extentLog
-	recent        *extentMap // the extents put since log.newest; nil without a log
+	mutex         sync.Mutex  // never held across I/O
+	view          extent.View // Extents is nil until the extent log is loaded
+	log           extent.Log
+	recent        *extent.Map // the extents put since log.newest; nil without a log
 	uses          map[string]*segmentUse
 	active        *segment.Segment // a reference to the segment for appends, or nil
 	lineageID     string
@@ -45,17 +47,17 @@ type file struct {
 // Open implements content.Store.
 func (s *Store) Open(draft *api.Draft) content.File {
 	f := &file{
-		store: s, readAhead: s.fetcher.newReadAhead(),
-		view: view{size: draft.GetSize(), base: draft.GetBase()},
+		store: s, readAhead: s.fetcher.NewReadAhead(),
+		view: extent.View{Size: draft.GetSize(), Base: draft.GetBase()},
 		uses: map[string]*segmentUse{}, lineageID: draft.GetLineageId(),
 	}
-	s.retention.countUse(f.view.base, 1)
+	s.retention.CountUse(f.view.Base, 1)
 	for _, ref := range draft.GetSegments() {
 		f.addUseLocked(ref.Id, ref.BlockCount*segment.PayloadSize)
 	}
-	inline := newExtentMap()
-	inline.putEncoded(draft.GetExtents())
-	if f.log.newest = draft.GetExtentLog(); f.log.newest != nil {
+	inline := extent.NewMap()
+	inline.PutEncoded(draft.GetExtents())
+	if f.log.Newest = draft.GetExtentLog(); f.log.Newest != nil {
 		f.recent = inline
 	} else {
 		f.installExtentsLocked(inline)
@@ -74,21 +76,21 @@ func (f *file) addUseLocked(id string, end uint64) *segmentUse {
 }
 
 func (f *file) dropUseIfDeadLocked(id string) {
-	if use := f.uses[id]; use != nil && use.liveBytes == 0 && !f.log.segmentIDs[id] {
+	if use := f.uses[id]; use != nil && use.liveBytes == 0 && !f.log.SegmentIDs[id] {
 		delete(f.uses, id)
 		use.segment.Release()
 	}
 }
 
-func (f *file) countLiveBytesLocked(added extent) {
-	if added.segmentID != "" {
-		f.addUseLocked(added.segmentID, added.segmentOffset+added.getLength()).liveBytes += added.getLength()
+func (f *file) countLiveBytesLocked(added extent.Extent) {
+	if added.SegmentID != "" {
+		f.addUseLocked(added.SegmentID, added.SegmentOffset+added.Length()).liveBytes += added.Length()
 	}
 }
 
-func (f *file) installExtentsLocked(extents *extentMap) {
-	f.view.extents = extents
-	extents.visitAll(f.countLiveBytesLocked)
+func (f *file) installExtentsLocked(extents *extent.Map) {
+	f.view.Extents = extents
+	extents.VisitAll(f.countLiveBytesLocked)
 	for id := range f.uses {
 		f.dropUseIfDeadLocked(id)
 	}
@@ -102,24 +104,24 @@ func (f *file) lockLoaded(holdsWriteMutex bool) error {
 		f.mutex.Unlock()
 		return fs.ErrClosed
 	}
-	if f.view.extents != nil {
+	if f.view.Extents != nil {
 		return nil
 	}
-	newest := f.log.newest
+	newest := f.log.Newest
 	f.mutex.Unlock()
 	if !holdsWriteMutex {
 		f.writeMutex.Lock()
 		defer f.writeMutex.Unlock()
 		return f.lockLoaded(true)
 	}
-	extents, log, err := readExtentLog(newest, f.store.reader.readSegment)
+	extents, log, err := extent.ReadLog(newest, f.store.reader.ReadSegment)
 	f.mutex.Lock()
-	if f.view.extents == nil && err == nil { // neither truncated to nothing nor closed in the meantime
-		f.recent.visitAll(func(next extent) { extents.put(next, nil) })
+	if f.view.Extents == nil && err == nil { // neither truncated to nothing nor closed in the meantime
+		f.recent.VisitAll(func(next extent.Extent) { extents.Put(next, nil) })
 		f.log = log
 		f.installExtentsLocked(extents)
 	}
-	isLoaded := f.view.extents != nil
+	isLoaded := f.view.Extents != nil
 	f.mutex.Unlock()
 	if !isLoaded {
 		return err
@@ -127,29 +129,29 @@ func (f *file) lockLoaded(holdsWriteMutex bool) error {
 	return f.lockLoaded(true)
 }
 
-func (f *file) putLocked(added extent) {
+func (f *file) putLocked(added extent.Extent) {
 	if f.recent != nil {
-		f.recent.put(added, nil)
+		f.recent.Put(added, nil)
 	}
-	if f.view.extents == nil {
+	if f.view.Extents == nil {
 		return
 	}
 	f.countLiveBytesLocked(added)
-	f.view.extents.put(added, func(replaced extent) {
-		if replaced.segmentID != "" {
-			f.uses[replaced.segmentID].liveBytes -= replaced.getLength()
-			f.dropUseIfDeadLocked(replaced.segmentID)
+	f.view.Extents.Put(added, func(replaced extent.Extent) {
+		if replaced.SegmentID != "" {
+			f.uses[replaced.SegmentID].liveBytes -= replaced.Length()
+			f.dropUseIfDeadLocked(replaced.SegmentID)
 		}
 	})
-	if f.recent != nil && f.log.extentCount+f.recent.getCount() > 2*f.view.extents.getCount()+maxInlineExtentCount {
+	if f.recent != nil && f.log.ExtentCount+f.recent.Count() > 2*f.view.Extents.Count()+extent.MaxInlineCount {
 		f.dropLogLocked()
 	}
 }
 
 // dropLogLocked makes the next snapshot record all extents, which must be loaded.
 func (f *file) dropLogLocked() {
-	segmentIDs := f.log.segmentIDs
-	f.log, f.recent = extentLog{}, nil
+	segmentIDs := f.log.SegmentIDs
+	f.log, f.recent = extent.Log{}, nil
 	for id := range segmentIDs {
 		f.dropUseIfDeadLocked(id)
 	}
@@ -163,19 +165,19 @@ func (f *file) ReadAt(data []byte, offset int64) (int, error) {
 	if err := f.lockLoaded(false); err != nil {
 		return 0, err
 	}
-	start := min(uint64(offset), f.view.size)
-	end := min(start+uint64(len(data)), f.view.size)
-	extents, lineageID := f.view.resolveRange(start, end), f.lineageID
-	defer f.store.reader.retainExtents(extents)()
+	start := min(uint64(offset), f.view.Size)
+	end := min(start+uint64(len(data)), f.view.Size)
+	extents, lineageID := f.view.ResolveRange(start, end), f.lineageID
+	defer f.store.reader.RetainExtents(extents)()
 	var base *api.Content
-	if slices.ContainsFunc(extents, func(next extent) bool { return next.isBase }) {
-		base = f.view.base
+	if slices.ContainsFunc(extents, func(next extent.Extent) bool { return next.IsBase }) {
+		base = f.view.Base
 	}
-	read := f.readAhead.beginRead(base, start, end)
-	defer f.readAhead.endRead(read)
+	read := f.readAhead.BeginRead(base, start, end)
+	defer f.readAhead.EndRead(read)
 	f.mutex.Unlock()
 
-	if err := f.store.reader.readExtents(data, extents, base, lineageID, read.getSource()); err != nil {
+	if err := f.store.reader.ReadExtents(data, extents, base, lineageID, read.Consumer()); err != nil {
 		return 0, fmt.Errorf("read %d bytes at offset %d: %w", end-start, start, err)
 	}
 	if end-start < uint64(len(data)) {
@@ -205,8 +207,8 @@ func (f *file) writePart(data []byte, offset uint64) error {
 	f.compactIfDue()
 	return f.stage(data, func(segmentID string, segmentOffset uint64) {
 		end := offset + uint64(len(data))
-		f.putLocked(extent{start: offset, end: end, segmentID: segmentID, segmentOffset: segmentOffset})
-		f.view.size = max(f.view.size, end)
+		f.putLocked(extent.Extent{Start: offset, End: end, SegmentID: segmentID, SegmentOffset: segmentOffset})
+		f.view.Size = max(f.view.Size, end)
 		if f.lineageID == "" {
 			f.lineageID = randomid.Generate()
 		}
@@ -274,40 +276,40 @@ func (f *file) Truncate(size uint64) {
 		return
 	case size == 0:
 		f.clearLocked()
-	case size < f.view.size:
+	case size < f.view.Size:
 		f.truncateCount++
-		f.putLocked(extent{start: size, end: f.view.size})
+		f.putLocked(extent.Extent{Start: size, End: f.view.Size})
 	}
-	f.view.size = size
+	f.view.Size = size
 }
 
 // ZeroRange implements content.File.
 func (f *file) ZeroRange(start, end uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if end = min(end, f.view.size); start < end && !f.isClosed {
+	if end = min(end, f.view.Size); start < end && !f.isClosed {
 		f.truncateCount++
-		f.putLocked(extent{start: start, end: end})
+		f.putLocked(extent.Extent{Start: start, End: end})
 	}
 }
 
 func (f *file) clearLocked() {
 	f.truncateCount++
-	f.readAhead.stop()
+	f.readAhead.Stop()
 	f.releaseActiveLocked()
 	for _, use := range f.uses {
 		use.segment.Release()
 	}
 	clear(f.uses)
-	f.store.retention.countUse(f.view.base, -1)
-	f.view, f.log, f.recent = view{extents: newExtentMap()}, extentLog{}, nil
+	f.store.retention.CountUse(f.view.Base, -1)
+	f.view, f.log, f.recent = extent.View{Extents: extent.NewMap()}, extent.Log{}, nil
 }
 
 // Size implements content.File.
 func (f *file) Size() uint64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.view.size
+	return f.view.Size
 }
 
 // Snapshot implements content.File.
@@ -317,16 +319,16 @@ func (f *file) Snapshot() *api.Draft {
 	if f.isClosed {
 		panic("snapshot of a closed file") // an empty draft in its place would lose data
 	}
-	inline := f.view.extents
+	inline := f.view.Extents
 	if f.recent != nil {
 		inline = f.recent
 	}
-	if inline.getCount() > maxInlineExtentCount && f.view.extents != nil {
+	if inline.Count() > extent.MaxInlineCount && f.view.Extents != nil {
 		f.appendToLogLocked(inline)
 		inline = f.recent
 	}
-	draft := &api.Draft{Size: f.view.size, Base: f.view.base, ExtentLog: f.log.newest}
-	inline.visitAll(func(next extent) { draft.Extents = append(draft.Extents, next.encode()) })
+	draft := &api.Draft{Size: f.view.Size, Base: f.view.Base, ExtentLog: f.log.Newest}
+	inline.VisitAll(func(next extent.Extent) { draft.Extents = append(draft.Extents, next.Encode()) })
 	for _, id := range slices.Sorted(maps.Keys(f.uses)) {
 		draft.Segments = append(draft.Segments, f.uses[id].segment.Seal(f.uses[id].end))
 		draft.LineageId = f.lineageID
@@ -335,24 +337,24 @@ func (f *file) Snapshot() *api.Draft {
 	return draft
 }
 
-func (f *file) appendToLogLocked(extents *extentMap) {
-	record, target := encodeLogRecord(f.log.newest, extents), f.getActiveLocked()
-	f.log.newest = &api.Extent{SegmentId: target.ID(), SegmentOffset: target.Append(record), Length: uint64(len(record))}
-	f.log.extentCount += extents.getCount()
-	if f.log.segmentIDs == nil {
-		f.log.segmentIDs = map[string]bool{}
+func (f *file) appendToLogLocked(extents *extent.Map) {
+	record, target := extent.EncodeLogRecord(f.log.Newest, extents), f.getActiveLocked()
+	f.log.Newest = &api.Extent{SegmentId: target.ID(), SegmentOffset: target.Append(record), Length: uint64(len(record))}
+	f.log.ExtentCount += extents.Count()
+	if f.log.SegmentIDs == nil {
+		f.log.SegmentIDs = map[string]bool{}
 	}
-	f.log.segmentIDs[target.ID()] = true
-	f.addUseLocked(target.ID(), f.log.newest.SegmentOffset+f.log.newest.Length)
-	f.recent = newExtentMap()
+	f.log.SegmentIDs[target.ID()] = true
+	f.addUseLocked(target.ID(), f.log.Newest.SegmentOffset+f.log.Newest.Length)
+	f.recent = extent.NewMap()
 }
 
 // Close implements content.File.
 func (f *file) Close() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.readAhead.stop() {
-		f.store.warmer.announce(f.view.base)
+	if f.readAhead.Stop() {
+		f.store.warmer.Announce(f.view.Base)
 	}
 	f.isClosed = true
 	f.clearLocked()

@@ -75,7 +75,7 @@ func (s *Store) GetCacheUsage() (usedBytes, limitBytes uint64) {
 func (s *Store) GetCacheSpace() (capacityBytes, freeBytes uint64) {
 	capacity := s.estimateCacheCapacity()
 	fullSize := capacity / 4 * 3
-	return capacity - min(capacity, s.retention.getPinnedSize()), fullSize - min(fullSize, s.cache.GetSize())
+	return capacity - min(capacity, s.retention.GetPinnedSize()), fullSize - min(fullSize, s.cache.GetSize())
 }
 
 // GetPinLimit implements content.Store.

@@ -16,7 +16,7 @@ func (s *Store) Replicate(draft *api.Draft) error { return s.segments.Replicate(
 // SetRole implements content.Staging.
 func (s *Store) SetRole(role content.Role) {
 	if s.segments.SetRole(role); role == content.RoleStandby {
-		s.warmer.startCacheCopy()
+		s.warmer.StartCacheCopy()
 	}
 }
 
@@ -38,5 +38,5 @@ func (s *Store) StorePayloads(payloads []*api.SegmentWrite) error {
 
 // CallSegment implements content.Peer for the partner.
 func (s *Store) CallSegment(_ context.Context, request *api.SegmentRequest) (*api.SegmentResponse, error) {
-	return s.warmer.serve(request)
+	return s.warmer.Serve(request)
 }

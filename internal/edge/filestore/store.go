@@ -1,5 +1,6 @@
 // Package filestore holds the file bytes of one edge machine: staged writes, cached chunks, and the
 // transfers between them, the partner and the hub. It implements content.Store, content.Staging and content.Peer.
+// A Store assembles the subpackages, and owns only the working copies and the accounting of disk space.
 //
 // Invariants: the staged bytes of a retained draft or an open file are never deleted. Bytes that fail
 // verification reach neither a reader nor the hub. A manifest is returned only when all of its chunks are
@@ -20,8 +21,14 @@ import (
 	"leasefs/internal/core/packstore"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/edge/filestore/checkpoint"
+	"leasefs/internal/edge/filestore/extentreader"
+	"leasefs/internal/edge/filestore/fetch"
+	"leasefs/internal/edge/filestore/retention"
 	"leasefs/internal/edge/filestore/segment"
 	"leasefs/internal/edge/filestore/task"
+	"leasefs/internal/edge/filestore/upload"
+	"leasefs/internal/edge/filestore/warmer"
 	"leasefs/internal/storage/kv"
 )
 
@@ -46,12 +53,12 @@ type Store struct {
 	tasks      *task.Group
 	segments   *segment.Store
 	cache      *cache.Cache
-	fetcher    *fetcher
-	prefetcher *prefetcher
-	reader     *extentReader
-	uploader   *uploader
-	warmer     *warmer
-	retention  *retentionTable
+	fetcher    *fetch.Fetcher
+	prefetcher *fetch.Prefetcher
+	reader     *extentreader.Reader
+	uploader   *upload.Uploader
+	warmer     *warmer.Warmer
+	retention  *retention.Table
 
 	lastAvailableSpace atomic.Uint64
 }
@@ -77,7 +84,7 @@ func Open(config Config) (*Store, error) {
 		FS: config.FS, Directory: cacheDirectory, Limit: config.CacheSize, Logger: config.Logger,
 		HasSpace:     store.hasSpace,
 		IsStandby:    func() bool { return store.segments.GetRole() == content.RoleStandby },
-		GetRetention: func() cache.Retention { return store.retention.getRetention() },
+		GetRetention: func() cache.Retention { return store.retention.GetRetention() },
 	})
 	if err != nil {
 		return nil, err
@@ -99,28 +106,28 @@ func Open(config Config) (*Store, error) {
 
 // startTransfers creates the components that move bytes between the segments, the cache, the partner and the hub.
 func (s *Store) startTransfers() error {
-	checkpoints, err := newCheckpointTable()
+	checkpoints, err := checkpoint.NewTable()
 	if err != nil {
 		return err
 	}
-	s.fetcher, err = newFetcher(fetchConfig{
+	s.fetcher, err = fetch.New(fetch.Config{
 		Cache: s.cache, Packs: s.config.Packs, Peer: s.config.Peer, EstimateCacheCapacity: s.estimateCacheCapacity, Tasks: s.tasks, Logger: s.config.Logger,
 	})
 	if err != nil {
 		return err
 	}
-	s.reader = newExtentReader(s.segments, s.fetcher, checkpoints)
-	s.uploader, err = newUploader(uploadConfig{
+	s.reader = extentreader.New(s.segments, s.fetcher, checkpoints)
+	s.uploader, err = upload.New(upload.Config{
 		Cache: s.cache, Packs: s.config.Packs, Fetcher: s.fetcher, Reader: s.reader, Checkpoints: checkpoints, Tasks: s.tasks,
 	})
 	if err != nil {
 		return err
 	}
-	s.warmer = newWarmer(warmConfig{
+	s.warmer = warmer.New(warmer.Config{
 		Cache: s.cache, Segments: s.segments, Fetcher: s.fetcher, EstimateCacheCapacity: s.estimateCacheCapacity, Tasks: s.tasks, Logger: s.config.Logger,
 	})
-	s.prefetcher = newPrefetcher(s.fetcher, s.warmer.announce)
-	s.retention = newRetentionTable(retentionConfig{
+	s.prefetcher = fetch.NewPrefetcher(s.fetcher, s.warmer.Announce)
+	s.retention = retention.NewTable(retention.Config{
 		PinLimit: s.GetPinLimit(), Cache: s.cache, Segments: s.segments, Fetcher: s.fetcher, Prefetcher: s.prefetcher, Warmer: s.warmer,
 		EstimateCacheCapacity: s.estimateCacheCapacity, GetAvailableSpace: s.getAvailableSpace, Tasks: s.tasks,
 	})
@@ -157,7 +164,7 @@ func (s *Store) Retain(draft *api.Draft) {
 	for _, ref := range draft.GetSegments() {
 		s.segments.Acquire(ref.Id)
 	}
-	s.retention.countDraft(draft, 1)
+	s.retention.CountDraft(draft, 1)
 }
 
 // Release implements content.Store.
@@ -165,7 +172,7 @@ func (s *Store) Release(draft *api.Draft) {
 	for _, ref := range draft.GetSegments() {
 		s.segments.Release(ref.Id)
 	}
-	s.retention.countDraft(draft, -1)
+	s.retention.CountDraft(draft, -1)
 }
 
 // Upload implements content.Store.
@@ -181,9 +188,9 @@ func (s *Store) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Conte
 	}
 	s.Retain(draft)
 	defer s.Release(draft)
-	root, err := s.uploader.uploadRetained(draft, transfer)
+	root, err := s.uploader.UploadDraft(draft, transfer)
 	if err == nil {
-		s.warmer.announce(root)
+		s.warmer.Announce(root)
 	}
 	return root, err
 }

@@ -17,6 +17,8 @@ import (
 	"leasefs/internal/core/packstore"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/edge/filestore/limiter"
+	"leasefs/internal/edge/filestore/upload"
 )
 
 const roundTripTime = 250 * time.Millisecond
@@ -141,7 +143,7 @@ func TestSmallAndAwaitedUploadsOvertakeLargeOnes(t *testing.T) {
 		hub.intercept(func(ctx context.Context, getPriority packstore.PriorityFunc) error {
 			blockedCount.Add(1)
 			defer blockedCount.Add(-1)
-			for getPriority().Class != packstore.ClassAwaited && getPriority().RemainingBytes > smallTransferSize && ctx.Err() == nil {
+			for getPriority().Class != packstore.ClassAwaited && getPriority().RemainingBytes > limiter.SmallTransferSize && ctx.Err() == nil {
 				time.Sleep(10 * time.Millisecond)
 			}
 			return ctx.Err()
@@ -154,7 +156,7 @@ func TestSmallAndAwaitedUploadsOvertakeLargeOnes(t *testing.T) {
 			}()
 			synctest.Wait()
 		}
-		require.LessOrEqual(t, blockedCount.Load(), int64(minPoolSize/(minStepSize-chunk.MaxSize)))
+		require.LessOrEqual(t, blockedCount.Load(), int64(limiter.MinPoolSize/(upload.MinStepSize-chunk.MaxSize)))
 
 		uploadBytes(t, m, generateBytes(100, 1<<20))
 		transfers[len(drafts)-1].IsAwaited.Store(true)

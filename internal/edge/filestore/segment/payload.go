@@ -25,7 +25,7 @@ func (s *Segment) formatPayloadKey() string { return kv.PayloadPrefix + s.id }
 func (s *Store) listPayloads() {
 	s.config.Log.Scan(kv.PayloadPrefix, kv.ComputePrefixEnd(kv.PayloadPrefix), func(key string, _ []byte) bool {
 		segment := s.Acquire(key[len(kv.PayloadPrefix):])
-		segment.hasPayload = true
+		segment.state.hasPayload = true
 		segment.Release()
 		return true
 	})
@@ -37,7 +37,7 @@ func (s *Segment) readPayload() []byte {
 		return nil
 	}
 	payload, _ := s.store.config.Log.Get(s.formatPayloadKey())
-	s.updateState(func() { s.loggedCount = max(s.loggedCount, uint64(len(payload)/BlockSize)) })
+	s.updateState(func() { s.state.loggedCount = max(s.state.loggedCount, uint64(len(payload)/BlockSize)) })
 	return payload
 }
 
@@ -46,7 +46,7 @@ func (s *Segment) writePayload(payload []byte, update func()) {
 	s.store.config.Log.Apply([]kv.Write{{Key: s.formatPayloadKey(), Value: payload}})
 	s.updateState(func() {
 		update()
-		s.hasPayload, s.loggedCount = true, uint64(len(payload)/BlockSize)
+		s.state.hasPayload, s.state.loggedCount = true, uint64(len(payload)/BlockSize)
 	})
 }
 
@@ -54,25 +54,25 @@ func (s *Segment) writePayload(payload []byte, update func()) {
 func (s *Segment) keepInMemory() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.canLogLocked(len(s.pending)) {
+	if !s.canLogLocked(len(s.state.pending)) {
 		return false
 	}
-	if !s.isBuffered && s.store.bufferedCount.Load() < maxBufferedCount {
+	if !s.state.isBuffered && s.store.bufferedCount.Load() < maxBufferedCount {
 		s.store.bufferedCount.Add(1)
-		s.isBuffered = true
+		s.state.isBuffered = true
 	}
-	return s.isBuffered
+	return s.state.isBuffered
 }
 
 func (s *Segment) canLogLocked(pendingBytes int) bool {
-	return s.store.config.Log != nil && s.isAppendable && s.writtenCount == s.loggedCount &&
-		s.loggedCount*BlockSize+uint64(pendingBytes) <= maxPayloadBlockCount*BlockSize
+	return s.store.config.Log != nil && s.state.isAppendable && s.state.writtenCount == s.state.loggedCount &&
+		s.state.loggedCount*BlockSize+uint64(pendingBytes) <= maxPayloadBlockCount*BlockSize
 }
 
 func (s *Segment) releaseBufferLocked() {
-	if s.isBuffered {
+	if s.state.isBuffered {
 		s.store.bufferedCount.Add(-1)
-		s.isBuffered = false
+		s.state.isBuffered = false
 	}
 }
 
@@ -90,7 +90,7 @@ func (s *Segment) logBlocks(blockCount uint64) bool {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.mutex.Lock()
-	current, canLog := s.state, s.canLogLocked(len(s.pending))
+	current, canLog := s.state, s.canLogLocked(len(s.state.pending))
 	s.mutex.Unlock()
 	if min(current.loggedCount, current.writtenCount) >= blockCount {
 		return true
@@ -114,7 +114,7 @@ func (s *Segment) logBlocks(blockCount uint64) bool {
 func (s *Store) ReadPayloads(refs []*api.SegmentRef) (payloads []*api.SegmentWrite, err error) {
 	for _, ref := range refs {
 		segment := s.Acquire(ref.GetId())
-		segment.updateState(func() { segment.wasPushed = true })
+		segment.updateState(func() { segment.state.wasPushed = true })
 		blocks := segment.readPayload()
 		validCount := segment.countValidBlocks(0, blocks)
 		if segment.Release(); validCount < ref.GetBlockCount() {

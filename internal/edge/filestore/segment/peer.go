@@ -110,7 +110,7 @@ func (s *Segment) push(end uint64, shouldSync bool) error {
 		}
 		if !current.wasPushed { // the partner may have most of it already
 			next = min(first+pushBlockCount, end)
-			s.updateState(func() { s.wasPushed = true })
+			s.updateState(func() { s.state.wasPushed = true })
 		}
 		// An fsync covers only what has arrived, so it travels in a round of its own or with the only batch.
 		isSyncRound := shouldSync && next == end && end-first <= pushBlockCount
@@ -118,7 +118,7 @@ func (s *Segment) push(end uint64, shouldSync bool) error {
 		if err != nil {
 			return fmt.Errorf("replicate segment %s from block %d: %w", s.id, first, err)
 		}
-		s.updateState(func() { s.pushedCount = blockCount })
+		s.updateState(func() { s.state.pushedCount = blockCount })
 		if blockCount < next {
 			rewindCount, gapEnd = rewindCount+1, first
 		} else if next == end && isSyncRound == shouldSync {
@@ -167,8 +167,8 @@ func (s *Segment) startStreaming() {
 	if s.store.GetRole() != content.RolePrimary {
 		return
 	}
-	s.runWhileDue(&s.isPushing,
-		func() bool { return s.writtenCount >= s.pushedCount+streamBlockCount },
+	s.runWhileDue(&s.state.isPushing,
+		func() bool { return s.state.writtenCount >= s.state.pushedCount+streamBlockCount },
 		func() error {
 			err := s.push(s.getState().writtenCount, false)
 			if err != nil {
@@ -222,7 +222,7 @@ func (s *Segment) repairBlocks(first uint64, blocks []byte) error {
 		err = errors.Join(s.modifyFile(vfs.File.SyncData), s.store.directory.Sync()) // the repair may have created the file
 	}
 	if err != nil {
-		s.updateState(func() { s.needsRewrite = true })
+		s.updateState(func() { s.state.needsRewrite = true })
 	}
 	s.store.config.Logger.Warn("read damaged blocks from the partner", "segment", s.id, "block", first, "rewrite_error", err)
 	return nil

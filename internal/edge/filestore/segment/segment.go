@@ -67,7 +67,7 @@ type Segment struct {
 	writeMutex sync.Mutex // serializes writes to the file and its deletion
 
 	mutex sync.Mutex // never held across I/O
-	state
+	state state
 }
 
 type blockRange struct{ first, end uint64 }
@@ -102,11 +102,11 @@ func (s *Segment) ID() string { return s.id }
 func (s *Segment) GetAppendOffset() (offset uint64, isAppendable bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.getEndLocked(), s.isAppendable
+	return s.getEndLocked(), s.state.isAppendable
 }
 
 func (s *Segment) getEndLocked() uint64 {
-	return (s.writtenCount+uint64(len(s.pending)/BlockSize))*PayloadSize + uint64(len(s.pending)%BlockSize)
+	return (s.state.writtenCount+uint64(len(s.state.pending)/BlockSize))*PayloadSize + uint64(len(s.state.pending)%BlockSize)
 }
 
 // Append adds data in memory and returns its offset. It performs no I/O.
@@ -114,10 +114,10 @@ func (s *Segment) Append(data []byte) (offset uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	offset = s.getEndLocked()
-	if size := len(s.pending) + len(data); size > cap(s.pending) && len(data) >= flushThreshold && size <= len(batchBuffer{}) && !s.canLogLocked(size) {
-		s.pending = append(buffers.Get()[:0], s.pending...)
+	if size := len(s.state.pending) + len(data); size > cap(s.state.pending) && len(data) >= flushThreshold && size <= len(batchBuffer{}) && !s.canLogLocked(size) {
+		s.state.pending = append(buffers.Get()[:0], s.state.pending...)
 	} else {
-		s.pending = slices.Grow(s.pending, int(CountBlocks(uint64(len(s.pending)%BlockSize+len(data))))*BlockSize-len(s.pending)%BlockSize)
+		s.state.pending = slices.Grow(s.state.pending, int(CountBlocks(uint64(len(s.state.pending)%BlockSize+len(data))))*BlockSize-len(s.state.pending)%BlockSize)
 	}
 	s.appendLocked(data)
 	return offset
@@ -125,11 +125,11 @@ func (s *Segment) Append(data []byte) (offset uint64) {
 
 func (s *Segment) appendLocked(data []byte) {
 	for len(data) > 0 {
-		count := min(len(data), PayloadSize-len(s.pending)%BlockSize)
-		s.pending, data = append(s.pending, data[:count]...), data[count:]
-		if len(s.pending)%BlockSize == PayloadSize {
-			index := s.writtenCount + uint64(len(s.pending)/BlockSize)
-			s.pending = binary.LittleEndian.AppendUint32(s.pending, s.computeChecksum(index, s.pending[len(s.pending)-PayloadSize:]))
+		count := min(len(data), PayloadSize-len(s.state.pending)%BlockSize)
+		s.state.pending, data = append(s.state.pending, data[:count]...), data[count:]
+		if len(s.state.pending)%BlockSize == PayloadSize {
+			index := s.state.writtenCount + uint64(len(s.state.pending)/BlockSize)
+			s.state.pending = binary.LittleEndian.AppendUint32(s.state.pending, s.computeChecksum(index, s.state.pending[len(s.state.pending)-PayloadSize:]))
 		}
 	}
 }
@@ -139,7 +139,7 @@ func (s *Segment) appendLocked(data []byte) {
 func (s *Segment) Seal(end uint64) *api.SegmentRef {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if used := len(s.pending) % BlockSize; used > 0 && end > s.getEndLocked()-uint64(used) {
+	if used := len(s.state.pending) % BlockSize; used > 0 && end > s.getEndLocked()-uint64(used) {
 		s.appendLocked(make([]byte, PayloadSize-used))
 	}
 	return &api.SegmentRef{Id: s.id, BlockCount: CountBlocks(end)}
@@ -203,9 +203,9 @@ func (s *Segment) flush() error {
 
 // dropPendingLocked counts the first byteCount pending bytes as written.
 func (s *Segment) dropPendingLocked(byteCount int) {
-	previous := s.pending
-	s.pending = bytes.Clone(previous[byteCount:])
-	s.writtenCount += uint64(byteCount / BlockSize)
+	previous := s.state.pending
+	s.state.pending = bytes.Clone(previous[byteCount:])
+	s.state.writtenCount += uint64(byteCount / BlockSize)
 	s.releaseBufferLocked()
 	if cap(previous) == len(batchBuffer{}) {
 		buffers.Put((*batchBuffer)(previous[:cap(previous)]))
@@ -256,9 +256,9 @@ func (s *Segment) readBlocks(first uint64, blocks []byte) error {
 // Read fills data with the verified bytes at offset.
 func (s *Segment) Read(data []byte, offset uint64) error {
 	s.mutex.Lock()
-	if start, end := s.writtenCount*PayloadSize, offset+uint64(len(data)); s.isAppendable && end > start && end <= s.getEndLocked() {
+	if start, end := s.state.writtenCount*PayloadSize, offset+uint64(len(data)); s.state.isAppendable && end > start && end <= s.getEndLocked() {
 		split := max(start, offset)
-		copyPayload(data[split-offset:], s.pending, split-start)
+		copyPayload(data[split-offset:], s.state.pending, split-start)
 		data = data[:split-offset]
 	}
 	s.mutex.Unlock()

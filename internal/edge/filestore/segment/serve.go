@@ -119,16 +119,16 @@ func (s *Segment) receiveBlocks(first uint64, blocks []byte) (uint64, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.addReceivedRangeLocked(blockRange{start, end})
-	return s.writtenCount, nil
+	return s.state.writtenCount, nil
 }
 
 func (s *Segment) addReceivedRangeLocked(received blockRange) {
-	s.earlyRanges = append(s.earlyRanges, received)
-	slices.SortFunc(s.earlyRanges, func(a, b blockRange) int { return cmp.Compare(a.first, b.first) })
-	for len(s.earlyRanges) > 0 && s.earlyRanges[0].first <= s.writtenCount {
-		s.writtenCount, s.earlyRanges = max(s.writtenCount, s.earlyRanges[0].end), s.earlyRanges[1:]
+	s.state.earlyRanges = append(s.state.earlyRanges, received)
+	slices.SortFunc(s.state.earlyRanges, func(a, b blockRange) int { return cmp.Compare(a.first, b.first) })
+	for len(s.state.earlyRanges) > 0 && s.state.earlyRanges[0].first <= s.state.writtenCount {
+		s.state.writtenCount, s.state.earlyRanges = max(s.state.writtenCount, s.state.earlyRanges[0].end), s.state.earlyRanges[1:]
 	}
-	s.earlyRanges = s.earlyRanges[:min(len(s.earlyRanges), 2*maxRoundBatchCount)]
+	s.state.earlyRanges = s.state.earlyRanges[:min(len(s.state.earlyRanges), 2*maxRoundBatchCount)]
 }
 
 // scanOnce finds the valid prefix that an earlier process left. The partner sends the rest again, which
@@ -143,5 +143,5 @@ func (s *Segment) scanOnce() {
 	for validCount := uint64(batchBlockCount); validCount == batchBlockCount; count += validCount {
 		validCount, _ = s.readLocalBlocks(count, buffer[:]) // an unreadable block ends the prefix
 	}
-	s.updateState(func() { s.writtenCount, s.isScanned = max(s.writtenCount, count), true })
+	s.updateState(func() { s.state.writtenCount, s.state.isScanned = max(s.state.writtenCount, count), true })
 }

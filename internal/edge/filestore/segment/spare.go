@@ -99,5 +99,5 @@ func (s *Segment) adoptSpare() {
 			}
 		}
 	}
-	s.updateState(func() { s.hasFile, s.fileSeeds = true, seeds })
+	s.updateState(func() { s.state.hasFile, s.state.fileSeeds = true, seeds })
 }

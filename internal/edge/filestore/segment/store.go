@@ -100,7 +100,7 @@ func (s *Store) getPath(id string) string {
 // Create returns a reference to a new segment to which this process can append. It performs no I/O.
 func (s *Store) Create(id string) *Segment {
 	segment := s.Acquire(id)
-	segment.updateState(func() { segment.isAppendable, segment.isScanned = true, true })
+	segment.updateState(func() { segment.state.isAppendable, segment.state.isScanned = true, true })
 	return segment
 }
 

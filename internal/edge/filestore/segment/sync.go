@@ -32,7 +32,7 @@ func (s *Segment) sync(blockCount uint64) error {
 	}
 	if s.getState().needsRewrite {
 		s.writeMutex.Lock()
-		s.updateState(func() { s.earlyRanges = nil }) // the rewrite does not cover them
+		s.updateState(func() { s.state.earlyRanges = nil }) // the rewrite does not cover them
 		s.writeMutex.Unlock()
 	}
 	current := s.getState()
@@ -40,7 +40,7 @@ func (s *Segment) sync(blockCount uint64) error {
 		s.store.config.Log.Sync()
 	}
 	if current.writtenCount <= current.loggedCount && !current.needsRewrite {
-		s.updateState(func() { s.syncedCount = current.writtenCount })
+		s.updateState(func() { s.state.syncedCount = current.writtenCount })
 		return nil
 	}
 	if current.needsRewrite {
@@ -53,15 +53,15 @@ func (s *Segment) sync(blockCount uint64) error {
 		err = wrapDiskError("sync the segment directory", s.store.directory.Sync())
 	}
 	s.updateState(func() {
-		if s.needsRewrite = err != nil; err == nil {
-			s.syncedCount, s.isLinked = current.writtenCount, true
+		if s.state.needsRewrite = err != nil; err == nil {
+			s.state.syncedCount, s.state.isLinked = current.writtenCount, true
 		}
 	})
 	return err
 }
 
 func (s *Segment) advanceWrittenCount(count uint64) {
-	s.updateState(func() { s.writtenCount = max(s.writtenCount, count) })
+	s.updateState(func() { s.state.writtenCount = max(s.state.writtenCount, count) })
 }
 
 func (s *Segment) rewriteBlocks(first uint64, blocks []byte) error {
@@ -90,9 +90,9 @@ func (s *Segment) visitBatches(first, end uint64, visit func(first uint64, block
 // startWriteback keeps the disk busy during a long write, so that the final fsync is short and
 // the directory's is done. The steps grow with the segment.
 func (s *Segment) startWriteback() {
-	s.runWhileDue(&s.isSyncing,
+	s.runWhileDue(&s.state.isSyncing,
 		func() bool {
-			return s.writtenCount >= s.syncedCount+min(max(s.syncedCount/2, minWritebackBlockCount), writebackBlockCount)
+			return s.state.writtenCount >= s.state.syncedCount+min(max(s.state.syncedCount/2, minWritebackBlockCount), writebackBlockCount)
 		},
 		func() error { return s.sync(s.getState().writtenCount) })
 }

@@ -1,0 +1,139 @@
+// Package limiter bounds the bytes of a file store's transfers in flight, and grants them by priority.
+//
+// Invariant: a pool exceeds MaxPoolSize only with a single grant, and no waiter is passed over for good.
+package limiter
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"leasefs/internal/core/packstore"
+	"leasefs/internal/edge/filestore/task"
+)
+
+// Limits of the pools.
+const (
+	// SmallTransferSize is the largest remainder of a transfer that uses the pool for small ones.
+	SmallTransferSize = 4 << 20
+	MinPoolSize       = 16 << 20
+	MaxPoolSize       = 48 << 20 // above the bandwidth-delay product of 1 Gbit/s at 250 ms
+	maxHoldTime       = 1500 * time.Millisecond
+	oldestGrantPeriod = 8 // every such grant of a pool goes to its oldest waiter
+	priorityPollTime  = 20 * time.Millisecond
+)
+
+// Limiter bounds the bytes in flight. Each class has one pool for small transfers and one for large ones,
+// so that neither an awaited nor a small transfer waits for memory behind a large one.
+type Limiter struct {
+	tasks *task.Group
+
+	mutex     sync.Mutex
+	pools     [2 * (packstore.ClassPrefetch + 1)]pool
+	waiters   []*Grant // oldest first
+	isPolling bool
+}
+
+type pool struct {
+	usedBytes  uint64
+	grantCount int
+	// extraBytes grows only while a grant is held little longer than the shortest since the pool was empty.
+	// Beyond that, more bytes in flight only queue at the link or at a disk.
+	extraBytes  uint64
+	minHoldTime time.Duration
+}
+
+// Grant is a share of a pool.
+type Grant struct {
+	limiter     *Limiter
+	getPriority packstore.PriorityFunc
+	size        uint64
+	pool        *pool
+	grantTime   time.Time
+	ready       chan struct{}
+}
+
+// New returns a Limiter with empty pools.
+func New(tasks *task.Group) *Limiter { return &Limiter{tasks: tasks} }
+
+// Acquire waits for size bytes. It fails only when the store closes.
+func (l *Limiter) Acquire(size uint64, getPriority packstore.PriorityFunc) (*Grant, error) {
+	request := &Grant{limiter: l, getPriority: getPriority, size: size, ready: make(chan struct{})}
+	l.mutex.Lock()
+	l.waiters = append(l.waiters, request)
+	if l.dispatchLocked(); len(l.waiters) > 0 && !l.isPolling {
+		l.isPolling = true
+		l.tasks.Go(l.pollPriorities)
+	}
+	l.mutex.Unlock()
+	return request, l.tasks.Wait(request.ready)
+}
+
+// pollPriorities notices a waiter that has moved to another pool.
+func (l *Limiter) pollPriorities() {
+	for isPolling := true; isPolling && l.tasks.Sleep(priorityPollTime); {
+		l.mutex.Lock()
+		l.dispatchLocked()
+		isPolling = len(l.waiters) > 0
+		l.isPolling = isPolling
+		l.mutex.Unlock()
+	}
+}
+
+func (l *Limiter) dispatchLocked() {
+	for hasGranted := true; hasGranted; {
+		hasGranted = false
+		var heads [len(l.pools)]*Grant
+		var headPriorities [len(l.pools)]packstore.Priority
+		for _, waiter := range l.waiters {
+			priority := waiter.getPriority()
+			index := 2 * priority.Class
+			if priority.RemainingBytes > SmallTransferSize {
+				index++
+			}
+			if heads[index] == nil || priority.IsBefore(headPriorities[index]) && (l.pools[index].grantCount+1)%oldestGrantPeriod != 0 {
+				heads[index], headPriorities[index] = waiter, priority
+			}
+		}
+		for index, head := range heads {
+			target := &l.pools[index]
+			if head == nil || target.usedBytes > 0 && target.usedBytes+head.size > MinPoolSize+target.extraBytes {
+				continue
+			}
+			if target.usedBytes == 0 {
+				target.minHoldTime = maxHoldTime
+			}
+			target.usedBytes += head.size
+			target.grantCount++
+			head.pool, head.grantTime, hasGranted = target, time.Now(), true
+			l.waiters = slices.DeleteFunc(l.waiters, func(waiter *Grant) bool { return waiter == head })
+			close(head.ready)
+		}
+	}
+}
+
+// Shrink returns all but size bytes to the pool.
+func (g *Grant) Shrink(size uint64) {
+	g.limiter.mutex.Lock()
+	defer g.limiter.mutex.Unlock()
+	size = min(size, g.size)
+	g.pool.usedBytes -= g.size - size
+	g.size = size
+	g.limiter.dispatchLocked()
+}
+
+// Release returns a grant under which nothing was transferred.
+func (g *Grant) Release() { g.Shrink(0) }
+
+// ReleaseAfterTransfer also adapts the size of the pool.
+func (g *Grant) ReleaseAfterTransfer() {
+	g.limiter.mutex.Lock()
+	holdTime := time.Since(g.grantTime)
+	if g.pool.minHoldTime = min(g.pool.minHoldTime, holdTime); holdTime > min(2*g.pool.minHoldTime, maxHoldTime) {
+		g.pool.extraBytes -= min(g.pool.extraBytes, g.size)
+	} else if 2*g.pool.usedBytes > MinPoolSize+g.pool.extraBytes {
+		g.pool.extraBytes = min(g.pool.extraBytes+g.size, MaxPoolSize-MinPoolSize)
+	}
+	g.limiter.mutex.Unlock()
+	g.Release()
+}

@@ -1,0 +1,100 @@
+// Package upload cuts drafts into chunks, and sends the new ones to the hub in packs.
+//
+// Invariant: a manifest is returned only when all of its chunks are durable at the hub, and memory use is bounded
+// whatever the number of concurrent uploads.
+package upload
+
+import (
+	"errors"
+	"fmt"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/core/packstore"
+	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/edge/filestore/checkpoint"
+	"leasefs/internal/edge/filestore/extent"
+	"leasefs/internal/edge/filestore/extentreader"
+	"leasefs/internal/edge/filestore/fetch"
+	"leasefs/internal/edge/filestore/task"
+)
+
+// Config holds the dependencies of an Uploader.
+type Config struct {
+	Cache       *cache.Cache
+	Packs       packstore.Client
+	Fetcher     *fetch.Fetcher
+	Reader      *extentreader.Reader
+	Checkpoints *checkpoint.Table
+	Tasks       *task.Group
+}
+
+// Uploader is safe for concurrent use.
+type Uploader struct {
+	config Config
+	packer *packer
+	// newChunks names, by lineage, the first chunks that unfinished uploads have submitted. A later upload finds
+	// them stored, perhaps before a checkpoint has them, but they are still new to other offices.
+	newChunks *lru.Cache[string, []uint64]
+}
+
+// New starts no task.
+func New(config Config) (*Uploader, error) {
+	newChunks, err := lru.New[string, []uint64](checkpoint.MaxCount)
+	if err != nil {
+		return nil, err
+	}
+	return &Uploader{config: config, packer: newPacker(config), newChunks: newChunks}, nil
+}
+
+// UploadDraft blocks, and returns the manifest of a retained draft that is not empty.
+func (u *Uploader) UploadDraft(draft *api.Draft, transfer *content.Transfer) (*api.Content, error) {
+	defer u.config.Checkpoints.Watch(draft.LineageId, transfer)()
+	extents, _, err := extent.ReadLog(draft.ExtentLog, u.config.Reader.ReadSegment)
+	if err != nil {
+		return nil, err
+	}
+	extents.PutEncoded(draft.Extents)
+	root, err := u.newUpload(extent.View{Size: draft.Size, Base: draft.Base, Extents: extents}, draft.LineageId, transfer).run()
+	if err != nil {
+		return nil, fmt.Errorf("upload %d bytes: %w", draft.Size, err)
+	}
+	return root, nil
+}
+
+// EarlyPass describes the upload of a file that is still being written.
+type EarlyPass struct {
+	View          extent.View // its segments are retained
+	LineageID     string
+	Transfer      *content.Transfer
+	IsSpeculative bool // nobody waits, and the bytes may never be saved
+	IsObsolete    func() bool
+}
+
+// UploadEarly blocks, and leaves a checkpoint from which the upload of a later draft continues. It stops, without
+// an error, when pass is obsolete or such an upload begins.
+func (u *Uploader) UploadEarly(pass EarlyPass) error {
+	early := u.newUpload(pass.View, pass.LineageID, pass.Transfer)
+	early.isSpeculative = pass.IsSpeculative
+	early.shouldStop = func() bool { return pass.IsObsolete() || u.config.Checkpoints.IsUploading(pass.LineageID) }
+	if _, err := early.run(); !errors.Is(err, errEarlyUploadStopped) {
+		return err
+	}
+	return nil
+}
+
+func (u *Uploader) newUpload(state extent.View, lineageID string, transfer *content.Transfer) *upload {
+	created := &upload{
+		config: u.config, packer: u.packer, newChunks: u.newChunks,
+		view: state, lineageID: lineageID, transfer: transfer, progress: make(chan struct{}, 1),
+	}
+	created.consumer = fetch.NewConsumer(cache.NoReader, created.getPriority)
+	if previous := u.config.Checkpoints.Get(lineageID); previous != nil && proto.Equal(previous.View.Base, state.Base) &&
+		(!transfer.IgnoreStored || previous.IsUnfinishedReupload) {
+		created.previous = previous
+	}
+	return created
+}
