@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -50,6 +49,7 @@ type Breaker struct {
 	filesByPath   fileIndex[processPath]
 	schedules     map[uint64]*schedule // by inode number; only for keys of filesByInode
 	renamedLeases []*renamedLease
+	sentBreaks    *simplelru.LRU[handleKey, sentBreak]
 	sizeReports   *simplelru.LRU[clientInode, sizeReports]
 }
 
@@ -74,6 +74,7 @@ func NewBreaker(server Server, control filesystem.CacheControl, logger *slog.Log
 		filesByInode: fileIndex[uint64]{}, filesByNode: fileIndex[filesystem.NodeID]{}, filesByPath: fileIndex[processPath]{},
 	}
 	breaker.sizeReports, _ = simplelru.NewLRU[clientInode, sizeReports](maxSizeReports, nil) // likewise
+	breaker.sentBreaks, _ = simplelru.NewLRU[handleKey, sentBreak](maxSentBreaks, nil)       // likewise
 	breaker.deletingHandles, _ = lru.New[handleKey, struct{}](maxDeletingHandles)            // likewise
 	control.SetClientCaches(breaker)
 	return breaker
@@ -207,24 +208,9 @@ func (b *Breaker) checkProcess(grants []Grant, files []*File) (isStale bool) {
 			file.reportCaching()
 		}
 	}
-	isOpening := len(files) > 0 && files[len(files)-1].isOpening() // a check is scheduled
-	for _, grant := range grants {
-		if isOpening || grant.TargetState&^allowed == 0 {
-			continue
-		}
-		if grant.TargetState != grant.State {
-			// Samba would continue the break in progress under the same epoch, which Linux's client ignores and never acknowledges.
-			b.mutex.Lock()
-			if b.filesByInode[grant.Inode] != nil {
-				b.scheduleChecks(grant.Inode, retryInterval)
-			}
-			b.mutex.Unlock()
-			continue
-		}
-		if err := b.server.BreakGrant(grant, allowed); errors.Is(err, syscall.EAGAIN) {
-			b.requestSweep() // the process's queue is full
-		} else {
-			b.logError(err)
+	if len(files) == 0 || !files[len(files)-1].isOpening() { // otherwise a check is scheduled
+		for _, grant := range grants {
+			b.limitGrant(grant, allowed)
 		}
 	}
 	return isStale

@@ -1,6 +1,7 @@
 package clientcache
 
 import (
+	"cmp"
 	"log/slog"
 	"os"
 	"slices"
@@ -31,6 +32,7 @@ type fixture struct {
 	grants      []Grant
 	outdated    []filesystem.HandleID
 	isQueueFull bool
+	revertCount int
 	cacheEvents []any // "recorded", "durable" and the reasons of DetachCache
 }
 
@@ -80,11 +82,20 @@ func (f *fixture) BreakGrant(_ Grant, state State) (err error) {
 	f.runLocked(func() {
 		if f.isQueueFull {
 			err = syscall.EAGAIN
-		} else {
-			f.grants[0].TargetState &= state
+		} else if f.grants[0].TargetState &= state; f.grants[0].State == Read { // that break has no acknowledgement
+			f.grants[0].State = f.grants[0].TargetState
 		}
 	})
 	return err
+}
+
+func (f *fixture) RevertBreak(Grant) (state, targetState State, _ error) {
+	f.runLocked(func() {
+		state, targetState = cmp.Or(f.grants[0].State, Read), f.grants[0].TargetState
+		f.grants[0].State, f.grants[0].TargetState = state, state
+		f.revertCount++
+	})
+	return state, targetState, nil
 }
 
 func (f *fixture) openHandle(handle filesystem.HandleID) *File {
@@ -151,6 +162,37 @@ func TestBreakFollowsTheAcknowledgmentOfTheEarlierOne(t *testing.T) {
 		time.Sleep(retryInterval)
 		require.Zero(t, f.acknowledgeBreaks())
 	})
+}
+
+func TestBreakThatLinuxMayHaveIgnoredIsRepeatedOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		cache               filesystem.CacheID
+		state, targetState  State // after the client's acknowledgement
+		expectedRevertCount int
+	}{
+		"acknowledged":        {"linux", Read | Write, Read | Write, 0},
+		"continued to none":   {"linux", 0, 0, 1},
+		"continued to read":   {"linux", Read | Write, Read, 1},
+		"from another client": {"", 0, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				file := f.openHandle(2)
+				f.grantLease()
+				f.runLocked(func() { f.grants[0].RetainedCache = test.cache })
+				file.PrepareAccess()
+				f.runLocked(func() { f.grants[0].State, f.grants[0].TargetState, f.isQueueFull = test.state, test.targetState, true })
+				time.Sleep(retryInterval)
+				synctest.Wait()
+				f.runLocked(func() { require.Equal(t, test.expectedRevertCount, f.revertCount); f.isQueueFull = false })
+				for range 2 {
+					time.Sleep(sweepInterval)
+					require.Equal(t, test.targetState, f.acknowledgeBreaks())
+				}
+				f.runLocked(func() { require.Equal(t, test.expectedRevertCount, f.revertCount) })
+			})
+		})
+	}
 }
 
 func TestIdleHandleLosesItsLease(t *testing.T) {

@@ -73,4 +73,7 @@ type Server interface {
 	ClearWriteTime(inode uint64, includesSetTime bool) (isCleared bool, err error)
 	// BreakGrant asks the client to keep at most state. It does not wait, and returns EAGAIN if the process's queue is full.
 	BreakGrant(grant Grant, state State) error
+	// RevertBreak makes the server forget the lease's break in progress, or give Read back to a lease without rights, and tells
+	// the client nothing. The caller then breaks the lease from state to at most targetState. Both are 0 if it has ended.
+	RevertBreak(grant Grant) (state, targetState State, err error)
 }

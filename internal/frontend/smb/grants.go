@@ -1,6 +1,7 @@
 package smb
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -143,4 +144,21 @@ func (s *Server) BreakGrant(grant clientcache.Grant, state clientcache.State) er
 		return nil
 	}
 	return fmt.Errorf("send a break to smbd process %d: %w", grant.ProcessID, err)
+}
+
+// RevertBreak implements clientcache.Server.
+func (s *Server) RevertBreak(grant clientcache.Grant) (state, targetState clientcache.State, err error) {
+	table, _ := s.getGrantTable()
+	if table == nil {
+		return 0, 0, clientcache.ErrNotRunning
+	}
+	var decodeErr error
+	err = table.leases.Update([]byte(grant.LeaseKey), func(value []byte) []byte {
+		if state, targetState, decodeErr = decodeLeaseStates(value); decodeErr == nil && len(value) > 0 {
+			state = cmp.Or(state, clientcache.Read)
+			value[leaseState], value[leaseIsBreaking] = byte(state), 0
+		}
+		return value
+	})
+	return state, targetState, errors.Join(err, decodeErr)
 }
