@@ -7,6 +7,7 @@ Only the scripts in expected_failures.txt may exit with 1. A failed set-up or a 
 
 import argparse
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -22,7 +23,7 @@ SUITE_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SUITE_DIRECTORY.parent.parent
 TIMEOUT_SECONDS = 420
 CLEANUP_TIMEOUT_SECONDS = 90
-LOG_TAIL_LINE_COUNT, MAX_LINE_LENGTH = 40, 400
+SCRIPT_LINE_COUNT, NODE_LINE_COUNT, MAX_LINE_LENGTH = 200, 15, 1000
 PASSED, KNOWN_BUG, KNOWN_BUG_ABSENT = "ok", "known bug", "known bug absent"
 
 
@@ -64,6 +65,20 @@ def get_verdict(status: int | None, is_expected_failure: bool) -> str:
     return "FAIL: timeout" if status is None else "FAIL: set-up"
 
 
+def format_tail(title: str, lines: list[str], max_line_count: int) -> list[str]:
+    tail = [f"    {line[:MAX_LINE_LENGTH]}" for line in lines[-max_line_count:]]
+    return [f"  {title}, last {len(tail)} of {len(lines)} lines:", *tail] if lines else []
+
+
+def describe_failure(log_path: Path) -> list[str]:
+    """Returns the script's output and each node's warnings and errors. Continuous integration keeps no other record."""
+    report = format_tail("Output", log_path.read_text(errors="replace").splitlines(), SCRIPT_LINE_COUNT)
+    for path in sorted(log_path.with_suffix("").glob("*.log")):
+        lines = [line for line in path.read_text(errors="replace").splitlines() if not re.search(r"[ =](INFO|DEBUG) ", line)]
+        report += format_tail(f"Warnings and errors of {path.stem}", lines, NODE_LINE_COUNT)
+    return [*report, f"  Load average: {os.getloadavg()[0]:.0f}"]
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="*", help="parts of script names, such as access/ or rotated_file; default: all")
@@ -94,8 +109,8 @@ def main() -> int:
         log_path, start = log_directory / f"{name.replace('/', '-')}.log", time.monotonic()
         status = run_script(name, ["--control"] if options.control else [], log_path)
         verdict = get_verdict(status, name in expected_failures and not options.control)
-        log_tail = log_path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:] if verdict.startswith("FAIL") else []
-        print("\n    ".join([f"{verdict:16} {name} ({time.monotonic() - start:.0f} s)", *(line[:MAX_LINE_LENGTH] for line in log_tail)]) + "\n", end="", flush=True)
+        details = describe_failure(log_path) if verdict.startswith("FAIL") else []
+        print("\n".join([f"{verdict:16} {name} ({time.monotonic() - start:.0f} s)", *details]) + "\n", end="", flush=True)
         return verdict
 
     with ThreadPoolExecutor(options.jobs) as executor:

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 import signal
 import sys
 import time
@@ -30,6 +31,12 @@ def wait_until(condition, timeout_seconds, interval_seconds=0.1):
             return False
         time.sleep(interval_seconds)
     return True
+
+
+def abbreviate_text(text):
+    """Returns text quoted, with its length, and with each long run of one character as in "a{100}"."""
+    quoted = repr(re.sub(r"(?s)(.)\1{15,}", lambda run: f"{run[1]}{{{len(run[0])}}}", text))
+    return f"{quoted if len(quoted) <= 400 else quoted[:200] + '...' + quoted[-200:]} ({len(text)} characters)"
 
 
 def get_errno_name(error):

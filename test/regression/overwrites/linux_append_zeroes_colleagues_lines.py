@@ -34,7 +34,7 @@ def check_appends(cluster):
             status, output = guest.try_script(append := f"echo own >> /share/{path}")
             if status != 0:
                 require_condition(keeps_open and "busy" in output, f"the append has failed with {output!r}")
-                guest.run_script(f"kill $(cat /tmp/reader); sleep 0.3; {append}")
+                guest.run_script(f"kill $(cat /tmp/reader); wait $(cat /tmp/reader); {append}")
             visible, listed = cluster.collect_kept_contents(directory)
             if (content := visible["log.txt"]) != initial + COLLEAGUE_LINES + b"own\n":
                 violations.append(f"size={size}, keeps_open={keeps_open}: {content.count(0)} of the colleague's {len(COLLEAGUE_LINES)} bytes are zeros, "

@@ -1,10 +1,12 @@
 """Linux 6.12's SMB client may read zeros for a colleague's append while another of its programs has the file open, as with any Samba server.
 
-The file must keep its bytes, and an open after that program's close must read them. A mount with cache=none must read no zeros.
+The file must keep its bytes, and a later open must read them, also of the last file, which the guest's shell keeps open.
+A mount with cache=none must read no zeros.
 """
 
 import time
 
+from harness.checks import abbreviate_text
 from harness.cluster import run_scenario
 from harness.smb import SMB_FLAGS
 from harness.smbguest import start_guest
@@ -29,10 +31,10 @@ def check_reads(cluster):
                 if output.strip(allowed_characters) and (status == 0 or "busy" not in output):
                     violations.append(f"{command!r}, options {options!r}: exit status {status}, output {output[-100:]!r}")
             time.sleep(6.5)  # Exceeds the other program's lifetime and actimeo.
-            violations += [
-                f"{name}, options {options!r}: a later read differs from the saved bytes" for name in names
-                if {guest.run_script(f"cat /share/{name}"), bob.read_file(name).decode()} != {INITIAL + APPENDED}
-            ]
+            for name in names:
+                for reader, text in (("the guest", guest.run_script(f"cat /share/{name}")), ("bob", bob.read_file(name).decode())):
+                    if text != INITIAL + APPENDED:
+                        violations.append(f"{name}, options {options!r}: a later read by {reader} returns {abbreviate_text(text)}")
     return violations
 
 
