@@ -1,106 +1,62 @@
 package fuse
 
 import (
-	"log/slog"
-	"sync/atomic"
-
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 
-	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/frontend/clientcache"
 	"leasefs/internal/frontend/fuse/device"
 	"leasefs/internal/frontend/fuse/overlay"
-	"leasefs/internal/frontend/fuse/procinfo"
 	"leasefs/internal/frontend/fuse/smbd"
 )
 
 const statfsBlockBytes = 4096
 
-// adapter translates kernel requests. The kernel's node IDs are the FileSystem's.
+// adapter translates kernel requests into calls of the FileSystem and of the types that own the state of the mount.
+// The kernel's node IDs are the FileSystem's.
 type adapter struct {
 	gofuse.RawFileSystem // answers ENOSYS, after which the kernel uses its generic implementation
 
-	fileSystem   *placeholderFileSystem
-	samba        Samba
-	adminSocket  string
-	logger       *slog.Logger
-	connection   *device.Connection
-	isUnmounting atomic.Bool
+	fileSystem  *placeholderFileSystem
+	connection  *device.Connection
+	adminSocket string
 
-	files                      table[*openFile]
-	directories                table[*openDirectory]
-	restarts                   restartTable
-	blockedLookups             blockedLookupTable
-	flocks                     flockTable
-	ranges                     rangeTable
-	sharedMemories             sharedMemoryTable
-	sambaWriters, localWriters writerTable
-	symlinks                   symlinkTable
-
-	clients clientTable
-	smbd    *smbd.Observer
-	breaker *clientcache.Breaker // nil without samba
+	requests       *requestParser
+	errnos         *errorConverter
+	rights         *sambaRights
+	restarts       *restartManager
+	files          *fileTable
+	directories    table[*openDirectory]
+	flocks         *flockManager
+	ranges         *rangeLockManager
+	sharedMemories *sharedMemoryTable
+	caches         *cacheTracker
+	smbd           *smbd.Observer
+	breaker        *clientcache.Breaker // nil if the mount is not exported
 }
 
-func newAdapter(config Config) *adapter {
-	var breaker *clientcache.Breaker
+func newAdapter(config Config, connection *device.Connection) *adapter {
+	fileSystem, clients := &placeholderFileSystem{FileSystem: overlay.New(config.FileSystem, config.Hub)}, newClientTable()
+	a := &adapter{
+		RawFileSystem: gofuse.NewDefaultRawFileSystem(), fileSystem: fileSystem, connection: connection,
+		adminSocket: config.AdminSocket, smbd: smbd.NewObserver(),
+	}
 	if config.Samba != nil {
-		breaker = clientcache.NewBreaker(config.Samba, config.CacheControl, config.Logger)
+		a.breaker = clientcache.NewBreaker(config.Samba, config.CacheControl, config.Logger)
 	}
-	return &adapter{
-		RawFileSystem: gofuse.NewDefaultRawFileSystem(),
-		fileSystem:    &placeholderFileSystem{FileSystem: overlay.New(config.FileSystem, config.Hub)},
-		samba:         config.Samba,
-		adminSocket:   config.AdminSocket,
-		logger:        config.Logger,
-		clients:       newClientTable(),
-		smbd:          smbd.NewObserver(),
-		breaker:       breaker,
-		symlinks:      newSymlinkTable(),
-	}
+	a.requests = &requestParser{samba: config.Samba, smbd: a.smbd, connection: connection, clients: clients, symlinks: newSymlinkTable()}
+	a.restarts = &restartManager{fileSystem: fileSystem, connection: connection}
+	a.errnos = &errorConverter{connection: connection, restarts: a.restarts, logger: config.Logger}
+	a.rights = &sambaRights{fileSystem: fileSystem, samba: config.Samba}
+	a.files = &fileTable{fileSystem: fileSystem, clients: clients, smbd: a.smbd}
+	a.flocks = &flockManager{fileSystem: fileSystem, connection: connection, errnos: a.errnos}
+	a.ranges = &rangeLockManager{fileSystem: fileSystem, connection: connection, errnos: a.errnos, files: a.files, flocks: a.flocks, breaker: a.breaker}
+	a.sharedMemories = &sharedMemoryTable{fileSystem: fileSystem, clients: clients, isExported: config.Samba != nil}
+	a.caches = &cacheTracker{fileSystem: fileSystem, connection: connection, clients: clients, ranges: a.ranges, breaker: a.breaker}
+	return a
 }
 
 func (a *adapter) String() string { return fileSystemName }
-
-// request is the origin of one kernel request.
-type request struct {
-	caller   filesystem.Caller
-	node     filesystem.NodeID
-	threadID uint32
-	isSamba  bool
-}
-
-func (a *adapter) parseRequest(cancel <-chan struct{}, header *gofuse.InHeader) request {
-	threadID := header.Pid
-	parsed := request{
-		caller:   filesystem.Caller{UID: header.Uid, GID: header.Gid, ThreadID: threadID, ReadGroups: procinfo.ReadGroups},
-		node:     filesystem.NodeID(header.NodeId),
-		threadID: threadID,
-		isSamba:  a.samba != nil && a.samba.OwnsThread(threadID),
-	}
-	if clientOpcodes>>header.Opcode&1 != 0 {
-		parsed.caller.Client = a.clients.identifyThread(threadID)
-		parsed.caller.Symlinks = a.symlinks.listRecent(threadID)
-	}
-	parsed.caller.IsInterrupted = func() bool {
-		select {
-		case <-cancel:
-			// Any handled signal interrupts a request, and the kernel does not restart it. Programs do not
-			// expect EINTR from a disk, so only a signal that asks for termination ends the wait.
-			return a.isUnmounting.Load() || isTerminating(threadID)
-		case <-a.connection.Ended():
-			return true
-		default:
-			return false
-		}
-	}
-	if parsed.isSamba {
-		parsed.caller.MaxWait, parsed.caller.IsRemote = smbd.ChangeWait, true
-		a.smbd.RecordUser(threadID, header.Uid)
-	}
-	return parsed
-}
 
 func (a *adapter) StatFs(_ <-chan struct{}, _ *gofuse.InHeader, out *gofuse.StatfsOut) gofuse.Status {
 	status := a.fileSystem.GetSummary()

@@ -45,13 +45,21 @@ func (a *adapter) convertAttributes(attributes filesystem.Attributes) gofuse.Att
 	}
 }
 
+// GetAttr fails the reads of an outdated file that the kernel would answer without a READ, from cached pages or at the end of the file.
+// It first refreshes expired attributes with the reader's handle, which fstat(2) does not pass.
 func (a *adapter) GetAttr(cancel <-chan struct{}, in *gofuse.GetAttrIn, out *gofuse.AttrOut) gofuse.Status {
-	if status := a.waitForRestart(cancel, &in.InHeader); !status.Ok() {
-		return status
+	if in.Flags()&gofuse.FUSE_GETATTR_FH != 0 && a.files.get(in.Fh()).lock.isOutdated.Load() {
+		return gofuse.Status(unix.ESTALE)
+	}
+	if wait := a.restarts.takeWait(in.Pid, filesystem.NodeID(in.NodeId)); wait != nil {
+		origin := a.requests.parseRequest(cancel, &in.InHeader)
+		if err := wait(origin.caller.IsInterrupted); err != nil {
+			return a.errnos.convertError(origin, err)
+		}
 	}
 	attributes, err := a.fileSystem.GetAttributes(filesystem.NodeID(in.NodeId))
 	if err != nil {
-		return a.convertError(a.parseRequest(cancel, &in.InHeader), err)
+		return a.errnos.convertError(a.requests.parseRequest(cancel, &in.InHeader), err)
 	}
 	out.Attr = a.convertAttributes(attributes)
 	out.SetTimeout(a.selectAttributeTimeout(attributes.Node))
@@ -61,7 +69,7 @@ func (a *adapter) GetAttr(cancel <-chan struct{}, in *gofuse.GetAttrIn, out *gof
 func (a *adapter) Statx(cancel <-chan struct{}, in *gofuse.StatxIn, out *gofuse.StatxOut) gofuse.Status {
 	attributes, err := a.fileSystem.GetAttributes(filesystem.NodeID(in.NodeId))
 	if err != nil {
-		return a.convertError(a.parseRequest(cancel, &in.InHeader), err)
+		return a.errnos.convertError(a.requests.parseRequest(cancel, &in.InHeader), err)
 	}
 	out.SetTimeout(a.selectAttributeTimeout(attributes.Node))
 	basic, inode := a.convertAttributes(attributes), attributes.Inode
@@ -75,7 +83,7 @@ func (a *adapter) Statx(cancel <-chan struct{}, in *gofuse.StatxIn, out *gofuse.
 }
 
 func (a *adapter) SetAttr(cancel <-chan struct{}, in *gofuse.SetAttrIn, out *gofuse.AttrOut) gofuse.Status {
-	origin := a.parseChangeRequest(cancel, &in.InHeader)
+	origin := a.requests.parseChangeRequest(cancel, &in.InHeader)
 	change := filesystem.Change{
 		Mode: selectValue(in.GetMode()), UID: selectValue(in.GetUID()), GID: selectValue(in.GetGID()), Size: selectValue(in.GetSize()),
 		AccessTime: clampTime(selectValue(in.GetATime())), ModifyTime: clampTime(selectValue(in.GetMTime())),
@@ -83,10 +91,10 @@ func (a *adapter) SetAttr(cancel <-chan struct{}, in *gofuse.SetAttrIn, out *gof
 	if in.Valid&gofuse.FATTR_KILL_SUIDGID != 0 && change.Mode == nil {
 		change.Mode = a.computeUnprivilegedMode(origin.node)
 	}
-	a.trackSizeReport(origin, a.breaker.RecordAttributeChange)
+	a.caches.trackSizeReport(origin, a.breaker.RecordAttributeChange)
 	var handle filesystem.HandleID
 	if number, hasHandle := in.GetFh(); hasHandle && change.Size != nil {
-		handle = a.getModifiedHandle(origin.node, number)
+		handle = a.files.getModifiedHandle(origin.node, number)
 		a.files.get(number).cached.RecordOwnSize(*change.Size)
 	}
 	var attributes filesystem.Attributes
@@ -95,7 +103,7 @@ func (a *adapter) SetAttr(cancel <-chan struct{}, in *gofuse.SetAttrIn, out *gof
 		return err
 	})
 	if err != nil {
-		return a.convertNodeError(origin, err)
+		return a.errnos.convertNodeError(origin, err)
 	}
 	if change.ModifyTime != nil {
 		a.breaker.RecordModifyTime(attributes)
@@ -145,4 +153,27 @@ func (a *adapter) clearSetIDBits(origin request) error {
 	}
 	_, err := a.fileSystem.SetAttributes(origin.caller, origin.node, 0, filesystem.Change{Mode: mode})
 	return err
+}
+
+// isRevised reports whether the kernel may have other permissions for a node than attributes has.
+func isRevised(attributes filesystem.Attributes) bool {
+	return uint64(attributes.Revision) > uint64(attributes.Node)
+}
+
+// selectAttributeTimeout keeps other replies from refreshing a node whose GETATTR a restart or an outdated flock needs.
+func (a *adapter) selectAttributeTimeout(node filesystem.NodeID) time.Duration {
+	if a.restarts.mayHaveDryRun(node) || a.flocks.mayHaveOutdatedFile(node) {
+		return 0
+	}
+	return filesystem.CacheLifetime
+}
+
+// changeAttributes runs change, which the kernel has requested under the lock of origin.node.
+func (a *adapter) changeAttributes(origin request, change func(filesystem.Caller) error) error {
+	releaseMachine, err := a.sharedMemories.admitMachine(origin, origin.node)
+	if err != nil {
+		return err
+	}
+	defer releaseMachine()
+	return a.restarts.changeAttributes(origin, change)
 }

@@ -30,10 +30,10 @@ func (a *adapter) OpenDir(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse
 	opened := new(openDirectory)
 	if in.Flags&unix.O_DIRECTORY != 0 {
 		// The kernel locks the directory during a READDIR, so the listing is fetched here.
-		origin := a.parseRequest(cancel, &in.InHeader)
+		origin := a.requests.parseRequest(cancel, &in.InHeader)
 		// READDIR reports an error, but Samba takes that for the end of the listing.
 		if err := a.fetchListing(origin, opened); origin.isSamba && err != nil {
-			return a.convertError(origin, err)
+			return a.errnos.convertError(origin, err)
 		}
 	}
 	out.Fh = a.directories.add(opened)
@@ -56,11 +56,11 @@ func (a *adapter) fetchListing(origin request, opened *openDirectory) (err error
 }
 
 func (a *adapter) ReadDir(cancel <-chan struct{}, in *gofuse.ReadIn, out *gofuse.DirEntryList) gofuse.Status {
-	return a.readEntries(a.parseRequest(cancel, &in.InHeader), in, out.AddDirEntry)
+	return a.readEntries(a.requests.parseRequest(cancel, &in.InHeader), in, out.AddDirEntry)
 }
 
 func (a *adapter) ReadDirPlus(cancel <-chan struct{}, in *gofuse.ReadIn, out *gofuse.DirEntryList) gofuse.Status {
-	origin := a.parseRequest(cancel, &in.InHeader)
+	origin := a.requests.parseRequest(cancel, &in.InHeader)
 	return a.readEntries(origin, in, func(entry gofuse.DirEntry) bool {
 		added := out.AddDirLookupEntry(entry)
 		if added == nil || entry.Name == "." || entry.Name == ".." {
@@ -78,7 +78,7 @@ func (a *adapter) ReadDirPlus(cancel <-chan struct{}, in *gofuse.ReadIn, out *go
 // readEntries calls addEntry from the request's offset until it returns false.
 func (a *adapter) readEntries(origin request, in *gofuse.ReadIn, addEntry func(gofuse.DirEntry) bool) gofuse.Status {
 	if origin.isSamba { // a local program may keep the path that it has resolved
-		a.symlinks.forgetListed(origin.threadID, origin.node)
+		a.requests.symlinks.forgetListed(origin.threadID, origin.node)
 	}
 	directory := a.directories.get(in.Fh)
 	directory.mutex.Lock()
@@ -88,7 +88,7 @@ func (a *adapter) readEntries(origin request, in *gofuse.ReadIn, addEntry func(g
 		if err == nil {
 			directory.entries = entries
 		} else if !origin.isSamba || directory.entries == nil || errors.Is(err, filesystem.ErrNotFound) {
-			return a.convertError(origin, err)
+			return a.errnos.convertError(origin, err)
 		}
 	}
 	for _, entry := range directory.entries[min(in.Offset, uint64(len(directory.entries))):] {
@@ -121,5 +121,5 @@ func (a *adapter) listDirectory(origin request) ([]filesystem.DirectoryEntry, er
 func (a *adapter) ReleaseDir(in *gofuse.ReleaseIn) { a.directories.remove(in.Fh) }
 
 func (a *adapter) FsyncDir(cancel <-chan struct{}, in *gofuse.FsyncIn) gofuse.Status {
-	return a.convertSyncError(a.parseRequest(cancel, &in.InHeader), a.fileSystem.SyncMetadata())
+	return a.errnos.convertSyncError(a.requests.parseRequest(cancel, &in.InHeader), a.fileSystem.SyncMetadata())
 }

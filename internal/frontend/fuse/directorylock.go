@@ -6,9 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	gofuse "github.com/hanwen/go-fuse/v2/fuse"
-
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/frontend/fuse/device"
 )
 
 // The kernel holds a directory's lock during each change of its names, so a change must not wait for another office
@@ -29,90 +28,94 @@ type restart struct {
 	expiry   *time.Timer
 }
 
-// restartTable holds the restarts by thread ID. The zero value is empty.
-type restartTable struct {
-	restarts sync.Map
+// restartManager keeps requests from waiting under the kernel's locks, here and in inodelock.go and renamelock.go.
+type restartManager struct {
+	fileSystem filesystem.FileSystem
+	connection *device.Connection
+
+	restarts, blockedLookups sync.Map // by thread ID
 	// dryRunCounts counts the restarts that have runDry, by directory modulo its length.
 	dryRunCounts [1024]atomic.Int32
 }
 
-func (t *restartTable) getDryRunCount(node filesystem.NodeID) *atomic.Int32 {
-	return &t.dryRunCounts[node%filesystem.NodeID(len(t.dryRunCounts))]
+func (m *restartManager) getDryRunCount(node filesystem.NodeID) *atomic.Int32 {
+	return &m.dryRunCounts[node%filesystem.NodeID(len(m.dryRunCounts))]
 }
 
-func (t *restartTable) add(threadID uint32, added *restart) {
-	t.remove(threadID)
+// mayHaveDryRun reports whether a restart may need the next GETATTR of node.
+func (m *restartManager) mayHaveDryRun(node filesystem.NodeID) bool {
+	return m.getDryRunCount(node).Load() > 0
+}
+
+// expectRepetition precedes an ESTALE, after which the kernel repeats the thread's system call.
+func (m *restartManager) expectRepetition(threadID uint32) { m.add(threadID, &restart{}) }
+
+func (m *restartManager) add(threadID uint32, added *restart) {
+	m.remove(threadID)
 	if added.runDry != nil {
-		t.getDryRunCount(added.directory).Add(1)
+		m.getDryRunCount(added.directory).Add(1)
 	}
-	added.expiry = time.AfterFunc(restartTimeout, func() { t.removeIfCurrent(threadID, added) })
-	t.restarts.Store(threadID, added)
+	added.expiry = time.AfterFunc(restartTimeout, func() { m.removeIfCurrent(threadID, added) })
+	m.restarts.Store(threadID, added)
 }
 
-func (t *restartTable) get(threadID uint32) *restart {
-	value, _ := t.restarts.Load(threadID)
+func (m *restartManager) get(threadID uint32) *restart {
+	value, _ := m.restarts.Load(threadID)
 	found, _ := value.(*restart)
 	return found
 }
 
 // remove reports whether the thread had a restart.
-func (t *restartTable) remove(threadID uint32) bool {
-	found := t.get(threadID)
+func (m *restartManager) remove(threadID uint32) bool {
+	found := m.get(threadID)
 	if found != nil {
 		found.expiry.Stop()
-		t.removeIfCurrent(threadID, found)
+		m.removeIfCurrent(threadID, found)
 	}
 	return found != nil
 }
 
-func (t *restartTable) removeIfCurrent(threadID uint32, removed *restart) {
-	if t.restarts.CompareAndDelete(threadID, removed) && removed.runDry != nil {
-		t.getDryRunCount(removed.directory).Add(-1)
+func (m *restartManager) removeIfCurrent(threadID uint32, removed *restart) {
+	if m.restarts.CompareAndDelete(threadID, removed) && removed.runDry != nil {
+		m.getDryRunCount(removed.directory).Add(-1)
 	}
-}
-
-// selectAttributeTimeout keeps other replies from refreshing a node whose GETATTR a restart or an outdated flock needs.
-func (a *adapter) selectAttributeTimeout(node filesystem.NodeID) time.Duration {
-	if a.restarts.getDryRunCount(node).Load() > 0 || a.flocks.getOutdatedCount(node).Load() > 0 {
-		return 0
-	}
-	return filesystem.CacheLifetime
 }
 
 // changeNames runs change, which the kernel has requested under the lock of the directory origin.node.
 // It may call change again after the reply, when the buffers of the request are invalid.
-func (a *adapter) changeNames(origin request, change func(request) error) error {
-	previous := a.restarts.get(origin.threadID)
+func (m *restartManager) changeNames(origin request, change func(request) error) error {
+	previous := m.get(origin.threadID)
 	followsDryRun := previous != nil && previous.directory == origin.node
 	// The threads of another PID namespace all have ID 0.
-	origin.caller.IsNonblocking = !a.restarts.remove(origin.threadID) && origin.threadID != 0
+	origin.caller.IsNonblocking = !m.remove(origin.threadID) && origin.threadID != 0
 	err := change(origin)
 	if followsDryRun && errors.Is(err, filesystem.ErrStale) {
 		// Another office has changed the path during the system call, and the kernel does not resolve it a third time.
 		return &filesystem.BusyError{}
 	}
 	if errors.Is(err, filesystem.ErrWouldBlock) {
-		a.restarts.add(origin.threadID, &restart{directory: origin.node, runDry: func(isInterrupted func() bool) error {
+		m.add(origin.threadID, &restart{directory: origin.node, runDry: func(isInterrupted func() bool) error {
 			origin.caller.IsNonblocking, origin.caller.IsDryRun, origin.caller.IsInterrupted = false, true, isInterrupted
 			return change(origin)
 		}})
-		a.connection.InvalidateAttributes(uint64(origin.node))
+		m.connection.InvalidateAttributes(uint64(origin.node))
 	}
 	return err
 }
 
-// waitForRestart precedes a GETATTR. Its failure ends the system call, whose repetition would wait again.
-func (a *adapter) waitForRestart(cancel <-chan struct{}, header *gofuse.InHeader) gofuse.Status {
-	waiting := a.restarts.get(header.Pid)
-	if waiting == nil || waiting.runDry == nil || waiting.directory != filesystem.NodeID(header.NodeId) {
-		return gofuse.OK
+// takeWait precedes a GETATTR of node. It returns nil unless the thread's restart waits in that request.
+// A failure of wait ends the system call, whose repetition would wait again.
+func (m *restartManager) takeWait(threadID uint32, node filesystem.NodeID) (wait func(isInterrupted func() bool) error) {
+	waiting := m.get(threadID)
+	if waiting == nil || waiting.runDry == nil || waiting.directory != node {
+		return nil
 	}
-	a.restarts.remove(header.Pid)
-	origin := a.parseRequest(cancel, header)
-	err := waiting.runDry(origin.caller.IsInterrupted)
-	if filesystem.AllowsRepetition(err) {
-		a.restarts.add(header.Pid, &restart{directory: waiting.directory})
-		return gofuse.OK
+	m.remove(threadID)
+	return func(isInterrupted func() bool) error {
+		if err := waiting.runDry(isInterrupted); !filesystem.AllowsRepetition(err) {
+			return err
+		}
+		m.add(threadID, &restart{directory: node})
+		return nil
 	}
-	return a.convertError(origin, err)
 }

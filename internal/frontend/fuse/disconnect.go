@@ -39,27 +39,27 @@ func (t *writerTable) list(node filesystem.NodeID) []*openFile {
 }
 
 // forgetSambaWriter precedes the save of a file that its client has closed, which a later disconnect must not withdraw.
-func (a *adapter) forgetSambaWriter(node filesystem.NodeID, file *openFile) {
+func (t *fileTable) forgetSambaWriter(node filesystem.NodeID, file *openFile) {
 	if file.samba.IsModified() {
-		a.sambaWriters.remove(node, file)
+		t.sambaWriters.remove(node, file)
 	}
 }
 
 // prepareFirstAccess precedes a read or a change. Samba checks share modes after open(2), so a writer may have disconnected in between.
-func (a *adapter) prepareFirstAccess(node filesystem.NodeID, file *openFile) {
+func (t *fileTable) prepareFirstAccess(node filesystem.NodeID, file *openFile) {
 	if file.samba != nil && !file.isAccessed.Load() {
-		a.abandonDisconnectedWriters(node, file.opener)
+		t.abandonDisconnectedWriters(node, file.opener)
 		file.isAccessed.Store(true)
 	}
 }
 
 // abandonDisconnectedWriters precedes an open. Samba frees the share mode of a client that has disconnected
 // before it closes the file, and an open in between would get that client's half-written working copy.
-func (a *adapter) abandonDisconnectedWriters(node filesystem.NodeID, client filesystem.ClientID) {
-	for _, file := range a.sambaWriters.list(node) {
+func (t *fileTable) abandonDisconnectedWriters(node filesystem.NodeID, client filesystem.ClientID) {
+	for _, file := range t.sambaWriters.list(node) {
 		// The client may have closed the file and then disconnected since the list was made.
-		if file.opener != client && file.samba.HasLostConnection() && slices.Contains(a.sambaWriters.list(node), file) {
-			a.fileSystem.Abandon(file.handle)
+		if file.opener != client && file.samba.HasLostConnection() && slices.Contains(t.sambaWriters.list(node), file) {
+			t.fileSystem.Abandon(file.handle)
 		}
 	}
 }

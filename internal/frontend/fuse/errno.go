@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"errors"
+	"log/slog"
 	"syscall"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
@@ -11,6 +12,8 @@ import (
 	"leasefs/internal/core/rangelock"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/replica"
+	"leasefs/internal/frontend/fuse/device"
+	"leasefs/internal/frontend/fuse/smbd"
 )
 
 // Programs open a file read-only after EACCES or EROFS; many do not after EBUSY, and LibreOffice fails
@@ -54,22 +57,29 @@ var errnoTable = []struct {
 	{namespace.ErrInvalidName, syscall.EILSEQ, syscall.EILSEQ},
 }
 
+// errorConverter turns errors into replies.
+type errorConverter struct {
+	connection *device.Connection
+	restarts   *restartManager
+	logger     *slog.Logger
+}
+
 // convertNodeError is convertError for a request whose node the kernel has checked. After ErrStale it must check
 // the present attributes, also if the second attempt reaches the node without a lookup.
-func (a *adapter) convertNodeError(origin request, err error) gofuse.Status {
+func (c *errorConverter) convertNodeError(origin request, err error) gofuse.Status {
 	if errors.Is(err, filesystem.ErrStale) {
-		a.connection.InvalidateAttributes(uint64(origin.node))
+		c.connection.InvalidateAttributes(uint64(origin.node))
 	}
-	return a.convertError(origin, err)
+	return c.convertError(origin, err)
 }
 
 // convertError returns the reply for err. An error without an errno is logged and becomes EIO.
-func (a *adapter) convertError(origin request, err error) gofuse.Status {
+func (c *errorConverter) convertError(origin request, err error) gofuse.Status {
 	if err == nil {
 		return gofuse.OK
 	}
 	if !origin.isSamba && errors.Is(err, filesystem.ErrStale) {
-		a.restarts.add(origin.threadID, &restart{})
+		c.restarts.expectRepetition(origin.threadID)
 	}
 	selectErrno := func(local, samba syscall.Errno) gofuse.Status {
 		if origin.isSamba {
@@ -85,6 +95,15 @@ func (a *adapter) convertError(origin request, err error) gofuse.Status {
 	if _, isBusy := errors.AsType[*filesystem.BusyError](err); isBusy {
 		return selectErrno(localBusyErrno, sambaBusyErrno)
 	}
-	a.logger.Error("file operation failed", "node", origin.node, "uid", origin.caller.UID, "error", err)
+	c.logger.Error("file operation failed", "node", origin.node, "uid", origin.caller.UID, "error", err)
 	return gofuse.EIO
+}
+
+// convertSyncError is convertError for fsync, whose failure Samba does not report to its client.
+func (c *errorConverter) convertSyncError(origin request, err error) gofuse.Status {
+	if err != nil && origin.isSamba {
+		c.logger.Warn("closing an SMB connection whose flush has failed", "uid", origin.caller.UID, "error", err)
+		smbd.CloseConnection(origin.threadID)
+	}
+	return c.convertError(origin, err)
 }

@@ -1,31 +1,14 @@
 package fuse
 
 import (
-	"sync/atomic"
+	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"leasefs/internal/core/filesystem"
-	"leasefs/internal/frontend/clientcache"
 	"leasefs/internal/frontend/fuse/procinfo"
-	"leasefs/internal/frontend/fuse/smbd"
 )
-
-// openFile is immutable, apart from its lock and its atomic flags.
-type openFile struct {
-	handle          filesystem.HandleID
-	opener          filesystem.ClientID
-	openerProcessID uint32
-	samba           *smbd.File        // nil unless Samba opened the file for a user
-	cached          *clientcache.File // likewise
-	isWritable      bool
-	releaseMachine  func() // of admitMachine
-	// protectedBytes is the size at the open, if the user may only append. It is set before the reply to the open.
-	protectedBytes       uint64
-	lock                 fileLock
-	isAccessed, isSynced atomic.Bool
-}
 
 func convertOpenFlags(flags uint32) filesystem.OpenFlags {
 	isTruncating := flags&unix.O_TRUNC != 0
@@ -35,78 +18,58 @@ func convertOpenFlags(flags uint32) filesystem.OpenFlags {
 	}
 }
 
-func (a *adapter) addFile(origin request, node filesystem.NodeID, handle filesystem.HandleID, isWritable bool, cached *clientcache.File, releaseMachine func()) uint64 {
-	file := &openFile{handle: handle, opener: origin.caller.Client, openerProcessID: a.clients.getProcessID(origin.threadID), isWritable: isWritable, cached: cached}
-	file.releaseMachine = releaseMachine
-	if origin.isSamba {
-		file.samba = a.smbd.NewFile(origin.threadID, origin.caller.UID)
-	} else if isWritable {
-		a.localWriters.add(node, file)
-	}
-	return a.files.add(file)
-}
-
-// getModifiedHandle returns the handle of an open file whose contents a request changes.
-func (a *adapter) getModifiedHandle(node filesystem.NodeID, number uint64) filesystem.HandleID {
-	file := a.files.get(number)
-	if a.prepareFirstAccess(node, file); file.samba.RecordModification() {
-		a.sambaWriters.add(node, file)
-	}
-	return file.handle
-}
-
 func (a *adapter) Create(cancel <-chan struct{}, in *gofuse.CreateIn, name string, out *gofuse.CreateOut) gofuse.Status {
-	origin, flags := a.parseRequest(cancel, &in.InHeader), convertOpenFlags(in.Flags)
+	origin, flags := a.requests.parseRequest(cancel, &in.InHeader), convertOpenFlags(in.Flags)
 	a.inheritGroup(&origin)
 	flags.Exclusive = in.Flags&unix.O_EXCL != 0
 	mode := in.Mode & 0o7777
 	return a.makeName(origin, name, &out.EntryOut, func(origin request) (filesystem.Attributes, error) {
-		defer a.limitOpenWait(&origin, name)()
+		defer a.requests.limitOpenWait(&origin, name)()
 		attributes, result, err := a.fileSystem.Create(origin.caller, origin.node, name, mode, flags)
-		a.recordOpenResult(origin, name, err)
+		a.requests.recordOpenResult(origin, name, err)
 		if err == nil {
-			cached := a.trackCaching(origin, attributes.Node, result.Handle, flags.Write)
-			releaseMachine, _ := a.admitMachine(origin, attributes.Node) // the kernel locks the directory until the reply
-			out.Fh, out.OpenFlags = a.addFile(origin, attributes.Node, result.Handle, true, cached, releaseMachine), a.selectUncachedFlags(origin)
+			cached := a.caches.trackCaching(origin, attributes.Node, result.Handle, flags.Write)
+			releaseMachine, _ := a.sharedMemories.admitMachine(origin, attributes.Node) // the kernel locks the directory until the reply
+			out.Fh, out.OpenFlags = a.files.add(origin, attributes.Node, result.Handle, true, cached, releaseMachine), a.selectUncachedFlags(origin)
 		}
 		return attributes, err
 	})
 }
 
 func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {
-	origin, flags := a.parseRequest(cancel, &in.InHeader), convertOpenFlags(in.Flags)
+	origin, flags := a.requests.parseRequest(cancel, &in.InHeader), convertOpenFlags(in.Flags)
 	a.restarts.remove(origin.threadID) // this request ends the system call
-	defer a.limitOpenWait(&origin, "")()
-	a.requireSambaCheck(&origin)
-	a.trackSizeReport(origin, a.breaker.DiscardSizeReport)
-	a.abandonDisconnectedWriters(origin.node, origin.caller.Client)
+	defer a.requests.limitOpenWait(&origin, "")()
+	a.requests.requireSambaCheck(&origin)
+	a.caches.trackSizeReport(origin, a.breaker.DiscardSizeReport)
+	a.files.abandonDisconnectedWriters(origin.node, origin.caller.Client)
 	var result filesystem.OpenResult
-	releaseMachine, err := a.admitMachine(origin, origin.node)
+	releaseMachine, err := a.sharedMemories.admitMachine(origin, origin.node)
 	if err == nil {
 		result, err = a.fileSystem.Open(origin.caller, origin.node, flags)
 	}
 	if flags.Write {
-		a.recordOpenResult(origin, "", err)
-		defer func() { a.prepareRepeatedOpen(origin, err) }()
+		a.requests.recordOpenResult(origin, "", err)
+		defer func() { a.caches.prepareRepeatedOpen(origin, err) }()
 	}
 	if err != nil {
 		releaseMachine()
-		return a.convertNodeError(origin, err)
+		return a.errnos.convertNodeError(origin, err)
 	}
 	if flags.Write {
 		a.connection.InvalidateAttributes(uint64(origin.node)) // the grant may have brought newer times
 	}
-	cached := a.trackCaching(origin, origin.node, result.Handle, flags.Write)
-	if err = a.checkCaches(origin, cached, flags.Write); err == nil && in.Mode&gofuse.OPEN_KILL_SUIDGID != 0 {
+	cached := a.caches.trackCaching(origin, origin.node, result.Handle, flags.Write)
+	if err = a.caches.checkCaches(origin, cached, flags.Write); err == nil && in.Mode&gofuse.OPEN_KILL_SUIDGID != 0 {
 		err = a.clearSetIDBits(origin)
 	}
 	if err != nil {
 		cached.Remove()
 		a.fileSystem.Release(result.Handle)
 		releaseMachine()
-		return a.convertError(origin, err)
+		return a.errnos.convertError(origin, err)
 	}
-	out.Fh, out.OpenFlags = a.addFile(origin, origin.node, result.Handle, flags.Write, cached, releaseMachine), gofuse.FOPEN_KEEP_CACHE
+	out.Fh, out.OpenFlags = a.files.add(origin, origin.node, result.Handle, flags.Write, cached, releaseMachine), gofuse.FOPEN_KEEP_CACHE
 	if origin.isSamba && flags.Write {
 		a.smbd.RecordWriteOpen(origin.threadID, origin.node, out.Fh)
 	}
@@ -142,31 +105,35 @@ func (a *adapter) selectUncachedFlags(origin request) uint32 {
 	return 0
 }
 
+// Read fails rather than show the holder of a lock a version from before its lock.
 func (a *adapter) Read(cancel <-chan struct{}, in *gofuse.ReadIn, buffer []byte) (gofuse.ReadResult, gofuse.Status) {
 	file := a.files.get(in.Fh)
-	a.prepareFirstAccess(filesystem.NodeID(in.NodeId), file)
+	if file.lock.isOutdated.Load() {
+		return nil, gofuse.Status(unix.ESTALE)
+	}
+	a.files.prepareFirstAccess(filesystem.NodeID(in.NodeId), file)
 	if file.cached.PrepareAccess(); file.cached.MustFailRead(in.Offset + uint64(in.Size)) {
 		return nil, gofuse.EIO
 	}
 	byteCount, err := a.fileSystem.Read(file.handle, buffer[:in.Size], int64(in.Offset))
 	if err != nil {
-		return nil, a.convertError(a.parseRequest(cancel, &in.InHeader), err)
+		return nil, a.errnos.convertError(a.requests.parseRequest(cancel, &in.InHeader), err)
 	}
 	return gofuse.ReadResultData(buffer[:byteCount]), gofuse.OK
 }
 
 func (a *adapter) Write(cancel <-chan struct{}, in *gofuse.WriteIn, data []byte) (uint32, gofuse.Status) {
-	origin, offset := a.parseRequest(cancel, &in.InHeader), in.Offset
+	origin, offset := a.requests.parseRequest(cancel, &in.InHeader), in.Offset
 	if in.WriteFlags&gofuse.WRITE_KILL_SUIDGID != 0 {
 		if err := a.clearSetIDBits(origin); err != nil {
-			return 0, a.convertError(origin, err)
+			return 0, a.errnos.convertError(origin, err)
 		}
 	}
 	if in.Flags&unix.O_APPEND != 0 && in.WriteFlags&gofuse.WRITE_CACHE == 0 {
 		// The kernel serializes appends, but takes the offset from its cached size.
 		attributes, err := a.fileSystem.GetAttributes(origin.node)
 		if err != nil {
-			return 0, a.convertError(origin, err)
+			return 0, a.errnos.convertError(origin, err)
 		}
 		offset = attributes.Size
 	}
@@ -175,7 +142,7 @@ func (a *adapter) Write(cancel <-chan struct{}, in *gofuse.WriteIn, data []byte)
 		return 0, gofuse.EIO
 	}
 	cached.RecordOwnSize(offset + uint64(len(data)))
-	handle, write := a.getModifiedHandle(origin.node, in.Fh), a.fileSystem.Write
+	handle, write := a.files.getModifiedHandle(origin.node, in.Fh), a.fileSystem.Write
 	if in.WriteFlags&gofuse.WRITE_CACHE != 0 {
 		write = a.fileSystem.WriteMapped
 	} else if partLength := computePartLength(in); origin.isSamba && partLength > 0 {
@@ -188,7 +155,7 @@ func (a *adapter) Write(cancel <-chan struct{}, in *gofuse.WriteIn, data []byte)
 			return 0, status
 		}
 	}
-	return uint32(byteCount), a.convertError(origin, err)
+	return uint32(byteCount), a.errnos.convertError(origin, err)
 }
 
 // computePartLength returns how many bytes to accept of a write that the kernel may have split off a larger one, or else 0.
@@ -208,7 +175,7 @@ func (a *adapter) Fallocate(cancel <-chan struct{}, in *gofuse.FallocateIn) gofu
 	if in.Mode&^(unix.FALLOC_FL_KEEP_SIZE|zeroingModes) != 0 {
 		return gofuse.ENOTSUP
 	}
-	origin, handle, end := a.parseRequest(cancel, &in.InHeader), a.getModifiedHandle(filesystem.NodeID(in.NodeId), in.Fh), in.Offset+in.Length
+	origin, handle, end := a.requests.parseRequest(cancel, &in.InHeader), a.files.getModifiedHandle(filesystem.NodeID(in.NodeId), in.Fh), in.Offset+in.Length
 	attributes, err := a.fileSystem.GetAttributes(origin.node)
 	if err == nil && in.Mode&zeroingModes != 0 {
 		err = a.fileSystem.ZeroRange(handle, in.Offset, in.Length)
@@ -216,39 +183,39 @@ func (a *adapter) Fallocate(cancel <-chan struct{}, in *gofuse.FallocateIn) gofu
 	if err == nil && in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && end > attributes.Size {
 		_, err = a.fileSystem.SetAttributes(origin.caller, origin.node, handle, filesystem.Change{Size: &end})
 	}
-	return a.convertError(origin, err)
+	return a.errnos.convertError(origin, err)
 }
 
 func (a *adapter) Flush(cancel <-chan struct{}, in *gofuse.FlushIn) gofuse.Status {
-	defer a.unlockRangesAtClose(in)
+	defer a.ranges.unlockRangesAtClose(in)
 	file := a.files.get(in.Fh)
 	if !file.isWritable && !file.cached.NeedsFlush() {
 		return gofuse.OK
 	}
-	origin := a.parseRequest(cancel, &in.InHeader)
+	origin := a.requests.parseRequest(cancel, &in.InHeader)
 	if file.samba != nil && !file.samba.IsOwnedBy(origin.threadID) {
 		return gofuse.OK // a helper program of Samba closes its inherited descriptor
 	}
-	a.recordClose(origin, file)
+	a.caches.recordClose(origin, file)
 	if file.samba.DetectCleanup(origin.threadID, origin.caller.UID) {
 		a.fileSystem.Abandon(file.handle)
 		if file.samba.IsModified() {
 			return gofuse.EIO
 		}
 	}
-	a.forgetSambaWriter(origin.node, file)
+	a.files.forgetSambaWriter(origin.node, file)
 	if file.isWritable && file.samba == nil && !procinfo.IsThreadOf(origin.threadID, file.openerProcessID) {
-		return a.convertError(origin, a.fileSystem.FlushInherited(file.handle, func() bool { return a.isHeldByOpener(origin, file) }))
+		return a.errnos.convertError(origin, a.fileSystem.FlushInherited(file.handle, func() bool { return a.files.isHeldByOpener(origin, file) }))
 	}
 	err := a.fileSystem.Flush(file.handle)
 	if err == nil && file.isWritable && !origin.isSamba {
-		err = a.fileSystem.FinishClose(file.handle, func() bool { return a.isLastClose(origin, file) })
+		err = a.fileSystem.FinishClose(file.handle, func() bool { return a.files.isLastClose(origin, file) })
 	}
-	return a.convertError(origin, err)
+	return a.errnos.convertError(origin, err)
 }
 
 func (a *adapter) Fsync(cancel <-chan struct{}, in *gofuse.FsyncIn) gofuse.Status {
-	origin, file := a.parseRequest(cancel, &in.InHeader), a.files.get(in.Fh)
+	origin, file := a.requests.parseRequest(cancel, &in.InHeader), a.files.get(in.Fh)
 	// Linux's SMB client sends a flush as a part of each open with O_TRUNC. Its program has not asked for it, and is about to write.
 	if !file.isSynced.Swap(true) && file.samba.IsModified() {
 		if attributes, err := a.fileSystem.GetAttributes(origin.node); err == nil && attributes.Size == 0 && file.cached.IsLinuxClient() {
@@ -260,21 +227,40 @@ func (a *adapter) Fsync(cancel <-chan struct{}, in *gofuse.FsyncIn) gofuse.Statu
 
 func (a *adapter) syncFile(origin request, file *openFile) gofuse.Status {
 	defer file.cached.RecordSave()
-	return a.convertSyncError(origin, a.fileSystem.Fsync(file.handle))
+	return a.errnos.convertSyncError(origin, a.fileSystem.Fsync(file.handle))
 }
 
 func (a *adapter) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
-	a.unlockRangesAtRelease(in)
-	file := a.files.remove(in.Fh)
-	a.releaseFileLock(file)
+	a.ranges.unlockRangesAtRelease(in)
+	file := a.files.remove(filesystem.NodeID(in.NodeId), in.Fh)
+	a.flocks.releaseFileLock(file)
 	file.cached.Remove()
 	if file.cached.PinsModifyTime() {
 		a.connection.InvalidateAttributes(in.NodeId)
 	}
-	a.forgetSambaWriter(filesystem.NodeID(in.NodeId), file)
-	if file.isWritable {
-		a.localWriters.remove(filesystem.NodeID(in.NodeId), file)
-	}
 	a.fileSystem.Release(file.handle)
 	file.releaseMachine()
+}
+
+func (a *adapter) GetLk(cancel <-chan struct{}, in *gofuse.LkIn, out *gofuse.LkOut) gofuse.Status {
+	if err := a.ranges.queryLock(in, out); err != nil {
+		return a.errnos.convertError(a.requests.parseRequest(cancel, &in.InHeader), err)
+	}
+	return gofuse.OK
+}
+
+func (a *adapter) SetLk(cancel <-chan struct{}, in *gofuse.LkIn) gofuse.Status {
+	origin := a.requests.parseRequest(cancel, &in.InHeader)
+	if in.LkFlags&gofuse.LK_FLOCK == 0 {
+		return a.ranges.setRangeLock(cancel, origin, in, false)
+	}
+	return a.flocks.setFileLock(cancel, origin, a.files.get(in.Fh), in.Lk.Typ, time.After(releaseTimeout))
+}
+
+func (a *adapter) SetLkw(cancel <-chan struct{}, in *gofuse.LkIn) gofuse.Status {
+	origin := a.requests.parseRequest(cancel, &in.InHeader)
+	if in.LkFlags&gofuse.LK_FLOCK == 0 {
+		return a.ranges.setRangeLock(cancel, origin, in, true)
+	}
+	return a.flocks.setFileLock(cancel, origin, a.files.get(in.Fh), in.Lk.Typ, nil)
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/frontend/fuse/device"
 )
 
 // This file implements flock(2) within the office. The FileSystem arbitrates between the offices.
@@ -30,12 +31,6 @@ const (
 type flockTable struct {
 	mutex sync.Mutex
 	files map[string]*lockedFile // by file ID, which all versions of a file share
-	// outdatedCounts counts the open files that have fileLock.isOutdated, by node modulo its length.
-	outdatedCounts [1024]atomic.Int32
-}
-
-func (t *flockTable) getOutdatedCount(node filesystem.NodeID) *atomic.Int32 {
-	return &t.outdatedCounts[node%filesystem.NodeID(len(t.outdatedCounts))]
 }
 
 type lockedFile struct {
@@ -91,47 +86,52 @@ func (t *flockTable) tryLock(holder *fileLock, lockType uint32) (released <-chan
 	return nil
 }
 
-func (a *adapter) SetLk(cancel <-chan struct{}, in *gofuse.LkIn) gofuse.Status {
-	if in.LkFlags&gofuse.LK_FLOCK == 0 {
-		return a.setRangeLock(cancel, in, false)
-	}
-	return a.setFileLock(cancel, in, time.After(releaseTimeout))
+// flockManager serves the flocks of one mount.
+type flockManager struct {
+	fileSystem filesystem.FileSystem
+	connection *device.Connection
+	errnos     *errorConverter
+
+	table flockTable
+	// outdatedCounts counts the open files that have fileLock.isOutdated, by node modulo its length.
+	outdatedCounts [1024]atomic.Int32
 }
 
-func (a *adapter) SetLkw(cancel <-chan struct{}, in *gofuse.LkIn) gofuse.Status {
-	if in.LkFlags&gofuse.LK_FLOCK == 0 {
-		return a.setRangeLock(cancel, in, true)
-	}
-	return a.setFileLock(cancel, in, nil)
+func (m *flockManager) getOutdatedCount(node filesystem.NodeID) *atomic.Int32 {
+	return &m.outdatedCounts[node%filesystem.NodeID(len(m.outdatedCounts))]
+}
+
+// mayHaveOutdatedFile reports whether a read of node may have to fail in its GETATTR.
+func (m *flockManager) mayHaveOutdatedFile(node filesystem.NodeID) bool {
+	return m.getOutdatedCount(node).Load() > 0
 }
 
 // setFileLock blocks until it succeeds or a signal arrives, if timeout is nil.
-func (a *adapter) setFileLock(cancel <-chan struct{}, in *gofuse.LkIn, timeout <-chan time.Time) gofuse.Status {
-	origin, file := a.parseRequest(cancel, &in.InHeader), a.files.get(in.Fh)
-	attributes, err := a.fileSystem.GetAttributes(origin.node)
+func (m *flockManager) setFileLock(cancel <-chan struct{}, origin request, file *openFile, lockType uint32, timeout <-chan time.Time) gofuse.Status {
+	attributes, err := m.fileSystem.GetAttributes(origin.node)
 	if err != nil {
-		return a.convertError(origin, err)
+		return m.errnos.convertError(origin, err)
 	}
 	isLockFile := attributes.IsLockFile()
-	if timeout != nil && in.Lk.Typ == unix.F_RDLCK && !isLockFile {
+	if timeout != nil && lockType == unix.F_RDLCK && !isLockFile {
 		origin.caller.MaxWait = maxReaderWait
 	}
 	for {
 		var retry <-chan time.Time
-		released, err := a.tryFileLock(origin, file, formatLockKey(attributes), in.Lk.Typ, isLockFile)
+		released, err := m.tryFileLock(origin, file, formatLockKey(attributes), lockType, isLockFile)
 		if isLockRefusal(err) {
 			if retry = time.After(leasePollInterval); timeout != nil {
 				return gofuse.EAGAIN
 			}
 		} else if released == nil {
-			return a.convertError(origin, err)
+			return m.errnos.convertError(origin, err)
 		}
 		select {
 		case <-released:
 		case <-retry:
 		case <-timeout:
 			return gofuse.EAGAIN
-		case <-a.connection.Ended():
+		case <-m.connection.Ended():
 			return gofuse.EINTR
 		case <-cancel:
 			return gofuse.EINTR
@@ -146,57 +146,57 @@ func isLockRefusal(err error) bool {
 }
 
 // tryFileLock returns neither result if the file now has a lock of lockType.
-func (a *adapter) tryFileLock(origin request, file *openFile, fileID string, lockType uint32, isLockFile bool) (released <-chan struct{}, err error) {
+func (m *flockManager) tryFileLock(origin request, file *openFile, fileID string, lockType uint32, isLockFile bool) (released <-chan struct{}, err error) {
 	lock := &file.lock
 	lock.mutex.Lock()
 	defer lock.mutex.Unlock()
 	if lock.fileID = fileID; lock.unlockInOffices != nil && lock.heldType == lockType {
 		return nil, nil
 	}
-	a.releaseOfficeLock(lock)
-	if released = a.flocks.tryLock(lock, lockType); released != nil || lockType == unix.F_UNLCK {
+	m.releaseOfficeLock(lock)
+	if released = m.table.tryLock(lock, lockType); released != nil || lockType == unix.F_UNLCK {
 		return released, nil
 	}
-	if err = a.takeOfficeLock(origin, file, lock, lockType, isLockFile); err != nil {
-		a.flocks.tryLock(lock, unix.F_UNLCK)
+	if err = m.takeOfficeLock(origin, file, lock, lockType, isLockFile); err != nil {
+		m.table.tryLock(lock, unix.F_UNLCK)
 	}
 	return nil, err
 }
 
 // takeOfficeLock makes lock bind the other offices. Like the functions that it calls, it requires exclusive access to lock.
-func (a *adapter) takeOfficeLock(origin request, file *openFile, lock *fileLock, lockType uint32, isLockFile bool) (err error) {
+func (m *flockManager) takeOfficeLock(origin request, file *openFile, lock *fileLock, lockType uint32, isLockFile bool) (err error) {
 	if lockType != unix.F_WRLCK {
-		err = a.takeSharedLock(origin, file, lock, isLockFile)
-	} else if err = a.takeNameLease(origin, file, lock); err == nil {
-		_, err = a.lockInOffices(origin, lock, lockType)
+		err = m.takeSharedLock(origin, file, lock, isLockFile)
+	} else if err = m.takeNameLease(origin, file, lock); err == nil {
+		_, err = m.lockInOffices(origin, lock, lockType)
 	}
 	if err != nil {
-		a.releaseOfficeLock(lock)
+		m.releaseOfficeLock(lock)
 	}
 	return err
 }
 
 // takeSharedLock may block. A cut-off office takes an exclusive lock on the strength of the name's
 // lease, so a shared lock that the other offices do not know of keeps that lease. That of a lock file also orders its holders' saves.
-func (a *adapter) takeSharedLock(origin request, file *openFile, lock *fileLock, isLockFile bool) error {
-	isConfirmed, err := a.lockInOffices(origin, lock, unix.F_RDLCK)
+func (m *flockManager) takeSharedLock(origin request, file *openFile, lock *fileLock, isLockFile bool) error {
+	isConfirmed, err := m.lockInOffices(origin, lock, unix.F_RDLCK)
 	if err == nil && (isLockFile || !isConfirmed) {
-		err = a.takeNameLease(origin, file, lock)
+		err = m.takeNameLease(origin, file, lock)
 		if busy, isBusy := errors.AsType[*filesystem.BusyError](err); isBusy && isConfirmed && !busy.Refusal.GetUnreachable() {
 			err = nil // a writer without a lock
 		}
 		if isConfirmed {
-			a.releaseNameLease(lock)
+			m.releaseNameLease(lock)
 		}
 	}
-	if err == nil && !file.isWritable && a.hasNewerVersion(origin) {
-		a.markOutdated(&file.lock, origin.node)
+	if err == nil && !file.isWritable && m.hasNewerVersion(origin) {
+		m.markOutdated(&file.lock, origin.node)
 	}
 	return err
 }
 
-func (a *adapter) lockInOffices(origin request, lock *fileLock, lockType uint32) (isConfirmed bool, err error) {
-	held, err := a.fileSystem.LockFile(origin.caller, origin.node, lockType == unix.F_WRLCK)
+func (m *flockManager) lockInOffices(origin request, lock *fileLock, lockType uint32) (isConfirmed bool, err error) {
+	held, err := m.fileSystem.LockFile(origin.caller, origin.node, lockType == unix.F_WRLCK)
 	if errors.Is(err, filesystem.ErrReadOnly) { // no office can write this file
 		return true, nil
 	}
@@ -204,16 +204,16 @@ func (a *adapter) lockInOffices(origin request, lock *fileLock, lockType uint32)
 	return held.IsConfirmed, err
 }
 
-func (a *adapter) takeNameLease(origin request, file *openFile, lock *fileLock) error {
-	result, err := a.fileSystem.Open(origin.caller, origin.node, filesystem.OpenFlags{Write: true, LockOnly: true})
+func (m *flockManager) takeNameLease(origin request, file *openFile, lock *fileLock) error {
+	result, err := m.fileSystem.Open(origin.caller, origin.node, filesystem.OpenFlags{Write: true, LockOnly: true})
 	switch {
 	case file.isWritable: // its handle keeps the lease, and the call has only ordered the reads that follow
 		if err == nil {
-			a.fileSystem.Release(result.Handle)
+			m.fileSystem.Release(result.Handle)
 		}
 	case err == nil:
 		if lock.leaseHandle = result.Handle; result.IsOutdated {
-			a.markOutdated(&file.lock, origin.node)
+			m.markOutdated(&file.lock, origin.node)
 		}
 	case errors.Is(err, filesystem.ErrNotFound), errors.Is(err, filesystem.ErrReadOnly): // no office can write this file
 	default:
@@ -222,70 +222,62 @@ func (a *adapter) takeNameLease(origin request, file *openFile, lock *fileLock) 
 	return nil
 }
 
-func (a *adapter) releaseOfficeLock(lock *fileLock) {
+func (m *flockManager) releaseOfficeLock(lock *fileLock) {
 	if lock.unlockInOffices != nil {
 		lock.unlockInOffices()
 		lock.unlockInOffices = nil
 	}
-	a.releaseNameLease(lock)
+	m.releaseNameLease(lock)
 }
 
-func (a *adapter) releaseNameLease(lock *fileLock) {
+func (m *flockManager) releaseNameLease(lock *fileLock) {
 	if lock.leaseHandle != 0 {
-		a.fileSystem.Release(lock.leaseHandle)
+		m.fileSystem.Release(lock.leaseHandle)
 		lock.leaseHandle = 0
 	}
 }
 
 // hasNewerVersion reports whether the office knows that another has changed the file of origin.node in place.
-func (a *adapter) hasNewerVersion(origin request) bool {
-	opened, err := a.fileSystem.GetAttributes(origin.node)
+func (m *flockManager) hasNewerVersion(origin request) bool {
+	opened, err := m.fileSystem.GetAttributes(origin.node)
 	if err != nil {
 		return false
 	}
-	latest, err := a.fileSystem.Lookup(origin.caller, opened.Parent, opened.Inode.GetName())
+	latest, err := m.fileSystem.Lookup(origin.caller, opened.Parent, opened.Inode.GetName())
 	if err != nil {
 		return false
 	}
-	defer a.fileSystem.Forget(latest.Node, 1)
+	defer m.fileSystem.Forget(latest.Node, 1)
 	return latest.Node != opened.Node && latest.Inode.GetFileId() == opened.Inode.GetFileId() && latest.Inode.GetContentId() != opened.Inode.GetContentId()
 }
 
-func (a *adapter) markOutdated(lock *fileLock, node filesystem.NodeID) {
+func (m *flockManager) markOutdated(lock *fileLock, node filesystem.NodeID) {
 	if !lock.isOutdated.Swap(true) {
 		lock.outdatedNode = node
-		a.flocks.getOutdatedCount(node).Add(1)
+		m.getOutdatedCount(node).Add(1)
 	}
-	a.connection.WriteBackPages(uint64(node)) // drops the clean pages
+	m.connection.WriteBackPages(uint64(node)) // drops the clean pages
 }
 
-// Read fails rather than show the holder of a lock a version from before its lock.
-func (g accessGuard) Read(cancel <-chan struct{}, in *gofuse.ReadIn, buffer []byte) (gofuse.ReadResult, gofuse.Status) {
-	if g.files.get(in.Fh).lock.isOutdated.Load() {
-		return nil, gofuse.Status(unix.ESTALE)
+// failReads marks file as outdated, unless it is released.
+func (m *flockManager) failReads(file *openFile, node filesystem.NodeID) {
+	file.lock.mutex.Lock()
+	defer file.lock.mutex.Unlock()
+	if !file.lock.isReleased && !file.lock.isOutdated.Load() {
+		m.markOutdated(&file.lock, node)
 	}
-	return g.adapter.Read(cancel, in, buffer)
-}
-
-// GetAttr fails the reads that the kernel would answer without a READ, from cached pages or at the end of the file.
-// It first refreshes expired attributes with the reader's handle, which fstat(2) does not pass.
-func (g accessGuard) GetAttr(cancel <-chan struct{}, in *gofuse.GetAttrIn, out *gofuse.AttrOut) gofuse.Status {
-	if in.Flags()&gofuse.FUSE_GETATTR_FH != 0 && g.files.get(in.Fh()).lock.isOutdated.Load() {
-		return gofuse.Status(unix.ESTALE)
-	}
-	return g.adapter.GetAttr(cancel, in, out)
 }
 
 // releaseFileLock precedes the release of file.
-func (a *adapter) releaseFileLock(file *openFile) {
+func (m *flockManager) releaseFileLock(file *openFile) {
 	file.lock.mutex.Lock()
 	fileID := file.lock.fileID
 	file.lock.isReleased = true
 	if file.lock.isOutdated.Swap(false) {
-		a.flocks.getOutdatedCount(file.lock.outdatedNode).Add(-1)
+		m.getOutdatedCount(file.lock.outdatedNode).Add(-1)
 	}
 	file.lock.mutex.Unlock()
 	if fileID != "" {
-		_, _ = a.tryFileLock(request{}, file, fileID, unix.F_UNLCK, false) // unlocking cannot fail
+		_, _ = m.tryFileLock(request{}, file, fileID, unix.F_UNLCK, false) // unlocking cannot fail
 	}
 }

@@ -12,27 +12,22 @@ import (
 // ESTALE, and waits in the LOOKUP with which the kernel repeats the call. A call through a descriptor is not repeated.
 
 // changeAttributes runs change, which the kernel has requested under the lock of origin.node.
-func (a *adapter) changeAttributes(origin request, change func(filesystem.Caller) error) error {
-	releaseMachine, err := a.admitMachine(origin, origin.node)
-	if err != nil {
-		return err
-	}
-	defer releaseMachine()
-	previous := a.restarts.get(origin.threadID)
+func (m *restartManager) changeAttributes(origin request, change func(filesystem.Caller) error) error {
+	previous := m.get(origin.threadID)
 	if previous != nil && previous.revision != 0 {
 		origin.caller.IsChecked = func(revision filesystem.Revision) bool {
 			return revision == previous.revision || uint64(revision) == uint64(origin.node) // the kernel may have looked it up anew
 		}
 	}
-	origin.caller.IsNonblocking = !a.restarts.remove(origin.threadID) && origin.threadID != 0 && !origin.isSamba
-	err = change(origin.caller)
+	origin.caller.IsNonblocking = !m.remove(origin.threadID) && origin.threadID != 0 && !origin.isSamba
+	err := change(origin.caller)
 	if errors.Is(err, filesystem.ErrStale) && previous != nil && (previous.revision != 0 || previous.awaited.Node != 0) {
 		return &filesystem.BusyError{} // another office has changed the file again, and the kernel makes no third attempt
 	} else if !errors.Is(err, filesystem.ErrWouldBlock) {
 		return err
 	}
-	if awaited, lookupErr := a.fileSystem.GetAttributes(origin.node); lookupErr == nil && procinfo.IsChangingAttributesByPath(origin.threadID) {
-		a.restarts.add(origin.threadID, &restart{awaited: awaited})
+	if awaited, lookupErr := m.fileSystem.GetAttributes(origin.node); lookupErr == nil && procinfo.IsChangingAttributesByPath(origin.threadID) {
+		m.add(origin.threadID, &restart{awaited: awaited})
 		return err
 	}
 	origin.caller.IsNonblocking = false
@@ -40,21 +35,21 @@ func (a *adapter) changeAttributes(origin request, change func(filesystem.Caller
 }
 
 // lookUpAfterWait is the FileSystem's Lookup, but it first waits for the lease if its thread is repeating a change of that file.
-func (a *adapter) lookUpAfterWait(origin request, name string) (filesystem.Attributes, error) {
-	attributes, err := a.fileSystem.Lookup(origin.caller, origin.node, name)
-	waiting := a.restarts.get(origin.threadID)
+func (m *restartManager) lookUpAfterWait(origin request, name string) (filesystem.Attributes, error) {
+	attributes, err := m.fileSystem.Lookup(origin.caller, origin.node, name)
+	waiting := m.get(origin.threadID)
 	if err != nil || waiting == nil || waiting.awaited.Parent != origin.node || waiting.awaited.Inode.GetName() != attributes.Inode.GetName() {
 		return attributes, err
 	}
-	a.restarts.remove(origin.threadID)
+	m.remove(origin.threadID)
 	caller := origin.caller
 	caller.IsDryRun = true
-	_, err = a.fileSystem.Open(caller, attributes.Node, filesystem.OpenFlags{Write: true, Append: true})
-	if a.fileSystem.Forget(attributes.Node, 1); errors.Is(err, filesystem.ErrInterrupted) { // the change itself reports any other error
+	_, err = m.fileSystem.Open(caller, attributes.Node, filesystem.OpenFlags{Write: true, Append: true})
+	if m.fileSystem.Forget(attributes.Node, 1); errors.Is(err, filesystem.ErrInterrupted) { // the change itself reports any other error
 		return filesystem.Attributes{}, err
 	}
-	if attributes, err = a.fileSystem.Lookup(origin.caller, origin.node, name); err == nil {
-		a.restarts.add(origin.threadID, &restart{revision: attributes.Revision})
+	if attributes, err = m.fileSystem.Lookup(origin.caller, origin.node, name); err == nil {
+		m.add(origin.threadID, &restart{revision: attributes.Revision})
 	}
 	return attributes, err
 }

@@ -87,20 +87,22 @@ func Mount(config Config) (*Server, error) {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	server := &Server{mountPoint: mountPoint, adapter: newAdapter(config), done: make(chan struct{})}
+	server := &Server{mountPoint: mountPoint, done: make(chan struct{})}
 	server.unmount = sync.OnceValue(server.detachAndDrain)
 	directory, err := createMountDirectory(mountPoint)
 	if err != nil {
 		return nil, fmt.Errorf("create mount point: %w", err)
 	}
-	connection, err := device.Mount(newAccessGuard(server.adapter, config.AdmitsUser), directory, mountOptions, config.Logger)
+	connection, err := device.Mount(func(connection *device.Connection) gofuse.RawFileSystem {
+		server.adapter = newAdapter(config, connection)
+		return newAccessGuard(server.adapter, config)
+	}, directory, mountOptions, config.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("mount %s: %w", mountPoint, err)
 	}
-	server.adapter.connection = connection
 	go func() {
 		defer close(server.done)
-		defer server.adapter.clients.close()
+		defer server.adapter.requests.clients.close()
 		connection.Serve()
 	}()
 	if directory != mountPoint {
@@ -125,7 +127,7 @@ func (a *adapter) releaseRemainingFiles() {
 		a.fileSystem.AbandonUnlessSaved(file.handle)
 	}
 	for _, file := range files {
-		a.releaseFileLock(file)
+		a.flocks.releaseFileLock(file)
 		file.cached.Remove()
 		a.fileSystem.Release(file.handle)
 	}
@@ -164,7 +166,7 @@ func (s *Server) detachAndDrain() (err error) {
 	select {
 	case <-s.done: // the mount point may already belong to a successor
 	default:
-		s.adapter.isUnmounting.Store(true)
+		s.adapter.requests.isUnmounting.Store(true)
 		err = detachMount(s.mountPoint)
 		// A mount that another process has detached would go on serving its open files, with its own locks and page cache.
 		s.adapter.connection.Abort()

@@ -143,7 +143,7 @@ func TestDeadMountIsCleared(t *testing.T) {
 }
 
 func TestConvertError(t *testing.T) {
-	converter := &adapter{logger: slog.New(slog.DiscardHandler)}
+	converter := &errorConverter{restarts: &restartManager{}, logger: slog.New(slog.DiscardHandler)}
 	for err, expected := range map[error][2]unix.Errno{
 		&filesystem.BusyError{}:  {unix.EACCES, unix.ETXTBSY},
 		filesystem.ErrCutOff:     {unix.EACCES, unix.ETXTBSY},

@@ -2,7 +2,6 @@ package fuse
 
 import (
 	"errors"
-	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -15,7 +14,7 @@ import (
 
 func (a *adapter) replyWithEntry(origin request, name string, attributes filesystem.Attributes, err error, out *gofuse.EntryOut) gofuse.Status {
 	if err != nil {
-		return a.convertError(origin, err)
+		return a.errnos.convertError(origin, err)
 	}
 	a.fillEntry(attributes, name, out)
 	return gofuse.OK
@@ -24,7 +23,7 @@ func (a *adapter) replyWithEntry(origin request, name string, attributes filesys
 // fillEntry lets the kernel cache a name under its stored spelling only, because the kernel would take
 // another spelling for another name, which outlives an unlink.
 func (a *adapter) fillEntry(attributes filesystem.Attributes, name string, out *gofuse.EntryOut) {
-	a.dropFormerEntry(attributes)
+	a.restarts.dropFormerEntry(attributes)
 	out.NodeId, out.Attr = uint64(attributes.Node), a.convertAttributes(attributes)
 	out.SetAttrTimeout(a.selectAttributeTimeout(attributes.Node))
 	if name == attributes.Inode.GetName() && !attributes.IsUncacheable && !a.breaker.NeedsLookups(attributes.Parent, name, out.Ino) {
@@ -32,32 +31,14 @@ func (a *adapter) fillEntry(attributes filesystem.Attributes, name string, out *
 	}
 }
 
-// dropFormerEntry precedes the entry of a directory that another office has moved. To move its own former entry, the kernel
-// needs a lock that any waiting rename between directories holds, and fails the lookup with ESTALE without it.
-func (a *adapter) dropFormerEntry(attributes filesystem.Attributes) {
-	if attributes.FormerParent == 0 {
-		return
-	}
-	a.preemptRenames()
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		a.connection.InvalidateName(uint64(attributes.FormerParent), attributes.FormerName)
-	}()
-	select {
-	case <-done:
-	case <-time.After(filesystem.CacheLifetime): // the holder of the former parent's lock may be waiting for this request
-	}
-}
-
 // Lookup finds a name under any spelling, except for Samba, which asks for the stored spelling itself
 // (see smbd.RealNamePrefix) and could not otherwise change a name's case.
 func (a *adapter) Lookup(cancel <-chan struct{}, header *gofuse.InHeader, name string, out *gofuse.EntryOut) gofuse.Status {
-	origin := a.parseRequest(cancel, header)
+	origin := a.requests.parseRequest(cancel, header)
 	if origin.isSamba && overlay.IsSnapshotName(name) {
-		origin.caller.Symlinks = a.symlinks.listRecent(origin.threadID)
+		origin.caller.Symlinks = a.requests.symlinks.listRecent(origin.threadID)
 	}
-	attributes, err := a.lookUpPreemptibly(origin, name)
+	attributes, err := a.restarts.lookUpPreemptibly(origin, name)
 	isMissing := errors.Is(err, filesystem.ErrNotFound)
 	if err == nil && attributes.Inode.GetName() != name && (origin.isSamba || a.isRespelling(origin, name)) {
 		a.fileSystem.Forget(attributes.Node, 1)
@@ -96,7 +77,7 @@ func (a *adapter) inheritGroup(origin *request) bool {
 // makeName is changeNames for a change whose reply is the new entry.
 func (a *adapter) makeName(origin request, name string, out *gofuse.EntryOut, create func(request) (filesystem.Attributes, error)) gofuse.Status {
 	var attributes filesystem.Attributes
-	err := a.changeNames(origin, func(origin request) (err error) {
+	err := a.restarts.changeNames(origin, func(origin request) (err error) {
 		attributes, err = create(origin)
 		return err
 	})
@@ -108,7 +89,7 @@ func (a *adapter) makeName(origin request, name string, out *gofuse.EntryOut, cr
 }
 
 func (a *adapter) Mkdir(cancel <-chan struct{}, in *gofuse.MkdirIn, name string, out *gofuse.EntryOut) gofuse.Status {
-	origin, mode := a.parseRequest(cancel, &in.InHeader), in.Mode&0o7777
+	origin, mode := a.requests.parseRequest(cancel, &in.InHeader), in.Mode&0o7777
 	if a.inheritGroup(&origin) {
 		mode |= unix.S_ISGID
 	}
@@ -118,7 +99,7 @@ func (a *adapter) Mkdir(cancel <-chan struct{}, in *gofuse.MkdirIn, name string,
 }
 
 func (a *adapter) Symlink(cancel <-chan struct{}, header *gofuse.InHeader, target, name string, out *gofuse.EntryOut) gofuse.Status {
-	origin := a.parseRequest(cancel, header)
+	origin := a.requests.parseRequest(cancel, header)
 	a.inheritGroup(&origin)
 	return a.makeName(origin, name, out, func(origin request) (filesystem.Attributes, error) {
 		return a.fileSystem.MakeSymlink(origin.caller, origin.node, name, target)
@@ -126,12 +107,12 @@ func (a *adapter) Symlink(cancel <-chan struct{}, header *gofuse.InHeader, targe
 }
 
 func (a *adapter) Readlink(cancel <-chan struct{}, header *gofuse.InHeader) ([]byte, gofuse.Status) {
-	origin := a.parseRequest(cancel, header)
+	origin := a.requests.parseRequest(cancel, header)
 	attributes, err := a.fileSystem.GetAttributes(origin.node)
 	if !procinfo.IsReadingAttributesByPath(origin.threadID) { // a later call on that path reads the symlink again
-		a.symlinks.recordRead(origin.threadID, attributes)
+		a.requests.symlinks.recordRead(origin.threadID, attributes)
 	}
-	return attributes.Inode.GetSymlinkTarget(), a.convertError(origin, err)
+	return attributes.Inode.GetSymlinkTarget(), a.errnos.convertError(origin, err)
 }
 
 // Mknod creates regular files only.
@@ -139,7 +120,7 @@ func (a *adapter) Mknod(cancel <-chan struct{}, in *gofuse.MknodIn, name string,
 	if in.Mode&unix.S_IFMT != unix.S_IFREG {
 		return gofuse.EPERM
 	}
-	origin, mode := a.parseRequest(cancel, &in.InHeader), in.Mode&0o7777
+	origin, mode := a.requests.parseRequest(cancel, &in.InHeader), in.Mode&0o7777
 	a.inheritGroup(&origin)
 	return a.makeName(origin, name, out, func(origin request) (filesystem.Attributes, error) {
 		attributes, result, err := a.fileSystem.Create(origin.caller, origin.node, name, mode,

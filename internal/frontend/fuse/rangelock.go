@@ -11,6 +11,8 @@ import (
 
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/rangelock"
+	"leasefs/internal/frontend/clientcache"
+	"leasefs/internal/frontend/fuse/device"
 	"leasefs/internal/frontend/fuse/procinfo"
 )
 
@@ -47,18 +49,31 @@ func isDescriptionRequest(threadID uint32) bool {
 	return slices.Contains([]uint32{unix.F_OFD_GETLK, unix.F_OFD_SETLK, unix.F_OFD_SETLKW}, uint32(arguments[1]))
 }
 
-func (a *adapter) GetLk(cancel <-chan struct{}, in *gofuse.LkIn, out *gofuse.LkOut) gofuse.Status {
-	if out.Lk.Typ = unix.F_UNLCK; a.ranges.isEmpty() {
-		return gofuse.OK
+// rangeLockManager serves the byte-range locks of one mount.
+type rangeLockManager struct {
+	fileSystem filesystem.FileSystem
+	connection *device.Connection
+	errnos     *errorConverter
+	files      *fileTable
+	flocks     *flockManager
+	breaker    *clientcache.Breaker
+
+	table rangeTable
+}
+
+// queryLock sets out to the lock that conflicts with in, if any.
+func (m *rangeLockManager) queryLock(in *gofuse.LkIn, out *gofuse.LkOut) error {
+	if out.Lk.Typ = unix.F_UNLCK; m.table.isEmpty() {
+		return nil
 	}
-	file, err := a.fileSystem.GetAttributes(filesystem.NodeID(in.NodeId))
+	file, err := m.fileSystem.GetAttributes(filesystem.NodeID(in.NodeId))
 	if err != nil {
-		return a.convertError(a.parseRequest(cancel, &in.InHeader), err)
+		return err
 	}
 	for startTime := time.Now(); ; {
-		conflict := a.ranges.findConflict(file, parseRangeLock(in))
+		conflict := m.table.findConflict(file, parseRangeLock(in))
 		if conflict == nil {
-			return gofuse.OK
+			return nil
 		} else if waitForRelease(conflict, startTime) {
 			continue
 		}
@@ -66,28 +81,28 @@ func (a *adapter) GetLk(cancel <-chan struct{}, in *gofuse.LkIn, out *gofuse.LkO
 		if conflict.held.Kind == rangelock.Exclusive {
 			out.Lk.Typ = unix.F_WRLCK
 		}
-		return gofuse.OK
+		return nil
 	}
 }
 
-func (a *adapter) setRangeLock(cancel <-chan struct{}, in *gofuse.LkIn, isBlocking bool) gofuse.Status {
-	origin, startTime := a.parseRequest(cancel, &in.InHeader), time.Now()
-	file, err := a.fileSystem.GetAttributes(origin.node)
+func (m *rangeLockManager) setRangeLock(cancel <-chan struct{}, origin request, in *gofuse.LkIn, isBlocking bool) gofuse.Status {
+	startTime := time.Now()
+	file, err := m.fileSystem.GetAttributes(origin.node)
 	if err != nil {
-		return a.convertError(origin, err)
+		return m.errnos.convertError(origin, err)
 	}
-	a.unlockFormerDescription(origin, file, parseRangeLock(in))
+	m.unlockFormerDescription(origin, file, parseRangeLock(in))
 	if !isBlocking && (origin.isSamba || !file.HasMutexName()) {
 		origin.caller.MaxWait = maxReaderWait
 	}
 	for {
-		switch conflict, err := a.tryRangeLock(origin, file, in); {
+		switch conflict, err := m.tryRangeLock(origin, file, in); {
 		case errors.Is(err, filesystem.ErrStale): // no retry can succeed, and the kernel makes none
 			return gofuse.Status(unix.ESTALE)
 		case conflict == nil && !isLockRefusal(err):
-			return a.convertError(origin, err)
+			return m.errnos.convertError(origin, err)
 		case isBlocking:
-			if status := a.waitForRange(cancel, origin, conflict); !status.Ok() {
+			if status := m.waitForRange(cancel, origin, conflict); !status.Ok() {
 				return status
 			}
 		case conflict == nil || !waitForRelease(conflict, startTime):
@@ -97,70 +112,66 @@ func (a *adapter) setRangeLock(cancel <-chan struct{}, in *gofuse.LkIn, isBlocki
 }
 
 // tryRangeLock returns neither result if it has applied the request.
-func (a *adapter) tryRangeLock(origin request, file filesystem.Attributes, in *gofuse.LkIn) (*rangeConflict, error) {
+func (m *rangeLockManager) tryRangeLock(origin request, file filesystem.Attributes, in *gofuse.LkIn) (*rangeConflict, error) {
 	lock := parseRangeLock(in)
 	if lock.Kind == rangelock.Unlocked {
-		return a.ranges.setLock(file, lock, nil, nil)
+		return m.table.setLock(file, lock, nil, nil)
 	}
 	if !origin.isSamba {
-		if err := a.breaker.EndWriteCaching(origin.node, origin.caller.IsInterrupted); err != nil {
+		if err := m.breaker.EndWriteCaching(origin.node, origin.caller.IsInterrupted); err != nil {
 			return nil, err
 		}
 	}
 	if isViewerLock(lock) {
-		return a.ranges.setLock(file, lock, nil, nil)
+		return m.table.setLock(file, lock, nil, nil)
 	}
-	if conflict := a.ranges.findConflict(file, lock); conflict != nil {
+	if conflict := m.table.findConflict(file, lock); conflict != nil {
 		return conflict, nil
 	}
 	if file.HasMutexName() && !origin.isSamba {
 		officeLock := &fileLock{}
-		if err := a.takeOfficeLock(origin, a.files.get(in.Fh), officeLock, in.Lk.Typ, true); err != nil {
+		if err := m.flocks.takeOfficeLock(origin, m.files.get(in.Fh), officeLock, in.Lk.Typ, true); err != nil {
 			return nil, err
 		}
-		return a.ranges.setLock(file, lock, func() { a.releaseOfficeLock(officeLock) }, nil)
+		return m.table.setLock(file, lock, func() { m.flocks.releaseOfficeLock(officeLock) }, nil)
 	}
-	leased, err := a.fileSystem.LockRange(origin.caller, a.files.get(in.Fh).handle)
+	leased, err := m.fileSystem.LockRange(origin.caller, m.files.get(in.Fh).handle)
 	if err != nil {
 		return nil, err
 	}
 	if !origin.isSamba {
-		a.failSupersededReads(leased.SupersededHandles)
+		m.failSupersededReads(leased.SupersededHandles)
 	}
-	return a.ranges.setLock(file, lock, nil, leased.Release)
+	return m.table.setLock(file, lock, nil, leased.Release)
 }
 
 // failSupersededReads follows a lock by the process that has opened handles. That lock covers all its descriptors of the file,
 // so the process would read an earlier version through them without a request of their own.
-func (a *adapter) failSupersededReads(handles []filesystem.NodeHandle) {
+func (m *rangeLockManager) failSupersededReads(handles []filesystem.NodeHandle) {
 	for _, superseded := range handles {
-		if file, isFound := a.files.find(func(file *openFile) bool { return file.handle == superseded.Handle }); isFound {
-			file.lock.mutex.Lock()
-			if !file.lock.isReleased && !file.lock.isOutdated.Load() {
-				a.markOutdated(&file.lock, superseded.Node)
-			}
-			file.lock.mutex.Unlock()
+		if file, isFound := m.files.findByHandle(superseded.Handle); isFound {
+			m.flocks.failReads(file, superseded.Node)
 		}
 	}
 }
 
 // waitForRange blocks until another attempt may succeed. conflict is nil if another office has refused the last one.
-func (a *adapter) waitForRange(cancel <-chan struct{}, origin request, conflict *rangeConflict) gofuse.Status {
+func (m *rangeLockManager) waitForRange(cancel <-chan struct{}, origin request, conflict *rangeConflict) gofuse.Status {
 	var changed <-chan struct{}
 	var retry <-chan time.Time
 	switch {
 	case conflict == nil:
 		retry = time.After(leasePollInterval)
-	case !isDescriptionRequest(origin.threadID) && !a.ranges.addWait(conflict):
+	case !isDescriptionRequest(origin.threadID) && !m.table.addWait(conflict):
 		return gofuse.Status(unix.EDEADLK)
 	default:
-		defer a.ranges.removeWait(conflict)
+		defer m.table.removeWait(conflict)
 		changed = conflict.changed
 	}
 	select {
 	case <-changed:
 	case <-retry:
-	case <-a.connection.Ended():
+	case <-m.connection.Ended():
 		return gofuse.EINTR
 	case <-cancel:
 		return gofuse.EINTR
@@ -184,32 +195,32 @@ func waitForRelease(conflict *rangeConflict, startTime time.Time) bool {
 }
 
 // unlockFormerDescription removes the locks of a closed description whose owner ID the kernel has reused for that of request.
-func (a *adapter) unlockFormerDescription(origin request, file filesystem.Attributes, request rangelock.Lock) {
+func (m *rangeLockManager) unlockFormerDescription(origin request, file filesystem.Attributes, request rangelock.Lock) {
 	isFormer := func(held rangelock.Lock) bool {
 		return held.Owner == request.Owner && held.Handle != request.Handle && !held.ReleaseDeadline.IsZero()
 	}
 	isFound := false
-	a.ranges.accessFile(file, func(locked *rangeLockedFile) bool {
+	m.table.accessFile(file, func(locked *rangeLockedFile) bool {
 		isFound = slices.ContainsFunc(locked.ListLocks(), isFormer)
 		return false
 	})
 	if isFound && isDescriptionRequest(origin.threadID) {
-		a.ranges.accessFile(file, func(locked *rangeLockedFile) bool { return locked.RemoveLocks(isFormer) })
+		m.table.accessFile(file, func(locked *rangeLockedFile) bool { return locked.RemoveLocks(isFormer) })
 	}
 }
 
 // accessRanges is rangeTable.accessFile, unless no file has a lock.
-func (a *adapter) accessRanges(node filesystem.NodeID, access func(*rangeLockedFile) (hasChanged bool)) {
-	if !a.ranges.isEmpty() {
-		file, _ := a.fileSystem.GetAttributes(node) // the node alone leads to its own locks
+func (m *rangeLockManager) accessRanges(node filesystem.NodeID, access func(*rangeLockedFile) (hasChanged bool)) {
+	if !m.table.isEmpty() {
+		file, _ := m.fileSystem.GetAttributes(node) // the node alone leads to its own locks
 		file.Node = node
-		a.ranges.accessFile(file, access)
+		m.table.accessFile(file, access)
 	}
 }
 
 // unlockRangesAtClose follows each close of a descriptor, which ends the locks of its process on that file.
-func (a *adapter) unlockRangesAtClose(in *gofuse.FlushIn) {
-	a.accessRanges(filesystem.NodeID(in.NodeId), func(file *rangeLockedFile) bool {
+func (m *rangeLockManager) unlockRangesAtClose(in *gofuse.FlushIn) {
+	m.accessRanges(filesystem.NodeID(in.NodeId), func(file *rangeLockedFile) bool {
 		hasChanged := file.RemoveLocks(func(held rangelock.Lock) bool { return held.Owner == in.LockOwner })
 		if index := slices.IndexFunc(file.ListLocks(), func(held rangelock.Lock) bool { return held.Handle == in.Fh }); index >= 0 {
 			timeout := releaseTimeout
@@ -222,12 +233,14 @@ func (a *adapter) unlockRangesAtClose(in *gofuse.FlushIn) {
 	})
 }
 
-func (a *adapter) unlockRangesAtRelease(in *gofuse.ReleaseIn) {
-	a.accessRanges(filesystem.NodeID(in.NodeId), func(file *rangeLockedFile) bool {
+func (m *rangeLockManager) unlockRangesAtRelease(in *gofuse.ReleaseIn) {
+	m.accessRanges(filesystem.NodeID(in.NodeId), func(file *rangeLockedFile) bool {
 		return file.RemoveLocks(func(held rangelock.Lock) bool { return held.Handle == in.Fh })
 	})
 }
 
-func (a *adapter) hasRangeLock(file filesystem.Attributes) bool {
-	return a.ranges.findConflict(file, rangelock.Lock{Range: rangelock.Range{Kind: rangelock.Exclusive, End: math.MaxInt64}}) != nil
+func (m *rangeLockManager) hasRangeLock(file filesystem.Attributes) bool {
+	return m.table.findConflict(file, rangelock.Lock{Range: rangelock.Range{Kind: rangelock.Exclusive, End: math.MaxInt64}}) != nil
 }
+
+func (m *rangeLockManager) unlockAll() { m.table.unlockAll() }

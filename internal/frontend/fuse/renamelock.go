@@ -1,7 +1,6 @@
 package fuse
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,52 +21,49 @@ type blockedLookup struct {
 	unlocked    chan struct{} // closed when the kernel has released the locks of its system call
 }
 
-// blockedLookupTable holds the blocked lookups by thread ID. The zero value is empty.
-type blockedLookupTable struct{ lookups sync.Map }
-
 // lookUpPreemptibly is lookUpAfterWait. It returns ErrWouldBlock if preemptRenames has chosen it.
-func (a *adapter) lookUpPreemptibly(origin request, name string) (filesystem.Attributes, error) {
+func (m *restartManager) lookUpPreemptibly(origin request, name string) (filesystem.Attributes, error) {
 	var blocked *blockedLookup
 	preemptible := origin
 	preemptible.caller.IsInterrupted = func() bool {
 		if blocked == nil {
 			blocked = &blockedLookup{unlocked: make(chan struct{})}
-			a.blockedLookups.lookups.Store(origin.threadID, blocked)
+			m.blockedLookups.Store(origin.threadID, blocked)
 		}
 		return blocked.isPreempted.Load() || origin.caller.IsInterrupted()
 	}
-	attributes, err := a.lookUpAfterWait(preemptible, name)
+	attributes, err := m.lookUpAfterWait(preemptible, name)
 	if blocked == nil {
 		return attributes, err
 	}
 	// A lookup that has waited in order to move an entry itself is answered, because the file system reports the move only once.
-	if a.blockedLookups.lookups.CompareAndDelete(origin.threadID, blocked); !blocked.isPreempted.Load() || attributes.FormerParent != 0 {
+	if m.blockedLookups.CompareAndDelete(origin.threadID, blocked); !blocked.isPreempted.Load() || attributes.FormerParent != 0 {
 		close(blocked.unlocked)
 		return attributes, err
 	}
 	if err == nil {
-		a.fileSystem.Forget(attributes.Node, 1)
+		m.fileSystem.Forget(attributes.Node, 1)
 	}
-	a.restarts.add(origin.threadID, &restart{directory: origin.node, runDry: func(isInterrupted func() bool) error {
+	m.add(origin.threadID, &restart{directory: origin.node, runDry: func(isInterrupted func() bool) error {
 		close(blocked.unlocked)
 		origin.caller.IsInterrupted = isInterrupted
-		if found, err := a.fileSystem.Lookup(origin.caller, origin.node, name); err == nil { // the repetition reports an error
-			a.dropFormerEntry(found)
-			a.fileSystem.Forget(found.Node, 1)
+		if found, err := m.fileSystem.Lookup(origin.caller, origin.node, name); err == nil { // the repetition reports an error
+			m.dropFormerEntry(found)
+			m.fileSystem.Forget(found.Node, 1)
 		}
 		return filesystem.ErrReady
 	}})
-	a.connection.InvalidateAttributes(uint64(origin.node))
+	m.connection.InvalidateAttributes(uint64(origin.node))
 	return filesystem.Attributes{}, filesystem.ErrWouldBlock
 }
 
 // preemptRenames blocks until the renames that wait in a lookup have released their locks.
 // It leaves those that have used up their one repetition.
-func (a *adapter) preemptRenames() {
+func (m *restartManager) preemptRenames() {
 	var preempted []*blockedLookup
-	for key, value := range a.blockedLookups.lookups.Range {
+	for key, value := range m.blockedLookups.Range {
 		threadID, blocked := key.(uint32), value.(*blockedLookup)
-		if _, _, isRename := procinfo.ReadRenamePaths(threadID); isRename && a.restarts.get(threadID) == nil {
+		if _, _, isRename := procinfo.ReadRenamePaths(threadID); isRename && m.get(threadID) == nil {
 			blocked.isPreempted.Store(true)
 			preempted = append(preempted, blocked)
 		}
@@ -79,5 +75,23 @@ func (a *adapter) preemptRenames() {
 		case <-timeout:
 			return
 		}
+	}
+}
+
+// dropFormerEntry precedes the entry of a directory that another office has moved. To move its own former entry, the kernel
+// needs a lock that any waiting rename between directories holds, and fails the lookup with ESTALE without it.
+func (m *restartManager) dropFormerEntry(attributes filesystem.Attributes) {
+	if attributes.FormerParent == 0 {
+		return
+	}
+	m.preemptRenames()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		m.connection.InvalidateName(uint64(attributes.FormerParent), attributes.FormerName)
+	}()
+	select {
+	case <-done:
+	case <-time.After(filesystem.CacheLifetime): // the holder of the former parent's lock may be waiting for this request
 	}
 }

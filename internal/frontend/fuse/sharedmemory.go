@@ -15,8 +15,12 @@ import (
 // localMachine stands for the filer's own programs.
 const localMachine filesystem.ClientID = 0
 
-// sharedMemoryTable has the machine that uses each open -shm file. The zero value is empty.
+// sharedMemoryTable has the machine that uses each open -shm file.
 type sharedMemoryTable struct {
+	fileSystem filesystem.FileSystem
+	clients    clientTable
+	isExported bool
+
 	mutex sync.Mutex
 	users map[filesystem.NodeID]*sharedMemoryUser
 }
@@ -56,21 +60,21 @@ func (t *sharedMemoryTable) release(node filesystem.NodeID) {
 }
 
 // admitMachine precedes an open of node or a change of its attributes. It returns a BusyError for a -shm file that another machine uses.
-func (a *adapter) admitMachine(origin request, node filesystem.NodeID) (release func(), err error) {
-	if a.samba == nil {
+func (t *sharedMemoryTable) admitMachine(origin request, node filesystem.NodeID) (release func(), err error) {
+	if !t.isExported {
 		return func() {}, nil
 	}
-	if file, _ := a.fileSystem.GetAttributes(node); !namespace.IsSharedMemoryName(file.Inode.GetName()) { // the request itself reports an error
+	if file, _ := t.fileSystem.GetAttributes(node); !namespace.IsSharedMemoryName(file.Inode.GetName()) { // the request itself reports an error
 		return func() {}, nil
 	}
 	machine := localMachine
 	if origin.isSamba {
-		machine = a.clients.identifyThread(origin.threadID)
+		machine = t.clients.identifyThread(origin.threadID)
 	}
 	for timeout := time.After(releaseTimeout); ; {
-		released := a.sharedMemories.tryAdmit(node, machine)
+		released := t.tryAdmit(node, machine)
 		if released == nil {
-			return func() { a.sharedMemories.release(node) }, nil
+			return func() { t.release(node) }, nil
 		}
 		select {
 		case <-released:

@@ -18,8 +18,8 @@ func (a *adapter) removeOverwrittenStreams(cancel <-chan struct{}, header *gofus
 	if !a.smbd.TakeOverwrite(header.Pid, filesystem.NodeID(header.NodeId)) {
 		return gofuse.OK
 	}
-	origin := a.parseChangeRequest(cancel, header)
-	origin.caller.Client = a.clients.identifyThread(origin.threadID)
+	origin := a.requests.parseChangeRequest(cancel, header)
+	origin.caller.Client = a.requests.clients.identifyThread(origin.threadID)
 	file, err := a.fileSystem.GetAttributes(origin.node)
 	for _, xattr := range file.Inode.GetXattrs() {
 		if err == nil && strings.HasPrefix(xattr.GetName(), streamPrefix) {
@@ -28,7 +28,7 @@ func (a *adapter) removeOverwrittenStreams(cancel <-chan struct{}, header *gofus
 			}
 		}
 	}
-	return a.convertNodeError(origin, err)
+	return a.errnos.convertNodeError(origin, err)
 }
 
 // findStreamOwner returns the file from which origin means to remove the extended attribute name.

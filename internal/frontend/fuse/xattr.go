@@ -73,12 +73,12 @@ func replyWithBytes(destination, value []byte) (uint32, gofuse.Status) {
 }
 
 func (a *adapter) GetXAttr(cancel <-chan struct{}, header *gofuse.InHeader, name string, destination []byte) (uint32, gofuse.Status) {
-	origin := a.parseRequest(cancel, header)
+	origin := a.requests.parseRequest(cancel, header)
 	if origin.isSamba { // it reads the DOS attributes at each open
 		a.breaker.ExpectGrant(origin.node)
 		if name == access.DOSXattrName {
-			a.trackSizeReport(origin, a.breaker.RecordSizeReport)
-			a.trackDirectoryReply(origin)
+			a.caches.trackSizeReport(origin, a.breaker.RecordSizeReport)
+			a.caches.trackDirectoryReply(origin)
 		}
 	}
 	value, err := a.readXattr(origin, name)
@@ -93,7 +93,7 @@ func (a *adapter) GetXAttr(cancel <-chan struct{}, header *gofuse.InHeader, name
 		return 0, gofuse.ENOTSUP
 	}
 	if err != nil {
-		return 0, a.convertError(origin, err)
+		return 0, a.errnos.convertError(origin, err)
 	}
 	return replyWithBytes(destination, value)
 }
@@ -120,7 +120,7 @@ func (a *adapter) readXattr(origin request, name string) ([]byte, error) {
 	}
 	if name == ntacl.XattrName && origin.isSamba {
 		a.recordSambaCheck(origin, attributes)
-		return a.restrictDeletion(attributes), nil
+		return a.rights.restrictDeletion(attributes), nil
 	}
 	for _, xattr := range attributes.Inode.GetXattrs() {
 		if xattr.GetName() == name {
@@ -145,7 +145,7 @@ func (a *adapter) findRealName(origin request, spelling string) ([]byte, error) 
 func (a *adapter) ListXAttr(cancel <-chan struct{}, header *gofuse.InHeader, destination []byte) (uint32, gofuse.Status) {
 	attributes, err := a.fileSystem.GetAttributes(filesystem.NodeID(header.NodeId))
 	if err != nil {
-		return 0, a.convertError(a.parseRequest(cancel, header), err)
+		return 0, a.errnos.convertError(a.requests.parseRequest(cancel, header), err)
 	}
 	var names []byte
 	for _, xattr := range attributes.Inode.GetXattrs() {
@@ -166,7 +166,7 @@ func (a *adapter) SetXAttr(cancel <-chan struct{}, in *gofuse.SetXAttrIn, name s
 	} else if in.Flags&unix.XATTR_REPLACE != 0 {
 		mode = filesystem.XattrReplace
 	}
-	origin := a.parseChangeRequest(cancel, &in.InHeader)
+	origin := a.requests.parseChangeRequest(cancel, &in.InHeader)
 	// The request's buffer is reused after the reply.
 	err := a.changeAttributes(origin, func(caller filesystem.Caller) error {
 		return a.fileSystem.SetXattr(caller, origin.node, name, append([]byte(nil), value...), mode)
@@ -174,18 +174,26 @@ func (a *adapter) SetXAttr(cancel <-chan struct{}, in *gofuse.SetXAttrIn, name s
 	if errors.Is(err, filesystem.ErrTooLarge) {
 		return gofuse.Status(unix.ENOSPC)
 	}
-	return a.convertNodeError(origin, err)
+	return a.errnos.convertNodeError(origin, err)
 }
 
 func (a *adapter) RemoveXAttr(cancel <-chan struct{}, header *gofuse.InHeader, name string) gofuse.Status {
 	if status := checkXattrWritable(name); !status.Ok() {
 		return status
 	}
-	origin := a.parseChangeRequest(cancel, header)
+	origin := a.requests.parseChangeRequest(cancel, header)
 	origin.node = a.findStreamOwner(origin, name)
-	return a.convertNodeError(origin, a.removeXattr(origin, name))
+	return a.errnos.convertNodeError(origin, a.removeXattr(origin, name))
 }
 
 func (a *adapter) removeXattr(origin request, name string) error {
 	return a.changeAttributes(origin, func(caller filesystem.Caller) error { return a.fileSystem.RemoveXattr(caller, origin.node, name) })
+}
+
+// recordSambaCheck precedes the reply that gives Samba the ACL of a file.
+func (a *adapter) recordSambaCheck(origin request, attributes filesystem.Attributes) {
+	if isRevised(attributes) {
+		a.connection.InvalidateAttributes(uint64(attributes.Node)) // the kernel checks the mode after Samba has checked the ACL
+	}
+	a.smbd.RecordCheck(origin.threadID, attributes)
 }

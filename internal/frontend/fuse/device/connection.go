@@ -52,27 +52,30 @@ type Connection struct {
 	mayPoll    bool
 }
 
-// Mount mounts fileSystem at mountPoint under options.Name. Root mounts directly and admits all users.
+// fileSystemFunc returns the handler of the requests of connection.
+type fileSystemFunc = func(connection *Connection) gofuse.RawFileSystem
+
+// Mount mounts the result of newFileSystem at mountPoint under options.Name. Root mounts directly and admits all users.
 // Any other user mounts through fusermount3 and is the only one admitted. The caller must call Serve.
-func Mount(fileSystem gofuse.RawFileSystem, mountPoint string, options gofuse.MountOptions, logger *slog.Logger) (*Connection, error) {
+func Mount(newFileSystem fileSystemFunc, mountPoint string, options gofuse.MountOptions, logger *slog.Logger) (*Connection, error) {
 	mount := mountWithFusermount
 	if os.Geteuid() == 0 {
 		mount = mountDirectly
 	}
-	return mountWith(mount, fileSystem, mountPoint, options, logger)
+	return mountWith(mount, newFileSystem, mountPoint, options, logger)
 }
 
 // mountFunc returns a descriptor of the device that serves a new mount.
 type mountFunc func(name, mountPoint string) (descriptor int, err error)
 
-func mountWith(mount mountFunc, fileSystem gofuse.RawFileSystem, mountPoint string, options gofuse.MountOptions, logger *slog.Logger) (*Connection, error) {
+func mountWith(mount mountFunc, newFileSystem fileSystemFunc, mountPoint string, options gofuse.MountOptions, logger *slog.Logger) (*Connection, error) {
 	descriptor, err := mount(options.Name, mountPoint)
 	if err != nil {
 		return nil, err
 	}
 	options.MaxWrite, options.Logger = MaxDataBytes, slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
 	c := &Connection{
-		file: os.NewFile(uintptr(descriptor), Path), decoder: gofuse.NewProtocolServer(fileSystem, &options), logger: logger,
+		file: os.NewFile(uintptr(descriptor), Path), logger: logger,
 		waitSignal: make(chan struct{}), ended: make(chan struct{}), mayPoll: runtime.GOMAXPROCS(0) >= minPollingProcessorCount,
 	}
 	c.device, _ = c.file.SyscallConn() // fails only for a nil file
@@ -83,6 +86,7 @@ func mountWith(mount mountFunc, fileSystem gofuse.RawFileSystem, mountPoint stri
 	if c.readiness = os.NewFile(uintptr(c.readinessDescriptor), "epoll"); err != nil {
 		return nil, errors.Join(fmt.Errorf("poll the FUSE device: %w", err), c.file.Close(), c.readiness.Close())
 	}
+	c.decoder = gofuse.NewProtocolServer(newFileSystem(c), &options)
 	return c, nil
 }
 

@@ -34,7 +34,7 @@ func TestBlockedHandlersDelayNoRequest(t *testing.T) {
 			const requestCount = 3 * maxIdleWorkerCount
 			fileSystem, mountPoint := &barrierFileSystem{RawFileSystem: gofuse.NewDefaultRawFileSystem()}, t.TempDir()
 			fileSystem.missingRequests.Add(requestCount)
-			connection, err := mountWith(mount, fileSystem, mountPoint, gofuse.MountOptions{Name: "test"}, slog.Default())
+			connection, err := mountWith(mount, func(*Connection) gofuse.RawFileSystem { return fileSystem }, mountPoint, gofuse.MountOptions{Name: "test"}, slog.Default())
 			require.NoError(t, err)
 			var serving sync.WaitGroup
 			serving.Go(connection.Serve)
