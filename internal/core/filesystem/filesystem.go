@@ -269,8 +269,11 @@ type AdministrationCalls interface {
 type ChangeSource interface {
 	// Subscribe sets the function that learns of changes by other offices and local programs, with paths relative to the root.
 	// It is called without locks, one change at a time; changes are dropped if it falls behind.
-	Subscribe(notify func(RemoteChange))
+	Subscribe(notify Subscriber)
 }
+
+// Subscriber receives the changes of a ChangeSource.
+type Subscriber func(RemoteChange)
 
 // RemoteChange is a change that no SMB client of this office has made.
 type RemoteChange struct {

@@ -75,11 +75,11 @@ func (p *Policy) IsBranchEnding(key namespace.Key) bool {
 	return branch.IsDiverged() && p.edits.GetSession(key) == nil && !slices.ContainsFunc(p.sets.ListBranchSessions(branch), p.IsInUse)
 }
 
-// BeginDrain ends the delays of commits until the returned function is called.
-func (p *Policy) BeginDrain() (end func()) {
-	p.drainCount++
-	return func() { p.drainCount-- }
-}
+// BeginDrain ends the delays of commits until EndDrain.
+func (p *Policy) BeginDrain() { p.drainCount++ }
+
+// EndDrain follows BeginDrain.
+func (p *Policy) EndDrain() { p.drainCount-- }
 
 // IsDraining reports whether somebody waits for all commits.
 func (p *Policy) IsDraining() bool { return p.drainCount > 0 }
@@ -117,7 +117,7 @@ func (p *Policy) AdviseMember(edited *edits.Session, uid uint32) editsession.Hin
 	observed.IsLibreOfficeSaving = evidence.closesBeforeSaving && hasTemporary && (observed.HasRecentTemporary || p.tree.GetLiveInode(owner) != nil)
 	observed.AwaitsReopen = edited.IsBranch() && evidence.awaitsReopen() &&
 		(p.edits.HasOwnerFile(edited, uid) || evidence.ownerFileWriter != 0 && evidence.isHandleReplaced())
-	observed.HasOpenCompanion = p.edits.HasOpenCompanion(edited, func(writer *opens.Handle) bool { return writer.UID() == uid })
+	observed.HasOpenCompanion = p.edits.HasOpenCompanion(edited, uid)
 	return observed.Advise()
 }
 

@@ -43,9 +43,6 @@ const (
 
 // Catalog reads and writes the cache records of a store.
 type Catalog struct {
-	// BeforeChange, if set, is called for each change before any change of the same call is stored.
-	BeforeChange func(Change)
-
 	store         replica.Store
 	shardPrefixes []string
 	// decoded has recently read entries, which callers share and must not change.
@@ -113,11 +110,8 @@ type Change struct {
 	Previous, Entry *api.Entry
 }
 
-// Put stores the entries that are newer than the stored ones, atomically.
-func (c *Catalog) Put(entries ...*api.Entry) []Change {
-	var changes []Change
-	var records []replica.Record
-	var directoryIDs []string
+// FindChanges returns the changes that those of entries make which are newer than the stored ones. It stores nothing.
+func (c *Catalog) FindChanges(entries ...*api.Entry) (changes []Change) {
 	newest := map[string]*api.Entry{}
 	for _, entry := range entries {
 		recordKey := c.formatEntryKey(namespace.DecodeKey(entry.GetKey()))
@@ -130,30 +124,32 @@ func (c *Catalog) Put(entries ...*api.Entry) []Change {
 		}
 		newest[recordKey] = entry
 		changes = append(changes, Change{Previous: previous, Entry: entry})
-		records = append(records, replica.NewRecord(recordKey, entry))
-		if namespace.IsDirectory(entry.GetInode()) {
-			directoryIDs = append(directoryIDs, entry.GetInode().GetFileId())
-		}
 	}
-	if c.BeforeChange != nil {
-		for _, change := range changes {
-			c.BeforeChange(change)
-		}
-	}
+	return changes
+}
+
+// Store stores the result of FindChanges atomically. No other change may come between the two calls.
+func (c *Catalog) Store(changes []Change) {
+	var records []replica.Record
+	var directoryIDs []string
 	for _, change := range changes {
+		key := namespace.DecodeKey(change.Entry.GetKey())
+		records = append(records, replica.NewRecord(c.formatEntryKey(key), change.Entry))
+		if inode := change.Entry.GetInode(); namespace.IsDirectory(inode) {
+			directoryIDs = append(directoryIDs, inode.GetFileId())
+		}
 		c.changeCount++
-		c.decoded.Remove(namespace.DecodeKey(change.Entry.GetKey()))
+		c.decoded.Remove(key)
 	}
 	c.queue.addDirectories(directoryIDs...)
 	if len(records) > 0 {
 		c.store.Apply(records...)
 	}
-	return changes
 }
 
-// PutPage stores a page of a listing. The caller has stored the directory's earlier pages since the last Reset.
-func (c *Catalog) PutPage(page *api.ListPage) {
-	changes := c.Put(page.GetEntries()...)
+// StorePage is Store for the changes of a page of a listing. The caller has stored the directory's earlier pages since the last Reset.
+func (c *Catalog) StorePage(page *api.ListPage, changes []Change) {
+	c.Store(changes)
 	prefix := c.getShardPrefix(page.GetStart().GetDirectoryId())
 	c.listedCounts[prefix] += uint64(len(changes))
 	c.store.Apply(replica.NewRecord(prefix+"count", wrapperspb.UInt64(c.listedCounts[prefix])))

@@ -16,9 +16,9 @@ var planKey = namespace.Key{DirectoryID: namespace.RootID, Name: "plan.dwg"}
 
 func TestAbsenceIsKnownOnlyInAListedDirectory(t *testing.T) {
 	catalog := New(&replicatest.Store{}, 4)
-	catalog.PutPage(&api.ListPage{Start: &api.Key{DirectoryId: namespace.RootID}})
+	putPage(catalog, &api.ListPage{Start: &api.Key{DirectoryId: namespace.RootID}})
 	require.Nil(t, catalog.Get(planKey))
-	catalog.PutPage(&api.ListPage{Start: &api.Key{DirectoryId: namespace.RootID, Name: "a"}, Last: true})
+	putPage(catalog, &api.ListPage{Start: &api.Key{DirectoryId: namespace.RootID, Name: "a"}, Last: true})
 	require.NotNil(t, catalog.Get(planKey))
 	require.Nil(t, catalog.Get(planKey).GetInode())
 }
@@ -32,7 +32,7 @@ func TestNewestEntryWinsInAnyOrder(t *testing.T) {
 			for _, position := range positions {
 				entries, newest = append(entries, &api.Entry{Key: planKey.Encode(), Position: position}), max(newest, position)
 			}
-			catalog.Put(entries...)
+			catalog.Store(catalog.FindChanges(entries...))
 			require.Equal(t, newest, catalog.Get(planKey).GetPosition())
 		}
 	})
@@ -43,7 +43,7 @@ func TestResetForgetsOneShardAndQueuesItsDirectories(t *testing.T) {
 	catalog := New(&replicatest.Store{}, shardCount)
 	subdirectory := &api.Entry{Key: planKey.Encode(), Position: 1, Inode: &api.Inode{Kind: api.Kind_KIND_DIRECTORY, FileId: "d1"}}
 	catalog.MarkListed(namespace.RootKey.DirectoryID)
-	catalog.PutPage(&api.ListPage{Start: &api.Key{DirectoryId: namespace.RootID}, Entries: []*api.Entry{subdirectory}, Last: true})
+	putPage(catalog, &api.ListPage{Start: &api.Key{DirectoryId: namespace.RootID}, Entries: []*api.Entry{subdirectory}, Last: true})
 	require.Equal(t, []string{"d1"}, listUnlisted(catalog))
 	catalog.MarkListed("d1")
 	require.Empty(t, listUnlisted(catalog))
@@ -69,7 +69,7 @@ func putDirectories(catalog *Catalog, parentID string, directoryIDs ...string) {
 			Key: &api.Key{DirectoryId: parentID, Name: id}, Position: 1, Inode: &api.Inode{Kind: api.Kind_KIND_DIRECTORY, FileId: id},
 		})
 	}
-	catalog.PutPage(page)
+	putPage(catalog, page)
 }
 
 func TestDirectoriesAreQueuedBreadthFirstAcrossRestartsAndUpgrade(t *testing.T) {
@@ -134,3 +134,5 @@ func TestResetQueuesDirectoriesThatEarlierVersionListed(t *testing.T) {
 	catalog.Reset(0)
 	require.Contains(t, listUnlisted(catalog), "old")
 }
+
+func putPage(c *Catalog, page *api.ListPage) { c.StorePage(page, c.FindChanges(page.GetEntries()...)) }

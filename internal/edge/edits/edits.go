@@ -169,9 +169,12 @@ func (t *Table) NoteGrant(key namespace.Key, fence uint64) {
 func (t *Table) initSessions() { t.sessions = editsession.NewTable[*Session]() }
 
 // FindSession returns the oldest edit session of a subset for which isMatch is true, or nil. A nil isMatch accepts any.
-func (t *Table) FindSession(selector editsession.Selector, isMatch func(*Session) bool) *Session {
+func (t *Table) FindSession(selector editsession.Selector, isMatch Filter) *Session {
 	return t.sessions.Find(selector, isMatch)
 }
+
+// Filter selects edit sessions. It is not called after the function that takes it has returned.
+type Filter func(*Session) bool
 
 // ListSessions returns a subset of the edit sessions, oldest first.
 func (t *Table) ListSessions(selector editsession.Selector) []*Session {

@@ -69,11 +69,11 @@ func (t *Table) IsPartOfSave(uid uint32, key namespace.Key) bool {
 	return document != nil && document.HasMember(uid) || t.IsTemporaryName(uid, key)
 }
 
-// HasOpenCompanion reports whether a companion of a document has a write handle for which isMatch is true.
-func (t *Table) HasOpenCompanion(edited *Session, isMatch func(*opens.Handle) bool) bool {
+// HasOpenCompanion reports whether a companion of a document has a write handle of the user uid.
+func (t *Table) HasOpenCompanion(edited *Session, uid uint32) bool {
 	return slices.ContainsFunc(edited.Companions, func(name string) bool {
 		open := t.GetSession(namespace.Key{DirectoryID: edited.Key.DirectoryID, Name: name})
-		return open != nil && open.IsCompanion() && slices.ContainsFunc(open.writers, isMatch)
+		return open != nil && open.IsCompanion() && slices.ContainsFunc(open.writers, func(writer *opens.Handle) bool { return writer.UID() == uid })
 	})
 }
 

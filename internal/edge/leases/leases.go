@@ -89,32 +89,15 @@ func (m *Manager) addLease(held *leaseclient.Lease) {
 	m.edits.NoteGrant(held.Key, held.Fence)
 }
 
-// ReconcileLeases makes the table equal to the hub's, apart from what this office has surrendered.
-// The local table may be older than the hub's after a takeover.
-func (m *Manager) ReconcileLeases(shard *hubsession.Shard, grants []*api.Grant) {
-	for _, grant := range grants {
-		m.edits.AdoptReplacedFence(grant)
-	}
-	m.leaseTable.DropUnlisted(grants, func(held *leaseclient.Lease) bool { return m.hub.GetShard(held.Key.DirectoryID) == shard })
-	// Names come first, so that a directory lease covers only those without a lease of their own.
-	for _, isDirectoryPass := range []bool{false, true} {
-		for _, grant := range grants {
-			if (grant.GetKey().GetName() == "") == isDirectoryPass {
-				m.installGrant(grant, nil)
-			}
-		}
-	}
+// CanInstall reports whether a grant is usable. It is not if this office has surrendered its fence, possibly while the grant was in flight.
+func (m *Manager) CanInstall(grant *api.Grant, surrenderedInFlight []leaseclient.Ref) bool {
+	ref := leaseclient.DecodeRef(grant)
+	return !m.leaseTable.IsSurrendered(ref) && !slices.Contains(surrenderedInFlight, ref) && m.leaseTable.GetFence(ref.Key) <= ref.Fence
 }
 
-// installGrant stores a grant unless this office has surrendered its fence, possibly while the grant was in flight.
-func (m *Manager) installGrant(grant *api.Grant, surrenderedInFlight []leaseclient.Ref) {
+// InstallGrant stores a grant for which CanInstall is true, once the catalog has its entry.
+func (m *Manager) InstallGrant(grant *api.Grant, surrenderedInFlight []leaseclient.Ref) {
 	ref := leaseclient.DecodeRef(grant)
-	if m.leaseTable.IsSurrendered(ref) || slices.Contains(surrenderedInFlight, ref) || m.leaseTable.GetFence(ref.Key) > ref.Fence {
-		return
-	}
-	if grant.GetEntry() != nil {
-		m.catalog.Put(grant.GetEntry())
-	}
 	if ref.Key.Name != "" {
 		if held := m.leaseTable.Get(ref.Key); held == nil || held.Fence != ref.Fence || held.IsImplicit {
 			m.addLease(&leaseclient.Lease{Ref: ref, IsShared: grant.GetShared(), FeedPosition: grant.GetFeedPosition(), GrantTime: m.monitor.Now()})
@@ -131,11 +114,17 @@ func (m *Manager) BeginRequest(key namespace.Key) {
 	m.surrenderedInFlight[key] = m.leaseTable.ListSurrendered(key.DirectoryID)
 }
 
-// InstallRequestedGrants stores the response to the last request for key.
-func (m *Manager) InstallRequestedGrants(key namespace.Key, grants []*api.Grant) {
+// ListSurrenderedInFlight returns the fences that the response to the last request for key must not bring back.
+func (m *Manager) ListSurrenderedInFlight(key namespace.Key) []leaseclient.Ref {
+	return m.surrenderedInFlight[key]
+}
+
+// DropUnlistedLeases precedes the installation of grants, which are all leases of the office in shard.
+func (m *Manager) DropUnlistedLeases(shard *hubsession.Shard, grants []*api.Grant) {
 	for _, grant := range grants {
-		m.installGrant(grant, m.surrenderedInFlight[key])
+		m.edits.AdoptReplacedFence(grant)
 	}
+	m.leaseTable.DropUnlisted(grants, func(held *leaseclient.Lease) bool { return m.hub.GetShard(held.Key.DirectoryID) == shard })
 }
 
 // EndRequest follows the last request for key.
@@ -199,24 +188,27 @@ func (m *Manager) StartCoveringLocalNames(directoryID string) {
 			m.CoverName(edited.Key)
 		}
 	}
-	m.monitor.Spawn(func() {
-		examinedCount := 0
-		for _, name := range names {
-			key := namespace.Key{DirectoryID: directoryID, Name: name}
-			if m.log.GetLast(key) == nil || m.leaseTable.Get(key) != nil {
-				continue
-			}
-			if examinedCount++; examinedCount%coverBatchNames == 0 {
-				m.monitor.Sleep(monitor.PollInterval)
-			}
-			if m.monitor.IsClosed() || m.hubCalls.PreloadName(key) != nil || m.leaseTable.GetDirectoryLease(directoryID) == nil {
-				return
-			}
-			if m.log.GetLast(key) != nil && !m.edits.IsUnpublishedTemporary(key) {
-				m.CoverName(key)
-			}
+	m.monitor.Spawn(func() { m.coverBacklog(directoryID, names) })
+}
+
+// coverBacklog blocks until the names of a directory that still have a record are covered.
+func (m *Manager) coverBacklog(directoryID string, names []string) {
+	examinedCount := 0
+	for _, name := range names {
+		key := namespace.Key{DirectoryID: directoryID, Name: name}
+		if m.log.GetLast(key) == nil || m.leaseTable.Get(key) != nil {
+			continue
 		}
-	})
+		if examinedCount++; examinedCount%coverBatchNames == 0 {
+			m.monitor.Sleep(monitor.PollInterval)
+		}
+		if m.monitor.IsClosed() || m.hubCalls.PreloadName(key) != nil || m.leaseTable.GetDirectoryLease(directoryID) == nil {
+			return
+		}
+		if m.log.GetLast(key) != nil && !m.edits.IsUnpublishedTemporary(key) {
+			m.CoverName(key)
+		}
+	}
 }
 
 // IsLeaseValid reports whether the office holds key by this machine's clock and knows its head and the earlier commits in its directory.

@@ -72,13 +72,3 @@ func (m *Manager) sendReleases(shard *hubsession.Shard, releases []*api.LeaseRel
 	m.leaseTable.AcknowledgeReleases(releases)
 	m.monitor.Changed().Broadcast()
 }
-
-// ListOwnerNames returns the sorted owner files of the documents that this office holds in a directory. Their
-// leases stay and leave with the document's, so that a repeat edit creates them without a round trip.
-func (m *Manager) ListOwnerNames(directoryID string, listCompanions func(document string) []string) (names []string) {
-	for _, held := range m.leaseTable.ListNameLeases(directoryID) {
-		names = append(names, slices.DeleteFunc(listCompanions(held.Key.Name), func(name string) bool { return !m.config.Patterns.IsOwnerFile(name) })...)
-	}
-	slices.Sort(names)
-	return names
-}

@@ -161,6 +161,9 @@ func (n *Node) EditInode() *api.Inode {
 	return n.inode
 }
 
+// SetFileID follows the hub's assignment of another ID to the node's file.
+func (n *Node) SetFileID(fileID string) { n.EditInode().FileId = fileID }
+
 // OpenFile gives the node the contents that its handles share.
 func (n *Node) OpenFile(file content.File) { n.file = file }
 

@@ -71,7 +71,7 @@ func (t *Table) CloseFiles() {
 }
 
 // ListHandles returns the handles for which isSelected is true, oldest first.
-func (t *Table) ListHandles(isSelected func(*Handle) bool) []*Handle {
+func (t *Table) ListHandles(isSelected Filter) []*Handle {
 	var selected []*Handle
 	for open := range t.AllHandles() {
 		if isSelected(open) {
@@ -81,3 +81,6 @@ func (t *Table) ListHandles(isSelected func(*Handle) bool) []*Handle {
 	slices.SortFunc(selected, func(a, b *Handle) int { return int(a.id) - int(b.id) })
 	return selected
 }
+
+// Filter selects handles. It changes nothing, and is not called after the function that takes it has returned.
+type Filter func(*Handle) bool

@@ -122,6 +122,6 @@ func (p *Preparer) sendTreeCommit(request *api.CommitRequest) error {
 	}
 	shard := p.hub.GetShard(request.GetMutations()[0].GetKey().GetDirectoryId())
 	response, err := p.hubCalls.Call(&call.Operation{}, shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}, CommitTimeout)
-	p.notifier.QueueNotifications(p.catalog.Put(response.GetCommit().GetEntries()...))
+	p.notifier.QueueNotifications(p.entryWriter.Put(response.GetCommit().GetEntries()...))
 	return err
 }

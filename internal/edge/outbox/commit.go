@@ -36,32 +36,32 @@ const (
 
 // Committer commits one group at a time for each caller.
 type Committer struct {
-	config      *host.Config
-	log         *oplog.Log
-	fileSets    *fileset.Table
-	monitor     *monitor.Monitor
-	hub         *hubsession.Sessions
-	hubCalls    *hubcall.Caller
-	leases      *leases.Manager
-	sets        *filesets.Index
-	branches    *filesets.Branches
-	ordering    *ordering.Order
-	loadedSets  *loadedsets.Table
-	acquirer    *acquire.Acquirer
-	directories *directory.Operations
-	outcomes    *Outcomes
-	preparer    *Preparer
+	config     *host.Config
+	log        *oplog.Log
+	fileSets   *fileset.Table
+	monitor    *monitor.Monitor
+	hub        *hubsession.Sessions
+	hubCalls   *hubcall.Caller
+	leases     *leases.Manager
+	sets       *filesets.Index
+	branches   *filesets.Branches
+	loadedSets *loadedsets.Table
+	ordering   *ordering.Order
+	acquirer   *acquire.Acquirer
+	remover    *directory.Remover
+	outcomes   *Outcomes
+	preparer   *Preparer
 }
 
 // NewCommitter returns a Committer with its collaborators.
 func NewCommitter(
 	config *host.Config, log *oplog.Log, fileSets *fileset.Table, monitor *monitor.Monitor, hub *hubsession.Sessions,
-	hubCalls *hubcall.Caller, leases *leases.Manager, sets *filesets.Index, branches *filesets.Branches, ordering *ordering.Order,
-	loadedSets *loadedsets.Table, acquirer *acquire.Acquirer, directories *directory.Operations, outcomes *Outcomes, preparer *Preparer,
+	hubCalls *hubcall.Caller, leases *leases.Manager, sets *filesets.Index, branches *filesets.Branches, loadedSets *loadedsets.Table,
+	ordering *ordering.Order, acquirer *acquire.Acquirer, remover *directory.Remover, outcomes *Outcomes, preparer *Preparer,
 ) *Committer {
 	return &Committer{
 		config: config, log: log, fileSets: fileSets, monitor: monitor, hub: hub, hubCalls: hubCalls, leases: leases, sets: sets,
-		branches: branches, ordering: ordering, loadedSets: loadedSets, acquirer: acquirer, directories: directories, outcomes: outcomes,
+		branches: branches, loadedSets: loadedSets, ordering: ordering, acquirer: acquirer, remover: remover, outcomes: outcomes,
 		preparer: preparer,
 	}
 }
@@ -108,7 +108,7 @@ func (c *Committer) commitGroup(group *oplog.Group) {
 // attemptCommit blocks.
 func (c *Committer) attemptCommit(group *oplog.Group) error {
 	if c.ordering.BeginLeaseWait(group); group.Records[0].RemovedDirectoryID != "" {
-		return c.directories.CommitRemoval(group)
+		return c.remover.CommitRemoval(group)
 	}
 	if branch, err := c.preparer.findDirectoryBranch(group.Records[0]); err != nil {
 		return err

@@ -21,6 +21,7 @@ import (
 	"leasefs/internal/edge/outbox/appender"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/tree"
+	"leasefs/internal/edge/tree/entrywriter"
 	"leasefs/internal/edge/tree/notifier"
 )
 
@@ -37,8 +38,9 @@ type Outcomes struct {
 	hub         *hubsession.Sessions
 	tree        *tree.Tree
 	edits       *edits.Table
-	notifier    *notifier.Notifier
 	branches    *filesets.Branches
+	entryWriter *entrywriter.Writer
+	notifier    *notifier.Notifier
 	observed    *observed.Store
 	appender    *appender.Appender
 
@@ -49,12 +51,13 @@ type Outcomes struct {
 func NewOutcomes(
 	config *host.Config, primaryTerm replica.PrimaryTerm, catalog *catalog.Catalog, log *oplog.Log, leaseTable *leaseclient.Table,
 	dispatcher *committer.Dispatcher, monitor *monitor.Monitor, nodes *nodes.Table, hub *hubsession.Sessions, tree *tree.Tree,
-	edits *edits.Table, notifier *notifier.Notifier, branches *filesets.Branches, observed *observed.Store, appender *appender.Appender,
+	edits *edits.Table, branches *filesets.Branches, entryWriter *entrywriter.Writer, notifier *notifier.Notifier, observed *observed.Store,
+	appender *appender.Appender,
 ) *Outcomes {
 	return &Outcomes{
 		config: config, primaryTerm: primaryTerm, catalog: catalog, log: log, leaseTable: leaseTable, dispatcher: dispatcher, monitor: monitor,
-		nodes: nodes, hub: hub, tree: tree, edits: edits, notifier: notifier, branches: branches, observed: observed, appender: appender,
-		commitFailures: map[*oplog.Group]*commitFailure{},
+		nodes: nodes, hub: hub, tree: tree, edits: edits, branches: branches, entryWriter: entryWriter, notifier: notifier, observed: observed,
+		appender: appender, commitFailures: map[*oplog.Group]*commitFailure{},
 	}
 }
 
@@ -116,7 +119,7 @@ func (o *Outcomes) noteFailedRevocations(group *oplog.Group, mutations []*api.Mu
 
 // applyOutcome moves a group from the log to the catalog and to its names' edit sessions.
 func (o *Outcomes) applyOutcome(group *oplog.Group, mutations []*api.Mutation, outcome *api.CommitResponse) {
-	o.notifier.QueueNotifications(o.catalog.Put(outcome.GetEntries()...))
+	o.notifier.QueueNotifications(o.entryWriter.Put(outcome.GetEntries()...))
 	for index, mutation := range mutations {
 		key := namespace.DecodeKey(mutation.GetKey())
 		if !outcome.GetRejected() && !mutation.GetCompanion() {

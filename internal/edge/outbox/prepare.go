@@ -29,6 +29,7 @@ import (
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/tree"
+	"leasefs/internal/edge/tree/entrywriter"
 	"leasefs/internal/edge/tree/notifier"
 	"leasefs/internal/edge/vfs/acquire"
 	"leasefs/internal/edge/vfs/directory"
@@ -61,11 +62,12 @@ type Preparer struct {
 	tree        *tree.Tree
 	edits       *edits.Table
 	hubCalls    *hubcall.Caller
-	listings    *listing.Lister
-	notifier    *notifier.Notifier
 	leases      *leases.Manager
 	sets        *filesets.Index
 	branches    *filesets.Branches
+	entryWriter *entrywriter.Writer
+	listings    *listing.Lister
+	notifier    *notifier.Notifier
 	policy      *apppolicy.Policy
 	lifecycle   *lifecycle.Driver
 	appender    *appender.Appender
@@ -79,15 +81,16 @@ type Preparer struct {
 func NewPreparer(
 	config *host.Config, primaryTerm replica.PrimaryTerm, catalog *catalog.Catalog, log *oplog.Log, leaseTable *leaseclient.Table,
 	fileSets *fileset.Table, dispatcher *committer.Dispatcher, monitor *monitor.Monitor, hub *hubsession.Sessions, tree *tree.Tree,
-	edits *edits.Table, hubCalls *hubcall.Caller, listings *listing.Lister, notifier *notifier.Notifier, leases *leases.Manager,
-	sets *filesets.Index, branches *filesets.Branches, policy *apppolicy.Policy, lifecycle *lifecycle.Driver, appender *appender.Appender,
-	checkpoints *records.Checkpoints, acquirer *acquire.Acquirer, saver *saving.Saver, rewriter *directory.Rewriter,
+	edits *edits.Table, hubCalls *hubcall.Caller, leases *leases.Manager, sets *filesets.Index, branches *filesets.Branches,
+	entryWriter *entrywriter.Writer, listings *listing.Lister, notifier *notifier.Notifier, policy *apppolicy.Policy,
+	lifecycle *lifecycle.Driver, appender *appender.Appender, checkpoints *records.Checkpoints, acquirer *acquire.Acquirer,
+	saver *saving.Saver, rewriter *directory.Rewriter,
 ) *Preparer {
 	return &Preparer{
 		config: config, primaryTerm: primaryTerm, catalog: catalog, log: log, leaseTable: leaseTable, fileSets: fileSets,
-		dispatcher: dispatcher, monitor: monitor, hub: hub, tree: tree, edits: edits, hubCalls: hubCalls, listings: listings,
-		notifier: notifier, leases: leases, sets: sets, branches: branches, policy: policy, lifecycle: lifecycle, appender: appender,
-		checkpoints: checkpoints, acquirer: acquirer, saver: saver, rewriter: rewriter,
+		dispatcher: dispatcher, monitor: monitor, hub: hub, tree: tree, edits: edits, hubCalls: hubCalls, leases: leases, sets: sets,
+		branches: branches, entryWriter: entryWriter, listings: listings, notifier: notifier, policy: policy, lifecycle: lifecycle,
+		appender: appender, checkpoints: checkpoints, acquirer: acquirer, saver: saver, rewriter: rewriter,
 	}
 }
 

@@ -73,7 +73,7 @@ func NewRunKey(uid uint32, client filesystem.ClientID, isRemote bool) RunKey {
 
 // clientRun is a prefetch.Run with the work that it has started.
 type clientRun struct {
-	prefetch.Run
+	advisor  prefetch.Run
 	fetches  []content.Fetch
 	hasEnded bool
 }
@@ -103,7 +103,7 @@ func (p *Prefetcher) NoteOpenStart(op *call.Operation, opened *nodes.Node) {
 		return
 	}
 	run := p.runs[key]
-	if run == nil || run.HasEnded(op.Start) {
+	if run == nil || run.advisor.HasEnded(op.Start) {
 		if run == nil && len(p.runs) == maxRunCount {
 			return
 		}
@@ -111,7 +111,7 @@ func (p *Prefetcher) NoteOpenStart(op *call.Operation, opened *nodes.Node) {
 		p.runs[key] = run
 		p.monitor.Spawn(func() { p.watchRun(key, run) })
 	}
-	run.NoteOpen(p.describeOpen(op, opened))
+	run.advisor.NoteOpen(p.describeOpen(op, opened))
 	p.followAdvice(run)
 }
 
@@ -133,19 +133,19 @@ func (p *Prefetcher) noteActivity(client RunKey, key namespace.Key) {
 	now := p.monitor.Now()
 	p.projects.interests.NoteActivity(client.UID, now)
 	if run := p.runs[client]; run != nil {
-		run.NoteActivity(key, now)
+		run.advisor.NoteActivity(key, now)
 	}
 }
 
 // NoteRunSave follows a save of key in place, or a rename onto it.
 func (p *Prefetcher) NoteRunSave(client RunKey, key namespace.Key) {
 	if run := p.runs[client]; run != nil {
-		run.NoteSave(key)
+		run.advisor.NoteSave(key)
 	}
 }
 
 func (p *Prefetcher) followAdvice(run *clientRun) {
-	advice := run.Advise()
+	advice := run.advisor.Advise()
 	for _, document := range advice.Lookups {
 		p.monitor.Spawn(func() { p.lookUpReferences(run, document) })
 	}
@@ -161,12 +161,12 @@ func (p *Prefetcher) followAdvice(run *clientRun) {
 func (p *Prefetcher) watchRun(key RunKey, run *clientRun) {
 	for !run.hasEnded {
 		p.monitor.Sleep(runPollInterval)
-		if run.hasEnded = p.monitor.IsClosed() || run.HasEnded(p.monitor.Now()); run.hasEnded {
+		if run.hasEnded = p.monitor.IsClosed() || run.advisor.HasEnded(p.monitor.Now()); run.hasEnded {
 			if run.addFetches(); p.runs[key] == run {
 				delete(p.runs, key)
 			}
 		}
-		if p.monitor.Now()-run.GetActivityTime() >= runPollInterval {
+		if p.monitor.Now()-run.advisor.GetActivityTime() >= runPollInterval {
 			p.publishReferences(run)
 		}
 	}

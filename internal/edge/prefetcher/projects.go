@@ -253,18 +253,22 @@ func (p *Prefetcher) fetchWhenLinkIsIdle(entry *api.Entry) {
 	table.fetchedIDs[contentID] = contentID != ""
 	table.pendingCount++
 	fetch := p.config.Content.Prefetch(root, content.UrgencyIdle)
-	p.monitor.Spawn(func() {
-		var fetchedBytes uint64
-		if p.monitor.RunUnlocked(func() (err error) { fetchedBytes, err = fetch.Wait(); return err }) != nil {
-			delete(table.fetchedIDs, contentID)
-			table.isIncomplete = true
-		}
-		if p.refreshBudget().FinishFetch(root.GetSize(), fetchedBytes, p.monitor.ReadWallTime()) && !p.monitor.IsClosed() {
-			p.primaryTerm.Apply(replica.NewRecord(refillTimeKey, wrapperspb.Int64(table.budget.RefillTime)))
-		}
-		table.pendingCount--
-		table.due.Broadcast()
-	})
+	p.monitor.Spawn(func() { p.awaitIdleFetch(fetch, root, contentID) })
+}
+
+// awaitIdleFetch blocks until fetch has ended, and returns its bytes to the budget.
+func (p *Prefetcher) awaitIdleFetch(fetch content.Fetch, root *api.Content, contentID string) {
+	table := &p.projects
+	var fetchedBytes uint64
+	if p.monitor.RunUnlocked(func() (err error) { fetchedBytes, err = fetch.Wait(); return err }) != nil {
+		delete(table.fetchedIDs, contentID)
+		table.isIncomplete = true
+	}
+	if p.refreshBudget().FinishFetch(root.GetSize(), fetchedBytes, p.monitor.ReadWallTime()) && !p.monitor.IsClosed() {
+		p.primaryTerm.Apply(replica.NewRecord(refillTimeKey, wrapperspb.Int64(table.budget.RefillTime)))
+	}
+	table.pendingCount--
+	table.due.Broadcast()
 }
 
 // PrefetchChanges fetches other offices' new versions in the directories that this office has used.

@@ -32,7 +32,7 @@ func (p *Prefetcher) lookUpReferences(run *clientRun, document *prefetch.Documen
 
 // publishReferences blocks. A list that does not reach the hub is learned again at the document's next open.
 func (p *Prefetcher) publishReferences(run *clientRun) {
-	for _, list := range run.TakeLists(run.hasEnded) {
+	for _, list := range run.advisor.TakeLists(run.hasEnded) {
 		if shard := p.hub.GetShard(list.GetDocument().GetDirectoryId()); !p.monitor.IsClosed() && shard.IsConnected() {
 			if _, err := p.hubCalls.CallOnce(shard, &api.HubRequest{Body: &api.HubRequest_StoreReferences{StoreReferences: list}}, hubcall.CallTimeout); err != nil {
 				p.config.Logger.Debug("cannot store a reference list", "error", err)

@@ -21,7 +21,7 @@ func (t *Tree) AdoptSplitFileID(linked *nodes.Node) {
 	id := t.GetView(linked.Key()).Inode.GetFileId()
 	if id != linked.Inode().GetFileId() && id == namespace.DeriveSplitFileID(linked.Inode().GetFileId(), linked.Key()) &&
 		!workingcopy.Get(linked).HasUnpublishedChanges() && !workingcopy.Get(linked).IsSaving() {
-		linked.EditInode().FileId = id
+		linked.SetFileID(id)
 	}
 }
 

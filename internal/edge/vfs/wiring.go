@@ -29,6 +29,7 @@ import (
 	"leasefs/internal/edge/prefetcher"
 	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/tree"
+	"leasefs/internal/edge/tree/entrywriter"
 	"leasefs/internal/edge/tree/notifier"
 	"leasefs/internal/edge/vfs/acquire"
 	"leasefs/internal/edge/vfs/changefeed"
@@ -72,13 +73,15 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	editTable := edits.New(config, primaryTerm, entries, log, leaseTable, hints, waitLoop, nodeTable, hubSessions, nameLocks, nameTree)
 	retries := kernelcompat.NewRetries(config, entries, hints, waitLoop, nodeTable, nameLocks, nameTree)
 	hubCalls := hubcall.New(config, primaryTerm, entries, waitLoop, nodeTable, hubSessions, nameLocks, editTable)
-	lister := listing.New(config, primaryTerm, entries, fileSets, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, hubCalls)
-	changeNotifier := notifier.New(entries, waitLoop, nodeTable, hubSessions, nameTree, hubCalls)
-	filePrefetcher := prefetcher.New(config, primaryTerm, entries, leaseTable, waitLoop, hubSessions, hubCalls, lister)
-	pinner := pins.New(config, primaryTerm, entries, waitLoop, hubCalls, lister, filePrefetcher)
 	leaseManager := leases.New(config, primaryTerm, entries, log, leaseTable, dispatcher, waitLoop, nodeTable, hubSessions, nameTree, editTable, hubCalls)
 	setIndex := filesets.NewIndex(config, entries, log, leaseTable, fileSets, waitLoop, nodeTable, handleTable, hubSessions, nameTree, editTable, leaseManager)
 	branches := filesets.NewBranches(config, entries, log, leaseTable, fileSets, dispatcher, waitLoop, hubSessions, nameTree, editTable, setIndex)
+	loadedSets := loadedsets.New(config, entries, log, waitLoop, nodeTable, handleTable, hubSessions, nameTree, editTable, setIndex)
+	entryWriter := entrywriter.New(entries, branches, loadedSets)
+	lister := listing.New(config, primaryTerm, entries, fileSets, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, hubCalls, entryWriter)
+	changeNotifier := notifier.New(entries, waitLoop, nodeTable, hubSessions, nameTree, hubCalls)
+	filePrefetcher := prefetcher.New(config, primaryTerm, entries, leaseTable, waitLoop, hubSessions, hubCalls, lister)
+	pinner := pins.New(config, primaryTerm, entries, waitLoop, hubCalls, lister, filePrefetcher)
 	observedStore := observed.New(config, primaryTerm, entries, log, waitLoop, nodeTable, hubSessions, nameTree, editTable)
 	policy := apppolicy.New(config, entries, log, fileSets, hints, dispatcher, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, retries,
 		leaseManager, setIndex, branches, observedStore)
@@ -87,7 +90,6 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	idleLeases := idle.New(config, entries, log, leaseTable, waitLoop, hubSessions, nameLocks, editTable, retries, leaseManager, setIndex, readerLocks, commitOrder)
 	editDriver := lifecycle.New(config, primaryTerm, log, leaseTable, fileSets, hints, waitLoop, hubSessions, nameLocks, nameTree, editTable, leaseManager,
 		setIndex, branches, observedStore, policy, idleLeases)
-	loadedSets := loadedsets.New(config, entries, log, waitLoop, nodeTable, handleTable, hubSessions, nameTree, editTable, setIndex)
 	logAppender := appender.New(config, entries, log, waitLoop, nodeTable, hubSessions, nameTree, editTable, leaseManager, branches, observedStore,
 		commitOrder, editDriver, loadedSets)
 	checkpoints := records.NewCheckpoints(primaryTerm, log, waitLoop, nameTree, editTable, branches, policy, logAppender)
@@ -96,9 +98,10 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 		logAppender, checkpoints, markers)
 	judge := verdict.New(config, primaryTerm, entries, log, leaseTable, waitLoop, nodeTable, hubSessions, nameTree, editTable, filePrefetcher, setIndex,
 		observedStore, policy, loadedSets, flushes)
-	feedReceiver := changefeed.New(config, primaryTerm, entries, log, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, hubCalls, lister, changeNotifier,
-		filePrefetcher, pinner, leaseManager, branches, observedStore, policy, readerLocks, commitOrder, loadedSets, logAppender)
-	acquirer := acquire.New(config, entries, log, leaseTable, waitLoop, hubSessions, nameTree, hubCalls, lister, leaseManager, feedReceiver)
+	feedReceiver := changefeed.New(config, primaryTerm, entries, log, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, hubCalls, leaseManager,
+		branches, entryWriter, lister, changeNotifier, filePrefetcher, pinner, observedStore, policy, readerLocks, commitOrder,
+		logAppender)
+	acquirer := acquire.New(config, entries, log, leaseTable, waitLoop, hubSessions, nameTree, hubCalls, leaseManager, entryWriter, lister, feedReceiver)
 	resolver := locking.NewResolver(config, primaryTerm, entries, log, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, retries, hubCalls,
 		lister, leaseManager, observedStore, commitOrder, editDriver)
 	locker := locking.NewLocker(config, primaryTerm, entries, log, leaseTable, fileSets, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable,
@@ -112,27 +115,31 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	rewriter := directory.NewRewriter(config, primaryTerm, entries, log, waitLoop, nodeTable, handleTable, hubSessions, nameTree, editTable, setIndex,
 		branches, policy, editDriver, logAppender, checkpoints, feedReceiver, locker)
 	revocations := directory.NewRevocations(entries, log, waitLoop, hubSessions, nameTree, editTable, hubCalls, leaseManager, policy, commitOrder, editDriver)
-	directories := directory.New(config, primaryTerm, entries, log, leaseTable, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, hubCalls,
-		lister, leaseManager, branches, observedStore, policy, commitOrder, idleLeases, editDriver, logAppender, feedReceiver, acquirer, locker, saver, rewriter, revocations)
+	remover := directory.NewRemover(config, log, leaseTable, waitLoop, nodeTable, hubSessions, nameTree, editTable, hubCalls, leaseManager, branches,
+		entryWriter, lister, commitOrder, idleLeases, editDriver, logAppender, acquirer, locker, saver, rewriter)
+	mover := directory.NewMover(config, primaryTerm, entries, waitLoop, nodeTable, nameLocks, nameTree, editTable, branches, observedStore, policy,
+		editDriver, logAppender, feedReceiver, locker, rewriter, revocations, remover)
 	outcomes := outbox.NewOutcomes(config, primaryTerm, entries, log, leaseTable, dispatcher, waitLoop, nodeTable, hubSessions, nameTree, editTable,
-		changeNotifier, branches, observedStore, logAppender)
-	preparer := outbox.NewPreparer(config, primaryTerm, entries, log, leaseTable, fileSets, dispatcher, waitLoop, hubSessions, nameTree, editTable, hubCalls,
-		lister, changeNotifier, leaseManager, setIndex, branches, policy, editDriver, logAppender, checkpoints, acquirer, saver, rewriter)
-	groupCommitter := outbox.NewCommitter(config, log, fileSets, waitLoop, hubSessions, hubCalls, leaseManager, setIndex, branches, commitOrder, loadedSets,
-		acquirer, directories, outcomes, preparer)
+		branches, entryWriter, changeNotifier, observedStore, logAppender)
+	preparer := outbox.NewPreparer(config, primaryTerm, entries, log, leaseTable, fileSets, dispatcher, waitLoop, hubSessions, nameTree, editTable,
+		hubCalls, leaseManager, setIndex, branches, entryWriter, lister, changeNotifier, policy, editDriver, logAppender,
+		checkpoints, acquirer, saver, rewriter)
+	groupCommitter := outbox.NewCommitter(config, log, fileSets, waitLoop, hubSessions, hubCalls, leaseManager, setIndex, branches, loadedSets,
+		commitOrder, acquirer, remover, outcomes, preparer)
 	commitScheduler := outbox.NewScheduler(config, log, leaseTable, dispatcher, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, setIndex,
 		branches, policy, commitOrder, idleLeases, editDriver, feedReceiver, acquirer, groupCommitter)
 	recallServer := handoff.New(log, leaseTable, waitLoop, hubSessions, nameLocks, nameTree, editTable, hubCalls, leaseManager, setIndex, policy, readerLocks,
 		commitOrder, idleLeases, editDriver, acquirer, fileLocks)
 	renewer := heartbeat.New(config, primaryTerm, leaseTable, waitLoop, hubSessions, nameTree, editTable, hubCalls, leaseManager, branches, observedStore,
-		policy, readerLocks, commitOrder, idleLeases, feedReceiver, recallServer)
+		policy, readerLocks, commitOrder, idleLeases, feedReceiver, acquirer, recallServer)
 	clientCaches := clientcaches.New(primaryTerm, waitLoop, nodeTable, handleTable, nameTree, observedStore, judge, callRunner)
 	opener := files.NewOpener(config, primaryTerm, leaseTable, waitLoop, nodeTable, handleTable, hubSessions, nameTree, editTable, retries, hubCalls,
 		filePrefetcher, leaseManager, setIndex, policy, readerLocks, commitOrder, editDriver, markers, judge, resolver, locker, callRunner, saver, fileLocks)
 	attributeEditor := files.NewAttributeEditor(waitLoop, nodeTable, nameTree, hubCalls, lister, leaseManager, editDriver, logAppender, flushes, judge,
 		locker, callRunner, saver, opener)
-	nameOperations := names.New(config, entries, log, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, retries, lister, policy, commitOrder,
-		editDriver, logAppender, markers, flushes, judge, feedReceiver, resolver, locker, callRunner, saver, directories, opener)
+	nameOperations := names.New(config, entries, log, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, retries, lister, policy,
+		commitOrder, editDriver, logAppender, markers, flushes, judge, feedReceiver, resolver, locker, callRunner, saver, remover,
+		mover, opener)
 	statusReader := manage.NewStatusReader(config, primaryTerm, entries, log, leaseTable, dispatcher, waitLoop, nodeTable, handleTable, hubSessions, nameTree,
 		editTable, hubCalls, leaseManager, policy, readerLocks, editDriver, checkpoints, locker, callRunner, clientCaches)
 	history := manage.NewHistory(config, entries, log, waitLoop, nodeTable, hubSessions, nameTree, callRunner, nameOperations)

@@ -97,16 +97,6 @@ func (i *Index) listMemberDirectories(leaseKey namespace.Key) (profile namespace
 	return profile, slices.Compact(directoryIDs)
 }
 
-// FindInSet returns the first result of find for keys that is not nil.
-func FindInSet[T any](keys []namespace.Key, find func(namespace.Key) *T) *T {
-	for _, key := range keys {
-		if found := find(key); found != nil {
-			return found
-		}
-	}
-	return nil
-}
-
 // lacksDocumentLease reports whether edited is on a member of a document directory whose lease the office does not have.
 // Another office can have taken that lease in an outage without the member's own.
 func (i *Index) lacksDocumentLease(edited *edits.Session) bool {

@@ -250,17 +250,20 @@ func (s *Store) LoadKnowledge(key string) (replica.Record, provenance.Record) {
 }
 
 // UpdateKnowledge stores what update leaves of a user's record of a name, and returns the write that undoes it.
-func (s *Store) UpdateKnowledge(uid uint32, directory *nodes.Node, name string, update func(provenance.Record)) (former replica.Record) {
+func (s *Store) UpdateKnowledge(uid uint32, directory *nodes.Node, name string, update Update) (former replica.Record) {
 	return s.updateRecord(ListKnowledgeKeys(uid, directory, name), update)
 }
 
+// Update changes a record. It is called once, before the function that takes it returns.
+type Update func(provenance.Record)
+
 // updateRecord is UpdateKnowledge for the record of keys.
-func (s *Store) updateRecord(keys KnowledgeKeys, update func(provenance.Record)) (former replica.Record) {
+func (s *Store) updateRecord(keys KnowledgeKeys, update Update) (former replica.Record) {
 	return s.storeRecordUpdate(keys, false, update)
 }
 
 // storeRecordUpdate is updateRecord with a value for replica.Record.KeepsStamp.
-func (s *Store) storeRecordUpdate(keys KnowledgeKeys, keepsStamp bool, update func(provenance.Record)) (former replica.Record) {
+func (s *Store) storeRecordUpdate(keys KnowledgeKeys, keepsStamp bool, update Update) (former replica.Record) {
 	stored, record := s.FindKnowledge(keys)
 	former = replica.Record{Key: keys.FormatKey(0), Value: stored.Value, Delete: stored.Key == ""}
 	record.SetDirectory(keys.DirectoryID)

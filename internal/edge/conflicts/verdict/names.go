@@ -94,9 +94,9 @@ func (j *Judge) JudgeRemoval(op *call.Operation, name *call.Name) (replaced *api
 	return replaced, origin
 }
 
-// JudgeRename precedes the records of a rename. It returns the verdicts on the heads of both names, and updates the
-// inode of moved, which the caller has copied.
-func (j *Judge) JudgeRename(op *call.Operation, source, destination *call.Name, moved *nodes.Node) (removed, replaced *api.ReplacedVersion) {
+// JudgeRename precedes the records of a rename. It returns the verdicts on the heads of both names, and updates
+// inode, the result of EditInode for moved.
+func (j *Judge) JudgeRename(op *call.Operation, source, destination *call.Name, moved *nodes.Node, inode *api.Inode) (removed, replaced *api.ReplacedVersion) {
 	for _, writer := range opens.ListWriters(moved) {
 		if writer.UID() == op.UID && writer.Client() == op.Client || writer.FormerName() != nil && writer.FormerName().Key() == destination.Key {
 			writer.SetFormerName(nil)
@@ -107,7 +107,7 @@ func (j *Judge) JudgeRename(op *call.Operation, source, destination *call.Name, 
 			*GetTrackedHandle(writer).access = provenance.Access{}
 		}
 	}
-	moved.Inode().OutdatedLogId = j.findOutdatedLogID(destination.Key)
+	inode.OutdatedLogId = j.findOutdatedLogID(destination.Key)
 	j.flushes.DivertLostSaves(op, moved)
 	moved.KeepFormerLabel(j.config.Patterns.IsBackup(destination.Key.Name, source.Key.Name) ||
 		destination.Directory != source.Directory && j.config.Patterns.IsBackup(destination.Directory.Key().Name, source.Key.Name))
@@ -118,30 +118,30 @@ func (j *Judge) JudgeRename(op *call.Operation, source, destination *call.Name, 
 	_, sourceRecord := j.observed.FindKnowledge(observed.ListKnowledgeKeys(op.UID, source.Directory, source.Key.Name))
 	if mayHaveEditors {
 		j.recordDeparture(op, moved, source)
-		former := &api.FormerName{Key: source.Key.Encode(), DocumentId: observed.GetDocumentID(moved.Inode()), Edited: !moved.Inode().GetBlind()}
-		moved.Inode().FormerNames = append([]*api.FormerName{former}, moved.Inode().GetFormerNames()...)
+		former := &api.FormerName{Key: source.Key.Encode(), DocumentId: observed.GetDocumentID(inode), Edited: !inode.GetBlind()}
+		inode.FormerNames = append([]*api.FormerName{former}, inode.GetFormerNames()...)
 	}
-	observed.ContinueDocument(moved.Inode(), j.edits.GetSession(destination.Key).Replaced(), destination.Key)
-	returnsAsEdit := j.recordRenameSource(op.UID, moved.Inode(), source.Key, destination.Key)
+	observed.ContinueDocument(inode, j.edits.GetSession(destination.Key).Replaced(), destination.Key)
+	returnsAsEdit := j.recordRenameSource(op.UID, inode, source.Key, destination.Key)
 	removed, origin := j.JudgeRemoval(op, source)
 	save := j.describeSave(op.Caller, destination, nil)
 	j.observed.UpdateKnowledge(op.UID, destination.Directory, destination.Key.Name, func(record provenance.Record) {
 		j.observed.ShareLoad(record, op.Client, op.IsRemote)
 		evidence, isBlind := record.NoteRename(save, j.observed.DescribeHead(op.UID, source.Key), origin)
-		j.judgeDiscardedStreams(op.Caller, destination, moved.Inode(), &evidence)
+		j.judgeDiscardedStreams(op.Caller, destination, inode, &evidence)
 		if source.Key.DirectoryID == destination.Key.DirectoryID && destination.Key.Name == source.Key.Name+"~" {
 			evidence.LimitToListedCopy() // an editor replaces its last backup
 		}
-		if replaced, moved.Inode().Blind = j.encodeVerdict(destination.Key, evidence), isBlind && !returnsAsEdit; staysOutdated {
-			record.NoteOutdatedPlacement(uint64(op.Client), nodes.GetContentID(moved.Inode()))
+		if replaced, inode.Blind = j.encodeVerdict(destination.Key, evidence), isBlind && !returnsAsEdit; staysOutdated {
+			record.NoteOutdatedPlacement(uint64(op.Client), nodes.GetContentID(inode))
 		}
-		if observed.SetDocument(record, moved.Inode()); mayHaveEditors && !isBackup {
-			record.AddEditors(sourceRecord.FollowRename(nodes.GetContentID(moved.Inode()), destination.Key.DirectoryID, true))
+		if observed.SetDocument(record, inode); mayHaveEditors && !isBackup {
+			record.AddEditors(sourceRecord.FollowRename(nodes.GetContentID(inode), destination.Key.DirectoryID, true))
 		}
 	})
-	j.moveStreamRecords(op.Caller, source, destination, moved.Inode())
+	j.moveStreamRecords(op.Caller, source, destination, inode)
 	replaced, _ = j.observed.AddDisplacedVersion(op.UID, destination.Directory, destination.Key, replaced)
-	moved.Inode().Backup = j.edits.GetSession(destination.Key).IsCompanion() && source.Key.DirectoryID == destination.Key.DirectoryID &&
+	inode.Backup = j.edits.GetSession(destination.Key).IsCompanion() && source.Key.DirectoryID == destination.Key.DirectoryID &&
 		slices.Contains(j.config.Patterns.ListCompanions(source.Key.Name), destination.Key.Name)
 	return removed, replaced
 }

@@ -97,7 +97,7 @@ func (r *Releaser) ReturnIdleDirectoryLeases() {
 	for _, held := range r.leaseTable.ListDirectoryLeases() {
 		if r.monitor.Now()-held.UseTime > directoryLeaseIdleTime && r.hub.GetShard(held.Key.DirectoryID).IsConnected() &&
 			r.leases.DrainRemoval(held.Key.DirectoryID) {
-			for _, name := range r.leases.ListOwnerNames(held.Key.DirectoryID, r.config.Patterns.ListLikelyCompanions) {
+			for _, name := range r.listOwnerNames(held.Key.DirectoryID, r.config.Patterns.ListLikelyCompanions) {
 				r.leases.CoverName(namespace.Key{DirectoryID: held.Key.DirectoryID, Name: name})
 			}
 			idle = append(idle, held.Ref)
@@ -112,15 +112,18 @@ func (r *Releaser) ReturnIfMigratory(key namespace.Key) {
 	if held == nil || !held.IsMigratory {
 		return
 	}
-	r.monitor.Spawn(func() {
-		keys := append(r.edits.ListCompanionKeys(key), key)
-		for deadline := r.monitor.Now() + SharedLeaseIdleTime; !r.monitor.IsClosed() && r.leaseTable.Get(key) == held && r.edits.GetSession(key) == nil &&
-			r.monitor.Now() < deadline; r.monitor.Sleep(monitor.PollInterval) {
-			if r.hub.GetShard(key.DirectoryID).IsCatalogFresh() && !slices.ContainsFunc(keys, func(other namespace.Key) bool { return !r.IsNameIdle(other) }) {
-				r.leases.SurrenderLeases(r.ListSetLeases(held)...)
-			}
+	r.monitor.Spawn(func() { r.returnOnceIdle(key, held) })
+}
+
+// returnOnceIdle blocks until held is released, or its name has a new edit session.
+func (r *Releaser) returnOnceIdle(key namespace.Key, held *leaseclient.Lease) {
+	keys := append(r.edits.ListCompanionKeys(key), key)
+	for deadline := r.monitor.Now() + SharedLeaseIdleTime; !r.monitor.IsClosed() && r.leaseTable.Get(key) == held && r.edits.GetSession(key) == nil &&
+		r.monitor.Now() < deadline; r.monitor.Sleep(monitor.PollInterval) {
+		if r.hub.GetShard(key.DirectoryID).IsCatalogFresh() && !slices.ContainsFunc(keys, func(other namespace.Key) bool { return !r.IsNameIdle(other) }) {
+			r.leases.SurrenderLeases(r.ListSetLeases(held)...)
 		}
-	})
+	}
 }
 
 // ReturnIdleLeases returns the name leases that are more useful to other offices than to this one.
@@ -130,7 +133,7 @@ func (r *Releaser) ReturnIdleLeases() {
 	for _, held := range r.leaseTable.Select(r.shouldReturnLease) {
 		if directoryID := held.Key.DirectoryID; r.config.Patterns.IsOwnerFile(held.Key.Name) {
 			if _, isListed := ownerNames[directoryID]; !isListed {
-				ownerNames[directoryID] = r.leases.ListOwnerNames(directoryID, r.config.Patterns.ListCompanions)
+				ownerNames[directoryID] = r.listOwnerNames(directoryID, r.config.Patterns.ListCompanions)
 			}
 			if _, isFound := slices.BinarySearch(ownerNames[directoryID], held.Key.Name); isFound {
 				continue
@@ -183,4 +186,14 @@ func (r *Releaser) isLeaseKeyOfMember(key namespace.Key) bool {
 	return namespace.GetLeaseKey(key, nil) == key && slices.ContainsFunc(r.sets.ListSetKeys(key)[1:], func(member namespace.Key) bool {
 		return r.leaseTable.Get(member) != nil && r.catalog.Get(member).GetInode() != nil
 	})
+}
+
+// listOwnerNames returns the sorted owner files of the documents that this office holds in a directory. Their
+// leases stay and leave with the document's, so that a repeat edit creates them without a round trip.
+func (r *Releaser) listOwnerNames(directoryID string, listCompanions func(document string) []string) (names []string) {
+	for _, held := range r.leaseTable.ListNameLeases(directoryID) {
+		names = append(names, slices.DeleteFunc(listCompanions(held.Key.Name), func(name string) bool { return !r.config.Patterns.IsOwnerFile(name) })...)
+	}
+	slices.Sort(names)
+	return names
 }

@@ -107,11 +107,11 @@ func decrementCount(counts map[namespace.Key]int, key namespace.Key) {
 	}
 }
 
-// BeginRenameBetweenDirectories returns the function that must follow that rename.
-func (t *Table) BeginRenameBetweenDirectories() (end func()) {
-	t.renameCount++
-	return func() {
-		t.renameCount--
-		t.monitor.Changed().Broadcast()
-	}
+// BeginRenameBetweenDirectories records that the kernel holds its lock for such renames, until EndRenameBetweenDirectories.
+func (t *Table) BeginRenameBetweenDirectories() { t.renameCount++ }
+
+// EndRenameBetweenDirectories follows BeginRenameBetweenDirectories.
+func (t *Table) EndRenameBetweenDirectories() {
+	t.renameCount--
+	t.monitor.Changed().Broadcast()
 }

@@ -20,17 +20,17 @@ func (r *RangeLockHolder) Refusal() *api.Refusal { return r.refusal }
 // Fence returns 0 if the name was locked without a lease.
 func (r *RangeLockHolder) Fence() uint64 { return r.fence }
 
-// AddRangeLockHolder makes recalls of the name of file get refusal, until release is called without the mutex.
-func (t *Table) AddRangeLockHolder(file *nodes.Node, refusal *api.Refusal, fence uint64) (release func()) {
+// AddRangeLockHolder makes recalls of the name of file get refusal, until RemoveRangeLockHolder.
+func (t *Table) AddRangeLockHolder(file *nodes.Node, refusal *api.Refusal, fence uint64) *RangeLockHolder {
 	holder := &RangeLockHolder{refusal: refusal, fence: fence}
 	t.rangeLockHolders[file] = append(t.rangeLockHolders[file], holder)
 	t.hub.NoteOpenFile(file.Key(), true)
-	return func() { t.releaseRangeLock(file, holder) }
+	return holder
 }
 
-func (t *Table) releaseRangeLock(file *nodes.Node, released *RangeLockHolder) {
-	t.monitor.Lock()
-	defer t.monitor.Unlock()
+// RemoveRangeLockHolder ends a lock of AddRangeLockHolder.
+func (t *Table) RemoveRangeLockHolder(file *nodes.Node, released *RangeLockHolder) {
+
 	t.rangeLockHolders[file] = slices.DeleteFunc(t.rangeLockHolders[file], func(holder *RangeLockHolder) bool { return holder == released })
 	if len(t.rangeLockHolders[file]) > 0 {
 		return

@@ -53,7 +53,7 @@ func New(
 
 // notificationQueue carries the changes that Samba has not made itself to the subscriber.
 type notificationQueue struct {
-	notify                    func(filesystem.RemoteChange)
+	notify                    filesystem.Subscriber
 	changes                   []filesystem.RemoteChange
 	unresolved                []unresolvedChange
 	knownDirectoryCount       uint64 // at the last FlushUnresolvedChanges
@@ -80,7 +80,7 @@ type watchList struct {
 func getWatchList(op *call.Operation) *watchList { return attachment.Get[watchList](&op.Attachments) }
 
 // Subscribe implements filesystem.FileSystem.
-func (n *Notifier) Subscribe(notify func(filesystem.RemoteChange)) {
+func (n *Notifier) Subscribe(notify filesystem.Subscriber) {
 	n.monitor.Lock()
 	defer n.monitor.Unlock()
 	n.notifications.notify = notify

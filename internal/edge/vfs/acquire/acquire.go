@@ -23,6 +23,7 @@ import (
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/tree"
+	"leasefs/internal/edge/tree/entrywriter"
 	"leasefs/internal/edge/vfs/changefeed"
 	"leasefs/internal/edge/vfs/hubcall"
 	"leasefs/internal/edge/vfs/listing"
@@ -36,17 +37,18 @@ const (
 
 // Acquirer has the requests in progress.
 type Acquirer struct {
-	config     *host.Config
-	catalog    *catalog.Catalog
-	log        *oplog.Log
-	leaseTable *leaseclient.Table
-	monitor    *monitor.Monitor
-	hub        *hubsession.Sessions
-	tree       *tree.Tree
-	hubCalls   *hubcall.Caller
-	listings   *listing.Lister
-	leases     *leases.Manager
-	changeFeed *changefeed.Receiver
+	config      *host.Config
+	catalog     *catalog.Catalog
+	log         *oplog.Log
+	leaseTable  *leaseclient.Table
+	monitor     *monitor.Monitor
+	hub         *hubsession.Sessions
+	tree        *tree.Tree
+	hubCalls    *hubcall.Caller
+	leases      *leases.Manager
+	entryWriter *entrywriter.Writer
+	listings    *listing.Lister
+	changeFeed  *changefeed.Receiver
 
 	acquisitions map[namespace.Key]*Acquisition
 }
@@ -54,12 +56,12 @@ type Acquirer struct {
 // New returns an Acquirer with its collaborators.
 func New(
 	config *host.Config, catalog *catalog.Catalog, log *oplog.Log, leaseTable *leaseclient.Table, monitor *monitor.Monitor,
-	hub *hubsession.Sessions, tree *tree.Tree, hubCalls *hubcall.Caller, listings *listing.Lister, leases *leases.Manager,
-	changeFeed *changefeed.Receiver,
+	hub *hubsession.Sessions, tree *tree.Tree, hubCalls *hubcall.Caller, leases *leases.Manager, entryWriter *entrywriter.Writer,
+	listings *listing.Lister, changeFeed *changefeed.Receiver,
 ) *Acquirer {
 	return &Acquirer{
 		config: config, catalog: catalog, log: log, leaseTable: leaseTable, monitor: monitor, hub: hub, tree: tree, hubCalls: hubCalls,
-		listings: listings, leases: leases, changeFeed: changeFeed, acquisitions: map[namespace.Key]*Acquisition{},
+		leases: leases, entryWriter: entryWriter, listings: listings, changeFeed: changeFeed, acquisitions: map[namespace.Key]*Acquisition{},
 	}
 }
 
@@ -235,7 +237,9 @@ func (a *Acquirer) requestGrant(running *Acquisition, template *api.AcquireReque
 		if err == nil && request.GetGeneration() == shard.Generation() && resetCount == a.hub.ResetCount() {
 			a.leases.NoteDirectoryRemoval(key.DirectoryID, acquired.GetIsDirectoryRemoved())
 			a.changeFeed.StoreEarlierChanges(acquired.GetEntries())
-			a.leases.InstallRequestedGrants(key, acquired.GetGrants())
+			for _, grant := range acquired.GetGrants() {
+				a.installGrant(grant, a.leases.ListSurrenderedInFlight(key))
+			}
 			if key.Name == "" {
 				return a.waitForDirectoryLease(key.DirectoryID)
 			}
@@ -258,7 +262,7 @@ func (a *Acquirer) fetchEarlierEntries(directoryID string) error {
 			return err
 		}
 		for _, page := range pages {
-			if a.catalog.Put(page.GetEntries()...); page.GetLast() {
+			if a.entryWriter.Put(page.GetEntries()...); page.GetLast() {
 				return nil
 			}
 			start = listing.GetNextPageStart(page)

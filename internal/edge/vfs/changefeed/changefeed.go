@@ -12,7 +12,6 @@ import (
 	"leasefs/internal/edge/apppolicy"
 	"leasefs/internal/edge/catalog"
 	"leasefs/internal/edge/conflicts/filesets"
-	"leasefs/internal/edge/conflicts/loadedsets"
 	"leasefs/internal/edge/conflicts/observed"
 	"leasefs/internal/edge/feed"
 	"leasefs/internal/edge/host"
@@ -28,6 +27,7 @@ import (
 	"leasefs/internal/edge/prefetcher"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/tree"
+	"leasefs/internal/edge/tree/entrywriter"
 	"leasefs/internal/edge/tree/notifier"
 	"leasefs/internal/edge/vfs/hubcall"
 	"leasefs/internal/edge/vfs/listing"
@@ -46,17 +46,17 @@ type Receiver struct {
 	nameLocks   *namelocks.Table
 	tree        *tree.Tree
 	hubCalls    *hubcall.Caller
+	leases      *leases.Manager
+	branches    *filesets.Branches
+	entryWriter *entrywriter.Writer
 	listings    *listing.Lister
 	notifier    *notifier.Notifier
 	prefetcher  *prefetcher.Prefetcher
 	pins        *pins.Pinner
-	leases      *leases.Manager
-	branches    *filesets.Branches
 	observed    *observed.Store
 	policy      *apppolicy.Policy
 	readerLocks *readerlocks.Table
 	ordering    *ordering.Order
-	loadedSets  *loadedsets.Table
 	appender    *appender.Appender
 
 	follower     *feed.Follower
@@ -67,14 +67,14 @@ type Receiver struct {
 func New(
 	config *host.Config, primaryTerm replica.PrimaryTerm, catalog *catalog.Catalog, log *oplog.Log, monitor *monitor.Monitor,
 	nodes *nodes.Table, hub *hubsession.Sessions, nameLocks *namelocks.Table, tree *tree.Tree, hubCalls *hubcall.Caller,
-	listings *listing.Lister, notifier *notifier.Notifier, prefetcher *prefetcher.Prefetcher, pins *pins.Pinner, leases *leases.Manager,
-	branches *filesets.Branches, observed *observed.Store, policy *apppolicy.Policy, readerLocks *readerlocks.Table,
-	ordering *ordering.Order, loadedSets *loadedsets.Table, appender *appender.Appender,
+	leases *leases.Manager, branches *filesets.Branches, entryWriter *entrywriter.Writer, listings *listing.Lister,
+	notifier *notifier.Notifier, prefetcher *prefetcher.Prefetcher, pins *pins.Pinner, observed *observed.Store, policy *apppolicy.Policy,
+	readerLocks *readerlocks.Table, ordering *ordering.Order, appender *appender.Appender,
 ) *Receiver {
 	return &Receiver{
 		config: config, primaryTerm: primaryTerm, catalog: catalog, log: log, monitor: monitor, nodes: nodes, hub: hub, nameLocks: nameLocks,
-		tree: tree, hubCalls: hubCalls, listings: listings, notifier: notifier, prefetcher: prefetcher, pins: pins, leases: leases,
-		branches: branches, observed: observed, policy: policy, readerLocks: readerLocks, ordering: ordering, loadedSets: loadedSets,
+		tree: tree, hubCalls: hubCalls, leases: leases, branches: branches, entryWriter: entryWriter, listings: listings, notifier: notifier,
+		prefetcher: prefetcher, pins: pins, observed: observed, policy: policy, readerLocks: readerLocks, ordering: ordering,
 		appender: appender,
 	}
 }
@@ -89,11 +89,7 @@ func (r *Receiver) StartFeed() {
 		progress = append(progress, shard.Progress)
 	}
 	r.follower = feed.New(r, r.config.Scheduler, r.monitor.GetMutex(), progress)
-	r.catalog.BeforeChange = func(change catalog.Change) {
-		r.branches.BranchTreesAfterLapse()
-		r.loadedSets.NoteRemoteMember(change)
-		r.branches.NoteMemberChange(change)
-	}
+
 }
 
 // StopFeed ends each poll after its call.
@@ -146,7 +142,7 @@ func (r *Receiver) StoreChanges(index uint32, watch *api.WatchResponse) {
 
 // storeEntries puts entries of the change feed in the catalog.
 func (r *Receiver) storeEntries(entries []*api.Entry) []catalog.Change {
-	changes := r.catalog.Put(entries...)
+	changes := r.entryWriter.Put(entries...)
 	for _, entry := range entries {
 		if r.tree.NoteRemoteRename(entry); !r.nodes.IsOwnChange(entry) {
 			r.ordering.NoteOutdatedNode(namespace.DecodeKey(entry.GetKey()))

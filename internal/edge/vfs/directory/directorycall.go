@@ -53,24 +53,24 @@ func (c *directoryCall) newAttempt(now time.Duration) *api.HubRequest {
 
 // callDirectoryOperation blocks. Only a failed attempt lets a signal or directoryRetryTime end it, since the hub usually applies one in flight.
 // It returns ErrOutcomeUnknown if an attempt has had no answer, and ErrUnavailable if it has sent none.
-func (o *Operations) callDirectoryOperation(op *call.Operation, name *call.Name, request *api.HubRequest) error {
-	o.hub.CountBlockingCall()
-	shard, retryEnd, isAbandoned := o.hub.GetShard(name.Key.DirectoryID), o.monitor.Now()+directoryRetryTime, false
+func (r *Remover) callDirectoryOperation(op *call.Operation, name *call.Name, request *api.HubRequest) error {
+	r.hub.CountBlockingCall()
+	shard, retryEnd, isAbandoned := r.hub.GetShard(name.Key.DirectoryID), r.monitor.Now()+directoryRetryTime, false
 	attempts := &directoryCall{request: request, coordinator: shard, lifetime: minAttemptLifetime}
 	if move := request.GetMoveDirectory(); move != nil {
-		attempts.coordinator = o.hub.Shards()[namespace.SelectMoveCoordinator(move, uint32(len(o.hub.Shards())))]
+		attempts.coordinator = r.hub.Shards()[namespace.SelectMoveCoordinator(move, uint32(len(r.hub.Shards())))]
 	}
 	for {
-		err := o.sendDirectoryOperation(name.Key, func() *api.HubRequest {
-			if isAbandoned = attempts.attemptCount > 0 && (o.monitor.Now() >= retryEnd || o.hubCalls.IsInterrupted(op)); isAbandoned {
+		err := r.sendDirectoryOperation(name.Key, func() *api.HubRequest {
+			if isAbandoned = attempts.attemptCount > 0 && (r.monitor.Now() >= retryEnd || r.hubCalls.IsInterrupted(op)); isAbandoned {
 				return nil
 			}
-			return attempts.newAttempt(o.monitor.Now())
+			return attempts.newAttempt(r.monitor.Now())
 		})
 		isUnanswered := errors.Is(err, filesystem.ErrCutOff)
 		canRepeat := func() bool { return isUnanswered && !isAbandoned && shard.IsConnected() }
 		if isUnanswered || err != nil && attempts.attemptCount > 1 {
-			o.monitor.WaitForChange(attempts.expiryTime-o.monitor.Now(), func() bool { return o.monitor.IsClosed() || canRepeat() })
+			r.monitor.WaitForChange(attempts.expiryTime-r.monitor.Now(), func() bool { return r.monitor.IsClosed() || canRepeat() })
 		}
 		switch {
 		case canRepeat():
@@ -83,12 +83,12 @@ func (o *Operations) callDirectoryOperation(op *call.Operation, name *call.Name,
 }
 
 // sendDirectoryOperation blocks. See CallRepeatedly for newAttempt.
-func (o *Operations) sendDirectoryOperation(key namespace.Key, newAttempt func() *api.HubRequest) error {
-	response, err := o.hubCalls.CallRepeatedly(&call.Operation{}, o.hub.GetShard(key.DirectoryID), directoryTimeout, newAttempt)
+func (r *Remover) sendDirectoryOperation(key namespace.Key, newAttempt func() *api.HubRequest) error {
+	response, err := r.hubCalls.CallRepeatedly(&call.Operation{}, r.hub.GetShard(key.DirectoryID), directoryTimeout, newAttempt)
 	if err != nil {
 		return err
 	}
-	o.catalog.Put(response.GetDirectory().GetEntries()...)
-	o.nodes.NoteCommittedLinks(response.GetDirectory().GetEntries(), nil)
+	r.entryWriter.Put(response.GetDirectory().GetEntries()...)
+	r.nodes.NoteCommittedLinks(response.GetDirectory().GetEntries(), nil)
 	return nil
 }

@@ -17,25 +17,25 @@ import (
 // A rename that fails must not have removed it.
 
 // replaceDirectory blocks.
-func (o *Operations) replaceDirectory(op *call.Operation, source, destination *call.Name, noReplace bool) error {
-	if _, err := o.checkEmptyDirectory(op, destination.Key); err != nil {
+func (m *Mover) replaceDirectory(op *call.Operation, source, destination *call.Name, noReplace bool) error {
+	if _, err := m.remover.checkEmptyDirectory(op, destination.Key); err != nil {
 		return err
 	}
-	if err := o.probeMove(op, source, destination); errors.Is(err, filesystem.ErrOutcomeUnknown) {
+	if err := m.probeMove(op, source, destination); errors.Is(err, filesystem.ErrOutcomeUnknown) {
 		return filesystem.ErrUnavailable // the probe changes nothing
 	} else if err != nil {
 		return err
 	}
-	replaced := o.tree.GetLiveInode(destination.Key)
-	if err := o.RemoveDirectory(op, destination, true); err != nil {
+	replaced := m.tree.GetLiveInode(destination.Key)
+	if err := m.remover.RemoveDirectory(op, destination, true); err != nil {
 		return err
 	}
 	// A restarted call would no longer know of the destination.
 	op.IsNonblocking = false
-	err := o.MoveDirectory(op, source, destination, noReplace)
-	if err != nil && !o.monitor.IsClosed() && !errors.Is(err, filesystem.ErrOutcomeUnknown) {
-		if restoreErr := o.restoreDirectory(op, destination, replaced); restoreErr != nil {
-			o.config.Logger.Warn("a failed rename has removed its empty destination", "name", destination.Key.String(), "error", restoreErr)
+	err := m.MoveDirectory(op, source, destination, noReplace)
+	if err != nil && !m.monitor.IsClosed() && !errors.Is(err, filesystem.ErrOutcomeUnknown) {
+		if restoreErr := m.restoreDirectory(op, destination, replaced); restoreErr != nil {
+			m.config.Logger.Warn("a failed rename has removed its empty destination", "name", destination.Key.String(), "error", restoreErr)
 			return fmt.Errorf("%w: %w", filesystem.ErrOutcomeUnknown, err)
 		}
 	}
@@ -43,32 +43,32 @@ func (o *Operations) replaceDirectory(op *call.Operation, source, destination *c
 }
 
 // probeMove blocks, and returns the error with which a move of source would be refused now. It renames a committed directory to its own name.
-func (o *Operations) probeMove(op *call.Operation, source, destination *call.Name) error {
-	if source.Intent = call.IntentMake; o.tree.IsOnlyLocal(source.Key) {
-		return o.rewriter.lockUnsentDirectory(op, source, destination)
+func (m *Mover) probeMove(op *call.Operation, source, destination *call.Name) error {
+	if source.Intent = call.IntentMake; m.tree.IsOnlyLocal(source.Key) {
+		return m.rewriter.lockUnsentDirectory(op, source, destination)
 	}
-	if err := o.locker.LockCommitted(op, source, destination); err != nil {
+	if err := m.locker.LockCommitted(op, source, destination); err != nil {
 		return err
 	}
-	moved := o.tree.GetLiveInode(source.Key)
+	moved := m.tree.GetLiveInode(source.Key)
 	if !namespace.IsDirectory(moved) {
 		return filesystem.ErrStale
 	}
-	return o.callDirectoryOperation(op, source, &api.HubRequest{Body: &api.HubRequest_MoveDirectory{MoveDirectory: &api.MoveDirectoryRequest{
-		OperationId: o.monitor.GenerateID(), Source: source.EncodeLease(), Destination: source.EncodeLease(),
+	return m.remover.callDirectoryOperation(op, source, &api.HubRequest{Body: &api.HubRequest_MoveDirectory{MoveDirectory: &api.MoveDirectoryRequest{
+		OperationId: m.monitor.GenerateID(), Source: source.EncodeLease(), Destination: source.EncodeLease(),
 		DestinationSpelling: moved.GetName(), DirectoryId: moved.GetFileId(), User: op.User,
 	}}})
 }
 
 // restoreDirectory blocks. It makes an empty directory with the attributes of removed, unless name is taken.
-func (o *Operations) restoreDirectory(op *call.Operation, name *call.Name, removed *api.Inode) error {
-	if err := o.locker.LockForChange(op, name); err != nil || o.tree.GetLiveInode(name.Key) != nil {
+func (m *Mover) restoreDirectory(op *call.Operation, name *call.Name, removed *api.Inode) error {
+	if err := m.locker.LockForChange(op, name); err != nil || m.tree.GetLiveInode(name.Key) != nil {
 		return err
 	}
-	inode, generation := proto.CloneOf(removed), o.catalog.Get(name.Key).GetDirectoryGeneration()
+	inode, generation := proto.CloneOf(removed), m.catalog.Get(name.Key).GetDirectoryGeneration()
 	inode.FileId = namespace.DeriveDirectoryID(name.Key, generation)
-	record := o.lifecycle.NewRecord(o.lifecycle.JoinSession(op, name), op.User, inode, nil)
+	record := m.lifecycle.NewRecord(m.lifecycle.JoinSession(op, name), op.User, inode, nil)
 	record.IsTemporary, record.Mutation.Companion, record.Mutation.DirectoryGeneration = false, false, generation
-	o.catalog.MarkListed(inode.GetFileId())
-	return o.monitor.WaitDurable(o.appender.AppendRecords([]*oplog.Record{record}, false))
+	m.catalog.MarkListed(inode.GetFileId())
+	return m.monitor.WaitDurable(m.appender.AppendRecords([]*oplog.Record{record}, false))
 }

@@ -20,64 +20,64 @@ import (
 // after those leases have expired, it stays, and nothing else changes.
 
 // canLogRemoval reports whether only deletions that nobody is about to replace keep the hub from removing the directory at key.
-func (o *Operations) canLogRemoval(key namespace.Key, directoryID string) bool {
-	return o.leases.HoldsEveryName(directoryID) && o.hub.GetShard(key.DirectoryID).IsCatalogFresh() && o.edits.GetSession(key) == nil && o.log.GetLast(key) == nil &&
-		!slices.ContainsFunc(o.edits.ListLocalNames(directoryID), func(inside string) bool {
-			return o.edits.GetSession(namespace.Key{DirectoryID: directoryID, Name: inside}) != nil
+func (r *Remover) canLogRemoval(key namespace.Key, directoryID string) bool {
+	return r.leases.HoldsEveryName(directoryID) && r.hub.GetShard(key.DirectoryID).IsCatalogFresh() && r.edits.GetSession(key) == nil && r.log.GetLast(key) == nil &&
+		!slices.ContainsFunc(r.edits.ListLocalNames(directoryID), func(inside string) bool {
+			return r.edits.GetSession(namespace.Key{DirectoryID: directoryID, Name: inside}) != nil
 		}) &&
-		!slices.ContainsFunc(o.log.ListRecordsIn(directoryID), func(record *oplog.Record) bool {
+		!slices.ContainsFunc(r.log.ListRecordsIn(directoryID), func(record *oplog.Record) bool {
 			return !record.IsDeletion() || record.Mutation.GetMode() != api.Mutation_NORMAL
 		})
 }
 
 // logRemoval may block. It returns false if the hub must decide.
-func (o *Operations) logRemoval(op *call.Operation, name *call.Name, directoryID string) (isLogged bool, err error) {
-	if !o.canLogRemoval(name.Key, directoryID) {
+func (r *Remover) logRemoval(op *call.Operation, name *call.Name, directoryID string) (isLogged bool, err error) {
+	if !r.canLogRemoval(name.Key, directoryID) {
 		return false, nil
 	}
-	if err := o.locker.LockCommitted(op, name); err != nil {
+	if err := r.locker.LockCommitted(op, name); err != nil {
 		return false, err
 	}
-	if directoryID, err = o.checkEmptyDirectory(op, name.Key); err != nil || !o.canLogRemoval(name.Key, directoryID) {
+	if directoryID, err = r.checkEmptyDirectory(op, name.Key); err != nil || !r.canLogRemoval(name.Key, directoryID) {
 		return false, err
 	}
-	change := o.saver.BeginNameChange(op, name)
-	if removed := o.nodes.GetDirectoryByID(directoryID); removed != nil {
-		o.nodes.UnlinkNode(removed, nodes.LinkRemoved)
+	change := r.saver.BeginNameChange(op, name)
+	if removed := r.nodes.GetDirectoryByID(directoryID); removed != nil {
+		r.nodes.UnlinkNode(removed, nodes.LinkRemoved)
 	}
-	record := &oplog.Record{RemovedDirectoryID: directoryID, AppendTime: o.monitor.Now(), Mutation: &api.Mutation{
-		Key: name.Key.Encode(), Fence: name.Fence, BaseVersionId: o.tree.GetView(name.Key).VersionID, User: op.User, SaveTime: o.monitor.ReadWallTime(),
+	record := &oplog.Record{RemovedDirectoryID: directoryID, AppendTime: r.monitor.Now(), Mutation: &api.Mutation{
+		Key: name.Key.Encode(), Fence: name.Fence, BaseVersionId: r.tree.GetView(name.Key).VersionID, User: op.User, SaveTime: r.monitor.ReadWallTime(),
 	}}
-	o.leases.AddLoggedRemoval(record)
-	if err = o.saver.FinishNameChange(op, change, o.appender.AppendRecords([]*oplog.Record{record}, true)); o.log.GetLast(name.Key) != record {
-		o.leases.ForgetLoggedRemoval(directoryID) // it has been withdrawn, or has committed
+	r.leases.AddLoggedRemoval(record)
+	if err = r.saver.FinishNameChange(op, change, r.appender.AppendRecords([]*oplog.Record{record}, true)); r.log.GetLast(name.Key) != record {
+		r.leases.ForgetLoggedRemoval(directoryID) // it has been withdrawn, or has committed
 	}
 	return true, err
 }
 
 // acquireAndLogRemoval blocks. It is logRemoval after a request for every name in the directory. If the response to that
 // request is lost, the call fails without an effect, which a removal by the hub cannot guarantee.
-func (o *Operations) acquireAndLogRemoval(op *call.Operation, name *call.Name, directoryID string) (isLogged bool, err error) {
-	o.hub.CountBlockingCall()
+func (r *Remover) acquireAndLogRemoval(op *call.Operation, name *call.Name, directoryID string) (isLogged bool, err error) {
+	r.hub.CountBlockingCall()
 	// op may be unable to restart. After any other failure than a cut, the hub's removal reports the cause.
-	if err := o.acquirer.AcquireEveryName(&call.Operation{User: op.User}, directoryID); errors.Is(err, filesystem.ErrCutOff) {
+	if err := r.acquirer.AcquireEveryName(&call.Operation{User: op.User}, directoryID); errors.Is(err, filesystem.ErrCutOff) {
 		return false, call.ConvertReadError(err)
 	}
-	isLogged, err = o.logRemoval(op, name, directoryID)
-	if held := o.leaseTable.GetDirectoryLease(directoryID); held != nil && !isLogged {
-		o.leases.SurrenderLeases(held.Ref)
+	isLogged, err = r.logRemoval(op, name, directoryID)
+	if held := r.leaseTable.GetDirectoryLease(directoryID); held != nil && !isLogged {
+		r.leases.SurrenderLeases(held.Ref)
 	}
 	return isLogged, err
 }
 
 // CommitRemoval blocks until the hub has removed the directory of a logged removal, or has refused to.
-func (o *Operations) CommitRemoval(group *oplog.Group) error {
+func (r *Remover) CommitRemoval(group *oplog.Group) error {
 	record := group.Records[0]
-	if err := o.monitor.WaitDurable(o.log.Freeze(group, o.monitor.GenerateID())); err != nil {
+	if err := r.monitor.WaitDurable(r.log.Freeze(group, r.monitor.GenerateID())); err != nil {
 		return err
 	}
 	send := func(isSalvaged bool) error {
-		return o.sendDirectoryOperation(record.Key(), func() *api.HubRequest { return committer.NewRemovalRequest(record, group.OperationID, isSalvaged) })
+		return r.sendDirectoryOperation(record.Key(), func() *api.HubRequest { return committer.NewRemovalRequest(record, group.OperationID, isSalvaged) })
 	}
 	err := send(false)
 	if control.GetCode(err) == api.HubError_STALE_FENCE {
@@ -86,10 +86,10 @@ func (o *Operations) CommitRemoval(group *oplog.Group) error {
 	if hubcall.IsRetryable(err) {
 		return err
 	} else if err != nil {
-		o.config.Logger.Warn("a removed directory stays, because another office has used it", "name", record.Key().String(), "error", err)
+		r.config.Logger.Warn("a removed directory stays, because another office has used it", "name", record.Key().String(), "error", err)
 	}
-	o.log.Remove(group)
-	o.leases.ForgetLoggedRemoval(record.RemovedDirectoryID)
-	o.leases.SurrenderLeases(o.idleLeases.ListIdleLeases(record.RemovedDirectoryID)...)
+	r.log.Remove(group)
+	r.leases.ForgetLoggedRemoval(record.RemovedDirectoryID)
+	r.leases.SurrenderLeases(r.idleLeases.ListIdleLeases(record.RemovedDirectoryID)...)
 	return nil
 }

@@ -82,7 +82,12 @@ func (o *Opener) holdLease(op *call.Operation, reader *opens.Handle) (release fu
 	} else if file.Link() != nodes.LinkCurrent {
 		return nil, nil
 	}
-	return o.readerLocks.AddRangeLockHolder(file, refusal, fence), nil
+	holder := o.readerLocks.AddRangeLockHolder(file, refusal, fence)
+	return func() {
+		o.monitor.Lock()
+		defer o.monitor.Unlock()
+		o.readerLocks.RemoveRangeLockHolder(file, holder)
+	}, nil
 }
 
 // checkBranchReader refuses a lock on a file whose edit has outlasted the lease, except to its editor.

@@ -150,7 +150,7 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 			return
 		}
 		members := s.sets.ListSetKeys(key)
-		if session := filesets.FindInSet(members, s.policy.FindRefusingSession); session != nil && (session.IsBeingReleased() ||
+		if session := findInSet(members, s.policy.FindRefusingSession); session != nil && (session.IsBeingReleased() ||
 			s.monitor.Now()-start < s.edits.GetReleaseTimeout(session) && s.edits.IsBeingClosed(session) ||
 			s.monitor.Now()-unusedTime < s.edits.GetReleaseTimeout(session) && s.edits.IsCompanionOfBranch(session)) {
 			s.monitor.Changed().WaitTimeout(monitor.PollInterval)
@@ -160,11 +160,11 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 			return
 		}
 		unusedTime = s.monitor.Now()
-		if refusal := filesets.FindInSet(members, s.readerLocks.FindFileLockRefusal); refusal != nil {
+		if refusal := findInSet(members, s.readerLocks.FindFileLockRefusal); refusal != nil {
 			s.hubCalls.AnswerRecall(ref, &api.AnswerRecallRequest{Refusal: refusal})
 			return
 		}
-		if deletion := filesets.FindInSet(members, s.readerLocks.FindPendingDeletion); deletion != nil && s.monitor.Now()-start < readerlocks.DeletionRecallDelay {
+		if deletion := findInSet(members, s.readerLocks.FindPendingDeletion); deletion != nil && s.monitor.Now()-start < readerlocks.DeletionRecallDelay {
 			running.SetAccepted(false)
 			s.monitor.Changed().WaitTimeout(monitor.PollInterval)
 			continue
@@ -250,4 +250,14 @@ func (s *Server) measureProgress(key namespace.Key) *api.RecallProgress {
 		}
 	}
 	return progress
+}
+
+// findInSet returns the first result of find for keys that is not nil.
+func findInSet[T any](keys []namespace.Key, find func(namespace.Key) *T) *T {
+	for _, key := range keys {
+		if found := find(key); found != nil {
+			return found
+		}
+	}
+	return nil
 }

@@ -23,6 +23,7 @@ import (
 	"leasefs/internal/edge/outbox/ordering"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/tree"
+	"leasefs/internal/edge/vfs/acquire"
 	"leasefs/internal/edge/vfs/changefeed"
 	"leasefs/internal/edge/vfs/handoff"
 	"leasefs/internal/edge/vfs/hubcall"
@@ -56,6 +57,7 @@ type Renewer struct {
 	ordering    *ordering.Order
 	idleLeases  *idle.Releaser
 	changeFeed  *changefeed.Receiver
+	acquirer    *acquire.Acquirer
 	recalls     *handoff.Server
 
 	renewalRecordTime time.Duration
@@ -68,12 +70,12 @@ func New(
 	config *host.Config, primaryTerm replica.PrimaryTerm, leaseTable *leaseclient.Table, monitor *monitor.Monitor, hub *hubsession.Sessions,
 	tree *tree.Tree, edits *edits.Table, hubCalls *hubcall.Caller, leases *leases.Manager, branches *filesets.Branches,
 	observed *observed.Store, policy *apppolicy.Policy, readerLocks *readerlocks.Table, ordering *ordering.Order, idleLeases *idle.Releaser,
-	changeFeed *changefeed.Receiver, recalls *handoff.Server,
+	changeFeed *changefeed.Receiver, acquirer *acquire.Acquirer, recalls *handoff.Server,
 ) *Renewer {
 	return &Renewer{
 		config: config, primaryTerm: primaryTerm, leaseTable: leaseTable, monitor: monitor, hub: hub, tree: tree, edits: edits,
 		hubCalls: hubCalls, leases: leases, branches: branches, observed: observed, policy: policy, readerLocks: readerLocks,
-		ordering: ordering, idleLeases: idleLeases, changeFeed: changeFeed, recalls: recalls,
+		ordering: ordering, idleLeases: idleLeases, changeFeed: changeFeed, acquirer: acquirer, recalls: recalls,
 	}
 }
 
@@ -179,7 +181,7 @@ func (r *Renewer) openLeaseSession(shard *hubsession.Shard) {
 			opened.GetAwaitedOffice() == "" {
 			r.hub.RequireCursor(shard, opened.GetFeedPosition())
 		}
-		r.leases.ReconcileLeases(shard, opened.GetLeases())
+		r.acquirer.ReconcileLeases(shard, opened.GetLeases())
 	}
 	shard.FinishOpen(opened)
 	r.renewTerm(shard, sendTime, standby, time.Duration(opened.GetLeaseTerm()))

@@ -42,7 +42,7 @@ func (r *Renewer) reconcileRestoredLeases(shard *hubsession.Shard, opened *api.O
 			unconfirmed = append(unconfirmed, ref)
 		}
 	}
-	r.leases.ReconcileLeases(shard, held)
+	r.acquirer.ReconcileLeases(shard, held)
 	r.leases.SurrenderLeases(unconfirmed...)
 	return nil
 }

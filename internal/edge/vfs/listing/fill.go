@@ -105,7 +105,7 @@ func (l *Lister) fetchFillPages(fill *catalogFill, request *api.ListRequest) err
 	}
 	byteCount, entryCount := 0, 0
 	for _, page := range pages {
-		l.catalog.PutPage(page)
+		l.entryWriter.PutPage(page)
 		if next := GetNextPageStart(page); !page.GetLast() {
 			fill.lastNames[next.DirectoryID] = next.Name
 		}

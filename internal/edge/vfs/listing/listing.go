@@ -22,6 +22,7 @@ import (
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/tree"
+	"leasefs/internal/edge/tree/entrywriter"
 	"leasefs/internal/edge/vfs/hubcall"
 )
 
@@ -53,6 +54,7 @@ type Lister struct {
 	tree        *tree.Tree
 	edits       *edits.Table
 	hubCalls    *hubcall.Caller
+	entryWriter *entrywriter.Writer
 
 	listings map[string]*Listing // the directories being listed
 }
@@ -61,10 +63,11 @@ type Lister struct {
 func New(
 	config *host.Config, primaryTerm replica.PrimaryTerm, catalog *catalog.Catalog, fileSets *fileset.Table, monitor *monitor.Monitor,
 	nodes *nodes.Table, hub *hubsession.Sessions, nameLocks *namelocks.Table, tree *tree.Tree, edits *edits.Table, hubCalls *hubcall.Caller,
+	entryWriter *entrywriter.Writer,
 ) *Lister {
 	return &Lister{
 		config: config, primaryTerm: primaryTerm, catalog: catalog, fileSets: fileSets, monitor: monitor, nodes: nodes, hub: hub,
-		nameLocks: nameLocks, tree: tree, edits: edits, hubCalls: hubCalls, listings: map[string]*Listing{},
+		nameLocks: nameLocks, tree: tree, edits: edits, hubCalls: hubCalls, entryWriter: entryWriter, listings: map[string]*Listing{},
 	}
 }
 
@@ -112,7 +115,7 @@ func (l *Lister) fetchPages(progress *Listing, directoryID string) error {
 		}
 		resetCount = l.hub.ResetCount()
 		for _, page := range pages {
-			l.catalog.PutPage(page)
+			l.entryWriter.PutPage(page)
 			if page.GetStart().GetDirectoryId() == start.DirectoryID {
 				start = GetNextPageStart(page)
 			}
@@ -244,7 +247,7 @@ func (l *Lister) FetchEntry(op *call.Operation, key namespace.Key) error {
 	if err != nil {
 		return hubcall.ConvertHubError(err)
 	}
-	l.catalog.Put(response.GetLookup().GetEntry())
+	l.entryWriter.Put(response.GetLookup().GetEntry())
 	return nil
 }
 

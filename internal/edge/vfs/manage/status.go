@@ -194,7 +194,8 @@ func (s *StatusReader) GetStatus() filesystem.Status {
 func (s *StatusReader) WaitCommitted(timeout time.Duration) error {
 	return s.runner.Run(filesystem.Caller{}, func(op *call.Operation) error {
 		s.checkpoints.PublishRecoveredCheckpoints()
-		defer s.policy.BeginDrain()()
+		s.policy.BeginDrain()
+		defer s.policy.EndDrain()
 		// The release that publishes a closed file arrives after close(2) has returned.
 		isReleaseDue := func(open *opens.Handle) bool {
 			return workingcopy.Get(open.Node()).HasUnpublishedChanges() && open.Node().Link() == nodes.LinkCurrent &&

@@ -40,31 +40,32 @@ import (
 
 // Operations implements filesystem.NameCalls.
 type Operations struct {
-	config      *host.Config
-	catalog     *catalog.Catalog
-	log         *oplog.Log
-	monitor     *monitor.Monitor
-	nodes       *nodes.Table
-	hub         *hubsession.Sessions
-	nameLocks   *namelocks.Table
-	tree        *tree.Tree
-	edits       *edits.Table
-	retries     *kernelcompat.Retries
-	listings    *listing.Lister
-	policy      *apppolicy.Policy
-	ordering    *ordering.Order
-	lifecycle   *lifecycle.Driver
-	appender    *appender.Appender
-	markers     *records.Markers
-	flushes     *records.Flushes
-	judge       *verdict.Judge
-	changeFeed  *changefeed.Receiver
-	resolver    *locking.Resolver
-	locker      *locking.Locker
-	runner      *runner.Runner
-	saver       *saving.Saver
-	directories *directory.Operations
-	opener      *files.Opener
+	config     *host.Config
+	catalog    *catalog.Catalog
+	log        *oplog.Log
+	monitor    *monitor.Monitor
+	nodes      *nodes.Table
+	hub        *hubsession.Sessions
+	nameLocks  *namelocks.Table
+	tree       *tree.Tree
+	edits      *edits.Table
+	retries    *kernelcompat.Retries
+	listings   *listing.Lister
+	policy     *apppolicy.Policy
+	ordering   *ordering.Order
+	lifecycle  *lifecycle.Driver
+	appender   *appender.Appender
+	markers    *records.Markers
+	flushes    *records.Flushes
+	judge      *verdict.Judge
+	changeFeed *changefeed.Receiver
+	resolver   *locking.Resolver
+	locker     *locking.Locker
+	runner     *runner.Runner
+	saver      *saving.Saver
+	remover    *directory.Remover
+	mover      *directory.Mover
+	opener     *files.Opener
 }
 
 // New returns an Operations with its collaborators.
@@ -73,13 +74,13 @@ func New(
 	nameLocks *namelocks.Table, tree *tree.Tree, edits *edits.Table, retries *kernelcompat.Retries, listings *listing.Lister,
 	policy *apppolicy.Policy, ordering *ordering.Order, lifecycle *lifecycle.Driver, appender *appender.Appender, markers *records.Markers,
 	flushes *records.Flushes, judge *verdict.Judge, changeFeed *changefeed.Receiver, resolver *locking.Resolver, locker *locking.Locker,
-	runner *runner.Runner, saver *saving.Saver, directories *directory.Operations, opener *files.Opener,
+	runner *runner.Runner, saver *saving.Saver, remover *directory.Remover, mover *directory.Mover, opener *files.Opener,
 ) *Operations {
 	return &Operations{
 		config: config, catalog: catalog, log: log, monitor: monitor, nodes: nodes, hub: hub, nameLocks: nameLocks, tree: tree, edits: edits,
 		retries: retries, listings: listings, policy: policy, ordering: ordering, lifecycle: lifecycle, appender: appender, markers: markers,
 		flushes: flushes, judge: judge, changeFeed: changeFeed, resolver: resolver, locker: locker, runner: runner, saver: saver,
-		directories: directories, opener: opener,
+		remover: remover, mover: mover, opener: opener,
 	}
 }
 
@@ -151,7 +152,7 @@ func (o *Operations) Unlink(caller filesystem.Caller, parent filesystem.NodeID, 
 	return o.runner.RunChange(caller, func(op *call.Operation) error {
 		name, err := o.resolver.ResolveName(op, parent, spelling, call.IntentChange)
 		if err == nil && op.IsDeletionPending != nil && namespace.IsDirectory(o.tree.GetLiveInode(name.Key)) {
-			return o.directories.PrepareDirectoryDeletion(op, name)
+			return o.remover.PrepareDirectoryDeletion(op, name)
 		}
 		if err == nil {
 			err = checkRemovable(o.tree.GetLiveInode(name.Key))
@@ -202,8 +203,8 @@ func (o *Operations) RemoveDirectory(caller filesystem.Caller, parent filesystem
 			return err
 		}
 		removed := o.nodes.GetDirectoryByID(o.tree.GetLiveInode(name.Key).GetFileId())
-		if err = o.directories.RemoveDirectory(op, name, false); errors.Is(err, filesystem.ErrCutOff) && o.tree.IsOnlyLocal(name.Key) {
-			err = o.directories.RemoveDirectory(op, name, false) // the outage has begun, or been noticed, during the call
+		if err = o.remover.RemoveDirectory(op, name, false); errors.Is(err, filesystem.ErrCutOff) && o.tree.IsOnlyLocal(name.Key) {
+			err = o.remover.RemoveDirectory(op, name, false) // the outage has begun, or been noticed, during the call
 		}
 		if err == nil && removed != nil {
 			o.changeFeed.KeepVersionsUnderFormerPaths(op, removed.JoinPath(""), observed.ListKnownPaths(removed))

@@ -18,7 +18,8 @@ func (o *Operations) Rename(
 ) error {
 	return o.runner.RunChange(caller, func(op *call.Operation) error {
 		if parent != newParent {
-			defer o.nameLocks.BeginRenameBetweenDirectories()()
+			o.nameLocks.BeginRenameBetweenDirectories()
+			defer o.nameLocks.EndRenameBetweenDirectories()
 		}
 		source, err := o.resolver.ResolveName(op, parent, spelling, call.IntentChange)
 		if err != nil {
@@ -33,7 +34,7 @@ func (o *Operations) Rename(
 		}
 		switch o.tree.GetLiveInode(source.Key).GetKind() {
 		case api.Kind_KIND_DIRECTORY:
-			return o.directories.MoveDirectory(op, source, destination, noReplace)
+			return o.mover.MoveDirectory(op, source, destination, noReplace)
 		case api.Kind_KIND_FILE:
 			destination.Intent, destination.Source = call.IntentPlaceFile, source.Key
 			o.policy.NoteRenameAttempt(op.UID, source.Key, destination.Key)
@@ -58,10 +59,13 @@ func (o *Operations) Rename(
 		if inode := o.tree.GetView(source.Key).Inode; inode == nil || namespace.IsDirectory(inode) {
 			return filesystem.ErrStale
 		}
-		restore := o.flushes.SetUnsavedWritesAside(o.nodes.GetLinked(source.Key))
+		moved := o.nodes.GetLinked(source.Key)
+		modifyTime, hasUnsavedWrites := o.flushes.HideUnsavedWrites(moved)
 		change := o.saver.BeginNameChange(op, source, destination)
 		position := o.moveFile(op, source, destination)
-		restore()
+		if hasUnsavedWrites {
+			o.flushes.RevealUnsavedWrites(moved, modifyTime)
+		}
 		return o.saver.FinishNameChange(op, change, position)
 	})
 }
@@ -87,7 +91,7 @@ func (o *Operations) moveFile(op *call.Operation, source, destination *call.Name
 	o.saver.DisplaceName(op, destination, to, true)
 	o.saver.NoteRemoval(source, from)
 	completesSave := to.Replaced() == nil && !to.IsAuxiliary() && o.policy.IsOwnNewFile(op, source)
-	removed, replaced := o.judge.JudgeRename(op, source, destination, moved)
+	removed, replaced := o.judge.JudgeRename(op, source, destination, moved, inode)
 	if to.Replaced().GetKind() == api.Kind_KIND_FILE && o.policy.IsOwnTemporaryFile(op.UID, from, inode) {
 		inode.BirthTime = to.Replaced().GetBirthTime() // as on NTFS
 	}

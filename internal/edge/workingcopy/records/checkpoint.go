@@ -171,16 +171,19 @@ func (c *Checkpoints) DropCheckpoint(closed *nodes.Node) {
 // holdRecoveredCheckpoint keeps a checkpoint of the previous primary term for recoveredCheckpointDelay.
 func (c *Checkpoints) holdRecoveredCheckpoint(stored replica.Record) {
 	if len(c.recoveredCheckpoints) == 0 {
-		c.monitor.Spawn(func() {
-			if c.monitor.Sleep(recoveredCheckpointDelay); !c.monitor.IsClosed() {
-				c.PublishRecoveredCheckpoints()
-			}
-		})
+		c.monitor.Spawn(c.publishAfterDelay)
 	}
 	record, _ := oplog.DecodeRecord(stored)
 	c.recoveredCheckpoints = append(c.recoveredCheckpoints, &Checkpoint{
 		storeKey: stored.Key, record: record, holdsUnreportedWrites: !strings.HasPrefix(stored.Key, previousVersionPrefix),
 	})
+}
+
+// publishAfterDelay blocks for recoveredCheckpointDelay, and then publishes the recovered checkpoints.
+func (c *Checkpoints) publishAfterDelay() {
+	if c.monitor.Sleep(recoveredCheckpointDelay); !c.monitor.IsClosed() {
+		c.PublishRecoveredCheckpoints()
+	}
 }
 
 // PublishRecoveredCheckpoints makes recovery copies of the saves that nobody has repeated.

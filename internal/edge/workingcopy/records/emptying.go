@@ -18,8 +18,9 @@ import (
 
 // emptiedVersion is the previous version of an emptied file, stored as a checkpoint while a save may be in progress.
 type emptiedVersion struct {
-	Checkpoint
-	savers []*opens.Handle // the open handles that have emptied the file or written to it since
+	storeKey string
+	record   *oplog.Record
+	savers   []*opens.Handle // the open handles that have emptied the file or written to it since
 	// isShared is set once another user has published writes of savers. New contents then do not prove that the save has ended.
 	isShared bool
 }
@@ -37,7 +38,7 @@ func (f *Flushes) protectEmptiedVersion(emptied *nodes.Node, previous *api.Draft
 		return
 	}
 	record := f.checkpoints.newCheckpointRecord(emptied.Key(), emptied.Inode(), savers[0].User(), previous)
-	stored := &emptiedVersion{Checkpoint: Checkpoint{storeKey: previousVersionPrefix + f.monitor.GenerateID(), record: record}, savers: savers}
+	stored := &emptiedVersion{storeKey: previousVersionPrefix + f.monitor.GenerateID(), record: record, savers: savers}
 	f.emptiedVersions[emptied] = stored
 	f.primaryTerm.Apply(record.Encode(stored.storeKey))
 }

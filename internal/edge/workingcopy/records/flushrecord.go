@@ -105,13 +105,17 @@ func (f *Flushes) WatchRelease(closed *opens.Handle) {
 		return
 	}
 	closed.SetWatchedRecord(record)
-	f.monitor.Spawn(func() {
-		if f.monitor.Sleep(savehint.Linger); !f.monitor.IsClosed() && workingcopy.Get(saved).FlushRecord() == record &&
-			opens.CountReleasingWriters(saved) == 0 && closed.WatchedRecord() == record {
-			f.MarkFlushUnfinished(saved)
-			f.markers.StoreWriteMarker(closed)
-		}
-	})
+	f.monitor.Spawn(func() { f.awaitRelease(closed, record) })
+}
+
+// awaitRelease blocks for Linger, and marks record as unfinished unless closed has been released by then.
+func (f *Flushes) awaitRelease(closed *opens.Handle, record *oplog.Record) {
+	saved := closed.Node()
+	if f.monitor.Sleep(savehint.Linger); !f.monitor.IsClosed() && workingcopy.Get(saved).FlushRecord() == record &&
+		opens.CountReleasingWriters(saved) == 0 && closed.WatchedRecord() == record {
+		f.MarkFlushUnfinished(saved)
+		f.markers.StoreWriteMarker(closed)
+	}
 }
 
 // PublishFlushed moves the node's acknowledged state into the log. If the stored flush record would not have survived a

@@ -30,7 +30,7 @@ func (f *Flushes) listUnfinishedWriters(saved *nodes.Node) []*opens.Handle {
 }
 
 // IsSavedByOthers reports whether the node has an unfinished save that replaces saved bytes, and isOwn is true for none of its writers.
-func (f *Flushes) IsSavedByOthers(saved *nodes.Node, isOwn func(*opens.Handle) bool) bool {
+func (f *Flushes) IsSavedByOthers(saved *nodes.Node, isOwn opens.Filter) bool {
 	writers := f.listUnfinishedWriters(saved)
 	return len(writers) > 0 && f.tree.GetView(saved.Key()).GetSize() > 0 &&
 		!slices.ContainsFunc(writers, func(writer *opens.Handle) bool { return isOwn(writer) || writer.HasMappedWrites() })
@@ -71,15 +71,18 @@ func IsWriteBarrier(synced *opens.Handle) bool {
 	return synced.LastIDAtChange() != 0 && !workingcopy.Get(synced.Node()).IsRewritten() || namespace.IsJournalName(synced.Node().Key().Name)
 }
 
-// SetUnsavedWritesAside lets a rename move the last saved version of a node that may have unsaved writes.
-// The caller must call restore after it has logged the rename, and before it releases the mutex.
-func (f *Flushes) SetUnsavedWritesAside(moved *nodes.Node) (restore func()) {
-	if moved == nil || workingcopy.Get(moved).IsSaving() ||
-		!workingcopy.Get(moved).HasNewContent() &&
-			(workingcopy.Get(moved).FlushRecord() == nil || workingcopy.Get(moved).FlushState() != workingcopy.FlushUnfinished) {
-		return func() {}
+// HideUnsavedWrites lets a rename move the last saved version of a node, which may be nil. If it has unsaved writes, the caller
+// must pass modifyTime to RevealUnsavedWrites after it has logged the rename, and before it releases the mutex.
+func (f *Flushes) HideUnsavedWrites(moved *nodes.Node) (modifyTime int64, hasUnsavedWrites bool) {
+	if moved == nil {
+		return 0, false
 	}
-	if record := workingcopy.Get(moved).FlushRecord(); record != nil && workingcopy.Get(moved).FlushState() == workingcopy.FlushUnfinished {
+	working := workingcopy.Get(moved)
+	isUnfinished := working.FlushRecord() != nil && working.FlushState() == workingcopy.FlushUnfinished
+	if working.IsSaving() || !working.HasNewContent() && !isUnfinished {
+		return 0, false
+	}
+	if record := working.FlushRecord(); isUnfinished {
 		deletion := replica.NewDeletion(workingcopy.FormatFlushKey(record))
 		if state := f.checkpoints.GetCheckpoint(moved); state.record == nil {
 			f.checkpoints.PutCheckpoint(moved, record.Draft, state.serial, deletion)
@@ -89,17 +92,20 @@ func (f *Flushes) SetUnsavedWritesAside(moved *nodes.Node) (restore func()) {
 		f.retractFlushed(moved)
 	}
 	f.PublishFlushed(moved)
-	modifyTime := moved.GetAttributes().Inode.GetModifyTime()
+	modifyTime = moved.GetAttributes().Inode.GetModifyTime()
 	moved.SetInode(proto.CloneOf(f.tree.GetView(moved.Key()).Inode))
-	workingcopy.Get(moved).ForgetWithdrawn()
-	return func() {
-		moved.SetWriteTime(modifyTime)
-		if last := f.log.GetLast(moved.Key()); last != nil {
-			last.MayBeCopied = true
-			moved.SetVersionID(last.Mutation.GetVersionId())
-			for _, writer := range workingcopy.Get(moved).UnsavedWriters() {
-				writer.SetMovedInSave(true)
-			}
+	working.ForgetWithdrawn()
+	return modifyTime, true
+}
+
+// RevealUnsavedWrites follows HideUnsavedWrites and the rename.
+func (f *Flushes) RevealUnsavedWrites(moved *nodes.Node, modifyTime int64) {
+	moved.SetWriteTime(modifyTime)
+	if last := f.log.GetLast(moved.Key()); last != nil {
+		last.MayBeCopied = true
+		moved.SetVersionID(last.Mutation.GetVersionId())
+		for _, writer := range workingcopy.Get(moved).UnsavedWriters() {
+			writer.SetMovedInSave(true)
 		}
 	}
 }

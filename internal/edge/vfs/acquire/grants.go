@@ -1,0 +1,32 @@
+package acquire
+
+import (
+	"leasefs/api"
+	"leasefs/internal/edge/hubsession"
+	"leasefs/internal/edge/leaseclient"
+)
+
+// ReconcileLeases makes the table equal to the hub's, apart from what this office has surrendered.
+// The local table may be older than the hub's after a takeover.
+func (a *Acquirer) ReconcileLeases(shard *hubsession.Shard, grants []*api.Grant) {
+	a.leases.DropUnlistedLeases(shard, grants)
+	// Names come first, so that a directory lease covers only those without a lease of their own.
+	for _, isDirectoryPass := range []bool{false, true} {
+		for _, grant := range grants {
+			if (grant.GetKey().GetName() == "") == isDirectoryPass {
+				a.installGrant(grant, nil)
+			}
+		}
+	}
+}
+
+// installGrant stores a usable grant and its entry.
+func (a *Acquirer) installGrant(grant *api.Grant, surrenderedInFlight []leaseclient.Ref) {
+	if !a.leases.CanInstall(grant, surrenderedInFlight) {
+		return
+	}
+	if grant.GetEntry() != nil {
+		a.entryWriter.Put(grant.GetEntry())
+	}
+	a.leases.InstallGrant(grant, surrenderedInFlight)
+}
