@@ -23,7 +23,7 @@ var (
 	// rulePackages hold rules and formats. They read no clock and perform no I/O.
 	rulePackages = []string{
 		"internal/core/lease", "internal/core/namespace", "internal/core/chunk", "internal/core/identifier", "internal/net/wire",
-		"internal/edge/savehint", "internal/edge/editsession", "internal/edge/provenance", "internal/hub/state", "internal/core/access",
+		"internal/edge/savehint", "internal/edge/idletime", "internal/edge/editsession", "internal/edge/provenance", "internal/hub/state", "internal/core/access",
 		"internal/edge/prefetch", "internal/edge/fileset", "internal/edge/leaseclient", "internal/core/tomlkeys",
 	}
 	// simulationBoundary is where protocol code ends: the simulation replaces these packages' implementations.

@@ -37,6 +37,7 @@ var productLayout = edgeLayout{
 		{"internal/edge/vfs/locking", sequence},
 		{"internal/edge/vfs/runner", sequence},
 		{"internal/edge/vfs/saving", sequence},
+		{"internal/edge/vfs/timers", sequence},
 		{"internal/edge/vfs/filelock", sequence},
 		{"internal/edge/vfs/directory", sequence},
 		{"internal/edge/outbox", component},
@@ -56,7 +57,7 @@ var productLayout = edgeLayout{
 		"internal/edge/leases.Manager.coverBacklog",
 		"internal/edge/leases.Manager.sendReleases",
 		"internal/edge/leases/idle.Releaser.returnOnceIdle",
-		"internal/edge/leases/namelocks.Table.runIdleTimers",
+
 		"internal/edge/opens/readerlocks.Table.watchPendingDeletion",
 		"internal/edge/outbox.Committer.commitGroup",
 		"internal/edge/outbox.Scheduler.runDispatcher",

@@ -152,6 +152,7 @@ const (
 // reference to the node, which Forget removes.
 type FileSystem interface {
 	NameCalls
+	Renamer
 	AttributeCalls
 	OpenCalls
 	HandleCalls
@@ -172,6 +173,10 @@ type NameCalls interface {
 	MakeSymlink(caller Caller, parent NodeID, name, target string) (Attributes, error)
 	Unlink(caller Caller, parent NodeID, name string) error
 	RemoveDirectory(caller Caller, parent NodeID, name string) error
+}
+
+// Renamer moves files and directories.
+type Renamer interface {
 	Rename(caller Caller, parent NodeID, name string, newParent NodeID, newName string, noReplace bool) error
 }
 

@@ -20,6 +20,7 @@ import (
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/hubsession"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/kernelcompat"
 	"leasefs/internal/edge/leases"
 	"leasefs/internal/edge/leases/namelocks"
@@ -38,7 +39,7 @@ type Policy struct {
 	catalog    *catalog.Catalog
 	log        *oplog.Log
 	fileSets   *fileset.Table
-	hints      *savehint.Tracker
+	hints      *idletime.Tracker
 	dispatcher *committer.Dispatcher
 	monitor    *monitor.Monitor
 	nodes      *nodes.Table
@@ -57,7 +58,7 @@ type Policy struct {
 
 // New returns a Policy with its collaborators.
 func New(
-	config *host.Config, catalog *catalog.Catalog, log *oplog.Log, fileSets *fileset.Table, hints *savehint.Tracker,
+	config *host.Config, catalog *catalog.Catalog, log *oplog.Log, fileSets *fileset.Table, hints *idletime.Tracker,
 	dispatcher *committer.Dispatcher, monitor *monitor.Monitor, nodes *nodes.Table, hub *hubsession.Sessions, nameLocks *namelocks.Table,
 	tree *tree.Tree, edits *edits.Table, retries *kernelcompat.Retries, leases *leases.Manager, sets *filesets.Index,
 	branches *filesets.Branches, observed *observed.Store,
@@ -158,7 +159,7 @@ func (p *Policy) IsSaveOfMovedDocument(op *call.Operation, name *call.Name, form
 		isBackup := p.config.Patterns.IsBackup
 		return other.Key != name.Key && !isBackup(other.Key.Name, name.Key.Name) && !isBackup(other.Directory.Key().Name, name.Key.Name)
 	})
-	return !isRenamedAway && slices.ContainsFunc(p.hints.ListTemporaries(name.Key.DirectoryID, op.UID), func(temporary *savehint.Temporary) bool {
+	return !isRenamedAway && slices.ContainsFunc(p.hints.ListTemporaries(name.Key.DirectoryID, op.UID), func(temporary *idletime.Temporary) bool {
 		return temporary.Client == uint64(op.Client) && temporary.MayReplace(name.Key)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/editsession"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/savehint"
 )
@@ -86,7 +87,7 @@ func (p *Policy) mayBackUp(op *call.Operation, edited *edits.Session, backup nam
 	}
 	// A failover loses the clients of an edit session.
 	return edited.HasWriterOf(op.Client) || GetEvidence(edited).editor == op.Client || member.Phase == editsession.Recovered ||
-		slices.ContainsFunc(p.hints.ListTemporaries(edited.Key.DirectoryID, op.UID), func(temporary *savehint.Temporary) bool {
+		slices.ContainsFunc(p.hints.ListTemporaries(edited.Key.DirectoryID, op.UID), func(temporary *idletime.Temporary) bool {
 			return temporary.Client == uint64(op.Client) && temporary.MayReplace(edited.Key)
 		})
 }

@@ -11,6 +11,7 @@ import (
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/editsession"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
 	"leasefs/internal/edge/savehint"
@@ -36,8 +37,8 @@ type Evidence struct {
 	ownerFileWriter        filesystem.ClientID // another office that gets the document can replace or remove that file
 	isCopiedFromTemporary  bool                // a write-open has been a step of a save with a temporary file
 
-	timers           map[uint32]*savehint.Timer // of the members without a handle, by UID
-	publicationTimer savehint.Timer             // of a new file
+	timers           map[uint32]*idletime.Timer // of the members without a handle, by UID
+	publicationTimer idletime.Timer             // of a new file
 	isRemovalAwaited bool                       // by the next holder of a mutex
 	activityTime     time.Duration
 }
@@ -61,7 +62,7 @@ func (e *Evidence) ActivityTime() time.Duration { return e.activityTime }
 func GetEvidence(s *edits.Session) *Evidence {
 	evidence := attachment.Get[Evidence](s.Attachments())
 	if evidence.session == nil {
-		evidence.session, evidence.timers = s, map[uint32]*savehint.Timer{}
+		evidence.session, evidence.timers = s, map[uint32]*idletime.Timer{}
 	}
 	return evidence
 }
@@ -80,11 +81,13 @@ func (p *Policy) NoteSave(edited *edits.Session, inode *api.Inode) {
 	evidence.isClosedForRename = evidence.isClosedForRename && nodes.GetContentID(inode) == nodes.GetContentID(p.tree.GetView(edited.Key).Inode)
 }
 
-// GetMemberTimer returns the idle timer of a member without a handle, or nil.
-func (e *Evidence) GetMemberTimer(uid uint32) *savehint.Timer { return e.timers[uid] }
-
-// AddMemberTimer makes timer that of the member with its UID.
-func (e *Evidence) AddMemberTimer(timer *savehint.Timer) { e.timers[timer.UID] = timer }
+// GetMemberTimer returns the idle timer of a member without a handle, and adds a stopped one if it has none.
+func (e *Evidence) GetMemberTimer(uid uint32) *idletime.Timer {
+	if key := e.session.Key; e.timers[uid] == nil {
+		e.timers[uid] = &idletime.Timer{Purpose: idletime.ForMember, DirectoryID: key.DirectoryID, Name: key.Name, UID: uid}
+	}
+	return e.timers[uid]
+}
 
 // StopMemberTimer stops and drops the timer of a member, if it has one.
 func (p *Policy) StopMemberTimer(edited *edits.Session, uid uint32) {
@@ -94,20 +97,20 @@ func (p *Policy) StopMemberTimer(edited *edits.Session, uid uint32) {
 	}
 }
 
-// StartPublicationTimer makes timer expire when the new file of an edit session should become visible.
-func (p *Policy) StartPublicationTimer(joined *edits.Session, timer savehint.Timer) {
-	timeout := savehint.SaveGap
+// StartPublicationTimer starts the timer that expires when the new file of the user uid in an edit session should become visible.
+func (p *Policy) StartPublicationTimer(joined *edits.Session, uid uint32) {
+	timeout := idletime.SaveGap
 	if p.config.Patterns.IsLockFile(joined.Key.Name) {
-		timeout = savehint.Linger / 2
+		timeout = idletime.Linger / 2
 	}
 	p.StopPublicationTimer(joined)
-	GetEvidence(joined).publicationTimer = timer
+	GetEvidence(joined).publicationTimer = idletime.Timer{Purpose: idletime.ForPublication, DirectoryID: joined.Key.DirectoryID, Name: joined.Key.Name, UID: uid}
 	p.nameLocks.RestartTimer(&GetEvidence(joined).publicationTimer, timeout)
 }
 
 // RepeatPublicationTimer defers the publication of the new file of an edit session.
 func (p *Policy) RepeatPublicationTimer(joined *edits.Session) {
-	p.hints.Repeat(&GetEvidence(joined).publicationTimer, savehint.SaveGap, p.monitor.Now())
+	p.hints.Repeat(&GetEvidence(joined).publicationTimer, idletime.SaveGap, p.monitor.Now())
 }
 
 // StopPublicationTimer cancels the publication of the new file of an edit session.
@@ -125,7 +128,7 @@ func (p *Policy) FollowsSaveStep(op *call.Operation, edited *edits.Session) bool
 	member, _ := edited.FindMember(op.UID)
 	needsReopen := isHandleReplaced || member.IsEditor && (edited.Replaced() != nil || evidence.isCopiedFromTemporary)
 	if evidence.editor == op.Client && evidence.saveTime > 0 && evidence.awaitsReopen() &&
-		(!edited.HasHandle() || isHandleReplaced || p.monitor.Now()-evidence.saveTime < savehint.Linger) &&
+		(!edited.HasHandle() || isHandleReplaced || p.monitor.Now()-evidence.saveTime < idletime.Linger) &&
 		(p.edits.HasOwnerFile(edited, op.UID) || isHandleReplaced && hadOwnerFile || needsReopen && !p.hub.GetShard(edited.Key.DirectoryID).IsConnected()) {
 		return true
 	}

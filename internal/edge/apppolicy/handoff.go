@@ -6,6 +6,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/edits"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/savehint"
@@ -35,7 +36,7 @@ func (p *Policy) findOpenRemoval(key namespace.Key) *edits.Session {
 	owner := namespace.Key{DirectoryID: key.DirectoryID, Name: savehint.FormatLibreOfficeOwner(key.Name)}
 	for _, awaited := range append(edits.ListJournalKeys(key), owner) {
 		if removed := p.edits.GetSession(awaited); removed != nil && removed.HasFileOpen() && p.edits.IsDocumentMissing(removed) &&
-			p.monitor.Now()-GetEvidence(removed).activityTime > savehint.Linger {
+			p.monitor.Now()-GetEvidence(removed).activityTime > idletime.Linger {
 			return removed
 		}
 	}
@@ -57,7 +58,7 @@ func (p *Policy) ComputeHandOffDelay(key namespace.Key, isStarved bool) (time.Du
 		delay = max(delay, savehint.GetHandOffDelay(member.Phase, GetEvidence(session).closesBeforeSaving))
 	}
 	if GetEvidence(session).mayBeRecreated && p.edits.IsDocumentMissing(session) {
-		delay = savehint.Linger
+		delay = idletime.Linger
 	}
 	return delay - p.MeasureSessionIdleTime(session), session.NewRefusal()
 }
@@ -82,7 +83,7 @@ func (p *Policy) FindStalledSave(groups []*oplog.Group) *edits.Session {
 // getStallTimeout returns the idle time after which a removal is a stalled save. A finished one first gets the time to commit.
 func (p *Policy) getStallTimeout(removed *edits.Session) time.Duration {
 	if p.IsRemovalFinished(removed) {
-		return max(MaxRecallStall, savehint.RecreationGap)
+		return max(MaxRecallStall, idletime.RecreationGap)
 	}
 	return MaxRecallStall
 }

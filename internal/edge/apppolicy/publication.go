@@ -12,10 +12,10 @@ import (
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/editsession"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
 	"leasefs/internal/edge/oplog"
-	"leasefs/internal/edge/savehint"
 )
 
 // This file decides when other offices see the intermediate steps of an edit session.
@@ -34,17 +34,17 @@ func (p *Policy) IsPublicationOverdue(record *oplog.Record) bool {
 	if own := p.edits.GetSession(record.Key()); own != nil && GetEvidence(own).saveTime == 0 {
 		age = max(age, time.Duration(p.monitor.ReadWallTime()-record.Mutation.GetSaveTime()))
 	}
-	return age >= savehint.MaxPublicationDelay
+	return age >= idletime.MaxPublicationDelay
 }
 
-// IsRemovalFinished reports whether no new file has followed the removal of a document within savehint.SaveGap.
+// IsRemovalFinished reports whether no new file has followed the removal of a document within idletime.SaveGap.
 func (p *Policy) IsRemovalFinished(removed *edits.Session) bool {
-	return !p.edits.HasNewFile(removed) && p.monitor.Now()-GetEvidence(removed).activityTime >= savehint.SaveGap
+	return !p.edits.HasNewFile(removed) && p.monitor.Now()-GetEvidence(removed).activityTime >= idletime.SaveGap
 }
 
 // isRemovalDrained reports whether a removal no longer waits for its replacement, because a mutex or WaitCommitted waits for it.
 func (p *Policy) isRemovalDrained(removed *edits.Session) bool {
-	return GetEvidence(removed).isRemovalAwaited || p.IsDraining() && p.monitor.Now()-GetEvidence(removed).activityTime >= savehint.SaveGap
+	return GetEvidence(removed).isRemovalAwaited || p.IsDraining() && p.monitor.Now()-GetEvidence(removed).activityTime >= idletime.SaveGap
 }
 
 // IsRemovalFinal reports whether removal, the last record of own's name, commits although own has not ended.
@@ -54,7 +54,7 @@ func (p *Policy) IsRemovalFinal(own *edits.Session, removal *oplog.Record) bool 
 		return true
 	}
 	idleTime, group := p.monitor.Now()-GetEvidence(own).activityTime, removal.Group()
-	if !own.HasFileOpen() || idleTime < savehint.Linger {
+	if !own.HasFileOpen() || idleTime < idletime.Linger {
 		return false
 	}
 	remover, _ := own.FindMember(removal.Mutation.GetUser().GetUid())
@@ -70,16 +70,16 @@ func (p *Policy) IsRemovalFinal(own *edits.Session, removal *oplog.Record) bool 
 	hasOtherNames := slices.ContainsFunc(group.Records, func(other *oplog.Record) bool { return other.Key() != own.Key })
 	isFinished, isDrained, isAwaited := p.IsRemovalFinished(own), p.IsDraining(), group.Transfer.IsAwaited.Load()
 	return hasOtherNames && (!maySave || isDrained || isAwaited) || isDrained && (isFinished || !own.HasHandle()) ||
-		isFinished && idleTime >= savehint.RecreationGap && (isAwaited || p.dispatcher.HasSuccessors(group))
+		isFinished && idleTime >= idletime.RecreationGap && (isAwaited || p.dispatcher.HasSuccessors(group))
 }
 
 // GetRemovalDelay returns the idle time after which an awaited group commits with removal, the last record of own's name.
 // Somebody who waits for another name of the group, such as the backup, must not cut a save in two.
 func GetRemovalDelay(own *edits.Session, removal *oplog.Record) time.Duration {
 	if GetEvidence(own).mayBeRecreated && slices.ContainsFunc(removal.Group().Records, func(other *oplog.Record) bool { return other.Key() != own.Key }) {
-		return savehint.Linger
+		return idletime.Linger
 	}
-	return savehint.HandOffDelay
+	return idletime.HandOffDelay
 }
 
 // IsAwaitingApplication reports whether record is a step of a save that an open application has yet to finish.
@@ -143,7 +143,7 @@ func (p *Policy) FindEmptying(key namespace.Key) *oplog.Record {
 // IsEmptyingDeferred reports whether record empties a document whose edit session may still save new contents.
 func (p *Policy) IsEmptyingDeferred(record *oplog.Record) bool {
 	group := record.Group()
-	return p.FindEmptying(record.Key()) == record && p.monitor.Now()-record.AppendTime < savehint.StalledSaveTimeout &&
+	return p.FindEmptying(record.Key()) == record && p.monitor.Now()-record.AppendTime < idletime.StalledSaveTimeout &&
 		!p.IsDraining() && !group.Transfer.IsAwaited.Load() &&
 		!slices.ContainsFunc(group.Records, func(other *oplog.Record) bool { return other.Mutation.GetChangesPermissions() })
 }

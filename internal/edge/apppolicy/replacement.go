@@ -9,6 +9,7 @@ import (
 	"leasefs/internal/edge/conflicts/observed"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/editsession"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
 	"leasefs/internal/edge/oplog"
@@ -74,11 +75,11 @@ func (p *Policy) noteLateReplacement(op *call.Operation, key namespace.Key) {
 }
 
 // isExistingDocument reports whether the file that has just been removed is committed, or older than its edit session or than
-// savehint.SaveGap. No save begins by removing a file that it has only just created.
+// idletime.SaveGap. No save begins by removing a file that it has only just created.
 func (p *Policy) isExistingDocument(removed *edits.Session) bool {
 	return removed.Head.GetInode() != nil || slices.ContainsFunc(p.log.GetQueue(removed.Key), func(record *oplog.Record) bool {
 		return !record.IsDeletion() && (record.SessionOpenTime != removed.OpenTime() ||
-			p.monitor.Now()-cmp.Or(record.SupersededTime, record.AppendTime) > savehint.SaveGap)
+			p.monitor.Now()-cmp.Or(record.SupersededTime, record.AppendTime) > idletime.SaveGap)
 	})
 }
 
@@ -118,7 +119,7 @@ func (p *Policy) predictReplacement(op *call.Operation, from, to *edits.Session,
 	if to != nil && to.Key.DirectoryID != from.Key.DirectoryID {
 		temporaries = slices.Concat(temporaries, p.hints.ListTemporaries(to.Key.DirectoryID, op.UID))
 		// A directory that the user has just made holds the new version, whatever their names are.
-		isNew := directory.Inode().GetUid() == op.UID && p.monitor.ReadWallTime()-directory.Inode().GetBirthTime() < int64(savehint.SaveGap)
+		isNew := directory.Inode().GetUid() == op.UID && p.monitor.ReadWallTime()-directory.Inode().GetBirthTime() < int64(idletime.SaveGap)
 		if isSaveStep = isNew; p.config.Patterns.IsBackup(directory.Key().Name, from.Key.Name) {
 			evidence.backup = to.Key
 		}

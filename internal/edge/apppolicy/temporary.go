@@ -9,8 +9,8 @@ import (
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/conflicts/observed"
 	"leasefs/internal/edge/edits"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/nodes"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/workingcopy"
 )
 
@@ -22,9 +22,9 @@ func (p *Policy) IsTemporaryFile(written *nodes.Node) bool {
 
 // hasTemporaryOfSave reports whether the client of op has a temporary file of a save of the document that is in progress.
 func (p *Policy) hasTemporaryOfSave(op *call.Operation, edited *edits.Session) bool {
-	return slices.ContainsFunc(p.hints.ListTemporaries(edited.Key.DirectoryID, op.UID), func(temporary *savehint.Temporary) bool {
+	return slices.ContainsFunc(p.hints.ListTemporaries(edited.Key.DirectoryID, op.UID), func(temporary *idletime.Temporary) bool {
 		return temporary.Client == uint64(op.Client) && temporary.MayReplace(edited.Key) && !temporary.IsSaveRefused &&
-			(p.hints.MeasureAge(temporary, p.monitor.Now()) < savehint.Linger || p.isSavePending(edited, temporary))
+			(p.hints.MeasureAge(temporary, p.monitor.Now()) < idletime.Linger || p.isSavePending(edited, temporary))
 	})
 }
 
@@ -38,8 +38,8 @@ func (p *Policy) NoteRefusedStep(op *call.Operation) {
 }
 
 // isSavePending reports whether the editor of a closed document is still running, has created temporary since its last save,
-// and has closed the document within savehint.SaveGap of writing it. LibreOffice closes the document first.
-func (p *Policy) isSavePending(edited *edits.Session, temporary *savehint.Temporary) bool {
+// and has closed the document within idletime.SaveGap of writing it. LibreOffice closes the document first.
+func (p *Policy) isSavePending(edited *edits.Session, temporary *idletime.Temporary) bool {
 	evidence := GetEvidence(edited)
 	timer := evidence.timers[temporary.UID]
 	if timer == nil || temporary.Client != uint64(evidence.editor) || !p.config.Patterns.IsTemporary(temporary.Name) || temporary.IsRewritten() {
@@ -47,24 +47,27 @@ func (p *Policy) isSavePending(edited *edits.Session, temporary *savehint.Tempor
 	}
 	idleTime := p.hints.MeasureIdleTime(timer, p.monitor.Now())
 	return temporary.CreationTime >= max(edited.BeginTime(), evidence.saveTime) && (evidence.closesBeforeSaving || temporary.CreationTime <= evidence.closeTime) &&
-		p.hints.MeasureIdleTime(&temporary.Timer, p.monitor.Now())-idleTime < savehint.SaveGap &&
+		p.hints.MeasureIdleTime(&temporary.Timer, p.monitor.Now())-idleTime < idletime.SaveGap &&
 		p.tree.GetLiveInode(temporary.Key()) != nil && !temporary.HasClientEnded
 }
 
 // TrackTemporary remembers a new file that may be a save of a document beside it, for as long as a save could use it.
 func (p *Policy) TrackTemporary(key namespace.Key, uid uint32, client uint64) {
-	temporary := &savehint.Temporary{Timer: savehint.Timer{DirectoryID: key.DirectoryID, UID: uid}, Name: key.Name, Client: client, CreationTime: p.monitor.Now()}
-	temporary.OnExpiry = func() {
-		isUsable := p.edits.GetSession(key) != nil || p.edits.IsUnpublishedTemporary(key) || p.edits.IsEditingBeside(uid, key)
-		if isUsable && p.tree.GetLiveInode(key) != nil && p.hints.MeasureIdleTime(&temporary.Timer, p.monitor.Now()) < savehint.StalledSaveTimeout {
-			p.hints.Repeat(&temporary.Timer, savehint.SaveGap, p.monitor.Now())
-			p.monitor.Spawn(func() { temporary.HasClientEnded = p.hasClientEnded(filesystem.ClientID(temporary.Client)) })
-		} else {
-			p.hints.RemoveTemporary(key, p.monitor.Now())
-		}
+	timer := idletime.Timer{Purpose: idletime.ForTemporary, DirectoryID: key.DirectoryID, Name: key.Name, UID: uid}
+	p.hints.AddTemporary(&idletime.Temporary{Timer: timer, Client: client, CreationTime: p.monitor.Now()}, p.monitor.Now())
+	p.monitor.TimerStarted().Broadcast()
+}
+
+// ReviewTemporary follows the expiry of the timer of the temporary file at key.
+func (p *Policy) ReviewTemporary(key namespace.Key) {
+	temporary := p.hints.GetTemporary(key)
+	isUsable := p.edits.GetSession(key) != nil || p.edits.IsUnpublishedTemporary(key) || p.edits.IsEditingBeside(temporary.UID, key)
+	if isUsable && p.tree.GetLiveInode(key) != nil && p.hints.MeasureIdleTime(&temporary.Timer, p.monitor.Now()) < idletime.StalledSaveTimeout {
+		p.hints.Repeat(&temporary.Timer, idletime.SaveGap, p.monitor.Now())
+		p.monitor.Spawn(func() { temporary.HasClientEnded = p.hasClientEnded(filesystem.ClientID(temporary.Client)) })
+	} else {
+		p.hints.RemoveTemporary(key, p.monitor.Now())
 	}
-	p.hints.AddTemporary(temporary, p.monitor.Now())
-	p.nameLocks.StartIdleTimers()
 }
 
 // hasClientEnded blocks. A process that is closing a file can hold a lock that the probe needs.

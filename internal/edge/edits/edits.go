@@ -17,13 +17,13 @@ import (
 	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/hubsession"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/leases/namelocks"
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/tree"
 )
 
@@ -34,7 +34,7 @@ type Table struct {
 	catalog     *catalog.Catalog
 	log         *oplog.Log
 	leaseTable  *leaseclient.Table
-	hints       *savehint.Tracker
+	hints       *idletime.Tracker
 	monitor     *monitor.Monitor
 	nodes       *nodes.Table
 	hub         *hubsession.Sessions
@@ -48,7 +48,7 @@ type Table struct {
 // New returns a Table with its collaborators.
 func New(
 	config *host.Config, primaryTerm replica.PrimaryTerm, catalog *catalog.Catalog, log *oplog.Log, leaseTable *leaseclient.Table,
-	hints *savehint.Tracker, monitor *monitor.Monitor, nodes *nodes.Table, hub *hubsession.Sessions, nameLocks *namelocks.Table,
+	hints *idletime.Tracker, monitor *monitor.Monitor, nodes *nodes.Table, hub *hubsession.Sessions, nameLocks *namelocks.Table,
 	tree *tree.Tree,
 ) *Table {
 	t := &Table{

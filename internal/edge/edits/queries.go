@@ -19,7 +19,7 @@ func (t *Table) GetEpochPosition(key namespace.Key) uint64 {
 	if edited := t.GetSession(key); edited != nil {
 		return edited.start.epochPosition
 	}
-	return t.hub.GetShard(key.DirectoryID).Cursor
+	return t.hub.GetShard(key.DirectoryID).Cursor()
 }
 
 // IsCompanion reports whether key has an edit session as an owner file or a backup.

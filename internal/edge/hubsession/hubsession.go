@@ -60,7 +60,7 @@ func IsSessionError(code api.HubError_Code) bool {
 func (h *Sessions) ListFeedPositions(records ...*oplog.Record) []uint64 {
 	positions := make([]uint64, len(h.shards))
 	for index, shard := range h.shards {
-		positions[index] = shard.Cursor
+		positions[index] = shard.Cursor()
 		for _, record := range records {
 			if recorded := record.Mutation.GetFeedPositions(); len(recorded) == len(positions) {
 				positions[index] = max(positions[index], recorded[index])
@@ -81,7 +81,7 @@ func (h *Sessions) LoadLink(shardCount uint32) {
 
 	for index := range shardCount {
 		// The hub is presumed reachable at first, so that operations wait for it instead of failing.
-		shard := &Shard{config: h.config, index: index, Progress: &feed.Progress{Cursor: h.catalog.LoadCursor(index)}}
+		shard := &Shard{config: h.config, index: index, progress: &feed.Progress{Cursor: h.catalog.LoadCursor(index)}}
 		shard.contact.contactTime, shard.contact.contactRunTime = h.monitor.Now(), h.primaryTerm.ReadRunTime()
 		stored := replica.Load[api.ShardLease](h.primaryTerm, formatShardLeaseKey(index))
 		shard.revocationCursor, shard.lastGeneration, shard.requiredCursor = stored.GetRevocationCursor(), stored.GetGeneration(), stored.GetRequiredCursor()
@@ -147,7 +147,7 @@ func (h *Sessions) StoreShardLeases() (position uint64) {
 
 // HasCommitsBefore reports whether the catalog has the commits of all shards from before grantTime.
 func (h *Sessions) HasCommitsBefore(grantTime time.Duration) bool {
-	return !slices.ContainsFunc(h.shards, func(shard *Shard) bool { return shard.CurrentTime < grantTime })
+	return !slices.ContainsFunc(h.shards, func(shard *Shard) bool { return shard.CurrentTime() < grantTime })
 }
 
 // deleteUnarchivedCommits removes the copies of answered commits that format 5 kept.

@@ -49,7 +49,7 @@ type Shard struct {
 	formerTermEnd        time.Duration // of the partner's last term by this machine's clock, or 0
 	contact              contactState
 
-	*feed.Progress
+	progress *feed.Progress
 	// requiredCursor must be reached before the leases found at the hub may be used.
 	requiredCursor uint64
 
@@ -198,7 +198,16 @@ func (s *Shard) PrecedesEpoch(position, fence uint64) bool {
 }
 
 // IsCatalogFresh reports whether the hub would announce a new name to this office before committing it.
-func (s *Shard) IsCatalogFresh() bool { return s.IsFresh(s.now()) }
+func (s *Shard) IsCatalogFresh() bool { return s.progress.IsFresh(s.now()) }
+
+// Cursor returns the feed position of the catalog, which is 0 until the first response.
+func (s *Shard) Cursor() uint64 { return s.progress.Cursor }
+
+// CurrentTime returns the time before which the catalog has every commit.
+func (s *Shard) CurrentTime() time.Duration { return s.progress.CurrentTime }
+
+// Progress returns what the follower of the shard's feed keeps updating.
+func (s *Shard) Progress() *feed.Progress { return s.progress }
 
 // HasTermLapsed reports whether the shard has had a term, which has ended.
 func (s *Shard) HasTermLapsed() bool {

@@ -17,10 +17,10 @@ import (
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/catalog"
 	"leasefs/internal/edge/host"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/leases/namelocks"
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/nodes"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/tree"
 )
 
@@ -35,7 +35,7 @@ const RetryGrace = 2 * time.Second
 type Retries struct {
 	config    *host.Config
 	catalog   *catalog.Catalog
-	hints     *savehint.Tracker
+	hints     *idletime.Tracker
 	monitor   *monitor.Monitor
 	nodes     *nodes.Table
 	nameLocks *namelocks.Table
@@ -48,7 +48,7 @@ type Retries struct {
 
 // NewRetries returns a Retries with its collaborators.
 func NewRetries(
-	config *host.Config, catalog *catalog.Catalog, hints *savehint.Tracker, monitor *monitor.Monitor, nodes *nodes.Table,
+	config *host.Config, catalog *catalog.Catalog, hints *idletime.Tracker, monitor *monitor.Monitor, nodes *nodes.Table,
 	nameLocks *namelocks.Table, tree *tree.Tree,
 ) *Retries {
 	r := &Retries{
@@ -61,7 +61,7 @@ func NewRetries(
 
 // ExpectedRetry is an operation that has returned ErrStale and is about to be repeated.
 type ExpectedRetry struct {
-	timer     savehint.Timer
+	timer     idletime.Timer
 	key       namespace.Key // the zero key after an outdated path
 	user      *api.User
 	threadID  uint32
@@ -122,7 +122,7 @@ func (r *Retries) FinishPathRetry(op *call.Operation) {
 func (r *Retries) addRetry(op *call.Operation, retry *ExpectedRetry, directoryID string) error {
 	key := retry.key
 	retry.threadID = op.ThreadID
-	retry.timer = savehint.Timer{DirectoryID: directoryID, UID: op.UID, OnExpiry: func() { r.removeRetry(key, retry) }}
+	retry.timer = idletime.Timer{Purpose: idletime.ForRetry, DirectoryID: directoryID, Name: key.Name, UID: op.UID}
 	r.expectedRetries[key] = append(r.expectedRetries[key], retry)
 	r.nameLocks.RestartTimer(&retry.timer, RetryGrace)
 	return filesystem.ErrStale
@@ -142,7 +142,7 @@ func (r *Retries) NotePathRetry(op *call.Operation) {
 	}
 	if retries.pathRetry = r.findOwnRetry(op, namespace.Key{}); retries.pathRetry != nil && !retries.pathRetry.hasBegun {
 		retries.pathRetry.hasBegun = true
-		r.nameLocks.RestartTimer(&retries.pathRetry.timer, savehint.HandOffDelay/2)
+		r.nameLocks.RestartTimer(&retries.pathRetry.timer, idletime.HandOffDelay/2)
 	}
 }
 
@@ -150,7 +150,7 @@ func (r *Retries) NotePathRetry(op *call.Operation) {
 func (r *Retries) ExtendPathRetry(op *call.Operation) {
 	if retry := GetRetries(op).pathRetry; retry != nil && !retry.hasEnded && !retry.timer.IsRunning() {
 		r.expectedRetries[retry.key] = append(r.expectedRetries[retry.key], retry)
-		r.nameLocks.RestartTimer(&retry.timer, savehint.HandOffDelay/2)
+		r.nameLocks.RestartTimer(&retry.timer, idletime.HandOffDelay/2)
 	}
 }
 
@@ -174,6 +174,17 @@ func (r *Retries) FindExpectedRetry(key namespace.Key) *ExpectedRetry {
 		return retries[0]
 	}
 	return nil
+}
+
+// ExpireRetry follows the expiry of the timer of an expected retry.
+func (r *Retries) ExpireRetry(timer *idletime.Timer) {
+	var key namespace.Key
+	if timer.Name != "" {
+		key = timer.Key()
+	}
+	if index := slices.IndexFunc(r.expectedRetries[key], func(retry *ExpectedRetry) bool { return &retry.timer == timer }); index >= 0 {
+		r.removeRetry(key, r.expectedRetries[key][index])
+	}
 }
 
 func (r *Retries) removeRetry(key namespace.Key, removed *ExpectedRetry) {

@@ -17,7 +17,7 @@ const maxRemovedDirectories = 1 << 14
 // HoldsEveryName reports whether no other office can have a file in a directory that this one does not know of.
 func (m *Manager) HoldsEveryName(directoryID string) bool {
 	shard, held := m.hub.GetShard(directoryID), m.leaseTable.GetDirectoryLease(directoryID)
-	return held != nil && shard.IsCatalogFresh() && shard.IsTermValid() && shard.Cursor >= held.FeedPosition && m.leaseTable.HoldsExclusions(directoryID)
+	return held != nil && shard.IsCatalogFresh() && shard.IsTermValid() && shard.Cursor() >= held.FeedPosition && m.leaseTable.HoldsExclusions(directoryID)
 }
 
 // RecoverLoggedRemovals finds those of the previous primary term.

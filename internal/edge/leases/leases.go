@@ -142,7 +142,7 @@ func (m *Manager) CoverName(key namespace.Key) *leaseclient.Lease {
 	// A name that was changed under this fence is covered whatever the catalog lacks.
 	if !m.isUsingFence(leaseclient.Ref{Key: key, Fence: directory.Fence}) {
 		entry := m.catalog.Get(key)
-		if shard := m.hub.GetShard(key.DirectoryID); !shard.IsTermValid() || shard.Cursor < directory.FeedPosition || entry == nil ||
+		if shard := m.hub.GetShard(key.DirectoryID); !shard.IsTermValid() || shard.Cursor() < directory.FeedPosition || entry == nil ||
 			entry.GetConflictId() != "" || entry.GetFence() > directory.Fence {
 			return nil
 		}
@@ -214,7 +214,7 @@ func (m *Manager) coverBacklog(directoryID string, names []string) {
 // IsLeaseValid reports whether the office holds key by this machine's clock and knows its head and the earlier commits in its directory.
 func (m *Manager) IsLeaseValid(key namespace.Key) bool {
 	shard, held := m.hub.GetShard(key.DirectoryID), m.leaseTable.Get(key)
-	return held != nil && shard.IsTermValid() && shard.Cursor >= max(shard.RequiredCursor(), held.FeedPosition) && m.catalog.Get(key) != nil
+	return held != nil && shard.IsTermValid() && shard.Cursor() >= max(shard.RequiredCursor(), held.FeedPosition) && m.catalog.Get(key) != nil
 }
 
 // NoteEditUse counts a call in an edit session as a use of the leases on its name and on its companions.

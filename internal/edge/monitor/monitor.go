@@ -33,6 +33,7 @@ type Monitor struct {
 	heartbeatDue Condition
 	workDue      Condition
 	fillDue      Condition
+	timerStarted Condition
 }
 
 // New returns a Monitor with its collaborators.
@@ -57,6 +58,9 @@ func (m *Monitor) WorkDue() Condition { return m.workDue }
 // FillDue wakes the tasks that fill the catalog and follow the pins.
 func (m *Monitor) FillDue() Condition { return m.fillDue }
 
+// TimerStarted wakes the task that runs the idle timers.
+func (m *Monitor) TimerStarted() Condition { return m.timerStarted }
+
 // Condition is a condition variable of the mutex.
 type Condition struct{ cond sched.Cond }
 
@@ -73,7 +77,7 @@ func (c Condition) Wait() { c.cond.Wait() }
 func (c Condition) WaitTimeout(timeout time.Duration) { c.cond.WaitTimeout(timeout) }
 
 func (m *Monitor) initConditions() {
-	m.changed, m.heartbeatDue, m.workDue, m.fillDue = m.NewCondition(), m.NewCondition(), m.NewCondition(), m.NewCondition()
+	m.changed, m.heartbeatDue, m.workDue, m.fillDue, m.timerStarted = m.NewCondition(), m.NewCondition(), m.NewCondition(), m.NewCondition(), m.NewCondition()
 }
 
 // Lock takes the mutex.
@@ -88,7 +92,7 @@ func (m *Monitor) GetMutex() sync.Locker { return &m.mutex }
 // MarkClosed ends each wait, and each task at its next step.
 func (m *Monitor) MarkClosed() {
 	m.isClosed = true
-	for _, cond := range []Condition{m.changed, m.heartbeatDue, m.workDue, m.fillDue} {
+	for _, cond := range []Condition{m.changed, m.heartbeatDue, m.workDue, m.fillDue, m.timerStarted} {
 		cond.Broadcast()
 	}
 }

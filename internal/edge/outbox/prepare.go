@@ -21,13 +21,13 @@ import (
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/hubsession"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/leases"
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/outbox/appender"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/tree"
 	"leasefs/internal/edge/tree/entrywriter"
 	"leasefs/internal/edge/tree/notifier"
@@ -200,7 +200,7 @@ func (p *Preparer) renewDirectoryID(creation *oplog.Record) error {
 	if !hasPassed() {
 		return nil
 	}
-	p.monitor.WaitForChange(savehint.SaveGap, func() bool { return p.edits.FindSession(editsession.Beneath(directoryID), p.policy.IsInUse) == nil })
+	p.monitor.WaitForChange(idletime.SaveGap, func() bool { return p.edits.FindSession(editsession.Beneath(directoryID), p.policy.IsInUse) == nil })
 	if p.monitor.IsClosed() {
 		return filesystem.ErrClosed
 	}

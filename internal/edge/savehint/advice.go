@@ -1,33 +1,27 @@
+// Package savehint guesses from name patterns and idle times whether an application is in the middle of a save.
+//
+// It reads no clock and performs no I/O. Time arrives as an argument, and the caller serializes all calls.
+// All names are folded.
+//
+// Invariant: its answers are advice. They decide how long a closed document stays locked and what other offices
+// see in mid-save, and never whether a save may replace a version.
 package savehint
 
 import (
 	"time"
 
 	"leasefs/internal/edge/editsession"
+	"leasefs/internal/edge/idletime"
 )
 
 // Idle times, shortest first.
 const (
-	// HandOffDelay spans the moment in which an application has closed its document and made no other call of its save.
-	HandOffDelay = 100 * time.Millisecond
 	// reopenDelay replaces HandOffDelay after an editor's save by rename, whose commit takes about as long.
 	reopenDelay = 300 * time.Millisecond
-	// Linger keeps an edit session that no other office asks for.
-	Linger = time.Second
-	// SaveGap is how long a temporary file keeps a closed document locked, and itself unpublished.
-	SaveGap = 3 * time.Second
-	// RecreationGap is how long other offices keep a document that a program has loaded and then deleted.
-	RecreationGap = 10 * time.Second
 	// backupGap is how long a rename to the name of a backup waits for a new document, if nothing else suggests a save.
 	backupGap = 5 * time.Second
 	// pendingSaveTimeout is how long a save may stall after it has closed the document, and before it has removed it.
 	pendingSaveTimeout = 15 * time.Second
-	// MaxPublicationDelay is the longest time for which a change of names waits for the rest of its save. It is no idle time.
-	MaxPublicationDelay = 30 * time.Second
-	// FailedSaveTimeout replaces StalledSaveTimeout for a save that is urgent.
-	FailedSaveTimeout = 30 * time.Second
-	// StalledSaveTimeout is how long a save may stall, and still be finished in its edit session.
-	StalledSaveTimeout = 2 * time.Minute
 )
 
 // Observation is what the file system sees of one member of a document's edit session.
@@ -51,21 +45,21 @@ type Observation struct {
 
 // Advise returns the hints for the observed member.
 func (o Observation) Advise() editsession.Hints {
-	timeout := StalledSaveTimeout
+	timeout := idletime.StalledSaveTimeout
 	if o.IsUrgent {
-		timeout = FailedSaveTimeout
+		timeout = idletime.FailedSaveTimeout
 	}
 	if o.Phase == editsession.Finished || o.IdleTime >= timeout {
 		return editsession.Hints{IsSaving: o.HasOpenCompanion}
 	}
 	isEditing := o.IsEditor || o.HasFileOpen()
-	isWritingTemporary := o.HasRecentTemporary && o.IdleTime < SaveGap || o.HasFlushingTemporary ||
+	isWritingTemporary := o.HasRecentTemporary && o.IdleTime < idletime.SaveGap || o.HasFlushingTemporary ||
 		(o.IsSavePending || o.AwaitsReopen) && o.IdleTime < pendingSaveTimeout ||
-		o.IsLibreOfficeSaving && (o.HasOpenTemporary || o.IdleTime < FailedSaveTimeout)
+		o.IsLibreOfficeSaving && (o.HasOpenTemporary || o.IdleTime < idletime.FailedSaveTimeout)
 	return editsession.Hints{
 		IsSaving: o.HasOpenCompanion || o.HasReplacement || isEditing && isWritingTemporary,
 		MayResumeSave: isEditing && (o.HasOpenTemporary || o.HasUnpublishedTemporary) ||
-			!o.IsUrgent && (o.HasBackup && o.IdleTime < backupGap || o.IsDeletedByReader && o.IdleTime < RecreationGap),
+			!o.IsUrgent && (o.HasBackup && o.IdleTime < backupGap || o.IsDeletedByReader && o.IdleTime < idletime.RecreationGap),
 	}
 }
 
@@ -74,11 +68,11 @@ func (o Observation) Advise() editsession.Hints {
 func GetHandOffDelay(phase editsession.Phase, closesBeforeSaving bool) time.Duration {
 	switch {
 	case closesBeforeSaving:
-		return Linger
+		return idletime.Linger
 	case phase == editsession.Finished:
 		return 0
 	case phase == editsession.Reopening:
 		return reopenDelay
 	}
-	return HandOffDelay
+	return idletime.HandOffDelay
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/core/filesystem"
-	"leasefs/internal/edge/savehint"
+	"leasefs/internal/edge/idletime"
 )
 
 // listVisibleCopies returns the sorted contents of the conflict copies that the user sees in the tree.
@@ -36,7 +36,7 @@ func TestSaveInterruptedOnABranchDoesNotCopyAColleaguesSaveAgain(t *testing.T) {
 		colleague.close(handle)
 		colleague.rename("plan.dwg", "F14D6FDA.tmp")
 		f.leeds.restart()
-		f.world.Sleep(2 * savehint.FailedSaveTimeout)
+		f.world.Sleep(2 * idletime.FailedSaveTimeout)
 		f.healAndCommit()
 		require.Equal(t, "bob", bob.read("plan.dwg"))
 		require.Equal(t, []string{"alice"}, bob.listVisibleCopies())
@@ -53,7 +53,7 @@ func TestSaveInterruptedOnABranchDoesNotCopyAnAncestorOfTheHead(t *testing.T) {
 		editor.close(handle)
 		editor.rename("plan.dwg", "F14D6FDA.tmp")
 		f.leeds.restart()
-		f.world.Sleep(2 * savehint.FailedSaveTimeout)
+		f.world.Sleep(2 * idletime.FailedSaveTimeout)
 		f.healAndCommit()
 		require.Equal(t, "base, revised", bob.read("plan.dwg"))
 		require.Empty(t, bob.listVisibleCopies())
@@ -73,7 +73,7 @@ func TestSecondProcessOfAUserFinishesASlowLibreOfficeSaveAfterTheTerm(t *testing
 		editor.unlink(owner)
 		temporary, _ := editor.edit("lu31E587D4.tmp")
 		editor.writeHandle(temporary, "second process")
-		f.leeds.durableDelay = 2 * savehint.Linger // a stalled standby
+		f.leeds.durableDelay = 2 * idletime.Linger // a stalled standby
 		editor.close(temporary)
 		handle, _ = editor.edit("plan.ods")
 		editor.write(owner, "owner")

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/core/filesystem"
-	"leasefs/internal/edge/savehint"
+	"leasefs/internal/edge/idletime"
 )
 
 func TestRemoteChangeSurvivesAnImmediateFailover(t *testing.T) {
@@ -33,7 +33,7 @@ func TestRemoteWriteToAnExistingFileWithATemporaryNameSurvivesAFailover(t *testi
 	t.Parallel()
 	runFailedSave(t, func(f *testCluster, author user) {
 		author.write("data.tmp", "rows")
-		f.world.Sleep(savehint.StalledSaveTimeout + time.Minute)
+		f.world.Sleep(idletime.StalledSaveTimeout + time.Minute)
 		author.caller.IsRemote = true
 		author.edit("plan.dwg")
 		handle, _ := author.edit("data.tmp")

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/core/filesystem"
-	"leasefs/internal/edge/savehint"
+	"leasefs/internal/edge/idletime"
 )
 
 func TestWriteOpenUnderAnExpiredLeaseIsRefusedOutsideASave(t *testing.T) {
@@ -93,7 +93,7 @@ func TestSaveThatAFailoverInterruptsCommitsWithinAMinute(t *testing.T) {
 			}
 			editor.rename("plan.dwg", "plan.dwg.old")
 			editor.restart()
-			f.world.Sleep(savehint.FailedSaveTimeout + 10*time.Second)
+			f.world.Sleep(idletime.FailedSaveTimeout + 10*time.Second)
 			require.Equal(t, map[string]string{"plan.dwg.old": "ours"}, colleague.readTree(""))
 			_, err := colleague.tryOpen("plan.dwg", forWriting)
 			require.Equal(t, isOpen, err != nil, "only a user who had the file open keeps the lock: %v", err)
@@ -178,7 +178,7 @@ func TestTemporaryFileThatFollowsTheCloseIsNoStalledSave(t *testing.T) {
 		f.world.Sleep(10 * time.Millisecond)
 		editor.write("job.tmp", "job")
 		editor.write("plan.dwl", "owner")
-		f.world.Sleep(savehint.SaveGap + time.Second)
+		f.world.Sleep(idletime.SaveGap + time.Second)
 		colleague.edit("plan.dwg")
 	})
 }
@@ -191,7 +191,7 @@ func TestTemporaryFileThatPrecedesOnlyTheReleaseIsNoStalledSave(t *testing.T) {
 		f.world.Sleep(10 * time.Millisecond)
 		editor.write("job.tmp", "job")
 		editor.fs.Release(handle)
-		f.world.Sleep(savehint.SaveGap + time.Second)
+		f.world.Sleep(idletime.SaveGap + time.Second)
 		colleague.edit("plan.dwg")
 	})
 }
@@ -217,7 +217,7 @@ func TestSlowFirstSaveAfterAFailoverReopensItsDocumentUnderAnExpiredLease(t *tes
 		editor.close(handle)
 		editor.unlink(".~lock.plan.dwg#")
 		editor.write("lu1234.tmp", "ours")
-		f.world.Sleep(2 * savehint.Linger)
+		f.world.Sleep(2 * idletime.Linger)
 		_, err := editor.startClient(2).tryOpen("plan.dwg", forWriting)
 		require.Error(t, err, "a client without a save in progress")
 		editor.close(editor.openPlan(forWriting))
@@ -258,8 +258,8 @@ func TestRepeatedFailoversDoNotPostponeThePublicationOfAnInterruptedSave(t *test
 		editor, colleague, _ := f.startEdit()
 		editor.write("x.tmp", "ours")
 		editor.unlink("plan.dwg")
-		for elapsed := time.Duration(0); elapsed < savehint.MaxPublicationDelay+5*time.Second; elapsed += 5 * time.Second {
-			if editor.restart(); elapsed < savehint.MaxPublicationDelay {
+		for elapsed := time.Duration(0); elapsed < idletime.MaxPublicationDelay+5*time.Second; elapsed += 5 * time.Second {
+			if editor.restart(); elapsed < idletime.MaxPublicationDelay {
 				require.Equal(t, "base", colleague.read("plan.dwg"), "the editor can still finish its save after %s", elapsed)
 			}
 			f.world.Sleep(5 * time.Second)
@@ -278,7 +278,7 @@ func TestFailoverKeepsTheDeletionOfAnUncommittedDocument(t *testing.T) {
 		editor.write("x.tmp", "second")
 		editor.unlink("new.dwg")
 		editor.restart()
-		f.world.Sleep(savehint.FailedSaveTimeout * 3 / 2)
+		f.world.Sleep(idletime.FailedSaveTimeout * 3 / 2)
 		f.healAndCommit()
 		f.requireTree(map[string]string{"plan.dwg": "base", "x.tmp": "second"})
 	})

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/core/filesystem"
-	"leasefs/internal/edge/savehint"
+	"leasefs/internal/edge/idletime"
 )
 
 // runFinishedRemovals removes the open file "log" in ways that resemble the first step of a save.
@@ -169,7 +169,7 @@ func TestFailoverUndoesNoRemoval(t *testing.T) {
 				require.NotContains(t, expected, "plan.dwg")
 				f.leeds.restart()
 				require.Equal(t, expected, alice.readTree(""))
-				f.world.Sleep(savehint.MaxPublicationDelay + 2*time.Second)
+				f.world.Sleep(idletime.MaxPublicationDelay + 2*time.Second)
 				require.Equal(t, expected, f.perth.as(2).readTree(""))
 				f.world.Sleep(3 * time.Minute)
 				f.requireTree(expected)
@@ -199,7 +199,7 @@ func TestMoveAfterASaveInPlaceIsPublishedWhileItsProcessRuns(t *testing.T) {
 	}{
 		"to a backup":             {"plan.txt.bak", false, 8 * time.Second},
 		"into a new directory":    {"issued/plan.txt", false, 8 * time.Second},
-		"beside a temporary file": {"plan.txt.bak", true, savehint.MaxPublicationDelay + 2*time.Second},
+		"beside a temporary file": {"plan.txt.bak", true, idletime.MaxPublicationDelay + 2*time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFiles(t, []string{"plan.txt"}, func(f *testCluster, alice, bob user) {
@@ -211,7 +211,7 @@ func TestMoveAfterASaveInPlaceIsPublishedWhileItsProcessRuns(t *testing.T) {
 				}
 				mover := alice.startClient(77)
 				mover.rename("plan.txt", testCase.destination)
-				f.world.Sleep(savehint.Linger / 2)
+				f.world.Sleep(idletime.Linger / 2)
 				require.False(t, isPublished())
 				f.world.Sleep(testCase.maxDelay)
 				require.True(t, isPublished())

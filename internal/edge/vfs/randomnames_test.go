@@ -16,7 +16,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
-	"leasefs/internal/edge/savehint"
+	"leasefs/internal/edge/idletime"
 )
 
 var (
@@ -206,7 +206,7 @@ func (r *nameRun) runPhases() {
 	r.runPhase(r.own, phaseEarly)
 	if r.hasFailover {
 		if r.isFailoverLate {
-			r.world.Sleep(savehint.SaveGap + time.Second)
+			r.world.Sleep(idletime.SaveGap + time.Second)
 		}
 		r.failOver()
 	}
@@ -222,7 +222,7 @@ func (r *nameRun) runPhases() {
 		if r.own.hasEditorRemoved {
 			r.own.closeHandles()
 		}
-		r.world.Sleep(savehint.StalledSaveTimeout + 10*time.Second) // no save is in progress any more
+		r.world.Sleep(idletime.StalledSaveTimeout + 10*time.Second) // no save is in progress any more
 		r.abandonSession()()
 		return
 	}
@@ -239,7 +239,7 @@ func (r *nameRun) runPhases() {
 		r.remainingCount = r.leeds.fs.GetSummary().UncommittedCount
 	}
 	if r.hasFailover || r.drainFailoverDelay > 0 { // recovered edit sessions last for a term
-		r.world.Sleep(leaseTerm + savehint.StalledSaveTimeout)
+		r.world.Sleep(leaseTerm + idletime.StalledSaveTimeout)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/edge/content"
-	"leasefs/internal/edge/savehint"
+	"leasefs/internal/edge/idletime"
 )
 
 func TestFailoverKeepsADeletionBesideAFileThatLooksTemporary(t *testing.T) {
@@ -40,7 +40,7 @@ func TestFailoverKeepsADeletionBesideAFileThatLooksTemporary(t *testing.T) {
 				f.world.Sleep(200 * time.Millisecond)
 				saveRepeatedly(testCase.laterSaveCount)
 				editor.restart()
-				f.world.Sleep(savehint.FailedSaveTimeout * 3 / 2)
+				f.world.Sleep(idletime.FailedSaveTimeout * 3 / 2)
 				f.requireTree(expected)
 			})
 		})
@@ -78,9 +78,9 @@ func TestDocumentThatItsEditorRecreatesDuringAnInterruptedSaveContinuesTheBranch
 		editor.rename("plan.dwg", "old.tmp")
 		editor.restart()
 		f.leeds.isCut = false
-		f.world.Sleep(savehint.FailedSaveTimeout / 2)
+		f.world.Sleep(idletime.FailedSaveTimeout / 2)
 		editor.startClient(3).write("plan.dwg", "recreated")
-		f.world.Sleep(savehint.FailedSaveTimeout)
+		f.world.Sleep(idletime.FailedSaveTimeout)
 		f.requireSets(map[string]string{"plan.dwg": "recreated", "old.tmp": "branch", "new.tmp": "unfinished"})
 		require.Subset(t, f.readConflictCopies(), []string{"branch", "recreated"})
 	})
@@ -162,7 +162,7 @@ func TestFailoverKeepsTheRenameOfANewFileToATemporaryName(t *testing.T) {
 		author.write("new.part", "work")
 		author.rename("new.part", "b.tmp")
 		author.restart()
-		f.world.Sleep(savehint.FailedSaveTimeout * 3 / 2)
+		f.world.Sleep(idletime.FailedSaveTimeout * 3 / 2)
 		f.healAndCommit()
 		f.requireTree(map[string]string{"plan.dwg": "base", "a.tmp": "other", "b.tmp": "work"})
 	})

@@ -9,8 +9,8 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 )
 
 const leedsCopy = "plan (conflict, leeds, user1"
@@ -92,7 +92,7 @@ func TestDocumentIsNeverMissingInMidSave(t *testing.T) {
 		first.write("sav1.tmp", "new")
 		first.rename("plan.dwg", "plan.bak")
 		for range 2 {
-			f.world.Sleep(savehint.MaxPublicationDelay/2 - time.Second)
+			f.world.Sleep(idletime.MaxPublicationDelay/2 - time.Second)
 			require.Equal(t, map[string]string{"plan.dwg": "base"}, second.readTree(""))
 			_, err := second.tryOpen("plan.dwg", forWriting)
 			f.requireRefusal(err, "leeds")

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/core/filesystem"
-	"leasefs/internal/edge/savehint"
+	"leasefs/internal/edge/idletime"
 )
 
 func TestFileThatTwoOfficesMoveAcrossAnOutageBecomesTwoIndependentFiles(t *testing.T) {
@@ -51,7 +51,7 @@ func TestReloadOfAnOwnVersionAfterARejectedSaveMakesOnlyAListedCopy(t *testing.T
 
 func TestFileCreatedAtOnceAfterARenameContinuesTheRenamedDocument(t *testing.T) {
 	t.Parallel()
-	for pause, expectedListed := range map[time.Duration][]string{0: {"new file"}, savehint.StalledSaveTimeout: nil} {
+	for pause, expectedListed := range map[time.Duration][]string{0: {"new file"}, idletime.StalledSaveTimeout: nil} {
 		t.Run(pause.String(), func(t *testing.T) {
 			runCluster(t, func(f *testCluster) {
 				alice, colleague := f.leeds.as(1), f.leeds.as(3)

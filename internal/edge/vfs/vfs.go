@@ -31,6 +31,7 @@ type Config = host.Config
 // FileSystem implements filesystem.FileSystem for the duration of one replica.PrimaryTerm.
 type FileSystem struct {
 	filesystem.NameCalls
+	filesystem.Renamer
 	filesystem.AttributeCalls
 	filesystem.OpenCalls
 	filesystem.HandleCalls

@@ -13,6 +13,7 @@ import (
 	"leasefs/internal/edge/edits/lifecycle"
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/hubsession"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/kernelcompat"
 	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/leases"
@@ -27,7 +28,6 @@ import (
 	"leasefs/internal/edge/outbox/appender"
 	"leasefs/internal/edge/outbox/ordering"
 	"leasefs/internal/edge/prefetcher"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/tree"
 	"leasefs/internal/edge/tree/entrywriter"
 	"leasefs/internal/edge/tree/notifier"
@@ -47,6 +47,7 @@ import (
 	"leasefs/internal/edge/vfs/pins"
 	"leasefs/internal/edge/vfs/runner"
 	"leasefs/internal/edge/vfs/saving"
+	"leasefs/internal/edge/vfs/timers"
 	"leasefs/internal/edge/workingcopy/records"
 )
 
@@ -63,7 +64,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	}
 	fileSets := fileset.Load(primaryTerm, shardCount, log.GetNextSequence())
 	leaseTable, unsentReleases := leaseclient.Load(primaryTerm, waitLoop.Now())
-	hints, dispatcher := &savehint.Tracker{}, committer.NewDispatcher(log, shardCount)
+	hints, dispatcher := &idletime.Tracker{}, committer.NewDispatcher(log, shardCount)
 
 	nodeTable := nodes.New(config, primaryTerm, waitLoop)
 	handleTable := opens.New(nodeTable)
@@ -110,6 +111,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 		editDriver, resolver, locker)
 	saver := saving.New(config, primaryTerm, log, hints, waitLoop, nodeTable, handleTable, nameTree, editTable, hubCalls, changeNotifier, filePrefetcher,
 		branches, observedStore, policy, commitOrder, editDriver, loadedSets, logAppender, checkpoints, markers, flushes, judge, callRunner)
+	timerRouter := timers.New(hints, waitLoop, editTable, retries, policy, editDriver, saver)
 	fileLocks := filelock.New(config, log, leaseTable, waitLoop, nodeTable, hubSessions, nameTree, hubCalls, leaseManager, readerLocks, commitOrder,
 		idleLeases, acquirer, locker, callRunner)
 	rewriter := directory.NewRewriter(config, primaryTerm, entries, log, waitLoop, nodeTable, handleTable, hubSessions, nameTree, editTable, setIndex,
@@ -137,9 +139,10 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 		filePrefetcher, leaseManager, setIndex, policy, readerLocks, commitOrder, editDriver, markers, judge, resolver, locker, callRunner, saver, fileLocks)
 	attributeEditor := files.NewAttributeEditor(waitLoop, nodeTable, nameTree, hubCalls, lister, leaseManager, editDriver, logAppender, flushes, judge,
 		locker, callRunner, saver, opener)
-	nameOperations := names.New(config, entries, log, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, retries, lister, policy,
-		commitOrder, editDriver, logAppender, markers, flushes, judge, feedReceiver, resolver, locker, callRunner, saver, remover,
-		mover, opener)
+	nameOperations := names.New(config, entries, waitLoop, nodeTable, hubSessions, nameTree, retries, lister, commitOrder, editDriver, logAppender, judge,
+		feedReceiver, resolver, locker, callRunner, saver, remover, opener)
+	renamer := names.NewRenamer(config, log, waitLoop, nodeTable, nameLocks, nameTree, editTable, policy, editDriver, logAppender, markers, flushes, judge,
+		resolver, locker, callRunner, saver, mover)
 	statusReader := manage.NewStatusReader(config, primaryTerm, entries, log, leaseTable, dispatcher, waitLoop, nodeTable, handleTable, hubSessions, nameTree,
 		editTable, hubCalls, leaseManager, policy, readerLocks, editDriver, checkpoints, locker, callRunner, clientCaches)
 	history := manage.NewHistory(config, entries, log, waitLoop, nodeTable, hubSessions, nameTree, callRunner, nameOperations)
@@ -161,12 +164,13 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	editDriver.RecoverSessions()
 	fileLocks.ReturnInheritedLockLeases()
 
+	timerRouter.StartTimers()
 	renewer.StartHeartbeats()
 	commitScheduler.StartDispatcher()
 	lister.StartCatalogFill()
 	pinner.StartCachePins()
 	return &FileSystem{
-		NameCalls: nameOperations, AttributeCalls: attributeEditor, OpenCalls: opener, HandleCalls: saver, FileLocker: fileLocks,
+		NameCalls: nameOperations, Renamer: renamer, AttributeCalls: attributeEditor, OpenCalls: opener, HandleCalls: saver, FileLocker: fileLocks,
 		StatusCalls: statusReader, AdministrationCalls: manager, Pinner: manager, Past: history, ChangeSource: changeNotifier,
 		CacheControl: clientCaches,
 		monitor:      waitLoop, handles: handleTable, retries: retries, prefetcher: filePrefetcher, changeFeed: feedReceiver,

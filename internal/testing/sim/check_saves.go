@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"leasefs/api"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/savehint"
 )
 
@@ -111,7 +112,7 @@ func (s *simulation) hasCause(final *finalState, conflict *api.Conflict, content
 			return later.acknowledgeTime != 0 && hasSameEditor(later)
 		})
 	}) {
-		sessionLinger += savehint.FailedSaveTimeout
+		sessionLinger += idletime.FailedSaveTimeout
 	}
 	return isAfterFailure || o.getLeaseRiskTime() > max(content.openTime-sessionLinger, 0) || o.getOutageTime() > 0 && isProvisional
 }

@@ -74,7 +74,7 @@ func (b *Branches) MarkSetMembers(records ...*oplog.Record) {
 			b.ReviewBranch(id, false) // the tree may have outlasted its cause
 		}
 		if record.Mutation.GetMode() != api.Mutation_RECOVERY || record.FeedPosition == 0 {
-			record.FeedPosition = b.hub.GetShard(directoryID).Cursor
+			record.FeedPosition = b.hub.GetShard(directoryID).Cursor()
 		}
 		if id, isMember := record.SetID(); isMember {
 			record.OtherMembers = b.sets.listEditedMembers(id, record.Key().Name)
@@ -103,7 +103,7 @@ func (b *Branches) IsEditedAcrossLoss(id namespace.SetID) bool {
 	revival := b.fileSets.GetRevival(shard.Index())
 	return shard.HasTermLapsed() && b.sets.isSetEdited(id) || b.log.HasSetBefore(id, revival.GetSequence()) ||
 		slices.ContainsFunc(b.sets.ListSetSessions(id), func(edited *edits.Session) bool {
-			return b.hasLostFence(edited) || edited.BeginTime() < shard.RevivalTime() && shard.Cursor < revival.GetFeedPosition()
+			return b.hasLostFence(edited) || edited.BeginTime() < shard.RevivalTime() && shard.Cursor() < revival.GetFeedPosition()
 		})
 }
 
@@ -132,7 +132,7 @@ func (b *Branches) NoteMemberChange(change catalog.Change) {
 		return
 	}
 	if b.fileSets.GetBranch(id) == nil {
-		isChanged := change.Previous.GetVersionId() != head.GetVersionId() && head.GetPosition() > b.hub.GetShard(key.DirectoryID).Cursor
+		isChanged := change.Previous.GetVersionId() != head.GetVersionId() && head.GetPosition() > b.hub.GetShard(key.DirectoryID).Cursor()
 		last := b.log.GetLast(key)
 		collides := last != nil && !last.Mutation.GetCompanion() && head.GetInode() != nil && !isCollisionHarmless(last, head) && !b.IsUnleasedBesideDocument(last)
 		if !isChanged || !collides && !b.IsEditedAcrossLoss(id) && !b.revealsLostLease(head) {
@@ -199,7 +199,7 @@ func (b *Branches) readBranchState(id namespace.SetID, directoryKey *api.Key, ma
 			members[edited.Key.Name] = cmp.Or(edited.Head, &api.Entry{Key: edited.Key.Encode()})
 		}
 	}
-	set := &api.FileSet{DirectoryId: id.DirectoryID, Stem: id.Stem, BranchId: b.monitor.GenerateID(), FeedPosition: b.hub.GetShard(id.DirectoryID).Cursor}
+	set := &api.FileSet{DirectoryId: id.DirectoryID, Stem: id.Stem, BranchId: b.monitor.GenerateID(), FeedPosition: b.hub.GetShard(id.DirectoryID).Cursor()}
 	for _, record := range b.log.ListRecentRecords(id, 1) {
 		set.FeedPosition = max(set.GetFeedPosition(), record.FeedPosition) // after a takeover the catalog may be older than the log
 	}
@@ -357,7 +357,7 @@ func (b *Branches) NeedsReplacedVersions() bool {
 		}
 	}
 	return slices.ContainsFunc(b.hub.Shards(), func(shard *hubsession.Shard) bool {
-		return shard.Cursor < b.fileSets.GetRevival(shard.Index()).GetFeedPosition()
+		return shard.Cursor() < b.fileSets.GetRevival(shard.Index()).GetFeedPosition()
 	})
 }
 

@@ -156,7 +156,7 @@ func (b *Branches) isTreeReferenced(branch *fileset.Branch) bool {
 	return slices.ContainsFunc(branch.ListTree(), func(other *fileset.Branch) bool {
 		shard := b.hub.GetShard(other.ID.DirectoryID)
 		return b.log.HasSet(other.ID) || b.IsEditedAcrossLoss(other.ID) || shard.HasTermLapsed() ||
-			shard.Cursor < b.fileSets.GetRevival(shard.Index()).GetFeedPosition()
+			shard.Cursor() < b.fileSets.GetRevival(shard.Index()).GetFeedPosition()
 	})
 }
 

@@ -57,7 +57,7 @@ func (i *Index) FindEpochPosition(name *call.Name) uint64 {
 	if i.listPreviousEpochUsers(name.Key) != nil || i.IsFromPreviousEpoch(creation) && creation.IsNewDirectory() {
 		return api.PreviousEpochPosition
 	}
-	return i.hub.GetShard(name.Key.DirectoryID).Cursor
+	return i.hub.GetShard(name.Key.DirectoryID).Cursor()
 }
 
 // CheckEpochAccess keeps earlier work from other users, since the backup may lack the restrictions of its directories.

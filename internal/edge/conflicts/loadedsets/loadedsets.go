@@ -192,7 +192,7 @@ func (t *Table) NoteMemberRecords(records []*oplog.Record) {
 func (t *Table) NoteRemoteMember(change catalog.Change) {
 	key, previous, next := namespace.DecodeKey(change.Entry.GetKey()), change.Previous.GetInode(), change.Entry.GetInode()
 	for _, set := range t.listLoadedSets(key) {
-		isNew := change.Previous != nil || change.Entry.GetPosition() > t.hub.GetShard(key.DirectoryID).Cursor && t.catalog.IsListed(key.DirectoryID)
+		isNew := change.Previous != nil || change.Entry.GetPosition() > t.hub.GetShard(key.DirectoryID).Cursor() && t.catalog.IsListed(key.DirectoryID)
 		if isNew && !t.nodes.IsOwnChange(change.Entry) && nodes.GetContentID(previous) != nodes.GetContentID(next) {
 			t.keepFormerMember(set, key, nodes.View{Inode: previous, VersionID: change.Previous.GetVersionId()}, next)
 		}

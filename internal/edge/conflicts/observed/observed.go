@@ -108,7 +108,7 @@ func (s *Store) LoadServiceState() {
 		if stored == nil { // format 3
 			stored = replica.Load[api.OutageRecord](s.primaryTerm, formatOutagesKey(replica.PrefixLease, shard))
 		}
-		*getOutages(shard) = provenance.NewOutages(stored, shard.Cursor)
+		*getOutages(shard) = provenance.NewOutages(stored, shard.Cursor())
 	}
 	// A takeover out of sync drops the lease records, and lacks the latest records of this file.
 	if clock := s.serviceClock; s.primaryTerm.State().Epoch > 1 &&

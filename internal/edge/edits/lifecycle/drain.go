@@ -8,10 +8,10 @@ import (
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/editsession"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/outbox/ordering"
-	"leasefs/internal/edge/savehint"
 )
 
 // FollowsTree is followsBranch for a directory or a symlink at key. Anybody but an editor of the tree needs the lease for a new one.
@@ -96,7 +96,7 @@ func (d *Driver) IsCommitDeferred(record *oplog.Record) bool {
 		// The previous version of a document is deleted after a reopen, which may be slow.
 		isRecent = slices.ContainsFunc(record.Group().Records, func(other *oplog.Record) bool {
 			edited := d.edits.GetSession(other.Key())
-			return edited != nil && !edited.IsAuxiliary() && (d.policy.MeasureSessionIdleTime(edited) < savehint.Linger ||
+			return edited != nil && !edited.IsAuxiliary() && (d.policy.MeasureSessionIdleTime(edited) < idletime.Linger ||
 				slices.ContainsFunc(edited.Members, func(member editsession.Member) bool { return member.CallCount > 0 }))
 		})
 	}

@@ -17,6 +17,7 @@ import (
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/hubsession"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/leases"
 	"leasefs/internal/edge/leases/idle"
@@ -25,7 +26,6 @@ import (
 	"leasefs/internal/edge/opens"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/tree"
 )
 
@@ -36,7 +36,7 @@ type Driver struct {
 	log         *oplog.Log
 	leaseTable  *leaseclient.Table
 	fileSets    *fileset.Table
-	hints       *savehint.Tracker
+	hints       *idletime.Tracker
 	monitor     *monitor.Monitor
 	hub         *hubsession.Sessions
 	nameLocks   *namelocks.Table
@@ -53,7 +53,7 @@ type Driver struct {
 // New returns a Driver with its collaborators.
 func New(
 	config *host.Config, primaryTerm replica.PrimaryTerm, log *oplog.Log, leaseTable *leaseclient.Table, fileSets *fileset.Table,
-	hints *savehint.Tracker, monitor *monitor.Monitor, hub *hubsession.Sessions, nameLocks *namelocks.Table, tree *tree.Tree,
+	hints *idletime.Tracker, monitor *monitor.Monitor, hub *hubsession.Sessions, nameLocks *namelocks.Table, tree *tree.Tree,
 	edits *edits.Table, leases *leases.Manager, sets *filesets.Index, branches *filesets.Branches, observed *observed.Store,
 	policy *apppolicy.Policy, idleLeases *idle.Releaser,
 ) *Driver {

@@ -11,8 +11,8 @@ import (
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/editsession"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/nodes"
-	"leasefs/internal/edge/savehint"
 )
 
 // This file sends events to package editsession and carries out its effects.
@@ -27,9 +27,9 @@ func (d *Driver) StepSession(stepped *edits.Session, event editsession.Event) (l
 	for _, effect := range d.edits.ApplySessionEvent(stepped, event) {
 		switch last = effect.Kind; last {
 		case editsession.RestartTimer:
-			d.nameLocks.RestartTimer(d.ensureMemberTimer(stepped, effect.UID), savehint.Linger)
+			d.nameLocks.RestartTimer(apppolicy.GetEvidence(stepped).GetMemberTimer(effect.UID), idletime.Linger)
 		case editsession.RepeatTimer:
-			d.hints.Repeat(d.ensureMemberTimer(stepped, effect.UID), savehint.Linger/2, d.monitor.Now())
+			d.hints.Repeat(apppolicy.GetEvidence(stepped).GetMemberTimer(effect.UID), idletime.Linger/2, d.monitor.Now())
 		case editsession.StopTimer:
 			d.policy.StopMemberTimer(stepped, effect.UID)
 		case editsession.End:
@@ -59,29 +59,21 @@ func (d *Driver) NotifySession(stepped *edits.Session, kind editsession.EventKin
 	d.StepSession(stepped, editsession.Event{Kind: kind, UID: uid})
 }
 
-func (d *Driver) ensureMemberTimer(edited *edits.Session, uid uint32) *savehint.Timer {
-	evidence := apppolicy.GetEvidence(edited)
-	if evidence.GetMemberTimer(uid) == nil {
-		evidence.AddMemberTimer(&savehint.Timer{DirectoryID: edited.Key.DirectoryID, UID: uid, OnExpiry: func() { d.expireMember(edited, uid) }})
-	}
-	return evidence.GetMemberTimer(uid)
-}
-
-// expireMember follows the expiry of a member's timer. A user whose handle was lost in a failover has a lease term to return.
-func (d *Driver) expireMember(edited *edits.Session, uid uint32) {
+// ExpireMember follows the expiry of a member's timer. A user whose handle was lost in a failover has a lease term to return.
+func (d *Driver) ExpireMember(edited *edits.Session, uid uint32) {
 	timer, term := apppolicy.GetEvidence(edited).GetMemberTimer(uid), d.hub.GetShard(edited.Key.DirectoryID).Term().Duration
 	idleTime := d.hints.MeasureIdleTime(timer, d.monitor.Now())
 	member, _ := edited.FindMember(uid)
 	isRemoved := edited.Content == editsession.Replacing && apppolicy.GetEvidence(edited).SaveTime() > 0 // in this primary term
 	switch {
 	case isRemoved && member.Phase == editsession.Recovered && d.policy.IsSaveExpected(edited):
-		d.hints.Repeat(timer, savehint.Linger, d.monitor.Now())
+		d.hints.Repeat(timer, idletime.Linger, d.monitor.Now())
 	case isRemoved: // nobody will reopen a name that has been removed
 		d.StepSession(edited, editsession.Event{Kind: editsession.Timeout, UID: uid, Hints: d.policy.AdviseMember(edited, uid)})
 	case edited.IsOpenBy(uid) && idleTime < term:
-		d.hints.Repeat(timer, max((term-idleTime).Truncate(time.Second), savehint.TickInterval), d.monitor.Now())
+		d.hints.Repeat(timer, max((term-idleTime).Truncate(time.Second), idletime.TickInterval), d.monitor.Now())
 	case edited.IsOpenBy(uid) && term == 0 && idleTime < defaultRecoveryTimeout:
-		d.hints.Repeat(timer, savehint.Linger, d.monitor.Now())
+		d.hints.Repeat(timer, idletime.Linger, d.monitor.Now())
 	default:
 		d.StepSession(edited, editsession.Event{Kind: editsession.Timeout, UID: uid, Hints: d.policy.AdviseMember(edited, uid)})
 	}

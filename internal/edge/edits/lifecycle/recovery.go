@@ -8,9 +8,9 @@ import (
 	"leasefs/internal/edge/apppolicy"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/editsession"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 )
 
 // LoadSessions indexes the edit sessions of the previous primary term.
@@ -32,7 +32,7 @@ func (d *Driver) RecoverSessions() {
 	}
 	slices.SortFunc(temporaries, func(a, b *oplog.Record) int { return cmp.Compare(a.Mutation.GetSequence(), b.Mutation.GetSequence()) })
 	for _, record := range temporaries {
-		d.policy.TrackTemporary(record.Key(), record.Mutation.GetUser().GetUid(), savehint.FormerClient)
+		d.policy.TrackTemporary(record.Key(), record.Mutation.GetUser().GetUid(), idletime.FormerClient)
 	}
 	for _, recovered := range d.edits.ListSessions(editsession.All()) {
 		d.edits.RecoverOwnerFileLock(recovered)

@@ -1,5 +1,5 @@
 // Package namelocks records which names, file sets and directories the calls in progress hold. A recall waits for those locks,
-// and the idle timers of package savehint stop during them.
+// and the idle timers of package idletime stop during them.
 //
 // Invariant: an operation holds no lock after it has returned.
 package namelocks
@@ -12,24 +12,24 @@ import (
 	"leasefs/internal/core/attachment"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/monitor"
-	"leasefs/internal/edge/savehint"
 )
 
 // Table counts the locks of the calls in progress.
 type Table struct {
-	hints   *savehint.Tracker
+	hints   *idletime.Tracker
 	monitor *monitor.Monitor
 
-	nameLockCounts       map[namespace.Key]int
-	setLockCounts        map[namespace.Key]int // by lease key
-	lockedWaitCounts     map[string]int        // by directory ID: the calls that wait for a hand-off under its lock
-	renameCount          int                   // the renames between directories that are in progress
-	areIdleTimersRunning bool
+	nameLockCounts   map[namespace.Key]int
+	setLockCounts    map[namespace.Key]int // by lease key
+	lockedWaitCounts map[string]int        // by directory ID: the calls that wait for a hand-off under its lock
+	renameCount      int                   // the renames between directories that are in progress
+
 }
 
 // New returns a Table with its collaborators.
-func New(hints *savehint.Tracker, monitor *monitor.Monitor) *Table {
+func New(hints *idletime.Tracker, monitor *monitor.Monitor) *Table {
 	return &Table{
 		hints: hints, monitor: monitor, nameLockCounts: map[namespace.Key]int{}, setLockCounts: map[namespace.Key]int{},
 		lockedWaitCounts: map[string]int{},
@@ -50,7 +50,7 @@ func (t *Table) RenameCount() int { return t.renameCount }
 
 // heldLocks has the locks of an operation.
 type heldLocks struct {
-	directoryCalls []*savehint.Call
+	directoryCalls []*idletime.Call
 	lockedKeys     []namespace.Key // the names that no recall may take until the call returns
 	lockedSetKeys  []namespace.Key // the same for the lease keys of their sets
 }

@@ -19,11 +19,11 @@ import (
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/hubsession"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/oplog"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/tree"
 )
 
@@ -76,7 +76,7 @@ func (o *Order) NoteOutdatedNode(key namespace.Key) {
 // PrecedesUnlock reports whether record, or one that it has superseded, may be from before the last release of the mutex held.
 // A save can be logged after its close has returned.
 func PrecedesUnlock(record *oplog.Record, held *leaseclient.Lease) bool {
-	return cmp.Or(record.SupersededTime, record.AppendTime) <= held.UnlockTime+savehint.Linger
+	return cmp.Or(record.SupersededTime, record.AppendTime) <= held.UnlockTime+idletime.Linger
 }
 
 // GuardsUncommittedSaves reports whether held is a mutex of which any holder has uncommitted saves from before sequence and its release.

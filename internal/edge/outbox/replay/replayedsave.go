@@ -8,9 +8,9 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/edits"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/workingcopy"
 )
 
@@ -64,7 +64,7 @@ func listSetsInSave(records []replica.Record, groups [][]*oplog.Record) saveStar
 }
 
 // splitUnfinishedSaves returns units with the records of the saves in startTimes in units of their own. A save includes each
-// edit session that has a record less than savehint.SaveGap before it, so its records have superseded none of an earlier unit.
+// edit session that has a record less than idletime.SaveGap before it, so its records have superseded none of an earlier unit.
 func splitUnfinishedSaves(units []*replayUnit, startTimes saveStartTimes) (split []*replayUnit) {
 	for _, unit := range slices.Backward(units) {
 		startTime, finishedCount := int64(math.MaxInt64), len(unit.records)
@@ -73,7 +73,7 @@ func splitUnfinishedSaves(units []*replayUnit, startTimes saveStartTimes) (split
 		}
 		// Times do not rise with sequence numbers if a record is a flush record, or the wall clock has been set back.
 		isStep := func(record *oplog.Record) bool {
-			return max(record.Mutation.GetSaveTime(), record.SessionOpenTime) > startTime-int64(savehint.SaveGap)
+			return max(record.Mutation.GetSaveTime(), record.SessionOpenTime) > startTime-int64(idletime.SaveGap)
 		}
 		for ; slices.ContainsFunc(unit.records[:finishedCount], isStep); finishedCount-- {
 			startTime = min(startTime, unit.records[finishedCount-1].SessionOpenTime)

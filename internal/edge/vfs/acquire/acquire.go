@@ -203,12 +203,12 @@ func (a *Acquirer) requestGrant(running *Acquisition, template *api.AcquireReque
 	for running.waiterCount > 0 || a.monitor.Now()-running.interestTime < kernelcompat.RetryGrace {
 		// A version that only a lost hub had would outrank the head in the grant.
 		if err := a.hubCalls.WaitUntil(&call.Operation{}, shard, a.monitor.Changed(), func() bool {
-			return shard.IsOpen() && shard.Cursor >= shard.RestoredCursor()
+			return shard.IsOpen() && shard.Cursor() >= shard.RestoredCursor()
 		}); err != nil {
 			return err
 		}
 		request := &api.AcquireRequest{
-			Key: template.GetKey(), User: template.GetUser(), Wait: template.GetWait(), Generation: shard.Generation(), FeedCursor: shard.Cursor,
+			Key: template.GetKey(), User: template.GetUser(), Wait: template.GetWait(), Generation: shard.Generation(), FeedCursor: shard.Cursor(),
 			OptionalNames: template.GetOptionalNames(),
 			IsSpeculative: template.GetIsSpeculative() && !running.hasHadWaiter, RecallsDirectory: template.GetRecallsDirectory(),
 		}
@@ -275,7 +275,7 @@ func (a *Acquirer) waitForDirectoryLease(directoryID string) error {
 	shard := a.hub.GetShard(directoryID)
 	err := a.hubCalls.WaitUntil(&call.Operation{}, shard, a.monitor.Changed(), func() bool {
 		held := a.leaseTable.GetDirectoryLease(directoryID)
-		return held == nil || shard.Cursor >= held.FeedPosition
+		return held == nil || shard.Cursor() >= held.FeedPosition
 	})
 	if err == nil {
 		a.leases.StartCoveringLocalNames(directoryID)

@@ -86,7 +86,7 @@ func (r *Receiver) IsConnected(index uint32) bool { return r.hub.Shards()[index]
 func (r *Receiver) StartFeed() {
 	var progress []*feed.Progress
 	for _, shard := range r.hub.Shards() {
-		progress = append(progress, shard.Progress)
+		progress = append(progress, shard.Progress())
 	}
 	r.follower = feed.New(r, r.config.Scheduler, r.monitor.GetMutex(), progress)
 

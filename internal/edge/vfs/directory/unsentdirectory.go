@@ -273,7 +273,7 @@ func (r *Rewriter) appendContentRewrites(rewrites []oplog.Rewrite, oldID, newID 
 			mutation.Inode.FileId, mutation.DirectoryGeneration = namespace.DeriveDirectoryID(key, 0), 0
 		}
 		if rewrites = append(rewrites, oplog.Rewrite{
-			Record: record, Mutation: mutation, DocumentDirectory: documentDirectory, FeedPosition: r.hub.GetShard(newID).Cursor,
+			Record: record, Mutation: mutation, DocumentDirectory: documentDirectory, FeedPosition: r.hub.GetShard(newID).Cursor(),
 		}); record.IsNewDirectory() {
 			rewrites = r.appendContentRewrites(rewrites, record.Mutation.GetInode().GetFileId(), mutation.GetInode().GetFileId(), key, documentRoot)
 		}

@@ -251,7 +251,7 @@ func (c *Caller) WaitForRenewal(directoryID string) error {
 // WaitForFeeds blocks until the catalog has the commits of all connected shards from before since.
 func (c *Caller) WaitForFeeds(op *call.Operation, since time.Duration) error {
 	isCurrent := func() bool {
-		return !slices.ContainsFunc(c.hub.Shards(), func(shard *hubsession.Shard) bool { return shard.CurrentTime < since && shard.IsConnected() })
+		return !slices.ContainsFunc(c.hub.Shards(), func(shard *hubsession.Shard) bool { return shard.CurrentTime() < since && shard.IsConnected() })
 	}
 	if !isCurrent() {
 		c.hub.CountBlockingCall()

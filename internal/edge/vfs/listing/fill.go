@@ -87,7 +87,7 @@ func (l *Lister) listFillStarts(fill *catalogFill, directoryIDs []string) (start
 	}
 	fill.resetCount = l.hub.ResetCount()
 	for _, directoryID := range directoryIDs {
-		if shard := l.hub.GetShard(directoryID); shard.Cursor != 0 && shard.IsConnected() {
+		if shard := l.hub.GetShard(directoryID); shard.Cursor() != 0 && shard.IsConnected() {
 			starts = append(starts, &api.Key{DirectoryId: directoryID, Name: fill.lastNames[directoryID]})
 		}
 	}

@@ -31,7 +31,7 @@ func (l *Locker) EnterMutex(op *call.Operation, name *call.Name) error {
 		return nil
 	}
 	isBehind := func(shard *hubsession.Shard) bool {
-		return shard.CurrentTime < held.GrantTime && shard.IsConnected() && (shard.IsOpen() || name.IsFileLock)
+		return shard.CurrentTime() < held.GrantTime && shard.IsConnected() && (shard.IsOpen() || name.IsFileLock)
 	}
 	if slices.ContainsFunc(l.hub.Shards(), isBehind) {
 		l.hub.CountBlockingCall()

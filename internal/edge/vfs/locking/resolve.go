@@ -199,7 +199,7 @@ func (r *Resolver) detectMove(op *call.Operation, directory *nodes.Node, movable
 	entry, shard := r.catalog.Get(key), r.hub.GetShard(key.DirectoryID)
 	isAnnounced := entry.GetAnnounced() && (namespace.IsDirectory(entry.GetInode()) || r.log.GetNewDirectory(directoryID) == nil)
 	isOwn := r.log.GetLast(key) != nil && r.leases.IsLeaseValid(key)
-	if !isOwn && (entry == nil || isAnnounced || shard.CurrentTime < movableUntil && !shard.IsCatalogFresh()) {
+	if !isOwn && (entry == nil || isAnnounced || shard.CurrentTime() < movableUntil && !shard.IsCatalogFresh()) {
 		if err := r.listings.FetchEntry(op, key); err != nil {
 			return false, err
 		}

@@ -17,6 +17,7 @@ import (
 	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/hubsession"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/leases"
 	"leasefs/internal/edge/monitor"
@@ -25,7 +26,6 @@ import (
 	"leasefs/internal/edge/opens/readerlocks"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/tree"
 	"leasefs/internal/edge/vfs/clientcaches"
 	"leasefs/internal/edge/vfs/hubcall"
@@ -147,7 +147,7 @@ func (s *StatusReader) GetSummary() filesystem.Status {
 	defer s.monitor.Unlock()
 	for _, shard := range s.hub.Shards() {
 		status.IsConnected = status.IsConnected && shard.IsOpen() && !shard.IsRecovering() &&
-			(shard.IsCatalogFresh() || s.monitor.Now()-shard.ContactTime() < hubsession.HeartbeatTimeout) && shard.Cursor != 0
+			(shard.IsCatalogFresh() || s.monitor.Now()-shard.ContactTime() < hubsession.HeartbeatTimeout) && shard.Cursor() != 0
 		if shard.IsRenewing() {
 			status.AwaitedOffice = max(status.AwaitedOffice, shard.AwaitedOffice())
 		}
@@ -199,7 +199,7 @@ func (s *StatusReader) WaitCommitted(timeout time.Duration) error {
 		// The release that publishes a closed file arrives after close(2) has returned.
 		isReleaseDue := func(open *opens.Handle) bool {
 			return workingcopy.Get(open.Node()).HasUnpublishedChanges() && open.Node().Link() == nodes.LinkCurrent &&
-				(opens.CountReleasingWriters(open.Node()) > 0 || open.FlushTime() > 0 && s.monitor.Now()-open.FlushTime() < savehint.Linger)
+				(opens.CountReleasingWriters(open.Node()) > 0 || open.FlushTime() > 0 && s.monitor.Now()-open.FlushTime() < idletime.Linger)
 		}
 		isCommitted := func() bool {
 			return !s.hasCommitsDue() && len(s.opens.ListHandles(isReleaseDue)) == 0
@@ -228,7 +228,7 @@ func (s *StatusReader) hasCommitsDue() bool {
 func (s *StatusReader) WaitCurrent(timeout time.Duration) error {
 	return s.runner.Run(filesystem.Caller{}, func(op *call.Operation) error {
 		s.monitor.HeartbeatDue().Broadcast()
-		isBehind := func(shard *hubsession.Shard) bool { return shard.CurrentTime < op.Start }
+		isBehind := func(shard *hubsession.Shard) bool { return shard.CurrentTime() < op.Start }
 		if !s.monitor.WaitForChange(timeout, func() bool { return s.monitor.IsClosed() || !slices.ContainsFunc(s.hub.Shards(), isBehind) }) {
 			return fmt.Errorf("the catalog is not current after %s: %w", timeout, filesystem.ErrUnavailable)
 		}

@@ -11,17 +11,14 @@ import (
 	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
-	"leasefs/internal/edge/apppolicy"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/catalog"
 	"leasefs/internal/edge/conflicts/observed"
 	"leasefs/internal/edge/conflicts/verdict"
-	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/edits/lifecycle"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/hubsession"
 	"leasefs/internal/edge/kernelcompat"
-	"leasefs/internal/edge/leases/namelocks"
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/oplog"
@@ -35,28 +32,21 @@ import (
 	"leasefs/internal/edge/vfs/locking"
 	"leasefs/internal/edge/vfs/runner"
 	"leasefs/internal/edge/vfs/saving"
-	"leasefs/internal/edge/workingcopy/records"
 )
 
 // Operations implements filesystem.NameCalls.
 type Operations struct {
 	config     *host.Config
 	catalog    *catalog.Catalog
-	log        *oplog.Log
 	monitor    *monitor.Monitor
 	nodes      *nodes.Table
 	hub        *hubsession.Sessions
-	nameLocks  *namelocks.Table
 	tree       *tree.Tree
-	edits      *edits.Table
 	retries    *kernelcompat.Retries
 	listings   *listing.Lister
-	policy     *apppolicy.Policy
 	ordering   *ordering.Order
 	lifecycle  *lifecycle.Driver
 	appender   *appender.Appender
-	markers    *records.Markers
-	flushes    *records.Flushes
 	judge      *verdict.Judge
 	changeFeed *changefeed.Receiver
 	resolver   *locking.Resolver
@@ -64,23 +54,20 @@ type Operations struct {
 	runner     *runner.Runner
 	saver      *saving.Saver
 	remover    *directory.Remover
-	mover      *directory.Mover
 	opener     *files.Opener
 }
 
 // New returns an Operations with its collaborators.
 func New(
-	config *host.Config, catalog *catalog.Catalog, log *oplog.Log, monitor *monitor.Monitor, nodes *nodes.Table, hub *hubsession.Sessions,
-	nameLocks *namelocks.Table, tree *tree.Tree, edits *edits.Table, retries *kernelcompat.Retries, listings *listing.Lister,
-	policy *apppolicy.Policy, ordering *ordering.Order, lifecycle *lifecycle.Driver, appender *appender.Appender, markers *records.Markers,
-	flushes *records.Flushes, judge *verdict.Judge, changeFeed *changefeed.Receiver, resolver *locking.Resolver, locker *locking.Locker,
-	runner *runner.Runner, saver *saving.Saver, remover *directory.Remover, mover *directory.Mover, opener *files.Opener,
+	config *host.Config, catalog *catalog.Catalog, monitor *monitor.Monitor, nodes *nodes.Table, hub *hubsession.Sessions, tree *tree.Tree,
+	retries *kernelcompat.Retries, listings *listing.Lister, ordering *ordering.Order, lifecycle *lifecycle.Driver,
+	appender *appender.Appender, judge *verdict.Judge, changeFeed *changefeed.Receiver, resolver *locking.Resolver, locker *locking.Locker,
+	runner *runner.Runner, saver *saving.Saver, remover *directory.Remover, opener *files.Opener,
 ) *Operations {
 	return &Operations{
-		config: config, catalog: catalog, log: log, monitor: monitor, nodes: nodes, hub: hub, nameLocks: nameLocks, tree: tree, edits: edits,
-		retries: retries, listings: listings, policy: policy, ordering: ordering, lifecycle: lifecycle, appender: appender, markers: markers,
-		flushes: flushes, judge: judge, changeFeed: changeFeed, resolver: resolver, locker: locker, runner: runner, saver: saver,
-		remover: remover, mover: mover, opener: opener,
+		config: config, catalog: catalog, monitor: monitor, nodes: nodes, hub: hub, tree: tree, retries: retries, listings: listings,
+		ordering: ordering, lifecycle: lifecycle, appender: appender, judge: judge, changeFeed: changeFeed, resolver: resolver, locker: locker,
+		runner: runner, saver: saver, remover: remover, opener: opener,
 	}
 }
 

@@ -2,27 +2,34 @@ package saving
 
 import (
 	"leasefs/api"
+	"leasefs/internal/core/attachment"
 	"leasefs/internal/edge/apppolicy"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/workingcopy"
 )
 
 // ScheduleNewFilePublication lets other offices list a small new file that its application keeps open without
 // flushing it. They could otherwise neither see the name nor create it.
 func (s *Saver) ScheduleNewFilePublication(op *call.Operation, joined *edits.Session, created *nodes.Node) {
-	user := op.User
-	s.policy.StartPublicationTimer(joined, savehint.Timer{DirectoryID: joined.Key.DirectoryID, UID: op.UID,
-		OnExpiry: func() { s.publishNewFile(user, joined, created) }})
+	*attachment.Get[newFile](joined.Attachments()) = newFile{op.User, created}
+	s.policy.StartPublicationTimer(joined, op.UID)
 }
 
-// publishNewFile publishes the bytes of a lock file beside an open document.
+// newFile is the file that the publication timer of an edit session is for.
+type newFile struct {
+	user *api.User
+	node *nodes.Node
+}
+
+// PublishNewFile follows the expiry of that timer. It publishes the bytes of a lock file beside an open document.
 // Of any other file it publishes only what has been acknowledged, which may be the bare name.
-func (s *Saver) publishNewFile(user *api.User, joined *edits.Session, created *nodes.Node) {
+func (s *Saver) PublishNewFile(joined *edits.Session) {
+	file := attachment.Get[newFile](joined.Attachments())
+	user, created := file.user, file.node
 	working := workingcopy.Get(created)
 	isUnpublished := s.nodes.GetLinked(joined.Key) == created && len(opens.ListWriters(created)) > opens.CountReleasingWriters(created) && created.VersionID() == ""
 	switch {

@@ -23,6 +23,7 @@ import (
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/edits/lifecycle"
 	"leasefs/internal/edge/host"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
@@ -31,7 +32,6 @@ import (
 	"leasefs/internal/edge/outbox/ordering"
 	"leasefs/internal/edge/prefetcher"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/tree"
 	"leasefs/internal/edge/tree/notifier"
 	"leasefs/internal/edge/vfs/hubcall"
@@ -52,7 +52,7 @@ type Saver struct {
 	config      *host.Config
 	primaryTerm replica.PrimaryTerm
 	log         *oplog.Log
-	hints       *savehint.Tracker
+	hints       *idletime.Tracker
 	monitor     *monitor.Monitor
 	nodes       *nodes.Table
 	opens       *opens.Table
@@ -77,7 +77,7 @@ type Saver struct {
 
 // New returns a Saver with its collaborators.
 func New(
-	config *host.Config, primaryTerm replica.PrimaryTerm, log *oplog.Log, hints *savehint.Tracker, monitor *monitor.Monitor,
+	config *host.Config, primaryTerm replica.PrimaryTerm, log *oplog.Log, hints *idletime.Tracker, monitor *monitor.Monitor,
 	nodes *nodes.Table, opens *opens.Table, tree *tree.Tree, edits *edits.Table, hubCalls *hubcall.Caller, notifier *notifier.Notifier,
 	prefetcher *prefetcher.Prefetcher, branches *filesets.Branches, observed *observed.Store, policy *apppolicy.Policy,
 	ordering *ordering.Order, lifecycle *lifecycle.Driver, loadedSets *loadedsets.Table, appender *appender.Appender,
@@ -174,7 +174,7 @@ func (s *Saver) flushChanges(saved *nodes.Node, isFinal bool) error {
 			append(markerDeletions, s.checkpoints.SupersedeCheckpoint(saved, serial)...)))
 	}
 	if err == nil && working.Failure() == nil {
-		if working.AcknowledgeSave(serial); s.monitor.Now()-startTime > savehint.Linger {
+		if working.AcknowledgeSave(serial); s.monitor.Now()-startTime > idletime.Linger {
 			s.hints.NoteWrite(saved.Key(), s.monitor.Now()) // its application has not been idle
 		}
 		return nil

@@ -14,13 +14,13 @@ import (
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/host"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/outbox/appender"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/tree"
 	"leasefs/internal/edge/workingcopy"
 )
@@ -111,7 +111,7 @@ func (f *Flushes) WatchRelease(closed *opens.Handle) {
 // awaitRelease blocks for Linger, and marks record as unfinished unless closed has been released by then.
 func (f *Flushes) awaitRelease(closed *opens.Handle, record *oplog.Record) {
 	saved := closed.Node()
-	if f.monitor.Sleep(savehint.Linger); !f.monitor.IsClosed() && workingcopy.Get(saved).FlushRecord() == record &&
+	if f.monitor.Sleep(idletime.Linger); !f.monitor.IsClosed() && workingcopy.Get(saved).FlushRecord() == record &&
 		opens.CountReleasingWriters(saved) == 0 && closed.WatchedRecord() == record {
 		f.MarkFlushUnfinished(saved)
 		f.markers.StoreWriteMarker(closed)

@@ -1,4 +1,4 @@
-package savehint
+package idletime
 
 import (
 	"math"
@@ -20,7 +20,6 @@ const (
 // Temporary is a new file whose name looks temporary. Its Timer runs from its creation or its last counted write.
 type Temporary struct {
 	Timer
-	Name           string
 	Client         uint64 // its creator
 	HasClientEnded bool
 	IsSaveRefused  bool // a rename or deletion by Client in the directory has since been refused
@@ -28,11 +27,6 @@ type Temporary struct {
 	target         namespace.Key
 	writeCount     int
 	priorAge       time.Duration // the idle time from its creation to the last restart of Timer
-}
-
-// Key returns the name of the file.
-func (t *Temporary) Key() namespace.Key {
-	return namespace.Key{DirectoryID: t.DirectoryID, Name: t.Name}
 }
 
 // IsRewritten reports whether the file has been flushed more often than a save would.

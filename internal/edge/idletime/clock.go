@@ -1,11 +1,10 @@
-// Package savehint guesses from name patterns and idle times whether an application is in the middle of a save.
+// Package idletime measures for how long an application could have made its next call in a directory, and runs timers on that time.
+// It also remembers the latest temporary files of each user, which it ages in the same way.
 //
 // It reads no clock and performs no I/O. Time arrives as an argument, and the caller serializes all calls.
-// All names are folded.
 //
-// Invariant: its answers are advice. They decide how long a closed document stays locked and what other offices
-// see in mid-save, and never whether a save may replace a version.
-package savehint
+// Invariant: idle time advances only while this process is running and the kernel could deliver the application's call.
+package idletime
 
 import (
 	"slices"

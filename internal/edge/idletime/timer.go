@@ -1,23 +1,40 @@
-package savehint
+package idletime
 
 import (
 	"cmp"
 	"container/heap"
 	"container/list"
 	"time"
+
+	"leasefs/internal/core/namespace"
+)
+
+// Purpose says which component must handle the expiry of a timer.
+type Purpose uint8
+
+// The purposes.
+const (
+	ForMember      Purpose = iota // a user without a handle in the edit session on the name
+	ForPublication                // the new file in the edit session on the name
+	ForTemporary                  // the Temporary with the name
+	ForRetry                      // the second attempt of a call on the name, or after an outdated path if the name is empty
 )
 
 // Timer measures for how long one user's application could have made its next call in a directory, and has not.
 type Timer struct {
+	Purpose     Purpose
 	DirectoryID string
+	Name        string
 	UID         uint32
-	OnExpiry    func() // for the caller of Clock.PopExpired
 
 	earlierIdleTime time.Duration // between the last Restart and start
 	start           mark
 	queue           *queue // nil unless the timer runs
 	element         *list.Element
 }
+
+// Key returns the name that the timer is for.
+func (t *Timer) Key() namespace.Key { return namespace.Key{DirectoryID: t.DirectoryID, Name: t.Name} }
 
 // IsRunning reports whether the timer has been started, and has neither expired nor been stopped.
 func (t *Timer) IsRunning() bool { return t.queue != nil }

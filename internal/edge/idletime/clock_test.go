@@ -1,4 +1,4 @@
-package savehint_test
+package idletime_test
 
 import (
 	"testing"
@@ -6,14 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasefs/internal/edge/savehint"
+	"leasefs/internal/edge/idletime"
 )
 
 // tickingClock records when each timer expires.
 type tickingClock struct {
-	savehint.Tracker
+	idletime.Tracker
 	now         time.Duration
-	expiryTimes map[*savehint.Timer]time.Duration
+	expiryTimes map[*idletime.Timer]time.Duration
 }
 
 func (c *tickingClock) runFor(duration time.Duration) {
@@ -25,7 +25,7 @@ func (c *tickingClock) runFor(duration time.Duration) {
 	}
 }
 
-func (c *tickingClock) lockDirectory(call savehint.Call, directoryID string, duration time.Duration) {
+func (c *tickingClock) lockDirectory(call idletime.Call, directoryID string, duration time.Duration) {
 	c.BeginCall(&call, directoryID, c.now)
 	c.runFor(duration)
 	c.EndCall(&call, c.now)
@@ -37,30 +37,30 @@ func TestTimerCountsOnlyTimeInWhichACallCouldArrive(t *testing.T) {
 		disturb  func(*tickingClock)
 		expected time.Duration
 	}{
-		"a short call":      {func(c *tickingClock) { c.lockDirectory(savehint.Call{}, "site", 4*millisecond) }, time.Second},
-		"a long call":       {func(c *tickingClock) { c.lockDirectory(savehint.Call{}, "site", 5*time.Second) }, 6050 * millisecond},
-		"another directory": {func(c *tickingClock) { c.lockDirectory(savehint.Call{}, "other", 5*time.Second) }, time.Second},
-		"a deadlocked call": {func(c *tickingClock) { c.lockDirectory(savehint.Call{}, "site", 2*time.Minute) }, time.Minute},
+		"a short call":      {func(c *tickingClock) { c.lockDirectory(idletime.Call{}, "site", 4*millisecond) }, time.Second},
+		"a long call":       {func(c *tickingClock) { c.lockDirectory(idletime.Call{}, "site", 5*time.Second) }, 6050 * millisecond},
+		"another directory": {func(c *tickingClock) { c.lockDirectory(idletime.Call{}, "other", 5*time.Second) }, time.Second},
+		"a deadlocked call": {func(c *tickingClock) { c.lockDirectory(idletime.Call{}, "site", 2*time.Minute) }, time.Minute},
 		"a pause":           {func(c *tickingClock) { c.now += 5 * time.Second }, 6001 * millisecond},
 		"a call that waits for the timer": {func(c *tickingClock) {
-			c.lockDirectory(savehint.Call{UID: 1, IsAwaitingTimers: new(true)}, "site", 5*time.Second)
+			c.lockDirectory(idletime.Call{UID: 1, IsAwaitingTimers: new(true)}, "site", 5*time.Second)
 		}, time.Second},
 		"a call within another": {func(c *tickingClock) {
-			var outer savehint.Call
+			var outer idletime.Call
 			c.BeginCall(&outer, "site", c.now)
 			c.runFor(3 * time.Second)
-			c.lockDirectory(savehint.Call{}, "site", time.Second)
+			c.lockDirectory(idletime.Call{}, "site", time.Second)
 			c.runFor(3 * time.Second)
 			c.EndCall(&outer, c.now)
 		}, 8050 * millisecond},
 		"a program that keeps the directory locked": {func(c *tickingClock) {
 			for range 100 {
-				c.lockDirectory(savehint.Call{}, "site", 100*millisecond)
+				c.lockDirectory(idletime.Call{}, "site", 100*millisecond)
 			}
 		}, 3 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			clock, timer := &tickingClock{expiryTimes: map[*savehint.Timer]time.Duration{}}, &savehint.Timer{DirectoryID: "site", UID: 1}
+			clock, timer := &tickingClock{expiryTimes: map[*idletime.Timer]time.Duration{}}, &idletime.Timer{DirectoryID: "site", UID: 1}
 			clock.Restart(timer, time.Second, 0)
 			test.disturb(clock)
 			clock.runFor(2 * time.Second)
@@ -71,8 +71,8 @@ func TestTimerCountsOnlyTimeInWhichACallCouldArrive(t *testing.T) {
 }
 
 func TestFileThatIsRewrittenForEverStopsBeingRecent(t *testing.T) {
-	clock := &tickingClock{expiryTimes: map[*savehint.Timer]time.Duration{}}
-	temporary := &savehint.Temporary{Name: "job.tmp"}
+	clock := &tickingClock{expiryTimes: map[*idletime.Timer]time.Duration{}}
+	temporary := &idletime.Temporary{Timer: idletime.Timer{Name: "job.tmp"}}
 	clock.AddTemporary(temporary, 0)
 	for second := range 10 {
 		require.Equal(t, second < 5, clock.IsRecent(temporary, clock.now), "after %d s", second)
