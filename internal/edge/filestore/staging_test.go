@@ -3,6 +3,7 @@ package filestore
 import (
 	"bytes"
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -44,6 +45,7 @@ func TestTornTailLeavesTheSyncedDraftIntact(t *testing.T) {
 	writeAt(t, target, data[:5000], 0)
 	synced := target.Snapshot()
 	require.NoError(t, m.Sync(synced))
+	m.disk.failingSyncCount.Store(math.MaxInt64) // or the background writeback could make the whole tail durable
 	writeAt(t, target, data[5000:], 5000)
 	torn := target.Snapshot()
 	m.crash(t, 50, synced, torn)
