@@ -158,6 +158,9 @@ func (t *transition) advanceMember(member *Member) {
 		return
 	case EndCall:
 		member.CallCount = max(member.CallCount-1, 0) // the user may have left and joined during the call
+		if member.Phase == Recovered {                // a user who repeats a refused open must not keep the lock of a lost handle
+			return
+		}
 	case Save, Remove:
 		if member.Phase != Reopening || t.event.Kind == Remove {
 			setIdlePhase(Closed)
