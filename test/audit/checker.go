@@ -31,6 +31,8 @@ type checker struct {
 	opensByPath       map[string][]event
 	holds             map[string][]event // By path: write-opens, with the lifetime of the handle, and the kind of its last event in Detail.
 	versions          map[string][]event // By path, in order of version, with Content set.
+	leases            map[string][]event // By path.
+	vacates           map[string][]event // By session.
 	sessionStarts     map[string]time.Duration
 	outages           map[string][]event // The results of getOutages, by its arguments.
 	isAborted         map[string]bool    // By session: the close of a write handle has failed.
@@ -55,7 +57,7 @@ func (v *verdict) require(condition bool, message string, evidence ...event) {
 func newChecker(events []event, term time.Duration) *checker {
 	c := &checker{
 		term: term, regrantWait: term * 11 / 9, byKind: map[string][]event{}, writes: map[string]event{}, isAborted: map[string]bool{},
-		sessionStarts: map[string]time.Duration{}, outages: map[string][]event{},
+		sessionStarts: map[string]time.Duration{}, outages: map[string][]event{}, leases: map[string][]event{}, vacates: map[string][]event{},
 		writesByPath: map[string][]event{}, opensByPath: map[string][]event{}, holds: map[string][]event{}, versions: map[string][]event{},
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Start, b.Start) })
@@ -88,6 +90,12 @@ func newChecker(events []event, term time.Duration) *checker {
 	}
 	for _, e := range c.byKind[kindOpen] {
 		c.opensByPath[e.Path] = append(c.opensByPath[e.Path], e)
+	}
+	for _, e := range c.byKind[kindLease] {
+		c.leases[e.Path] = append(c.leases[e.Path], e)
+	}
+	for _, e := range c.byKind[kindVacate] {
+		c.vacates[e.Session] = append(c.vacates[e.Session], e)
 	}
 	for _, e := range c.writes {
 		c.writesByPath[e.Path] = append(c.writesByPath[e.Path], e)
@@ -183,14 +191,20 @@ func (c *checker) hasFault(office string, start, end time.Duration, faultTypes .
 	return slices.ContainsFunc(c.getOutages(office, faultTypes...), func(outage event) bool { return outage.overlaps(start, end) })
 }
 
-// mayHaveLostLease reports whether the lease under which e ran can have ended before e was committed.
-func (c *checker) mayHaveLostLease(e event) bool {
-	commitDeadline := e.End + recoveryTime
+// getCommitDeadline returns the time by which the office of e has sent it to the hub.
+func (c *checker) getCommitDeadline(e event) time.Duration {
+	deadline := e.End + recoveryTime
 	for _, outage := range c.getOutages(e.Office, allFaults...) {
-		if outage.overlaps(e.Start, commitDeadline) {
-			commitDeadline = max(commitDeadline, outage.End+recoveryTime)
+		if outage.overlaps(e.Start, deadline) {
+			deadline = max(deadline, outage.End+recoveryTime)
 		}
 	}
+	return deadline
+}
+
+// mayHaveLostLease reports whether the lease under which e ran can have ended before e was committed.
+func (c *checker) mayHaveLostLease(e event) bool {
+	commitDeadline := c.getCommitDeadline(e)
 	return slices.ContainsFunc(c.getOutages(e.Office, disconnections...), func(outage event) bool {
 		return outage.overlaps(e.Start, commitDeadline) && outage.End-outage.Start >= c.term-renewalAge
 	})

@@ -19,12 +19,12 @@ type auditLogLine struct {
 	Fence        uint64
 }
 
-// recordDirectoryLeases records the leases on the documents' directories from the audit logs of all hub nodes.
-// No client can observe them, and they cover files that their office has never opened.
-func recordDirectoryLeases(logPaths []string) error {
-	directoriesByName, directoriesByID := map[string]string{}, map[string]string{}
+// recordLeases records the leases on the documents and their directories from the audit logs of all hub nodes.
+// An office also gets leases that no client observes: for a directory, for a commit, and for an open that has timed out.
+func recordLeases(logPaths []string) error {
+	documentsByName, directoriesByID := map[string]string{}, map[string]string{}
 	for index := range documentCount {
-		directoriesByName[path.Base(getDocumentPath(index))] = path.Dir(getDocumentPath(index))
+		documentsByName[path.Base(getDocumentPath(index))] = getDocumentPath(index)
 	}
 	grantTimes, endTimes := map[auditLogLine]time.Duration{}, map[auditLogLine]time.Duration{}
 	for _, logPath := range logPaths {
@@ -37,12 +37,15 @@ func recordDirectoryLeases(logPaths []string) error {
 			if err := json.Unmarshal([]byte(text), &line); err != nil {
 				return fmt.Errorf("decode %s: %w", logPath, err)
 			}
-			lease := auditLogLine{Office: line.Office, DirectoryID: line.DirectoryID, Fence: line.Fence}
-			if directory, isDocument := directoriesByName[line.Name]; isDocument {
-				directoriesByID[line.DirectoryID] = directory
-			} else if line.Name == "" && line.Message == "grant" {
+			if document, isDocument := documentsByName[line.Name]; isDocument {
+				directoriesByID[line.DirectoryID] = path.Dir(document)
+			} else if line.Name != "" {
+				continue
+			}
+			lease := auditLogLine{Office: line.Office, DirectoryID: line.DirectoryID, Name: line.Name, Fence: line.Fence}
+			if line.Message == "grant" {
 				grantTimes[lease] = time.Duration(line.Time.UnixNano())
-			} else if line.Name == "" {
+			} else {
 				endTimes[lease] = time.Duration(line.Time.UnixNano())
 			}
 		}
@@ -53,12 +56,12 @@ func recordDirectoryLeases(logPaths []string) error {
 			if !hasEnded { // a crash can lose the line of a release
 				end = math.MaxInt64
 				for next, grantTime := range grantTimes {
-					if next.DirectoryID == lease.DirectoryID && next.Fence > lease.Fence {
+					if next.DirectoryID == lease.DirectoryID && next.Name == lease.Name && next.Fence > lease.Fence {
 						end = min(end, grantTime)
 					}
 				}
 			}
-			recordEvent(event{Kind: kindLease, Start: start, End: end, Office: lease.Office, Path: directory}, nil)
+			recordEvent(event{Kind: kindLease, Start: start, End: end, Office: lease.Office, Path: path.Join(directory, lease.Name)}, nil)
 		}
 	}
 	return nil

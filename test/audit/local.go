@@ -85,7 +85,8 @@ func (c *localCluster) runClients(ctx context.Context, o *options, status cluste
 	for _, office := range status.Offices {
 		for _, endpoint := range [][2]string{{"load", "--mount=" + office.Mount}, {"load", "--smb=" + office.getSMBAddress()}, {"load-databases", "--mount=" + office.Mount}} {
 			command := exec.CommandContext(ctx, executable, endpoint[0], endpoint[1], "--office", office.Name, "--large-percent", strconv.Itoa(o.largePercent),
-				"--duration", o.duration.String(), "--rate", fmt.Sprint(o.rate/float64(2*len(status.Offices))))
+				"--duration", o.duration.String(), "--rate", fmt.Sprint(o.rate/float64(2*len(status.Offices))),
+				"--connection-rate", fmt.Sprint(o.connectionRate/float64(len(status.Offices))))
 			command.Env = append(os.Environ(), passwordVariable+"="+status.SMBPassword)
 			command.Stdout, command.Stderr = os.Stdout, os.Stderr
 			group.Go(command.Run)
@@ -120,5 +121,5 @@ func (c *localCluster) surveyCluster(exportDirectory string) error {
 		recordEvent(event{Kind: kindProbe, Target: arguments[0]}, err)
 	}
 	logPaths, err := filepath.Glob(filepath.Join(c.directory, "nodes/hub*/data/audit.jsonl"))
-	return errors.Join(err, recordDirectoryLeases(logPaths), surveyTree("export", mountShare(exportDirectory)), group.Wait(), surveyHub(c.binary, mountShare(status.Offices[0].Mount)))
+	return errors.Join(err, recordLeases(logPaths), surveyTree("export", mountShare(exportDirectory)), group.Wait(), surveyHub(c.binary, mountShare(status.Offices[0].Mount)))
 }

@@ -28,7 +28,7 @@ type options struct {
 	officeCount              int
 	firstUID                 int
 	largePercent             int
-	rate                     float64
+	rate, connectionRate     float64
 	term, duration           time.Duration
 	hasFaults, includesHub   bool
 }
@@ -58,6 +58,7 @@ func newCommand() *cobra.Command {
 	flags.DurationVar(&o.term, "lease-term", 10*time.Second, "run, check: the lease term")
 	flags.DurationVar(&o.duration, "duration", 5*time.Minute, "run, load: the duration of the load")
 	flags.Float64Var(&o.rate, "rate", 50, "run, load: edit sessions a second")
+	flags.Float64Var(&o.connectionRate, "connection-rate", 8, "run, load-databases: SQLite connections a second")
 	flags.IntVar(&o.largePercent, "large-percent", 2, "run, load: the percentage of saves that have 256 KiB to 16 MiB, with a mean of 4 MB")
 	flags.StringVar(&o.office, "office", "office0", "create, load, survey: the office of the mount or SMB share")
 	flags.StringVar(&o.mount, "mount", "", "create, load, survey: the mount point")
@@ -92,7 +93,7 @@ func newCommand() *cobra.Command {
 	addCommand("load-databases", "Query and change SQLite databases", true, func(ctx context.Context, _ []string) error {
 		ctx, cancel := context.WithTimeout(ctx, o.duration)
 		defer cancel()
-		runDatabaseLoad(ctx, o.office, mountShare(o.mount), o.firstUID, o.rate/3)
+		runDatabaseLoad(ctx, o.office, mountShare(o.mount), o.firstUID, o.connectionRate)
 		return nil
 	})
 	addCommand("survey", "Record the final state", true, func(context.Context, []string) error {
@@ -101,8 +102,8 @@ func newCommand() *cobra.Command {
 		}
 		return surveyHub(o.binary, mountShare(o.mount))
 	})
-	addCommand("leases AUDIT_LOG...", "Record the directory leases", false, func(_ context.Context, paths []string) error {
-		return recordDirectoryLeases(paths)
+	addCommand("leases AUDIT_LOG...", "Record the leases on documents and their directories", false, func(_ context.Context, paths []string) error {
+		return recordLeases(paths)
 	})
 	addCommand("check RECORD...", "Check records against the promises", false, func(_ context.Context, paths []string) error {
 		events, err := readRecords(paths)

@@ -40,7 +40,7 @@ const (
 	kindDatabase = "database" // A final database or a copy of one, with its Rows.
 	kindVersion  = "version"  // A line of `leasefs history`. Start is the save time and End the commit time.
 	kindConflict = "conflict" // A line of `leasefs conflicts list --all`. Target is the copy and Detail the cause.
-	kindLease    = "lease"    // A lease on the directory Path, from the hub's audit log.
+	kindLease    = "lease"    // A lease on the document or directory Path, from the hub's audit log.
 	kindProbe    = "probe"    // A final check that must succeed, such as a write-open or `leasefs fsck`.
 )
 

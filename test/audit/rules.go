@@ -117,12 +117,20 @@ func (c *checker) findInterruptedSave(observation event) (latest event) {
 	}
 	repair := c.writes[c.getHead(observation.Path, deadline).Content]
 	for _, write := range c.writesByPath[observation.Path] {
-		isVulnerable := slices.Contains(stylesWithGap, path.Ext(write.Path)) && write.Parent != ""
-		if isVulnerable && !write.isAcknowledged() && write.Start >= max(repair.Start, latest.Start) && write.Start < observation.End {
+		if c.mayHaveStoppedInGap(write) && write.Start >= max(repair.Start, latest.Start) && write.Start < observation.End {
 			latest = write
 		}
 	}
 	return latest
+}
+
+// mayHaveStoppedInGap reports whether save has failed after a removal of its document that was not refused.
+// A client that was killed has recorded no result.
+func (c *checker) mayHaveStoppedInGap(save event) bool {
+	return !save.isAcknowledged() && save.Parent != "" && slices.Contains(stylesWithGap, path.Ext(save.Path)) &&
+		(save.Kind == kindWrite || slices.ContainsFunc(c.vacates[save.Session], func(removal event) bool {
+			return removal.Path == save.Path && removal.Content == save.Parent && !slices.Contains(refusalErrors, removal.Error)
+		}))
 }
 
 // findExpiringCut returns a cut of e's office that had outlasted the term when e started, and lasted until it ended.
@@ -182,13 +190,21 @@ func (c *checker) getReopenDeadline(e event) time.Duration {
 	return deadline
 }
 
+// isProvisional reports whether open gets a file that its office has created during the same outage. Such a file has no lease.
+func (c *checker) isProvisional(open event) bool {
+	return slices.ContainsFunc(c.writesByPath[open.Path], func(creation event) bool {
+		return creation.Parent == "" && creation.Office == open.Office && creation.Start <= open.End &&
+			(open.Content == "" || c.isDerived(open.Content, creation.Content)) && !c.isCommittedBefore(creation, open.Start) &&
+			slices.ContainsFunc(c.getOutages(open.Office, faultCut, faultLink, faultHub), func(outage event) bool {
+				return outage.overlaps(creation.Start, creation.End) && outage.overlaps(open.Start, open.End)
+			})
+	})
+}
+
 func (c *checker) checkExpiry(v *verdict) {
 	for _, open := range c.byKind[kindOpen] {
 		if cut, isExpired := c.findExpiringCut(open); isExpired {
-			isProvisional := slices.ContainsFunc(c.writesByPath[open.Path], func(write event) bool {
-				return write.Parent == "" && write.Office == open.Office && write.overlaps(cut.Start, open.Start)
-			})
-			v.require(open.Error != "" || isProvisional || c.isReopen(open), "a write-open succeeded after the office's leases had expired", open, cut)
+			v.require(open.Error != "" || c.isProvisional(open) || c.isReopen(open), "a write-open succeeded after the office's leases had expired", open, cut)
 		}
 	}
 }
@@ -241,7 +257,8 @@ func (c *checker) checkExclusion(v *verdict) {
 				}
 				return expiry <= min(outage.End, open.End) && outage.End >= c.getSessionStart(hold)
 			})
-			v.require(open.Error != "" || isExpired || c.isBranchReopen(open), "two offices had a file open for writing before a lease could expire", hold, open)
+			v.require(open.Error != "" || isExpired || c.isBranchReopen(open) || c.isProvisional(open) || c.isProvisional(hold),
+				"two offices had a file open for writing before a lease could expire", hold, open)
 		}
 	}
 }
@@ -268,7 +285,7 @@ func (c *checker) checkWriteOpens(v *verdict) {
 	for _, open := range c.getSuccesses(kindOpen) {
 		head := c.getHead(open.Path, open.Start-clockTolerance)
 		if open.Content != "" && head.Content != "" {
-			v.require(c.isAtLeast(open.Content, head) || c.isBranchReopen(open),
+			v.require(c.isAtLeast(open.Content, head) || c.isBranchReopen(open) || c.isProvisional(open),
 				"a write-open missed an earlier commit", open, head)
 		}
 	}
@@ -395,7 +412,7 @@ func (c *checker) checkPresence(v *verdict) {
 // and that their applications may still finish.
 func (c *checker) getUnfinishedSaves(e event) []event {
 	return slices.DeleteFunc(slices.Clone(c.writesByPath[e.Path]), func(save event) bool {
-		return save.isAcknowledged() || save.Parent == "" || save.Start > e.End || !slices.Contains(stylesWithGap, path.Ext(e.Path)) ||
+		return !c.mayHaveStoppedInGap(save) || save.Start > e.End ||
 			!slices.ContainsFunc(c.getOutages(save.Office, faultFiler), func(outage event) bool {
 				return outage.overlaps(save.Start, save.End+reopenWindow) && e.Start < outage.End+c.term
 			})
@@ -463,9 +480,21 @@ func (c *checker) checkConvergence(v *verdict) {
 func (c *checker) checkSaveProgress(v *verdict) {
 	for _, save := range c.byKind[kindSave] {
 		if save.Parent != "" && path.Ext(save.Path) != styleNoHandle && !c.hasFault(save.Office, c.getSessionStart(save), save.End, faultFiler) {
-			v.require(save.Error == "" || hasShareModeConflict(save, c.byKind[kindRead]), "the save of an open file failed on a healthy pair", save)
+			v.require(save.Error == "" || hasShareModeConflict(save, c.byKind[kindRead]) || c.isOutdatedSecondOpen(save),
+				"the save of an open file failed on a healthy pair", save)
 		}
 	}
+}
+
+// isOutdatedSecondOpen reports whether save was refused a second handle on its branch after the link had returned. P3 forbids that
+// write-open once another office has committed.
+func (c *checker) isOutdatedSecondOpen(save event) bool {
+	session := event{Office: save.Office, Start: c.getSessionStart(save), End: save.End}
+	head := c.getHead(save.Path, save.End)
+	return path.Ext(save.Path) == styleTruncate && save.Error == "EACCES" && head.Office != save.Office && head.End > session.Start && c.mayHaveLostLease(session) &&
+		!slices.ContainsFunc(c.byKind[kindFault], func(cut event) bool {
+			return cut.Detail == faultCut && cut.Office == save.Office && cut.Start < save.Start && save.End < cut.End-clockTolerance
+		})
 }
 
 // hasShareModeConflict reports whether Samba can have refused e because of one of others. On any SMB server, a rename
@@ -497,7 +526,9 @@ func (c *checker) checkRefusals(v *verdict) {
 		switch {
 		case slices.Contains(disconnectionErrors, e.Error): // A client notices a power loss only after its keep-alive interval.
 			hasCause = c.hasFault(e.Office, c.getConnectionStart(e), e.End, faultFiler)
-		case e.Kind == kindConnect, e.Error == "EROFS" && needsLease, e.Error == "EPERM" && e.Transport == transportSMB:
+		case e.Error == "EROFS" && needsLease:
+			hasCause = c.hasFault(e.Office, e.Start, e.End, faultFiler) || c.awaitsLinkAfterWipe(e)
+		case e.Kind == kindConnect, e.Error == "EPERM" && e.Transport == transportSMB:
 			hasCause = c.hasFault(e.Office, e.Start, e.End, faultFiler)
 		case e.Error == "EIO":
 			hasCause = c.followsDiscardedSave(e)
@@ -512,6 +543,16 @@ func (c *checker) checkRefusals(v *verdict) {
 		}
 		v.require(hasCause || e.Kind == kindSave && hasShareModeConflict(e, c.byKind[kindRead]), "a call failed without a documented cause", e)
 	}
+}
+
+// awaitsLinkAfterWipe reports whether the office of e has not reached the hub since a filer lost its disk. It cannot pair until then.
+func (c *checker) awaitsLinkAfterWipe(e event) bool {
+	return slices.ContainsFunc(c.byKind[kindFault], func(wipe event) bool {
+		return wipe.Office == e.Office && strings.HasPrefix(wipe.Target, "wipe") && wipe.Start < e.Start &&
+			slices.ContainsFunc(c.getOutages(e.Office, faultCut, faultLink, faultHub), func(outage event) bool {
+				return outage.Start < wipe.End+recoveryTime && outage.overlaps(e.Start, e.End)
+			})
+	})
 }
 
 // getConnectionStart also covers an editor without a handle, which keeps its SMB connection from its read until its last save.
@@ -559,14 +600,16 @@ func (c *checker) mayBeLocked(open event) bool {
 		// An open whose reply was lost can have succeeded.
 		isUnanswered := e.Kind == kindOpen && slices.Contains(disconnectionErrors, e.Error) && e.Transport == transportSMB && e.Office == open.Office &&
 			e.User != open.User && open.Start < c.getReopenDeadline(e)
-		// The hub can still grant the request of an open that has timed out, once the link is back.
-		isGrantedLate := e.Kind == kindOpen && e.Error == "EACCES" && slices.ContainsFunc(c.getOutages(e.Office, faultCut, faultLink), func(outage event) bool {
-			return e.End-e.Start > renewalAge && outage.overlaps(e.Start, e.End) && outage.End >= lastGrant.Start
-		})
-		return isInUse || isRecovered || isUnanswered || (e.End >= lastGrant.Start || isGrantedLate) && c.isUnreachable(e.Office, open)
-	}) || slices.ContainsFunc(c.byKind[kindLease], func(lease event) bool {
-		return lease.Path == path.Dir(open.Path) && lease.overlaps(open.Start, open.End) && c.isUnreachable(lease.Office, open)
+		// The hub's log also has the grants to an open that has timed out, and to the commit of a save whose lease was revoked.
+		return isInUse || isRecovered || isUnanswered || c.isUnreachable(e.Office, open) && (e.End >= lastGrant.Start || c.holdsLease(e.Office, open))
+	}) || slices.ContainsFunc(c.leases[path.Dir(open.Path)], func(lease event) bool {
+		return lease.overlaps(open.Start, open.End) && c.isUnreachable(lease.Office, open)
 	})
+}
+
+// holdsLease reports whether the hub's log has a lease of office on the file of e during e.
+func (c *checker) holdsLease(office string, e event) bool {
+	return slices.ContainsFunc(c.leases[e.Path], func(lease event) bool { return lease.Office == office && lease.overlaps(e.Start, e.End) })
 }
 
 // mayExcludeColleague reports whether e can refuse open in the same office, through an SMB share mode or as part of a branch.

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -76,27 +78,28 @@ func (c *checker) checkPermissions(v *verdict) {
 // refusalErrors say that a call was not applied.
 var refusalErrors = []string{"EACCES", "EHOSTUNREACH", statusNotSupported}
 
-// mayBePending reports whether the outage that can have ended the lease of change lasted until seen, in another office.
+// mayBePending reports whether the lease of change can have expired before seen, in another office, and change can still have been uncommitted.
 func (c *checker) mayBePending(change, seen event) bool {
-	return seen.Office != change.Office && c.mayHaveExpired(change) && slices.ContainsFunc(c.getOutages(change.Office, allFaults...), func(outage event) bool {
-		return outage.Start < change.End+recoveryTime && outage.End > seen.Start
-	})
+	return seen.Office != change.Office && c.mayHaveExpired(change) && seen.Start < c.getCommitDeadline(change) &&
+		slices.ContainsFunc(c.getOutages(change.Office, disconnections...), func(outage event) bool {
+			return outage.End > change.Start && outage.Start+c.term-renewalAge <= min(outage.End, seen.End)
+		})
 }
 
 // isSupersededRejection reports whether conflict lists a later change that the office of change has made before change could commit.
 func (c *checker) isSupersededRejection(change, conflict event) bool {
 	return conflict.Detail == causePermissions && slices.ContainsFunc(c.byKind[kindPermit], func(later event) bool {
-		return later.Path == change.Path && later.Office == change.Office && later.Start > change.Start && later.Start < change.End+c.regrantWait &&
+		return later.Path == change.Path && later.Office == change.Office && later.Start > change.Start && later.Start < c.getCommitDeadline(change) &&
 			conflict.overlaps(later.Start, later.End)
 	})
 }
 
 func (c *checker) mayBeRejected(change event) bool {
 	return c.mayHaveExpired(change) && slices.ContainsFunc(c.byKind[kindConflict], func(conflict event) bool {
-		// A listed rejection names the author of the contents. A later save of the same office can carry the change into its copy instead.
+		// A later save of the same office can carry the change into its copy instead, if the change is still uncommitted.
 		isRejection := conflict.Detail == causePermissions && conflict.overlaps(change.Start, change.End)
-		isCopied := conflict.Detail != causeUnseenHead && conflict.Office == change.Office && conflict.End > change.Start
-		return conflict.Path == change.Path && (isRejection || isCopied || c.isSupersededRejection(change, conflict))
+		isCopied := conflict.Detail != causeUnseenHead && conflict.Detail != causePermissions && conflict.overlaps(change.Start, c.getCommitDeadline(change))
+		return conflict.Path == change.Path && conflict.Office == change.Office && (isRejection || isCopied || c.isSupersededRejection(change, conflict))
 	})
 }
 
@@ -164,9 +167,26 @@ func (c *checker) checkDatabaseAccess(v *verdict) {
 	}
 	for _, conflict := range c.byKind[kindConflict] {
 		if path.Dir(conflict.Path) == databaseDirectory && !conflict.Listed {
-			v.require(c.hasFault(conflict.Office, conflict.End-3*c.term, conflict.End+recoveryTime, disconnections...), "a database has a visible copy without a fault", conflict)
+			use := findContinuousUse(connections[getDatabaseOfJournal(conflict.Path)], conflict)
+			hasFailedSave := conflict.Detail == causeRecovery && c.hasFault(use.Office, use.Start, use.End+reopenWindow, faultFiler)
+			v.require(hasFailedSave || c.mayHaveExpired(use), "a database has a visible copy without a fault", conflict)
 		}
 	}
+}
+
+func getDatabaseOfJournal(name string) string {
+	stem, _, _ := strings.Cut(name, databaseExtension)
+	return stem + databaseExtension
+}
+
+// findContinuousUse extends e to the start of the overlapping connections of its office. They share one edit session.
+func findContinuousUse(connections map[string]event, e event) event {
+	for _, connection := range slices.SortedFunc(maps.Values(connections), func(a, b event) int { return cmp.Compare(b.End, a.End) }) {
+		if connection.Office == e.Office && connection.End+reopenWindow >= e.Start {
+			e.Start = min(e.Start, connection.Start)
+		}
+	}
+	return e
 }
 
 // checkCoverage requires that each kind of call has succeeded through each transport, and in each journal mode, that has tried it.
@@ -206,7 +226,7 @@ func (c *checker) checkDatabaseReads(v *verdict) {
 			}
 			var missed event // A transaction whose lease has expired can be applied after the query.
 			for _, id := range slices.Backward(rows[slices.Index(rows, ancestor)+1:]) {
-				if e := transactions[id]; e.Error == "" && e.End < query.Start && !c.mayHaveExpired(e) {
+				if e := transactions[id]; e.Error == "" && e.End < query.Start && !c.mayBePending(e, query) {
 					missed = e
 				}
 			}

@@ -69,8 +69,10 @@ func isSavedInPlace(name string) bool {
 	return path.Ext(name) == styleInPlace || path.Ext(name) == styleTruncate
 }
 
-func (c *checker) isCommitted(save event) bool {
-	return slices.ContainsFunc(c.versions[save.Path], func(version event) bool { return version.Content == save.Content })
+func (c *checker) isCommitted(save event) bool { return c.isCommittedBefore(save, math.MaxInt64) }
+
+func (c *checker) isCommittedBefore(save event, deadline time.Duration) bool {
+	return slices.ContainsFunc(c.versions[save.Path], func(version event) bool { return version.Content == save.Content && version.End < deadline })
 }
 
 func (c *checker) isDerived(content, ancestor string) bool {
@@ -95,8 +97,10 @@ func (c *checker) mayKnowOlderVersion(replaced, next event) bool {
 	isFromOutage := path.Ext(next.Path) == styleNoHandle && slices.ContainsFunc(c.versions[replaced.Path], func(version event) bool {
 		return version.Content == replaced.Content && version.Office != next.Office && c.hasFault(next.Office, version.End, version.End+renewalAge, disconnections...)
 	})
-	hasOlderOpen := slices.ContainsFunc(c.byKind[kindRead], func(read event) bool {
-		return read.Path == next.Path && isSameUser(read, next) && read.Error == "" && read.Content != replaced.Content && read.overlaps(c.sessionStarts[next.Session], next.Start)
+	// Concurrent sessions share a process on the mount, but no SMB connection.
+	hasOlderOpen := next.Transport != transportSMB && slices.ContainsFunc(c.byKind[kindRead], func(read event) bool {
+		return read.Path == next.Path && isSameUser(read, next) && read.Error == "" && c.writes[read.Content].Start < replaced.Start &&
+			read.overlaps(c.sessionStarts[next.Session], next.Start)
 	})
 	return !c.isDerived(next.Content, replaced.Content) || isFromOutage || hasOlderOpen || c.mayHaveLostRecord(next)
 }

@@ -15,6 +15,7 @@ const (
 	testDrawing  = "documents/plan.dwg"
 	testInPlace  = "documents/plan.dgn"
 	testNoHandle = "documents/plan.txt"
+	testTruncate = "documents/plan.sldprt"
 	testCopyName = "documents/plan (conflict, leeds, alice, 2027-01-08 0914).dwg"
 )
 
@@ -53,6 +54,7 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 	openInYork := event{Kind: kindOpen, Start: 30, Office: "york"}
 	lateSave := event{Kind: kindSave, Start: 30, Content: "late", Parent: "first"}
 	failedSave := event{Kind: kindSave, Start: 30, Content: "late", Parent: "first", Error: "EIO"}
+	removal := event{Kind: kindVacate, Start: 30, Content: "first"}
 	conflict := event{Kind: kindConflict, User: "alice", Target: testCopyName, Content: "late"}
 	missing := event{Kind: kindOpen, Start: 40, Error: "ENOENT"}
 	torn := event{Kind: kindRead, Start: 30, Path: testInPlace, Torn: true}
@@ -67,7 +69,7 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 	failover := event{Kind: kindFault, Detail: faultFiler, Start: 28, End: 40, KeepsLeases: true}
 	modeChanges := []event{{Kind: kindPermit, Start: 1, Content: "0644"}, {Kind: kindPermit, Start: 27, Content: "0600"}}
 	oldMode, newMode := event{Kind: kindPermissions, Start: 70, Content: "0644"}, event{Kind: kindPermissions, Start: 70, Content: "0600"}
-	rejection := event{Kind: kindConflict, Start: 27, Office: "york", Detail: causePermissions}
+	rejection := event{Kind: kindConflict, Start: 27, Detail: causePermissions}
 	transactions := []event{
 		{Kind: kindQuery, Start: 26}, {Kind: kindTransaction, Start: 27, Content: "a"}, {Kind: kindTransaction, Start: 29, Content: "b", Parent: "a"},
 	}
@@ -145,7 +147,10 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 			[]event{{Kind: kindSave, Start: 30, Path: testInPlace, Content: "x", Office: "york"}},
 			[]event{{Kind: kindSave, Start: 30, Path: testInPlace, Content: "x"}}},
 		{"integrity", "foreign content", twoVersions, []event{{Kind: kindRead, Content: "other"}}, []event{{Kind: kindRead, Content: "first"}}},
-		{"presence", "no interrupted save", []event{missing}, []event{lateSave}, []event{failedSave}},
+		{"presence", "no interrupted save", []event{missing, removal}, []event{lateSave}, []event{failedSave}},
+		{"presence", "save that failed before its renames", []event{missing, failedSave}, nil, []event{removal}},
+		{"presence", "save whose first rename was refused", []event{missing, failedSave},
+			[]event{{Kind: kindVacate, Start: 30, Content: "first", Error: "EACCES"}}, []event{{Kind: kindVacate, Start: 30, Content: "first", Error: "ENOTCONN"}}},
 		{"namespace", "undone removal", []event{{Kind: kindRemove, Content: "id"}}, []event{{Kind: kindEntry, Path: "pool/id-1"}}, nil},
 		{"namespace", "undone move", []event{{Kind: kindRename, Content: "id", Path: "pool/id-1"}},
 			[]event{{Kind: kindEntry, Path: "pool/id-1"}}, []event{{Kind: kindEntry, Path: "pool/id-2"}}},
@@ -195,7 +200,7 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{"refusal", "interrupted save", []event{failedSave, filerFailure},
 			[]event{{Kind: kindOpen, Start: 60, Office: "york", Error: "EACCES"}}, []event{{Kind: kindOpen, Start: 55, Office: "york", Error: "EACCES"}}},
 		{"presence", "interrupted save and a later commit",
-			slices.Concat(twoVersions, []event{{Kind: kindSave, Start: 2, Content: "x", Parent: "first", Error: "EROFS"}, buildFault(faultFiler, 2, 20)}),
+			slices.Concat(twoVersions, []event{{Kind: kindSave, Start: 2, Content: "x", Parent: "first", Error: "EROFS"}, removal, buildFault(faultFiler, 2, 20)}),
 			[]event{{Kind: kindOpen, Start: 30, User: "bob", Error: "ENOENT"}}, []event{{Kind: kindOpen, Start: 30, Error: "ENOENT"}}},
 		{"refusal", "discarded save", []event{{Kind: kindOpen, Start: 30, Path: testInPlace, Error: "EIO"}},
 			[]event{{Kind: kindSave, Path: testInPlace}, buildFault(faultFiler, 1, 2)},
@@ -252,7 +257,41 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{"database-read", "outdated query", slices.Concat(transactions, []event{database}),
 			[]event{{Kind: kindQuery, Start: 30, Office: "york", Content: "a"}}, []event{{Kind: kindQuery, Start: 30, Office: "york", Content: "b"}}},
 		{"P1-durable", "backup of an interrupted save", []event{twoVersions[0], {Kind: kindEntry, Start: 70, Path: "documents/plan.bak", Content: "first"}},
-			nil, []event{failedSave}},
+			[]event{failedSave}, []event{failedSave, removal}},
+		{"P2-P4-exclusion", "name that two offices create in an outage", slices.Concat(openInLeeds, []event{
+			buildFault(faultCut, 0, 3), {Kind: kindOpen, Start: 2, Office: "york"},
+		}), nil, []event{{Kind: kindSave, Start: 1, Content: "new"}}},
+		{"P3-write-open", "name that two offices create in an outage", slices.Concat(twoVersions, []event{cut, {Kind: kindOpen, Start: 15, Content: "new"}}),
+			[]event{{Kind: kindSave, Start: 1, Content: "new"}}, []event{{Kind: kindSave, Start: 14, Content: "new"}}},
+		{"refusal", "lease that a commit has taken back", []event{
+			refusal, cut, {Kind: kindOpen, Start: 3, Session: "1", Label: label{Known: true}}, {Kind: kindOpen, Start: 5, Session: "2", Office: "bath", Label: label{Known: true}},
+		}, []event{{Kind: kindLease, Start: 3, End: 5}}, []event{{Kind: kindLease, Start: 9, End: 51}}},
+		{"refusal", "pair that needs the link after a wipe", []event{cut, {Kind: kindOpen, Start: 30, Error: "EROFS"}},
+			[]event{{Kind: kindFault, Detail: faultFiler, Target: "kill", Start: 8, End: 12}}, []event{{Kind: kindFault, Detail: faultFiler, Target: "wipe", Start: 8, End: 12}}},
+		{"save-progress", "second handle on an outdated branch", []event{
+			cut, {Kind: kindOpen, Start: 1, Session: "1", Path: testTruncate}, {Kind: kindVersion, Start: 30, Path: testTruncate, Office: "york"},
+		}, []event{{Kind: kindSave, Start: 40, Session: "1", Path: testTruncate, Content: "late", Parent: "first", Error: "EACCES"}},
+			[]event{{Kind: kindSave, Start: 52, Session: "1", Path: testTruncate, Content: "late", Parent: "first", Error: "EACCES"}}},
+		{"conflict-cause", "older version that another SMB connection has open", []event{
+			{Kind: kindSave, Start: 1, Content: "older"}, {Kind: kindSave, Start: 2, Content: "first", Office: "york"}, {Kind: kindConflict, Content: "first", Detail: causeUnseenHead},
+		}, []event{
+			{Kind: kindSave, Start: 9, Session: "1", Transport: transportSMB, Content: "second", Parent: "first"},
+			{Kind: kindRead, Start: 1, End: 10, Transport: transportSMB, Content: "older"},
+		}, []event{
+			{Kind: kindSave, Start: 9, Session: "1", Transport: transportMount, Content: "second", Parent: "first"},
+			{Kind: kindRead, Start: 1, End: 10, Transport: transportMount, Content: "older"},
+		}},
+		{"permissions", "rejection of another office's change", slices.Concat(modeChanges, []event{cut, oldMode}),
+			[]event{{Kind: kindConflict, Start: 27, Office: "york", Detail: causePermissions}}, []event{rejection}},
+		{"permissions", "copy of a much later save", slices.Concat(modeChanges, []event{cut, oldMode}),
+			[]event{{Kind: kindConflict, Start: 200}}, []event{{Kind: kindConflict, Start: 40}}},
+		{"permissions", "pending change before the term's end", slices.Concat(modeChanges, []event{buildFault(faultCut, 28, 50)}),
+			[]event{{Kind: kindPermissions, Start: 30, Office: "york", Content: "0644"}}, []event{{Kind: kindPermissions, Start: 45, Office: "york", Content: "0644"}}},
+		{"database-read", "transaction of an outage that has long ended", slices.Concat(transactions, []event{database, cut}),
+			[]event{{Kind: kindQuery, Start: 90, Office: "york", Content: "a"}}, []event{{Kind: kindQuery, Start: 45, Office: "york", Content: "a"}}},
+		{"database-access", "visible copy after a failover", []event{{Kind: kindConflict, Start: 30, Path: getDatabasePath(0)}}, []event{failover}, []event{cut}},
+		{"database-access", "commit that waited for the object store", []event{{Kind: kindConflict, Start: 1, Path: getDatabasePath(0)}, cut},
+			nil, []event{buildFault(faultStore, 1, 9)}},
 		{"coverage", "only refusals", []event{{Kind: kindPermit, Transport: transportSMB, Error: "EPERM"}},
 			[]event{{Kind: kindPermit, Transport: transportMount}}, []event{{Kind: kindPermit, Transport: transportSMB}}},
 		{"offline-marker", "absent", []event{{Kind: kindMarker, Start: 30, Error: "ENOENT"}}, []event{cut}, nil},
