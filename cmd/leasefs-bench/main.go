@@ -64,6 +64,7 @@ func newRootCommand() *cobra.Command {
 	r.addPeersCommand(root)
 	r.addLocalServerCommands(root)
 	r.addGrantsCommand(root)
+	r.addCapacityCommands(root)
 	root.AddCommand(newSlowBucketCommand())
 	return root
 }

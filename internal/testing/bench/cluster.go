@@ -208,9 +208,10 @@ type OfficeStatus struct {
 type MachineStatus struct {
 	Offices []OfficeStatus `json:"offices"`
 	Nodes   []struct {
-		Name       string `json:"name"`
-		ProcessID  int    `json:"process_id"`
-		ConfigPath string `json:"config"`
+		Name        string `json:"name"`
+		ProcessID   int    `json:"process_id"`
+		ConfigPath  string `json:"config"`
+		AdminSocket string `json:"admin_socket"`
 	} `json:"nodes"`
 	SMBUsers    []string `json:"smb_users"`
 	SMBPassword string   `json:"smb_password"`

@@ -162,7 +162,8 @@ func (e *Environment) addDistribution(name, unit string, d Distribution) {
 	e.AddMetric(name+", median", d.median, unit, fmt.Sprintf("maximum %.2f (%s)", d.Maximum, d.maximumName))
 }
 
-func (e *Environment) addProcessUsage(prefix string, u Usage, roles ...string) {
+// AddProcessUsage reports the CPU time and the memory of the processes with roles.
+func (e *Environment) AddProcessUsage(prefix string, u Usage, roles ...string) {
 	for _, role := range roles {
 		processes := u.SelectProcesses(role)
 		e.addDistribution(prefix+role+" CPU", "% of a core", ComputeDistribution(processes, u.computeCPUPercent))
@@ -183,7 +184,7 @@ func (e *Environment) AddLoad(u Usage) {
 	e.addDistribution("machine CPU steal time", "%", ComputeDistribution(u.Machines, func(m machineUsage) float64 {
 		return 100 * m.StealSeconds / (m.BusySeconds + m.IdleSeconds)
 	}))
-	e.addProcessUsage("", u, RolePrimary, roleHub)
+	e.AddProcessUsage("", u, RolePrimary, roleHub)
 }
 
 // MeasureIdleCluster waits for idleQuiescenceTime, and then reports the usage during duration.
@@ -196,7 +197,7 @@ func (e *Environment) MeasureIdleCluster(ctx context.Context, c *Cluster, durati
 	if err != nil {
 		return err
 	}
-	e.addProcessUsage("idle: ", u, RolePrimary, RoleStandby, roleHub)
+	e.AddProcessUsage("idle: ", u, RolePrimary, RoleStandby, roleHub)
 	e.addDistribution("idle: WAN up", "B/s", ComputeDistribution(u.Links, func(link linkUsage) float64 { return float64(link.BytesUp) / u.Elapsed.Seconds() }))
 	e.addDistribution("idle: WAN down", "B/s", ComputeDistribution(u.Links, func(link linkUsage) float64 { return float64(link.BytesDown) / u.Elapsed.Seconds() }))
 	return nil

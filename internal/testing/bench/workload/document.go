@@ -178,25 +178,9 @@ func (d *Document) OpenForEditing(o *Office) (*EditSession, Opening, error) {
 
 // OpenForEditingWith is OpenForEditing through c.
 func (d *Document) OpenForEditingWith(o *Office, c Client) (*EditSession, Opening, error) {
-	s := &EditSession{Document: d, Office: o, Client: c, view: d.getView(o)}
-	s.view.editLock.Lock()
-	d.Mutex.Lock()
-	s.Record = newSessionRecord(o.Name)
-	d.Sessions = append(d.Sessions, s.Record)
-	seenVersion := s.view.seenVersion
-	d.Mutex.Unlock()
-
+	s, seenVersion := d.startSession(o, c)
 	startTime := time.Now()
-	var err error
-	s.File, err = c.OpenFile(d.Path, os.O_RDWR)
-
-	d.Mutex.Lock()
-	s.Record.AnswerTime, s.Record.IsGranted, s.Record.IsRefused = group.ReadClock(), err == nil, errors.Is(err, syscall.EACCES)
-	if err == nil {
-		d.LastWriter = o
-	}
-	d.Mutex.Unlock()
-
+	err := s.openFile()
 	var result Opening
 	if err == nil {
 		result, err = d.verify(s.File, o, startTime, seenVersion)
@@ -205,6 +189,29 @@ func (d *Document) OpenForEditingWith(o *Office, c Client) (*EditSession, Openin
 		_ = s.Close() // err is the cause to report
 	}
 	return s, result, err
+}
+
+// startSession waits for the office's other sessions, and records the call of a write-open.
+func (d *Document) startSession(o *Office, c Client) (s *EditSession, seenVersion int) {
+	s = &EditSession{Document: d, Office: o, Client: c, view: d.getView(o)}
+	s.view.editLock.Lock()
+	d.Mutex.Lock()
+	defer d.Mutex.Unlock()
+	s.Record = newSessionRecord(o.Name)
+	d.Sessions = append(d.Sessions, s.Record)
+	return s, s.view.seenVersion
+}
+
+// openFile makes the write-open, and records its answer.
+func (s *EditSession) openFile() (err error) {
+	s.File, err = s.Client.OpenFile(s.Path, os.O_RDWR)
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
+	s.Record.AnswerTime, s.Record.IsGranted, s.Record.IsRefused = group.ReadClock(), err == nil, errors.Is(err, syscall.EACCES)
+	if err == nil {
+		s.LastWriter = s.Office
+	}
+	return err
 }
 
 // checkOpening applies the rules to the outcome of the write-open, unless they need other machines' records.
@@ -294,9 +301,13 @@ func (s *EditSession) Save(kind SaveKind, regionCount int, random *rand.Rand) (t
 
 // SaveVersion is Save for a planned version.
 func (s *EditSession) SaveVersion(version int, kind SaveKind) (time.Duration, error) {
+	return s.writeVersion(version, kind == SaveInPlace && s.Record.ReadVersion == version-1)
+}
+
+func (s *EditSession) writeVersion(version int, isInPlace bool) (time.Duration, error) {
 	s.view.saveLock.Lock()
 	defer s.view.saveLock.Unlock()
-	write, isInPlace := s.writeByRename, kind == SaveInPlace && s.Record.ReadVersion == version-1
+	write := s.writeByRename
 	if isInPlace {
 		write = s.WriteInPlace
 	}
@@ -335,6 +346,16 @@ func (d *Document) EditWith(o *Office, c Client, kind SaveKind) (time.Duration, 
 	}
 	saveTime, err := session.Save(kind, LargeSaveRegionCount, rand.New(rand.NewPCG(uint64(result.Version), 0)))
 	return saveTime, errors.Join(err, session.Close())
+}
+
+// Overwrite write-opens the document through c, replaces every byte in place, syncs and closes it. It reads nothing.
+func (d *Document) Overwrite(o *Office, c Client) error {
+	s, _ := d.startSession(o, c)
+	err := s.openFile()
+	if err == nil {
+		_, err = s.writeVersion(d.PlanVersion(0, SaveReplaced, 0, nil), true)
+	}
+	return errors.Join(err, s.Close())
 }
 
 // WriteInPlace writes the pieces of content that are new in version through the open file.
