@@ -115,27 +115,27 @@ func LoadHub(path string) (*Hub, error) {
 		return nil, err
 	}
 	hub.complete(source)
-	source.check("shard_count", checkRange(hub.ShardCount, 1, MaxShardCount))
-	source.check("lease_term", checkRange(hub.LeaseTerm, MinLeaseTerm, MaxLeaseTerm))
-	source.check("history_retention", checkRange(hub.HistoryRetention, Duration(time.Second), MaxRetention))
-	source.check("collection_interval", checkRange(hub.CollectionInterval, Duration(time.Second), MaxRetention))
+	source.Check("shard_count", checkRange(hub.ShardCount, 1, MaxShardCount))
+	source.Check("lease_term", checkRange(hub.LeaseTerm, MinLeaseTerm, MaxLeaseTerm))
+	source.Check("history_retention", checkRange(hub.HistoryRetention, Duration(time.Second), MaxRetention))
+	source.Check("collection_interval", checkRange(hub.CollectionInterval, Duration(time.Second), MaxRetention))
 	if !IsURL(hub.ObjectStore) {
 		source.resolvePath("object_store", &hub.ObjectStore)
 	}
 	if _, found := hub.Hubs[hub.Name]; !found {
-		source.check("hubs", fmt.Errorf("the table has no address for this node, %q", hub.Name))
+		source.Check("hubs", fmt.Errorf("the table has no address for this node, %q", hub.Name))
 	}
-	checkHubs(hub.Hubs, source.check)
+	checkHubs(hub.Hubs, source.Check)
 	// A line below the header [hubs] belongs to that table.
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Hub]()) {
 		key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
 		for name := range hub.Hubs {
 			if key != "" && strings.EqualFold(strings.ReplaceAll(name, "-", "_"), key) {
-				source.check("hubs."+name, fmt.Errorf("%q is a setting, not a hub node; move its line above [hubs]", key))
+				source.Check("hubs."+name, fmt.Errorf("%q is a setting, not a hub node; move its line above [hubs]", key))
 			}
 		}
 	}
-	return hub, source.joinErrors()
+	return hub, source.JoinErrors()
 }
 
 // CheckHubs checks the names and addresses of hub nodes.
@@ -172,27 +172,27 @@ func LoadEdge(path string) (*Edge, error) {
 		return nil, err
 	}
 	edge.complete(source)
-	source.check("office", pki.ValidateName(edge.Office))
-	source.check("partner_name", pki.ValidateName(edge.PartnerName))
+	source.Check("office", pki.ValidateName(edge.Office))
+	source.Check("partner_name", pki.ValidateName(edge.PartnerName))
 	if edge.PartnerName != "" && edge.PartnerName == edge.Name {
-		source.check("partner_name", fmt.Errorf("%q is the name of this node", edge.Name))
+		source.Check("partner_name", fmt.Errorf("%q is the name of this node", edge.Name))
 	}
-	source.check("partner_address", checkAddress(edge.PartnerAddress, true))
+	source.Check("partner_address", checkAddress(edge.PartnerAddress, true))
 	if count := len(edge.HubAddresses); count == 0 || count > MaxHubCount {
-		source.check("hub_addresses", fmt.Errorf("has %d addresses, expected 1 to %d", count, MaxHubCount))
+		source.Check("hub_addresses", fmt.Errorf("has %d addresses, expected 1 to %d", count, MaxHubCount))
 	}
 	for _, address := range edge.HubAddresses {
-		source.check("hub_addresses", checkAddress(address, true))
+		source.Check("hub_addresses", checkAddress(address, true))
 	}
 	source.resolvePath("mount_point", &edge.MountPoint)
 	for _, path := range []string{edge.DataDirectory, edge.CredentialsDirectory, edge.AdminSocket} {
 		if relative, err := filepath.Rel(edge.MountPoint, path); err == nil && edge.MountPoint != "" && filepath.IsLocal(relative) {
-			source.check("mount_point", fmt.Errorf("a mount at %q would hide %q", edge.MountPoint, path))
+			source.Check("mount_point", fmt.Errorf("a mount at %q would hide %q", edge.MountPoint, path))
 		}
 	}
-	source.check("cache_size", checkRange(edge.CacheSize, MinCacheSize, 1<<60))
+	source.Check("cache_size", checkRange(edge.CacheSize, MinCacheSize, 1<<60))
 	if edge.Companions != nil {
-		source.check("companions", edge.Companions.Validate())
+		source.Check("companions", edge.Companions.Validate())
 	}
 	if edge.Console != nil {
 		edge.Console.complete(source)
@@ -200,7 +200,7 @@ func LoadEdge(path string) (*Edge, error) {
 	if edge.SMB != nil {
 		edge.SMB.complete(source)
 	}
-	return edge, source.joinErrors()
+	return edge, source.JoinErrors()
 }
 
 // Load reads a configuration of either role and returns its common keys.
@@ -225,10 +225,10 @@ func Load(path string) (*Node, error) {
 
 // complete fills in the defaults and records the errors of the common keys.
 func (n *Node) complete(source *source) {
-	source.check("name", pki.ValidateName(n.Name))
-	source.check("listen", checkAddress(n.Listen, false))
+	source.Check("name", pki.ValidateName(n.Name))
+	source.Check("listen", checkAddress(n.Listen, false))
 	if n.MetricsListen != "" {
-		source.check("metrics_listen", checkAddress(n.MetricsListen, false))
+		source.Check("metrics_listen", checkAddress(n.MetricsListen, false))
 	}
 	source.resolvePath("data_directory", &n.DataDirectory)
 	if n.CredentialsDirectory == "" {

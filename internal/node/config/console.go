@@ -21,11 +21,11 @@ func (c *Console) complete(source *source) {
 	address, err := netip.ParseAddrPort(c.Listen)
 	switch {
 	case err != nil || address.Port() == 0:
-		source.check("console.listen", fmt.Errorf("%q is not IP:PORT with a port from 1 to 65535", c.Listen))
+		source.Check("console.listen", fmt.Errorf("%q is not IP:PORT with a port from 1 to 65535", c.Listen))
 	case c.CertificateFile != "" || c.KeyFile != "":
 		source.resolvePath("console.certificate_file", &c.CertificateFile)
 		source.resolvePath("console.key_file", &c.KeyFile)
 	case !address.Addr().IsLoopback():
-		source.check("console.listen", errors.New("needs certificate_file and key_file unless it is a loopback address, or the password would travel unencrypted"))
+		source.Check("console.listen", errors.New("needs certificate_file and key_file unless it is a loopback address, or the password would travel unencrypted"))
 	}
 }

@@ -55,16 +55,16 @@ func (e *Edge) AdmitsUnixAccount(uid uint32) bool {
 func (s *SMB) complete(source *source) {
 	s.Listen, s.Share = cmp.Or(s.Listen, DefaultSMBListen), cmp.Or(s.Share, DefaultShareName)
 	if address, err := netip.ParseAddrPort(s.Listen); err != nil || address.Port() == 0 {
-		source.check("smb.listen", fmt.Errorf("%q is not IP:PORT with a port from 1 to 65535", s.Listen))
+		source.Check("smb.listen", fmt.Errorf("%q is not IP:PORT with a port from 1 to 65535", s.Listen))
 	}
 	if len(s.Users) == 0 && s.Domain == nil {
-		source.check("smb", errors.New("nobody could log in without [[smb.users]] or [smb.domain]"))
+		source.Check("smb", errors.New("nobody could log in without [[smb.users]] or [smb.domain]"))
 	}
 	if s.Domain != nil && (s.Domain.Realm == "" || s.Domain.Workgroup == "") {
-		source.check("smb.domain", errors.New("needs both realm and workgroup"))
+		source.Check("smb.domain", errors.New("needs both realm and workgroup"))
 	}
 	if s.Domain != nil && len(s.Domain.Groups) == 0 {
-		source.check("smb.domain", errors.New(`needs groups, whose members may use the share; groups = ["Domain Users"] admits every user`))
+		source.Check("smb.domain", errors.New(`needs groups, whose members may use the share; groups = ["Domain Users"] admits every user`))
 	}
 	if s.Domain != nil && s.Domain.JoinUser != "" {
 		source.resolvePath("smb.domain.join_password_file", &s.Domain.JoinPasswordFile)
@@ -73,10 +73,10 @@ func (s *SMB) complete(source *source) {
 	for index := range s.Users {
 		user, table := &s.Users[index], fmt.Sprintf("smb.users[%d].", index)
 		if user.Name == "" || names[strings.ToLower(user.Name)] {
-			source.check(table+"name", fmt.Errorf("%q is empty or the name of an earlier user", user.Name))
+			source.Check(table+"name", fmt.Errorf("%q is empty or the name of an earlier user", user.Name))
 		}
 		if user.UID == 0 || uids[user.UID] {
-			source.check(table+"uid", fmt.Errorf("%d is the UID of root or of an earlier user", user.UID))
+			source.Check(table+"uid", fmt.Errorf("%d is the UID of root or of an earlier user", user.UID))
 		}
 		names[strings.ToLower(user.Name)], uids[user.UID] = true, true
 		source.resolvePath(table+"password_file", &user.PasswordFile)

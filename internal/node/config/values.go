@@ -7,13 +7,14 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"leasefs/internal/core/tomlfile"
 )
 
 // Duration is written like "30m". Duration, Size and Rate are also command-line flag values.
-type Duration time.Duration
+type Duration = tomlfile.Duration
 
 // Size is a number of bytes, written like "500GiB" or "2TB".
 type Size uint64
@@ -27,27 +28,6 @@ var (
 	ratePattern = regexp.MustCompile(`^(?i)(\d+(?:\.\d+)? ?[kmg]?)bit(?:/s)?$`)
 	hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:%-]*$`)
 )
-
-func (d Duration) String() string { return time.Duration(d).String() }
-
-// Set implements pflag.Value.
-func (d *Duration) Set(text string) error {
-	duration, err := time.ParseDuration(text)
-	if err != nil {
-		return fmt.Errorf("%q is not a duration such as \"45s\", \"30m\" or \"720h\"; the largest unit is the hour", text)
-	}
-	*d = Duration(duration)
-	return nil
-}
-
-// Type implements pflag.Value.
-func (*Duration) Type() string { return "duration" }
-
-// MarshalText implements encoding.TextMarshaler.
-func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (d *Duration) UnmarshalText(text []byte) error { return d.Set(string(text)) }
 
 func (s Size) String() string {
 	return formatExactly(uint64(s), 1024, "B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB")
