@@ -129,17 +129,11 @@ func newUserCommand() *cobra.Command {
 
 func newBlockCommand(name, description string, isBlocked bool) *cobra.Command {
 	var user string
-	command := query[admin.BlockRequest, admin.BlockedUser]{
+	return storeArgument(&user, query[admin.BlockRequest, admin.BlockedUser]{
 		method: admin.BlockUser,
 		newRequest: func(string) (admin.BlockRequest, error) {
 			return admin.BlockRequest{User: user, IsBlocked: isBlocked}, nil
 		},
 		print: func(output *printer, response *admin.BlockedUser) { output.printLine("%s", response) },
-	}.attach(&cobra.Command{Use: name + " USER", Short: description, Args: cobra.ExactArgs(1)})
-	run := command.RunE
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		user = arguments[0]
-		return run(command, nil) // the argument is no path
-	}
-	return command
+	}.attach(&cobra.Command{Use: name + " USER", Short: description, Args: cobra.ExactArgs(1)}))
 }

@@ -11,6 +11,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/access"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/core/profile"
 	"leasefs/internal/hub/shard"
 	"leasefs/internal/hub/state"
 )
@@ -229,6 +230,7 @@ func (v *validator) checkRequest(office string, request *api.HubRequest) {
 		v.checkInspect(body.Inspect)
 	case *api.HubRequest_StoreSettings:
 		v.checkCount("the settings' size in bytes", proto.Size(body.StoreSettings), 0, maxSettingsBytes)
+		v.checkCount("the number of profiles", len(body.StoreSettings.GetProfiles()), 0, profile.MaxStoredCount)
 	case *api.HubRequest_ReportUsage:
 		v.checkID("machine", body.ReportUsage.Machine)
 		v.checkCount("the number of bases", len(body.ReportUsage.Bases), 0, maxListItems)

@@ -135,7 +135,7 @@ func (e *edge) start() error {
 		primaryTerms.wait()
 	})
 	e.serveStatus(func(status *admin.Status) { status.Edge = e.describe() })
-	e.fileService = filer.NewService(e.hub, e.config.Companions, e.firm.FindUser)
+	e.fileService = filer.NewService(e.hub, e.firm.Patterns(), e.firm.FindUser)
 	e.serveFileMethods()
 	startConsole()
 	hubs.Watch(dialer.followHubs)
@@ -160,7 +160,7 @@ func (e *edge) newFileSystemConfig(primaryTerm replica.PrimaryTerm) vfs.Config {
 		GetUserName:     e.findUserName,
 		IsClientRunning: fuse.IsClientRunning,
 		IsSambaRunning:  func() bool { return e.samba == nil || e.samba.IsRunning() },
-		Patterns:        e.config.Companions,
+		Patterns:        e.firm.Patterns(),
 		CacheSize:       uint64(e.config.CacheSize),
 		Logger:          e.logger,
 	}

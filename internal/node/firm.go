@@ -16,25 +16,39 @@ const settingsFileName = "firm-settings"
 
 // startFirmSettings runs on both filers, so that the settings also hold after a failover during an outage.
 func (e *edge) startFirmSettings() (err error) {
-	e.firm, err = firm.Open(firm.Config{Hub: e.hub, Path: filepath.Join(e.config.DataDirectory, settingsFileName), FindUID: e.findUID, FindUserName: e.findUserName})
+	e.firm, err = firm.Open(firm.Config{
+		Hub: e.hub, Path: filepath.Join(e.config.DataDirectory, settingsFileName), FindUID: e.findUID, FindUserName: e.findUserName,
+		LocalProfiles: e.config.Profiles, Companions: e.config.Companions, Logger: e.logger,
+	})
 	if err != nil {
 		return err
 	}
 	e.runPeriodically(0, firm.RefreshInterval, func() { _ = e.firm.Refresh() }) // the status shows an outage or a full disk
-	admin.ListUsers.Handle(e.admin, func(_ context.Context, caller admin.Caller, _ admin.Empty) (response admin.UsersResponse, err error) {
-		if err = caller.RequireAdministrator(); err == nil {
-			response = e.firm.ListUsers()
-		}
-		return response, err
-	})
-	admin.BlockUser.Handle(e.admin, func(_ context.Context, caller admin.Caller, request admin.BlockRequest) (response admin.BlockedUser, err error) {
-		if err = caller.RequireAdministrator(); err == nil {
-			response, err = e.firm.BlockUser(request)
-		}
-		e.logger.Info("administrative action", "method", admin.BlockUser.Name(), "uid", caller.UID, "request", request, "error", err)
-		return response, err
-	})
+	serveSettingsQuery(e.process, admin.ListUsers, e.firm.ListUsers)
+	serveSettingsQuery(e.process, admin.ListProfiles, e.firm.ListProfiles)
+	serveSettingsChange(e.process, admin.BlockUser, e.firm.BlockUser)
+	serveSettingsChange(e.process, admin.AddProfile, e.firm.AddProfile)
+	serveSettingsChange(e.process, admin.RemoveProfile, e.firm.RemoveProfile)
 	return nil
+}
+
+func serveSettingsQuery[Response any](p *process, method admin.Method[admin.Empty, Response], list func() Response) {
+	method.Handle(p.admin, func(_ context.Context, caller admin.Caller, _ admin.Empty) (response Response, err error) {
+		if err = caller.RequireAdministrator(); err == nil {
+			response = list()
+		}
+		return response, err
+	})
+}
+
+func serveSettingsChange[Request, Response any](p *process, method admin.Method[Request, Response], change func(Request) (Response, error)) {
+	method.Handle(p.admin, func(_ context.Context, caller admin.Caller, request Request) (response Response, err error) {
+		if err = caller.RequireAdministrator(); err == nil {
+			response, err = change(request)
+		}
+		p.logger.Info("administrative action", "method", method.Name(), "uid", caller.UID, "request", request, "error", err)
+		return response, err
+	})
 }
 
 func (e *edge) findUID(name string) (uid uint32, isKnown bool) {

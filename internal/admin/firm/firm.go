@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,8 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/control"
+	"leasefs/internal/core/profile"
+	"leasefs/internal/edge/savehint"
 	"leasefs/internal/net/pki"
 	"leasefs/internal/net/wire"
 )
@@ -34,12 +37,17 @@ type Config struct {
 	// FindUID knows the users that this machine's configuration and accounts name.
 	FindUID      func(name string) (uid uint32, isKnown bool)
 	FindUserName func(uid uint32) string
+	// LocalProfiles and Companions, which may be nil, come from this filer's configuration.
+	LocalProfiles []*profile.Profile
+	Companions    *savehint.Override
+	Logger        *slog.Logger
 }
 
 // Service is safe for concurrent use.
 type Service struct {
 	config       Config
 	settings     atomic.Pointer[api.FirmSettings]
+	patterns     *savehint.Patterns
 	refreshMutex sync.Mutex // keeps an earlier response from replacing a later one
 }
 
@@ -53,7 +61,8 @@ func Open(config Config) (*Service, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read the firm's settings: %w; delete %s to fetch them from the hub", err, config.Path)
 	}
-	s := &Service{config: config}
+	s := &Service{config: config, patterns: savehint.NewPatterns(nil, config.Companions)}
+	s.applyProfiles(settings)
 	s.settings.Store(settings)
 	return s, nil
 }
@@ -74,22 +83,26 @@ func (s *Service) Refresh() error {
 	if response.GetSettings() == nil {
 		return err
 	}
+	s.applyProfiles(response.Settings)
 	s.settings.Store(response.Settings)
 	return pki.WritePrivateFile(s.config.Path, wire.MustMarshal(response.Settings))
 }
 
 // updateSettings stores the result of update until update finds nothing to change.
-func (s *Service) updateSettings(update func(*api.FirmSettings) (hasChanged bool)) error {
+func (s *Service) updateSettings(update func(*api.FirmSettings) (hasChanged bool, err error)) error {
 	var storeErr error
 	for range maxAttempts {
 		if err := s.Refresh(); err != nil {
 			return err
 		}
 		settings := proto.CloneOf(s.settings.Load())
-		if !update(settings) {
-			return nil
+		if hasChanged, err := update(settings); err != nil || !hasChanged {
+			return err
 		}
 		_, storeErr = control.Call(s.config.Hub, &api.HubRequest{Body: &api.HubRequest_StoreSettings{StoreSettings: settings}}, hubTimeout)
+		if control.GetCode(storeErr) == api.HubError_INVALID {
+			break
+		}
 	}
 	return cmp.Or(storeErr, errors.New("other administrators keep changing the settings; repeat the command"))
 }

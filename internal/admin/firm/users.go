@@ -59,7 +59,7 @@ func (s *Service) BlockUser(request admin.BlockRequest) (admin.BlockedUser, erro
 		return admin.BlockedUser{}, errors.New("root cannot be blocked, because Samba and restores act as root")
 	}
 	result := admin.BlockedUser{Name: user.Name, UID: user.UID}
-	err = s.updateSettings(func(settings *api.FirmSettings) bool {
+	err = s.updateSettings(func(settings *api.FirmSettings) (hasChanged bool, err error) {
 		index := slices.IndexFunc(settings.BlockedUsers, func(blocked *api.BlockedUser) bool { return blocked.Uid == user.UID })
 		switch {
 		case request.IsBlocked && index < 0:
@@ -69,7 +69,7 @@ func (s *Service) BlockUser(request admin.BlockRequest) (admin.BlockedUser, erro
 		case index >= 0:
 			settings.BlockedUsers = slices.Delete(settings.BlockedUsers, index, index+1)
 		}
-		return request.IsBlocked != (index >= 0)
+		return request.IsBlocked != (index >= 0), nil
 	})
 	return result, err
 }

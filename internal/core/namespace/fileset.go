@@ -18,9 +18,6 @@ const MaxDocumentMutations = 2048
 // MaxDocumentDirectories bounds the directories of one document that an office describes, its own included. The hub adds the others.
 const MaxDocumentDirectories = 64
 
-// journalSuffixes are what SQLite appends to the name of a database, which may have no extension.
-var journalSuffixes = sqliteProfile.SiblingSuffixes
-
 // SetID identifies a file set: the files of a directory that have one stem, such as the parts of a shapefile or a
 // database and its journal. With an empty Stem it is all the files of a document directory.
 type SetID struct {
@@ -59,32 +56,12 @@ func SplitSetName(name string) (stem, suffix string) {
 	return name, ""
 }
 
-// ListJournalNames returns the names of the files that SQLite keeps beside database.
-func ListJournalNames(database string) []string {
-	names := make([]string, len(journalSuffixes))
-	for index, suffix := range journalSuffixes {
-		names[index] = database + suffix
-	}
-	return names
-}
-
-// IsJournalName reports whether a folded name is among the ListJournalNames of another.
-func IsJournalName(name string) bool {
-	return slices.ContainsFunc(journalSuffixes, func(suffix string) bool { return len(name) > len(suffix) && strings.HasSuffix(name, suffix) })
-}
-
-// GetDatabaseKey returns the key of the database whose journal has key.
-func GetDatabaseKey(key Key) (database Key, isJournal bool) {
-	if !IsJournalName(key.Name) {
-		return Key{}, false
-	}
-	return Key{DirectoryID: key.DirectoryID, Name: key.Name[:strings.LastIndexByte(key.Name, '-')]}, true
-}
-
 // IsDocumentDirectory reports whether the files in a directory with this folded name are one document.
 func IsDocumentDirectory(name string) bool {
 	_, extension := SplitSetName(name)
-	return extension == geodatabaseProfile.DirectorySuffix
+	return slices.ContainsFunc(builtInSets.sets, func(set SetProfile) bool {
+		return extension != "" && extension == set.DirectorySuffix && len(set.ChildSuffixes) == 0
+	})
 }
 
 // IsDocumentSubdirectory reports whether a directory with this folded name belongs to the document directory above it.
@@ -101,14 +78,6 @@ func IsDependentMember(name string, isInDocument bool) bool {
 func DeriveTreeBranchID(treeID, directoryID string) string {
 	return identifier.Derive("branch", treeID, directoryID)
 }
-
-// IsRollbackJournalName reports whether name is the journal from which SQLite undoes an unfinished transaction.
-func IsRollbackJournalName(name string) bool {
-	return IsJournalName(name) && strings.HasSuffix(name, "-journal")
-}
-
-// IsSharedMemoryName reports whether name is SQLite's index of a journal, which is never flushed and is rebuilt by the next open.
-func IsSharedMemoryName(name string) bool { return strings.HasSuffix(name, "-shm") }
 
 // DeriveTreeCopyID returns the TreeId of the conflicts in the first copy of an office's tree.
 func DeriveTreeCopyID(office, treeID string) string { return identifier.Derive("tree", office, treeID) }

@@ -3,52 +3,75 @@ package namespace
 import (
 	"slices"
 	"strings"
+
+	"leasefs/internal/core/profile"
 )
 
-// SetProfile describes the files that an application uses as one document. They share the lease of one name, the lease key:
-// their stem followed by PrimarySuffix. No file needs to have that name. All suffixes are folded.
+// SetProfile is the profile.Set of a lease key.
 type SetProfile struct {
-	PrimarySuffix string
-	// SiblingSuffixes follow the stem in the names of the members beside the lease key.
-	SiblingSuffixes []string
-	// DirectorySuffix follows the stem in the name of a directory of members, beside the lease key.
-	DirectorySuffix string
-	// ChildSuffixes end the names of the members in that directory. Without any, all names beneath it are members, except lock files.
-	ChildSuffixes []string
+	profile.Set
+	// IsAdded is set if an administrator has added the directory of the set, so that another office may not know it yet.
+	IsAdded bool
 }
 
-var (
-	shapefileProfile   = SetProfile{PrimarySuffix: ".shp", SiblingSuffixes: []string{".cpg", ".dbf", ".prj", ".qix", ".sbn", ".sbx", ".shx"}}
-	mapInfoProfile     = SetProfile{PrimarySuffix: ".tab", SiblingSuffixes: []string{".id", ".ind", ".map"}}
-	interchangeProfile = SetProfile{PrimarySuffix: ".mif", SiblingSuffixes: []string{".mid"}}
-	geodatabaseProfile = SetProfile{PrimarySuffix: ".gdb", DirectorySuffix: ".gdb"}
-	revitProfile       = SetProfile{PrimarySuffix: ".rvt", DirectorySuffix: "_backup", ChildSuffixes: []string{".dat", ".rws", ".slog"}}
-	// A SQLite database may have any name.
-	sqliteProfile = SetProfile{SiblingSuffixes: []string{"-journal", "-shm", "-wal"}}
+// SetRules gives the lease key of each name. It is immutable.
+//
+// Offices with different rules still never write one name at once, because each member also has a fence of its own.
+type SetRules struct {
+	sets            []SetProfile
+	journalSuffixes []string
+}
 
-	// setProfiles must be the same in all offices. Offices with different ones still never write one name at once,
-	// because each member also has a fence of its own.
-	setProfiles = []SetProfile{shapefileProfile, mapInfoProfile, interchangeProfile, geodatabaseProfile, revitProfile, sqliteProfile}
-)
+// builtInSets also decides what the hub copies together, so its replicas agree whatever an administrator adds.
+var builtInSets = NewSetRules(profile.ListBuiltIn())
+
+// NewSetRules returns the rules of profiles, of which each has passed CheckAgainst with the earlier ones.
+func NewSetRules(profiles []*profile.Profile) *SetRules {
+	rules := &SetRules{journalSuffixes: findJournals(profiles).ListSuffixes()}
+	for _, source := range profiles {
+		for _, set := range source.Sets {
+			index := slices.IndexFunc(rules.sets, func(earlier SetProfile) bool { return earlier.PrimarySuffix == set.PrimarySuffix })
+			if index < 0 {
+				index, rules.sets = len(rules.sets), append(rules.sets, SetProfile{Set: profile.Set{PrimarySuffix: set.PrimarySuffix}})
+			}
+			merged := &rules.sets[index]
+			if merged.SiblingSuffixes = append(merged.SiblingSuffixes, set.SiblingSuffixes...); set.DirectorySuffix != "" {
+				merged.DirectorySuffix, merged.ChildSuffixes, merged.IsAdded = set.DirectorySuffix, set.ChildSuffixes, !source.IsBuiltIn()
+			}
+		}
+	}
+	return rules
+}
 
 // GetLeaseKey returns the name whose lease an office needs to change key. ancestors are the names of the directories above key,
-// nearest first. Without them, it disregards the profiles with a DirectorySuffix.
-func GetLeaseKey(key Key, ancestors []Key) Key {
+// nearest first. Without them, it disregards the sets with a DirectorySuffix.
+func (r *SetRules) GetLeaseKey(key Key, ancestors []Key) Key {
 	for depth, directory := range ancestors {
-		for _, profile := range setProfiles {
-			if stem, isFound := cutStem(directory.Name, profile.DirectorySuffix); isFound && profile.ContainsChild(key.Name, depth) {
-				return Key{DirectoryID: directory.DirectoryID, Name: stem + profile.PrimarySuffix}
+		for _, set := range r.sets {
+			if stem, isFound := cutStem(directory.Name, set.DirectorySuffix); isFound && set.ContainsChild(key.Name, depth) {
+				return Key{DirectoryID: directory.DirectoryID, Name: stem + set.PrimarySuffix}
 			}
 		}
 	}
-	for _, profile := range setProfiles {
-		for _, suffix := range profile.SiblingSuffixes {
-			if stem, isFound := cutStem(key.Name, suffix); isFound && len(stem)+len(profile.PrimarySuffix) <= max(MaxNameBytes, len(key.Name)) {
-				return Key{DirectoryID: key.DirectoryID, Name: stem + profile.PrimarySuffix}
-			}
+	for _, set := range r.sets {
+		if name, isFound := replaceSuffix(key.Name, set.SiblingSuffixes, set.PrimarySuffix); isFound {
+			return Key{DirectoryID: key.DirectoryID, Name: name}
 		}
+	}
+	if database, isFound := replaceSuffix(key.Name, r.journalSuffixes, ""); isFound {
+		return Key{DirectoryID: key.DirectoryID, Name: database}
 	}
 	return key
+}
+
+// replaceSuffix puts replacement in the place of the one of suffixes that ends name, unless the result would be too long.
+func replaceSuffix(name string, suffixes []string, replacement string) (replaced string, isFound bool) {
+	for _, suffix := range suffixes {
+		if stem, isFound := cutStem(name, suffix); isFound && len(stem)+len(replacement) <= max(MaxNameBytes, len(name)) {
+			return stem + replacement, true
+		}
+	}
+	return "", false
 }
 
 // cutStem returns name without suffix, unless either is empty.
@@ -65,20 +88,20 @@ func (p SetProfile) ContainsChild(name string, depth int) bool {
 	return depth == 0 && slices.ContainsFunc(p.ChildSuffixes, func(suffix string) bool { return strings.HasSuffix(name, suffix) })
 }
 
-// FindSetProfile returns the profile whose PrimarySuffix ends leaseKey, and the stem. SQLite's has no such suffix.
-func FindSetProfile(leaseKey Key) (profile SetProfile, stem string, isFound bool) {
-	for _, profile := range setProfiles {
-		if stem, isFound := cutStem(leaseKey.Name, profile.PrimarySuffix); isFound {
-			return profile, stem, true
+// FindSetProfile returns the set whose PrimarySuffix ends leaseKey, and the stem. A database with journals has no such suffix.
+func (r *SetRules) FindSetProfile(leaseKey Key) (set SetProfile, stem string, isFound bool) {
+	for _, set := range r.sets {
+		if stem, isFound := cutStem(leaseKey.Name, set.PrimarySuffix); isFound {
+			return set, stem, true
 		}
 	}
 	return SetProfile{}, "", false
 }
 
-// ListSiblingMembers returns the other members that the profile of FindSetProfile puts beside leaseKey, whether or not they exist.
-func ListSiblingMembers(leaseKey Key) (members []Key) {
-	profile, stem, _ := FindSetProfile(leaseKey)
-	for _, suffix := range profile.SiblingSuffixes {
+// ListSiblingMembers returns the other members that the set of FindSetProfile puts beside leaseKey, whether or not they exist.
+func (r *SetRules) ListSiblingMembers(leaseKey Key) (members []Key) {
+	set, stem, _ := r.FindSetProfile(leaseKey)
+	for _, suffix := range set.SiblingSuffixes {
 		if len(stem)+len(suffix) <= max(MaxNameBytes, len(leaseKey.Name)) {
 			members = append(members, Key{DirectoryID: leaseKey.DirectoryID, Name: stem + suffix})
 		}
@@ -86,10 +109,10 @@ func ListSiblingMembers(leaseKey Key) (members []Key) {
 	return members
 }
 
-// HasMultiFileSuffix reports whether a folded name is that of a member of a format that always has several files.
+// HasMultiFileSuffix reports whether a folded name is that of a member of a built-in format that always has several files.
 func HasMultiFileSuffix(name string) bool {
 	_, suffix := SplitSetName(name)
-	return suffix != "" && slices.ContainsFunc(setProfiles, func(profile SetProfile) bool {
-		return profile.PrimarySuffix != "" && len(profile.SiblingSuffixes) > 0 && (suffix == profile.PrimarySuffix || slices.Contains(profile.SiblingSuffixes, suffix))
+	return slices.ContainsFunc(builtInSets.sets, func(set SetProfile) bool {
+		return len(set.SiblingSuffixes) > 0 && (suffix == set.PrimarySuffix || slices.Contains(set.SiblingSuffixes, suffix))
 	})
 }

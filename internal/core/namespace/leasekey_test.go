@@ -21,6 +21,6 @@ func TestGetLeaseKey(t *testing.T) {
 		for directory := path.Dir(name); directory != "."; directory = path.Dir(directory) {
 			ancestors = append(ancestors, newKey(directory))
 		}
-		require.Equal(t, newKey(expected), GetLeaseKey(newKey(name), ancestors), name)
+		require.Equal(t, newKey(expected), builtInSets.GetLeaseKey(newKey(name), ancestors), name)
 	}
 }

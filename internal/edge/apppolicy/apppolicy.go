@@ -113,13 +113,13 @@ func (p *Policy) AdviseMember(edited *edits.Session, uid uint32) editsession.Hin
 		observed.IsSavePending = observed.IsSavePending || p.isSavePending(edited, temporary) && p.observed.DescribeHead(uid, temporary.Key()).Size > 0
 		observed.HasRecentTemporary = observed.HasRecentTemporary || isUnpublished && p.hints.IsRecent(temporary, p.monitor.Now())
 	}
-	owner := namespace.Key{DirectoryID: edited.Key.DirectoryID, Name: savehint.FormatLibreOfficeOwner(edited.Key.Name)}
 	// The program removes its owner file until it has created its temporary file, which is empty at first.
-	observed.IsLibreOfficeSaving = evidence.closesBeforeSaving && hasTemporary && (observed.HasRecentTemporary || p.tree.GetLiveInode(owner) != nil)
+	observed.IsSavingClosed = evidence.closesBeforeSaving && hasTemporary && (observed.HasRecentTemporary ||
+		slices.ContainsFunc(p.listClosingOwnerKeys(edited.Key), func(owner namespace.Key) bool { return p.tree.GetLiveInode(owner) != nil }))
 	observed.AwaitsReopen = edited.IsBranch() && evidence.awaitsReopen() &&
 		(p.edits.HasOwnerFile(edited, uid) || evidence.ownerFileWriter != 0 && evidence.isHandleReplaced())
 	observed.HasOpenCompanion = p.edits.HasOpenCompanion(edited, uid)
-	return observed.Advise()
+	return observed.Advise(p.config.Patterns.GetTimeouts(edited.Key.Name, evidence.closesBeforeSaving))
 }
 
 // AdviseSession returns the hints that say whether an edit session without a handle is in use.

@@ -111,7 +111,7 @@ func (p *Policy) DemoteContestedNames(records []*oplog.Record, mutations []*api.
 		if !isContested || !p.endangersLeasedChange(first, records, isSaved) {
 			continue
 		}
-		isKnownBackup := savehint.HasBackupSuffix(key.Name) && slices.ContainsFunc(last.GetMoves(), func(move *api.Move) bool {
+		isKnownBackup := p.config.Patterns.HasBackupSuffix(key.Name) && slices.ContainsFunc(last.GetMoves(), func(move *api.Move) bool {
 			document := namespace.DecodeKey(move.GetKey())
 			return move.GetIsArrival() && isSaved[document] && p.config.Patterns.IsBackup(key.Name, document.Name)
 		})

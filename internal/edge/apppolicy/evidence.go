@@ -14,7 +14,6 @@ import (
 	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
-	"leasefs/internal/edge/savehint"
 )
 
 // This file reports the steps of saves to package savehint, and asks it for the hints of package editsession.
@@ -161,7 +160,7 @@ func (p *Policy) setOwnerFileWriter(uid uint32, key namespace.Key, client filesy
 // NoteWriteOpen follows the creation of a write handle, and reports whether its file is new.
 func (p *Policy) NoteWriteOpen(op *call.Operation, joined *edits.Session, opened *nodes.Node) (isNewFile bool) {
 	evidence := GetEvidence(joined)
-	if document := p.edits.FindDocumentSession(joined.Key); document != nil && savehint.IsLibreOfficeOwner(joined.Key.Name) {
+	if document := p.edits.FindDocumentSession(joined.Key); document != nil && p.config.Patterns.IsClosingOwner(joined.Key.Name) {
 		GetEvidence(document).closesBeforeSaving = true
 	}
 	p.setOwnerFileWriter(op.UID, joined.Key, op.Client)

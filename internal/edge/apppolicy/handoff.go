@@ -9,7 +9,6 @@ import (
 	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/oplog"
-	"leasefs/internal/edge/savehint"
 )
 
 // MaxRecallStall refuses a recall for which this office still cannot tell whether the name is in use, if a call
@@ -31,10 +30,20 @@ func (p *Policy) FindRefusingSession(key namespace.Key) *edits.Session {
 	return session
 }
 
+// IsLockingOwnerFile reports whether name is the owner file of an application that closes its document to save it.
+// Such an application takes that file for the lock.
+func (p *Policy) IsLockingOwnerFile(name string) bool { return p.config.Patterns.IsClosingOwner(name) }
+
+func (p *Policy) listClosingOwnerKeys(document namespace.Key) (keys []namespace.Key) {
+	for _, name := range p.config.Patterns.ListClosingOwners(document.Name) {
+		keys = append(keys, namespace.Key{DirectoryID: document.DirectoryID, Name: name})
+	}
+	return keys
+}
+
 // findOpenRemoval returns the edit session of an open file whose removal drainForHandOff would await until its close, or nil.
 func (p *Policy) findOpenRemoval(key namespace.Key) *edits.Session {
-	owner := namespace.Key{DirectoryID: key.DirectoryID, Name: savehint.FormatLibreOfficeOwner(key.Name)}
-	for _, awaited := range append(edits.ListJournalKeys(key), owner) {
+	for _, awaited := range append(edits.ListJournalKeys(key), p.listClosingOwnerKeys(key)...) {
 		if removed := p.edits.GetSession(awaited); removed != nil && removed.HasFileOpen() && p.edits.IsDocumentMissing(removed) &&
 			p.monitor.Now()-GetEvidence(removed).activityTime > idletime.Linger {
 			return removed
@@ -54,8 +63,9 @@ func (p *Policy) ComputeHandOffDelay(key namespace.Key, isStarved bool) (time.Du
 		return 0, nil
 	}
 	var delay time.Duration
+	closesBeforeSaving := GetEvidence(session).closesBeforeSaving
 	for _, member := range session.Members {
-		delay = max(delay, savehint.GetHandOffDelay(member.Phase, GetEvidence(session).closesBeforeSaving))
+		delay = max(delay, p.config.Patterns.GetTimeouts(key.Name, closesBeforeSaving).GetHandOffDelay(member.Phase, closesBeforeSaving))
 	}
 	if GetEvidence(session).mayBeRecreated && p.edits.IsDocumentMissing(session) {
 		delay = idletime.Linger

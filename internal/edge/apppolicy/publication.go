@@ -108,8 +108,9 @@ func DeriveUnsavedContentID(inode *api.Inode) string {
 	return identifier.Derive("unsaved", inode.GetFileId())
 }
 
-// IsBesideLibreOfficeSave reports whether key is a temporary file that LibreOffice, which creates it before it has the bytes, may still write.
-func (p *Policy) IsBesideLibreOfficeSave(key namespace.Key, uid uint32) bool {
+// IsBesideClosedSave reports whether key is a temporary file that an application which saves with its document closed
+// may still write. It creates the file before it has the bytes.
+func (p *Policy) IsBesideClosedSave(key namespace.Key, uid uint32) bool {
 	edited := p.edits.FindSession(editsession.EditedBy(key.DirectoryID, uid), nil)
 	return p.edits.IsUnpublishedTemporary(key) && edited != nil && GetEvidence(edited).closesBeforeSaving && !edited.HasHandle() &&
 		p.AdviseMember(edited, uid).IsSaving

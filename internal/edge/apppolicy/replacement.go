@@ -37,7 +37,7 @@ func (p *Policy) NoteNameRemoval(op *call.Operation, from, to *edits.Session, di
 	evidence := GetEvidence(from)
 	wasTracked := p.hints.GetTemporary(from.Key) != nil
 	p.hints.RemoveTemporary(from.Key, p.monitor.Now())
-	if document := p.edits.FindDocumentSession(from.Key); document != nil && savehint.IsLibreOfficeOwner(from.Key.Name) {
+	if document := p.edits.FindDocumentSession(from.Key); document != nil && p.config.Patterns.IsClosingOwner(from.Key.Name) {
 		GetEvidence(document).closesBeforeSaving = true
 	}
 	p.setOwnerFileWriter(op.UID, from.Key, 0)
@@ -54,7 +54,7 @@ func (p *Policy) NoteNameRemoval(op *call.Operation, from, to *edits.Session, di
 
 // FindFinishedDocument returns the edit session of the document whose edit ends with the removal of key, its owner file, or nil.
 func (p *Policy) FindFinishedDocument(key namespace.Key) *edits.Session {
-	if document := p.edits.FindDocumentSession(key); document != nil && !savehint.IsLibreOfficeOwner(key.Name) && p.config.Patterns.IsOwnerFile(key.Name) {
+	if document := p.edits.FindDocumentSession(key); document != nil && !p.config.Patterns.IsClosingOwner(key.Name) && p.config.Patterns.IsOwnerFile(key.Name) {
 		return document
 	}
 	return nil

@@ -1,9 +1,7 @@
 package edits
 
 import (
-	"path"
 	"slices"
-	"strings"
 
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
@@ -112,11 +110,10 @@ func (t *Table) IsAboveOwnSession(uid uint32, key namespace.Key) bool {
 		t.FindSession(editsession.Beneath(linked.Inode().GetFileId()), func(own *Session) bool { return own.HasMember(uid) }) != nil
 }
 
-// IsOpenDatabase reports whether key is a journal or lock file, or a file whose SQLite journal or Access lock file is being edited.
+// IsOpenDatabase reports whether key is a journal or lock file, or a file whose journal or database lock is being edited.
 func (t *Table) IsOpenDatabase(key namespace.Key) bool {
-	stem := strings.TrimSuffix(key.Name, path.Ext(key.Name))
 	return namespace.IsJournalName(key.Name) || t.config.Patterns.IsLockFile(key.Name) ||
-		slices.ContainsFunc(append(namespace.ListJournalNames(key.Name), stem+".laccdb", stem+".ldb"), func(name string) bool {
+		slices.ContainsFunc(append(namespace.ListJournalNames(key.Name), t.config.Patterns.ListDatabaseLocks(key.Name)...), func(name string) bool {
 			return t.GetSession(namespace.Key{DirectoryID: key.DirectoryID, Name: name}) != nil
 		})
 }

@@ -61,6 +61,8 @@ type Lease struct {
 	LookupTime time.Duration
 	// ReservedUntil defers recalls until the operation that asked for the lease has had its turn.
 	ReservedUntil time.Duration
+	// SetKey is the lease key of the set for which the office has taken this lease on a member in another directory; not stored.
+	SetKey namespace.Key
 	// These describe a name that programs use as a mutex, and are not stored.
 	GrantTime  time.Duration // when the grant arrived, which for an implicit lease is that of its directory
 	IsOrdered  bool          // the catalog has the commits of all shards from before GrantTime

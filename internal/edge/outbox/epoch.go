@@ -11,7 +11,6 @@ import (
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/committer"
-	"leasefs/internal/edge/conflicts/filesets"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/oplog"
 )
@@ -30,7 +29,7 @@ func (c *Committer) preparePreviousEpoch(group *oplog.Group, mutations []*api.Mu
 		for _, name := range branch.ListNames() {
 			member, key := branch.GetMember(name), namespace.Key{DirectoryID: branch.ID.DirectoryID, Name: name}
 			index := slices.IndexFunc(mutations, func(save *api.Mutation) bool {
-				return save.GetIsSave() && filesets.BelongsWith(branch.ID, key, namespace.DecodeKey(save.GetKey()))
+				return save.GetIsSave() && c.sets.BelongsWith(branch.ID, key, namespace.DecodeKey(save.GetKey()))
 			})
 			if index < 0 || !namespace.HasContents(member.GetInode()) {
 				continue

@@ -14,15 +14,8 @@ import (
 	"leasefs/internal/edge/idletime"
 )
 
-// Idle times, shortest first.
-const (
-	// reopenDelay replaces HandOffDelay after an editor's save by rename, whose commit takes about as long.
-	reopenDelay = 300 * time.Millisecond
-	// backupGap is how long a rename to the name of a backup waits for a new document, if nothing else suggests a save.
-	backupGap = 5 * time.Second
-	// pendingSaveTimeout is how long a save may stall after it has closed the document, and before it has removed it.
-	pendingSaveTimeout = 15 * time.Second
-)
+// reopenDelay is the least hand-off delay after an editor's save by rename, whose commit takes about as long.
+const reopenDelay = 300 * time.Millisecond
 
 // Observation is what the file system sees of one member of a document's edit session.
 type Observation struct {
@@ -30,8 +23,8 @@ type Observation struct {
 	IdleTime time.Duration // since the member's last call on the document or a companion; 0 while it is open
 	// The states of the user's temporary files that may be a save of this document. A recent one is also unpublished.
 	HasOpenTemporary, HasFlushingTemporary, HasRecentTemporary, HasUnpublishedTemporary bool
-	// IsLibreOfficeSaving is set while that program's owner file and a temporary file exist. It saves with the document closed.
-	IsLibreOfficeSaving bool
+	// IsSavingClosed is set while a temporary file exists, and the owner file of an application that saves with the document closed.
+	IsSavingClosed bool
 	// IsSavePending is set while a running editor has closed the document, and the temporary file that it had just written exists.
 	IsSavePending bool
 	// AwaitsReopen is set on a branch that an editor has saved, while its owner file exists.
@@ -44,7 +37,7 @@ type Observation struct {
 }
 
 // Advise returns the hints for the observed member.
-func (o Observation) Advise() editsession.Hints {
+func (o Observation) Advise(timeouts Timeouts) editsession.Hints {
 	timeout := idletime.StalledSaveTimeout
 	if o.IsUrgent {
 		timeout = idletime.FailedSaveTimeout
@@ -54,25 +47,25 @@ func (o Observation) Advise() editsession.Hints {
 	}
 	isEditing := o.IsEditor || o.HasFileOpen()
 	isWritingTemporary := o.HasRecentTemporary && o.IdleTime < idletime.SaveGap || o.HasFlushingTemporary ||
-		(o.IsSavePending || o.AwaitsReopen) && o.IdleTime < pendingSaveTimeout ||
-		o.IsLibreOfficeSaving && (o.HasOpenTemporary || o.IdleTime < idletime.FailedSaveTimeout)
+		(o.IsSavePending || o.AwaitsReopen) && o.IdleTime < timeouts.PendingSave ||
+		o.IsSavingClosed && (o.HasOpenTemporary || o.IdleTime < timeouts.ClosedSave)
 	return editsession.Hints{
 		IsSaving: o.HasOpenCompanion || o.HasReplacement || isEditing && isWritingTemporary,
 		MayResumeSave: isEditing && (o.HasOpenTemporary || o.HasUnpublishedTemporary) ||
-			!o.IsUrgent && (o.HasBackup && o.IdleTime < backupGap || o.IsDeletedByReader && o.IdleTime < idletime.RecreationGap),
+			!o.IsUrgent && (o.HasBackup && o.IdleTime < timeouts.Backup || o.IsDeletedByReader && o.IdleTime < idletime.RecreationGap),
 	}
 }
 
 // GetHandOffDelay returns the idle time after which a recall may end the edit session of a member who is not saving.
 // closesBeforeSaving is set if the application begins each save with the calls that also end an edit.
-func GetHandOffDelay(phase editsession.Phase, closesBeforeSaving bool) time.Duration {
+func (t Timeouts) GetHandOffDelay(phase editsession.Phase, closesBeforeSaving bool) time.Duration {
 	switch {
 	case closesBeforeSaving:
-		return idletime.Linger
+		return t.HandOff
 	case phase == editsession.Finished:
 		return 0
 	case phase == editsession.Reopening:
-		return reopenDelay
+		return max(t.HandOff, reopenDelay)
 	}
-	return idletime.HandOffDelay
+	return t.HandOff
 }

@@ -1,161 +1,134 @@
 package savehint
 
 import (
-	"cmp"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
+	"sync/atomic"
 
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/core/profile"
 )
 
-// Rule gives the companions of the documents with certain extensions, or of all documents if it has none.
-// In a template, {name} is the
-// document's name, {stem} its name without the extension, and {word} its name shortened as Word does.
-type Rule struct {
-	Extensions []string `toml:"extensions"`
-	Owners     []string `toml:"owners"`
-	Backups    []string `toml:"backups"`
-}
-
-// Patterns holds the rules and the patterns of temporary names, in the syntax of path.Match.
+// Patterns answers what the application profiles say about a name. It is safe for concurrent use.
 type Patterns struct {
-	Rules     []Rule   `toml:"rules"`
-	Temporary []string `toml:"temporary"`
+	override *Override
+	table    atomic.Pointer[table]
 }
 
-const libreOfficeOwner = ".~lock.{name}#"
-
-// NewDefaultPatterns returns the table for AutoCAD, Microsoft Office, LibreOffice and SolidWorks.
-func NewDefaultPatterns() *Patterns {
-	return &Patterns{
-		Rules: []Rule{
-			{Extensions: []string{".dwg", ".dxf", ".dwt"}, Owners: []string{"{stem}.dwl", "{stem}.dwl2"}, Backups: []string{"{stem}.bak"}},
-			{Extensions: []string{".xls", ".xlsx", ".xlsm", ".xlsb", ".pptx"}, Owners: []string{"~${name}", libreOfficeOwner}},
-			{Extensions: []string{".docx", ".docm", ".doc"}, Owners: []string{"~${word}", libreOfficeOwner}},
-			{Extensions: []string{".ods", ".odt", ".odp", ".odg", ".csv", ".ppt", ".rtf"}, Owners: []string{libreOfficeOwner}},
-			{Extensions: []string{".sldprt", ".sldasm", ".slddrw"}, Owners: []string{"~${name}"}},
-			{Owners: []string{libreOfficeOwner}},
-		},
-		Temporary: []string{"*.tmp", strings.Repeat("[0-9a-f]", 8)},
-	}
+// NewPatterns returns the patterns of profiles. override may be nil.
+func NewPatterns(profiles []*profile.Profile, override *Override) *Patterns {
+	patterns := &Patterns{override: override}
+	patterns.SetProfiles(profiles)
+	return patterns
 }
 
-// Validate checks the templates and patterns.
-func (p *Patterns) Validate() error {
-	for _, pattern := range p.Temporary {
-		if _, err := path.Match(pattern, ""); err != nil {
-			return fmt.Errorf("temporary name pattern %q: %w", pattern, err)
+// NewDefaultPatterns returns the patterns of the built-in profiles.
+func NewDefaultPatterns() *Patterns { return NewPatterns(profile.ListBuiltIn(), nil) }
+
+// SetProfiles replaces the profiles, also in the middle of a save. Their file sets must not overlap.
+func (p *Patterns) SetProfiles(profiles []*profile.Profile) {
+	p.table.Store(newTable(profiles, p.override))
+}
+
+// GetSetRules returns the present rules for lease keys.
+func (p *Patterns) GetSetRules() *namespace.SetRules { return p.table.Load().sets }
+
+// appendExpanded adds the valid names that templates give document.
+func appendExpanded(names []string, templates []profile.Template, document string) []string {
+	for _, template := range templates {
+		if name := namespace.FoldName(template.Expand(document)); name != document && namespace.ValidateName(name) == nil {
+			names = appendUnique(names, name)
 		}
 	}
-	for _, rule := range p.Rules {
-		for _, extension := range rule.Extensions {
-			if path.Ext(extension) != extension {
-				return fmt.Errorf(`extension %q must start with its only dot, like ".dwg"`, extension)
-			}
-		}
-		for _, template := range slices.Concat(rule.Owners, rule.Backups) {
-			prefix, suffix, isFound := splitTemplate(template)
-			if !isFound || prefix+suffix == "" || strings.ContainsAny(prefix+suffix, "{}/") {
-				return fmt.Errorf("companion template %q must add text to one of {name}, {stem} and {word}", template)
-			}
-		}
-	}
-	return nil
+	return names
 }
 
 // ListCompanions returns the owner files and backups of document.
-func (p *Patterns) ListCompanions(document string) []string { return p.expandRules(document, true) }
+func (p *Patterns) ListCompanions(document string) []string { return p.listCompanions(document, true) }
 
-// ListLikelyCompanions returns the companions that rules give for the document's own extension.
+// ListLikelyCompanions returns the companions that profiles give for the document's own extension.
 // They are worth a lease before they are used.
 func (p *Patterns) ListLikelyCompanions(document string) []string {
-	return p.expandRules(document, false)
+	return p.listCompanions(document, false)
+}
+
+func (p *Patterns) listCompanions(document string, includesUniversal bool) (names []string) {
+	if p.IsOwnerFile(document) {
+		return nil
+	}
+	for applied := range p.table.Load().selectRules(document) {
+		if includesUniversal || !applied.isUniversal() {
+			names = appendExpanded(names, applied.companions, document)
+		}
+	}
+	return names
 }
 
 // ListStemCompanions returns the companions that have stem as their own, for any kind of document. They are in no file set.
 func (p *Patterns) ListStemCompanions(stem string) (names []string) {
-	for _, rule := range p.Rules {
-		for _, template := range slices.Concat(rule.Owners, rule.Backups) {
-			if suffix, isFound := strings.CutPrefix(template, "{stem}"); isFound && stem != "" && namespace.ValidateName(stem+suffix) == nil {
-				names = append(names, stem+namespace.FoldName(suffix))
+	for _, rule := range p.table.Load().rules {
+		for _, template := range rule.companions {
+			if template.Prefix == "" && template.Placeholder == profile.StemPlaceholder && stem != "" && namespace.ValidateName(stem+template.Suffix) == nil {
+				names = append(names, stem+template.Suffix)
 			}
 		}
 	}
 	return names
 }
 
-func (p *Patterns) expandRules(document string, includesUniversal bool) []string {
+// ListPossibleOwners returns the owner files that any profile would give document, whatever its extension.
+func (p *Patterns) ListPossibleOwners(document string) []string {
 	if p.IsOwnerFile(document) {
 		return nil
 	}
-	extension := path.Ext(document)
-	stem := strings.TrimSuffix(document, extension)
-	values := map[string]string{"{name}": document, "{stem}": stem, "{word}": shortenLikeWord(stem) + extension}
-	var companions []string
-	for _, rule := range p.Rules {
-		isMatch := slices.ContainsFunc(rule.Extensions, func(candidate string) bool { return strings.EqualFold(candidate, extension) })
-		if !isMatch && (len(rule.Extensions) > 0 || !includesUniversal) {
-			continue
-		}
-		for _, template := range slices.Concat(rule.Owners, rule.Backups) {
-			prefix, suffix, _ := splitTemplate(template)
-			name := namespace.FoldName(prefix + values[template[len(prefix):len(template)-len(suffix)]] + suffix)
-			if namespace.ValidateName(name) == nil && !slices.Contains(companions, name) {
-				companions = append(companions, name)
-			}
-		}
+	return appendExpanded(nil, p.table.Load().owners, document)
+}
+
+// ListClosingOwners returns the owner files of document by which an application shows that it closes the document to save it.
+func (p *Patterns) ListClosingOwners(document string) []string {
+	return appendExpanded(nil, p.table.Load().closingOwners, document)
+}
+
+// ListDatabaseLocks returns the files that exist while several programs may write parts of document.
+func (p *Patterns) ListDatabaseLocks(document string) (names []string) {
+	for applied := range p.table.Load().selectRules(document) {
+		names = appendExpanded(names, applied.databaseLocks, document)
 	}
-	return companions
+	return names
+}
+
+func hasAnyForm(name string, templates []profile.Template) bool {
+	return slices.ContainsFunc(templates, func(template profile.Template) bool {
+		_, isFound := template.Cut(name)
+		return isFound
+	})
 }
 
 // IsOwnerFile reports whether name has the form of a file that only says who is editing.
-func (p *Patterns) IsOwnerFile(name string) bool {
-	for _, rule := range p.Rules {
-		for _, template := range rule.Owners {
-			if matchesTemplate(name, template) {
-				return true
-			}
-		}
-	}
-	return false
+func (p *Patterns) IsOwnerFile(name string) bool { return hasAnyForm(name, p.table.Load().owners) }
+
+// IsClosingOwner reports whether name has the form of the ListClosingOwners of some document.
+func (p *Patterns) IsClosingOwner(name string) bool {
+	return hasAnyForm(name, p.table.Load().closingOwners)
 }
 
-// FormatLibreOfficeOwner returns the owner file that LibreOffice creates for document.
-func FormatLibreOfficeOwner(document string) string {
-	return strings.Replace(libreOfficeOwner, "{name}", document, 1)
-}
-
-// IsLibreOfficeOwner reports whether name has the form of LibreOffice's owner files.
-func IsLibreOfficeOwner(name string) bool { return matchesTemplate(name, libreOfficeOwner) }
-
-func matchesTemplate(name, template string) bool {
-	prefix, suffix, _ := splitTemplate(strings.ToLower(template))
-	return len(name) > len(prefix)+len(suffix) && strings.HasPrefix(name, prefix) && strings.HasSuffix(name, suffix)
-}
-
-// HasOwnerPrefix reports whether name is an owner file whatever is beside it. An extension alone, as in
-// "x.dwl", may also be that of a document.
+// HasOwnerPrefix reports whether name is an owner file whatever is beside it. An extension alone may also be that of a document.
 func (p *Patterns) HasOwnerPrefix(name string) bool {
 	return p.IsOwnerFile(name) && !p.IsOwnerFile("x"+name)
 }
 
 // FindOwnedDocument returns the document whose owner file is name, for which HasOwnerPrefix is true. It returns "" if
-// name does not tell, because Word shortens long names, or because LibreOffice creates it before a new document.
+// name does not tell, because its template shortens the document's name, or because it may precede a new document.
 func (p *Patterns) FindOwnedDocument(name string) (document string) {
-	for _, rule := range p.Rules {
-		for _, template := range rule.Owners {
-			prefix, suffix, _ := splitTemplate(strings.ToLower(template))
-			if !matchesTemplate(name, template) {
-				continue
-			}
-			candidate := name[len(prefix) : len(name)-len(suffix)]
-			if strings.Contains(template, "{name}") && template != libreOfficeOwner {
+	current := p.table.Load()
+	for _, rule := range current.rules {
+		for _, template := range rule.owners {
+			switch candidate, isFound := template.Cut(name); {
+			case !isFound:
+			case template.Placeholder == profile.NamePlaceholder && !slices.Contains(current.closingOwners, template):
 				document = candidate
-			} else if len(rule.Extensions) == 0 || slices.Contains(rule.Extensions, path.Ext(candidate)) {
+			case rule.appliesTo(candidate):
 				return ""
 			}
 		}
@@ -163,72 +136,63 @@ func (p *Patterns) FindOwnedDocument(name string) (document string) {
 	return document
 }
 
-// IsLockFile reports whether name has the form of an owner file, or of the lock files of ArcGIS, InDesign and Access.
+// IsLockFile reports whether name has the form of an owner file, or one of the profiles' lock_extensions.
 func (p *Patterns) IsLockFile(name string) bool {
-	return p.IsOwnerFile(name) || slices.Contains([]string{".lock", ".idlk", ".laccdb", ".ldb"}, path.Ext(name))
+	return p.IsOwnerFile(name) || slices.Contains(p.table.Load().lockExtensions, path.Ext(name))
 }
 
 // IsMutex reports whether programs create name to exclude each other from files that the name does not identify.
 func (p *Patterns) IsMutex(name string) bool {
-	return !p.IsOwnerFile(name) && namespace.HasMutexExtension(name)
+	return namespace.HasMutexExtension(name) && !p.IsOwnerFile(name)
 }
 
 // IsBackup reports whether a save could keep the previous version of document under name, or in a directory of that name.
 func (p *Patterns) IsBackup(name, document string) bool {
-	return p.IsTemporary(name) || slices.Contains(ListExtendedNames(name), document) || slices.Contains(p.ListCompanions(document), name) ||
-		name != document && name == strings.TrimSuffix(document, path.Ext(document))+".bak"
+	for applied := range p.table.Load().selectRules(document) {
+		if name != document && slices.ContainsFunc(applied.possibleBackups, func(template profile.Template) bool { return template.Matches(name, document) }) {
+			return true
+		}
+	}
+	return p.IsTemporary(name) || slices.Contains(ListExtendedNames(name), document) || slices.Contains(p.ListCompanions(document), name)
 }
 
-// HasBackupSuffix reports whether name ends as only backups do. IsBackup also accepts "minutes-final" and "app.log.1".
-func HasBackupSuffix(name string) bool {
-	return strings.HasSuffix(name, "~") || slices.Contains([]string{".bak", ".old", ".orig"}, path.Ext(name))
-}
-
-// ContainsStem reports whether name contains the name of document without its extension, and no letter or digit adjoins it.
-func ContainsStem(name, document string) bool {
-	stem := cmp.Or(strings.TrimSuffix(document, path.Ext(document)), document)
-	isWordCharacter := func(character rune) bool { return unicode.IsLetter(character) || unicode.IsDigit(character) }
-	for index := range name {
-		if suffix, isFound := strings.CutPrefix(name[index:], stem); isFound {
-			before, _ := utf8.DecodeLastRuneInString(name[:index])
-			if after, _ := utf8.DecodeRuneInString(suffix); !isWordCharacter(before) && !isWordCharacter(after) {
-				return true
-			}
+// IsDisposableBackup reports whether each save of document replaces name with the previous version.
+func (p *Patterns) IsDisposableBackup(name, document string) bool {
+	for applied := range p.table.Load().selectRules(document) {
+		if slices.Contains(appendExpanded(nil, applied.disposableBackups, document), name) {
+			return true
 		}
 	}
 	return false
 }
 
+// HasBackupSuffix reports whether name ends as only backups do. IsBackup also accepts "minutes-final" and "app.log.1".
+func (p *Patterns) HasBackupSuffix(name string) bool {
+	return slices.ContainsFunc(p.table.Load().backupSuffixes, func(suffix string) bool { return strings.HasSuffix(name, suffix) })
+}
+
 // IsTemporary reports whether name matches a pattern of temporary names.
 func (p *Patterns) IsTemporary(name string) bool {
-	return slices.ContainsFunc(p.Temporary, func(pattern string) bool {
-		isMatch, _ := path.Match(strings.ToLower(pattern), name) // Validate has checked the pattern
+	return slices.ContainsFunc(p.table.Load().temporary, func(pattern string) bool {
+		isMatch, _ := path.Match(pattern, name) // it has been validated
 		return isMatch
 	})
 }
 
-// ListExtendedNames returns the names that name continues with punctuation and anything, as "plan.dwg.new" and
-// "plan.dwg~" do "plan.dwg". "part10" does not extend "part1".
-func ListExtendedNames(name string) (names []string) {
-	for index, character := range name {
-		if index > 0 && !unicode.IsLetter(character) && !unicode.IsDigit(character) {
-			names = append(names, name[:index])
+// GetTimeouts returns the idle times of an edit of document. closesBeforeSaving is set if it has one of ListClosingOwners.
+// Each value comes from the most specific kind of profile that has it, and is the longest among those.
+func (p *Patterns) GetTimeouts(document string, closesBeforeSaving bool) Timeouts {
+	current := p.table.Load()
+	var specific, universal Timeouts
+	for applied := range current.selectRules(document) {
+		if applied.isUniversal() {
+			universal = universal.selectLonger(applied.timeouts)
+		} else {
+			specific = specific.selectLonger(applied.timeouts)
 		}
 	}
-	return names
-}
-
-func splitTemplate(template string) (prefix, suffix string, isFound bool) {
-	for _, placeholder := range []string{"{name}", "{stem}", "{word}"} {
-		if prefix, suffix, isFound = strings.Cut(template, placeholder); isFound {
-			break
-		}
+	if closesBeforeSaving {
+		specific = current.closingTimeouts.fillZeros(specific)
 	}
-	return prefix, suffix, isFound
-}
-
-// shortenLikeWord drops the leading characters that Word overwrites with "~$" to stay within eight.
-func shortenLikeWord(stem string) string {
-	characters := []rune(stem)
-	return string(characters[min(max(len(characters)-6, 0), 2):])
+	return specific.fillZeros(universal)
 }

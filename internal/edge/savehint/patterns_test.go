@@ -3,13 +3,16 @@ package savehint
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/core/profile"
+	"leasefs/internal/edge/idletime"
 )
 
 func TestListCompanions(t *testing.T) {
 	table := NewDefaultPatterns()
-	require.NoError(t, table.Validate())
 	for document, expected := range map[string][]string{
 		"plan.v2.dwg":    {"plan.v2.dwl", "plan.v2.dwl2", "plan.v2.bak"},
 		"costs.xlsx":     {"~$costs.xlsx", ".~lock.costs.xlsx#"},
@@ -22,7 +25,7 @@ func TestListCompanions(t *testing.T) {
 		// The companions of this name would exceed the length limit.
 		strings.Repeat("a", 250) + ".xlsx": nil,
 	} {
-		require.Equal(t, expected, table.ListLikelyCompanions(document), document)
+		require.ElementsMatch(t, expected, table.ListLikelyCompanions(document), document)
 	}
 	require.Equal(t, []string{".~lock.notes.txt#"}, table.ListCompanions("notes.txt"))
 }
@@ -41,8 +44,53 @@ func TestClassifyNames(t *testing.T) {
 }
 
 func TestValidateNamesTheBadValue(t *testing.T) {
-	require.ErrorContains(t, (&Patterns{Temporary: []string{"[a-"}}).Validate(), `"[a-"`)
+	require.ErrorContains(t, (&Override{Temporary: []string{"[a-"}}).Validate(), `"[a-"`)
 	for _, template := range []string{"{name}", "lock", "{nom}.lck", "../{name}"} {
-		require.ErrorContains(t, (&Patterns{Rules: []Rule{{Owners: []string{template}}}}).Validate(), template)
+		require.ErrorContains(t, (&Override{Rules: []OverrideRule{{Owners: []string{template}}}}).Validate(), template)
 	}
+}
+
+func TestPossibleBackupsAreNoCompanions(t *testing.T) {
+	table := NewDefaultPatterns()
+	for name, document := range map[string]string{
+		"tower.0012.rvt": "tower.rvt", "barn.skb": "barn.skp", "backup (2) of [a]*.sldprt": "[a]*.sldprt", "notes.bak": "notes.txt",
+	} {
+		require.True(t, table.IsBackup(name, document), name)
+		require.False(t, table.IsBackup(name, "a"+document), name)
+		require.NotContains(t, table.ListCompanions(document), name)
+	}
+	require.False(t, table.IsBackup("barn.skb", "barn.dwg"))
+	require.False(t, table.IsBackup("notes.bak", "notes.bak"))
+}
+
+func readProfiles(t *testing.T, text string) []*profile.Profile {
+	added, err := profile.Read("added.toml", strings.NewReader(text))
+	require.NoError(t, err)
+	return append(profile.ListBuiltIn(), added)
+}
+
+func TestOverrideReplacesOnlyTheBuiltInTemporaryNamesAndCompanions(t *testing.T) {
+	override := &Override{Temporary: []string{"*.PART"}, Rules: []OverrideRule{{Extensions: []string{".DWG"}, Owners: []string{"{stem}.own"}}}}
+	table := NewPatterns(readProfiles(t, "temporary = ['*.new']"), override)
+	for name, expected := range map[string]bool{"a.part": true, "a.new": true, "a.tmp": false} {
+		require.Equal(t, expected, table.IsTemporary(name), name)
+	}
+	require.Equal(t, []string{"plan.own"}, table.ListCompanions("plan.dwg"))
+	require.Empty(t, table.ListCompanions("costs.xlsx"))
+	require.True(t, table.IsLockFile("book.idlk"))
+	require.True(t, table.IsBackup("plan.bak", "plan.dwg"))
+	require.True(t, table.IsClosingOwner(".~lock.costs.ods#"))
+}
+
+func TestTimeoutsComeFromTheMostSpecificProfile(t *testing.T) {
+	table := NewPatterns(readProfiles(t, "timeouts = {hand_off = '20ms', backup = '9s'}\n[[documents]]\nextensions = ['.3dm']"), nil)
+	defaults := Timeouts{HandOff: 100 * time.Millisecond, PendingSave: 15 * time.Second, Backup: 5 * time.Second}
+	require.Equal(t, defaults, table.GetTimeouts("costs.ods", false))
+	require.Equal(t, Timeouts{20 * time.Millisecond, 15 * time.Second, 0, 9 * time.Second}, table.GetTimeouts("hull.3dm", false))
+	require.Equal(t, Timeouts{time.Second, 15 * time.Second, 30 * time.Second, 9 * time.Second}, table.GetTimeouts("hull.3dm", true))
+}
+
+func TestProfilesCannotExceedTheFixedIdleTimes(t *testing.T) {
+	require.Equal(t, []time.Duration{idletime.Linger, idletime.StalledSaveTimeout, idletime.MaxPublicationDelay},
+		[]time.Duration{profile.MaxHandOffTimeout, profile.MaxSaveTimeout, profile.MaxBackupTimeout})
 }

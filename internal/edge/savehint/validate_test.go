@@ -8,7 +8,7 @@ import (
 
 func TestExtensionThatCanMatchNoNameIsRefused(t *testing.T) {
 	for extension, isValid := range map[string]bool{".dwg": true, ".DWG": true, "": true, "dwg": false, "*.dwg": false, ".tar.gz": false} {
-		err := (&Patterns{Rules: []Rule{{Extensions: []string{extension}}}}).Validate()
+		err := (&Override{Rules: []OverrideRule{{Extensions: []string{extension}}}}).Validate()
 		require.Equal(t, isValid, err == nil, "%q: %v", extension, err)
 	}
 }

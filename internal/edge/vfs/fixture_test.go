@@ -19,6 +19,7 @@ import (
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/replica/replicatest"
+	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/vfs"
 	"leasefs/internal/hub"
 	"leasefs/internal/storage/kv/memkv"
@@ -112,10 +113,12 @@ type office struct {
 	// delayResponse, if set, returns an extra delay for the response to a request.
 	delayResponse func(*api.HubRequest) time.Duration
 	delayRequest  func(*api.HubRequest) time.Duration // likewise, before the hub gets the request
+	patterns      *savehint.Patterns
 }
 
 func (f *testCluster) newOffice(name string) *office {
 	created := &office{testCluster: f, name: name, machine: f.world.NewMachine(name), pairState: replica.State{Mode: replica.ModePaired, Epoch: 1}}
+	created.patterns = savehint.NewDefaultPatterns()
 	created.restart()
 	return created
 }
@@ -132,7 +135,7 @@ func (o *office) restartWith(primaryTerm replica.PrimaryTerm) {
 	var err error
 	o.fs, err = vfs.New(vfs.Config{
 		Office: o.name, Machine: o.name, Scheduler: o.process, Hub: o, PrimaryTerm: primaryTerm, Content: cmp.Or[content.Store](o.content, o.testCluster.blobs),
-		GetUserName: getUserName, IsClientRunning: func(client filesystem.ClientID) bool { return !slices.Contains(o.endedClients, client) },
+		Patterns: o.patterns, GetUserName: getUserName, IsClientRunning: func(client filesystem.ClientID) bool { return !slices.Contains(o.endedClients, client) },
 	})
 	require.NoError(o.testCluster, err)
 }

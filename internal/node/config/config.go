@@ -5,6 +5,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"leasefs/internal/core/profile"
 	"leasefs/internal/edge/savehint"
 	"leasefs/internal/net/pki"
 )
@@ -76,7 +78,10 @@ type Edge struct {
 	CacheSize      Size               `toml:"cache_size,omitempty" comment:"Uncommitted saves do not count."`
 	SMB            *SMB               `toml:"smb,omitempty"`        // nil: no SMB export
 	Console        *Console           `toml:"console,omitempty"`    // nil: no web console
-	Companions     *savehint.Patterns `toml:"companions,omitempty"` // nil: the built-in table
+	Companions     *savehint.Override `toml:"companions,omitempty"` // nil: those of the built-in profiles
+
+	ProfilesDirectory string             `toml:"profiles_directory,omitempty"` // default: "profiles" beside the file, if it exists
+	Profiles          []*profile.Profile `toml:"-"`                            // the files in ProfilesDirectory
 }
 
 // Identity returns what the node's certificate must say.
@@ -200,7 +205,8 @@ func LoadEdge(path string) (*Edge, error) {
 	if edge.SMB != nil {
 		edge.SMB.complete(source)
 	}
-	return edge, source.JoinErrors()
+	profilesErr := edge.loadProfiles(source)
+	return edge, errors.Join(source.JoinErrors(), profilesErr)
 }
 
 // Load reads a configuration of either role and returns its common keys.

@@ -14,7 +14,6 @@ import (
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/namespace"
-	"leasefs/internal/edge/savehint"
 )
 
 const (
@@ -242,7 +241,7 @@ func (r *Resolver) followRenamedOriginal(member *api.Conflict) (isFollowed bool,
 		return false, err
 	}
 	if member.GetSetId() != "" || member.GetTreeId() != "" || member.GetCopy().GetDirectoryId() != member.GetOriginal().GetDirectoryId() ||
-		savehint.HasBackupSuffix(key.Name) || r.view.Companions.IsTemporary(key.Name) {
+		r.view.Companions.HasBackupSuffix(key.Name) || r.view.Companions.IsTemporary(key.Name) {
 		member.OriginalHead.RenamedTo = &api.Key{DirectoryId: key.DirectoryID, Name: head.GetInode().GetName()}
 		return false, nil
 	}

@@ -79,12 +79,12 @@ func describeChange(head *api.Entry) string {
 }
 
 // findSetKey returns the lease key of the name in row. Folded paths stand for the IDs of directories.
-func findSetKey(row *api.Activity) namespace.Key {
+func findSetKey(rules *namespace.SetRules, row *api.Activity) namespace.Key {
 	var keys []namespace.Key
 	for rest := "/" + namespace.FoldName(share.CleanPath(row.Path)); len(keys) == 0 || rest != "/"; rest = path.Dir(rest) {
 		keys = append(keys, namespace.Key{DirectoryID: path.Dir(rest), Name: path.Base(rest)})
 	}
-	return namespace.GetLeaseKey(keys[0], keys[1:])
+	return rules.GetLeaseKey(keys[0], keys[1:])
 }
 
 // revertedSet has the names of one file set, which are reverted together or not at all.
@@ -148,8 +148,9 @@ func readPlan(r history.ActivityReader, request admin.RevertRequest) (plan rever
 // readSets groups names by their file sets, and finds the changes of their other members.
 func readSets(r history.ActivityReader, names []*revertedName) (sets []*revertedSet, err error) {
 	setsByKey, plannedPaths, startTime := map[namespace.Key]*revertedSet{}, map[string]bool{}, int64(math.MaxInt64)
+	rules := r.View.Companions.GetSetRules()
 	for _, name := range names {
-		key := findSetKey(name.last)
+		key := findSetKey(rules, name.last)
 		if setsByKey[key] == nil {
 			setsByKey[key] = &revertedSet{startTime: math.MaxInt64}
 			sets = append(sets, setsByKey[key])
@@ -159,7 +160,7 @@ func readSets(r history.ActivityReader, names []*revertedName) (sets []*reverted
 		plannedPaths[namespace.FoldName(name.getPath())], startTime = true, min(startTime, set.startTime)
 	}
 	err = r.ScanRows(&api.ActivityRequest{StartTime: startTime, Limit: admin.MaxPageLength}, func(row *api.Activity) (bool, error) {
-		set := setsByKey[findSetKey(row)]
+		set := setsByKey[findSetKey(rules, row)]
 		changesContents := row.DirectoryId == "" && row.Action != api.Activity_PERMISSIONS && !namespace.IsSharedMemoryName(row.Key.Name)
 		if set != nil && changesContents && row.CommitTime >= set.startTime && !plannedPaths[namespace.FoldName(share.CleanPath(row.Path))] {
 			set.laterChange = cmp.Or(set.laterChange, row)

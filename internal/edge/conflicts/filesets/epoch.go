@@ -18,8 +18,9 @@ func (i *Index) IsFromPreviousEpoch(record *oplog.Record) bool {
 }
 
 // BelongsWith reports whether two names of a set are parts of one document, unlike plan.dwg and plan.xlsx.
-func BelongsWith(id namespace.SetID, key, other namespace.Key) bool {
-	return id.Stem == "" || namespace.GetLeaseKey(key, nil) == namespace.GetLeaseKey(other, nil)
+func (i *Index) BelongsWith(id namespace.SetID, key, other namespace.Key) bool {
+	rules := i.config.Patterns.GetSetRules()
+	return id.Stem == "" || rules.GetLeaseKey(key, nil) == rules.GetLeaseKey(other, nil)
 }
 
 // listPreviousEpochUsers returns the users whose earlier work the office shows under key, or in its file set.
@@ -33,7 +34,7 @@ func (i *Index) listPreviousEpochUsers(key namespace.Key) (uids []uint32) {
 		sessions = append(slices.Clip(sessions), own)
 	}
 	for _, edited := range sessions {
-		if BelongsWith(id, key, edited.Key) && i.hub.GetShard(edited.Key.DirectoryID).PrecedesEpoch(edited.EpochPosition(), edited.Fence) {
+		if i.BelongsWith(id, key, edited.Key) && i.hub.GetShard(edited.Key.DirectoryID).PrecedesEpoch(edited.EpochPosition(), edited.Fence) {
 			uids = append(uids, edited.User().GetUid())
 			for _, member := range edited.Members {
 				uids = append(uids, member.UID)
@@ -41,7 +42,7 @@ func (i *Index) listPreviousEpochUsers(key namespace.Key) (uids []uint32) {
 		}
 	}
 	for _, record := range append(slices.Clip(i.log.ListRecentRecords(id, maxRecordedMembers)), i.log.GetLast(key)) {
-		if i.IsFromPreviousEpoch(record) && BelongsWith(id, key, record.Key()) {
+		if i.IsFromPreviousEpoch(record) && i.BelongsWith(id, key, record.Key()) {
 			uids = append(uids, record.Mutation.GetUser().GetUid())
 		}
 	}

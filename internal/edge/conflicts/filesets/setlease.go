@@ -15,12 +15,12 @@ func (i *Index) FindLeaseKey(key namespace.Key) namespace.Key {
 	for _, directory := range i.nodes.GetDirectoryByID(key.DirectoryID).ListAncestors() {
 		ancestors = append(ancestors, directory.Key())
 	}
-	return namespace.GetLeaseKey(key, ancestors)
+	return i.config.Patterns.GetSetRules().GetLeaseKey(key, ancestors)
 }
 
 // IsInSet reports whether a change of key needs any other lease than its own.
 func (i *Index) IsInSet(key namespace.Key) bool {
-	return i.FindLeaseKey(key) != key || len(namespace.ListSiblingMembers(key)) > 0
+	return i.FindLeaseKey(key) != key || len(i.config.Patterns.GetSetRules().ListSiblingMembers(key)) > 0
 }
 
 // NoteSetStep counts a call in the edit session on member as a use of the lease of its set.
@@ -44,11 +44,11 @@ func (i *Index) ListSetKeys(key namespace.Key) []namespace.Key {
 // listOtherMembers returns the names in the set of key, except key. Of a directory it returns only those that the office has leased or changed.
 func (i *Index) listOtherMembers(key namespace.Key) []namespace.Key {
 	keys := edits.ListJournalKeys(key)
-	leaseKey := namespace.GetLeaseKey(key, nil)
-	if siblings := namespace.ListSiblingMembers(leaseKey); len(siblings) > 0 {
-		return append(keys, slices.DeleteFunc(append(siblings, leaseKey), func(member namespace.Key) bool { return member == key })...)
+	leaseKey := i.config.Patterns.GetSetRules().GetLeaseKey(key, nil)
+	if siblings := i.config.Patterns.GetSetRules().ListSiblingMembers(leaseKey); len(siblings) > 0 {
+		keys = append(keys, slices.DeleteFunc(append(siblings, leaseKey), func(member namespace.Key) bool { return member == key })...)
 	}
-	profile, directoryIDs := i.listMemberDirectories(key)
+	profile, directoryIDs := i.listMemberDirectories(leaseKey)
 	for _, directoryID := range directoryIDs {
 		names := map[string]bool{}
 		for _, name := range i.log.ListNames(directoryID) {
@@ -72,7 +72,7 @@ func (i *Index) listOtherMembers(key namespace.Key) []namespace.Key {
 // listMemberDirectories returns the profile of leaseKey, and the directories of its members: the one that the profile names,
 // and those beneath it in which the office has a lease, an edit session or a record.
 func (i *Index) listMemberDirectories(leaseKey namespace.Key) (profile namespace.SetProfile, directoryIDs []string) {
-	profile, stem, _ := namespace.FindSetProfile(leaseKey)
+	profile, stem, _ := i.config.Patterns.GetSetRules().FindSetProfile(leaseKey)
 	if profile.DirectorySuffix == "" {
 		return profile, nil
 	}

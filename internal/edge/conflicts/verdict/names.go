@@ -129,7 +129,7 @@ func (j *Judge) JudgeRename(op *call.Operation, source, destination *call.Name, 
 		j.observed.ShareLoad(record, op.Client, op.IsRemote)
 		evidence, isBlind := record.NoteRename(save, j.observed.DescribeHead(op.UID, source.Key), origin)
 		j.judgeDiscardedStreams(op.Caller, destination, inode, &evidence)
-		if source.Key.DirectoryID == destination.Key.DirectoryID && destination.Key.Name == source.Key.Name+"~" {
+		if source.Key.DirectoryID == destination.Key.DirectoryID && j.config.Patterns.IsDisposableBackup(destination.Key.Name, source.Key.Name) {
 			evidence.LimitToListedCopy() // an editor replaces its last backup
 		}
 		if replaced, inode.Blind = j.encodeVerdict(destination.Key, evidence), isBlind && !returnsAsEdit; staysOutdated {

@@ -65,15 +65,10 @@ func (j *Judge) NoteWrite(writer *opens.Handle, start, end uint64) {
 	tracked.access.CheckSharedWrite(func() bool { return j.edits.IsOpenDatabase(writer.Node().Key()) })
 }
 
-// GetLogKey returns the name of the write-ahead log of database.
-func GetLogKey(database namespace.Key) namespace.Key {
-	return namespace.Key{DirectoryID: database.DirectoryID, Name: database.Name + "-wal"}
-}
-
 // noteCheckpointWrite counts a write as a page from the file's write-ahead log, if its client has that open for writing.
 // The pages of an outdated log derive from an earlier version of the file.
 func (j *Judge) noteCheckpointWrite(writer *opens.Handle) {
-	log := j.nodes.GetLinked(GetLogKey(writer.Node().Key()))
+	log := j.nodes.GetLinked(namespace.GetWriteAheadLogKey(writer.Node().Key()))
 	if log == nil || !slices.ContainsFunc(opens.ListWriters(log), func(other *opens.Handle) bool { return other.Client() == writer.Client() }) {
 		return
 	}
@@ -85,7 +80,7 @@ func (j *Judge) noteCheckpointWrite(writer *opens.Handle) {
 // findOutdatedLogID returns api.Inode.OutdatedLogId for new contents under key that no checkpoint has written.
 // The lease of key covers its log, so the office knows the latest one.
 func (j *Judge) findOutdatedLogID(key namespace.Key) string {
-	if logKey := GetLogKey(key); j.observed.DescribeHead(0, logKey).Size > 0 {
+	if logKey := namespace.GetWriteAheadLogKey(key); j.observed.DescribeHead(0, logKey).Size > 0 {
 		return j.tree.GetLiveInode(logKey).GetFileId()
 	}
 	return ""

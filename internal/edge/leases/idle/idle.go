@@ -139,7 +139,7 @@ func (r *Releaser) ReturnIdleLeases() {
 				continue
 			}
 		}
-		if namespace.GetLeaseKey(held.Key, nil) != held.Key && r.catalog.Get(held.Key).GetInode() == nil {
+		if r.config.Patterns.GetSetRules().GetLeaseKey(held.Key, nil) != held.Key && r.catalog.Get(held.Key).GetInode() == nil {
 			idle = append(idle, held.Ref) // an absent member leaves its set
 			continue
 		}
@@ -183,7 +183,7 @@ func (r *Releaser) ListSetLeases(held *leaseclient.Lease) []leaseclient.Ref {
 
 // isLeaseKeyOfMember reports whether the office has the lease of an existing member beside the lease key key, which may be absent.
 func (r *Releaser) isLeaseKeyOfMember(key namespace.Key) bool {
-	return namespace.GetLeaseKey(key, nil) == key && slices.ContainsFunc(r.sets.ListSetKeys(key)[1:], func(member namespace.Key) bool {
+	return r.config.Patterns.GetSetRules().GetLeaseKey(key, nil) == key && slices.ContainsFunc(r.sets.ListSetKeys(key)[1:], func(member namespace.Key) bool {
 		return r.leaseTable.Get(member) != nil && r.catalog.Get(member).GetInode() != nil
 	})
 }

@@ -86,7 +86,7 @@ func (a *Acquirer) AcquireLease(op *call.Operation, key namespace.Key, user *api
 		request := &api.AcquireRequest{Key: key.Encode(), User: user}
 		if op.User != nil {
 			request.OptionalNames = a.config.Patterns.ListLikelyCompanions(key.Name)
-			for _, member := range namespace.ListSiblingMembers(key) {
+			for _, member := range a.config.Patterns.GetSetRules().ListSiblingMembers(key) {
 				if a.catalog.Get(member) == nil || a.tree.MayExist(member) {
 					request.OptionalNames = append(request.OptionalNames, member.Name)
 				}

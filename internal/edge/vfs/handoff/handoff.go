@@ -23,7 +23,6 @@ import (
 	"leasefs/internal/edge/opens/readerlocks"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/outbox/ordering"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/tree"
 	"leasefs/internal/edge/vfs/acquire"
 	"leasefs/internal/edge/vfs/filelock"
@@ -150,6 +149,9 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 			return
 		}
 		members := s.sets.ListSetKeys(key)
+		if held.SetKey.Name != "" {
+			members = append(members, s.sets.ListSetKeys(held.SetKey)...)
+		}
 		if session := findInSet(members, s.policy.FindRefusingSession); session != nil && (session.IsBeingReleased() ||
 			s.monitor.Now()-start < s.edits.GetReleaseTimeout(session) && s.edits.IsBeingClosed(session) ||
 			s.monitor.Now()-unusedTime < s.edits.GetReleaseTimeout(session) && s.edits.IsCompanionOfBranch(session)) {
@@ -225,14 +227,14 @@ func (s *Server) drainSet(members []namespace.Key) bool {
 }
 
 // drainForHandOff hastens the commits of key and its companions, and reports whether key has none left.
-// Of the companions, it waits only for the removal of LibreOffice's owner file, which that program takes for a lock.
+// Of the companions, it waits only for the removal of an owner file that its application takes for a lock.
 func (s *Server) drainForHandOff(key namespace.Key) bool {
 	for _, drained := range append(s.edits.ListCompanionKeys(key), key) {
 		s.lifecycle.DrainName(drained)
 	}
 	if slices.ContainsFunc(s.edits.ListCompanionKeys(key), func(other namespace.Key) bool {
 		last := s.log.GetLast(other)
-		return last != nil && last.IsDeletion() && savehint.IsLibreOfficeOwner(other.Name)
+		return last != nil && last.IsDeletion() && s.policy.IsLockingOwnerFile(other.Name)
 	}) {
 		return false
 	}

@@ -72,30 +72,34 @@ func (l *Locker) AcquirePredictableName(op *call.Operation, name *call.Name, fla
 // It returns filesystem.ErrCutOff if only lockWhileCutOff may admit op.
 func (l *Locker) lockSet(op *call.Operation, name *call.Name) error {
 	leaseKey := l.sets.FindLeaseKey(name.Key)
-	siblings := namespace.ListSiblingMembers(leaseKey)
+	rules := l.config.Patterns.GetSetRules()
+	set, _, _ := rules.FindSetProfile(leaseKey)
 	if namelocks.HasSetLock(op, leaseKey) || l.tree.IsInsideUnsentDirectory(name.Key) {
 		return nil
 	}
 	err := l.acquirer.WaitForLease(op, leaseKey)
 	if err == nil {
 		l.nameLocks.AddSetLock(op, leaseKey)
-		if held := l.leaseTable.Get(leaseKey); leaseKey.DirectoryID != name.Key.DirectoryID && !held.IsOrdered {
+		if held := l.leaseTable.Get(leaseKey); (leaseKey.DirectoryID != name.Key.DirectoryID || set.IsAdded) && !held.IsOrdered {
 			err = l.hubCalls.WaitForFeeds(op, held.GrantTime) // a grant brings only the earlier commits of its own directory
 			held.IsOrdered = l.hub.HasCommitsBefore(held.GrantTime)
 		}
 	}
-	for _, sibling := range siblings {
+	for _, sibling := range rules.ListSiblingMembers(leaseKey) {
 		// The grant has brought those that were free. Another office has one from an earlier release, or from a commit after an outage.
 		if err == nil && l.tree.MayExist(sibling) {
 			err = l.acquirer.WaitForLease(op, sibling)
 		}
 	}
+	if err == nil && set.IsAdded {
+		err = l.acquirer.WaitForChildLeases(op, leaseKey)
+	}
 	isCutOff := errors.Is(err, filesystem.ErrCutOff)
 	if edited := l.edits.GetSession(name.Key); edited != nil && edited.HasMember(op.UID) && l.policy.IsInUse(edited) && (isCutOff || call.IsRefusal(err)) {
 		return nil // an edit that began without the lease of its set continues under its own fence
 	}
-	if isCutOff && leaseKey.DirectoryID == name.Key.DirectoryID {
-		return nil // no other office has passed the loop above while this one has the lease of a member
+	if isCutOff && (leaseKey.DirectoryID == name.Key.DirectoryID || set.IsAdded) {
+		return nil // no other office has got all members while this one has the lease of a member
 	}
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/conflicts/observed"
-	"leasefs/internal/edge/conflicts/verdict"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/provenance"
 )
@@ -14,7 +13,7 @@ import (
 func (r *Resolver) preloadKnowledge(op *call.Operation, directory *nodes.Node, name string) error {
 	keys, changeKeys := observed.ListKnowledgeKeys(op.UID, directory, name), []string{observed.FormatDeletedPathKey(directory.JoinPath(name))}
 	formerNames := r.observed.FindDocument(keys).GetFormerNames()
-	logKey := verdict.GetLogKey(namespace.Key{DirectoryID: directory.Inode().GetFileId(), Name: name})
+	logKey := namespace.GetWriteAheadLogKey(namespace.Key{DirectoryID: directory.Inode().GetFileId(), Name: name})
 	var ended []provenance.ClientID
 	for _, ancestor := range directory.ListAncestors() {
 		changeKeys = append(changeKeys, observed.PrefixMovedDirectory+ancestor.Inode().GetFileId())

@@ -39,7 +39,7 @@ func (s *Saver) PublishNewFile(joined *edits.Session) {
 	case s.config.Patterns.IsLockFile(joined.Key.Name) && !s.config.Patterns.IsOwnerFile(joined.Key.Name) && s.edits.IsEditingBeside(user.GetUid(), joined.Key):
 		s.publishOwnerFileSoon(created)
 	case s.edits.IsDocumentMissing(joined): // the file replaces a document, which must not become empty
-	case working.IsSaving() || working.ActiveWriteCount() > 0 || s.policy.IsBesideLibreOfficeSave(joined.Key, user.GetUid()):
+	case working.IsSaving() || working.ActiveWriteCount() > 0 || s.policy.IsBesideClosedSave(joined.Key, user.GetUid()):
 		s.policy.RepeatPublicationTimer(joined)
 	case working.FlushRecord() != nil:
 		s.flushes.PublishFlushed(created)
