@@ -425,14 +425,15 @@ func (x *NameVisit) GetIsBackward() bool {
 
 // NameTrace is the result of a NameVisit.
 type NameTrace struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Limits       []*Inode               `protobuf:"bytes,1,rep,name=limits,proto3" json:"limits,omitempty"` // as in VersionLimits.files
-	Branches     []*Branch              `protobuf:"bytes,2,rep,name=branches,proto3" json:"branches,omitempty"`
-	EndsHere     bool                   `protobuf:"varint,3,opt,name=ends_here,json=endsHere,proto3" json:"ends_here,omitempty"`             // the document is under the name, or was deleted there
-	Exists       bool                   `protobuf:"varint,4,opt,name=exists,proto3" json:"exists,omitempty"`                                 // it is under the name
-	VersionCount uint32                 `protobuf:"varint,5,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"` // of the document after the start, without those that only a rename made
-	IsIncomplete bool                   `protobuf:"varint,6,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"` // the trace exceeds a limit on its size, or its start is unknown
-	IsDiscarded  bool                   `protobuf:"varint,18,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`   // of an ARRIVAL visit: a save has moved the document here, and has deleted it at once
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Limits        []*Inode               `protobuf:"bytes,1,rep,name=limits,proto3" json:"limits,omitempty"` // as in VersionLimits.files
+	Branches      []*Branch              `protobuf:"bytes,2,rep,name=branches,proto3" json:"branches,omitempty"`
+	EndsHere      bool                   `protobuf:"varint,3,opt,name=ends_here,json=endsHere,proto3" json:"ends_here,omitempty"`                  // the document is under the name, or was deleted there
+	Exists        bool                   `protobuf:"varint,4,opt,name=exists,proto3" json:"exists,omitempty"`                                      // it is under the name
+	PresentFileId string                 `protobuf:"bytes,21,opt,name=present_file_id,json=presentFileId,proto3" json:"present_file_id,omitempty"` // if it exists
+	VersionCount  uint32                 `protobuf:"varint,5,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`      // of the document after the start, without those that only a rename made
+	IsIncomplete  bool                   `protobuf:"varint,6,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`      // the trace exceeds a limit on its size, or its start is unknown
+	IsDiscarded   bool                   `protobuf:"varint,18,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`        // of an ARRIVAL visit: a save has moved the document here, and has deleted it at once
 	// Of a VERSION visit:
 	StartTime     int64        `protobuf:"varint,7,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	EndTime       int64        `protobuf:"varint,8,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`                      // zero for a head
@@ -508,6 +509,13 @@ func (x *NameTrace) GetExists() bool {
 		return x.Exists
 	}
 	return false
+}
+
+func (x *NameTrace) GetPresentFileId() string {
+	if x != nil {
+		return x.PresentFileId
+	}
+	return ""
 }
 
 func (x *NameTrace) GetVersionCount() uint32 {
@@ -1088,12 +1096,13 @@ const file_lineage_proto_rawDesc = "" +
 	"\aVERSION\x10\x00\x12\v\n" +
 	"\aARRIVAL\x10\x01\x12\r\n" +
 	"\tDEPARTURE\x10\x02\x12\r\n" +
-	"\tDIRECTORY\x10\x03\"\xf9\x05\n" +
+	"\tDIRECTORY\x10\x03\"\xa1\x06\n" +
 	"\tNameTrace\x12&\n" +
 	"\x06limits\x18\x01 \x03(\v2\x0e.leasefs.InodeR\x06limits\x12+\n" +
 	"\bbranches\x18\x02 \x03(\v2\x0f.leasefs.BranchR\bbranches\x12\x1b\n" +
 	"\tends_here\x18\x03 \x01(\bR\bendsHere\x12\x16\n" +
-	"\x06exists\x18\x04 \x01(\bR\x06exists\x12#\n" +
+	"\x06exists\x18\x04 \x01(\bR\x06exists\x12&\n" +
+	"\x0fpresent_file_id\x18\x15 \x01(\tR\rpresentFileId\x12#\n" +
 	"\rversion_count\x18\x05 \x01(\rR\fversionCount\x12#\n" +
 	"\ris_incomplete\x18\x06 \x01(\bR\fisIncomplete\x12!\n" +
 	"\fis_discarded\x18\x12 \x01(\bR\visDiscarded\x12\x1d\n" +

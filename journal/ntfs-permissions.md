@@ -63,5 +63,21 @@ Both ran again after a failover, and the first in an outage. `copy_follows_repla
 |---|---|
 | A user deleted a member of a copy and downloaded its version, although the original `*.gdb` had been private when it was deleted | Fixed. A trace without a later version names no directory, so the version's limits now include its original's. |
 | After a `*.gdb` was replaced by a new directory, a restriction of that directory did not limit the copy | Fixed. The directories that have had the original's path count, as they do for versions. |
-| After a save by rename, `mv pay.txt private; echo public > pay.txt` leaves the copy readable | Open: `copy_stays_readable_after_saved_document_moves`. Exempting only moves that are marked as backups fixed it, and failed the Emacs case of `slow_save_restricts_copies`. The two differ only in a name. |
+| After a save by rename, `mv pay.txt private; echo public > pay.txt` leaves the copy readable | Fixed: [later files stand for a deleted original](#a-deleted-original). |
 | LibreOffice 7.4 on the mount replaces a restricted document by a file with the directory's ACL, which the excluded user then read | The rule's cost, and now named in the manual. An Office-style save that sets the ACL on its temporary file keeps it. |
+
+## A deleted original
+
+A save by rename deletes a copy's original. The copy then ignored where the document went, if a new file took its name in the same commit (`copy_stays_readable_after_saved_document_moves`).
+
+| Option | Result |
+|---|---|
+| Exempt only the moves that are marked as backups | Failed the Emacs case of `slow_save_restricts_copies`, whose backup has no known name. It also lets a name pattern decide a permission. |
+| Count every file that has left the name | The simplest rule, and fails the same case. |
+| Count them once the original no longer exists | Chosen. Both scripts pass unchanged. |
+
+The two scripts had seemed to differ only in a name. They also differ in their first save: `sed -i.bak` keeps the original as a readable backup, and `mv save.tmp pay.txt` deletes it.
+While the original exists, it decides. Afterwards the files that have had its name do, except for the backups that a save has deleted.
+
+The cost is on the safe side: after a save by rename, an Emacs backup in a private directory closes the copy, as that of the original itself already did.
+If the original survives as a backup, a move of its successor still does not limit the copy, whose readers can read that backup anyway. `TestLaterFilesStandForTheDeletedOriginalOfACopy` has both cases.

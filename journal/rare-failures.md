@@ -177,7 +177,8 @@ No check of the simulation was changed.
 - A fault test once left [a rejected save under its temporary name](bugs/rejected-save-stays-under-temporary-name.md).
 - At 50109993, 2 of 4,900 seeds failed. 1000003960 (`P5`) is fixed: an open just after a colleague's rename had its write marker only under the former name, so after a failover the rest of the save landed on the colleague's version.
   112 was [an error of the check](checker-review.md#a-third-review-two-excuses-of-the-simulation-and-the-second-reviews-changes).
-- Seed 1000000128 failed `P5` on an intermediate commit, after a colleague had deleted and recreated an open document during a hub's rebuild. It was not traced, and did not recur.
+- Seed 1000000128 failed `P5` on an intermediate commit, after a colleague had deleted and recreated an open document during a hub's rebuild. That commit is not in the history, so it cannot be traced.
+  The seed passes at 50109993, cd7c68d2, 02e8d6ac, f63b8cd9 and 423e7237, and so do 8,000 other seeds with its scenario's parameters at 043ccef9.
 - The [real faults from e294ace9](final-measurements.md#real-faults-and-seeds-from-e294ace9) left five violations, and none lost a save: two copies after [a brief takeover](bugs/brief-takeover-ends-proof.md),
   two probably from [a chance match of words](bugs/chance-words-reveal-copy.md), and [a wrong error](bugs/lone-filer-reports-missing-lease.md). Each has a fix with a directed test, and its entry says what remains. The long runs have not been repeated.
 - The findings of the real faults are [traced and fixed](real-fault-traces.md). That entry has the later runs, and what they left open.

@@ -18,4 +18,5 @@
 Four simulation seeds of the same commit had the latter: a document passed as the backup of its own temporary file. No guess about backups [gives a document that role any more](../backup-guess.md).
 
 **Tried.** 6,000 runs of these steps on the simulated cluster of `internal/edge/vfs`, with random pauses, cuts, delayed responses and an overlapping release, all kept the save. They lack FUSE's deferred renames.
+Six directed sequences at 423e7237, in which `draft.txt` passed as a backup and a committed file was renamed onto it, all made the conflict copy too.
 It is not known whether c2f7336e has the fault.

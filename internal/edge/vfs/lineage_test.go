@@ -112,6 +112,33 @@ func TestLaterPermissionsFollowADocument(t *testing.T) {
 	}
 }
 
+func TestLaterFilesStandForTheDeletedOriginalOfACopy(t *testing.T) {
+	t.Parallel()
+	const (
+		replace = "write s.tmp; mv s.tmp plan.dwg; commit; "
+		backUp  = "write s.tmp; mv plan.dwg plan.bak; mv s.tmp plan.dwg; commit; "
+		move    = "mv plan.dwg private/plan.dwg; write plan.dwg; commit"
+	)
+	for steps, isReadable := range map[string]bool{
+		replace + move:                           false,
+		replace + replace + move:                 false,
+		replace + move + "; rm private/plan.dwg": false,
+		replace + move + "; open private":        true,
+		backUp + backUp + move:                   false,
+		backUp + move + "; rm plan.bak":          false,
+		backUp + move:                            true,
+		backUp + backUp + backUp + "sleep 1s":    true,
+	} {
+		t.Run(steps, func(t *testing.T) {
+			runCluster(t, func(f *testCluster) {
+				owner, _, conflict := f.makeConflict()
+				owner.runSteps("mkdir private; restrict private; " + steps + "; commit")
+				require.Equal(t, isReadable, f.perth.as(outsiderUID).canRead(f.listVersions(conflict.GetCopy())[0]))
+			})
+		})
+	}
+}
+
 func TestOnlyTheRemovedDirectoryOfABackupLimitsNothing(t *testing.T) {
 	t.Parallel()
 	for directory, isReadable := range map[string]bool{"a.sb-1": true, "save.tmp": true, "private": false} {

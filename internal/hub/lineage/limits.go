@@ -120,7 +120,8 @@ func isTransient(branch *api.Branch, trace *api.NameTrace) bool {
 }
 
 // locateOriginal returns the last permissions of the original of copied and of the later files under its name, the present states
-// of the directories above them, and the keys of all these. A deleted file keeps its last directory.
+// of the directories above them, and the keys of all these. A deleted file keeps its last directory. Once the original is deleted,
+// as by a save, the later files stand for it wherever they have moved.
 func (w *Walker) locateOriginal(copied *api.CopyVisit) (files []*api.Inode, states []*api.Entry, keys []*api.Key) {
 	addDirectory := func(directoryID string) { states = append(states, w.listAncestors(directoryID, getPresentState)...) }
 	if copied.StreamDirectoryId != "" { // the copy's own permissions follow those of that directory
@@ -137,8 +138,9 @@ func (w *Walker) locateOriginal(copied *api.CopyVisit) (files []*api.Inode, stat
 		}
 		fileID := w.getTrace(copied.Original).GetFileId()
 		isOriginal := func(file *api.Inode) bool { return fileID == "" || file.FileId == fileID }
+		isPresent := w.containsFile(copied.Original, fileID)
 		addLimits := func(branch *api.Branch, trace *api.NameTrace) bool {
-			if branch.IsFork && !slices.ContainsFunc(trace.Limits, isOriginal) { // another file has left the name, where the document stays
+			if isPresent && branch.IsFork && !slices.ContainsFunc(trace.Limits, isOriginal) { // another file has left the name, where the document stays
 				return true
 			}
 			for _, limit := range trace.Limits {
@@ -160,4 +162,13 @@ func (w *Walker) locateOriginal(copied *api.CopyVisit) (files []*api.Inode, stat
 		keys = append(keys, state.Key)
 	}
 	return files, states, keys
+}
+
+// containsFile reports whether the file with fileID exists under one of the names that the document of start has reached.
+func (w *Walker) containsFile(start *api.NameVisit, fileID string) (isPresent bool) {
+	w.followDocument(start, func(_ *api.Branch, trace *api.NameTrace) bool {
+		isPresent = isPresent || trace.Exists && trace.PresentFileId == fileID
+		return true
+	})
+	return isPresent
 }

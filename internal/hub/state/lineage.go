@@ -302,7 +302,9 @@ func (h *nameHistory) traceDocument(start, offset int, isBackup bool) *api.NameT
 	if end == start && start > 0 && !hasEnded { // the start is the head
 		start--
 	}
-	trace.Exists = !hasEnded && len(h.versions) > 0 && h.versions[len(h.versions)-1].Inode != nil
+	if trace.Exists = !hasEnded && len(h.versions) > 0 && h.versions[len(h.versions)-1].Inode != nil; trace.Exists {
+		trace.PresentFileId = h.versions[len(h.versions)-1].Inode.FileId
+	}
 	trace.EndsHere = trace.EndsHere && (trace.Exists || !isBackup)
 	trace.Limits, trace.Branches = h.listLastPermissions(start, end), append(trace.Branches, thinBackups(backups)...)
 	if len(trace.Limits) > maxTraceLimits || len(trace.Branches) > maxTraceKeys {

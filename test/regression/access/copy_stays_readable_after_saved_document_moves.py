@@ -1,6 +1,6 @@
 """Bob reads a conflict copy whose document was saved by a rename, and then moved into a private directory while a public file took its name.
 
-slow_save_restricts_copies makes the same calls with the name of an Emacs backup, and requires the opposite. With --control no file takes the name.
+slow_save_restricts_copies requires the opposite while the original still exists. With --control no file takes the name.
 """
 
 import os
