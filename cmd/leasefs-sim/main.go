@@ -28,8 +28,14 @@ func addSeedFlags(command *cobra.Command, seeds *seedRange, defaultCount uint64)
 	command.Flags().Uint64Var(&seeds.count, "count", defaultCount, "number of seeds")
 }
 
+func addPolicyFlag(command *cobra.Command, policy *sim.Policy) {
+	*policy = sim.BuiltInPolicy
+	command.Flags().Var(policy, "policy", "the application profiles of the filers: built-in, empty or random")
+}
+
 func addRunFlags(command *cobra.Command, options *runOptions, defaultCount uint64) {
 	addSeedFlags(command, &options.seedRange, defaultCount)
+	addPolicyFlag(command, &options.policy)
 	command.Flags().UintVar(&options.processCount, "processes", uint(runtime.NumCPU()), "number of parallel processes")
 }
 
@@ -79,7 +85,8 @@ func newSummarizeCommand() *cobra.Command {
 }
 
 func newTraceCommand() *cobra.Command {
-	return &cobra.Command{
+	var policy sim.Policy
+	command := &cobra.Command{
 		Use: "trace SEED", Short: "Replay one seed and print its events", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			seed, err := strconv.ParseUint(arguments[0], 10, 64)
@@ -88,21 +95,24 @@ func newTraceCommand() *cobra.Command {
 			}
 			output := bufio.NewWriter(os.Stdout)
 			defer output.Flush()
-			if violation := sim.Run(seed, output).Violation; violation != nil {
+			if violation := sim.Run(seed, policy, output).Violation; violation != nil {
 				return violation
 			}
 			return nil
 		},
 	}
+	addPolicyFlag(command, &policy)
+	return command
 }
 
 func newWorkerCommand() *cobra.Command {
 	var seeds seedRange
+	var policy sim.Policy
 	command := &cobra.Command{
 		Use: "worker", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			for offset := range seeds.count {
-				if err := json.NewEncoder(os.Stdout).Encode(sim.Run(seeds.first+offset, nil)); err != nil {
+				if err := json.NewEncoder(os.Stdout).Encode(sim.Run(seeds.first+offset, policy, nil)); err != nil {
 					return err
 				}
 			}
@@ -110,5 +120,6 @@ func newWorkerCommand() *cobra.Command {
 		},
 	}
 	addSeedFlags(command, &seeds, 1)
+	addPolicyFlag(command, &policy)
 	return command
 }

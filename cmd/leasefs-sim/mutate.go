@@ -76,7 +76,7 @@ func (m mutation) requireCaught(ctx context.Context, options runOptions) error {
 	seedCount, isCaught := 0, false
 	if err := runSeeds(ctx, options, func(result sim.Result) bool {
 		seedCount++
-		if isCaught = result.Violation != nil && sim.Run(result.Seed, nil).Violation == nil; isCaught {
+		if isCaught = result.Violation != nil && sim.Run(result.Seed, options.policy, nil).Violation == nil; isCaught {
 			message, _, _ := strings.Cut(result.Violation.Error(), "\n")
 			fmt.Printf("%s: caught after %d seeds by seed %d: %s\n", m.Name, seedCount, result.Seed, message)
 		}

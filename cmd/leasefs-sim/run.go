@@ -37,6 +37,7 @@ func (r seedRange) selectPart(index, partCount uint64) seedRange {
 type runOptions struct {
 	seedRange
 	executable   string
+	policy       sim.Policy
 	processCount uint
 }
 
@@ -51,7 +52,7 @@ func runSeeds(ctx context.Context, options runOptions, report func(sim.Result) b
 		seeds := seedRange{options.first + offset, min(seedsPerProcess, options.count-offset)}
 		group.Go(func() (err error) {
 			for seeds.count > 0 && err == nil && ctx.Err() == nil {
-				err = runWorker(ctx, options.executable, seeds, func(result sim.Result) {
+				err = runWorker(ctx, options, seeds, func(result sim.Result) {
 					seeds = seedRange{seeds.first + 1, seeds.count - 1}
 					mutex.Lock()
 					defer mutex.Unlock()
@@ -67,8 +68,8 @@ func runSeeds(ctx context.Context, options runOptions, report func(sim.Result) b
 }
 
 // runWorker reports the results of one process. If that process dies, its current seed has failed.
-func runWorker(ctx context.Context, executable string, seeds seedRange, report func(sim.Result)) error {
-	worker := exec.Command(executable, "worker", fmt.Sprint("--first=", seeds.first), fmt.Sprint("--count=", seeds.count))
+func runWorker(ctx context.Context, options runOptions, seeds seedRange, report func(sim.Result)) error {
+	worker := exec.Command(options.executable, "worker", "--policy="+string(options.policy), fmt.Sprint("--first=", seeds.first), fmt.Sprint("--count=", seeds.count))
 	worker.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=128MiB")
 	var stderr bytes.Buffer
 	worker.Stderr = &stderr

@@ -114,7 +114,7 @@ func (e *edge) startEdge() {
 	})
 	config := vfs.Config{
 		Office: e.office.name, Machine: e.name, Scheduler: process, Hub: caller, Content: store, Logger: s.newLogger(e.name),
-		GetUserName: func(uid uint32) string { return fmt.Sprint("user", uid) },
+		GetUserName: func(uid uint32) string { return fmt.Sprint("user", uid) }, Patterns: e.startPolicy(),
 	}
 	pairConfig := pair.Config{
 		Machine: e.name, Partner: e.partner.name, Scheduler: process, Store: fingerprintedStore{e.disk.store, e.disk.fingerprint},

@@ -17,6 +17,7 @@ type scenario struct {
 	TriggerFraction                       float64       // of the acknowledgements, commits and releases that start a fault
 	HasSingleTarget                       bool          // the faults at random times all hit one office
 	HasDrift                              bool
+	Policy                                Policy
 	Faults, Activities, Applications      []string
 
 	UncooperativeEditorsPerOffice int

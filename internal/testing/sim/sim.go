@@ -59,12 +59,13 @@ type simulation struct {
 }
 
 // Run simulates one seed. It writes a trace if trace is not nil.
-func Run(seed uint64, trace io.Writer) (result Result) {
+func Run(seed uint64, policy Policy, trace io.Writer) (result Result) {
 	world := simsched.NewWorld(seed)
 	s := &simulation{
 		scenario: drawScenario(world.Random()), world: world, random: world.Random(), network: simnet.New(world),
 		universe: &simcontent.Universe{}, trace: trace, counts: map[string]int{}, history: newHistory(),
 	}
+	s.Policy = policy
 	s.applyFocus(seed, s.random)
 	s.objects = simobjects.New(func() { world.Sleep(s.drawDuration(100 * time.Millisecond)) })
 	defer func() {
@@ -96,8 +97,12 @@ func (s *simulation) convertPanic(value any) *Violation {
 	return &Violation{Check: "panic", Time: s.world.Now(), Message: fmt.Sprint(value)}
 }
 
-// fail ends the run.
+// fail ends the run, unless the policy excuses check.
 func (s *simulation) fail(check, format string, arguments ...any) {
+	if !s.Policy.isInForce(check) {
+		s.counts["excused "+check]++
+		return
+	}
 	panic(&Violation{Check: check, Time: s.world.Now(), Message: fmt.Sprintf(format, arguments...)})
 }
 

@@ -26,10 +26,25 @@ func TestFixedSeedsKeepThePromises(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			result := sim.Run(seed, nil)
+			result := sim.Run(seed, sim.BuiltInPolicy, nil)
 			require.Nil(t, result.Violation, "replay with: go run ./cmd/leasefs-sim trace %d", seed)
 			require.Positive(t, result.Counts["saves"])
 		})
+	}
+}
+
+func TestPromisesHoldWithoutKnowledgeOfApplications(t *testing.T) {
+	for _, policy := range []sim.Policy{sim.EmptyPolicy} {
+		for offset := range uint64(focusedSeedCount) {
+			for _, seed := range []uint64{offset, sim.FirstFileSetSeed + offset, sim.FirstUncooperativeSeed + offset} {
+				t.Run(fmt.Sprint(policy, "/", seed), func(t *testing.T) {
+					t.Parallel()
+					result := sim.Run(seed, policy, nil)
+					require.Nil(t, result.Violation, "replay with: go run ./cmd/leasefs-sim trace --policy %s %d", policy, seed)
+					require.Positive(t, result.Counts["saves"])
+				})
+			}
+		}
 	}
 }
 
@@ -37,7 +52,9 @@ func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			require.Equal(t, sim.Run(seed, nil), sim.Run(seed, io.Discard))
+			for _, policy := range []sim.Policy{sim.BuiltInPolicy, sim.RandomPolicy} {
+				require.Equal(t, sim.Run(seed, policy, nil), sim.Run(seed, policy, io.Discard))
+			}
 		})
 	}
 }
