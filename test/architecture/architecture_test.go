@@ -25,7 +25,7 @@ var (
 		"internal/core/lease", "internal/core/namespace", "internal/core/chunk", "internal/core/identifier", "internal/net/wire",
 		"internal/edge/savehint", "internal/edge/idletime", "internal/edge/editsession", "internal/edge/provenance", "internal/hub/state", "internal/core/access",
 		"internal/edge/prefetch", "internal/edge/fileset", "internal/edge/leaseclient", "internal/core/tomlkeys", "internal/core/tomlfile",
-		"internal/core/profile",
+		"internal/core/profile", "internal/core/namepattern",
 	}
 	// simulationBoundary is where protocol code ends: the simulation replaces these packages' implementations.
 	simulationBoundary = []string{"internal/core/sched", "internal/storage/objectstore"}

@@ -75,9 +75,7 @@ var productLayout = edgeLayout{
 		"internal/edge/workingcopy/records.Flushes.awaitRelease",
 		"internal/edge/workingcopy/records.Markers.awaitPartnerMarkers",
 	},
-	savehintImporters: []string{
-		"internal/edge/host", "internal/edge/apppolicy", "internal/edge/vfs", "internal/node/config", "internal/testing/sim",
-	},
+	savehintImporters: []string{"internal/edge/apppolicy"},
 	dynamicTypes: []string{
 		"error", "iter.Seq", "iter.Seq2", "internal/core/sched.Scheduler", "internal/core/sched.Cond", "internal/core/control.Caller",
 		"internal/edge/replica.PrimaryTerm", "internal/edge/replica.Store", "internal/edge/content.Store", "internal/edge/content.File", "internal/edge/content.Fetch",

@@ -21,20 +21,20 @@ import (
 	"leasefs/internal/admin/filer/revert"
 	"leasefs/internal/admin/filer/share"
 	"leasefs/internal/core/control"
-	"leasefs/internal/edge/savehint"
+	"leasefs/internal/core/namepattern"
 )
 
 // Service holds what outlasts a request and a primary term. It is safe for concurrent use.
 type Service struct {
 	hub            control.Caller
-	companions     *savehint.Patterns
+	companions     *namepattern.Patterns
 	findUser       func(text string) (admin.User, error)
 	shownRevisions *resolve.ShownRevisions
 }
 
 // NewService returns a Service. If companions is nil, the default table applies.
-func NewService(hub control.Caller, companions *savehint.Patterns, findUser func(text string) (admin.User, error)) *Service {
-	return &Service{hub: hub, companions: cmp.Or(companions, savehint.NewDefaultPatterns()), findUser: findUser, shownRevisions: resolve.NewShownRevisions()}
+func NewService(hub control.Caller, companions *namepattern.Patterns, findUser func(text string) (admin.User, error)) *Service {
+	return &Service{hub: hub, companions: cmp.Or(companions, namepattern.NewDefaultPatterns()), findUser: findUser, shownRevisions: resolve.NewShownRevisions()}
 }
 
 // Client performs one request of one caller. It is not safe for concurrent use.

@@ -17,8 +17,8 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/control"
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/profile"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/net/pki"
 	"leasefs/internal/net/wire"
 )
@@ -39,7 +39,7 @@ type Config struct {
 	FindUserName func(uid uint32) string
 	// LocalProfiles and Companions, which may be nil, come from this filer's configuration.
 	LocalProfiles []*profile.Profile
-	Companions    *savehint.Override
+	Companions    *namepattern.Override
 	Logger        *slog.Logger
 }
 
@@ -47,7 +47,7 @@ type Config struct {
 type Service struct {
 	config       Config
 	settings     atomic.Pointer[api.FirmSettings]
-	patterns     *savehint.Patterns
+	patterns     *namepattern.Patterns
 	refreshMutex sync.Mutex // keeps an earlier response from replacing a later one
 }
 
@@ -61,7 +61,7 @@ func Open(config Config) (*Service, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read the firm's settings: %w; delete %s to fetch them from the hub", err, config.Path)
 	}
-	s := &Service{config: config, patterns: savehint.NewPatterns(nil, config.Companions)}
+	s := &Service{config: config, patterns: namepattern.NewPatterns(nil, config.Companions)}
 	s.applyProfiles(settings)
 	s.settings.Store(settings)
 	return s, nil

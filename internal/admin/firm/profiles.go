@@ -7,12 +7,12 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/admin"
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/profile"
-	"leasefs/internal/edge/savehint"
 )
 
 // Patterns follows the built-in profiles, those of the hub and those of this filer.
-func (s *Service) Patterns() *savehint.Patterns { return s.patterns }
+func (s *Service) Patterns() *namepattern.Patterns { return s.patterns }
 
 // applyProfiles puts the profiles of settings in force. One that another release has accepted may be invalid in this one.
 func (s *Service) applyProfiles(settings *api.FirmSettings) {

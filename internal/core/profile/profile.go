@@ -28,7 +28,7 @@ const (
 
 var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9 ._-]{0,62}$`)
 
-// Profile describes one application. All but Sets, Journals and MutexExtensions is advice; see package savehint.
+// Profile describes one application. All but Sets, Journals and MutexExtensions is advice; see package namepattern.
 type Profile struct {
 	Description string `toml:"description,omitempty"`
 	// Temporary has the path.Match patterns of the files that a save writes before it renames them.

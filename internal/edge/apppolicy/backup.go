@@ -4,13 +4,13 @@ import (
 	"slices"
 
 	"leasefs/api"
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/oplog"
-	"leasefs/internal/edge/savehint"
 )
 
 // MayChangeAsBackup reports whether op may change name, whose lease is out of reach, as the backup of a document.
@@ -63,12 +63,12 @@ func (p *Policy) listOwnDocuments(op *call.Operation, key namespace.Key) (docume
 	}
 	for _, directoryID := range directoryIDs {
 		for edited := range p.edits.SelectSessions(editsession.EditedBy(directoryID, op.UID)) {
-			if edited.Key != key && savehint.ContainsStem(key.Name, edited.Key.Name) && p.mayBackUp(op, edited, key) {
+			if edited.Key != key && namepattern.ContainsStem(key.Name, edited.Key.Name) && p.mayBackUp(op, edited, key) {
 				documents = append(documents, edited.Key)
 			}
 		}
 	}
-	for _, name := range savehint.ListExtendedNames(key.Name) {
+	for _, name := range namepattern.ListExtendedNames(key.Name) {
 		document := namespace.Key{DirectoryID: key.DirectoryID, Name: name}
 		if p.leases.IsLeaseValid(document) && p.catalog.Get(document).GetInode().GetKind() == api.Kind_KIND_FILE {
 			documents = append(documents, document)

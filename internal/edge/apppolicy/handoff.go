@@ -9,6 +9,7 @@ import (
 	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/oplog"
+	"leasefs/internal/edge/savehint"
 )
 
 // MaxRecallStall refuses a recall for which this office still cannot tell whether the name is in use, if a call
@@ -65,7 +66,7 @@ func (p *Policy) ComputeHandOffDelay(key namespace.Key, isStarved bool) (time.Du
 	var delay time.Duration
 	closesBeforeSaving := GetEvidence(session).closesBeforeSaving
 	for _, member := range session.Members {
-		delay = max(delay, p.config.Patterns.GetTimeouts(key.Name, closesBeforeSaving).GetHandOffDelay(member.Phase, closesBeforeSaving))
+		delay = max(delay, savehint.GetHandOffDelay(p.config.Patterns.GetTimeouts(key.Name, closesBeforeSaving), member.Phase, closesBeforeSaving))
 	}
 	if GetEvidence(session).mayBeRecreated && p.edits.IsDocumentMissing(session) {
 		delay = idletime.Linger

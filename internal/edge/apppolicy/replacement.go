@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/conflicts/observed"
@@ -13,7 +14,6 @@ import (
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
 	"leasefs/internal/edge/oplog"
-	"leasefs/internal/edge/savehint"
 )
 
 // NoteRename follows the records of a rename between two edit sessions. The destination is in directory.
@@ -68,7 +68,7 @@ func (p *Policy) noteLateReplacement(op *call.Operation, key namespace.Key) {
 		}
 		member, _ := removed.FindMember(op.UID)
 		isRemover := p.log.GetLast(removed.Key).Mutation.GetClient() == uint64(op.Client)
-		if (member.IsEditor || GetEvidence(removed).backup.Name != "") && (isRemover || savehint.ContainsStem(key.Name, removed.Key.Name)) {
+		if (member.IsEditor || GetEvidence(removed).backup.Name != "") && (isRemover || namepattern.ContainsStem(key.Name, removed.Key.Name)) {
 			p.edits.SetReplacements(removed, append(slices.Clone(removed.Replacements), key))
 		}
 	}

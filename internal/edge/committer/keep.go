@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"leasefs/api"
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/oplog"
-	"leasefs/internal/edge/savehint"
 )
 
 // MarkContentsToKeep is the one place that decides which contents survive a rejection besides the saves. It sets
@@ -42,6 +42,6 @@ func MarkContentsToKeep(records []*oplog.Record, mutations []*api.Mutation) {
 }
 
 // IsFalseBackup reports whether the mutation of a companion puts a file that is neither an owner file nor renamed from its document.
-func IsFalseBackup(mutation *api.Mutation, patterns *savehint.Patterns) bool {
+func IsFalseBackup(mutation *api.Mutation, patterns *namepattern.Patterns) bool {
 	return mutation.GetInode() != nil && !mutation.GetInode().GetBackup() && !patterns.IsOwnerFile(mutation.GetKey().GetName())
 }

@@ -10,17 +10,17 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/control"
 	"leasefs/internal/core/identifier"
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 )
 
 // Replayer commits whole groups from the log of a lease session that its office has left.
 type Replayer struct {
 	config   Config
-	patterns *savehint.Patterns
+	patterns *namepattern.Patterns
 	branches map[namespace.SetID]*fileset.Branch
 	// heads has the versions that the hub should have now under the names in the log. A record's own OtherMembers may
 	// be earlier or later, because groups are not replayed in the order of all their records.
@@ -41,7 +41,7 @@ func (c sessionCaller) Call(request *api.HubRequest, timeout time.Duration) (*ap
 }
 
 // NewReplayer returns the Replayer of the lease session whose last state is records. pending has those to replay, in the order for each name.
-func NewReplayer(config Config, patterns *savehint.Patterns, records []replica.Record, pending []*oplog.Record, sessionID string) *Replayer {
+func NewReplayer(config Config, patterns *namepattern.Patterns, records []replica.Record, pending []*oplog.Record, sessionID string) *Replayer {
 	config.Hub = sessionCaller{config.Hub, sessionID}
 	r := &Replayer{config: config, patterns: patterns, branches: fileset.DecodeBranches(records), heads: map[namespace.SetID]map[string]string{}}
 	for _, record := range slices.Backward(pending) {

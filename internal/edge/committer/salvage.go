@@ -13,12 +13,12 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/control"
 	"leasefs/internal/core/identifier"
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 )
 
 // CommitTimeout bounds one call that commits.
@@ -27,7 +27,7 @@ const CommitTimeout = 15 * time.Second
 // Salvage commits the saves among records, which come from a machine whose partner went on without them.
 // The hub skips those that it has, and keeps the others as conflict copies. records are in key order.
 // A save that cannot be committed does not keep the others from it. After an error the caller keeps all records.
-func Salvage(config Config, patterns *savehint.Patterns, records []replica.Record) error {
+func Salvage(config Config, patterns *namepattern.Patterns, records []replica.Record) error {
 	var logged, flushed []*oplog.Record
 	for _, stored := range records {
 		if oplog.IsRecordKey(stored.Key) {
@@ -111,7 +111,7 @@ func batchBySet(records []*oplog.Record) (batches [][]*oplog.Record) {
 	return batches
 }
 
-func newSalvageRequest(batch []*oplog.Record, branches map[namespace.SetID]*fileset.Branch, branchIDs map[namespace.SetID]string, patterns *savehint.Patterns) *api.CommitRequest {
+func newSalvageRequest(batch []*oplog.Record, branches map[namespace.SetID]*fileset.Branch, branchIDs map[namespace.SetID]string, patterns *namepattern.Patterns) *api.CommitRequest {
 	request, parts := &api.CommitRequest{Salvaged: true}, []string{"salvage"}
 	for _, record := range batch {
 		record.Mutation.HasExactPermissions, record.Mutation.ComparesWithHead, record.Mutation.Revision = true, true, api.MutationRevision

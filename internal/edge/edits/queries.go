@@ -4,12 +4,12 @@ import (
 	"slices"
 
 	"leasefs/api"
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
-	"leasefs/internal/edge/savehint"
 )
 
 // GetEpochPosition returns the api.Mutation.EpochPosition of a change of key.
@@ -55,7 +55,7 @@ func (t *Table) IsTemporaryName(uid uint32, key namespace.Key) bool {
 	if t.config.Patterns.IsTemporary(key.Name) {
 		return t.IsEditingBeside(uid, key)
 	}
-	return slices.ContainsFunc(savehint.ListExtendedNames(key.Name), func(name string) bool {
+	return slices.ContainsFunc(namepattern.ListExtendedNames(key.Name), func(name string) bool {
 		edited := t.GetSession(namespace.Key{DirectoryID: key.DirectoryID, Name: name})
 		return edited != nil && !edited.IsAuxiliary() && edited.IsOpenBy(uid)
 	})
@@ -120,7 +120,7 @@ func (t *Table) IsOpenDatabase(key namespace.Key) bool {
 
 // ExtendsEditedName reports whether key is a name such as "plan.c~" beside a document that is being edited.
 func (t *Table) ExtendsEditedName(key namespace.Key) bool {
-	return slices.ContainsFunc(savehint.ListExtendedNames(key.Name), func(name string) bool {
+	return slices.ContainsFunc(namepattern.ListExtendedNames(key.Name), func(name string) bool {
 		return t.GetSession(namespace.Key{DirectoryID: key.DirectoryID, Name: name}) != nil
 	})
 }

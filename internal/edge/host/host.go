@@ -8,11 +8,11 @@ import (
 
 	"leasefs/internal/core/control"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/sched"
 	"leasefs/internal/edge/committer"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 )
 
 // Config holds the collaborators of a FileSystem.
@@ -25,7 +25,7 @@ type Config struct {
 	GetUserName     func(uid uint32) string        // may block; called without locks
 	IsClientRunning func(filesystem.ClientID) bool // likewise; nil if no client ends
 	IsSambaRunning  func() bool                    // does not block; nil without an SMB export
-	Patterns        *savehint.Patterns             // nil selects the defaults
+	Patterns        *namepattern.Patterns          // nil selects the defaults
 	CacheSize       uint64                         // of Content, in bytes; the catalog is filled in proportion
 	Logger          *slog.Logger
 }

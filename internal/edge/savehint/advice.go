@@ -1,7 +1,6 @@
-// Package savehint guesses from name patterns and idle times whether an application is in the middle of a save.
+// Package savehint guesses from calls and idle times whether an application is in the middle of a save.
 //
 // It reads no clock and performs no I/O. Time arrives as an argument, and the caller serializes all calls.
-// All names are folded.
 //
 // Invariant: its answers are advice. They decide how long a closed document stays locked and what other offices
 // see in mid-save, and never whether a save may replace a version.
@@ -10,6 +9,7 @@ package savehint
 import (
 	"time"
 
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/idletime"
 )
@@ -37,7 +37,7 @@ type Observation struct {
 }
 
 // Advise returns the hints for the observed member.
-func (o Observation) Advise(timeouts Timeouts) editsession.Hints {
+func (o Observation) Advise(timeouts namepattern.Timeouts) editsession.Hints {
 	timeout := idletime.StalledSaveTimeout
 	if o.IsUrgent {
 		timeout = idletime.FailedSaveTimeout
@@ -58,14 +58,14 @@ func (o Observation) Advise(timeouts Timeouts) editsession.Hints {
 
 // GetHandOffDelay returns the idle time after which a recall may end the edit session of a member who is not saving.
 // closesBeforeSaving is set if the application begins each save with the calls that also end an edit.
-func (t Timeouts) GetHandOffDelay(phase editsession.Phase, closesBeforeSaving bool) time.Duration {
+func GetHandOffDelay(timeouts namepattern.Timeouts, phase editsession.Phase, closesBeforeSaving bool) time.Duration {
 	switch {
 	case closesBeforeSaving:
-		return t.HandOff
+		return timeouts.HandOff
 	case phase == editsession.Finished:
 		return 0
 	case phase == editsession.Reopening:
-		return max(t.HandOff, reopenDelay)
+		return max(timeouts.HandOff, reopenDelay)
 	}
-	return t.HandOff
+	return timeouts.HandOff
 }

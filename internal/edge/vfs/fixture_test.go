@@ -16,10 +16,10 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/replica/replicatest"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/vfs"
 	"leasefs/internal/hub"
 	"leasefs/internal/storage/kv/memkv"
@@ -113,12 +113,12 @@ type office struct {
 	// delayResponse, if set, returns an extra delay for the response to a request.
 	delayResponse func(*api.HubRequest) time.Duration
 	delayRequest  func(*api.HubRequest) time.Duration // likewise, before the hub gets the request
-	patterns      *savehint.Patterns
+	patterns      *namepattern.Patterns
 }
 
 func (f *testCluster) newOffice(name string) *office {
 	created := &office{testCluster: f, name: name, machine: f.world.NewMachine(name), pairState: replica.State{Mode: replica.ModePaired, Epoch: 1}}
-	created.patterns = savehint.NewDefaultPatterns()
+	created.patterns = namepattern.NewDefaultPatterns()
 	created.restart()
 	return created
 }

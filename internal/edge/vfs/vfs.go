@@ -12,6 +12,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/edge/conflicts/filesets"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/kernelcompat"
@@ -20,7 +21,6 @@ import (
 	"leasefs/internal/edge/outbox"
 	"leasefs/internal/edge/prefetcher"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/vfs/changefeed"
 	"leasefs/internal/edge/vfs/manage"
 )
@@ -60,7 +60,7 @@ var _ filesystem.FileSystem = (*FileSystem)(nil)
 // It returns filesystem.ErrUnavailable if this office has never reached the hub and cannot now.
 func New(config Config) (*FileSystem, error) {
 	if config.Patterns == nil {
-		config.Patterns = savehint.NewDefaultPatterns()
+		config.Patterns = namepattern.NewDefaultPatterns()
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)

@@ -15,8 +15,8 @@ import (
 	"strings"
 	"time"
 
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/profile"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/net/pki"
 )
 
@@ -70,15 +70,15 @@ type Hub struct {
 // Edge is the configuration of `leasefs edge`. Listen is the address at which the partner reaches it.
 type Edge struct {
 	Node
-	Office         string             `toml:"office"`
-	PartnerName    string             `toml:"partner_name" comment:"The office's other filer."`
-	PartnerAddress string             `toml:"partner_address"`
-	HubAddresses   []string           `toml:"hub_addresses"`
-	MountPoint     string             `toml:"mount_point" comment:"A dangling symlink while this machine does not serve."`
-	CacheSize      Size               `toml:"cache_size,omitempty" comment:"Uncommitted saves do not count."`
-	SMB            *SMB               `toml:"smb,omitempty"`        // nil: no SMB export
-	Console        *Console           `toml:"console,omitempty"`    // nil: no web console
-	Companions     *savehint.Override `toml:"companions,omitempty"` // nil: those of the built-in profiles
+	Office         string                `toml:"office"`
+	PartnerName    string                `toml:"partner_name" comment:"The office's other filer."`
+	PartnerAddress string                `toml:"partner_address"`
+	HubAddresses   []string              `toml:"hub_addresses"`
+	MountPoint     string                `toml:"mount_point" comment:"A dangling symlink while this machine does not serve."`
+	CacheSize      Size                  `toml:"cache_size,omitempty" comment:"Uncommitted saves do not count."`
+	SMB            *SMB                  `toml:"smb,omitempty"`        // nil: no SMB export
+	Console        *Console              `toml:"console,omitempty"`    // nil: no web console
+	Companions     *namepattern.Override `toml:"companions,omitempty"` // nil: those of the built-in profiles
 
 	ProfilesDirectory string             `toml:"profiles_directory,omitempty"` // default: "profiles" beside the file, if it exists
 	Profiles          []*profile.Profile `toml:"-"`                            // the files in ProfilesDirectory

@@ -10,8 +10,8 @@ import (
 	"strings"
 
 	"leasefs/api"
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/edge/idletime"
-	"leasefs/internal/edge/savehint"
 )
 
 func containsSave(contents []*save, expected *save) bool {
@@ -50,7 +50,7 @@ func (s *simulation) checkConflictsHaveCause(final *finalState) {
 		isUncooperative := strings.Contains(conflict.GetOriginal().GetName(), "draft") || content != nil && slices.Contains(s.history.uncooperativePaths, content.path)
 		isExclusiveCreate := strings.HasPrefix(conflict.GetOriginal().GetName(), "~$book") // it belongs to no open document
 		switch {
-		case !isUncooperative && !isExclusiveCreate && conflict.GetListedVersionNumber() == 0 && savehint.NewDefaultPatterns().IsOwnerFile(conflict.GetOriginal().GetName()):
+		case !isUncooperative && !isExclusiveCreate && conflict.GetListedVersionNumber() == 0 && namepattern.NewDefaultPatterns().IsOwnerFile(conflict.GetOriginal().GetName()):
 			s.fail("causeless-conflict", "an owner file became the conflict copy %s", conflict.GetCopyPath())
 		case content == nil:
 		case conflict.GetCause() == api.Conflict_UNSEEN_HEAD:
@@ -58,7 +58,7 @@ func (s *simulation) checkConflictsHaveCause(final *finalState) {
 				s.checkReplacedHeadCopy(final, conflict, content)
 			}
 		case isUncooperative && conflict.GetCause() == api.Conflict_RECOVERY && s.hasRecoveryCause(content, conflict.GetUser().GetOffice()):
-		case savehint.NewDefaultPatterns().IsBackup(conflict.GetOriginal().GetName(), strings.ToLower(path.Base(content.path))) &&
+		case namepattern.NewDefaultPatterns().IsBackup(conflict.GetOriginal().GetName(), strings.ToLower(path.Base(content.path))) &&
 			slices.ContainsFunc(s.offices, func(o *office) bool { return o.getOutageTime() > 0 }): // an unreachable office held the name
 		case conflict.GetListedVersionNumber() != 0 && path.Ext(conflict.GetOriginalPath()) == ".bak": // a companion is saved without waiting for its lease
 		case !s.hasCause(final, conflict, content):

@@ -9,9 +9,9 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/profile"
 	"leasefs/internal/core/tomlfile"
-	"leasefs/internal/edge/savehint"
 )
 
 // Policy selects what the filers know about applications. It is a command-line flag value.
@@ -51,15 +51,15 @@ func (p Policy) isInForce(check string) bool {
 const profileChangeInterval = 40 * time.Second
 
 // startPolicy returns the patterns of the process that the machine has just started.
-func (e *edge) startPolicy() *savehint.Patterns {
+func (e *edge) startPolicy() *namepattern.Patterns {
 	s := e.simulation
 	switch s.Policy {
 	case BuiltInPolicy:
-		return savehint.NewDefaultPatterns()
+		return namepattern.NewDefaultPatterns()
 	case EmptyPolicy:
-		return savehint.NewPatterns(nil, nil)
+		return namepattern.NewPatterns(nil, nil)
 	}
-	patterns, process := savehint.NewPatterns(nil, nil), e.process
+	patterns, process := namepattern.NewPatterns(nil, nil), e.process
 	replaceProfiles := func() {
 		profiles := drawProfiles(s.random)
 		for _, drawn := range profiles {

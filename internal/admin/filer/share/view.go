@@ -14,7 +14,7 @@ import (
 	"leasefs/internal/admin"
 	"leasefs/internal/core/control"
 	"leasefs/internal/core/filesystem"
-	"leasefs/internal/edge/savehint"
+	"leasefs/internal/core/namepattern"
 )
 
 // The limits of a request.
@@ -48,7 +48,7 @@ type FileSystem interface {
 type View struct {
 	Ctx         context.Context
 	FileSystem  FileSystem
-	Companions  *savehint.Patterns
+	Companions  *namepattern.Patterns
 	Caller      admin.Caller
 	FsCaller    filesystem.Caller
 	IsRestoring bool // see CheckLink
@@ -61,7 +61,7 @@ type View struct {
 }
 
 // NewView returns a View whose long operations stop when ctx ends.
-func NewView(ctx context.Context, fileSystem FileSystem, hub control.Caller, companions *savehint.Patterns, caller admin.Caller) *View {
+func NewView(ctx context.Context, fileSystem FileSystem, hub control.Caller, companions *namepattern.Patterns, caller admin.Caller) *View {
 	return &View{
 		Ctx: ctx, FileSystem: fileSystem, Companions: companions, Caller: caller,
 		FsCaller: filesystem.Caller{UID: caller.UID, GID: caller.GID, IsInterrupted: func() bool { return ctx.Err() != nil }},

@@ -11,6 +11,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/control"
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/committer"
 	"leasefs/internal/edge/host"
@@ -18,7 +19,6 @@ import (
 	"leasefs/internal/edge/outbox"
 	"leasefs/internal/edge/outbox/appender"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/workingcopy"
 )
 
@@ -47,7 +47,7 @@ func replayLog(config host.Config, records []replica.Record, sessionID string) (
 		return nil, err
 	}
 	groups, storedForms := decodeGroups(records)
-	replayer := committer.NewReplayer(config.NewCommitterConfig(), cmp.Or(config.Patterns, savehint.NewDefaultPatterns()), records,
+	replayer := committer.NewReplayer(config.NewCommitterConfig(), cmp.Or(config.Patterns, namepattern.NewDefaultPatterns()), records,
 		slices.Concat(groups...), sessionID)
 	units := mergeReplayUnits(groups, described.GetDescribe().GetShardCount())
 	isHeldBack, isDone := map[namespace.SetID]bool{}, map[string]bool{}

@@ -4,17 +4,17 @@ import (
 	"cmp"
 	"strings"
 
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/edge/committer"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
-	"leasefs/internal/edge/savehint"
 	"leasefs/internal/edge/workingcopy"
 )
 
 // Salvage commits the saves among records; see committer.Salvage.
 func Salvage(config host.Config, records []replica.Record) error {
-	return committer.Salvage(config.NewCommitterConfig(), cmp.Or(config.Patterns, savehint.NewDefaultPatterns()), records)
+	return committer.Salvage(config.NewCommitterConfig(), cmp.Or(config.Patterns, namepattern.NewDefaultPatterns()), records)
 }
 
 // RecoverLog implements pair.Config.Salvage.

@@ -1,4 +1,4 @@
-package savehint
+package namepattern
 
 import (
 	"strings"
@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/core/profile"
-	"leasefs/internal/edge/idletime"
 )
 
 func TestListCompanions(t *testing.T) {
@@ -88,9 +87,4 @@ func TestTimeoutsComeFromTheMostSpecificProfile(t *testing.T) {
 	require.Equal(t, defaults, table.GetTimeouts("costs.ods", false))
 	require.Equal(t, Timeouts{20 * time.Millisecond, 15 * time.Second, 0, 9 * time.Second}, table.GetTimeouts("hull.3dm", false))
 	require.Equal(t, Timeouts{time.Second, 15 * time.Second, 30 * time.Second, 9 * time.Second}, table.GetTimeouts("hull.3dm", true))
-}
-
-func TestProfilesCannotExceedTheFixedIdleTimes(t *testing.T) {
-	require.Equal(t, []time.Duration{idletime.Linger, idletime.StalledSaveTimeout, idletime.MaxPublicationDelay},
-		[]time.Duration{profile.MaxHandOffTimeout, profile.MaxSaveTimeout, profile.MaxBackupTimeout})
 }

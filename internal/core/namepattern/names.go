@@ -1,4 +1,4 @@
-package savehint
+package namepattern
 
 import (
 	"cmp"

@@ -1,4 +1,8 @@
-package savehint
+// Package namepattern matches names against the application profiles. All names are folded.
+//
+// Invariant: but for GetSetRules, its answers are advice. They may delay a release, group commits, refuse an open or choose
+// between a listed and a visible copy, and never grant a fence or discard a version.
+package namepattern
 
 import (
 	"path"
