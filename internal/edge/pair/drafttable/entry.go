@@ -69,23 +69,3 @@ func (e *Entry) BeginReplication(streamID uint64) bool {
 
 // MarkReplicated makes IsReplicatedTo return true.
 func (e *Entry) MarkReplicated(streamID uint64) { e.replicatedTo = streamID }
-
-// Uploaded returns an equivalent draft whose bytes are in the object store, or nil.
-func (e *Entry) Uploaded() *api.Draft { return e.uploaded }
-
-// UploadFailureCount counts the failures since the last upload that succeeded.
-func (e *Entry) UploadFailureCount() int { return e.uploadFailureCount }
-
-// NeedsUploadBeforeRecord reports whether the hub must have the bytes before it stores a record with the draft, given that
-// the batches up to durablePosition are in two places. A draft that is uploaded again may have had the hub as its second
-// place, so its record there must not lose the bytes.
-func (e *Entry) NeedsUploadBeforeRecord(durablePosition uint64) bool {
-	return e.uploaded == nil && !e.isCorrupt && (e.firstPosition > durablePosition || e.ignoresStored)
-}
-
-// ForgetUpload has the draft uploaded again, because it may name a condemned pack. A draft without staged
-// bytes is given up the second time: it holds nothing that the hub did not have.
-func (e *Entry) ForgetUpload() {
-	e.isCorrupt = e.isCorrupt || e.ignoresStored && len(e.draft.GetSegments()) == 0
-	e.uploaded, e.ignoresStored = nil, true
-}

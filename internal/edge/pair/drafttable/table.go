@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -24,8 +23,7 @@ const (
 	MaxParallelCopyCount = 8
 	// maxIdleCount bounds the drafts that are remembered between ReplicateDraft and Apply.
 	// An evicted one is replicated again.
-	maxIdleCount     = 4096
-	uploadRetryDelay = 200 * time.Millisecond
+	maxIdleCount = 4096
 )
 
 // Content holds the bytes of drafts.
@@ -124,32 +122,4 @@ func (t *Table) Log(held *Entry) bool {
 		}
 	}
 	return held.isLogged
-}
-
-// StartUpload makes one attempt to upload the draft in the background.
-func (t *Table) StartUpload(held *Entry, isAwaited bool) {
-	if held.uploaded != nil || held.isUploading || held.isCorrupt {
-		return
-	}
-	held.isUploading = true
-	held.Retain()
-	transfer := &content.Transfer{IgnoreStored: held.ignoresStored}
-	transfer.IsAwaited.Store(isAwaited)
-	t.monitor.Spawn(func() {
-		var stored *api.Content
-		var err error
-		t.monitor.RunUnlocked(func() { stored, err = t.content.Upload(held.draft, transfer) })
-		if err == nil {
-			held.uploaded, held.uploadFailureCount = content.NewDraft(stored), 0
-		} else {
-			t.monitor.Logger.Warn("cannot upload a save in write-through mode", "size", held.draft.GetSize(), "error", err)
-			held.isCorrupt = errors.Is(err, content.ErrCorrupt)
-			held.uploadFailureCount++
-			t.monitor.Sleep(uploadRetryDelay)
-		}
-		held.isUploading = false
-		t.Release(held)
-		t.monitor.WorkDue.Broadcast()
-		t.monitor.ProgressMade.Broadcast()
-	})
 }
