@@ -107,6 +107,20 @@ func (r Record) NoteOpen(client ClientID, version Version, mayBeCached bool, now
 	return false
 }
 
+// WithdrawOpen undoes NoteOpen for a client whose first read of contentID has failed.
+func (r Record) WithdrawOpen(client ClientID, contentID string) {
+	isPresumed := func(known *api.Knowledge) bool {
+		return known.GetClient() == client && known.GetContentId() == contentID && known.GetSource() == api.Knowledge_OPENED &&
+			!known.GetOwn() && known.GetProven() != nil
+	}
+	if isPresumed(r.findClient(client)) {
+		r.dropKnowledge(client)
+	}
+	if isPresumed(r.GetUser()) && len(r.GetClients()) == 0 {
+		r.User = nil
+	}
+}
+
 // NoteEmptyLoad records that client has opened an empty version with read access. It needs no read to load that.
 // If isWriter is set, the client may still be a plotter, which writes through that handle. It then returns true, and
 // ConfirmEmptyLoad must follow if the handle is closed without a write.

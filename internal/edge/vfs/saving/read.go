@@ -21,6 +21,7 @@ func (s *Saver) Read(id filesystem.HandleID, buffer []byte, offset int64) (count
 			return err
 		})
 		if err != nil && !errors.Is(err, io.EOF) {
+			s.judge.NoteFailedRead(reader)
 			return err
 		}
 		if reader.Node().Inode().GetContentId() == contentID {
