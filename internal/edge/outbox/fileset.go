@@ -42,7 +42,7 @@ func (c *Committer) commitWithFileSets(
 // prepareFileSets may block. It is describeFileSets after a recall of the revoked names of group, and of the members of each branch.
 func (c *Committer) prepareFileSets(group *oplog.Group, mutations []*api.Mutation) ([]*api.FileSet, error) {
 	c.branches.BranchBeforeCommit(group, mutations)
-	if err := c.recallNames(c.branches.ListRevokedNames(group), group, func() bool { return false }); err != nil {
+	if err := c.preparer.recallNames(c.branches.ListRevokedNames(group), group, func() bool { return false }); err != nil {
 		return nil, err
 	}
 	for _, branch := range c.branches.ListGroupBranches(group) {
@@ -90,24 +90,24 @@ func (c *Committer) recallMembers(branch *fileset.Branch, group *oplog.Group) er
 			keys = append(keys, key)
 		}
 	}
-	return c.recallNames(keys, group, branch.IsDiverged)
+	return c.preparer.recallNames(keys, group, branch.IsDiverged)
 }
 
 // recallNames may block. It asks for the leases of keys for group, until one is refused or isNeedless is true.
-func (c *Committer) recallNames(keys []namespace.Key, group *oplog.Group, isNeedless func() bool) error {
+func (p *Preparer) recallNames(keys []namespace.Key, group *oplog.Group, isNeedless func() bool) error {
 	user := group.Records[0].Mutation.GetUser()
 	for batch := range slices.Chunk(keys, maxConcurrentRecalls) {
 		for _, key := range batch {
-			if !isNeedless() && c.leases.CoverName(key) == nil {
-				c.acquirer.AcquireInBackground(key, user)
+			if !isNeedless() && p.leases.CoverName(key) == nil {
+				p.acquirer.AcquireInBackground(key, user)
 			}
 		}
 		for _, key := range batch {
-			if isNeedless() || c.leases.CoverName(key) != nil {
+			if isNeedless() || p.leases.CoverName(key) != nil {
 				continue
 			}
-			op := &call.Operation{Caller: filesystem.Caller{MaxWait: provisionalWait}, Start: c.monitor.Now()}
-			if err := c.acquirer.AcquireLease(op, key, user); call.IsRefusal(err) || errors.Is(err, filesystem.ErrPending) {
+			op := &call.Operation{Caller: filesystem.Caller{MaxWait: provisionalWait}, Start: p.monitor.Now()}
+			if err := p.acquirer.AcquireLease(op, key, user); call.IsRefusal(err) || errors.Is(err, filesystem.ErrPending) {
 				return nil
 			} else if err != nil {
 				return err

@@ -127,6 +127,13 @@ func (p *Preparer) obtainFence(record *oplog.Record, mutation *api.Mutation) err
 	if mutation.GetFence() != 0 || mutation.GetMode() != api.Mutation_NORMAL {
 		return nil
 	}
+	if database, isJournal := namespace.GetDatabaseKey(key); isJournal && p.leases.CoverName(key) == nil {
+		// The lease on a journal comes only with that on its database; see leases.Manager.SurrenderJournals.
+		isOnBranch := func() bool { return p.tree.IsOnBranch(key) }
+		if err := p.recallNames([]namespace.Key{database}, record.Group(), isOnBranch); err != nil || isOnBranch() || p.leases.CoverName(database) == nil {
+			return err
+		}
+	}
 	if p.leases.CoverName(key) == nil {
 		maxWait := provisionalWait
 		if mutation.GetCompanion() {

@@ -466,7 +466,7 @@ func TestJournalThatGetsNoLeaseIsKeptWithItsDatabase(t *testing.T) {
 		f.perth.isCut = false
 		f.waitUntilConverged()
 		f.healAndCommit()
-		f.requireSets(map[string]string{"roads.gpkg": "old", "roads.gpkg-wal": "bbb", "roads~1.gpkg": "old", "roads~1.gpkg-wal": "aaa"})
+		f.requireSets(map[string]string{"roads.gpkg": "old", "roads.gpkg-wal": "aaa", "roads~perth1.gpkg": "old", "roads~perth1.gpkg-wal": "bbb"})
 	})
 }
 

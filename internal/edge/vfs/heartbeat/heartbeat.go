@@ -9,6 +9,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/attachment"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/apppolicy"
 	"leasefs/internal/edge/conflicts/filesets"
 	"leasefs/internal/edge/conflicts/observed"
@@ -169,7 +170,9 @@ func (r *Renewer) openLeaseSession(shard *hubsession.Shard) {
 	shard.NoteOpenResponse(opened)
 	r.branches.NoteRevival(shard, opened)
 	for _, revocation := range opened.GetRevocations() {
-		r.leaseTable.Revoke(leaseclient.DecodeRef(revocation))
+		revoked := leaseclient.DecodeRef(revocation)
+		r.leaseTable.Revoke(revoked)
+		r.leases.SurrenderJournals(revoked.Key)
 	}
 	if opened.GetMustResynchronize() {
 		if err := r.reconcileRestoredLeases(shard, opened); err != nil {
@@ -182,6 +185,11 @@ func (r *Renewer) openLeaseSession(shard *hubsession.Shard) {
 			r.hub.RequireCursor(shard, opened.GetFeedPosition())
 		}
 		r.acquirer.ReconcileLeases(shard, opened.GetLeases())
+		for _, grant := range opened.GetLeases() {
+			if database, isJournal := namespace.GetDatabaseKey(namespace.DecodeKey(grant.GetKey())); isJournal {
+				r.leases.SurrenderJournals(database)
+			}
+		}
 	}
 	shard.FinishOpen(opened)
 	r.renewTerm(shard, sendTime, standby, time.Duration(opened.GetLeaseTerm()))

@@ -2,6 +2,7 @@ package locking
 
 import (
 	"errors"
+	"slices"
 
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
@@ -14,6 +15,7 @@ import (
 // followsBranch reports whether op changes key as part of a diverged set, and so needs no lease. That lasts until its user
 // has closed all members. A program that saves them one after another may go on to each member once.
 // To load a further member, the user must have one open, or the same client must have saved one in this primary term.
+// Only a client that has a member open may load one that is open already.
 func (l *Locker) followsBranch(op *call.Operation, name *call.Name) (bool, error) {
 	if name.Intent != call.IntentAttributes && name.Intent != call.IntentMake {
 		if err := l.loadedSets.CheckEndedSets(op, name.Key); err != nil {
@@ -36,9 +38,12 @@ func (l *Locker) followsBranch(op *call.Operation, name *call.Name) (bool, error
 	}
 	isNewEdit := own != nil && beginsNewEdit(own)
 	isFirstLoad := op.ReadsContent && own == nil || isNewEdit
-	for _, edited := range l.sets.ListBranchSessions(branch) {
+	sessions := l.sets.ListBranchSessions(branch)
+	if op.ReadsContent && own != nil && own.HasHandle() && !slices.ContainsFunc(sessions, func(edited *edits.Session) bool { return edited.HasWriterOf(op.Client) }) {
+		return false, nil // a second program begins a new edit, so the rule for a single document applies
+	}
+	for _, edited := range sessions {
 		member, isMember := edited.FindMember(op.UID)
-
 		mayLoad := member.Phase == editsession.Open || edited.IsLastSaver(op.UID, op.Client)
 		isOwn, isInUse := isMember && (mayLoad || !isFirstLoad) || name.Intent == call.IntentAttributes, l.policy.IsInUse(edited)
 		switch {
