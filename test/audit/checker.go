@@ -34,8 +34,8 @@ type checker struct {
 	leases            map[string][]event // By path.
 	vacates           map[string][]event // By session.
 	sessionStarts     map[string]time.Duration
-	outages           map[string][]event // The results of getOutages, by its arguments.
-	isAborted         map[string]bool    // By session: the close of a write handle has failed.
+	faults            *timeline
+	isAborted         map[string]bool // By session: the close of a write handle has failed.
 }
 
 // verdict counts the cases to which a rule applied, and describes those that violate it.
@@ -57,7 +57,7 @@ func (v *verdict) require(condition bool, message string, evidence ...event) {
 func newChecker(events []event, term time.Duration) *checker {
 	c := &checker{
 		term: term, regrantWait: term * 11 / 9, byKind: map[string][]event{}, writes: map[string]event{}, isAborted: map[string]bool{},
-		sessionStarts: map[string]time.Duration{}, outages: map[string][]event{}, leases: map[string][]event{}, vacates: map[string][]event{},
+		sessionStarts: map[string]time.Duration{}, leases: map[string][]event{}, vacates: map[string][]event{},
 		writesByPath: map[string][]event{}, opensByPath: map[string][]event{}, holds: map[string][]event{}, versions: map[string][]event{},
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Start, b.Start) })
@@ -78,13 +78,7 @@ func newChecker(events []event, term time.Duration) *checker {
 	for _, e := range c.byKind[kindAbort] {
 		c.isAborted[e.Session] = true
 	}
-	// Without its standby, a filer needs the hub and the object store for each save.
-	for index, fault := range c.byKind[kindFault] {
-		if fault.Detail == faultStandby && c.hasFault(fault.Office, fault.Start, fault.End+recoveryTime, faultCut, faultLink, faultHub, faultStore) {
-			c.byKind[kindFault][index].Detail = faultFiler
-		}
-	}
-	clear(c.outages)
+	c.faults = newTimeline(c.byKind[kindFault], term, c.regrantWait)
 	for _, e := range c.getEvents(kindWrite, kindSave) {
 		c.writes[e.Content] = e
 	}
@@ -158,56 +152,6 @@ func (c *checker) isAtLeast(content string, version event) bool {
 		}
 	}
 	return false
-}
-
-// getOutages returns the faults of the given types that affect office. It extends each by recoveryTime and merges those that overlap.
-func (c *checker) getOutages(office string, faultTypes ...string) (outages []event) {
-	key := office + " " + strings.Join(faultTypes, " ")
-	if cached, isCached := c.outages[key]; isCached {
-		return cached
-	}
-	defer func() { c.outages[key] = outages }()
-	for _, fault := range c.byKind[kindFault] {
-		if !slices.Contains(faultTypes, fault.Detail) || (office != "" && fault.Office != "" && fault.Office != office) {
-			continue
-		}
-		fault.End += recoveryTime
-		if last := len(outages) - 1; last >= 0 && fault.Start <= outages[last].End {
-			outages[last].End = max(outages[last].End, fault.End)
-		} else {
-			outages = append(outages, fault)
-		}
-	}
-	return outages
-}
-
-// disconnections are the fault types that can keep an office from renewing its leases.
-var disconnections = []string{faultCut, faultLink, faultFiler, faultHub}
-
-var allFaults = append([]string{faultStandby, faultHubNode, faultStore}, disconnections...)
-
-// hasFault reports whether a fault of the given types affected office, or any office if it is "", between start and end.
-func (c *checker) hasFault(office string, start, end time.Duration, faultTypes ...string) bool {
-	return slices.ContainsFunc(c.getOutages(office, faultTypes...), func(outage event) bool { return outage.overlaps(start, end) })
-}
-
-// getCommitDeadline returns the time by which the office of e has sent it to the hub.
-func (c *checker) getCommitDeadline(e event) time.Duration {
-	deadline := e.End + recoveryTime
-	for _, outage := range c.getOutages(e.Office, allFaults...) {
-		if outage.overlaps(e.Start, deadline) {
-			deadline = max(deadline, outage.End+recoveryTime)
-		}
-	}
-	return deadline
-}
-
-// mayHaveLostLease reports whether the lease under which e ran can have ended before e was committed.
-func (c *checker) mayHaveLostLease(e event) bool {
-	commitDeadline := c.getCommitDeadline(e)
-	return slices.ContainsFunc(c.getOutages(e.Office, disconnections...), func(outage event) bool {
-		return outage.overlaps(e.Start, commitDeadline) && outage.End-outage.Start >= c.term-renewalAge
-	})
 }
 
 func (e event) overlaps(start, end time.Duration) bool { return e.Start <= end && start <= e.End }

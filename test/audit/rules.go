@@ -75,7 +75,7 @@ func (c *checker) checkDurability(v *verdict) {
 	for _, e := range c.getSuccesses(kindSave, kindMkdir) {
 		// A removal in another office takes only the saves that can have reached the hub. A save after a removal is
 		// discarded only if one process made both, which is the office's mount client.
-		cut, isExpired := c.findExpiringCut(e)
+		cut, isExpired := c.faults.findExpiringCut(e)
 		isRemoved := slices.ContainsFunc(removals[getPoolID(e.Path)], func(removal event) bool {
 			if removal.Kind == kindUnlink { // The client was killed, so the call has no recorded end.
 				removal.End += c.regrantWait
@@ -110,7 +110,7 @@ func (c *checker) findInterruptedSave(observation event) (latest event) {
 	if observation.Kind == kindRead {
 		deadline -= labelDelay
 	}
-	for _, outage := range c.getOutages(observation.Office, disconnections...) {
+	for _, outage := range c.faults.getOutages(observation.Office, disconnections...) {
 		if outage.overlaps(observation.Start, observation.End) {
 			deadline = min(deadline, outage.Start-labelDelay)
 		}
@@ -133,16 +133,6 @@ func (c *checker) mayHaveStoppedInGap(save event) bool {
 		}))
 }
 
-// findExpiringCut returns a cut of e's office that had outlasted the term when e started, and lasted until it ended.
-func (c *checker) findExpiringCut(e event) (event, bool) {
-	for _, cut := range c.byKind[kindFault] {
-		if cut.Detail == faultCut && cut.Office == e.Office && e.Start > cut.Start+c.term+clockTolerance && e.End < cut.End-clockTolerance {
-			return cut, true
-		}
-	}
-	return event{}, false
-}
-
 // isReopen reports whether open continues an edit session of the same user.
 func (c *checker) isReopen(open event) bool {
 	return slices.ContainsFunc(slices.Concat(c.holds[open.Path], c.writesByPath[open.Path]), func(e event) bool {
@@ -155,8 +145,8 @@ func (c *checker) isReopen(open event) bool {
 func (c *checker) isBranchReopen(open event) bool {
 	session := event{Office: open.Office, Start: c.getSessionStart(open), End: open.End}
 	followsSave := slices.ContainsFunc(c.writesByPath[open.Path], func(save event) bool { return save.Session == open.Session && save.Start < open.Start })
-	return (open.Label.Branch || !open.Label.Known) && c.isReopen(open) && c.mayHaveLostLease(session) &&
-		(followsSave || c.hasFault(open.Office, open.Start, open.End, disconnections...))
+	return (open.Label.Branch || !open.Label.Known) && c.isReopen(open) && c.faults.mayHaveLostLease(session) &&
+		(followsSave || c.faults.hasFault(open.Office, open.Start, open.End, disconnections...))
 }
 
 // mayHaveLostHandle reports whether the handle or the save of e can have been open when its filer failed.
@@ -195,7 +185,7 @@ func (c *checker) isProvisional(open event) bool {
 	return slices.ContainsFunc(c.writesByPath[open.Path], func(creation event) bool {
 		return creation.Parent == "" && creation.Office == open.Office && creation.Start <= open.End &&
 			(open.Content == "" || c.isDerived(open.Content, creation.Content)) && !c.isCommittedBefore(creation, open.Start) &&
-			slices.ContainsFunc(c.getOutages(open.Office, faultCut, faultLink, faultHub), func(outage event) bool {
+			slices.ContainsFunc(c.faults.getOutages(open.Office, faultCut, faultLink, faultHub), func(outage event) bool {
 				return outage.overlaps(creation.Start, creation.End) && outage.overlaps(open.Start, open.End)
 			})
 	})
@@ -203,7 +193,7 @@ func (c *checker) isProvisional(open event) bool {
 
 func (c *checker) checkExpiry(v *verdict) {
 	for _, open := range c.byKind[kindOpen] {
-		if cut, isExpired := c.findExpiringCut(open); isExpired {
+		if cut, isExpired := c.faults.findExpiringCut(open); isExpired {
 			v.require(open.Error != "" || c.isProvisional(open) || c.isReopen(open), "a write-open succeeded after the office's leases had expired", open, cut)
 		}
 	}
@@ -223,7 +213,7 @@ func (c *checker) checkFences(v *verdict) {
 func (c *checker) checkExclusiveCreates(v *verdict) {
 	winners := map[string]event{}
 	for _, save := range c.getSuccesses(kindSave) {
-		if path.Dir(save.Path) == claimDirectory && !c.hasFault(save.Office, save.Start, save.End, disconnections...) && !c.mayHaveLostLease(save) {
+		if path.Dir(save.Path) == claimDirectory && !c.faults.hasFault(save.Office, save.Start, save.End, disconnections...) && !c.faults.mayHaveLostLease(save) {
 			winner, isTaken := winners[save.Path]
 			v.require(!isTaken, "two exclusive creates of one name succeeded", winner, save)
 			winners[save.Path] = save
@@ -249,9 +239,9 @@ func (c *checker) checkExclusion(v *verdict) {
 			if isHandleLost || c.isBranchReopen(hold) {
 				faultTypes = disconnections
 			}
-			isExpired := slices.ContainsFunc(c.getOutages(hold.Office, faultTypes...), func(outage event) bool {
+			isExpired := slices.ContainsFunc(c.faults.getOutages(hold.Office, faultTypes...), func(outage event) bool {
 				expiry := outage.Start + c.regrantWait - renewalAge
-				if isHandleLost && c.hasFault(hold.Office, outage.Start, min(outage.End, open.End), faultFiler) {
+				if isHandleLost && c.faults.hasFault(hold.Office, outage.Start, min(outage.End, open.End), faultFiler) {
 					expiry = outage.Start + c.term - renewalAge
 					outage.End = max(outage.End, expiry)
 				}
@@ -267,7 +257,7 @@ func (c *checker) checkExclusion(v *verdict) {
 // closed a second one by deadline.
 func (c *checker) isReopenedAfterFailover(hold event, deadline time.Duration) bool {
 	return path.Ext(hold.Path) == styleTruncate && slices.ContainsFunc(c.writesByPath[hold.Path], func(write event) bool {
-		return write.Session == hold.Session && write.End < deadline && c.hasFault(hold.Office, hold.Start, write.End, faultFiler)
+		return write.Session == hold.Session && write.End < deadline && c.faults.hasFault(hold.Office, hold.Start, write.End, faultFiler)
 	})
 }
 
@@ -318,7 +308,7 @@ func (c *checker) checkVersionLabels(v *verdict) {
 // checkIdleLeases uses a write-open that succeeded during a cut as proof that its office held the lease.
 func (c *checker) checkIdleLeases(v *verdict) {
 	for _, cut := range c.byKind[kindFault] {
-		if cut.Detail != faultCut || c.hasFault(cut.Office, cut.Start-renewalAge, cut.Start-1, disconnections...) {
+		if cut.Detail != faultCut || c.faults.hasFault(cut.Office, cut.Start-renewalAge, cut.Start-1, disconnections...) {
 			continue
 		}
 		proofs := map[string]event{}
@@ -351,7 +341,7 @@ func (c *checker) checkConflictCopies(v *verdict) {
 			"a conflict copy's name lacks its office or user", conflict)
 	}
 	for _, save := range c.getSuccesses(kindSave) {
-		if cut, isExpired := c.findExpiringCut(save); isExpired && save.Parent != "" && isDocument(save.Path) {
+		if cut, isExpired := c.faults.findExpiringCut(save); isExpired && save.Parent != "" && isDocument(save.Path) {
 			v.require(copied[save.Content], "a save under an expired lease is in no conflict copy", save, cut)
 		}
 	}
@@ -413,7 +403,7 @@ func (c *checker) checkPresence(v *verdict) {
 func (c *checker) getUnfinishedSaves(e event) []event {
 	return slices.DeleteFunc(slices.Clone(c.writesByPath[e.Path]), func(save event) bool {
 		return !c.mayHaveStoppedInGap(save) || save.Start > e.End ||
-			!slices.ContainsFunc(c.getOutages(save.Office, faultFiler), func(outage event) bool {
+			!slices.ContainsFunc(c.faults.getOutages(save.Office, faultFiler), func(outage event) bool {
 				return outage.overlaps(save.Start, save.End+reopenWindow) && e.Start < outage.End+c.term
 			})
 	})
@@ -431,13 +421,13 @@ func (c *checker) checkNamespace(v *verdict) {
 	changes := c.getSuccesses(kindRename, kindRemove)
 	isExempt := map[string]bool{}
 	for _, change := range changes {
-		isExempt[change.Content] = isExempt[change.Content] || c.writes[change.Content].Content != "" && c.mayHaveExpired(change)
+		isExempt[change.Content] = isExempt[change.Content] || c.writes[change.Content].Content != "" && c.faults.mayHaveExpired(change)
 	}
 	additions := c.getEvents(kindSave, kindMkdir, kindRename)
 	for _, change := range changes {
 		isRestored := change.Kind == kindRemove && slices.ContainsFunc(additions, func(e event) bool {
 			return e.Error == "" && e.Office != change.Office && strings.Contains(path.Dir(cmp.Or(e.Target, e.Path)), change.Content) &&
-				(e.End > change.Start || c.hasFault(e.Office, e.Start, change.End, disconnections...))
+				(e.End > change.Start || c.faults.hasFault(e.Office, e.Start, change.End, disconnections...))
 		})
 		// SMB deletes a file at its last close, and reports a failure only to that client.
 		isDeferred := change.Kind == kindRemove && change.Transport == transportSMB && slices.ContainsFunc(c.byKind[kindRemove], func(e event) bool {
@@ -479,7 +469,7 @@ func (c *checker) checkConvergence(v *verdict) {
 // checkSaveProgress requires that an open file keeps saving whatever happens outside its office.
 func (c *checker) checkSaveProgress(v *verdict) {
 	for _, save := range c.byKind[kindSave] {
-		if save.Parent != "" && path.Ext(save.Path) != styleNoHandle && !c.hasFault(save.Office, c.getSessionStart(save), save.End, faultFiler) {
+		if save.Parent != "" && path.Ext(save.Path) != styleNoHandle && !c.faults.hasFault(save.Office, c.getSessionStart(save), save.End, faultFiler) {
 			v.require(save.Error == "" || hasShareModeConflict(save, c.byKind[kindRead]) || c.isOutdatedSecondOpen(save),
 				"the save of an open file failed on a healthy pair", save)
 		}
@@ -491,7 +481,7 @@ func (c *checker) checkSaveProgress(v *verdict) {
 func (c *checker) isOutdatedSecondOpen(save event) bool {
 	session := event{Office: save.Office, Start: c.getSessionStart(save), End: save.End}
 	head := c.getHead(save.Path, save.End)
-	return path.Ext(save.Path) == styleTruncate && save.Error == "EACCES" && head.Office != save.Office && head.End > session.Start && c.mayHaveLostLease(session) &&
+	return path.Ext(save.Path) == styleTruncate && save.Error == "EACCES" && head.Office != save.Office && head.End > session.Start && c.faults.mayHaveLostLease(session) &&
 		!slices.ContainsFunc(c.byKind[kindFault], func(cut event) bool {
 			return cut.Detail == faultCut && cut.Office == save.Office && cut.Start < save.Start && save.End < cut.End-clockTolerance
 		})
@@ -521,19 +511,19 @@ func (c *checker) checkRefusals(v *verdict) {
 		if e.Error == "" || e.Error == "ENOENT" || e.Kind == kindSave && (path.Ext(e.Path) != styleNoHandle || e.Parent == "") {
 			continue
 		}
-		isCutOff := c.hasFault(e.Office, e.Start, e.End+clockTolerance, disconnections...)
+		isCutOff := c.faults.hasFault(e.Office, e.Start, e.End+clockTolerance, disconnections...)
 		var hasCause bool
 		switch {
 		case slices.Contains(disconnectionErrors, e.Error): // A client notices a power loss only after its keep-alive interval.
-			hasCause = c.hasFault(e.Office, c.getConnectionStart(e), e.End, faultFiler)
+			hasCause = c.faults.hasFault(e.Office, c.getConnectionStart(e), e.End, faultFiler)
 		case e.Error == "EROFS" && needsLease:
-			hasCause = c.hasFault(e.Office, e.Start, e.End, faultFiler) || c.awaitsLinkAfterWipe(e)
+			hasCause = c.faults.hasFault(e.Office, e.Start, e.End, faultFiler) || c.faults.awaitsLinkAfterWipe(e)
 		case e.Kind == kindConnect, e.Error == "EPERM" && e.Transport == transportSMB:
-			hasCause = c.hasFault(e.Office, e.Start, e.End, faultFiler)
+			hasCause = c.faults.hasFault(e.Office, e.Start, e.End, faultFiler)
 		case e.Error == "EIO":
 			hasCause = c.followsDiscardedSave(e)
 		case e.Error == "EHOSTUNREACH", e.Error == "ETIMEDOUT" && e.Kind == kindSave:
-			hasCause = isCutOff || c.hasFault("", e.Start, e.End+clockTolerance, faultStore)
+			hasCause = isCutOff || c.faults.hasFault("", e.Start, e.End+clockTolerance, faultStore)
 		case e.Error == "EACCES" && needsLease:
 			hasCause = isCutOff || c.mayBeLocked(e) || c.mayBeMidSave(e)
 		case e.Error == statusNetworkBusy && e.Kind == kindSave:
@@ -543,16 +533,6 @@ func (c *checker) checkRefusals(v *verdict) {
 		}
 		v.require(hasCause || e.Kind == kindSave && hasShareModeConflict(e, c.byKind[kindRead]), "a call failed without a documented cause", e)
 	}
-}
-
-// awaitsLinkAfterWipe reports whether the office of e has not reached the hub since a filer lost its disk. It cannot pair until then.
-func (c *checker) awaitsLinkAfterWipe(e event) bool {
-	return slices.ContainsFunc(c.byKind[kindFault], func(wipe event) bool {
-		return wipe.Office == e.Office && strings.HasPrefix(wipe.Target, "wipe") && wipe.Start < e.Start &&
-			slices.ContainsFunc(c.getOutages(e.Office, faultCut, faultLink, faultHub), func(outage event) bool {
-				return outage.Start < wipe.End+recoveryTime && outage.overlaps(e.Start, e.End)
-			})
-	})
 }
 
 // getConnectionStart also covers an editor without a handle, which keeps its SMB connection from its read until its last save.
@@ -572,7 +552,7 @@ func (c *checker) isUploading(e event) bool {
 func (c *checker) followsDiscardedSave(e event) bool {
 	isWriteOpen := slices.ContainsFunc(c.opensByPath[e.Path], func(open event) bool { return open.Session == e.Session })
 	return isWriteOpen && isSavedInPlace(e.Path) && slices.ContainsFunc(c.writesByPath[e.Path], func(save event) bool {
-		isInterrupted := !save.isAcknowledged() && c.hasFault(save.Office, c.getSessionStart(save), e.Start, faultFiler)
+		isInterrupted := !save.isAcknowledged() && c.faults.hasFault(save.Office, c.getSessionStart(save), e.Start, faultFiler)
 		return isSameUser(save, e) && isInterrupted && save.Start < e.Start && !slices.ContainsFunc(c.opensByPath[e.Path], func(open event) bool {
 			return isSameUser(open, e) && open.Start > save.End && open.End < e.Start && open.Content != ""
 		})
@@ -601,9 +581,9 @@ func (c *checker) mayBeLocked(open event) bool {
 		isUnanswered := e.Kind == kindOpen && slices.Contains(disconnectionErrors, e.Error) && e.Transport == transportSMB && e.Office == open.Office &&
 			e.User != open.User && open.Start < c.getReopenDeadline(e)
 		// The hub's log also has the grants to an open that has timed out, and to the commit of a save whose lease was revoked.
-		return isInUse || isRecovered || isUnanswered || c.isUnreachable(e.Office, open) && (e.End >= lastGrant.Start || c.holdsLease(e.Office, open))
+		return isInUse || isRecovered || isUnanswered || c.faults.isUnreachable(e.Office, open) && (e.End >= lastGrant.Start || c.holdsLease(e.Office, open))
 	}) || slices.ContainsFunc(c.leases[path.Dir(open.Path)], func(lease event) bool {
-		return lease.overlaps(open.Start, open.End) && c.isUnreachable(lease.Office, open)
+		return lease.overlaps(open.Start, open.End) && c.faults.isUnreachable(lease.Office, open)
 	})
 }
 
@@ -615,20 +595,14 @@ func (c *checker) holdsLease(office string, e event) bool {
 // mayExcludeColleague reports whether e can refuse open in the same office, through an SMB share mode or as part of a branch.
 func (c *checker) mayExcludeColleague(e, open event) bool {
 	return e.Session != open.Session && hasShareModeConflict(open, []event{e}) ||
-		c.mayHaveLostLease(event{Office: e.Office, Start: c.getSessionStart(e), End: e.End})
-}
-
-// isUnreachable reports whether a fault can have kept office from handing a lease over for open.
-func (c *checker) isUnreachable(office string, open event) bool {
-	return office != open.Office && (c.hasFault(office, open.Start, open.End, faultCut, faultLink, faultStore) ||
-		c.hasFault(office, open.Start-c.regrantWait, open.End, faultFiler))
+		c.faults.mayHaveLostLease(event{Office: e.Office, Start: c.getSessionStart(e), End: e.End})
 }
 
 func (c *checker) checkOfflineMarker(v *verdict) {
 	for _, lookup := range c.byKind[kindMarker] {
-		if cut, isExpired := c.findExpiringCut(lookup); isExpired && !c.hasFault(lookup.Office, lookup.Start, lookup.End, faultFiler) {
+		if cut, isExpired := c.faults.findExpiringCut(lookup); isExpired && !c.faults.hasFault(lookup.Office, lookup.Start, lookup.End, faultFiler) {
 			v.require(lookup.Error == "", "a cut-off office lacks the offline marker", lookup, cut)
-		} else if !c.hasFault(lookup.Office, lookup.Start, lookup.End, allFaults...) {
+		} else if !c.faults.hasFault(lookup.Office, lookup.Start, lookup.End, allFaults...) {
 			v.require(lookup.Error != "", "a connected office shows the offline marker", lookup)
 		}
 	}

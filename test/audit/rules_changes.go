@@ -8,19 +8,6 @@ import (
 	"strings"
 )
 
-// mayHaveExpired is mayHaveLostLease without the failovers of a pair that was in sync and stayed connected. Those keep all leases.
-func (c *checker) mayHaveExpired(e event) bool {
-	return c.mayHaveLostLease(e) && slices.ContainsFunc(c.getOutages(e.Office, allFaults...), func(outage event) bool {
-		if !outage.overlaps(e.Start, e.End+recoveryTime) {
-			return false
-		}
-		faults := slices.DeleteFunc(slices.Clone(c.byKind[kindFault]), func(fault event) bool {
-			return fault.Office != "" && fault.Office != e.Office || !fault.overlaps(outage.Start, outage.End+recoveryTime)
-		})
-		return len(faults) > 1 || !faults[0].KeepsLeases
-	})
-}
-
 // checkFinalCalls requires that no acknowledged rename or deletion within a save is undone.
 func (c *checker) checkFinalCalls(v *verdict) {
 	observations := map[string][]event{}
@@ -33,7 +20,7 @@ func (c *checker) checkFinalCalls(v *verdict) {
 			v.caseCount++
 		} else {
 			seen := observations[call.Path][index]
-			v.require(c.mayHaveExpired(call) || seen.Kind == kindOpen && c.isBranchReopen(seen),
+			v.require(c.faults.mayHaveExpired(call) || seen.Kind == kindOpen && c.isBranchReopen(seen),
 				"a file is back under the name from which it was renamed or deleted", call, seen)
 		}
 	}
@@ -67,7 +54,7 @@ func (c *checker) checkPermissions(v *verdict) {
 		}
 		v.require(source.Content != "" || seen.Content == initialPermissions, "a file has permissions that nobody set, or that were refused", seen)
 		for _, change := range changes[seen.Path] {
-			if change.Error == "" && change.Start > source.End && change.End < seen.Start && !c.mayBeRejected(change) && !c.mayBePending(change, seen) {
+			if change.Error == "" && change.Start > source.End && change.End < seen.Start && !c.mayBeRejected(change) && !c.faults.mayBePending(change, seen) {
 				v.require(false, "an acknowledged change of permissions is missing", change, seen, source)
 				break
 			}
@@ -78,27 +65,19 @@ func (c *checker) checkPermissions(v *verdict) {
 // refusalErrors say that a call was not applied.
 var refusalErrors = []string{"EACCES", "EHOSTUNREACH", statusNotSupported}
 
-// mayBePending reports whether the lease of change can have expired before seen, in another office, and change can still have been uncommitted.
-func (c *checker) mayBePending(change, seen event) bool {
-	return seen.Office != change.Office && c.mayHaveExpired(change) && seen.Start < c.getCommitDeadline(change) &&
-		slices.ContainsFunc(c.getOutages(change.Office, disconnections...), func(outage event) bool {
-			return outage.End > change.Start && outage.Start+c.term-renewalAge <= min(outage.End, seen.End)
-		})
-}
-
 // isSupersededRejection reports whether conflict lists a later change that the office of change has made before change could commit.
 func (c *checker) isSupersededRejection(change, conflict event) bool {
 	return conflict.Detail == causePermissions && slices.ContainsFunc(c.byKind[kindPermit], func(later event) bool {
-		return later.Path == change.Path && later.Office == change.Office && later.Start > change.Start && later.Start < c.getCommitDeadline(change) &&
+		return later.Path == change.Path && later.Office == change.Office && later.Start > change.Start && later.Start < c.faults.getCommitDeadline(change) &&
 			conflict.overlaps(later.Start, later.End)
 	})
 }
 
 func (c *checker) mayBeRejected(change event) bool {
-	return c.mayHaveExpired(change) && slices.ContainsFunc(c.byKind[kindConflict], func(conflict event) bool {
+	return c.faults.mayHaveExpired(change) && slices.ContainsFunc(c.byKind[kindConflict], func(conflict event) bool {
 		// A later save of the same office can carry the change into its copy instead, if the change is still uncommitted.
 		isRejection := conflict.Detail == causePermissions && conflict.overlaps(change.Start, change.End)
-		isCopied := conflict.Detail != causeUnseenHead && conflict.Detail != causePermissions && conflict.overlaps(change.Start, c.getCommitDeadline(change))
+		isCopied := conflict.Detail != causeUnseenHead && conflict.Detail != causePermissions && conflict.overlaps(change.Start, c.faults.getCommitDeadline(change))
 		return conflict.Path == change.Path && conflict.Office == change.Office && (isRejection || isCopied || c.isSupersededRejection(change, conflict))
 	})
 }
@@ -136,7 +115,7 @@ func (c *checker) checkDatabases(v *verdict) {
 			first = parent
 		}
 		lifetime := event{Office: e.Office, Start: connectTimes[first.Session].Start, End: e.End}
-		v.require(c.mayHaveExpired(lifetime), "a transaction under a valid lease is only in a copy", e, first)
+		v.require(c.faults.mayHaveExpired(lifetime), "a transaction under a valid lease is only in a copy", e, first)
 	}
 }
 
@@ -157,19 +136,19 @@ func (c *checker) checkDatabaseAccess(v *verdict) {
 			continue
 		}
 		own := connections[e.Path][e.Session]
-		hasCause := c.hasFault(e.Office, own.Start, e.End+clockTolerance, disconnections...) || c.hasFault("", own.Start, e.End, faultStore)
+		hasCause := c.faults.hasFault(e.Office, own.Start, e.End+clockTolerance, disconnections...) || c.faults.hasFault("", own.Start, e.End, faultStore)
 		for _, other := range connections[e.Path] {
 			isConcurrent := other.Session != e.Session && other.overlaps(own.Start-reopenWindow, e.End)
-			hasCause = hasCause || isConcurrent && (other.Office != e.Office || e.Error == "SQLITE_BUSY" || c.mayHaveLostLease(other)) ||
-				other.Start < e.End && c.isUnreachable(other.Office, own)
+			hasCause = hasCause || isConcurrent && (other.Office != e.Office || e.Error == "SQLITE_BUSY" || c.faults.mayHaveLostLease(other)) ||
+				other.Start < e.End && c.faults.isUnreachable(other.Office, own)
 		}
 		v.require(hasCause, "SQLite failed without a fault or another connection", e)
 	}
 	for _, conflict := range c.byKind[kindConflict] {
 		if path.Dir(conflict.Path) == databaseDirectory && !conflict.Listed {
 			use := findContinuousUse(connections[getDatabaseOfJournal(conflict.Path)], conflict)
-			hasFailedSave := conflict.Detail == causeRecovery && c.hasFault(use.Office, use.Start, use.End+reopenWindow, faultFiler)
-			v.require(hasFailedSave || c.mayHaveExpired(use), "a database has a visible copy without a fault", conflict)
+			hasFailedSave := conflict.Detail == causeRecovery && c.faults.hasFault(use.Office, use.Start, use.End+reopenWindow, faultFiler)
+			v.require(hasFailedSave || c.faults.mayHaveExpired(use), "a database has a visible copy without a fault", conflict)
 		}
 	}
 }
@@ -226,14 +205,14 @@ func (c *checker) checkDatabaseReads(v *verdict) {
 			}
 			var missed event // A transaction whose lease has expired can be applied after the query.
 			for _, id := range slices.Backward(rows[slices.Index(rows, ancestor)+1:]) {
-				if e := transactions[id]; e.Error == "" && e.End < query.Start && !c.mayBePending(e, query) {
+				if e := transactions[id]; e.Error == "" && e.End < query.Start && !c.faults.mayBePending(e, query) {
 					missed = e
 				}
 			}
 			isOnBranch := slices.ContainsFunc(callsByPath[query.Path], func(e event) bool {
 				return isSameUser(e, query) && e.Session != query.Session && e.End > query.Start-reopenWindow && c.sessionStarts[e.Session] < missed.Start
 			})
-			v.require(missed.Content == "" || isOnBranch && c.mayHaveLostLease(query),
+			v.require(missed.Content == "" || isOnBranch && c.faults.mayHaveLostLease(query),
 				"a query under a lock missed an earlier transaction", query, missed)
 		}
 	}

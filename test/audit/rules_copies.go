@@ -21,8 +21,8 @@ func (c *checker) checkConflictCauses(v *verdict) {
 			return true
 		}
 		save.Start = c.getSessionStart(save)
-		return c.mayHaveLostLease(save) || c.hasFault(save.Office, save.Start, save.End+recoveryTime, faultFiler) ||
-			save.Parent == "" && c.hasFault(save.Office, save.Start, save.End, disconnections...)
+		return c.faults.mayHaveLostLease(save) || c.faults.hasFault(save.Office, save.Start, save.End+recoveryTime, faultFiler) ||
+			save.Parent == "" && c.faults.hasFault(save.Office, save.Start, save.End, disconnections...)
 	}
 	for _, conflict := range c.getSuccesses(kindConflict) {
 		save := c.writes[conflict.Content]
@@ -95,7 +95,7 @@ func (c *checker) getSuccessors(save event) []event {
 // than replaced. A head that was committed during the office's outage becomes known only through a write handle.
 func (c *checker) mayKnowOlderVersion(replaced, next event) bool {
 	isFromOutage := path.Ext(next.Path) == styleNoHandle && slices.ContainsFunc(c.versions[replaced.Path], func(version event) bool {
-		return version.Content == replaced.Content && version.Office != next.Office && c.hasFault(next.Office, version.End, version.End+renewalAge, disconnections...)
+		return version.Content == replaced.Content && version.Office != next.Office && c.faults.hasFault(next.Office, version.End, version.End+renewalAge, disconnections...)
 	})
 	// Concurrent sessions share a process on the mount, but no SMB connection.
 	hasOlderOpen := next.Transport != transportSMB && slices.ContainsFunc(c.byKind[kindRead], func(read event) bool {
@@ -107,12 +107,12 @@ func (c *checker) mayKnowOlderVersion(replaced, next event) bool {
 
 // mayHaveLostRecord reports whether a filer failed between the session's first read and save.
 func (c *checker) mayHaveLostRecord(save event) bool {
-	return c.hasFault(save.Office, c.sessionStarts[save.Session], save.End, faultFiler)
+	return c.faults.hasFault(save.Office, c.sessionStarts[save.Session], save.End, faultFiler)
 }
 
 // mayLackRecords reports whether a filer that was out of sync can have taken over in the office of save. No read is proof after that.
 func (c *checker) mayLackRecords(save event) bool {
-	return c.hasFault(save.Office, 0, save.End, faultFiler)
+	return c.faults.hasFault(save.Office, 0, save.End, faultFiler)
 }
 
 // mayLackProof reports whether the client of save read without a write handle, or its office's lease can have moved since.
@@ -159,11 +159,11 @@ func (c *checker) followsLostEdit(replaced, next event) bool {
 		edits = slices.DeleteFunc(slices.Clone(c.writesByPath[next.Path]), func(save event) bool { return !save.isAcknowledged() || c.isCommitted(save) })
 	}
 	return slices.ContainsFunc(edits, func(hold event) bool {
-		isLost := c.mayHaveLostHandle(hold) || c.mayHaveLostLease(hold)
+		isLost := c.mayHaveLostHandle(hold) || c.faults.mayHaveLostLease(hold)
 		return isSameUser(hold, next) && hold.Start < next.Start && hold.Session != replaced.Session && isLost &&
 			!slices.ContainsFunc(c.writesByPath[next.Path], func(own event) bool {
 				return isSameUser(own, next) && own.Session != hold.Session && own.Start > hold.End && own.End < c.sessionStarts[next.Session] &&
-					c.isCommitted(own) && !c.mayHaveLostLease(own)
+					c.isCommitted(own) && !c.faults.mayHaveLostLease(own)
 			})
 	})
 }
