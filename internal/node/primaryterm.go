@@ -125,7 +125,7 @@ func (l *primaryTermLoop) serveMount(ctx context.Context, fileSystem *vfs.FileSy
 		l.edge.logger.Info("unmounted", "mount_point", l.edge.config.MountPoint)
 	}()
 	if l.edge.samba != nil {
-		if err := l.edge.samba.Start(ctx); err != nil && ctx.Err() != nil {
+		if err := l.edge.samba.Start(ctx, mount.DeviceFile()); err != nil && ctx.Err() != nil {
 			return nil //nolint:nilerr // the primary term has ended, so Samba could not open the share
 		} else if err != nil {
 			return fmt.Errorf("start Samba: %w", err)

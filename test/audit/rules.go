@@ -518,7 +518,7 @@ func (c *checker) checkRefusals(v *verdict) {
 			hasCause = c.faults.hasFault(e.Office, c.getConnectionStart(e), e.End, faultFiler)
 		case e.Error == "EROFS" && needsLease:
 			hasCause = c.faults.hasFault(e.Office, e.Start, e.End, faultFiler) || c.faults.awaitsLinkAfterWipe(e)
-		case e.Kind == kindConnect, e.Error == "EPERM" && e.Transport == transportSMB:
+		case e.Kind == kindConnect:
 			hasCause = c.faults.hasFault(e.Office, e.Start, e.End, faultFiler)
 		case e.Error == "EIO":
 			hasCause = c.followsDiscardedSave(e)

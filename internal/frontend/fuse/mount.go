@@ -12,6 +12,7 @@ package fuse
 import (
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -183,6 +184,9 @@ func (s *Server) detachAndDrain() (err error) {
 	}
 	return err
 }
+
+// DeviceFile returns device.Connection.File.
+func (s *Server) DeviceFile() *os.File { return s.adapter.connection.File() }
 
 // Done is closed when the mount has ended, also if another process unmounted it.
 func (s *Server) Done() <-chan struct{} { return s.done }

@@ -64,6 +64,18 @@ func (s *sandbox) stop() {
 	go func() { _ = s.initProcess.Wait() }()
 }
 
+// holdFiles keeps files open until the kernel kills the sandbox's processes. The first process cannot do that, because its
+// own files close before the others are killed.
+func (s *sandbox) holdFiles(files []*os.File) error {
+	holder := exec.Command("sleep", "infinity")
+	holder.Dir, holder.ExtraFiles, holder.SysProcAttr = "/", files, &syscall.SysProcAttr{Setsid: true}
+	if err := s.runInside(holder.Start); err != nil {
+		return fmt.Errorf("hold the mount's device: %w", err)
+	}
+	go func() { _ = holder.Wait() }()
+	return nil
+}
+
 // getHostPath returns the path by which this process reaches path of the sandbox.
 func (s *sandbox) getHostPath(path string) string {
 	return fmt.Sprintf("/proc/%d/root%s", s.initProcess.Process.Pid, path)

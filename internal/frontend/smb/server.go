@@ -76,7 +76,10 @@ func New(config Config) (*Server, error) {
 
 // Start exports what is mounted at the mount point now, and returns once the share can be opened or startContext ends.
 // Until Stop, Samba is restarted whenever one of its daemons ends.
-func (s *Server) Start(startContext context.Context) error {
+//
+// mountFiles keep the mount alive, and stay open for as long as Samba runs. If this process crashes, Samba's calls therefore wait
+// until Samba is killed. It would report their errors as a missing path or as denied access.
+func (s *Server) Start(startContext context.Context, mountFiles ...*os.File) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.stopSupervisor != nil {
@@ -85,12 +88,12 @@ func (s *Server) Start(startContext context.Context) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	detach := context.AfterFunc(startContext, cancel) // only Stop ends a server that has started
 	defer detach()
-	if err := s.startInstance(ctx); err != nil {
+	if err := s.startInstance(ctx, mountFiles); err != nil {
 		cancel()
 		return fmt.Errorf("start Samba: %w", err)
 	}
 	var supervisor sync.WaitGroup
-	supervisor.Go(func() { s.supervise(ctx) })
+	supervisor.Go(func() { s.supervise(ctx, mountFiles) })
 	s.stopSupervisor = func() {
 		cancel()
 		supervisor.Wait()
@@ -124,17 +127,19 @@ func (s *Server) Stop() {
 	}
 }
 
-func (s *Server) startInstance(ctx context.Context) error {
+func (s *Server) startInstance(ctx context.Context, mountFiles []*os.File) error {
 	started, err := newInstance(&s.config)
 	if err != nil {
 		return err
 	}
 	s.current.Store(started) // OwnsThread must be right from the first connection
-	if err := started.startDaemons(ctx); err != nil {
-		s.stopInstance()
-		return err
+	if err = started.sandbox.holdFiles(mountFiles); err == nil {
+		err = started.startDaemons(ctx)
 	}
-	return nil
+	if err != nil {
+		s.stopInstance()
+	}
+	return err
 }
 
 func (s *Server) stopInstance() {
@@ -142,7 +147,7 @@ func (s *Server) stopInstance() {
 	s.current.Store(nil)
 }
 
-func (s *Server) supervise(ctx context.Context) {
+func (s *Server) supervise(ctx context.Context, mountFiles []*os.File) {
 	for {
 		var err error
 		select {
@@ -152,7 +157,7 @@ func (s *Server) supervise(ctx context.Context) {
 		case err = <-s.current.Load().exits:
 			s.stopInstance()
 		}
-		for ; err != nil; err = s.startInstance(ctx) {
+		for ; err != nil; err = s.startInstance(ctx, mountFiles) {
 			s.config.Logger.Error("restarting Samba", "error", err, "delay", restartDelay)
 			select {
 			case <-ctx.Done():

@@ -108,6 +108,9 @@ func (c *Connection) Abort() {
 	_ = c.readiness.SetReadDeadline(time.Now()) // fails only after Serve has returned
 }
 
+// File returns the device, which Serve closes. The mount lasts while any process has it open.
+func (c *Connection) File() *os.File { return c.file }
+
 // Ended is closed when the mount has ended. Handlers may still be running.
 func (c *Connection) Ended() <-chan struct{} { return c.ended }
 
