@@ -218,10 +218,10 @@ func TestFailedAttributeChangeHasNoEffect(t *testing.T) {
 				if state == "closed" {
 					author.fs.Release(handle)
 				}
-				f.leeds.durableErr = replica.ErrNoQuorum
+				f.leeds.DurableErr = replica.ErrNoQuorum
 				_, err := author.fs.SetAttributes(author.caller, author.stat("plan.dwg").Node, 0, filesystem.Change{Mode: new(uint32(0o666))})
 				require.ErrorIs(t, err, replica.ErrNoQuorum)
-				f.leeds.durableErr = nil
+				f.leeds.DurableErr = nil
 				require.Equal(t, uint32(0o644), author.stat("plan.dwg").Inode.GetMode())
 				f.leeds.restart()
 				f.waitUntilConverged()

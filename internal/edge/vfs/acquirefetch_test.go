@@ -36,7 +36,7 @@ func TestWriteOpenFetchesOnlyWhileSomebodyWaitsForItsLease(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		var fetches []*recordedFetch
-		f.perth.content = openingFetchStore{f.blobs, &fetches}
+		f.perth.Content = openingFetchStore{f.Blobs, &fetches}
 		f.perth.restart()
 		holder, opener := f.leeds.as(1), f.perth.as(2)
 		holder.write("plan.dwg", "one")
@@ -53,7 +53,7 @@ func TestWriteOpenFetchesOnlyWhileSomebodyWaitsForItsLease(t *testing.T) {
 		holder.close(handle)
 		f.waitUntilConverged()
 		fetches, opener.caller.MaxWait = nil, time.Millisecond
-		f.perth.delayResponse = func(*api.HubRequest) time.Duration { return 200 * time.Millisecond }
+		f.perth.DelayResponse = func(*api.HubRequest) time.Duration { return 200 * time.Millisecond }
 		_, err = opener.tryOpen("plan.dwg", forWriting)
 		require.ErrorIs(t, err, filesystem.ErrPending)
 		f.world.Sleep(time.Second) // Samba retries now

@@ -19,7 +19,7 @@ func TestAttributeChangeDuringTheLastReleaseIsSaved(t *testing.T) {
 		owner.writeHandle(handle, "next")
 		require.NoError(t, owner.fs.Flush(handle))
 		require.NoError(t, owner.trySetPermissions("plan.dwg", &api.Inode{Mode: 0o664, Uid: 1}))
-		f.leeds.durableDelay = time.Second
+		f.leeds.DurableDelay = time.Second
 		f.world.Root().Go(func() { owner.fs.Release(handle) })
 		f.world.Sleep(100 * time.Millisecond)
 		require.NoError(t, owner.trySetPermissions("plan.dwg", &api.Inode{Mode: 0o600, Uid: 1}))

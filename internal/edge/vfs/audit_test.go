@@ -26,7 +26,7 @@ func TestSaveInterruptedOnABranchDoesNotCopyAColleaguesSaveAgain(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"plan.dwg"}, func(f *testCluster, alice, bob user) {
 		handle, _ := alice.edit("plan.dwg")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.saveAndClose("alice", handle)
 		colleague := f.leeds.as(3).startClient(3)
 		handle, _ = colleague.edit("plan.dwg")
@@ -73,7 +73,7 @@ func TestSecondProcessOfAUserFinishesASlowLibreOfficeSaveAfterTheTerm(t *testing
 		editor.unlink(owner)
 		temporary, _ := editor.edit("lu31E587D4.tmp")
 		editor.writeHandle(temporary, "second process")
-		f.leeds.durableDelay = 2 * idletime.Linger // a stalled standby
+		f.leeds.DurableDelay = 2 * idletime.Linger // a stalled standby
 		editor.close(temporary)
 		handle, _ = editor.edit("plan.ods")
 		editor.write(owner, "owner")

@@ -16,7 +16,7 @@ func TestStaleSaveOfADocumentNamedLikeATemporaryFileMakesAVisibleCopy(t *testing
 		stale.write("draft.tmp", "base")
 		f.waitUntilConverged()
 		stale.edit("plan.dwg")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		other.revise("draft.tmp", "second")
 		f.world.Sleep(leaseTerm + 5*time.Second)
 		stale.write("draft.tmp", "stale edit")

@@ -20,7 +20,7 @@ func BenchmarkBacklog(b *testing.B) {
 						b.ReportMetric(float64(time.Since(start).Microseconds())/float64(saveCount), unit)
 					}
 					f.leeds.as(1).readTree("")
-					f.leeds.isCut = true
+					f.leeds.IsCut = true
 					f.world.Sleep(10 * time.Second)
 					measure("µs/save", func() {
 						for index := range saveCount {
@@ -30,7 +30,7 @@ func BenchmarkBacklog(b *testing.B) {
 						}
 					})
 					measure("µs/load", f.leeds.restart)
-					f.leeds.isCut = false
+					f.leeds.IsCut = false
 					measure("µs/commit", func() { require.NoError(b, f.leeds.fs.WaitCommitted(time.Hour)) })
 				})
 			}

@@ -48,7 +48,7 @@ func (f archivedCluster) createGeodatabase() (topShard, subdirectoryShard uint32
 // delayOpenSession keeps the office from learning of a restore of shard for duration.
 func (o *office) delayOpenSession(shard uint32, duration time.Duration) {
 	endTime := o.testCluster.world.Now() + duration
-	o.delayRequest = func(request *api.HubRequest) time.Duration {
+	o.DelayRequest = func(request *api.HubRequest) time.Duration {
 		if opening := request.GetOpenSession(); opening != nil && opening.GetShard() == shard {
 			return max(endTime-o.testCluster.world.Now(), 0)
 		}
@@ -87,7 +87,7 @@ func TestBackupRestoreResendsNoMemberOfASetThatNobodyEdits(t *testing.T) {
 				if f.waitUntilConverged(); isConfirmed {
 					f.awaitConfirmations()
 				}
-				f.leeds.isCut = true
+				f.leeds.IsCut = true
 				f.restoreBackup(backup)
 				f.world.Sleep(2 * regrantWait)
 				f.requireSets(map[string]string{"plan": "v1", "Roads.shp": "old", "Roads.shx": "old", "Roads.dbf": "old"})
@@ -106,7 +106,7 @@ func TestEditDoesNotBeginOnAVersionThatTheRestoredBackupLacks(t *testing.T) {
 				backup := f.createBackup()
 				alice.rewrite("new", geodatabaseMembers...)
 				f.awaitConfirmations()
-				if f.perth.isCut = true; isTopShardLate {
+				if f.perth.IsCut = true; isTopShardLate {
 					f.leeds.delayOpenSession(topShard, 30*time.Second)
 				}
 				f.restoreBackup(backup)
@@ -115,7 +115,7 @@ func TestEditDoesNotBeginOnAVersionThatTheRestoredBackupLacks(t *testing.T) {
 				if err == nil {
 					alice.saveAndClose("end", handle)
 				}
-				f.perth.isCut = false
+				f.perth.IsCut = false
 				f.world.Sleep(40 * time.Second)
 				f.requireSets(map[string]string{"plan": "v1", "x.gdb/table": "old", "x.gdb/catalog": "old", "x.gdb/maps/index": "old"})
 				require.ErrorIs(t, err, filesystem.ErrCutOff)

@@ -20,7 +20,7 @@ func TestNewNameInAGeodatabaseDoesNotWaitForASaveThatNobodyFinishes(t *testing.T
 		editor.write("x.db-journal", "base")
 		f.waitUntilConverged()
 		editor.readTree("")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(4 * time.Second)
 		editor.revise("x.db-journal", "next")
 		editor.revise("x.db", "next")
@@ -31,7 +31,7 @@ func TestNewNameInAGeodatabaseDoesNotWaitForASaveThatNobodyFinishes(t *testing.T
 		f.world.Sleep(15 * time.Second)
 		editor.write("p.gdb/x.db", "new")
 		editor.unlink("p.gdb/x.db")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(2 * time.Second)
 		require.Less(t, f.measure(func() { makeSymlink("p.gdb/x.db") }), 3*time.Second)
 	})

@@ -35,7 +35,7 @@ func TestRevokedBranchAdmitsNoNewClientWhileTheHubRecovers(t *testing.T) {
 		f.leeds.as(1).edit("plan")
 		f.cutUntilRegrant()
 		f.commitEdit(f.perth.as(2), "v2")
-		york.isCut = true
+		york.IsCut = true
 		f.restoreHub()
 		f.healAndCommit()
 		_, err := f.leeds.as(1).startClient(7).tryOpen("plan", forWriting)
@@ -51,9 +51,9 @@ func TestRestoreRevivesNoUnusedLeaseThatHasExpired(t *testing.T) {
 		f.world.Sleep(20 * time.Second)
 		f.perth.as(2).edit("plan")
 		regrantedFence := f.perth.fs.GetStatus().OpenFiles[0].Fence
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		f.restoreHub()
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(2 * regrantWait)
 		f.commitEdit(f.leeds.as(1), "v2")
 		require.Greater(t, slices.Max(f.requireRisingFences()), regrantedFence)
@@ -74,7 +74,7 @@ func TestSaveOnABranchDoesNotLockTheBackupOfItsDocument(t *testing.T) {
 		f.healAndCommit() // the commit of the backup takes its lease
 		handle, _ = second.edit("plan.dwg")
 		first.saveLikeAutoCAD("plan", "branch")
-		f.leeds.process.Go(func() { // the recall arrives while the handle is still on the backup
+		f.leeds.Process.Go(func() { // the recall arrives while the handle is still on the backup
 			f.world.Sleep(500 * time.Millisecond)
 			first.edit("plan.dwg")
 			first.close(renamed)

@@ -9,22 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/testing/edgetest"
 )
-
-// latin1UID has an account name that is not UTF-8.
-const latin1UID = 8859
-
-func getUserName(uid uint32) string {
-	if uid == latin1UID {
-		return "ren\xe9e"
-	}
-	return fmt.Sprint("user", uid)
-}
 
 func TestUserWhoseNameIsNotUTF8CanSave(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		f.leeds.as(latin1UID).write("plan.dwg", "text")
+		f.leeds.as(edgetest.Latin1UID).write("plan.dwg", "text")
 		f.requireTree(map[string]string{"plan.dwg": "text"})
 	})
 }
@@ -38,7 +29,7 @@ func TestDeferredCreateSucceedsAtItsFirstRetry(t *testing.T) {
 			handle, err := busy.tryOpen(fmt.Sprint("part", index), forWriting)
 			if errors.Is(err, filesystem.ErrPending) {
 				retryCount++
-				f.leeds.process.Sleep(time.Second) // as Samba does
+				f.leeds.Process.Sleep(time.Second) // as Samba does
 				continue
 			}
 			require.NoError(t, err)

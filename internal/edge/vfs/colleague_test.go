@@ -30,7 +30,7 @@ func TestSaveThatAColleagueReplacesInASetsCopyIsNamedAfterTheDocument(t *testing
 		carol.read("Roads.shp")
 		alice.rewrite("aa1", "Roads.shp")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.rewrite("aa2", "Roads.shp")
 		carol.write("Roads.shp", "ccc")
 		f.cutUntilRegrant()

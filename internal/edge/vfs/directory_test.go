@@ -18,7 +18,7 @@ func (f *testCluster) leaveExpiredLease(directory string) {
 	oslo.as(3).write(directory+"/notes.txt", "notes")
 	oslo.as(3).unlink(directory + "/notes.txt")
 	require.NoError(f, oslo.fs.WaitCommitted(30*time.Second))
-	oslo.isCut = true
+	oslo.IsCut = true
 	f.world.Sleep(regrantWait)
 }
 
@@ -31,7 +31,7 @@ func TestDirectoryRemovalTakesEffectOnlyIfItSucceeds(t *testing.T) {
 			require.NoError(t, f.leeds.fs.ReturnLeases(time.Minute))
 			f.world.Root().Go(func() {
 				f.world.Sleep(cutDelay)
-				f.leeds.isCut = true
+				f.leeds.IsCut = true
 			})
 			removalErr := f.leeds.as(1).tryRemoveDirectory("site")
 			f.world.Sleep(10 * time.Second)
@@ -47,7 +47,7 @@ func TestLoggedRemovalKeepsItsNamesAfterAFailover(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		f.leeds.as(1).mkdir("site")
 		f.waitUntilConverged()
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if request.GetRemoveDirectory() != nil {
 				return 8 * time.Second
 			}
@@ -66,8 +66,8 @@ func TestLoggedRemovalKeepsItsNamesWithinTheTermOfAnOutage(t *testing.T) {
 		f.leeds.as(1).mkdir("site")
 		f.waitUntilConverged()
 		require.NoError(t, f.leeds.fs.ReturnLeases(time.Minute))
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
-			f.leeds.isCut = f.leeds.isCut || request.GetRemoveDirectory() != nil
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
+			f.leeds.IsCut = f.leeds.IsCut || request.GetRemoveDirectory() != nil
 			return 0
 		}
 		require.NoError(t, f.leeds.as(1).tryRemoveDirectory("site"))
@@ -76,7 +76,7 @@ func TestLoggedRemovalKeepsItsNamesWithinTheTermOfAnOutage(t *testing.T) {
 		_, err := f.perth.as(2).tryCreateExclusively("site/plan.dwg")
 		require.ErrorAs(t, err, &refusal)
 		require.ErrorAs(t, f.perth.as(2).tryRename("site", "moved"), &refusal)
-		f.leeds.delayRequest = nil
+		f.leeds.DelayRequest = nil
 		f.healAndCommit()
 		_, err = f.perth.as(2).lookup("site")
 		require.ErrorIs(t, err, filesystem.ErrNotFound)
@@ -90,8 +90,8 @@ func TestDirectoryRemovalWhoseResponseIsLostIsNotReportedAsRefused(t *testing.T)
 		first.mkdir("site")
 		f.waitUntilConverged()
 		f.leaveExpiredLease("site")
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
-			f.leeds.isCut = f.leeds.isCut || request.GetRemoveDirectory() != nil
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
+			f.leeds.IsCut = f.leeds.IsCut || request.GetRemoveDirectory() != nil
 			return 0
 		}
 		require.ErrorIs(t, f.leeds.fs.RemoveDirectory(first.caller, filesystem.RootNode, "site"), filesystem.ErrOutcomeUnknown)
@@ -118,14 +118,14 @@ func TestDelayedDirectoryRequestHasNoEffectAfterItsCallHasFailed(t *testing.T) {
 						require.NoError(t, f.leeds.fs.ReturnLeases(time.Minute))
 					}
 					var delayed []*api.HubRequest
-					f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+					f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 						if request.GetRemoveDirectory() != nil || request.GetMoveDirectory() != nil {
-							f.leeds.isCut, delayed = true, append(delayed, request)
+							f.leeds.IsCut, delayed = true, append(delayed, request)
 						}
 						return 0
 					}
 					if failsOver {
-						f.leeds.process.Go(func() { _ = call(first) })
+						f.leeds.Process.Go(func() { _ = call(first) })
 						f.world.Sleep(time.Second)
 						f.leeds.restart()
 						f.world.Sleep(4 * time.Second)
@@ -134,11 +134,11 @@ func TestDelayedDirectoryRequestHasNoEffectAfterItsCallHasFailed(t *testing.T) {
 					}
 					require.NotEmpty(t, delayed)
 					for _, request := range delayed {
-						f.callHub("leeds", request)
+						f.CallHub("leeds", request)
 					}
 					f.healAndCommit()
 					f.perth.as(2).stat("site")
-					f.leeds.delayRequest = nil
+					f.leeds.DelayRequest = nil
 					require.NoError(t, call(first))
 				})
 			})
@@ -149,7 +149,7 @@ func TestDelayedDirectoryRequestHasNoEffectAfterItsCallHasFailed(t *testing.T) {
 func TestSlowDirectoryMoveSucceedsWithALaterDeadline(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"Site.gdb/a"}, func(f *testCluster, alice, _ user) {
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if request.GetMoveDirectory() != nil {
 				return 9 * time.Second
 			}
@@ -164,7 +164,7 @@ func TestDirectoryMoveGetsItsOutcomeIfTheLinkReturnsBeforeItsDeadline(t *testing
 	t.Parallel()
 	runWithFiles(t, []string{"Site.gdb/a"}, func(f *testCluster, alice, _ user) {
 		attemptCount := 0
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if request.GetMoveDirectory() != nil {
 				if attemptCount++; attemptCount == 1 {
 					return 5 * time.Second // the next attempt has a later deadline
@@ -172,11 +172,11 @@ func TestDirectoryMoveGetsItsOutcomeIfTheLinkReturnsBeforeItsDeadline(t *testing
 			}
 			return 0
 		}
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetMoveDirectory() != nil && attemptCount == 2 {
-				f.leeds.isCut = true
+				f.leeds.IsCut = true
 				f.world.Sleep(6 * time.Second)
-				f.leeds.isCut = false
+				f.leeds.IsCut = false
 			}
 			return 0
 		}
@@ -189,9 +189,9 @@ func TestAttemptsOfADirectoryMoveDuringACutHaveOneDeadline(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, nil, func(f *testCluster, alice, _ user) {
 		var deadlines []int64
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if move := request.GetMoveDirectory(); move != nil {
-				f.leeds.isCut, deadlines = true, append(deadlines, move.GetDeadline().GetTime())
+				f.leeds.IsCut, deadlines = true, append(deadlines, move.GetDeadline().GetTime())
 			}
 			return 0
 		}

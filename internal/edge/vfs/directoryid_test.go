@@ -107,7 +107,7 @@ func TestRewrittenRecordHasTheFeedPositionOfItsNewShard(t *testing.T) {
 			f.waitUntilConverged()
 		}
 		f.world.Sleep(20 * time.Second)
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.mkdir(first)
 		alice.rewrite("aaa", first+"/roads.shp", first+"/roads.dbf")

@@ -24,7 +24,7 @@ func TestRefusedDirectoryRenameKeepsItsDestination(t *testing.T) {
 				f.world.Sleep(5 * time.Second)
 				before := alice.stat("issued").Inode
 				if isOpenedLate {
-					f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+					f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 						if request.GetRemoveDirectory() != nil {
 							bob.edit("drafts/plan.dwg")
 						}
@@ -54,20 +54,20 @@ func TestRemovalAndCreationInADirectoryNeverBothSucceed(t *testing.T) {
 				directory := bob.stat("site").Node
 				_, err := bob.fs.ReadDirectory(bob.caller, directory)
 				require.NoError(t, err)
-				f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+				f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 					if request.GetRemoveDirectory() != nil {
 						return 200 * time.Millisecond
 					}
 					return 0
 				}
-				f.perth.delayResponse = func(request *api.HubRequest) time.Duration {
+				f.perth.DelayResponse = func(request *api.HubRequest) time.Duration {
 					if request.GetAcquire() == nil && request.GetLookup() == nil && request.GetHeartbeat() == nil { // the feed lags
 						return 300 * time.Millisecond
 					}
 					return 0
 				}
 				var removalErr error
-				f.leeds.process.Go(func() { removalErr = alice.fs.RemoveDirectory(alice.caller, filesystem.RootNode, "site") })
+				f.leeds.Process.Go(func() { removalErr = alice.fs.RemoveDirectory(alice.caller, filesystem.RootNode, "site") })
 				f.world.Sleep(delay)
 				_, created, creationErr := bob.fs.Create(bob.caller, directory, "plan.dwg", 0o644, forWriting)
 				if creationErr == nil {

@@ -119,7 +119,7 @@ func TestDisplacedVersionAdmitsOnlyTheReadersOfItsFormerDirectories(t *testing.T
 func TestRemovalOfAnUnsentDirectoryKeepsAnotherUsersVersion(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		editor := f.leeds.as(1)
 		editor.createSite("site", "base")
@@ -128,7 +128,7 @@ func TestRemovalOfAnUnsentDirectoryKeepsAnotherUsersVersion(t *testing.T) {
 		f.world.Sleep(10 * time.Second)
 		editor.removeSite("site")
 		editor.createSite("site", "stale!")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.requireSiteFiles([]string{"stale!"}, []string{"theirs"})
 	})
 }
@@ -170,13 +170,13 @@ func TestUnsentDirectoryKeepsTheVersionsUnderItsPath(t *testing.T) {
 			t.Run(fmt.Sprint(style, "/", isRepeated), func(t *testing.T) {
 				runCluster(t, func(f *testCluster) {
 					editor := f.removeSiteWithUnknownVersion()
-					f.leeds.isCut = true
+					f.leeds.IsCut = true
 					if f.world.Sleep(10 * time.Second); isRepeated {
 						create(editor, "discarded")
 						editor.removeSite("site")
 					}
 					create(editor, "stale!")
-					f.leeds.isCut = false
+					f.leeds.IsCut = false
 					f.world.Sleep(40 * time.Second)
 					f.requireSiteFiles([]string{"stale!", "theirs"}, nil)
 				})

@@ -49,7 +49,7 @@ func fillTree(text string) map[string]string {
 // requireWholeTree requires that the unresolved conflicts are one copy of a document directory, which can be kept.
 func (f *testCluster) requireWholeTree() {
 	request := &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{}}}
-	conflicts := f.callHub("perth", request).GetListConflicts().GetConflicts()
+	conflicts := f.CallHub("perth", request).GetListConflicts().GetConflicts()
 	require.NotEmpty(f, conflicts[0].TreeId)
 	for _, conflict := range conflicts {
 		require.Equal(f, conflicts[0].TreeId, conflict.TreeId, conflict.CopyPath)
@@ -95,7 +95,7 @@ func TestHubCompletesADocumentTreeThatTheOfficeDoesNotDescribe(t *testing.T) {
 	type changes = map[string]string
 	ours := changes{"index/deep/c.spx": "aaa", "logs/e.log": "aaa"}
 	cutAndSave := func(f *testCluster) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		f.leeds.as(1).applyChanges(ours)
 	}
@@ -107,7 +107,7 @@ func TestHubCompletesADocumentTreeThatTheOfficeDoesNotDescribe(t *testing.T) {
 		},
 		"replay": func(f *testCluster) func() { cutAndSave(f); return f.abandonSession() },
 		"delayed request": func(f *testCluster) func() {
-			f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 				if request.GetCommit() == nil {
 					return 0
 				}
@@ -115,7 +115,7 @@ func TestHubCompletesADocumentTreeThatTheOfficeDoesNotDescribe(t *testing.T) {
 			}
 			f.leeds.as(1).applyChanges(ours)
 			f.world.Sleep(2 * time.Second)
-			f.leeds.isCut, f.leeds.delayRequest = true, nil
+			f.leeds.IsCut, f.leeds.DelayRequest = true, nil
 			return func() { f.world.Sleep(20 * time.Second); f.healAndCommit() }
 		},
 		"lost catalog": func(f *testCluster) func() {
@@ -161,7 +161,7 @@ func TestDirectoriesBeyondTheLimitOfAnOfficeBelongToItsTree(t *testing.T) {
 			alice.close(alice.openAll("Site.gdb/table")[0]) // takes the lease of the set back
 			f.waitUntilConverged()
 			ours := map[string]string{"table": "aaa", "index/deep/c.spx": "aaa"}
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(10 * time.Second)
 			alice.applyChanges(ours)
 			f.cutUntilRegrant()
@@ -182,7 +182,7 @@ func TestOutdatedSaveCopiesTheUncommittedSaveOfAColleague(t *testing.T) {
 		f.waitUntilConverged()
 		f.leeds.as(3).read("Site.gdb/table")
 		f.leeds.as(3).read("Roads.shp")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.applyChanges(fillTree("bbb"))
 		alice.rewrite("bbb", shapefile...)
@@ -199,7 +199,7 @@ func TestRejectedTreeHasACopyForEachOfTwoUnrelatedSaves(t *testing.T) {
 	t.Parallel()
 	runWithTree(t, func(f *testCluster, alice, bob user) {
 		f.leeds.as(3).read("Site.gdb/table")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		first, theirs := map[string]string{"table": "ccc", "logs/e.log": "ccc"}, map[string]string{"index/a.spx": "bbb"}
 		alice.applyChanges(first)
@@ -215,7 +215,7 @@ func TestRejectedTreeHasACopyForEachOfTwoUnrelatedSaves(t *testing.T) {
 func TestTreeThatWasSavedInAnOutageCommitsInOneGroup(t *testing.T) {
 	t.Parallel()
 	runWithTree(t, func(f *testCluster, alice, _ user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.applyChanges(fillTree("bbb"))
 		f.world.Sleep(10 * time.Second)
@@ -228,7 +228,7 @@ func TestTreeThatWasSavedInAnOutageCommitsInOneGroup(t *testing.T) {
 // recordCommitSizes returns the number of names in each later commit of leeds.
 func (f *testCluster) recordCommitSizes() *[]int {
 	var sizes []int
-	f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+	f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 		keys := map[namespace.Key]bool{}
 		for _, mutation := range request.GetCommit().GetMutations() {
 			keys[namespace.DecodeKey(mutation.GetKey())] = true
@@ -303,7 +303,7 @@ func TestCopyForAnOutdatedSaveOmitsALaterSaveOfItsGroup(t *testing.T) {
 		alice.applyChanges(fillTree("bbb"))
 		alice.rewrite("bbb", shapefile...)
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		f.leeds.as(3).writeGeodatabase("Site.gdb", 0)
 		f.leeds.as(3).overwriteAll("aaa", 0, shapefile...)

@@ -82,7 +82,7 @@ func TestDocumentTreeIsAppliedWholeOrKeptWhole(t *testing.T) {
 		for _, restarts := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", restart ", restarts), func(t *testing.T) {
 				runWithTree(t, func(f *testCluster, alice, bob user) {
-					f.leeds.isCut = true
+					f.leeds.IsCut = true
 					f.world.Sleep(10 * time.Second)
 					alice.applyChanges(test.ours)
 					f.cutUntilRegrant()
@@ -140,7 +140,7 @@ func TestTreeThatNobodyContestedEndsWithItsOutage(t *testing.T) {
 func TestMemberThatIsOpenElsewhereContestsTheWholeTree(t *testing.T) {
 	t.Parallel()
 	runWithTree(t, func(f *testCluster, alice, bob user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.rewrite("aaa", "Site.gdb/index/a.spx")
 		f.cutUntilRegrant()
@@ -158,20 +158,20 @@ func TestTreeIsCopiedOnceAcrossLostResponsesAndARestore(t *testing.T) {
 			alice, ours := f.leeds.as(1), map[string]string{"index/a.spx": "aaa", "rasters/tiles/d.tif": "aaa"}
 			alice.mkdir("Site.gdb")
 			f.createTree(alice)
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(10 * time.Second)
 			alice.applyChanges(ours)
 			f.cutUntilRegrant()
 			f.perth.as(2).applyChanges(theirs)
 			f.waitUntilConverged()
-			f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+			f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 				if request.GetCommit() != nil {
 					return time.Hour
 				}
 				return 0
 			}
 			f.healAndCommit()
-			f.leeds.delayResponse = nil
+			f.leeds.DelayResponse = nil
 			f.leeds.restart()
 			f.world.Sleep(3 * time.Second)
 			f.restoreHub()
@@ -187,7 +187,7 @@ func TestTreeIsCopiedOnceAcrossLostResponsesAndARestore(t *testing.T) {
 func TestCopyOfATreeKeepsTheRestrictionsOfAnotherOffice(t *testing.T) {
 	t.Parallel()
 	runWithTree(t, func(f *testCluster, alice, _ user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.rewrite("aaa", "Site.gdb/table")
 		f.cutUntilRegrant()
@@ -210,12 +210,12 @@ func TestCopyOfATreeOmitsADeletionThatWasRejectedBeforeIt(t *testing.T) {
 	t.Parallel()
 	runWithTree(t, func(f *testCluster, alice, bob user) {
 		ours, theirs := map[string]string{"index/a.spx": "", "table": "aaa"}, map[string]string{"table": "bbb"}
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.applyChanges(ours)
 		f.cutUntilRegrant()
 		bob.applyChanges(theirs)
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if mutations := request.GetCommit().GetMutations(); mutations != nil && mutations[0].GetInode() != nil {
 				return 2 * time.Second
 			}
@@ -229,12 +229,12 @@ func TestCopyOfATreeOmitsADeletionThatWasRejectedBeforeIt(t *testing.T) {
 // rejectTreeSave returns the open handle of alice, whose save has become a copy of Site.gdb.
 func (f *testCluster) rejectTreeSave(alice, bob user) []filesystem.HandleID {
 	handles := alice.openAll("Site.gdb/table")
-	f.leeds.isCut = true
+	f.leeds.IsCut = true
 	alice.saveAndSync("aaa", handles...)
 	f.world.Sleep(regrantWait)
 	bob.rewrite("bbb", "Site.gdb/table")
 	f.waitUntilConverged()
-	f.leeds.isCut = false
+	f.leeds.IsCut = false
 	f.world.Sleep(10 * time.Second)
 	return handles
 }
@@ -267,23 +267,23 @@ func TestNewDirectoryOfARejectedTreeEndsOnlyInTheCopy(t *testing.T) {
 			f.world.Sleep(10 * time.Minute)
 		},
 		"with a directory of an outage": func(f *testCluster, alice user, handles []filesystem.HandleID) {
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(10 * time.Second)
 			alice.mkdir("Site.gdb/late")
 			alice.mkdir("Site.gdb/late/deep")
 			alice.close(handles[0])
 			f.world.Sleep(20 * time.Second)
-			f.leeds.isCut = false
+			f.leeds.IsCut = false
 			f.world.Sleep(30 * time.Second)
 			_, err := f.perth.as(99).lookup("Site.gdb/late")
 			require.ErrorIs(f, err, filesystem.ErrNotFound)
 		},
 		"in an outage": func(f *testCluster, alice user, handles []filesystem.HandleID) {
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(10 * time.Second)
 			alice.close(handles[0])
 			f.world.Sleep(20 * time.Second)
-			f.leeds.isCut = false
+			f.leeds.IsCut = false
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -326,12 +326,12 @@ func TestSaveInANewDirectoryKeepsTheBranchOfItsTree(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithTree(t, func(f *testCluster, alice, bob user) {
 				handles := f.rejectTreeSave(alice, bob)
-				if f.leeds.isCut = !isDirectoryCommitted; f.leeds.isCut {
+				if f.leeds.IsCut = !isDirectoryCommitted; f.leeds.IsCut {
 					f.world.Sleep(10 * time.Second)
 				}
 				alice.mkdir("Site.gdb/new")
 				f.world.Sleep(2 * time.Second)
-				f.leeds.isCut = true
+				f.leeds.IsCut = true
 				f.world.Sleep(10 * time.Second)
 				alice.rewrite("aaa", "Site.gdb/new/part")
 				alice.close(handles[0])

@@ -13,7 +13,7 @@ func TestWriteOpenOfADocumentWaitsUntilItsEditSessionIsDurable(t *testing.T) {
 		editor := f.leeds.as(1)
 		editor.write("plan.dwg", "base")
 		f.waitUntilConverged()
-		f.leeds.durableDelay = time.Second
+		f.leeds.DurableDelay = time.Second
 		require.Equal(t, time.Second, f.measure(func() { editor.openPlan(forWriting) }))
 	})
 }

@@ -246,7 +246,7 @@ func TestWriteOpenIsAdmittedAgainIfItsNewFileIsRejectedWhileItWaitsForTheStandby
 		f.perth.as(2).write("new.txt", "theirs")
 		f.waitUntilConverged()
 		creator.close(handle)
-		f.leeds.isCut, f.leeds.durableDelay = false, 5*time.Second
+		f.leeds.IsCut, f.leeds.DurableDelay = false, 5*time.Second
 		_, text := creator.startClient(3).edit("new.txt")
 		require.Equal(t, "theirs", text)
 	})
@@ -290,9 +290,9 @@ func TestSaveReopensItsBranchAfterAnotherOfficeHasRemovedItsOwnerFile(t *testing
 		"pause of the filer": func(u user, handle filesystem.HandleID) func() {
 			u.close(handle)
 			return func() {
-				u.process.Pause()
+				u.Process.Pause()
 				u.testCluster.world.Sleep(8 * time.Second)
-				u.process.Resume()
+				u.Process.Resume()
 			}
 		},
 		"slow reopen": func(u user, handle filesystem.HandleID) func() {

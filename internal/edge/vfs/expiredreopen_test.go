@@ -10,7 +10,7 @@ func TestReopenAfterTheTermIsLabeledAsABranch(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, _, _ := f.startEdit()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(regrantWait)
 		first.edit("plan.dwg")
 		label, err := f.leeds.fs.GetLabel(first.stat("plan.dwg").Node)

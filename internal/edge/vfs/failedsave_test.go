@@ -36,7 +36,7 @@ func (f fullFile) WriteAt(data []byte, offset int64) (int, error) {
 // runFailedSave commits "base" as plan.dwg in an office that has a fullStore.
 func runFailedSave(t *testing.T, scenario func(f *testCluster, author user)) {
 	runCluster(t, func(f *testCluster) {
-		f.leeds.content = fullStore{f.blobs}
+		f.leeds.Content = fullStore{f.Blobs}
 		f.leeds.restart()
 		f.waitUntilConverged()
 		f.leeds.as(1).write("plan.dwg", "base")
@@ -100,9 +100,9 @@ func TestRefusedSaveDoesNotBecomeTheHeadLater(t *testing.T) {
 				runFailedSave(t, func(f *testCluster, author user) {
 					handle := author.openWithFlags("plan.dwg", forOverwriting)
 					author.writeHandle(handle, "ha")
-					f.leeds.durableErr = replica.ErrNoQuorum
+					f.leeds.DurableErr = replica.ErrNoQuorum
 					require.ErrorIs(t, save(f.leeds.fs, handle), replica.ErrNoQuorum)
-					f.leeds.durableErr = nil
+					f.leeds.DurableErr = nil
 					if restarts {
 						f.leeds.restart()
 					} else {
@@ -120,9 +120,9 @@ func TestRefusedSaveCanBeRepeatedThroughItsHandle(t *testing.T) {
 	runFailedSave(t, func(f *testCluster, author user) {
 		handle, _ := author.edit("plan.dwg")
 		author.writeHandle(handle, "ne")
-		f.leeds.durableErr = replica.ErrNoQuorum
+		f.leeds.DurableErr = replica.ErrNoQuorum
 		require.Error(t, f.leeds.fs.Fsync(handle))
-		f.leeds.durableErr = nil
+		f.leeds.DurableErr = nil
 		author.writeHandle(handle, "ne")
 		require.Error(t, f.leeds.fs.Fsync(handle))
 		require.NoError(t, author.tryWriteAt(handle, "xt", 2))
@@ -233,7 +233,7 @@ func TestEmptyingIsPublishedWithItsReplacement(t *testing.T) {
 func TestEmptyingIsPublishedWhenTheEditSessionEnds(t *testing.T) {
 	t.Parallel()
 	for name, endSession := range map[string]func(*testCluster){
-		"idle":     func(f *testCluster) { require.NoError(f, f.leeds.fs.WaitCommitted(time.Minute)); f.leeds.isCut = true },
+		"idle":     func(f *testCluster) { require.NoError(f, f.leeds.fs.WaitCommitted(time.Minute)); f.leeds.IsCut = true },
 		"failover": func(f *testCluster) { f.leeds.restart() },
 		"recall": func(f *testCluster) {
 			_, text := f.perth.as(2).edit("plan.dwg")

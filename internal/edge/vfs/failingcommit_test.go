@@ -35,8 +35,8 @@ func (s *failingStore) Upload(draft *api.Draft, transfer *content.Transfer) (*ap
 
 func runWithStoreOutage(t *testing.T, scenario func(f *testCluster, store *failingStore, alice, bob user)) {
 	runWithFiles(t, []string{"plan.dwg", "site.dwg"}, func(f *testCluster, alice, bob user) {
-		store := &failingStore{blobStore: f.blobs, testCluster: f, isDown: true}
-		f.leeds.content = store
+		store := &failingStore{blobStore: f.Blobs, testCluster: f, isDown: true}
+		f.leeds.Content = store
 		f.leeds.restart()
 		f.world.Sleep(10 * time.Second)
 		alice.revise("plan.dwg", "second")
@@ -96,7 +96,7 @@ func (s *congestedStore) Upload(draft *api.Draft, transfer *content.Transfer) (*
 
 func TestHandOffWaitsForAQueuedUploadThatHasFailedOnce(t *testing.T) {
 	runWithFiles(t, []string{"plan.dwg"}, func(f *testCluster, alice, bob user) {
-		f.leeds.content = &congestedStore{blobStore: f.blobs, testCluster: f}
+		f.leeds.Content = &congestedStore{blobStore: f.Blobs, testCluster: f}
 		f.leeds.restart()
 		f.world.Sleep(10 * time.Second)
 		alice.revise("plan.dwg", "second")

@@ -39,7 +39,7 @@ func (d *deferringPrimaryTerm) WaitDurable(position uint64) error {
 }
 
 func (d *deferringPrimaryTerm) crashProcess() {
-	d.process.Kill()
+	d.Process.Kill()
 	for _, record := range slices.Backward(d.undoRecords) {
 		d.office.Apply(record)
 	}
@@ -57,14 +57,14 @@ func TestAcknowledgedMoveSurvivesACrash(t *testing.T) {
 				users["leeds"].mkdir("current")
 				users["leeds"].write("current/plan.dwg", "old")
 				f.waitUntilConverged()
-				f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+				f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 					if request.GetFollow() != nil && mover == "leeds" { // the hub does not wait for the mover's feed
 						return time.Second
 					}
 					return 0
 				}
 				users[mover].rename("current", "archive")
-				f.leeds.isCut = true
+				f.leeds.IsCut = true
 				primaryTerm.crashProcess()
 				_, err := f.leeds.fs.Lookup(filesystem.Caller{}, filesystem.RootNode, "current")
 				if err == nil {

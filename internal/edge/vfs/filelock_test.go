@@ -82,7 +82,7 @@ func TestFormerFlockOfUnreachableOfficeRefusesNobody(t *testing.T) {
 			alice.takeFlock("table", isExclusive).Unlock()
 			bob.revise("table", "new")
 			f.world.Sleep(5 * time.Second)
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(15 * time.Second)
 			require.True(t, bob.takeFlock("table", exclusiveLock).IsConfirmed)
 		})
@@ -92,7 +92,7 @@ func TestFormerFlockOfUnreachableOfficeRefusesNobody(t *testing.T) {
 func TestSharedFlockFromAnOutageBindsOtherOfficesAfterIt(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"table"}, func(f *testCluster, alice, bob user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		require.False(t, alice.takeFlock("table", sharedLock).IsConfirmed)
 		f.healAndCommit()
 		bob.requireFlockRefusal("table", exclusiveLock, "leeds")
@@ -104,7 +104,7 @@ func TestOutageDoesNotGrantARefusedFlock(t *testing.T) {
 	runWithFiles(t, []string{"table"}, func(f *testCluster, alice, bob user) {
 		bob.takeFlock("table", sharedLock)
 		alice.requireFlockRefusal("table", exclusiveLock, "perth")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		_, err := alice.tryFlock("table", exclusiveLock)
 		require.ErrorIs(t, err, filesystem.ErrCutOff)
 	})
@@ -139,7 +139,7 @@ func TestWriterOfALockFileGetsNoFlockBesideAReaderInAnOutage(t *testing.T) {
 					alice.edit("job.lock")
 				}
 				f.world.Sleep(20 * time.Second)
-				f.leeds.isCut = true
+				f.leeds.IsCut = true
 				_, err := alice.tryFlock("job.lock", exclusiveLock)
 				require.ErrorIs(t, err, filesystem.ErrCutOff)
 			})
@@ -176,7 +176,7 @@ func TestLeaseFromRenameGrantsNoFlockInOutage(t *testing.T) {
 		bob.takeFlock("old.lock", sharedLock)
 		alice.rename("old.lock", "job.lock")
 		f.world.Sleep(5 * time.Second)
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.lockFile(alice.stat("job.lock").Node)
 		_, err := alice.tryFlock("job.lock", exclusiveLock)
@@ -198,7 +198,7 @@ func TestWriterGetsNoFlockBesideAReaderInAnOutage(t *testing.T) {
 					if f.world.Sleep(20 * time.Second); !isReaderFirst {
 						bob.takeFlock(path, sharedLock)
 					}
-					f.leeds.isCut = true
+					f.leeds.IsCut = true
 					_, err := alice.tryFlock(path, exclusiveLock)
 					require.ErrorIs(t, err, filesystem.ErrCutOff)
 				})
@@ -210,7 +210,7 @@ func TestWriterGetsNoFlockBesideAReaderInAnOutage(t *testing.T) {
 func TestSharedFlockIsUnconfirmedWhileTheFilesOfficeIsUnreachable(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"model.h5"}, func(f *testCluster, alice, bob user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.edit("model.h5")
 		alice.takeFlock("model.h5", exclusiveLock)
 		require.False(t, bob.takeFlock("model.h5", sharedLock).IsConfirmed)
@@ -221,7 +221,7 @@ func TestOutageBeforeTheLastHoldersSavesArriveGrantsNoFlock(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"mutex", "Site.gdb/counter"}, func(f *testCluster, alice, bob user) {
 		require.Equal(t, "old", bob.read("Site.gdb/counter"))
-		f.perth.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.perth.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetFollow() != nil || request.GetWatch() != nil {
 				return time.Minute
 			}
@@ -233,7 +233,7 @@ func TestOutageBeforeTheLastHoldersSavesArriveGrantsNoFlock(t *testing.T) {
 		f.world.Sleep(time.Second)
 		bob.edit("mutex")
 		f.world.Sleep(time.Second)
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		require.Equal(t, "old", bob.read("Site.gdb/counter"))
 		_, err := bob.tryFlock("mutex", exclusiveLock)
 		require.ErrorIs(t, err, filesystem.ErrCutOff)

@@ -28,7 +28,7 @@ func (f *testCluster) requireSets(expected map[string]string) {
 	f.world.Sleep(5 * time.Second)
 	f.waitUntilConverged()
 	for _, o := range []*office{f.leeds, f.perth} {
-		if o.isCut {
+		if o.IsCut {
 			continue
 		}
 		files := map[string]string{}
@@ -48,7 +48,7 @@ func (f *testCluster) requireSets(expected map[string]string) {
 				return fmt.Sprint(prefix, slices.Index(suffixes, suffix)+1)
 			})] = o.as(99).read(path)
 		}
-		require.Equal(f, expected, files, o.name)
+		require.Equal(f, expected, files, o.Name)
 	}
 }
 
@@ -112,12 +112,12 @@ func runWithFiles(t *testing.T, paths []string, scenario func(f *testCluster, al
 }
 
 func (f *testCluster) cutUntilRegrant() {
-	f.leeds.isCut = true
+	f.leeds.IsCut = true
 	f.world.Sleep(regrantWait)
 }
 
 func (f *testCluster) healAndCommit() {
-	f.leeds.isCut = false
+	f.leeds.IsCut = false
 	f.world.Sleep(8 * time.Second)
 }
 
@@ -153,7 +153,7 @@ func TestShapefileIsAppliedWholeOrKeptWhole(t *testing.T) {
 					t.Parallel()
 					runWithFiles(t, append(slices.Clone(shapefile), "Roads.prj"), func(f *testCluster, alice, bob user) {
 						handles := alice.openAll(shapefile...)
-						f.leeds.isCut = true
+						f.leeds.IsCut = true
 						alice.saveAndClose("aaa", handles[:savedInTerm]...)
 						f.cutUntilRegrant()
 						alice.saveAndClose("aaa", handles[savedInTerm:]...)
@@ -161,9 +161,9 @@ func TestShapefileIsAppliedWholeOrKeptWhole(t *testing.T) {
 						maps.Copy(expected, copies)
 						editElsewhere(bob, expected)
 						if hasFailover { // after the feed has brought the other office's change, and before the commit
-							f.leeds.delayRequest = delayCommits(time.Hour)
+							f.leeds.DelayRequest = delayCommits(time.Hour)
 							f.healAndCommit()
-							f.leeds.delayRequest = nil
+							f.leeds.DelayRequest = nil
 							f.leeds.restart()
 						}
 						f.healAndCommit()
@@ -189,7 +189,7 @@ func TestNewAndDeletedMembersFollowTheirSet(t *testing.T) {
 	for _, isContested := range []bool{false, true} {
 		runWithFiles(t, []string{"Roads.shp", "Roads.dbf", "Roads.qix"}, func(f *testCluster, alice, bob user) {
 			handles := alice.openAll("Roads.shp")
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(10 * time.Second)
 			alice.unlink("Roads.qix")
 			f.cutUntilRegrant()
@@ -268,7 +268,7 @@ func TestSetsThatTwoOfficesCreateInAShortOutageDoNotMix(t *testing.T) {
 	t.Parallel()
 	for _, text := range []string{"bbb", "aaa"} {
 		runWithFiles(t, nil, func(f *testCluster, alice, bob user) {
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(10 * time.Second)
 			alice.rewrite("aaa", "Roads.shp", "Roads.dbf", "notes.txt")
 			bob.rewrite(text, "Roads.shp", "Roads.dbf")
@@ -312,7 +312,7 @@ func TestDatabaseIsHandedOverWithItsJournal(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"roads.gpkg"}, func(f *testCluster, alice, bob user) {
 		handles := alice.openAll("roads.gpkg", "roads.gpkg-wal")
-		f.leeds.delayRequest = delayCommits(10 * time.Second)
+		f.leeds.DelayRequest = delayCommits(10 * time.Second)
 		alice.saveAndClose("aaa", handles[1])
 		alice.close(handles[0])
 		f.world.Sleep(8 * time.Second)
@@ -330,7 +330,7 @@ func TestDocumentDirectoryIsKeptWholeBesideTheOriginal(t *testing.T) {
 				"Site.gdb/a1.gdbtable": "old", "Site.gdb/a2.gdbtable": "bbb", "Site.gdb/timestamps": "old",
 				"Site~1.gdb/a1.gdbtable": "aaa", "Site~1.gdb/a2.gdbtable": "old", "Site~1.gdb/timestamps": "old",
 			}
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(10 * time.Second)
 			alice.rewrite("aaa", "Site.gdb/a1.gdbtable")
 			for index := range newFileCount {
@@ -355,7 +355,7 @@ func TestCutDoesNotSeparateMembersThatWereSavedTogether(t *testing.T) {
 			f.waitUntilConverged()
 			// Each commit takes a second longer than the one before.
 			commitCount := 0
-			f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 				if request.GetCommit() != nil {
 					commitCount++
 				}
@@ -366,7 +366,7 @@ func TestCutDoesNotSeparateMembersThatWereSavedTogether(t *testing.T) {
 				f.world.Sleep(150 * time.Millisecond)
 			}
 			f.world.Sleep(cutDelay)
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(10 * time.Second)
 			for _, path := range paths {
 				require.Equal(t, bob.read(paths[0]), bob.read(path), "%s after a cut at %s", path, cutDelay)
@@ -379,7 +379,7 @@ func TestConnectedOfficesEditNamesWithOneStemIndependently(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"plan.dwg", "plan.xlsx"}, func(f *testCluster, alice, bob user) {
 		drawing, sheet := alice.openAll("plan.dwg"), bob.openAll("plan.xlsx")
-		f.leeds.isCut = true // for less than the term
+		f.leeds.IsCut = true // for less than the term
 		bob.saveAndSync("bbb", sheet...)
 		alice.saveAndClose("aaa", drawing...)
 		f.world.Sleep(20 * time.Second)
@@ -400,7 +400,7 @@ func TestNameOfAnOwnerFileDoesNotReplaceANewerCommit(t *testing.T) {
 			f.healAndCommit()
 			require.Equal(t, "bbb", bob.read("x.dwl"))
 			request := &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{IncludeResolved: true}}}
-			conflicts := f.callHub("perth", request).GetListConflicts().GetConflicts()
+			conflicts := f.CallHub("perth", request).GetListConflicts().GetConflicts()
 			require.Len(t, conflicts, 1)
 			require.Equal(t, "x.dwl", conflicts[0].GetOriginal().GetName())
 			require.Equal(t, "leeds", conflicts[0].GetUser().GetOffice())
@@ -414,13 +414,13 @@ func (o *office) listSaveRecords() (records []replica.Record) {
 }
 
 func (f *testCluster) salvageRecords(records []replica.Record) {
-	require.NoError(f, replay.Salvage(vfs.Config{Hub: &office{testCluster: f, name: "leeds"}, Content: f.blobs, Scheduler: f.world.Root()}, records))
+	require.NoError(f, replay.Salvage(vfs.Config{Hub: f.NewOffice("leeds"), Content: f.Blobs, Scheduler: f.world.Root()}, records))
 }
 
 func TestSalvagedSetIsKeptWholeAndOnlyOnce(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, shapefile, func(f *testCluster, alice, bob user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.rewrite("aaa", "Roads.shp", "Roads.shx")
 		f.cutUntilRegrant()
 		bob.rewrite("bbb", "Roads.dbf")
@@ -442,7 +442,7 @@ func TestSalvagedFlushThatATakeoverPublishedMakesNoConflictCopy(t *testing.T) {
 		alice.writeHandle(handle, "aa1")
 		require.NoError(t, alice.fs.Flush(handle))
 		records := f.leeds.listSaveRecords()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.leeds.restart()
 		alice.rewrite("aa2", "plan.dwg") // supersedes the published flush, so that its version is in no history
 		f.healAndCommit()
@@ -456,14 +456,14 @@ func TestJournalThatGetsNoLeaseIsKeptWithItsDatabase(t *testing.T) {
 	runWithFiles(t, []string{"roads.gpkg"}, func(f *testCluster, alice, bob user) {
 		f.world.Sleep(5 * time.Second) // the directory lease is returned
 		handles := alice.openAll("roads.gpkg")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.rewrite("aaa", "roads.gpkg-wal")
 		alice.close(handles[0])
 		_, err := bob.tryOpen("roads.gpkg-wal", forWriting)
 		f.requireRefusal(err, "leeds")
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		bob.rewrite("bbb", "roads.gpkg-wal")
-		f.perth.isCut = false
+		f.perth.IsCut = false
 		f.waitUntilConverged()
 		f.healAndCommit()
 		f.requireSets(map[string]string{"roads.gpkg": "old", "roads.gpkg-wal": "aaa", "roads~perth1.gpkg": "old", "roads~perth1.gpkg-wal": "bbb"})
@@ -473,9 +473,9 @@ func TestJournalThatGetsNoLeaseIsKeptWithItsDatabase(t *testing.T) {
 func TestCopyOfASetDoesNotTakeTheStemOfAnotherCopy(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, nil, func(f *testCluster, alice, bob user) {
-		f.world.Sleep(time.Minute - time.Duration(f.leeds.process.WallTime().Second())*time.Second) // both copies get one time
+		f.world.Sleep(time.Minute - time.Duration(f.leeds.Process.WallTime().Second())*time.Second) // both copies get one time
 		for _, paths := range [][]string{{"roads.qix"}, {"roads.shp", "roads.dbf"}} {
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(6 * time.Second)
 			alice.rewrite("aaa", paths...)
 			bob.rewrite("bbb", paths...)
@@ -491,7 +491,7 @@ func TestCopyOfASetDoesNotTakeTheStemOfAnotherCopy(t *testing.T) {
 func TestSalvagedDocumentIsKeptWithoutItsCompanions(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"plan.dwg", "plan.bak"}, func(f *testCluster, alice, _ user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.rewrite("aaa", "plan.dwg")
 		f.salvageRecords(f.leeds.listSaveRecords())
 		f.requireSets(map[string]string{"plan.dwg": "old", "plan.bak": "old", "plan~1.dwg": "aaa"})
@@ -523,7 +523,7 @@ func TestRestoredHubRepeatsTheOutcomeOfASet(t *testing.T) {
 			alice.rewrite("old", shapefile...)
 			f.waitUntilConverged()
 			handles := alice.openAll("Roads.shp")
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			alice.unlink("Roads.shx")
 			f.cutUntilRegrant()
 			alice.saveAndClose("aaa", handles...)
@@ -532,11 +532,11 @@ func TestRestoredHubRepeatsTheOutcomeOfASet(t *testing.T) {
 				f.perth.as(2).rewrite("bbb", "Roads.dbf")
 				expected = map[string]string{"plan": "v1", "Roads.shp": "old", "Roads.shx": "old", "Roads.dbf": "bbb", "Roads~1.shp": "aaa", "Roads~1.dbf": "old"}
 			}
-			f.leeds.delayRequest = delayCommits(12 * time.Second)
-			f.leeds.isCut = false
+			f.leeds.DelayRequest = delayCommits(12 * time.Second)
+			f.leeds.IsCut = false
 			f.world.Sleep(4 * time.Second)
 			f.requireSets(expected)
-			f.leeds.delayRequest = nil
+			f.leeds.DelayRequest = nil
 			f.restoreHub()
 			f.requireSets(expected)
 		})
@@ -547,9 +547,9 @@ func TestCommitThatArrivesAfterTheRegrantKeepsItsWholeSet(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, shapefile, func(f *testCluster, alice, bob user) {
 		var delayed *api.HubRequest
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if request.GetCommit() != nil && delayed == nil {
-				delayed, f.leeds.isCut = request, true
+				delayed, f.leeds.IsCut = request, true
 			}
 			return 0
 		}
@@ -557,7 +557,7 @@ func TestCommitThatArrivesAfterTheRegrantKeepsItsWholeSet(t *testing.T) {
 		f.world.Sleep(regrantWait)
 		bob.rewrite("bbb", shapefile...)
 		f.waitUntilConverged()
-		require.True(t, f.callHub("leeds", delayed).GetCommit().GetRejected())
+		require.True(t, f.CallHub("leeds", delayed).GetCommit().GetRejected())
 		f.healAndCommit()
 		f.requireSets(map[string]string{
 			"Roads.shp": "bbb", "Roads.shx": "bbb", "Roads.dbf": "bbb", "Roads~1.shp": "aaa", "Roads~1.shx": "old", "Roads~1.dbf": "old",
@@ -574,8 +574,8 @@ func TestMovedFileSurvivesACollisionAndANewFileAtItsSource(t *testing.T) {
 			alice.rewrite("old", name+"1")
 			maps.Copy(expected, map[string]string{name + "1": "aaa", name + "/plan": "bbb", name + "/plan~1": "old"})
 		}
-		f.world.Sleep(2*time.Minute - time.Duration(f.leeds.process.WallTime().Second())*time.Second)
-		f.leeds.isCut = true
+		f.world.Sleep(2*time.Minute - time.Duration(f.leeds.Process.WallTime().Second())*time.Second)
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		for _, name := range names {
 			alice.rename(name+"1", name+"/plan")
@@ -591,7 +591,7 @@ func TestJournalIsFoundWhileTheFeedLags(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"roads.gpkg"}, func(f *testCluster, alice, bob user) {
 		bob.listFiles("", filesystem.RootNode)
-		f.perth.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.perth.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetFollow() != nil || request.GetWatch() != nil {
 				return time.Minute
 			}
@@ -629,7 +629,7 @@ func TestIdleDatabaseKeepsItsLeaseUntilItsJournalIsCommitted(t *testing.T) {
 	runWithFiles(t, []string{"roads.gpkg"}, func(f *testCluster, alice, bob user) {
 		bob.rewrite("bbb", "roads.gpkg") // the lease of a file that two offices write is returned when it is idle
 		f.waitUntilConverged()
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if request.GetCommit() != nil {
 				return time.Hour
 			}
@@ -648,7 +648,7 @@ func TestIdleDatabaseKeepsItsLeaseUntilItsJournalIsCommitted(t *testing.T) {
 func TestSalvagedMemberIsCopiedWithTheSavesBeforeIt(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, shapefile, func(f *testCluster, alice, bob user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.rewrite("aa1", "Roads.shp")
 		first := f.leeds.listSaveRecords()
 		alice.rewrite("aa2", "Roads.shx")
@@ -674,7 +674,7 @@ func TestSavesAndBranchOfASetAreOneSalvageUnit(t *testing.T) {
 		f.cutUntilRegrant()
 		bob.rewrite("bbb", "Roads.dbf")
 		f.healAndCommit()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.saveAndSync("aaa", handles...)
 		recordCounts := map[string]int{}
 		for _, record := range f.leeds.listSaveRecords() {
@@ -703,7 +703,7 @@ func TestOfficeNeedsReplacedVersionsUntilItsSetIsCopied(t *testing.T) {
 func TestCopyOfASetHasTheMemberThatATakeoverDidNotKnow(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, shapefile, func(f *testCluster, alice, bob user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.rewrite("aaa", "Roads.shp")
 		f.cutUntilRegrant()
 		bob.rewrite("bbb", "Roads.dbf")
@@ -738,7 +738,7 @@ func TestCollisionOfAnUncommittedOwnerFileCopiesNoDocumentWithItsStem(t *testing
 func TestSalvagedCopyHasAMemberThatALaterSaveSuperseded(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, shapefile, func(f *testCluster, alice, _ user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		handles := alice.openAll("Roads.shp", "Roads.shx")
 		alice.saveAndSync("aa1", handles...)
 		records := f.leeds.listSaveRecords()
@@ -763,7 +763,7 @@ func TestSalvagedCopyHasAMemberThatALaterSaveSuperseded(t *testing.T) {
 func TestJournalIsCopiedWithADatabaseThatBecameACopyAlone(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"roads.gpkg"}, func(f *testCluster, alice, bob user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.rewrite("aa1", "roads.gpkg")
 		first := f.leeds.listSaveRecords()
 		alice.rewrite("aa2", "roads.gpkg-wal")
@@ -780,7 +780,7 @@ func TestJournalIsCopiedWithADatabaseThatBecameACopyAlone(t *testing.T) {
 func TestJournalThatCollidesWithASalvagedOneIsKeptWithItsDatabase(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"roads.gpkg"}, func(f *testCluster, alice, _ user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.rewrite("aa1", "roads.gpkg-wal")
 		records := f.leeds.listSaveRecords()
 		for _, record := range records {

@@ -28,7 +28,7 @@ func TestBusyOfficeFillsCatalogInSmallPages(t *testing.T) {
 	for _, isLookedUp := range []bool{false, true} {
 		runCluster(t, func(f *testCluster) {
 			quito, maxEntryLimit := startEmptyOffice(f), uint32(0)
-			quito.delayResponse = func(request *api.HubRequest) time.Duration {
+			quito.DelayResponse = func(request *api.HubRequest) time.Duration {
 				maxEntryLimit = max(maxEntryLimit, request.GetList().GetEntryLimit())
 				return 0
 			}
@@ -37,7 +37,7 @@ func TestBusyOfficeFillsCatalogInSmallPages(t *testing.T) {
 			}
 			f.world.Sleep(10 * time.Second)
 			require.LessOrEqual(t, maxEntryLimit, uint32(256))
-			quito.isCut = true
+			quito.IsCut = true
 			entries, err := quito.fs.ReadDirectory(quito.as(2).caller, quito.as(2).stat("wide").Node)
 			require.NoError(t, err)
 			require.Len(t, entries, wideFileCount)
@@ -53,7 +53,7 @@ func TestReadingLargeDirectoryAdmitsOtherCalls(t *testing.T) {
 		reader, isLookedUp := f.perth.as(2), false
 		directory := reader.stat("wide").Node
 		reader.stat("wide/0")
-		f.perth.process.Go(func() {
+		f.perth.Process.Go(func() {
 			reader.stat("wide/0")
 			isLookedUp = true
 		})

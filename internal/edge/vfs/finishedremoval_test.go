@@ -37,7 +37,7 @@ func runFinishedRemovals(t *testing.T, checkResult func(f *testCluster, expected
 					expected[removal.backupName] = "old"
 				}
 				if removal.hasClientEnded {
-					f.leeds.endedClients = []filesystem.ClientID{alice.caller.Client}
+					f.leeds.EndedClients = []filesystem.ClientID{alice.caller.Client}
 				}
 				checkResult(f, expected)
 			})
@@ -48,10 +48,10 @@ func runFinishedRemovals(t *testing.T, checkResult func(f *testCluster, expected
 func TestFailoverDoesNotUndoAFinishedRemoval(t *testing.T) {
 	t.Parallel()
 	runFinishedRemovals(t, func(f *testCluster, expected map[string]string) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(4 * time.Second)
 		f.leeds.restart()
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(3 * time.Minute)
 		f.requireTree(expected)
 	})

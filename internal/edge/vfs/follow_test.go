@@ -27,7 +27,7 @@ func (f *testCluster) measureCreations(prefix string) (maxTime time.Duration) {
 func TestBusyFeedsNeedNoPollPerShard(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		f.perth.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.perth.DelayResponse = func(request *api.HubRequest) time.Duration {
 			require.Nil(t, request.GetWatch())
 			return 0
 		}
@@ -40,7 +40,7 @@ func TestFeedSurvivesReorderedAndLostResponses(t *testing.T) {
 	for _, delay := range []time.Duration{3 * roundTrip, time.Hour} {
 		runCluster(t, func(f *testCluster) {
 			responseCount := 0
-			f.perth.delayResponse = func(request *api.HubRequest) time.Duration {
+			f.perth.DelayResponse = func(request *api.HubRequest) time.Duration {
 				if request.GetFollow() != nil {
 					if responseCount++; responseCount%3 == 0 {
 						return delay
@@ -54,7 +54,7 @@ func TestFeedSurvivesReorderedAndLostResponses(t *testing.T) {
 				f.leeds.as(1).write(names[index], "one")
 			}
 			f.waitUntilConverged()
-			f.perth.isCut = true
+			f.perth.IsCut = true
 			require.Len(t, f.perth.as(2).readTree(""), len(names))
 		})
 	}

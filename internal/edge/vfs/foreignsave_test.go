@@ -188,7 +188,7 @@ func TestReloadIsNoProofAfterASaveThatMissedItsDocument(t *testing.T) {
 		alice.revise("plan.dwg", "alice 2")
 		f.waitUntilConverged()
 		request := &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{IncludeResolved: true}}}
-		require.True(t, slices.ContainsFunc(f.callHub("", request).GetListConflicts().GetConflicts(), func(conflict *api.Conflict) bool {
+		require.True(t, slices.ContainsFunc(f.CallHub("", request).GetListConflicts().GetConflicts(), func(conflict *api.Conflict) bool {
 			return conflict.GetOriginal().GetName() == "plan.dwg" && conflict.GetUser().GetUid() == 2
 		}), "a copy has the version of bob")
 	})

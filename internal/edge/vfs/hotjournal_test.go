@@ -15,7 +15,7 @@ func (f *testCluster) commitTransactionInOutage(writer user) {
 	writer.saveAndSync("aaa", database)
 	f.world.Sleep(time.Minute)
 	require.Equal(f, "jjj", f.perth.as(2).read("db-journal"))
-	f.leeds.isCut = true
+	f.leeds.IsCut = true
 	writer.unlink("db-journal")
 	writer.close(database)
 }
@@ -78,7 +78,7 @@ func TestRejectedDeletionOfAnEmptyRollbackJournalMakesNoCopy(t *testing.T) {
 	runWithFiles(t, []string{"db"}, func(f *testCluster, alice, bob user) {
 		alice.close(alice.openAll("db-journal")[0])
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.unlink("db-journal")
 		f.cutUntilRegrant()
 		bob.rewrite("bbb", "db")

@@ -30,15 +30,15 @@ func TestSaveOfALargeGeodatabaseIsOneCommit(t *testing.T) {
 			saveTables("old")
 			f.waitUntilConverged()
 			var commitSizes []int
-			f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
-				if commit := request.GetCommit(); commit != nil && !f.leeds.isCut {
+			f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
+				if commit := request.GetCommit(); commit != nil && !f.leeds.IsCut {
 					commitSizes = append(commitSizes, len(commit.Mutations))
 				}
 				return 0
 			}
-			f.leeds.isCut = isCut
+			f.leeds.IsCut = isCut
 			saveTables("new")
-			f.leeds.isCut = false
+			f.leeds.IsCut = false
 			f.waitUntilConverged()
 			require.Equal(t, []int{tableCount}, commitSizes)
 			require.Equal(t, "new", f.perth.as(2).read("Site.gdb/t0"))
@@ -56,7 +56,7 @@ func TestRejectedSaveOfALargeGeodatabaseIsOneCommitAndOneCopy(t *testing.T) {
 			alice.write(fmt.Sprint("Site.gdb/t", index), "old")
 		}
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.applyChanges(ours)
 		f.cutUntilRegrant()
@@ -90,11 +90,11 @@ func TestCopyOfAGeodatabaseSkipsNoFileForItsDeletedNames(t *testing.T) {
 		alice.rename("Site", "Site.gdb")
 		alice.revise("Site.gdb/a", "base")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.revise("Site.gdb/a", "leeds")
 		f.world.Sleep(2 * regrantWait)
 		f.perth.as(2).revise("Site.gdb/z", "perth")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.requireSets(map[string]string{
 			"Site.gdb/a": "base", "Site.gdb/y": "base", "Site.gdb/z": "perth", "Site~1.gdb/a": "leeds", "Site~1.gdb/y": "base", "Site~1.gdb/z": "base",
 		})
@@ -115,14 +115,14 @@ func TestIncompleteCopyOfASetIsMarkedAndRemovesNoOriginal(t *testing.T) {
 		alice.rename("Site", "Site.gdb")
 		alice.revise("Site.gdb/t0", "base")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.revise("Site.gdb/t0", "leeds")
 		f.world.Sleep(2 * regrantWait)
 		f.perth.as(2).revise("Site.gdb/t0", "perth")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		request := &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{}}}
-		conflicts := f.callHub("leeds", request).GetListConflicts().GetConflicts()
+		conflicts := f.CallHub("leeds", request).GetListConflicts().GetConflicts()
 		require.Len(t, conflicts, state.MaxCopiedMembers)
 		for _, conflict := range conflicts {
 			require.True(t, conflict.IsSetIncomplete)

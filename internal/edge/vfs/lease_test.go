@@ -40,7 +40,7 @@ func TestRepeatEditMakesNoRoundTrip(t *testing.T) {
 			engineer.mkdir("site")
 			engineer.write("site/plan.dwg", "one")
 			f.world.Sleep(10 * time.Second)
-			f.leeds.isCut = outage > 0
+			f.leeds.IsCut = outage > 0
 			f.world.Sleep(outage)
 			require.Zero(t, f.measure(func() {
 				handle, _ := engineer.edit("site/plan.dwg")
@@ -50,7 +50,7 @@ func TestRepeatEditMakesNoRoundTrip(t *testing.T) {
 				engineer.unlink("site/plan.dwl")
 				engineer.close(handle)
 			}), "outage %s", outage)
-			f.leeds.isCut = false
+			f.leeds.IsCut = false
 			f.requireTree(map[string]string{"site/plan.dwg": "three", "site/plan.bak": "two"})
 		})
 	}
@@ -59,11 +59,11 @@ func TestRepeatEditMakesNoRoundTrip(t *testing.T) {
 func TestRecallThatOvertakesItsGrantLeavesOneHolder(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetAcquire() == nil {
 				return 0
 			}
-			f.leeds.delayResponse = nil
+			f.leeds.DelayResponse = nil
 			return 4 * time.Second
 		}
 		var lateErr error
@@ -81,8 +81,8 @@ func TestSurrenderedLeaseStaysUnusableAfterARestartWhileCutOff(t *testing.T) {
 		f.leeds.as(1).write("plan.dwg", "one")
 		f.leeds.as(1).write("kept.dwg", "one")
 		f.waitUntilConverged()
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
-			f.leeds.isCut = f.leeds.isCut || request.GetRelease() != nil
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
+			f.leeds.IsCut = f.leeds.IsCut || request.GetRelease() != nil
 			return 0
 		}
 		f.perth.as(2).edit("plan.dwg")
@@ -91,7 +91,7 @@ func TestSurrenderedLeaseStaysUnusableAfterARestartWhileCutOff(t *testing.T) {
 		require.ErrorIs(t, err, filesystem.ErrCutOff)
 		f.leeds.as(1).edit("kept.dwg")
 
-		f.leeds.machine.Reboot()
+		f.leeds.Machine.Reboot()
 		f.leeds.restart()
 		_, err = f.leeds.as(2).tryOpen("kept.dwg", forWriting)
 		require.ErrorIs(t, err, filesystem.ErrCutOff, "a rebooted clock vouches for no term")
@@ -193,7 +193,7 @@ func TestCarvedOutNameNeverFallsUnderTheDirectoryLeaseAgain(t *testing.T) {
 func TestNewNameIsFoundDespiteALaggingFeed(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		f.perth.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.perth.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetWatch() != nil || request.GetFollow() != nil {
 				return time.Minute
 			}
@@ -261,7 +261,7 @@ func TestDelayedRenewalExtendsTheTermOnlyFromWhenItWasSent(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		const delay = 2 * time.Second
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetHeartbeat() != nil {
 				return delay
 			}
@@ -279,15 +279,15 @@ func TestSaveUnderAFrozenClockIsFencedAndKept(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
-		f.leeds.isCut = true
-		f.leeds.machine.SetClockRate(0)
+		f.leeds.IsCut = true
+		f.leeds.Machine.SetClockRate(0)
 		f.world.Sleep(regrantWait)
 		second.write("plan.dwg", "theirs")
 		require.Positive(t, f.leeds.fs.GetStatus().LeaseRemaining)
 		first.writeHandle(handle, "ours")
 		first.close(handle)
-		f.leeds.machine.SetClockRate(1)
-		f.leeds.isCut = false
+		f.leeds.Machine.SetClockRate(1)
+		f.leeds.IsCut = false
 		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "ours"})
 	})
 }
@@ -299,16 +299,16 @@ func TestRevivedLeaseDoesNotOpenAFileByItsFormerPath(t *testing.T) {
 		first.mkdir("current")
 		first.write("current/plan.dwg", "old")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(regrantWait)
 		second.rename("current", "archive")
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetWatch() != nil || request.GetFollow() != nil {
 				return time.Minute
 			}
 			return 0
 		}
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(3 * time.Second)
 		_, err := f.leeds.fs.Open(first.caller, first.stat("current/plan.dwg").Node, forWriting)
 		require.ErrorIs(t, err, filesystem.ErrStale)
@@ -331,7 +331,7 @@ func TestRecallWaitsForTheReleaseOfAClosedFile(t *testing.T) {
 func TestOwnerFileWaitsForASlowGrant(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetAcquire() != nil {
 				return 3 * time.Second
 			}

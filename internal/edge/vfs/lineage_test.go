@@ -190,7 +190,7 @@ func TestTemporaryDirectoryOfASaveLimitsNoEarlierVersion(t *testing.T) {
 					owner := f.leeds.as(ownerUID)
 					owner.runSteps("mkdir older; restrict older; sleep 1s; write a; commit; sleep 1s")
 					version := f.listVersions(owner.getKey("a"))[0]
-					if f.leeds.isCut = isCut; isCut {
+					if f.leeds.IsCut = isCut; isCut {
 						f.world.Sleep(10 * time.Second)
 					}
 					// An outage delays the last step, an rmdir, if the hub must learn of a restriction.
@@ -198,12 +198,12 @@ func TestTemporaryDirectoryOfASaveLimitsNoEarlierVersion(t *testing.T) {
 					if isCut && !isReadable && hasRemoval && !strings.Contains(directory, ";") {
 						owner.runSteps(earlierSteps)
 						require.ErrorIs(t, owner.fs.RemoveDirectory(owner.caller, filesystem.RootNode, directory), filesystem.ErrCutOff)
-						f.leeds.isCut = false
+						f.leeds.IsCut = false
 						owner.runSteps("commit; rmdir " + directory)
 					} else {
 						owner.runSteps(steps)
 					}
-					f.leeds.isCut = false
+					f.leeds.IsCut = false
 					f.waitUntilConverged()
 					require.Equal(t, isReadable, f.perth.as(outsiderUID).canRead(version))
 				})
@@ -219,7 +219,7 @@ func TestUncommittedRestrictionLimitsEarlierVersionsInItsOffice(t *testing.T) {
 			owner := f.leeds.as(ownerUID)
 			owner.runSteps("mkdir d; mkdir e; restrict e; write d/a; commit")
 			version := f.listVersions(owner.getKey("d/a"))[0]
-			f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 				if request.GetCommit() != nil {
 					return 5 * time.Second
 				}
@@ -298,7 +298,7 @@ func (f *testCluster) requireMode(expected uint32, path string) {
 	f.Helper()
 	f.waitUntilConverged()
 	for _, o := range []*office{f.leeds, f.perth} {
-		require.Equal(f, fmt.Sprintf("%o", expected), fmt.Sprintf("%o", o.as(ownerUID).stat(path).Inode.Mode), "%s in %s", path, o.name)
+		require.Equal(f, fmt.Sprintf("%o", expected), fmt.Sprintf("%o", o.as(ownerUID).stat(path).Inode.Mode), "%s in %s", path, o.Name)
 	}
 }
 
@@ -348,13 +348,13 @@ func TestUncontestedRestrictionLeavesLaterChangesOfItsGroup(t *testing.T) {
 				owner := f.leeds.as(ownerUID)
 				owner.runSteps("mkdir d; mkdir e; write d/a; commit")
 				owner.edit("d/a")
-				f.leeds.isCut = true
+				f.leeds.IsCut = true
 				f.world.Sleep(10 * time.Second)
 				owner.runSteps("restrict d/a")
 				f.leeds.restart() // the next record does not supersede the restriction
 				f.world.Sleep(leaseTerm - 5*time.Second)
 				f.leeds.as(ownerUID).runSteps(steps)
-				f.leeds.isCut = false
+				f.leeds.IsCut = false
 				f.world.Sleep(20 * time.Second)
 				f.requireMode(0o755, finalName)
 			})
@@ -368,15 +368,15 @@ func TestCopyFromAnOutageGetsTheRestrictionOfItsRenamedOriginal(t *testing.T) {
 		owner := f.leeds.as(ownerUID)
 		owner.runSteps("mkdir e; write a; commit")
 		handle, _ := owner.edit("a")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(2 * regrantWait)
 		f.perth.as(ownerUID).runSteps("mv a e/b; commit; restrict e/b; commit")
 		owner.writeHandle(handle, "late")
 		owner.close(handle)
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		request := &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{}}}
-		conflicts := f.callHub("leeds", request).GetListConflicts().GetConflicts()
+		conflicts := f.CallHub("leeds", request).GetListConflicts().GetConflicts()
 		require.Len(t, conflicts, 1)
 		f.requireMode(0o600, conflicts[0].CopyHead.Inode.Name)
 	})
@@ -388,18 +388,18 @@ func TestFileBeneathARestrictedDirectoryCommitsAfterTheRestriction(t *testing.T)
 		runCluster(t, func(f *testCluster) {
 			owner := f.leeds.as(ownerUID)
 			owner.runSteps("mkdir p; mkdir p/d; commit")
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			owner.runSteps("restrict p; write p/d/a")
 			if hasFailover {
 				f.leeds.restart()
 			}
-			f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 				if slices.ContainsFunc(request.GetCommit().GetMutations(), (*api.Mutation).GetIsRestriction) {
 					return 3 * time.Second
 				}
 				return 0
 			}
-			f.leeds.isCut = false
+			f.leeds.IsCut = false
 			f.waitUntilConverged()
 			directory, file := f.listVersions(owner.getKey("p"))[0], f.listVersions(owner.getKey("p/d/a"))[0]
 			require.GreaterOrEqual(t, file.CommitTime, directory.CommitTime)

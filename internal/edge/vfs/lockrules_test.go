@@ -21,10 +21,10 @@ func (u user) tryCreateExclusively(path string) (filesystem.HandleID, error) {
 // startBranch leaves plan.dwg open in Leeds after an outage in which Perth has committed "theirs".
 func (f *testCluster) startBranch() (first user, handle filesystem.HandleID) {
 	first, second, handle := f.startEdit()
-	f.leeds.isCut = true
+	f.leeds.IsCut = true
 	f.world.Sleep(regrantWait)
 	second.write("plan.dwg", "theirs")
-	f.leeds.isCut = false
+	f.leeds.IsCut = false
 	f.waitUntilConverged()
 	return first, handle
 }
@@ -248,13 +248,13 @@ func TestFileMovedToAnotherShardSurvivesARejectionWhenItsNameIsReused(t *testing
 			first.write("plan.dwg", "moved")
 			f.waitUntilConverged()
 			handle, _ := first.edit("plan.dwg")
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(10 * time.Second)
 			first.rename("plan.dwg", path)
 			f.world.Sleep(regrantWait)
 			first.close(handle)
 			first.write("plan.dwg", "next")
-			f.leeds.isCut = false
+			f.leeds.IsCut = false
 			f.waitUntilConverged()
 			require.Subset(t, slices.Collect(maps.Values(f.perth.as(2).readTree(""))), []string{"moved", "next"}, path)
 		})

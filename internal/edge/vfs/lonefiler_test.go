@@ -22,10 +22,11 @@ func TestTakeoverThatServesNobodyLeavesThePrimarysEditorItsProof(t *testing.T) {
 		editor.saveAndSync("first", handle)
 		f.waitUntilConverged()
 		var written []replica.Record
-		lone := &office{testCluster: f, name: "leeds", machine: f.world.NewMachine("lone"), isCut: true}
+		lone := f.wrapOffice(f.NewOffice("leeds"))
+		lone.Machine, lone.IsCut = f.world.NewMachine("lone"), true
 		f.leeds.Scan("", "z", func(record replica.Record) bool { return lone.Apply(record) > 0 })
 		lone.restartWith(recordingTerm{lone, &written})
-		lone.process.Kill()
+		lone.Process.Kill()
 		require.True(t, slices.ContainsFunc(written, func(record replica.Record) bool { return strings.HasPrefix(record.Key, replica.PrefixKnowledge) }))
 		editor.saveAndSync("second", handle)
 		f.waitUntilConverged()
@@ -64,8 +65,8 @@ func TestOpenOfALeasedFileReportsALossOfQuorumDuringItsWait(t *testing.T) {
 			f.leeds.restartWith(unpairedTerm{f.leeds, &confirmErr})
 			f.leeds.as(1).write("plan.dwg", "ours")
 			f.waitUntilConverged()
-			confirmErr, f.leeds.pairState.Mode, f.leeds.isCut = replica.ErrNotPaired, replica.ModeWriteThrough, true
-			f.leeds.process.Go(func() {
+			confirmErr, f.leeds.PairState.Mode, f.leeds.IsCut = replica.ErrNotPaired, replica.ModeWriteThrough, true
+			f.leeds.Process.Go(func() {
 				f.world.Sleep(time.Millisecond)
 				confirmErr = finalErr
 			})
@@ -79,22 +80,22 @@ func TestRecallOfABackupWaitsForASaveThatBeginsDuringTheHandOff(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"plan.dwg", "plan.bak"}, func(f *testCluster, alice, bob user) {
 		original, _ := alice.edit("plan.dwg")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.saveLikeAutoCAD("plan", "ours")
 		alice.close(original)
 		reopened, _ := alice.edit("plan.dwg")
 		f.world.Sleep(regrantWait)
 		bob.edit("plan.dwg")
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if request.GetCommit() != nil { // the hand-off of the backup waits for it
 				return 9 * time.Second
 			}
 			return 0
 		}
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(5 * time.Second)
-		f.leeds.process.Go(func() {
+		f.leeds.Process.Go(func() {
 			f.world.Sleep(1500 * time.Millisecond)
 			alice.saveLikeAutoCAD("plan", "ours again")
 			f.world.Sleep(300 * time.Millisecond)

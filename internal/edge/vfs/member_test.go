@@ -16,7 +16,7 @@ func TestFileClosedJustBeforeALongFailureIsNotReopened(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
 		first.close(handle)
-		f.leeds.process.Kill()
+		f.leeds.Process.Kill()
 		f.world.Sleep(regrantWait)
 		second.edit("plan.dwg")
 		f.leeds.restart()
@@ -52,7 +52,7 @@ func TestEachSaveThatAColleagueReplacesInALostSessionIsKept(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
 		colleagueHandle, _ := f.leeds.as(3).edit("plan.dwg")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(regrantWait)
 		second.write("plan.dwg", "theirs")
 		for index, text := range []string{"save 1", "save 2", "save 3", "save 4"} {
@@ -62,7 +62,7 @@ func TestEachSaveThatAColleagueReplacesInALostSessionIsKept(t *testing.T) {
 		}
 		first.close(handle)
 		first.close(colleagueHandle)
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		texts := f.readEveryFile()
 		require.Equal(t, "theirs", texts["plan.dwg"])
 		require.ElementsMatch(t, []string{"theirs", "save 1", "save 2", "save 3", "save 4"}, slices.Collect(maps.Values(texts)))

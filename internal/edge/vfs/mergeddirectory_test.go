@@ -16,20 +16,20 @@ func TestExclusiveCreateAfterAnOutageFindsTheFileOfAMergingDirectory(t *testing.
 		runCluster(t, func(f *testCluster) {
 			alice, bob := f.leeds.as(1), f.perth.as(2)
 			alice.readTree("")
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(10 * time.Second)
 			for _, maker := range []user{alice, bob} {
 				maker.mkdir("site")
 				maker.mkdir("site/drafts")
 			}
 			f.world.Sleep(5 * time.Second)
-			f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 				if request.GetAcquire().GetKey().GetName() == "site" { // like a backlog, it keeps the mkdir unsent
 					return 4 * time.Second
 				}
 				return 0
 			}
-			f.leeds.isCut = false
+			f.leeds.IsCut = false
 			f.world.Sleep(3 * time.Second)
 			require.True(t, f.leeds.fs.GetStatus().IsConnected)
 			handle, err := alice.tryCreateExclusively(directory + "/plan.dwg")
@@ -38,7 +38,7 @@ func TestExclusiveCreateAfterAnOutageFindsTheFileOfAMergingDirectory(t *testing.
 			require.Error(t, err)
 			require.NotErrorIs(t, err, filesystem.ErrCutOff)
 			alice.close(handle)
-			f.leeds.delayRequest = nil
+			f.leeds.DelayRequest = nil
 			f.world.Sleep(20 * time.Second)
 			require.Equal(t, map[string]string{directory + "/plan.dwg": ""}, bob.readTree(""))
 		})

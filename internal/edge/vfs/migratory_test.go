@@ -20,7 +20,7 @@ func TestLeaseIsReturnedOnlyWhileOfficesTakeTurns(t *testing.T) {
 			require.Equal(t, turn.roundTripCount*roundTrip, f.measure(func() {
 				handle, text := turn.office.as(1).edit("plan.dwg")
 				require.Equal(t, expectedText, text)
-				expectedText += turn.office.name
+				expectedText += turn.office.Name
 				turn.office.as(1).writeHandle(handle, expectedText)
 				turn.office.as(1).close(handle)
 			}).Round(roundTrip), "turn %d", index)

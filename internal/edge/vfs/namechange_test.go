@@ -14,9 +14,9 @@ import (
 // requireNoQuorum makes call wait in vain for the second party, for long enough that a commit could start.
 func (o *office) requireNoQuorum(call func() error) {
 	o.testCluster.Helper()
-	o.durableErr, o.durableDelay = replica.ErrNoQuorum, 5*time.Second
+	o.DurableErr, o.DurableDelay = replica.ErrNoQuorum, 5*time.Second
 	require.ErrorIs(o.testCluster, call(), replica.ErrNoQuorum)
-	o.durableErr = nil
+	o.DurableErr = nil
 }
 
 func TestFailedRenameHasNoEffect(t *testing.T) {
@@ -26,7 +26,7 @@ func TestFailedRenameHasNoEffect(t *testing.T) {
 			for _, failsOver := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s,isCommitted=%t,failsOver=%t", destination, isCommitted, failsOver), func(t *testing.T) {
 					runWithFiles(t, []string{"plan.dwg"}, func(f *testCluster, alice, _ user) {
-						f.leeds.isCut = !isCommitted
+						f.leeds.IsCut = !isCommitted
 						f.world.Sleep(10 * time.Second)
 						alice.revise("plan.dwg", "aa1")
 						alice.write("new.part", "aa2")

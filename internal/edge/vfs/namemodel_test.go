@@ -150,7 +150,7 @@ func (c *modelClient) runCall(call nameCall) {
 	isSetupWrite, isNameChange := call.phase == phaseSetup && call.kind == "write", slices.Contains([]string{"rename", "rotate", "unlink"}, call.kind)
 	if c.isProcessPerCall && (isSetupWrite || isNameChange && !call.isStep && c.handles[call.path] == 0) {
 		c.caller.Client = filesystem.ClientID(1000 + call.serial)
-		defer func(client filesystem.ClientID) { c.endedClients = append(c.endedClients, client) }(c.caller.Client)
+		defer func(client filesystem.ClientID) { c.EndedClients = append(c.EndedClients, client) }(c.caller.Client)
 	}
 	isRemoval := call.kind == "rename" || call.kind == "rotate" || call.kind == "unlink"
 	c.hasEditorRemoved = c.hasEditorRemoved || isRemoval && c.caller.Client == filesystem.ClientID(c.caller.UID)
@@ -158,7 +158,7 @@ func (c *modelClient) runCall(call nameCall) {
 	if errors.Is(err, filesystem.ErrStale) { // the kernel walks the path again
 		err = c.tryCall(call)
 	}
-	c.log = append(c.log, fmt.Sprintf("%s %s %s (t%d): %v", c.testCluster.world.Now(), c.name, call, call.serial, err))
+	c.log = append(c.log, fmt.Sprintf("%s %s %s (t%d): %v", c.testCluster.world.Now(), c.Name, call, call.serial, err))
 	if err != nil {
 		return
 	}

@@ -38,7 +38,7 @@ func TestFailedSaveUnderAnOwnerNameKeepsThePreviousVersion(t *testing.T) {
 func TestSaveUnderAnOwnerNameIsSalvaged(t *testing.T) {
 	t.Parallel()
 	runWithOwnerName(t, func(f *testCluster, author user, path string) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		author.write(path, "next")
 		f.salvageRecords(f.leeds.listSaveRecords())
 		require.Contains(f, f.readConflictCopies(), "next")
@@ -135,7 +135,7 @@ func TestRenameOfACommittedTemporaryFileToAContestedNewNameIsKept(t *testing.T) 
 	runFailedSave(t, func(f *testCluster, author user) {
 		author.write("new 1.dat", "mine")
 		f.requireTree(map[string]string{"plan.dwg": "base", "new 1.dat": "mine"})
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		author.rename("new 1.dat", "notes.txt")
 		f.cutUntilRegrant()
@@ -148,7 +148,7 @@ func TestRenameOfACommittedTemporaryFileToAContestedNewNameIsKept(t *testing.T) 
 func TestUncommittedOwnerFileKeepsNoDocumentOnABranch(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"site.dgn", "site.dwl"}, func(f *testCluster, alice, bob user) {
-		f.leeds.delayRequest = delayCommits(time.Hour)
+		f.leeds.DelayRequest = delayCommits(time.Hour)
 		alice.rewrite("aaa", "site.dwl")
 		f.cutUntilRegrant()
 		bob.rewrite("bbb", "site.dgn")

@@ -19,7 +19,7 @@ func TestRenameOntoABackupThatAnotherOfficeHasOpenKeepsTheDocumentVisible(t *tes
 			editor.write("plan.dwg", "base")
 			f.waitUntilConverged()
 			handle, _ := editor.edit("plan.dwg")
-			if f.leeds.isCut = isCut; isCut {
+			if f.leeds.IsCut = isCut; isCut {
 				f.world.Sleep(10 * time.Second)
 			}
 			editor.saveAndClose("ours", handle)
@@ -28,7 +28,7 @@ func TestRenameOntoABackupThatAnotherOfficeHasOpenKeepsTheDocumentVisible(t *tes
 			} else {
 				f.requireRefusal(err, "perth")
 			}
-			f.leeds.isCut = false
+			f.leeds.IsCut = false
 			f.world.Sleep(3 * time.Minute)
 			colleague.saveAndClose("theirs", backup)
 			f.waitUntilConverged()

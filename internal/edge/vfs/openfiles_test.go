@@ -15,7 +15,7 @@ func (f *testCluster) requireOpenFileCount(expected int) {
 	f.Helper()
 	f.world.Sleep(10 * time.Second)
 	request := &api.ListLocksRequest{Limit: 1, Filter: &api.ListFilter{}}
-	list := f.callHub(f.perth.name, &api.HubRequest{Body: &api.HubRequest_ListLocks{ListLocks: request}}).GetListLocks()
+	list := f.CallHub(f.perth.Name, &api.HubRequest{Body: &api.HubRequest_ListLocks{ListLocks: request}}).GetListLocks()
 	require.EqualValues(f, expected, list.GetMatchCount())
 }
 
@@ -24,7 +24,7 @@ func TestHeartbeatsCarryEachChangeOfTheOpenFilesOnce(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		const fileCount = 4200 // more than one heartbeat carries
 		alice, changeCount := f.leeds.as(1), 0
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			for _, heartbeat := range request.GetHeartbeat().GetShards() {
 				changeCount += len(heartbeat.GetOpenFiles()) + len(heartbeat.GetClosedFiles())
 			}
@@ -41,11 +41,11 @@ func TestHeartbeatsCarryEachChangeOfTheOpenFilesOnce(t *testing.T) {
 		f.requireOpenFileCount(fileCount - 1)
 		require.Equal(f, fileCount+1, changeCount)
 
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.close(handles[1])
 		f.world.Sleep(3 * time.Second)
 		alice.close(handles[2])
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.requireOpenFileCount(fileCount - 3)
 		f.leeds.restart()
 		f.requireOpenFileCount(fileCount - 3)

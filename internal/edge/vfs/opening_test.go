@@ -23,7 +23,7 @@ func (p *laggingPair) replicate() {
 }
 
 func (p *laggingPair) Confirm(renewal replica.ClockReading, term time.Duration) error {
-	if p.pairState.Mode == replica.ModeWriteThrough {
+	if p.PairState.Mode == replica.ModeWriteThrough {
 		return replica.ErrNotPaired
 	}
 	p.replicate()
@@ -39,9 +39,9 @@ func (p *laggingPair) WaitDurable(position uint64) error {
 
 // failOver restarts the office with the records of its second party.
 func (p *laggingPair) failOver() {
-	p.process.Kill()
+	p.Process.Kill()
 	p.Apply(append([]replica.Record{replica.NewPrefixDeletion(p.prefix)}, p.replicated...)...)
-	p.pairState.Mode = replica.ModePaired
+	p.PairState.Mode = replica.ModePaired
 	p.restart()
 }
 
@@ -55,7 +55,7 @@ func TestWriteOpenSurvivesAnImmediateFailover(t *testing.T) {
 					f.leeds.restartWith(pair)
 					map[string]*office{"leeds": f.leeds, "perth": f.perth}[holder].as(1).write("plan.dwg", "base")
 					f.waitUntilConverged()
-					f.leeds.pairState.Mode = mode
+					f.leeds.PairState.Mode = mode
 					duration := f.measure(func() {
 						_, err := f.leeds.as(1).tryOpen("plan.dwg", forWriting)
 						require.NoError(t, err)
@@ -79,7 +79,7 @@ func TestWriteOpenThatMayNotHaveReturnedIsNotRepeatedWithoutALease(t *testing.T)
 		f.leeds.restartWith(pair)
 		f.leeds.as(1).write("plan.dwg", "base")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(leaseTerm / 2)
 		_, err := f.leeds.as(1).tryOpen("plan.dwg", forWriting)
 		require.NoError(t, err)

@@ -17,7 +17,7 @@ var (
 
 // delayFeed makes the office's change feed lag by a second.
 func (o *office) delayFeed() {
-	o.delayResponse = func(request *api.HubRequest) time.Duration {
+	o.DelayResponse = func(request *api.HubRequest) time.Duration {
 		if request.GetFollow() != nil || request.GetWatch() != nil {
 			return time.Second
 		}
@@ -27,7 +27,7 @@ func (o *office) delayFeed() {
 
 // delayCommitsOf makes each commit of name take 5 s to reach the hub, as a large upload does.
 func (o *office) delayCommitsOf(name string) {
-	o.delayRequest = func(request *api.HubRequest) time.Duration {
+	o.DelayRequest = func(request *api.HubRequest) time.Duration {
 		for _, mutation := range request.GetCommit().GetMutations() {
 			if mutation.GetKey().GetName() == name {
 				return 5 * time.Second
@@ -153,7 +153,7 @@ func TestMutexPassesWithARemovalThatResemblesASave(t *testing.T) {
 				alice.write("summary.tmp", "total")
 				alice.rename("log", "log.bak")
 				alice.close(alice.lockFile(alice.stat("jobs/mutex").Node).Handle)
-				f.leeds.endedClients = endedClients
+				f.leeds.EndedClients = endedClients
 				f.world.Sleep(2 * time.Second)
 				startTime := f.world.Now()
 				bob.lockFile(bob.stat("jobs/mutex").Node)
@@ -320,11 +320,11 @@ func TestOfficesDoNotDeadlockOnEachOthersLockFiles(t *testing.T) {
 		saveUnderLock(bob, "b.lock", "budget", "first")
 		f.waitUntilConverged()
 		f.world.Sleep(5 * time.Second)
-		f.leeds.isCut, f.perth.isCut = true, true
+		f.leeds.IsCut, f.perth.IsCut = true, true
 		f.world.Sleep(8 * time.Second)
 		saveUnderLock(alice, "b.lock", "plan", "second")
 		saveUnderLock(bob, "a.lock", "budget", "second")
-		f.leeds.isCut, f.perth.isCut = false, false
+		f.leeds.IsCut, f.perth.IsCut = false, false
 		f.world.Sleep(30 * time.Second)
 		f.requireTree(map[string]string{"plan": "second", "budget": "second"})
 	})
@@ -384,7 +384,7 @@ func TestOwnerNameNeedsItsLeaseInAnOutage(t *testing.T) {
 		f.waitUntilConverged()
 		bob.edit("~$budget.xlsx")
 		alice.read("~$budget.xlsx")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		_, err := alice.tryOpen("~$budget.xlsx", forWriting)
 		require.ErrorIs(t, err, filesystem.ErrCutOff)
 	})
@@ -404,7 +404,7 @@ func TestWriteOpenVerifiesTheSymlinksOfItsPath(t *testing.T) {
 		f.world.Sleep(5 * time.Second)
 		alice.caller.Symlinks = []filesystem.NodeID{alice.stat("current").Node}
 		plan := alice.stat("first/plan").Node
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		_, err = alice.fs.Open(alice.caller, plan, forWriting)
 		require.ErrorIs(t, err, filesystem.ErrCutOff)
@@ -414,7 +414,7 @@ func TestWriteOpenVerifiesTheSymlinksOfItsPath(t *testing.T) {
 		bob.unlink("current")
 		_, err = bob.fs.MakeSymlink(bob.caller, filesystem.RootNode, "current", "second")
 		require.NoError(t, err)
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		_, err = alice.fs.Open(alice.caller, plan, forWriting)
 		require.ErrorIs(t, err, filesystem.ErrStale)

@@ -36,7 +36,7 @@ func measureOutage(b *testing.B, f *testCluster) {
 	offices := []*office{f.leeds, f.perth, f.newOffice("quito"), f.newOffice("riga")}
 	f.world.Sleep(2 * time.Second)
 	for index, o := range append(offices, f.perth) {
-		directory := o.name
+		directory := o.Name
 		if index == len(offices) {
 			directory = "shared"
 		}
@@ -52,19 +52,19 @@ func measureOutage(b *testing.B, f *testCluster) {
 	counts, isOpen := map[string]float64{}, map[string]bool{}
 	var sharedWait time.Duration
 	for step := 0; time.Duration(step)*time.Second < warmUp+outage; step++ {
-		f.leeds.isCut = time.Duration(step)*time.Second >= warmUp
+		f.leeds.IsCut = time.Duration(step)*time.Second >= warmUp
 		engineer, editTime := offices[step%len(offices)].as(uint32(step+1)), time.Duration(random.ExpFloat64()*float64(90*time.Second))
-		path, isShared := fmt.Sprintf("%s/%d", engineer.name, own.Uint64()), random.IntN(5) == 0
+		path, isShared := fmt.Sprintf("%s/%d", engineer.Name, own.Uint64()), random.IntN(5) == 0
 		if isShared {
 			path = fmt.Sprint("shared/", shared.Uint64())
 		}
-		if f.world.Sleep(time.Second); isOpen[engineer.name+path] { // Samba would refuse a second editor in one office
+		if f.world.Sleep(time.Second); isOpen[engineer.Name+path] { // Samba would refuse a second editor in one office
 			continue
 		}
-		isOpen[engineer.name+path] = true
+		isOpen[engineer.Name+path] = true
 		f.world.Root().Go(func() {
-			defer delete(isOpen, engineer.name+path)
-			start, isOutage := f.world.Now(), f.leeds.isCut
+			defer delete(isOpen, engineer.Name+path)
+			start, isOutage := f.world.Now(), f.leeds.IsCut
 			handle, err := engineer.tryOpen(path, forWriting)
 			busy, isBusy := errors.AsType[*filesystem.BusyError](err)
 			switch {
@@ -83,7 +83,7 @@ func measureOutage(b *testing.B, f *testCluster) {
 			}
 		})
 	}
-	f.leeds.isCut = false
+	f.leeds.IsCut = false
 	f.world.Sleep(20 * time.Minute)
 	for path := range f.perth.as(0).readTree("shared/") {
 		if strings.Contains(path, "(conflict") {
@@ -102,12 +102,12 @@ func TestNewNameWaitsForTheDirectoryLeaseOfAnUnreachableOffice(t *testing.T) {
 		f.perth.as(2).mkdir("site")
 		f.world.Sleep(time.Second)
 		f.leeds.as(1).readTree("")
-		f.leeds.isCut, f.perth.isCut = true, true
+		f.leeds.IsCut, f.perth.IsCut = true, true
 		f.world.Sleep(10 * time.Second)
 		f.leeds.as(1).write("site/plan.dwg", "plan")
 		f.leeds.as(1).mkdir("site/drafts")
 		f.leeds.as(1).write("site/drafts/draft.dwg", "draft")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(regrantWait)
 		f.requireTree(map[string]string{"site/plan.dwg": "plan", "site/drafts/draft.dwg": "draft"})
 	})

@@ -23,7 +23,7 @@ func TestSaveInAnOutageReplacesAnUnleasedBackup(t *testing.T) {
 					f.perth.as(2).write("other.txt", "other")
 					editor, colleague, handle := f.startEdit()
 					editor.readTree("")
-					f.leeds.isCut = true
+					f.leeds.IsCut = true
 					f.world.Sleep(10 * time.Second)
 					editor.write("sav1.tmp", "next")
 					require.ErrorIs(t, editor.tryRename("sav1.tmp", "other.txt"), filesystem.ErrCutOff)
@@ -56,7 +56,7 @@ func TestRenameOntoAContestedBackupKeepsTheDocumentVisible(t *testing.T) {
 				editor.close(handle)
 			}
 			editor.readTree("")
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(10 * time.Second)
 			editor.rename("plan.dwg", "plan.dwg.old")
 			if isOpen {
@@ -108,7 +108,7 @@ func TestSaveInAnOutageSucceedsWhateverItDoesWithItsBackup(t *testing.T) {
 					}
 					editor, colleague, handle := f.startEdit()
 					editor.readTree("")
-					f.leeds.isCut = true
+					f.leeds.IsCut = true
 					f.world.Sleep(10 * time.Second)
 					for _, text := range []string{"first", "second"} {
 						save.makeBackup(editor, save.backup)
@@ -150,7 +150,7 @@ func TestOutageRefusesChangesOfFilesThatAreNoBackups(t *testing.T) {
 		require.NoError(t, err)
 		editor.saveAndSync("ours", slow)
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		editor.write("sav1.tmp", "ours")
 		require.ErrorIs(t, editor.tryRename("planet.new", "planet.dwg"), filesystem.ErrCutOff)
@@ -175,7 +175,7 @@ func TestDocumentIsNoBackupOfItsTemporaryFile(t *testing.T) {
 					editor, temporary := f.leeds.as(1), document+".3c9e8ab3"
 					editor.readTree("")
 					cutLink := func() {
-						f.leeds.isCut = true
+						f.leeds.IsCut = true
 						f.world.Sleep(10 * time.Second)
 					}
 					if !isCommitted {
@@ -212,7 +212,7 @@ func TestDocumentThatPassesAsBackupKeepsEverySave(t *testing.T) {
 					second := editor.startClient(77)
 					second.read(document)
 					editor.readTree("")
-					f.leeds.isCut = true
+					f.leeds.IsCut = true
 					f.world.Sleep(10 * time.Second)
 					editor.saveAndClose("first", handle)
 					editor.rename("plan.dwg", document)
@@ -236,7 +236,7 @@ func TestCollisionOfNewFileLeavesLeasedSaveOfItsStem(t *testing.T) {
 		runClusterWithTerm(t, 30*time.Minute, func(f *testCluster) {
 			editor, colleague, handle := f.startEdit()
 			editor.readTree("")
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(10 * time.Second)
 			editor.write("plan.skb", "base")
 			if editor.saveAndSync("ours", handle); !isOpen {

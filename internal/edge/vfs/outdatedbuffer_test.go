@@ -210,7 +210,7 @@ func TestReloadAfterARejectedSaveIsNoSignOfACurrentBuffer(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		editor, colleague, handle := f.startEdit()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		editor.saveAndClose("ours", handle)
 		f.world.Sleep(regrantWait)
 		colleague.write("plan.dwg", "theirs")
@@ -254,7 +254,7 @@ func TestEditorThatHasLoadedTheFileIsNoPlotter(t *testing.T) {
 		alice, bob := f.leeds.as(1), f.perth.as(2)
 		for _, editor := range []user{alice, bob} {
 			editor.read("plan.dwg")
-			editor.write("plan.dwg", fmt.Sprint("first of ", editor.name))
+			editor.write("plan.dwg", fmt.Sprint("first of ", editor.Name))
 			f.waitUntilConverged()
 		}
 		alice.write("plan.dwg", "second of leeds")
@@ -282,7 +282,7 @@ func (o *office) takeOverOutOfSync(userRecords []replica.Record) {
 		o.Apply(replica.NewPrefixDeletion(prefix))
 	}
 	o.Apply(userRecords...)
-	o.pairState.Epoch++
+	o.PairState.Epoch++
 	o.restart()
 	o.testCluster.world.Sleep(5 * time.Second)
 }
@@ -337,14 +337,15 @@ func TestLoadFromTheLoneMachineOfASplitPairSurvivesTheMerge(t *testing.T) {
 		f.waitUntilConverged()
 		editor.read("plan.dwg")
 		var written []replica.Record
-		lone := &office{testCluster: f, name: "leeds", machine: f.world.NewMachine("lone"), isCut: true}
+		lone := f.wrapOffice(f.NewOffice("leeds"))
+		lone.Machine, lone.IsCut = f.world.NewMachine("lone"), true
 		f.leeds.Scan("", "z", func(record replica.Record) bool { return lone.Apply(record) > 0 })
 		lone.restartWith(recordingTerm{lone, &written})
 		f.perth.as(2).write("plan.dwg", "theirs")
 		f.waitUntilConverged()
 		require.Equal(t, "theirs", editor.read("plan.dwg"))
 		require.Equal(t, "base", lone.as(1).read("plan.dwg"))
-		lone.process.Kill()
+		lone.Process.Kill()
 		for _, record := range written {
 			if strings.HasPrefix(record.Key, replica.PrefixKnowledge) {
 				merged := provenance.NewRecord(replica.Load[api.KnowledgeRecord](f.leeds, record.Key))
@@ -367,10 +368,10 @@ func TestCallThatFoundItsNameAbsentKeepsAnotherOfficesFileVisible(t *testing.T) 
 			runCluster(t, func(f *testCluster) {
 				f.leeds.as(1).write("draft", "ours")
 				f.waitUntilConverged()
-				f.perth.delayRequest = func(request *api.HubRequest) time.Duration {
+				f.perth.DelayRequest = func(request *api.HubRequest) time.Duration {
 					return map[bool]time.Duration{true: time.Second}[request.GetCommit() != nil]
 				}
-				f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+				f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 					return map[bool]time.Duration{true: time.Second}[request.GetWatch() != nil]
 				}
 				f.perth.as(2).write("plan.dwg", "theirs")

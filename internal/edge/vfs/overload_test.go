@@ -14,7 +14,7 @@ import (
 func (o *office) overload() {
 	world := o.testCluster.world
 	startTime := world.Now()
-	o.delayRequest = func(*api.HubRequest) time.Duration {
+	o.DelayRequest = func(*api.HubRequest) time.Duration {
 		burstTime := startTime
 		for period := time.Second; burstTime < world.Now(); period = min(period*3/2, 8*time.Second) {
 			burstTime += period
@@ -36,7 +36,7 @@ func TestOverloadedOfficeIsNeitherCutOffNorUnreachable(t *testing.T) {
 			results = append(results, f.leeds.as(index).startWriteOpen(theirs[index]), f.perth.as(index).startWriteOpen(ours[index]))
 			f.world.Sleep(time.Second)
 		}
-		f.leeds.delayRequest = nil
+		f.leeds.DelayRequest = nil
 		f.world.Sleep(30 * time.Second)
 		for index, err := range results {
 			require.NoError(t, *err, index)
@@ -44,7 +44,7 @@ func TestOverloadedOfficeIsNeitherCutOffNorUnreachable(t *testing.T) {
 
 		f.perth.as(1).write("other.dwg", "base")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		err := f.leeds.as(1).startWriteOpen("other.dwg")
 		f.world.Sleep(5 * time.Second)
 		require.ErrorIs(t, *err, filesystem.ErrCutOff, "the timeout has returned to normal")
@@ -63,7 +63,7 @@ func TestClosedFileIsNotRefusedWhileItsOfficeIsSlow(t *testing.T) {
 		"the release waits for the disk": func(u user, handle filesystem.HandleID) {
 			require.NoError(t, u.fs.Flush(handle))
 			u.writeHandle(handle, "mapped")
-			u.durableDelay = 5 * time.Second
+			u.DurableDelay = 5 * time.Second
 			u.fs.Release(handle)
 		},
 	} {
@@ -86,7 +86,7 @@ func TestOfficeIsNotCutOffBeforeAHeartbeatHasFailed(t *testing.T) {
 		f.waitUntilConverged()
 		// No call returns, not even with a timeout, as when its task waits for the mutex.
 		stallEnd := f.world.Now() + 9*time.Second
-		f.leeds.delayResponse = func(*api.HubRequest) time.Duration { return max(stallEnd-f.world.Now(), 0) }
+		f.leeds.DelayResponse = func(*api.HubRequest) time.Duration { return max(stallEnd-f.world.Now(), 0) }
 		f.world.Sleep(7 * time.Second)
 		f.leeds.as(1).editAll("plan.dwg")
 	})

@@ -65,13 +65,13 @@ func TestOwnFileInAnUnsentDirectoryDoesNotHideItsMove(t *testing.T) {
 		second.mkdir("current")
 		second.rename("current", "issued")
 		f.waitUntilConverged()
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetAcquire() != nil {
 				return 4 * time.Second
 			}
 			return 0
 		}
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(3 * time.Second)
 		_, err := first.fs.Open(first.caller, node, forWriting)
 		require.ErrorIs(t, err, filesystem.ErrStale)
@@ -93,7 +93,7 @@ func TestFileMayBeStaleWhileAShardOnItsPathIsUnreachable(t *testing.T) {
 			label, err := f.leeds.fs.GetLabel(node)
 			require.NoError(t, err)
 			require.Equal(t, expected, label.MayBeStale)
-			f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+			f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 				if heartbeat := request.GetHeartbeat(); heartbeat != nil {
 					heartbeat.Shards = slices.DeleteFunc(heartbeat.Shards, func(shard *api.ShardHeartbeat) bool { return shard.GetShard() == rootShard })
 				}
@@ -113,7 +113,7 @@ func TestCatalogOfWaitCurrentSurvivesAFailover(t *testing.T) {
 		f.perth.as(2).write("plan", "base")
 		require.NoError(t, f.perth.fs.WaitCommitted(time.Minute))
 		require.NoError(t, f.leeds.fs.WaitCurrent(time.Minute))
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		pair.failOver()
 		require.Equal(t, "base", f.leeds.as(1).read("plan"))
 	})

@@ -39,7 +39,7 @@ type permissionsWorkload struct {
 func (w *permissionsWorkload) runStep(random *rand.Rand) {
 	path, kind := "plan.dwg", api.Kind_KIND_FILE
 	step := random.IntN(8)
-	w.testCluster.Logf("%s: step %d", w.name, step)
+	w.testCluster.Logf("%s: step %d", w.Name, step)
 	switch step {
 	case 0, 1, 2: // a write-open alone, a save in place, a save by rename
 		handle, err := w.tryOpen(path, forWriting)
@@ -47,7 +47,7 @@ func (w *permissionsWorkload) runStep(random *rand.Rand) {
 			return
 		}
 		defer w.close(handle)
-		if text := fmt.Sprint(w.name, random.Int()); step == 1 {
+		if text := fmt.Sprint(w.Name, random.Int()); step == 1 {
 			w.writeHandle(handle, text)
 		} else if step == 2 {
 			w.write("save.tmp", text)
@@ -59,7 +59,7 @@ func (w *permissionsWorkload) runStep(random *rand.Rand) {
 		created, err := w.fs.MakeDirectory(w.caller, filesystem.RootNode, "new", 0o700|random.Uint32N(0o100))
 		if err == nil {
 			w.acknowledged["new"] = created.Inode
-			w.write("new/"+w.name, w.name)
+			w.write("new/"+w.Name, w.Name)
 		}
 		return
 	case 4, 5:
@@ -85,7 +85,7 @@ func checkPermissionsAfterOutage(f *testCluster, random *rand.Rand) {
 	workloads[0].mkdir("old")
 	require.NoError(f, workloads[0].trySetPermissions("plan.dwg", accesstest.GenerateInode(random, api.Kind_KIND_FILE)))
 	f.requireTree(map[string]string{"plan.dwg": "base"})
-	f.leeds.isCut = true
+	f.leeds.IsCut = true
 	for index, workload := range workloads {
 		f.world.Sleep(time.Duration(index*min(random.IntN(5), 1)) * regrantWait)
 		for range 1 + random.IntN(8) {
@@ -93,7 +93,7 @@ func checkPermissionsAfterOutage(f *testCluster, random *rand.Rand) {
 			f.world.Sleep(time.Duration(random.IntN(2)) * 5 * time.Second)
 		}
 	}
-	f.leeds.isCut = false
+	f.leeds.IsCut = false
 	f.world.Sleep(10 * time.Second)
 	f.waitUntilConverged()
 
@@ -105,12 +105,12 @@ func checkPermissionsAfterOutage(f *testCluster, random *rand.Rand) {
 	for _, workload := range workloads {
 		for path, acknowledged := range workload.acknowledged {
 			isListed := slices.ContainsFunc(conflicts, func(c *api.Conflict) bool { return c.GetOriginal().GetName() == path && !c.GetApplied() })
-			if !isListed || path == "new" || workload.name == "perth" { // only a stale change of leeds is rejected
-				require.Empty(f, accesstest.ListExtraReaders(observer.stat(path).Inode, acknowledged, 0), "%s restricted %s", workload.name, path)
+			if !isListed || path == "new" || workload.Name == "perth" { // only a stale change of leeds is rejected
+				require.Empty(f, accesstest.ListExtraReaders(observer.stat(path).Inode, acknowledged, 0), "%s restricted %s", workload.Name, path)
 			}
 		}
 		for _, conflict := range conflicts {
-			if conflict.GetOriginal().GetName() != "plan.dwg" || conflict.GetUser().GetOffice() != workload.name || conflict.GetListedVersionNumber() != 0 {
+			if conflict.GetOriginal().GetName() != "plan.dwg" || conflict.GetUser().GetOffice() != workload.Name || conflict.GetListedVersionNumber() != 0 {
 				continue
 			}
 			copied := observer.stat(strings.TrimPrefix(conflict.GetCopyPath(), "/")).Inode
@@ -129,7 +129,7 @@ func TestFilesWaitForTheRestrictionOfTheirDirectory(t *testing.T) {
 		author, reader := f.leeds.as(1), f.perth.as(2)
 		author.mkdir("private")
 		f.waitUntilConverged()
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if slices.ContainsFunc(request.GetCommit().GetMutations(), (*api.Mutation).GetChangesPermissions) {
 				return 8 * time.Second
 			}
@@ -151,13 +151,13 @@ func TestCopyOfAnUnchangedSetMemberHasItsLatestPermissions(t *testing.T) {
 		author.write("roads.shp", "shapes")
 		author.write("roads.shx", "index")
 		f.requireTree(map[string]string{"roads.dbf": "records", "roads.shp": "shapes", "roads.shx": "index"})
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		author.write("roads.shp", "new shapes")
 		author.write("roads.shx", "new index")
 		f.world.Sleep(regrantWait)
 		colleague.write("roads.dbf", "new records")
 		require.NoError(f, colleague.trySetPermissions("roads.dbf", &api.Inode{Mode: 0o600, Uid: 2}))
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		entries, err := colleague.fs.ReadDirectory(colleague.caller, filesystem.RootNode)
 		require.NoError(f, err)

@@ -8,15 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/edge/replica"
+	"leasefs/internal/testing/edgetest"
 )
-
-const pinLimit = 100
-
-func (blobStore) GetPinLimit() uint64                             { return pinLimit }
-func (blobStore) GetPinProgress(base *api.Content) (uint64, bool) { return base.GetSize(), false }
 
 // requirePinnedSizes checks the drafts that the pair would retain for perth.
 func (f *testCluster) requirePinnedSizes(expected ...uint64) {
@@ -77,7 +72,7 @@ func TestPinsMayOverlapButNotExceedTheLimit(t *testing.T) {
 		for _, directory := range []string{"bridge", "bridge/deck", "tunnel"} {
 			alice.mkdir(directory)
 		}
-		alice.write("bridge/deck/plan.dwg", strings.Repeat("x", pinLimit))
+		alice.write("bridge/deck/plan.dwg", strings.Repeat("x", edgetest.PinLimit))
 		alice.write("tunnel/plan.dwg", "1")
 		f.waitUntilConverged()
 		require.NoError(f, pin("bridge"))
@@ -85,6 +80,6 @@ func TestPinsMayOverlapButNotExceedTheLimit(t *testing.T) {
 		require.ErrorContains(f, pin("tunnel"), "100 bytes")
 		require.ErrorIs(f, pin("tunnel/plan.dwg"), filesystem.ErrNotDirectory)
 		require.NoError(f, f.perth.fs.UnpinDirectory(bob.stat("bridge").Inode.GetFileId()))
-		f.requirePinnedSizes(pinLimit)
+		f.requirePinnedSizes(edgetest.PinLimit)
 	})
 }

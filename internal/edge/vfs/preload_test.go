@@ -138,7 +138,7 @@ func TestDirectoryLeaseCoversALargeBacklogGradually(t *testing.T) {
 			first.write(path, "saved")
 		}
 		f.world.Sleep(5 * time.Second)
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		for _, err := second.lookup("work"); err != nil; _, err = second.lookup("work") {
 			f.world.Sleep(10 * time.Millisecond)
 		}

@@ -28,7 +28,7 @@ var surveyPairs = [][2]string{
 func (o *office) addProfile(text string) {
 	added, err := profile.Read("added.toml", strings.NewReader(text))
 	require.NoError(o.testCluster, err)
-	o.patterns.SetProfiles(append(profile.ListBuiltIn(), added))
+	o.Patterns.SetProfiles(append(profile.ListBuiltIn(), added))
 }
 
 // runWithSurveyPairs runs scenario for each of surveyPairs, after each office has saved one of the two without the profile.
@@ -71,7 +71,7 @@ func TestAddedSetExcludesOfficesWithAndWithoutItsProfile(t *testing.T) {
 func TestAddedSetWaitsForTheLeasesOfACutOffOfficeWithoutItsProfile(t *testing.T) {
 	t.Parallel()
 	runWithSurveyPairs(t, func(f *testCluster, alice, bob user, aliceFile, bobFile string) {
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		f.leeds.addProfile(surveyProfile)
 		bob.rewrite("bbb", bobFile)
@@ -88,7 +88,7 @@ func TestHolderOfAnAddedSetEditsEveryMemberInAnOutage(t *testing.T) {
 		f.leeds.addProfile(surveyProfile)
 		alice.rewrite("aaa", aliceFile)
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.rewrite("out", aliceFile, bobFile)
 		f.healAndCommit()

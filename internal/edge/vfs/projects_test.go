@@ -15,8 +15,6 @@ import (
 	"leasefs/internal/edge/content"
 )
 
-func (blobStore) GetCacheSpace() (capacityBytes, freeBytes uint64) { return 1 << 30, 1 << 30 }
-
 // prefetchRecorder records the text of each file that is prefetched.
 type prefetchRecorder struct {
 	blobStore
@@ -45,8 +43,8 @@ type completeFetch struct {
 func (f completeFetch) Wait() (uint64, error) { return f.size, nil }
 
 func (o *office) recordPrefetches() *prefetchRecorder {
-	recorder := &prefetchRecorder{blobStore: o.testCluster.blobs, texts: map[content.Urgency][]string{}, capacityBytes: 1 << 30, freeBytes: 1 << 30}
-	o.content = recorder
+	recorder := &prefetchRecorder{blobStore: o.testCluster.Blobs, texts: map[content.Urgency][]string{}, capacityBytes: 1 << 30, freeBytes: 1 << 30}
+	o.Content = recorder
 	o.restart()
 	o.testCluster.waitUntilConverged()
 	return recorder
@@ -90,7 +88,7 @@ func TestProjectIsFetchedWhenIdleAndAfterRestart(t *testing.T) {
 		f.world.Sleep(5 * time.Minute)
 		require.Equal(t, []string{"bridge/survey/north/b.dwg"}, recorder.texts[content.UrgencyIdle])
 
-		f.perth.process.Kill()
+		f.perth.Process.Kill()
 		f.leeds.as(1).createFiles("bridge/survey/south/c.dwg")
 		recorder.err = errors.New("the download failed")
 		f.perth.restart()

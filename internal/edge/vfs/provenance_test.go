@@ -23,12 +23,9 @@ func (u user) startClient(client filesystem.ClientID) user {
 // readListedCopies returns the contents of the listed copies.
 func (f *testCluster) readListedCopies() (texts []string) {
 	f.waitUntilConverged()
-	list := &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{IncludeResolved: true}}
-	for _, conflict := range f.callHub("leeds", &api.HubRequest{Body: list}).GetListConflicts().GetConflicts() {
+	for _, conflict := range f.ListConflicts() {
 		if conflict.GetListedVersionNumber() != 0 {
-			history := &api.HubRequest_History{History: &api.HistoryRequest{Key: conflict.GetCopy(), Limit: 1}}
-			version := f.callHub("leeds", &api.HubRequest{Body: history}).GetHistory().GetVersions()[0]
-			texts = append(texts, string(f.blobs[string(version.GetInode().GetContent().GetChunks()[0].GetHash())]))
+			texts = append(texts, f.Blobs.ReadText(f.ListVersions(conflict.GetCopy(), 1)[0].GetInode().GetContent()))
 		}
 	}
 	return texts
@@ -73,7 +70,7 @@ func TestStaleSaveMakesAVisibleCopy(t *testing.T) {
 			u.write("new.tmp", "stale!")
 			u.unlink("plan.dwg")
 			u.testCluster.world.Sleep(stall)
-			u.machine.StepWallClock(wallClockStep)
+			u.Machine.StepWallClock(wallClockStep)
 			u.rename("new.tmp", "plan.dwg")
 		}
 	}
@@ -99,9 +96,9 @@ func TestStaleSaveMakesAVisibleCopy(t *testing.T) {
 		"61 minutes after the unlink":                 stallAfterUnlink(61*time.Minute, 0),
 		"with a clock step after the unlink":          stallAfterUnlink(3*time.Second, time.Hour),
 		"after the wall clock was 91 days ahead": func(u user) {
-			u.machine.StepWallClock(91 * 24 * time.Hour)
+			u.Machine.StepWallClock(91 * 24 * time.Hour)
 			u.testCluster.world.Sleep(10 * time.Minute)
-			u.machine.StepWallClock(-91 * 24 * time.Hour)
+			u.Machine.StepWallClock(-91 * 24 * time.Hour)
 			u.write("plan.dwg", "stale!")
 		},
 		"in three parts with an fsync after each": func(u user) {
@@ -148,10 +145,10 @@ func TestReopenAfterALostLeaseDoesNotReplaceTheOtherCommit(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(regrantWait)
 		second.write("plan.dwg", "theirs")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		first.writeHandle(handle, "branch")
 		first.close(handle)
@@ -245,14 +242,14 @@ func TestUncommittedSaveOfTheSameAccountIsKept(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, isRejected=%t", name, isRejected), func(t *testing.T) {
 				runCluster(t, func(f *testCluster) {
 					desktop, laptop := f.leeds.as(1), f.leeds.as(1).startClient(1)
-					f.leeds.isCut = true
+					f.leeds.IsCut = true
 					f.world.Sleep(10 * time.Second)
 					desktop.write("plan.dwg", "base")
 					laptop.revise("plan.dwg", "laptop")
 					if save(desktop); isRejected {
 						f.perth.as(2).write("plan.dwg", "theirs")
 					}
-					f.leeds.isCut = false
+					f.leeds.IsCut = false
 					f.waitUntilConverged()
 					reader := f.perth.as(99)
 					entries, err := reader.fs.ReadDirectory(reader.caller, filesystem.RootNode)
@@ -279,7 +276,7 @@ func TestOnlyAUserWhoKnowsAnotherVersionBypassesTheCacheAndNoReadWaits(t *testin
 			u.close(result.Handle)
 			return result.NeedsDirectIO
 		}
-		f.leeds.durableDelay = time.Minute
+		f.leeds.DurableDelay = time.Minute
 		require.Zero(t, f.measure(func() {
 			require.Equal(t, []bool{false, true, false}, []bool{needsDirectIO(f.leeds.as(3)), needsDirectIO(editor), needsDirectIO(editor)})
 		}))
@@ -307,9 +304,9 @@ func TestRetryOfARefusedSaveKeepsItsProof(t *testing.T) {
 		editor := f.leeds.as(3)
 		handle, _ := editor.edit("plan.dwg")
 		editor.writeHandle(handle, "failed")
-		f.leeds.durableErr = replica.ErrNoQuorum
+		f.leeds.DurableErr = replica.ErrNoQuorum
 		require.Error(t, editor.fs.Fsync(handle))
-		f.leeds.durableErr = nil
+		f.leeds.DurableErr = nil
 		editor.fs.Release(handle)
 		editor.write("plan.dwg", "merged")
 		require.Empty(t, f.readListedCopies())
@@ -320,11 +317,11 @@ func TestRetryOfARefusedSaveKeepsItsProof(t *testing.T) {
 func TestEqualFilesCreatedDuringACutMakeNoCopy(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		f.leeds.as(1).write("plan.dwg", "attachment")
 		f.perth.as(2).write("plan.dwg", "attachment")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.requireTree(map[string]string{"plan.dwg": "attachment"})
 		require.Empty(t, f.readListedCopies())
 	})
@@ -349,7 +346,7 @@ func TestSavesWithBackupsInTurnSendNoTemporaryNameAndMakeNoCopy(t *testing.T) {
 		f.waitUntilConverged()
 		for turn := range 4 {
 			editor := []*office{f.leeds, f.perth}[turn%2].as(uint32(10 + turn))
-			editor.delayRequest = func(request *api.HubRequest) time.Duration {
+			editor.DelayRequest = func(request *api.HubRequest) time.Duration {
 				for _, mutation := range request.GetCommit().GetMutations() {
 					require.NotContains(t, mutation.GetKey().GetName(), ".tmp")
 				}
@@ -399,11 +396,11 @@ func TestReadThatAnOutageVoidsStillShowsThatTheClientIsNoPlotter(t *testing.T) {
 		editor := f.leeds.as(1)
 		editor.write("plan.dwg", "base")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(regrantWait)
 		f.perth.as(2).write("plan.dwg", "missed")
 		f.waitUntilConverged()
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		require.Equal(t, "missed", editor.read("plan.dwg"))
 		f.perth.as(2).write("plan.dwg", "theirs")

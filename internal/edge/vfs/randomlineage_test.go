@@ -106,13 +106,13 @@ func (w *lineageWorkload) listAllVersions() (versions []trackedVersion) {
 	f := w.testCluster
 	for _, directory := range lineageDirectories {
 		browse := &api.InspectRequest_Browse{Browse: &api.BrowseRequest{Start: &api.Key{DirectoryId: w.stat(directory).Inode.FileId}, Limit: 1000}}
-		for _, name := range f.callHub("leeds", &api.HubRequest{Body: &api.HubRequest_Inspect{Inspect: &api.InspectRequest{Body: browse}}}).Inspect.Names {
+		for _, name := range f.CallHub("leeds", &api.HubRequest{Body: &api.HubRequest_Inspect{Inspect: &api.InspectRequest{Body: browse}}}).Inspect.Names {
 			for _, version := range f.listVersions(name.Latest.Key) {
 				chunks, fileTag := version.Inode.GetContent().GetChunks(), 0
 				if len(chunks) == 0 || namespace.IsConflictName(version.Key.Name) {
 					continue
 				}
-				text := string(f.blobs[string(chunks[0].Hash)])
+				text := string(f.Blobs[string(chunks[0].Hash)])
 				_, err := fmt.Sscan(text, &fileTag)
 				require.NoError(f, err)
 				versions = append(versions, trackedVersion{version, directory + "/" + version.Key.Name, text, w.documents[fileTag]})
@@ -138,7 +138,7 @@ func (w *lineageWorkload) retireVersions() {
 	for shard := range uint32(4) {
 		for cursor, isFirst := []byte(nil), true; isFirst || len(cursor) > 0; isFirst = false {
 			step := &api.CollectionRequest_RetireVersions{RetireVersions: &api.RetentionPolicy{MinVersions: minVersions}}
-			page, err := f.hub.Collect(shard, &api.CollectionRequest{Cursor: cursor, Step: step}, time.Minute)
+			page, err := f.Hub.Collect(shard, &api.CollectionRequest{Cursor: cursor, Step: step}, time.Minute)
 			require.Nil(f, err)
 			cursor = page.Cursor
 		}

@@ -200,7 +200,7 @@ func (r *nameRun) runPhases() {
 		require.NoError(r, client.scanTree(".", filesystem.RootNode, modelTree{}, map[string][]string{}))
 	}
 	r.initial, r.rival.model = maps.Clone(r.own.model), maps.Clone(r.own.model)
-	if r.leeds.isCut = r.isCut; r.isCut {
+	if r.leeds.IsCut = r.isCut; r.isCut {
 		r.world.Sleep(10 * time.Second)
 	}
 	r.runPhase(r.own, phaseEarly)
@@ -226,7 +226,7 @@ func (r *nameRun) runPhases() {
 		r.abandonSession()()
 		return
 	}
-	if r.leeds.isCut = false; r.drainFailoverDelay > 0 {
+	if r.leeds.IsCut = false; r.drainFailoverDelay > 0 {
 		r.world.Sleep(r.drainFailoverDelay)
 		r.failOver()
 	}
@@ -295,7 +295,7 @@ func (r *nameRun) omitPermittedFiles(actual modelTree) modelTree {
 
 func (r *nameRun) listConflicts() []*api.Conflict {
 	list := &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{IncludeResolved: true}}
-	return r.callHub("leeds", &api.HubRequest{Body: list}).GetListConflicts().GetConflicts()
+	return r.CallHub("leeds", &api.HubRequest{Body: list}).GetListConflicts().GetConflicts()
 }
 
 func (r *nameRun) findLostContents(actual modelTree) (violation string) {
@@ -323,10 +323,10 @@ func (r *nameRun) readListedTexts() (texts []string) {
 			continue
 		}
 		history := &api.HubRequest_History{History: &api.HistoryRequest{Key: conflict.GetCopy(), Limit: 1}}
-		for _, version := range r.callHub("leeds", &api.HubRequest{Body: history}).GetHistory().GetVersions() {
+		for _, version := range r.CallHub("leeds", &api.HubRequest{Body: history}).GetHistory().GetVersions() {
 			texts = append(texts, string(version.GetInode().GetSymlinkTarget()))
 			for _, chunk := range version.GetInode().GetContent().GetChunks() {
-				texts = append(texts, string(r.blobs[string(chunk.GetHash())]))
+				texts = append(texts, string(r.Blobs[string(chunk.GetHash())]))
 			}
 		}
 	}

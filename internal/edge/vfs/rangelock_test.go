@@ -69,7 +69,7 @@ func TestOnlyTheHolderLocksARangeInAnOutage(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"parts.db"}, func(f *testCluster, holder, other user) {
 		require.Equal(t, "old", other.read("parts.db"))
-		f.leeds.isCut, f.perth.isCut = true, true
+		f.leeds.IsCut, f.perth.IsCut = true, true
 		f.world.Sleep(8 * time.Second)
 		holder.lockForReading(t, "parts.db")
 		_, err := other.tryLockRange(other.openWithFlags("parts.db", filesystem.OpenFlags{}))
@@ -117,7 +117,7 @@ func TestLogOfAnOutageCommitsWithItsDatabase(t *testing.T) {
 		f.waitUntilConverged()
 		f.world.Sleep(5 * time.Second)
 		database, _ := writer.edit("parts.db")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		log, err := writer.tryOpen("parts.db-wal", forWriting)
 		require.NoError(t, err)
 		writer.saveAndSync("one", log, database)

@@ -52,7 +52,7 @@ func TestSaveThroughADirectoryOfAnOutageMakesNoCopyOfTheVersionThatItLoaded(t *t
 	runWithFiles(t, []string{"plan.dwg"}, func(f *testCluster, _, bob user) {
 		handle, _ := bob.edit("plan.dwg")
 		bob.listFiles("", filesystem.RootNode)
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		bob.mkdir("aside")
 		bob.write("plan.dwg.1234", "new")
@@ -61,7 +61,7 @@ func TestSaveThroughADirectoryOfAnOutageMakesNoCopyOfTheVersionThatItLoaded(t *t
 		bob.rename("plan.dwg.1234", "plan.dwg")
 		bob.unlink("aside/plan.dwg")
 		bob.removeEmptyDirectory("aside")
-		f.perth.isCut = false
+		f.perth.IsCut = false
 		f.world.Sleep(5 * time.Second)
 		f.requireTree(map[string]string{"plan.dwg": "new"})
 		require.Empty(t, f.readListedCopies())
@@ -77,7 +77,7 @@ func TestDocumentThatItsEditorRecreatesDuringAnInterruptedSaveContinuesTheBranch
 		editor.write("new.tmp", "unfinished")
 		editor.rename("plan.dwg", "old.tmp")
 		editor.restart()
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(idletime.FailedSaveTimeout / 2)
 		editor.startClient(3).write("plan.dwg", "recreated")
 		f.world.Sleep(idletime.FailedSaveTimeout)
@@ -125,7 +125,7 @@ func TestRecreatedDocumentIsSentWithinTwoSecondsOfItsSave(t *testing.T) {
 		author.rename("plan.dwg", "plan.FCADE0AE")
 		f.world.Sleep(15 * time.Second)
 		isSent := false
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			for _, mutation := range request.GetCommit().GetMutations() {
 				isSent = isSent || mutation.GetKey().GetName() == "plan.dwg" && mutation.GetInode() != nil
 			}
@@ -229,15 +229,15 @@ func TestLogOfASessionThatWasAbandonedDuringARestoreIsSalvaged(t *testing.T) {
 		handle, _ := alice.edit("plan")
 		f.perth.as(2).write("other", "text")
 		f.world.Sleep(6 * time.Second)
-		f.hub.Close()
-		f.leeds.isCut, f.perth.isCut = true, true
+		f.Hub.Close()
+		f.leeds.IsCut, f.perth.IsCut = true, true
 		f.world.Sleep(2 * regrantWait)
 		alice.saveAndClose("v2", handle)
-		f.startEmptyHub()
-		f.leeds.isCut = false // the hub replaces its fences only after the wait for perth
+		f.StartEmptyHub()
+		f.leeds.IsCut = false // the hub replaces its fences only after the wait for perth
 		f.world.Sleep(restoreDuration)
 		salvage := f.abandonSession()
-		f.perth.isCut = false
+		f.perth.IsCut = false
 		f.world.Sleep(2 * regrantWait)
 		salvage()
 		f.requireSets(map[string]string{"plan": "v2", "other": "text"})
@@ -253,8 +253,8 @@ func TestWaitForTheLeaseOfATemporaryNameKeepsTheEditSession(t *testing.T) {
 		alice.listFiles("", filesystem.RootNode)
 		handle, _ := alice.edit("plan.ods")
 		alice.write(".~lock.plan.ods#", "owner")
-		f.leeds.isCut = true
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.IsCut = true
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if request.GetAcquire() != nil {
 				return 4 * time.Second
 			}
@@ -276,13 +276,13 @@ func TestFrozenClockAloneAdmitsNoNewEditOfAClosedDocument(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"plan.dwg"}, func(f *testCluster, alice, bob user) {
 		handle, _ := alice.startClient(1).edit("plan.dwg")
-		f.leeds.isCut, f.leeds.hasStandbyRebooted = true, true
+		f.leeds.IsCut, f.leeds.HasStandbyRebooted = true, true
 		f.world.Sleep(10 * time.Second)
 		alice.close(handle)
-		f.leeds.machine.SetClockRate(0)
+		f.leeds.Machine.SetClockRate(0)
 		f.world.Sleep(regrantWait)
 		bob.write("plan.dwg", "new")
-		f.leeds.machine.SetClockRate(1)
+		f.leeds.Machine.SetClockRate(1)
 		_, err := alice.startClient(2).tryOpen("plan.dwg", filesystem.OpenFlags{Write: true})
 		require.ErrorIs(t, err, filesystem.ErrCutOff)
 	})
@@ -312,7 +312,7 @@ func TestReadThatASaveInPlaceOvertakesCountsAsALoad(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		var readDelay time.Duration
-		f.leeds.content = slowReadStore{f.blobs, func() { f.world.Sleep(readDelay) }}
+		f.leeds.Content = slowReadStore{f.Blobs, func() { f.world.Sleep(readDelay) }}
 		f.leeds.restart()
 		f.waitUntilConverged()
 		saver, reader := f.leeds.as(1).startClient(1), f.leeds.as(1).startClient(2)
@@ -321,7 +321,7 @@ func TestReadThatASaveInPlaceOvertakesCountsAsALoad(t *testing.T) {
 		f.perth.as(2).revise("plan.dwg", "v2")
 		f.waitUntilConverged()
 		handle := reader.openPlan(filesystem.OpenFlags{})
-		f.leeds.process.Go(func() {
+		f.leeds.Process.Go(func() {
 			f.world.Sleep(time.Second)
 			readDelay = 0
 			saver.revise("plan.dwg", "v3")
@@ -340,20 +340,20 @@ func TestRecallOfABackupWaitsForASaveThatHasJustLostItsLease(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"plan.dwg", "plan.bak"}, func(f *testCluster, alice, bob user) {
 		original, _ := alice.edit("plan.dwg")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.saveLikeAutoCAD("plan", "ours")
 		f.world.Sleep(regrantWait)
 		bob.edit("plan.dwg")
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if request.GetCommit() != nil { // its rejection would mark the edit session as a branch
 				return 7 * time.Second
 			}
 			return 0
 		}
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(5 * time.Second)
-		f.leeds.process.Go(func() {
+		f.leeds.Process.Go(func() {
 			f.world.Sleep(500 * time.Millisecond)
 			alice.close(original)
 		})

@@ -122,7 +122,7 @@ func TestRemoteWriteFailsIfAFailoverCouldHideItsLoss(t *testing.T) {
 	runFailedSave(t, func(f *testCluster, author user) {
 		author.caller.IsRemote = true
 		handle, _ := author.edit("plan.dwg")
-		f.leeds.durableErr = replica.ErrNoQuorum
+		f.leeds.DurableErr = replica.ErrNoQuorum
 		require.ErrorIs(t, author.tryWriteAt(handle, "ne", 0), replica.ErrNoQuorum)
 		_, err := f.leeds.fs.SetAttributes(author.caller, author.stat("plan.dwg").Node, handle, filesystem.Change{Size: new(uint64(0))})
 		require.ErrorIs(t, err, replica.ErrNoQuorum)
@@ -138,8 +138,8 @@ func TestResumedSaveFailsAfterATakeoverWithoutTheMarkers(t *testing.T) {
 	t.Parallel()
 	runFailedSave(t, func(f *testCluster, author user) {
 		author.caller.IsRemote = true
-		f.leeds.pairState.Epoch++
-		f.leeds.pairState.Mode = replica.ModeWriteThrough
+		f.leeds.PairState.Epoch++
+		f.leeds.PairState.Mode = replica.ModeWriteThrough
 		f.leeds.restartWith(staleReplica{f.leeds})
 		f.world.Sleep(regrantWait)
 		handle := author.openWithFlags("plan.dwg", forWriting)

@@ -17,8 +17,8 @@ func TestResumedSaveFailsAfterASecondTakeoverWithoutTheMarkers(t *testing.T) {
 	runFailedSave(t, func(f *testCluster, author user) {
 		author.caller.IsRemote = true
 		for range 2 {
-			f.leeds.pairState.Epoch++
-			f.leeds.pairState.Mode = replica.ModeWriteThrough
+			f.leeds.PairState.Epoch++
+			f.leeds.PairState.Mode = replica.ModeWriteThrough
 			f.leeds.restartWith(staleReplica{f.leeds})
 			f.world.Sleep(regrantWait)
 		}
@@ -53,7 +53,7 @@ func (p *stalledPair) Confirm(renewal replica.ClockReading, term time.Duration) 
 // crash fails over without the writes of the deferred calls that a killed task runs.
 func (p *stalledPair) crash() {
 	p.replicate()
-	p.process.Kill()
+	p.Process.Kill()
 	p.testCluster.world.Sleep(time.Millisecond)
 	p.failOver()
 }
@@ -63,11 +63,11 @@ func TestRecoveredWriteOpenShowsACommitThatOvertookIt(t *testing.T) {
 	runFailedSave(t, func(f *testCluster, author user) {
 		pair := &stalledPair{laggingPair: laggingPair{office: f.leeds, prefix: replica.PrefixSave}}
 		f.leeds.restartWith(pair)
-		f.leeds.delayRequest = delayCommits(8 * time.Second)
+		f.leeds.DelayRequest = delayCommits(8 * time.Second)
 		author.write("plan.dwg", "next")
 		f.world.Sleep(5 * time.Second)
 		pair.stallDuration = time.Hour
-		f.leeds.process.Go(func() { _, _ = author.tryOpen("plan.dwg", forWriting) })
+		f.leeds.Process.Go(func() { _, _ = author.tryOpen("plan.dwg", forWriting) })
 		f.world.Sleep(20 * time.Second)
 		pair.crash()
 		_, text := f.leeds.as(3).edit("plan.dwg")
@@ -83,12 +83,12 @@ func TestWriteOpenThatNeverReturnedGivesNoAccessToABranch(t *testing.T) {
 		author.edit("plan.dwg")
 		f.waitUntilConverged()
 		pair.stallDuration = time.Hour
-		f.leeds.process.Go(func() { _, _ = f.leeds.as(3).tryOpen("plan.dwg", forWriting) })
+		f.leeds.Process.Go(func() { _, _ = f.leeds.as(3).tryOpen("plan.dwg", forWriting) })
 		f.world.Sleep(time.Second)
 		f.cutUntilRegrant()
 		f.perth.as(2).write("plan.dwg", "theirs")
 		f.healAndCommit()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		pair.crash()
 		f.world.Sleep(10 * time.Second)
 		_, err := f.leeds.as(3).tryOpen("plan.dwg", forWriting)
@@ -100,8 +100,8 @@ func TestReopenOfASaveContinuesAfterALongWaitForTheHub(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		author, _ := f.startBranch()
-		f.leeds.pairState.Epoch++ // the lease session must be opened again
-		f.leeds.delayResponse = func(*api.HubRequest) time.Duration { return 2 * time.Second }
+		f.leeds.PairState.Epoch++ // the lease session must be opened again
+		f.leeds.DelayResponse = func(*api.HubRequest) time.Duration { return 2 * time.Second }
 		author.write("sav1.tmp", "next")
 		_, err := author.tryOpen("plan.dwg", forWriting)
 		require.NoError(t, err)
@@ -130,7 +130,7 @@ func TestSaveTakesEffectAlthoughItsBackupsNameIsRefused(t *testing.T) {
 		f.perth.as(2).write("old1.tmp", "scratch")
 		f.perth.as(2).unlink("old1.tmp")
 		f.waitUntilConverged()
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		handle, _ := author.edit("plan.dwg")
 		author.write("sav1.tmp", "next")
@@ -150,7 +150,7 @@ func TestSlowFlushOfATemporaryFileKeepsTheClosedDocumentLocked(t *testing.T) {
 	runFailedSave(t, func(f *testCluster, author user) {
 		document, _ := author.edit("plan.dwg")
 		temporary := author.openWithFlags("sav1.tmp", forWriting)
-		f.leeds.durableDelay = 4 * time.Second
+		f.leeds.DurableDelay = 4 * time.Second
 		author.saveAndClose("next", temporary)
 		author.close(document)
 		_, err := f.perth.as(2).tryOpen("plan.dwg", forWriting)
@@ -171,7 +171,7 @@ func TestRetryOfARenameIsRecognizedAfterASlowLookup(t *testing.T) {
 		second.rename("to", "destination")
 		second.edit("announced")
 		require.ErrorIs(t, first.fs.Rename(first.caller, from, "site", to, "site", false), filesystem.ErrStale)
-		f.leeds.delayResponse = func(*api.HubRequest) time.Duration { return 200 * time.Millisecond }
+		f.leeds.DelayResponse = func(*api.HubRequest) time.Duration { return 200 * time.Millisecond }
 		lookupDuration := f.measure(func() { _, _ = first.lookup("announced") })
 		require.Greater(t, lookupDuration, 200*time.Millisecond)
 		f.requireRefusal(first.fs.Rename(first.caller, from, "site", to, "site", false), "perth")
@@ -195,7 +195,7 @@ func TestLockOnALostNewFileDoesNotHideAnotherOfficesFile(t *testing.T) {
 	t.Parallel()
 	runFailedSave(t, func(f *testCluster, author user) {
 		author.openWithFlags("new.dwg", forWriting)
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		for range 2 { // each failover keeps the lock for another term
 			f.leeds.restart()
 			f.world.Sleep(regrantWait / 2)
@@ -210,7 +210,7 @@ func TestSetIsAppliedWithAMemberThatWasSalvagedIntoACopy(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"Roads.shp", "Roads.dbf"}, func(f *testCluster, alice, bob user) {
 		handles := alice.openAll("Roads.shp", "Roads.dbf")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.saveAndSync("aaa", handles[0])
 		f.salvageRecords(f.leeds.listSaveRecords())

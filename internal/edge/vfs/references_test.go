@@ -35,7 +35,7 @@ func (u user) editAll(paths ...string) {
 
 func (o *office) recordRequests(isSelected func(*api.HubRequest) bool) *[]*api.HubRequest {
 	var requests []*api.HubRequest
-	o.delayRequest = func(request *api.HubRequest) time.Duration {
+	o.DelayRequest = func(request *api.HubRequest) time.Duration {
 		if isSelected(request) {
 			requests = append(requests, request)
 		}

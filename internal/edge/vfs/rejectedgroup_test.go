@@ -75,7 +75,7 @@ func TestUncontestedGroupTakesEffectWhole(t *testing.T) {
 func TestRejectedChangeOfANamedStreamIsKept(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"plan.dwg"}, func(f *testCluster, alice, bob user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		require.NoError(t, alice.fs.SetXattr(alice.caller, alice.stat("plan.dwg").Node, modelStreamName, []byte("note"), filesystem.XattrSet))
 		f.cutUntilRegrant()
 		bob.revise("plan.dwg", "bbb")
@@ -87,7 +87,7 @@ func TestRejectedChangeOfANamedStreamIsKept(t *testing.T) {
 func TestSalvageKeepsAFileThatOnlyARenameHas(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, nil, func(f *testCluster, alice, _ user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		handle, _ := alice.edit("app.log")
 		alice.saveAndSync("aa1", handle)

@@ -16,7 +16,7 @@ import (
 // listPermissionConflicts returns the paths of the originals of all conflicts that have the cause PERMISSIONS.
 func (f *testCluster) listPermissionConflicts() (paths []string) {
 	request := &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{IncludeResolved: true}}}
-	for _, conflict := range f.callHub("leeds", request).GetListConflicts().GetConflicts() {
+	for _, conflict := range f.CallHub("leeds", request).GetListConflicts().GetConflicts() {
 		if conflict.GetCause() == api.Conflict_PERMISSIONS {
 			paths = append(paths, strings.TrimPrefix(conflict.GetOriginalPath(), "/"))
 		}
@@ -53,11 +53,11 @@ func TestContestedChangeOfAFilesPermissionsIsOnlyListed(t *testing.T) {
 				runCluster(t, func(f *testCluster) {
 					owner := f.leeds.as(ownerUID)
 					owner.runSteps("mkdir d; mkdir e; write d/a; commit")
-					f.leeds.isCut = true
+					f.leeds.IsCut = true
 					owner.changeMode("d/a", mode)
 					f.world.Sleep(2 * regrantWait)
 					f.perth.as(ownerUID).runSteps(steps + "; commit")
-					f.leeds.isCut = false
+					f.leeds.IsCut = false
 					f.requireMode(0o644, finalName)
 					require.Equal(t, []string{"d/a"}, f.listPermissionConflicts())
 				})
@@ -71,11 +71,11 @@ func TestUncontestedRestrictionUnderAnExpiredLeaseIsApplied(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		owner := f.leeds.as(ownerUID)
 		owner.runSteps("mkdir d; commit")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		owner.runSteps("restrict d")
 		owner.write("d/a", "secret")
 		f.world.Sleep(2 * regrantWait)
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.requireMode(0o700, "d")
 		f.requireTree(map[string]string{"d/a": "secret"})
 	})
@@ -91,7 +91,7 @@ func TestFilesBeneathARejectedRestrictionBecomeCopiesThatHaveIt(t *testing.T) {
 					owner, colleague, expectedMode := f.leeds.as(ownerUID), f.perth.as(ownerUID), uint32(0o755)
 					owner.runSteps("mkdir p; mkdir q0; mkdir q1; mkdir q2; mkdir p/d; mkdir p/d/e; write p/d/e/old; write p/d/open; commit")
 					handle, _ := owner.edit("p/d/open")
-					f.leeds.isCut = true
+					f.leeds.IsCut = true
 					owner.runSteps("restrict p/d")
 					owner.write("p/d/new", "created")
 					owner.write("p/d/e/old", "overwritten")
@@ -105,11 +105,11 @@ func TestFilesBeneathARejectedRestrictionBecomeCopiesThatHaveIt(t *testing.T) {
 						colleague.runSteps(steps)
 					}
 					lastText := "saved through an open handle"
-					if f.leeds.isCut = false; hasFailover { // between the outcome of the restriction and the commits of the files
+					if f.leeds.IsCut = false; hasFailover { // between the outcome of the restriction and the commits of the files
 						f.leeds.delayCommitsOf("new")
 						f.world.Sleep(4 * time.Second)
 						f.leeds.restart()
-						f.leeds.delayRequest = nil
+						f.leeds.DelayRequest = nil
 					} else {
 						f.world.Sleep(20 * time.Second)
 						lastText = "saved through an open handle after the rejection"
@@ -136,12 +136,12 @@ func TestRejectedChangeOfPermissionsIsListedUnderItsUser(t *testing.T) {
 		f.waitUntilConverged()
 		handle, _ := owner.edit("a")
 		owner.close(handle)
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		owner.changeMode("a", 0o666)
 		f.world.Sleep(2 * regrantWait)
 		f.perth.as(outsiderUID).revise("a", "later")
 		f.healAndCommit()
-		conflicts := f.callHub("leeds", &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{IncludeResolved: true}}}).GetListConflicts().GetConflicts()
+		conflicts := f.CallHub("leeds", &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{IncludeResolved: true}}}).GetListConflicts().GetConflicts()
 		conflicts = slices.DeleteFunc(conflicts, func(conflict *api.Conflict) bool { return conflict.GetCause() != api.Conflict_PERMISSIONS })
 		require.Len(t, conflicts, 1)
 		require.EqualValues(t, ownerUID, conflicts[0].GetUser().GetUid())

@@ -42,14 +42,14 @@ func TestLookupOfAMovedDirectoryWaitsForARenameBetweenDirectories(t *testing.T) 
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		f.moveWorkingDirectory()
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetMoveDirectory() != nil {
 				return 2 * time.Second
 			}
 			return 0
 		}
 		isRenamed := false
-		f.leeds.process.Go(func() { isRenamed = f.leeds.as(3).tryRename("inbox", "tenders/inbox") == nil })
+		f.leeds.Process.Go(func() { isRenamed = f.leeds.as(3).tryRename("inbox", "tenders/inbox") == nil })
 		f.world.Sleep(roundTrip)
 		f.leeds.as(1).stat("projects/2027")
 		require.False(t, isRenamed)

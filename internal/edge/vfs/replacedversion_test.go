@@ -20,7 +20,7 @@ func TestFailoverKeepsTheVersionThatAnUnfinishedSaveEmptied(t *testing.T) {
 func TestHistoryHasTheUncommittedSaveOfEachClientOfOneUser(t *testing.T) {
 	t.Parallel()
 	runFailedSave(t, func(f *testCluster, author user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		for _, text := range []string{"one1", "two2", "six6", "ten0"} {
 			author.caller.Client++
 			author.revise("plan.dwg", text)

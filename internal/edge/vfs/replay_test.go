@@ -16,12 +16,13 @@ import (
 // abandonSession makes Leeds continue with an empty disk in a new lease session, and returns a function that salvages its former log.
 func (f *testCluster) abandonSession() (salvage func()) {
 	records, sessionID := f.leeds.listSaveRecords(), f.leeds.LeaseSessionID()
-	f.leeds.process.Kill()
-	f.leeds = &office{testCluster: f, name: "leeds", machine: f.world.NewMachine("leeds-b"), pairState: replica.State{Mode: replica.ModePaired, Epoch: 2}}
+	f.leeds.Process.Kill()
+	f.leeds = f.wrapOffice(f.NewOffice("leeds"))
+	f.leeds.Machine, f.leeds.PairState = f.world.NewMachine("leeds-b"), replica.State{Mode: replica.ModePaired, Epoch: 2}
 	f.leeds.restartWith(newSessionOffice{f.leeds})
 	f.world.Sleep(2 * time.Second)
 	return func() {
-		config := vfs.Config{Hub: &office{testCluster: f, name: "leeds"}, Content: f.blobs, Scheduler: f.world.Root()}
+		config := vfs.Config{Hub: f.NewOffice("leeds"), Content: f.Blobs, Scheduler: f.world.Root()}
 		require.NoError(f, replay.RecoverLog(config, records, sessionID))
 	}
 }
@@ -33,7 +34,7 @@ func (newSessionOffice) LeaseSessionID() string { return "second" }
 // runReplay runs change in a cut-off office that has the leases of paths, and then meanwhile before its log is salvaged twice.
 func runReplay(t *testing.T, paths []string, change func(alice user), meanwhile func(f *testCluster, bob user), expected map[string]string) {
 	runWithFiles(t, paths, func(f *testCluster, alice, bob user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		change(alice)
 		salvage := f.abandonSession()
@@ -128,7 +129,7 @@ func TestReplayOpensADirectoryOnlyAfterTheRemovalsInIt(t *testing.T) {
 			setMode(0o700)
 			alice.write("private/a.txt", "old")
 			f.waitUntilConverged()
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(10 * time.Second)
 			alice.rewrite("aaa", "private/a.txt")
 			if setMode(0o755); testCase.isContinued {
@@ -164,21 +165,21 @@ func TestReplayAppliesTheSavesOfOpenFiles(t *testing.T) {
 func TestReplayMakesNoCopyOfAnOwnerFile(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"plan.dwg"}, func(f *testCluster, alice, _ user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.edit("plan.dwg")
 		alice.write("plan.dwl", "aaa")
 		f.abandonSession()()
 		f.requireSets(map[string]string{"plan.dwg": "old", "plan.dwl": "aaa"})
 		request := &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{}}}
-		require.Empty(t, f.callHub("leeds", request).GetListConflicts().GetConflicts())
+		require.Empty(t, f.CallHub("leeds", request).GetListConflicts().GetConflicts())
 	})
 }
 
 func TestReplayFollowsAMemberWhoseOutcomeWasLost(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, shapefile, func(f *testCluster, alice, _ user) {
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
-			f.leeds.isCut = f.leeds.isCut || request.GetCommit() != nil
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
+			f.leeds.IsCut = f.leeds.IsCut || request.GetCommit() != nil
 			return 0
 		}
 		alice.rewrite("aaa", "Roads.shp")
@@ -220,7 +221,7 @@ func TestReplayAppliesTheChangesBeforeAnUnfinishedSave(t *testing.T) {
 func TestReplayAppliesNoPartOfASlowUnfinishedSave(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, shapefile, func(f *testCluster, alice, bob user) {
-		f.leeds.isCut, alice = true, alice.connectRemotely(1)
+		f.leeds.IsCut, alice = true, alice.connectRemotely(1)
 		f.world.Sleep(10 * time.Second)
 		alice.rewrite("aaa", "Roads.shx")
 		handles := alice.openAll("Roads.shp")
@@ -280,7 +281,7 @@ func (f *testCluster) logSiteRemoval() {
 	alice.createSite("site", "old")
 	f.world.Sleep(1500 * time.Millisecond)
 	require.NoError(f, alice.fs.WaitCommitted(time.Second))
-	f.leeds.isCut = true
+	f.leeds.IsCut = true
 	alice.removeSite("site")
 }
 

@@ -47,9 +47,9 @@ func (f archivedCluster) freezeArchive() {
 
 // restoreHub replaces the hub by one with an empty disk.
 func (f archivedCluster) restoreHub() {
-	f.hub.Close()
+	f.Hub.Close()
 	f.objects.OutageCount = 0
-	f.startEmptyHub()
+	f.StartEmptyHub()
 	f.world.Sleep(restoreDuration)
 }
 
@@ -65,7 +65,7 @@ func (f archivedCluster) commitEdit(editor user, text string) {
 func (f archivedCluster) requireRisingFences() (fences []uint64) {
 	f.Helper()
 	request := &api.HistoryRequest{Key: namespace.NewKey(namespace.RootID, "plan").Encode()}
-	for _, version := range slices.Backward(f.callHub("", &api.HubRequest{Body: &api.HubRequest_History{History: request}}).GetHistory().GetVersions()) {
+	for _, version := range slices.Backward(f.CallHub("", &api.HubRequest{Body: &api.HubRequest_History{History: request}}).GetHistory().GetVersions()) {
 		fences = append(fences, version.GetFence())
 	}
 	require.IsNonDecreasing(f, fences)
@@ -76,15 +76,15 @@ func TestSalvageSucceedsOnlyOnceItsSavesAreArchived(t *testing.T) {
 	t.Parallel()
 	runArchivedCluster(t, func(f archivedCluster) {
 		f.freezeArchive()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.leeds.as(1).write("plan", "v2")
-		f.leeds.process.Kill()
-		f.leeds.isCut = false
+		f.leeds.Process.Kill()
+		f.leeds.IsCut = false
 		var records []replica.Record
 		replica.ScanPrefix(f.leeds, replica.PrefixSave, func(record replica.Record) { records = append(records, record) })
 		f.leeds.Apply(replica.NewPrefixDeletion(replica.PrefixSave))
 		f.leeds.restart()
-		config := vfs.Config{Hub: f.leeds, Content: f.blobs, Logger: slog.New(slog.DiscardHandler)}
+		config := vfs.Config{Hub: f.leeds, Content: f.Blobs, Logger: slog.New(slog.DiscardHandler)}
 		require.ErrorContains(t, replay.Salvage(config, records), "the object store is down")
 		f.restoreHub()
 		require.NoError(t, replay.Salvage(config, records))
@@ -98,7 +98,7 @@ func (f archivedCluster) requireNoConflicts(overwrittenVersionNumbers ...uint64)
 	f.Helper()
 	request := &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{IncludeResolved: true}}}
 	var versionNumbers []uint64
-	for _, conflict := range f.callHub("", request).GetListConflicts().GetConflicts() {
+	for _, conflict := range f.CallHub("", request).GetListConflicts().GetConflicts() {
 		versionNumbers = append(versionNumbers, conflict.GetListedVersionNumber())
 	}
 	require.Equal(f, overwrittenVersionNumbers, versionNumbers)
@@ -110,7 +110,7 @@ func TestOfficeKeepsSavingUnderAnUnarchivedLeaseWhileTheHubWaitsForAnother(t *te
 		f.freezeArchive()
 		bob := f.perth.as(2)
 		handle, _ := bob.edit("plan")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.restoreHub()
 		f.world.Sleep(leaseTerm)
 		require.Equal(t, "leeds", f.perth.fs.GetStatus().AwaitedOffice)
@@ -119,7 +119,7 @@ func TestOfficeKeepsSavingUnderAnUnarchivedLeaseWhileTheHubWaitsForAnother(t *te
 			bob.close(handle)
 			f.perth.as(3).write("plan", "v3")
 		}), time.Second)
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.requireTree(map[string]string{"plan": "v3"})
 		f.requireNoConflicts(2)
 		f.requireRisingFences()
@@ -129,13 +129,13 @@ func TestOfficeKeepsSavingUnderAnUnarchivedLeaseWhileTheHubWaitsForAnother(t *te
 func TestLeaseThatTheLostHubRevokedIsNotReclaimed(t *testing.T) {
 	t.Parallel()
 	runArchivedCluster(t, func(f archivedCluster) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(regrantWait)
 		f.freezeArchive()
 		f.perth.as(2).edit("plan")
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		f.restoreHub()
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(restoreDuration)
 		require.Equal(t, "perth", f.leeds.fs.GetStatus().AwaitedOffice)
 		_, err := f.leeds.as(1).tryOpen("plan", forWriting)
@@ -150,19 +150,19 @@ func TestLeaseExpiresDuringAStoreOutageAndARestoreDoesNotReviveIt(t *testing.T) 
 			alice, bob := f.leeds.as(1), f.perth.as(2)
 			aliceHandle, _ := alice.edit("plan")
 			f.freezeArchive()
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.world.Sleep(regrantWait + 5*time.Second)
 			bobHandle, _ := bob.edit("plan")
-			f.perth.isCut = isHolderAbsent
+			f.perth.IsCut = isHolderAbsent
 			f.restoreHub()
-			f.leeds.isCut = false
+			f.leeds.IsCut = false
 			f.world.Sleep(restoreDuration)
 			alice.writeHandle(aliceHandle, "alice")
 			alice.close(aliceHandle)
 			f.world.Sleep(restoreDuration)
 			_, err := f.leeds.as(3).tryOpen("plan", forWriting)
 			require.Error(t, err, "perth has the lease")
-			f.perth.isCut = false
+			f.perth.IsCut = false
 			bob.writeHandle(bobHandle, "bob")
 			bob.close(bobHandle)
 			f.requireTree(map[string]string{"plan": "bob", "plan (conflict, leeds, user1": "alice"})
@@ -176,11 +176,11 @@ func TestOpenFileStaysLockedThroughARestoreThatOutlastsTheTerm(t *testing.T) {
 	runArchivedCluster(t, func(f archivedCluster) {
 		f.leeds.as(1).edit("plan")
 		f.world.Sleep(6 * time.Second)
-		f.hub.Close()
-		f.leeds.isCut, f.perth.isCut = true, true
+		f.Hub.Close()
+		f.leeds.IsCut, f.perth.IsCut = true, true
 		f.world.Sleep(2 * regrantWait)
-		f.startEmptyHub()
-		f.leeds.isCut, f.perth.isCut = false, false
+		f.StartEmptyHub()
+		f.leeds.IsCut, f.perth.IsCut = false, false
 		f.world.Sleep(2 * restoreDuration)
 		_, err := f.perth.as(2).tryOpen("plan", forWriting)
 		require.False(t, f.requireRefusal(err, "leeds").GetUnreachable())
@@ -191,7 +191,7 @@ func TestCommitWhoseResponseArrivesAfterTheRestoreIsRepeated(t *testing.T) {
 	t.Parallel()
 	runArchivedCluster(t, func(f archivedCluster) {
 		f.freezeArchive()
-		f.perth.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.perth.DelayResponse = func(request *api.HubRequest) time.Duration {
 			// The catalog reset would also discard the response.
 			if request.GetCommit() != nil && f.objects.OutageCount > 0 || (request.GetWatch() != nil || request.GetFollow() != nil) {
 				return restoreDuration
@@ -215,7 +215,7 @@ func TestPathOfAnOpenFileResolvesWithoutTheHubAfterACatalogReset(t *testing.T) {
 		alice.mkdir("bridge")
 		alice.edit("bridge/deck")
 		f.freezeArchive()
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetList() != nil {
 				return 2 * restoreDuration
 			}
@@ -232,12 +232,12 @@ func TestOfficeThatMissedOneRestoreIsNotTrustedInTheNext(t *testing.T) {
 		alice := f.leeds.as(1)
 		f.freezeArchive()
 		f.perth.as(2).write("plan", "v2")
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		f.restoreHub()
 		f.world.Sleep(regrantWait)
 		handle, _ := alice.edit("plan")
 		f.restoreHub()
-		f.perth.isCut = false
+		f.perth.IsCut = false
 		f.waitUntilConverged()
 		alice.writeHandle(handle, "v3")
 		alice.close(handle)
@@ -250,8 +250,8 @@ func TestWriteOpenAfterTheWaitGetsTheRestoredHead(t *testing.T) {
 	runArchivedCluster(t, func(f archivedCluster) {
 		f.commitEdit(f.perth.as(2), "v2")
 		f.waitUntilConverged()
-		f.perth.isCut = true
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.perth.IsCut = true
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetWatch() != nil {
 				return restoreDuration
 			}
@@ -266,7 +266,7 @@ func TestWriteOpenAfterTheWaitGetsTheRestoredHead(t *testing.T) {
 		f.leeds.as(4).writeHandle(handle, "v3")
 		f.leeds.as(4).close(handle)
 		require.NoError(t, f.leeds.fs.WaitCommitted(time.Minute))
-		f.leeds.delayResponse = nil
+		f.leeds.DelayResponse = nil
 		require.Equal(t, "v3", f.leeds.as(3).readTree("")["plan"])
 		f.requireNoConflicts()
 	})
@@ -277,16 +277,16 @@ func TestDirectoryThatIsMadeAgainShowsTheFilesWhoseLinkWasLost(t *testing.T) {
 	runArchivedCluster(t, func(f archivedCluster) {
 		f.freezeArchive()
 		frozen, rootPrefix := maps.Clone(f.objects.Objects), fmt.Sprintf("archive/%04d/", namespace.SelectShard(namespace.RootID, 4))
-		f.objects.OutageCount, f.leeds.isCut = 0, true
+		f.objects.OutageCount, f.leeds.IsCut = 0, true
 		// Its entries belong to another shard than the root's.
 		f.perth.as(2).mkdir("tunnel")
 		f.perth.as(2).write("tunnel/deck", "v1")
 		f.waitUntilConverged()
 		f.freezeArchive()
 		maps.DeleteFunc(f.objects.Objects, func(key string, _ []byte) bool { return strings.HasPrefix(key, rootPrefix) && frozen[key] == nil })
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		f.restoreHub()
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(regrantWait)
 		f.leeds.as(1).mkdir("tunnel")
 		f.requireTree(map[string]string{"plan": "v1", "tunnel/deck": "v1"})
@@ -307,13 +307,13 @@ func TestLateCommitDoesNotReviveTheFenceOfADirectoryLease(t *testing.T) {
 		f.objects.OutageCount = 1
 		alice.write("bridge/part0", "v2")
 		f.perth.as(2).edit("bridge/deck")
-		f.leeds.isCut, f.perth.isCut = true, true
+		f.leeds.IsCut, f.perth.IsCut = true, true
 		f.restoreHub()
 		f.world.Sleep(regrantWait)
-		f.leeds.isCut = false
-		f.leeds.durableErr = replica.ErrNoQuorum // delays the release of the directory lease
+		f.leeds.IsCut = false
+		f.leeds.DurableErr = replica.ErrNoQuorum // delays the release of the directory lease
 		f.world.Sleep(restoreDuration)
-		f.leeds.durableErr = nil
+		f.leeds.DurableErr = nil
 		f.waitUntilConverged()
 		alice.edit("bridge/deck")
 		require.Greater(t, f.leeds.fs.GetStatus().OpenFiles[0].Fence, uint64(1)<<40)
@@ -331,7 +331,7 @@ func TestMoveIsInvisibleUntilItsDirectoryIsArchived(t *testing.T) {
 		f.freezeArchive()
 		f.world.Root().Go(func() { _ = bob.tryRename("draft", "issued") })
 		f.world.Sleep(3 * time.Second)
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		f.restoreHub()
 		f.world.Sleep(regrantWait)
 		f.requireTree(map[string]string{"plan": "v1", "draft/deck": "v1"})
@@ -344,7 +344,7 @@ func TestRestoredHubHasTheLastCommitsOfAnAbsentOffice(t *testing.T) {
 		f.commitEdit(f.leeds.as(1), "v2")
 		f.leeds.as(1).rename("plan", "issued")
 		require.NoError(f, f.leeds.as(1).fs.WaitCommitted(time.Minute))
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.restoreHub()
 		f.world.Sleep(regrantWait)
 		require.Equal(t, map[string]string{"issued": "v2"}, f.perth.as(2).readTree(""))
@@ -383,11 +383,11 @@ func TestChangesOfAStoreOutageCommitOnceAfterTheRebuild(t *testing.T) {
 					f.freezeArchive()
 					testCase.change(alice)
 					require.Error(t, alice.fs.WaitCommitted(10*time.Second))
-					f.leeds.isCut = isLate
+					f.leeds.IsCut = isLate
 					if f.restoreHub(); isLate {
 						f.world.Sleep(regrantWait)
 						require.Equal(t, unchanged, f.perth.as(2).readTree(""))
-						f.leeds.isCut = false
+						f.leeds.IsCut = false
 					}
 					expected := maps.Clone(unchanged)
 					maps.Copy(expected, testCase.changed)

@@ -16,11 +16,11 @@ import (
 
 // restoreHubAfterTerm replaces the hub once the terms of both offices have lapsed.
 func (f archivedCluster) restoreHubAfterTerm() {
-	f.hub.Close()
-	f.leeds.isCut, f.perth.isCut = true, true
+	f.Hub.Close()
+	f.leeds.IsCut, f.perth.IsCut = true, true
 	f.world.Sleep(2 * regrantWait)
-	f.startEmptyHub()
-	f.leeds.isCut, f.perth.isCut = false, false
+	f.StartEmptyHub()
+	f.leeds.IsCut, f.perth.IsCut = false, false
 	f.world.Sleep(2 * restoreDuration)
 }
 
@@ -30,7 +30,7 @@ func TestRestoreKeepsTheLeaseOfADatabaseWhoseJournalIsUncommitted(t *testing.T) 
 		alice, bob := f.leeds.as(1), f.perth.as(2)
 		alice.rewrite("old", "roads.gpkg")
 		f.world.Sleep(20 * time.Second)
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if request.GetCommit() != nil {
 				return time.Hour
 			}
@@ -40,7 +40,7 @@ func TestRestoreKeepsTheLeaseOfADatabaseWhoseJournalIsUncommitted(t *testing.T) 
 		alice.saveAndClose("aaa", handles[1])
 		alice.close(handles[0])
 		f.world.Sleep(20 * time.Second)
-		f.leeds.isCut, f.leeds.machine = true, f.world.NewMachine("leeds-b") // it has no term that could lapse
+		f.leeds.IsCut, f.leeds.Machine = true, f.world.NewMachine("leeds-b") // it has no term that could lapse
 		f.leeds.restart()
 		f.restoreHubAfterTerm()
 		bob.caller.MaxWait = 5 * time.Second
@@ -58,21 +58,21 @@ func TestRestoreReplacesTheFenceOfALeaseThatMayHaveExpired(t *testing.T) {
 				alice.write("notes", "v1")
 				handle, _ := alice.edit("plan")
 				f.freezeArchive()
-				f.leeds.isCut = true
+				f.leeds.IsCut = true
 				alice.revise("notes", "v2")
 				f.world.Sleep(regrantWait + 20*time.Second)
 				f.perth.as(2).openAll("notes", "plan")
 				regrantedFence := slices.MaxFunc(f.perth.fs.GetStatus().OpenFiles, func(a, b filesystem.OpenFile) int { return cmp.Compare(a.Fence, b.Fence) }).Fence
-				f.perth.isCut = true
+				f.perth.IsCut = true
 				f.restoreHub()
 				f.world.Sleep(healDelay)
-				f.leeds.isCut = false
+				f.leeds.IsCut = false
 				f.world.Sleep(2 * regrantWait)
 				alice.saveAndClose("v2", handle)
 				f.requireTree(map[string]string{"plan": "v2", "notes": "v2"})
 				require.Greater(t, slices.Max(f.requireRisingFences()), regrantedFence)
 				request := &api.LookupRequest{Key: namespace.NewKey(namespace.RootID, "notes").Encode()}
-				require.Greater(t, f.callHub("", &api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: request}}).GetLookup().GetEntry().GetFence(), regrantedFence)
+				require.Greater(t, f.CallHub("", &api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: request}}).GetLookup().GetEntry().GetFence(), regrantedFence)
 			})
 		})
 	}
@@ -86,7 +86,7 @@ func TestOpenFileKeepsItsLockIfTheResponseWithItsNewFenceIsLost(t *testing.T) {
 		formerFence := f.leeds.fs.GetStatus().OpenFiles[0].Fence
 		f.world.Sleep(6 * time.Second)
 		openCount := 0
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if open := request.GetOpenSession(); open != nil && open.GetShard() == namespace.SelectShard(namespace.RootID, 4) {
 				if openCount++; openCount == 2 { // the first after the wait
 					return time.Hour
@@ -112,22 +112,22 @@ func TestRestoreReplacesTheFenceOfAnOfficeWhoseClockStoodStill(t *testing.T) {
 			runArchivedCluster(t, func(f archivedCluster) {
 				alice := f.leeds.as(1)
 				handle, _ := alice.edit("plan")
-				f.leeds.standbyClock.BootID = "standby"
+				f.leeds.StandbyClock.BootID = "standby"
 				f.freezeArchive()
-				f.leeds.isCut = true
-				f.leeds.machine.SetClockRate(0)
+				f.leeds.IsCut = true
+				f.leeds.Machine.SetClockRate(0)
 				f.world.Sleep(regrantWait + 20*time.Second)
 				f.perth.as(2).openAll("plan")
 				regrantedFence := f.perth.fs.GetStatus().OpenFiles[0].Fence
-				if f.perth.isCut = true; isHubClockSetBack {
+				if f.perth.IsCut = true; isHubClockSetBack {
 					machine := f.world.NewMachine("hub")
 					machine.StepWallClock(-time.Hour)
-					f.hubConfig.Scheduler = machine.StartProcess()
-					f.leeds.standbyClock.Time += regrantWait
+					f.HubConfig.Scheduler = machine.StartProcess()
+					f.leeds.StandbyClock.Time += regrantWait
 				}
 				f.restoreHub()
-				f.leeds.isCut = false
-				f.leeds.machine.SetClockRate(1)
+				f.leeds.IsCut = false
+				f.leeds.Machine.SetClockRate(1)
 				f.world.Sleep(2 * regrantWait)
 				alice.saveAndClose("v2", handle)
 				f.requireTree(map[string]string{"plan": "v2"})
@@ -143,14 +143,14 @@ func TestRestoredBackupWaitsForTheLongerTermThatAnOfficeReports(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runArchivedCluster(t, func(f archivedCluster) {
 				backup := maps.Clone(f.objects.Objects)
-				f.hubConfig.LeaseTerm = 5 * leaseTerm
+				f.HubConfig.LeaseTerm = 5 * leaseTerm
 				f.restoreHub()
 				f.waitUntilConverged()
 				f.leeds.as(1).edit("plan")
-				f.leeds.isCut, f.perth.isCut, f.hubConfig.LeaseTerm = true, true, leaseTerm
+				f.leeds.IsCut, f.perth.IsCut, f.HubConfig.LeaseTerm = true, true, leaseTerm
 				f.restoreBackup(backup)
 				f.world.Sleep(healDelay)
-				f.perth.isCut = false
+				f.perth.IsCut = false
 				f.world.Sleep(4*leaseTerm - healDelay)
 				_, err := f.perth.as(2).tryOpen("plan", forWriting)
 				require.ErrorIs(t, err, filesystem.ErrCutOff)

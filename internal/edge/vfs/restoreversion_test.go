@@ -22,7 +22,7 @@ func (f *testCluster) makeConflict() (first, second user, conflict *api.Conflict
 	first.close(handle)
 	f.waitUntilConverged()
 	request := &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{}}}
-	conflicts := f.callHub("leeds", request).GetListConflicts().GetConflicts()
+	conflicts := f.CallHub("leeds", request).GetListConflicts().GetConflicts()
 	require.Len(f, conflicts, 1)
 	return first, second, conflicts[0]
 }
@@ -35,7 +35,7 @@ func newCopyRemoval(conflict *api.Conflict) filesystem.Replacement {
 }
 
 func (f *testCluster) listVersions(key *api.Key) []*api.Entry {
-	return f.callHub("leeds", &api.HubRequest{Body: &api.HubRequest_History{History: &api.HistoryRequest{Key: key}}}).GetHistory().GetVersions()
+	return f.CallHub("leeds", &api.HubRequest{Body: &api.HubRequest_History{History: &api.HistoryRequest{Key: key}}}).GetHistory().GetVersions()
 }
 
 func (f *testCluster) keepCopy(administrator user, conflict *api.Conflict) error {
@@ -83,10 +83,10 @@ func TestLargeResolutionRemovesTheCopyOnlyAfterEveryOriginalIsReplaced(t *testin
 				replacements = append(replacements, filesystem.Replacement{Parent: filesystem.RootNode, Name: name, Inode: inode})
 			}
 			f.waitUntilConverged()
-			first.delayRequest = func(request *api.HubRequest) time.Duration {
+			first.DelayRequest = func(request *api.HubRequest) time.Duration {
 				if losesLease && slices.ContainsFunc(request.GetCommit().GetMutations(), func(mutation *api.Mutation) bool { return mutation.Key.Name == "sheet0.txt" }) {
 					f.world.Sleep(time.Second) // any other commit overtakes this one
-					first.isCut = true
+					first.IsCut = true
 				}
 				return 0
 			}
@@ -100,7 +100,7 @@ func TestLargeResolutionRemovesTheCopyOnlyAfterEveryOriginalIsReplaced(t *testin
 			}
 			f.world.Sleep(2 * leaseTerm)
 			second.revise("sheet0.txt", "newer")
-			first.isCut, first.delayRequest = false, nil
+			first.IsCut, first.DelayRequest = false, nil
 			f.waitUntilConverged()
 			require.Equal(t, "newer", second.read("sheet0.txt"))
 			require.Equal(t, "first", second.read(conflict.CopyHead.Inode.Name))

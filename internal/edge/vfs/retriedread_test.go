@@ -8,6 +8,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/edge/content"
+	"leasefs/internal/testing/edgetest"
 )
 
 // unreadableStore fails every read while *isFailing is set.
@@ -27,7 +28,7 @@ func (s unreadableStore) Open(draft *api.Draft) content.File {
 
 func (f unreadableFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if *f.isFailing {
-		return 0, errUnreadable
+		return 0, edgetest.ErrUnreadable
 	}
 	return f.File.ReadAt(buffer, offset)
 }
@@ -36,7 +37,7 @@ func TestReadThatSucceedsAfterAFailureMakesNoVisibleCopy(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		isFailing := false
-		f.leeds.content = unreadableStore{f.blobs, &isFailing}
+		f.leeds.Content = unreadableStore{f.Blobs, &isFailing}
 		f.leeds.restart()
 		alice := f.leeds.as(1)
 		alice.write("plan", "old")
@@ -48,7 +49,7 @@ func TestReadThatSucceedsAfterAFailureMakesNoVisibleCopy(t *testing.T) {
 		require.NoError(t, err)
 		isFailing = true
 		_, err = alice.fs.Read(handle, make([]byte, 3), 0)
-		require.ErrorIs(t, err, errUnreadable)
+		require.ErrorIs(t, err, edgetest.ErrUnreadable)
 		isFailing = false
 		require.Equal(t, "bbb", alice.readHandle(handle))
 		alice.close(handle)

@@ -177,11 +177,11 @@ func TestRestoredDirectoryGetsANewNode(t *testing.T) {
 		require.Empty(t, alice.readTree("site"))
 		f.world.Sleep(10 * time.Second)
 		require.Empty(t, bob.readTree("site"))
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		bob.write("site/plan", "plan")
 		f.world.Sleep(regrantWait)
 		require.NoError(t, alice.fs.RemoveDirectory(alice.caller, filesystem.RootNode, "site"))
-		f.perth.isCut = false
+		f.perth.IsCut = false
 		f.waitUntilConverged()
 		require.NotEqual(t, removed, alice.stat("site").Node)
 		require.Equal(t, "plan", alice.read("site/plan"))

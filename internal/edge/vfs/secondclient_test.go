@@ -117,8 +117,8 @@ func TestDeletedBackupOfAHandlelessEditorIsNotListed(t *testing.T) {
 // readConflictCopies returns the contents of all conflict copies, whether visible, applied or listed.
 func (f *testCluster) readConflictCopies() (texts []string) {
 	list := &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{IncludeResolved: true}}
-	for _, conflict := range f.callHub("leeds", &api.HubRequest{Body: list}).GetListConflicts().GetConflicts() {
-		texts = append(texts, string(f.blobs[string(f.listVersions(conflict.GetCopy())[0].GetInode().GetContent().GetChunks()[0].GetHash())]))
+	for _, conflict := range f.CallHub("leeds", &api.HubRequest{Body: list}).GetListConflicts().GetConflicts() {
+		texts = append(texts, string(f.Blobs[string(f.listVersions(conflict.GetCopy())[0].GetInode().GetContent().GetChunks()[0].GetHash())]))
 	}
 	return texts
 }
@@ -136,7 +136,7 @@ func TestMemberThatABranchDeletesLeavesNoOpenConflict(t *testing.T) {
 		alice.saveAndClose("ccc", handles...)
 		f.waitUntilConverged()
 		list := &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{}}
-		conflicts := f.callHub("leeds", &api.HubRequest{Body: list}).GetListConflicts().GetConflicts()
+		conflicts := f.CallHub("leeds", &api.HubRequest{Body: list}).GetListConflicts().GetConflicts()
 		require.Len(t, conflicts, 1)
 		require.Equal(t, "roads.shp", conflicts[0].GetOriginal().GetName())
 	})
@@ -195,7 +195,7 @@ func TestMovedFileThatIsReplacedUnseenSurvivesARejection(t *testing.T) {
 		author.write("plan.dxf", "scratch")
 		author.unlink("plan.dxf")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		author.rename("plan.dwg", "plan.dxf")
 		handle := f.leeds.as(3).openWithFlags("plan.dxf", forOverwriting)

@@ -16,8 +16,8 @@ func (f *testCluster) takeOverWithoutMarkers() (markers []replica.Record) {
 	for _, marker := range markers {
 		f.leeds.Apply(replica.NewDeletion(marker.Key))
 	}
-	f.leeds.pairState.Epoch++
-	f.leeds.pairState.Mode = replica.ModeWriteThrough
+	f.leeds.PairState.Epoch++
+	f.leeds.PairState.Mode = replica.ModeWriteThrough
 	f.leeds.restartWith(staleReplica{f.leeds})
 	f.world.Sleep(time.Hour)
 	return markers
@@ -44,7 +44,7 @@ func TestPartnersMarkersReplaceTheWriteGuard(t *testing.T) {
 		author.writeHandle(author.openPlan(forOverwriting), "ne")
 		f.waitUntilConverged()
 		f.leeds.Apply(f.takeOverWithoutMarkers()...)
-		f.leeds.pairState.Mode = replica.ModePaired
+		f.leeds.PairState.Mode = replica.ModePaired
 		f.world.Sleep(time.Hour)
 		require.NoError(t, author.tryWriteAt(author.openWithFlags("log.txt", forWriting), "two", 3))
 		require.ErrorIs(t, author.tryWriteAt(author.openPlan(forWriting), "xt", 2), filesystem.ErrSaveInterrupted)
@@ -59,7 +59,7 @@ func TestSecondFailoverAdmitsToABranchOnlyAfterAReopen(t *testing.T) {
 			f.cutUntilRegrant()
 			f.perth.as(2).write("plan.dwg", "theirs")
 			f.healAndCommit()
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.leeds.restart()
 			f.world.Sleep(10 * time.Second)
 			if isReopened {

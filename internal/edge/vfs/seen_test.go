@@ -19,13 +19,13 @@ func TestHeadIsKeptWhenAUserSavesFromARejectedVersionReadInAnOutage(t *testing.T
 		f.leeds.as(4).write("plan.dwg", "head")
 		f.waitUntilConverged()
 		first.read("plan.dwg")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		colleague.write("plan.dwg", "rejected")
 		first.read("plan.dwg")
 		f.world.Sleep(regrantWait)
 		handle, _ := second.edit("plan.dwg")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		second.close(handle)
 		first.write("plan.dwg", "next")
@@ -120,7 +120,7 @@ func TestSalvagedFlushThatItsSessionSupersededMakesNoConflictCopy(t *testing.T) 
 		first.writeHandle(handle, "two.")
 		first.close(handle)
 		f.waitUntilConverged()
-		require.NoError(t, replay.Salvage(vfs.Config{Hub: &office{testCluster: f, name: "leeds"}, Content: f.blobs}, records))
+		require.NoError(t, replay.Salvage(vfs.Config{Hub: f.NewOffice("leeds"), Content: f.Blobs}, records))
 		f.requireTree(map[string]string{"plan.dwg": "two."})
 	})
 }
@@ -131,7 +131,7 @@ func TestSupersededVersionKeepsItsLabel(t *testing.T) {
 		t.Run(outcome, func(t *testing.T) {
 			runCluster(t, func(f *testCluster) {
 				first, second, handle := f.startEdit()
-				f.leeds.isCut = outcome != "committed"
+				f.leeds.IsCut = outcome != "committed"
 				f.world.Sleep(10 * time.Second)
 				first.writeHandle(handle, "ours")
 				require.NoError(t, f.leeds.fs.Fsync(handle))
@@ -141,7 +141,7 @@ func TestSupersededVersionKeepsItsLabel(t *testing.T) {
 				}
 				f.world.Sleep(regrantWait)
 				second.write("plan.dwg", "theirs")
-				f.leeds.isCut = false
+				f.leeds.IsCut = false
 				f.waitUntilConverged()
 				f.leeds.fs.Release(handle)
 				f.waitUntilConverged()

@@ -29,14 +29,14 @@ func TestSessionThatLostItsLeaseStaysOnItsBranch(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		_, err := second.tryOpen("plan.dwg", forWriting)
 		require.True(t, f.requireRefusal(err, "leeds").GetUnreachable())
 		f.world.Sleep(regrantWait)
 		second.write("plan.dwg", "theirs")
 		first.saveLikeAutoCAD("plan", "ours")
 
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		require.Equal(t, "ours", first.read("plan.dwg"))
 		label, err := f.leeds.fs.GetLabel(first.stat("plan.dwg").Node)
@@ -57,13 +57,13 @@ func TestUncontestedExpiredSaveBecomesTheHead(t *testing.T) {
 		first, _, handle := f.startEdit()
 		first.write("closed.dwg", "base")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(regrantWait)
 		_, err := first.tryOpen("closed.dwg", forWriting)
 		require.ErrorIs(t, err, filesystem.ErrCutOff)
 		first.writeHandle(handle, "ours")
 		first.close(handle)
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.requireTree(map[string]string{"plan.dwg": "ours", "closed.dwg": "base"})
 		require.Zero(t, f.measure(func() { first.edit("closed.dwg") }), "an unrevoked lease is valid again")
 	})
@@ -73,14 +73,14 @@ func TestSaveAcknowledgedBeforeExpirySurvivesAnUnlinkAndARegrant(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		first.writeHandle(handle, "ours")
 		first.close(handle)
 		first.unlink("plan.dwg")
 		f.world.Sleep(regrantWait)
 		second.write("plan.dwg", "theirs")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "ours"})
 	})
 }
@@ -165,11 +165,11 @@ func TestEditorWithoutAHandleKeepsTheHeadThatItNeverSaw(t *testing.T) {
 			u.write("plan.dwg", "ours")
 		},
 		"after an outage and a preview": func(u user) {
-			u.isCut = true
+			u.IsCut = true
 			u.testCluster.world.Sleep(10 * time.Second)
 			u.testCluster.perth.as(2).write("plan.dwg", "theirs")
 			u.testCluster.waitUntilConverged()
-			u.isCut = false
+			u.IsCut = false
 			u.testCluster.waitUntilConverged()
 			u.read("plan.dwg")
 			u.write("plan.dwg", "ours")
@@ -207,14 +207,14 @@ func TestAlternatingEditsMakeNoConflictCopy(t *testing.T) {
 func TestProvisionalFilesCollideAndDirectoriesMerge(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		for _, u := range []user{f.leeds.as(1), f.perth.as(2)} {
 			u.mkdir("site")
-			u.write("site/plan.dwg", u.name)
-			u.write("site/"+u.name, u.name)
+			u.write("site/plan.dwg", u.Name)
+			u.write("site/"+u.Name, u.Name)
 		}
 		f.waitUntilConverged()
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.requireTree(map[string]string{"site/plan.dwg": "perth", "site/" + leedsCopy: "leeds", "site/leeds": "leeds", "site/perth": "perth"})
 	})
 }
@@ -311,7 +311,7 @@ func TestUserWhoHasClosedIsRefusedTheBranchOfAColleague(t *testing.T) {
 		colleague := f.leeds.as(3)
 		colleague.edit("plan.dwg")
 		first.close(handle)
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(regrantWait)
 		_, err := first.tryOpen("plan.dwg", forWriting)
 		require.Error(t, err)
@@ -352,7 +352,7 @@ func TestSessionOutlastsAColleaguesWaitInTheSameDirectory(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetAcquire() != nil {
 				return 3 * time.Second
 			}
@@ -374,9 +374,9 @@ func TestSaveThatFailsBetweenItsRenamesLeavesItsBackupAndTemporaryFile(t *testin
 		first, _, handle := f.startEdit()
 		first.write("sav1.tmp", "new")
 		first.rename("plan.dwg", "plan.bak")
-		f.leeds.durableErr = replica.ErrNoQuorum
+		f.leeds.DurableErr = replica.ErrNoQuorum
 		require.ErrorIs(t, first.tryRename("sav1.tmp", "plan.dwg"), replica.ErrNoQuorum)
-		f.leeds.durableErr = nil
+		f.leeds.DurableErr = nil
 		first.close(handle)
 		expected := map[string]string{"plan.bak": "base", "sav1.tmp": "new"}
 		require.Equal(t, expected, f.leeds.as(3).readTree(""))
@@ -391,13 +391,13 @@ func TestBackupCanBeEditedBeforeItsSaveHasCommitted(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, _, handle := f.startEdit()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		first.saveLikeAutoCAD("plan", "new")
 		first.close(handle)
 		f.world.Sleep(5 * time.Second)
 		first.write("plan.bak", "edited")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.requireTree(map[string]string{"plan.dwg": "new", "plan.bak": "edited"})
 	})
 }
@@ -434,10 +434,10 @@ func TestWaitCurrentEndsAClosedBranch(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(regrantWait)
 		second.write("plan.dwg", "theirs")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		first.close(handle)
 		require.NoError(t, f.leeds.fs.WaitCurrent(time.Minute))
@@ -453,12 +453,12 @@ func TestSaveToAPathThatLeadsToAnotherEntryBecomesAConflictCopy(t *testing.T) {
 		first.write("current/plan.dwg", "old")
 		f.waitUntilConverged()
 		handle, _ := first.edit("current/plan.dwg")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(regrantWait)
 		second.rename("current", "archive")
 		second.mkdir("current")
 		second.write("current/plan.dwg", "fresh")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		first.saveLikeAutoCAD("current/plan", "ours")
 		first.close(handle)
@@ -473,11 +473,11 @@ func TestSessionOutlastsAPauseOfTheFiler(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		first, _, handle := f.startEdit()
 		first.write("plan.dwl", "owner")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		first.saveAndClose("ours", handle)
-		f.leeds.process.Pause()
+		f.leeds.Process.Pause()
 		f.world.Sleep(regrantWait)
-		f.leeds.process.Resume()
+		f.leeds.Process.Resume()
 		f.world.Sleep(50 * time.Millisecond)
 		first.edit("plan.dwg")
 	})
@@ -487,7 +487,7 @@ func TestRenamedSaveSurvivesARejectionWhenItsOldNameIsReused(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		first.writeHandle(handle, "kept")
 		first.close(handle)
@@ -495,7 +495,7 @@ func TestRenamedSaveSurvivesARejectionWhenItsOldNameIsReused(t *testing.T) {
 		first.write("plan.dwg", "next")
 		f.world.Sleep(regrantWait)
 		second.write("plan.dwg", "theirs")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.requireTree(map[string]string{"plan.dwg": "theirs", leedsCopy: "next", "issued.dwg": "kept"})
 	})
 }
@@ -507,7 +507,7 @@ func TestRejectionKeepsASaveThatAColleagueReplacedUnseen(t *testing.T) {
 		first.write("plan.dwg", "base")
 		f.waitUntilConverged()
 		colleague.read("plan.dwg")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		first.edit("plan.dwg")
 		for _, editor := range []user{first, colleague} {
@@ -516,7 +516,7 @@ func TestRejectionKeepsASaveThatAColleagueReplacedUnseen(t *testing.T) {
 		}
 		f.world.Sleep(regrantWait)
 		f.perth.as(2).write("plan.dwg", "theirs")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		require.Equal(t, map[string]string{"plan.dwg": "theirs", leedsCopy: "user1", "plan (conflict, leeds, user3": "user3"}, f.perth.as(9).readTree(""))
 	})
@@ -528,7 +528,7 @@ func TestSessionOutlastsAColleaguesSlowLookupInTheSameDirectory(t *testing.T) {
 		first, second, handle := f.startEdit()
 		second.edit("announced.txt")
 		f.world.Sleep(5 * roundTrip)
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetLookup() != nil {
 				return 2 * time.Second
 			}
@@ -551,14 +551,14 @@ func TestOwnHeadIsKeptWhenItsAuthorSavesFromARejectedVersion(t *testing.T) {
 		first, colleague := f.leeds.as(1), f.leeds.as(3)
 		first.write("plan.dwg", "head")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		colleague.write("plan.dwg", "rejected")
 		handle, _ := first.edit("plan.dwg")
 		first.close(handle)
 		f.world.Sleep(regrantWait)
 		handle, _ = f.perth.as(2).edit("plan.dwg")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		f.perth.as(2).close(handle)
 		first.write("plan.dwg", "next")

@@ -31,10 +31,10 @@ func TestFailoverDoesNotUndoARenameThatNoSaveMakes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFiles(t, []string{"log"}, func(f *testCluster, alice, _ user) {
-				f.leeds.isCut = true
+				f.leeds.IsCut = true
 				expected := rename(alice)
 				f.leeds.restart()
-				f.leeds.isCut = false
+				f.leeds.IsCut = false
 				f.world.Sleep(3 * time.Minute)
 				f.requireTree(expected)
 			})

@@ -35,8 +35,8 @@ func (s *damagedStore) Upload(draft *api.Draft, transfer *content.Transfer) (*ap
 
 func runWithDamage(t *testing.T, paths []string, scenario func(f *testCluster, store *damagedStore, alice, bob user)) {
 	runWithFiles(t, paths, func(f *testCluster, alice, bob user) {
-		store := &damagedStore{Store: f.blobs}
-		f.leeds.content = store
+		store := &damagedStore{Store: f.Blobs}
+		f.leeds.Content = store
 		f.leeds.restart()
 		f.world.Sleep(10 * time.Second)
 		scenario(f, store, alice, bob)
@@ -76,7 +76,7 @@ func TestDamagedSaveWaitsForTheAbsentPartner(t *testing.T) {
 	t.Parallel()
 	for _, isOrphaned := range []bool{false, true} {
 		runWithDamage(t, []string{"plan.dwg"}, func(f *testCluster, store *damagedStore, alice, bob user) {
-			f.leeds.pairState.Mode = replica.ModeWriteThrough
+			f.leeds.PairState.Mode = replica.ModeWriteThrough
 			handle, _ := alice.edit("plan.dwg")
 			expected := []string{"plan.dwg=" + damagedText}
 			if isOrphaned {
@@ -107,11 +107,11 @@ func TestAdministratorCanDiscardASaveThatIsSetAside(t *testing.T) {
 func TestSalvageReportsADamagedSaveAndCommitsTheOthers(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, nil, func(f *testCluster, alice, bob user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.write("first", damagedText)
 		alice.write("second", "aaa")
-		config := vfs.Config{Hub: &office{testCluster: f, name: "leeds"}, Content: &damagedStore{Store: f.blobs}, Scheduler: f.world.Root()}
+		config := vfs.Config{Hub: f.NewOffice("leeds"), Content: &damagedStore{Store: f.Blobs}, Scheduler: f.world.Root()}
 		require.ErrorIs(t, replay.Salvage(config, f.leeds.listSaveRecords()), content.ErrCorrupt, "the pair must keep the records")
 		f.waitUntilConverged()
 		require.Equal(t, []string{"second=aaa"}, bob.listTexts())
@@ -121,7 +121,7 @@ func TestSalvageReportsADamagedSaveAndCommitsTheOthers(t *testing.T) {
 func TestInvalidRecordDoesNotHoldUpItsGroup(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, nil, func(f *testCluster, alice, bob user) {
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			for _, mutation := range request.GetCommit().GetMutations() {
 				if mutation.GetKey().GetName() == "t2" {
 					mutation.Inode.Name = "misspelled"
@@ -145,7 +145,7 @@ func TestInvalidRecordDoesNotHoldUpItsGroup(t *testing.T) {
 func TestGroupBeyondTheRequestLimitCommitsInParts(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, nil, func(f *testCluster, alice, bob user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		value := slices.Repeat([]byte{1}, 64<<10-10)
 		for index := range namespace.MaxGroupMutations {

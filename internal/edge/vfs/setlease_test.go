@@ -47,10 +47,10 @@ func TestHolderOfASetEditsEveryMemberInAnOutage(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, shapefile, func(f *testCluster, _, bob user) {
 		handles := bob.openAll("Roads.dbf")
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		bob.saveAndClose("bbb", append(handles, bob.openAll("Roads.shp", "Roads.shx")...)...)
-		f.perth.isCut = false
+		f.perth.IsCut = false
 		f.waitUntilConverged()
 		require.Equal(t, "bbb", f.leeds.as(1).read("Roads.shx"))
 	})
@@ -59,7 +59,7 @@ func TestHolderOfASetEditsEveryMemberInAnOutage(t *testing.T) {
 func TestHandOffOfOneMemberCommitsTheBacklogOfItsSet(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, shapefile, func(f *testCluster, alice, bob user) {
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if request.GetCommit() != nil {
 				return 3 * time.Second
 			}

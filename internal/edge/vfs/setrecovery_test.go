@@ -19,9 +19,9 @@ func TestJournalThatArrivesAfterItsDatabaseWasRegrantedIsKeptWithIt(t *testing.T
 	t.Parallel()
 	runWithFiles(t, []string{"roads.gpkg"}, func(f *testCluster, alice, bob user) {
 		var delayed *api.HubRequest
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if request.GetCommit() != nil && delayed == nil {
-				delayed, f.leeds.isCut = request, true
+				delayed, f.leeds.IsCut = request, true
 			}
 			return 0
 		}
@@ -31,7 +31,7 @@ func TestJournalThatArrivesAfterItsDatabaseWasRegrantedIsKeptWithIt(t *testing.T
 		f.world.Sleep(regrantWait)
 		bob.rewrite("bbb", "roads.gpkg")
 		f.waitUntilConverged()
-		require.True(t, f.callHub("leeds", delayed).GetCommit().GetRejected())
+		require.True(t, f.CallHub("leeds", delayed).GetCommit().GetRejected())
 		f.healAndCommit()
 		f.requireSets(map[string]string{"roads.gpkg": "bbb", "roads~1.gpkg": "old", "roads~1.gpkg-wal": "aaa"})
 	})
@@ -43,14 +43,14 @@ func TestFailedWriteToANewJournalDoesNotRestoreTheDeletedOne(t *testing.T) {
 		handles := alice.openAll("roads.gpkg", "roads.gpkg-wal")
 		alice.saveAndSync("aaa", handles[0])
 		alice.close(handles[1])
-		f.leeds.isCut = true // the deletion stays in the log
+		f.leeds.IsCut = true // the deletion stays in the log
 		f.world.Sleep(10 * time.Second)
 		alice.unlink("roads.gpkg-wal")
 		journal := alice.openAll("roads.gpkg-wal")[0]
-		f.leeds.durableErr = replica.ErrNoQuorum
+		f.leeds.DurableErr = replica.ErrNoQuorum
 		_, writeErr := alice.fs.Write(journal, []byte("new"), 0)
 		require.Error(t, errors.Join(writeErr, alice.fs.Flush(journal)))
-		f.leeds.durableErr = nil
+		f.leeds.DurableErr = nil
 		alice.fs.Release(journal)
 		alice.close(handles[0])
 		f.world.Sleep(time.Minute)
@@ -67,7 +67,7 @@ func (f *testCluster) selectRecords(records []replica.Record, isSelected func(na
 			return true
 		}
 		record, _ := oplog.DecodeRecord(stored)
-		text, err := io.ReadAll(io.NewSectionReader(f.blobs.Open(record.Draft), 0, int64(record.Draft.GetSize())))
+		text, err := io.ReadAll(io.NewSectionReader(f.Blobs.Open(record.Draft), 0, int64(record.Draft.GetSize())))
 		require.NoError(f, err)
 		return !isSelected(record.Key().Name, string(text))
 	})
@@ -77,7 +77,7 @@ func TestCopyOfASetGetsAMemberThatIsSalvagedLater(t *testing.T) {
 	t.Parallel()
 	for _, hasOlderVersion := range []bool{false, true} {
 		runWithFiles(t, shapefile, func(f *testCluster, alice, _ user) {
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			f.leeds.as(3).rewrite("ccc", "Roads.shx")
 			alice.rewrite("aaa", "Roads.shx", "Roads.shp")
 			records := f.leeds.listSaveRecords()
@@ -102,7 +102,7 @@ func (s *crashingStore) Apply(records ...replica.Record) uint64 {
 		return s.office.Apply()
 	}
 	s.hasCrashed = slices.ContainsFunc(records, func(record replica.Record) bool { return record.Delete && oplog.IsRecordKey(record.Key) })
-	s.isCut = s.isCut || s.hasCrashed
+	s.IsCut = s.IsCut || s.hasCrashed
 	return s.office.Apply(records...)
 }
 
@@ -112,15 +112,15 @@ func TestBranchHasTheGroupThatLeftTheLogJustBeforeACrash(t *testing.T) {
 		store := &crashingStore{office: f.leeds}
 		f.leeds.restartWith(store)
 		alice := f.leeds.as(1)
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
-			f.leeds.isCut = f.leeds.isCut || request.GetCommit() != nil
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
+			f.leeds.IsCut = f.leeds.IsCut || request.GetCommit() != nil
 			return 0
 		}
 		alice.rewrite("aa1", "Roads.shx")
 		f.world.Sleep(10 * time.Second)
 		alice.rewrite("aa2", "Roads.shp")
 		f.cutUntilRegrant()
-		f.leeds.delayRequest = nil
+		f.leeds.DelayRequest = nil
 		f.healAndCommit()
 		require.True(t, store.hasCrashed)
 		f.leeds.restart()
@@ -158,7 +158,7 @@ func TestConflictCopyWithATemporaryNameNeedsALease(t *testing.T) {
 		paths := alice.listFiles("", filesystem.RootNode)
 		copyPath := paths[slices.IndexFunc(paths, conflictSuffixPattern.MatchString)]
 		alice.openAll("plan.dwg")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		_, err := alice.tryOpen(copyPath, filesystem.OpenFlags{Write: true})
 		require.ErrorIs(t, err, filesystem.ErrCutOff)
@@ -168,17 +168,17 @@ func TestConflictCopyWithATemporaryNameNeedsALease(t *testing.T) {
 func TestCopyOfADocumentOmitsOwnerFilesThatTheCatalogLacks(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"plan.dwg", "plan.dwl"}, func(f *testCluster, alice, bob user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.rewrite("aaa", "plan.dwg")
 		f.world.Sleep(5 * time.Minute) // ends the edit session
 		bob.rewrite("bbb", "plan.dwg")
 		f.waitUntilConverged()
 		f.leeds.Apply(replica.NewPrefixDeletion(replica.PrefixCache))
-		f.leeds.isCut, f.leeds.delayResponse = false, delayFeed(30*time.Second)
+		f.leeds.IsCut, f.leeds.DelayResponse = false, delayFeed(30*time.Second)
 		f.leeds.restart()
 		f.healAndCommit()
-		f.leeds.delayResponse = nil
+		f.leeds.DelayResponse = nil
 		f.world.Sleep(30 * time.Second)
 		f.requireSets(map[string]string{"plan.dwg": "bbb", "plan.dwl": "old", "plan~1.dwg": "aaa"})
 	})
@@ -209,8 +209,8 @@ func TestFeedThatPrecedesTheRevocationBeginsTheBranch(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"db"}, func(f *testCluster, alice, bob user) {
 		handles := alice.openAll("db")
-		f.leeds.machine.SetClockRate(0)
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.Machine.SetClockRate(0)
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if request.GetHeartbeat() != nil || request.GetOpenSession() != nil {
 				return regrantWait + 15*time.Second
 			}
@@ -219,8 +219,8 @@ func TestFeedThatPrecedesTheRevocationBeginsTheBranch(t *testing.T) {
 		f.world.Sleep(regrantWait)
 		bob.saveAndClose("bbb", bob.openAll("db", "db-wal")...)
 		f.world.Sleep(10 * time.Second)
-		f.leeds.machine.SetClockRate(1)
-		f.leeds.delayRequest = nil
+		f.leeds.Machine.SetClockRate(1)
+		f.leeds.DelayRequest = nil
 		alice.saveAndClose("aaa", handles...)
 		f.requireSets(map[string]string{"db": "bbb", "db-wal": "bbb", "db~1": "aaa"})
 	})
@@ -230,7 +230,7 @@ func TestRejectedSaveFromBeforeARestoreKeepsAVersionThatWasDeletedUnseen(t *test
 	t.Parallel()
 	runArchivedCluster(t, func(f archivedCluster) {
 		f.freezeArchive()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.leeds.as(3).unlink("plan")
 		f.leeds.as(6).write("plan", "v2")
 		f.restoreHub()
@@ -253,7 +253,7 @@ func TestDeletedJournalThatGetsNoLeaseDoesNotRejectItsDatabase(t *testing.T) {
 		bob.unlink("db-wal")
 		f.waitUntilConverged()
 		handles := alice.openAll("db") // takes the lease of the set
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		handles = append(handles, alice.openAll("db-wal")...)
 		alice.saveAndClose("aaa", handles[1], handles[0])
@@ -322,7 +322,7 @@ func TestClosedDocumentStaysLockedWhileItsTemporaryFileWaits(t *testing.T) {
 		f.world.Sleep(10 * time.Second) // publishes it
 		alice.close(handle)
 		standby.delay = 15 * time.Second
-		f.leeds.process.Go(func() { alice.write("lu1.tmp", "aaa") })
+		f.leeds.Process.Go(func() { alice.write("lu1.tmp", "aaa") })
 		f.world.Sleep(time.Second)
 		_, err := f.perth.as(2).tryOpen("plan.ods", filesystem.OpenFlags{Write: true})
 		f.requireRefusal(err, "leeds")
@@ -337,10 +337,10 @@ func TestLeaseSessionThatTheArchiveLacksDoesNotCountAsExpired(t *testing.T) {
 		f.world.Sleep(10 * time.Second)
 		tokyo := f.newOffice("tokyo")
 		handles := tokyo.as(3).openAll("site.dwg")
-		f.objects.OutageCount, tokyo.isCut = 1, true
+		f.objects.OutageCount, tokyo.IsCut = 1, true
 		tokyo.as(3).saveAndSync("aaa", handles...)
 		f.restoreHub()
-		tokyo.isCut = false
+		tokyo.IsCut = false
 		f.world.Sleep(20 * time.Second)
 		f.requireSets(map[string]string{"plan": "v1", "site.dwg": "aaa", "site.xlsx": "old"})
 	})
@@ -349,7 +349,7 @@ func TestLeaseSessionThatTheArchiveLacksDoesNotCountAsExpired(t *testing.T) {
 func TestSalvageContinuesACopyWhoseMissingMemberWasSuperseded(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, shapefile, func(f *testCluster, alice, _ user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		handles := alice.openAll("Roads.shx", "Roads.shp")
 		alice.saveAndSync("aa1", handles...)
@@ -366,7 +366,7 @@ func TestSalvageContinuesACopyWhoseMissingMemberWasSuperseded(t *testing.T) {
 func TestSecondSalvageEndsWithTheVersionThatTheFirstHasKept(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, shapefile, func(f *testCluster, alice, _ user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.leeds.as(3).rewrite("ccc", "Roads.shx")
 		alice.rewrite("aaa", "Roads.shx", "Roads.shp")
 		records := f.leeds.listSaveRecords()
@@ -382,7 +382,7 @@ func TestSecondSalvageEndsWithTheVersionThatTheFirstHasKept(t *testing.T) {
 func TestLoadOfANewFileStaysProofOnceTheFileHasALease(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, nil, func(f *testCluster, alice, _ user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.rewrite("aaa", "plan")
 		carol := f.leeds.as(3)
@@ -412,7 +412,7 @@ func TestPlotterThatReadAnUnfinishedSaveMakesAVisibleCopy(t *testing.T) {
 func TestSecondSalvageRepeatsTheDeletionOfAJournal(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"db", "db-wal"}, func(f *testCluster, alice, _ user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.leeds.as(3).rewrite("ccc", "db-wal")
 		alice.rewrite("aaa", "db-wal", "db")
 		alice.unlink("db-wal")
@@ -427,7 +427,7 @@ func TestRecallOfTheBackupDoesNotCommitHalfOfASave(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"plan.txt", "next"}, func(f *testCluster, alice, bob user) {
 		alice.rename("plan.txt", "plan.bak")
-		f.perth.process.Go(func() { bob.openAll("plan.bak") })
+		f.perth.Process.Go(func() { bob.openAll("plan.bak") })
 		f.world.Sleep(900 * time.Millisecond)
 		require.Equal(t, "old", bob.read("plan.txt"))
 		alice.rename("next", "plan.txt")
@@ -474,17 +474,17 @@ func TestReopenOfASaveContinuesABranchThatBeganWhileItWaited(t *testing.T) {
 		handle := alice.openAll("plan.ods")[0]
 		alice.write("lu1.tmp", "aaa")
 		alice.close(handle)
-		f.leeds.isCut, f.leeds.hasStandbyRebooted = true, true
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.leeds.IsCut, f.leeds.HasStandbyRebooted = true, true
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetAcquire() != nil {
 				return time.Second
 			}
 			return 0
 		}
-		f.perth.process.Go(func() {
+		f.perth.Process.Go(func() {
 			f.world.Sleep(2800 * time.Millisecond)
 			bob.saveAndSync("bbb", bob.openAll("plan.ods")...)
-			f.leeds.isCut = false
+			f.leeds.IsCut = false
 		})
 		_, text := alice.edit("plan.ods")
 		require.Equal(t, "old", text)
@@ -494,7 +494,7 @@ func TestReopenOfASaveContinuesABranchThatBeganWhileItWaited(t *testing.T) {
 func TestDiscardedDeletionDoesNotListTheHead(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, nil, func(f *testCluster, alice, bob user) {
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.write("first", "aa1")
 		alice.write("second", "aa2")

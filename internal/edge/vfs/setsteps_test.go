@@ -31,7 +31,7 @@ func TestSetCommitsWithTheDeferredStepOfAMember(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFiles(t, shapefile, func(f *testCluster, alice, _ user) {
 				operationIDs := map[string]string{}
-				f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+				f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 					for _, mutation := range request.GetCommit().GetMutations() {
 						operationIDs[mutation.GetKey().GetName()] = request.GetCommit().GetOperationId()
 					}
@@ -106,7 +106,7 @@ func TestOutageAfterTheOpenOfASetBlocksNoOtherName(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, shapefile, func(f *testCluster, alice, bob user) {
 		bob.openAll(shapefile...)
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		f.world.Sleep(15 * time.Second)
 		alice.write("new.dwg", "aaa")
 	})

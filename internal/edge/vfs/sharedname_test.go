@@ -63,14 +63,14 @@ func TestRejectedSaveThatAColleagueHasReplacedOrDeletedIsKept(t *testing.T) {
 					}
 					f.waitUntilConverged()
 					handle, _ := author.edit("plan.shp")
-					f.leeds.isCut = true
+					f.leeds.IsCut = true
 					author.writeHandle(handle, "kept edit")
 					require.NoError(t, author.fs.Fsync(handle))
 					change(author, f.leeds.as(3))
 					author.close(handle)
 					f.world.Sleep(regrantWait + 5*time.Second)
 					f.perth.as(2).revise("plan.shp", "theirs")
-					f.leeds.isCut = false
+					f.leeds.IsCut = false
 					require.Contains(t, fmt.Sprint(f.readEveryFile(), f.readListedCopies()), "kept edit")
 				})
 			})
@@ -85,7 +85,7 @@ func TestRecoveryCopyOfAJournalGetsAStemOfItsOwn(t *testing.T) {
 		author.write("roads.db", "base")
 		f.waitUntilConverged()
 		database, _ := author.edit("roads.db")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		author.writeHandle(database, "ours")
 		journal := author.openWithFlags("roads.db-wal", forOverwriting)
 		author.writeHandle(journal, "half")
@@ -93,7 +93,7 @@ func TestRecoveryCopyOfAJournalGetsAStemOfItsOwn(t *testing.T) {
 		author.close(database)
 		f.world.Sleep(regrantWait + 5*time.Second)
 		f.perth.as(2).revise("roads.db", "theirs")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		texts := f.readEveryFile()
 		require.Len(t, texts, 3)
 		for name := range texts {
@@ -191,11 +191,11 @@ func TestDirectoryWithTheStemOfABranchCanBeRemoved(t *testing.T) {
 		f.cutUntilRegrant()
 		second.revise("plan.dwg", "theirs")
 		first.writePart(handle, "ours", 0)
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		first.mkdir("plan.work")
 		err := errors.New("rmdir has not returned")
-		f.leeds.process.Go(func() { err = first.fs.RemoveDirectory(first.caller, filesystem.RootNode, "plan.work") })
+		f.leeds.Process.Go(func() { err = first.fs.RemoveDirectory(first.caller, filesystem.RootNode, "plan.work") })
 		f.world.Sleep(time.Minute)
 		require.NoError(t, err)
 		first.close(handle)

@@ -15,7 +15,7 @@ func TestSlowListOfLeasesIsNotOvertakenForEver(t *testing.T) {
 		runClusterWithTerm(t, time.Hour, func(f *testCluster) {
 			f.leeds.as(1).write("plan.dwg", "first")
 			f.waitUntilConverged()
-			f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+			f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 				if request.GetOpenSession().GetListLeases() {
 					return transferTime
 				}

@@ -29,7 +29,7 @@ func TestOutageAfterABurstBlocksNoOtherName(t *testing.T) {
 				for _, path := range changed {
 					change(f.perth.as(1), path)
 				}
-				f.perth.isCut = true
+				f.perth.IsCut = true
 				f.leeds.as(1).editAll(untouched...)
 				f.leeds.as(1).write("b/new.prt", "text")
 			})
@@ -48,7 +48,7 @@ func TestOutageBlocksNoReferenceThatWasNotOpened(t *testing.T) {
 		require.Equal(t, parts, recorder.texts[content.UrgencyExpected])
 		f.perth.as(1).editAll(parts[0])
 		f.world.Sleep(time.Second)
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		f.leeds.as(1).editAll(parts[1:]...)
 		f.perth.as(1).editAll(assemblyPath, parts[0])
 	})
@@ -62,11 +62,11 @@ func TestReferenceIsNotRevokedFromACutOffOffice(t *testing.T) {
 		engineer.editAll(append([]string{assemblyPath}, parts...)...)
 		f.world.Sleep(10 * time.Second)
 		handle, _ := engineer.edit(last)
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		engineer.writeHandle(handle, "saved in the outage")
 		f.world.Sleep(2 * leaseTerm)
 		f.perth.as(2).editAll(assemblyPath, parts[0], parts[1])
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		engineer.close(handle)
 		f.waitUntilConverged()
 		require.Equal(t, "saved in the outage", f.perth.as(2).read(last))
@@ -91,7 +91,7 @@ func TestDirectoryLeaseWithManyNamesIsReleasedInBoundedRequests(t *testing.T) {
 			require.Less(t, proto.Size(request), 130<<10)
 		}
 		f.perth.as(2).write("site/other.txt", "the directory lease has ended")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		author.editAll(paths[0], paths[len(paths)-1])
 		_, err := f.perth.as(2).tryOpen(paths[0], forWriting)
 		f.requireRefusal(err, "leeds")

@@ -15,6 +15,7 @@ import (
 	"leasefs/internal/edge/outbox/replay"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs"
+	"leasefs/internal/testing/edgetest"
 )
 
 func TestFrozenClockAloneLabelsNoFileAsCurrent(t *testing.T) {
@@ -25,10 +26,10 @@ func TestFrozenClockAloneLabelsNoFileAsCurrent(t *testing.T) {
 		f.waitUntilConverged()
 		alice.edit("plan")
 
-		f.leeds.isCut, f.leeds.hasStandbyRebooted = true, true
-		f.leeds.machine.SetClockRate(0)
+		f.leeds.IsCut, f.leeds.HasStandbyRebooted = true, true
+		f.leeds.Machine.SetClockRate(0)
 		f.world.Sleep(regrantWait)
-		f.leeds.machine.SetClockRate(1)
+		f.leeds.Machine.SetClockRate(1)
 		bob.write("plan", "new")
 
 		alice.edit("plan") // the reopen of a save
@@ -43,7 +44,7 @@ func TestUncommittedMkdirDoesNotHideDirectoryMove(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		alice, bob := f.leeds.as(1), f.perth.as(2)
 		f.requireTree(map[string]string{})
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.mkdir("current")
 		bob.mkdir("current")
 		bob.write("current/plan", "issued")
@@ -51,13 +52,13 @@ func TestUncommittedMkdirDoesNotHideDirectoryMove(t *testing.T) {
 		bob.rename("current", "issued")
 		f.waitUntilConverged()
 
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetCommit() != nil {
 				return 4 * time.Second
 			}
 			return 0
 		}
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(3 * time.Second)
 		_, err := alice.lookup("current/plan")
 		require.ErrorIs(t, err, filesystem.ErrNotFound)
@@ -70,12 +71,12 @@ func TestUnsavedFileHidesNoCommitAfterFailover(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		f.requireTree(map[string]string{})
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.leeds.as(1).edit("plan")
 		f.leeds.restart()
 		f.perth.as(2).write("plan", "committed")
 		f.waitUntilConverged()
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.requireTree(map[string]string{"plan": "committed"})
 	})
 }
@@ -86,14 +87,14 @@ func TestSalvagedSaveDoesNotSupersedeThePartnersLog(t *testing.T) {
 		alice := f.leeds.as(1)
 		alice.write("plan", "old")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.write("plan", "new")
 
 		var records []replica.Record
 		replica.ScanPrefix(f.leeds, replica.PrefixSave, func(record replica.Record) { records = append(records, record) })
-		require.NoError(t, replay.Salvage(vfs.Config{Hub: &office{testCluster: f, name: "leeds"}, Content: f.blobs}, records))
-		f.leeds.isCut = false
+		require.NoError(t, replay.Salvage(vfs.Config{Hub: f.NewOffice("leeds"), Content: f.Blobs}, records))
+		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		require.Equal(t, "new", f.perth.as(2).read("plan"))
 	})
@@ -106,13 +107,13 @@ func TestFailedReadDoesNotCountAsSeen(t *testing.T) {
 			alice := f.leeds.as(1)
 			alice.write("plan", "old")
 			f.waitUntilConverged()
-			f.perth.as(2).revise("plan", unreadableText)
+			f.perth.as(2).revise("plan", edgetest.UnreadableText)
 			f.waitUntilConverged()
 
 			handle, err := alice.tryOpen("plan", flags)
 			require.NoError(t, err)
 			_, err = alice.fs.Read(handle, make([]byte, 1), 0)
-			require.ErrorIs(t, err, errUnreadable)
+			require.ErrorIs(t, err, edgetest.ErrUnreadable)
 			alice.close(handle)
 			alice.write("plan", "blind")
 			f.waitUntilConverged()
@@ -148,7 +149,7 @@ func TestRejectedRenameChainAcrossShardsKeepsTheFile(t *testing.T) {
 		f.requireTree(map[string]string{"plan": "first"})
 		f.world.Sleep(10 * time.Second)
 
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.rename("plan", "draft")
 		alice.write("plan", "second")
@@ -156,7 +157,7 @@ func TestRejectedRenameChainAcrossShardsKeepsTheFile(t *testing.T) {
 		alice.rename("draft", "issued/plan")
 		f.perth.as(2).write("draft", "collision")
 		f.waitUntilConverged()
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		require.Contains(t, slices.Collect(maps.Values(f.perth.as(2).readTree(""))), "first")
 	})
@@ -202,7 +203,7 @@ func TestHandOffFollowsTheRemovalOfLibreOfficesOwnerFile(t *testing.T) {
 		handle, _ := alice.edit("plan.ods")
 		alice.write(".~lock.plan.ods#", "alice")
 		f.waitUntilConverged()
-		f.leeds.delayRequest = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 			if request.GetCommit() != nil {
 				return time.Second
 			}
@@ -239,7 +240,7 @@ func (f slowWriteFile) WriteAt(data []byte, offset int64) (int, error) {
 func TestBytesOfAWriteInProgressAreLabeledUncommitted(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		f.leeds.content = slowWriteStore{f.blobs, f}
+		f.leeds.Content = slowWriteStore{f.Blobs, f}
 		f.leeds.restart()
 		alice, bob := f.leeds.as(1), f.leeds.as(2)
 		alice.write("plan", "old")

@@ -13,7 +13,7 @@ import (
 // lockRootDirectory makes a call that holds the kernel's lock on the root directory for duration.
 func (u user) lockRootDirectory(duration time.Duration) {
 	u.write("slow.tmp", "")
-	u.durableDelay = duration
+	u.DurableDelay = duration
 	u.unlink("slow.tmp")
 }
 
@@ -46,9 +46,9 @@ func TestSaveKeepsItsLockThroughAStallOfAnyLength(t *testing.T) {
 		},
 		"a short pause of the filer": func(f *testCluster) {
 			f.world.Sleep(70 * time.Millisecond) // until the recall has arrived
-			f.leeds.process.Pause()
+			f.leeds.Process.Pause()
 			f.world.Sleep(600 * time.Millisecond)
-			f.leeds.process.Resume()
+			f.leeds.Process.Resume()
 			f.world.Sleep(20 * time.Millisecond)
 		},
 	} {
@@ -76,7 +76,7 @@ func TestSaveKeepsItsLockWhileAMoveHoldsItsDirectory(t *testing.T) {
 		f.waitUntilConverged()
 		node := first.stat("current/plan.dwg").Node
 		handle, _ := first.edit("current/plan.dwg")
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetAcquire() != nil {
 				return 2 * time.Second
 			}
@@ -182,7 +182,7 @@ func TestStalledSaveUnderAnExpiredLeaseMayFinishButNotReopen(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(f *testCluster) {
 				first, _, handle := f.startEdit()
-				f.leeds.isCut = true
+				f.leeds.IsCut = true
 				f.world.Sleep(regrantWait)
 				first.write("sav.tmp", "ours")
 				first.close(handle)
@@ -254,16 +254,16 @@ func TestRetryThatWaitsForAnExpiredLeaseIsRefused(t *testing.T) {
 		node := first.stat("plan.dwg").Node
 		_, err := f.leeds.as(9).tryOpen("plan.dwg", filesystem.OpenFlags{})
 		require.NoError(t, err)
-		f.leeds.process.Pause()
+		f.leeds.Process.Pause()
 		f.world.Sleep(regrantWait)
 		f.perth.as(2).write("plan.dwg", "newest")
-		f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if request.GetAcquire() != nil {
 				return 3 * time.Second
 			}
 			return 0
 		}
-		f.leeds.process.Resume()
+		f.leeds.Process.Resume()
 		f.world.Sleep(time.Second)
 		_, err = f.leeds.fs.Open(first.caller, node, forWriting)
 		f.requireRefusal(err, "perth")

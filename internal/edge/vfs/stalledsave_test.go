@@ -17,7 +17,7 @@ func TestEditorKeepsItsNewFileWhoseNameAnUnreachableOfficeHolds(t *testing.T) {
 				f.perth.as(2).write("lu1.tmp", "scratch")
 				f.perth.as(2).unlink("lu1.tmp")
 				f.waitUntilConverged()
-				f.perth.isCut = true
+				f.perth.IsCut = true
 				f.world.Sleep(10 * time.Second)
 				handle, _ := author.edit("plan.dwg")
 				author.close(handle)
@@ -25,7 +25,7 @@ func TestEditorKeepsItsNewFileWhoseNameAnUnreachableOfficeHolds(t *testing.T) {
 				f.world.Sleep(stall)
 				author.write("lu1.tmp", "next")
 				author.rename("lu1.tmp", "plan.dwg")
-				f.perth.isCut = false
+				f.perth.IsCut = false
 				f.world.Sleep(8 * time.Second)
 				f.requireTree(map[string]string{"plan.dwg": "next"})
 			})

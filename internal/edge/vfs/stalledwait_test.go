@@ -47,7 +47,7 @@ func TestEditIsRefusedWhileAStalledSaveHoldsBackTheEndOfItsBranch(t *testing.T) 
 		alice.saveAndClose("aaa", handles[1])
 		alice.close(handles[0])
 		alice.rename("x.db", "Site.gdb/x.bak")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(5 * time.Second)
 		require.Less(t, f.measure(func() {
 			_, err := f.leeds.as(3).tryOpen("Site.gdb/a", filesystem.OpenFlags{Write: true})
@@ -64,7 +64,7 @@ func TestDirectoryMoveEndsIfTheHubAnswersNoAttempt(t *testing.T) {
 	for isInterrupted, timeout := range map[bool]time.Duration{false: time.Minute, true: 25 * time.Second} {
 		runWithFiles(t, []string{"Site.gdb/a"}, func(f *testCluster, alice, bob user) {
 			recoveryTime, isSent := f.world.Now()+2*time.Minute, false
-			f.leeds.delayResponse = func(request *api.HubRequest) time.Duration {
+			f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
 				if request.GetMoveDirectory() == nil || f.world.Now() > recoveryTime {
 					return 0
 				}

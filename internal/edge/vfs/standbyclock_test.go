@@ -17,7 +17,7 @@ type pausingStandby struct {
 }
 
 func (s *pausingStandby) ReadStandbyClock() replica.ClockReading {
-	if s.pairState.Mode == replica.ModePaired {
+	if s.PairState.Mode == replica.ModePaired {
 		s.reading = replica.ClockReading{Machine: "standby", BootID: "boot", Time: s.testCluster.world.Now()}
 	}
 	return s.reading
@@ -37,11 +37,11 @@ func TestStandbyThatMissedTheLastRenewalsDoesNotEndTheTerm(t *testing.T) {
 		alice := f.leeds.as(1)
 		handles := alice.openAll("plan")
 		f.world.Sleep(5 * time.Second)
-		f.leeds.pairState.Mode = replica.ModeWriteThrough
+		f.leeds.PairState.Mode = replica.ModeWriteThrough
 		f.world.Sleep(leaseTerm)
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
-		f.leeds.pairState.Mode = replica.ModePaired
+		f.leeds.PairState.Mode = replica.ModePaired
 		_, err := alice.tryOpen("other", filesystem.OpenFlags{Write: true})
 		require.ErrorIs(t, err, filesystem.ErrCutOff)
 		alice.saveAndSync("aaa", handles...)

@@ -7,12 +7,10 @@ import (
 	"leasefs/api"
 )
 
-func (o *office) ReadRunTime() time.Duration { return o.machine.Now() }
-
 // starvedOffice has the run clock of a process that gets a tenth of the CPU time that it needs.
 type starvedOffice struct{ *office }
 
-func (o starvedOffice) ReadRunTime() time.Duration { return o.machine.Now() / 10 }
+func (o starvedOffice) ReadRunTime() time.Duration { return o.Machine.Now() / 10 }
 
 func TestStarvedFilerDoesNotReportAnOutage(t *testing.T) {
 	t.Parallel()
@@ -21,7 +19,7 @@ func TestStarvedFilerDoesNotReportAnOutage(t *testing.T) {
 		f.leeds.restartWith(starvedOffice{f.leeds})
 		f.waitUntilConverged()
 		recoveryTime := f.world.Now() + 10*time.Second
-		f.leeds.delayResponse = func(*api.HubRequest) time.Duration { return max(recoveryTime-f.world.Now(), 0) }
+		f.leeds.DelayResponse = func(*api.HubRequest) time.Duration { return max(recoveryTime-f.world.Now(), 0) }
 		f.world.Sleep(7 * time.Second)
 		f.leeds.as(0).write("plan.dwg", "saved")
 		f.waitUntilConverged()

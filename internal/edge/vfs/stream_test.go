@@ -21,7 +21,7 @@ func (u user) writeNotes(text string) {
 func (f *testCluster) readCopiedNotes() (texts []string) {
 	f.waitUntilConverged()
 	list := &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{IncludeResolved: true}}
-	for _, conflict := range f.callHub("leeds", &api.HubRequest{Body: list}).GetListConflicts().GetConflicts() {
+	for _, conflict := range f.CallHub("leeds", &api.HubRequest{Body: list}).GetListConflicts().GetConflicts() {
 		for _, xattr := range f.listVersions(conflict.GetCopy())[0].GetInode().GetXattrs() {
 			texts = append(texts, string(xattr.GetValue()[:len(xattr.GetValue())-1]))
 		}
@@ -173,7 +173,7 @@ func TestNamedStreamOfADirectoryIsKept(t *testing.T) {
 			first.mkdir("plan.dwg")
 			first.writeNotes("draft")
 			f.waitUntilConverged()
-			f.leeds.isCut = true
+			f.leeds.IsCut = true
 			first.writeNotes("first")
 			f.cutUntilRegrant()
 		},

@@ -15,11 +15,11 @@ func TestLeaseOnADeletedNameIsReturnedAfterAnOutage(t *testing.T) {
 		f.waitUntilConverged()
 		author.unlink("notes.txt")
 		f.world.Sleep(10 * time.Second)
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(5 * time.Minute)
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(time.Minute)
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(time.Minute)
 		_, err := f.perth.as(2).tryOpen("notes.txt", forWriting)
 		require.NoError(t, err)

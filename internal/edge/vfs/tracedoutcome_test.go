@@ -17,7 +17,7 @@ func TestFileThatTwoOfficesMoveAcrossAnOutageBecomesTwoIndependentFiles(t *testi
 	runWithFiles(t, []string{"mail.eml"}, func(f *testCluster, alice, bob user) {
 		alice.revise("mail.eml", "mail")
 		f.waitUntilConverged()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.rename("mail.eml", "leeds.eml")
 		f.world.Sleep(regrantWait)
 		bob.rename("mail.eml", "perth.eml")

@@ -11,7 +11,7 @@ func TestCheckpointIsNotAppliedBesideAnotherOfficesJournal(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"roads.gpkg"}, func(f *testCluster, alice, bob user) {
 		database := alice.openAll("roads.gpkg")[0]
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.rewrite("aaa", "roads.gpkg-wal")
 		alice.close(database)

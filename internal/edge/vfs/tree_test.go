@@ -50,7 +50,7 @@ func startLoggedRemoval(f *testCluster) {
 	f.perth.as(2).makeTree("site", 0)
 	f.waitUntilConverged()
 	f.leeds.as(1).readTree("")
-	f.perth.isCut = true
+	f.perth.IsCut = true
 	f.perth.as(2).removeTree("site")
 }
 
@@ -61,7 +61,7 @@ func TestLoggedRemovalSurvivesARestartAndPrecedesANewDirectory(t *testing.T) {
 		f.perth.restart()
 		_, err := f.perth.as(2).lookup("site")
 		require.ErrorIs(t, err, filesystem.ErrNotFound)
-		f.perth.isCut = false
+		f.perth.IsCut = false
 		f.perth.as(2).mkdir("site")
 		f.perth.as(2).write("site/new", "new")
 		f.requireTree(map[string]string{"site/new": "new"})
@@ -75,7 +75,7 @@ func TestLoggedRemovalKeepsAnotherOfficesLaterFile(t *testing.T) {
 		f.world.Sleep(regrantWait)
 		f.leeds.as(1).write("site/new", "new")
 		f.waitUntilConverged()
-		f.perth.isCut = false
+		f.perth.IsCut = false
 		f.requireTree(map[string]string{"site/new": "new"})
 	})
 }

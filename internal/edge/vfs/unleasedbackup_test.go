@@ -13,7 +13,7 @@ func TestDeletedBackupWithARefusedNameMakesNoVisibleCopy(t *testing.T) {
 		f.perth.as(2).write("old1.tmp", "scratch")
 		f.perth.as(2).unlink("old1.tmp")
 		f.waitUntilConverged()
-		f.perth.isCut = true
+		f.perth.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		handle, _ := author.edit("plan.dwg")
 		author.write("sav1.tmp", "next")

@@ -20,7 +20,7 @@ func (f *testCluster) startOutage() (first user) {
 	first.mkdir("jobs")
 	first.write("plan.dwg", "base")
 	f.waitUntilConverged()
-	f.leeds.isCut = true
+	f.leeds.IsCut = true
 	f.world.Sleep(10 * time.Second)
 	return first
 }
@@ -49,7 +49,7 @@ func TestDirectoryOfAnOutageCanBeRenamedDuringIt(t *testing.T) {
 				first.mkdir("New folder")
 				require.Empty(t, first.readTree("New folder/"))
 				require.ErrorIs(t, first.tryRename("jobs", "work"), filesystem.ErrCutOff)
-				f.leeds.isCut = false
+				f.leeds.IsCut = false
 				f.requireTree(map[string]string{
 					"New folder/other": "other", "jobs/site/plan.dwg": "base", "jobs/site/survey/points.csv": "points", "jobs/site/survey/notes.txt": "notes",
 				})
@@ -76,7 +76,7 @@ func TestDirectoryOfAnOutageCanBeRemovedDuringIt(t *testing.T) {
 			require.NoError(t, first.tryRemoveDirectory("work"))
 		}
 		f.leeds.restart()
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.requireTree(map[string]string{"plan.dwg": "base", "kept": "kept1"})
 		_, err := f.perth.as(2).lookup("work")
 		require.ErrorIs(t, err, filesystem.ErrNotFound)

@@ -25,7 +25,7 @@ func (s slowStore) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Co
 func TestCommitsKeepUpWithColleaguesWhoSaveFasterThanAnUpload(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		f.leeds.content = slowStore{f.blobs, f}
+		f.leeds.Content = slowStore{f.Blobs, f}
 		f.leeds.restart()
 		for uid := range uint32(20) {
 			f.leeds.as(uid).write("plan.dwg", fmt.Sprint(uid))

@@ -18,7 +18,7 @@ import (
 // listConflictModes returns the modes of the copies of the conflicts with the cause PERMISSIONS.
 func (f *testCluster) listConflictModes() (modes []uint32) {
 	request := &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{}}}
-	for _, conflict := range f.callHub("leeds", request).GetListConflicts().GetConflicts() {
+	for _, conflict := range f.CallHub("leeds", request).GetListConflicts().GetConflicts() {
 		if conflict.Cause == api.Conflict_PERMISSIONS {
 			modes = append(modes, conflict.CopyHead.Inode.Mode)
 		}
@@ -28,8 +28,8 @@ func (f *testCluster) listConflictModes() (modes []uint32) {
 
 // restoreBackup replaces the hub by one that starts from backup, a former state of the object store.
 func (f archivedCluster) restoreBackup(backup map[string][]byte) {
-	f.hub.Close()
-	f.hubConfig.Verifier = intactContents{}
+	f.Hub.Close()
+	f.HubConfig.Verifier = intactContents{}
 	clear(f.objects.Objects)
 	for _, key := range slices.Sorted(maps.Keys(backup)) {
 		if strings.HasPrefix(key, archive.KeyPrefix) {
@@ -63,18 +63,18 @@ func TestWideningDependsOnTheOutcomeOfEarlierRevocations(t *testing.T) {
 				runCluster(t, func(f *testCluster) {
 					owner := f.leeds.as(ownerUID)
 					owner.runSteps("mkdir p; restrict p; mkdir p/d; write p/d/a; write outside; commit")
-					f.leeds.isCut = true
+					f.leeds.IsCut = true
 					owner.runSteps(testCase.cutOffSteps)
 					f.world.Sleep(2 * regrantWait)
 					f.perth.as(ownerUID).runSteps(testCase.otherSteps)
 					f.world.Sleep(5 * time.Second)
 					if hasFailover { // between the outcome of the revocation and the commit of the widening
 						f.leeds.delayCommitsOf("p")
-						f.leeds.isCut = false
+						f.leeds.IsCut = false
 						f.world.Sleep(4 * time.Second)
 						f.leeds.restart()
 					}
-					f.leeds.isCut, f.leeds.delayRequest = false, nil
+					f.leeds.IsCut, f.leeds.DelayRequest = false, nil
 					if testCase.isApplied {
 						f.requireMode(0o755, "p")
 						require.NotContains(t, f.listConflictModes(), uint32(0o755))
@@ -100,12 +100,12 @@ func TestWideningIsNotAppliedWhileAnOfficeShowsItsRejectedSave(t *testing.T) {
 		owner := f.leeds.as(ownerUID)
 		owner.runSteps("mkdir p; restrict p; mkdir p/d; write p/d/a; commit")
 		handle, _ := owner.edit("p/d/a")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		owner.writeHandle(handle, "redacted")
 		require.NoError(t, owner.fs.Fsync(handle))
 		f.world.Sleep(2 * regrantWait)
 		f.perth.as(ownerUID).runSteps("write p/d/a")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(20 * time.Second)
 		require.Equal(t, "redacted", owner.read("p/d/a"))
 		f.requireRefusal(owner.tryRename("p/d", "d"), "leeds")
@@ -120,13 +120,13 @@ func TestMoveOutOfAPrivateDirectoryFailsWithTheDeletionThatItAwaits(t *testing.T
 	runCluster(t, func(f *testCluster) {
 		owner := f.leeds.as(ownerUID)
 		owner.runSteps("mkdir p; restrict p; mkdir p/d; write p/d/a; commit")
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		owner.runSteps("rm p/d/a")
 		f.world.Sleep(2 * regrantWait)
 		f.perth.as(ownerUID).runSteps("write p/d/a")
 		f.world.Sleep(5 * time.Second)
 		f.leeds.delayCommitsOf("a")
-		f.leeds.isCut = false
+		f.leeds.IsCut = false
 		f.world.Sleep(2 * time.Second)
 		f.requireRefusal(owner.tryRename("p/d", "d"), "perth")
 		owner.runSteps("mv p/d d")
@@ -155,15 +155,15 @@ func TestConflictCopyKeepsTheLimitOfADirectoryThatAnotherOfficeHasOpened(t *test
 			runCluster(t, func(f *testCluster) {
 				owner := f.leeds.as(ownerUID)
 				owner.runSteps("mkdir p; restrict p; mkdir p/d; write p/d/a; commit")
-				f.leeds.isCut = true
+				f.leeds.IsCut = true
 				owner.runSteps("write p/d/a")
 				f.world.Sleep(2 * regrantWait)
 				f.perth.as(ownerUID).runSteps(otherSteps)
 				f.world.Sleep(5 * time.Second)
-				f.leeds.isCut = false
+				f.leeds.IsCut = false
 				f.waitUntilConverged()
 				request := &api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: &api.ListConflictsRequest{}}}
-				conflicts := f.callHub("leeds", request).GetListConflicts().GetConflicts()
+				conflicts := f.CallHub("leeds", request).GetListConflicts().GetConflicts()
 				require.Len(t, conflicts, 1)
 				copyPath := strings.TrimPrefix(conflicts[0].CopyPath, "/")
 				f.requireMode(expectedMode, copyPath)
