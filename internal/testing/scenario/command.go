@@ -66,12 +66,19 @@ func decodeSpaces(text string) string { return strings.ReplaceAll(text, "+", " "
 
 // NextWord returns the first argument without a value that has not been read. It fails the test if there is none.
 func (c *Command) NextWord() string {
-	index := slices.IndexFunc(c.arguments, func(a argument) bool { return !a.isRead && a.Vals == nil })
+	index := c.findNextWord()
 	if index < 0 {
 		c.Fatalf("too few arguments")
 	}
 	c.arguments[index].isRead = true
 	return decodeSpaces(c.arguments[index].Key)
+}
+
+// HasWord reports whether NextWord would succeed.
+func (c *Command) HasWord() bool { return c.findNextWord() >= 0 }
+
+func (c *Command) findNextWord() int {
+	return slices.IndexFunc(c.arguments, func(a argument) bool { return !a.isRead && a.Vals == nil })
 }
 
 // Flag reports whether the command has the argument key, with or without a value.

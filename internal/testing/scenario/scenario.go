@@ -15,6 +15,7 @@
 // Besides the commands of its test, every scenario has:
 //
 //	advance DURATION     lets time pass
+//	run                  runs each of the lines below it as a command, which suits a set-up without output
 //	COMMAND async=LABEL  starts the command, and runs it until it blocks
 //	poll LABEL           prints "pending", or the output of that command
 //	await LABEL          waits for that command, and prints its output
@@ -49,7 +50,7 @@ func Run(t *testing.T, directory string, setUp func(t *testing.T, world *simsche
 		r := &runner{world: simsched.NewWorld(1), started: map[string]*Command{}}
 		defer r.world.Close()
 		r.finished = r.world.Root().NewCond(&r.mutex)
-		r.handlers = Handlers{"advance": r.advanceTime, "poll": r.pollCommand, "await": r.awaitCommand}
+		r.handlers = Handlers{"advance": r.advanceTime, "run": r.runLines, "poll": r.pollCommand, "await": r.awaitCommand}
 		r.world.Run(func() { maps.Copy(r.handlers, setUp(t, r.world)) })
 		datadriven.RunTest(t, path, r.runDirective)
 		if len(r.started) > 0 {
@@ -104,6 +105,12 @@ func (r *runner) runCommand(command *Command) {
 
 func (r *runner) advanceTime(command *Command) {
 	r.world.Sleep(command.parseDuration(command.NextWord()))
+}
+
+func (r *runner) runLines(command *Command) {
+	for _, line := range command.Lines() {
+		r.runCommand(line)
+	}
 }
 
 func (r *runner) findStarted(command *Command) (label string, started *Command) {
