@@ -6,17 +6,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/testing/edgetest"
 )
 
 func TestClientDoesNotKnowAVersionThatItFailedToRead(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"plan"}, func(f *testCluster, alice, bob user) {
 		bob.caller.Client = 77
-		alice.write("plan", unreadableText)
+		alice.write("plan", edgetest.UnreadableText)
 		f.waitUntilConverged()
 		handle := bob.openWithFlags("plan", filesystem.OpenFlags{})
 		_, err := bob.fs.Read(handle, make([]byte, 100), 0)
-		require.ErrorIs(t, err, errUnreadable)
+		require.ErrorIs(t, err, edgetest.ErrUnreadable)
 		bob.close(handle)
 		alice.write("plan", "aaa")
 		f.waitUntilConverged()

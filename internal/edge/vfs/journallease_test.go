@@ -21,7 +21,7 @@ func TestBranchOfADatabaseLeavesItsLogToTheHolder(t *testing.T) {
 					alice.unlink("db-wal")
 					f.world.Sleep(10 * time.Second)
 				}
-				f.leeds.isCut = true
+				f.leeds.IsCut = true
 				branch = append(branch, alice.openAll("db-wal")...)
 				alice.saveAndSync("aaa", branch[1])
 				f.cutUntilRegrant()
@@ -42,13 +42,13 @@ func TestRejectedCommitOfALogTakesNoLeaseIntoTheNextOutage(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"db"}, func(f *testCluster, alice, bob user) {
 		database := alice.openAll("db")[0]
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		alice.rewrite("aaa", "db-wal")
 		alice.close(database)
 		f.cutUntilRegrant()
 		database = bob.openAll("db")[0]
 		f.healAndCommit()
-		f.leeds.isCut = true
+		f.leeds.IsCut = true
 		bob.rewrite("bbb", "db-wal")
 		bob.close(database)
 		require.NoError(t, bob.fs.WaitCommitted(10*time.Second))
