@@ -49,6 +49,8 @@ type Access struct {
 	hasPositionedChange bool
 	// changeCount counts the writes and emptyings since evidence, and copiedPageCount those of NoteCopiedPage.
 	changeCount, copiedPageCount int
+	isTransaction                bool // see NoteTransaction
+	connection                   connection
 }
 
 // NewAccess returns the Access of a client that opens contentID.
@@ -57,7 +59,7 @@ func NewAccess(contentID string) *Access { return &Access{contentID: contentID} 
 // followContents starts afresh if another client has saved the file.
 func (a *Access) followContents(contentID string) {
 	if a.contentID != contentID && a.phase != writing {
-		*a = Access{contentID: contentID, isShared: a.contentID != ""}
+		*a = Access{contentID: contentID, isShared: a.contentID != "", connection: a.connection}
 	}
 }
 
@@ -106,7 +108,7 @@ func (a *Access) Begin(contentID string, evidence Evidence) {
 	a.followContents(contentID)
 	switch {
 	case a.phase == writing && !a.hasPositionedChange: // the other client has saved the same file, of which this one discards nothing
-		*a = Access{contentID: contentID, evidence: evidence, firstRead: a.firstRead, isShared: true}
+		*a = Access{contentID: contentID, evidence: evidence, firstRead: a.firstRead, isShared: true, connection: a.connection}
 	case a.phase == writing:
 		a.contentID, a.evidence, a.read, a.isKnown, a.hasBlindWrite = contentID, evidence, rangeSet{}, false, true
 		a.isShared, a.readBoundaries = true, nil
@@ -119,7 +121,7 @@ func (a *Access) Begin(contentID string, evidence Evidence) {
 		a.evidence, a.overwritten, a.hasBlindWrite, a.isAppending, a.isExtending = evidence, rangeSet{}, false, false, false
 		a.mayHaveImplicitRead, a.hasPositionedChange, a.changeCount, a.copiedPageCount = false, false, 0, 0
 	}
-	a.phase = writing
+	a.phase, a.isTransaction = writing, false
 }
 
 // NoteWrite records a write to the range [start, end).
@@ -199,18 +201,22 @@ func (a *Access) Finish(contentID string, sharedCounts ...uint64) (Evidence, Cha
 	for _, count := range sharedCounts {
 		sharedCount += count
 	}
-	if size > 0 && max(a.CountOverwritten(), sharedCount) <= size/2 {
+	switch {
+	case size == 0:
+	case a.isTransaction && !a.connection.hasMissedSave && evidence.AcceptTransaction():
+		a.phase, a.evidence.Verdict, change = patched, History, Patch
+	case max(a.CountOverwritten(), sharedCount) <= size/2:
 		a.phase, change, evidence.Verdict, evidence.olderContentID = patched, Patch, a.judgePatch(), ""
 		if a.evidence.isKept = evidence.isKept || evidence.Verdict != History; evidence.Verdict == VisibleCopy {
 			a.evidence.Verdict = History
 		}
-	} else if size > 0 && (!a.hasBlindWrite || a.isCheckpoint()) && evidence.Verdict != History && !evidence.isConflictFinal() {
+	case (!a.hasBlindWrite || a.isCheckpoint()) && evidence.Verdict != History && !evidence.isConflictFinal():
 		// A database reads each page before it changes it, but writes the first before it has read the last.
 		// A checkpoint writes the pages that other clients have read and changed.
 		evidence.Verdict, evidence.known = ListedCopy, &api.Knowledge{Source: api.Knowledge_READ, ReloadedByWriter: true}
 	}
-	if len(sharedCounts) > 1 {
-		*a = Access{contentID: contentID, isShared: true}
+	if a.connection.hasMissedSave = false; len(sharedCounts) > 1 {
+		*a = Access{contentID: contentID, isShared: true, connection: a.connection}
 	}
 	return evidence, change
 }

@@ -10,6 +10,7 @@
 //   - Without that proof, the verdict on a patch is History only if it appends, continues a patch whose head has been
 //     kept, or overwrites bytes that the client has read from the head and either knew no older version, or shares an open database
 //     and has asked for exactly those bytes.
+//   - A transaction of a database needs neither; see transaction.go.
 //   - A missing or outdated record is no proof, so no operation waits until a record is durable.
 //   - Only stamps order events.
 //   - A Record, an Access and Outages have a bounded size.

@@ -2,7 +2,7 @@
 
 Any call may be refused. A query must see one revision in all rows, no older than the updates that had returned before it began.
 Each database must end with all committed updates, from both offices.
-No save may be diverted to a conflict copy, and a replaced version may be kept only as a listed one.
+No transaction may make a conflict copy, not even a listed one.
 """
 
 import contextlib
@@ -65,8 +65,7 @@ def check_databases(cluster):
         if (rows := call_as(0, execute_once, cluster.get_path(0, name), QUERY)) != [(len(update_times), ROW_COUNT)]:
             violations.append(f"{name} has {rows} after {len(update_times)} updates")
     print("updates by office:", office_update_counts)
-    violations += [f"{conflict['cause']}: {conflict['copy_path']}" for conflict in cluster.list_conflicts()
-                   if conflict["cause"] != "unseen-head" or not conflict["listed"]]
+    violations += [f"{conflict['cause']}: {conflict['copy_path']}" for conflict in cluster.list_conflicts()]
     return violations + ["an office has made no update"] * (0 in office_update_counts)
 
 

@@ -80,6 +80,9 @@ func (j *Judge) JudgeRemoval(op *call.Operation, name *call.Name) (replaced *api
 	if save.Head.ContentID != "" {
 		j.observed.UpdateKnowledge(op.UID, name.Directory, name.Key.Name, func(record provenance.Record) {
 			evidence := record.Judge(save)
+			if j.isConnectedJournal(op.UID, op.Client, name.Directory, name.Key) {
+				evidence.AcceptTransaction()
+			}
 			j.judgeDiscardedStreams(op.Caller, name, nil, &evidence)
 			if (j.edits.GetSession(name.Key).IsTemporary() || j.edits.ExtendsEditedName(name.Key)) && record.IsPlacedBy(save.Client, save.Head) {
 				evidence.Verdict = provenance.History // a save has moved it here, and it has been judged under its document's name

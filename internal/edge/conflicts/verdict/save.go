@@ -32,7 +32,9 @@ func (j *Judge) beginSave(writer *opens.Handle, discardsAll bool) {
 	if origin := record.FindOrigin(contentID); origin.Start != nil && !discardsAll { // a temporary file may be written in several passes
 		evidence.Origin = origin
 	}
-	access.Begin(contentID, evidence)
+	if access.Begin(contentID, evidence); j.isTransaction(writer) {
+		access.NoteTransaction()
+	}
 }
 
 // CheckDeltaBase refuses a change in place by a process that reads an older version through another handle, as rsync does.
@@ -65,31 +67,13 @@ func (j *Judge) NoteWrite(writer *opens.Handle, start, end uint64) {
 	tracked.access.CheckSharedWrite(func() bool { return j.edits.IsOpenDatabase(writer.Node().Key()) })
 }
 
-// noteCheckpointWrite counts a write as a page from the file's write-ahead log, if its client has that open for writing.
-// The pages of an outdated log derive from an earlier version of the file.
-func (j *Judge) noteCheckpointWrite(writer *opens.Handle) {
-	log := j.nodes.GetLinked(namespace.GetWriteAheadLogKey(writer.Node().Key()))
-	if log == nil || !slices.ContainsFunc(opens.ListWriters(log), func(other *opens.Handle) bool { return other.Client() == writer.Client() }) {
-		return
-	}
-	if GetTrackedHandle(writer).usesLog = true; log.Inode().GetFileId() != writer.Node().Inode().GetOutdatedLogId() {
-		GetTrackedHandle(writer).access.NoteCopiedPage()
-	}
-}
-
-// findOutdatedLogID returns api.Inode.OutdatedLogId for new contents under key that no checkpoint has written.
-// The lease of key covers its log, so the office knows the latest one.
-func (j *Judge) findOutdatedLogID(key namespace.Key) string {
-	if logKey := namespace.GetWriteAheadLogKey(key); j.observed.DescribeHead(0, logKey).Size > 0 {
-		return j.tree.GetLiveInode(logKey).GetFileId()
-	}
-	return ""
-}
-
 // NoteTruncation precedes a change of the file's size.
 func (j *Judge) NoteTruncation(writer *opens.Handle, size uint64) {
 	j.beginSave(writer, size == 0)
-	GetTrackedHandle(writer).access.NoteTruncation(size)
+	access := GetTrackedHandle(writer).access
+	if access.NoteTruncation(size); size == 0 && !namespace.IsJournalName(writer.Node().Key().Name) {
+		access.EndConnection()
+	}
 }
 
 // JudgeSave gives inode, the node's own, a new content ID for the changes of writers, and returns the verdict on the head.
@@ -136,6 +120,7 @@ func (j *Judge) JudgeSave(saved *nodes.Node, inode *api.Inode, writers []*opens.
 		j.prefetcher.NoteRunSave(prefetcher.NewRunKey(writer.UID(), writer.Client(), writer.IsRemote()), saved.Key())
 		overwrittenCounts = append(overwrittenCounts, GetTrackedHandle(writer).access.CountOverwritten())
 	}
+	noteMissedSave(saved, savers)
 	isBlind := true
 	for _, writer := range savers {
 		evidence, change := GetTrackedHandle(writer).access.Finish(contentID, overwrittenCounts...)

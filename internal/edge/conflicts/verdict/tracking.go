@@ -199,6 +199,7 @@ func (j *Judge) NoteRead(reader *opens.Handle, start, end uint64) {
 	isFirstRead := tracked.access.GetFirstRead() == nil
 	isLearned := tracked.access.NoteRead(nodes.GetContentID(read.Inode()), read.File().Size(), start, end, isChanging, j.observed.NewStamp())
 	if tracked.cachedReads != nil {
+		tracked.access.NoteLock() // a client with a cache sends no locks
 		isLearned = tracked.cachedReads.NoteRead(nodes.GetContentID(read.Inode()), read.File().Size(), start, end, isChanging, j.observed.NewStamp()) || isLearned
 	}
 	if getTrackedNode(read).mayBeCached = true; !isLearned && !tracked.isCached && !isFirstRead {

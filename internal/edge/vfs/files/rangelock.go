@@ -32,6 +32,7 @@ func (o *Opener) LockRange(caller filesystem.Caller, id filesystem.HandleID) (re
 				return err
 			}
 		}
+		o.judge.NoteRangeLock(locker)
 		for _, other := range o.judge.ListSiblingHandles(locker) {
 			if other.Node() != locker.Node() && other.Node().Link() == nodes.LinkSuperseded &&
 				other.Node().Inode().GetFileId() == locker.Node().Inode().GetFileId() {

@@ -1,0 +1,86 @@
+package verdict
+
+// This file tells package provenance which changes of a database and of its journals are transactions.
+
+import (
+	"slices"
+
+	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/nodes"
+	"leasefs/internal/edge/opens"
+)
+
+// NoteRangeLock follows a byte-range lock through locker.
+func (j *Judge) NoteRangeLock(locker *opens.Handle) { GetTrackedHandle(locker).access.NoteLock() }
+
+// findWriter returns a write handle of client on the file that has the name key, or nil.
+func (j *Judge) findWriter(key namespace.Key, client filesystem.ClientID) *opens.Handle {
+	if file := j.nodes.GetLinked(key); file != nil {
+		for _, writer := range opens.ListWriters(file) {
+			if writer.Client() == client {
+				return writer
+			}
+		}
+	}
+	return nil
+}
+
+// isTransaction reports whether writer changes a database that its client has locked and whose journal it uses, or that journal.
+// A rollback journal must be written, because the recovery of a foreign one only reads it.
+func (j *Judge) isTransaction(writer *opens.Handle) bool {
+	file, key, isLocked := writer.Node(), writer.Node().Key(), GetTrackedHandle(writer).access.IsLocked()
+	if namespace.IsJournalName(key.Name) {
+		// The kernel writes the mapped pages of an index through any handle, also after its client has closed the database.
+		return isLocked && namespace.IsSharedMemoryName(key.Name) || j.isConnectedJournal(writer.UID(), writer.Client(), file.Parent(), key)
+	}
+	return isLocked && !j.hasOutdatedLog(file) && slices.ContainsFunc(namespace.ListJournalNames(key.Name), func(name string) bool {
+		journal := j.findWriter(namespace.Key{DirectoryID: key.DirectoryID, Name: name}, writer.Client())
+		return journal != nil && (!namespace.IsRollbackJournalName(name) || GetTrackedHandle(journal).access.IsInTransaction())
+	})
+}
+
+// isConnectedJournal reports whether key, in directory, is a journal of a database that client has locked.
+// That database must fit it: SQLite deletes the log of an empty one, and applies an outdated one.
+func (j *Judge) isConnectedJournal(uid uint32, client filesystem.ClientID, directory *nodes.Node, key namespace.Key) bool {
+	databaseKey, isJournal := namespace.GetDatabaseKey(key)
+	return isJournal && slices.ContainsFunc(j.ListClientHandles(uid, client, directory, databaseKey.Name), func(open *opens.Handle) bool {
+		database := open.Node()
+		return GetTrackedHandle(open).access.IsLocked() && database.Link() == nodes.LinkCurrent && database.File().Size() > 0 && !j.hasOutdatedLog(database)
+	})
+}
+
+// hasOutdatedLog reports whether the log of database is one that an earlier version has left.
+func (j *Judge) hasOutdatedLog(database *nodes.Node) bool {
+	outdatedID := database.Inode().GetOutdatedLogId()
+	return outdatedID != "" && outdatedID == j.tree.GetLiveInode(namespace.GetWriteAheadLogKey(database.Key())).GetFileId()
+}
+
+// noteMissedSave tells the writers of saved if one of savers has changed it outside a transaction.
+func noteMissedSave(saved *nodes.Node, savers []*opens.Handle) {
+	if slices.ContainsFunc(savers, func(saver *opens.Handle) bool { return !GetTrackedHandle(saver).access.IsInTransaction() }) {
+		for _, writer := range opens.ListWriters(saved) {
+			GetTrackedHandle(writer).access.NoteMissedSave()
+		}
+	}
+}
+
+// noteCheckpointWrite counts a write as a page from the file's write-ahead log, if its client has that open for writing.
+// The pages of an outdated log derive from an earlier version of the file.
+func (j *Judge) noteCheckpointWrite(writer *opens.Handle) {
+	if j.findWriter(namespace.GetWriteAheadLogKey(writer.Node().Key()), writer.Client()) == nil {
+		return
+	}
+	if GetTrackedHandle(writer).usesLog = true; !j.hasOutdatedLog(writer.Node()) {
+		GetTrackedHandle(writer).access.NoteCopiedPage()
+	}
+}
+
+// findOutdatedLogID returns api.Inode.OutdatedLogId for new contents under key that no checkpoint has written.
+// The lease of key covers its log, so the office knows the latest one.
+func (j *Judge) findOutdatedLogID(key namespace.Key) string {
+	if logKey := namespace.GetWriteAheadLogKey(key); j.observed.DescribeHead(0, logKey).Size > 0 {
+		return j.tree.GetLiveInode(logKey).GetFileId()
+	}
+	return ""
+}
