@@ -37,7 +37,13 @@ package api
 //   - An expired lease on an absent name does not contest a file set.
 //   - A contested group deletes a leased name whose file it has renamed into a save on a branch.
 //
-// Revision 4 accompanies ControlVersion 6. From it on, the rejected deletion of a rollback journal makes a copy of its database.
+// Revision 4 accompanies ControlVersion 6. The hub applies these rules only from it on:
+//
+//   - The rejected deletion of a rollback journal makes a copy of its database.
+//   - A file set with a stem has one applied copy, which equals its heads.
+//   - The copy of a replaced database has its journals, and no other copy has the name of a journal.
+//   - A replay is contested if the salvage of a flush record has copied one of its saves.
+//   - A deletion in the commit of a replaced version precedes the save that replaces it.
 const MutationRevision = 4
 
 // PreviousEpochPosition is a Mutation.epoch_position that precedes every restore.

@@ -166,8 +166,7 @@ No check of the simulation was changed.
 
 ## Open
 
-- `damage/set_copy_lacks_member` failed once in eleven runs between 50109993 and a0ccebdc: a visible copy of the database stayed without its log, although the head got both. It is not traced.
-- The audit found [corrupt copies of a database](bugs/database-copies-are-corrupt.md), and [other open faults](audit.md#the-long-runs).
+- The audit found [other open faults](audit.md#the-long-runs).
 - At 6d58674b, 4000010628 (`P5`) and 4000011272 (`P1`) lost a save, 1000011467 (`torn`) committed an empty version, and 4000010513 failed `hidden-copy`. All four have one cause, which
   [the rule for backups in an outage](bugs/unlisted-backup-name-blocks-save.md) introduced after c2f7336e, and pass at 6d58674b with the fix. No check was changed.
   - A client that had created `~$Draft0.3C9E8AB3` counted as its editor, so `~$Draft0.xlsx` counted as that file's backup and needed no lease. The document then had a companion's

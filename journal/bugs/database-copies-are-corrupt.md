@@ -1,11 +1,30 @@
-# Conflict copies of a database were corrupt (open)
+# Conflict copies of a database were corrupt
 
-**Found by.** The [audit's long run](../audit.md#the-long-runs) at 50109993: five copies of one database with a rollback journal failed `integrity_check`. The database was intact, and no transaction was missing. At a0ccebdc three copies of two databases in WAL mode failed too, and their logs' copies had other numbers and users.
+**Found by.** The [audit's long run](../audit.md#the-long-runs) at 50109993: five copies of one database with a rollback journal failed `integrity_check`. At a0ccebdc three copies of two databases in WAL mode failed too.
+The databases were intact, and no transaction was missing.
 
-**What the hub's log shows.** After the kill of both filers and a cut, one group held about 14 transactions of two users, each from its own process. Its lease had expired and nobody contested it,
-so the hub applied it and kept each save as a copy: first 14 of `delete4.db-journal`, then those of `delete4.db`. Each name was numbered by itself, such as `(conflict, office2, 2001, 2027-01-10 0233, 6)`.
+**Cause.** The hub named the copy of each file by itself, from its user, its minute and an ordinal or a version number. Equal names were chance, and SQLite applies any journal that has its database's name.
 
-**Probable cause.** SQLite takes the journal's copy with the same suffix for a hot journal, and rolls it back, although it may belong to another transaction. `applyUncontestedName` copies journals that the same group deletes.
+| Copies | How they met |
+|---|---|
+| Applied | One group had about 14 transactions of two users. The hub kept each edit session's journal, also those that the group deleted, and then each one's database. |
+| Listed | Version 9 of a database and version 9 of its log, by one user in one minute. The audit's database load showed that without any fault: 4 corrupt copies in 40 s. Its checker had exempted listed copies. |
 
-**Tried.** Twelve transactions of two users in an outage beyond the term, with the lease taken by another office, also with a colleague's save, an open handle or a restart. Every copy was intact, so there is no script yet.
-The audit's processes also overlapped, and read each other's journals.
+The first search had looked only at visible copies after a contested outage. Those were always one set.
+
+**Fix.** Two names share a suffix only if the hub has written them together.
+
+- A rejected group that takes effect gets one applied copy of each file set: its heads after the group. Later groups of those edit sessions update it, unless they delete a document or replace one without proof.
+- The visible or listed copy of a replaced database gets the journal of that version. Before, it lacked the transactions in its log.
+- Any other copy of a journal ends in `_wal` or `_journal`. Reserving a stem for each copy was the alternative, but listed copies have no heads, so each would have needed a further key that outlives it.
+
+**Wrong attempts.** The simulation's check of sets now covers hidden copies. It rejected three versions of the search for a replaced database's journal, in 11, 1 and 1 of 5,000 seeds:
+
+1. It left out all changes by the saver's user in the group, also a deletion that preceded the replaced version.
+2. It took a deletion in the replaced version's own commit for a later one, because an announcement raises its position.
+3. It gave the present journal to a version that other offices had since replaced.
+
+**Left as it was.** A recovery copy has the unacknowledged writes of one file, so that of a database can be in mid-transaction. In a `*.gdb`, each file has its own applied copy.
+A version that is replaced inside the copy of a set is listed without its journal.
+
+**Tests.** `databasecopy_test.go`, and `checkFileSet` in the simulation.

@@ -10,4 +10,8 @@ database alone. The primary's return made a second, complete copy, and nothing t
 **Fix.** The hub marks such a copy as incomplete. A later salvage that has the same save of the database continues it. Until the only disk with the journal
 returns, the copy lacks it.
 
-**Test.** `set_copy_lacks_member`.
+**A second cause.** Under load the script still failed in 2 of 30 runs, and in 1 of 3 that killed the primary straight after the `fsync`. The hub then had the database's flush record, but not yet
+its record in the log. The salvage of a flush record has another edit session, so the primary's replay did not count that save as taken. It applied both files to the heads,
+and the copy stayed incomplete. The hub now recognizes the save by its version.
+
+**Tests.** `set_copy_lacks_member`, `TestReplayCompletesTheCopyOfAFlushRecord`.

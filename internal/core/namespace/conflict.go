@@ -32,6 +32,16 @@ func FormatListedName(version *api.Entry, user *api.User, saveTime time.Time, or
 	return formatCopyName(version.GetInode(), user, saveTime, ordinal, fmt.Sprintf(", version %d", version.GetVersionNumber()))
 }
 
+// DetachJournalName returns the spelling of a copy, changed so that it is the journal of no other copy:
+// "parts (conflict, leeds, alice, 2027-01-08 0914).db_wal".
+func DetachJournalName(spelling string) string {
+	if !IsJournalName(FoldName(spelling)) {
+		return spelling
+	}
+	hyphen := strings.LastIndexByte(spelling, '-')
+	return spelling[:hyphen] + "_" + spelling[hyphen+1:]
+}
+
 var listedNamePattern = regexp.MustCompile(` \((?i)conflict, .*, version \d+\)`)
 
 // IsListedName reports whether FormatListedName may have returned name.

@@ -83,7 +83,8 @@ func listUnmatchedHeads(view state.View, members []*api.Conflict) (heads []*api.
 	isKnownFormat := slices.ContainsFunc(members, func(member *api.Conflict) bool { return namespace.HasMultiFileSuffix(member.Original.Name) })
 	addHead := func(head *api.Entry) {
 		key := namespace.DecodeKey(head.Key)
-		isMember := set.Contains(key) && (hasWholeStem || isKnownFormat && namespace.HasMultiFileSuffix(key.Name))
+		database, isJournal := namespace.GetDatabaseKey(key)
+		isMember := set.Contains(key) && (hasWholeStem || isJournal && isMatched[database.Name] || isKnownFormat && namespace.HasMultiFileSuffix(key.Name))
 		if head.Inode != nil && !namespace.IsDirectory(head.Inode) && head.ConflictId == "" && !isMatched[head.Key.Name] && isMember &&
 			!view.IsReplacedByCopy(members[0].SetId, key) {
 			heads = append(heads, summarizeHead(head))

@@ -69,7 +69,7 @@ func (c *change) chooseConflictName(conflict *api.Conflict, original *api.Inode)
 func (c *change) chooseEligibleConflictName(conflict *api.Conflict, original *api.Inode, isEligible func(namespace.Key) bool) (spelling string) {
 	saveTime := time.Unix(0, cmp.Or(conflict.SaveTime, original.ModifyTime))
 	findOrdinal(c.isResent, func(ordinal int, mustBeResent bool) bool {
-		spelling = namespace.FormatConflictName(original, conflict.User, saveTime, ordinal)
+		spelling = formatLoneName(c, namespace.FormatConflictName(original, conflict.User, saveTime, ordinal))
 		key := c.newKey(conflict.Original.DirectoryId, spelling)
 		return (!mustBeResent || c.isResentCopy(key)) && c.isCopyNameFree(key) && isEligible(key)
 	})

@@ -21,6 +21,7 @@ type fileSet struct {
 
 	hasOmittedChange bool // another office has changed a file that names lacks
 	isWholeDocument  bool
+	appliedSave      *mutation // a save that has taken effect, and needs the applied copy of the set
 }
 
 func (s *fileSet) getKey(name string) namespace.Key {

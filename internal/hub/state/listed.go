@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -34,16 +35,16 @@ func formatListedKey(copyKey namespace.Key, listed *api.Entry) string {
 }
 
 // listVersion keeps version, a file or symlink from the history of key, as a listed copy. It is idempotent.
-func (c *change) listVersion(key namespace.Key, version *api.Entry, cause api.Conflict_Cause) {
-	inode := proto.CloneOf(version.Inode)
-	author, saveTime := cmp.Or(inode.Author, version.User), time.Unix(0, cmp.Or(version.SaveTime, inode.ModifyTime))
+// The journals of a database are listed beside it.
+func (c *change) listVersion(key namespace.Key, version *api.Entry, cause api.Conflict_Cause, journals ...*api.Entry) {
+	author, saveTime := getAuthor(version), time.Unix(0, cmp.Or(version.SaveTime, version.Inode.ModifyTime))
 	if cause == api.Conflict_PERMISSIONS { // the user who must repeat the change
 		author = version.User
 	}
-	var copyKey namespace.Key
+	var spelling string
 	for ordinal := 1; ; ordinal++ { // two long names can be shortened to the same one
-		inode.Name = namespace.FormatListedName(version, author, saveTime, ordinal)
-		copyKey = c.newKey(key.DirectoryID, inode.Name)
+		spelling = formatLoneName(c, namespace.FormatListedName(version, author, saveTime, ordinal))
+		copyKey := c.newKey(key.DirectoryID, spelling)
 		existing := getRecord[api.VersionRecord](c.View, formatVersionKey(copyKey, version.VersionNumber))
 		if existing == nil && c.getName(copyKey).LastVersionNumber == 0 {
 			break
@@ -51,7 +52,18 @@ func (c *change) listVersion(key namespace.Key, version *api.Entry, cause api.Co
 			return
 		}
 	}
-	inode.FileId = deriveListedID(copyKey)
+	writeListedCopy(c, key, spelling, version, author, cause)
+	for _, journal := range journals {
+		journalKey := namespace.DecodeKey(journal.Key)
+		if name := spelling + strings.TrimPrefix(journalKey.Name, key.Name); namespace.ValidateName(name) == nil {
+			writeListedCopy(c, journalKey, name, journal, getAuthor(journal), cause)
+		}
+	}
+}
+
+func writeListedCopy(c *change, key namespace.Key, spelling string, version *api.Entry, author *api.User, cause api.Conflict_Cause) {
+	inode, copyKey := proto.CloneOf(version.Inode), c.newKey(key.DirectoryID, spelling)
+	inode.Name, inode.FileId = spelling, deriveListedID(copyKey)
 	listed := &api.Entry{
 		Inode: inode, VersionId: version.VersionId, VersionNumber: version.VersionNumber, Position: c.shard.FeedPosition + 1,
 		Hidden: true, CommitTime: c.command.Time, SaveTime: version.SaveTime, User: author,

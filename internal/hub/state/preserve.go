@@ -62,7 +62,7 @@ func (g *group) keepIfDifferent(m *mutation, versionID string, isVisible bool) {
 	case isVisible:
 		g.preserveVersion(m, versionID)
 	case g.getConflict(deriveUnseenID(m.key, versionID)) == nil && !g.IsInPreservedSet(m.key, versionID):
-		g.listVersion(m.key, replaced, api.Conflict_UNSEEN_HEAD)
+		g.listVersion(m.key, replaced, api.Conflict_UNSEEN_HEAD, findJournals(g, m, replaced)...)
 	}
 }
 

@@ -43,6 +43,9 @@ func (g *group) preserveSet(m *mutation, unseen *api.Entry) bool {
 			versions[key.Name] = version
 		}
 	}
+	for _, journal := range findJournals(g, m, unseen) {
+		versions[journal.Key.Name] = journal
+	}
 	if len(versions) < 2 {
 		return false
 	}
@@ -120,6 +123,7 @@ func (g *group) findVersionBeforeSave(key namespace.Key, m *mutation, unseen *ap
 	return g.findLastHead(key, before, func(version *api.Entry) bool {
 		// An announcement raises the position of a deletion, but not its time.
 		isLater := getFirstPosition(version) > getFirstPosition(unseen) && version.CommitTime >= unseen.CommitTime && version.CommitTime > start.commitTime
+		isLater = isLater && (g.revision < 4 || version.Inode != nil || version.CommitTime > unseen.CommitTime)
 		return !isLater || !isBySaver(version, unseen, m.User, m.Client)
 	})
 }

@@ -27,10 +27,12 @@ func (g *group) keepSaves() (tookEffect bool) {
 	}
 	if g.isWhole = g.isUncontested(byKey); g.isWhole {
 		g.applyUncontested(keys, byKey)
+		copyAppliedSets(g)
 		return true
 	}
 	if g.canApplyWhole(byKey) {
 		g.applyWhole(keys, byKey)
+		copyAppliedSets(g)
 		return true
 	}
 	if g.revision < 2 {

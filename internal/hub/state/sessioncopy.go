@@ -34,6 +34,10 @@ func (g *group) writeSessionCopy(m *mutation, base string, cause api.Conflict_Ca
 	if isApplied && g.followsReplacedFence(m) {
 		return
 	}
+	if set := findAppliedSet(g, m); isApplied && set != nil {
+		set.appliedSave = m
+		return
+	}
 	edit := g.getEdit(m)
 	conflict := g.findGrowingConflict(edit.GetConflictId())
 	if conflict != nil && m.Replaced != nil && g.getName(namespace.DecodeKey(conflict.Copy)).Head.VersionId == m.Replaced.VersionId {

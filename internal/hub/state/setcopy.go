@@ -62,6 +62,11 @@ func (g *group) loadSetCopy(set *fileSet) *setCopy {
 	if record == nil {
 		record = g.takeIncompleteCopy(set)
 	}
+	return newSetCopy(record)
+}
+
+// newSetCopy decodes record, which may be nil.
+func newSetCopy(record *api.BranchRecord) *setCopy {
 	loaded := &setCopy{cmp.Or(record, &api.BranchRecord{}), map[string]namespace.Key{}}
 	for _, member := range loaded.Copies {
 		loaded.keys[member.Name] = namespace.DecodeKey(member.Copy)

@@ -31,8 +31,10 @@ func (g *group) isReplay() bool { return g.salvaged && g.command.GetCommit() == 
 // hasSkippedCopy reports whether an earlier salvage has taken a put of the group, and has not applied it to its name.
 func (g *group) hasSkippedCopy() bool {
 	return len(g.mutations) > 0 && slices.ContainsFunc(g.groupMutations, func(requested *api.Mutation) bool {
-		return namespace.HasContents(requested.Inode) && !slices.ContainsFunc(g.mutations, func(m *mutation) bool { return m.Mutation == requested }) &&
-			g.findVersion(namespace.DecodeKey(requested.Key), requested.VersionId) == nil
+		put := &mutation{Mutation: requested, key: namespace.DecodeKey(requested.Key)}
+		// The salvage of a flush record has another edit session, so only its version identifies it.
+		isTaken := !slices.ContainsFunc(g.mutations, func(m *mutation) bool { return m.Mutation == requested }) || g.revision >= 4 && g.hasKey(g.formatCopiedKey(put))
+		return namespace.HasContents(requested.Inode) && isTaken && g.findVersion(put.key, requested.VersionId) == nil
 	})
 }
 
@@ -50,6 +52,9 @@ func (g *group) applyUncontested(keys []namespace.Key, byKey map[namespace.Key][
 			continue
 		}
 		last := mutations[len(mutations)-1]
+		if findAppliedSet(g, last) != nil { // a journal that the group has created and deleted
+			continue
+		}
 		for _, m := range mutations {
 			m.isSave = m.isSave || m != last && m.MustBeKept
 		}

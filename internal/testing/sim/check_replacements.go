@@ -151,6 +151,12 @@ func (s *simulation) mayPartnerMissRefusal(refused *save) bool {
 	})
 }
 
+// isBesideDatabase reports whether conflict is the journal of another copy.
+func isBesideDatabase(final *finalState, conflict *api.Conflict) bool {
+	database, isJournal := namespace.GetDatabaseKey(namespace.DecodeKey(conflict.GetCopy()))
+	return isJournal && slices.ContainsFunc(final.conflicts, func(other *api.Conflict) bool { return namespace.DecodeKey(other.GetCopy()) == database })
+}
+
 // checkReplacedHeadCopy requires a cause for the copy of a head that a real program has replaced.
 func (s *simulation) checkReplacedHeadCopy(final *finalState, conflict *api.Conflict, content *save) {
 	replacement := s.findReplacement(content, final.getHistory(namespace.DecodeKey(conflict.GetOriginal())))
@@ -169,6 +175,8 @@ func (s *simulation) checkReplacedHeadCopy(final *finalState, conflict *api.Conf
 	case !isVisible && strings.Contains(conflict.GetOriginal().GetName(), "(conflict"):
 		return // a member of a file set's copy that its branch has deleted, such as vim's backup
 	case !isVisible && replacement == nil && s.isPathRefilled(content):
+		return
+	case isBesideDatabase(final, conflict): // checkFileSet requires that the two belong together
 		return
 	case replacement == nil:
 	case !isVisible && s.isRecreatedJournal(content):

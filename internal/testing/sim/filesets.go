@@ -3,6 +3,7 @@ package sim
 // After a lost lease, a file set is applied whole or kept whole.
 
 import (
+	"cmp"
 	"errors"
 	"path"
 	"slices"
@@ -102,19 +103,27 @@ func (c *client) editFileSet(set *fileSet) error {
 	return errors.Join(err, opened.Close())
 }
 
-// checkFileSet requires that the heads, and the visible copies with each suffix, are a set that a program has had.
+// checkFileSet requires that the heads, and the copies with each suffix, are a set that a program has had.
+// A hidden copy may also be a single file.
 func (s *simulation) checkFileSet(final *finalState, set *fileSet) {
-	stems := []string{set.stem}
+	stems, savesByName := []string{set.stem}, map[string]*save{}
 	for _, conflict := range final.conflicts {
 		name := strings.TrimPrefix(conflict.GetCopyPath(), "/")
-		if strings.HasPrefix(name, set.stem) && !conflict.GetApplied() && conflict.GetCause() != api.Conflict_RECOVERY {
+		if !strings.HasPrefix(name, set.stem) || conflict.GetCause() == api.Conflict_RECOVERY {
+			continue
+		}
+		if conflict.GetApplied() {
+			latest, _ := final.getCopy(conflict)
+			savesByName[name] = s.findSave(latest)
+		}
+		if !conflict.GetApplied() || conflict.GetSetId() != "" || isBesideDatabase(final, conflict) {
 			stems = append(stems, strings.TrimSuffix(name, path.Ext(name)))
 		}
 	}
 	for _, stem := range stems {
 		state := make(setState, len(set.Extensions))
 		for index, extension := range set.Extensions {
-			state[index] = s.history.parseSave(final.files[stem+extension])
+			state[index] = cmp.Or(savesByName[stem+extension], s.history.parseSave(final.files[stem+extension]))
 		}
 		if state.findNewest() == nil || set.isMixed(state) {
 			s.fail(map[bool]string{true: "mixed-set", false: "incomplete-set-copy"}[stem == set.stem], "%s has the members %v, which no program has had together", stem, state)

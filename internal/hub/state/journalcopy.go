@@ -1,0 +1,42 @@
+package state
+
+// SQLite applies any journal that has the name of a database, and corrupts the database unless the two belong together.
+// So a copy of a database has the journals of its version, and a copy of a journal by itself has no journal's name.
+
+import (
+	"leasefs/api"
+	"leasefs/internal/core/namespace"
+)
+
+// formatLoneName returns the spelling of a copy that is no member of a set's copy, given its usual one.
+func formatLoneName(c *change, spelling string) string {
+	if len(c.groupMutations) == 0 || c.groupMutations[0].Revision < 4 {
+		return spelling
+	}
+	return namespace.DetachJournalName(spelling)
+}
+
+// findJournals returns the journals that belong to replaced, the version of a database that m replaces.
+func findJournals(g *group, m *mutation, replaced *api.Entry) (journals []*api.Entry) {
+	if g.revision < 4 || m.key != namespace.DecodeKey(m.Key) || m.Replaced.GetDisplaced() != nil {
+		return nil
+	}
+	last := g.findLastHead(m.key, 0, func(version *api.Entry) bool { return version.Inode != nil && version.VersionId != m.VersionId })
+	if last.GetInode().GetContentId() != replaced.Inode.ContentId { // the journals belong to a later version
+		return nil
+	}
+	for _, name := range namespace.ListJournalNames(m.key.Name) {
+		key := namespace.Key{DirectoryID: m.key.DirectoryID, Name: name}
+		if g.getName(key).LastVersionNumber == 0 {
+			continue
+		}
+		start := g.findSaveStart([]namespace.Key{key}, m, replaced)
+		journal := g.findVersion(key, g.findVersionBeforeSave(key, m, replaced, start).GetVersionId())
+		// The saver may have deleted a rollback journal to commit the transaction in replaced. A checkpointed log is harmless.
+		isCommitted := namespace.IsRollbackJournalName(name) && journal.GetVersionId() != g.getName(key).Head.VersionId
+		if hasBytes(journal.GetInode()) && !namespace.IsSharedMemoryName(name) && !isCommitted && journal.Inode.FileId != replaced.Inode.OutdatedLogId {
+			journals = append(journals, journal)
+		}
+	}
+	return journals
+}
