@@ -56,7 +56,7 @@ func Check(h *History) (violations []Violation, caseCounts map[Rule]int) {
 	savesByUser := make(map[officeUser][]*Save)
 	getDocument := func(name string) *document {
 		if documents[name] == nil {
-			documents[name] = &document{History: h, name: name, outages: outages, savesByUser: savesByUser, caseCounts: caseCounts}
+			documents[name] = &document{history: h, name: name, outages: outages, savesByUser: savesByUser, caseCounts: caseCounts}
 		}
 		return documents[name]
 	}
@@ -131,7 +131,7 @@ func Check(h *History) (violations []Violation, caseCounts map[Rule]int) {
 
 // document is the part of a history that concerns one name.
 type document struct {
-	*History
+	history   *History
 	name      string
 	sessions  []*Session // by start of the open
 	saves     []*Save    // by start
@@ -188,12 +188,12 @@ func (d *document) buildIndexes() {
 	}
 	// A save leaves its office only by a commit.
 	observe := func(office string, content *Content, label *Label, end Time) {
-		if content == nil || d.Saves[content.Save] == nil {
+		if content == nil || d.history.Saves[content.Save] == nil {
 			return
 		}
 		isLabeledCommitted := label != nil && !label.IsUncommitted && !label.IsBranch
 		if d.getOffice(content.Save) != office || isLabeledCommitted {
-			d.commits = append(d.commits, commit{save: content.Save, time: end + d.Settings.ClockSkew})
+			d.commits = append(d.commits, commit{save: content.Save, time: end + d.history.Settings.ClockSkew})
 		}
 	}
 	for _, session := range d.sessions {
@@ -205,7 +205,7 @@ func (d *document) buildIndexes() {
 		observe(read.Office, read.Content, read.Label, read.End)
 	}
 	for _, final := range d.finals {
-		if d.Saves[final.Head.Save] != nil {
+		if d.history.Saves[final.Head.Save] != nil {
 			d.commits = append(d.commits, commit{save: final.Head.Save, time: never})
 		}
 	}
@@ -214,17 +214,17 @@ func (d *document) buildIndexes() {
 }
 
 func (d *document) computeDepth(saveID string) int {
-	if _, isKnown := d.depths[saveID]; !isKnown && d.Saves[saveID] != nil {
+	if _, isKnown := d.depths[saveID]; !isKnown && d.history.Saves[saveID] != nil {
 		d.depths[saveID] = 0 // ends a cycle in a damaged record
-		d.depths[saveID] = d.computeDepth(d.Saves[saveID].Parent) + 1
+		d.depths[saveID] = d.computeDepth(d.history.Saves[saveID].Parent) + 1
 	}
 	return d.depths[saveID]
 }
 
 // getOffice returns the office that made a save, or "".
 func (d *document) getOffice(saveID string) string {
-	if save := d.Saves[saveID]; save != nil && d.Sessions[save.Session] != nil {
-		return d.Sessions[save.Session].Office
+	if save := d.history.Saves[saveID]; save != nil && d.history.Sessions[save.Session] != nil {
+		return d.history.Sessions[save.Session].Office
 	}
 	return ""
 }
@@ -232,10 +232,10 @@ func (d *document) getOffice(saveID string) string {
 // includes reports whether descendant is ancestor or derives from it.
 func (d *document) includes(descendant, ancestor string) bool {
 	for range d.depths[descendant] - d.depths[ancestor] {
-		if d.Saves[descendant] == nil {
+		if d.history.Saves[descendant] == nil {
 			return false
 		}
-		descendant = d.Saves[descendant].Parent
+		descendant = d.history.Saves[descendant].Parent
 	}
 	return descendant == ancestor
 }
@@ -248,7 +248,7 @@ func (d *document) listOutages(office string) (outages []interval) {
 		return cached
 	}
 	var intervals []interval
-	for _, fault := range d.Faults {
+	for _, fault := range d.history.Faults {
 		switch {
 		case fault.Kind == FaultHubMinority:
 			intervals = append(intervals,
@@ -275,15 +275,15 @@ func (d *document) listOutages(office string) (outages []interval) {
 // between start and end.
 func (d *document) hasOutage(office string, duration time.Duration, start, end Time) bool {
 	return slices.ContainsFunc(d.listOutages(office), func(outage interval) bool {
-		return max(outage.start+duration, start) <= min(outage.end, end)+d.Settings.ClockSkew
+		return max(outage.start+duration, start) <= min(outage.end, end)+d.history.Settings.ClockSkew
 	})
 }
 
 // isKnownExpired reports whether a cut had outlasted the office's term during all of call.
 func (d *document) isKnownExpired(office string, call Call) bool {
-	return slices.ContainsFunc(d.Faults, func(fault *Fault) bool {
+	return slices.ContainsFunc(d.history.Faults, func(fault *Fault) bool {
 		return fault.Kind == FaultCut && fault.Office == office &&
-			fault.Injected+d.Settings.LeaseTerm+d.Settings.ClockSkew < call.Start && call.End+d.Settings.ClockSkew < fault.Removed
+			fault.Injected+d.history.Settings.LeaseTerm+d.history.Settings.ClockSkew < call.Start && call.End+d.history.Settings.ClockSkew < fault.Removed
 	})
 }
 
@@ -311,15 +311,15 @@ func (d *document) mayContinue(office string, use interval, editTime Time) bool 
 // mayBeRecovered is mayContinue for a use that the failure of a filer has ended.
 func (d *document) mayBeRecovered(office string, use interval, editTime Time) bool {
 	return slices.ContainsFunc(d.listOutages(office), func(outage interval) bool {
-		return outage.start <= use.end+continuationDelay && editTime <= outage.end+d.Settings.LeaseTerm &&
+		return outage.start <= use.end+continuationDelay && editTime <= outage.end+d.history.Settings.LeaseTerm &&
 			d.hasFault(office, use.start, use.end+continuationDelay, FaultFiler, FaultFailover)
 	})
 }
 
 // hasFault reports whether a fault of an office or of the hub, or the recovery from it, overlaps a period.
 func (d *document) hasFault(office string, start, end Time, kinds ...FaultKind) bool {
-	return slices.ContainsFunc(d.Faults, func(fault *Fault) bool {
+	return slices.ContainsFunc(d.history.Faults, func(fault *Fault) bool {
 		return slices.Contains(kinds, fault.Kind) && cmp.Or(fault.Office, office) == office &&
-			fault.Start <= end+d.Settings.ClockSkew && start <= fault.End+recoveryTime
+			fault.Start <= end+d.history.Settings.ClockSkew && start <= fault.End+recoveryTime
 	})
 }

@@ -33,8 +33,8 @@ func (d *document) indexCommits() {
 // mayHaveReplaced reports whether the lineage of saveID has a save without a lock from which otherID does not derive.
 // Only such a save may replace a head that it lacks.
 func (d *document) mayHaveReplaced(saveID, otherID string) bool {
-	save := d.Saves[saveID]
-	for depth := d.depths[saveID]; depth > 0 && save != nil && !d.includes(otherID, save.ID); depth, save = depth-1, d.Saves[save.Parent] {
+	save := d.history.Saves[saveID]
+	for depth := d.depths[saveID]; depth > 0 && save != nil && !d.includes(otherID, save.ID); depth, save = depth-1, d.history.Saves[save.Parent] {
 		if d.isUnlocked(save) {
 			return true
 		}
@@ -62,7 +62,7 @@ func (d *document) findMissedCommit(saveID string, deadline Time) (missed commit
 	}
 	commitTime, isCommitted := d.commitTimes[saveID]
 	for _, leaf := range slices.Backward(d.commits[count-1].leaves) {
-		isLater := isCommitted && d.Saves[leaf.save].Start > commitTime
+		isLater := isCommitted && d.history.Saves[leaf.save].Start > commitTime
 		if !d.includes(saveID, leaf.save) && (isLater || !d.mayHaveReplaced(saveID, leaf.save)) {
 			return leaf, true
 		}

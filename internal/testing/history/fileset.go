@@ -47,12 +47,12 @@ func (d *document) checkFileSet() {
 			survivors = append(survivors, saves...)
 		}
 		// The lease of one member may end before the next is opened.
-		if read.Kind == SetPartialCopy || read.Kind == SetOpen && d.hasOutage(read.Office, d.Settings.LeaseTerm, read.Start, read.End) {
+		if read.Kind == SetPartialCopy || read.Kind == SetOpen && d.hasOutage(read.Office, d.history.Settings.LeaseTerm, read.Start, read.End) {
 			continue
 		}
 		isWhole := !slices.ContainsFunc(read.Members, func(member Content) bool { return member.IsTorn })
 		d.verify(RuleFileSet, isWhole && slices.ContainsFunc(saves, func(id string) bool {
-			return d.Saves[id] != nil && program.IsSameSet(read.Format, saves, d.Saves[id].Members)
+			return d.history.Saves[id] != nil && program.IsSameSet(read.Format, saves, d.history.Saves[id].Members)
 		}), "%s read %q at %s with the members %+v, which no program has had together", read.describe(), read.Stem, formatTime(read.End), read.Members)
 	}
 	for _, save := range d.saves {

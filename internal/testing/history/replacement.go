@@ -34,16 +34,16 @@ func (d *document) listPossibleReplacements(head *Save) (replacements []*Save) {
 	for _, observed := range d.commits {
 		if observed.save == head.ID {
 			commitTime = min(commitTime, observed.time)
-		} else if d.Saves[observed.save].Start > commitTime || d.includes(observed.save, head.ID) {
+		} else if d.history.Saves[observed.save].Start > commitTime || d.includes(observed.save, head.ID) {
 			replacedTime = min(replacedTime, observed.time)
 		}
 	}
 	for _, save := range d.saves {
-		parent := d.Saves[save.Parent]
+		parent := d.history.Saves[save.Parent]
 		// An editor that has loaded a version from after the commit of head found head replaced already.
 		hasLoadedLater := parent != nil && parent.Start > commitTime && d.getOffice(parent.ID) != d.getOffice(save.ID)
 		if (save.IsAcknowledged || !save.IsRefused) && !d.includes(head.ID, save.ID) && !hasLoadedLater &&
-			save.Start < replacedTime && cmp.Or(save.End, never)+d.Settings.ClockSkew > head.Start {
+			save.Start < replacedTime && cmp.Or(save.End, never)+d.history.Settings.ClockSkew > head.Start {
 			replacements = append(replacements, save)
 		}
 	}
@@ -52,7 +52,7 @@ func (d *document) listPossibleReplacements(head *Save) (replacements []*Save) {
 
 // isReload reports whether head is another user's, and the user of save may have known another version before. A reload is no proof.
 func (d *document) isReload(save, head *Save) bool {
-	saver := d.Sessions[save.Session]
+	saver := d.history.Sessions[save.Session]
 	if saver == nil || d.isSavedBy(head, saver.Client) {
 		return false
 	}
@@ -70,7 +70,7 @@ func (d *document) mayLackRecords(save *Save) bool {
 // followsLostEdit reports whether the user of save had another version than head open when the office lost its leases or a machine,
 // and has made no head in another session since. The filer cannot tell that user's reload from the reopen of a save.
 func (d *document) followsLostEdit(save, head *Save) bool {
-	saver := d.Sessions[save.Session]
+	saver := d.history.Sessions[save.Session]
 	if saver == nil || !saver.HasLock || d.isRejected(save) {
 		return false
 	}
@@ -90,7 +90,7 @@ func (d *document) followsLostEdit(save, head *Save) bool {
 				}
 			}
 		}
-		if d.hasOutage(saver.Office, d.Settings.LeaseTerm, earlier.Open.Start, end) || d.hasFault(saver.Office, earlier.Open.Start, end, FaultFiler, FaultFailover) {
+		if d.hasOutage(saver.Office, d.history.Settings.LeaseTerm, earlier.Open.Start, end) || d.hasFault(saver.Office, earlier.Open.Start, end, FaultFiler, FaultFailover) {
 			return true
 		} else if hasSaved {
 			break
@@ -106,7 +106,7 @@ func (d *document) hasEarlierSave(session *Session, later *Save) bool {
 
 // continuesBranch reports whether the previous save of the same editor became a conflict copy.
 func (d *document) continuesBranch(save *Save) bool {
-	parent := d.Saves[save.Parent]
+	parent := d.history.Saves[save.Parent]
 	return parent != nil && parent.Session == save.Session && d.isRejected(parent)
 }
 
@@ -119,17 +119,17 @@ func (d *document) isRejected(save *Save) bool {
 
 // followsLoad reports whether the client of save had read another user's version at any earlier time.
 func (d *document) followsLoad(save *Save) bool {
-	known, saver := d.Saves[save.Known], d.Sessions[save.Session]
+	known, saver := d.history.Saves[save.Known], d.history.Sessions[save.Session]
 	if known == nil || saver == nil {
 		return false
 	}
-	author := d.Sessions[known.Session]
+	author := d.history.Sessions[known.Session]
 	return author == nil || author.User != saver.User || d.followsLoad(known)
 }
 
 // knewOlderVersion reports whether the last version that the client of save knew precedes head, and the two clients are not both plotters.
 func (d *document) knewOlderVersion(save, head *Save) bool {
-	known, saver := d.Saves[save.Known], d.Sessions[save.Session]
+	known, saver := d.history.Saves[save.Known], d.history.Sessions[save.Session]
 	if known == nil || saver == nil || known == head || !d.includes(head.ID, known.ID) || d.includes(save.ID, head.ID) {
 		return false
 	}
@@ -139,14 +139,14 @@ func (d *document) knewOlderVersion(save, head *Save) bool {
 // mayHaveLostProof reports whether the office of save lost a machine or its lease between the open and the commit, or the
 // user's last temporary file in the directory was still there at the open. A read beside it may be a step of that save.
 func (d *document) mayHaveLostProof(save *Save) bool {
-	session := d.Sessions[save.Session]
+	session := d.history.Sessions[save.Session]
 	if session == nil {
 		return false
 	}
 	last := &Save{}
 	for _, other := range d.savesByUser[officeUser{session.Office, session.User}] {
 		if !other.IsInPlace && last.Start < other.Start && other.Start < session.Open.End && path.Dir(other.Document) == path.Dir(d.name) &&
-			d.Sessions[other.Session].Machine == session.Machine {
+			d.history.Sessions[other.Session].Machine == session.Machine {
 			last = other
 		}
 	}
@@ -157,7 +157,7 @@ func (d *document) mayHaveLostProof(save *Save) bool {
 // followsOutage reports whether the office of save had a fault since the user's previous save.
 // A read-only read then does not count, because a preview pane reads in the same way.
 func (d *document) followsOutage(save *Save) bool {
-	session, since := d.Sessions[save.Session], Time(0)
+	session, since := d.history.Sessions[save.Session], Time(0)
 	for _, earlier := range d.saves {
 		if d.isSavedBy(earlier, session.Client) && earlier.IsAcknowledged && earlier.End <= session.Open.Start {
 			since = earlier.Start

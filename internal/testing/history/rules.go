@@ -14,7 +14,7 @@ func (d *document) checkIntegrity() {
 		if content == nil {
 			return
 		}
-		switch save := d.Saves[content.Save]; {
+		switch save := d.history.Saves[content.Save]; {
 		case content.IsMissing:
 			d.verify(RuleIntegrity, d.hasUnfinishedSave(client, end), "%s found no such file at %s", reader, formatTime(end))
 		case content.IsTorn:
@@ -22,7 +22,7 @@ func (d *document) checkIntegrity() {
 		case content.HasWrongSize:
 			d.verify(RuleIntegrity, false, "%s read save %s at %s through a handle whose size was another", reader, content.Save, formatTime(end))
 		default:
-			d.verify(RuleIntegrity, save != nil && save.Document == d.name && save.Start < end+d.Settings.ClockSkew,
+			d.verify(RuleIntegrity, save != nil && save.Document == d.name && save.Start < end+d.history.Settings.ClockSkew,
 				"%s read save %s at %s, which nobody had made", reader, content.Save, formatTime(end))
 		}
 	}
@@ -48,8 +48,8 @@ func (d *document) checkIntegrity() {
 // Without a fault in its office, a save is refused before it removes the document or not at all.
 func (d *document) hasUnfinishedSave(client Client, readTime Time) bool {
 	return slices.ContainsFunc(d.saves, func(save *Save) bool {
-		session := d.Sessions[save.Session]
-		return session != nil && !save.IsAcknowledged && !save.IsInPlace && !save.HasKeptName && save.Start < readTime+d.Settings.ClockSkew &&
+		session := d.history.Sessions[save.Session]
+		return session != nil && !save.IsAcknowledged && !save.IsInPlace && !save.HasKeptName && save.Start < readTime+d.history.Settings.ClockSkew &&
 			readTime < d.findCommitDeadline(client.Office, d.findCommitDeadline(session.Office, max(save.End, save.RecoveryTime))) &&
 			d.hasFault(session.Office, d.findContinued(session).Open.Start, max(save.Start, save.End),
 				FaultCut, FaultLink, FaultFiler, FaultFailover, FaultHub, FaultHubMinority, FaultObjectStore)
@@ -65,7 +65,7 @@ func (d *document) checkExclusion() {
 			heldUntil[save.Session] = save.Start
 		}
 	}
-	skew, margin := d.Settings.ClockSkew, d.Settings.RegrantWait-d.Settings.LeaseTerm
+	skew, margin := d.history.Settings.ClockSkew, d.history.Settings.RegrantWait-d.history.Settings.LeaseTerm
 	for _, holder := range d.sessions {
 		if !holder.HasLock || holder.Open.Error != "" {
 			continue
@@ -84,12 +84,12 @@ func (d *document) checkExclusion() {
 			if !d.hasOutage(holder.Office, 0, since, other.Open.End) {
 				// The other session may be the one that lost its lease.
 				continued := d.findContinued(other)
-				d.verify(RuleP2, continued.Open.Start < holder.Open.End && d.hasOutage(other.Office, d.Settings.RegrantWait, continued.Open.Start, holder.Open.End),
+				d.verify(RuleP2, continued.Open.Start < holder.Open.End && d.hasOutage(other.Office, d.history.Settings.RegrantWait, continued.Open.Start, holder.Open.End),
 					format+" in a healthy office", arguments...)
 				continue
 			}
 			// The holder's lease was valid during its open, so the hub waits at least the margin after that.
-			isLate := other.Open.End+skew-since >= margin && d.hasOutage(holder.Office, d.Settings.RegrantWait, since, other.Open.End)
+			isLate := other.Open.End+skew-since >= margin && d.hasOutage(holder.Office, d.history.Settings.RegrantWait, since, other.Open.End)
 			d.verify(RuleP4, isLate || d.findContinued(other).Open.Start < holder.Open.End, format+", before the regrant wait had passed", arguments...)
 		}
 	}
@@ -120,10 +120,10 @@ func (d *document) checkWriteOpens() {
 // checkRefusals verifies that an open edit session keeps saving, whatever has become of its lease.
 func (d *document) checkRefusals() {
 	for _, save := range d.saves {
-		if session := d.Sessions[save.Session]; session != nil && session.HasLock {
+		if session := d.history.Sessions[save.Session]; session != nil && session.HasLock {
 			// While connected, a write-open that follows a finished save in place does not continue a branch.
 			isNewOpen := save.IsAcknowledged && save.IsInPlace &&
-				(d.hasOutage(session.Office, d.Settings.LeaseTerm, d.findContinued(session).Open.Start, save.End) || d.hasUnconfirmedTerm(session.Office, save.End))
+				(d.hasOutage(session.Office, d.history.Settings.LeaseTerm, d.findContinued(session).Open.Start, save.End) || d.hasUnconfirmedTerm(session.Office, save.End))
 			d.verify(RuleProgress, !save.IsRefused || isNewOpen, "%s had the file open, and its %s save at %s was refused: %s",
 				session.describe(), session.Style, formatTime(save.Start), save.Error)
 		}
@@ -135,9 +135,9 @@ func (d *document) checkRefusals() {
 func (d *document) hasUnconfirmedTerm(office string, openTime Time) bool {
 	outages := d.listOutages(office)
 	index := slices.IndexFunc(outages, func(outage interval) bool { return outage.start <= openTime && openTime <= outage.end })
-	return index >= 0 && d.hasFault(office, openTime, openTime, FaultCut, FaultLink, FaultHub) && slices.ContainsFunc(d.Faults, func(absence *Fault) bool {
+	return index >= 0 && d.hasFault(office, openTime, openTime, FaultCut, FaultLink, FaultHub) && slices.ContainsFunc(d.history.Faults, func(absence *Fault) bool {
 		return absence.Kind == FaultFailover && absence.Office == office && outages[index].start <= absence.End && absence.Removed <= openTime &&
-			absence.Start-renewalAge+d.Settings.LeaseTerm <= openTime
+			absence.Start-renewalAge+d.history.Settings.LeaseTerm <= openTime
 	})
 }
 
@@ -152,7 +152,7 @@ func (d *document) checkErrors() {
 		verifyCall(session.Client, session.Open)
 	}
 	for _, save := range d.saves {
-		if session := d.Sessions[save.Session]; session != nil {
+		if session := d.history.Sessions[save.Session]; session != nil {
 			verifyCall(session.Client, save.Call)
 		}
 	}
@@ -213,7 +213,7 @@ func (d *document) checkSurvival() {
 		}
 		isInCopy := slices.ContainsFunc(final.Copies, func(conflictCopy Copy) bool { return d.preserves(conflictCopy.Content, save) })
 		isInCopy = isInCopy || slices.ContainsFunc(final.MovedSaves, func(id string) bool {
-			return d.Saves[id] != nil && d.Saves[id].IsAcknowledged && d.includes(id, save.ID)
+			return d.history.Saves[id] != nil && d.history.Saves[id].IsAcknowledged && d.includes(id, save.ID)
 		})
 		office := d.getOffice(save.ID)
 		if d.isKnownExpired(office, save.Call) {
@@ -234,7 +234,7 @@ func (d *document) preserves(content Content, save *Save) bool {
 func (d *document) checkCauses() {
 	final := d.finals[0]
 	for index, conflictCopy := range final.Copies {
-		save := d.Saves[conflictCopy.Content.Save]
+		save := d.history.Saves[conflictCopy.Content.Save]
 		if save == nil || conflictCopy.Content.IsTorn {
 			continue
 		}
@@ -267,26 +267,26 @@ func (d *document) isRedundant(conflictCopy Copy) bool {
 	}
 	// Until that editor's commit, the line of descent cannot leave the office.
 	isBroughtBack := false
-	for save := d.Saves[head.Save]; save.ID != copied; save = d.Saves[save.Parent] {
+	for save := d.history.Saves[head.Save]; save.ID != copied; save = d.history.Saves[save.Parent] {
 		isBroughtBack = d.getOffice(save.ID) == d.getOffice(copied) && (isBroughtBack || d.isUnlocked(save))
 	}
 	return !isBroughtBack
 }
 
 func (d *document) isSavedBy(save *Save, client Client) bool {
-	saver := d.Sessions[save.Session]
+	saver := d.history.Sessions[save.Session]
 	return saver != nil && saver.Office == client.Office && saver.User == client.User
 }
 
 func (d *document) isUnlocked(save *Save) bool {
-	session := d.Sessions[save.Session]
+	session := d.history.Sessions[save.Session]
 	return save.IsUncooperative || session != nil && !session.HasLock || d.hasLeftBranch(save)
 }
 
 // hasLeftBranch reports whether the previous save of an editor that closes and reopens its file ended a branch.
 // The reopen got the latest commit, which the editor did not read and P1 requires in a copy.
 func (d *document) hasLeftBranch(save *Save) bool {
-	parent := d.Saves[save.Parent]
+	parent := d.history.Saves[save.Parent]
 	if parent == nil || !parent.IsInPlace || parent.Session != save.Session || len(d.finals) == 0 {
 		return false
 	}
@@ -297,7 +297,7 @@ func (d *document) hasLeftBranch(save *Save) bool {
 
 // findLosses reports which faults can explain why save did not simply become the head.
 func (d *document) findLosses(save *Save) (hasLostMachine, hasLostLease bool) {
-	session := d.Sessions[save.Session]
+	session := d.history.Sessions[save.Session]
 	if session == nil {
 		return false, false
 	}
@@ -311,7 +311,7 @@ func (d *document) findLossesSince(save *Save, start Time) (hasLostMachine, hasL
 	// A partner that was in sync has every acknowledged save, and keeps the leases if it reaches the hub.
 	hasLostMachine = d.hasFault(office, start, end, FaultFiler) ||
 		d.hasFault(office, start, end, FaultFailover) && (!save.IsAcknowledged || d.hasFault(office, start, end, FaultCut, FaultLink, FaultHub))
-	return hasLostMachine, d.hasOutage(office, d.Settings.LeaseTerm, start, end)
+	return hasLostMachine, d.hasOutage(office, d.history.Settings.LeaseTerm, start, end)
 }
 
 // findCommitDeadline returns recoveryTime after saveTime, or after the faults that follow one another from then on.
@@ -319,7 +319,7 @@ func (d *document) findCommitDeadline(office string, saveTime Time) Time {
 	end := saveTime
 	for isExtended := true; isExtended; {
 		isExtended = false
-		for _, fault := range d.Faults {
+		for _, fault := range d.history.Faults {
 			if cmp.Or(fault.Office, office) == office && fault.Start <= end+recoveryTime && fault.End > end {
 				end, isExtended = fault.End, true
 			}

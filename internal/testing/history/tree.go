@@ -41,7 +41,7 @@ func (d *document) checkCreations() {
 					other.describe(), formatTime(other.End), creation.describe(), formatTime(creation.End))
 			}
 			// A machine that has been replaced answers lookups like an office that is cut off.
-			if creation.IsMissing && !d.hasFault(creation.Office, creation.Start, creation.End, FaultFailover) && other.IsPresent && other.End+d.Settings.ClockSkew < creation.Start {
+			if creation.IsMissing && !d.hasFault(creation.Office, creation.Start, creation.End, FaultFailover) && other.IsPresent && other.End+d.history.Settings.ClockSkew < creation.Start {
 				// A name leaves its office only by a commit.
 				d.verify(RuleP3, d.hasTriedToCreate(other.Office), "%s found no such file at %s, although it was committed by %s",
 					creation.describe(), formatTime(creation.Start), formatTime(other.End))
@@ -72,7 +72,7 @@ func (d *document) checkMoves() {
 	for _, move := range d.moves {
 		if move.Error == "" {
 			// The hub may apply a move after its caller has seen a failure.
-			isKept := index >= 0 && (d.moves[index].Error != "" || move.Start <= d.moves[index].End+d.Settings.ClockSkew)
+			isKept := index >= 0 && (d.moves[index].Error != "" || move.Start <= d.moves[index].End+d.history.Settings.ClockSkew)
 			d.verify(RuleP1, isKept, "its directory is named %q, although %s renamed it to %q at %s", name, move.describe(), move.Name, formatTime(move.End))
 		}
 	}

@@ -14,7 +14,7 @@ func (d *document) hasUncooperativeCause(conflictCopy Copy, save *Save) bool {
 	}
 	return d.mayBeRejected(save) || slices.ContainsFunc(d.steps, func(step *Step) bool {
 		// A later save may have moved the version aside and had it put back on a branch, or taken it into the copy of a file set.
-		later := d.Saves[step.Save]
+		later := d.history.Saves[step.Save]
 		return later != nil && step.End > save.Start && strings.Contains(conflictCopy.Name, " "+step.Office+",") &&
 			(!later.IsAcknowledged && d.removesDocument(step) || d.addsSetMember(step)) && d.mayBeRejected(later)
 	})
@@ -98,7 +98,7 @@ func (d *document) hasLostItsFile(save *Save) bool {
 func (d *document) mayBeWithdrawn(save *Save) bool {
 	write := d.findLastWrite(save)
 	return write != nil && slices.ContainsFunc(d.stepsByProcess[write.Process], func(step *Step) bool {
-		next := d.Saves[step.Save]
+		next := d.history.Saves[step.Save]
 		return step.OpenTime == write.OpenTime && step.Error != "" && next != nil && next.Parent == save.ID
 	})
 }

@@ -37,7 +37,7 @@ type editor struct {
 
 func (c *client) newEditor(state *editState) *editor {
 	return &editor{c, state, program.Document{
-		Client: c, Name: state.document.path, Style: state.document.application.Style, Random: c.random, Sleep: c.sleepUpTo,
+		Client: c, Name: state.document.path, Style: state.document.application.Style, Random: c.simulation.random, Sleep: c.simulation.sleepUpTo,
 	}}
 }
 

@@ -15,7 +15,7 @@ import (
 
 // findLaterGrant returns a grant of key above fence that the hub had made before time.
 func (h *history) findLaterGrant(key namespace.Key, fence uint64, before time.Duration) (grant, bool) {
-	for _, granted := range h.grants[key] {
+	for _, granted := range h.leases.grants[key] {
 		if granted.fence > fence && granted.time < before {
 			return granted, true
 		}
@@ -27,7 +27,7 @@ func (h *history) findLaterGrant(key namespace.Key, fence uint64, before time.Du
 // lock, no other office had been given the name when the operation began.
 func (c *client) checkLockIsExclusive(operation string, file *openFile, startTime time.Duration) {
 	name := file.path
-	key, isKnown := c.history.keysByPath[name]
+	key, isKnown := c.simulation.history.keysByPath[name]
 	if label, err := c.mount.fs.GetLabel(file.node); !isKnown || err != nil || label.MayBeStale {
 		return
 	}
@@ -35,8 +35,8 @@ func (c *client) checkLockIsExclusive(operation string, file *openFile, startTim
 		if session.Path != name || session.IsBranch || session.Fence == 0 {
 			continue
 		}
-		if later, isFound := c.history.findLaterGrant(key, session.Fence, startTime); isFound && later.office != c.office {
-			c.fail("P2", "%s: %s of %s began at %s under fence %d, but %s had been granted fence %d at %s",
+		if later, isFound := c.simulation.history.findLaterGrant(key, session.Fence, startTime); isFound && later.office != c.office {
+			c.simulation.fail("P2", "%s: %s of %s began at %s under fence %d, but %s had been granted fence %d at %s",
 				c, operation, name, startTime, session.Fence, later.office.name, later.fence, later.time)
 		}
 	}
@@ -52,38 +52,38 @@ type writeOpen struct {
 // checkIsNotOpenElsewhere follows a write-open under a lease. No other office may have the file open under a lease
 // of its own, also if its primary has died since: the lock then lasts for a term while the client reconnects.
 func (c *client) checkIsNotOpenElsewhere(file *openFile, startTime time.Duration) {
-	for _, o := range c.offices {
-		other, isFound := c.history.writeOpens[officePath{o, file.path}]
+	for _, o := range c.simulation.offices {
+		other, isFound := c.simulation.history.writeOpens[officePath{o, file.path}]
 		if o.updateGaps(); !isFound || o == c.office || !slices.Contains(other.file.client.files, other.file) || o.frozenEdge != nil {
 			continue
 		}
-		isWithinTerm := float64(c.world.Now()-other.startTime)*(1+maxDrift) < float64(c.LeaseTerm)
+		isWithinTerm := float64(c.simulation.world.Now()-other.startTime)*(1+maxDrift) < float64(c.simulation.scenario.LeaseTerm)
 		hasLostBothMachines := other.standby != nil && other.standby.IsKilled() && other.file.client.mount.hasEnded()
 		if isWithinTerm && !hasLostBothMachines && max(o.expiryTime, o.clockStepTime, o.unpairedLossTime, c.office.getLeaseRiskTime()) < min(other.startTime, startTime) {
-			c.fail("lock-lost", "%s opened %s for writing, which %s has had open since %s", c, file.path, other.file.client, other.startTime)
+			c.simulation.fail("lock-lost", "%s opened %s for writing, which %s has had open since %s", c, file.path, other.file.client, other.startTime)
 		}
 	}
 	opened := writeOpen{file: file, startTime: startTime}
 	if standby := c.mount.edge.partner.process; !standby.IsKilled() {
 		opened.standby = standby
 	}
-	c.history.writeOpens[officePath{c.office, file.path}] = opened
+	c.simulation.history.writeOpens[officePath{c.office, file.path}] = opened
 }
 
 // createExclusively creates a name that looks temporary, as a user without an open document. All offices use the
 // same names at the same time, and only one that is cut off may succeed beside another.
 func (c *client) createExclusively() {
 	c.caller.UID = creatorUID + uint32(c.caller.Client)
-	name := fmt.Sprintf(pick(c.random, "a/%08d", "a/job%d.tmp", "a/~$book%d.xlsx"), c.world.Now()/(5*time.Second))
-	startTime := c.world.Now()
+	name := fmt.Sprintf(pick(c.simulation.random, "a/%08d", "a/job%d.tmp", "a/~$book%d.xlsx"), c.simulation.world.Now()/(5*time.Second))
+	startTime := c.simulation.world.Now()
 	if c.writeNewFile(name, []byte(c.String())) != nil {
 		return
 	}
-	first, isFound := c.history.exclusiveCreates[name]
+	first, isFound := c.simulation.history.exclusiveCreates[name]
 	if !isFound {
-		c.history.exclusiveCreates[name] = exclusiveCreate{c, startTime}
-	} else if max(c.office.getOutageTime(), first.client.office.getOutageTime()) <= max(first.startTime-minDisconnectGap, 0) && len(c.history.restores) == 0 {
-		c.fail("exclusive-create", "%s created %s exclusively, as %s had at %s", c, name, first.client, first.startTime)
+		c.simulation.history.exclusiveCreates[name] = exclusiveCreate{c, startTime}
+	} else if max(c.office.getOutageTime(), first.client.office.getOutageTime()) <= max(first.startTime-minDisconnectGap, 0) && len(c.simulation.history.recovery.restores) == 0 {
+		c.simulation.fail("exclusive-create", "%s created %s exclusively, as %s had at %s", c, name, first.client, first.startTime)
 	}
 }
 
@@ -136,17 +136,17 @@ func (s *simulation) checkHistoryFences(final *finalState) {
 
 // checkRegrantWait requires that the slowest permitted clock of each earlier holder has passed its term.
 func (s *simulation) checkRegrantWait(key namespace.Key, next grant) {
-	shard := namespace.SelectShard(key.DirectoryID, s.ShardCount)
-	for index, previous := range s.history.grants[key] {
-		if previous.fence >= next.fence || previous.holder == next.holder || s.history.releases[fencedKey{key, previous.fence}] {
+	shard := namespace.SelectShard(key.DirectoryID, s.scenario.ShardCount)
+	for index, previous := range s.history.leases.grants[key] {
+		if previous.fence >= next.fence || previous.holder == next.holder || s.history.leases.releases[fencedKey{key, previous.fence}] {
 			continue
 		}
 		if s.wasExpired(previous, shard) || s.hasExpiredUnreclaimed(key, previous) {
 			s.counts["regrants after expiry"]++
-			s.history.releases[fencedKey{key, previous.fence}] = true
-		} else if index == len(s.history.grants[key])-1 {
+			s.history.leases.releases[fencedKey{key, previous.fence}] = true
+		} else if index == len(s.history.leases.grants[key])-1 {
 			s.fail("P4", "%s was granted to %s with fence %d, but %s neither released fence %d nor let its term of %s pass; it last renewed at %s",
-				key, next.office.name, next.fence, previous.office.name, previous.fence, s.LeaseTerm, s.history.renewals[renewalKey{previous.holder, shard}])
+				key, next.office.name, next.fence, previous.office.name, previous.fence, s.scenario.LeaseTerm, s.history.leases.renewals[renewalKey{previous.holder, shard}])
 		}
 	}
 }
@@ -154,11 +154,11 @@ func (s *simulation) checkRegrantWait(key namespace.Key, next grant) {
 // wasExpired reports whether the holder's renewals have had a gap of a whole term since the grant.
 func (s *simulation) wasExpired(granted grant, shard uint32) bool {
 	key := renewalKey{granted.holder, shard}
-	return s.isExpired(key) || s.history.revivals[key] >= granted.sendTime
+	return s.isExpired(key) || s.history.leases.revivals[key] >= granted.sendTime
 }
 
 func (s *simulation) isExpired(key renewalKey) bool {
-	return float64(s.world.Now()-s.history.renewals[key])*(1-maxDrift) >= float64(s.LeaseTerm)
+	return float64(s.world.Now()-s.history.leases.renewals[key])*(1-maxDrift) >= float64(s.scenario.LeaseTerm)
 }
 
 type officeShard struct {
@@ -177,9 +177,9 @@ func (s *simulation) checkEpochIsCurrent(exchange *hubExchange) {
 	epoch := exchange.request.GetEpoch()
 	for _, shard := range listRenewedShards(exchange.request, exchange.response) {
 		key := officeShard{exchange.office, shard}
-		if installed := s.history.epochs[key]; epoch > installed.epoch {
-			s.history.epochs[key] = installedEpoch{epoch, s.world.Now()}
-		} else if epoch < installed.epoch && installed.time < exchange.sendTime && !s.history.mustResynchronize(key) {
+		if installed := s.history.leases.epochs[key]; epoch > installed.epoch {
+			s.history.leases.epochs[key] = installedEpoch{epoch, s.world.Now()}
+		} else if epoch < installed.epoch && installed.time < exchange.sendTime && !s.history.recovery.mustResynchronize(key) {
 			s.fail("P2", "shard %d renewed the leases of %s under epoch %d, after epoch %d was installed", shard, exchange.office.name, epoch, installed.epoch)
 		}
 	}

@@ -141,7 +141,7 @@ func (s *simulation) checkFinalState() {
 	for _, name := range s.history.listDocumentPaths() {
 		s.checkReplacements(final, name)
 	}
-	if s.HasFileSet {
+	if s.scenario.HasFileSet {
 		s.checkFileSet(final, s.history.fileSet)
 	}
 	s.checkHistoryFences(final)
@@ -209,7 +209,7 @@ func (c *client) readTree(directory string, files map[string]string) error {
 		} else {
 			var file filesystem.Attributes
 			file, err = c.lookUp(name)
-			files[name] = string(c.universe.GetBytes(file.Inode.GetContent()))
+			files[name] = string(c.simulation.universe.GetBytes(file.Inode.GetContent()))
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)

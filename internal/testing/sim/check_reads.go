@@ -28,9 +28,9 @@ const (
 const removalLinger = time.Second
 
 func (c *client) checkIsWhole(name, data string) *save {
-	content := c.history.parseSave(data)
+	content := c.simulation.history.parseSave(data)
 	if content == nil {
-		c.fail("torn", "%s read %q from %s, which is no whole save", c, data, name)
+		c.simulation.fail("torn", "%s read %q from %s, which is no whole save", c, data, name)
 	}
 	return content
 }
@@ -41,23 +41,23 @@ func (c *client) observeOpenFailure(observation *openObservation, err error) {
 	switch {
 	case errors.Is(err, filesystem.ErrNotFound):
 		mayBeMissing := slices.ContainsFunc(opened.unfinishedSaves, func(unfinished *save) bool {
-			return unfinished.office == c.office || unfinished.hasFailed || c.world.Now()-unfinished.startTime > maxSaveDuration ||
+			return unfinished.office == c.office || unfinished.hasFailed || c.simulation.world.Now()-unfinished.startTime > maxSaveDuration ||
 				unfinished.office.failoverTime > unfinished.startTime
 		})
 		isAlone := c.mount.primaryTerm.State().Mode == replica.ModeAlone // it may have stopped in the middle of an old save
 		if opened.isPermanent && !mayBeMissing && !isAlone {
-			c.fail("missing", "%s does not find %s", c, opened.path)
+			c.simulation.fail("missing", "%s does not find %s", c, opened.path)
 		}
 		// While it is cut off, an office may miss a new name and create it provisionally.
 		if observation.isWriter && !isAlone && c.mount.fs.GetStatus().IsConnected && c.office.getOutageTime() < observation.startTime-minDisconnectGap {
-			c.history.opens = append(c.history.opens, observation)
+			c.simulation.history.opens = append(c.simulation.history.opens, observation)
 		}
 	case isBusy:
-		c.counts["refusals"]++
+		c.simulation.counts["refusals"]++
 		c.checkRefusalHasCause(observation, busy.Refusal)
 	case errors.Is(err, filesystem.ErrSaveInterrupted) && observation.isWriter && c.takeAbandonedWrite(opened.path):
-	case len(c.Faults) == 0 && opened.isPermanent:
-		c.fail("refusal", "%s cannot open %s although nothing has failed: %v", c, opened.path, err)
+	case len(c.simulation.scenario.Faults) == 0 && opened.isPermanent:
+		c.simulation.fail("refusal", "%s cannot open %s although nothing has failed: %v", c, opened.path, err)
 	}
 }
 
@@ -67,10 +67,10 @@ func (c *client) observeRemoval(source, destination string, call func() error) e
 	if destination == "" || path.Ext(destination) == ".bak" {
 		linger = removalLinger
 	}
-	for _, saved := range slices.Backward(c.history.saves) {
+	for _, saved := range slices.Backward(c.simulation.history.saves) {
 		if c.isUncooperative && saved.path == source && saved.office == c.office {
 			previousTime := saved.missingTime
-			saved.missingTime = c.world.Now() + time.Duration(float64(linger)/c.mount.edge.clockRate) // other clients see the removal before it returns
+			saved.missingTime = c.simulation.world.Now() + time.Duration(float64(linger)/c.mount.edge.clockRate) // other clients see the removal before it returns
 			err := call()
 			if err != nil {
 				saved.missingTime = previousTime
@@ -84,8 +84,8 @@ func (c *client) observeRemoval(source, destination string, call func() error) e
 // checkMayBeMissing requires, in a run without faults, that the document of the uncooperative editors is missing only because
 // a save has removed it. In another office that save must also have failed, or have stalled until its edit session ended.
 func (c *client) checkMayBeMissing(name string) {
-	now := c.world.Now()
-	if len(c.Faults) == 0 && !slices.ContainsFunc(c.history.saves, func(saved *save) bool {
+	now := c.simulation.world.Now()
+	if len(c.simulation.scenario.Faults) == 0 && !slices.ContainsFunc(c.simulation.history.saves, func(saved *save) bool {
 		endTime := cmp.Or(saved.acknowledgeTime, now)
 		visibleTime := endTime
 		if saved.office != c.office && saved.office.slowUploadEndTime < endTime+maxLockLinger+maxTransferDelay {
@@ -93,42 +93,42 @@ func (c *client) checkMayBeMissing(name string) {
 		}
 		return saved.path == name && saved.missingTime != 0 && now-visibleTime < maxLockLinger && (saved.office == c.office || endTime > saved.missingTime)
 	}) {
-		c.fail("missing", "%s does not find %s", c, name)
+		c.simulation.fail("missing", "%s does not find %s", c, name)
 	}
 }
 
 // checkPathIsCurrent requires that a write-open under a lease passes through no directory that had been moved away.
 func (c *client) checkPathIsCurrent(observation *openObservation) {
 	for _, link := range c.walk {
-		move := c.history.moves[link.directoryID]
+		move := c.simulation.history.moves[link.directoryID]
 		if move != nil && move.source == link.key && move.finishTime != 0 && move.finishTime < observation.startTime && !observation.label.MayBeStale {
-			c.fail("P3", "%s opened %s for writing at %s, but %s had been moved at %s", c, observation.document.path, observation.startTime, link.key, move.finishTime)
+			c.simulation.fail("P3", "%s opened %s for writing at %s, but %s had been moved at %s", c, observation.document.path, observation.startTime, link.key, move.finishTime)
 		}
 	}
 }
 
 // checkRefusalHasCause requires, in a run without faults, that the user named in a refusal was at work on the file.
 func (c *client) checkRefusalHasCause(observation *openObservation, refusal *api.Refusal) {
-	endTime, isFound := c.history.useEndTimes[userDirectory{refusal.GetUser().GetUid(), path.Dir(observation.document.path)}]
-	if len(c.Faults) == 0 && observation.document.isPermanent && (!isFound || endTime < observation.startTime-maxLockLinger) {
-		c.fail("refusal", "%s was refused %s at %s by {%v}, who had finished at %s", c, observation.document.path, observation.startTime, refusal, endTime)
+	endTime, isFound := c.simulation.history.useEndTimes[userDirectory{refusal.GetUser().GetUid(), path.Dir(observation.document.path)}]
+	if len(c.simulation.scenario.Faults) == 0 && observation.document.isPermanent && (!isFound || endTime < observation.startTime-maxLockLinger) {
+		c.simulation.fail("refusal", "%s was refused %s at %s by {%v}, who had finished at %s", c, observation.document.path, observation.startTime, refusal, endTime)
 	}
 }
 
 // observeSaveFailure requires that an open edit session keeps saving while its office has a second party.
 func (e *editor) observeSaveFailure(err error) {
 	e.current.hasFailed = true
-	e.counts["failed saves"]++
+	e.simulation.counts["failed saves"]++
 	// Another office may win the file between a finished save and the reopen.
-	key := e.history.keysByPath[e.document.path]
-	grants := e.history.grants[key]
+	key := e.simulation.history.keysByPath[e.document.path]
+	grants := e.simulation.history.leases.grants[key]
 	isHandedOff := e.current.acknowledgeTime != 0 &&
-		(e.history.recallTimes[key] > e.current.startTime || len(grants) > 0 && grants[len(grants)-1].office != e.office)
+		(e.simulation.history.leases.recallTimes[key] > e.current.startTime || len(grants) > 0 && grants[len(grants)-1].office != e.office)
 	_, isBusy := errors.AsType[*filesystem.BusyError](err)
 	isExcused := isHandedOff || isBusy && e.current.acknowledgeTime != 0 && e.office.getLeaseRiskTime() > e.openTime || errors.Is(err, replica.ErrNoQuorum) || e.mount.hasEnded() || !e.document.application.HoldsHandle() ||
 		e.office.clockStepTime > e.openTime || e.mount.edge.pauseTime > e.openTime || e.current.parent.isBlind
 	if !isExcused {
-		e.fail("save-refused", "%s cannot finish %s: %v", e.client, e.current, err)
+		e.simulation.fail("save-refused", "%s cannot finish %s: %v", e.client, e.current, err)
 	}
 }
 

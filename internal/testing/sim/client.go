@@ -24,7 +24,7 @@ const (
 // client implements program.Client with the calls that a kernel makes for one process of one user.
 // It runs in the process of its mount.
 type client struct {
-	*simulation
+	simulation *simulation
 	mount      *mount
 	office     *office
 	caller     filesystem.Caller
@@ -50,11 +50,11 @@ func (c *client) String() string {
 }
 
 func (c *client) traceCall(description string, err error) error {
-	if c.trace != nil {
-		c.tracef(c.String(), "%s: %v", description, err)
+	if c.simulation.trace != nil {
+		c.simulation.tracef(c.String(), "%s: %v", description, err)
 	}
 	if errors.Is(err, simcontent.ErrMissing) && !c.mount.hasEnded() {
-		c.fail("P1", "%s: %s: %v", c, description, err)
+		c.simulation.fail("P1", "%s: %s: %v", c, description, err)
 	}
 	return err
 }
@@ -64,7 +64,7 @@ func (c *client) disconnect() {
 	for len(c.files) > 0 {
 		_ = c.files[0].Close() // the user has already seen the failure that left the file open
 	}
-	if c.isOneIn(2) {
+	if c.simulation.isOneIn(2) {
 		for _, node := range c.references {
 			c.mount.fs.Forget(node, 1)
 		}
@@ -136,7 +136,7 @@ func (c *client) open(name string, requested program.OpenFlags) (file *openFile,
 		operation = "truncating open"
 	}
 	if flags.Write { // it may continue the edit session of a client that has lost its machine
-		delete(c.history.writeOpens, officePath{c.office, name})
+		delete(c.simulation.history.writeOpens, officePath{c.office, name})
 	}
 	err = c.runInParent(operation, name, func(parent filesystem.NodeID, base string) error {
 		var result filesystem.OpenResult
@@ -162,14 +162,14 @@ func (c *client) open(name string, requested program.OpenFlags) (file *openFile,
 		}
 		return err
 	})
-	if c.IsNotFound(err) && slices.Contains(c.history.uncooperativePaths, name) {
+	if c.IsNotFound(err) && slices.Contains(c.simulation.history.uncooperativePaths, name) {
 		c.checkMayBeMissing(name)
 	}
 	return file, err
 }
 
 func (c *client) writeNewFile(name string, data []byte) error {
-	return (&program.Document{Client: c, Name: name, Random: c.random, Sleep: c.sleepUpTo}).Create(data)
+	return (&program.Document{Client: c, Name: name, Random: c.simulation.random, Sleep: c.simulation.sleepUpTo}).Create(data)
 }
 
 func (c *client) Remove(name string) error {
@@ -198,7 +198,7 @@ func (c *client) Rename(source, destination string) error {
 
 func (c *client) rename(source, destination string, noReplace bool) error {
 	key := userPath{c.caller.UID, destination}
-	c.history.reads[key] = append(c.history.reads[key], observedRead{time: c.world.Now()})
+	c.simulation.history.reads[key] = append(c.simulation.history.reads[key], observedRead{time: c.simulation.world.Now()})
 	return c.runInParent("rename to "+destination+" from", source, func(parent filesystem.NodeID, base string) error {
 		newParent, err := c.lookUp(path.Dir(destination))
 		if err != nil {
@@ -232,15 +232,15 @@ func (c *client) RemoveDirectory(name string) error {
 
 // pause separates two steps of a program.
 func (c *client) pause() {
-	if c.isOneIn(3) {
-		c.sleepUpTo(300 * time.Millisecond)
+	if c.simulation.isOneIn(3) {
+		c.simulation.sleepUpTo(300 * time.Millisecond)
 	}
 }
 
 // think separates two actions of a person.
 func (c *client) think() {
-	if c.isLoadRunning {
-		c.world.Sleep(time.Duration(c.random.Int64N(int64(c.ThinkTime))) / pick[time.Duration](c.random, 1, 1, 10))
+	if c.simulation.isLoadRunning {
+		c.simulation.world.Sleep(time.Duration(c.simulation.random.Int64N(int64(c.simulation.scenario.ThinkTime))) / pick[time.Duration](c.simulation.random, 1, 1, 10))
 	}
 }
 

@@ -76,7 +76,7 @@ func (p pairPeer) callContent(serve func(*simcontent.Store) error) error {
 }
 
 func (s *simulation) newOffice(name string) *office {
-	o := &office{simulation: s, name: name, disruptions: disruptions{renewalTimes: make([]time.Duration, s.ShardCount), contactTimes: make([]time.Duration, s.ShardCount)}}
+	o := &office{simulation: s, name: name, disruptions: disruptions{renewalTimes: make([]time.Duration, s.scenario.ShardCount), contactTimes: make([]time.Duration, s.scenario.ShardCount)}}
 	delay := pick[time.Duration](s.random, 15, 50, 125) * time.Millisecond
 	for index, suffix := range []string{"-a", "-b"} {
 		e := &edge{machine: s.newMachine(name + suffix), office: o}

@@ -62,7 +62,7 @@ func (s *simulation) observeRequest(exchange *hubExchange) {
 		s.history.moves[move.GetDirectoryId()] = &directoryMove{operationID: move.GetOperationId(), source: namespace.DecodeKey(move.GetSource().GetKey())}
 	}
 	for _, release := range exchange.request.GetRelease().GetLeases() {
-		s.history.releases[fencedKey{namespace.DecodeKey(release.GetKey()), release.GetFence()}] = true
+		s.history.leases.releases[fencedKey{namespace.DecodeKey(release.GetKey()), release.GetFence()}] = true
 	}
 	for _, mutation := range exchange.request.GetCommit().GetMutations() {
 		s.history.isSavedVersion[mutation.GetVersionId()] = mutation.GetIsSave()
@@ -78,9 +78,9 @@ func (s *simulation) observeResponse(exchange *hubExchange) {
 	for _, shard := range listRenewedShards(request, response) {
 		key := renewalKey{requester, shard}
 		if s.isExpired(key) {
-			h.revivals[key] = s.world.Now()
+			h.leases.revivals[key] = s.world.Now()
 		}
-		h.renewals[key] = max(h.renewals[key], exchange.sendTime)
+		h.leases.renewals[key] = max(h.leases.renewals[key], exchange.sendTime)
 	}
 	s.checkEpochIsCurrent(exchange)
 	s.observeRestore(exchange)
@@ -90,11 +90,11 @@ func (s *simulation) observeResponse(exchange *hubExchange) {
 	}
 	for _, granted := range slices.Concat(response.GetAcquire().GetGrants(), replacements) {
 		key := namespace.DecodeKey(granted.GetKey())
-		if key.Name != "" && !slices.ContainsFunc(h.grants[key], func(known grant) bool { return known.fence == granted.GetFence() && known.holder == requester }) {
+		if key.Name != "" && !slices.ContainsFunc(h.leases.grants[key], func(known grant) bool { return known.fence == granted.GetFence() && known.holder == requester }) {
 			next := grant{requester, granted.GetFence(), exchange.sendTime, s.world.Now()}
 			s.checkFenceRises(key, next)
 			s.checkRegrantWait(key, next)
-			h.grants[key] = append(h.grants[key], next)
+			h.leases.grants[key] = append(h.leases.grants[key], next)
 		}
 	}
 	if moved := request.GetMoveDirectory(); moved != nil && response.GetError() == nil && !proto.Equal(moved.GetSource().GetKey(), moved.GetDestination().GetKey()) {
@@ -119,7 +119,7 @@ func (s *simulation) observeResponse(exchange *hubExchange) {
 // observeRecalls is called when response reaches an office, which can be long after it left the hub.
 func (s *simulation) observeRecalls(response *api.HubResponse) {
 	for _, recall := range response.GetWaitRecalls().GetRecalls() {
-		s.history.recallTimes[namespace.DecodeKey(recall.GetKey())] = s.world.Now()
+		s.history.leases.recallTimes[namespace.DecodeKey(recall.GetKey())] = s.world.Now()
 	}
 }
 
@@ -182,7 +182,7 @@ func (o *office) observeRenewals(request *api.HubRequest, response *api.HubRespo
 			continue // its term counts only once the Reclaim calls have succeeded, and a heartbeat follows them at once
 		}
 		o.renewalTimes[shard] = max(o.renewalTimes[shard], sendTime)
-		if !isAwaitingOffice(response, shard) && !o.simulation.history.mustResynchronize(officeShard{o, shard}) {
+		if !isAwaitingOffice(response, shard) && !o.simulation.history.recovery.mustResynchronize(officeShard{o, shard}) {
 			o.contactTimes[shard] = max(o.contactTimes[shard], sendTime)
 		}
 	}
@@ -194,7 +194,7 @@ func (o *office) updateGaps() {
 	if now-slices.Min(o.contactTimes) > minDisconnectGap {
 		o.disconnectTime = now
 	}
-	if float64(gap)*(1+maxDrift) >= float64(o.simulation.LeaseTerm) {
+	if float64(gap)*(1+maxDrift) >= float64(o.simulation.scenario.LeaseTerm) {
 		o.expiryTime = now
 	}
 }

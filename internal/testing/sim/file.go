@@ -44,30 +44,30 @@ func (f *openFile) Read(limit int) ([]byte, error) {
 		}
 	}
 	data = data[:min(len(data), limit)]
-	if key, content := (userPath{c.caller.UID, f.path}), c.history.parseSave(string(data)); content != nil {
-		c.history.reads[key] = append(c.history.reads[key], observedRead{content, c.world.Now()})
+	if key, content := (userPath{c.caller.UID, f.path}), c.simulation.history.parseSave(string(data)); content != nil {
+		c.simulation.history.reads[key] = append(c.simulation.history.reads[key], observedRead{content, c.simulation.world.Now()})
 	}
 	return data, c.traceCall(fmt.Sprintf("read %s = %q", f.path, data), err)
 }
 
 func (f *openFile) Write(data []byte, offset int) error {
 	c := f.client
-	isUnreliable := c.isUncooperative && c.HasUnreliableClients
-	if isUnreliable && c.isOneIn(20) {
-		c.counts["writes to a full disk"]++
+	isUnreliable := c.isUncooperative && c.simulation.scenario.HasUnreliableClients
+	if isUnreliable && c.simulation.isOneIn(20) {
+		c.simulation.counts["writes to a full disk"]++
 		c.mount.content.RefusedData = data
 		defer func() { c.mount.content.RefusedData = nil }()
 	}
-	f.written = c.history.parseSave(strings.Repeat(string(data), 2))
+	f.written = c.simulation.history.parseSave(strings.Repeat(string(data), 2))
 	_, err := c.mount.fs.Write(f.handle, data, int64(offset))
 	if f.observeResult(fmt.Sprintf("write %s at %d = %q", f.path, offset, data), err) != nil {
 		return err
 	}
 	if c.isUncooperative {
-		c.triggerFault(c.office)
+		c.simulation.faults.triggerFault(c.office)
 	}
-	if isUnreliable && c.isOneIn(20) {
-		c.counts["disconnects after a write"]++
+	if isUnreliable && c.simulation.isOneIn(20) {
+		c.simulation.counts["disconnects after a write"]++
 		for c.isDisconnected = true; len(c.files) > 0; {
 			c.files[0].abandon()
 		}
@@ -79,7 +79,7 @@ func (f *openFile) Write(data []byte, offset int) error {
 // has stopped serving.
 func (f *openFile) observeResult(description string, err error) error {
 	if err != nil && f.written != nil && f.written.acknowledgeTime == 0 && !f.client.mount.hasEnded() {
-		f.written.refusedBy, f.written.refusalTime = f.client.mount.edge, f.client.world.Now()
+		f.written.refusedBy, f.written.refusalTime = f.client.mount.edge, f.client.simulation.world.Now()
 	}
 	return f.client.traceCall(description, err)
 }
@@ -104,9 +104,9 @@ func (f *openFile) Close() error {
 	}
 	c := f.client
 	err := f.observeResult("close "+f.path, c.mount.fs.Flush(f.handle))
-	if err == nil && c.isOneIn(4) { // the kernel sends the release after close(2) has returned
+	if err == nil && c.simulation.isOneIn(4) { // the kernel sends the release after close(2) has returned
 		c.mount.process.Go(func() {
-			c.sleepUpTo(5 * time.Millisecond)
+			c.simulation.sleepUpTo(5 * time.Millisecond)
 			c.mount.fs.Release(f.handle)
 		})
 	} else {
@@ -118,7 +118,7 @@ func (f *openFile) Close() error {
 // abandon closes the file as Samba does after a disconnect.
 func (f *openFile) abandon() {
 	f.detach()
-	f.client.history.abandonedWrites = append(f.client.history.abandonedWrites, userPath{f.client.caller.UID, f.path})
+	f.client.simulation.history.abandonedWrites = append(f.client.simulation.history.abandonedWrites, userPath{f.client.caller.UID, f.path})
 	f.client.mount.fs.Abandon(f.handle)
 	_ = f.client.traceCall("abandon "+f.path, f.client.mount.fs.Flush(f.handle))
 	f.client.mount.fs.Release(f.handle)
@@ -126,9 +126,9 @@ func (f *openFile) abandon() {
 
 // takeAbandonedWrite reports whether the user has disconnected with name open. Each disconnect excuses one failed write-open.
 func (c *client) takeAbandonedWrite(name string) bool {
-	index := slices.Index(c.history.abandonedWrites, userPath{c.caller.UID, name})
+	index := slices.Index(c.simulation.history.abandonedWrites, userPath{c.caller.UID, name})
 	if index >= 0 {
-		c.history.abandonedWrites = slices.Delete(c.history.abandonedWrites, index, index+1)
+		c.simulation.history.abandonedWrites = slices.Delete(c.simulation.history.abandonedWrites, index, index+1)
 	}
 	return index >= 0
 }

@@ -59,13 +59,13 @@ func (c *client) saveMember(set *fileSet, state setState, index int, write func(
 	saved.setState = slices.Clone(state)
 	err := write([]byte(saved.formatData()))
 	if saved.hasFailed = err != nil; err == nil {
-		c.acknowledgeSave(saved)
+		c.simulation.acknowledgeSave(saved)
 	}
 	return err
 }
 
 func (c *client) editFileSet(set *fileSet) error {
-	startTime := c.world.Now()
+	startTime := c.simulation.world.Now()
 	opened, contents, err := program.OpenFileSet(c, set.stem, set.SetFormat)
 	if err != nil {
 		return err
@@ -78,17 +78,17 @@ func (c *client) editFileSet(set *fileSet) error {
 	}
 	if set.isMixed(state) {
 		if c.office.getLeaseRiskTime() < startTime { // otherwise the lease of one member may have ended before the next was opened
-			c.fail("mixed-set", "%s opened %s for writing and got %v, but the newest member was saved beside %v", c, set.stem, state, state.findNewest().setState)
+			c.simulation.fail("mixed-set", "%s opened %s for writing and got %v, but the newest member was saved beside %v", c, set.stem, state, state.findNewest().setState)
 		}
 		return opened.Close()
 	}
 	if newest := state.findNewest(); newest.isContinued && c.office.getLeaseRiskTime() < startTime {
-		c.fail("separated-set", "%s opened %s for writing and got %v, without the member that was saved together with the newest", c, set.stem, state)
+		c.simulation.fail("separated-set", "%s opened %s for writing and got %v, without the member that was saved together with the newest", c, set.stem, state)
 	}
-	for count := c.random.IntN(4); count > 0 && err == nil; count-- {
+	for count := c.simulation.random.IntN(4); count > 0 && err == nil; count-- {
 		if c.think(); !c.isDisconnected {
 			var previous *save
-			err = opened.Save(c.random, func(index int, write func([]byte) error) error {
+			err = opened.Save(c.simulation.random, func(index int, write func([]byte) error) error {
 				c.pause()
 				err := c.saveMember(set, state, index, write)
 				state[index].openTime = startTime

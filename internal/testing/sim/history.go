@@ -33,29 +33,41 @@ type history struct {
 
 	keysByPath     map[string]namespace.Key  // for paths in the fixed directories
 	moves          map[string]*directoryMove // the last request for each directory ID
-	recallTimes    map[namespace.Key]time.Duration
-	epochs         map[officeShard]installedEpoch
 	heads          map[namespace.Key][]observedHead
-	grants         map[namespace.Key][]grant
-	releases       map[fencedKey]bool
-	renewals       map[renewalKey]time.Duration // when the last request that the hub accepted was sent
-	revivals       map[renewalKey]time.Duration // when the hub last accepted one after a whole term without any
-	isSavedVersion map[string]bool              // by version ID; its mutation was marked as a save
-	isNewName      map[string]bool              // by version ID; the hub accepted it, not resent, while its name was absent
-	operations     map[string]time.Duration     // when each commit or move first reached the hub
-	restoreHistory
+	isSavedVersion map[string]bool          // by version ID; its mutation was marked as a save
+	isNewName      map[string]bool          // by version ID; the hub accepted it, not resent, while its name was absent
+	operations     map[string]time.Duration // when each commit or move first reached the hub
+
+	leases   leaseHistory
+	recovery restoreHistory
+}
+
+// leaseHistory is what the hub's API has shown of leases and their sessions.
+type leaseHistory struct {
+	recallTimes map[namespace.Key]time.Duration
+	epochs      map[officeShard]installedEpoch
+	grants      map[namespace.Key][]grant
+	releases    map[fencedKey]bool
+	renewals    map[renewalKey]time.Duration // when the last request that the hub accepted was sent
+	revivals    map[renewalKey]time.Duration // when the hub last accepted one after a whole term without any
 }
 
 func newHistory() history {
 	return history{
-		keysByPath: map[string]namespace.Key{}, heads: map[namespace.Key][]observedHead{}, grants: map[namespace.Key][]grant{},
-		releases: map[fencedKey]bool{}, renewals: map[renewalKey]time.Duration{}, operations: map[string]time.Duration{},
-		revivals: map[renewalKey]time.Duration{}, removals: map[officePath]time.Duration{},
-		epochs: map[officeShard]installedEpoch{}, moves: map[string]*directoryMove{}, recallTimes: map[namespace.Key]time.Duration{},
+		keysByPath: map[string]namespace.Key{}, heads: map[namespace.Key][]observedHead{},
+		operations: map[string]time.Duration{}, removals: map[officePath]time.Duration{}, moves: map[string]*directoryMove{},
 		writeOpens: map[officePath]writeOpen{}, exclusiveCreates: map[string]exclusiveCreate{}, isSavedVersion: map[string]bool{},
 		isPathInUse: map[officePath]bool{}, isNewName: map[string]bool{}, useEndTimes: map[userDirectory]time.Duration{},
 		reads: map[userPath][]observedRead{},
-		restoreHistory: restoreHistory{
+		leases: leaseHistory{
+			recallTimes: map[namespace.Key]time.Duration{},
+			epochs:      map[officeShard]installedEpoch{},
+			grants:      map[namespace.Key][]grant{},
+			releases:    map[fencedKey]bool{},
+			renewals:    map[renewalKey]time.Duration{},
+			revivals:    map[renewalKey]time.Duration{},
+		},
+		recovery: restoreHistory{
 			archiveTimes:   map[uint32]time.Duration{},
 			openedSessions: map[renewalKey]*api.OpenSessionResponse{},
 		},
@@ -134,7 +146,7 @@ func (s *simulation) findSave(entry *api.Entry) *save {
 }
 
 func (c *client) beginSave(name string, parent *save) *save {
-	return c.addSave(&save{parent: parent, office: c.office, uid: c.caller.UID, author: c.String(), path: name})
+	return c.simulation.addSave(&save{parent: parent, office: c.office, uid: c.caller.UID, author: c.String(), path: name})
 }
 
 // addSave gives a save its ID and its start time.
@@ -154,7 +166,7 @@ func (c *client) markBlind(name string, base *save) *save {
 func (s *simulation) acknowledgeSave(saved *save) {
 	saved.acknowledgeTime, saved.refusedBy = s.world.Now(), nil // an SMB client repeats a refused call after a reconnect
 	s.counts["saves"]++
-	s.triggerFault(saved.office)
+	s.faults.triggerFault(saved.office)
 	s.tracef(saved.author, "ACKNOWLEDGED %s, parent: %s", saved, saved.parent)
 }
 
@@ -170,7 +182,7 @@ func (e *editor) beginDocumentSave() {
 }
 
 func (e *editor) acknowledgeDocumentSave() {
-	e.acknowledgeSave(e.current)
+	e.simulation.acknowledgeSave(e.current)
 	if e.current.acknowledgeTime-e.current.startTime < maxSaveDuration {
 		e.document.unfinishedSaves = slices.DeleteFunc(e.document.unfinishedSaves, func(other *save) bool { return other == e.current })
 	}
@@ -198,8 +210,8 @@ type officePath struct {
 }
 
 func (c *client) noteRemoval(name string) {
-	if _, isFound := c.history.removals[officePath{c.office, name}]; !isFound {
-		c.history.removals[officePath{c.office, name}] = c.world.Now()
+	if _, isFound := c.simulation.history.removals[officePath{c.office, name}]; !isFound {
+		c.simulation.history.removals[officePath{c.office, name}] = c.simulation.world.Now()
 	}
 }
 
@@ -217,9 +229,9 @@ type openObservation struct {
 }
 
 func (c *client) beginOpen(opened *document, isWriter bool) *openObservation {
-	key := c.history.keysByPath[opened.path]
+	key := c.simulation.history.keysByPath[opened.path]
 	return &openObservation{
-		client: c.String(), office: c.office, document: opened, isWriter: isWriter, startTime: c.world.Now(), key: key, heads: c.history.heads[key],
+		client: c.String(), office: c.office, document: opened, isWriter: isWriter, startTime: c.simulation.world.Now(), key: key, heads: c.simulation.history.heads[key],
 	}
 }
 
@@ -228,11 +240,11 @@ func (c *client) observeOpen(observation *openObservation, file *openFile) (err 
 		return err
 	}
 	if key, err := c.mount.fs.GetKey(file.node); err == nil && len(splitPath(file.path)) == 2 {
-		c.history.keysByPath[file.path] = namespace.DecodeKey(key)
+		c.simulation.history.keysByPath[file.path] = namespace.DecodeKey(key)
 	}
 	if observation.isWriter {
-		c.counts["write-opens"]++
-		c.triggerFault(c.office)
+		c.simulation.counts["write-opens"]++
+		c.simulation.faults.triggerFault(c.office)
 		c.checkPathIsCurrent(observation)
 		c.checkLockIsExclusive("write-open", file, observation.startTime)
 		if observation.document.isPermanent && !observation.label.MayBeStale {
@@ -244,11 +256,11 @@ func (c *client) observeOpen(observation *openObservation, file *openFile) (err 
 		return err
 	}
 	data := string(contents)
-	c.tracef(c.String(), "label %+v", observation.label)
-	if observation.document.isConflictCopy && c.history.parseSave(data) == nil {
+	c.simulation.tracef(c.String(), "label %+v", observation.label)
+	if observation.document.isConflictCopy && c.simulation.history.parseSave(data) == nil {
 		return filesystem.ErrInvalid
 	}
 	observation.content = c.checkIsWhole(file.path, data)
-	c.history.opens = append(c.history.opens, observation)
+	c.simulation.history.opens = append(c.simulation.history.opens, observation)
 	return nil
 }

@@ -25,7 +25,7 @@ func (s *simulation) newHubNode(name string) *hubNode {
 			names = append(names, other.name)
 		}
 		node, err := hub.NewNode(hub.Config{
-			Node: name, Nodes: names, ShardCount: s.ShardCount, LeaseTerm: s.LeaseTerm, FeedBytes: s.FeedBytes, Scheduler: h.process,
+			Node: name, Nodes: names, ShardCount: s.scenario.ShardCount, LeaseTerm: s.scenario.LeaseTerm, FeedBytes: s.scenario.FeedBytes, Scheduler: h.process,
 			Store:         fingerprintedStore{h.disk.store, h.disk.fingerprint},
 			Objects:       s.objects,
 			RaftTransport: hubTransport{h.host}, Forwarder: hubTransport{h.host}, Logger: s.newLogger(name),
@@ -63,7 +63,7 @@ type hubCaller struct {
 func (c *hubCaller) Call(request *api.HubRequest, timeout time.Duration) (response *api.HubResponse, err error) {
 	s, sendTime := c.edge.simulation, c.edge.simulation.world.Now()
 	if request.GetRelease() != nil || request.GetCommit() != nil || request.GetMoveDirectory() != nil || request.GetRemoveDirectory() != nil {
-		s.triggerFault(c.edge.office)
+		s.faults.triggerFault(c.edge.office)
 	}
 	err = c.callHub(func(name string) error {
 		response, err = callRemote(c.host, name, request, timeout, func(node *hub.Node, request *api.HubRequest) *api.HubResponse {

@@ -60,7 +60,7 @@ func (s *simulation) newMachine(name string) *machine {
 
 func (m *machine) drawClockRate() {
 	s := m.simulation
-	if m.clockRate = 1; s.HasDrift {
+	if m.clockRate = 1; s.scenario.HasDrift {
 		m.clockRate += maxDrift * pick(s.random, -1, 1, 2*s.random.Float64()-1)
 	}
 	m.clock.SetClockRate(m.clockRate)
@@ -118,10 +118,10 @@ func decodeMessage[Message proto.Message](encoded []byte) (message Message) {
 func listNames[V any](table map[string]V) []string { return slices.Sorted(maps.Keys(table)) }
 
 func (s *simulation) startCluster() {
-	for index := range s.HubCount {
+	for index := range s.scenario.HubCount {
 		s.hubs = append(s.hubs, s.newHubNode(fmt.Sprintf("hub%d", index)))
 	}
-	for index := range s.OfficeCount {
+	for index := range s.scenario.OfficeCount {
 		s.offices = append(s.offices, s.newOffice(fmt.Sprintf("office%d", index)))
 	}
 	for _, m := range s.listMachines() {

@@ -53,7 +53,7 @@ const profileChangeInterval = 40 * time.Second
 // startPolicy returns the patterns of the process that the machine has just started.
 func (e *edge) startPolicy() *namepattern.Patterns {
 	s := e.simulation
-	switch s.Policy {
+	switch s.scenario.Policy {
 	case BuiltInPolicy:
 		return namepattern.NewDefaultPatterns()
 	case EmptyPolicy:

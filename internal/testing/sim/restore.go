@@ -25,32 +25,32 @@ type restore struct {
 	resynchronizeTimes       map[officeShard]time.Duration
 }
 
-func (s *simulation) stopObjectStore() {
-	duration := s.drawFaultDuration()
-	s.objects.OutageCount++
-	s.world.Sleep(duration)
-	s.objects.OutageCount--
+func (f *faultInjector) stopObjectStore() {
+	duration := f.drawFaultDuration()
+	f.simulation.objects.OutageCount++
+	f.simulation.world.Sleep(duration)
+	f.simulation.objects.OutageCount--
 }
 
 // destroyHub empties the disks of all hub nodes at once. They restore the archive when they start.
 // It never overlaps the loss of an unpaired filer's disk: together they erase both copies of a write-through save.
-func (s *simulation) destroyHub() {
-	machines := s.listMachines()[:len(s.hubs)]
-	if slices.ContainsFunc(machines, func(m *machine) bool { return m.isFaulty }) || slices.ContainsFunc(s.offices, s.hasOnlyCopyAtHub) {
+func (f *faultInjector) destroyHub() {
+	machines := f.simulation.listMachines()[:len(f.simulation.hubs)]
+	if slices.ContainsFunc(machines, func(m *machine) bool { return m.isFaulty }) || slices.ContainsFunc(f.simulation.offices, f.simulation.hasOnlyCopyAtHub) {
 		return
 	}
-	h := &s.history
-	started := &restore{destroyTime: s.world.Now(), resynchronizeTimes: map[officeShard]time.Duration{}}
-	h.restores, s.faults.hasHubLostDisk = append(h.restores, started), true
-	s.counts["restores"]++
+	h := &f.simulation.history
+	started := &restore{destroyTime: f.simulation.world.Now(), resynchronizeTimes: map[officeShard]time.Duration{}}
+	h.recovery.restores, f.hasHubLostDisk = append(h.recovery.restores, started), true
+	f.simulation.counts["restores"]++
 	for _, m := range machines {
 		m.isFaulty = true
 		m.stop(true)
 		m.wipeDisk()
 	}
-	duration := s.drawFaultDuration()
-	started.restartTime = s.world.Now() + duration
-	s.world.Sleep(duration)
+	duration := f.drawFaultDuration()
+	started.restartTime = f.simulation.world.Now() + duration
+	f.simulation.world.Sleep(duration)
 	for _, m := range machines {
 		m.start()
 		m.isFaulty = false
@@ -62,8 +62,8 @@ func (s *simulation) hasOnlyCopyAtHub(o *office) bool {
 	if o.unpairedLossTime == 0 {
 		return false
 	}
-	for shard := range s.ShardCount {
-		if s.history.archiveTimes[shard] < o.unpairedLossTime {
+	for shard := range s.scenario.ShardCount {
+		if s.history.recovery.archiveTimes[shard] < o.unpairedLossTime {
 			return true
 		}
 	}
@@ -79,8 +79,8 @@ func (h *restoreHistory) getLastRestore() *restore {
 
 // isResynchronizing reports whether some office has yet to reconcile its leases.
 func (s *simulation) isResynchronizing() bool {
-	last := s.history.getLastRestore()
-	return last != nil && len(last.resynchronizeTimes) < len(s.offices)*int(s.ShardCount)
+	last := s.history.recovery.getLastRestore()
+	return last != nil && len(last.resynchronizeTimes) < len(s.offices)*int(s.scenario.ShardCount)
 }
 
 func (h *restoreHistory) mustResynchronize(key officeShard) bool {
@@ -94,20 +94,20 @@ func (s *simulation) observeRestore(exchange *hubExchange) {
 	switch {
 	case response.GetCommit() != nil:
 		for _, mutation := range request.GetCommit().GetMutations() {
-			shard := namespace.SelectShard(mutation.GetKey().GetDirectoryId(), s.ShardCount)
-			h.archiveTimes[shard] = max(h.archiveTimes[shard], exchange.sendTime)
-			if len(h.restores) > 0 && response.GetCommit().GetRejected() && mutation.GetReplaced() != nil {
-				h.preservedVersionIDs = append(h.preservedVersionIDs, mutation.GetReplaced().GetVersionId())
+			shard := namespace.SelectShard(mutation.GetKey().GetDirectoryId(), s.scenario.ShardCount)
+			h.recovery.archiveTimes[shard] = max(h.recovery.archiveTimes[shard], exchange.sendTime)
+			if len(h.recovery.restores) > 0 && response.GetCommit().GetRejected() && mutation.GetReplaced() != nil {
+				h.recovery.preservedVersionIDs = append(h.recovery.preservedVersionIDs, mutation.GetReplaced().GetVersionId())
 			}
 		}
 	case response.GetOpenSession() != nil:
-		h.openedSessions[renewalKey{requester, request.GetOpenSession().GetShard()}] = proto.CloneOf(response.GetOpenSession())
+		h.recovery.openedSessions[renewalKey{requester, request.GetOpenSession().GetShard()}] = proto.CloneOf(response.GetOpenSession())
 	case response.GetReclaim() != nil:
-		opened := h.openedSessions[renewalKey{requester, request.GetReclaim().GetShard()}]
+		opened := h.recovery.openedSessions[renewalKey{requester, request.GetReclaim().GetShard()}]
 		opened.Leases = append(opened.Leases, response.GetReclaim().GetLeases()...)
-	case response.GetConfirmArchive() != nil && h.mustResynchronize(officeShard{exchange.office, confirm.GetShard()}):
-		h.getLastRestore().resynchronizeTimes[officeShard{exchange.office, confirm.GetShard()}] = s.world.Now()
-		h.epochs[officeShard{exchange.office, confirm.GetShard()}] = installedEpoch{request.GetEpoch(), s.world.Now()}
+	case response.GetConfirmArchive() != nil && h.recovery.mustResynchronize(officeShard{exchange.office, confirm.GetShard()}):
+		h.recovery.getLastRestore().resynchronizeTimes[officeShard{exchange.office, confirm.GetShard()}] = s.world.Now()
+		h.leases.epochs[officeShard{exchange.office, confirm.GetShard()}] = installedEpoch{request.GetEpoch(), s.world.Now()}
 	}
 }
 
@@ -115,15 +115,15 @@ func (s *simulation) observeRestore(exchange *hubExchange) {
 // has then dropped the leases that the shard neither listed nor took back.
 func (s *simulation) releaseDroppedGrants(exchange *hubExchange, shard uint32, generation uint64) {
 	reporter := renewalKey{holder{exchange.office, exchange.request.GetLeaseSessionId()}, shard}
-	opened := s.history.openedSessions[reporter]
+	opened := s.history.recovery.openedSessions[reporter]
 	if !opened.GetMustResynchronize() || opened.GetGeneration() != generation {
 		return
 	}
 	opened.MustResynchronize = false
-	for key, grants := range s.history.grants {
+	for key, grants := range s.history.leases.grants {
 		for _, granted := range grants {
-			if granted.holder == reporter.holder && namespace.SelectShard(key.DirectoryID, s.ShardCount) == reporter.shard && !containsGrant(opened, key, granted) {
-				s.history.releases[fencedKey{key, granted.fence}] = true
+			if granted.holder == reporter.holder && namespace.SelectShard(key.DirectoryID, s.scenario.ShardCount) == reporter.shard && !containsGrant(opened, key, granted) {
+				s.history.leases.releases[fencedKey{key, granted.fence}] = true
 			}
 		}
 	}
@@ -138,9 +138,9 @@ func containsGrant(opened *api.OpenSessionResponse, key namespace.Key, granted g
 // hasExpiredUnreclaimed reports whether the lost hub's last term has passed for a grant that the restored shard
 // does not have. The term of an OpenSession response covers only the leases that the shard lists or takes back.
 func (s *simulation) hasExpiredUnreclaimed(key namespace.Key, granted grant) bool {
-	opened := s.history.openedSessions[renewalKey{granted.holder, namespace.SelectShard(key.DirectoryID, s.ShardCount)}]
+	opened := s.history.recovery.openedSessions[renewalKey{granted.holder, namespace.SelectShard(key.DirectoryID, s.scenario.ShardCount)}]
 	return opened.GetMustResynchronize() && !containsGrant(opened, key, granted) &&
-		float64(s.world.Now()-s.history.getLastRestore().destroyTime)*(1-maxDrift) >= float64(s.LeaseTerm)
+		float64(s.world.Now()-s.history.recovery.getLastRestore().destroyTime)*(1-maxDrift) >= float64(s.scenario.LeaseTerm)
 }
 
 // isPreservedForLostHub reports whether a restored shard wrote conflict for a group that it rejected.
@@ -149,6 +149,6 @@ func (s *simulation) isPreservedForLostHub(conflict *api.Conflict) bool {
 	request := &api.HistoryRequest{Key: conflict.GetCopy(), Limit: 1000}
 	versions := s.readHub(&api.HubRequest{Body: &api.HubRequest_History{History: request}}).GetHistory().GetVersions()
 	return slices.ContainsFunc(versions, func(version *api.Entry) bool {
-		return slices.Contains(s.history.preservedVersionIDs, version.GetVersionId())
+		return slices.Contains(s.history.recovery.preservedVersionIDs, version.GetVersionId())
 	})
 }

@@ -40,7 +40,7 @@ type Violation struct {
 func (v *Violation) Error() string { return fmt.Sprintf("%s at %s: %s", v.Check, v.Time, v.Message) }
 
 type simulation struct {
-	scenario
+	scenario scenario
 	world    *simsched.World
 	random   *rand.Rand
 	network  *simnet.Network
@@ -52,7 +52,7 @@ type simulation struct {
 	hubs         []*hubNode
 	offices      []*office
 	history      history
-	faults       faultState
+	faults       *faultInjector
 	lastClientID filesystem.ClientID
 	// isLoadRunning is false once users must finish what they are doing.
 	isLoadRunning bool
@@ -65,8 +65,9 @@ func Run(seed uint64, policy Policy, trace io.Writer) (result Result) {
 		scenario: drawScenario(world.Random()), world: world, random: world.Random(), network: simnet.New(world),
 		universe: &simcontent.Universe{}, trace: trace, counts: map[string]int{}, history: newHistory(),
 	}
-	s.Policy = policy
-	s.applyFocus(seed, s.random)
+	s.scenario.Policy = policy
+	s.faults = &faultInjector{simulation: s}
+	s.scenario.applyFocus(seed, s.random)
 	s.objects = simobjects.New(func() { world.Sleep(s.drawDuration(100 * time.Millisecond)) })
 	defer func() {
 		violation := s.convertPanic(recover())
@@ -99,7 +100,7 @@ func (s *simulation) convertPanic(value any) *Violation {
 
 // fail ends the run, unless the policy excuses check.
 func (s *simulation) fail(check, format string, arguments ...any) {
-	if !s.Policy.isInForce(check) {
+	if !s.scenario.Policy.isInForce(check) {
 		s.counts["excused "+check]++
 		return
 	}

@@ -46,37 +46,45 @@ var fixedDirectories = []string{"a", "b", "c"}
 
 // activities are what a user does between two pauses.
 var activities = map[string]func(c *client, state *editState){
-	"edit": func(c *client, state *editState) { c.editDocument(state, pick(c.random, c.history.documents...)) },
-	"read": func(c *client, _ *editState) { c.readDocument(pick(c.random, c.history.documents...)) },
-	"scratch": func(c *client, _ *editState) {
-		c.changeScratchFile(c.drawScratchPath(pick(c.random, fixedDirectories...)))
+	"edit": func(c *client, state *editState) {
+		c.editDocument(state, pick(c.simulation.random, c.simulation.history.documents...))
 	},
-	"burst":            func(c *client, _ *editState) { c.openManyFiles() },
-	"directory":        func(c *client, _ *editState) { c.changeDirectory() },
-	"conflict-copy":    func(c *client, _ *editState) { c.editConflictCopy(pick(c.random, c.history.documents...)) },
-	"disconnect":       func(c *client, _ *editState) { c.disconnectInMidWrite(pick(c.random, c.history.documents...)) },
+	"read": func(c *client, _ *editState) {
+		c.readDocument(pick(c.simulation.random, c.simulation.history.documents...))
+	},
+	"scratch": func(c *client, _ *editState) {
+		c.changeScratchFile(c.drawScratchPath(pick(c.simulation.random, fixedDirectories...)))
+	},
+	"burst":     func(c *client, _ *editState) { c.openManyFiles() },
+	"directory": func(c *client, _ *editState) { c.changeDirectory() },
+	"conflict-copy": func(c *client, _ *editState) {
+		c.editConflictCopy(pick(c.simulation.random, c.simulation.history.documents...))
+	},
+	"disconnect": func(c *client, _ *editState) {
+		c.disconnectInMidWrite(pick(c.simulation.random, c.simulation.history.documents...))
+	},
 	"exclusive-create": func(c *client, _ *editState) { c.createExclusively() },
 	fileSetActivity: func(c *client, _ *editState) {
-		if set := c.history.fileSet; set != nil {
+		if set := c.simulation.history.fileSet; set != nil {
 			c.runExclusively(func() { _ = c.editFileSet(set) }, set.stem)
 		}
 	},
 }
 
 func (s *simulation) createDocuments() {
-	for index, name := range s.Applications {
+	for index, name := range s.scenario.Applications {
 		application := applications[name]
 		name := fmt.Sprintf("%s/Doc%d%s", pick(s.random, fixedDirectories...), index, application.extension)
 		s.history.documents = append(s.history.documents, &document{path: name, application: application, isPermanent: true})
 	}
-	for index := range s.UncooperativeEditorsPerOffice {
+	for index := range s.scenario.UncooperativeEditorsPerOffice {
 		name := fmt.Sprintf("%s/Draft%d%s", pick(s.random, fixedDirectories...), index, pick(s.random, ".dwg", ".xlsx", ".txt", ".dwl"))
-		if s.HasAuxiliaryNames {
+		if s.scenario.HasAuxiliaryNames {
 			name = fmt.Sprintf(pick(s.random, "%s/~$Draft%d.xlsx", "%s/Draft%d.tmp"), path.Dir(name), index)
 		}
 		s.history.uncooperativePaths = append(s.history.uncooperativePaths, name)
 	}
-	if s.HasFileSet {
+	if s.scenario.HasFileSet {
 		s.history.fileSet = &fileSet{pick(s.random, program.SetFormats...), path.Join(pick(s.random, fixedDirectories...), fileSetStem)}
 	}
 	s.runOnHealthyOffice(s.offices[0], "creating the documents", func(c *client) (err error) {
@@ -86,7 +94,7 @@ func (s *simulation) createDocuments() {
 		for _, name := range s.history.listDocumentPaths() {
 			err = errors.Join(err, c.createFile(name))
 		}
-		if s.HasFileSet {
+		if s.scenario.HasFileSet {
 			err = errors.Join(err, c.createFileSet(s.history.fileSet))
 		}
 		return errors.Join(err, c.mount.fs.WaitCommitted(time.Minute))
@@ -108,29 +116,29 @@ func (s *simulation) runLoadAndFaults() {
 	}
 	for officeIndex, o := range s.offices {
 		o.resetDisruptions()
-		for userIndex := range s.UsersPerOffice {
+		for userIndex := range s.scenario.UsersPerOffice {
 			startUser(func() { s.runUser(o, uint32(1000+10*officeIndex+userIndex)) })
 		}
-		for range s.UncooperativeEditorsPerOffice {
+		for range s.scenario.UncooperativeEditorsPerOffice {
 			startUser(func() { s.runUncooperativeEditors(o) })
 		}
 	}
-	s.world.Root().Go(s.runFaults)
-	s.world.Sleep(s.LoadDuration)
+	s.world.Root().Go(s.faults.runFaults)
+	s.world.Sleep(s.scenario.LoadDuration)
 	s.isLoadRunning = false
 	s.waitUntil(time.Hour, func() bool { return s.faults.activeCount == 0 })
 	s.tracef("sim", "all faults have ended")
-	s.waitUntil(time.Hour+s.MaxStall, func() bool { return userCount == 0 })
+	s.waitUntil(time.Hour+s.scenario.MaxStall, func() bool { return userCount == 0 })
 }
 
 func (s *simulation) runUser(o *office, uid uint32) {
 	state := &editState{}
-	for ; s.isLoadRunning; s.world.Sleep(s.drawDuration(s.ThinkTime)) {
+	for ; s.isLoadRunning; s.world.Sleep(s.drawDuration(s.scenario.ThinkTime)) {
 		m := o.selectMount()
 		if m == nil {
 			continue
 		}
-		name := pick(s.random, s.Activities...)
+		name := pick(s.random, s.scenario.Activities...)
 		activity := activities[name]
 		if state.isOpen && s.isOneIn(2) {
 			name, activity = "resume", (*client).resumeEdit
@@ -156,8 +164,8 @@ func (c *client) runExclusively(activity func(), paths ...string) {
 		c.mount.isPathInUse[name] = true
 		defer delete(c.mount.isPathInUse, name)
 		use := userDirectory{c.caller.UID, path.Dir(name)}
-		c.history.useEndTimes[use] = math.MaxInt64
-		defer func() { c.history.useEndTimes[use] = c.world.Now() }()
+		c.simulation.history.useEndTimes[use] = math.MaxInt64
+		defer func() { c.simulation.history.useEndTimes[use] = c.simulation.world.Now() }()
 	}
 	activity()
 }
@@ -166,9 +174,9 @@ func (c *client) createFile(name string) error {
 	created := c.beginSave(name, nil)
 	err := c.writeNewFile(name, []byte(created.formatData()))
 	if err == nil {
-		c.acknowledgeSave(created)
+		c.simulation.acknowledgeSave(created)
 	} else if errors.Is(err, filesystem.ErrExists) {
-		created.collisionTime = c.world.Now()
+		created.collisionTime = c.simulation.world.Now()
 	}
 	return err
 }
@@ -193,11 +201,11 @@ func (c *client) readDocument(opened *document) {
 }
 
 func (c *client) editDocument(state *editState, edited *document) {
-	c.runExclusively(func() { _ = c.runEdit(state, edited, 1+c.random.IntN(3)) }, edited.path)
+	c.runExclusively(func() { _ = c.runEdit(state, edited, 1+c.simulation.random.IntN(3)) }, edited.path)
 }
 
 func (c *client) runEdit(state *editState, edited *document, saveCount int) error {
-	state.document, state.openTime = edited, c.world.Now()
+	state.document, state.openTime = edited, c.simulation.world.Now()
 	e := c.newEditor(state)
 	if edited.application.readsNothing {
 		return e.runSaves(saveCount)
@@ -240,7 +248,7 @@ func (e *editor) runSaves(saveCount int) error {
 			return errors.Join(err, e.program.CloseFile())
 		}
 	}
-	if e.isOneIn(2) {
+	if e.simulation.isOneIn(2) {
 		e.think()
 	}
 	err := e.program.Close()
@@ -274,20 +282,20 @@ func (c *client) editConflictCopy(original *document) {
 	if len(entries) == 0 {
 		return
 	}
-	name := path.Join(path.Dir(original.path), pick(c.random, entries...).Name)
+	name := path.Join(path.Dir(original.path), pick(c.simulation.random, entries...).Name)
 	c.editDocument(&editState{}, &document{path: name, application: applications["microstation"], isConflictCopy: true})
 }
 
 func (c *client) drawScratchPath(directory string) string {
-	return fmt.Sprintf("%s/part%d.dgn", directory, c.random.IntN(3))
+	return fmt.Sprintf("%s/part%d.dgn", directory, c.simulation.random.IntN(3))
 }
 
 // changeScratchFile creates, edits, moves or deletes a file that is not permanent.
 func (c *client) changeScratchFile(name string) {
-	destination := c.drawScratchPath(pick(c.random, fixedDirectories...))
+	destination := c.drawScratchPath(pick(c.simulation.random, fixedDirectories...))
 	scratch := &document{path: name, application: applications["microstation"]}
 	c.runExclusively(func() {
-		if c.isOneIn(2) {
+		if c.simulation.isOneIn(2) {
 			_ = c.runEdit(&editState{}, scratch, 1)
 			return
 		}
@@ -295,8 +303,8 @@ func (c *client) changeScratchFile(name string) {
 		if c.pause(); err != nil {
 			return
 		}
-		if c.noteRemoval(name); c.isOneIn(3) {
-			c.history.deleted = append(c.history.deleted, content)
+		if c.noteRemoval(name); c.simulation.isOneIn(3) {
+			c.simulation.history.deleted = append(c.simulation.history.deleted, content)
 			_ = c.Remove(name)
 		} else {
 			c.noteRemoval(destination)
@@ -313,8 +321,8 @@ func (c *client) changeScratchFile(name string) {
 
 // openManyFiles works through a directory as an assembly does.
 func (c *client) openManyFiles() {
-	directory := pick(c.random, fixedDirectories...)
-	for index := range 3 + c.random.IntN(3) {
+	directory := pick(c.simulation.random, fixedDirectories...)
+	for index := range 3 + c.simulation.random.IntN(3) {
 		part := &document{path: fmt.Sprintf("%s/part%d.dgn", directory, index), application: applications["microstation"]}
 		c.runExclusively(func() {
 			if file, _, err := c.openAndRead(part, true); errors.Is(err, filesystem.ErrNotFound) {
@@ -329,21 +337,21 @@ func (c *client) openManyFiles() {
 // changeDirectory creates, fills, moves and removes directories, which can end up inside each other.
 func (c *client) changeDirectory() {
 	drawPath := func() string {
-		name := path.Join(pick(c.random, fixedDirectories[:2]...), pick(c.random, "x", "y"))
-		if c.isOneIn(5) {
-			name = path.Join(name, pick(c.random, "x", "y"))
+		name := path.Join(pick(c.simulation.random, fixedDirectories[:2]...), pick(c.simulation.random, "x", "y"))
+		if c.simulation.isOneIn(5) {
+			name = path.Join(name, pick(c.simulation.random, "x", "y"))
 		}
 		return name
 	}
 	// Paths beneath these directories change, so the users of one office take turns.
 	c.runExclusively(func() {
-		switch name := drawPath(); c.random.IntN(6) {
+		switch name := drawPath(); c.simulation.random.IntN(6) {
 		case 0:
 			_ = c.RemoveDirectory(name)
 		case 1, 2:
 			_ = c.rename(name, drawPath(), true)
 		default:
-			if _ = c.MakeDirectory(name); !c.isOneIn(3) {
+			if _ = c.MakeDirectory(name); !c.simulation.isOneIn(3) {
 				c.changeScratchFile(c.drawScratchPath(name))
 			}
 		}
