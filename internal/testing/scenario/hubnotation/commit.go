@@ -27,7 +27,7 @@ type Sender struct {
 
 // ParseCommit reads the arguments [operation=ID] [salvaged] [user=NAME] of command, and a mutation or a file set from each of its lines:
 //
-//	put PATH version=ID     a save; with nosave, a change of attributes; with from=VERSION, the second half of a rename, which may be a "save" too
+//	put PATH version=ID     a save; with nosave, the contents of its base or file; with from=VERSION, the second half of a rename, which may be a "save" too
 //	mkdir PATH version=ID [generation=N] [as=LABEL]      with base=, a change of attributes
 //	delete PATH
 //	set PATH branch=ID [members=(NAME@VERSION,...)] [if-stale] [kept] [tree=ID]
@@ -140,13 +140,15 @@ func (n *Notation) parseFile(line *scenario.Command, m *api.Mutation) {
 		source := n.getVersion(line, line.Text("from"))
 		m.Inode, m.IsSave = proto.CloneOf(source.Inode), line.Flag("save")
 		m.Inode.Origin = &api.Origin{Key: source.Key, VersionId: source.VersionId, VersionNumber: source.VersionNumber}
+	case !m.IsSave && n.files[line.Text("file")] != nil:
+		m.Inode = proto.CloneOf(n.files[line.Text("file")])
 	case namespace.HasContents(base) && m.IsSave:
 		m.Inode.FileId = base.FileId
 	case namespace.HasContents(base):
 		m.Inode = proto.CloneOf(base)
 	}
 	m.Inode.FileId, m.MustBeKept = cmp.Or(line.Text("file"), m.Inode.FileId), n.Revision >= 2 && !m.Companion
-	if line.Flag("bytes") {
+	if n.files[m.Inode.FileId] = m.Inode; line.Flag("bytes") {
 		m.Inode.Content = newContent(line.Text("bytes"), m.VersionId)
 	}
 	if line.Flag("target") {

@@ -25,6 +25,7 @@ type Notation struct {
 	labels         map[string]string     // by directory ID
 	directories    map[string]*api.Entry // by directory ID
 	versions       map[string]*api.Entry // by version ID
+	files          map[string]*api.Inode // the last put, by file ID
 	operationCount int
 }
 
@@ -33,7 +34,7 @@ func New(shardCount uint32) *Notation {
 	return &Notation{
 		Revision: api.MutationRevision, shardCount: shardCount,
 		directoryIDs: map[string]string{".": namespace.RootID}, labels: map[string]string{namespace.RootID: "."},
-		directories: map[string]*api.Entry{}, versions: map[string]*api.Entry{},
+		directories: map[string]*api.Entry{}, versions: map[string]*api.Entry{}, files: map[string]*api.Inode{},
 	}
 }
 
