@@ -11,4 +11,4 @@ be applied at that moment, whose contents would be just as readable. The later c
 
 **Cost.** Such a group beneath a private directory reads its ancestors first. `CommitRequest` has `copy_limits`.
 
-**Test.** `conflict_copy_is_restricted_late`, `TestConflictCopyKeepsTheLimitOfADirectoryThatAnotherOfficeHasOpened`.
+**Test.** `internal/hub/shard/testdata/permissions/opened_directory`, `TestConflictCopyKeepsTheLimitOfADirectoryThatAnotherOfficeHasOpened`.

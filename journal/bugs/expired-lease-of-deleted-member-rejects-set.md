@@ -8,4 +8,4 @@
 
 **Fix.** An expired one does not. If its holder has created the member meanwhile, its own commit meets the changed set and becomes the copy. A connected office's idle lease still counts until it is returned, after about 2 minutes.
 
-**Test.** `expired_lease_of_deleted_member_rejects_set`, `abandoned_lease_rejects_later_geodatabase`.
+**Test.** `internal/hub/state/testdata/sets/expired_lease_on_absent_member`, `internal/hub/state/testdata/sets/abandoned_lease_on_absent_member`.

@@ -9,4 +9,4 @@ The copy of a `*.gdb` with subdirectories, which is made from the histories, had
 
 **Fix.** In a group only the mutations before the outdated one count. The copy of a tree omits what colleagues in the saver's office have saved after that save began.
 
-**Test.** `later_save_scatters_copy_of_replaced_set`, `TestCopyForAnOutdatedSaveOmitsALaterSaveOfItsGroup`.
+**Test.** `internal/hub/state/testdata/sets/outdated_save_and_later_save`, `TestCopyForAnOutdatedSaveOmitsALaterSaveOfItsGroup`.

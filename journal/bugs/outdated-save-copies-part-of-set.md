@@ -17,4 +17,4 @@ An independent test found both. Now the copy has only the format's suffixes and 
 
 **Limit.** Files of another format get single copies if each commit replaces one of them. [Document directories with subdirectories](outdated-save-splits-geodatabase.md) needed a fix of their own.
 
-**Test.** `stale_save_copies_part_of_set`, `resolution_mixes_overwritten_set`, `resolution_reverts_unrelated_file`, `set_copy_mixes_saves_of_one_user`, `outdatedset_test.go`, `outdatedsetuser_test.go`.
+**Test.** `internal/hub/state/testdata/sets/outdated_save`, `resolution_mixes_overwritten_set`, `resolution_reverts_unrelated_file`, `set_copy_mixes_saves_of_one_user`, `outdatedset_test.go`, `outdatedsetuser_test.go`.

@@ -8,4 +8,4 @@
 
 **Fix.** From mutation revision 3 on, the hub applies that deletion if its lease is current and a save on a branch has the same file. The name stays if a discarded rename relies on it for its contents.
 
-**Test.** `stalled_branch_save_leaves_temporary_file`, `TestSaveToAPathThatLeadsToAnotherEntryBecomesAConflictCopy`.
+**Test.** `internal/hub/state/testdata/commits/published_temporary_file`, `TestSaveToAPathThatLeadsToAnotherEntryBecomesAConflictCopy`.

@@ -11,4 +11,4 @@ A higher fence that another office reclaims or resends has replaced its lease by
 
 A first attempt made such an office give up all its leases. It was safe, but most rebuilds take longer than the term, so it would have unlocked every open file.
 
-**Test.** `store_outage_stops_lease_expiry`, `TestLeaseExpiresDuringAStoreOutageAndARestoreDoesNotReviveIt`, `TestResentCommitEndsTheLeaseThatExpiredDuringAStoreOutage`, `TestOpenFileStaysLockedThroughARestoreThatOutlastsTheTerm`.
+**Test.** `internal/hub/shard/testdata/sessions/expiry_without_object_store`, `TestLeaseExpiresDuringAStoreOutageAndARestoreDoesNotReviveIt`, `TestResentCommitEndsTheLeaseThatExpiredDuringAStoreOutage`, `TestOpenFileStaysLockedThroughARestoreThatOutlastsTheTerm`.

@@ -8,4 +8,4 @@
 
 **Fix.** The shard records such a deletion, and the copy omits the file. Sending the groups one by one would not suffice, because an unanswered request can arrive late.
 
-**Test.** `set_copy_revives_deleted_member` and `TestCopyOfATreeOmitsADeletionThatWasRejectedBeforeIt`.
+**Test.** `internal/hub/shard/testdata/documents/rejected_deletion` and `TestCopyOfATreeOmitsADeletionThatWasRejectedBeforeIt`.
