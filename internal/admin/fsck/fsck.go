@@ -200,7 +200,7 @@ func (p *pass) run(ctx context.Context, shardCount uint32) (err error) {
 	checks, checkCtx := errgroup.WithContext(ctx)
 	checks.SetLimit(maxConcurrentFiles)
 	for _, view := range views {
-		view.ScanAllVersions(func(version *api.Entry, isHead bool) bool {
+		view.Retention().ScanAllVersions(func(version *api.Entry, isHead bool) bool {
 			p.checkVersion(checkCtx, checks, view, version, isHead)
 			p.report.IsTruncated = p.countProblems() >= maxProblemCount
 			return checkCtx.Err() == nil && !p.report.IsTruncated
@@ -219,7 +219,7 @@ func (p *pass) checkVersion(ctx context.Context, checks *errgroup.Group, view st
 	addProblem := func(err error) {
 		p.addProblem(about, Problem{Path: p.tree.formatPath(version), Version: version.VersionNumber, IsHead: isHead, Reason: err.Error()})
 	}
-	err := view.CheckVersion(version, isHead)
+	err := view.Retention().CheckVersion(version, isHead)
 	if err == nil && isHead && p.findPack == nil && !view.IsLocked(about.key) {
 		err = p.tree.checkHead(version)
 	}

@@ -23,12 +23,12 @@ func (s shardCopy) Delete(key string) { s.store.Apply([]kv.Write{{Key: s.Prefix 
 func finishTransactions(shards map[uint32]shardCopy, shardCount uint32) {
 	for shard, participant := range shards {
 		machine := state.Machine{Shard: shard, ShardCount: shardCount, FeedBytes: state.DefaultFeedBytes}
-		for _, prepared := range state.NewView(participant).ListPrepared() {
+		for _, prepared := range state.NewView(participant).Transactions().ListPrepared() {
 			coordinator, isReadable := shards[prepared.Part.Coordinator]
 			if !isReadable {
 				continue
 			}
-			if decision := state.NewView(coordinator).GetDecision(prepared.Part.TransactionId); decision != nil {
+			if decision := state.NewView(coordinator).Transactions().GetDecision(prepared.Part.TransactionId); decision != nil {
 				machine.Apply(participant, state.EncodeCommand(&api.ShardCommand{Body: &api.ShardCommand_Finish{Finish: decision}}))
 			}
 		}

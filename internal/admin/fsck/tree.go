@@ -20,10 +20,10 @@ type tree struct {
 }
 
 func (t *tree) addLinks(view state.View) {
-	for _, directoryID := range view.ListRestorations() {
+	for _, directoryID := range view.Directories().ListRestorations() {
 		t.isRestoring[directoryID] = true
 	}
-	view.ScanAllVersions(func(version *api.Entry, isHead bool) bool {
+	view.Retention().ScanAllVersions(func(version *api.Entry, isHead bool) bool {
 		if inode := version.Inode; namespace.IsDirectory(inode) {
 			if known, isKnown := t.links.getLink(inode.FileId); isHead {
 				t.links.putLink(inode.FileId, link{version.Key.DirectoryId, inode.Name, known.count + 1})

@@ -77,7 +77,7 @@ func (c *call) awaitArchiveIfShared(command *api.ShardCommand, result *state.Res
 func awaitCollectable(c *call) *api.HubError {
 	var office string
 	if err := c.readConfirmed(func(view state.View) {
-		office = view.FindUnsynchronizedOffice(c.Scheduler.WallTime().Add(-resynchronizationTimeout))
+		office = view.Offices().FindUnsynchronizedOffice(c.Scheduler.WallTime().Add(-resynchronizationTimeout))
 	}); err != nil {
 		return err
 	}

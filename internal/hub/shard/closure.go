@@ -7,7 +7,7 @@ import (
 
 func checkOfficeIsDrained(c *call) *api.HubError {
 	var leaseCount int
-	if err := c.readConfirmed(func(view state.View) { leaseCount = view.CountLeases(c.holder.Office) }); err != nil || leaseCount == 0 {
+	if err := c.readConfirmed(func(view state.View) { leaseCount = view.Leases().CountLeases(c.holder.Office) }); err != nil || leaseCount == 0 {
 		return err
 	}
 	return state.NewError(api.HubError_INVALID, "office %q holds %d leases in shard %d; drain it first", c.holder.Office, leaseCount, c.Machine.Shard)

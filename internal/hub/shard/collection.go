@@ -26,16 +26,16 @@ func (l *leader) runCollectionStep(c *call, request *api.CollectionRequest) (*ap
 		err := c.readConfirmed(func(view state.View) {
 			switch step := request.Step.(type) {
 			case *api.CollectionRequest_RetireVersions:
-				command.Retire, response.Cursor = view.FindExpiredVersions(request.Cursor, step.RetireVersions, now)
+				command.Retire, response.Cursor = view.Retention().FindExpiredVersions(request.Cursor, step.RetireVersions, now)
 			case *api.CollectionRequest_ReleaseRetained:
-				command.Release, response.Cursor = view.FindReleasable(request.Cursor, step.ReleaseRetained, now)
+				command.Release, response.Cursor = view.Retention().FindReleasable(request.Cursor, step.ReleaseRetained, now)
 			case *api.CollectionRequest_ScanAfterPosition:
-				response = view.ScanContents(request.Cursor, step.ScanAfterPosition)
+				response = view.Retention().ScanContents(request.Cursor, step.ScanAfterPosition)
 			case *api.CollectionRequest_ListHorizons:
-				response.Horizons = view.ListHorizons(now)
+				response.Horizons = view.Retention().ListHorizons(now)
 			case *api.CollectionRequest_FindUnrecordedMoves:
 				if response.HasLineage = view.HasLineage(); response.HasLineage {
-					response.UnrecordedMoves, response.Cursor = view.FindUnrecordedMoves(request.Cursor)
+					response.UnrecordedMoves, response.Cursor = view.Retention().FindUnrecordedMoves(request.Cursor)
 				}
 			case *api.CollectionRequest_RecordMoves:
 				if view.HasLineage() {
@@ -57,7 +57,7 @@ func (l *leader) runCollectionStep(c *call, request *api.CollectionRequest) (*ap
 // planRetirement leaves out the versions of expired that a file under another name keeps.
 func planRetirement(c *call, expired []*api.VersionRef, minVersions uint32) (planned []*api.VersionRef, err *api.HubError) {
 	var renamed []*api.VersionRef
-	if err := c.readState(func(view state.View) { renamed = view.SelectRenamed(expired, minVersions) }); err != nil {
+	if err := c.readState(func(view state.View) { renamed = view.Retention().SelectRenamed(expired, minVersions) }); err != nil {
 		return nil, err
 	}
 	kept, err := c.newWalker().SelectKept(renamed, minVersions)
@@ -65,6 +65,6 @@ func planRetirement(c *call, expired []*api.VersionRef, minVersions uint32) (pla
 		return nil, err
 	}
 	expired = slices.DeleteFunc(expired, func(version *api.VersionRef) bool { return slices.Contains(kept, version) })
-	err = c.readState(func(view state.View) { planned = view.PlanRetirement(expired) })
+	err = c.readState(func(view state.View) { planned = view.Retention().PlanRetirement(expired) })
 	return planned, err
 }

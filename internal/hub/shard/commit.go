@@ -138,7 +138,7 @@ func (s *commitService) commitLocally(c *call, command *api.CommitCommand) (*api
 	restoring := result.Restoring
 	if result.Commit.GetRejected() && slices.ContainsFunc(command.Request.FileSets, hasTree) {
 		// A concurrent commit may have created a directory of the tree's copy, which copyOutdatedDocuments must find.
-		if err := c.readState(func(view state.View) { restoring = view.ListRestorations() }); err != nil {
+		if err := c.readState(func(view state.View) { restoring = view.Directories().ListRestorations() }); err != nil {
 			return nil, err
 		}
 	}

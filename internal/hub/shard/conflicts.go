@@ -24,7 +24,7 @@ func trimConflicts(response *api.ListConflictsResponse, limit uint32) {
 func listConflicts(c *call, request *api.ListConflictsRequest) (*api.ListConflictsResponse, *api.HubError) {
 	response := &api.ListConflictsResponse{}
 	return response, c.readConfirmed(func(view state.View) {
-		view.ScanConflicts(func(conflict *api.Conflict) {
+		view.Copies().ScanConflicts(func(conflict *api.Conflict) {
 			if request.IncludeResolved || !conflict.Resolved {
 				response.Conflicts = append(response.Conflicts, conflict)
 			}
@@ -33,7 +33,7 @@ func listConflicts(c *call, request *api.ListConflictsRequest) (*api.ListConflic
 			}
 		})
 		if request.IncludeResolved {
-			view.ScanListedCopies(func(conflict *api.Conflict) bool {
+			view.Copies().ScanListedCopies(func(conflict *api.Conflict) bool {
 				response.Conflicts = append(response.Conflicts, conflict)
 				return len(response.Conflicts) <= int(request.Limit)
 			})
@@ -52,7 +52,7 @@ func addHeads(view state.View, conflicts []*api.Conflict) {
 		}
 		conflict.OriginalHead = summarizeHead(view.GetEntry(namespace.DecodeKey(conflict.Original)))
 		conflict.CopyHead = summarizeHead(view.GetEntry(namespace.DecodeKey(conflict.Copy)))
-		conflict.IsSetIncomplete = conflict.IsSetIncomplete || conflict.TreeId != "" && view.IsTreeIncomplete(conflict.TreeId)
+		conflict.IsSetIncomplete = conflict.IsSetIncomplete || conflict.TreeId != "" && view.Copies().IsTreeIncomplete(conflict.TreeId)
 		if conflict.SetId != "" {
 			sets[conflict.SetId] = append(sets[conflict.SetId], conflict)
 		} else if !namespace.IsDirectory(conflict.CopyHead.Inode) {
@@ -86,7 +86,7 @@ func listUnmatchedHeads(view state.View, members []*api.Conflict) (heads []*api.
 		database, isJournal := namespace.GetDatabaseKey(key)
 		isMember := set.Contains(key) && (hasWholeStem || isJournal && isMatched[database.Name] || isKnownFormat && namespace.HasMultiFileSuffix(key.Name))
 		if head.Inode != nil && !namespace.IsDirectory(head.Inode) && head.ConflictId == "" && !isMatched[head.Key.Name] && isMember &&
-			!view.IsReplacedByCopy(members[0].SetId, key) {
+			!view.Copies().IsReplacedByCopy(members[0].SetId, key) {
 			heads = append(heads, summarizeHead(head))
 		}
 	}

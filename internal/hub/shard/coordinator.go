@@ -82,7 +82,7 @@ func finishParticipants(c *call, decision *api.TransactionDecision) *api.HubErro
 // resolveTransaction aborts a transaction that is undecided although no call coordinates it any more.
 func (o *coordinator) resolveTransaction(c *call, transactionID string) (*api.TransactionDecision, *api.HubError) {
 	var decision *api.TransactionDecision
-	if err := c.readState(func(view state.View) { decision = view.GetDecision(transactionID) }); err != nil {
+	if err := c.readState(func(view state.View) { decision = view.Transactions().GetDecision(transactionID) }); err != nil {
 		return nil, err
 	}
 	o.mutex.Lock()

@@ -41,7 +41,7 @@ func (s *directoryService) removeDirectory(c *call, request *api.RemoveDirectory
 	if err := s.transactions.readUnlocked(c, []*api.Key{request.Name.Key}, func(view state.View) {
 		if isCompleted = view.GetOutcome(c.holder.Office, request.OperationId) != nil; !isCompleted {
 			if nameErr = state.CheckEpoch(c.requester, view.GetEpoch(c.holder.Office)); nameErr == nil || request.Salvaged {
-				nameErr = view.CheckRemovedName(request, c.holder)
+				nameErr = view.Directories().CheckRemovedName(request, c.holder)
 			}
 		}
 	}); err != nil {
@@ -123,7 +123,7 @@ func (s *directoryService) checkCycle(c *call, directoryID, parentID, finishedMo
 			return err
 		}
 		var lastMove *api.TransactionDecision
-		if err := c.readState(func(view state.View) { lastMove = view.GetLastMove() }); err != nil {
+		if err := c.readState(func(view state.View) { lastMove = view.Transactions().GetLastMove() }); err != nil {
 			return err
 		}
 		if lastMove != nil {
@@ -187,7 +187,7 @@ func findHeldDirectories(c *call, request *api.FindHeldDirectoriesRequest) (hold
 			if isExcluded[holder] || record.RemainingWait == 0 {
 				continue
 			}
-			if directoryIDs := view.ListHeldDirectories(holder); directoryIDs != nil {
+			if directoryIDs := view.Leases().ListHeldDirectories(holder); directoryIDs != nil {
 				holders = append(holders, &api.HeldDirectories{DirectoryIds: directoryIDs, Refusal: &api.Refusal{
 					User: &api.User{Office: holder.Office}, Unreachable: true, AvailableIn: record.RemainingWait,
 				}})

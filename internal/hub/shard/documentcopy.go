@@ -66,26 +66,26 @@ func (d *documentCopier) serveCopyStep(c *call, step *api.DocumentCopyStep, resp
 		return d.runPendingCopies(c, body.RunPending.PathLimits)
 	case *api.DocumentCopyStep_ReadRootId:
 		return c.readConfirmed(func(view state.View) {
-			response.DocumentCopy = view.GetLastDocumentCopy(body.ReadRootId)
+			response.DocumentCopy = view.Copies().GetLastDocumentCopy(body.ReadRootId)
 			if removal := view.GetRemoval(body.ReadRootId); removal != nil {
 				response.Entries = []*api.Entry{{Inode: removal.Directory}}
 			}
 		})
 	case *api.DocumentCopyStep_FindCopied:
 		return c.readConfirmed(func(view state.View) {
-			if view.IsInPreservedSet(namespace.DecodeKey(body.FindCopied.Key), body.FindCopied.VersionId) {
+			if view.Copies().IsInPreservedSet(namespace.DecodeKey(body.FindCopied.Key), body.FindCopied.VersionId) {
 				response.Entries = []*api.Entry{body.FindCopied}
 			}
 		})
 	case *api.DocumentCopyStep_FindLinked:
 		return c.readConfirmed(func(view state.View) {
-			if view.HadDirectory(namespace.DecodeKey(body.FindLinked.Key), body.FindLinked.Inode.FileId) {
+			if view.History().HadDirectory(namespace.DecodeKey(body.FindLinked.Key), body.FindLinked.Inode.FileId) {
 				response.Entries = []*api.Entry{body.FindLinked}
 			}
 		})
 	case *api.DocumentCopyStep_ReadTimes:
 		return c.readConfirmed(func(view state.View) {
-			response.DocumentCopy, response.Entries = view.ReadCopyTimes(body.ReadTimes), listCopiedSubdirectories(view, body.ReadTimes)
+			response.DocumentCopy, response.Entries = view.Copies().ReadCopyTimes(body.ReadTimes), listCopiedSubdirectories(view, body.ReadTimes)
 		})
 	case *api.DocumentCopyStep_Write:
 		response.Entries, err = d.copyDirectory(c, step)
@@ -104,7 +104,7 @@ func (d *documentCopier) logCopyStep(c *call, step *api.DocumentCopyStep) *api.H
 }
 
 func listCopiedSubdirectories(view state.View, part *api.DirectoryCopy) (subdirectories []*api.Entry) {
-	view.ScanBeforeSave(part, func(version *api.Entry) bool {
+	view.Copies().ScanBeforeSave(part, func(version *api.Entry) bool {
 		if namespace.IsDirectory(version.Inode) {
 			subdirectories = append(subdirectories, version)
 		}
@@ -132,7 +132,7 @@ func (d *documentCopier) copyDirectory(c *call, step *api.DocumentCopyStep) (sub
 	part, isWritten := step.GetWrite(), false
 	copyID := state.DeriveDirectoryCopyID(part.Document, part.Directory.Inode.FileId, c.Machine.ShardCount)
 	err = c.readConfirmed(func(view state.View) {
-		isWritten = view.HasDirectoryCopy(copyID)
+		isWritten = view.Copies().HasDirectoryCopy(copyID)
 		subdirectories = listCopiedSubdirectories(view, part)
 	})
 	if err == nil && !isWritten {
@@ -147,7 +147,7 @@ func (d *documentCopier) copyDirectory(c *call, step *api.DocumentCopyStep) (sub
 func (d *documentCopier) runPendingCopies(c *call, pathLimits []*api.Inode) *api.HubError {
 	for {
 		var page []*api.DocumentCopy
-		if err := c.readConfirmed(func(view state.View) { page = view.ListPendingCopies(pendingCopyPageLength) }); err != nil || page == nil {
+		if err := c.readConfirmed(func(view state.View) { page = view.Copies().ListPendingCopies(pendingCopyPageLength) }); err != nil || page == nil {
 			return err
 		}
 		settled := &api.DocumentCopyStep_Settle{}

@@ -114,6 +114,6 @@ func newSubdirectoryRequest(c *call, key *api.Key, tree *api.DocumentTree) *api.
 func listSubdirectories(c *call, request *api.ListSubdirectoriesRequest, response *api.ForwardResponse) *api.HubError {
 	return c.readConfirmed(func(view state.View) {
 		known := state.OfficeState{Office: c.holder.Office, FeedPosition: request.FeedPosition, OrphanTime: request.OrphanTime}
-		response.Entries, response.FileCount = view.ListKnownSubdirectories(namespace.DecodeKey(request.Key), known, maxCheckedDirectories)
+		response.Entries, response.FileCount = view.History().ListKnownSubdirectories(namespace.DecodeKey(request.Key), known, maxCheckedDirectories)
 	})
 }

@@ -11,8 +11,8 @@ import (
 // group that has such work in another shard.
 func precedesEpoch(c *call, request *api.CommitRequest) (isPrevious bool, err *api.HubError) {
 	err = c.readState(func(view state.View) {
-		isPrevious = view.GetEpochStart() != 0 && slices.ContainsFunc(request.Mutations, func(m *api.Mutation) bool {
-			return m.EpochPosition == api.PreviousEpochPosition || c.selectShard(m.Key.DirectoryId) == c.Machine.Shard && view.PrecedesEpoch(m)
+		isPrevious = view.Offices().GetEpochStart() != 0 && slices.ContainsFunc(request.Mutations, func(m *api.Mutation) bool {
+			return m.EpochPosition == api.PreviousEpochPosition || c.selectShard(m.Key.DirectoryId) == c.Machine.Shard && view.Offices().PrecedesEpoch(m)
 		})
 	})
 	return isPrevious, err

@@ -17,7 +17,7 @@ func inspectTree(c *call, request *api.InspectRequest) (response *api.InspectRes
 		case *api.InspectRequest_Browse:
 			response = browseDirectory(view, body.Browse)
 		case *api.InspectRequest_Activity:
-			response = &api.InspectResponse{Activity: view.ReadActivity(body.Activity)}
+			response = &api.InspectResponse{Activity: view.History().ReadActivity(body.Activity)}
 		case *api.InspectRequest_SettingsUnlessRevision:
 			response = &api.InspectResponse{}
 			if settings := view.GetSettings(); settings.Revision != body.SettingsUnlessRevision {

@@ -56,7 +56,7 @@ func startLeader(config Config, group *multiraft.Group, raftTerm uint64) *leader
 		proposer: proposer, coordinator: coordinator, restorer: restorer,
 		sessionService: &sessionService{
 			term: t, sessions: sessions, feed: feed, readers: readers, proposer: proposer,
-			regrantWait: lease.ComputeRegrantWait(config.LeaseTerm), officeList: view.GetOfficeList(),
+			regrantWait: lease.ComputeRegrantWait(config.LeaseTerm), officeList: view.Offices().GetOfficeList(),
 		},
 		leases:      &leaseService{sessions: sessions, recalls: recalls, feed: feed, proposer: proposer},
 		commits:     &commitService{recalls: recalls, transactions: transactions, proposer: proposer, coordinator: coordinator, restorer: restorer},

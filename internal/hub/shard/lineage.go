@@ -30,7 +30,7 @@ func (s *queryService) traceNames(c *call, request *api.LineageRequest) (respons
 			response.Traces, byteCount = append(response.Traces, trace), byteCount+proto.Size(trace)
 		}
 		if request.ListedName != "" {
-			view.ScanListedCopies(func(conflict *api.Conflict) bool {
+			view.Copies().ScanListedCopies(func(conflict *api.Conflict) bool {
 				if namespace.FoldName(namespace.FormatRelocatedName(conflict.Id, conflict.CopyPath)) == request.ListedName {
 					response.ListedCopies = append(response.ListedCopies, conflict.Copy)
 				}

@@ -41,7 +41,7 @@ func (s *queryService) listLocks(c *call, request *api.ListLocksRequest) (*api.L
 			return
 		}
 		for _, holder := range s.sessions.listUnreachableHolders() {
-			for _, grant := range view.ListGrants(holder) {
+			for _, grant := range view.Leases().ListGrants(holder) {
 				key := namespace.DecodeKey(grant.Key)
 				if held, _ := view.GetLease(key); (scope.DirectoryID == "" || key.DirectoryID == scope.DirectoryID) && !addLock(key, held, true) {
 					return
@@ -49,7 +49,7 @@ func (s *queryService) listLocks(c *call, request *api.ListLocksRequest) (*api.L
 			}
 		}
 		if request.IncludeIdle {
-			view.ScanLeases(scope.DirectoryID, func(key namespace.Key, held lease.Lease) bool { return addLock(key, held, true) })
+			view.Leases().ScanLeases(scope.DirectoryID, func(key namespace.Key, held lease.Lease) bool { return addLock(key, held, true) })
 		}
 	})
 }

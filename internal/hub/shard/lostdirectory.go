@@ -24,8 +24,8 @@ func (r *restorer) runLinkScans() {
 		var directoryIDs []string
 		canRecover := false
 		err := r.readState(func(view state.View) {
-			if canRecover = view.CanRecoverDirectories(); canRecover {
-				directoryIDs = view.ListDirectoryIDs(previousID, linkCheckSize)
+			if canRecover = view.Directories().CanRecoverDirectories(); canRecover {
+				directoryIDs = view.Directories().ListDirectoryIDs(previousID, linkCheckSize)
 			}
 		})
 		switch delay = linkCheckInterval; {
@@ -55,7 +55,7 @@ func (r *restorer) recoverLostDirectories(directoryIDs []string) *api.HubError {
 			}
 		}
 		if err := r.readState(func(view state.View) {
-			directoryIDs = slices.DeleteFunc(slices.Clone(directoryIDs), func(id string) bool { return isLinked[id] || !view.NeedsLink(id) })
+			directoryIDs = slices.DeleteFunc(slices.Clone(directoryIDs), func(id string) bool { return isLinked[id] || !view.Directories().NeedsLink(id) })
 		}); err != nil || len(directoryIDs) == 0 {
 			return err
 		}
@@ -79,10 +79,10 @@ func (r *restorer) recoverLostDirectories(directoryIDs []string) *api.HubError {
 
 // checkLinksSettled returns an error if a prepared move, or an office's uncommitted directory after a restore, may yet link one of directoryIDs.
 func checkLinksSettled(view state.View, directoryIDs []string) *api.HubError {
-	if office := view.FindUnsynchronizedOffice(time.Unix(0, 0)); office != "" {
+	if office := view.Offices().FindUnsynchronizedOffice(time.Unix(0, 0)); office != "" {
 		return state.NewError(api.HubError_BUSY, "office %q has not resynchronized since the restore", office)
 	}
-	for _, prepared := range view.ListPrepared() {
+	for _, prepared := range view.Transactions().ListPrepared() {
 		if move := prepared.Part.GetMoveDirectory(); move != nil && slices.Contains(directoryIDs, move.DirectoryId) {
 			return state.NewError(api.HubError_BUSY, "directory %s is being moved", move.DirectoryId)
 		}

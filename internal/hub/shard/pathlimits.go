@@ -19,7 +19,7 @@ func applyPathLimits(c *call, request *api.CommitRequest) (*api.CommitRequest, *
 		return request, nil
 	}
 	var mayMakeCopy bool
-	if err := c.readState(func(view state.View) { mayMakeCopy = view.MayMakeCopy(request, c.holder) }); err != nil {
+	if err := c.readState(func(view state.View) { mayMakeCopy = view.Copies().MayMakeCopy(request, c.holder) }); err != nil {
 		return nil, err
 	}
 	request = proto.CloneOf(request)

@@ -90,16 +90,16 @@ func listHistory(c *call, request *api.HistoryRequest) (*api.HistoryResponse, *a
 		switch {
 		case key.Name == "":
 			view.ScanEntries(namespace.Key{DirectoryID: key.DirectoryID, Name: request.AfterName}, func(head *api.Entry) bool {
-				version := view.FindHeadAt(namespace.DecodeKey(head.Key), request.AtTime)
+				version := view.History().FindHeadAt(namespace.DecodeKey(head.Key), request.AtTime)
 				return version.GetInode() == nil || addVersion(version)
 			})
 		case request.AtTime != 0:
-			if version := view.FindHeadAt(key, request.AtTime); version != nil {
+			if version := view.History().FindHeadAt(key, request.AtTime); version != nil {
 				addVersion(version)
 			}
 		default:
-			view.ScanWithExpired(key, request.BeforeVersionNumber, func(version *api.Entry, _ bool) bool {
-				view.LimitListedCopy(version)
+			view.History().ScanWithExpired(key, request.BeforeVersionNumber, func(version *api.Entry, _ bool) bool {
+				view.Copies().LimitListedCopy(version)
 				return addVersion(version)
 			})
 		}

@@ -19,7 +19,7 @@ func (r *recallTable) drainDirectory(c *call, directoryID string) *api.HubError 
 		var keys []namespace.Key
 		var emptyErr *api.HubError
 		if err := c.readConfirmed(func(view state.View) {
-			emptyErr, keys = view.CheckEmpty(directoryID), view.ListForeignLeases(directoryID, c.holder, maxRecallsPerResponse)
+			emptyErr, keys = view.Directories().CheckEmpty(directoryID), view.Leases().ListForeignLeases(directoryID, c.holder, maxRecallsPerResponse)
 		}); err != nil {
 			return err
 		}
@@ -39,7 +39,7 @@ func (r *recallTable) recallDirectory(c *call, request *api.AcquireRequest) *api
 	}
 	var keys []namespace.Key
 	if err := c.readState(func(view state.View) {
-		keys = view.ListForeignLeases(request.Key.DirectoryId, c.holder, maxRecallsPerResponse)
+		keys = view.Leases().ListForeignLeases(request.Key.DirectoryId, c.holder, maxRecallsPerResponse)
 	}); err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (r *recallTable) recallForReplay(c *call, request *api.CommitRequest) *api.
 		keys := state.ListMutationKeys(request.Mutations)
 		for _, set := range request.FileSets {
 			if c.selectShard(set.DirectoryId) == c.Machine.Shard {
-				keys = append(keys, view.ListLeasedMembers(set)...)
+				keys = append(keys, view.Leases().ListLeasedMembers(set)...)
 			}
 		}
 		return keys

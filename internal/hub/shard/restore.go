@@ -58,7 +58,7 @@ func (r *restorer) resumeRestorationsLocked() {
 	r.mayBeNeeded, r.isResuming = false, true
 	r.Scheduler.Go(func() {
 		var directoryIDs []string
-		err := r.readState(func(view state.View) { directoryIDs = view.ListRestorations() })
+		err := r.readState(func(view state.View) { directoryIDs = view.Directories().ListRestorations() })
 		if err == nil {
 			err = r.restoreDirectories(r.newCall(nil, backgroundTimeout), directoryIDs)
 		}

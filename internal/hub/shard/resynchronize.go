@@ -59,7 +59,7 @@ func (s *sessionTable) checkRestoreWait(c *call, forwarded *api.ForwardRequest) 
 		return nil
 	}
 	mustResynchronize := false
-	if err := c.readState(func(view state.View) { mustResynchronize = view.MustResynchronize(c.holder.Office) }); err != nil {
+	if err := c.readState(func(view state.View) { mustResynchronize = view.Offices().MustResynchronize(c.holder.Office) }); err != nil {
 		return err
 	}
 	if mustResynchronize {

@@ -30,7 +30,7 @@ func (s *sessionService) observeResultLocked(result *state.Result) {
 
 func (s *sessionService) openSession(c *call, request *api.OpenSessionRequest) (*api.OpenSessionResponse, *api.HubError) {
 	if err := s.awaitUnknownOffices(c, func(view state.View) []string {
-		if request.PreviousGeneration == 0 || request.PreviousGeneration >= view.GetRestorePosition() {
+		if request.PreviousGeneration == 0 || request.PreviousGeneration >= view.Offices().GetRestorePosition() {
 			return nil
 		}
 		return []string{c.holder.Office} // it had a lease session with the lost hub
@@ -38,7 +38,7 @@ func (s *sessionService) openSession(c *call, request *api.OpenSessionRequest) (
 		return nil, err
 	}
 	mustResynchronize := false
-	if err := c.readState(func(view state.View) { mustResynchronize = view.MustResynchronize(c.holder.Office) }); err != nil {
+	if err := c.readState(func(view state.View) { mustResynchronize = view.Offices().MustResynchronize(c.holder.Office) }); err != nil {
 		return nil, err
 	} else if mustResynchronize && c.requester.ControlVersion < api.ControlVersion {
 		return nil, state.NewError(api.HubError_UNAVAILABLE, "the hub has been restored, and serves office %q once its filers have the hub's version", c.holder.Office)
@@ -61,21 +61,21 @@ func (s *sessionService) openSession(c *call, request *api.OpenSessionRequest) (
 		WasExpired: result.WasExpired, HasUnconfirmedFences: result.Sessions[0].HasUnconfirmedFences, Clock: c.readClock(),
 	}
 	return response, c.readState(func(view state.View) {
-		response.Revocations = view.ListRevocations(c.holder, request.RevocationCursor)
+		response.Revocations = view.Leases().ListRevocations(c.holder, request.RevocationCursor)
 		response.RevocationCursor = view.GetSession(c.holder).RevocationCount
-		response.FeedPosition, response.RestorePosition = view.GetFeedPosition(), view.GetRestorePosition()
-		response.EpochStart = view.GetEpochStart()
-		if response.MustResynchronize = view.MustResynchronize(c.holder.Office); request.ListLeases || response.MustResynchronize {
-			response.Leases = view.ListGrants(c.holder)
+		response.FeedPosition, response.RestorePosition = view.GetFeedPosition(), view.Offices().GetRestorePosition()
+		response.EpochStart = view.Offices().GetEpochStart()
+		if response.MustResynchronize = view.Offices().MustResynchronize(c.holder.Office); request.ListLeases || response.MustResynchronize {
+			response.Leases = view.Leases().ListGrants(c.holder)
 		}
-		response.MayReclaim = view.MayReclaim(c.holder, request.PreviousGeneration)
+		response.MayReclaim = view.Offices().MayReclaim(c.holder, request.PreviousGeneration)
 	})
 }
 
 // registerOffice archives the name of a new office before it gets a lease, so that a restore waits for it.
 func (s *sessionService) registerOffice(c *call) *api.HubError {
 	isArchived := c.Archive == nil || c.holder.Office == state.ImportOffice
-	err := c.readState(func(view state.View) { isArchived = isArchived || view.IsOfficeArchived(c.holder.Office) })
+	err := c.readState(func(view state.View) { isArchived = isArchived || view.Offices().IsOfficeArchived(c.holder.Office) })
 	if err != nil || isArchived {
 		return err
 	}
@@ -95,7 +95,9 @@ func (s *sessionService) registerOffice(c *call) *api.HubError {
 // awaitUnknownOffices extends the wait of a restored backup to those offices that it lacks among the result of listOffices.
 func (s *sessionService) awaitUnknownOffices(c *call, listOffices func(state.View) []string) *api.HubError {
 	registration := &api.OfficeRegistration{}
-	err := c.readState(func(view state.View) { registration.UnknownOffices = view.SelectUnknownOffices(listOffices(view)) })
+	err := c.readState(func(view state.View) {
+		registration.UnknownOffices = view.Offices().SelectUnknownOffices(listOffices(view))
+	})
 	if err == nil && len(registration.UnknownOffices) > 0 {
 		_, err = s.proposer.executeCommand(c, &api.ShardCommand{Body: &api.ShardCommand_RegisterOffice{RegisterOffice: registration}})
 	}
@@ -106,10 +108,10 @@ func (s *sessionService) confirmArchive(c *call, request *api.ConfirmArchiveRequ
 	response := &api.ConfirmArchiveResponse{}
 	if generation := request.ResynchronizedGeneration; generation != 0 {
 		if err := s.awaitUnknownOffices(c, func(view state.View) []string {
-			if !view.IsAwaited(c.holder.Office) { // a late office may name one that has been closed since
+			if !view.Offices().IsAwaited(c.holder.Office) { // a late office may name one that has been closed since
 				return nil
 			}
-			return view.OmitClosedOffices(request.Offices, request.ClosureCount)
+			return view.Offices().OmitClosedOffices(request.Offices, request.ClosureCount)
 		}); err != nil {
 			return nil, err
 		}

@@ -36,7 +36,7 @@ type transactionTable struct {
 
 func newTransactionTable(t *term, view state.View) *transactionTable {
 	table := &transactionTable{term: t, prepared: map[string]*preparedTransaction{}, finished: t.newCond()}
-	for _, record := range view.ListPrepared() {
+	for _, record := range view.Transactions().ListPrepared() {
 		table.prepared[record.Part.TransactionId] = &preparedTransaction{id: record.Part.TransactionId, coordinator: record.Part.Coordinator}
 	}
 	return table
@@ -124,7 +124,7 @@ func (t *transactionTable) readUnlocked(c *call, keys []*api.Key, read func(stat
 func (t *transactionTable) awaitDirectoryTransactions(c *call, directoryIDs []string) *api.HubError {
 	return t.retryWhileBlocked(c, func() (isBlocked bool, err *api.HubError) {
 		err = c.readConfirmed(func(view state.View) {
-			for _, prepared := range view.ListPrepared() {
+			for _, prepared := range view.Transactions().ListPrepared() {
 				directoryID := cmp.Or(prepared.Part.GetMoveDirectory().GetDirectoryId(), prepared.Part.GetRemoveDirectory().GetDirectoryId())
 				isBlocked = isBlocked || directoryID != "" && slices.Contains(directoryIDs, directoryID)
 			}

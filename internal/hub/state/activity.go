@@ -31,38 +31,44 @@ func formatActivityKey(commitTime int64) string {
 	return joinNumber(prefixActivity, ^uint64(commitTime))
 }
 
+// activityLog records the changes of each log entry.
+type activityLog struct {
+	*change
+	names *nameTable
+}
+
 // logActivity records what users have changed in this log entry.
-func (c *change) logActivity() {
-	if !c.shard.HasNtfsFolding || len(c.names) == 0 { // a replica of format 5 may still apply this log
+func (l *activityLog) logActivity() {
+	if !l.shard.HasNtfsFolding || len(l.names.listChanges()) == 0 { // a replica of format 5 may still apply this log
 		return
 	}
-	for _, name := range c.names {
-		for _, part := range c.splitByUser(name) {
-			if row := c.describeChange(part); row != nil {
-				c.putRecord(joinNumber(joinKey(formatActivityKey(row.CommitTime), name.key), ^row.VersionNumber), row)
+	for _, name := range l.names.listChanges() {
+		for _, part := range l.splitByUser(name) {
+			if row := l.describeChange(part); row != nil {
+				l.putRecord(joinNumber(joinKey(formatActivityKey(row.CommitTime), name.key), ^row.VersionNumber), row)
 			}
 		}
 	}
-	if c.shard.FeedPosition%activityPruneInterval == 0 {
+	if l.shard.FeedPosition%activityPruneInterval == 0 {
 		var expiredKeys []string
-		c.reader.Scan(formatActivityKey(max(0, c.command.Time-int64(activityRetention))), kv.ComputePrefixEnd(prefixActivity), func(key string, _ []byte) bool {
+		l.reader.Scan(formatActivityKey(max(0, l.command.Time-int64(activityRetention))), kv.ComputePrefixEnd(prefixActivity), func(key string, _ []byte) bool {
 			expiredKeys = append(expiredKeys, key)
 			return len(expiredKeys) < maxPrunedRows
 		})
 		for _, key := range expiredKeys {
-			c.deleteKey(key)
+			l.deleteKey(key)
 		}
 	}
 }
 
 // splitByUser returns the net effect of each user's consecutive changes of name, newest first.
-func (c *change) splitByUser(name *nameChange) []*nameChange {
+func (l *activityLog) splitByUser(name *nameChange) []*nameChange {
 	oldest := new(*name)
 	parts := []*nameChange{oldest}
 	if name.after.VersionNumber <= name.before.VersionNumber+1 {
 		return parts
 	}
-	c.ScanVersions(name.key, name.after.VersionNumber, func(version *api.Entry, wasHead bool) bool {
+	l.ScanVersions(name.key, name.after.VersionNumber, func(version *api.Entry, wasHead bool) bool {
 		isInEntry := version.VersionNumber > name.before.VersionNumber
 		if isInEntry && wasHead && version.User.GetUid() != oldest.after.User.GetUid() {
 			oldest.before = version
@@ -75,10 +81,10 @@ func (c *change) splitByUser(name *nameChange) []*nameChange {
 }
 
 // describeChange returns nil unless a user has changed what the name shows.
-func (c *change) describeChange(name *nameChange) *api.Activity {
+func (l *activityLog) describeChange(name *nameChange) *api.Activity {
 	before, after := name.before, name.after
 	inode := cmp.Or(after.Inode, before.Inode)
-	if inode == nil || after.VersionNumber == before.VersionNumber || after.CommitTime != c.command.Time || after.Hidden || before.Hidden ||
+	if inode == nil || after.VersionNumber == before.VersionNumber || after.CommitTime != l.command.Time || after.Hidden || before.Hidden ||
 		after.User.GetOffice() == "" || after.User.GetOffice() == ImportOffice {
 		return nil
 	}
@@ -95,7 +101,7 @@ func (c *change) describeChange(name *nameChange) *api.Activity {
 	case after.Inode == nil:
 		row.Action = api.Activity_DELETE
 	case before.Inode == nil:
-		row.Action = c.classifyCreation(name)
+		row.Action = l.classifyCreation(name)
 	case before.Inode.ContentId != inode.ContentId || !bytes.Equal(before.Inode.SymlinkTarget, inode.SymlinkTarget):
 		row.Action = api.Activity_SAVE
 	case before.Inode.Name != inode.Name && name.key != namespace.RootKey:
@@ -111,11 +117,11 @@ func (c *change) describeChange(name *nameChange) *api.Activity {
 }
 
 // classifyCreation tells a new file from one that a rename has brought.
-func (c *change) classifyCreation(name *nameChange) api.Activity_Action {
+func (l *activityLog) classifyCreation(name *nameChange) api.Activity_Action {
 	origin := name.after.Inode.GetOrigin()
-	source := c.nameIndex[namespace.DecodeKey(origin.GetKey())]
+	source := l.names.findChange(namespace.DecodeKey(origin.GetKey()))
 	if source != nil {
-		parts := c.splitByUser(source)
+		parts := l.splitByUser(source)
 		if index := slices.IndexFunc(parts, func(part *nameChange) bool { return part.before.VersionId == origin.GetVersionId() }); index >= 0 {
 			source = parts[index]
 		}
@@ -139,7 +145,7 @@ func matchesUser(user *api.User, text string) bool {
 }
 
 // ReadActivity returns a page of this shard's rows. The caller applies the filters that need paths.
-func (v View) ReadActivity(request *api.ActivityRequest) *api.ActivityPage {
+func (v HistoryView) ReadActivity(request *api.ActivityRequest) *api.ActivityPage {
 	page, rowBytes, isPast := &api.ActivityPage{}, 0, false
 	var last string
 	more := v.scanPage(prefixActivity, []byte(prefixActivity+string(request.After)+terminator), func(key string, value []byte) bool {
@@ -163,8 +169,8 @@ func (v View) ReadActivity(request *api.ActivityRequest) *api.ActivityPage {
 	return page
 }
 
-func (v View) addVersions(row *api.Activity) {
+func (v HistoryView) addVersions(row *api.Activity) {
 	key := namespace.DecodeKey(row.Key)
 	row.Head = v.GetEntry(key)
-	row.Previous = getRecord[api.VersionRecord](v, formatVersionKey(key, row.PreviousVersionNumber)).GetVersion()
+	row.Previous = getRecord[api.VersionRecord](v.View, formatVersionKey(key, row.PreviousVersionNumber)).GetVersion()
 }

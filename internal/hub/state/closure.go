@@ -7,7 +7,7 @@ import (
 )
 
 // CountLeases returns the number of leases that the lease sessions of office hold, expired ones included.
-func (v View) CountLeases(office string) (leaseCount int) {
+func (v LeaseView) CountLeases(office string) (leaseCount int) {
 	for _, session := range v.ListSessions() {
 		if session.Holder.Office == office {
 			leaseCount += len(v.ListGrants(lease.DecodeHolder(session.Holder)))
@@ -16,7 +16,7 @@ func (v View) CountLeases(office string) (leaseCount int) {
 	return leaseCount
 }
 
-func (v View) countClosures() (closureCount uint64) {
+func (v OfficeView) countClosures() (closureCount uint64) {
 	v.scanKeys(prefixClosure, func(string) bool {
 		closureCount++
 		return true
@@ -26,7 +26,7 @@ func (v View) countClosures() (closureCount uint64) {
 
 // OmitClosedOffices removes the closed offices from those of an api.OfficeList that precedes a closure. In a later
 // list they have enrolled again.
-func (v View) OmitClosedOffices(offices []string, closureCount uint64) []string {
+func (v OfficeView) OmitClosedOffices(offices []string, closureCount uint64) []string {
 	if closureCount >= v.countClosures() {
 		return offices
 	}
@@ -35,16 +35,16 @@ func (v View) OmitClosedOffices(offices []string, closureCount uint64) []string 
 
 // closeOffice deletes what makes a restore or garbage collection wait for the requester's office.
 // Its leases expire as usual, because a filer that is cut off may still use them.
-func (c *change) closeOffice() {
-	keys := []string{joinParts(prefixRegistration, c.holder.Office)}
-	c.scanKeys(joinParts(prefixUsage, c.holder.Office), func(key string) bool {
+func (t *sessionTable) closeOffice() {
+	keys := []string{joinParts(prefixRegistration, t.holder.Office)}
+	t.scanKeys(joinParts(prefixUsage, t.holder.Office), func(key string) bool {
 		keys = append(keys, key)
 		return true
 	})
 	for _, key := range keys {
-		c.deleteKey(key)
+		t.deleteKey(key)
 	}
-	c.setValue(joinParts(prefixClosure, c.holder.Office), nil)
-	c.endRestoreSession()
-	c.reportOffices()
+	t.setValue(joinParts(prefixClosure, t.holder.Office), nil)
+	t.endRestoreSession()
+	t.reportOffices()
 }

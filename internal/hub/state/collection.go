@@ -31,8 +31,14 @@ func AppendContent(contents []*api.Content, content *api.Content) []*api.Content
 	return append(contents, content)
 }
 
+// collector retires versions, and records which contents are still needed.
+type collector struct {
+	*change
+	names *nameTable
+}
+
 // checkGeneration returns an error if packs may have been condemned since generation.
-func (c *change) checkGeneration(generation uint64) *api.HubError {
+func (c *collector) checkGeneration(generation uint64) *api.HubError {
 	if generation >= c.shard.CollectionGeneration {
 		return nil
 	}
@@ -41,14 +47,14 @@ func (c *change) checkGeneration(generation uint64) *api.HubError {
 	return err
 }
 
-func (c *change) checkVerified(request *api.CommitRequest) *api.HubError {
+func (c *collector) checkVerified(request *api.CommitRequest) *api.HubError {
 	if ListContents(request) == nil {
 		return nil
 	}
 	return c.checkGeneration(c.requester.CollectionGeneration)
 }
 
-func (c *change) runCollection(command *api.CollectionCommand) *api.HubError {
+func (c *collector) runCollection(command *api.CollectionCommand) *api.HubError {
 	if err := c.checkGeneration(command.Generation); err != nil {
 		return err
 	}
@@ -69,7 +75,7 @@ func (c *change) runCollection(command *api.CollectionCommand) *api.HubError {
 		}
 	}
 	for _, move := range command.RecordMoves {
-		c.recordPastMove(move)
+		c.names.recordPastMove(move)
 	}
 	for _, seen := range command.Release {
 		key := formatRetainedKey(seen.Content)
@@ -97,7 +103,7 @@ func formatRetainedKey(content *api.Content) string {
 	return prefixRetained + string(digest.Sum(nil))
 }
 
-func (c *change) retainContent(content *api.Content, commitTime, retireTime int64) {
+func (c *collector) retainContent(content *api.Content, commitTime, retireTime int64) {
 	if len(content.GetChunks()) == 0 {
 		return
 	}
@@ -112,7 +118,7 @@ func (c *change) retainContent(content *api.Content, commitTime, retireTime int6
 }
 
 // recordUsage ignores the bases of a report that is older than the recorded one.
-func (c *change) recordUsage(request *api.ReportUsageRequest) *api.HubError {
+func (c *collector) recordUsage(request *api.ReportUsageRequest) *api.HubError {
 	key := joinParts(prefixUsage, c.holder.Office, request.Machine)
 	record := getRecord[api.UsageRecord](c.View, key)
 	if record == nil {
@@ -139,8 +145,8 @@ func (c *change) recordUsage(request *api.ReportUsageRequest) *api.HubError {
 
 // ListHorizons returns the horizon of each machine. An office with an unexpired session that has not
 // reported yet may use anything.
-func (v View) ListHorizons(now int64) (horizons []*api.UsageHorizon) {
-	scanRecords(v, prefixUsage, prefixUsage, func(_ string, record *api.UsageRecord) bool {
+func (v RetentionView) ListHorizons(now int64) (horizons []*api.UsageHorizon) {
+	scanRecords(v.View, prefixUsage, prefixUsage, func(_ string, record *api.UsageRecord) bool {
 		horizons = append(horizons, record.Horizon)
 		return true
 	})

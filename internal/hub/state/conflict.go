@@ -15,18 +15,28 @@ import (
 // maxResentOrdinal bounds the search for the name that a conflict copy had before a restore.
 const maxResentOrdinal = 256
 
-func (g *group) reportCopy(key *api.Key) {
-	if !slices.ContainsFunc(g.outcome.Copies, func(other *api.Key) bool { return namespace.DecodeKey(key) == namespace.DecodeKey(other) }) {
-		g.outcome.Copies = append(g.outcome.Copies, key)
-	}
+// copyWriter names, restricts and writes visible and listed conflict copies.
+type copyWriter struct {
+	*change
+	names *nameTable
+
+	resentCopies []*api.Key // the copies of the outcome that a resent group repeats
+	copyLimits   []*api.CopyLimit
 }
 
+// beginGroup makes the copies that follow belong to request.
+func (w *copyWriter) beginGroup(request *api.CommitRequest) {
+	w.resentCopies, w.copyLimits = request.Outcome.GetCopies(), request.CopyLimits
+}
+
+func (w *copyWriter) listResentCopies() []*api.Key { return w.resentCopies }
+
 // writeCopy records conflict and makes version the head of its copy, which it names if that is new.
-func (c *change) writeCopy(conflict *api.Conflict, version *api.Entry) *api.Key {
+func (w *copyWriter) writeCopy(conflict *api.Conflict, version *api.Entry) *api.Key {
 	inode := proto.CloneOf(version.Inode)
 	if conflict.Copy == nil {
-		inode.Name = c.chooseConflictName(conflict, inode)
-		conflict.Copy = c.newKey(conflict.Original.DirectoryId, inode.Name).Encode()
+		inode.Name = w.chooseConflictName(conflict, inode)
+		conflict.Copy = w.newKey(conflict.Original.DirectoryId, inode.Name).Encode()
 		conflict.OriginalPath, conflict.CopyPath = version.Inode.Name, inode.Name // completed by the reader
 	} else {
 		inode.Name = conflict.CopyPath
@@ -34,44 +44,44 @@ func (c *change) writeCopy(conflict *api.Conflict, version *api.Entry) *api.Key 
 	if !namespace.IsDirectory(inode) {
 		inode.FileId = conflict.Id
 	}
-	c.restrictCopy(conflict, inode)
+	w.restrictCopy(conflict, inode)
 	version.Inode, version.ConflictId, version.Hidden = inode, conflict.Id, conflict.Applied
 	key := namespace.DecodeKey(conflict.Copy)
-	if c.isResent { // a new fence would exceed those that the lost hub granted on the copy
-		version.Fence = c.getName(key).Head.Fence
+	if w.isResent { // a new fence would exceed those that the lost hub granted on the copy
+		version.Fence = w.getName(key).Head.Fence
 	} else {
-		version.Fence = c.AllocateFence()
+		version.Fence = w.AllocateFence()
 	}
-	c.writeHead(key, version)
-	c.putConflict("conflict", conflict)
+	w.names.writeHead(key, version)
+	w.names.putConflict("conflict", conflict)
 	return conflict.Copy
 }
 
 // isResentCopy reports whether a resent group wrote a conflict copy at key.
-func (c *change) isResentCopy(key namespace.Key) bool {
-	return c.isResent && slices.ContainsFunc(c.resentCopies, func(other *api.Key) bool { return namespace.DecodeKey(other) == key })
+func (w *copyWriter) isResentCopy(key namespace.Key) bool {
+	return w.isResent && slices.ContainsFunc(w.resentCopies, func(other *api.Key) bool { return namespace.DecodeKey(other) == key })
 }
 
 // isCopyNameLeased ignores a reclaimed lease that was granted after a resent group first wrote the copy.
-func (c *change) isCopyNameLeased(key namespace.Key) bool {
-	_, isHeld := c.GetLease(key)
-	return isHeld && !c.isResentCopy(key)
+func (w *copyWriter) isCopyNameLeased(key namespace.Key) bool {
+	_, isHeld := w.GetLease(key)
+	return isHeld && !w.isResentCopy(key)
 }
 
-func (c *change) isCopyNameFree(key namespace.Key) bool {
-	return !c.isCopyNameLeased(key) && c.getName(key).Head.Inode == nil && !c.hasKey(joinKey(prefixLock, key))
+func (w *copyWriter) isCopyNameFree(key namespace.Key) bool {
+	return !w.isCopyNameLeased(key) && w.getName(key).Head.Inode == nil && !w.hasKey(joinKey(prefixLock, key))
 }
 
-func (c *change) chooseConflictName(conflict *api.Conflict, original *api.Inode) (spelling string) {
-	return c.chooseEligibleConflictName(conflict, original, func(key namespace.Key) bool { return !c.hasKey(formatStemKey(key)) })
+func (w *copyWriter) chooseConflictName(conflict *api.Conflict, original *api.Inode) (spelling string) {
+	return w.chooseEligibleConflictName(conflict, original, func(key namespace.Key) bool { return !w.hasKey(formatStemKey(key)) })
 }
 
-func (c *change) chooseEligibleConflictName(conflict *api.Conflict, original *api.Inode, isEligible func(namespace.Key) bool) (spelling string) {
+func (w *copyWriter) chooseEligibleConflictName(conflict *api.Conflict, original *api.Inode, isEligible func(namespace.Key) bool) (spelling string) {
 	saveTime := time.Unix(0, cmp.Or(conflict.SaveTime, original.ModifyTime))
-	findOrdinal(c.isResent, func(ordinal int, mustBeResent bool) bool {
-		spelling = formatLoneName(c, namespace.FormatConflictName(original, conflict.User, saveTime, ordinal))
-		key := c.newKey(conflict.Original.DirectoryId, spelling)
-		return (!mustBeResent || c.isResentCopy(key)) && c.isCopyNameFree(key) && isEligible(key)
+	findOrdinal(w.isResent, func(ordinal int, mustBeResent bool) bool {
+		spelling = w.formatLoneName(namespace.FormatConflictName(original, conflict.User, saveTime, ordinal))
+		key := w.newKey(conflict.Original.DirectoryId, spelling)
+		return (!mustBeResent || w.isResentCopy(key)) && w.isCopyNameFree(key) && isEligible(key)
 	})
 	return spelling
 }
@@ -88,22 +98,22 @@ func findOrdinal(isResent bool, isUsable func(ordinal int, mustBeResent bool) bo
 	}
 }
 
-func (c *change) resolveConflict(conflictID string) (found bool) {
-	conflict := c.getConflict(conflictID)
+func (t *nameTable) resolveConflict(conflictID string) (found bool) {
+	conflict := t.getConflict(conflictID)
 	if conflict != nil {
 		conflict.Resolved = true
-		c.putConflict("resolution", conflict)
+		t.putConflict("resolution", conflict)
 	}
 	return conflict != nil
 }
 
-func (c *change) putConflict(eventKind string, conflict *api.Conflict) {
-	c.putRecord(joinParts(prefixConflict, conflict.Id), conflict)
-	c.auditConflict(eventKind, conflict)
+func (t *nameTable) putConflict(eventKind string, conflict *api.Conflict) {
+	t.putRecord(joinParts(prefixConflict, conflict.Id), conflict)
+	t.auditConflict(eventKind, conflict)
 }
 
-func (c *change) auditConflict(eventKind string, conflict *api.Conflict) {
-	c.result.Events = append(c.result.Events, Event{
-		Kind: eventKind, Key: namespace.DecodeKey(conflict.Original), Lease: lease.Lease{Holder: c.holder, User: conflict.User}, Conflict: conflict,
+func (t *nameTable) auditConflict(eventKind string, conflict *api.Conflict) {
+	t.result.Events = append(t.result.Events, Event{
+		Kind: eventKind, Key: namespace.DecodeKey(conflict.Original), Lease: lease.Lease{Holder: t.holder, User: conflict.User}, Conflict: conflict,
 	})
 }

@@ -17,26 +17,26 @@ import (
 const maxLimitingVersions = 4096
 
 // restrictCopy decides the permissions of every copy of a file: its own, within the latest ones of the original.
-func (c *change) restrictCopy(conflict *api.Conflict, copied *api.Inode) {
-	if copied.Kind != api.Kind_KIND_FILE || conflict.TreeId == "" && !slices.ContainsFunc(c.groupMutations, (*api.Mutation).GetHasExactPermissions) {
+func (w *copyWriter) restrictCopy(conflict *api.Conflict, copied *api.Inode) {
+	if copied.Kind != api.Kind_KIND_FILE || conflict.TreeId == "" && !slices.ContainsFunc(w.groupMutations, (*api.Mutation).GetHasExactPermissions) {
 		return
 	}
 	key := namespace.DecodeKey(conflict.Original)
 	// An unchanged member of a file set has no mutation, and is its own base.
 	matchesBase := func(version *api.Entry) bool { return version.Inode.ContentId == copied.ContentId }
-	index := slices.IndexFunc(c.groupMutations, func(m *api.Mutation) bool { return namespace.DecodeKey(m.Key) == key })
+	index := slices.IndexFunc(w.groupMutations, func(m *api.Mutation) bool { return namespace.DecodeKey(m.Key) == key })
 	var baseID string
 	if index >= 0 {
-		baseID = c.groupMutations[index].BaseVersionId
+		baseID = w.groupMutations[index].BaseVersionId
 		matchesBase = func(version *api.Entry) bool { return baseID == "" || version.VersionId == baseID }
 	}
 	indexed := &api.EditRecord{ConflictId: conflict.Id}
-	if c.shard.HasLineage {
-		indexed.OriginalVersionId = cmp.Or(getRecord[api.EditRecord](c.View, formatCopyIndexKey(conflict)).GetOriginalVersionId(), baseID)
+	if w.shard.HasLineage {
+		indexed.OriginalVersionId = cmp.Or(getRecord[api.EditRecord](w.View, formatCopyIndexKey(conflict)).GetOriginalVersionId(), baseID)
 	}
-	c.putRecord(formatCopyIndexKey(conflict), indexed)
+	w.putRecord(formatCopyIndexKey(conflict), indexed)
 	if !conflict.Applied {
-		limits := SelectCopyLimits(c.copyLimits, c.groupMutations, key.DirectoryID)
+		limits := SelectCopyLimits(w.copyLimits, w.groupMutations, key.DirectoryID)
 		access.RestrictToDirectories(copied, limits, nil, selectTrustedUID(conflict, copied))
 	}
 	if conflict.Applied || conflict.Cause == api.Conflict_NAME_COLLISION { // the head is this file, or an unrelated one
@@ -44,7 +44,7 @@ func (c *change) restrictCopy(conflict *api.Conflict, copied *api.Inode) {
 	}
 	var newer []*api.Entry
 	hasFile := false
-	c.ScanVersions(key, 0, func(version *api.Entry, wasHead bool) bool {
+	w.ScanVersions(key, 0, func(version *api.Entry, wasHead bool) bool {
 		if !wasHead {
 			return true
 		}
@@ -71,7 +71,7 @@ func SelectCopyLimits(limits []*api.CopyLimit, mutations []*api.Mutation, direct
 }
 
 // MayMakeCopy is false if the shard would now apply request without a visible copy.
-func (v View) MayMakeCopy(request *api.CommitRequest, holder lease.Holder) bool {
+func (v CopyView) MayMakeCopy(request *api.CommitRequest, holder lease.Holder) bool {
 	if request.Resent {
 		return len(request.Outcome.GetCopies()) > 0
 	}
@@ -97,65 +97,75 @@ func selectTrustedUID(conflict *api.Conflict, copied *api.Inode) uint32 {
 }
 
 // scanUnchangedCopies visits the copies of key that nobody has changed, and drops those that are gone from the index.
-func (c *change) scanUnchangedCopies(key namespace.Key, visit func(conflict *api.Conflict, head *api.Entry)) {
+func (w *copyWriter) scanUnchangedCopies(key namespace.Key, visit func(conflict *api.Conflict, head *api.Entry)) {
 	prefix := joinKey(prefixCopyIndex, key)
-	for _, record := range listRecords[api.EditRecord](c.View, prefix, prefix) {
-		conflict := c.getConflict(record.ConflictId)
-		if head := c.getName(namespace.DecodeKey(conflict.GetCopy())).Head; head.ConflictId == record.ConflictId && head.Inode != nil {
+	for _, record := range listRecords[api.EditRecord](w.View, prefix, prefix) {
+		conflict := w.getConflict(record.ConflictId)
+		if head := w.getName(namespace.DecodeKey(conflict.GetCopy())).Head; head.ConflictId == record.ConflictId && head.Inode != nil {
 			visit(conflict, head)
-		} else if !c.shard.HasLineage || !c.isCopy(conflict, head) {
-			c.deleteKey(joinParts(prefix, record.ConflictId))
+		} else if !w.shard.HasLineage || !w.Copies().isCopy(conflict, head) {
+			w.deleteKey(joinParts(prefix, record.ConflictId))
 		}
 	}
 }
 
+// permissionKeeper keeps the restrictions of a group in force, whatever its outcome.
+type permissionKeeper struct {
+	*change
+	names         *nameTable
+	copies        *copyWriter
+	restrictions  *restrictor
+	group         *group
+	sessionCopies *sessionCopier
+}
+
 // restrictExistingCopies takes the readers that m removes from a file off its copies too, except those in use.
 // The leader follows up with the others; see restrictHead.
-func (g *group) restrictExistingCopies(m *api.Mutation) {
-	g.scanUnchangedCopies(namespace.DecodeKey(m.Key), func(conflict *api.Conflict, head *api.Entry) {
+func (k *permissionKeeper) restrictExistingCopies(m *api.Mutation) {
+	k.copies.scanUnchangedCopies(namespace.DecodeKey(m.Key), func(conflict *api.Conflict, head *api.Entry) {
 		key, authorUID := namespace.DecodeKey(conflict.Copy), selectTrustedUID(conflict, head.Inode)
 		isUnrelated := conflict.Cause == api.Conflict_NAME_COLLISION && conflict.User.GetOffice() != m.User.GetOffice()
-		if isUnrelated || g.isCopyNameLeased(key) || g.isLocked(key) || access.AdmitsOnlyReadersOf(head.Inode, m.Inode, authorUID) {
+		if isUnrelated || k.copies.isCopyNameLeased(key) || k.isLocked(key) || access.AdmitsOnlyReadersOf(head.Inode, m.Inode, authorUID) {
 			return
 		}
 		restricted := proto.CloneOf(head)
 		access.Restrict(restricted.Inode, m.Inode, authorUID)
 		restricted.VersionId = identifier.Derive("restricted", head.VersionId, m.VersionId)
-		g.writeHead(key, restricted)
+		k.names.writeHead(key, restricted)
 	})
 }
 
 // promoteRestrictions makes a rejected restriction of a file a save, so that it is applied or becomes a conflict copy.
 // It needs none if the head is as restricted, or if a visible copy has its contents and so receives it.
-func (g *group) promoteRestrictions() {
-	for _, m := range g.mutations {
+func (k *permissionKeeper) promoteRestrictions() {
+	for _, m := range k.group.mutations {
 		if m.isSave || !m.ChangesPermissions || m.GetInode().GetKind() != api.Kind_KIND_FILE {
 			continue
 		}
-		current := g.getName(m.key).Head.Inode
+		current := k.getName(m.key).Head.Inode
 		if current == nil {
-			current = g.findVersion(m.key, m.BaseVersionId).GetInode()
+			current = k.findVersion(m.key, m.BaseVersionId).GetInode()
 		}
 		m.isSave = current == nil || !access.IsWithin(current, m.Inode)
-		g.scanUnchangedCopies(m.key, func(conflict *api.Conflict, head *api.Entry) {
+		k.copies.scanUnchangedCopies(m.key, func(conflict *api.Conflict, head *api.Entry) {
 			m.isSave = m.isSave && (conflict.Applied || conflict.Resolved || head.Inode.ContentId != m.Inode.ContentId)
 		})
 	}
 }
 
 // keepPermissions runs after a group has been applied or rejected.
-func (g *group) keepPermissions() {
-	for _, m := range g.groupMutations {
-		isPartOfMerge := m.CreationVersionId != "" && g.findVersion(namespace.DecodeKey(m.Key), m.CreationVersionId) == nil
+func (k *permissionKeeper) keepPermissions() {
+	for _, m := range k.groupMutations {
+		isPartOfMerge := m.CreationVersionId != "" && k.findVersion(namespace.DecodeKey(m.Key), m.CreationVersionId) == nil
 		if m.Revision >= 4 && m.ChangesPermissions && m.BaseVersionId != "" && !isPartOfMerge {
-			if g.listRejectedPermissions(m); namespace.IsDirectory(m.Inode) {
+			if k.listRejectedPermissions(m); namespace.IsDirectory(m.Inode) {
 				continue
 			}
 		}
 		if m.HasExactPermissions && namespace.IsDirectory(m.Inode) && (m.ChangesPermissions || m.BaseVersionId == "" && m.Inode.FileId != namespace.RootID) {
-			g.mergeDirectoryPermissions(m)
+			k.mergeDirectoryPermissions(m)
 		} else if m.ChangesPermissions && m.GetInode().GetKind() == api.Kind_KIND_FILE {
-			g.restrictExistingCopies(m)
+			k.restrictExistingCopies(m)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // CheckRemovedName returns an error unless the name in request is that of its directory, and holder may remove it.
-func (v View) CheckRemovedName(request *api.RemoveDirectoryRequest, holder lease.Holder) *api.HubError {
+func (v DirectoryView) CheckRemovedName(request *api.RemoveDirectoryRequest, holder lease.Holder) *api.HubError {
 	key := namespace.DecodeKey(request.Name.Key)
 	if err := v.checkDirectoryName(key, request.DirectoryId); err != nil {
 		return err
@@ -23,14 +23,14 @@ func (v View) CheckRemovedName(request *api.RemoveDirectoryRequest, holder lease
 	return v.checkFence(request.Name, holder)
 }
 
-func (v View) checkDirectoryName(key namespace.Key, directoryID string) *api.HubError {
+func (v DirectoryView) checkDirectoryName(key namespace.Key, directoryID string) *api.HubError {
 	if inode := v.getName(key).Head.Inode; !namespace.IsDirectory(inode) || inode.FileId != directoryID {
 		return NewError(api.HubError_NOT_FOUND, "%q is not the directory %s", key, directoryID)
 	}
 	return nil
 }
 
-func (v View) checkFence(name *api.LeaseRef, holder lease.Holder) *api.HubError {
+func (v DirectoryView) checkFence(name *api.LeaseRef, holder lease.Holder) *api.HubError {
 	if key := namespace.DecodeKey(name.Key); !lease.IsCurrent(v, key, holder, name.Fence) {
 		return NewError(api.HubError_STALE_FENCE, "fence %d of %q is not current", name.Fence, key)
 	}
@@ -38,7 +38,7 @@ func (v View) checkFence(name *api.LeaseRef, holder lease.Holder) *api.HubError 
 }
 
 // CheckEmpty returns an error unless the directory is empty.
-func (v View) CheckEmpty(directoryID string) *api.HubError {
+func (v DirectoryView) CheckEmpty(directoryID string) *api.HubError {
 	if !v.IsEmpty(directoryID) {
 		return NewError(api.HubError_NOT_EMPTY, "directory %s is not empty", directoryID)
 	}
@@ -47,7 +47,7 @@ func (v View) CheckEmpty(directoryID string) *api.HubError {
 
 // ListForeignLeases returns up to limit keys in a directory that unexpired sessions other than holder hold.
 // The leases of an expired session stay: its commits restore the directory.
-func (v View) ListForeignLeases(directoryID string, holder lease.Holder, limit int) []namespace.Key {
+func (v LeaseView) ListForeignLeases(directoryID string, holder lease.Holder, limit int) []namespace.Key {
 	var keys []namespace.Key
 	v.ScanLeases(directoryID, func(key namespace.Key, held lease.Lease) bool {
 		if held.Holder != holder && !v.IsExpired(held.Holder) {
@@ -58,181 +58,179 @@ func (v View) ListForeignLeases(directoryID string, holder lease.Holder, limit i
 	return keys
 }
 
+// directoryTable removes, moves and links directories.
+type directoryTable struct {
+	*change
+	names  *nameTable
+	leases *leaseTable
+	copies *copyWriter
+}
+
 // getDepartingDirectory returns the directory that part unlinks in this shard, or nil.
-func (c *change) getDepartingDirectory(part *api.TransactionPart) *api.Inode {
+func (t *directoryTable) getDepartingDirectory(part *api.TransactionPart) *api.Inode {
 	name := cmp.Or(part.GetRemoveDirectory().GetName(), part.GetMoveDirectory().GetSource())
 	if name == nil {
 		return nil
 	}
-	return c.getName(namespace.DecodeKey(name.Key)).Head.Inode
+	return t.getName(namespace.DecodeKey(name.Key)).Head.Inode
 }
 
-func (c *change) prepareRemoval(request *api.RemoveDirectoryRequest) (lockedKeys []namespace.Key, err *api.HubError) {
+func (t *directoryTable) prepareRemoval(request *api.RemoveDirectoryRequest) (lockedKeys []namespace.Key, err *api.HubError) {
 	key := namespace.DecodeKey(request.Name.Key)
-	hasName := c.containsDirectory(key.DirectoryID)
+	hasName := t.containsDirectory(key.DirectoryID)
 	if hasName {
-		if c.blockIfLocked(key) {
+		if t.blockIfLocked(key) {
 			return nil, nil
 		}
-		if err := c.CheckRemovedName(request, c.holder); err != nil {
+		if err := t.Directories().CheckRemovedName(request, t.holder); err != nil {
 			return nil, err
 		}
 		if lockedKeys = append(lockedKeys, key); request.Salvaged {
 			lockedKeys = append(lockedKeys, key.Directory()) // as in prepareCommit
 		}
 	}
-	if c.containsDirectory(request.DirectoryId) {
-		c.scanKeys(joinParts(prefixLock, request.DirectoryId), func(string) bool {
-			c.result.IsBlocked = true
+	if t.containsDirectory(request.DirectoryId) {
+		t.scanKeys(joinParts(prefixLock, request.DirectoryId), func(string) bool {
+			t.result.IsBlocked = true
 			return false
 		})
-		if c.result.IsBlocked {
+		if t.result.IsBlocked {
 			return nil, nil
 		}
-		if err := c.CheckEmpty(request.DirectoryId); err != nil {
+		if err := t.Directories().CheckEmpty(request.DirectoryId); err != nil {
 			return nil, err
 		}
-		if keys := c.ListForeignLeases(request.DirectoryId, c.holder, 1); keys != nil {
+		if keys := t.Leases().ListForeignLeases(request.DirectoryId, t.holder, 1); keys != nil {
 			return nil, NewError(api.HubError_UNAVAILABLE, "%q was granted during the removal of its directory", keys[0])
 		}
 		lockedKeys = append(lockedKeys, namespace.Key{DirectoryID: request.DirectoryId})
 	}
 	if hasName {
-		lease.Materialize(c, key, c.holder, request.Name.Fence)
+		lease.Materialize(t.leases, key, t.holder, request.Name.Fence)
 	}
 	return lockedKeys, nil
 }
 
-func (c *change) removeDirectory(request *api.RemoveDirectoryRequest, decision *api.TransactionDecision) {
-	if key := namespace.DecodeKey(request.Name.Key); c.containsDirectory(key.DirectoryID) {
-		if deletion := (&api.Entry{Fence: request.Name.Fence, SaveTime: cmp.Or(request.SaveTime, c.command.Time), User: request.User}); request.Salvaged {
-			c.writeHubVersion(key, deletion)
+func (t *directoryTable) removeDirectory(request *api.RemoveDirectoryRequest, decision *api.TransactionDecision) {
+	if key := namespace.DecodeKey(request.Name.Key); t.containsDirectory(key.DirectoryID) {
+		if deletion := (&api.Entry{Fence: request.Name.Fence, SaveTime: cmp.Or(request.SaveTime, t.command.Time), User: request.User}); request.Salvaged {
+			t.names.writeHubVersion(key, deletion)
 		} else {
-			c.writeHead(key, deletion)
+			t.names.writeHead(key, deletion)
 		}
 	}
-	if c.containsDirectory(request.DirectoryId) {
-		c.deleteKey(joinParts(prefixRestoration, request.DirectoryId))
-		c.putRecord(joinParts(prefixRemoval, request.DirectoryId),
+	if t.containsDirectory(request.DirectoryId) {
+		t.deleteKey(joinParts(prefixRestoration, request.DirectoryId))
+		t.putRecord(joinParts(prefixRemoval, request.DirectoryId),
 			&api.DirectoryRemoval{TransactionId: decision.TransactionId, Key: request.Name.Key, Directory: decision.Directory})
 	}
 }
 
-func (c *change) prepareMove(request *api.MoveDirectoryRequest) (lockedKeys []namespace.Key, err *api.HubError) {
+func (t *directoryTable) prepareMove(request *api.MoveDirectoryRequest) (lockedKeys []namespace.Key, err *api.HubError) {
 	source, destination := namespace.DecodeKey(request.Source.Key), namespace.DecodeKey(request.Destination.Key)
-	if c.blockIfLocked(source, destination) {
+	if t.blockIfLocked(source, destination) {
 		return nil, nil
 	}
 	var names []*api.LeaseRef
-	if c.containsDirectory(source.DirectoryID) {
-		if err := cmp.Or(c.checkDirectoryName(source, request.DirectoryId), c.checkFence(request.Source, c.holder)); err != nil {
+	if t.containsDirectory(source.DirectoryID) {
+		if err := cmp.Or(t.Directories().checkDirectoryName(source, request.DirectoryId), t.Directories().checkFence(request.Source, t.holder)); err != nil {
 			return nil, err
 		}
 		names = append(names, request.Source)
 	}
-	if c.containsDirectory(destination.DirectoryID) && destination != source {
-		if err := c.checkFence(request.Destination, c.holder); err != nil {
+	if t.containsDirectory(destination.DirectoryID) && destination != source {
+		if err := t.Directories().checkFence(request.Destination, t.holder); err != nil {
 			return nil, err
 		}
-		if c.getName(destination).Head.Inode != nil {
+		if t.getName(destination).Head.Inode != nil {
 			return nil, NewError(api.HubError_EXISTS, "%q exists", destination)
 		}
-		if c.GetRemoval(destination.DirectoryID) != nil {
+		if t.GetRemoval(destination.DirectoryID) != nil {
 			return nil, NewError(api.HubError_NOT_FOUND, "directory %s has been removed", destination.DirectoryID)
 		}
 		names = append(names, request.Destination)
 	}
 	for _, name := range names {
 		key := namespace.DecodeKey(name.Key)
-		lease.Materialize(c, key, c.holder, name.Fence)
-		c.setAnnounced(key, true)
+		lease.Materialize(t.leases, key, t.holder, name.Fence)
+		t.names.setAnnounced(key, true)
 		lockedKeys = append(lockedKeys, key)
 	}
 	return lockedKeys, nil
 }
 
-func (c *change) moveDirectory(request *api.MoveDirectoryRequest, directory *api.Inode) {
+func (t *directoryTable) moveDirectory(request *api.MoveDirectoryRequest, directory *api.Inode) {
 	source, destination := namespace.DecodeKey(request.Source.Key), namespace.DecodeKey(request.Destination.Key)
-	if c.containsDirectory(source.DirectoryID) && destination != source {
-		c.writeHead(source, &api.Entry{Fence: request.Source.Fence, SaveTime: c.command.Time, User: request.User})
-		c.nameIndex[source].directoryDestination = &api.Key{DirectoryId: destination.DirectoryID, Name: request.DestinationSpelling}
+	if t.containsDirectory(source.DirectoryID) && destination != source {
+		t.names.writeHead(source, &api.Entry{Fence: request.Source.Fence, SaveTime: t.command.Time, User: request.User})
+		t.names.markDirectoryDeparture(source, &api.Key{DirectoryId: destination.DirectoryID, Name: request.DestinationSpelling})
 	}
-	if c.containsDirectory(destination.DirectoryID) {
+	if t.containsDirectory(destination.DirectoryID) {
 		moved := proto.CloneOf(directory)
 		moved.Name = request.DestinationSpelling
-		if c.shard.HasLineage && destination != source {
-			c.recordMoves(destination, &api.Move{Key: request.Source.Key, Id: directory.FileId, IsArrival: true})
+		if t.shard.HasLineage && destination != source {
+			t.names.recordMoves(destination, &api.Move{Key: request.Source.Key, Id: directory.FileId, IsArrival: true})
 		}
-		c.writeHead(destination, &api.Entry{
-			Inode: moved, VersionId: identifier.Derive("move", c.holder.Office, request.OperationId),
-			Fence: request.Destination.Fence, SaveTime: c.command.Time, User: request.User,
+		t.names.writeHead(destination, &api.Entry{
+			Inode: moved, VersionId: identifier.Derive("move", t.holder.Office, request.OperationId),
+			Fence: request.Destination.Fence, SaveTime: t.command.Time, User: request.User,
 		})
-		c.nameIndex[destination].isDirectoryArrival = true
+		t.names.markDirectoryArrival(destination)
 	}
 }
 
 // startRestoration makes the leader link the directory again if it has been removed.
-func (c *change) startRestoration(directoryID string, user *api.User) {
-	if removal := c.GetRemoval(directoryID); removal != nil && removal.RestoringUser == nil {
-		removal.RestoringUser, removal.RestoreTime = cmp.Or(user, &api.User{}), c.command.Time
-		c.putRecord(joinParts(prefixRemoval, directoryID), removal)
-		c.setValue(joinParts(prefixRestoration, directoryID), nil)
+func (t *nameTable) startRestoration(directoryID string, user *api.User) {
+	if removal := t.GetRemoval(directoryID); removal != nil && removal.RestoringUser == nil {
+		removal.RestoringUser, removal.RestoreTime = cmp.Or(user, &api.User{}), t.command.Time
+		t.putRecord(joinParts(prefixRemoval, directoryID), removal)
+		t.setValue(joinParts(prefixRestoration, directoryID), nil)
 	}
 }
 
-func (c *change) reportRestoration(directoryID string) {
-	if c.hasKey(joinParts(prefixRestoration, directoryID)) {
-		c.result.Restoring = append(c.result.Restoring, directoryID)
+func (t *nameTable) reportRestoration(directoryID string) {
+	if t.hasKey(joinParts(prefixRestoration, directoryID)) {
+		t.result.Restoring = append(t.result.Restoring, directoryID)
 	}
 }
 
 // relinkDirectory links a removed directory once, under a conflict name if its own has been reused.
-func (c *change) relinkDirectory(removal *api.DirectoryRemoval) {
+func (t *directoryTable) relinkDirectory(removal *api.DirectoryRemoval) {
 	key := namespace.DecodeKey(removal.Key)
 	operationID := identifier.Derive("relink", removal.TransactionId)
 	if removal.ParentCopy != nil {
-		c.createTreeCopy(removal.ParentCopy, removal.RestoringUser)
+		t.createTreeCopy(removal.ParentCopy, removal.RestoringUser)
 	}
-	if c.GetOutcome(c.holder.Office, operationID) == nil {
+	if t.GetOutcome(t.holder.Office, operationID) == nil {
 		// After the restore of a backup, a witness has linked the directories of a copy that its branch then makes again.
-		isLinked := removal.IsDocumentCopy && c.GetBackupRestorePosition() != 0 && c.GetLink(removal.Directory.FileId) != nil
-		if !isLinked && (c.blockIfLocked(key) || c.runBehindBarrier(func() { c.writeRestoredLink(key, removal, operationID) }) == nil) {
+		isLinked := removal.IsDocumentCopy && t.Offices().GetBackupRestorePosition() != 0 && t.GetLink(removal.Directory.FileId) != nil
+		if !isLinked && (t.blockIfLocked(key) || t.names.runBehindBarrier(func() { t.writeRestoredLink(key, removal, operationID) }) == nil) {
 			return
 		}
-		c.putOutcome(operationID, &api.OutcomeRecord{})
+		t.putOutcome(operationID, &api.OutcomeRecord{})
 	}
-	c.reportRestoration(key.DirectoryID)
+	t.names.reportRestoration(key.DirectoryID)
 }
 
-func (c *change) writeRestoredLink(key namespace.Key, removal *api.DirectoryRemoval, versionID string) {
-	version := &api.Entry{Inode: c.restrictRestoredDirectory(removal), VersionId: versionID, SaveTime: c.command.Time, User: removal.RestoringUser}
+func (t *directoryTable) writeRestoredLink(key namespace.Key, removal *api.DirectoryRemoval, versionID string) {
+	version := &api.Entry{Inode: t.Directories().restrictRestoredDirectory(removal), VersionId: versionID, SaveTime: t.command.Time, User: removal.RestoringUser}
 	if removal.IsDocumentCopy {
-		key, version.Inode = c.nameDocumentCopy(removal)
-	} else if c.getName(key).Head.Inode != nil {
+		key, version.Inode = t.nameDocumentCopy(removal)
+	} else if t.getName(key).Head.Inode != nil {
 		// The name must not depend on the time of the attempt, or each attempt would announce another.
-		c.writeCopy(&api.Conflict{
+		t.copies.writeCopy(&api.Conflict{
 			Id: versionID, Original: removal.Key, User: removal.RestoringUser, SaveTime: removal.RestoreTime,
 			Cause: api.Conflict_NAME_COLLISION,
 		}, version)
 		return
 	}
-	c.writeHubVersion(key, version)
+	t.names.writeHubVersion(key, version)
 }
 
-// writeHubVersion writes a head that the hub has decided on, under the current fence of key or else a new one.
-func (c *change) writeHubVersion(key namespace.Key, version *api.Entry) {
-	if held, isHeld := lease.Find(c, key); isHeld {
-		version.Fence = held.Fence
-	} else {
-		version.Fence = c.AllocateFence()
-	}
-	c.writeHead(key, version)
-}
-
-func (c *change) completeRestoration(removal *api.DirectoryRemoval) {
+func (t *directoryTable) completeRestoration(removal *api.DirectoryRemoval) {
 	directoryID := removal.Directory.FileId
-	if c.GetRemoval(directoryID).GetTransactionId() == removal.TransactionId {
-		c.deleteKey(joinParts(prefixRemoval, directoryID))
-		c.deleteKey(joinParts(prefixRestoration, directoryID))
+	if t.GetRemoval(directoryID).GetTransactionId() == removal.TransactionId {
+		t.deleteKey(joinParts(prefixRemoval, directoryID))
+		t.deleteKey(joinParts(prefixRestoration, directoryID))
 	}
 }

@@ -30,7 +30,7 @@ func formatIncompleteTreeKey(id string) string { return joinParts(prefixCopied, 
 func getAuthor(version *api.Entry) *api.User { return cmp.Or(version.Inode.Author, version.User) }
 
 // requestDocumentCopy returns false if m is in no document directory, or its leader does not expect a copy of unseen.
-func (g *group) requestDocumentCopy(m *mutation, unseen *api.Entry) bool {
+func (p *preserver) requestDocumentCopy(m *mutation, unseen *api.Entry) bool {
 	if !MayCopyDocument(m.Mutation) || m.Replaced.VersionId != unseen.VersionId {
 		return false
 	}
@@ -38,12 +38,12 @@ func (g *group) requestDocumentCopy(m *mutation, unseen *api.Entry) bool {
 	if displaced := m.Replaced.Displaced; displaced != nil {
 		source.Key, source.CommitTime, source.Client = displaced.Key, displaced.CommitTime, displaced.Client
 	}
-	g.listVersion(m.key, unseen, api.Conflict_UNSEEN_HEAD)
+	p.copies.listVersion(m.key, unseen, api.Conflict_UNSEEN_HEAD)
 	id := deriveUnseenID(m.key, unseen.VersionId)
-	document := &api.DocumentCopy{Id: id, Key: m.Key, Unseen: source, Saver: m.User, SaverClient: m.Client, SaveTime: m.SaveTime, CommitTime: g.command.Time}
+	document := &api.DocumentCopy{Id: id, Key: m.Key, Unseen: source, Saver: m.User, SaverClient: m.Client, SaveTime: m.SaveTime, CommitTime: p.command.Time}
 	advanceCopyTime(document, source)
-	document.OmitsLaterSaves = g.revision >= 3 && document.LocalSaveTime < m.SaveTime // unless the office's clock has stepped back
-	g.putRecord(formatPendingCopyKey(id), document)
+	document.OmitsLaterSaves = p.group.revision >= 3 && document.LocalSaveTime < m.SaveTime // unless the office's clock has stepped back
+	p.putRecord(formatPendingCopyKey(id), document)
 	return true
 }
 
@@ -51,9 +51,9 @@ func (g *group) requestDocumentCopy(m *mutation, unseen *api.Entry) bool {
 func MayCopyDocument(m *api.Mutation) bool { return m.DocumentRoot != nil && m.Replaced.GetVisible() }
 
 // ListPendingCopies returns up to limit copies that are not settled.
-func (v View) ListPendingCopies(limit int) (pending []*api.DocumentCopy) {
+func (v CopyView) ListPendingCopies(limit int) (pending []*api.DocumentCopy) {
 	prefix := joinParts(prefixCopied, "pending")
-	scanRecords(v, prefix, prefix, func(_ string, document *api.DocumentCopy) bool {
+	scanRecords(v.View, prefix, prefix, func(_ string, document *api.DocumentCopy) bool {
 		pending = append(pending, document)
 		return len(pending) < limit
 	})
@@ -61,12 +61,14 @@ func (v View) ListPendingCopies(limit int) (pending []*api.DocumentCopy) {
 }
 
 // GetLastDocumentCopy returns nil if no copy of the directory has begun.
-func (v View) GetLastDocumentCopy(rootID string) *api.DocumentCopy {
-	return getRecord[api.DocumentCopy](v, formatLastCopyKey(rootID))
+func (v CopyView) GetLastDocumentCopy(rootID string) *api.DocumentCopy {
+	return getRecord[api.DocumentCopy](v.View, formatLastCopyKey(rootID))
 }
 
 // IsTreeIncomplete reports whether the copy with treeID is still being written.
-func (v View) IsTreeIncomplete(treeID string) bool { return v.hasKey(formatIncompleteTreeKey(treeID)) }
+func (v CopyView) IsTreeIncomplete(treeID string) bool {
+	return v.hasKey(formatIncompleteTreeKey(treeID))
+}
 
 // DeriveDirectoryCopyID returns the ID of a directory's copy in document. It belongs to the shard of directoryID.
 func DeriveDirectoryCopyID(document *api.DocumentCopy, directoryID string, shardCount uint32) string {
@@ -74,17 +76,19 @@ func DeriveDirectoryCopyID(document *api.DocumentCopy, directoryID string, shard
 }
 
 // HasDirectoryCopy reports whether a log entry has created the directory copyID.
-func (v View) HasDirectoryCopy(copyID string) bool { return v.hasKey(joinParts(prefixCopied, copyID)) }
+func (v CopyView) HasDirectoryCopy(copyID string) bool {
+	return v.hasKey(joinParts(prefixCopied, copyID))
+}
 
 // ScanBeforeSave visits the members and subdirectories that the directory of part had before the outdated save, until visit returns false.
-func (v View) ScanBeforeSave(part *api.DirectoryCopy, visit func(version *api.Entry) bool) {
+func (v CopyView) ScanBeforeSave(part *api.DirectoryCopy, visit func(version *api.Entry) bool) {
 	document, directoryID, hasMore := part.Document, part.Directory.Inode.FileId, true
 	isBeforeSave := func(version *api.Entry) bool { return !isPartOfSave(version, document) }
 	if prefix := joinParts(prefixCopied, "base", directoryID); IsCopyOfBranch(document) {
-		scanRecords(v, prefix, prefix, func(_ string, first *api.Mutation) bool {
+		scanRecords(v.View, prefix, prefix, func(_ string, first *api.Mutation) bool {
 			base := v.findVersion(namespace.DecodeKey(first.Key), first.BaseVersionId)
 			if base != nil && !isBeforeSave((&mutation{Mutation: first}).newVersion(0)) &&
-				v.findLastHead(namespace.Key{DirectoryID: directoryID, Name: first.Key.Name}, 0, isBeforeSave) == nil {
+				v.History().findLastHead(namespace.Key{DirectoryID: directoryID, Name: first.Key.Name}, 0, isBeforeSave) == nil {
 				hasMore = visit(base)
 			}
 			return hasMore
@@ -93,11 +97,11 @@ func (v View) ScanBeforeSave(part *api.DirectoryCopy, visit func(version *api.En
 	if !hasMore {
 		return
 	}
-	v.scanHeads(directoryID, func(key namespace.Key, _ *api.Entry) bool {
+	v.History().scanHeads(directoryID, func(key namespace.Key, _ *api.Entry) bool {
 		if key == namespace.DecodeKey(document.Unseen.Key) {
 			return visit(document.Unseen)
 		}
-		version := v.findLastHead(key, 0, isBeforeSave)
+		version := v.History().findLastHead(key, 0, isBeforeSave)
 		if version.GetInode() == nil || version.Hidden || namespace.HasMutexExtension(key.Name) || namespace.IsConflictName(key.Name) ||
 			namespace.IsDirectory(version.Inode) && !namespace.IsDocumentSubdirectory(key.Name) {
 			return true
@@ -107,11 +111,11 @@ func (v View) ScanBeforeSave(part *api.DirectoryCopy, visit func(version *api.En
 }
 
 // recordReplacedBases lets ScanBeforeSave find the members that target, a new copy of set, gets only in their changed state.
-func (g *group) recordReplacedBases(set *fileSet, target *setCopy) {
+func (s *setCopier) recordReplacedBases(set *fileSet, target *setCopy) {
 	for _, name := range set.names {
 		if mutations := set.mutations[name]; mutations != nil && mutations[0].DocumentRoot != nil && mutations[0].BaseVersionId != "" {
 			first := mutations[0]
-			g.putRecord(joinParts(prefixCopied, "base", target.CopyDirectoryId, name),
+			s.putRecord(joinParts(prefixCopied, "base", target.CopyDirectoryId, name),
 				&api.Mutation{Key: first.Key, BaseVersionId: first.BaseVersionId, User: first.User, Client: first.Client, SaveTime: first.SaveTime})
 		}
 	}
@@ -145,10 +149,10 @@ func advanceCopyTime(document *api.DocumentCopy, version *api.Entry) {
 
 // ReadCopyTimes returns the document of part, advanced to the last changes that others made in its directory before the save.
 // They may build on the saver's earlier ones.
-func (v View) ReadCopyTimes(part *api.DirectoryCopy) *api.DocumentCopy {
+func (v CopyView) ReadCopyTimes(part *api.DirectoryCopy) *api.DocumentCopy {
 	document := proto.CloneOf(part.Document)
-	v.scanHeads(part.Directory.Inode.FileId, func(key namespace.Key, _ *api.Entry) bool {
-		version := v.findLastHead(key, 0, func(version *api.Entry) bool { return !isPartOfSave(version, part.Document) })
+	v.History().scanHeads(part.Directory.Inode.FileId, func(key namespace.Key, _ *api.Entry) bool {
+		version := v.History().findLastHead(key, 0, func(version *api.Entry) bool { return !isPartOfSave(version, part.Document) })
 		if version == nil || namespace.HasMutexExtension(key.Name) || namespace.IsConflictName(key.Name) || isBySaver(version, document.Unseen, document.Saver, document.SaverClient) {
 			return true
 		}
@@ -161,20 +165,20 @@ func (v View) ReadCopyTimes(part *api.DirectoryCopy) *api.DocumentCopy {
 }
 
 // HadDirectory reports whether key has been the name of the directory with directoryID.
-func (v View) HadDirectory(key namespace.Key, directoryID string) bool {
+func (v HistoryView) HadDirectory(key namespace.Key, directoryID string) bool {
 	return v.findLastHead(key, 0, func(version *api.Entry) bool { return version.Inode.GetFileId() == directoryID }) != nil
 }
 
 // scanHeads visits the names of a directory, deleted ones included, until visit returns false.
-func (v View) scanHeads(directoryID string, visit func(key namespace.Key, head *api.Entry) bool) {
+func (v HistoryView) scanHeads(directoryID string, visit func(key namespace.Key, head *api.Entry) bool) {
 	prefix := joinParts(prefixName, directoryID)
-	scanRecords(v, prefix, prefix, func(storedKey string, record *api.NameRecord) bool {
+	scanRecords(v.View, prefix, prefix, func(storedKey string, record *api.NameRecord) bool {
 		return visit(splitKey(prefixName, storedKey), record.Head)
 	})
 }
 
 // findLastHead returns the newest version of key that has been its head and matches, or nil. For before see ScanVersions.
-func (v View) findLastHead(key namespace.Key, before uint64, isMatch func(*api.Entry) bool) (found *api.Entry) {
+func (v HistoryView) findLastHead(key namespace.Key, before uint64, isMatch func(*api.Entry) bool) (found *api.Entry) {
 	remaining := maxLimitingVersions
 	v.ScanVersions(key, before, func(version *api.Entry, wasHead bool) bool {
 		if remaining--; wasHead && isMatch(version) {
@@ -185,48 +189,56 @@ func (v View) findLastHead(key namespace.Key, before uint64, isMatch func(*api.E
 	return found
 }
 
-func (c *change) runDocumentCopyStep(step *api.DocumentCopyStep) {
+// documentCopier applies the steps in which a leader copies a document directory.
+type documentCopier struct {
+	*change
+	names       *nameTable
+	copies      *copyWriter
+	directories *directoryTable
+}
+
+func (d *documentCopier) runDocumentCopyStep(step *api.DocumentCopyStep) {
 	switch body := step.Body.(type) {
 	case *api.DocumentCopyStep_Store_:
-		if rootID := body.Store.Document.Root.Inode.FileId; c.GetLastDocumentCopy(rootID).GetId() == body.Store.PreviousId {
-			c.putRecord(formatLastCopyKey(rootID), body.Store.Document)
+		if rootID := body.Store.Document.Root.Inode.FileId; d.Copies().GetLastDocumentCopy(rootID).GetId() == body.Store.PreviousId {
+			d.putRecord(formatLastCopyKey(rootID), body.Store.Document)
 		}
 	case *api.DocumentCopyStep_Write:
-		c.runBehindBarrier(func() { c.writeDirectoryCopy(body.Write) })
+		d.names.runBehindBarrier(func() { d.writeDirectoryCopy(body.Write) })
 	case *api.DocumentCopyStep_CompleteId:
-		c.deleteKey(formatIncompleteTreeKey(body.CompleteId))
+		d.deleteKey(formatIncompleteTreeKey(body.CompleteId))
 	case *api.DocumentCopyStep_Settle_:
-		c.runBehindBarrier(func() { c.settleCopies(body.Settle) })
+		d.names.runBehindBarrier(func() { d.settleCopies(body.Settle) })
 	}
 }
 
-func (c *change) settleCopies(settled *api.DocumentCopyStep_Settle) {
+func (d *documentCopier) settleCopies(settled *api.DocumentCopyStep_Settle) {
 	for _, id := range settled.Ids {
-		if pending := getRecord[api.DocumentCopy](c.View, formatPendingCopyKey(id)); pending != nil && slices.Contains(settled.UncopiedIds, id) {
-			c.writeUnseenCopy(pending.Key, id, pending.Unseen)
+		if pending := getRecord[api.DocumentCopy](d.View, formatPendingCopyKey(id)); pending != nil && slices.Contains(settled.UncopiedIds, id) {
+			d.copies.writeUnseenCopy(pending.Key, id, pending.Unseen)
 		}
-		c.deleteKey(formatPendingCopyKey(id))
+		d.deleteKey(formatPendingCopyKey(id))
 	}
 }
 
 // writeDirectoryCopy requires that the copy of the parent is linked.
-func (c *change) writeDirectoryCopy(part *api.DirectoryCopy) {
+func (d *documentCopier) writeDirectoryCopy(part *api.DirectoryCopy) {
 	document, sourceID, author := part.Document, part.Directory.Inode.FileId, getAuthor(part.Document.Unseen)
-	copyID := DeriveDirectoryCopyID(document, sourceID, c.machine.ShardCount)
-	if c.HasDirectoryCopy(copyID) {
+	copyID := DeriveDirectoryCopyID(document, sourceID, d.machine.ShardCount)
+	if d.Copies().HasDirectoryCopy(copyID) {
 		return
 	}
 	removal := &api.DirectoryRemoval{TransactionId: copyID, Key: part.Directory.Key, Directory: proto.CloneOf(part.Directory.Inode), IsDocumentCopy: true}
 	removal.Directory.FileId = copyID
 	presentID := document.PresentRootId
 	if sourceID != document.Root.Inode.FileId {
-		parentCopyID := DeriveDirectoryCopyID(document, part.Directory.Key.DirectoryId, c.machine.ShardCount)
+		parentCopyID := DeriveDirectoryCopyID(document, part.Directory.Key.DirectoryId, d.machine.ShardCount)
 		presentID, removal.ParentCopy = "", &api.DirectoryRemoval{Directory: &api.Inode{FileId: parentCopyID}}
 	}
-	c.createTreeCopy(removal, author)
-	c.setValue(formatIncompleteTreeKey(document.Id), nil)
+	d.directories.createTreeCopy(removal, author)
+	d.setValue(formatIncompleteTreeKey(document.Id), nil)
 	var files []*api.Entry
-	c.ScanBeforeSave(part, func(version *api.Entry) bool {
+	d.Copies().ScanBeforeSave(part, func(version *api.Entry) bool {
 		if namespace.HasContents(version.Inode) {
 			files = append(files, version)
 		}
@@ -235,16 +247,16 @@ func (c *change) writeDirectoryCopy(part *api.DirectoryCopy) {
 	for _, version := range files[:min(len(files), MaxCopiedMembers)] {
 		key, spelling := namespace.DecodeKey(version.Key), version.Inode.Name
 		original := version.Key
-		if branch := c.getConflict(version.ConflictId); branch != nil && IsCopyOfBranch(document) {
+		if branch := d.getConflict(version.ConflictId); branch != nil && IsCopyOfBranch(document) {
 			original = branch.Original
 		}
-		copyKey := c.writeCopy(&api.Conflict{
-			Id: identifier.Derive(copyID, key.Name), SetId: copyID, TreeId: document.Id, Original: original, Copy: c.newKey(copyID, spelling).Encode(),
+		copyKey := d.copies.writeCopy(&api.Conflict{
+			Id: identifier.Derive(copyID, key.Name), SetId: copyID, TreeId: document.Id, Original: original, Copy: d.newKey(copyID, spelling).Encode(),
 			OriginalPath: spelling, CopyPath: spelling, User: author, SaveTime: document.Unseen.SaveTime, Cause: api.Conflict_UNSEEN_HEAD,
 			PresentDirectoryId: presentID, IsSetIncomplete: len(files) > MaxCopiedMembers,
 		}, &api.Entry{Inode: version.Inode, VersionId: version.VersionId, SaveTime: version.SaveTime, User: author})
 		if key.DirectoryID == sourceID {
-			c.putRecord(formatPreservedKey(key, version.VersionId), copyKey)
+			d.putRecord(formatPreservedKey(key, version.VersionId), copyKey)
 		}
 	}
 }

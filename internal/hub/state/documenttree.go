@@ -13,26 +13,26 @@ import (
 	"leasefs/internal/core/namespace"
 )
 
-func (g *group) deriveTreeID(tree *api.DocumentTree) string {
-	return namespace.DeriveTreeCopyID(g.holder.Office, tree.Id)
+func (c *setChecker) deriveTreeID(tree *api.DocumentTree) string {
+	return namespace.DeriveTreeCopyID(c.holder.Office, tree.Id)
 }
 
 // deriveTreeSetID returns the SetId of the first copy of a directory of tree.
-func (g *group) deriveTreeSetID(tree *api.DocumentTree, directoryID string) string {
-	return namespace.DeriveTreeSetID(g.holder.Office, tree.Id, directoryID)
+func (c *setChecker) deriveTreeSetID(tree *api.DocumentTree, directoryID string) string {
+	return namespace.DeriveTreeSetID(c.holder.Office, tree.Id, directoryID)
 }
 
 // getTreeID returns the TreeId for the conflicts of target, or "" unless that belongs to a copy of a whole document directory.
 // A second copy of one directory does not.
-func (g *group) getTreeID(set *fileSet, target *setCopy) string {
+func (s *setCopier) getTreeID(set *fileSet, target *setCopy) string {
 	switch {
 	case set.isWholeDocument:
 		return target.SetId
 	case set.Tree == nil || set.lacksAncestors():
 		return ""
-	case target.SetId == g.deriveTreeSetID(set.Tree, set.DirectoryId):
-		return g.deriveTreeID(set.Tree)
-	case g.known != nil || slices.ContainsFunc(g.requestedSets, func(other *api.FileSet) bool {
+	case target.SetId == s.sets.deriveTreeSetID(set.Tree, set.DirectoryId):
+		return s.sets.deriveTreeID(set.Tree)
+	case s.group.known != nil || slices.ContainsFunc(s.group.requestedSets, func(other *api.FileSet) bool {
 		return other.Tree.GetId() == set.Tree.Id && other.DirectoryId != set.DirectoryId
 	}):
 		return ""
@@ -46,8 +46,8 @@ func (s *fileSet) lacksAncestors() bool {
 }
 
 // isCopyIncomplete reports whether keeping target would leave other files of the original beside it.
-func (g *group) isCopyIncomplete(set *fileSet, target *setCopy) bool {
-	return set.isIncomplete || set.Tree.GetIsOversized() || g.revision >= 2 && set.Stem == "" && g.getTreeID(set, target) == ""
+func (s *setCopier) isCopyIncomplete(set *fileSet, target *setCopy) bool {
+	return set.isIncomplete || set.Tree.GetIsOversized() || s.group.revision >= 2 && set.Stem == "" && s.getTreeID(set, target) == ""
 }
 
 // OfficeState selects the versions that an office had at a feed position, or has made itself.
@@ -66,14 +66,14 @@ func GetOrphanTime(tree *api.DocumentTree) int64 {
 }
 
 // findKnownHead returns head, or else the last head of key, that is in office. It may return nil.
-func (v View) findKnownHead(key namespace.Key, head *api.Entry, office OfficeState) *api.Entry {
+func (v HistoryView) findKnownHead(key namespace.Key, head *api.Entry, office OfficeState) *api.Entry {
 	isKnown := func(version *api.Entry) bool {
 		if getFirstPosition(version) <= office.FeedPosition ||
 			version.User.GetOffice() == office.Office && (office.OrphanTime == 0 || version.SaveTime < office.OrphanTime) {
 			return true
 		}
 		// An announcement raises the position of a deletion, but not its time.
-		return version.Inode == nil && slices.ContainsFunc(getRecord[api.FeedRecord](v, joinNumber(prefixFeed, office.FeedPosition)).GetEntries(),
+		return version.Inode == nil && slices.ContainsFunc(getRecord[api.FeedRecord](v.View, joinNumber(prefixFeed, office.FeedPosition)).GetEntries(),
 			func(received *api.Entry) bool { return received.CommitTime >= version.CommitTime })
 	}
 	if isKnown(head) {
@@ -84,7 +84,7 @@ func (v View) findKnownHead(key namespace.Key, head *api.Entry, office OfficeSta
 
 // ListKnownSubdirectories returns up to limit subdirectories of a document that are in office,
 // and counts the files beside them. If key has a name, it returns only the directory with that name.
-func (v View) ListKnownSubdirectories(key namespace.Key, office OfficeState, limit int) (subdirectories []*api.Entry, fileCount uint64) {
+func (v HistoryView) ListKnownSubdirectories(key namespace.Key, office OfficeState, limit int) (subdirectories []*api.Entry, fileCount uint64) {
 	visit := func(child namespace.Key, head *api.Entry) bool {
 		if known := v.findKnownHead(child, head, office); namespace.HasContents(known.GetInode()) {
 			fileCount++
@@ -106,12 +106,12 @@ func (c *change) isWholeDocument(set *api.FileSet) bool {
 	if set.Tree != nil || !namespace.IsDocumentDirectory(set.DocumentDirectory.GetKey().GetName()) {
 		return false
 	}
-	subdirectories, _ := c.ListKnownSubdirectories(namespace.Key{DirectoryID: set.DirectoryId}, OfficeState{Office: c.holder.Office, FeedPosition: set.FeedPosition}, 1)
+	subdirectories, _ := c.History().ListKnownSubdirectories(namespace.Key{DirectoryID: set.DirectoryId}, OfficeState{Office: c.holder.Office, FeedPosition: set.FeedPosition}, 1)
 	return subdirectories == nil
 }
 
 // checkTreesAreDescribed returns an error if request has outlasted a lease, and has only some directories of a document. request may be nil.
-func (c *change) checkTreesAreDescribed(request *api.CommitRequest) *api.HubError {
+func (c *committer) checkTreesAreDescribed(request *api.CommitRequest) *api.HubError {
 	for _, set := range request.GetFileSets() {
 		if !set.RequiresTree || request.Outcome != nil || !c.containsDirectory(set.DirectoryId) {
 			continue
@@ -127,72 +127,72 @@ func (c *change) checkTreesAreDescribed(request *api.CommitRequest) *api.HubErro
 }
 
 // newTreeSave stands for a save in another directory of the tree of set. It returns nil if there is none.
-func (g *group) newTreeSave(set *fileSet) *mutation {
-	if set.Tree.GetUser() == nil || set.Tree.IsOversized || g.lacksTreeSave || set.lacksAncestors() {
+func (c *setChecker) newTreeSave(set *fileSet) *mutation {
+	if set.Tree.GetUser() == nil || set.Tree.IsOversized || c.lacksTreeSave || set.lacksAncestors() {
 		return nil
 	}
 	return &mutation{Mutation: &api.Mutation{VersionId: set.BranchId, User: set.Tree.User, SaveTime: set.Tree.SaveTime}, key: set.getKey("")}
 }
 
 // newDocumentCopy returns the record of a copy of original, whose ID is directoryID. ancestors are those of DocumentTree.
-func (g *group) newDocumentCopy(setID, directoryID string, original *api.Entry, tree *api.DocumentTree, ancestors []*api.Entry) *api.DirectoryRemoval {
-	shardCount := g.machine.ShardCount
+func (p *setPlacer) newDocumentCopy(setID, directoryID string, original *api.Entry, tree *api.DocumentTree, ancestors []*api.Entry) *api.DirectoryRemoval {
+	shardCount := p.machine.ShardCount
 	directory := proto.CloneOf(original.Inode)
 	directory.FileId = namespace.DeriveCopyDirectoryID(setID, directoryID, shardCount)
 	removal := &api.DirectoryRemoval{TransactionId: setID, Key: original.Key, Directory: directory, IsDocumentCopy: true}
 	if parentID := original.Key.DirectoryId; len(ancestors) > 0 {
-		removal.ParentCopy = g.newDocumentCopy(g.deriveTreeSetID(tree, parentID), parentID, ancestors[0], tree, ancestors[1:])
+		removal.ParentCopy = p.newDocumentCopy(p.sets.deriveTreeSetID(tree, parentID), parentID, ancestors[0], tree, ancestors[1:])
 	}
 	return removal
 }
 
 // createTreeCopy makes the leader link the directory of removal, even if it stays empty. Only the first call has an effect.
-func (c *change) createTreeCopy(removal *api.DirectoryRemoval, user *api.User) {
+func (t *directoryTable) createTreeCopy(removal *api.DirectoryRemoval, user *api.User) {
 	directoryID := removal.Directory.FileId
-	if createdKey := joinParts(prefixCopied, directoryID); !c.hasKey(createdKey) {
-		c.setValue(createdKey, nil)
-		c.putRecord(joinParts(prefixRemoval, directoryID), removal)
-		c.startRestoration(directoryID, user)
+	if createdKey := joinParts(prefixCopied, directoryID); !t.hasKey(createdKey) {
+		t.setValue(createdKey, nil)
+		t.putRecord(joinParts(prefixRemoval, directoryID), removal)
+		t.names.startRestoration(directoryID, user)
 	}
-	c.reportRestoration(directoryID)
+	t.names.reportRestoration(directoryID)
 }
 
 // hasForeignSubdirectory reports whether another office has linked a directory in a set without a stem since its feed position.
-func (g *group) hasForeignSubdirectory(set *fileSet) (isFound bool) {
-	if set.Stem != "" || g.revision < 2 {
+func (c *setChecker) hasForeignSubdirectory(set *fileSet) (isFound bool) {
+	if set.Stem != "" || c.group.revision < 2 {
 		return false
 	}
 	prefix, remaining := joinParts(prefixName, set.DirectoryId), MaxCopiedMembers
-	scanRecords(g.View, prefix, prefix, func(_ string, record *api.NameRecord) bool {
+	scanRecords(c.View, prefix, prefix, func(_ string, record *api.NameRecord) bool {
 		head := record.Head
-		isFound = namespace.IsDirectory(head.Inode) && getFirstPosition(head) > set.FeedPosition && head.User.GetOffice() != g.holder.Office
+		isFound = namespace.IsDirectory(head.Inode) && getFirstPosition(head) > set.FeedPosition && head.User.GetOffice() != c.holder.Office
 		remaining--
 		return !isFound && remaining > 0
 	})
 	return isFound
 }
 
-func (g *group) formatTreeDeletionKey(set *fileSet, name string) string {
-	return joinParts(prefixCopied, g.deriveTreeSetID(set.Tree, set.DirectoryId), name)
+func (c *setChecker) formatTreeDeletionKey(set *fileSet, name string) string {
+	return joinParts(prefixCopied, c.deriveTreeSetID(set.Tree, set.DirectoryId), name)
 }
 
 // recordTreeDeletions remembers the rejected deletions of set, which start no copy. The group that starts it may be in
 // another directory, and have been sent before the office knew this outcome.
-func (g *group) recordTreeDeletions(set *fileSet) {
+func (c *setChecker) recordTreeDeletions(set *fileSet) {
 	for _, name := range set.names {
 		if mutations := set.mutations[name]; set.Tree != nil && mutations != nil && mutations[len(mutations)-1].Inode == nil {
-			g.setValue(g.formatTreeDeletionKey(set, name), nil)
+			c.setValue(c.formatTreeDeletionKey(set, name), nil)
 		}
 	}
 }
 
 // applyTreeDeletions makes the members of recordTreeDeletions absent in the office's state of set, until that has a copy.
-func (g *group) applyTreeDeletions(set *fileSet) {
-	if set.Tree == nil || g.hasKey(g.formatBranchKey(set)) {
+func (c *setChecker) applyTreeDeletions(set *fileSet) {
+	if set.Tree == nil || c.hasKey(c.formatBranchKey(set)) {
 		return
 	}
 	for _, name := range set.names {
-		if g.hasKey(g.formatTreeDeletionKey(set, name)) {
+		if c.hasKey(c.formatTreeDeletionKey(set, name)) {
 			set.known[name] = &api.FileSetMember{Name: name}
 			if !set.Kept { // as the office would send it now
 				set.FileSet = proto.CloneOf(set.FileSet)

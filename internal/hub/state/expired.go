@@ -18,7 +18,7 @@ func formatExpiredKey(key namespace.Key, versionNumber uint64) string {
 	return joinNumber(joinKey(prefixExpired, key), ^versionNumber)
 }
 
-func (c *change) putExpired(key namespace.Key, version *api.Entry) {
+func (c *collector) putExpired(key namespace.Key, version *api.Entry) {
 	expired := &api.Entry{
 		VersionId: version.VersionId, VersionNumber: version.VersionNumber, CommitTime: version.CommitTime, SaveTime: version.SaveTime, RenamedTo: version.RenamedTo,
 		ConflictId: version.ConflictId, Hidden: version.Hidden, Recovered: version.Recovered, Expired: true,
@@ -32,9 +32,9 @@ func (c *change) putExpired(key namespace.Key, version *api.Entry) {
 }
 
 // ScanWithExpired is ScanVersions with the records of the expired versions among the others.
-func (v View) ScanWithExpired(key namespace.Key, before uint64, visit func(version *api.Entry, wasHead bool) bool) {
+func (v HistoryView) ScanWithExpired(key namespace.Key, before uint64, visit func(version *api.Entry, wasHead bool) bool) {
 	prefix := joinKey(prefixExpired, key)
-	expired, isRunning := listRecords[api.Entry](v, prefix, joinNumber(prefix, ^(before-1))), true
+	expired, isRunning := listRecords[api.Entry](v.View, prefix, joinNumber(prefix, ^(before-1))), true
 	visitExpiredAbove := func(versionNumber uint64) {
 		for ; isRunning && len(expired) > 0 && expired[0].VersionNumber > versionNumber; expired = expired[1:] {
 			expired[0].Key = key.Encode()
@@ -50,7 +50,7 @@ func (v View) ScanWithExpired(key namespace.Key, before uint64, visit func(versi
 }
 
 // FindHeadAt returns the version that was the head of key at wallTime, which may have expired, or nil. Zero means now.
-func (v View) FindHeadAt(key namespace.Key, wallTime int64) (found *api.Entry) {
+func (v HistoryView) FindHeadAt(key namespace.Key, wallTime int64) (found *api.Entry) {
 	var oldest *api.Entry
 	v.ScanWithExpired(key, 0, func(version *api.Entry, wasHead bool) bool {
 		if oldest = version; wasHead && (wallTime == 0 || version.CommitTime <= wallTime) {
@@ -74,19 +74,19 @@ func (v View) FindHeadAt(key namespace.Key, wallTime int64) (found *api.Entry) {
 
 // visitNames calls visit for each name of versions, which are sorted as FindExpiredVersions returns them, with the part of its
 // history that surrounds them.
-func (v View) visitNames(versions []*api.VersionRef, visit func(*nameHistory, []*api.VersionRef)) {
+func (v RetentionView) visitNames(versions []*api.VersionRef, visit func(*nameHistory, []*api.VersionRef)) {
 	for len(versions) > 0 {
 		key, count := namespace.DecodeKey(versions[0].Key), 1
 		for count < len(versions) && namespace.DecodeKey(versions[count].Key) == key {
 			count++
 		}
-		visit(v.loadNameHistory(key, versions[count-1].VersionNumber, versions[0].VersionNumber+retirementWindow), versions[:count])
+		visit(v.History().loadNameHistory(key, versions[count-1].VersionNumber, versions[0].VersionNumber+retirementWindow), versions[:count])
 		versions = versions[count:]
 	}
 }
 
 // SelectRenamed returns those of expired that may be among the newest minVersions of a file that has been renamed.
-func (v View) SelectRenamed(expired []*api.VersionRef, minVersions uint32) (renamed []*api.VersionRef) {
+func (v RetentionView) SelectRenamed(expired []*api.VersionRef, minVersions uint32) (renamed []*api.VersionRef) {
 	v.visitNames(expired, func(h *nameHistory, versions []*api.VersionRef) {
 		isWhole := len(h.versions) > 0 && h.versions[len(h.versions)-1].VersionNumber == v.getName(h.key).Head.VersionNumber
 		for _, version := range versions {
@@ -107,7 +107,7 @@ func (v View) SelectRenamed(expired []*api.VersionRef, minVersions uint32) (rena
 }
 
 // PlanRetirement returns those of expired that can be removed, and marks those that must leave a record.
-func (v View) PlanRetirement(expired []*api.VersionRef) (planned []*api.VersionRef) {
+func (v RetentionView) PlanRetirement(expired []*api.VersionRef) (planned []*api.VersionRef) {
 	hasLineage := v.HasLineage()
 	v.visitNames(expired, func(h *nameHistory, versions []*api.VersionRef) {
 		// A replica of the previous release would leave no record, so such versions stay whole until none can be running.

@@ -35,12 +35,22 @@ func (s *fileSet) contains(key namespace.Key) bool {
 // isSingleFile reports whether the rules for one name suffice.
 func (s *fileSet) isSingleFile() bool { return len(s.names) < 2 && !s.hasCopy && s.Tree == nil }
 
+// setChecker finds the members of the file sets of a group, and decides whether one is contested.
+type setChecker struct {
+	*change
+	group         *group
+	sessionCopies *sessionCopier
+
+	isSetContested bool
+	lacksTreeSave  bool // the group is salvaged, and the hub has all its saves
+}
+
 // loadFileSets finds the members of each set. It drops their mutations that the office's other machine has applied.
-func (g *group) loadFileSets(requested []*api.FileSet) {
-	if len(g.groupMutations) == 0 { // only a tree, which needs revision 2, has such a part
-		g.revision = 2
+func (c *setChecker) loadFileSets(requested []*api.FileSet) {
+	if len(c.groupMutations) == 0 { // only a tree, which needs revision 2, has such a part
+		c.group.revision = 2
 		for _, message := range requested {
-			g.revision = max(g.revision, message.Tree.GetRevision())
+			c.group.revision = max(c.group.revision, message.Tree.GetRevision())
 		}
 	}
 	for _, message := range requested {
@@ -48,25 +58,25 @@ func (g *group) loadFileSets(requested []*api.FileSet) {
 			FileSet: message, id: namespace.SetID{DirectoryID: message.DirectoryId, Stem: message.Stem},
 			known: map[string]*api.FileSetMember{}, mutations: map[string][]*mutation{},
 		}
-		isStale := func(m *mutation) bool { return !m.isCompanion && set.contains(m.key) && g.isStale(m) }
-		if message.IfStale && !slices.ContainsFunc(g.mutations, isStale) && !g.mayHaveLostLease(set) {
+		isStale := func(m *mutation) bool { return !m.isCompanion && set.contains(m.key) && c.isStale(m) }
+		if message.IfStale && !slices.ContainsFunc(c.group.mutations, isStale) && !c.mayHaveLostLease(set) {
 			continue
 		}
 		members := slices.Clip(message.Members)
-		for _, m := range slices.Clone(g.mutations) {
-			isSeparate := m.Mode == api.Mutation_RECOVERY && (g.revision < 2 || !message.Kept)
+		for _, m := range slices.Clone(c.group.mutations) {
+			isSeparate := m.Mode == api.Mutation_RECOVERY && (c.group.revision < 2 || !message.Kept)
 			if !set.contains(m.key) || m.isCompanion || isSeparate || namespace.IsDirectory(m.Inode) {
 				continue
 			}
 			set.mutations[m.key.Name] = append(set.mutations[m.key.Name], m)
-			if head := g.getName(m.key).Head; m.Inode != nil && m.VersionId == head.VersionId && !isWitnessed(head) {
-				g.mutations = slices.DeleteFunc(g.mutations, func(other *mutation) bool { return slices.Contains(set.mutations[m.key.Name], other) })
-				if delete(set.mutations, m.key.Name); g.revision > 0 { // message has the version before the group
+			if head := c.getName(m.key).Head; m.Inode != nil && m.VersionId == head.VersionId && !isWitnessed(head) {
+				c.group.mutations = slices.DeleteFunc(c.group.mutations, func(other *mutation) bool { return slices.Contains(set.mutations[m.key.Name], other) })
+				if delete(set.mutations, m.key.Name); c.group.revision > 0 { // message has the version before the group
 					members = append(members, &api.FileSetMember{Name: m.key.Name, VersionId: m.VersionId, ContentId: m.Inode.ContentId})
 				}
 			}
 		}
-		if len(set.mutations) == 0 && (message.Tree == nil || !g.containsDirectory(message.DirectoryId)) {
+		if len(set.mutations) == 0 && (message.Tree == nil || !c.containsDirectory(message.DirectoryId)) {
 			continue
 		}
 		set.names = slices.Collect(maps.Keys(set.mutations))
@@ -75,57 +85,62 @@ func (g *group) loadFileSets(requested []*api.FileSet) {
 				set.names = append(set.names, member.Name)
 			}
 		}
-		g.addExistingMembers(set)
-		g.applyTreeDeletions(set)
+		c.addExistingMembers(set)
+		c.applyTreeDeletions(set)
 		slices.Sort(set.names)
 		set.names = slices.Compact(set.names)
-		set.hasCopy = g.revision > 0 && set.Kept && getRecord[api.BranchRecord](g.View, g.formatBranchKey(set)).GetSetId() != ""
-		set.isWholeDocument = g.revision >= 2 && g.isWholeDocument(message)
-		g.sets = append(g.sets, set)
+		set.hasCopy = c.group.revision > 0 && set.Kept && getRecord[api.BranchRecord](c.View, c.formatBranchKey(set)).GetSetId() != ""
+		set.isWholeDocument = c.group.revision >= 2 && c.isWholeDocument(message)
+		c.group.sets = append(c.group.sets, set)
 	}
-	g.lacksTreeSave = g.salvaged && len(g.groupMutations) > 0 && g.known == nil &&
-		!slices.ContainsFunc(g.sets, func(set *fileSet) bool { return set.Tree != nil && g.findSaveToCopy(set) != nil })
+	c.lacksTreeSave = c.group.salvaged && len(c.groupMutations) > 0 && c.group.known == nil &&
+		!slices.ContainsFunc(c.group.sets, func(set *fileSet) bool { return set.Tree != nil && c.findSaveToCopy(set) != nil })
+	// A prepared group must not fail.
+	c.isSetContested = c.result.FinishedID == "" && slices.ContainsFunc(c.group.sets, c.isContested)
 }
+
+// hasContestedSet describes the state before the group.
+func (c *setChecker) hasContestedSet() bool { return c.isSetContested }
 
 // MaxCopiedMembers bounds the files that one log entry finds in a set, and so copies.
 const MaxCopiedMembers = 3 * namespace.MaxSetMembers
 
 // addExistingMembers adds the files that the shard has to the names of set. Before revision 2, deleted names count against a lower limit.
-func (g *group) addExistingMembers(set *fileSet) {
+func (c *setChecker) addExistingMembers(set *fileSet) {
 	memberCount := 0
 	addMember := func(key namespace.Key, head *api.Entry) {
-		if !set.contains(key) || !g.addChangedMember(set, key, head) && (!namespace.HasContents(head.Inode) || head.Hidden) {
+		if !set.contains(key) || !c.addChangedMember(set, key, head) && (!namespace.HasContents(head.Inode) || head.Hidden) {
 			return
 		}
 		if set.isIncomplete = memberCount == MaxCopiedMembers; set.isIncomplete {
-			set.hasOmittedChange = set.mutations[key.Name] == nil && !g.isAtBase(set, key.Name)
+			set.hasOmittedChange = set.mutations[key.Name] == nil && !c.isAtBase(set, key.Name)
 		} else {
 			set.names, memberCount = append(set.names, key.Name), memberCount+1
 		}
 	}
-	if g.revision < 2 {
-		for _, key := range g.listSetKeys(prefixName, set) {
-			addMember(key, g.getName(key).Head)
+	if c.group.revision < 2 {
+		for _, key := range c.listSetKeys(prefixName, set) {
+			addMember(key, c.getName(key).Head)
 		}
 		return
 	}
 	names, namePrefix := set.id.ListCandidates()
 	for _, name := range names {
-		addMember(set.getKey(name), g.getName(set.getKey(name)).Head)
+		addMember(set.getKey(name), c.getName(set.getKey(name)).Head)
 	}
 	prefix := joinParts(prefixName, set.DirectoryId) + namePrefix
-	scanRecords(g.View, prefix, prefix, func(storedKey string, record *api.NameRecord) bool {
+	scanRecords(c.View, prefix, prefix, func(storedKey string, record *api.NameRecord) bool {
 		addMember(splitKey(prefixName, storedKey), record.Head)
 		return !set.hasOmittedChange
 	})
 }
 
 // addChangedMember reports whether another office has changed or deleted a file that a sparse set omits, and then makes that a known member.
-func (g *group) addChangedMember(set *fileSet, key namespace.Key, head *api.Entry) bool {
+func (c *setChecker) addChangedMember(set *fileSet, key namespace.Key, head *api.Entry) bool {
 	if !set.IsSparse || set.known[key.Name] != nil || set.mutations[key.Name] != nil {
 		return false
 	}
-	base := g.findKnownHead(key, head, OfficeState{g.holder.Office, set.FeedPosition, GetOrphanTime(set.Tree)})
+	base := c.History().findKnownHead(key, head, OfficeState{c.holder.Office, set.FeedPosition, GetOrphanTime(set.Tree)})
 	if base == head || !namespace.HasContents(base.GetInode()) || base.Hidden || namespace.HasMutexExtension(key.Name) {
 		return false
 	}
@@ -134,26 +149,26 @@ func (g *group) addChangedMember(set *fileSet, key namespace.Key, head *api.Entr
 }
 
 // mayHaveLostLease reports whether the lease on a member without a mutation may have ended since the request was built.
-func (g *group) mayHaveLostLease(set *fileSet) bool {
-	if g.revision == 0 || g.isResent || !g.containsDirectory(set.DirectoryId) {
+func (c *setChecker) mayHaveLostLease(set *fileSet) bool {
+	if c.group.revision == 0 || c.isResent || !c.containsDirectory(set.DirectoryId) {
 		return false
 	}
-	hasMissedRestore := g.known != nil
-	return hasMissedRestore || set.RevocationCursor != nil && set.GetRevocationCursor() != g.GetSession(g.holder).GetRevocationCount()
+	hasMissedRestore := c.group.known != nil
+	return hasMissedRestore || set.RevocationCursor != nil && set.GetRevocationCursor() != c.GetSession(c.holder).GetRevocationCount()
 }
 
 // isStale reports whether m has lost its fence, or its base to a save that the office's other machine has sent.
-func (g *group) isStale(m *mutation) bool {
+func (c *setChecker) isStale(m *mutation) bool {
 	if m.Fence == 0 || !m.isFenceCurrent {
 		return m.Fence != 0
 	}
 	if m.BaseVersionId == "" { // a journal is created without a lease
-		return !g.isResent && namespace.IsJournalName(m.key.Name) && !namespace.IsSharedMemoryName(m.key.Name) &&
-			g.getName(m.key).Head.Inode.GetContent().GetSize() > 0 &&
-			slices.IndexFunc(g.mutations, func(first *mutation) bool { return first.key == m.key }) == slices.Index(g.mutations, m)
+		return !c.isResent && namespace.IsJournalName(m.key.Name) && !namespace.IsSharedMemoryName(m.key.Name) &&
+			c.getName(m.key).Head.Inode.GetContent().GetSize() > 0 &&
+			slices.IndexFunc(c.group.mutations, func(first *mutation) bool { return first.key == m.key }) == slices.Index(c.group.mutations, m)
 	}
-	return !g.isResent && g.getName(m.key).Head.VersionId != m.BaseVersionId &&
-		!slices.ContainsFunc(g.mutations, func(other *mutation) bool { return other.VersionId == m.BaseVersionId })
+	return !c.isResent && c.getName(m.key).Head.VersionId != m.BaseVersionId &&
+		!slices.ContainsFunc(c.group.mutations, func(other *mutation) bool { return other.VersionId == m.BaseVersionId })
 }
 
 // listSetKeys returns the keys of set that have a record under prefix.
@@ -172,7 +187,7 @@ func (v View) listSetKeys(prefix string, set *fileSet) (keys []namespace.Key) {
 }
 
 // ListLeasedMembers returns the names of a file set that have a lease of their own, or exist beneath a directory lease.
-func (v View) ListLeasedMembers(message *api.FileSet) []namespace.Key {
+func (v LeaseView) ListLeasedMembers(message *api.FileSet) []namespace.Key {
 	set := &fileSet{FileSet: message, id: namespace.SetID{DirectoryID: message.DirectoryId, Stem: message.Stem}}
 	return slices.DeleteFunc(slices.Concat(v.listSetKeys(prefixLease, set), v.listSetKeys(prefixName, set)), func(key namespace.Key) bool {
 		_, isHeld := lease.Find(v, key)
@@ -180,76 +195,71 @@ func (v View) ListLeasedMembers(message *api.FileSet) []namespace.Key {
 	})
 }
 
-// hasContestedSet is false for a prepared group, which must not fail.
-func (g *group) hasContestedSet() bool {
-	return g.result.FinishedID == "" && slices.ContainsFunc(g.sets, g.isContested)
-}
-
 // isContested checks the members that the group leaves as they are. Any other mutation has its own base and fence.
-func (g *group) isContested(set *fileSet) bool {
+func (c *setChecker) isContested(set *fileSet) bool {
 	switch {
 	case set.isSingleFile():
 		return false
-	case set.Kept || g.isResent:
+	case set.Kept || c.isResent:
 		return set.Kept
 	}
-	return g.hasKey(g.formatBranchKey(set)) || (!g.salvaged || g.isReplay()) && g.isLeasedElsewhere(set) || g.hasForeignSubdirectory(set) ||
+	return c.hasKey(c.formatBranchKey(set)) || (!c.group.salvaged || c.group.isReplay) && c.isLeasedElsewhere(set) || c.hasForeignSubdirectory(set) ||
 		slices.ContainsFunc(set.names, func(name string) bool {
-			return (set.mutations[name] == nil || g.passesOverJournal(set, name)) && !g.isAtBase(set, name) || g.hasLaterVersion(set, name)
+			return (set.mutations[name] == nil || c.passesOverJournal(set, name)) && !c.isAtBase(set, name) || c.hasLaterVersion(set, name)
 		})
 }
 
 // passesOverJournal reports whether the group creates and deletes a journal whose head has records. That head would be
 // replayed over the group's database. A reader leaves an empty journal and its index, which are harmless.
-func (g *group) passesOverJournal(set *fileSet, name string) bool {
-	return g.revision >= 2 && namespace.IsJournalName(name) && !namespace.IsSharedMemoryName(name) && isTransient(set.mutations[name]) &&
-		hasBytes(g.getName(set.getKey(name)).Head.Inode)
+func (c *setChecker) passesOverJournal(set *fileSet, name string) bool {
+	return c.group.revision >= 2 && namespace.IsJournalName(name) && !namespace.IsSharedMemoryName(name) && isTransient(set.mutations[name]) &&
+		hasBytes(c.getName(set.getKey(name)).Head.Inode)
 }
 
 // isAtBase reports whether the head of a member is the state that the office has of it.
-func (g *group) isAtBase(set *fileSet, name string) bool {
-	head, member := g.getName(set.getKey(name)).Head, set.known[name]
+func (c *setChecker) isAtBase(set *fileSet, name string) bool {
+	head, member := c.getName(set.getKey(name)).Head, set.known[name]
 	// A branch does not follow the heads that the office's other machine has sent.
 	// If it began after the head, a restore may have lost its version instead.
-	mayBeLost := g.revision >= 3 && g.precedesRestore(set.FeedPosition) && getFirstPosition(head) <= set.FeedPosition
-	mayLag := member == nil || !set.IfStale && !mayBeLost && g.findMemberCopy(set, member) == nil
-	if head.User.GetOffice() == g.holder.Office && !g.salvaged && !set.Kept && mayLag {
+	mayBeLost := c.group.revision >= 3 && c.precedesRestore(set.FeedPosition) && getFirstPosition(head) <= set.FeedPosition
+	mayLag := member == nil || !set.IfStale && !mayBeLost && c.findMemberCopy(set, member) == nil
+	if head.User.GetOffice() == c.holder.Office && !c.group.salvaged && !set.Kept && mayLag {
 		return true
 	} else if member != nil {
 		return head.VersionId == member.VersionId
 	}
-	if set.IsSparse && g.salvaged && head.User.GetOffice() == g.holder.Office && head.SaveTime <= set.Tree.GetSaveTime() {
+	if set.IsSparse && c.group.salvaged && head.User.GetOffice() == c.holder.Office && head.SaveTime <= set.Tree.GetSaveTime() {
 		return true // the failed machine has saved it in another directory
 	}
 	return head.Inode == nil || getFirstPosition(head) <= set.FeedPosition
 }
 
 // isLeasedElsewhere ignores a lease on an absent name that has expired or is older than the office's own, because nothing recalls it.
-func (g *group) isLeasedElsewhere(set *fileSet) bool {
+func (c *setChecker) isLeasedElsewhere(set *fileSet) bool {
 	var ownFence uint64
 	for _, name := range set.names {
-		if held, isHeld := lease.Find(g, set.getKey(name)); isHeld && held.Holder != g.holder {
+		if held, isHeld := lease.Find(c, set.getKey(name)); isHeld && held.Holder != c.holder {
 			return true
 		}
 		for _, m := range set.mutations[name] {
 			ownFence = max(ownFence, m.Fence)
 		}
 	}
-	return slices.ContainsFunc(g.listSetKeys(prefixLease, set), func(key namespace.Key) bool {
-		held, _ := g.GetLease(key)
-		return held.Holder != g.holder && held.Fence > ownFence && g.getName(key).Head.Inode == nil && (g.revision < 3 || !g.IsExpired(held.Holder))
+	return slices.ContainsFunc(c.listSetKeys(prefixLease, set), func(key namespace.Key) bool {
+		held, _ := c.GetLease(key)
+		return held.Holder != c.holder && held.Fence > ownFence && c.getName(key).Head.Inode == nil && (c.group.revision < 3 || !c.IsExpired(held.Holder))
 	})
 }
 
 // canApplyWhole reports whether a rejected group has a file set, and nobody contends for any of its names.
 // From revision 2 on it applies only to salvaged requests; see isUncontested.
-func (g *group) canApplyWhole(byKey map[namespace.Key][]*mutation) bool {
-	if g.isSetContested || g.revision >= 2 && g.isPart || !slices.ContainsFunc(g.sets, func(set *fileSet) bool { return !set.isSingleFile() }) {
+func (r *rejection) canApplyWhole(byKey map[namespace.Key][]*mutation) bool {
+	if r.sets.hasContestedSet() || r.group.revision >= 2 && r.group.isPart || !slices.ContainsFunc(r.group.sets, func(set *fileSet) bool { return !set.isSingleFile() }) {
 		return false
 	}
 	for key, mutations := range byKey {
-		head := g.getName(key).Head.Inode
-		if !g.isUncontended(mutations[0]) || slices.ContainsFunc(mutations, func(m *mutation) bool { return !m.canReplace(head) }) {
+		head := r.getName(key).Head.Inode
+		if !r.isUncontended(mutations[0]) || slices.ContainsFunc(mutations, func(m *mutation) bool { return !m.canReplace(head) }) {
 			return false
 		}
 	}
@@ -258,24 +268,24 @@ func (g *group) canApplyWhole(byKey map[namespace.Key][]*mutation) bool {
 
 // applyWhole applies a rejected group with its renames and deletions: a journal that outlived its deletion would be
 // replayed. Any other deletion in a part may be the source of a move that the other shard discards, so it is left out.
-func (g *group) applyWhole(keys []namespace.Key, byKey map[namespace.Key][]*mutation) {
+func (r *rejection) applyWhole(keys []namespace.Key, byKey map[namespace.Key][]*mutation) {
 	for _, key := range keys {
 		mutations := byKey[key]
 		last := mutations[len(mutations)-1]
 		last.isSave = last.Inode != nil && !namespace.IsDirectory(last.Inode)
 		// The office's other machine may have salvaged last into a copy. The heads need it too.
-		isOnlyCopied := !g.keepSavesOfKey(key, mutations) && last.isSave && g.hasKey(g.formatCopiedKey(last)) && g.findVersion(key, last.VersionId) == nil
-		if last.Inode != nil && !isOnlyCopied || g.mayLeaveShard(last) {
+		isOnlyCopied := !r.keepSavesOfKey(key, mutations) && last.isSave && r.hasKey(r.sessionCopies.formatCopiedKey(last)) && r.findVersion(key, last.VersionId) == nil
+		if last.Inode != nil && !isOnlyCopied || r.group.mayLeaveShard(last) {
 			continue
 		}
-		held, isHeld := lease.Find(g, key)
-		if g.isResent {
+		held, isHeld := lease.Find(r, key)
+		if r.isResent {
 			held.Fence = last.Fence
 		} else if !isHeld {
-			held.Fence = g.AllocateFence()
+			held.Fence = r.AllocateFence()
 		}
-		g.applyMutation(last, held.Fence)
-		g.preserveVersions(last)
+		r.writer.applyMutation(last, held.Fence)
+		r.preserver.preserveVersions(last)
 	}
 }
 

@@ -35,39 +35,47 @@ func (v View) newKey(directoryID, spelling string) namespace.Key {
 // IsMigrating reports whether the migration of the keys needs more log entries.
 func (v View) IsMigrating() bool { return len(v.getShard().FoldingCursor) > 0 }
 
-func (c *change) startFoldingMigration() {
-	if c.command.FormatVersion >= foldingVersion && !c.shard.HasNtfsFolding {
-		c.shard.HasNtfsFolding, c.shard.FoldingCursor = true, []byte(foldingPrefixes[:1])
-		c.putRecord(keyShard, c.shard)
+// foldingMigration moves the names of format 5 to their present keys.
+type foldingMigration struct {
+	*change
+	names     *nameTable
+	leases    *leaseTable
+	collector *collector
+}
+
+func (f *foldingMigration) startFoldingMigration() {
+	if f.command.FormatVersion >= foldingVersion && !f.shard.HasNtfsFolding {
+		f.shard.HasNtfsFolding, f.shard.FoldingCursor = true, []byte(foldingPrefixes[:1])
+		f.putRecord(keyShard, f.shard)
 	}
 }
 
 // continueFoldingMigration migrates one page, and the names that this entry has written under a key of format 5.
-func (c *change) continueFoldingMigration() {
-	if !c.shard.HasNtfsFolding {
+func (f *foldingMigration) continueFoldingMigration() {
+	if !f.shard.HasNtfsFolding {
 		return
 	}
-	for _, name := range c.names {
+	for _, name := range f.names.listChanges() {
 		if inode := name.after.Inode; inode != nil && !namespace.IsASCII(inode.Name) && namespace.FoldName(inode.Name) != name.key.Name {
-			c.migrateName(name.key)
+			f.migrateName(name.key)
 		}
 	}
-	for len(c.shard.FoldingCursor) > 0 {
-		prefix := string(c.shard.FoldingCursor[:1])
-		if c.shard.FoldingCursor = c.migratePage(prefix); c.shard.FoldingCursor != nil {
+	for len(f.shard.FoldingCursor) > 0 {
+		prefix := string(f.shard.FoldingCursor[:1])
+		if f.shard.FoldingCursor = f.migratePage(prefix); f.shard.FoldingCursor != nil {
 			return
 		}
 		if _, rest, _ := strings.Cut(foldingPrefixes, prefix); rest != "" {
-			c.shard.FoldingCursor = []byte(rest[:1])
+			f.shard.FoldingCursor = []byte(rest[:1])
 		}
 	}
 }
 
 // migratePage returns the next cursor, which is nil at the end of prefix. It stops at a name that a transaction locks.
-func (c *change) migratePage(prefix string) (next []byte) {
+func (f *foldingMigration) migratePage(prefix string) (next []byte) {
 	var storedKeys []string
-	next = c.scanPage(prefix, c.shard.FoldingCursor, func(storedKey string, value []byte) bool {
-		if prefix != prefixName || !hasASCIIHead(storedKey, value) && c.findSpelling(splitKey(prefix, storedKey)) != "" {
+	next = f.scanPage(prefix, f.shard.FoldingCursor, func(storedKey string, value []byte) bool {
+		if prefix != prefixName || !hasASCIIHead(storedKey, value) && f.findSpelling(splitKey(prefix, storedKey)) != "" {
 			storedKeys = append(storedKeys, storedKey)
 		}
 		return len(storedKeys) == maxPageChanges
@@ -75,15 +83,15 @@ func (c *change) migratePage(prefix string) (next []byte) {
 	for _, storedKey := range storedKeys {
 		switch prefix {
 		case prefixName:
-			if c.isLocked(splitKey(prefix, storedKey)) {
+			if f.isLocked(splitKey(prefix, storedKey)) {
 				return []byte(storedKey)
 			}
-			c.migrateName(splitKey(prefix, storedKey))
+			f.migrateName(splitKey(prefix, storedKey))
 		case prefixListed:
-			c.migrateListedCopy(storedKey)
+			f.migrateListedCopy(storedKey)
 		case prefixConflict:
-			if conflict := getRecord[api.Conflict](c.View, storedKey); migrateConflictKeys(conflict) {
-				c.putRecord(storedKey, conflict)
+			if conflict := getRecord[api.Conflict](f.View, storedKey); migrateConflictKeys(conflict) {
+				f.putRecord(storedKey, conflict)
 			}
 		}
 	}
@@ -101,7 +109,7 @@ func (v View) findSpelling(key namespace.Key) (last string) {
 		return ""
 	}
 	needsMigration := false
-	v.ScanWithExpired(key, 0, func(version *api.Entry, wasHead bool) bool {
+	v.History().ScanWithExpired(key, 0, func(version *api.Entry, wasHead bool) bool {
 		if version.Inode != nil {
 			if last == "" && wasHead {
 				last = version.Inode.Name
@@ -118,13 +126,13 @@ func (v View) findSpelling(key namespace.Key) (last string) {
 
 // migrateName moves a history to the key of its last spelling. If a later filer has used that key, the history stays,
 // and its spelling becomes its key, so that both files have a name.
-func (c *change) migrateName(key namespace.Key) {
-	spelling := c.findSpelling(key)
+func (f *foldingMigration) migrateName(key namespace.Key) {
+	spelling := f.findSpelling(key)
 	if spelling == "" {
 		return
 	}
 	target := namespace.NewKey(key.DirectoryID, spelling)
-	if target != key && (c.getName(target).LastVersionNumber > 0 || c.isLocked(target)) {
+	if target != key && (f.getName(target).LastVersionNumber > 0 || f.isLocked(target)) {
 		target, spelling = key, namespace.RespellAsFormat5(spelling)
 	}
 	respell := func(version *api.Entry) {
@@ -132,39 +140,39 @@ func (c *change) migrateName(key namespace.Key) {
 			version.Inode.Name = spelling
 		}
 		// The collector's scan may have passed the target, and not yet have reached the source.
-		c.retainContent(version.Inode.GetContent(), version.CommitTime, c.command.Time)
+		f.collector.retainContent(version.Inode.GetContent(), version.CommitTime, f.command.Time)
 	}
-	moveRecords(c, prefixVersion, key, target, func(record *api.VersionRecord) { respell(record.Version) })
-	moveRecords(c, prefixExpired, key, target, respell)
-	moveRecords(c, prefixMoves, key, target, func(*api.MoveList) {})
-	moveRecords(c, prefixCopyIndex, key, target, func(*api.EditRecord) {})
-	moved := c.getName(key)
+	moveRecords(f.change, prefixVersion, key, target, func(record *api.VersionRecord) { respell(record.Version) })
+	moveRecords(f.change, prefixExpired, key, target, respell)
+	moveRecords(f.change, prefixMoves, key, target, func(*api.MoveList) {})
+	moveRecords(f.change, prefixCopyIndex, key, target, func(*api.EditRecord) {})
+	moved := f.getName(key)
 	head := moved.Head
 	respell(head)
 	if target != key {
-		c.updateHead(key, func(record *api.NameRecord) {
+		f.names.updateHead(key, func(record *api.NameRecord) {
 			// A directory keeps its ID, which the next one under the former key must not derive.
 			proto.Reset(record)
 			record.Head = &api.Entry{DirectoryGeneration: head.DirectoryGeneration + 1}
 		})
-		head.DirectoryGeneration, head.Announced = c.getName(target).Head.DirectoryGeneration, false
-		c.extendLease(key, target)
+		head.DirectoryGeneration, head.Announced = f.getName(target).Head.DirectoryGeneration, false
+		f.extendLease(key, target)
 	}
-	c.updateHead(target, func(record *api.NameRecord) {
+	f.names.updateHead(target, func(record *api.NameRecord) {
 		proto.Reset(record)
 		proto.Merge(record, moved)
 	})
 	if namespace.IsDirectory(head.Inode) {
-		c.putRecord(joinParts(prefixLink, head.Inode.FileId), &api.DirectoryLink{DirectoryId: head.Inode.FileId, ParentId: key.DirectoryID, Spelling: head.Inode.Name})
+		f.putRecord(joinParts(prefixLink, head.Inode.FileId), &api.DirectoryLink{DirectoryId: head.Inode.FileId, ParentId: key.DirectoryID, Spelling: head.Inode.Name})
 	}
 }
 
 // extendLease gives target to the holder of key, so that an unreachable office keeps its lock for its term.
-func (c *change) extendLease(key, target namespace.Key) {
-	held, isHeld := c.GetLease(key)
-	if _, isTaken := c.GetLease(target); isHeld && !isTaken {
-		held.Fence = c.AllocateFence()
-		c.PutLease(target, held)
+func (f *foldingMigration) extendLease(key, target namespace.Key) {
+	held, isHeld := f.GetLease(key)
+	if _, isTaken := f.GetLease(target); isHeld && !isTaken {
+		held.Fence = f.AllocateFence()
+		f.leases.PutLease(target, held)
 	}
 }
 
@@ -184,19 +192,19 @@ func moveRecords[M any, P messagePointer[M]](c *change, prefix string, source, t
 	}
 }
 
-func (c *change) migrateListedCopy(storedKey string) {
-	conflict := getRecord[api.Conflict](c.View, storedKey)
+func (f *foldingMigration) migrateListedCopy(storedKey string) {
+	conflict := getRecord[api.Conflict](f.View, storedKey)
 	source := namespace.DecodeKey(conflict.Copy)
 	if !migrateConflictKeys(conflict) {
 		return
 	}
 	target := namespace.DecodeKey(conflict.Copy)
-	c.deleteKey(storedKey)
-	moveRecords(c, prefixVersion, source, target, func(record *api.VersionRecord) {
+	f.deleteKey(storedKey)
+	moveRecords(f.change, prefixVersion, source, target, func(record *api.VersionRecord) {
 		conflict.Id = deriveListedID(target)
 		record.Version.Inode.FileId = conflict.Id
-		c.retainContent(record.Version.Inode.Content, record.Version.CommitTime, c.command.Time)
-		c.putRecord(formatListedKey(target, record.Version), conflict)
+		f.collector.retainContent(record.Version.Inode.Content, record.Version.CommitTime, f.command.Time)
+		f.putRecord(formatListedKey(target, record.Version), conflict)
 	})
 }
 

@@ -13,12 +13,11 @@ import (
 
 // storeFormat5Name writes a version as a filer of format 5 would.
 func storeFormat5Name(store memoryStore, spelling string) {
-	view := NewView(store)
-	c := &change{View: view, store: store, command: &api.ShardCommand{Time: 1}, shard: view.getShard()}
+	a := newApplier(Machine{}, store, &api.ShardCommand{Time: 1})
 	content := &api.Content{Size: 1, Chunks: []*api.ChunkRef{{Hash: []byte(spelling), Length: 1, PackId: "pack"}}}
-	c.writeHead(namespace.Key{DirectoryID: namespace.RootID, Name: namespace.FoldFormat5Name(spelling)},
+	a.names.writeHead(namespace.Key{DirectoryID: namespace.RootID, Name: namespace.FoldFormat5Name(spelling)},
 		&api.Entry{VersionId: spelling, Inode: &api.Inode{Kind: api.Kind_KIND_FILE, Name: spelling, Content: content}})
-	c.continueFoldingMigration()
+	a.folding.continueFoldingMigration()
 }
 
 func applyEmptyCommand(store memoryStore, controlVersion uint32) *Result {

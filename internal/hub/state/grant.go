@@ -15,66 +15,66 @@ const (
 	maxExclusions = 10000
 )
 
-func (c *change) acquireLeases(request *api.AcquireRequest) (err *api.HubError) {
-	if !c.blockIfLocked(namespace.DecodeKey(request.Key)) {
-		c.result.Grants, err = c.grantRequest(request)
+func (t *leaseTable) acquireLeases(request *api.AcquireRequest) (err *api.HubError) {
+	if !t.blockIfLocked(namespace.DecodeKey(request.Key)) {
+		t.result.Grants, err = t.grantRequest(request)
 	}
 	return err
 }
 
 // grantRequest grants nothing if another unexpired session holds the request's name.
-func (c *change) grantRequest(request *api.AcquireRequest) ([]*api.Grant, *api.HubError) {
-	if _, err := c.getActiveSession(request.Generation); err != nil {
+func (t *leaseTable) grantRequest(request *api.AcquireRequest) ([]*api.Grant, *api.HubError) {
+	if _, err := t.getActiveSession(request.Generation); err != nil {
 		return nil, err
 	}
 	var grants []*api.Grant
 	key := namespace.DecodeKey(request.Key)
 	if key.Name != "" {
-		fence, granted := lease.Acquire(c, key, c.holder, request.User)
+		fence, granted := lease.Acquire(t, key, t.holder, request.User)
 		if !granted {
 			return nil, nil
 		}
-		grants = append(grants, c.describeGrant(key, fence, true))
+		grants = append(grants, t.describeGrant(key, fence, true))
 	}
 	for _, name := range request.OptionalNames {
 		optional := namespace.Key{DirectoryID: key.DirectoryID, Name: name}
-		if optional == key || c.isLocked(optional) {
+		if optional == key || t.isLocked(optional) {
 			continue
 		}
-		if fence, granted := lease.AcquireIfFree(c, optional, c.holder, request.User); granted {
-			grants = append(grants, c.describeGrant(optional, fence, false))
+		if fence, granted := lease.AcquireIfFree(t, optional, t.holder, request.User); granted {
+			grants = append(grants, t.describeGrant(optional, fence, false))
 		}
 	}
 	if key.Name == "" || request.DirectoryLease {
-		if grant := c.grantDirectory(key.Directory(), request.User); grant != nil {
+		if grant := t.grantDirectory(key.Directory(), request.User); grant != nil {
 			grants = append(grants, grant)
 		}
 	}
 	return grants, nil
 }
 
-func (c *change) describeGrant(key namespace.Key, fence uint64, announceIfAbsent bool) *api.Grant {
-	record := c.getName(key)
+func (t *leaseTable) describeGrant(key namespace.Key, fence uint64, announceIfAbsent bool) *api.Grant {
+	record := t.getName(key)
 	if announceIfAbsent && record.Head.Inode == nil && !record.Head.Announced {
-		record = c.setAnnounced(key, true)
+		record = t.names.setAnnounced(key, true)
 	}
 	otherWriteTime := record.OtherOfficeWriteTime
-	if record.Head.GetUser().GetOffice() != c.holder.Office {
+	if record.Head.GetUser().GetOffice() != t.holder.Office {
 		otherWriteTime = record.Head.CommitTime
 	}
 	return &api.Grant{
 		Key:    key.Encode(),
 		Fence:  fence,
-		Entry:  completeEntry(key, record.Head, c.shard.FeedPosition),
-		Shared: otherWriteTime != 0 && time.Duration(c.command.Time-otherWriteTime) < sharedWindow,
+		Entry:  completeEntry(key, record.Head, t.shard.FeedPosition),
+		Shared: otherWriteTime != 0 && time.Duration(t.command.Time-otherWriteTime) < sharedWindow,
 	}
 }
 
-func (c *change) grantDirectory(key namespace.Key, user *api.User) *api.Grant {
-	if _, isHeld := c.GetLease(key); !isHeld && c.hasMoreLeasesThan(key.DirectoryID, maxExclusions) {
+func (t *leaseTable) grantDirectory(key namespace.Key, user *api.User) *api.Grant {
+	if _, isHeld := t.GetLease(key); !isHeld && t.Leases().hasMoreLeasesThan(key.DirectoryID, maxExclusions) {
 		return nil
 	}
-	fence, granted := lease.AcquireIfFree(c, key, c.holder, user)
+	fence, granted := lease.AcquireIfFree(t, key, t.holder, user)
 	if !granted {
 		return nil
 	}
@@ -82,39 +82,39 @@ func (c *change) grantDirectory(key namespace.Key, user *api.User) *api.Grant {
 	return &api.Grant{
 		Key:          key.Encode(),
 		Fence:        fence,
-		Exclusions:   c.listExclusions(key.DirectoryID, fence),
-		FeedPosition: c.shard.FeedPosition,
+		Exclusions:   t.Leases().listExclusions(key.DirectoryID, fence),
+		FeedPosition: t.shard.FeedPosition,
 	}
 }
 
-func (c *change) releaseLeases(command *api.ReleaseCommand) *api.HubError {
-	if err := c.checkEpoch(); err != nil {
+func (t *leaseTable) releaseLeases(command *api.ReleaseCommand) *api.HubError {
+	if err := t.checkEpoch(); err != nil {
 		return err
 	}
 	for _, release := range command.Leases {
-		if c.blockIfLocked(namespace.DecodeKey(release.Key)) {
+		if t.blockIfLocked(namespace.DecodeKey(release.Key)) {
 			return nil
 		}
 	}
 	for _, release := range command.Leases {
 		if key := namespace.DecodeKey(release.Key); release.IsPartial {
-			lease.Keep(c, key, c.holder, release.Fence, release.KeepNames)
-		} else if lease.Release(c, key, c.holder, release.Fence, release.KeepNames) {
-			c.result.Events = append(c.result.Events, Event{Kind: "release", Key: key, Lease: lease.Lease{Holder: c.holder, Fence: release.Fence}})
+			lease.Keep(t, key, t.holder, release.Fence, release.KeepNames)
+		} else if lease.Release(t, key, t.holder, release.Fence, release.KeepNames) {
+			t.result.Events = append(t.result.Events, Event{Kind: "release", Key: key, Lease: lease.Lease{Holder: t.holder, Fence: release.Fence}})
 		}
 	}
 	for _, successor := range command.Successors {
-		if c.isLocked(namespace.DecodeKey(successor.Request.Key)) {
+		if t.isLocked(namespace.DecodeKey(successor.Request.Key)) {
 			continue
 		}
-		c.setRequester(successor.Requester)
-		if grants, _ := c.grantRequest(successor.Request); grants != nil {
-			c.result.Successors = append(c.result.Successors, GrantedSuccessor{successor, grants})
+		t.setRequester(successor.Requester)
+		if grants, _ := t.grantRequest(successor.Request); grants != nil {
+			t.result.Successors = append(t.result.Successors, GrantedSuccessor{successor, grants})
 		}
 	}
-	for _, key := range c.result.Released {
+	for _, key := range t.result.Released {
 		if key.Name != "" {
-			c.clearUnusedAnnouncement(key)
+			t.names.clearUnusedAnnouncement(key)
 		}
 	}
 	return nil

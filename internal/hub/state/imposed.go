@@ -15,16 +15,22 @@ import (
 // A restriction cannot wait for a lease, whose holder may keep a file open for days. So the hub writes the restricted
 // version itself, and merges the holder's later saves with it.
 
-func (c *change) restrictHead(command *api.RestrictCommand) *api.HubError {
+// restrictor applies the restrictions that a leader imposes on a head.
+type restrictor struct {
+	*change
+	names *nameTable
+}
+
+func (r *restrictor) restrictHead(command *api.RestrictCommand) *api.HubError {
 	key := namespace.DecodeKey(command.Key)
 	operationID := identifier.Derive("restricted", key.String(), command.CauseId)
-	if c.blockIfLocked(key) || c.GetOutcome(c.holder.Office, operationID) != nil {
+	if r.blockIfLocked(key) || r.GetOutcome(r.holder.Office, operationID) != nil {
 		return nil
 	}
-	record := c.getName(key)
+	record := r.getName(key)
 	head := record.Head
 	if command.FileId != "" && head.Inode.GetFileId() != command.FileId {
-		return c.restrictDepartedDirectory(key, command, operationID)
+		return r.restrictDepartedDirectory(key, command, operationID)
 	}
 	limits := slices.DeleteFunc(slices.Clone(command.Limits), func(limit *api.Inode) bool {
 		return head.Inode.GetKind() != limit.Kind || access.IsWithin(head.Inode, limit) ||
@@ -38,7 +44,7 @@ func (c *change) restrictHead(command *api.RestrictCommand) *api.HubError {
 		return nil
 	}
 	var imposed *api.ImposedRestriction
-	if held, isHeld := lease.Find(c, key); isHeld && !namespace.IsDirectory(head.Inode) {
+	if held, isHeld := lease.Find(r, key); isHeld && !namespace.IsDirectory(head.Inode) {
 		if imposed = record.Imposed; imposed.GetVersionId() != head.VersionId || head.Fence != held.Fence {
 			imposed = &api.ImposedRestriction{BaseVersionId: head.VersionId, Unrestricted: access.ExtractPermissions(head.Inode)}
 		}
@@ -47,37 +53,37 @@ func (c *change) restrictHead(command *api.RestrictCommand) *api.HubError {
 			imposed.Limits = access.AppendLimit(imposed.Limits, limit)
 		}
 	}
-	c.writeHead(key, restricted)
-	c.setImposed(key, imposed)
-	c.putOutcome(operationID, &api.OutcomeRecord{})
+	r.names.writeHead(key, restricted)
+	r.setImposed(key, imposed)
+	r.putOutcome(operationID, &api.OutcomeRecord{})
 	return nil
 }
 
 // restrictDepartedDirectory leaves the restriction of a directory that is no longer at key in the history of key,
 // where restrictRestoredDirectory finds it. The error tells the caller to look for a directory that has moved.
-func (c *change) restrictDepartedDirectory(key namespace.Key, command *api.RestrictCommand, operationID string) *api.HubError {
-	last := c.findLastOfDirectory(key, command.FileId)
+func (r *restrictor) restrictDepartedDirectory(key namespace.Key, command *api.RestrictCommand, operationID string) *api.HubError {
+	last := r.History().findLastOfDirectory(key, command.FileId)
 	if !namespace.IsDirectory(last) {
 		return nil
 	}
 	if restricted := access.ApplyLimits(last, command.Limits, command.TrustedUid); !access.HaveEqualPermissions(restricted, last) {
-		c.appendHistory(key, &api.Entry{Inode: restricted, VersionId: operationID, SaveTime: c.command.Time})
+		r.names.appendHistory(key, &api.Entry{Inode: restricted, VersionId: operationID, SaveTime: r.command.Time})
 	}
 	return NewError(api.HubError_NOT_FOUND, "%q is no longer the directory %s", key, command.FileId)
 }
 
-func (c *change) setImposed(key namespace.Key, imposed *api.ImposedRestriction) {
-	record := c.getName(key)
+func (r *restrictor) setImposed(key namespace.Key, imposed *api.ImposedRestriction) {
+	record := r.getName(key)
 	record.Imposed = imposed
-	c.putRecord(joinKey(prefixName, key), record)
+	r.putRecord(joinKey(prefixName, key), record)
 }
 
 // mergeImposedRestrictions rebases the mutations whose office has not seen a restriction that restrictHead has written under
 // its lease, and keeps that restriction in their saves. It ends with the lease, or with a change of permissions that knows of it.
-func (g *group) mergeImposedRestrictions() {
+func (k *permissionKeeper) mergeImposedRestrictions() {
 	isUnaware := map[namespace.Key]bool{}
-	for _, m := range g.mutations {
-		record := g.getName(m.key)
+	for _, m := range k.group.mutations {
+		record := k.getName(m.key)
 		imposed, head := record.Imposed, record.Head
 		if imposed == nil || !m.isFenceCurrent {
 			continue
@@ -85,7 +91,7 @@ func (g *group) mergeImposedRestrictions() {
 		if _, isVisited := isUnaware[m.key]; !isVisited {
 			// A rename would take the unrestricted file to another name.
 			last := m
-			for _, later := range g.mutations {
+			for _, later := range k.group.mutations {
 				if later.key == m.key {
 					last = later
 				}
@@ -100,7 +106,7 @@ func (g *group) mergeImposedRestrictions() {
 			(!m.ChangesPermissions || m.Inode.ContentId != head.Inode.GetContentId())
 		switch {
 		case m.Fence != head.Fence, m.ChangesPermissions && !isUnaware[m.key] && !isInherited:
-			g.setImposed(m.key, nil)
+			k.restrictions.setImposed(m.key, nil)
 		case m.Inode != nil && (isUnaware[m.key] || isInherited):
 			m.Mutation = proto.CloneOf(m.Mutation)
 			m.Inode = access.ApplyLimits(m.Inode, imposed.Limits, m.User.GetUid())

@@ -8,19 +8,19 @@ import (
 )
 
 // ScanAllVersions visits every head, then every other version, until visit returns false.
-func (v View) ScanAllVersions(visit func(version *api.Entry, isHead bool) bool) {
+func (v RetentionView) ScanAllVersions(visit func(version *api.Entry, isHead bool) bool) {
 	isRunning := true
-	scanRecords(v, prefixName, prefixName, func(key string, record *api.NameRecord) bool {
+	scanRecords(v.View, prefixName, prefixName, func(key string, record *api.NameRecord) bool {
 		isRunning = visit(completeEntry(splitKey(prefixName, key), record.Head, 0), true)
 		return isRunning
 	})
-	scanRecords(v, prefixVersion, prefixVersion, func(key string, record *api.VersionRecord) bool {
+	scanRecords(v.View, prefixVersion, prefixVersion, func(key string, record *api.VersionRecord) bool {
 		return isRunning && visit(completeEntry(splitKey(prefixVersion, key[:len(key)-8]), record.Version, 0), false)
 	})
 }
 
 // CheckVersion returns the first way in which a version contradicts the other records of its shard.
-func (v View) CheckVersion(version *api.Entry, isHead bool) error {
+func (v RetentionView) CheckVersion(version *api.Entry, isHead bool) error {
 	key := namespace.DecodeKey(version.Key)
 	if last := v.getName(key).LastVersionNumber; version.VersionNumber > last && !isListedCopy(version) {
 		return fmt.Errorf("version number %d is above the name's last, %d", version.VersionNumber, last)

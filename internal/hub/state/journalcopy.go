@@ -9,31 +9,31 @@ import (
 )
 
 // formatLoneName returns the spelling of a copy that is no member of a set's copy, given its usual one.
-func formatLoneName(c *change, spelling string) string {
-	if len(c.groupMutations) == 0 || c.groupMutations[0].Revision < 4 {
+func (w *copyWriter) formatLoneName(spelling string) string {
+	if len(w.groupMutations) == 0 || w.groupMutations[0].Revision < 4 {
 		return spelling
 	}
 	return namespace.DetachJournalName(spelling)
 }
 
 // findJournals returns the journals that belong to replaced, the version of a database that m replaces.
-func findJournals(g *group, m *mutation, replaced *api.Entry) (journals []*api.Entry) {
-	if g.revision < 4 || m.key != namespace.DecodeKey(m.Key) || m.Replaced.GetDisplaced() != nil {
+func (p *preserver) findJournals(m *mutation, replaced *api.Entry) (journals []*api.Entry) {
+	if p.group.revision < 4 || m.key != namespace.DecodeKey(m.Key) || m.Replaced.GetDisplaced() != nil {
 		return nil
 	}
-	last := g.findLastHead(m.key, 0, func(version *api.Entry) bool { return version.Inode != nil && version.VersionId != m.VersionId })
+	last := p.History().findLastHead(m.key, 0, func(version *api.Entry) bool { return version.Inode != nil && version.VersionId != m.VersionId })
 	if last.GetInode().GetContentId() != replaced.Inode.ContentId { // the journals belong to a later version
 		return nil
 	}
 	for _, name := range namespace.ListJournalNames(m.key.Name) {
 		key := namespace.Key{DirectoryID: m.key.DirectoryID, Name: name}
-		if g.getName(key).LastVersionNumber == 0 {
+		if p.getName(key).LastVersionNumber == 0 {
 			continue
 		}
-		start := g.findSaveStart([]namespace.Key{key}, m, replaced)
-		journal := g.findVersion(key, g.findVersionBeforeSave(key, m, replaced, start).GetVersionId())
+		start := p.findSaveStart([]namespace.Key{key}, m, replaced)
+		journal := p.findVersion(key, p.findVersionBeforeSave(key, m, replaced, start).GetVersionId())
 		// The saver may have deleted a rollback journal to commit the transaction in replaced. A checkpointed log is harmless.
-		isCommitted := namespace.IsRollbackJournalName(name) && journal.GetVersionId() != g.getName(key).Head.VersionId
+		isCommitted := namespace.IsRollbackJournalName(name) && journal.GetVersionId() != p.getName(key).Head.VersionId
 		if hasBytes(journal.GetInode()) && !namespace.IsSharedMemoryName(name) && !isCommitted && journal.Inode.FileId != replaced.Inode.OutdatedLogId {
 			journals = append(journals, journal)
 		}

@@ -35,7 +35,7 @@ type Tracer struct {
 
 func (t *Tracer) getHistory(key namespace.Key, first uint64) *nameHistory {
 	if t.last == nil || t.last.key != key || t.last.first > first {
-		t.last = t.loadNameHistory(key, first, 0)
+		t.last = t.History().loadNameHistory(key, first, 0)
 	}
 	return t.last
 }
@@ -105,7 +105,7 @@ func (t *Tracer) findVisibleCopy(h *nameHistory, version *api.Entry) *api.CopyVi
 	if conflict == nil || conflict.Resolved || conflict.Applied || conflict.Cause == api.Conflict_NAME_COLLISION {
 		return nil
 	}
-	return t.describeCopy(conflict, version.Inode)
+	return t.Copies().describeCopy(conflict, version.Inode)
 }
 
 func haveSameContentID(first, second *api.Entry) bool {
@@ -140,7 +140,7 @@ func (t *Tracer) listSources(h *nameHistory, end int, version *api.Entry) (sourc
 	}
 	conflict := cmp.Or(t.getConflict(version.Inode.FileId), t.getConflict(version.ConflictId))
 	if conflict != nil && (conflict.Applied || conflict.Cause != api.Conflict_NAME_COLLISION) {
-		sources = append(sources, t.describeCopy(conflict, version.Inode).Original)
+		sources = append(sources, t.Copies().describeCopy(conflict, version.Inode).Original)
 	}
 	hasArrival := false
 	for index := end - 1; index >= 0 && haveSameContentID(h.versions[index], version); index-- {
@@ -163,7 +163,7 @@ func (t *Tracer) findDocumentsOfCompanion(key namespace.Key, backup *api.Entry) 
 	t.ScanEntries(namespace.Key{DirectoryID: key.DirectoryID, Name: stem}, func(head *api.Entry) bool {
 		hasStem := strings.HasPrefix(head.Key.Name, stem)
 		if hasStem && head.Key.Name != key.Name {
-			t.ScanWithExpired(namespace.DecodeKey(head.Key), 0, func(version *api.Entry, _ bool) bool {
+			t.History().ScanWithExpired(namespace.DecodeKey(head.Key), 0, func(version *api.Entry, _ bool) bool {
 				isMatch := version.Inode.GetFileId() == backup.Inode.FileId || version.Inode != nil && version.Inode.ContentId == backup.Inode.ContentId
 				if isMatch {
 					documents = append(documents, &api.NameVisit{Key: head.Key, VersionId: version.VersionId})
@@ -391,8 +391,8 @@ func (t *Tracer) traceBackward(key namespace.Key) *api.NameTrace {
 	prefix = joinKey(prefixCopyIndex, key)
 	scanRecords(t.View, prefix, prefix, func(_ string, record *api.EditRecord) bool {
 		conflict := t.getConflict(record.ConflictId)
-		if head := t.getName(namespace.DecodeKey(conflict.GetCopy())).Head; t.isCopy(conflict, head) {
-			trace.Copies = append(trace.Copies, t.describeCopy(conflict, head.Inode))
+		if head := t.getName(namespace.DecodeKey(conflict.GetCopy())).Head; t.Copies().isCopy(conflict, head) {
+			trace.Copies = append(trace.Copies, t.Copies().describeCopy(conflict, head.Inode))
 		}
 		return len(trace.Copies) < maxTraceKeys
 	})
@@ -400,12 +400,12 @@ func (t *Tracer) traceBackward(key namespace.Key) *api.NameTrace {
 }
 
 // isCopy reports whether head, which is under the name of the copy of conflict, is that copy or a later version of it.
-func (v View) isCopy(conflict *api.Conflict, head *api.Entry) bool {
+func (v CopyView) isCopy(conflict *api.Conflict, head *api.Entry) bool {
 	return head.Inode.GetKind() == api.Kind_KIND_FILE && (head.Inode.FileId == conflict.Id || v.getName(namespace.DecodeKey(conflict.Copy)).ConflictId == conflict.Id)
 }
 
-func (v View) describeCopy(conflict *api.Conflict, copied *api.Inode) *api.CopyVisit {
-	record := getRecord[api.EditRecord](v, formatCopyIndexKey(conflict))
+func (v CopyView) describeCopy(conflict *api.Conflict, copied *api.Inode) *api.CopyVisit {
+	record := getRecord[api.EditRecord](v.View, formatCopyIndexKey(conflict))
 	return &api.CopyVisit{
 		ConflictId: conflict.Id, Copy: conflict.Copy, FileId: copied.FileId, TrustedUid: selectTrustedUID(conflict, copied),
 		Original:        &api.NameVisit{Key: conflict.Original, VersionId: record.GetOriginalVersionId(), Time: cmp.Or(conflict.SaveTime, copied.ModifyTime)},

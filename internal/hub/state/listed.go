@@ -36,57 +36,57 @@ func formatListedKey(copyKey namespace.Key, listed *api.Entry) string {
 
 // listVersion keeps version, a file or symlink from the history of key, as a listed copy. It is idempotent.
 // The journals of a database are listed beside it.
-func (c *change) listVersion(key namespace.Key, version *api.Entry, cause api.Conflict_Cause, journals ...*api.Entry) {
+func (w *copyWriter) listVersion(key namespace.Key, version *api.Entry, cause api.Conflict_Cause, journals ...*api.Entry) {
 	author, saveTime := getAuthor(version), time.Unix(0, cmp.Or(version.SaveTime, version.Inode.ModifyTime))
 	if cause == api.Conflict_PERMISSIONS { // the user who must repeat the change
 		author = version.User
 	}
 	var spelling string
 	for ordinal := 1; ; ordinal++ { // two long names can be shortened to the same one
-		spelling = formatLoneName(c, namespace.FormatListedName(version, author, saveTime, ordinal))
-		copyKey := c.newKey(key.DirectoryID, spelling)
-		existing := getRecord[api.VersionRecord](c.View, formatVersionKey(copyKey, version.VersionNumber))
-		if existing == nil && c.getName(copyKey).LastVersionNumber == 0 {
+		spelling = w.formatLoneName(namespace.FormatListedName(version, author, saveTime, ordinal))
+		copyKey := w.newKey(key.DirectoryID, spelling)
+		existing := getRecord[api.VersionRecord](w.View, formatVersionKey(copyKey, version.VersionNumber))
+		if existing == nil && w.getName(copyKey).LastVersionNumber == 0 {
 			break
 		} else if existing.GetVersion().GetVersionId() == version.VersionId {
 			return
 		}
 	}
-	writeListedCopy(c, key, spelling, version, author, cause)
+	w.writeListedCopy(key, spelling, version, author, cause)
 	for _, journal := range journals {
 		journalKey := namespace.DecodeKey(journal.Key)
 		if name := spelling + strings.TrimPrefix(journalKey.Name, key.Name); namespace.ValidateName(name) == nil {
-			writeListedCopy(c, journalKey, name, journal, getAuthor(journal), cause)
+			w.writeListedCopy(journalKey, name, journal, getAuthor(journal), cause)
 		}
 	}
 }
 
-func writeListedCopy(c *change, key namespace.Key, spelling string, version *api.Entry, author *api.User, cause api.Conflict_Cause) {
-	inode, copyKey := proto.CloneOf(version.Inode), c.newKey(key.DirectoryID, spelling)
+func (w *copyWriter) writeListedCopy(key namespace.Key, spelling string, version *api.Entry, author *api.User, cause api.Conflict_Cause) {
+	inode, copyKey := proto.CloneOf(version.Inode), w.newKey(key.DirectoryID, spelling)
 	inode.Name, inode.FileId = spelling, deriveListedID(copyKey)
 	listed := &api.Entry{
-		Inode: inode, VersionId: version.VersionId, VersionNumber: version.VersionNumber, Position: c.shard.FeedPosition + 1,
-		Hidden: true, CommitTime: c.command.Time, SaveTime: version.SaveTime, User: author,
+		Inode: inode, VersionId: version.VersionId, VersionNumber: version.VersionNumber, Position: w.shard.FeedPosition + 1,
+		Hidden: true, CommitTime: w.command.Time, SaveTime: version.SaveTime, User: author,
 	}
-	c.putVersion(copyKey, &api.VersionRecord{Version: listed, NeverHead: true})
+	w.names.putVersion(copyKey, &api.VersionRecord{Version: listed, NeverHead: true})
 	conflict := &api.Conflict{
 		Id: inode.FileId, Original: key.Encode(), Copy: copyKey.Encode(), OriginalPath: version.Inode.Name, CopyPath: inode.Name,
 		User: author, SaveTime: version.SaveTime, Cause: cause, Applied: true, ListedVersionNumber: version.VersionNumber,
 	}
-	c.putRecord(formatListedKey(copyKey, listed), conflict)
-	c.auditConflict("conflict", conflict)
+	w.putRecord(formatListedKey(copyKey, listed), conflict)
+	w.names.auditConflict("conflict", conflict)
 }
 
 // ScanListedCopies visits the listed copies, newest first, until visit returns false.
-func (v View) ScanListedCopies(visit func(*api.Conflict) bool) {
-	scanRecords(v, prefixListed, prefixListed, func(_ string, conflict *api.Conflict) bool { return visit(conflict) })
+func (v CopyView) ScanListedCopies(visit func(*api.Conflict) bool) {
+	scanRecords(v.View, prefixListed, prefixListed, func(_ string, conflict *api.Conflict) bool { return visit(conflict) })
 }
 
 // LimitListedCopy restricts version, if it is a listed copy, by the later permissions under its original's name.
 // A filer that has not been upgraded yet asks for no other limits.
-func (v View) LimitListedCopy(version *api.Entry) {
+func (v CopyView) LimitListedCopy(version *api.Entry) {
 	if isListedCopy(version) {
-		trace := (&Tracer{View: v}).traceListedCopy(namespace.DecodeKey(version.Key), version)
+		trace := (&Tracer{View: v.View}).traceListedCopy(namespace.DecodeKey(version.Key), version)
 		version.Inode = access.ApplyLimits(version.Inode, trace.Limits, access.RootUID)
 	}
 }

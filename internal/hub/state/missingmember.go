@@ -17,8 +17,8 @@ func formatMissingPrefix(key namespace.Key, contentID string) string {
 
 // listMissingMembers returns the members whose version at save is not in target. It omits journals, which
 // may have been deleted before their commit, and fit only one version of their database.
-func (g *group) listMissingMembers(set *fileSet, target *setCopy, save *mutation) (missing []*api.FileSetMember) {
-	if g.revision == 0 || save == nil {
+func (s *setCopier) listMissingMembers(set *fileSet, target *setCopy, save *mutation) (missing []*api.FileSetMember) {
+	if s.group.revision == 0 || save == nil {
 		return nil
 	}
 	for _, name := range set.names {
@@ -28,8 +28,8 @@ func (g *group) listMissingMembers(set *fileSet, target *setCopy, save *mutation
 		}
 		_, isCopied := target.keys[name]
 		placeholder := &api.Inode{Name: name}
-		if isCopied && g.hasLaterVersion(set, name) ||
-			!isCopied && mutations == nil && namespace.ValidateName(target.formatName(placeholder)) == nil && g.isCopyNameFree(target.getKey(g.View, placeholder)) {
+		if isCopied && s.sets.hasLaterVersion(set, name) ||
+			!isCopied && mutations == nil && namespace.ValidateName(target.formatName(placeholder)) == nil && s.copies.isCopyNameFree(target.getKey(s.View, placeholder)) {
 			missing = append(missing, member)
 		}
 	}
@@ -38,18 +38,18 @@ func (g *group) listMissingMembers(set *fileSet, target *setCopy, save *mutation
 
 // recordMissingJournal marks the copy of a salvaged set as incomplete if it lacks the version of a journal beside which
 // its last save was made. Only a salvage that has the same save can add the journal; see takeIncompleteCopy.
-func (g *group) recordMissingJournal(set *fileSet) {
-	if g.revision < 2 || !g.salvaged || !g.hasKey(g.formatBranchKey(set)) {
+func (s *setCopier) recordMissingJournal(set *fileSet) {
+	if s.group.revision < 2 || !s.group.salvaged || !s.hasKey(s.sets.formatBranchKey(set)) {
 		return
 	}
-	target := g.loadSetCopy(set)
+	target := s.loadSetCopy(set)
 	lacksJournal := slices.ContainsFunc(set.names, func(name string) bool {
 		contentID := set.known[name].GetContentId()
-		return namespace.IsJournalName(name) && contentID != "" && contentID != g.getName(target.keys[name]).Head.Inode.GetContentId()
+		return namespace.IsJournalName(name) && contentID != "" && contentID != s.getName(target.keys[name]).Head.Inode.GetContentId()
 	})
-	for _, m := range slices.Backward(g.mutations) {
+	for _, m := range slices.Backward(s.group.mutations) {
 		if lacksJournal && m.isSave && slices.Contains(set.mutations[m.key.Name], m) {
-			g.putRecord(g.formatIncompleteKey(m.Mutation), target.encode())
+			s.putRecord(s.formatIncompleteKey(m.Mutation), target.encode())
 			return
 		}
 	}
@@ -57,33 +57,33 @@ func (g *group) recordMissingJournal(set *fileSet) {
 
 // hasLaterVersion reports whether the last save of a salvaged set was made beside a later version of name than the group
 // has for it. The records that the hub stores for a pair have gaps until their bytes are uploaded.
-func (g *group) hasLaterVersion(set *fileSet, name string) bool {
+func (c *setChecker) hasLaterVersion(set *fileSet, name string) bool {
 	member := set.known[name]
-	return g.revision > 0 && g.salvaged && g.known == nil && member.GetVersionId() != "" && set.mutations[name] != nil && !namespace.IsJournalName(name) &&
+	return c.group.revision > 0 && c.group.salvaged && c.group.known == nil && member.GetVersionId() != "" && set.mutations[name] != nil && !namespace.IsJournalName(name) &&
 		!slices.ContainsFunc(set.mutations[name], func(m *mutation) bool { return m.VersionId == member.VersionId || m.BaseVersionId == member.VersionId })
 }
 
 // continuesSalvagedJournal reports whether m follows a mutation of its journal that a salvage with gaps has lacked.
 // Skipping m would leave that earlier journal beside a later database.
-func (g *group) continuesSalvagedJournal(m *mutation) bool {
-	return g.revision > 0 && g.salvaged && namespace.IsJournalName(m.key.Name) &&
-		slices.ContainsFunc(g.mutations, func(earlier *mutation) bool { return earlier.key == m.key })
+func (s *setCopier) continuesSalvagedJournal(m *mutation) bool {
+	return s.group.revision > 0 && s.group.salvaged && namespace.IsJournalName(m.key.Name) &&
+		slices.ContainsFunc(s.group.mutations, func(earlier *mutation) bool { return earlier.key == m.key })
 }
 
 // formatIncompleteKey returns the key of the BranchRecord of an incomplete copy that ends with save.
-func (g *group) formatIncompleteKey(save *api.Mutation) string {
-	return joinParts(prefixBranch, g.holder.Office, save.VersionId)
+func (s *setCopier) formatIncompleteKey(save *api.Mutation) string {
+	return joinParts(prefixBranch, s.holder.Office, save.VersionId)
 }
 
 // takeIncompleteCopy returns the incomplete copy of set that ends with a save of a salvaged group, or nil. The group
 // continues that copy, because a later save may have superseded the missing version.
-func (g *group) takeIncompleteCopy(set *fileSet) *api.BranchRecord {
-	for _, m := range g.groupMutations {
-		if g.revision == 0 || !g.salvaged || !set.contains(namespace.DecodeKey(m.Key)) {
+func (s *setCopier) takeIncompleteCopy(set *fileSet) *api.BranchRecord {
+	for _, m := range s.groupMutations {
+		if s.group.revision == 0 || !s.group.salvaged || !set.contains(namespace.DecodeKey(m.Key)) {
 			continue
 		}
-		if record := getRecord[api.BranchRecord](g.View, g.formatIncompleteKey(m)); record != nil {
-			g.deleteKey(g.formatIncompleteKey(m))
+		if record := getRecord[api.BranchRecord](s.View, s.formatIncompleteKey(m)); record != nil {
+			s.deleteKey(s.formatIncompleteKey(m))
 			return record
 		}
 	}
@@ -91,42 +91,42 @@ func (g *group) takeIncompleteCopy(set *fileSet) *api.BranchRecord {
 }
 
 // recordMissingMember makes completeSetCopies write member to the copy of conflict, which is in target.
-func (g *group) recordMissingMember(member *api.FileSetMember, target *setCopy, conflict *api.Conflict, save *mutation) {
-	g.putRecord(joinParts(formatMissingPrefix(namespace.DecodeKey(conflict.Original), member.ContentId), target.SetId), &api.MissingMember{
-		Conflict: conflict, CopyStem: target.CopyStem, LastVersionNumber: g.getName(namespace.DecodeKey(conflict.Copy)).LastVersionNumber,
+func (s *setCopier) recordMissingMember(member *api.FileSetMember, target *setCopy, conflict *api.Conflict, save *mutation) {
+	s.putRecord(joinParts(formatMissingPrefix(namespace.DecodeKey(conflict.Original), member.ContentId), target.SetId), &api.MissingMember{
+		Conflict: conflict, CopyStem: target.CopyStem, LastVersionNumber: s.getName(namespace.DecodeKey(conflict.Copy)).LastVersionNumber,
 		SaveConflictId: identifier.Derive(target.SetId, save.key.Name),
 	})
-	g.putRecord(g.formatIncompleteKey(save.Mutation), target.encode())
+	s.putRecord(s.formatIncompleteKey(save.Mutation), target.encode())
 }
 
 // completeSetCopies writes the contents of the group's mutations to the copies that lack them, and records the journals that its own copies lack.
-func (g *group) completeSetCopies() {
-	for _, set := range g.sets {
-		g.recordMissingJournal(set)
+func (s *setCopier) completeSetCopies() {
+	for _, set := range s.group.sets {
+		s.recordMissingJournal(set)
 	}
-	for _, arrived := range g.groupMutations {
+	for _, arrived := range s.groupMutations {
 		if arrived.Inode.GetContentId() == "" || arrived.Mode == api.Mutation_RECOVERY {
 			continue
 		}
 		prefix := formatMissingPrefix(namespace.DecodeKey(arrived.Key), arrived.Inode.ContentId)
-		for _, missing := range listRecords[api.MissingMember](g.View, prefix, prefix) {
+		for _, missing := range listRecords[api.MissingMember](s.View, prefix, prefix) {
 			conflict, key := missing.Conflict, namespace.DecodeKey(missing.Conflict.Copy)
-			g.deleteKey(joinParts(prefix, conflict.SetId))
+			s.deleteKey(joinParts(prefix, conflict.SetId))
 			target := &setCopy{BranchRecord: &api.BranchRecord{CopyStem: missing.CopyStem}}
 			conflict.OriginalPath, conflict.CopyPath = arrived.Inode.Name, target.formatName(arrived.Inode)
-			if g.getName(key).LastVersionNumber != missing.LastVersionNumber || g.isCopyNameLeased(key) || g.isLocked(key) ||
-				g.getConflict(missing.SaveConflictId).GetResolved() || namespace.ValidateName(conflict.CopyPath) != nil {
+			if s.getName(key).LastVersionNumber != missing.LastVersionNumber || s.copies.isCopyNameLeased(key) || s.isLocked(key) ||
+				s.getConflict(missing.SaveConflictId).GetResolved() || namespace.ValidateName(conflict.CopyPath) != nil {
 				continue
 			}
-			g.listReplacedMember(key)
-			g.writeCopy(conflict, &api.Entry{Inode: arrived.Inode, VersionId: arrived.VersionId, SaveTime: arrived.SaveTime, User: conflict.User})
+			s.listReplacedMember(key)
+			s.copies.writeCopy(conflict, &api.Entry{Inode: arrived.Inode, VersionId: arrived.VersionId, SaveTime: arrived.SaveTime, User: conflict.User})
 		}
 	}
 }
 
 // listReplacedMember precedes a write to the copy at key of a version that has no proof that it derives from the head.
-func (g *group) listReplacedMember(key namespace.Key) {
-	if head := g.getName(key).Head; hasBytes(head.Inode) {
-		g.listVersion(key, head, api.Conflict_UNSEEN_HEAD)
+func (s *setCopier) listReplacedMember(key namespace.Key) {
+	if head := s.getName(key).Head; hasBytes(head.Inode) {
+		s.copies.listVersion(key, head, api.Conflict_UNSEEN_HEAD)
 	}
 }

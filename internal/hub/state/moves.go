@@ -25,20 +25,20 @@ const (
 )
 
 // recordMoves stores moves after the last version of key.
-func (c *change) recordMoves(key namespace.Key, moves ...*api.Move) {
+func (t *nameTable) recordMoves(key namespace.Key, moves ...*api.Move) {
 	for _, move := range moves {
 		move = proto.CloneOf(move)
-		move.Time = c.command.Time
-		c.putMove(key, c.getName(key).LastVersionNumber, move)
+		move.Time = t.command.Time
+		t.putMove(key, t.getName(key).LastVersionNumber, move)
 	}
 }
 
-func (c *change) putMove(key namespace.Key, afterNumber uint64, move *api.Move) {
+func (t *nameTable) putMove(key namespace.Key, afterNumber uint64, move *api.Move) {
 	storedKey := joinNumber(joinKey(prefixMoves, key), afterNumber)
-	list := cmp.Or(getRecord[api.MoveList](c.View, storedKey), &api.MoveList{})
+	list := cmp.Or(getRecord[api.MoveList](t.View, storedKey), &api.MoveList{})
 	if !slices.ContainsFunc(list.Moves, func(other *api.Move) bool { return other.Id == move.Id && other.IsArrival == move.IsArrival }) {
 		list.Moves = append(list.Moves, move)
-		c.putRecord(storedKey, list)
+		t.putRecord(storedKey, list)
 	}
 }
 
@@ -55,7 +55,7 @@ type nameHistory struct {
 
 // loadNameHistory reads the versions of key whose numbers are from first to before, with a few older ones, and at most
 // maxHistoryVersions. Zero is no bound.
-func (v View) loadNameHistory(key namespace.Key, first, before uint64) *nameHistory {
+func (v HistoryView) loadNameHistory(key namespace.Key, first, before uint64) *nameHistory {
 	h, olderCount := &nameHistory{key: key, first: first, moves: map[int][]*api.Move{}}, 0
 	v.ScanWithExpired(key, before, func(version *api.Entry, wasHead bool) bool {
 		if !wasHead {
@@ -76,13 +76,13 @@ func (v View) loadNameHistory(key namespace.Key, first, before uint64) *nameHist
 	if olderCount == historyMargin || h.isTruncated {
 		start = joinNumber(prefix, h.versions[0].VersionNumber-1)
 	}
-	scanRecords(v, prefix, start, func(storedKey string, list *api.MoveList) bool {
+	scanRecords(v.View, prefix, start, func(storedKey string, list *api.MoveList) bool {
 		afterNumber := binary.BigEndian.Uint64([]byte(storedKey[len(prefix):]))
 		index, _ := h.findNumber(afterNumber + 1)
 		h.moves[index] = append(h.moves[index], list.Moves...)
 		return afterNumber < before-1
 	})
-	h.deriveMoves(v)
+	h.deriveMoves(v.View)
 	return h
 }
 
@@ -123,7 +123,7 @@ func (h *nameHistory) findLast(isMatch func(*api.Entry) bool) int {
 }
 
 // FindUnrecordedMoves returns a page of the arrivals that have no record. Their sources may lack the departure.
-func (v View) FindUnrecordedMoves(cursor []byte) (arrivals []*api.NamedMove, next []byte) {
+func (v RetentionView) FindUnrecordedMoves(cursor []byte) (arrivals []*api.NamedMove, next []byte) {
 	var keys []namespace.Key
 	prefix := prefixName
 	if strings.HasPrefix(string(cursor), prefixVersion) {
@@ -142,7 +142,7 @@ func (v View) FindUnrecordedMoves(cursor []byte) (arrivals []*api.NamedMove, nex
 		return len(keys) == maxPageChanges
 	})
 	for _, key := range keys {
-		h := v.loadNameHistory(key, 0, 0)
+		h := v.History().loadNameHistory(key, 0, 0)
 		// The newest renames of a name matter most, and the next round continues with the others.
 		for _, index := range h.unrecorded[max(0, len(h.unrecorded)-maxPageChanges/4):] {
 			version, moves := h.versions[index], h.moves[index]
@@ -159,13 +159,13 @@ func (v View) FindUnrecordedMoves(cursor []byte) (arrivals []*api.NamedMove, nex
 func (v View) HasLineage() bool { return v.getShard().HasLineage }
 
 // recordPastMove stores one half of a rename that FindUnrecordedMoves has found.
-func (c *change) recordPastMove(named *api.NamedMove) {
+func (t *nameTable) recordPastMove(named *api.NamedMove) {
 	key := namespace.DecodeKey(named.Key)
 	if named.Move.IsArrival {
-		c.putMove(key, named.VersionNumber-1, named.Move)
+		t.putMove(key, named.VersionNumber-1, named.Move)
 		return
 	}
-	h := c.loadNameHistory(key, 0, 0)
+	h := t.History().loadNameHistory(key, 0, 0)
 	index := h.findLast(func(version *api.Entry) bool { return version.VersionId == named.Move.Id })
 	if index < 0 { // a later change of the name has superseded the renamed version in the office
 		index = h.findLast(func(version *api.Entry) bool {
@@ -173,6 +173,6 @@ func (c *change) recordPastMove(named *api.NamedMove) {
 		})
 	}
 	if index >= 0 && !slices.ContainsFunc(h.moves[index+1], func(move *api.Move) bool { return !move.IsArrival && proto.Equal(move.Key, named.Move.Key) }) {
-		c.putMove(key, h.versions[index].VersionNumber, named.Move)
+		t.putMove(key, h.versions[index].VersionNumber, named.Move)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
+	"leasefs/internal/core/lease"
 	"leasefs/internal/core/namespace"
 )
 
@@ -117,48 +118,69 @@ func (n *nameChange) needsAnnouncement() bool {
 	return after != nil && (before.GetKind() != after.Kind || !bytes.Equal(before.SymlinkTarget, after.SymlinkTarget))
 }
 
+// nameTable writes heads and histories, and collects the changes of the log entry for the feed.
+type nameTable struct {
+	*change
+
+	changes      []*nameChange // in the order of their first change
+	changesByKey map[namespace.Key]*nameChange
+}
+
+// findChange returns nil if the log entry has not changed key.
+func (t *nameTable) findChange(key namespace.Key) *nameChange { return t.changesByKey[key] }
+
+func (t *nameTable) listChanges() []*nameChange { return t.changes }
+
+func (t *nameTable) markDirectoryDeparture(key namespace.Key, destination *api.Key) {
+	t.changesByKey[key].directoryDestination = destination
+}
+
+func (t *nameTable) markDirectoryArrival(key namespace.Key) {
+	t.changesByKey[key].isDirectoryArrival = true
+}
+
 // updateHead replaces the head of key with the one that update leaves in record, and queues it for the feed.
 // update gets its own copy of the head, and must not modify the messages that the head refers to.
-func (c *change) updateHead(key namespace.Key, update func(record *api.NameRecord)) *api.NameRecord {
-	record := c.getName(key)
-	name := c.nameIndex[key]
+func (t *nameTable) updateHead(key namespace.Key, update func(record *api.NameRecord)) *api.NameRecord {
+	record := t.getName(key)
+	name := t.changesByKey[key]
 	if name == nil {
 		name = &nameChange{key: key, before: completeEntry(key, record.Head, 0)}
-		if c.nameIndex == nil {
-			c.nameIndex = map[namespace.Key]*nameChange{}
+		if t.changesByKey == nil {
+			t.changesByKey = map[namespace.Key]*nameChange{}
 		}
-		c.names, c.nameIndex[key] = append(c.names, name), name
+		t.changes, t.changesByKey[key] = append(t.changes, name), name
 	}
 	update(record)
-	record.Head.Position = c.shard.FeedPosition + 1
-	if name.after = completeEntry(key, record.Head, 0); !c.shard.HasLineage {
+	record.Head.Position = t.shard.FeedPosition + 1
+	if name.after = completeEntry(key, record.Head, 0); !t.shard.HasLineage {
 		name.after.RenamedTo = nil // a replica of an earlier version stores the feed without it
 	}
 	if record.LastVersionNumber == 0 && record.Head.DirectoryGeneration == 0 && !record.Head.Announced {
-		c.deleteKey(joinKey(prefixName, key))
+		t.deleteKey(joinKey(prefixName, key))
 	} else {
-		c.putRecord(joinKey(prefixName, key), record)
+		t.putRecord(joinKey(prefixName, key), record)
 	}
 	return record
 }
 
 // writeHead makes version, which has no number yet, the head of key. It keeps the reverse index, the
 // directory generation and the conflict list in step.
-func (c *change) writeHead(key namespace.Key, version *api.Entry) {
-	c.updateHead(key, func(record *api.NameRecord) {
+func (t *nameTable) writeHead(key namespace.Key, version *api.Entry) {
+	t.updateHead(key, func(record *api.NameRecord) {
 		previous := record.Head
 		if previous.VersionNumber > 0 {
 			previous.Announced = false
-			c.putVersion(key, &api.VersionRecord{Version: previous})
+			t.putVersion(key, &api.VersionRecord{Version: previous})
 			if previous.GetUser().GetOffice() != version.GetUser().GetOffice() {
 				record.OtherOfficeWriteTime = previous.CommitTime
 			}
 		}
 		record.LastVersionNumber = max(record.LastVersionNumber, version.Inode.GetOrigin().GetVersionNumber()) + 1
-		version.VersionNumber, version.CommitTime = record.LastVersionNumber, c.command.Time
+		version.VersionNumber, version.CommitTime = record.LastVersionNumber, t.command.Time
 		version.DirectoryGeneration = max(version.DirectoryGeneration, previous.DirectoryGeneration)
 		if namespace.IsDirectory(previous.Inode) && previous.Inode.FileId != version.GetInode().GetFileId() {
-			c.deleteKey(joinParts(prefixLink, previous.Inode.FileId))
+			t.deleteKey(joinParts(prefixLink, previous.Inode.FileId))
 			// DirectoryGeneration rises only when the directory whose ID was derived from it leaves the name. A cut-off
 			// office may have made a directory with the current generation, which could not be linked under a later one.
 			if namespace.IsDerivedDirectory(key, previous.Inode, previous.DirectoryGeneration) {
@@ -168,58 +190,58 @@ func (c *change) writeHead(key namespace.Key, version *api.Entry) {
 		if version.ConflictId != "" {
 			record.ConflictId = version.ConflictId
 		} else if version.Inode == nil && record.ConflictId != "" {
-			c.resolveConflict(record.ConflictId)
+			t.resolveConflict(record.ConflictId)
 			record.ConflictId = ""
 		}
 		version.IsEditedCopy = record.ConflictId != "" && version.ConflictId == "" &&
-			(previous.IsEditedCopy || len(c.groupMutations) > 0 && c.groupMutations[0].Revision >= 4)
+			(previous.IsEditedCopy || len(t.groupMutations) > 0 && t.groupMutations[0].Revision >= 4)
 		record.Head = version
 	})
 	if namespace.IsDirectory(version.Inode) && key != namespace.RootKey {
-		c.putRecord(joinParts(prefixLink, version.Inode.FileId),
+		t.putRecord(joinParts(prefixLink, version.Inode.FileId),
 			&api.DirectoryLink{DirectoryId: version.Inode.FileId, ParentId: key.DirectoryID, Spelling: version.Inode.Name})
 	}
-	if version.Inode != nil && c.command.GetRestrict() == nil { // a removed directory can have hidden copies to restrict
-		c.startRestoration(key.DirectoryID, version.User)
+	if version.Inode != nil && t.command.GetRestrict() == nil { // a removed directory can have hidden copies to restrict
+		t.startRestoration(key.DirectoryID, version.User)
 	}
 }
 
 // appendHistory adds version to the history of key without making it the head.
-func (c *change) appendHistory(key namespace.Key, version *api.Entry) {
-	record := c.getName(key)
+func (t *nameTable) appendHistory(key namespace.Key, version *api.Entry) {
+	record := t.getName(key)
 	record.LastVersionNumber++
-	version.VersionNumber, version.CommitTime = record.LastVersionNumber, c.command.Time
-	version.Position = c.shard.FeedPosition + 1
-	c.putRecord(joinKey(prefixName, key), record)
-	c.putVersion(key, &api.VersionRecord{Version: version, NeverHead: true})
+	version.VersionNumber, version.CommitTime = record.LastVersionNumber, t.command.Time
+	version.Position = t.shard.FeedPosition + 1
+	t.putRecord(joinKey(prefixName, key), record)
+	t.putVersion(key, &api.VersionRecord{Version: version, NeverHead: true})
 }
 
-func (c *change) putVersion(key namespace.Key, record *api.VersionRecord) {
-	c.putRecord(formatVersionKey(key, record.Version.VersionNumber), record)
+func (t *nameTable) putVersion(key namespace.Key, record *api.VersionRecord) {
+	t.putRecord(formatVersionKey(key, record.Version.VersionNumber), record)
 }
 
-func (c *change) setAnnounced(key namespace.Key, isAnnounced bool) *api.NameRecord {
-	c.result.HasAnnouncement = c.result.HasAnnouncement || isAnnounced
-	return c.updateHead(key, func(record *api.NameRecord) { record.Head.Announced = isAnnounced })
+func (t *nameTable) setAnnounced(key namespace.Key, isAnnounced bool) *api.NameRecord {
+	t.result.HasAnnouncement = t.result.HasAnnouncement || isAnnounced
+	return t.updateHead(key, func(record *api.NameRecord) { record.Head.Announced = isAnnounced })
 }
 
 // clearUnusedAnnouncement keeps the mark of a locked name, and of an absent name with a lease.
-func (c *change) clearUnusedAnnouncement(key namespace.Key) {
-	head := c.getName(key).Head
-	if !head.Announced || c.isLocked(key) {
+func (t *nameTable) clearUnusedAnnouncement(key namespace.Key) {
+	head := t.getName(key).Head
+	if !head.Announced || t.isLocked(key) {
 		return
 	}
-	if _, isHeld := c.GetLease(key); head.Inode != nil || !isHeld {
-		c.setAnnounced(key, false)
+	if _, isHeld := t.GetLease(key); head.Inode != nil || !isHeld {
+		t.setAnnounced(key, false)
 	}
 }
 
 // runBehindBarrier runs work as a trial. If work needs an announcement that has not passed the
 // barrier, it is reverted, the names are announced instead, and the returned function is nil.
-func (c *change) runBehindBarrier(work func()) (revert func()) {
-	revert = c.runTrial(work)
-	unannounced := slices.DeleteFunc(slices.Clone(c.names), func(name *nameChange) bool {
-		return !name.needsAnnouncement() || name.before.Announced && name.before.Position <= c.command.BarrierPosition
+func (t *nameTable) runBehindBarrier(work func()) (revert func()) {
+	revert = t.runTrial(work)
+	unannounced := slices.DeleteFunc(slices.Clone(t.changes), func(name *nameChange) bool {
+		return !name.needsAnnouncement() || name.before.Announced && name.before.Position <= t.command.BarrierPosition
 	})
 	if len(unannounced) == 0 {
 		return revert
@@ -227,30 +249,57 @@ func (c *change) runBehindBarrier(work func()) (revert func()) {
 	revert()
 	for _, name := range unannounced {
 		if !name.before.Announced {
-			c.setAnnounced(name.key, true)
+			t.setAnnounced(name.key, true)
 		}
-		c.result.Announced = append(c.result.Announced, name.key.Encode())
+		t.result.Announced = append(t.result.Announced, name.key.Encode())
 	}
 	return nil
 }
 
 // publishChanges appends the entry's changes to the feed and drops the oldest records above the limit.
-func (c *change) publishChanges() {
-	if len(c.names) == 0 {
+func (t *nameTable) publishChanges() {
+	if len(t.changes) == 0 {
 		return
 	}
-	c.result.Feed = &api.FeedRecord{}
-	for _, name := range c.names {
-		c.result.Feed.Entries = append(c.result.Feed.Entries, name.after)
+	t.result.Feed = &api.FeedRecord{}
+	for _, name := range t.changes {
+		t.result.Feed.Entries = append(t.result.Feed.Entries, name.after)
 	}
-	c.shard.FeedPosition++
-	c.shard.FeedBytes += uint64(proto.Size(c.result.Feed))
-	c.putRecord(joinNumber(prefixFeed, c.shard.FeedPosition), c.result.Feed)
-	for c.shard.FeedBytes > c.machine.FeedBytes && c.shard.FeedStart+1 < c.shard.FeedPosition {
-		c.shard.FeedStart++
-		oldestKey := joinNumber(prefixFeed, c.shard.FeedStart)
-		oldest, _ := c.store.Get(oldestKey)
-		c.shard.FeedBytes -= uint64(len(oldest))
-		c.deleteKey(oldestKey)
+	t.shard.FeedPosition++
+	t.shard.FeedBytes += uint64(proto.Size(t.result.Feed))
+	t.putRecord(joinNumber(prefixFeed, t.shard.FeedPosition), t.result.Feed)
+	for t.shard.FeedBytes > t.machine.FeedBytes && t.shard.FeedStart+1 < t.shard.FeedPosition {
+		t.shard.FeedStart++
+		oldestKey := joinNumber(prefixFeed, t.shard.FeedStart)
+		oldest, _ := t.store.Get(oldestKey)
+		t.shard.FeedBytes -= uint64(len(oldest))
+		t.deleteKey(oldestKey)
 	}
+}
+
+// runTrial runs work as the first step of a command, and returns a function that reverts it.
+func (t *nameTable) runTrial(work func()) (revert func()) {
+	lastFence := t.shard.LastFence
+	revertWrites := t.store.recordWrites(work)
+	return func() {
+		revertWrites()
+		t.shard.LastFence, t.changes, t.changesByKey, t.result.Events = lastFence, nil, nil, nil
+	}
+}
+
+func (t *nameTable) getCurrentEntry(key namespace.Key) *api.Entry {
+	if name := t.changesByKey[key]; name != nil {
+		return name.after
+	}
+	return completeEntry(key, t.getName(key).Head, t.shard.FeedPosition)
+}
+
+// writeHubVersion writes a head that the hub has decided on, under the current fence of key or else a new one.
+func (t *nameTable) writeHubVersion(key namespace.Key, version *api.Entry) {
+	if held, isHeld := lease.Find(t, key); isHeld {
+		version.Fence = held.Fence
+	} else {
+		version.Fence = t.AllocateFence()
+	}
+	t.writeHead(key, version)
 }

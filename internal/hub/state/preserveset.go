@@ -13,49 +13,49 @@ import (
 // whole set, as it was before that save.
 
 // preserveSet copies the set of m, with unseen as the version of its name. It returns false if a single copy is enough.
-func (g *group) preserveSet(m *mutation, unseen *api.Entry) bool {
-	if g.revision < 2 || m.Companion && !m.carriesOnlyDisplacedVersion() {
+func (p *preserver) preserveSet(m *mutation, unseen *api.Entry) bool {
+	if p.group.revision < 2 || m.Companion && !m.carriesOnlyDisplacedVersion() {
 		return false
 	}
 	if m.key != namespace.DecodeKey(m.Key) { // both saves have gone to the copy of a set
-		return g.requestDocumentCopy(m, unseen)
+		return p.requestDocumentCopy(m, unseen)
 	}
-	set := g.findPreservedSet(m.key)
-	keys := g.listSetKeys(prefixName, set)
+	set := p.findPreservedSet(m.key)
+	keys := p.listSetKeys(prefixName, set)
 	if !set.contains(m.key) {
 		return false
 	}
 	if m.Replaced.GetDisplaced() != nil || len(keys) > namespace.MaxSetMembers || set.Stem != "" && m.DocumentRoot != nil ||
-		set.Stem == "" && g.wasPartOfTree(set, keys, m, unseen) {
-		return g.requestDocumentCopy(m, unseen)
+		set.Stem == "" && p.wasPartOfTree(set, keys, m, unseen) {
+		return p.requestDocumentCopy(m, unseen)
 	}
 	// Files with one stem may be unrelated, and keeping the copy would revert them.
-	replacedNames := append(g.listReplacedMembers(set), m.key.Name)
+	replacedNames := append(p.listReplacedMembers(set), m.key.Name)
 	isKnownFormat := slices.ContainsFunc(replacedNames, namespace.HasMultiFileSuffix)
 	versions := map[string]*api.Entry{m.key.Name: unseen}
 	keys = slices.DeleteFunc(keys, func(key namespace.Key) bool {
 		isMember := set.Stem == "" || slices.Contains(replacedNames, key.Name) || isKnownFormat && namespace.HasMultiFileSuffix(key.Name)
 		return !isMember || key == m.key || namespace.HasMutexExtension(key.Name)
 	})
-	start := g.findSaveStart(keys, m, unseen)
+	start := p.findSaveStart(keys, m, unseen)
 	for _, key := range keys {
-		if version := g.findVersionBeforeSave(key, m, unseen, start); namespace.HasContents(version.GetInode()) && !version.Hidden {
+		if version := p.findVersionBeforeSave(key, m, unseen, start); namespace.HasContents(version.GetInode()) && !version.Hidden {
 			versions[key.Name] = version
 		}
 	}
-	for _, journal := range findJournals(g, m, unseen) {
+	for _, journal := range p.findJournals(m, unseen) {
 		versions[journal.Key.Name] = journal
 	}
 	if len(versions) < 2 {
 		return false
 	}
-	g.writePreservedSet(set, m.key.Name, versions)
+	p.writePreservedSet(set, m.key.Name, versions)
 	return true
 }
 
 // findPreservedSet returns the set of key as the request describes it, or else the files with its stem.
-func (g *group) findPreservedSet(key namespace.Key) *fileSet {
-	for _, message := range g.requestedSets {
+func (p *preserver) findPreservedSet(key namespace.Key) *fileSet {
+	for _, message := range p.group.requestedSets {
 		if id := (namespace.SetID{DirectoryID: message.DirectoryId, Stem: message.Stem}); id.Contains(key) {
 			return &fileSet{FileSet: message, id: id}
 		}
@@ -65,16 +65,16 @@ func (g *group) findPreservedSet(key namespace.Key) *fileSet {
 }
 
 // wasPartOfTree reports whether a set without a stem, whose names are keys, was only one of the directories of its document before the save of m.
-func (g *group) wasPartOfTree(set *fileSet, keys []namespace.Key, m *mutation, unseen *api.Entry) bool {
+func (p *preserver) wasPartOfTree(set *fileSet, keys []namespace.Key, m *mutation, unseen *api.Entry) bool {
 	return set.Tree != nil || !namespace.IsDocumentDirectory(set.DocumentDirectory.GetKey().GetName()) ||
 		slices.ContainsFunc(keys, func(key namespace.Key) bool {
-			return namespace.IsDirectory(g.findVersionBeforeSave(key, m, unseen, saveStart{}).GetInode())
+			return namespace.IsDirectory(p.findVersionBeforeSave(key, m, unseen, saveStart{}).GetInode())
 		})
 }
 
 // listReplacedMembers returns the documents of set that the group replaces without proof. A backup that it renames aside is none.
-func (g *group) listReplacedMembers(set *fileSet) (names []string) {
-	for _, m := range g.mutations {
+func (p *preserver) listReplacedMembers(set *fileSet) (names []string) {
+	for _, m := range p.group.mutations {
 		isBackup := slices.ContainsFunc(m.Moves, func(move *api.Move) bool { return move.IsArrival && move.IsBackup })
 		if set.contains(m.key) && m.isSave && m.Replaced != nil && !m.isCompanion && !isBackup && !namespace.IsJournalName(m.key.Name) {
 			names = append(names, m.key.Name)
@@ -89,14 +89,14 @@ type saveStart struct {
 	commitTime    int64 // 0 unless it is in an earlier group than the save, and a later one than the unseen version
 }
 
-func (g *group) findSaveStart(keys []namespace.Key, m *mutation, unseen *api.Entry) (start saveStart) {
-	for index, other := range g.mutations[:max(slices.Index(g.mutations, m), 0)] {
+func (p *preserver) findSaveStart(keys []namespace.Key, m *mutation, unseen *api.Entry) (start saveStart) {
+	for index, other := range p.group.mutations[:max(slices.Index(p.group.mutations, m), 0)] {
 		if other.VersionId == unseen.VersionId || !isBySaver(other.newVersion(0), unseen, m.User, m.Client) && slices.Contains(keys, other.key) {
 			start.mutationCount = index + 1
 		}
 	}
 	for _, key := range keys {
-		version := g.findVersionBeforeSave(key, m, unseen, saveStart{})
+		version := p.findVersionBeforeSave(key, m, unseen, saveStart{})
 		if version.GetCommitTime() > unseen.CommitTime && !namespace.IsConflictName(key.Name) {
 			start.commitTime = max(start.commitTime, version.CommitTime)
 		}
@@ -106,9 +106,9 @@ func (g *group) findSaveStart(keys []namespace.Key, m *mutation, unseen *api.Ent
 
 // findVersionBeforeSave returns the last head of key, without the changes that the user of m has made since unseen and start.
 // A save of a set can take several groups, and one group can have several saves. It returns nil if there is none.
-func (g *group) findVersionBeforeSave(key namespace.Key, m *mutation, unseen *api.Entry, start saveStart) *api.Entry {
-	earlier := g.mutations
-	if index := slices.Index(earlier, m); index >= 0 && g.revision >= 3 {
+func (p *preserver) findVersionBeforeSave(key namespace.Key, m *mutation, unseen *api.Entry, start saveStart) *api.Entry {
+	earlier := p.group.mutations
+	if index := slices.Index(earlier, m); index >= 0 && p.group.revision >= 3 {
 		earlier = earlier[:index]
 	}
 	for index, other := range slices.Backward(earlier) {
@@ -117,13 +117,13 @@ func (g *group) findVersionBeforeSave(key namespace.Key, m *mutation, unseen *ap
 		}
 	}
 	var before uint64
-	if changed := g.nameIndex[key]; changed != nil {
+	if changed := p.names.findChange(key); changed != nil {
 		before = changed.before.VersionNumber + 1
 	}
-	return g.findLastHead(key, before, func(version *api.Entry) bool {
+	return p.History().findLastHead(key, before, func(version *api.Entry) bool {
 		// An announcement raises the position of a deletion, but not its time.
 		isLater := getFirstPosition(version) > getFirstPosition(unseen) && version.CommitTime >= unseen.CommitTime && version.CommitTime > start.commitTime
-		isLater = isLater && (g.revision < 4 || version.Inode != nil || version.CommitTime > unseen.CommitTime)
+		isLater = isLater && (p.group.revision < 4 || version.Inode != nil || version.CommitTime > unseen.CommitTime)
 		return !isLater || !isBySaver(version, unseen, m.User, m.Client)
 	})
 }
@@ -135,7 +135,7 @@ func isBySaver(version, unseen *api.Entry, saver *api.User, saverClient uint64) 
 }
 
 // writePreservedSet writes the copy of versions, by name, under the author of the one at unseenName.
-func (g *group) writePreservedSet(set *fileSet, unseenName string, versions map[string]*api.Entry) {
+func (p *preserver) writePreservedSet(set *fileSet, unseenName string, versions map[string]*api.Entry) {
 	unseen, names := versions[unseenName], slices.Sorted(maps.Keys(versions))
 	author := getAuthor(unseen)
 	var inodes []*api.Inode
@@ -143,13 +143,13 @@ func (g *group) writePreservedSet(set *fileSet, unseenName string, versions map[
 		inodes = append(inodes, versions[name].Inode)
 	}
 	unseenID := deriveUnseenID(set.getKey(unseenName), unseen.VersionId)
-	target := g.placeSetCopy(set, &mutation{
+	target := p.placer.placeSetCopy(set, &mutation{
 		Mutation: &api.Mutation{VersionId: unseenID, Inode: unseen.Inode, User: author, SaveTime: unseen.SaveTime}, key: set.getKey(unseenName),
 	}, inodes)
 	for _, name := range names {
 		key, version := set.getKey(name), versions[name]
 		conflict := &api.Conflict{
-			Id: identifier.Derive(target.SetId, name), SetId: target.SetId, Original: key.Encode(), Copy: target.getKey(g.View, version.Inode).Encode(),
+			Id: identifier.Derive(target.SetId, name), SetId: target.SetId, Original: key.Encode(), Copy: target.getKey(p.View, version.Inode).Encode(),
 			OriginalPath: version.Inode.Name, CopyPath: target.formatName(version.Inode), User: author, SaveTime: unseen.SaveTime, Cause: api.Conflict_UNSEEN_HEAD,
 		}
 		if set.Stem == "" {
@@ -158,8 +158,8 @@ func (g *group) writePreservedSet(set *fileSet, unseenName string, versions map[
 		if name == unseenName {
 			conflict.Id = unseenID
 		}
-		g.reportCopy(g.writeCopy(conflict, &api.Entry{Inode: version.Inode, VersionId: version.VersionId, SaveTime: version.SaveTime, User: author}))
-		g.putRecord(formatPreservedKey(key, version.VersionId), conflict.Copy)
+		p.group.reportCopy(p.copies.writeCopy(conflict, &api.Entry{Inode: version.Inode, VersionId: version.VersionId, SaveTime: version.SaveTime, User: author}))
+		p.putRecord(formatPreservedKey(key, version.VersionId), conflict.Copy)
 	}
 }
 
@@ -168,8 +168,8 @@ func formatPreservedKey(key namespace.Key, versionID string) string {
 }
 
 // IsInPreservedSet reports whether the copy of a set for an outdated save still holds a version of key.
-func (v View) IsInPreservedSet(key namespace.Key, versionID string) bool {
-	copyKey := getRecord[api.Key](v, formatPreservedKey(key, versionID))
+func (v CopyView) IsInPreservedSet(key namespace.Key, versionID string) bool {
+	copyKey := getRecord[api.Key](v.View, formatPreservedKey(key, versionID))
 	if copyKey == nil {
 		return false
 	}

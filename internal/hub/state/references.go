@@ -23,6 +23,6 @@ func (v View) GetReferences(document namespace.Key) *api.ReferenceList {
 	return nil
 }
 
-func (c *change) storeReferences(list *api.ReferenceList) {
-	c.putRecord(formatReferenceKey(namespace.DecodeKey(list.Document)), list)
+func (a *applier) storeReferences(list *api.ReferenceList) {
+	a.putRecord(formatReferenceKey(namespace.DecodeKey(list.Document)), list)
 }

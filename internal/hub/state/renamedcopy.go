@@ -8,7 +8,7 @@ import (
 
 // IsReplacedByCopy reports whether original stands for its copy in the set setID, which is no longer there: a user has
 // renamed the copy over original, or has deleted it after original got its bytes or any other new ones.
-func (v View) IsReplacedByCopy(setID string, original namespace.Key) (isReplaced bool) {
+func (v CopyView) IsReplacedByCopy(setID string, original namespace.Key) (isReplaced bool) {
 	conflict := v.getConflict(identifier.Derive(setID, original.Name))
 	if conflict == nil {
 		return false
@@ -24,10 +24,10 @@ func (v View) IsReplacedByCopy(setID string, original namespace.Key) (isReplaced
 	if renamedTo := copyHead.RenamedTo; renamedTo != nil && v.newKey(renamedTo.DirectoryId, renamedTo.Name) == original {
 		return true
 	}
-	v.ScanWithExpired(copyKey, 0, func(version *api.Entry, _ bool) bool {
+	v.History().ScanWithExpired(copyKey, 0, func(version *api.Entry, _ bool) bool {
 		isReplaced = !version.Expired && haveEqualBytes(version.Inode, head.Inode)
 		if version.ConflictId == conflict.Id && !isReplaced {
-			isReplaced = v.FindHeadAt(original, version.CommitTime).GetInode().GetContentId() != head.Inode.GetContentId()
+			isReplaced = v.History().FindHeadAt(original, version.CommitTime).GetInode().GetContentId() != head.Inode.GetContentId()
 		}
 		return !isReplaced && version.ConflictId != conflict.Id
 	})

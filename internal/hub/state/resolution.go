@@ -8,29 +8,29 @@ import (
 )
 
 // hasOutdatedResolution reports whether the group resolves a conflict that is no longer as its user saw it.
-func (g *group) hasOutdatedResolution() bool {
-	return !g.isResent && g.result.FinishedID == "" && slices.ContainsFunc(g.mutations, func(m *mutation) bool {
+func (a *groupApplier) hasOutdatedResolution() bool {
+	return !a.change.isResent && a.change.result.FinishedID == "" && slices.ContainsFunc(a.group.mutations, func(m *mutation) bool {
 		if m.Resolution == nil {
 			return false
 		}
-		conflict := g.getConflict(m.Resolution.ConflictId)
+		conflict := a.change.getConflict(m.Resolution.ConflictId)
 		if conflict == nil || conflict.Resolved || namespace.DecodeKey(conflict.Copy) != m.key {
 			return true
 		}
 		original := namespace.DecodeKey(conflict.Original)
-		return m.Resolution.OriginalVersionId != nil && g.containsDirectory(original.DirectoryID) &&
-			g.getName(original).Head.VersionId != m.Resolution.GetOriginalVersionId()
+		return m.Resolution.OriginalVersionId != nil && a.change.containsDirectory(original.DirectoryID) &&
+			a.change.getName(original).Head.VersionId != m.Resolution.GetOriginalVersionId()
 	})
 }
 
 // recordResolution follows the application of m. A deletion has resolved its conflict already.
-func (g *group) recordResolution(m *mutation) {
+func (a *groupApplier) recordResolution(m *mutation) {
 	if m.Resolution == nil || m.Inode == nil {
 		return
 	}
-	g.resolveConflict(m.Resolution.ConflictId)
-	wasHidden := g.nameIndex[m.key].before.Hidden
-	g.updateHead(m.key, func(record *api.NameRecord) {
+	a.names.resolveConflict(m.Resolution.ConflictId)
+	wasHidden := a.names.findChange(m.key).before.Hidden
+	a.names.updateHead(m.key, func(record *api.NameRecord) {
 		record.Head.Hidden, record.Head.IsEditedCopy, record.ConflictId = wasHidden, false, ""
 	})
 }

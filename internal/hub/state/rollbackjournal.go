@@ -8,10 +8,10 @@ import (
 
 // findTransactionSave returns a save that stands for the deletion of a rollback journal in set, or nil if the hub has that deletion.
 // The deletion commits a transaction whose pages may have reached the hub earlier. Without it, the next open rolls them back.
-func findTransactionSave(g *group, set *fileSet) *mutation {
+func (s *setCopier) findTransactionSave(set *fileSet) *mutation {
 	for _, name := range set.names {
 		mutations := set.mutations[name]
-		if g.revision < 4 || len(mutations) == 0 || !namespace.IsRollbackJournalName(name) {
+		if s.group.revision < 4 || len(mutations) == 0 || !namespace.IsRollbackJournalName(name) {
 			continue
 		}
 		deletion := mutations[len(mutations)-1]
@@ -19,7 +19,7 @@ func findTransactionSave(g *group, set *fileSet) *mutation {
 		save := &mutation{key: database, Mutation: &api.Mutation{
 			VersionId: identifier.Derive("transaction", deletion.BaseVersionId), Inode: &api.Inode{Name: database.Name}, User: deletion.User, SaveTime: deletion.SaveTime,
 		}}
-		if deletion.Inode == nil && deletion.BaseVersionId != "" && !g.hasKey(g.formatCopiedKey(save)) && mayRollBack(g, deletion) {
+		if deletion.Inode == nil && deletion.BaseVersionId != "" && !s.hasKey(s.sessionCopies.formatCopiedKey(save)) && s.mayRollBack(deletion) {
 			return save
 		}
 	}
@@ -27,10 +27,10 @@ func findTransactionSave(g *group, set *fileSet) *mutation {
 }
 
 // mayRollBack is false if the journal that deletion removes was empty, or its office has already replaced it at the hub.
-func mayRollBack(g *group, deletion *mutation) bool {
+func (s *setCopier) mayRollBack(deletion *mutation) bool {
 	var journal, successor *api.Entry
 	remaining := maxLimitingVersions
-	g.ScanVersions(deletion.key, 0, func(version *api.Entry, wasHead bool) bool {
+	s.ScanVersions(deletion.key, 0, func(version *api.Entry, wasHead bool) bool {
 		if version.VersionId == deletion.BaseVersionId {
 			journal = version
 		} else if wasHead {
@@ -39,5 +39,5 @@ func mayRollBack(g *group, deletion *mutation) bool {
 		remaining--
 		return journal == nil && remaining > 0
 	})
-	return journal == nil || hasBytes(journal.Inode) && successor.GetUser().GetOffice() != g.holder.Office
+	return journal == nil || hasBytes(journal.Inode) && successor.GetUser().GetOffice() != s.holder.Office
 }

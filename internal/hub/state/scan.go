@@ -37,7 +37,7 @@ func (v View) scanPage(prefix string, cursor []byte, visit func(key string, valu
 }
 
 // ScanContents returns a page of the manifests that must stay readable.
-func (v View) ScanContents(cursor []byte, afterPosition uint64) *api.CollectionResponse {
+func (v RetentionView) ScanContents(cursor []byte, afterPosition uint64) *api.CollectionResponse {
 	page := &api.CollectionResponse{FeedPosition: v.GetFeedPosition()}
 	prefix := contentPrefixes[:1]
 	if len(cursor) > 0 {
@@ -71,7 +71,7 @@ func (v View) ScanContents(cursor []byte, afterPosition uint64) *api.CollectionR
 
 // FindExpiredVersions returns a page of the versions that policy no longer keeps. A head is never among them.
 // Nor is a version that a cut-off office still has as the head, because the copy of its file set would need it.
-func (v View) FindExpiredVersions(cursor []byte, policy *api.RetentionPolicy, now int64) (expired []*api.VersionRef, next []byte) {
+func (v RetentionView) FindExpiredVersions(cursor []byte, policy *api.RetentionPolicy, now int64) (expired []*api.VersionRef, next []byte) {
 	var name namespace.Key
 	var firstExpiredNumber uint64
 	var keptNumbers []uint64
@@ -98,14 +98,14 @@ func (v View) FindExpiredVersions(cursor []byte, policy *api.RetentionPolicy, no
 // removalRetention is the least time for which the next file under a name can keep a version that was removed without proof.
 const removalRetention = 24 * time.Hour
 
-func (v View) isAwaitingReplacement(key namespace.Key, version *api.Entry, now int64) bool {
+func (v RetentionView) isAwaitingReplacement(key namespace.Key, version *api.Entry, now int64) bool {
 	record := v.getName(key)
 	return version.Inode != nil && record.RemovedVersionId == version.VersionId && now < record.Head.CommitTime+int64(removalRetention)
 }
 
 // findNewestExpired returns the number of the newest version of key that has expired with all before it, or 0,
 // and when it was replaced.
-func (v View) findNewestExpired(key namespace.Key, policy *api.RetentionPolicy, now int64) (number uint64, replaceTime int64) {
+func (v RetentionView) findNewestExpired(key namespace.Key, policy *api.RetentionPolicy, now int64) (number uint64, replaceTime int64) {
 	head := v.getName(key).Head
 	keepCount := int(policy.MinVersions)
 	if head.Inode == nil {
@@ -133,7 +133,7 @@ func (v View) findNewestExpired(key namespace.Key, policy *api.RetentionPolicy, 
 
 // listEarlierContents returns the number of the last version of each of the newest count contents that the file at key had
 // before its present ones. The changes of attributes between them may expire.
-func (v View) listEarlierContents(key namespace.Key, count int) (numbers []uint64) {
+func (v RetentionView) listEarlierContents(key namespace.Key, count int) (numbers []uint64) {
 	later := v.getName(key).Head.Inode
 	if later.GetKind() != api.Kind_KIND_FILE || count == 0 {
 		return nil
@@ -151,7 +151,7 @@ func (v View) listEarlierContents(key namespace.Key, count int) (numbers []uint6
 }
 
 // FindReleasable returns a page of the retained contents that no machine can need, or that lack a retire time.
-func (v View) FindReleasable(cursor []byte, usage *api.UsageHorizons, now int64) (records []*api.RetainedRecord, next []byte) {
+func (v RetentionView) FindReleasable(cursor []byte, usage *api.UsageHorizons, now int64) (records []*api.RetainedRecord, next []byte) {
 	next = v.scanPage(prefixRetained, cursor, func(key string, value []byte) bool {
 		if record := decodeRecord[api.RetainedRecord](key, value); record.RetireTime == 0 || isReleasable(record, usage, now) {
 			records = append(records, record)

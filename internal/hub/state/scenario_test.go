@@ -121,7 +121,7 @@ func (f *fixture) openSession(c *scenario.Command) {
 	requester := f.newRequester(session)
 	delete(f.frozenPositions, session)
 	f.execute(c, requester, &api.ShardCommand{Body: &api.ShardCommand_OpenSession{OpenSession: &api.OpenSessionCommand{RegrantWait: int64(time.Minute)}}})
-	for _, revocation := range f.view.ListRevocations(lease.DecodeHolder(requester), 0) {
+	for _, revocation := range f.view.Leases().ListRevocations(lease.DecodeHolder(requester), 0) {
 		c.Printf("revoked %s fence=%d", f.notation.FormatKey(revocation.Key), revocation.Fence)
 	}
 }
@@ -255,7 +255,7 @@ func (f *fixture) restoreArchive(*scenario.Command) {
 }
 
 func (f *fixture) retireVersions(c *scenario.Command) {
-	expired, _ := f.view.FindExpiredVersions(nil, &api.RetentionPolicy{}, f.getTime().UnixNano())
+	expired, _ := f.view.Retention().FindExpiredVersions(nil, &api.RetentionPolicy{}, f.getTime().UnixNano())
 	f.execute(c, nil, &api.ShardCommand{Body: &api.ShardCommand_Collect{Collect: &api.CollectionCommand{Retire: expired}}})
 }
 
@@ -281,17 +281,17 @@ func (f *fixture) printHistory(c *scenario.Command) {
 }
 
 func (f *fixture) printLeases(c *scenario.Command) {
-	f.view.ScanLeases("", func(key namespace.Key, held lease.Lease) bool {
+	f.view.Leases().ScanLeases("", func(key namespace.Key, held lease.Lease) bool {
 		c.Printf("%s: %s fence=%d", f.notation.FormatKey(key.Encode()), held.Holder.SessionID, held.Fence)
 		return true
 	})
 }
 
 func (f *fixture) printListedCopies(c *scenario.Command) {
-	f.view.ScanListedCopies(func(conflict *api.Conflict) bool {
+	f.view.Copies().ScanListedCopies(func(conflict *api.Conflict) bool {
 		f.view.ScanVersions(namespace.DecodeKey(conflict.Copy), 0, func(version *api.Entry, _ bool) bool {
-			require.NoError(f.t, f.view.CheckVersion(version, false))
-			f.view.LimitListedCopy(version)
+			require.NoError(f.t, f.view.Retention().CheckVersion(version, false))
+			f.view.Copies().LimitListedCopy(version)
 			c.Printf("%s", f.notation.FormatEntry(version))
 			return true
 		})
@@ -300,5 +300,5 @@ func (f *fixture) printListedCopies(c *scenario.Command) {
 }
 
 func (f *fixture) printConflicts(c *scenario.Command) {
-	f.view.ScanConflicts(func(conflict *api.Conflict) { c.Printf("%s", hubnotation.FormatConflict(conflict)) })
+	f.view.Copies().ScanConflicts(func(conflict *api.Conflict) { c.Printf("%s", hubnotation.FormatConflict(conflict)) })
 }

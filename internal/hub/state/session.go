@@ -42,29 +42,35 @@ func (c *change) getActiveSession(generation uint64) (*api.SessionRecord, *api.H
 	return session, CheckSession(session, generation)
 }
 
-func (c *change) openSession(command *api.OpenSessionCommand) *api.HubError {
-	if err := CheckEpoch(c.requester, max(c.GetEpoch(c.holder.Office), c.requester.Epoch)); err != nil {
+// sessionTable writes the records of lease sessions and offices.
+type sessionTable struct {
+	*change
+	leases *leaseTable
+}
+
+func (t *sessionTable) openSession(command *api.OpenSessionCommand) *api.HubError {
+	if err := CheckEpoch(t.requester, max(t.GetEpoch(t.holder.Office), t.requester.Epoch)); err != nil {
 		return err
 	}
-	session := c.GetSession(c.holder)
-	if session.GetRemainingWait() == 0 && c.countActiveSessions() >= maxActiveSessions {
-		return NewError(api.HubError_UNAVAILABLE, "office %q already has %d unexpired lease sessions", c.holder.Office, maxActiveSessions)
+	session := t.GetSession(t.holder)
+	if session.GetRemainingWait() == 0 && t.countActiveSessions() >= maxActiveSessions {
+		return NewError(api.HubError_UNAVAILABLE, "office %q already has %d unexpired lease sessions", t.holder.Office, maxActiveSessions)
 	}
-	c.result.WasExpired = session.GetRemainingWait() == 0
+	t.result.WasExpired = session.GetRemainingWait() == 0
 	if session == nil {
-		session = &api.SessionRecord{Holder: c.holder.Encode()}
+		session = &api.SessionRecord{Holder: t.holder.Encode()}
 	}
-	c.putRecord(joinParts(prefixOffice, c.holder.Office), &api.OfficeRecord{Epoch: c.requester.Epoch})
-	session.Generation = max(session.Generation, c.shard.RestoreFence) + 1 // the archive can lack the whole session
-	c.confirmFences(session, command.MayHaveExpired)
-	c.recordRenewal(session, command.RegrantWait)
-	c.extendRestoreWait(command.LastRegrantWait)
+	t.putRecord(joinParts(prefixOffice, t.holder.Office), &api.OfficeRecord{Epoch: t.requester.Epoch})
+	session.Generation = max(session.Generation, t.shard.RestoreFence) + 1 // the archive can lack the whole session
+	t.confirmFences(session, command.MayHaveExpired)
+	t.recordRenewal(session, command.RegrantWait)
+	t.extendRestoreWait(command.LastRegrantWait)
 	return nil
 }
 
-func (c *change) countActiveSessions() (count int) {
-	prefix := joinParts(prefixSession, c.holder.Office)
-	scanRecords(c.View, prefix, prefix, func(_ string, session *api.SessionRecord) bool {
+func (t *sessionTable) countActiveSessions() (count int) {
+	prefix := joinParts(prefixSession, t.holder.Office)
+	scanRecords(t.View, prefix, prefix, func(_ string, session *api.SessionRecord) bool {
 		if session.RemainingWait > 0 {
 			count++
 		}
@@ -73,32 +79,32 @@ func (c *change) countActiveSessions() (count int) {
 	return count
 }
 
-func (c *change) renewSession(command *api.RenewCommand) *api.HubError {
-	session, err := c.getActiveSession(command.Generation)
+func (t *sessionTable) renewSession(command *api.RenewCommand) *api.HubError {
+	session, err := t.getActiveSession(command.Generation)
 	if err == nil {
-		c.recordRenewal(session, command.RegrantWait)
+		t.recordRenewal(session, command.RegrantWait)
 	}
 	return err
 }
 
-func (c *change) recordRenewal(session *api.SessionRecord, regrantWait int64) {
+func (t *sessionTable) recordRenewal(session *api.SessionRecord, regrantWait int64) {
 	session.Serial++
 	session.RemainingWait = max(session.RemainingWait, regrantWait)
-	c.result.RegrantWait = time.Duration(regrantWait)
-	c.putSession(session)
+	t.result.RegrantWait = time.Duration(regrantWait)
+	t.putSession(session)
 }
 
-func (c *change) checkpointSessions(command *api.CheckpointCommand) {
+func (t *sessionTable) checkpointSessions(command *api.CheckpointCommand) {
 	for _, checkpoint := range command.Sessions {
-		session := c.GetSession(lease.DecodeHolder(checkpoint.Holder))
+		session := t.GetSession(lease.DecodeHolder(checkpoint.Holder))
 		if session.GetSerial() == checkpoint.Serial && checkpoint.RemainingWait < session.GetRemainingWait() {
 			session.RemainingWait = checkpoint.RemainingWait
-			c.putSession(session)
+			t.putSession(session)
 		}
 	}
 }
 
-func (c *change) putSession(session *api.SessionRecord) {
-	c.putRecord(joinHolder(prefixSession, lease.DecodeHolder(session.Holder)), session)
-	c.result.Sessions = append(c.result.Sessions, session)
+func (t *sessionTable) putSession(session *api.SessionRecord) {
+	t.putRecord(joinHolder(prefixSession, lease.DecodeHolder(session.Holder)), session)
+	t.result.Sessions = append(t.result.Sessions, session)
 }

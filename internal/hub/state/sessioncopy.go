@@ -10,37 +10,46 @@ import (
 	"leasefs/internal/core/namespace"
 )
 
-func (g *group) deriveConflictID(m *mutation) string {
-	return identifier.Derive("save", g.holder.Office, m.key.String(), m.VersionId)
+// sessionCopier keeps the rejected saves of an edit session in one growing copy.
+type sessionCopier struct {
+	*change
+	copies *copyWriter
+	group  *group
+	edits  *editTable
+	writer *mutationWriter
+}
+
+func (s *sessionCopier) deriveConflictID(m *mutation) string {
+	return identifier.Derive("save", s.holder.Office, m.key.String(), m.VersionId)
 }
 
 // isAlreadyKept reports whether the version of m has been the head or a conflict copy, or the head has its bytes.
 // Both machines of a pair can send one save, under different operation and edit session IDs.
-func (g *group) isAlreadyKept(m *mutation) bool {
-	return g.getConflict(g.deriveConflictID(m)) != nil || g.findVersion(m.key, m.VersionId) != nil || g.hasKey(g.formatCopiedKey(m)) || g.equalsOtherHead(m)
+func (s *sessionCopier) isAlreadyKept(m *mutation) bool {
+	return s.getConflict(s.deriveConflictID(m)) != nil || s.findVersion(m.key, m.VersionId) != nil || s.hasKey(s.formatCopiedKey(m)) || s.equalsOtherHead(m)
 }
 
 // equalsOtherHead reports whether somebody else has made the same change as m.
-func (g *group) equalsOtherHead(m *mutation) bool {
-	head := g.getName(m.key).Head
-	return m.ComparesWithHead && m.IsSave && !m.ChangesPermissions && m.Mode != api.Mutation_RECOVERY && head.User.GetOffice() != g.holder.Office &&
-		haveEqualBytes(m.Inode, head.Inode) && (g.revision < 2 || namespace.HaveEqualStreams(m.Inode, head.Inode)) &&
-		!slices.ContainsFunc(g.mutations, func(other *mutation) bool { return other.key == m.key && other.BaseVersionId == head.VersionId })
+func (s *sessionCopier) equalsOtherHead(m *mutation) bool {
+	head := s.getName(m.key).Head
+	return m.ComparesWithHead && m.IsSave && !m.ChangesPermissions && m.Mode != api.Mutation_RECOVERY && head.User.GetOffice() != s.holder.Office &&
+		haveEqualBytes(m.Inode, head.Inode) && (s.group.revision < 2 || namespace.HaveEqualStreams(m.Inode, head.Inode)) &&
+		!slices.ContainsFunc(s.group.mutations, func(other *mutation) bool { return other.key == m.key && other.BaseVersionId == head.VersionId })
 }
 
 // writeSessionCopy creates or updates the conflict copy of the edit session and key of m.
 // A possibly incomplete save replaces no complete one.
-func (g *group) writeSessionCopy(m *mutation, base string, cause api.Conflict_Cause, isApplied bool) {
-	if isApplied && g.followsReplacedFence(m) {
+func (s *sessionCopier) writeSessionCopy(m *mutation, base string, cause api.Conflict_Cause, isApplied bool) {
+	if isApplied && s.followsReplacedFence(m) {
 		return
 	}
-	if set := findAppliedSet(g, m); isApplied && set != nil {
+	if set := s.group.findAppliedSet(m); isApplied && set != nil {
 		set.appliedSave = m
 		return
 	}
-	edit := g.getEdit(m)
-	conflict := g.findGrowingConflict(edit.GetConflictId())
-	if conflict != nil && m.Replaced != nil && g.getName(namespace.DecodeKey(conflict.Copy)).Head.VersionId == m.Replaced.VersionId {
+	edit := s.edits.getEdit(m)
+	conflict := s.findGrowingConflict(edit.GetConflictId())
+	if conflict != nil && m.Replaced != nil && s.getName(namespace.DecodeKey(conflict.Copy)).Head.VersionId == m.Replaced.VersionId {
 		conflict = nil // m has no proof that it derives from the copy
 	}
 	isSeparate := m.Mode == api.Mutation_RECOVERY && conflict != nil && conflict.Cause != api.Conflict_RECOVERY
@@ -55,7 +64,7 @@ func (g *group) writeSessionCopy(m *mutation, base string, cause api.Conflict_Ca
 		originalID = edit.OriginalVersionId
 	}
 	if conflict == nil || isSeparate {
-		conflict = &api.Conflict{Id: g.deriveConflictID(m), Original: m.Key, Cause: cause}
+		conflict = &api.Conflict{Id: s.deriveConflictID(m), Original: m.Key, Cause: cause}
 	} else if conflict.Cause == api.Conflict_RECOVERY {
 		conflict.Cause = cause
 	}
@@ -63,20 +72,20 @@ func (g *group) writeSessionCopy(m *mutation, base string, cause api.Conflict_Ca
 	version := m.newVersion(0)
 	version.Inode = proto.CloneOf(m.Inode)
 	if originalID != "" && !m.HasExactPermissions {
-		if original := g.findVersion(m.key, originalID).GetInode(); original.GetKind() == m.Inode.Kind && original.FileId != m.Inode.FileId {
+		if original := s.findVersion(m.key, originalID).GetInode(); original.GetKind() == m.Inode.Kind && original.FileId != m.Inode.FileId {
 			version.Inode.Mode, version.Inode.Uid, version.Inode.Gid = original.Mode, original.Uid, original.Gid
 			version.Inode.Xattrs = original.Xattrs
 		}
 	}
 	if m.ComparesWithHead && m.Mode == api.Mutation_RECOVERY && conflict.Copy == nil {
-		g.reserveCopyStem(conflict, version.Inode)
+		s.reserveCopyStem(conflict, version.Inode)
 	}
-	g.reportCopy(g.writeCopy(conflict, version))
+	s.group.reportCopy(s.copies.writeCopy(conflict, version))
 	if !isApplied && m.Mode != api.Mutation_RECOVERY {
-		g.indexCopiedVersion(m, conflict.Copy)
+		s.indexCopiedVersion(m, conflict.Copy)
 	}
 	if !isSeparate {
-		g.updateEdit(m, func(edit *api.EditRecord) {
+		s.edits.updateEdit(m, func(edit *api.EditRecord) {
 			edit.ConflictId, edit.OriginalVersionId = conflict.Id, originalID
 			edit.CopiedFileId, edit.CopiedContentId = m.Inode.FileId, m.Inode.ContentId
 		})
@@ -84,30 +93,30 @@ func (g *group) writeSessionCopy(m *mutation, base string, cause api.Conflict_Ca
 }
 
 // reserveCopyStem names a new copy with a stem that no other copy has or gets, so that it joins no file set.
-func (g *group) reserveCopyStem(conflict *api.Conflict, original *api.Inode) {
-	conflict.OriginalPath, conflict.CopyPath = original.Name, g.chooseEligibleConflictName(conflict, original, g.isStemUnused)
-	key := g.newKey(conflict.Original.DirectoryId, conflict.CopyPath)
+func (s *sessionCopier) reserveCopyStem(conflict *api.Conflict, original *api.Inode) {
+	conflict.OriginalPath, conflict.CopyPath = original.Name, s.copies.chooseEligibleConflictName(conflict, original, s.Copies().isStemUnused)
+	key := s.newKey(conflict.Original.DirectoryId, conflict.CopyPath)
 	conflict.Copy = key.Encode()
-	g.setValue(formatStemKey(key), nil)
+	s.setValue(formatStemKey(key), nil)
 }
 
 // findGrowingConflict returns nil if the conflict does not exist, or somebody holds or has changed its copy.
-func (g *group) findGrowingConflict(conflictID string) *api.Conflict {
-	conflict := g.getConflict(conflictID)
+func (s *sessionCopier) findGrowingConflict(conflictID string) *api.Conflict {
+	conflict := s.getConflict(conflictID)
 	if conflict == nil {
 		return nil
 	}
 	key := namespace.DecodeKey(conflict.Copy)
-	hadStopped := g.isResent && g.resentCopies != nil && !g.isResentCopy(key)
-	if hadStopped || g.isCopyNameLeased(key) || g.getName(key).Head.ConflictId != conflictID {
+	hadStopped := s.isResent && s.copies.listResentCopies() != nil && !s.copies.isResentCopy(key)
+	if hadStopped || s.copies.isCopyNameLeased(key) || s.getName(key).Head.ConflictId != conflictID {
 		return nil
 	}
 	return conflict
 }
 
 // getCopiedInode returns the identity of the contents in the copy of the edit session and key of m, or nil.
-func (g *group) getCopiedInode(m *mutation) *api.Inode {
-	edit := g.getEdit(m)
+func (s *sessionCopier) getCopiedInode(m *mutation) *api.Inode {
+	edit := s.edits.getEdit(m)
 	if edit.GetConflictId() == "" {
 		return nil
 	}
@@ -116,10 +125,10 @@ func (g *group) getCopiedInode(m *mutation) *api.Inode {
 
 // freezeCopies makes the sessions of mutations start new copies, unless their copies hold kept.
 // The user has deleted the contents or renamed them, perhaps to another shard, so no save supersedes them.
-func (g *group) freezeCopies(mutations []*mutation, kept *api.Inode) {
+func (s *sessionCopier) freezeCopies(mutations []*mutation, kept *api.Inode) {
 	for _, m := range mutations {
-		if copied := g.getCopiedInode(m); copied != nil && !haveSameContents(copied, kept) {
-			g.updateEdit(m, func(edit *api.EditRecord) { edit.ConflictId = "" })
+		if copied := s.getCopiedInode(m); copied != nil && !haveSameContents(copied, kept) {
+			s.edits.updateEdit(m, func(edit *api.EditRecord) { edit.ConflictId = "" })
 		}
 	}
 }

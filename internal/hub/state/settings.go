@@ -17,10 +17,10 @@ func (v View) GetSettings() *api.FirmSettings {
 }
 
 // storeSettings has no effect unless the stored settings have the revision of settings. The caller reads the outcome.
-func (c *change) storeSettings(settings *api.FirmSettings) {
-	if settings.Revision == c.GetSettings().Revision {
+func (a *applier) storeSettings(settings *api.FirmSettings) {
+	if settings.Revision == a.GetSettings().Revision {
 		stored := proto.CloneOf(settings)
-		stored.Revision = max(c.command.Time, settings.Revision+1)
-		c.putRecord(keySettings, stored)
+		stored.Revision = max(a.command.Time, settings.Revision+1)
+		a.putRecord(keySettings, stored)
 	}
 }

@@ -30,18 +30,18 @@ func (v View) IsExpired(holder lease.Holder) bool {
 }
 
 // ScanLeases visits the leases in a directory, or in all directories if directoryID is empty.
-func (v View) ScanLeases(directoryID string, visit func(namespace.Key, lease.Lease) bool) {
+func (v LeaseView) ScanLeases(directoryID string, visit func(namespace.Key, lease.Lease) bool) {
 	prefix := prefixLease
 	if directoryID != "" {
 		prefix = joinParts(prefixLease, directoryID)
 	}
-	scanRecords(v, prefix, prefix, func(key string, record *api.LeaseRecord) bool {
+	scanRecords(v.View, prefix, prefix, func(key string, record *api.LeaseRecord) bool {
 		return visit(splitKey(prefixLease, key), decodeLease(record))
 	})
 }
 
 // ListGrants returns the leases of holder, without entries.
-func (v View) ListGrants(holder lease.Holder) []*api.Grant {
+func (v LeaseView) ListGrants(holder lease.Holder) []*api.Grant {
 	var grants []*api.Grant
 	prefix := joinHolder(prefixHeld, holder)
 	v.scanKeys(prefix, func(key string) bool {
@@ -51,7 +51,7 @@ func (v View) ListGrants(holder lease.Holder) []*api.Grant {
 	position := v.GetFeedPosition()
 	for _, grant := range grants {
 		key := namespace.DecodeKey(grant.Key)
-		held := getRecord[api.LeaseRecord](v, joinKey(prefixLease, key))
+		held := getRecord[api.LeaseRecord](v.View, joinKey(prefixLease, key))
 		grant.Fence, grant.FormerFence = held.GetFence(), held.GetFormerFence()
 		if key.Name == "" {
 			grant.Exclusions, grant.FeedPosition = v.listExclusions(key.DirectoryID, held.Fence), position
@@ -61,7 +61,7 @@ func (v View) ListGrants(holder lease.Holder) []*api.Grant {
 }
 
 // ListHeldDirectories returns the IDs of the directories in which holder has a lease.
-func (v View) ListHeldDirectories(holder lease.Holder) []string {
+func (v LeaseView) ListHeldDirectories(holder lease.Holder) []string {
 	var directoryIDs []string
 	prefix := joinHolder(prefixHeld, holder)
 	v.scanKeys(prefix, func(key string) bool {
@@ -76,7 +76,7 @@ func (v View) ListHeldDirectories(holder lease.Holder) []string {
 
 // listExclusions returns the names that the directory lease with fence does not cover. A name that had a
 // lease at the time of the grant gets an exclusion record only when that lease ends.
-func (v View) listExclusions(directoryID string, fence uint64) []string {
+func (v LeaseView) listExclusions(directoryID string, fence uint64) []string {
 	var names []string
 	v.scanKeys(joinParts(prefixExclusion, directoryID), func(key string) bool {
 		names = append(names, splitKey(prefixExclusion, key).Name)
@@ -92,7 +92,7 @@ func (v View) listExclusions(directoryID string, fence uint64) []string {
 	return slices.Compact(names)
 }
 
-func (v View) hasMoreLeasesThan(directoryID string, limit int) bool {
+func (v LeaseView) hasMoreLeasesThan(directoryID string, limit int) bool {
 	prefix := joinParts(prefixLease, directoryID)
 	v.reader.Scan(prefix, kv.ComputePrefixEnd(prefix), func(string, []byte) bool {
 		limit--
@@ -101,46 +101,46 @@ func (v View) hasMoreLeasesThan(directoryID string, limit int) bool {
 	return limit < 0
 }
 
+// leaseTable implements lease.Table, and grants and releases leases.
+type leaseTable struct {
+	*change
+	names *nameTable
+}
+
 // PutLease implements lease.Table.
-func (c *change) PutLease(key namespace.Key, held lease.Lease) {
-	c.putRecord(joinKey(prefixLease, key), &api.LeaseRecord{Holder: held.Holder.Encode(), Fence: held.Fence, User: held.User})
-	c.setValue(joinKey(joinHolder(prefixHeld, held.Holder), key), nil)
-	c.result.Events = append(c.result.Events, Event{Kind: "grant", Key: key, Lease: held})
+func (t *leaseTable) PutLease(key namespace.Key, held lease.Lease) {
+	t.putRecord(joinKey(prefixLease, key), &api.LeaseRecord{Holder: held.Holder.Encode(), Fence: held.Fence, User: held.User})
+	t.setValue(joinKey(joinHolder(prefixHeld, held.Holder), key), nil)
+	t.result.Events = append(t.result.Events, Event{Kind: "grant", Key: key, Lease: held})
 }
 
 // DeleteLease implements lease.Table.
-func (c *change) DeleteLease(key namespace.Key, holder lease.Holder) {
-	c.deleteKey(joinKey(prefixLease, key))
-	c.deleteKey(joinKey(joinHolder(prefixHeld, holder), key))
-	c.result.Released = append(c.result.Released, key)
+func (t *leaseTable) DeleteLease(key namespace.Key, holder lease.Holder) {
+	t.deleteKey(joinKey(prefixLease, key))
+	t.deleteKey(joinKey(joinHolder(prefixHeld, holder), key))
+	t.result.Released = append(t.result.Released, key)
 	if key.Name != "" {
 		return
 	}
 	var exclusions []string
-	c.scanKeys(joinParts(prefixExclusion, key.DirectoryID), func(exclusion string) bool {
+	t.scanKeys(joinParts(prefixExclusion, key.DirectoryID), func(exclusion string) bool {
 		exclusions = append(exclusions, exclusion)
 		return true
 	})
 	for _, exclusion := range exclusions {
-		c.deleteKey(exclusion)
+		t.deleteKey(exclusion)
 	}
 }
 
 // AddExclusion implements lease.Table.
-func (c *change) AddExclusion(key namespace.Key) { c.setValue(joinKey(prefixExclusion, key), nil) }
+func (t *leaseTable) AddExclusion(key namespace.Key) { t.setValue(joinKey(prefixExclusion, key), nil) }
 
 // AddRevocation implements lease.Table.
-func (c *change) AddRevocation(key namespace.Key, held lease.Lease) {
-	session := c.GetSession(held.Holder)
+func (t *leaseTable) AddRevocation(key namespace.Key, held lease.Lease) {
+	session := t.GetSession(held.Holder)
 	session.RevocationCount++
-	c.result.Events = append(c.result.Events, Event{Kind: "revocation", Key: key, Lease: held})
-	c.putRecord(joinHolder(prefixSession, held.Holder), session)
-	c.putRecord(joinNumber(joinHolder(prefixRevocation, held.Holder), session.RevocationCount),
+	t.result.Events = append(t.result.Events, Event{Kind: "revocation", Key: key, Lease: held})
+	t.putRecord(joinHolder(prefixSession, held.Holder), session)
+	t.putRecord(joinNumber(joinHolder(prefixRevocation, held.Holder), session.RevocationCount),
 		&api.LeaseRef{Key: key.Encode(), Fence: held.Fence})
-}
-
-// AllocateFence implements lease.Table.
-func (c *change) AllocateFence() uint64 {
-	c.shard.LastFence++
-	return c.shard.LastFence
 }

@@ -13,52 +13,62 @@ func getOperationID(part *api.TransactionPart) string {
 	return part.GetCommit().GetOperationId() + part.GetRemoveDirectory().GetOperationId() + part.GetMoveDirectory().GetOperationId()
 }
 
+// transactionTable prepares, decides and finishes transactions.
+type transactionTable struct {
+	*change
+	names       *nameTable
+	leases      *leaseTable
+	directories *directoryTable
+	collector   *collector
+	commits     *committer
+}
+
 // prepareTransaction votes on part. After the vote PREPARED, locks keep finishTransaction from failing.
-func (c *change) prepareTransaction(part *api.TransactionPart) *api.HubError {
-	c.result.Prepare = &api.PrepareResult{Vote: api.PrepareResult_PREPARED}
-	if outcome := c.GetOutcome(c.holder.Office, getOperationID(part)); outcome != nil {
-		c.result.Prepare.Vote = api.PrepareResult_COMPLETED
+func (t *transactionTable) prepareTransaction(part *api.TransactionPart) *api.HubError {
+	t.result.Prepare = &api.PrepareResult{Vote: api.PrepareResult_PREPARED}
+	if outcome := t.GetOutcome(t.holder.Office, getOperationID(part)); outcome != nil {
+		t.result.Prepare.Vote = api.PrepareResult_COMPLETED
 		if outcome.Rejected {
-			c.result.Prepare.Vote = api.PrepareResult_REJECTED
+			t.result.Prepare.Vote = api.PrepareResult_REJECTED
 		}
 		return nil
 	}
 	preparedKey := joinParts(prefixPrepared, part.TransactionId)
-	if record := getRecord[api.PreparedRecord](c.View, preparedKey); record != nil {
-		c.result.Prepare.Directory = c.getDepartingDirectory(part)
+	if record := getRecord[api.PreparedRecord](t.View, preparedKey); record != nil {
+		t.result.Prepare.Directory = t.directories.getDepartingDirectory(part)
 		return nil
 	}
-	if err := c.checkEpoch(); err != nil && !part.GetCommit().GetSalvaged() && !part.GetRemoveDirectory().GetSalvaged() {
+	if err := t.checkEpoch(); err != nil && !part.GetCommit().GetSalvaged() && !part.GetRemoveDirectory().GetSalvaged() {
 		return err
 	}
-	if err := c.checkVerified(part.GetCommit()); err != nil {
+	if err := t.collector.checkVerified(part.GetCommit()); err != nil {
 		return err
 	}
-	if err := c.checkTreesAreDescribed(part.GetCommit()); err != nil {
+	if err := t.commits.checkTreesAreDescribed(part.GetCommit()); err != nil {
 		return err
 	}
 	var lockedKeys []namespace.Key
 	var err *api.HubError
 	switch work := part.Work.(type) {
 	case *api.TransactionPart_Commit:
-		lockedKeys = c.prepareCommit(work.Commit, getVerdict(part))
+		lockedKeys = t.prepareCommit(work.Commit, getVerdict(part))
 	case *api.TransactionPart_RemoveDirectory:
-		lockedKeys, err = c.prepareRemoval(work.RemoveDirectory)
+		lockedKeys, err = t.directories.prepareRemoval(work.RemoveDirectory)
 	case *api.TransactionPart_MoveDirectory:
-		lockedKeys, err = c.prepareMove(work.MoveDirectory)
+		lockedKeys, err = t.directories.prepareMove(work.MoveDirectory)
 	}
 	if lockedKeys == nil {
 		return err
 	}
-	record := &api.PreparedRecord{Part: part, Requester: c.requester}
+	record := &api.PreparedRecord{Part: part, Requester: t.requester}
 	for _, key := range lockedKeys {
-		c.setValue(joinKey(prefixLock, key), nil)
+		t.setValue(joinKey(prefixLock, key), nil)
 		record.LockedKeys = append(record.LockedKeys, key.Encode())
 	}
-	c.putRecord(preparedKey, record)
-	c.shard.PreparedCount++
-	c.result.Prepare.Directory = c.getDepartingDirectory(part)
-	c.result.Prepared = part
+	t.putRecord(preparedKey, record)
+	t.shard.PreparedCount++
+	t.result.Prepare.Directory = t.directories.getDepartingDirectory(part)
+	t.result.Prepared = part
 	return nil
 }
 
@@ -70,24 +80,24 @@ func getVerdict(part *api.TransactionPart) verdict {
 }
 
 // prepareCommit returns the keys to lock, or nil if the group cannot take effect now.
-func (c *change) prepareCommit(request *api.CommitRequest, otherShard verdict) []namespace.Key {
+func (t *transactionTable) prepareCommit(request *api.CommitRequest, otherShard verdict) []namespace.Key {
 	keys := append([]namespace.Key{}, ListMutationKeys(request.Mutations)...) // not nil for a part with only the sets of a tree
-	if c.blockIfLocked(keys...) {
+	if t.blockIfLocked(keys...) {
 		return nil
 	}
 	var trial *group
-	revert := c.runBehindBarrier(func() { trial = c.applyGroup(request, otherShard) })
+	revert := t.names.runBehindBarrier(func() { trial = t.commits.applyGroup(request, otherShard) })
 	if revert == nil {
 		return nil
 	}
 	revert()
 	if trial.outcome.Rejected && (otherShard == verdictOpen || !trial.isWhole) {
-		c.result.Prepare.Vote = api.PrepareResult_REJECTED
+		t.result.Prepare.Vote = api.PrepareResult_REJECTED
 		return nil
 	}
 	for _, mutation := range request.Mutations {
 		key := namespace.DecodeKey(mutation.Key)
-		lease.Materialize(c, key, c.holder, mutation.Fence)
+		lease.Materialize(t.leases, key, t.holder, mutation.Fence)
 		if otherShard == verdictUncontested && !slices.Contains(keys, key.Directory()) {
 			keys = append(keys, key.Directory()) // a new directory lease would cover a name that has no lease
 		}
@@ -101,46 +111,46 @@ func (c *change) prepareCommit(request *api.CommitRequest, otherShard verdict) [
 }
 
 // decideTransaction records the first decision that reaches the coordinator, and applies it there.
-func (c *change) decideTransaction(decision *api.TransactionDecision) {
-	if recorded := c.GetDecision(decision.TransactionId); recorded != nil {
+func (t *transactionTable) decideTransaction(decision *api.TransactionDecision) {
+	if recorded := t.Transactions().GetDecision(decision.TransactionId); recorded != nil {
 		decision = recorded
 	} else {
-		c.putRecord(joinParts(prefixDecision, decision.TransactionId), decision)
+		t.putRecord(joinParts(prefixDecision, decision.TransactionId), decision)
 		if decision.Committed && decision.ChangesParent {
-			c.putRecord(keyLastMove, decision)
+			t.putRecord(keyLastMove, decision)
 		}
 	}
-	c.result.Decision = decision
-	c.finishTransaction(decision)
+	t.result.Decision = decision
+	t.finishTransaction(decision)
 }
 
-func (c *change) finishTransaction(decision *api.TransactionDecision) {
+func (t *transactionTable) finishTransaction(decision *api.TransactionDecision) {
 	preparedKey := joinParts(prefixPrepared, decision.TransactionId)
-	record := getRecord[api.PreparedRecord](c.View, preparedKey)
+	record := getRecord[api.PreparedRecord](t.View, preparedKey)
 	if record == nil {
 		return
 	}
-	c.deleteKey(preparedKey)
-	c.shard.PreparedCount--
-	c.result.FinishedID = decision.TransactionId
+	t.deleteKey(preparedKey)
+	t.shard.PreparedCount--
+	t.result.FinishedID = decision.TransactionId
 	for _, key := range record.LockedKeys {
-		c.deleteKey(joinKey(prefixLock, namespace.DecodeKey(key)))
+		t.deleteKey(joinKey(prefixLock, namespace.DecodeKey(key)))
 	}
 	if decision.Committed {
-		c.setRequester(record.Requester)
+		t.setRequester(record.Requester)
 		outcome := &api.OutcomeRecord{}
 		switch work := record.Part.Work.(type) {
 		case *api.TransactionPart_Commit:
-			outcome = c.applyGroup(work.Commit, getVerdict(record.Part)).outcome
+			outcome = t.commits.applyGroup(work.Commit, getVerdict(record.Part)).outcome
 		case *api.TransactionPart_RemoveDirectory:
-			c.removeDirectory(work.RemoveDirectory, decision)
+			t.directories.removeDirectory(work.RemoveDirectory, decision)
 		case *api.TransactionPart_MoveDirectory:
-			c.moveDirectory(work.MoveDirectory, decision.Directory)
+			t.directories.moveDirectory(work.MoveDirectory, decision.Directory)
 		}
-		c.putOutcome(getOperationID(record.Part), outcome)
+		t.putOutcome(getOperationID(record.Part), outcome)
 	}
 	for _, key := range record.LockedKeys {
-		c.clearUnusedAnnouncement(namespace.DecodeKey(key))
-		c.reportRestoration(key.DirectoryId)
+		t.names.clearUnusedAnnouncement(namespace.DecodeKey(key))
+		t.names.reportRestoration(key.DirectoryId)
 	}
 }

@@ -104,9 +104,9 @@ func (v View) ListSessions() []*api.SessionRecord {
 }
 
 // ListRevocations returns the revocations of holder after cursor.
-func (v View) ListRevocations(holder lease.Holder, cursor uint64) []*api.LeaseRef {
+func (v LeaseView) ListRevocations(holder lease.Holder, cursor uint64) []*api.LeaseRef {
 	prefix := joinHolder(prefixRevocation, holder)
-	return listRecords[api.LeaseRef](v, prefix, joinNumber(prefix, cursor)+terminator)
+	return listRecords[api.LeaseRef](v.View, prefix, joinNumber(prefix, cursor)+terminator)
 }
 
 // GetOutcome returns nil unless the operation has taken effect in this shard.
@@ -125,7 +125,7 @@ func (v View) GetRemoval(directoryID string) *api.DirectoryRemoval {
 }
 
 // ListRestorations returns the IDs of the removed directories that have received a put.
-func (v View) ListRestorations() []string {
+func (v DirectoryView) ListRestorations() []string {
 	var directoryIDs []string
 	v.scanKeys(prefixRestoration, func(key string) bool {
 		directoryIDs = append(directoryIDs, key[len(prefixRestoration):len(key)-1])
@@ -135,18 +135,18 @@ func (v View) ListRestorations() []string {
 }
 
 // ListPrepared returns the transactions that wait for a decision in this shard.
-func (v View) ListPrepared() []*api.PreparedRecord {
-	return listRecords[api.PreparedRecord](v, prefixPrepared, prefixPrepared)
+func (v TransactionView) ListPrepared() []*api.PreparedRecord {
+	return listRecords[api.PreparedRecord](v.View, prefixPrepared, prefixPrepared)
 }
 
 // GetDecision returns nil unless this shard has decided the transaction as its coordinator.
-func (v View) GetDecision(transactionID string) *api.TransactionDecision {
-	return getRecord[api.TransactionDecision](v, joinParts(prefixDecision, transactionID))
+func (v TransactionView) GetDecision(transactionID string) *api.TransactionDecision {
+	return getRecord[api.TransactionDecision](v.View, joinParts(prefixDecision, transactionID))
 }
 
 // GetLastMove returns the last committed move to another parent that this shard coordinated, or nil.
-func (v View) GetLastMove() *api.TransactionDecision {
-	return getRecord[api.TransactionDecision](v, keyLastMove)
+func (v TransactionView) GetLastMove() *api.TransactionDecision {
+	return getRecord[api.TransactionDecision](v.View, keyLastMove)
 }
 
 // IsLocked reports whether a prepared transaction may change key.
@@ -155,8 +155,8 @@ func (v View) IsLocked(key namespace.Key) bool {
 }
 
 // ScanConflicts visits the conflicts in no useful order.
-func (v View) ScanConflicts(visit func(*api.Conflict)) {
-	scanRecords(v, prefixConflict, prefixConflict, func(_ string, conflict *api.Conflict) bool {
+func (v CopyView) ScanConflicts(visit func(*api.Conflict)) {
+	scanRecords(v.View, prefixConflict, prefixConflict, func(_ string, conflict *api.Conflict) bool {
 		visit(conflict)
 		return true
 	})
