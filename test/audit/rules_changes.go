@@ -183,8 +183,8 @@ func (c *checker) checkCoverage(v *verdict) {
 	}
 }
 
-// checkDatabaseReads requires that a query, which holds a lock, sees each earlier transaction of the final database. Only a
-// user whose own connection continues on a branch can miss one.
+// checkDatabaseReads requires that a query, which holds a lock, sees each earlier transaction of the final database.
+// Each query is the first of a new process, so it never continues a branch.
 func (c *checker) checkDatabaseReads(v *verdict) {
 	transactions, callsByPath := map[string]event{}, map[string][]event{}
 	for _, e := range c.getEvents(kindQuery, kindTransaction) {
@@ -209,11 +209,7 @@ func (c *checker) checkDatabaseReads(v *verdict) {
 					missed = e
 				}
 			}
-			isOnBranch := slices.ContainsFunc(callsByPath[query.Path], func(e event) bool {
-				return isSameUser(e, query) && e.Session != query.Session && e.End > query.Start-reopenWindow && c.sessionStarts[e.Session] < missed.Start
-			})
-			v.require(missed.Content == "" || isOnBranch && c.faults.mayHaveLostLease(query),
-				"a query under a lock missed an earlier transaction", query, missed)
+			v.require(missed.Content == "", "a query under a lock missed an earlier transaction", query, missed)
 		}
 	}
 }
