@@ -30,7 +30,7 @@ func (d *slowDisk) read(key string) {
 	if d.isCached == nil {
 		return
 	}
-	if d.isCached[key] = true; d.fs.IsLocked() {
+	if d.isCached[key] = true; d.IsLocked() {
 		d.lockedReads = append(d.lockedReads, key)
 	} else {
 		d.testCluster.world.Sleep(time.Millisecond)

@@ -11,39 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasefs/api"
 	"leasefs/internal/edge/content"
+	"leasefs/internal/testing/edgetest"
 )
 
-// prefetchRecorder records the text of each file that is prefetched.
-type prefetchRecorder struct {
-	blobStore
-	texts                    map[content.Urgency][]string
-	capacityBytes, freeBytes uint64
-	err                      error
-}
-
-func (r *prefetchRecorder) GetCacheSpace() (capacityBytes, freeBytes uint64) {
-	return r.capacityBytes, r.freeBytes
-}
-
-func (r *prefetchRecorder) Prefetch(root *api.Content, urgency content.Urgency) content.Fetch {
-	if r.err != nil || root.GetSize() == 0 {
-		return content.FinishedFetch{Err: r.err}
-	}
-	r.texts[urgency] = append(r.texts[urgency], string(r.blobStore[string(root.GetChunks()[0].GetHash())]))
-	return completeFetch{size: root.GetSize()}
-}
-
-type completeFetch struct {
-	content.FinishedFetch
-	size uint64
-}
-
-func (f completeFetch) Wait() (uint64, error) { return f.size, nil }
-
-func (o *office) recordPrefetches() *prefetchRecorder {
-	recorder := &prefetchRecorder{blobStore: o.testCluster.Blobs, texts: map[content.Urgency][]string{}, capacityBytes: 1 << 30, freeBytes: 1 << 30}
+func (o *office) recordPrefetches() *edgetest.PrefetchRecorder {
+	recorder := edgetest.NewPrefetchRecorder(o.testCluster.Blobs)
 	o.Content = recorder
 	o.restart()
 	o.testCluster.waitUntilConverged()
@@ -81,21 +54,21 @@ func TestProjectIsFetchedWhenIdleAndAfterRestart(t *testing.T) {
 		f.perth.as(1).read("bridge/civil/a.dwg")
 		f.perth.as(2).read("bridge/steel/a.dwg")
 		f.world.Sleep(10 * time.Second)
-		require.ElementsMatch(t, project, recorder.texts[content.UrgencyIdle])
+		require.ElementsMatch(t, project, recorder.Texts[content.UrgencyIdle])
 
-		clear(recorder.texts)
+		clear(recorder.Texts)
 		f.leeds.as(1).createFiles("bridge/survey/north/b.dwg", "tower/civil/b.dwg")
 		f.world.Sleep(5 * time.Minute)
-		require.Equal(t, []string{"bridge/survey/north/b.dwg"}, recorder.texts[content.UrgencyIdle])
+		require.Equal(t, []string{"bridge/survey/north/b.dwg"}, recorder.Texts[content.UrgencyIdle])
 
 		f.perth.Process.Kill()
 		f.leeds.as(1).createFiles("bridge/survey/south/c.dwg")
-		recorder.err = errors.New("the download failed")
+		recorder.Err = errors.New("the download failed")
 		f.perth.restart()
 		f.world.Sleep(30 * time.Second)
-		recorder.err = nil
+		recorder.Err = nil
 		f.world.Sleep(2 * time.Minute)
-		require.Contains(t, recorder.texts[content.UrgencyIdle], "bridge/survey/south/c.dwg")
+		require.Contains(t, recorder.Texts[content.UrgencyIdle], "bridge/survey/south/c.dwg")
 	})
 }
 
@@ -110,7 +83,7 @@ func TestPollingProgramDoesNotPreventSweep(t *testing.T) {
 				f.perth.as(1).read("p/a.dwg")
 				f.world.Sleep(time.Second)
 			}
-			require.Len(t, recorder.texts[content.UrgencyIdle], expectedCount)
+			require.Len(t, recorder.Texts[content.UrgencyIdle], expectedCount)
 		}
 	})
 }
@@ -127,9 +100,9 @@ func TestLikelyFilesAreFetchedWhileUsersWork(t *testing.T) {
 			f.perth.as(2).read(large[0])
 			f.world.Sleep(time.Second)
 		}
-		require.ElementsMatch(t, small, recorder.texts[content.UrgencyIdle])
+		require.ElementsMatch(t, small, recorder.Texts[content.UrgencyIdle])
 		f.world.Sleep(10 * time.Second)
-		require.ElementsMatch(t, slices.Concat(small, large), recorder.texts[content.UrgencyIdle])
+		require.ElementsMatch(t, slices.Concat(small, large), recorder.Texts[content.UrgencyIdle])
 	})
 }
 
@@ -140,12 +113,12 @@ func TestProjectSweepOfFullCacheStopsAtAllowance(t *testing.T) {
 		f.leeds.as(1).createFiles(paths...)
 		f.waitUntilConverged()
 		recorder := f.perth.recordPrefetches()
-		recorder.capacityBytes, recorder.freeBytes = 800, 0
+		recorder.CapacityBytes, recorder.FreeBytes = 800, 0
 		f.perth.as(1).read(paths[0])
 		f.world.Sleep(3 * time.Minute)
-		require.Len(t, recorder.texts[content.UrgencyIdle], 10)
+		require.Len(t, recorder.Texts[content.UrgencyIdle], 10)
 		f.perth.restart()
 		f.world.Sleep(3 * time.Minute)
-		require.Len(t, recorder.texts[content.UrgencyIdle], 10)
+		require.Len(t, recorder.Texts[content.UrgencyIdle], 10)
 	})
 }

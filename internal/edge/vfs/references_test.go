@@ -58,11 +58,11 @@ func TestReferencesAreSharedWithoutVersionsOrLeaseMoves(t *testing.T) {
 		})
 		f.perth.as(1).read(assemblyPath)
 		f.world.Sleep(2 * roundTrip)
-		require.Equal(t, map[content.Urgency][]string{content.UrgencyIdle: {assemblyPath}}, recorder.texts, "a preview opens no references")
+		require.Equal(t, map[content.Urgency][]string{content.UrgencyIdle: {assemblyPath}}, recorder.Texts, "a preview opens no references")
 		for _, part := range slices.Backward(parts) {
 			f.perth.as(1).read(part)
 			f.world.Sleep(2 * roundTrip)
-			require.Equal(t, parts, recorder.texts[content.UrgencyExpected])
+			require.Equal(t, parts, recorder.Texts[content.UrgencyExpected])
 		}
 		f.world.Sleep(10 * time.Second)
 		require.Empty(t, *commits)
@@ -76,7 +76,7 @@ func TestUnknownReferencesFetchTheirDirectories(t *testing.T) {
 		parts, decoys := f.createAssembly()
 		recorder := f.perth.recordPrefetches()
 		f.perth.as(1).editAll(assemblyPath, parts[3], parts[9], parts[1], parts[7])
-		require.ElementsMatch(t, append(decoys, parts...), recorder.texts[content.UrgencyExpected])
+		require.ElementsMatch(t, append(decoys, parts...), recorder.Texts[content.UrgencyExpected])
 	})
 }
 

@@ -16,26 +16,12 @@ import (
 	"leasefs/internal/edge/outbox/replay"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs"
+	"leasefs/internal/testing/edgetest"
 )
 
-const damagedText = "damaged"
-
-// damagedStore cannot upload damagedText until it is repaired.
-type damagedStore struct {
-	content.Store
-	isRepaired bool
-}
-
-func (s *damagedStore) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Content, error) {
-	if draft.GetLineageId() == damagedText && !s.isRepaired {
-		return nil, content.ErrCorrupt
-	}
-	return s.Store.Upload(draft, transfer)
-}
-
-func runWithDamage(t *testing.T, paths []string, scenario func(f *testCluster, store *damagedStore, alice, bob user)) {
+func runWithDamage(t *testing.T, paths []string, scenario func(f *testCluster, store *edgetest.DamagedStore, alice, bob user)) {
 	runWithFiles(t, paths, func(f *testCluster, alice, bob user) {
-		store := &damagedStore{Store: f.Blobs}
+		store := &edgetest.DamagedStore{Store: f.Blobs}
 		f.leeds.Content = store
 		f.leeds.restart()
 		f.world.Sleep(10 * time.Second)
@@ -54,9 +40,9 @@ func (u user) listTexts() []string {
 
 func TestDamagedSaveIsSetAsideAndCommitsAfterARepair(t *testing.T) {
 	t.Parallel()
-	runWithDamage(t, []string{"model.rvt", "model.txt"}, func(f *testCluster, store *damagedStore, alice, bob user) {
+	runWithDamage(t, []string{"model.rvt", "model.txt"}, func(f *testCluster, store *edgetest.DamagedStore, alice, bob user) {
 		handles := alice.openAll("model.rvt", "model.txt")
-		alice.saveAndClose(damagedText, handles[0])
+		alice.saveAndClose(edgetest.DamagedText, handles[0])
 		alice.saveAndClose("aaa", handles[1])
 		f.world.Sleep(20 * time.Second)
 		require.Equal(t, []string{"model~.rvt=old", "model~.txt=aaa", "model.rvt=old", "model.txt=old"}, bob.listTexts(), "the set is not mixed")
@@ -65,9 +51,9 @@ func TestDamagedSaveIsSetAsideAndCommitsAfterARepair(t *testing.T) {
 		f.world.Sleep(2 * time.Hour)
 		require.Len(t, f.leeds.fs.ListSetAside(), 1)
 		require.Error(t, f.leeds.fs.WaitCommitted(time.Second))
-		store.isRepaired = true
+		store.IsRepaired = true
 		f.world.Sleep(time.Minute)
-		require.Contains(t, bob.listTexts(), "model~.rvt="+damagedText)
+		require.Contains(t, bob.listTexts(), "model~.rvt="+edgetest.DamagedText)
 		require.Empty(t, f.leeds.fs.ListSetAside())
 	})
 }
@@ -75,17 +61,17 @@ func TestDamagedSaveIsSetAsideAndCommitsAfterARepair(t *testing.T) {
 func TestDamagedSaveWaitsForTheAbsentPartner(t *testing.T) {
 	t.Parallel()
 	for _, isOrphaned := range []bool{false, true} {
-		runWithDamage(t, []string{"plan.dwg"}, func(f *testCluster, store *damagedStore, alice, bob user) {
+		runWithDamage(t, []string{"plan.dwg"}, func(f *testCluster, store *edgetest.DamagedStore, alice, bob user) {
 			f.leeds.PairState.Mode = replica.ModeWriteThrough
 			handle, _ := alice.edit("plan.dwg")
-			expected := []string{"plan.dwg=" + damagedText}
+			expected := []string{"plan.dwg=" + edgetest.DamagedText}
 			if isOrphaned {
 				require.NoError(t, f.leeds.fs.EndSession(alice.getKey("plan.dwg")))
-				expected = []string{"plan~.dwg=" + damagedText, "plan.dwg=old"}
+				expected = []string{"plan~.dwg=" + edgetest.DamagedText, "plan.dwg=old"}
 			}
-			alice.saveAndClose(damagedText, handle)
+			alice.saveAndClose(edgetest.DamagedText, handle)
 			f.world.Sleep(10 * time.Minute)
-			store.isRepaired = true
+			store.IsRepaired = true
 			f.world.Sleep(time.Minute)
 			require.Equal(t, expected, bob.listTexts())
 		})
@@ -94,8 +80,8 @@ func TestDamagedSaveWaitsForTheAbsentPartner(t *testing.T) {
 
 func TestAdministratorCanDiscardASaveThatIsSetAside(t *testing.T) {
 	t.Parallel()
-	runWithDamage(t, []string{"plan.dwg"}, func(f *testCluster, _ *damagedStore, alice, _ user) {
-		alice.write("sav1.tmp", damagedText)
+	runWithDamage(t, []string{"plan.dwg"}, func(f *testCluster, _ *edgetest.DamagedStore, alice, _ user) {
+		alice.write("sav1.tmp", edgetest.DamagedText)
 		alice.rename("sav1.tmp", "plan.dwg")
 		f.world.Sleep(20 * time.Second)
 		require.Equal(t, "plan.dwg", f.leeds.fs.ListSetAside()[0].Path)
@@ -109,9 +95,9 @@ func TestSalvageReportsADamagedSaveAndCommitsTheOthers(t *testing.T) {
 	runWithFiles(t, nil, func(f *testCluster, alice, bob user) {
 		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
-		alice.write("first", damagedText)
+		alice.write("first", edgetest.DamagedText)
 		alice.write("second", "aaa")
-		config := vfs.Config{Hub: f.NewOffice("leeds"), Content: &damagedStore{Store: f.Blobs}, Scheduler: f.world.Root()}
+		config := vfs.Config{Hub: f.NewOffice("leeds"), Content: &edgetest.DamagedStore{Store: f.Blobs}, Scheduler: f.world.Root()}
 		require.ErrorIs(t, replay.Salvage(config, f.leeds.listSaveRecords()), content.ErrCorrupt, "the pair must keep the records")
 		f.waitUntilConverged()
 		require.Equal(t, []string{"second=aaa"}, bob.listTexts())

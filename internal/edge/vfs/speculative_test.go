@@ -45,7 +45,7 @@ func TestOutageBlocksNoReferenceThatWasNotOpened(t *testing.T) {
 		f.world.Sleep(10 * time.Second)
 		recorder := f.perth.recordPrefetches()
 		f.perth.as(1).editAll(assemblyPath)
-		require.Equal(t, parts, recorder.texts[content.UrgencyExpected])
+		require.Equal(t, parts, recorder.Texts[content.UrgencyExpected])
 		f.perth.as(1).editAll(parts[0])
 		f.world.Sleep(time.Second)
 		f.perth.IsCut = true

@@ -9,8 +9,11 @@ import (
 	"leasefs/internal/core/filesystem"
 )
 
-// maxTextLength bounds the result of ReadHandle, in bytes.
-const maxTextLength = 256
+const (
+	// maxTextLength bounds the result of ReadHandle, in bytes.
+	maxTextLength = 256
+	fileMode      = 0o644
+)
 
 // Client makes the calls that the kernel would make for a process. Paths are relative to the root.
 type Client struct {
@@ -53,6 +56,20 @@ func (c Client) Lookup(path string) (attributes filesystem.Attributes, err error
 	return attributes, err
 }
 
+// callOnNode passes the node of path to call, and walks the path again after ErrStale.
+func (c Client) callOnNode(path string, call func(filesystem.NodeID) error) (err error) {
+	for range 2 {
+		var attributes filesystem.Attributes
+		if attributes, err = c.Lookup(path); err == nil {
+			err = call(attributes.Node)
+		}
+		if !errors.Is(err, filesystem.ErrStale) {
+			break
+		}
+	}
+	return err
+}
+
 // Open creates a missing file if flags.Write is set, and walks the path again after ErrStale.
 func (c Client) Open(path string, flags filesystem.OpenFlags) (handle filesystem.HandleID, err error) {
 	for range 2 {
@@ -62,7 +79,7 @@ func (c Client) Open(path string, flags filesystem.OpenFlags) (handle filesystem
 			result, err = c.Office.FileSystem.Open(c.Caller, attributes.Node, flags)
 		} else if errors.Is(err, filesystem.ErrNotFound) && flags.Write {
 			err = c.callInParent(path, func(caller filesystem.Caller, parent filesystem.NodeID, name string) (err error) {
-				_, result, err = c.Office.FileSystem.Create(caller, parent, name, 0o644, flags)
+				_, result, err = c.Office.FileSystem.Create(caller, parent, name, fileMode, flags)
 				return err
 			})
 		}
