@@ -12,7 +12,7 @@ Open files move to it and stay locked. Earlier saves keep the former fence: the 
 
 A new fence during the wait would outrank the one that the second office may still reclaim. Giving up all leases unlocked every open file after a slow restore. The first version also copied a later save that shared a group with an earlier one (seeds 1000700731 and 1000802439).
 
-The cost is an applied copy of each save that was uncommitted across such a restore, and a listed copy at an open file's next save. A save whose base the restored hub lacks becomes a conflict copy and not the head.
+The cost is an applied copy of each save that was uncommitted across such a restore. An open file's next save also listed the version that it had loaded (seed 1000032205), until the record of that load moved to the new fence too (`TestLoadStaysProofUnderAReplacedFence`). A save whose base the restored hub lacks becomes a conflict copy and not the head.
 A [frozen clock](frozen-clock-keeps-revoked-fence.md) needed a second fix.
 
 Between the end of the wait and the office's next `OpenSession`, the shard still answered a request for such a lease with the former fence (seeds 1000011514 and 2000000119 at 423e7237).

@@ -69,6 +69,17 @@ func (r Record) EndProof(client ClientID) {
 	}
 }
 
+// ReplaceFence makes the reads under the fence former count under fence, which continues the same lease.
+func (r Record) ReplaceFence(former, fence uint64) {
+	for _, known := range r.GetClients() {
+		if known.GetSource() == api.Knowledge_READ_UNDER_LEASE && known.GetFence() == former {
+			known = proto.CloneOf(known)
+			known.Fence = fence
+			r.setClient(known)
+		}
+	}
+}
+
 // NoteForeignRead records that client has read another user's contents that are no version yet. What it knew before then
 // counts as a version by somebody else, and it is no plotter even if it knew nothing.
 func (r Record) NoteForeignRead(client ClientID) {

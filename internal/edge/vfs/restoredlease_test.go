@@ -78,6 +78,21 @@ func TestRestoreReplacesTheFenceOfALeaseThatMayHaveExpired(t *testing.T) {
 	}
 }
 
+func TestLoadStaysProofUnderAReplacedFence(t *testing.T) {
+	t.Parallel()
+	runArchivedCluster(t, func(f archivedCluster) {
+		alice := f.leeds.as(3)
+		handle, _ := alice.edit("plan")
+		formerFence := f.leeds.fs.GetStatus().OpenFiles[0].Fence
+		f.world.Sleep(6 * time.Second)
+		f.restoreHubAfterTerm()
+		require.Greater(t, f.leeds.fs.GetStatus().OpenFiles[0].Fence, formerFence)
+		alice.saveAndClose("v2", handle)
+		f.requireTree(map[string]string{"plan": "v2"})
+		require.Empty(t, f.readListedCopies())
+	})
+}
+
 func TestOpenFileKeepsItsLockIfTheResponseWithItsNewFenceIsLost(t *testing.T) {
 	t.Parallel()
 	runArchivedCluster(t, func(f archivedCluster) {

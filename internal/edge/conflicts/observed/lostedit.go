@@ -60,6 +60,19 @@ func (s *Store) NoteLostHandles(recovered *edits.Session) {
 	}
 }
 
+// NoteReplacedFences follows the installation of grants. What was loaded in an edit session that has moved to a new fence stays proof.
+func (s *Store) NoteReplacedFences(grants []*api.Grant) {
+	for _, grant := range grants {
+		edited := s.edits.GetSession(namespace.DecodeKey(grant.GetKey()))
+		if grant.GetFormerFence() == 0 || edited == nil || edited.Fence != grant.GetFence() {
+			continue
+		}
+		for _, member := range edited.Members {
+			s.updateRecord(NewKnowledgeKeys(member.UID, edited.Key, edited.Path), func(record provenance.Record) { record.ReplaceFence(grant.GetFormerFence(), edited.Fence) })
+		}
+	}
+}
+
 // NoteSaveOutcome follows the update of the catalog with the outcome of a mutation's group, in which later follow it under its name.
 func (s *Store) NoteSaveOutcome(save *api.Mutation, later []*api.Mutation, outcome *api.CommitResponse) {
 	if !outcome.GetRejected() && save.GetMode() != api.Mutation_BRANCH {

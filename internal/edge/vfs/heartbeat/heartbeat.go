@@ -185,6 +185,7 @@ func (r *Renewer) openLeaseSession(shard *hubsession.Shard) {
 			r.hub.RequireCursor(shard, opened.GetFeedPosition())
 		}
 		r.acquirer.ReconcileLeases(shard, opened.GetLeases())
+		r.observed.NoteReplacedFences(opened.GetLeases())
 		for _, grant := range opened.GetLeases() {
 			if database, isJournal := namespace.GetDatabaseKey(namespace.DecodeKey(grant.GetKey())); isJournal {
 				r.leases.SurrenderJournals(database)
