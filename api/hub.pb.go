@@ -3539,7 +3539,9 @@ type Mutation struct {
 	// the name counts as contested.
 	FollowsRejectedRestriction bool `protobuf:"varint,130,opt,name=follows_rejected_restriction,json=followsRejectedRestriction,proto3" json:"follows_rejected_restriction,omitempty"`
 	// With changes_permissions: the uncommitted mkdir of this directory. If that merges, the change merges as a part of it.
-	CreationVersionId  string   `protobuf:"bytes,131,opt,name=creation_version_id,json=creationVersionId,proto3" json:"creation_version_id,omitempty"`
+	CreationVersionId string `protobuf:"bytes,131,opt,name=creation_version_id,json=creationVersionId,proto3" json:"creation_version_id,omitempty"`
+	// Of a resolution: inode is a file, and the base is a directory. If the group is accepted, that directory gets a conflict name.
+	DisplacesDirectory bool     `protobuf:"varint,160,opt,name=displaces_directory,json=displacesDirectory,proto3" json:"displaces_directory,omitempty"`
 	RemovedPermissions *Inode   `protobuf:"bytes,110,opt,name=removed_permissions,json=removedPermissions,proto3" json:"removed_permissions,omitempty"` // see Entry
 	DocumentRoot       *Key     `protobuf:"bytes,91,opt,name=document_root,json=documentRoot,proto3" json:"document_root,omitempty"`                    // the name of the nearest document directory above key
 	FeedPositions      []uint64 `protobuf:"varint,101,rep,packed,name=feed_positions,json=feedPositions,proto3" json:"feed_positions,omitempty"`        // for the filer alone, with document_root: of its catalog, by shard
@@ -3829,6 +3831,13 @@ func (x *Mutation) GetCreationVersionId() string {
 		return x.CreationVersionId
 	}
 	return ""
+}
+
+func (x *Mutation) GetDisplacesDirectory() bool {
+	if x != nil {
+		return x.DisplacesDirectory
+	}
+	return false
 }
 
 func (x *Mutation) GetRemovedPermissions() *Inode {
@@ -6282,7 +6291,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12%\n" +
 	"\x0erequires_order\x18\x03 \x01(\bR\rrequiresOrder\x12$\n" +
-	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xca\r\n" +
+	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xfc\r\n" +
 	"\bMutation\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12&\n" +
@@ -6326,7 +6335,8 @@ const file_hub_proto_rawDesc = "" +
 	"\x0eis_restriction\x18I \x01(\bR\risRestriction\x12$\n" +
 	"\x0emust_not_widen\x18J \x01(\bR\fmustNotWiden\x12A\n" +
 	"\x1cfollows_rejected_restriction\x18\x82\x01 \x01(\bR\x1afollowsRejectedRestriction\x12/\n" +
-	"\x13creation_version_id\x18\x83\x01 \x01(\tR\x11creationVersionId\x12?\n" +
+	"\x13creation_version_id\x18\x83\x01 \x01(\tR\x11creationVersionId\x120\n" +
+	"\x13displaces_directory\x18\xa0\x01 \x01(\bR\x12displacesDirectory\x12?\n" +
 	"\x13removed_permissions\x18n \x01(\v2\x0e.leasefs.InodeR\x12removedPermissions\x121\n" +
 	"\rdocument_root\x18[ \x01(\v2\f.leasefs.KeyR\fdocumentRoot\x12%\n" +
 	"\x0efeed_positions\x18e \x03(\x04R\rfeedPositions\x12\x1f\n" +

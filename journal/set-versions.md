@@ -53,13 +53,17 @@ A higher limit needs a feed that does not repeat a response in transit, or manif
 
 **A resolution replaces a file by a directory in one commit.** The hub always accepted a new directory over a file, and names in a directory of the same group. The resolution now sends both.
 
+**It also replaces a directory by a file.** No commit can remove a directory, because its entries and those of its subdirectories may be in other shards. But its link is in the shard of the name.
+So the commit gives the directory a conflict name there, deletes its files, and puts the file in its place. The command then removes the empty directory.
+A hidden name would leave nothing to see after an interruption, but would also hide a late save in that directory.
+
 ## Costs and gaps
 
 - A subdirectory that the editor has made on a branch cannot be removed until the branch ends, like the others.
 - A `mkdir` on a branch after its copy has been resolved makes a copy with only that directory.
 - A `mkdir` still reaches the original if a failed filer delivers it, if its parent is beyond the 64 directories that an office describes, or if only the hub finds the tree contested.
   It then stays there, empty. So do those that an office had recorded for removal when it was upgraded.
-- `--keep copy` still refuses a copy that has a file where the original has a directory, because no commit removes a directory. It makes the copy's other new directories before its commit, and removes the original's after it.
+- `--keep copy` makes the copy's other new directories before its commit, and removes the original's after it. An interruption leaves those empty.
 - A resolution that keeps the copy has two changes for each file, so it is atomic up to 1,024 files.
 
-No test was changed or deleted.
+`refused_resolution_keeps_replaced_entries` demanded the refusal of a file over a directory. An open member now causes its refusal, and the copy must then be kept without any manual deletion.

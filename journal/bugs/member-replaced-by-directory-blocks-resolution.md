@@ -6,11 +6,9 @@
 
 **Cause.** A resolution makes directories before its one commit, so the file still had the name. The hub had also put an empty conflict copy of the directory into the original.
 
-**Fix.** Open. The command refuses with the entry's name, and succeeds once a user has renamed or deleted it. The empty copy is removed then. Two attempts failed:
+**Fix.** [One commit replaces a file by a directory, or the reverse](../set-versions.md#what-was-built). Two earlier attempts failed:
 
 - Deleting the file first left the original without it if the resolution was refused.
 - Renaming the entry first, and back after a refusal (c7cd0973), [left it renamed](interrupted-resolution-renames-member.md) after a failover or a link drop.
 
-An exact fix needs a commit that turns a file into a directory, across two shards.
-
-**Test.** `member_replaced_by_directory_blocks_resolution` is expected to fail. `refused_resolution_keeps_replaced_entries` checks the refusal.
+**Test.** `member_replaced_by_directory_blocks_resolution`, `refused_resolution_keeps_replaced_entries`.

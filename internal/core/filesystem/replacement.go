@@ -24,6 +24,8 @@ type Replacement struct {
 	Inode *api.Inode
 	// Children are the entries of that directory, which appear in the same commit. Each has only a Name, an Inode and Children.
 	Children []Replacement
+	// DisplacesDirectory lets a resolution put Inode in place of a directory, which gets a conflict name in the same commit.
+	DisplacesDirectory bool
 	// IsKept leaves the file as it is. With a Resolution it gets an equal version, which carries that to the hub.
 	IsKept bool
 	// Resolution is set if the name is a conflict copy whose conflict the change resolves.

@@ -90,6 +90,8 @@ func validateChange(key Key, mutation *api.Mutation) error {
 		return errors.New("only one of inode and version_id is set")
 	case key.DirectoryID == RootKey.DirectoryID && (key != RootKey || !IsDerivedDirectory(key, inode, 0)):
 		return errors.New("only the root's attributes can be stored here")
+	case mutation.DisplacesDirectory && (!HasContents(inode) || mutation.BaseVersionId == "" || mutation.Revision < 4):
+		return errors.New("displaces_directory needs a file or symlink, a base_version_id and a revision of at least 4")
 	case inode == nil:
 		return nil
 	case IsDirectory(inode) && mutation.BaseVersionId == "" && !IsDerivedDirectory(key, inode, mutation.DirectoryGeneration):

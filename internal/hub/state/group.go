@@ -52,7 +52,7 @@ func (m *mutation) isNewDirectory(head *api.Inode) bool {
 }
 
 // canReplace reports whether m keeps directories linked exactly once if it replaces head.
-// Only RemoveDirectory and MoveDirectory unlink one.
+// Only RemoveDirectory and MoveDirectory unlink one; see also displaces.
 func (m *mutation) canReplace(head *api.Inode) bool {
 	if namespace.IsDirectory(head) {
 		return namespace.IsDirectory(m.Inode) && m.Inode.FileId == head.FileId

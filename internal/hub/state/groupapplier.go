@@ -94,7 +94,7 @@ func (a *groupApplier) applyRequest(request *api.CommitRequest, otherShard verdi
 			if m.isCompanion {
 				a.applyCompanion(m, true)
 			} else {
-				a.writer.applyMutation(m, m.Fence)
+				a.applyAccepted(m)
 				a.preserver.preserveVersions(m)
 				a.recordResolution(m)
 			}
@@ -138,7 +138,8 @@ func (a *groupApplier) isAcceptable() bool {
 		if head == nil {
 			head = a.change.getName(m.key).Head
 		}
-		if m.isAuthorized(head.Inode) && (m.isCompanion || m.Mode == api.Mutation_NORMAL && m.BaseVersionId == head.VersionId && !m.FollowsRejectedRestriction) {
+		isAuthorized := m.isAuthorized(head.Inode) || m.isFenceCurrent && m.displaces(head.Inode)
+		if isAuthorized && (m.isCompanion || m.Mode == api.Mutation_NORMAL && m.BaseVersionId == head.VersionId && !m.FollowsRejectedRestriction) {
 			heads[m.key] = m.newVersion(m.Fence)
 		} else if !m.isCompanion {
 			return false

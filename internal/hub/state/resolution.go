@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"leasefs/api"
+	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/namespace"
 )
 
@@ -21,6 +22,26 @@ func (a *groupApplier) hasOutdatedResolution() bool {
 		return m.Resolution.OriginalVersionId != nil && a.change.containsDirectory(original.DirectoryID) &&
 			a.change.getName(original).Head.VersionId != m.Resolution.GetOriginalVersionId()
 	})
+}
+
+// displaces reports whether m, in an accepted group, puts a file in place of the directory head.
+func (m *mutation) displaces(head *api.Inode) bool {
+	return m.DisplacesDirectory && !m.isCompanion && namespace.IsDirectory(head)
+}
+
+// applyAccepted applies m. A directory that it displaces stays linked, because other shards may have its entries.
+func (a *groupApplier) applyAccepted(m *mutation) {
+	if !m.DisplacesDirectory {
+		a.writer.applyMutation(m, m.Fence)
+		return
+	}
+	head := a.change.getName(m.key).Head
+	if a.writer.applyMutation(m, m.Fence); m.displaces(head.Inode) {
+		id := identifier.Derive("displaced", m.VersionId)
+		a.group.reportCopy(a.copies.writeCopy(
+			&api.Conflict{Id: id, Original: m.Key, User: m.User, SaveTime: m.SaveTime, Cause: api.Conflict_NAME_COLLISION},
+			&api.Entry{Inode: head.Inode, VersionId: id, SaveTime: m.SaveTime, User: m.User}))
+	}
 }
 
 // recordResolution follows the application of m. A deletion has resolved its conflict already.

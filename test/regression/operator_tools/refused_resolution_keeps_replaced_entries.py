@@ -1,7 +1,7 @@
 """Each side of a geodatabase's conflict replaces a different file by a directory.
 
-`conflicts resolve --keep copy` must change nothing, and must install that version once those entries are deleted.
-With --control no file is replaced, and an open member causes the refusal.
+`conflicts resolve --keep copy` must change nothing while a member is open, and must then install that version in both offices.
+With --control no file is replaced.
 """
 
 import os
@@ -19,7 +19,7 @@ def check_resolution(cluster):
     cluster.cut_link(0)
     run_shell("umask 0; echo alice >> table" + "; rm index; mkdir index; echo alice > index/part" * (not IS_CONTROL), cluster.get_path(0, "project/x.gdb"), ALICE_UID)
     cluster.wait_for_regrant()
-    run_and_commit(cluster, 1, BOB_UID, "cd x.gdb; echo bob >> table" + "; rm tiles; mkdir tiles; echo bob > tiles/b" * (not IS_CONTROL))
+    run_and_commit(cluster, 1, BOB_UID, "cd x.gdb; echo bob >> table" + "; rm tiles; mkdir -p tiles/level; echo bob | tee tiles/b tiles/level/c" * (not IS_CONTROL))
     cluster.heal_link(0)
     cluster.wait_for_status(0, "connected", True)
     cluster.wait_committed()
@@ -29,16 +29,15 @@ def check_resolution(cluster):
     def resolve_and_compare(expected):
         print(format_result(cluster.run_in_office(1, "conflicts", "resolve", f"/{copy_path}/table", "--keep", "copy", check=False)))
         cluster.wait_committed()
-        kept = cluster.read_tree(1, "project/x.gdb")
-        return [f"x.gdb has {kept}, expected {expected}"] * (kept != expected)
+        trees = [cluster.read_tree(office, "project/x.gdb") for office in (0, 1)]
+        return [f"x.gdb has {kept}, expected {expected}" for kept in trees if kept != expected]
 
-    if IS_CONTROL:
-        editor.call(os.open, cluster.get_path(1, "project/x.gdb/table"), os.O_RDWR)
+    editor.call(os.open, cluster.get_path(1, "project/x.gdb/table"), os.O_RDWR)
     violations = resolve_and_compare(original)
     editor.exit()
-    if not IS_CONTROL:
-        run_and_commit(cluster, 1, BOB_UID, "rm -r x.gdb/index x.gdb/tiles")
-    return violations + resolve_and_compare(copy)
+    violations += resolve_and_compare(copy)
+    violations += [f"{conflict['copy_path']} is unresolved" for conflict in cluster.query_office(1, "conflicts", "list")["conflicts"] or []]
+    return violations + ["fsck has failed"] * (not cluster.try_on_hub("fsck"))
 
 
 run_scenario(check_resolution, "--lease-term", "10s")

@@ -87,11 +87,13 @@ func (r *resolution) addLaterCopy(directory *share.Location, spelling, originalP
 	if err != nil {
 		return err
 	}
-	change, err := restore.PlanReplacement(r.view, r.history, original, head.GetInode())
+	change, err := r.planFile(original, head.GetInode())
 	if err != nil {
 		return err
 	}
-	change.ExpectedVersionID = new("")
+	if !change.DisplacesDirectory {
+		change.ExpectedVersionID = new("")
+	}
 	r.originalChanges = slices.DeleteFunc(r.originalChanges, func(other filesystem.Replacement) bool {
 		isSame := other.Parent == change.Parent && share.IsSamePath(other.Name, change.Name)
 		if isSame {

@@ -3,7 +3,6 @@ package resolve
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -33,15 +32,30 @@ func (r *resolution) listObstacles(relativePaths []string) (obstacles []string, 
 	return obstacles, nil
 }
 
-// findReplacedFiles sets replacedFiles, or fails if the copy has a file in place of a directory.
-func (r *resolution) findReplacedFiles() error {
-	obstacles, err := r.listObstacles(r.difference.originalDirectories)
-	if err != nil {
-		return err
-	} else if len(obstacles) > 0 {
-		return fmt.Errorf("nothing was done, because %q is a directory in the original and a file in the copy; rename or delete it, and repeat the command",
-			path.Join("/", r.difference.originalRoot, obstacles[0]))
+// planFile returns the replacement of original by source. It may displace a directory that only the original has.
+func (r *resolution) planFile(original *share.Location, source *api.Inode) (filesystem.Replacement, error) {
+	if !original.IsDirectory() || !r.isInOriginal(r.difference.originalDirectories, original.Path) {
+		return restore.PlanReplacement(r.view, r.history, original, source)
 	}
+	if err := r.view.CheckLink(original); err != nil {
+		return filesystem.Replacement{}, err
+	}
+	absent := *original
+	absent.Attributes = nil
+	change, err := restore.PlanReplacement(r.view, r.history, &absent, source)
+	change.DisplacesDirectory = true
+	return change, err
+}
+
+// isInOriginal reports whether sharePath is one of relativePaths in the original.
+func (r *resolution) isInOriginal(relativePaths []string, sharePath string) bool {
+	return slices.ContainsFunc(relativePaths, func(relativePath string) bool {
+		return share.IsSamePath(sharePath, path.Join(r.difference.originalRoot, relativePath))
+	})
+}
+
+// findReplacedFiles sets replacedFiles.
+func (r *resolution) findReplacedFiles() (err error) {
 	if r.replacedFiles, err = r.listObstacles(r.difference.copyDirectories); err != nil {
 		return err
 	}
@@ -151,17 +165,18 @@ func (r *resolution) resolveSet(members []*api.Conflict) error {
 	return err
 }
 
-// removeRejectedDirectories removes the empty conflict copies that the hub has made of directories whose names were files in the original.
+// removeRejectedDirectories removes the empty conflict copies that the hub has made of directories whose names are files on the other side.
 func (r *resolution) removeRejectedDirectories() {
-	if len(r.difference.copyDirectories) == 0 {
+	relativePaths := r.difference.copyDirectories
+	if r.keep == admin.KeepCopy {
+		relativePaths = slices.Concat(relativePaths, r.difference.originalDirectories)
+	}
+	if len(relativePaths) == 0 {
 		return
 	}
 	conflicts, _ := r.view.ReadConflicts(admin.ConflictsRequest{Path: r.difference.originalRoot})
 	for _, conflict := range conflicts {
-		isInCopy := slices.ContainsFunc(r.difference.copyDirectories, func(relativePath string) bool {
-			return share.IsSamePath(conflict.GetOriginalPath(), path.Join(r.difference.originalRoot, relativePath))
-		})
-		if !isInCopy {
+		if !r.isInOriginal(relativePaths, conflict.GetOriginalPath()) {
 			continue
 		}
 		if rejected, err := r.view.LocateExisting(conflict.GetCopyPath()); err == nil && rejected.IsDirectory() && r.view.CheckLink(rejected) == nil {

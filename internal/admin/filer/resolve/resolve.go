@@ -438,12 +438,12 @@ func (r *resolution) addOriginal(original, conflictCopy *share.Location, head *a
 		} else if err != nil {
 			return err
 		}
-		replacement, err := restore.PlanReplacement(r.view, r.history, original, source)
+		replacement, err := r.planFile(original, source)
 		if err != nil {
 			return err
 		}
 		if !r.view.HasContent(original, source) || !access.HaveEqualPermissions(replacement.Inode, original.GetInode()) {
-			change.Inode, change.IsKept = replacement.Inode, false
+			change.Inode, change.DisplacesDirectory, change.IsKept = replacement.Inode, replacement.DisplacesDirectory, false
 		}
 	} else if original.Attributes != nil && slices.ContainsFunc(r.view.ListFileLocks(original).Locks, func(lock admin.Lock) bool { return lock.IsInUse && !lock.IsUnreachable }) {
 		r.openOriginals = append(r.openOriginals, change)

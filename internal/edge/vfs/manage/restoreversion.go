@@ -25,8 +25,8 @@ func (m *Manager) ReplaceFiles(caller filesystem.Caller, replacements ...filesys
 	if isResolution {
 		lockNames = m.locker.LockCommitted
 	}
-	if index := slices.IndexFunc(replacements, makesDirectory); index >= 0 && (!isResolution || !fitsOneCommit(replacements, namespace.MaxDocumentMutations)) {
-		return fmt.Errorf("%w: only a resolution that fits in one commit can replace %q by a directory", filesystem.ErrInvalid, replacements[index].Name)
+	if index := slices.IndexFunc(replacements, changesKind); index >= 0 && (!isResolution || !fitsOneCommit(replacements, namespace.MaxDocumentMutations)) {
+		return fmt.Errorf("%w: only a resolution that fits in one commit can turn %q from a file into a directory, or back", filesystem.ErrInvalid, replacements[index].Name)
 	}
 	return m.runner.RunChange(caller, func(op *call.Operation) error {
 		names, err := m.lockReplacedNames(op, replacements, lockNames)
@@ -70,6 +70,10 @@ func (m *Manager) ReplaceFiles(caller filesystem.Caller, replacements ...filesys
 
 func makesDirectory(replacement filesystem.Replacement) bool {
 	return namespace.IsDirectory(replacement.Inode)
+}
+
+func changesKind(replacement filesystem.Replacement) bool {
+	return makesDirectory(replacement) || replacement.DisplacesDirectory
 }
 
 func changesCopy(replacement filesystem.Replacement) bool { return replacement.Resolution != nil }
@@ -118,7 +122,9 @@ func (m *Manager) lockReplacedNames(
 		case replacement.Inode != nil && m.hasOtherJournal(names[index].Key, names):
 			return nil, filesystem.ErrChanged
 		case replacement.IsKept && (current.Inode != nil || replacement.Resolution == nil):
-		case namespace.IsDirectory(current.Inode):
+		case replacement.DisplacesDirectory && !namespace.IsDirectory(current.Inode):
+			return nil, filesystem.ErrChanged
+		case namespace.IsDirectory(current.Inode) && !replacement.DisplacesDirectory:
 			return nil, filesystem.ErrIsDirectory
 		case current.Inode == nil && (replacement.Inode == nil || makesDirectory(replacement)):
 			return nil, filesystem.ErrNotFound
@@ -150,10 +156,12 @@ func (m *Manager) newReplacementRecord(op *call.Operation, name *call.Name, repl
 		inode, _ = m.newReplacingInode(op, name.Key, replacement, generation)
 	} else if replacement.Inode != nil {
 		inode, draft = m.newReplacingInode(op, name.Key, replacement, 0)
-		replaced = m.judge.JudgeRestore(op, name, inode)
+		if replaced = m.judge.JudgeRestore(op, name, inode); replacement.DisplacesDirectory {
+			replaced = nil // the directory stays whole
+		}
 	}
 	record := m.lifecycle.NewRecord(m.lifecycle.JoinSession(op, name), op.User, inode, draft)
-	record.Mutation.DirectoryGeneration = generation
+	record.Mutation.DirectoryGeneration, record.Mutation.DisplacesDirectory = generation, replacement.DisplacesDirectory
 	if record.Mutation.Resolution = replacement.Resolution; replacement.Resolution == nil { // a resolution names the version that it replaces
 		record.Mutation.Replaced = replaced
 	}

@@ -36,7 +36,7 @@ type Sender struct {
 //
 //	[fence=N] [base=VERSION] [mode=BRANCH|RECOVERY] [edit=ID] [sequence=N] [user=NAME] [companion]
 //	[replaced=VERSION [visible] [displaced]] [preserve=VERSION] [path-limits=(MODE,...)]
-//	[permissions=MODE] [restriction] [file=ID] [bytes=TEXT] [target=TEXT]
+//	[permissions=MODE] [restriction] [file=ID] [bytes=TEXT] [target=TEXT] [displaces-directory]
 //
 // A put keeps the file ID of its base, and the bytes of a save are its version ID. The user is alice by default.
 func (n *Notation) ParseCommit(command *scenario.Command, sender Sender) *api.CommitRequest {
@@ -77,7 +77,7 @@ func (n *Notation) ParseMutation(line *scenario.Command, sender Sender, user *ap
 		EditSessionId: line.Text("edit"), Sequence: line.Number("sequence"), PreserveVersionId: line.Text("preserve"),
 		Mode: api.Mutation_Mode(mode), Companion: line.Flag("companion"), User: user, SaveTime: saveTime.UnixNano(),
 		DirectoryGeneration: line.Number("generation"), IsRestriction: line.Flag("restriction"), DocumentRoot: n.findDocumentRoot(key.DirectoryID),
-		Revision: n.Revision, HasExactPermissions: n.Revision > 0, ComparesWithHead: n.Revision > 0,
+		Revision: n.Revision, HasExactPermissions: n.Revision > 0, ComparesWithHead: n.Revision > 0, DisplacesDirectory: line.Flag("displaces-directory"),
 	}
 	if !line.Flag("fence") && sender.FindFence != nil {
 		m.Fence = sender.FindFence(key)
