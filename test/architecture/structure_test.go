@@ -3,8 +3,6 @@ package architecture
 import (
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -40,8 +38,7 @@ var fixtureLayout = edgeLayout{
 	dynamicTypes:      []string{"error", "iter.Seq", "internal/core/sched.Scheduler", "internal/core/sched.Cond"},
 }
 
-// violations maps the name of each violation to its details. A name has no count and no position, so that it stays
-// valid in the baseline while the code changes.
+// violations maps the name of each violation to its details.
 type violations map[string]string
 
 func (v violations) add(name, format string, arguments ...any) {
@@ -50,39 +47,15 @@ func (v violations) add(name, format string, arguments ...any) {
 	}
 }
 
-// readBaseline returns the file of each name that the text files in directory list, one on each line.
-func readBaseline(t *testing.T, directory string) map[string]string {
-	paths, err := filepath.Glob(filepath.Join(directory, "*.txt"))
-	require.NoError(t, err)
-	baseline := map[string]string{}
-	for _, filePath := range paths {
-		text, err := os.ReadFile(filePath)
-		require.NoError(t, err)
-		for line := range strings.Lines(string(text)) {
-			if name := strings.TrimSpace(line); name != "" {
-				baseline[name] = filePath
-			}
-		}
+func (v violations) String() string {
+	var lines []string
+	for _, name := range slices.Sorted(maps.Keys(v)) {
+		lines = append(lines, name+": "+v[name])
 	}
-	return baseline
+	return strings.Join(lines, "\n")
 }
 
-// compareWithBaseline describes each violation that baseline lacks, and each entry of baseline that is not violated.
-func compareWithBaseline(found violations, baseline map[string]string) (differences []string) {
-	for _, name := range slices.Sorted(maps.Keys(found)) {
-		if baseline[name] == "" {
-			differences = append(differences, name+": "+found[name])
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(baseline)) {
-		if found[name] == "" {
-			differences = append(differences, name+": no longer violated; remove it from "+baseline[name])
-		}
-	}
-	return differences
-}
-
-func TestStructureMatchesBaseline(t *testing.T) {
+func TestStructureHasNoViolation(t *testing.T) {
 	product, err := loadProduct()
 	require.NoError(t, err)
 	found := violations{}
@@ -90,18 +63,9 @@ func TestStructureMatchesBaseline(t *testing.T) {
 	for _, check := range layoutChecks {
 		check(product, productLayout, found)
 	}
-	for _, difference := range compareWithBaseline(found, readBaseline(t, "baseline")) {
-		t.Error(difference)
+	if len(found) > 0 {
+		t.Error(found)
 	}
-}
-
-func TestBaselineRejectsNewAndObsoleteEntries(t *testing.T) {
-	directory := t.TempDir()
-	filePath := filepath.Join(directory, "hub.txt")
-	require.NoError(t, os.WriteFile(filePath, []byte("fields a.Listed\n\nfields a.Obsolete\n"), 0o600))
-	require.Equal(t,
-		[]string{"fields a.New: 27 fields", "fields a.Obsolete: no longer violated; remove it from " + filePath},
-		compareWithBaseline(violations{"fields a.Listed": "26 fields", "fields a.New": "27 fields"}, readBaseline(t, directory)))
 }
 
 func TestStructureChecksDetectFixtureViolations(t *testing.T) {
@@ -111,7 +75,7 @@ func TestStructureChecksDetectFixtureViolations(t *testing.T) {
 		found := violations{}
 		if check := layoutChecks[data.Cmd]; check != nil {
 			check(fixture, fixtureLayout, found)
-			return strings.Join(compareWithBaseline(found, nil), "\n")
+			return found.String()
 		}
 		var limits sizeLimits
 		data.ScanArgs(t, "methods", &limits.methodCount)
@@ -119,6 +83,6 @@ func TestStructureChecksDetectFixtureViolations(t *testing.T) {
 		data.ScanArgs(t, "lines", &limits.edgeLineCount)
 		checkSizes(fixture, limits, found)
 		maps.DeleteFunc(found, func(name, _ string) bool { return !strings.Contains(name, "internal/edge/size") })
-		return strings.Join(compareWithBaseline(found, nil), "\n")
+		return found.String()
 	})
 }

@@ -88,22 +88,22 @@ func (p *Policy) IsDraining() bool { return p.drainCount > 0 }
 // AdviseMember returns the hints that say whether the user uid is in a save of edited.
 func (p *Policy) AdviseMember(edited *edits.Session, uid uint32) editsession.Hints {
 	evidence := GetEvidence(edited)
-	if edited.IsAuxiliary() {
+	if edited.State().IsAuxiliary() {
 		return editsession.Hints{}
 	}
-	isOutdated := edited.IsBranch() && p.hub.GetShard(edited.Key.DirectoryID).IsConnected()
+	isOutdated := edited.State().IsBranch() && p.hub.GetShard(edited.Key().DirectoryID).IsConnected()
 	observed := savehint.Observation{
 		IsUrgent: isOutdated || p.IsDraining(), HasReplacement: p.edits.IsMidSave(edited) && !p.isRemovalDrained(edited),
 		HasBackup: evidence.backup.Name != "" && p.edits.IsDocumentMissing(edited) && p.tree.GetLiveInode(evidence.backup) != nil,
 	}
 	observed.IsDeletedByReader = evidence.isDeletedByReader && evidence.mayBeRecreated && p.edits.IsDocumentMissing(edited)
-	observed.Member, _ = edited.FindMember(uid)
+	observed.Member, _ = edited.State().FindMember(uid)
 	if timer := evidence.timers[uid]; timer != nil {
 		observed.IdleTime = p.hints.MeasureIdleTime(timer, p.monitor.Now())
 	}
 	hasTemporary := false
-	for _, temporary := range p.hints.ListTemporaries(edited.Key.DirectoryID, uid) {
-		if !temporary.MayReplace(edited.Key) {
+	for _, temporary := range p.hints.ListTemporaries(edited.Key().DirectoryID, uid) {
+		if !temporary.MayReplace(edited.Key()) {
 			continue
 		}
 		linked, isUnpublished := p.nodes.GetLinked(temporary.Key()), p.edits.IsUnpublishedTemporary(temporary.Key())
@@ -115,16 +115,16 @@ func (p *Policy) AdviseMember(edited *edits.Session, uid uint32) editsession.Hin
 	}
 	// The program removes its owner file until it has created its temporary file, which is empty at first.
 	observed.IsSavingClosed = evidence.closesBeforeSaving && hasTemporary && (observed.HasRecentTemporary ||
-		slices.ContainsFunc(p.listClosingOwnerKeys(edited.Key), func(owner namespace.Key) bool { return p.tree.GetLiveInode(owner) != nil }))
-	observed.AwaitsReopen = edited.IsBranch() && evidence.awaitsReopen() &&
+		slices.ContainsFunc(p.listClosingOwnerKeys(edited.Key()), func(owner namespace.Key) bool { return p.tree.GetLiveInode(owner) != nil }))
+	observed.AwaitsReopen = edited.State().IsBranch() && evidence.awaitsReopen() &&
 		(p.edits.HasOwnerFile(edited, uid) || evidence.ownerFileWriter != 0 && evidence.isHandleReplaced())
 	observed.HasOpenCompanion = p.edits.HasOpenCompanion(edited, uid)
-	return observed.Advise(p.config.Patterns.GetTimeouts(edited.Key.Name, evidence.closesBeforeSaving))
+	return observed.Advise(p.config.Patterns.GetTimeouts(edited.Key().Name, evidence.closesBeforeSaving))
 }
 
 // AdviseSession returns the hints that say whether an edit session without a handle is in use.
 func (p *Policy) AdviseSession(edited *edits.Session) editsession.Hints {
-	return editsession.Hints{IsSaving: slices.ContainsFunc(edited.Members, func(member editsession.Member) bool {
+	return editsession.Hints{IsSaving: slices.ContainsFunc(edited.State().Members, func(member editsession.Member) bool {
 		return p.AdviseMember(edited, member.UID).IsSaving
 	})}
 }
@@ -140,7 +140,7 @@ func (p *Policy) MeasureSessionIdleTime(idle *edits.Session) time.Duration {
 
 // IsSaveExpected reports whether any member of an edit session seems to be in a save, or may resume one.
 func (p *Policy) IsSaveExpected(edited *edits.Session) bool {
-	return slices.ContainsFunc(edited.Members, func(member editsession.Member) bool {
+	return slices.ContainsFunc(edited.State().Members, func(member editsession.Member) bool {
 		hints := p.AdviseMember(edited, member.UID)
 		return hints.IsSaving || hints.MayResumeSave || member.CallCount > 0
 	})
@@ -149,7 +149,7 @@ func (p *Policy) IsSaveExpected(edited *edits.Session) bool {
 // IsSaveOfMovedDocument reports whether op is a step of a save by the editor of former, whose document had the path of name.
 // Any other call is meant for the file that has the path now.
 func (p *Policy) IsSaveOfMovedDocument(op *call.Operation, name *call.Name, former *edits.Session) bool {
-	if !former.HasWriterOf(op.Client) && former.HasHandle() {
+	if !former.HasWriterOf(op.Client) && former.State().HasHandle() {
 		return false
 	}
 	if name.Intent != call.IntentChange {
@@ -166,7 +166,7 @@ func (p *Policy) IsSaveOfMovedDocument(op *call.Operation, name *call.Name, form
 
 // IsInUse reports whether an edit session refuses other offices.
 func (p *Policy) IsInUse(candidate *edits.Session) bool {
-	return candidate.HasFileOpen() || candidate.IsInUse(p.AdviseSession(candidate))
+	return candidate.State().HasFileOpen() || candidate.State().IsInUse(p.AdviseSession(candidate))
 }
 
 // FindUserOfName returns the session that has key in use, itself or as a companion, or nil.
@@ -182,7 +182,7 @@ func (p *Policy) FindUserOfName(key namespace.Key) *edits.Session {
 // FindSessionBeneath returns an edit session in use below a directory that is not exempt's, or nil.
 func (p *Policy) FindSessionBeneath(directoryID string, exempt *api.User) *edits.Session {
 	return p.edits.FindSession(editsession.Beneath(directoryID), func(edited *edits.Session) bool {
-		directory := p.nodes.GetDirectoryByID(edited.Key.DirectoryID) // another office may have moved it during an outage
+		directory := p.nodes.GetDirectoryByID(edited.Key().DirectoryID) // another office may have moved it during an outage
 		return (directory == nil || slices.Contains(directory.ListAncestorIDs(), directoryID)) &&
 			(exempt == nil || exempt.GetUid() != edited.User().GetUid()) && p.IsInUse(edited)
 	})

@@ -15,7 +15,7 @@ import (
 
 // MayChangeAsBackup reports whether op may change name, whose lease is out of reach, as the backup of a document.
 func (p *Policy) MayChangeAsBackup(op *call.Operation, name *call.Name) bool {
-	if edited := p.edits.GetSession(name.Key); edited != nil && (edited.Fence != 0 || !edited.HasMember(op.UID)) {
+	if edited := p.edits.GetSession(name.Key); edited != nil && (edited.State().Fence != 0 || !edited.State().HasMember(op.UID)) {
 		return false
 	}
 	if !p.sets.MayBeBackup(name.Key) || p.tree.IsProvisional(name.Key) && p.tree.GetLiveInode(name.Key) == nil {
@@ -42,7 +42,7 @@ func (p *Policy) isRenameToBackup(op *call.Operation, destination *call.Name) bo
 	if p.config.Patterns.IsTemporary(source.Name) || p.edits.IsUnpublishedTemporary(source) {
 		return false
 	}
-	if edited := p.edits.GetSession(source); edited != nil && p.mayBackUp(op, edited, destination.Key) && edited.Head.GetInode() != nil {
+	if edited := p.edits.GetSession(source); edited != nil && p.mayBackUp(op, edited, destination.Key) && edited.Head().GetInode() != nil {
 		return true
 	}
 	documents := p.listOwnDocuments(op, destination.Key)
@@ -63,8 +63,8 @@ func (p *Policy) listOwnDocuments(op *call.Operation, key namespace.Key) (docume
 	}
 	for _, directoryID := range directoryIDs {
 		for edited := range p.edits.SelectSessions(editsession.EditedBy(directoryID, op.UID)) {
-			if edited.Key != key && namepattern.ContainsStem(key.Name, edited.Key.Name) && p.mayBackUp(op, edited, key) {
-				documents = append(documents, edited.Key)
+			if edited.Key() != key && namepattern.ContainsStem(key.Name, edited.Key().Name) && p.mayBackUp(op, edited, key) {
+				documents = append(documents, edited.Key())
 			}
 		}
 	}
@@ -80,15 +80,15 @@ func (p *Policy) listOwnDocuments(op *call.Operation, key namespace.Key) (docume
 // mayBackUp reports whether the client of op edits a document, and may keep its previous version at backup. A file that it has only
 // created or overwritten may be the new version of backup instead, so that needs a name such as backups have.
 func (p *Policy) mayBackUp(op *call.Operation, edited *edits.Session, backup namespace.Key) bool {
-	member, isMember := edited.FindMember(op.UID)
+	member, isMember := edited.State().FindMember(op.UID)
 	isEditor := member.IsEditor && !edited.HasOnlyNewFile() // IsEditor is also set for the creator of a file
-	if !isMember || edited.IsAuxiliary() || !isEditor && !p.config.Patterns.IsBackup(backup.Name, edited.Key.Name) {
+	if !isMember || edited.State().IsAuxiliary() || !isEditor && !p.config.Patterns.IsBackup(backup.Name, edited.Key().Name) {
 		return false
 	}
 	// A failover loses the clients of an edit session.
 	return edited.HasWriterOf(op.Client) || GetEvidence(edited).editor == op.Client || member.Phase == editsession.Recovered ||
-		slices.ContainsFunc(p.hints.ListTemporaries(edited.Key.DirectoryID, op.UID), func(temporary *idletime.Temporary) bool {
-			return temporary.Client == uint64(op.Client) && temporary.MayReplace(edited.Key)
+		slices.ContainsFunc(p.hints.ListTemporaries(edited.Key().DirectoryID, op.UID), func(temporary *idletime.Temporary) bool {
+			return temporary.Client == uint64(op.Client) && temporary.MayReplace(edited.Key())
 		})
 }
 

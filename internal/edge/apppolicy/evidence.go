@@ -75,14 +75,14 @@ func (e *Evidence) NoteClose(closeTime time.Duration) { e.closeTime = max(e.clos
 // NoteSave precedes a record that puts inode under the name of an edit session, or removes the name if inode is nil.
 func (p *Policy) NoteSave(edited *edits.Session, inode *api.Inode) {
 	evidence := GetEvidence(edited)
-	p.hints.NoteWrite(edited.Key, p.monitor.Now())
+	p.hints.NoteWrite(edited.Key(), p.monitor.Now())
 	evidence.saveTime, evidence.isReopened = p.monitor.Now(), false
-	evidence.isClosedForRename = evidence.isClosedForRename && nodes.GetContentID(inode) == nodes.GetContentID(p.tree.GetView(edited.Key).Inode)
+	evidence.isClosedForRename = evidence.isClosedForRename && nodes.GetContentID(inode) == nodes.GetContentID(p.tree.GetView(edited.Key()).Inode)
 }
 
 // GetMemberTimer returns the idle timer of a member without a handle, and adds a stopped one if it has none.
 func (e *Evidence) GetMemberTimer(uid uint32) *idletime.Timer {
-	if key := e.session.Key; e.timers[uid] == nil {
+	if key := e.session.Key(); e.timers[uid] == nil {
 		e.timers[uid] = &idletime.Timer{Purpose: idletime.ForMember, DirectoryID: key.DirectoryID, Name: key.Name, UID: uid}
 	}
 	return e.timers[uid]
@@ -99,11 +99,11 @@ func (p *Policy) StopMemberTimer(edited *edits.Session, uid uint32) {
 // StartPublicationTimer starts the timer that expires when the new file of the user uid in an edit session should become visible.
 func (p *Policy) StartPublicationTimer(joined *edits.Session, uid uint32) {
 	timeout := idletime.SaveGap
-	if p.config.Patterns.IsLockFile(joined.Key.Name) {
+	if p.config.Patterns.IsLockFile(joined.Key().Name) {
 		timeout = idletime.Linger / 2
 	}
 	p.StopPublicationTimer(joined)
-	GetEvidence(joined).publicationTimer = idletime.Timer{Purpose: idletime.ForPublication, DirectoryID: joined.Key.DirectoryID, Name: joined.Key.Name, UID: uid}
+	GetEvidence(joined).publicationTimer = idletime.Timer{Purpose: idletime.ForPublication, DirectoryID: joined.Key().DirectoryID, Name: joined.Key().Name, UID: uid}
 	p.nameLocks.RestartTimer(&GetEvidence(joined).publicationTimer, timeout)
 }
 
@@ -124,11 +124,11 @@ func (p *Policy) FollowsSaveStep(op *call.Operation, edited *edits.Session) bool
 	evidence := GetEvidence(edited)
 	hadOwnerFile := op.Client != 0 && evidence.ownerFileWriter == op.Client
 	isHandleReplaced := evidence.isHandleReplaced()
-	member, _ := edited.FindMember(op.UID)
+	member, _ := edited.State().FindMember(op.UID)
 	needsReopen := isHandleReplaced || member.IsEditor && (edited.Replaced() != nil || evidence.isCopiedFromTemporary)
 	if evidence.editor == op.Client && evidence.saveTime > 0 && evidence.awaitsReopen() &&
-		(!edited.HasHandle() || isHandleReplaced || p.monitor.Now()-evidence.saveTime < idletime.Linger) &&
-		(p.edits.HasOwnerFile(edited, op.UID) || isHandleReplaced && hadOwnerFile || needsReopen && !p.hub.GetShard(edited.Key.DirectoryID).IsConnected()) {
+		(!edited.State().HasHandle() || isHandleReplaced || p.monitor.Now()-evidence.saveTime < idletime.Linger) &&
+		(p.edits.HasOwnerFile(edited, op.UID) || isHandleReplaced && hadOwnerFile || needsReopen && !p.hub.GetShard(edited.Key().DirectoryID).IsConnected()) {
 		return true
 	}
 	return p.hasTemporaryOfSave(op, edited)
@@ -142,7 +142,7 @@ func (e *Evidence) isHandleReplaced() bool {
 // awaitsReopen reports whether the document has been saved, and not reopened since. An application that closes its document
 // to save it reopens it any number of times, until it removes its owner file.
 func (e *Evidence) awaitsReopen() bool {
-	return e.session.HasSaved && (!e.isReopened || e.closesBeforeSaving && e.editor != 0 && e.ownerFileWriter == e.editor)
+	return e.session.HasSaved() && (!e.isReopened || e.closesBeforeSaving && e.editor != 0 && e.ownerFileWriter == e.editor)
 }
 
 // setOwnerFileWriter updates the documents that a user edits, if key is their owner file. client is 0 for its removal.
@@ -151,7 +151,7 @@ func (p *Policy) setOwnerFileWriter(uid uint32, key namespace.Key, client filesy
 		return
 	}
 	for edited := range p.edits.SelectSessions(editsession.EditedBy(key.DirectoryID, uid)) {
-		if slices.Contains(p.config.Patterns.ListPossibleOwners(edited.Key.Name), key.Name) {
+		if slices.Contains(p.config.Patterns.ListPossibleOwners(edited.Key().Name), key.Name) {
 			GetEvidence(edited).ownerFileWriter = client
 		}
 	}
@@ -160,23 +160,23 @@ func (p *Policy) setOwnerFileWriter(uid uint32, key namespace.Key, client filesy
 // NoteWriteOpen follows the creation of a write handle, and reports whether its file is new.
 func (p *Policy) NoteWriteOpen(op *call.Operation, joined *edits.Session, opened *nodes.Node) (isNewFile bool) {
 	evidence := GetEvidence(joined)
-	if document := p.edits.FindDocumentSession(joined.Key); document != nil && p.config.Patterns.IsClosingOwner(joined.Key.Name) {
+	if document := p.edits.FindDocumentSession(joined.Key()); document != nil && p.config.Patterns.IsClosingOwner(joined.Key().Name) {
 		GetEvidence(document).closesBeforeSaving = true
 	}
-	p.setOwnerFileWriter(op.UID, joined.Key, op.Client)
+	p.setOwnerFileWriter(op.UID, joined.Key(), op.Client)
 	evidence.isCopiedFromTemporary = evidence.isCopiedFromTemporary || p.hasTemporaryOfSave(op, joined)
 	if evidence.isReopened = true; len(joined.Writers()) == 1 {
 		evidence.editor = op.Client
 	}
-	if temporary := p.hints.GetTemporary(joined.Key); temporary != nil {
+	if temporary := p.hints.GetTemporary(joined.Key()); temporary != nil {
 		temporary.SetTarget(namespace.Key{})
 	}
 	if opened.VersionID() != "" || len(opens.ListWriters(opened)) > 1 {
 		return false
 	}
-	if joined.IsTemporary() || p.config.Patterns.IsTemporary(joined.Key.Name) {
-		p.TrackTemporary(joined.Key, op.UID, uint64(op.Client))
-		p.noteLateReplacement(op, joined.Key)
+	if joined.State().IsTemporary() || p.config.Patterns.IsTemporary(joined.Key().Name) {
+		p.TrackTemporary(joined.Key(), op.UID, uint64(op.Client))
+		p.noteLateReplacement(op, joined.Key())
 	}
 	return true
 }

@@ -23,8 +23,8 @@ func (p *Policy) FindRefusingSession(key namespace.Key) *edits.Session {
 	if session == nil {
 		return p.findOpenRemoval(key)
 	}
-	if session.Key != key {
-		if p.edits.UpdateLoss(session); session.IsBranch() {
+	if session.Key() != key {
+		if p.edits.UpdateLoss(session); session.State().IsBranch() {
 			return nil
 		}
 	}
@@ -45,7 +45,7 @@ func (p *Policy) listClosingOwnerKeys(document namespace.Key) (keys []namespace.
 // findOpenRemoval returns the edit session of an open file whose removal drainForHandOff would await until its close, or nil.
 func (p *Policy) findOpenRemoval(key namespace.Key) *edits.Session {
 	for _, awaited := range append(edits.ListJournalKeys(key), p.listClosingOwnerKeys(key)...) {
-		if removed := p.edits.GetSession(awaited); removed != nil && removed.HasFileOpen() && p.edits.IsDocumentMissing(removed) &&
+		if removed := p.edits.GetSession(awaited); removed != nil && removed.State().HasFileOpen() && p.edits.IsDocumentMissing(removed) &&
 			p.monitor.Now()-GetEvidence(removed).activityTime > idletime.Linger {
 			return removed
 		}
@@ -65,7 +65,7 @@ func (p *Policy) ComputeHandOffDelay(key namespace.Key, isStarved bool) (time.Du
 	}
 	var delay time.Duration
 	closesBeforeSaving := GetEvidence(session).closesBeforeSaving
-	for _, member := range session.Members {
+	for _, member := range session.State().Members {
 		delay = max(delay, savehint.GetHandOffDelay(p.config.Patterns.GetTimeouts(key.Name, closesBeforeSaving), member.Phase, closesBeforeSaving))
 	}
 	if GetEvidence(session).mayBeRecreated && p.edits.IsDocumentMissing(session) {
@@ -82,7 +82,7 @@ func (p *Policy) FindStalledSave(groups []*oplog.Group) *edits.Session {
 		}
 		for _, record := range group.Records {
 			removed := p.edits.GetSession(record.Key())
-			if removed != nil && p.log.GetLast(removed.Key) == record && p.edits.IsDocumentMissing(removed) && p.IsInUse(removed) &&
+			if removed != nil && p.log.GetLast(removed.Key()) == record && p.edits.IsDocumentMissing(removed) && p.IsInUse(removed) &&
 				p.monitor.Now()-GetEvidence(removed).activityTime > p.getStallTimeout(removed) && !p.IsRemovalFinal(removed, record) {
 				return removed
 			}

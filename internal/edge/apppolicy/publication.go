@@ -54,29 +54,29 @@ func (p *Policy) IsRemovalFinal(own *edits.Session, removal *oplog.Record) bool 
 		return true
 	}
 	idleTime, group := p.monitor.Now()-GetEvidence(own).activityTime, removal.Group()
-	if !own.HasFileOpen() || idleTime < idletime.Linger {
+	if !own.State().HasFileOpen() || idleTime < idletime.Linger {
 		return false
 	}
-	remover, _ := own.FindMember(removal.Mutation.GetUser().GetUid())
+	remover, _ := own.State().FindMember(removal.Mutation.GetUser().GetUid())
 	if remover.CallCount > 0 || (p.edits.IsMidSave(own) || GetEvidence(own).backup.Name != "") && !p.isRemovalDrained(own) {
 		return false
 	}
 	if !remover.HasFileOpen() {
-		return !own.HasMember(removal.Mutation.GetUser().GetUid()) // the handle is a colleague's
+		return !own.State().HasMember(removal.Mutation.GetUser().GetUid()) // the handle is a colleague's
 	}
 	// The remover's application may be saving if it has the renamed file open, or had it before a failover.
 	maySave := removal.AppendTime <= own.BeginTime() ||
 		slices.ContainsFunc(own.Writers(), func(writer *opens.Handle) bool { return writer.Node().Link() == nodes.LinkCurrent })
-	hasOtherNames := slices.ContainsFunc(group.Records, func(other *oplog.Record) bool { return other.Key() != own.Key })
+	hasOtherNames := slices.ContainsFunc(group.Records, func(other *oplog.Record) bool { return other.Key() != own.Key() })
 	isFinished, isDrained, isAwaited := p.IsRemovalFinished(own), p.IsDraining(), group.Transfer.IsAwaited.Load()
-	return hasOtherNames && (!maySave || isDrained || isAwaited) || isDrained && (isFinished || !own.HasHandle()) ||
+	return hasOtherNames && (!maySave || isDrained || isAwaited) || isDrained && (isFinished || !own.State().HasHandle()) ||
 		isFinished && idleTime >= idletime.RecreationGap && (isAwaited || p.dispatcher.HasSuccessors(group))
 }
 
 // GetRemovalDelay returns the idle time after which an awaited group commits with removal, the last record of own's name.
 // Somebody who waits for another name of the group, such as the backup, must not cut a save in two.
 func GetRemovalDelay(own *edits.Session, removal *oplog.Record) time.Duration {
-	if GetEvidence(own).mayBeRecreated && slices.ContainsFunc(removal.Group().Records, func(other *oplog.Record) bool { return other.Key() != own.Key }) {
+	if GetEvidence(own).mayBeRecreated && slices.ContainsFunc(removal.Group().Records, func(other *oplog.Record) bool { return other.Key() != own.Key() }) {
 		return idletime.Linger
 	}
 	return idletime.HandOffDelay
@@ -88,11 +88,11 @@ func (p *Policy) IsAwaitingApplication(record *oplog.Record) bool {
 		return p.nodes.GetLinked(key) != nil && len(opens.ListWriters(p.nodes.GetLinked(key))) > 0
 	}
 	isUnfinished := func(open *edits.Session) bool {
-		return open != nil && open.HasHandle() && p.edits.IsDocumentMissing(open) &&
-			(open.IsTemporary() || slices.ContainsFunc(append(slices.Clone(open.Replacements), open.Key), isBeingWritten))
+		return open != nil && open.State().HasHandle() && p.edits.IsDocumentMissing(open) &&
+			(open.State().IsTemporary() || slices.ContainsFunc(append(slices.Clone(open.Replacements()), open.Key()), isBeingWritten))
 	}
 	own := p.edits.GetSession(record.Key())
-	return isUnfinished(own) && !p.IsRemovalFinal(own, p.log.GetLast(own.Key)) ||
+	return isUnfinished(own) && !p.IsRemovalFinal(own, p.log.GetLast(own.Key())) ||
 		record.IsTemporary && p.edits.FindSession(editsession.WithReplacement(record.Key()), isUnfinished) != nil
 }
 
@@ -112,26 +112,26 @@ func DeriveUnsavedContentID(inode *api.Inode) string {
 // may still write. It creates the file before it has the bytes.
 func (p *Policy) IsBesideClosedSave(key namespace.Key, uid uint32) bool {
 	edited := p.edits.FindSession(editsession.EditedBy(key.DirectoryID, uid), nil)
-	return p.edits.IsUnpublishedTemporary(key) && edited != nil && GetEvidence(edited).closesBeforeSaving && !edited.HasHandle() &&
+	return p.edits.IsUnpublishedTemporary(key) && edited != nil && GetEvidence(edited).closesBeforeSaving && !edited.State().HasHandle() &&
 		p.AdviseMember(edited, uid).IsSaving
 }
 
 // GetPreviousDraft returns the last version with bytes that precedes the empty records at the end of a session's queue.
 // Its size is 0 if the name was absent or empty.
 func (p *Policy) GetPreviousDraft(edited *edits.Session) *api.Draft {
-	for _, record := range slices.Backward(p.log.GetQueue(edited.Key)) {
+	for _, record := range slices.Backward(p.log.GetQueue(edited.Key())) {
 		if record.Mutation.GetInode().GetKind() != api.Kind_KIND_FILE || record.Draft.GetSize() > 0 || record.Group().IsSealed {
 			return record.Draft
 		}
 	}
-	return content.NewDraft(edited.Head.GetInode().GetContent())
+	return content.NewDraft(edited.Head().GetInode().GetContent())
 }
 
 // FindEmptying returns the last record of key if it empties a document in an edit session and can still be superseded, or nil.
 // The emptying of a journal is none: it ends a transaction.
 func (p *Policy) FindEmptying(key namespace.Key) *oplog.Record {
 	last, edited := p.log.GetLast(key), p.edits.GetSession(key)
-	if last == nil || edited == nil || edited.IsAuxiliary() || last.Group().IsSealed || namespace.IsJournalName(key.Name) ||
+	if last == nil || edited == nil || edited.State().IsAuxiliary() || last.Group().IsSealed || namespace.IsJournalName(key.Name) ||
 		last.Mutation.GetInode().GetKind() != api.Kind_KIND_FILE || last.Draft.GetSize() > 0 {
 		return nil
 	}

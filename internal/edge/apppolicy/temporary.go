@@ -22,8 +22,8 @@ func (p *Policy) IsTemporaryFile(written *nodes.Node) bool {
 
 // hasTemporaryOfSave reports whether the client of op has a temporary file of a save of the document that is in progress.
 func (p *Policy) hasTemporaryOfSave(op *call.Operation, edited *edits.Session) bool {
-	return slices.ContainsFunc(p.hints.ListTemporaries(edited.Key.DirectoryID, op.UID), func(temporary *idletime.Temporary) bool {
-		return temporary.Client == uint64(op.Client) && temporary.MayReplace(edited.Key) && !temporary.IsSaveRefused &&
+	return slices.ContainsFunc(p.hints.ListTemporaries(edited.Key().DirectoryID, op.UID), func(temporary *idletime.Temporary) bool {
+		return temporary.Client == uint64(op.Client) && temporary.MayReplace(edited.Key()) && !temporary.IsSaveRefused &&
 			(p.hints.MeasureAge(temporary, p.monitor.Now()) < idletime.Linger || p.isSavePending(edited, temporary))
 	})
 }
@@ -117,5 +117,5 @@ func (p *Policy) IsOwnNewFile(op *call.Operation, name *call.Name) bool {
 // not tell, since anybody's document can be renamed to it.
 func (p *Policy) IsOwnTemporaryFile(uid uint32, from *edits.Session, inode *api.Inode) bool {
 	wasDocument := inode.GetOrigin() != nil && !p.config.Patterns.IsTemporary(inode.GetOrigin().GetKey().GetName())
-	return inode.GetUid() == uid && !wasDocument && (from.IsTemporary() || p.hints.GetTemporary(from.Key) != nil)
+	return inode.GetUid() == uid && !wasDocument && (from.State().IsTemporary() || p.hints.GetTemporary(from.Key()) != nil)
 }

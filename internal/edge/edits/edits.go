@@ -61,15 +61,15 @@ func New(
 
 // AdvanceSession makes a committed or rejected mutation the session's head.
 func (t *Table) AdvanceSession(session *Session, mutation *api.Mutation, isRejected bool) {
-	entry := t.catalog.Get(session.Key)
-	if entry.GetVersionId() == mutation.GetVersionId() || session.IsCompanion() && !session.HasHandle() || namespace.IsDirectory(mutation.GetInode()) {
-		session.Head = entry
+	entry := t.catalog.Get(session.base.Key)
+	if entry.GetVersionId() == mutation.GetVersionId() || session.base.IsCompanion() && !session.base.HasHandle() || namespace.IsDirectory(mutation.GetInode()) {
+		session.base.Head = entry
 	} else {
 		// Until the edit session ends, the office shows its branch under the name.
-		session.Head = &api.Entry{
-			Key: mutation.GetKey(), Inode: mutation.GetInode(), VersionId: mutation.GetVersionId(), VersionNumber: session.Head.GetVersionNumber(),
+		session.base.Head = &api.Entry{
+			Key: mutation.GetKey(), Inode: mutation.GetInode(), VersionId: mutation.GetVersionId(), VersionNumber: session.base.Head.GetVersionNumber(),
 		}
-		if isRejected && !session.IsCompanion() {
+		if isRejected && !session.base.IsCompanion() {
 			t.MarkLost(session)
 		}
 	}
@@ -80,8 +80,8 @@ func (t *Table) AdvanceSession(session *Session, mutation *api.Mutation, isRejec
 // records keep the former fence, so the hub rejects them, and applies them only if nobody contests them.
 func (t *Table) AdoptReplacedFence(grant *api.Grant) {
 	former := leaseclient.Ref{Key: namespace.DecodeKey(grant.GetKey()), Fence: grant.GetFormerFence()}
-	if edited := t.GetSession(former.Key); edited != nil && former.Fence != 0 && edited.Fence == former.Fence && t.leaseTable.IsHeld(former) {
-		edited.Fence = grant.GetFence()
+	if edited := t.GetSession(former.Key); edited != nil && former.Fence != 0 && edited.base.Fence == former.Fence && t.leaseTable.IsHeld(former) {
+		edited.base.Fence = grant.GetFence()
 		t.StoreSession(edited)
 	}
 }
@@ -91,7 +91,7 @@ func (t *Table) GetSession(key namespace.Key) *Session { return t.sessions.Get(k
 
 // NewDetachedSession returns the edit session that op would begin on a locked name under its lease. It is in no table.
 func (t *Table) NewDetachedSession(op *call.Operation, name *call.Name, epochPosition uint64) *Session {
-	begun := &Session{user: op.User, Session: editsession.Session{
+	begun := &Session{user: op.User, base: editsession.Session{
 		State: editsession.NewState(name.Role, name.Fence), Key: name.Key, Head: t.tree.GetBaseEntry(name.Key),
 		Path: name.Directory.JoinPath(name.Spelling), AncestorIDs: name.Directory.ListAncestorIDs(),
 	}}
@@ -107,16 +107,16 @@ func (t *Table) AddSession(added *Session, op *call.Operation) {
 			added.start.openTime, added.encodedHead = pending.session.start.openTime, pending.session.encodedHead
 		}
 	}
-	added.Companions, added.Shard = t.config.Patterns.ListCompanions(added.Key.Name), t.hub.GetShard(added.Key.DirectoryID).Index()
+	added.base.Companions, added.base.Shard = t.config.Patterns.ListCompanions(added.base.Key.Name), t.hub.GetShard(added.base.Key.DirectoryID).Index()
 	added.start.beginTime = t.monitor.Now()
-	t.sessions.Put(&added.Session, added)
-	t.tree.OverlaySession(&added.Session)
+	t.sessions.Put(&added.base, added)
+	t.tree.OverlaySession(&added.base)
 }
 
 // RemoveSession takes an edit session that has ended from the table, and deletes its record.
 func (t *Table) RemoveSession(ended *Session) {
-	t.sessions.Remove(&ended.Session)
-	t.tree.RemoveOverlay(ended.Key)
+	t.sessions.Remove(&ended.base)
+	t.tree.RemoveOverlay(ended.base.Key)
 	t.StoreSession(ended)
 }
 
@@ -130,28 +130,28 @@ func (t *Table) ConfirmMember(joined *Session, uid uint32) {
 
 // SetReplacements stores the files that an unfinished save may still rename onto the session's name.
 func (t *Table) SetReplacements(removed *Session, keys []namespace.Key) {
-	removed.Replacements = keys
-	t.sessions.Put(&removed.Session, removed)
+	removed.base.Replacements = keys
+	t.sessions.Put(&removed.base, removed)
 	t.StoreSession(removed)
 }
 
 // SetHead stores what the name holds for an edit session.
 func (t *Table) SetHead(edited *Session, head *api.Entry) {
-	edited.Head = head
+	edited.base.Head = head
 	t.StoreSession(edited)
 }
 
 // ApplySessionEvent applies event to an edit session and stores it. It returns all effects, of which the caller carries out
 // those on timers, and End.
 func (t *Table) ApplySessionEvent(stepped *Session, event editsession.Event) []editsession.Effect {
-	event.IsNameLocked = t.nameLocks.CountNameLocks(stepped.Key) > 0
-	effects := t.sessions.Step(&stepped.Session, event)
+	event.IsNameLocked = t.nameLocks.CountNameLocks(stepped.base.Key) > 0
+	effects := t.sessions.Step(&stepped.base, event)
 	for _, effect := range effects {
 		switch effect.Kind {
 		case editsession.Persist:
 			t.StoreSession(stepped)
 		case editsession.Branch:
-			t.config.Logger.Warn("edit session lost its lease; its saves go to a conflict copy", "path", stepped.Path, "user", stepped.user.GetName())
+			t.config.Logger.Warn("edit session lost its lease; its saves go to a conflict copy", "path", stepped.base.Path, "user", stepped.user.GetName())
 		}
 	}
 	return effects
@@ -159,7 +159,7 @@ func (t *Table) ApplySessionEvent(stepped *Session, event editsession.Event) []e
 
 // NoteGrant gives a provisional edit session on key its fence, unless the name has changed since the session began.
 func (t *Table) NoteGrant(key namespace.Key, fence uint64) {
-	if edited := t.GetSession(key); edited != nil && edited.Lease == editsession.Provisional {
+	if edited := t.GetSession(key); edited != nil && edited.base.Lease == editsession.Provisional {
 		entry := t.catalog.Get(key)
 		facts := editsession.Facts{Fence: fence, IsLatest: entry != nil && t.IsDescendedFrom(edited, entry)}
 		t.ApplySessionEvent(edited, editsession.Event{Kind: editsession.Grant, Facts: facts})
@@ -191,21 +191,21 @@ func (t *Table) UpdateSessionPaths(directoryID string) {
 	directory := t.nodes.GetDirectoryByID(directoryID)
 	for _, moved := range t.ListSessions(editsession.Beneath(directoryID)) {
 		// A recovered edit session has no node for its own directory.
-		depth, components := slices.Index(moved.AncestorIDs, directoryID), strings.Split(moved.Path, "/")
-		if own := t.nodes.GetDirectoryByID(moved.Key.DirectoryID); own != nil {
-			moved.Path, moved.AncestorIDs = own.JoinPath(path.Base(moved.Path)), own.ListAncestorIDs()
+		depth, components := slices.Index(moved.base.AncestorIDs, directoryID), strings.Split(moved.base.Path, "/")
+		if own := t.nodes.GetDirectoryByID(moved.base.Key.DirectoryID); own != nil {
+			moved.base.Path, moved.base.AncestorIDs = own.JoinPath(path.Base(moved.base.Path)), own.ListAncestorIDs()
 		} else if directory != nil && depth < len(components) {
-			moved.Path = directory.JoinPath(path.Join(components[len(components)-1-depth:]...))
-			moved.AncestorIDs = slices.Concat(moved.AncestorIDs[:depth], directory.ListAncestorIDs())
+			moved.base.Path = directory.JoinPath(path.Join(components[len(components)-1-depth:]...))
+			moved.base.AncestorIDs = slices.Concat(moved.base.AncestorIDs[:depth], directory.ListAncestorIDs())
 		}
-		t.sessions.Put(&moved.Session, moved)
+		t.sessions.Put(&moved.base, moved)
 		t.StoreSession(moved)
 	}
 }
 
 // UpdateLoss makes an edit session a branch if its lease has been revoked.
 func (t *Table) UpdateLoss(edited *Session) {
-	if edited.Lease == editsession.Leased && t.hub.GetShard(edited.Key.DirectoryID).HasListedLeases() && t.leaseTable.GetFence(edited.Key) != edited.Fence {
+	if edited.base.Lease == editsession.Leased && t.hub.GetShard(edited.base.Key.DirectoryID).HasListedLeases() && t.leaseTable.GetFence(edited.base.Key) != edited.base.Fence {
 		t.MarkLost(edited)
 	}
 }

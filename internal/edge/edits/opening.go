@@ -40,8 +40,8 @@ func getOpeningState(op *call.Operation) *openingState {
 
 // FindOpening returns the opening of op if it has the present fence and head of name, and otherwise nil.
 func (t *Table) FindOpening(op *call.Operation, name *call.Name) *Opening {
-	if stored := getOpeningState(op).opening; stored != nil && stored.session.Key == name.Key && stored.session.Fence == name.Fence &&
-		stored.session.Head.GetVersionId() == t.catalog.Get(name.Key).GetVersionId() {
+	if stored := getOpeningState(op).opening; stored != nil && stored.session.base.Key == name.Key && stored.session.base.Fence == name.Fence &&
+		stored.session.base.Head.GetVersionId() == t.catalog.Get(name.Key).GetVersionId() {
 		return stored
 	}
 	return nil
@@ -50,15 +50,15 @@ func (t *Table) FindOpening(op *call.Operation, name *call.Name) *Opening {
 // AddOpening stores the write-open of op, which has none, with the edit session that it would begin.
 func (t *Table) AddOpening(op *call.Operation, begun *Session) *Opening {
 	added := &Opening{session: begun, isRemote: op.IsRemote}
-	getOpeningState(op).opening, t.openings[begun.Key] = added, append(t.openings[begun.Key], added)
-	t.storeSessionRecord(begun.Key)
+	getOpeningState(op).opening, t.openings[begun.base.Key] = added, append(t.openings[begun.base.Key], added)
+	t.storeSessionRecord(begun.base.Key)
 	return added
 }
 
 // AdvanceOpenings follows a commit of key. A failover would otherwise recover an edit session on the version before it.
 func (t *Table) AdvanceOpenings(key namespace.Key) {
 	for _, pending := range t.openings[key] {
-		pending.session.Head = t.catalog.Get(key)
+		pending.session.base.Head = t.catalog.Get(key)
 	}
 	if len(t.openings[key]) > 0 {
 		t.storeSessionRecord(key)
@@ -71,12 +71,12 @@ func (t *Table) RemoveOpening(op *call.Operation) {
 	if state.opening == nil {
 		return
 	}
-	key := state.opening.session.Key
+	key := state.opening.session.base.Key
 	if t.openings[key] = slices.DeleteFunc(t.openings[key], func(other *Opening) bool { return other == state.opening }); len(t.openings[key]) == 0 {
 		delete(t.openings, key)
 	}
 	state.opening = nil
-	if joined := t.GetSession(key); joined == nil || !joined.IsOpenBy(op.UID) {
+	if joined := t.GetSession(key); joined == nil || !joined.base.IsOpenBy(op.UID) {
 		t.storeSessionRecord(key)
 	}
 }

@@ -23,7 +23,7 @@ func (t *Table) GetEpochPosition(key namespace.Key) uint64 {
 // IsCompanion reports whether key has an edit session as an owner file or a backup.
 func (t *Table) IsCompanion(key namespace.Key) bool {
 	session := t.GetSession(key)
-	return session != nil && session.IsCompanion()
+	return session != nil && session.base.IsCompanion()
 }
 
 // IsOwnerFileInUse reports whether key is the owner file of a document with an edit session. Its saves are not
@@ -34,7 +34,7 @@ func (t *Table) IsOwnerFileInUse(key namespace.Key) bool {
 
 // IsOnlyRecoveredBy reports whether the edit session remains only for a handle of uid that a failover has lost, outside a save.
 func (s *Session) IsOnlyRecoveredBy(uid uint32) bool {
-	return len(s.Members) == 1 && s.Members[0].UID == uid && s.Members[0].Phase == editsession.Recovered && s.Content == editsession.Intact
+	return len(s.base.Members) == 1 && s.base.Members[0].UID == uid && s.base.Members[0].Phase == editsession.Recovered && s.base.Content == editsession.Intact
 }
 
 // ListJournalKeys returns the names that the journals of database can have.
@@ -47,7 +47,7 @@ func ListJournalKeys(database namespace.Key) (keys []namespace.Key) {
 
 // IsEditingBeside reports whether a user edits another document in the directory of key.
 func (t *Table) IsEditingBeside(uid uint32, key namespace.Key) bool {
-	return t.FindSession(editsession.EditedBy(key.DirectoryID, uid), func(edited *Session) bool { return edited.Key != key }) != nil
+	return t.FindSession(editsession.EditedBy(key.DirectoryID, uid), func(edited *Session) bool { return edited.base.Key != key }) != nil
 }
 
 // IsTemporaryName reports whether a file that a user creates at key needs no lease.
@@ -57,40 +57,40 @@ func (t *Table) IsTemporaryName(uid uint32, key namespace.Key) bool {
 	}
 	return slices.ContainsFunc(namepattern.ListExtendedNames(key.Name), func(name string) bool {
 		edited := t.GetSession(namespace.Key{DirectoryID: key.DirectoryID, Name: name})
-		return edited != nil && !edited.IsAuxiliary() && edited.IsOpenBy(uid)
+		return edited != nil && !edited.base.IsAuxiliary() && edited.base.IsOpenBy(uid)
 	})
 }
 
 // IsPartOfSave reports whether key is a temporary or companion name beside a document that the user edits.
 func (t *Table) IsPartOfSave(uid uint32, key namespace.Key) bool {
 	document := t.FindDocumentSession(key)
-	return document != nil && document.HasMember(uid) || t.IsTemporaryName(uid, key)
+	return document != nil && document.base.HasMember(uid) || t.IsTemporaryName(uid, key)
 }
 
 // HasOpenCompanion reports whether a companion of a document has a write handle of the user uid.
 func (t *Table) HasOpenCompanion(edited *Session, uid uint32) bool {
-	return slices.ContainsFunc(edited.Companions, func(name string) bool {
-		open := t.GetSession(namespace.Key{DirectoryID: edited.Key.DirectoryID, Name: name})
-		return open != nil && open.IsCompanion() && slices.ContainsFunc(open.writers, func(writer *opens.Handle) bool { return writer.UID() == uid })
+	return slices.ContainsFunc(edited.base.Companions, func(name string) bool {
+		open := t.GetSession(namespace.Key{DirectoryID: edited.base.Key.DirectoryID, Name: name})
+		return open != nil && open.base.IsCompanion() && slices.ContainsFunc(open.writers, func(writer *opens.Handle) bool { return writer.UID() == uid })
 	})
 }
 
 // IsMidSave reports whether a document is missing, and a file exists that is expected to replace it.
 func (t *Table) IsMidSave(edited *Session) bool {
-	return t.IsDocumentMissing(edited) && slices.ContainsFunc(edited.Replacements, func(key namespace.Key) bool { return t.tree.GetLiveInode(key) != nil })
+	return t.IsDocumentMissing(edited) && slices.ContainsFunc(edited.base.Replacements, func(key namespace.Key) bool { return t.tree.GetLiveInode(key) != nil })
 }
 
 // HasOwnerFile reports whether a user of this office has written an owner file of a document.
 func (t *Table) HasOwnerFile(edited *Session, uid uint32) bool {
-	return slices.ContainsFunc(t.config.Patterns.ListPossibleOwners(edited.Key.Name), func(name string) bool {
-		return t.nodes.IsAuthor(uid, t.tree.GetLiveInode(namespace.Key{DirectoryID: edited.Key.DirectoryID, Name: name}))
+	return slices.ContainsFunc(t.config.Patterns.ListPossibleOwners(edited.base.Key.Name), func(name string) bool {
+		return t.nodes.IsAuthor(uid, t.tree.GetLiveInode(namespace.Key{DirectoryID: edited.base.Key.DirectoryID, Name: name}))
 	})
 }
 
 // HasBranch reports whether key has an edit session that has lost its lease.
 func (t *Table) HasBranch(key namespace.Key) bool {
 	edited := t.GetSession(key)
-	return edited != nil && edited.IsBranch()
+	return edited != nil && edited.base.IsBranch()
 }
 
 // IsOwnerFileOfClosedDocument reports whether key is an owner file even if no document has an edit session.
@@ -107,7 +107,7 @@ func (t *Table) IsOwnerFileOfClosedDocument(key namespace.Key) bool {
 func (t *Table) IsAboveOwnSession(uid uint32, key namespace.Key) bool {
 	linked := t.nodes.GetLinked(key)
 	return linked != nil && namespace.IsDirectory(linked.Inode()) &&
-		t.FindSession(editsession.Beneath(linked.Inode().GetFileId()), func(own *Session) bool { return own.HasMember(uid) }) != nil
+		t.FindSession(editsession.Beneath(linked.Inode().GetFileId()), func(own *Session) bool { return own.base.HasMember(uid) }) != nil
 }
 
 // IsOpenDatabase reports whether key is a journal or lock file, or a file whose journal or database lock is being edited.
@@ -127,50 +127,50 @@ func (t *Table) ExtendsEditedName(key namespace.Key) bool {
 
 // HasNewFile reports whether a removed document has an unsaved file under its name, or one that is expected to replace it.
 func (t *Table) HasNewFile(removed *Session) bool {
-	return t.tree.GetLiveInode(removed.Key) != nil || t.IsMidSave(removed)
+	return t.tree.GetLiveInode(removed.base.Key) != nil || t.IsMidSave(removed)
 }
 
 // IsCompanionOfBranch reports whether used is on a companion of a document that has lost its lease. A save of that
 // document uses the companion only briefly, and a refusal would fail the save of the office that has the lease.
 func (t *Table) IsCompanionOfBranch(used *Session) bool {
-	document := t.FindDocumentSession(used.Key)
-	if !used.IsCompanion() || document == nil {
+	document := t.FindDocumentSession(used.base.Key)
+	if !used.base.IsCompanion() || document == nil {
 		return false
 	}
 	t.UpdateLoss(document)
-	return document.IsBranch()
+	return document.base.IsBranch()
 }
 
 // FindSessionAtPath returns the edit session of a document that a user opened by path and still has open, or nil.
 func (t *Table) FindSessionAtPath(uid uint32, path string) *Session {
-	return t.FindSession(editsession.AtPath(path), func(other *Session) bool { return other.IsOpenBy(uid) && other.Head.GetInode() != nil })
+	return t.FindSession(editsession.AtPath(path), func(other *Session) bool { return other.base.IsOpenBy(uid) && other.base.Head.GetInode() != nil })
 }
 
 // FindLastDocument returns the last file that a session's name has held.
 func (t *Table) FindLastDocument(session *Session) nodes.View {
-	for _, record := range slices.Backward(t.log.GetQueue(session.Key)) {
+	for _, record := range slices.Backward(t.log.GetQueue(session.base.Key)) {
 		if !record.IsDeletion() {
 			return nodes.View{Inode: record.Mutation.GetInode(), Draft: record.Draft, VersionID: record.Mutation.GetVersionId(),
-				Entry: session.Head, IsUncommitted: true}
+				Entry: session.base.Head, IsUncommitted: true}
 		}
 	}
-	head := session.Head
+	head := session.base.Head
 	return nodes.View{
 		Inode: head.GetInode(), Draft: content.NewDraft(head.GetInode().GetContent()), VersionID: head.GetVersionId(), Entry: head,
-		IsRejected: session.IsHeadRejected(),
+		IsRejected: session.base.IsHeadRejected(),
 	}
 }
 
 // IsDocumentMissing reports whether the session has renamed away or deleted its name, and not yet replaced it.
 func (t *Table) IsDocumentMissing(session *Session) bool {
-	last := t.log.GetLast(session.Key)
+	last := t.log.GetLast(session.base.Key)
 	return last != nil && last.IsDeletion() && !last.Group().IsSealed
 }
 
 // IsUnpublishedTemporary reports whether key has a temporary file that has not begun to commit.
 func (t *Table) IsUnpublishedTemporary(key namespace.Key) bool {
 	if session := t.GetSession(key); session != nil {
-		return session.IsTemporary()
+		return session.base.IsTemporary()
 	}
 	last := t.log.GetLast(key)
 	return last != nil && last.IsTemporary && !last.Group().IsSealed
@@ -183,14 +183,14 @@ func (t *Table) FindDocumentSession(key namespace.Key) *Session {
 
 // IsDescendedFrom reports whether entry is the session's base or one of its own versions.
 func (t *Table) IsDescendedFrom(session *Session, entry *api.Entry) bool {
-	return session.Head.GetVersionId() == entry.GetVersionId() || t.tree.IsUncommittedVersion(session.Key, entry.GetVersionId())
+	return session.base.Head.GetVersionId() == entry.GetVersionId() || t.tree.IsUncommittedVersion(session.base.Key, entry.GetVersionId())
 }
 
 // ListLocalNames returns the sorted names of a directory that have an edit session or uncommitted records.
 func (t *Table) ListLocalNames(directoryID string) []string {
 	names := t.log.ListNames(directoryID)
 	for edited := range t.SelectSessions(editsession.InDirectory(directoryID)) {
-		names = append(names, edited.Key.Name)
+		names = append(names, edited.base.Key.Name)
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
@@ -208,7 +208,7 @@ func (t *Table) ListCompanionKeys(document namespace.Key) []namespace.Key {
 // FindRejectedSessionBeneath returns an edit session that shows its rejected save in place of the hub's version, or nil.
 func (t *Table) FindRejectedSessionBeneath(directoryID string) *Session {
 	return t.FindSession(editsession.Beneath(directoryID), func(edited *Session) bool {
-		committed := t.catalog.Get(edited.Key)
-		return edited.IsBranch() && edited.HasSaved && committed.GetInode() != nil && edited.Head.GetVersionId() != committed.GetVersionId()
+		committed := t.catalog.Get(edited.base.Key)
+		return edited.base.IsBranch() && edited.base.HasSaved && committed.GetInode() != nil && edited.base.Head.GetVersionId() != committed.GetVersionId()
 	})
 }

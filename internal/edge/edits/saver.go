@@ -17,8 +17,8 @@ type saverID struct {
 // MarkAsSave marks a record as carrying content that must survive a rejection.
 func (t *Table) MarkAsSave(record *oplog.Record, session *Session, client filesystem.ClientID, lacksProof bool) {
 	mutation := record.Mutation
-	mutation.IsSave, session.HasSaved = true, true
-	if last := t.log.GetLast(session.Key); last != nil && last.Mutation.GetIsSave() && session.ids.idsBySaver[mutation.GetUser().GetUid()].client != client {
+	mutation.IsSave, session.base.HasSaved = true, true
+	if last := t.log.GetLast(session.base.Key); last != nil && last.Mutation.GetIsSave() && session.ids.idsBySaver[mutation.GetUser().GetUid()].client != client {
 		last.MayBeCopied = true // a proof can be wrong, so the history must get the save of each client
 	}
 	t.selectSessionID(session, mutation, client, lacksProof)

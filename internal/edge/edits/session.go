@@ -18,7 +18,7 @@ import (
 
 // Session is an edit session, with the versions and handles that belong to it. Only ApplySessionEvent changes its State.
 type Session struct {
-	editsession.Session
+	base        editsession.Session
 	start       sessionStart
 	ids         sessionIDs
 	user        *api.User
@@ -33,6 +33,36 @@ type Session struct {
 	writers         []*opens.Handle
 	attachments     attachment.Set
 }
+
+// State returns the present state of the state machine.
+func (s *Session) State() editsession.State { return s.base.State }
+
+// Key returns the name that is being edited.
+func (s *Session) Key() namespace.Key { return s.base.Key }
+
+// Path returns the path of that name.
+func (s *Session) Path() string { return s.base.Path }
+
+// AncestorIDs returns the directories above the name. The caller must not change the slice.
+func (s *Session) AncestorIDs() []string { return s.base.AncestorIDs }
+
+// Companions returns the names of the document's lock and backup files. The caller must not change the slice.
+func (s *Session) Companions() []string { return s.base.Companions }
+
+// Replacements returns the files that an unfinished save may still rename onto the name. The caller must not change the slice.
+func (s *Session) Replacements() []namespace.Key { return s.base.Replacements }
+
+// Head returns what the name holds for this edit session, apart from uncommitted records.
+func (s *Session) Head() *api.Entry { return s.base.Head }
+
+// HasSaved reports whether the edit session has published a save.
+func (s *Session) HasSaved() bool { return s.base.HasSaved }
+
+// IsEdited is editsession.Session.IsEdited.
+func (s *Session) IsEdited() bool { return s.base.IsEdited() }
+
+// IsPlaceholder is editsession.Session.IsPlaceholder.
+func (s *Session) IsPlaceholder() bool { return s.base.IsPlaceholder() }
 
 // User returns who has the file open, or else who last had.
 func (s *Session) User() *api.User { return s.user }
@@ -85,7 +115,7 @@ type sessionIDs struct {
 
 // HasOnlyNewFile reports whether the edit session has neither found a file under its name nor replaced one.
 func (s *Session) HasOnlyNewFile() bool {
-	return s.replaced == nil && (s.start.beganAbsent || s.Head.GetInode() == nil)
+	return s.replaced == nil && (s.start.beganAbsent || s.base.Head.GetInode() == nil)
 }
 
 // HasWriterOf reports whether client has a write handle in the edit session.
@@ -99,7 +129,9 @@ func (s *Session) NewRefusal() *api.Refusal {
 }
 
 // BeginAsBranch makes an edit session that is in no table yet a branch from head.
-func (s *Session) BeginAsBranch(head *api.Entry) { s.Lease, s.Head = editsession.Branched, head }
+func (s *Session) BeginAsBranch(head *api.Entry) {
+	s.base.Lease, s.base.Head = editsession.Branched, head
+}
 
 // IsUnconfirmed reports whether the write-open of uid may not have returned before a failover.
 func (s *Session) IsUnconfirmed(uid uint32) bool { return slices.Contains(s.unconfirmedUIDs, uid) }
@@ -120,11 +152,11 @@ func (s *Session) SelectAuthor(op *call.Operation) *api.User {
 // FindDocumentKeys returns the names of the session's directory and of the nearest document directory at or above it,
 // or nil for both. It needs no node, which a recovered edit session lacks.
 func (s *Session) FindDocumentKeys() (directory, root *api.Key) {
-	names := strings.Split(namespace.FoldName(s.Path), "/")
+	names := strings.Split(namespace.FoldName(s.base.Path), "/")
 	for depth := range len(names) - 1 {
 		root = &api.Key{DirectoryId: namespace.RootID, Name: names[len(names)-2-depth]}
-		if depth+1 < len(s.AncestorIDs) {
-			root.DirectoryId = s.AncestorIDs[depth+1]
+		if depth+1 < len(s.base.AncestorIDs) {
+			root.DirectoryId = s.base.AncestorIDs[depth+1]
 		}
 		if directory = cmp.Or(directory, root); namespace.IsDocumentDirectory(root.GetName()) {
 			return directory, root

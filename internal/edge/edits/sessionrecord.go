@@ -33,8 +33,8 @@ func (e *headEncoding) encode(head *api.Entry) []byte {
 
 // StoreSession follows a change of an edit session.
 func (t *Table) StoreSession(changed *Session) {
-	t.hub.NoteOpenFile(changed.Key, t.GetSession(changed.Key) != nil)
-	t.storeSessionRecord(changed.Key)
+	t.hub.NoteOpenFile(changed.base.Key, t.GetSession(changed.base.Key) != nil)
+	t.storeSessionRecord(changed.base.Key)
 }
 
 // storeSessionRecord stores the edit session on key together with the write-opens in progress, or deletes its record.
@@ -47,13 +47,13 @@ func (t *Table) storeSessionRecord(key namespace.Key) {
 		edited = openings[len(openings)-1].session
 	}
 	stored := &api.EditSession{
-		Key: key.Encode(), User: edited.user, Fence: edited.Fence, Lost: edited.IsBranch(), HasSaved: edited.HasSaved,
-		OpenTime: edited.start.openTime, Path: edited.Path, AncestorIds: edited.AncestorIDs, EpochPosition: edited.start.epochPosition,
-		AwaitsReplacement: len(edited.Replacements) > 0,
+		Key: key.Encode(), User: edited.user, Fence: edited.base.Fence, Lost: edited.base.IsBranch(), HasSaved: edited.base.HasSaved,
+		OpenTime: edited.start.openTime, Path: edited.base.Path, AncestorIds: edited.base.AncestorIDs, EpochPosition: edited.start.epochPosition,
+		AwaitsReplacement: len(edited.base.Replacements) > 0,
 	}
-	for _, member := range edited.Members {
+	for _, member := range edited.base.Members {
 		// A handle that one failover has lost gives no access to a branch after the next, which would renew its term.
-		isLost := member.Phase == editsession.Recovered && edited.IsBranch() && edited.Content == editsession.Intact
+		isLost := member.Phase == editsession.Recovered && edited.base.IsBranch() && edited.base.Content == editsession.Intact
 		if (member.Phase != editsession.Suspended || t.IsMidSave(edited)) && !isLost && !slices.Contains(edited.unconfirmedUIDs, member.UID) {
 			stored.MemberUids = append(stored.MemberUids, member.UID)
 		}
@@ -78,7 +78,7 @@ func (t *Table) storeSessionRecord(key namespace.Key) {
 		}
 	}
 	record := replica.NewRecord(SessionPrefix+key.String(), stored)
-	record.Value = append(record.Value, edited.encodedHead.encode(edited.Head)...) // protobuf merges concatenated messages
+	record.Value = append(record.Value, edited.encodedHead.encode(edited.base.Head)...) // protobuf merges concatenated messages
 	position := t.primaryTerm.Apply(record)
 	for _, pending := range openings {
 		pending.position = cmp.Or(pending.position, position)
@@ -89,67 +89,67 @@ func (t *Table) storeSessionRecord(key namespace.Key) {
 func (t *Table) DecodeSession(stored *api.EditSession) *Session {
 	decoded := &Session{user: stored.GetUser()}
 	decoded.ids.id, decoded.start.epochPosition, decoded.start.openTime = t.monitor.GenerateID(), stored.GetEpochPosition(), stored.GetOpenTime()
-	decoded.Session = editsession.Session{
+	decoded.base = editsession.Session{
 		State: editsession.NewState(editsession.Document, stored.GetFence()), Key: namespace.DecodeKey(stored.GetKey()),
 		Path: stored.GetPath(), AncestorIDs: stored.GetAncestorIds(), Head: stored.GetHead(), HasSaved: stored.GetHasSaved(),
 	}
 	if stored.GetLost() {
-		decoded.Lease = editsession.Branched
+		decoded.base.Lease = editsession.Branched
 	}
 	if stored.GetAwaitsReplacement() {
-		decoded.Content = editsession.Replacing
+		decoded.base.Content = editsession.Replacing
 	}
 	for _, uid := range stored.GetMemberUids() {
 		member := editsession.Member{UID: uid}
 		if slices.Contains(stored.GetHandleUids(), uid) {
 			member.Phase = editsession.Recovered
 		}
-		decoded.Members = append(decoded.Members, member)
+		decoded.base.Members = append(decoded.base.Members, member)
 	}
 	for _, uid := range stored.GetHandleUids() {
-		if !decoded.HasMember(uid) {
-			decoded.Members = append(decoded.Members, editsession.Member{UID: uid, Phase: editsession.Recovered})
+		if !decoded.base.HasMember(uid) {
+			decoded.base.Members = append(decoded.base.Members, editsession.Member{UID: uid, Phase: editsession.Recovered})
 			decoded.unconfirmedUIDs = append(decoded.unconfirmedUIDs, uid)
 		}
 	}
-	for index, member := range decoded.Members {
-		decoded.Members[index].HadShareMode = slices.Contains(stored.GetRemoteUids(), member.UID)
-		decoded.Members[index].HadOwnerFile = slices.Contains(stored.GetOwnerFileUids(), member.UID)
+	for index, member := range decoded.base.Members {
+		decoded.base.Members[index].HadShareMode = slices.Contains(stored.GetRemoteUids(), member.UID)
+		decoded.base.Members[index].HadOwnerFile = slices.Contains(stored.GetOwnerFileUids(), member.UID)
 	}
 	return decoded
 }
 
 // RecoverOwnerFileLock counts a member's handle on the owner file of a decoded edit session as one on its document.
 func (t *Table) RecoverOwnerFileLock(recovered *Session) {
-	for index, member := range recovered.Members {
-		if !member.HasFileOpen() && slices.ContainsFunc(recovered.Companions, func(name string) bool {
-			owner := t.GetSession(namespace.Key{DirectoryID: recovered.Key.DirectoryID, Name: name})
-			return owner != nil && t.config.Patterns.IsOwnerFile(name) && owner.IsOpenBy(member.UID)
+	for index, member := range recovered.base.Members {
+		if !member.HasFileOpen() && slices.ContainsFunc(recovered.base.Companions, func(name string) bool {
+			owner := t.GetSession(namespace.Key{DirectoryID: recovered.base.Key.DirectoryID, Name: name})
+			return owner != nil && t.config.Patterns.IsOwnerFile(name) && owner.base.IsOpenBy(member.UID)
 		}) {
-			recovered.Members[index].Phase, recovered.Members[index].HadOwnerFile = editsession.Recovered, true
+			recovered.base.Members[index].Phase, recovered.base.Members[index].HadOwnerFile = editsession.Recovered, true
 		}
 	}
 }
 
 // CompleteSession gives a decoded edit session what the operation log says about it.
 func (t *Table) CompleteSession(recovered *Session) {
-	key, last := recovered.Key, t.log.GetLast(recovered.Key)
+	key, last := recovered.base.Key, t.log.GetLast(recovered.base.Key)
 	if t.FindDocumentSession(key) != nil || t.IsOwnerFileOfClosedDocument(key) || last != nil && last.Mutation.GetCompanion() {
-		recovered.Role = editsession.Companion
+		recovered.base.Role = editsession.Companion
 	} else if last != nil && last.IsTemporary {
-		recovered.Role = editsession.Temporary
+		recovered.base.Role = editsession.Temporary
 	}
 
-	awaitsReplacement := recovered.Content == editsession.Replacing
-	if recovered.Content = editsession.Intact; t.IsDocumentMissing(recovered) {
-		recovered.Content, recovered.replaced = editsession.Replacing, t.FindLastDocument(recovered).Inode
+	awaitsReplacement := recovered.base.Content == editsession.Replacing
+	if recovered.base.Content = editsession.Intact; t.IsDocumentMissing(recovered) {
+		recovered.base.Content, recovered.replaced = editsession.Replacing, t.FindLastDocument(recovered).Inode
 	}
-	if awaitsReplacement && recovered.Content == editsession.Replacing {
-		for _, member := range recovered.Members {
+	if awaitsReplacement && recovered.base.Content == editsession.Replacing {
+		for _, member := range recovered.base.Members {
 			for _, temporary := range t.hints.ListTemporaries(key.DirectoryID, member.UID) {
-				recovered.Replacements = append(recovered.Replacements, temporary.Key())
+				recovered.base.Replacements = append(recovered.base.Replacements, temporary.Key())
 			}
 		}
 	}
-	t.sessions.Put(&recovered.Session, recovered)
+	t.sessions.Put(&recovered.base, recovered)
 }

@@ -31,7 +31,7 @@ func ListKeptSessions(h *opens.Handle) []*Session { return slices.Clone(getSessi
 
 // AddWriter precedes the event with which writer opens the edit session.
 func (s *Session) AddWriter(writer *opens.Handle) {
-	if !s.HasFileOpen() {
+	if !s.base.HasFileOpen() {
 		s.user = writer.User() // a refusal names whoever has the file open
 	}
 	list := getSessionList(writer)
@@ -58,7 +58,7 @@ func (t *Table) IsBeingClosed(open *Session) bool {
 
 // GetReleaseTimeout returns how long after its flush a handle counts as still open through another descriptor.
 func (t *Table) GetReleaseTimeout(open *Session) time.Duration {
-	return MaxHandOffDelay + t.hub.GetShard(open.Key.DirectoryID).GetExtraTimeout()
+	return MaxHandOffDelay + t.hub.GetShard(open.base.Key.DirectoryID).GetExtraTimeout()
 }
 
 // IsBeingReleased reports whether the release of each handle has begun, and waits for the disk or the second party.

@@ -79,7 +79,7 @@ func (m *Manager) MayBeWithin(directoryID, ancestorID string) bool {
 		return ancestorID == namespace.RootID || slices.Contains(directory.ListAncestorIDs(), ancestorID)
 	}
 	leased := m.edits.FindSession(editsession.InDirectory(directoryID), func(edited *edits.Session) bool {
-		return edited.Lease == editsession.Leased && slices.Contains(edited.AncestorIDs, directoryID) && m.IsLeaseValid(edited.Key)
+		return edited.State().Lease == editsession.Leased && slices.Contains(edited.AncestorIDs(), directoryID) && m.IsLeaseValid(edited.Key())
 	})
-	return ancestorID == namespace.RootID || leased == nil || slices.Contains(leased.AncestorIDs, ancestorID)
+	return ancestorID == namespace.RootID || leased == nil || slices.Contains(leased.AncestorIDs(), ancestorID)
 }

@@ -163,7 +163,7 @@ func (m *Manager) ExcludeConflictCopy(entry *api.Entry) {
 
 func (m *Manager) isUsingFence(ref leaseclient.Ref) bool {
 	session, last := m.edits.GetSession(ref.Key), m.log.GetLast(ref.Key)
-	return session != nil && session.Fence == ref.Fence || last != nil && last.Mutation.GetFence() == ref.Fence
+	return session != nil && session.State().Fence == ref.Fence || last != nil && last.Mutation.GetFence() == ref.Fence
 }
 
 // coverLocalNames takes leases for the names that were created before the directory lease arrived.
@@ -184,8 +184,8 @@ func (m *Manager) StartCoveringLocalNames(directoryID string) {
 		return
 	}
 	for _, edited := range m.edits.ListSessions(editsession.InDirectory(directoryID)) {
-		if !edited.IsTemporary() {
-			m.CoverName(edited.Key)
+		if !edited.State().IsTemporary() {
+			m.CoverName(edited.Key())
 		}
 	}
 	m.monitor.Spawn(func() { m.coverBacklog(directoryID, names) })
@@ -219,13 +219,13 @@ func (m *Manager) IsLeaseValid(key namespace.Key) bool {
 
 // NoteEditUse counts a call in an edit session as a use of the leases on its name and on its companions.
 func (m *Manager) NoteEditUse(edited *edits.Session) {
-	held := m.leaseTable.Get(edited.Key)
+	held := m.leaseTable.Get(edited.Key())
 	if held == nil {
 		return
 	}
 	held.UseTime, held.ReservedUntil = m.monitor.Now(), 0
-	for _, companion := range edited.Companions {
-		if companionLease := m.leaseTable.Get(namespace.Key{DirectoryID: edited.Key.DirectoryID, Name: companion}); companionLease != nil {
+	for _, companion := range edited.Companions() {
+		if companionLease := m.leaseTable.Get(namespace.Key{DirectoryID: edited.Key().DirectoryID, Name: companion}); companionLease != nil {
 			companionLease.UseTime = m.monitor.Now()
 		}
 	}

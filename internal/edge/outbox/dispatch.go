@@ -105,7 +105,7 @@ func (s *Scheduler) IsDeferred(record *oplog.Record) bool {
 // IsOpen implements committer.Office.
 func (s *Scheduler) IsOpen(record *oplog.Record) bool {
 	edited := s.edits.GetSession(record.Key())
-	return edited != nil && edited.HasFileOpen()
+	return edited != nil && edited.State().HasFileOpen()
 }
 
 // IsBehindEarlierSaves implements committer.Office.
@@ -122,7 +122,7 @@ func (s *Scheduler) CanDelayCommit(byteCount uint64) bool {
 // StartCommit implements committer.Office.
 func (s *Scheduler) StartCommit(group *oplog.Group) {
 	for _, record := range group.Records {
-		if session := s.edits.GetSession(record.Key()); session != nil && session.IsTemporary() && !record.IsDeletion() {
+		if session := s.edits.GetSession(record.Key()); session != nil && session.State().IsTemporary() && !record.IsDeletion() {
 			s.lifecycle.NotifySession(session, editsession.Publish, 0) // it has lasted, and gets a lease like any other name
 		}
 	}
@@ -141,15 +141,15 @@ func (s *Scheduler) GetSetActivity(record *oplog.Record) (activity committer.Set
 		activity = committer.SetEdited
 	}
 	for _, edited := range s.sets.ListDocumentSessions(id) {
-		if edited.Key == record.Key() || !edited.HasMember(record.Mutation.GetUser().GetUid()) ||
-			edited.IsTemporary() && !namespace.IsJournalName(edited.Key.Name) && s.tree.GetLiveInode(edited.Key) == nil {
+		if edited.Key() == record.Key() || !edited.State().HasMember(record.Mutation.GetUser().GetUid()) ||
+			edited.State().IsTemporary() && !namespace.IsJournalName(edited.Key().Name) && s.tree.GetLiveInode(edited.Key()) == nil {
 			continue
 		}
-		if activity = max(activity, committer.SetEdited); !s.isMemberBeingWritten(edited.Key) {
+		if activity = max(activity, committer.SetEdited); !s.isMemberBeingWritten(edited.Key()) {
 			continue
 		}
 		if activity = committer.SetWritten; s.monitor.Now()-max(apppolicy.GetEvidence(edited).SaveTime(), edited.BeginTime()) > memberWriteTimeout &&
-			s.sets.IsDependentMember(edited.Key) {
+			s.sets.IsDependentMember(edited.Key()) {
 			return committer.SetUnfinished
 		}
 	}
@@ -180,7 +180,7 @@ func (s *Scheduler) IsBeingReplaced(record *oplog.Record) bool {
 		return true
 	}
 	// A failover has lost the evidence of a save in progress.
-	return edited != nil && (s.edits.IsMidSave(edited) || edited.HasFileOpen() && !edited.HasHandle()) ||
+	return edited != nil && (s.edits.IsMidSave(edited) || edited.State().HasFileOpen() && !edited.State().HasHandle()) ||
 		s.nameLocks.CountNameLocks(record.Key()) > 0
 }
 

@@ -79,7 +79,7 @@ func (o *Outcomes) checkRestrictionOutcome(record *oplog.Record, restriction *ap
 	if namespace.IsDirectory(expected) && access.WidensSearch([]*api.Inode{expected}, present) {
 		o.log.KeepRejectedRestriction(record)
 		for edited := range o.edits.SelectSessions(editsession.Beneath(expected.GetFileId())) {
-			if edited.HasHandle() || edited.HasSaved && o.log.GetLast(edited.Key) != nil {
+			if edited.State().HasHandle() || edited.HasSaved() && o.log.GetLast(edited.Key()) != nil {
 				edited.AddRejectedRestriction(expected)
 			}
 		}

@@ -212,7 +212,7 @@ func (p *Preparer) renewDirectoryID(creation *oplog.Record) error {
 		return filesystem.ErrClosed
 	}
 	for _, ended := range append(p.edits.ListSessions(editsession.Beneath(directoryID)), p.edits.GetSession(key)) {
-		if ended != nil && p.edits.GetSession(ended.Key) == ended {
+		if ended != nil && p.edits.GetSession(ended.Key()) == ended {
 			p.saver.OrphanWriters(ended) // an edit session cannot change its key
 			p.lifecycle.EndSession(ended)
 		}

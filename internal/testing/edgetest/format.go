@@ -186,8 +186,8 @@ func (c *Command) formatHandle(handle *opens.Handle) string {
 }
 
 func (c *Command) formatSession(edited *edits.Session) string {
-	words := []string{edited.Path + ":", roleNames[edited.Role], leaseNames[edited.Lease], scenario.FormatIf(edited.Content == editsession.Replacing, "replacing")}
-	for _, member := range edited.Members {
+	words := []string{edited.Path() + ":", roleNames[edited.State().Role], leaseNames[edited.State().Lease], scenario.FormatIf(edited.State().Content == editsession.Replacing, "replacing")}
+	for _, member := range edited.State().Members {
 		words = append(words, getUserName(member.UID)+"="+phaseNames[member.Phase])
 	}
 	return JoinWords(words...)

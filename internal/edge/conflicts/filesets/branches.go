@@ -108,7 +108,7 @@ func (b *Branches) IsEditedAcrossLoss(id namespace.SetID) bool {
 }
 
 func (b *Branches) hasLostFence(edited *edits.Session) bool {
-	return edited.Fence != 0 && (b.leaseTable.GetFence(edited.Key) != edited.Fence || b.sets.lacksDocumentLease(edited))
+	return edited.State().Fence != 0 && (b.leaseTable.GetFence(edited.Key()) != edited.State().Fence || b.sets.lacksDocumentLease(edited))
 }
 
 // isCollisionHarmless reports whether record may be rejected without its set. A temporary name is created without a lease
@@ -155,7 +155,7 @@ func (b *Branches) revealsLostLease(head *api.Entry) bool {
 		key = database
 	}
 	edited := b.edits.GetSession(key)
-	return edited != nil && !edited.IsAuxiliary() && edited.Fence != 0 && edited.Fence < head.GetFence()
+	return edited != nil && !edited.State().IsAuxiliary() && edited.State().Fence != 0 && edited.State().Fence < head.GetFence()
 }
 
 // BranchBeforeReset precedes the loss of a shard's catalog.
@@ -195,8 +195,8 @@ func (b *Branches) readBranchState(id namespace.SetID, directoryKey *api.Key, ma
 		clear(members)
 	}
 	for _, edited := range b.sets.ListSetSessions(id) {
-		if members[edited.Key.Name] != nil || len(members) < namespace.MaxSetMembers {
-			members[edited.Key.Name] = cmp.Or(edited.Head, &api.Entry{Key: edited.Key.Encode()})
+		if members[edited.Key().Name] != nil || len(members) < namespace.MaxSetMembers {
+			members[edited.Key().Name] = cmp.Or(edited.Head(), &api.Entry{Key: edited.Key().Encode()})
 		}
 	}
 	set := &api.FileSet{DirectoryId: id.DirectoryID, Stem: id.Stem, BranchId: b.monitor.GenerateID(), FeedPosition: b.hub.GetShard(id.DirectoryID).Cursor()}
@@ -225,7 +225,7 @@ func (b *Branches) readBranchState(id namespace.SetID, directoryKey *api.Key, ma
 		}
 	}
 	isMemberEdited := slices.ContainsFunc(records, func(record *oplog.Record) bool { return !isIgnored[record.Key().Name] }) ||
-		slices.ContainsFunc(b.sets.ListSetSessions(id), func(edited *edits.Session) bool { return !isIgnored[edited.Key.Name] })
+		slices.ContainsFunc(b.sets.ListSetSessions(id), func(edited *edits.Session) bool { return !isIgnored[edited.Key().Name] })
 	set.IsSparse = !isComplete || id.Stem == "" && !b.catalog.IsListed(id.DirectoryID)
 	set.IgnoredNames = slices.Sorted(maps.Keys(isIgnored))[:min(len(isIgnored), namespace.MaxSetMembers)]
 	maps.DeleteFunc(members, func(name string, _ *api.Entry) bool { return isIgnored[name] })
@@ -253,7 +253,7 @@ func (b *Branches) ReviewBranch(id namespace.SetID, isUnreferenced bool) {
 	case branch.IsDiverged():
 		for _, other := range branch.ListTree() {
 			for _, edited := range b.sets.ListSetSessions(other.ID) {
-				if other.Contains(edited.Key) && !edited.IsTemporary() {
+				if other.Contains(edited.Key()) && !edited.State().IsTemporary() {
 					b.edits.MarkLost(edited)
 				}
 			}
@@ -363,15 +363,15 @@ func (b *Branches) NeedsReplacedVersions() bool {
 
 // NoteSessionEnd follows the removal of an edit session. The other members may still depend on its lost lease.
 func (b *Branches) NoteSessionEnd(ended *edits.Session) {
-	id := b.fileSets.RemoveEditedName(ended.Key)
-	if b.sets.isSetEdited(id) && b.hasLostFence(ended) && !ended.IsCompanion() && ended.Role != editsession.Directory {
+	id := b.fileSets.RemoveEditedName(ended.Key())
+	if b.sets.isSetEdited(id) && b.hasLostFence(ended) && !ended.State().IsCompanion() && ended.State().Role != editsession.Directory {
 		b.BeginBranch(id)
 	}
 	if branch := b.fileSets.GetBranch(id); branch != nil {
-		branch.MarkClosed(ended.Key.Name)
+		branch.MarkClosed(ended.Key().Name)
 		b.ReviewBranch(id, false)
 	}
-	if last := b.log.GetLast(ended.Key); last != nil {
+	if last := b.log.GetLast(ended.Key()); last != nil {
 		b.dispatcher.Wake(last.Group())
 		b.monitor.WorkDue().Broadcast()
 	}
@@ -385,7 +385,7 @@ func (b *Branches) IsUnleasedBesideDocument(record *oplog.Record) bool {
 		return false
 	}
 	return slices.ContainsFunc(b.sets.ListSetSessions(id), func(edited *edits.Session) bool {
-		return edited.Lease == editsession.Leased && !edited.HasOnlyNewFile()
+		return edited.State().Lease == editsession.Leased && !edited.HasOnlyNewFile()
 	}) || slices.ContainsFunc(b.log.ListRecentRecords(id, maxRecordedMembers), func(other *oplog.Record) bool {
 		return b.IsLeased(other.Mutation) && other.Mutation.GetBaseVersionId() != ""
 	})

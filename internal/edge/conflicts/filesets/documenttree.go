@@ -246,7 +246,7 @@ func (b *Branches) hasUnsentDirectory(branch *fileset.Branch) bool {
 // That user's first write-open ends the branch.
 func (b *Branches) BeginsEditAfterFailover(record *oplog.Record, branch *fileset.Branch) bool {
 	sessions := slices.DeleteFunc(b.sets.ListBranchSessions(branch), func(edited *edits.Session) bool {
-		return namespace.IsDirectory(b.tree.GetView(edited.Key).Inode)
+		return namespace.IsDirectory(b.tree.GetView(edited.Key()).Inode)
 	})
 	return len(sessions) > 0 && !slices.ContainsFunc(sessions, func(edited *edits.Session) bool {
 		return !edited.IsOnlyRecoveredBy(record.Mutation.GetUser().GetUid()) || record.AppendTime <= edited.BeginTime()

@@ -34,9 +34,9 @@ func (i *Index) listPreviousEpochUsers(key namespace.Key) (uids []uint32) {
 		sessions = append(slices.Clip(sessions), own)
 	}
 	for _, edited := range sessions {
-		if i.BelongsWith(id, key, edited.Key) && i.hub.GetShard(edited.Key.DirectoryID).PrecedesEpoch(edited.EpochPosition(), edited.Fence) {
+		if i.BelongsWith(id, key, edited.Key()) && i.hub.GetShard(edited.Key().DirectoryID).PrecedesEpoch(edited.EpochPosition(), edited.State().Fence) {
 			uids = append(uids, edited.User().GetUid())
-			for _, member := range edited.Members {
+			for _, member := range edited.State().Members {
 				uids = append(uids, member.UID)
 			}
 		}

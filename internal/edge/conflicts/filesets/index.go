@@ -145,11 +145,11 @@ func (i *Index) ListBranchSessions(branch *fileset.Branch) (sessions []*edits.Se
 // A program that kept one of them would go on changing the set that other users get.
 func (i *Index) ListSessionsOfSameEdit(edited *edits.Session) []*edits.Session {
 	sessions := []*edits.Session{edited}
-	if edited.IsCompanion() {
+	if edited.State().IsCompanion() {
 		return sessions
 	}
-	for _, other := range i.ListDocumentSessions(namespace.NewSetID(edited.Key, i.FindDocumentDirectory(edited.Key.DirectoryID) != nil)) {
-		if other != edited && slices.ContainsFunc(edited.Members, func(member editsession.Member) bool { return other.HasMember(member.UID) }) {
+	for _, other := range i.ListDocumentSessions(namespace.NewSetID(edited.Key(), i.FindDocumentDirectory(edited.Key().DirectoryID) != nil)) {
+		if other != edited && slices.ContainsFunc(edited.State().Members, func(member editsession.Member) bool { return other.State().HasMember(member.UID) }) {
 			sessions = append(sessions, other)
 		}
 	}
@@ -179,7 +179,7 @@ func (i *Index) listEditedMembers(id namespace.SetID, ownName string) (members [
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		key := namespace.Key{DirectoryID: id.DirectoryID, Name: name}
-		if edited := i.edits.GetSession(key); name == ownName || edited != nil && (edited.IsCompanion() || edited.IsTemporary() && !namespace.IsJournalName(name)) {
+		if edited := i.edits.GetSession(key); name == ownName || edited != nil && (edited.State().IsCompanion() || edited.State().IsTemporary() && !namespace.IsJournalName(name)) {
 			continue
 		}
 		if shown := i.tree.GetView(key); (shown.Entry != nil || shown.IsUncommitted) && !namespace.IsDirectory(shown.Inode) {
@@ -212,13 +212,13 @@ func MayHaveOtherMembers(edited *edits.Session) bool {
 // NoteSessionBegin indexes a new or recovered edit session by its file set.
 func (i *Index) NoteSessionBegin(begun *edits.Session) {
 
-	documentDirectory := i.FindDocumentDirectory(begun.Key.DirectoryID)
+	documentDirectory := i.FindDocumentDirectory(begun.Key().DirectoryID)
 	if documentDirectory == nil {
 		documentDirectory, _ = begun.FindDocumentKeys()
 	}
-	i.fileSets.AddEditedName(begun.Key, documentDirectory)
-	getMemberProbe(begun).needsMemberProbe = begun.Head.GetInode().GetKind() == api.Kind_KIND_FILE && !begun.IsAuxiliary() && documentDirectory == nil
-	if i.log.GetLast(begun.Key) != nil {
+	i.fileSets.AddEditedName(begun.Key(), documentDirectory)
+	getMemberProbe(begun).needsMemberProbe = begun.Head().GetInode().GetKind() == api.Kind_KIND_FILE && !begun.State().IsAuxiliary() && documentDirectory == nil
+	if i.log.GetLast(begun.Key()) != nil {
 		i.StartMemberProbe(begun)
 	}
 }
@@ -235,8 +235,8 @@ func (i *Index) StartMemberProbe(edited *edits.Session) {
 
 // findOtherMembers runs without the mutex, and sets hasOtherMembers.
 func (i *Index) findOtherMembers(edited *edits.Session, probe *memberProbe) {
-	entries, _ := i.catalog.ListSetEntries(namespace.NewSetID(edited.Key, false), maxProbedMembers)
-	for _, name := range append(i.config.Patterns.ListLikelyCompanions(edited.Key.Name), edited.Key.Name) {
+	entries, _ := i.catalog.ListSetEntries(namespace.NewSetID(edited.Key(), false), maxProbedMembers)
+	for _, name := range append(i.config.Patterns.ListLikelyCompanions(edited.Key().Name), edited.Key().Name) {
 		delete(entries, name)
 	}
 	maps.DeleteFunc(entries, func(_ string, entry *api.Entry) bool { return entry.GetInode() == nil || !i.CanBeMember(entry) })
@@ -256,7 +256,7 @@ func (i *Index) ListSetSessions(id namespace.SetID) (sessions []*edits.Session) 
 // getMemberSession returns the edit session on a name of a set, or nil if it has none or is no member.
 func (i *Index) getMemberSession(id namespace.SetID, name string) *edits.Session {
 	edited := i.edits.GetSession(namespace.Key{DirectoryID: id.DirectoryID, Name: name})
-	if edited == nil || edited.IsCompanion() || edited.Role == editsession.Directory || i.config.Patterns.IsOwnerFile(name) {
+	if edited == nil || edited.State().IsCompanion() || edited.State().Role == editsession.Directory || i.config.Patterns.IsOwnerFile(name) {
 		return nil
 	}
 	return edited

@@ -55,7 +55,7 @@ func (i *Index) listOtherMembers(key namespace.Key) []namespace.Key {
 			names[name] = true
 		}
 		for edited := range i.edits.SelectSessions(editsession.InDirectory(directoryID)) {
-			names[edited.Key.Name] = true
+			names[edited.Key().Name] = true
 		}
 		for _, held := range i.leaseTable.ListNameLeases(directoryID) {
 			names[held.Key.Name] = true
@@ -100,7 +100,7 @@ func (i *Index) listMemberDirectories(leaseKey namespace.Key) (profile namespace
 // lacksDocumentLease reports whether edited is on a member of a document directory whose lease the office does not have.
 // Another office can have taken that lease in an outage without the member's own.
 func (i *Index) lacksDocumentLease(edited *edits.Session) bool {
-	if i.fileSets.GetDocumentDirectory(edited.Key.DirectoryID) == nil || namespace.HasMutexExtension(edited.Key.Name) {
+	if i.fileSets.GetDocumentDirectory(edited.Key().DirectoryID) == nil || namespace.HasMutexExtension(edited.Key().Name) {
 		return false
 	}
 	_, root := edited.FindDocumentKeys()

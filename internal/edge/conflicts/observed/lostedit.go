@@ -18,13 +18,13 @@ import (
 func (s *Store) NoteEditEnd(edited *edits.Session, writer *opens.Handle) {
 	file := writer.Node()
 
-	if edited.IsAuxiliary() || file.Link() != nodes.LinkCurrent || file.Key() != edited.Key {
+	if edited.State().IsAuxiliary() || file.Link() != nodes.LinkCurrent || file.Key() != edited.Key() {
 		return
 	}
-	shard := s.hub.GetShard(edited.Key.DirectoryID)
+	shard := s.hub.GetShard(edited.Key().DirectoryID)
 	s.edits.UpdateLoss(edited)
-	isAtRisk := edited.IsBranch() || edited.Fence != 0 && !shard.IsTermValid()
-	if isAtRisk && shard.IsCatalogFresh() && s.edits.IsDescendedFrom(edited, s.catalog.Get(edited.Key)) {
+	isAtRisk := edited.State().IsBranch() || edited.State().Fence != 0 && !shard.IsTermValid()
+	if isAtRisk && shard.IsCatalogFresh() && s.edits.IsDescendedFrom(edited, s.catalog.Get(edited.Key())) {
 		return // nobody else has changed the file so far, and the outcome of each commit says whether it is applied
 	}
 	s.UpdateKnowledge(writer.UID(), file.Parent(), file.Key().Name, func(record provenance.Record) {
@@ -39,7 +39,7 @@ func (s *Store) NoteEditEnd(edited *edits.Session, writer *opens.Handle) {
 // AdvanceSharedBranch follows a save that has changed the contents previousID. On a branch, the other clients that have
 // the file open for writing continue from that save, and have missed no other office's edits by it.
 func (s *Store) AdvanceSharedBranch(saved *nodes.Node, previousID string) {
-	if edited := s.edits.GetSession(saved.Key()); saved.Link() != nodes.LinkCurrent || edited == nil || !edited.IsBranch() {
+	if edited := s.edits.GetSession(saved.Key()); saved.Link() != nodes.LinkCurrent || edited == nil || !edited.State().IsBranch() {
 		return
 	}
 	for _, writer := range opens.ListWriters(saved) {
@@ -53,9 +53,9 @@ func (s *Store) AdvanceSharedBranch(saved *nodes.Node, previousID string) {
 // if the partner remains the primary, it still has the handles, or has noted their loss itself.
 func (s *Store) NoteLostHandles(recovered *edits.Session) {
 	contentID := nodes.GetContentID(s.edits.FindLastDocument(recovered).Inode)
-	for _, member := range recovered.Members {
-		if member.HasFileOpen() && !recovered.IsAuxiliary() && contentID != "" {
-			s.storeRecordUpdate(NewKnowledgeKeys(member.UID, recovered.Key, recovered.Path), true, func(record provenance.Record) { record.NoteLostEdit(contentID) })
+	for _, member := range recovered.State().Members {
+		if member.HasFileOpen() && !recovered.State().IsAuxiliary() && contentID != "" {
+			s.storeRecordUpdate(NewKnowledgeKeys(member.UID, recovered.Key(), recovered.Path()), true, func(record provenance.Record) { record.NoteLostEdit(contentID) })
 		}
 	}
 }
@@ -64,11 +64,11 @@ func (s *Store) NoteLostHandles(recovered *edits.Session) {
 func (s *Store) NoteReplacedFences(grants []*api.Grant) {
 	for _, grant := range grants {
 		edited := s.edits.GetSession(namespace.DecodeKey(grant.GetKey()))
-		if grant.GetFormerFence() == 0 || edited == nil || edited.Fence != grant.GetFence() {
+		if grant.GetFormerFence() == 0 || edited == nil || edited.State().Fence != grant.GetFence() {
 			continue
 		}
-		for _, member := range edited.Members {
-			s.updateRecord(NewKnowledgeKeys(member.UID, edited.Key, edited.Path), func(record provenance.Record) { record.ReplaceFence(grant.GetFormerFence(), edited.Fence) })
+		for _, member := range edited.State().Members {
+			s.updateRecord(NewKnowledgeKeys(member.UID, edited.Key(), edited.Path()), func(record provenance.Record) { record.ReplaceFence(grant.GetFormerFence(), edited.State().Fence) })
 		}
 	}
 }
@@ -114,9 +114,9 @@ func (s *Store) NoteMissedName(writer *opens.Handle, key namespace.Key) {
 // may create a file under that name, which must stay visible when the save resumes.
 func (s *Store) NoteUnfinishedSave(ended *edits.Session) {
 	contentID := nodes.GetContentID(ended.Replaced())
-	if ended.Content == editsession.Replacing && contentID != "" &&
-		slices.ContainsFunc(ended.Replacements, func(key namespace.Key) bool { return s.tree.GetLiveInode(key) != nil }) {
-		s.storeRecordUpdate(NewKnowledgeKeys(ended.User().GetUid(), ended.Key, ended.Path), false,
+	if ended.State().Content == editsession.Replacing && contentID != "" &&
+		slices.ContainsFunc(ended.Replacements(), func(key namespace.Key) bool { return s.tree.GetLiveInode(key) != nil }) {
+		s.storeRecordUpdate(NewKnowledgeKeys(ended.User().GetUid(), ended.Key(), ended.Path()), false,
 			func(record provenance.Record) { record.NoteUnfinishedSave(contentID) })
 	}
 }

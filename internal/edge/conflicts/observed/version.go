@@ -26,7 +26,7 @@ func (s *Store) DescribeHead(uid uint32, key namespace.Key) provenance.Version {
 	head := s.DescribeVersion(uid, current.Inode, current.GetSize())
 	head.ID, head.IsSymlink = current.VersionID, current.Inode.GetKind() == api.Kind_KIND_SYMLINK
 	head.IsCommitted = current.Entry.GetInode() != nil
-	if session := s.edits.GetSession(key); current.Inode.GetBackup() && session != nil && session.IsCompanion() && !s.IsRenamedLikeBackup(key.Name, current.Inode) {
+	if session := s.edits.GetSession(key); current.Inode.GetBackup() && session != nil && session.State().IsCompanion() && !s.IsRenamedLikeBackup(key.Name, current.Inode) {
 		head.Size = 0 // it has been judged under its document's name
 	}
 	return head

@@ -21,7 +21,7 @@ func (j *Judge) mayHaveEditors(op *call.Operation, source, destination *call.Nam
 	if j.tree.GetView(source.Key).Entry.GetInode() != nil {
 		return true
 	}
-	return !j.edits.GetSession(source.Key).IsTemporary() && (j.edits.GetSession(destination.Key).Replaced() == nil || !j.policy.IsOwnNewFile(op, source))
+	return !j.edits.GetSession(source.Key).State().IsTemporary() && (j.edits.GetSession(destination.Key).Replaced() == nil || !j.policy.IsOwnNewFile(op, source))
 }
 
 // RecordUnderFormerPaths precedes the deletion of name without proof.
@@ -46,9 +46,9 @@ func (j *Judge) RecordUnderFormerPaths(op *call.Operation, name *call.Name) {
 // Its creator may be finishing that save, or may have started a new document.
 func (j *Judge) KeepInterruptedDocument(op *call.Operation, name *call.Name) {
 	stopped := j.edits.GetSession(name.Key)
-	if stopped != nil && apppolicy.GetEvidence(stopped).SaveTime() == 0 && !stopped.IsAuxiliary() && j.edits.IsDocumentMissing(stopped) &&
+	if stopped != nil && apppolicy.GetEvidence(stopped).SaveTime() == 0 && !stopped.State().IsAuxiliary() && j.edits.IsDocumentMissing(stopped) &&
 		!j.sets.IsDependentMember(name.Key) &&
-		(j.edits.IsMidSave(stopped) || stopped.IsOpenBy(op.UID)) && j.edits.FindLastDocument(stopped).Inode.GetKind() == api.Kind_KIND_FILE {
+		(j.edits.IsMidSave(stopped) || stopped.State().IsOpenBy(op.UID)) && j.edits.FindLastDocument(stopped).Inode.GetKind() == api.Kind_KIND_FILE {
 		document := j.edits.FindLastDocument(stopped)
 		head := j.observed.DescribeVersion(op.UID, document.Inode, document.GetSize())
 		head.ID = document.VersionID
@@ -84,7 +84,7 @@ func (j *Judge) JudgeRemoval(op *call.Operation, name *call.Name) (replaced *api
 				evidence.AcceptTransaction()
 			}
 			j.judgeDiscardedStreams(op.Caller, name, nil, &evidence)
-			if (j.edits.GetSession(name.Key).IsTemporary() || j.edits.ExtendsEditedName(name.Key)) && record.IsPlacedBy(save.Client, save.Head) {
+			if (j.edits.GetSession(name.Key).State().IsTemporary() || j.edits.ExtendsEditedName(name.Key)) && record.IsPlacedBy(save.Client, save.Head) {
 				evidence.Verdict = provenance.History // a save has moved it here, and it has been judged under its document's name
 			}
 			j.observed.RecordDeletedVersion(op.UID, name, name.Directory.JoinPath(name.Key.Name), evidence)
@@ -144,7 +144,7 @@ func (j *Judge) JudgeRename(op *call.Operation, source, destination *call.Name, 
 	})
 	j.moveStreamRecords(op.Caller, source, destination, inode)
 	replaced, _ = j.observed.AddDisplacedVersion(op.UID, destination.Directory, destination.Key, replaced)
-	inode.Backup = j.edits.GetSession(destination.Key).IsCompanion() && source.Key.DirectoryID == destination.Key.DirectoryID &&
+	inode.Backup = j.edits.GetSession(destination.Key).State().IsCompanion() && source.Key.DirectoryID == destination.Key.DirectoryID &&
 		slices.Contains(j.config.Patterns.ListCompanions(source.Key.Name), destination.Key.Name)
 	return removed, replaced
 }

@@ -103,7 +103,7 @@ func (j *Judge) describeSave(saver filesystem.Caller, name *call.Name, start *ap
 		MayLackRecords: j.observed.MayLackKnowledge(), ServiceHour: j.observed.GetServiceHours(),
 	}
 	session := j.edits.GetSession(name.Key)
-	save.Fence, save.IsBranch = j.getSessionFence(name.Key), session != nil && session.IsBranch()
+	save.Fence, save.IsBranch = j.getSessionFence(name.Key), session != nil && session.State().IsBranch()
 	save.WasLocal = session != nil && getTrackedSession(session).wasLocal
 	for _, open := range j.clientHandles[clientPath{observed.FormatKnowledgeKey(uid, name.Directory.JoinPath(name.Key.Name)), client}] {
 		if former := open.Node(); former.Link() != nodes.LinkCurrent && former.Key() == GetTrackedHandle(open).openedKey && former.File().Size() > 0 {
@@ -119,20 +119,20 @@ func (j *Judge) getSessionFence(key namespace.Key) uint64 {
 	switch {
 	case session == nil:
 		return 0
-	case session.Fence == 0 && j.tree.GetView(key).Entry.GetInode() == nil,
-		session.Lease == editsession.Provisional && !session.IsCompanion() && j.log.GetLast(key) != nil:
-		getTrackedSession(session).wasLocal = !session.IsCompanion()
+	case session.State().Fence == 0 && j.tree.GetView(key).Entry.GetInode() == nil,
+		session.State().Lease == editsession.Provisional && !session.State().IsCompanion() && j.log.GetLast(key) != nil:
+		getTrackedSession(session).wasLocal = !session.State().IsCompanion()
 		return provenance.LocalFence
-	case session.Lease == editsession.Provisional && session.Role == editsession.Document:
+	case session.State().Lease == editsession.Provisional && session.State().Role == editsession.Document:
 		return j.leaseTable.GetFence(key) // the name was committed under a lease that the office already had
 	}
-	return session.Fence
+	return session.State().Fence
 }
 
 // encodeVerdict makes no visible copy of an owner file, a backup or a temporary file that the hub has never had.
 func (j *Judge) encodeVerdict(key namespace.Key, evidence provenance.Evidence) *api.ReplacedVersion {
 	session := j.edits.GetSession(key)
-	if session != nil && (session.IsCompanion() || session.IsTemporary() && j.catalog.Get(key).GetInode() == nil) &&
+	if session != nil && (session.State().IsCompanion() || session.State().IsTemporary() && j.catalog.Get(key).GetInode() == nil) &&
 		!j.observed.IsRenamedLikeBackup(key.Name, j.tree.GetView(key).Inode) {
 		evidence.LimitToListedCopy()
 	}

@@ -18,7 +18,7 @@ import (
 func (d *Driver) FollowsTree(op *call.Operation, key namespace.Key) bool {
 	branch := d.fileSets.FindBranch(key)
 	return d.tree.IsBranchDirectory(key) || branch.GetTreeID() != "" && d.tree.IsOnBranch(key) && namespace.IsDocumentSubdirectory(key.Name) &&
-		slices.ContainsFunc(d.sets.ListBranchSessions(branch), func(edited *edits.Session) bool { return edited.IsOpenBy(op.UID) && edited.HasHandle() })
+		slices.ContainsFunc(d.sets.ListBranchSessions(branch), func(edited *edits.Session) bool { return edited.State().IsOpenBy(op.UID) && edited.State().HasHandle() })
 }
 
 // DrainBranch hastens the end of the branch of key, if IsBranchEnding.
@@ -28,7 +28,7 @@ func (d *Driver) DrainBranch(key namespace.Key) {
 	}
 	for _, branch := range d.fileSets.FindBranch(key).ListTree() {
 		for _, edited := range d.sets.ListSetSessions(branch.ID) {
-			d.EndSessionIfUnused(edited.Key)
+			d.EndSessionIfUnused(edited.Key())
 		}
 		for _, group := range d.log.ListOpenGroups(branch.ID) {
 			d.leases.PrioritizeGroup(group)
@@ -60,7 +60,7 @@ func (d *Driver) PublishStalledRemovals(held *leaseclient.Lease, sequence uint64
 // have been idle for MaxRecallStall.
 func (d *Driver) DrainStalledRemovals(keys []namespace.Key) {
 	for _, key := range keys {
-		if removed := d.edits.GetSession(key); removed != nil && !removed.HasFileOpen() &&
+		if removed := d.edits.GetSession(key); removed != nil && !removed.State().HasFileOpen() &&
 			(d.policy.IsRemovalFinished(removed) || d.monitor.Now()-apppolicy.GetEvidence(removed).ActivityTime() > apppolicy.MaxRecallStall) {
 			apppolicy.GetEvidence(removed).SetRemovalAwaited(true)
 			d.DrainName(key)
@@ -80,7 +80,7 @@ func (d *Driver) IsCommitDeferred(record *oplog.Record) bool {
 	own, isAwaited := d.edits.GetSession(key), record.Group().Transfer.IsAwaited.Load()
 	if record.IsDeletion() {
 		// The operation that awaits the group may be the one that stops the idle timer.
-		if own != nil && isAwaited && (own.IsAuxiliary() || d.policy.MeasureSessionIdleTime(own) > apppolicy.GetRemovalDelay(own, record) ||
+		if own != nil && isAwaited && (own.State().IsAuxiliary() || d.policy.MeasureSessionIdleTime(own) > apppolicy.GetRemovalDelay(own, record) ||
 			d.monitor.Now()-apppolicy.GetEvidence(own).ActivityTime() > apppolicy.MaxRecallStall) {
 			d.EndSessionIfUnused(key)
 		}
@@ -96,12 +96,12 @@ func (d *Driver) IsCommitDeferred(record *oplog.Record) bool {
 		// The previous version of a document is deleted after a reopen, which may be slow.
 		isRecent = slices.ContainsFunc(record.Group().Records, func(other *oplog.Record) bool {
 			edited := d.edits.GetSession(other.Key())
-			return edited != nil && !edited.IsAuxiliary() && (d.policy.MeasureSessionIdleTime(edited) < idletime.Linger ||
-				slices.ContainsFunc(edited.Members, func(member editsession.Member) bool { return member.CallCount > 0 }))
+			return edited != nil && !edited.State().IsAuxiliary() && (d.policy.MeasureSessionIdleTime(edited) < idletime.Linger ||
+				slices.ContainsFunc(edited.State().Members, func(member editsession.Member) bool { return member.CallCount > 0 }))
 		})
 	}
 	return isRecent || d.nameLocks.CountNameLocks(key) > 0 || d.edits.FindSession(editsession.WithReplacement(key), func(removed *edits.Session) bool {
-		return d.edits.IsDocumentMissing(removed) && !d.policy.IsRemovalFinal(removed, d.log.GetLast(removed.Key))
+		return d.edits.IsDocumentMissing(removed) && !d.policy.IsRemovalFinal(removed, d.log.GetLast(removed.Key()))
 	}) != nil
 }
 

@@ -99,32 +99,32 @@ func (d *Driver) ReleaseSession(released *edits.Session, writer *opens.Handle) {
 func (d *Driver) NewRecord(session *edits.Session, user *api.User, inode *api.Inode, draft *api.Draft) *oplog.Record {
 	d.noteRecord(session, user.GetUid(), inode)
 	mutation := &api.Mutation{
-		Key: session.Key.Encode(), Fence: session.Fence, BaseVersionId: d.tree.GetView(session.Key).VersionID, Inode: inode,
-		EditSessionId: session.ID(), User: user, SaveTime: d.monitor.ReadWallTime(), Companion: session.IsCompanion(), EpochPosition: session.EpochPosition(),
+		Key: session.Key().Encode(), Fence: session.State().Fence, BaseVersionId: d.tree.GetView(session.Key()).VersionID, Inode: inode,
+		EditSessionId: session.ID(), User: user, SaveTime: d.monitor.ReadWallTime(), Companion: session.State().IsCompanion(), EpochPosition: session.EpochPosition(),
 	}
 	if inode != nil {
 		mutation.VersionId = d.monitor.GenerateID()
 	} else { // the hub learns of the removal under the present ID only
 		session.DropFormerIDs()
 	}
-	if session.IsCompanion() {
+	if session.State().IsCompanion() {
 		mutation.Fence = 0 // a companion commits under whatever lease the office has then
-	} else if session.IsBranch() {
-		mutation.Mode, mutation.IsSave = api.Mutation_BRANCH, inode != nil && session.HasSaved
+	} else if session.State().IsBranch() {
+		mutation.Mode, mutation.IsSave = api.Mutation_BRANCH, inode != nil && session.HasSaved()
 	}
-	return &oplog.Record{Mutation: mutation, Draft: draft, IsTemporary: session.IsTemporary(), SessionOpenTime: session.OpenTime(), AppendTime: d.monitor.Now()}
+	return &oplog.Record{Mutation: mutation, Draft: draft, IsTemporary: session.State().IsTemporary(), SessionOpenTime: session.OpenTime(), AppendTime: d.monitor.Now()}
 
 }
 
 // NewSession returns the edit session that op would begin on a locked name.
 func (d *Driver) NewSession(op *call.Operation, name *call.Name) *edits.Session {
 	begun := d.edits.NewDetachedSession(op, name, d.sets.FindEpochPosition(name))
-	if d.tree.IsOnBranch(name.Key) && !begun.IsAuxiliary() {
-		begun.BeginAsBranch(begun.Head)
+	if d.tree.IsOnBranch(name.Key) && !begun.State().IsAuxiliary() {
+		begun.BeginAsBranch(begun.Head())
 	}
-	if former := d.edits.FindSessionAtPath(op.UID, begun.Path); former != nil && !begun.IsAuxiliary() && d.policy.IsSaveOfMovedDocument(op, name, former) {
+	if former := d.edits.FindSessionAtPath(op.UID, begun.Path()); former != nil && !begun.State().IsAuxiliary() && d.policy.IsSaveOfMovedDocument(op, name, former) {
 		// The directory of the user's document has been moved away, so this save is not for the file that has its path now.
-		begun.BeginAsBranch(former.Head)
+		begun.BeginAsBranch(former.Head())
 	}
 	return begun
 }
@@ -137,7 +137,7 @@ func (d *Driver) JoinSession(op *call.Operation, name *call.Name) *edits.Session
 		d.indexSession(joined, op)
 	}
 	// The handle of a write-open adds a new member, with one stored record instead of two.
-	if joined.HasMember(op.UID) || name.Intent != call.IntentOpen && (name.Intent != call.IntentAttributes || len(joined.Members) == 0) {
+	if joined.State().HasMember(op.UID) || name.Intent != call.IntentOpen && (name.Intent != call.IntentAttributes || len(joined.State().Members) == 0) {
 		d.NotifySession(joined, editsession.Join, op.UID)
 	}
 	if name.Intent != call.IntentAttributes {
@@ -160,7 +160,7 @@ func (d *Driver) EndSession(ended *edits.Session) {
 
 // EndSessionIfUnused ends the edit session on key, unless a handle, a call or a save keeps it in use.
 func (d *Driver) EndSessionIfUnused(key namespace.Key) {
-	if unused := d.edits.GetSession(key); unused != nil && !unused.HasFileOpen() {
+	if unused := d.edits.GetSession(key); unused != nil && !unused.State().HasFileOpen() {
 		d.StepSession(unused, editsession.Event{Kind: editsession.Recall, Hints: d.policy.AdviseSession(unused)})
 	}
 }
@@ -172,6 +172,6 @@ func (d *Driver) dropSession(ended *edits.Session) {
 	d.edits.RemoveSession(ended)
 	d.monitor.Changed().Broadcast()
 	d.branches.NoteSessionEnd(ended)
-	d.leases.NoteUnlock(ended.Key)
-	d.idleLeases.ReturnIfMigratory(ended.Key)
+	d.leases.NoteUnlock(ended.Key())
+	d.idleLeases.ReturnIfMigratory(ended.Key())
 }

@@ -23,7 +23,7 @@ const defaultRecoveryTimeout = 30 * time.Minute
 // StepSession applies event to an edit session, and returns the kind of the last effect.
 func (d *Driver) StepSession(stepped *edits.Session, event editsession.Event) (last editsession.EffectKind) {
 
-	wasOpen := stepped.IsOpenBy(event.UID)
+	wasOpen := stepped.State().IsOpenBy(event.UID)
 	for _, effect := range d.edits.ApplySessionEvent(stepped, event) {
 		switch last = effect.Kind; last {
 		case editsession.RestartTimer:
@@ -36,8 +36,8 @@ func (d *Driver) StepSession(stepped *edits.Session, event editsession.Event) (l
 			d.dropSession(stepped)
 		}
 	}
-	if wasOpen && !stepped.IsOpenBy(event.UID) {
-		d.expireLostJournalHandles(stepped.Key, event.UID)
+	if wasOpen && !stepped.State().IsOpenBy(event.UID) {
+		d.expireLostJournalHandles(stepped.Key(), event.UID)
 	}
 	return last
 }
@@ -47,7 +47,7 @@ func (d *Driver) StepSession(stepped *edits.Session, event editsession.Event) (l
 func (d *Driver) expireLostJournalHandles(database namespace.Key, uid uint32) {
 	for _, key := range edits.ListJournalKeys(database) {
 		if journal := d.edits.GetSession(key); journal != nil {
-			if member, _ := journal.FindMember(uid); member.Phase == editsession.Recovered {
+			if member, _ := journal.State().FindMember(uid); member.Phase == editsession.Recovered {
 				d.StepSession(journal, editsession.Event{Kind: editsession.Timeout, UID: uid, Hints: d.policy.AdviseMember(journal, uid)})
 			}
 		}
@@ -61,18 +61,18 @@ func (d *Driver) NotifySession(stepped *edits.Session, kind editsession.EventKin
 
 // ExpireMember follows the expiry of a member's timer. A user whose handle was lost in a failover has a lease term to return.
 func (d *Driver) ExpireMember(edited *edits.Session, uid uint32) {
-	timer, term := apppolicy.GetEvidence(edited).GetMemberTimer(uid), d.hub.GetShard(edited.Key.DirectoryID).Term().Duration
+	timer, term := apppolicy.GetEvidence(edited).GetMemberTimer(uid), d.hub.GetShard(edited.Key().DirectoryID).Term().Duration
 	idleTime := d.hints.MeasureIdleTime(timer, d.monitor.Now())
-	member, _ := edited.FindMember(uid)
-	isRemoved := edited.Content == editsession.Replacing && apppolicy.GetEvidence(edited).SaveTime() > 0 // in this primary term
+	member, _ := edited.State().FindMember(uid)
+	isRemoved := edited.State().Content == editsession.Replacing && apppolicy.GetEvidence(edited).SaveTime() > 0 // in this primary term
 	switch {
 	case isRemoved && member.Phase == editsession.Recovered && d.policy.IsSaveExpected(edited):
 		d.hints.Repeat(timer, idletime.Linger, d.monitor.Now())
 	case isRemoved: // nobody will reopen a name that has been removed
 		d.StepSession(edited, editsession.Event{Kind: editsession.Timeout, UID: uid, Hints: d.policy.AdviseMember(edited, uid)})
-	case edited.IsOpenBy(uid) && idleTime < term:
+	case edited.State().IsOpenBy(uid) && idleTime < term:
 		d.hints.Repeat(timer, max((term-idleTime).Truncate(time.Second), idletime.TickInterval), d.monitor.Now())
-	case edited.IsOpenBy(uid) && term == 0 && idleTime < defaultRecoveryTimeout:
+	case edited.State().IsOpenBy(uid) && term == 0 && idleTime < defaultRecoveryTimeout:
 		d.hints.Repeat(timer, idletime.Linger, d.monitor.Now())
 	default:
 		d.StepSession(edited, editsession.Event{Kind: editsession.Timeout, UID: uid, Hints: d.policy.AdviseMember(edited, uid)})
@@ -82,8 +82,8 @@ func (d *Driver) ExpireMember(edited *edits.Session, uid uint32) {
 // noteSessionStep records that an application has made a call in an edit session.
 func (d *Driver) noteSessionStep(edited *edits.Session) {
 	apppolicy.GetEvidence(edited).NoteActivity(d.monitor.Now())
-	d.leases.CountRecallStep(edited.Key)
-	d.sets.NoteSetStep(edited.Key)
+	d.leases.CountRecallStep(edited.Key())
+	d.sets.NoteSetStep(edited.Key())
 }
 
 // noteRecord precedes a record that puts inode under the name of an edit session, or removes the name if inode is nil.
@@ -93,7 +93,7 @@ func (d *Driver) noteRecord(edited *edits.Session, uid uint32, inode *api.Inode)
 	if event.IsDirectory = namespace.IsDirectory(inode); inode == nil {
 		event.Kind = editsession.Remove
 	}
-	event.IsLeaseValid = d.hub.GetShard(edited.Key.DirectoryID).IsTermValid() && d.leaseTable.GetFence(edited.Key) == edited.Fence
+	event.IsLeaseValid = d.hub.GetShard(edited.Key().DirectoryID).IsTermValid() && d.leaseTable.GetFence(edited.Key()) == edited.State().Fence
 	d.StepSession(edited, event)
 	d.noteSessionStep(edited)
 	d.sets.StartMemberProbe(edited)
@@ -102,14 +102,14 @@ func (d *Driver) noteRecord(edited *edits.Session, uid uint32, inode *api.Inode)
 
 // ReportUnlink precedes the record that deletes the name of an edit session.
 func (d *Driver) ReportUnlink(op *call.Operation, removed *edits.Session) {
-	d.finishOwnedDocument(op, removed.Key)
+	d.finishOwnedDocument(op, removed.Key())
 	d.policy.NoteNameRemoval(op, removed, nil, nil)
 }
 
 // ReportRename follows the records of a rename between two edit sessions. The destination is in directory.
 func (d *Driver) ReportRename(op *call.Operation, from, to *edits.Session, directory *nodes.Node) {
-	d.finishOwnedDocument(op, from.Key)
-	if d.policy.NoteRename(op, from, to, directory); !to.IsAuxiliary() {
+	d.finishOwnedDocument(op, from.Key())
+	if d.policy.NoteRename(op, from, to, directory); !to.State().IsAuxiliary() {
 		d.NotifySession(to, editsession.Replace, op.UID)
 	}
 }
@@ -138,7 +138,7 @@ func (d *Driver) SustainSessions(op *call.Operation, key namespace.Key) {
 func (d *Driver) SustainTargets(op *call.Operation, key namespace.Key) {
 	if temporary := d.hints.GetTemporary(key); temporary != nil && temporary.UID == op.UID {
 		d.BeginCalls(op, slices.DeleteFunc(d.edits.ListSessions(editsession.EditedBy(key.DirectoryID, op.UID)), func(edited *edits.Session) bool {
-			return edited.IsOpenBy(op.UID) || !temporary.MayReplace(edited.Key)
+			return edited.State().IsOpenBy(op.UID) || !temporary.MayReplace(edited.Key())
 		}))
 	}
 }
@@ -146,7 +146,7 @@ func (d *Driver) SustainTargets(op *call.Operation, key namespace.Key) {
 // BeginCalls keeps those of sessions that the user of op is a member of in use until op returns. It ignores nil.
 func (d *Driver) BeginCalls(op *call.Operation, sessions []*edits.Session) {
 	for _, own := range sessions {
-		if own != nil && own.HasMember(op.UID) && !op.EndsSessions && !slices.Contains(getPinnedSessions(op).sessions, own) {
+		if own != nil && own.State().HasMember(op.UID) && !op.EndsSessions && !slices.Contains(getPinnedSessions(op).sessions, own) {
 			d.NotifySession(own, editsession.BeginCall, op.UID)
 			getPinnedSessions(op).sessions = append(getPinnedSessions(op).sessions, own)
 		}

@@ -44,16 +44,16 @@ func (d *Driver) RecoverSessions() {
 
 // recoverSession completes a decoded edit session, and applies the failover to it.
 func (d *Driver) recoverSession(recovered *edits.Session) {
-	key, last := recovered.Key, d.log.GetLast(recovered.Key)
+	key, last := recovered.Key(), d.log.GetLast(recovered.Key())
 	if d.edits.CompleteSession(recovered); last != nil {
 		d.sets.StartMemberProbe(recovered)
 	}
 	d.observed.NoteLostHandles(recovered)
 	d.StepSession(recovered, editsession.Event{Kind: editsession.Failover, Hints: editsession.Hints{IsSaving: d.edits.IsMidSave(recovered)}})
-	if last == nil && recovered.Head.GetInode() == nil && (!recovered.IsPlaceholder() || recovered.Lease != editsession.Leased) {
+	if last == nil && recovered.Head().GetInode() == nil && (!recovered.IsPlaceholder() || recovered.State().Lease != editsession.Leased) {
 		d.EndSession(recovered) // it would hide a file that another office creates
 	} else if d.edits.GetSession(key) == recovered &&
-		(recovered.IsBranch() || slices.ContainsFunc(recovered.Members, func(member editsession.Member) bool { return member.HadOwnerFile })) {
+		(recovered.State().IsBranch() || slices.ContainsFunc(recovered.State().Members, func(member editsession.Member) bool { return member.HadOwnerFile })) {
 		d.edits.StoreSession(recovered)
 	}
 }

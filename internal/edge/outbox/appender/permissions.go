@@ -101,11 +101,11 @@ func (a *Appender) RestrictsEarlierVersions(name *call.Name, inside []*oplog.Rec
 // a new owner. If the opening must wait for revocations, the restriction gets a record of its own, which must not wait.
 // Nor may it wait for an earlier opening, so that takes effect only with this change.
 func (a *Appender) LogRestrictionFirst(session *edits.Session, directory *api.Inode) {
-	if !namespace.IsDirectory(directory) || access.IsWithin(a.tree.GetView(session.Key).Inode, directory) {
+	if !namespace.IsDirectory(directory) || access.IsWithin(a.tree.GetView(session.Key()).Inode, directory) {
 		return
 	}
-	a.log.CancelWidenings(session.Key, a.catalog.Get(session.Key).GetInode())
-	previous := a.tree.GetView(session.Key).Inode
+	a.log.CancelWidenings(session.Key(), a.catalog.Get(session.Key()).GetInode())
+	previous := a.tree.GetView(session.Key()).Inode
 	if access.IsWithin(previous, directory) || !access.WidensSearch([]*api.Inode{previous}, []*api.Inode{directory}) ||
 		len(a.leases.ListRevokingDirectories(previous.GetFileId())) == 0 {
 		return

@@ -90,9 +90,9 @@ func (o *Order) GuardsUncommittedSaves(held *leaseclient.Lease, sequence uint64)
 // isFinishedSave is false for a temporary file that is open, or that may replace a document which is. Any other commits within seconds.
 func (o *Order) isFinishedSave(record *oplog.Record) bool {
 	own := o.edits.GetSession(record.Key())
-	return !record.IsTemporary || (own == nil || !own.HasFileOpen()) && !o.log.GetLast(record.Key()).IsDeletion() &&
+	return !record.IsTemporary || (own == nil || !own.State().HasFileOpen()) && !o.log.GetLast(record.Key()).IsDeletion() &&
 		o.edits.FindSession(editsession.WithReplacement(record.Key()), func(removed *edits.Session) bool {
-			return removed.HasFileOpen() && o.edits.IsDocumentMissing(removed)
+			return removed.State().HasFileOpen() && o.edits.IsDocumentMissing(removed)
 		}) == nil
 }
 
@@ -119,7 +119,7 @@ func (o *Order) hasUncommittedSave(uid uint32, sequence uint64, isMatch func(*op
 	isHeldBack := func(record *oplog.Record) bool {
 		edited := o.edits.GetSession(record.Key())
 		return record.Mutation.GetSequence() >= endSequence ||
-			!record.Group().IsSealed && (edited != nil && edited.HasFileOpen() && record.Draft.GetSize() == 0 || o.policy.IsAwaitingApplication(record))
+			!record.Group().IsSealed && (edited != nil && edited.State().HasFileOpen() && record.Draft.GetSize() == 0 || o.policy.IsAwaitingApplication(record))
 	}
 	var canCommit func(*oplog.Group) bool
 	canCommit = func(group *oplog.Group) bool {

@@ -78,7 +78,7 @@ func (r *Rewriter) lockUnsentDirectory(op *call.Operation, names ...*call.Name) 
 	directoryID := r.tree.GetView(key).Inode.GetFileId()
 	findUser := func() *edits.Session {
 		return r.edits.FindSession(editsession.Beneath(directoryID), func(edited *edits.Session) bool {
-			return edited.HasFileOpen() || edited.User().GetUid() != op.UID && r.policy.IsInUse(edited)
+			return edited.State().HasFileOpen() || edited.User().GetUid() != op.UID && r.policy.IsInUse(edited)
 		})
 	}
 	isClaimed := func() bool {
@@ -99,7 +99,7 @@ func (r *Rewriter) lockUnsentDirectory(op *call.Operation, names ...*call.Name) 
 		r.lifecycle.EndSession(ended)
 	}
 	for _, name := range names {
-		if ended := r.edits.GetSession(name.Key); ended != nil && !ended.HasFileOpen() {
+		if ended := r.edits.GetSession(name.Key); ended != nil && !ended.State().HasFileOpen() {
 			r.lifecycle.EndSession(ended)
 		}
 	}

@@ -90,7 +90,7 @@ func (r *Revocations) commitRevocation(op *call.Operation, revocation *oplog.Rec
 	}
 	isHeldByHandle := func(record *oplog.Record) bool {
 		session := r.edits.GetSession(record.Key())
-		return record.IsDeletion() && session != nil && session.HasHandle() && r.lifecycle.IsCommitDeferred(record)
+		return record.IsDeletion() && session != nil && session.State().HasHandle() && r.lifecycle.IsCommitDeferred(record)
 	}
 	if isSettled() {
 		return nil

@@ -257,7 +257,7 @@ func (o *Opener) openForWriting(op *call.Operation, opened *nodes.Node, name *ca
 		kind = editsession.OpenToEdit
 	}
 	o.lifecycle.AttachHandle(writer, session, kind)
-	if shard := o.hub.GetShard(session.Key.DirectoryID); session.Lease == editsession.Leased && !shard.IsTermValid() && !shard.IsConnected() {
+	if shard := o.hub.GetShard(session.Key().DirectoryID); session.State().Lease == editsession.Leased && !shard.IsTermValid() && !shard.IsConnected() {
 		o.edits.MarkLost(session) // another office may have committed, and only a branch may show an older version to a writer
 	}
 	if isNewFile := o.policy.NoteWriteOpen(op, session, opened); isNewFile {

@@ -96,12 +96,12 @@ func (o *Opener) holdLease(op *call.Operation, reader *opens.Handle) (release fu
 func (o *Opener) checkBranchReader(op *call.Operation, reader *opens.Handle) error {
 	key := reader.Node().Key()
 	edited := o.edits.GetSession(key)
-	if !o.tree.IsOnBranch(key) && (edited == nil || !edited.IsBranch() && (edited.Fence == 0 || o.hub.GetShard(key.DirectoryID).IsTermValid())) {
+	if !o.tree.IsOnBranch(key) && (edited == nil || !edited.State().IsBranch() && (edited.State().Fence == 0 || o.hub.GetShard(key.DirectoryID).IsTermValid())) {
 		return nil
 	}
 	if edited == nil {
 		return &filesystem.BusyError{}
-	} else if !edited.HasMember(op.UID) || !edited.HasWriterOf(reader.Client()) && apppolicy.GetEvidence(edited).Editor() != reader.Client() {
+	} else if !edited.State().HasMember(op.UID) || !edited.HasWriterOf(reader.Client()) && apppolicy.GetEvidence(edited).Editor() != reader.Client() {
 		return &filesystem.BusyError{Refusal: edited.NewRefusal()}
 	}
 	return nil

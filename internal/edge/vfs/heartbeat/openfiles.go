@@ -16,7 +16,7 @@ func (r *Renewer) updateOpenFiles(shard *hubsession.Shard) {
 	if shard.NeedsOpenFileList() {
 		keys = slices.DeleteFunc(r.readerLocks.ListLockedKeys(), func(key namespace.Key) bool { return r.hub.GetShard(key.DirectoryID) != shard })
 		for open := range r.edits.SelectSessions(editsession.EditedInShard(shard.Index())) {
-			keys = append(keys, open.Key)
+			keys = append(keys, open.Key())
 		}
 	}
 	slices.SortFunc(keys, namespace.Key.Compare)
@@ -41,7 +41,7 @@ func (r *Renewer) describeOpenFile(key namespace.Key) hubsession.OpenFileState {
 	if open != nil && open.IsEdited() && r.policy.IsInUse(open) {
 		refusal = open.NewRefusal()
 	}
-	state := hubsession.OpenFileState{Key: key, IsStable: open == nil && refusal == nil || open != nil && open.HasFileOpen() && !open.IsTemporary()}
+	state := hubsession.OpenFileState{Key: key, IsStable: open == nil && refusal == nil || open != nil && open.State().HasFileOpen() && !open.State().IsTemporary()}
 	if refusal != nil {
 		state.File = &api.OpenFile{Key: key.Encode(), User: refusal.GetUser(), OpenTime: refusal.GetOpenTime(), FileDirectoryId: fileKey.DirectoryID,
 			FileSpelling: fileSpelling}

@@ -34,20 +34,20 @@ func (l *Locker) followsBranch(op *call.Operation, name *call.Name) (bool, error
 	own := l.edits.GetSession(name.Key)
 	// An SMB client reopens its lost handles without telling its application, whose writes must not land on another set.
 	beginsNewEdit := func(lost *edits.Session) bool {
-		return op.ReadsContent && lost.IsOnlyRecoveredBy(op.UID) && (!op.IsRemote || !lost.Members[0].HadShareMode)
+		return op.ReadsContent && lost.IsOnlyRecoveredBy(op.UID) && (!op.IsRemote || !lost.State().Members[0].HadShareMode)
 	}
 	isNewEdit := own != nil && beginsNewEdit(own)
 	isFirstLoad := op.ReadsContent && own == nil || isNewEdit
 	sessions := l.sets.ListBranchSessions(branch)
-	if op.ReadsContent && own != nil && own.HasHandle() && !slices.ContainsFunc(sessions, func(edited *edits.Session) bool { return edited.HasWriterOf(op.Client) }) {
+	if op.ReadsContent && own != nil && own.State().HasHandle() && !slices.ContainsFunc(sessions, func(edited *edits.Session) bool { return edited.HasWriterOf(op.Client) }) {
 		return false, nil // a second program begins a new edit, so the rule for a single document applies
 	}
 	for _, edited := range sessions {
-		member, isMember := edited.FindMember(op.UID)
+		member, isMember := edited.State().FindMember(op.UID)
 		mayLoad := member.Phase == editsession.Open || edited.IsLastSaver(op.UID, op.Client)
 		isOwn, isInUse := isMember && (mayLoad || !isFirstLoad) || name.Intent == call.IntentAttributes, l.policy.IsInUse(edited)
 		switch {
-		case edited.Key == name.Key:
+		case edited.Key() == name.Key:
 		case isOwn && (isInUse || !branch.WasClosed(name.Key.Name) && l.edits.GetSession(name.Key) == nil && l.log.GetLast(name.Key) == nil):
 			return true, nil
 		case edited.IsOnlyRecoveredBy(op.UID) && (isNewEdit || own == nil && beginsNewEdit(edited)) &&
@@ -84,11 +84,11 @@ func (l *Locker) classifyName(op *call.Operation, name *call.Name) (needsNoLease
 		// Its creation must succeed in one office only. The lease has usually come with the document's.
 		name.Role = editsession.Companion
 		l.edits.UpdateLoss(document)
-		return !isNewFile || document.IsBranch(), nil
-	case document != nil && document.HasMember(op.UID) && name.Intent != call.IntentOpen:
+		return !isNewFile || document.State().IsBranch(), nil
+	case document != nil && document.State().HasMember(op.UID) && name.Intent != call.IntentOpen:
 		name.Role = editsession.Companion
 		// Another office may be editing the backup. Its lease has usually come with the document's.
-		if l.edits.UpdateLoss(document); l.tree.GetLiveInode(key) != nil && l.leases.CoverName(key) == nil && !document.IsBranch() {
+		if l.edits.UpdateLoss(document); l.tree.GetLiveInode(key) != nil && l.leases.CoverName(key) == nil && !document.State().IsBranch() {
 			return false, nil
 		}
 	case l.edits.IsUnpublishedTemporary(key) || isNewFile && l.edits.GetSession(key) == nil && l.edits.IsTemporaryName(op.UID, key):
@@ -107,7 +107,7 @@ func (l *Locker) requestAdmission(op *call.Operation, name *call.Name) (isAdmitt
 			return true
 		}
 		name.FollowsSaveStep = name.FollowsSaveStep || name.Intent == call.IntentOpen && l.policy.FollowsSaveStep(op, edited)
-		if l.edits.UpdateLoss(edited); edited.IsBranch() && edited.IsPlaceholder() {
+		if l.edits.UpdateLoss(edited); edited.State().IsBranch() && edited.IsPlaceholder() {
 			l.lifecycle.EndSession(edited)
 		}
 		switch {
@@ -117,7 +117,7 @@ func (l *Locker) requestAdmission(op *call.Operation, name *call.Name) (isAdmitt
 			return name.FollowsSaveStep || !shard.MayHaveExpired() || !edited.HasWriterOf(op.Client) ||
 				!edited.IsBeingReleased() && (!l.edits.IsBeingClosed(edited) || l.monitor.Now()-op.Start > edits.MaxHandOffDelay)
 		}
-		return !edited.IsBranch() || shard.IsOpen() && (!l.edits.IsBeingClosed(edited) || l.monitor.Now()-op.Start > ReleaseGrace)
+		return !edited.State().IsBranch() || shard.IsOpen() && (!l.edits.IsBeingClosed(edited) || l.monitor.Now()-op.Start > ReleaseGrace)
 	}); err != nil {
 		return false, err
 	}
@@ -133,17 +133,17 @@ func (l *Locker) requestAdmission(op *call.Operation, name *call.Name) (isAdmitt
 		isOnBranch, _ := l.followsBranch(op, name) // LockName reports a refusal
 		event = l.newOpenRequest(op, edited, name.FollowsSaveStep || isOnBranch)
 		// A restored hub renews the term of an office before it serves it.
-		event.MayBeExpired = !event.IsConnected && (shard.MayHaveExpired() || shard.HasListedLeases() && l.leaseTable.GetFence(name.Key) != edited.Fence)
-		event.IsLatest = edited.IsBranch() && l.edits.IsDescendedFrom(edited, l.catalog.Get(name.Key))
+		event.MayBeExpired = !event.IsConnected && (shard.MayHaveExpired() || shard.HasListedLeases() && l.leaseTable.GetFence(name.Key) != edited.State().Fence)
+		event.IsLatest = edited.State().IsBranch() && l.edits.IsDescendedFrom(edited, l.catalog.Get(name.Key))
 	}
 	switch l.lifecycle.StepSession(edited, event) {
 	case editsession.Refuse:
 		return false, &filesystem.BusyError{Refusal: edited.NewRefusal()}
 	case editsession.Admit:
-		if edited.IsBranch() && name.Intent == call.IntentOpen && edited.IsUnconfirmed(op.UID) {
+		if edited.State().IsBranch() && name.Intent == call.IntentOpen && edited.IsUnconfirmed(op.UID) {
 			return false, &filesystem.BusyError{Refusal: edited.NewRefusal()}
 		}
-		name.Role = edited.Role
+		name.Role = edited.State().Role
 		return true, nil
 	}
 	return false, nil
@@ -152,7 +152,7 @@ func (l *Locker) requestAdmission(op *call.Operation, name *call.Name) (isAdmitt
 // newOpenRequest returns the event for a write-open of edited by op.
 func (l *Locker) newOpenRequest(op *call.Operation, edited *edits.Session, followsSaveStep bool) editsession.Event {
 	request := editsession.Event{Kind: editsession.RequestOpen, UID: op.UID, Hints: l.policy.AdviseSession(edited)}
-	request.IsConnected, request.HasClientHandle = l.hub.GetShard(edited.Key.DirectoryID).IsConnected(), edited.HasWriterOf(op.Client)
+	request.IsConnected, request.HasClientHandle = l.hub.GetShard(edited.Key().DirectoryID).IsConnected(), edited.HasWriterOf(op.Client)
 	request.FollowsSaveStep = followsSaveStep
 	return request
 }
@@ -160,18 +160,18 @@ func (l *Locker) newOpenRequest(op *call.Operation, edited *edits.Session, follo
 // lockWhileCutOff lets open edit sessions keep saving, and new names be created provisionally.
 func (l *Locker) lockWhileCutOff(op *call.Operation, name *call.Name) error {
 	session := l.edits.GetSession(name.Key)
-	mayContinue := session != nil && session.HasMember(op.UID) && !session.IsUnconfirmed(op.UID)
+	mayContinue := session != nil && session.State().HasMember(op.UID) && !session.IsUnconfirmed(op.UID)
 	if mayContinue && name.Intent == call.IntentOpen &&
-		(l.hub.GetShard(name.Key.DirectoryID).MayHaveExpired() || name.IsTermUnconfirmed && !session.IsOpenBy(op.UID)) {
+		(l.hub.GetShard(name.Key.DirectoryID).MayHaveExpired() || name.IsTermUnconfirmed && !session.State().IsOpenBy(op.UID)) {
 		request := l.newOpenRequest(op, session, name.FollowsSaveStep || l.policy.FollowsSaveStep(op, session))
 		request.IsConnected = false // the call has failed to reach the hub, so another office may have committed
-		mayContinue = session.MayReopen(request)
+		mayContinue = session.State().MayReopen(request)
 	}
 	switch {
 	case mayContinue, name.Role != editsession.Document && !l.isForeignOwnerFile(name):
 	case l.policy.MayChangeAsBackup(op, name):
 		name.IsBackup = true
-	case !l.tree.IsProvisional(name.Key) || session != nil && session.Fence != 0:
+	case !l.tree.IsProvisional(name.Key) || session != nil && session.State().Fence != 0:
 		return l.findCutOffCause(name.Key)
 	default:
 		// An expired lease on the absent name must not make the new file look leased.

@@ -21,8 +21,8 @@ func (l *Locker) CommitName(op *call.Operation, key namespace.Key) error {
 	isUnused := func() bool {
 		session := l.edits.GetSession(key)
 		// The user's own directory operation is no step of a save, whatever the hints say.
-		if session != nil && len(session.Members) == 1 && session.HasMember(op.UID) && !session.HasFileOpen() &&
-			session.Members[0].CallCount == 0 && l.nameLocks.CountNameLocks(key) == 0 {
+		if session != nil && len(session.State().Members) == 1 && session.State().HasMember(op.UID) && !session.State().HasFileOpen() &&
+			session.State().Members[0].CallCount == 0 && l.nameLocks.CountNameLocks(key) == 0 {
 			l.lifecycle.EndSession(session)
 			return true
 		}
@@ -99,7 +99,7 @@ func (r *Resolver) sealGroupHeldByCaller(op *call.Operation, key namespace.Key) 
 	last := r.log.GetLast(key)
 	if last != nil && slices.ContainsFunc(last.Group().Records, func(record *oplog.Record) bool {
 		holder := r.edits.GetSession(record.Key())
-		return record.IsDeletion() && record.Key() != key && holder != nil && holder.HasMember(op.UID)
+		return record.IsDeletion() && record.Key() != key && holder != nil && holder.State().HasMember(op.UID)
 	}) {
 		r.log.Seal(last.Group())
 	}

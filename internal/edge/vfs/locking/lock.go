@@ -153,7 +153,7 @@ func (l *Locker) unlockLastName(op *call.Operation) {
 	key := l.nameLocks.RemoveLastNameLock(op)
 	l.notifier.InvalidateLocalChange(op, key)
 	l.leases.NoteUnlock(key)
-	if left := l.edits.GetSession(key); left != nil && len(left.Members) == 0 && l.nameLocks.CountNameLocks(key) == 0 {
+	if left := l.edits.GetSession(key); left != nil && len(left.State().Members) == 0 && l.nameLocks.CountNameLocks(key) == 0 {
 		l.lifecycle.EndSession(left)
 	}
 	if l.leases.GetRecall(key) != nil {
@@ -239,7 +239,7 @@ func (l *Locker) LockName(op *call.Operation, name *call.Name) error {
 			err = l.acquirer.AcquireForUser(op, key)
 			isGranted = err == nil
 		}
-		if session := l.edits.GetSession(key); call.IsRefusal(err) && session != nil && session.HasMember(op.UID) && (!name.WasBranch || !session.IsBranch()) {
+		if session := l.edits.GetSession(key); call.IsRefusal(err) && session != nil && session.State().HasMember(op.UID) && (!name.WasBranch || !session.State().IsBranch()) {
 			l.edits.MarkLost(session) // the name went to another office during the wait
 			continue
 		}

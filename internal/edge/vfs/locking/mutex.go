@@ -62,7 +62,7 @@ func (l *Locker) AcquirePredictableName(op *call.Operation, name *call.Name, fla
 		return nil
 	}
 	l.lifecycle.BeginCalls(op, slices.DeleteFunc(l.edits.ListSessions(editsession.EditedBy(name.Key.DirectoryID, op.UID)), func(edited *edits.Session) bool {
-		return edited.IsOpenBy(op.UID) || apppolicy.GetEvidence(edited).Editor() != op.Client // the new file may replace a document that its client has closed
+		return edited.State().IsOpenBy(op.UID) || apppolicy.GetEvidence(edited).Editor() != op.Client // the new file may replace a document that its client has closed
 	}))
 	l.lifecycle.SustainTargets(op, name.Key)
 	return l.acquirer.AcquireUnlessCutOff(op, name.Key)
@@ -95,7 +95,7 @@ func (l *Locker) lockSet(op *call.Operation, name *call.Name) error {
 		err = l.acquirer.WaitForChildLeases(op, leaseKey)
 	}
 	isCutOff := errors.Is(err, filesystem.ErrCutOff)
-	if edited := l.edits.GetSession(name.Key); edited != nil && edited.HasMember(op.UID) && l.policy.IsInUse(edited) && (isCutOff || call.IsRefusal(err)) {
+	if edited := l.edits.GetSession(name.Key); edited != nil && edited.State().HasMember(op.UID) && l.policy.IsInUse(edited) && (isCutOff || call.IsRefusal(err)) {
 		return nil // an edit that began without the lease of its set continues under its own fence
 	}
 	if isCutOff && (leaseKey.DirectoryID == name.Key.DirectoryID || set.IsAdded) {

@@ -126,7 +126,7 @@ func (r *Resolver) ResolveName(op *call.Operation, parent filesystem.NodeID, spe
 // resolveKey may block. A stale hit is corrected by the grant of a write-open, but nothing corrects a
 // stale miss, so a miss is answered locally only while the hub would have announced the name first.
 func (r *Resolver) resolveKey(op *call.Operation, directory *nodes.Node, key namespace.Key) error {
-	if lost := r.edits.GetSession(key); lost != nil && lost.IsBranch() && lost.IsPlaceholder() && r.nameLocks.CountNameLocks(key) == 0 {
+	if lost := r.edits.GetSession(key); lost != nil && lost.State().IsBranch() && lost.IsPlaceholder() && r.nameLocks.CountNameLocks(key) == 0 {
 		r.lifecycle.EndSession(lost) // the branch of its file set would hide another office's file
 	}
 	if edited := r.edits.GetSession(key); edited != nil && !edited.IsPlaceholder() || r.log.GetLast(key) != nil {

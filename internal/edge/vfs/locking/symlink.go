@@ -18,7 +18,7 @@ import (
 // verifySymlinks may block. It refuses a change of name unless the symlinks on its path are known to be current,
 // or its user is editing the file already. It returns ErrStale if one has changed.
 func (r *Resolver) verifySymlinks(op *call.Operation, name *call.Name) error {
-	if edited := r.edits.GetSession(name.Key); len(op.Symlinks) == 0 || name.Directory == nil || edited != nil && edited.HasMember(op.UID) ||
+	if edited := r.edits.GetSession(name.Key); len(op.Symlinks) == 0 || name.Directory == nil || edited != nil && edited.State().HasMember(op.UID) ||
 		r.edits.IsPartOfSave(op.UID, name.Key) {
 		return nil
 	}

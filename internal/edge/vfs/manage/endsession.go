@@ -23,9 +23,9 @@ func (m *Manager) EndSession(key *api.Key) error {
 		members := m.sets.ListSessionsOfSameEdit(edited)
 		var orphans []*nodes.Node
 		for _, member := range members {
-			for _, key := range append(m.edits.ListCompanionKeys(member.Key), member.Key) {
-				if ended := m.edits.GetSession(key); ended != nil && (key == member.Key || ended.IsCompanion()) {
-					if linked := m.nodes.GetLinked(key); key == member.Key && linked != nil && len(opens.ListWriters(linked)) > 0 {
+			for _, key := range append(m.edits.ListCompanionKeys(member.Key()), member.Key()) {
+				if ended := m.edits.GetSession(key); ended != nil && (key == member.Key() || ended.State().IsCompanion()) {
+					if linked := m.nodes.GetLinked(key); key == member.Key() && linked != nil && len(opens.ListWriters(linked)) > 0 {
 						orphans = append(orphans, linked)
 					}
 					m.saver.OrphanWriters(ended)
@@ -35,7 +35,7 @@ func (m *Manager) EndSession(key *api.Key) error {
 		}
 		m.loadedSets.JoinOrphans(orphans...)
 		m.loadedSets.AddEndedWriters(orphans)
-		m.readerLocks.EndReaderLocks(edited.Key)
+		m.readerLocks.EndReaderLocks(edited.Key())
 		return nil
 	})
 }

@@ -79,10 +79,10 @@ func (m *Manager) ReturnLeases(timeout time.Duration) error {
 	return m.runner.Run(filesystem.Caller{}, func(*call.Operation) error {
 		for _, session := range m.edits.ListSessions(editsession.All()) {
 			// A failover between a close and its release leaves a lock that no client will reopen.
-			if session.HasFileOpen() && !session.HasHandle() && session.Content == editsession.Intact {
+			if session.State().HasFileOpen() && !session.State().HasHandle() && session.State().Content == editsession.Intact {
 				m.lifecycle.EndSession(session)
 			}
-			m.lifecycle.EndSessionIfUnused(session.Key)
+			m.lifecycle.EndSessionIfUnused(session.Key())
 		}
 		var idle []leaseclient.Ref
 		for _, held := range m.leaseTable.Select(func(held *leaseclient.Lease) bool { return m.idleLeases.IsNameIdle(held.Key) }) {

@@ -81,7 +81,7 @@ func (s *StatusReader) ListSessionContents() (contents []*api.Content) {
 	s.monitor.Lock()
 	defer s.monitor.Unlock()
 	for _, open := range s.edits.ListSessions(editsession.All()) {
-		if head := open.Head.GetInode().GetContent(); head.GetSize() > 0 {
+		if head := open.Head().GetInode().GetContent(); head.GetSize() > 0 {
 			contents = append(contents, head)
 		}
 	}
@@ -113,7 +113,7 @@ func (s *StatusReader) computeLabel(labeled *nodes.Node) filesystem.Label {
 	}
 	if session := s.edits.GetSession(labeled.Key()); session != nil {
 		s.edits.UpdateLoss(session)
-		label.IsBranch = session.IsBranch()
+		label.IsBranch = session.State().IsBranch()
 	}
 	label.IsUncommitted = working.ActiveWriteCount() > 0 || working.HasUnpublishedChanges() || s.log.GetLast(labeled.Key()) != nil
 	shard := s.hub.GetShard(labeled.Key().DirectoryID)
@@ -168,12 +168,12 @@ func (s *StatusReader) GetStatus() filesystem.Status {
 		open = slices.AppendSeq(open, s.edits.SelectSessions(editsession.EditedInShard(shard.Index())))
 	}
 	open = slices.DeleteFunc(open, func(edited *edits.Session) bool { return !s.policy.IsInUse(edited) })
-	slices.SortFunc(open, func(a, b *edits.Session) int { return a.Key.Compare(b.Key) })
+	slices.SortFunc(open, func(a, b *edits.Session) int { return a.Key().Compare(b.Key()) })
 	for _, session := range open {
 		s.edits.UpdateLoss(session)
 		status.OpenFiles = append(status.OpenFiles, filesystem.OpenFile{
-			Key: session.Key.Encode(), Path: session.Path, User: session.User(), OpenTime: time.Unix(0,
-				session.OpenTime()), Fence: session.Fence, IsBranch: session.IsBranch(),
+			Key: session.Key().Encode(), Path: session.Path(), User: session.User(), OpenTime: time.Unix(0,
+				session.OpenTime()), Fence: session.State().Fence, IsBranch: session.State().IsBranch(),
 		})
 	}
 	status.OpenFiles = append(status.OpenFiles, s.readerLocks.DescribeReaderLocks()...)
@@ -234,8 +234,8 @@ func (s *StatusReader) WaitCurrent(timeout time.Duration) error {
 		}
 		// A session that lingers after its close would still show its own version.
 		for _, session := range s.edits.ListSessions(editsession.All()) {
-			if !session.HasFileOpen() && (session.IsBranch() || session.Head.GetVersionId() != s.catalog.Get(session.Key).GetVersionId()) {
-				s.lifecycle.EndSessionIfUnused(session.Key)
+			if !session.State().HasFileOpen() && (session.State().IsBranch() || session.Head().GetVersionId() != s.catalog.Get(session.Key()).GetVersionId()) {
+				s.lifecycle.EndSessionIfUnused(session.Key())
 			}
 		}
 		s.monitor.Sleep(filesystem.CacheLifetime + nodes.CacheGranularity)

@@ -167,7 +167,7 @@ func (o *Operations) Unlink(caller filesystem.Caller, parent filesystem.NodeID, 
 		}
 		record.Mutation.Client = uint64(op.Client)
 		o.ordering.OrderObjectDeletion(op.UID, name)
-		record.DiscardsPrevious = record.Mutation.Replaced == nil && (session.IsTemporary() || session.IsCompanion() && o.config.Patterns.IsOwnerFile(name.Key.Name))
+		record.DiscardsPrevious = record.Mutation.Replaced == nil && (session.State().IsTemporary() || session.State().IsCompanion() && o.config.Patterns.IsOwnerFile(name.Key.Name))
 		return o.saver.FinishNameChange(op, change, o.appender.AppendRecords([]*oplog.Record{record}, false))
 	})
 }

@@ -140,7 +140,7 @@ func (r *Renamer) moveFile(op *call.Operation, source, destination *call.Name) (
 	r.markers.ForgetDiscardedSave(records.WriterKey{Key: source.Key, UID: op.UID})
 	r.saver.DisplaceName(op, destination, to, true)
 	r.saver.NoteRemoval(source, from)
-	completesSave := to.Replaced() == nil && !to.IsAuxiliary() && r.policy.IsOwnNewFile(op, source)
+	completesSave := to.Replaced() == nil && !to.State().IsAuxiliary() && r.policy.IsOwnNewFile(op, source)
 	removed, replaced := r.judge.JudgeRename(op, source, destination, moved, inode)
 	if to.Replaced().GetKind() == api.Kind_KIND_FILE && r.policy.IsOwnTemporaryFile(op.UID, from, inode) {
 		inode.BirthTime = to.Replaced().GetBirthTime() // as on NTFS
@@ -148,7 +148,7 @@ func (r *Renamer) moveFile(op *call.Operation, source, destination *call.Name) (
 	r.tree.LinkNode(moved, destination.Directory, destination.Key)
 	for _, writer := range opens.ListWriters(moved) {
 		r.lifecycle.AttachHandle(writer, to, editsession.OpenToWrite)
-		if from.IsTemporary() { // it is the document now, and no longer a temporary file that is open
+		if from.State().IsTemporary() { // it is the document now, and no longer a temporary file that is open
 			r.lifecycle.ReleaseSession(from, writer)
 		}
 	}
@@ -160,12 +160,12 @@ func (r *Renamer) moveFile(op *call.Operation, source, destination *call.Name) (
 	isBackup := r.config.Patterns.IsBackup(destination.Key.Name, source.Key.Name) && !r.config.Patterns.IsTemporary(source.Key.Name)
 	mayEndExchange := current.Inode.GetSourceDirectoryId() != "" // the hub follows the document through this version
 	// The next file under the old name keeps a version that was removed without proof, so the hub must have that.
-	isNew := last != nil && !last.Group().IsSealed && !to.IsCompanion() && removed == nil &&
-		(from.IsTemporary() || !isBackup && last.Mutation.GetBaseVersionId() == "" && last.Mutation.GetEditSessionId() == from.ID() && !mayEndExchange)
-	removal.DiscardsPrevious = isNew && (from.IsTemporary() || !r.appender.FollowsDeletedDocument(source.Key))
+	isNew := last != nil && !last.Group().IsSealed && !to.State().IsCompanion() && removed == nil &&
+		(from.State().IsTemporary() || !isBackup && last.Mutation.GetBaseVersionId() == "" && last.Mutation.GetEditSessionId() == from.ID() && !mayEndExchange)
+	removal.DiscardsPrevious = isNew && (from.State().IsTemporary() || !r.appender.FollowsDeletedDocument(source.Key))
 	r.appender.SetOrigin(removal, placement)
 	r.appender.MarkPrivateDirectories(removal, placement, source.Directory, destination.Directory, current.Inode)
-	if completesSave && !isBackup || isNew || to.Replaced() != nil || from.IsBranch() && !to.IsTemporary() {
+	if completesSave && !isBackup || isNew || to.Replaced() != nil || from.State().IsBranch() && !to.State().IsTemporary() {
 		r.edits.MarkAsSave(placement, to, op.Client, replaced != nil)
 	}
 	removal.Mutation.Client, placement.Mutation.Client = uint64(op.Client), uint64(op.Client)

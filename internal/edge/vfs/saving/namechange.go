@@ -174,7 +174,7 @@ func (s *Saver) DisplaceName(op *call.Operation, name *call.Name, session *edits
 // NoteRemoval precedes the record that takes its file from name.
 func (s *Saver) NoteRemoval(name *call.Name, session *edits.Session) {
 	s.ordering.EndCriticalSection(name.Key)
-	if inode := s.tree.GetView(name.Key).Inode; inode != nil && !session.IsTemporary() && !session.IsCompanion() {
+	if inode := s.tree.GetView(name.Key).Inode; inode != nil && !session.State().IsTemporary() && !session.State().IsCompanion() {
 		session.SetReplaced(inode)
 	}
 }

@@ -31,15 +31,15 @@ func (s *Saver) PublishNewFile(joined *edits.Session) {
 	file := attachment.Get[newFile](joined.Attachments())
 	user, created := file.user, file.node
 	working := workingcopy.Get(created)
-	isUnpublished := s.nodes.GetLinked(joined.Key) == created && len(opens.ListWriters(created)) > opens.CountReleasingWriters(created) && created.VersionID() == ""
+	isUnpublished := s.nodes.GetLinked(joined.Key()) == created && len(opens.ListWriters(created)) > opens.CountReleasingWriters(created) && created.VersionID() == ""
 	switch {
 	case !isUnpublished || working.Failure() != nil || working.IsTorn() || created.File().Size() > apppolicy.MaxLockFileBytes:
-	case joined.IsCompanion() && s.edits.IsOwnerFileInUse(joined.Key):
+	case joined.State().IsCompanion() && s.edits.IsOwnerFileInUse(joined.Key()):
 		s.publishOwnerFileSoon(created)
-	case s.config.Patterns.IsLockFile(joined.Key.Name) && !s.config.Patterns.IsOwnerFile(joined.Key.Name) && s.edits.IsEditingBeside(user.GetUid(), joined.Key):
+	case s.config.Patterns.IsLockFile(joined.Key().Name) && !s.config.Patterns.IsOwnerFile(joined.Key().Name) && s.edits.IsEditingBeside(user.GetUid(), joined.Key()):
 		s.publishOwnerFileSoon(created)
 	case s.edits.IsDocumentMissing(joined): // the file replaces a document, which must not become empty
-	case working.IsSaving() || working.ActiveWriteCount() > 0 || s.policy.IsBesideClosedSave(joined.Key, user.GetUid()):
+	case working.IsSaving() || working.ActiveWriteCount() > 0 || s.policy.IsBesideClosedSave(joined.Key(), user.GetUid()):
 		s.policy.RepeatPublicationTimer(joined)
 	case working.FlushRecord() != nil:
 		s.flushes.PublishFlushed(created)

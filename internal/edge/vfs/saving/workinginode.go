@@ -133,7 +133,7 @@ func (s *Saver) appendSavedState(session *edits.Session, user *api.User, changed
 }
 
 func (s *Saver) newSavedStateRecord(session *edits.Session, user *api.User, changed *nodes.Node, inode *api.Inode, draft *api.Draft) *oplog.Record {
-	if last := s.log.GetLast(session.Key); last != nil && last.Draft.GetSize() > 0 {
+	if last := s.log.GetLast(session.Key()); last != nil && last.Draft.GetSize() > 0 {
 		last.MayBeCopied = true // the save in progress may name it as the version that it replaces
 	}
 	record := s.lifecycle.NewRecord(session, user, inode, draft)

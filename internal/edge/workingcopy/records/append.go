@@ -12,11 +12,11 @@ import (
 func (c *Checkpoints) promoteCheckpoint(written *nodes.Node, record *oplog.Record) {
 	working := workingcopy.Get(written)
 	edited, mutation := c.edits.GetSession(written.Key()), record.Mutation
-	if edited == nil || edited.Role != editsession.Document || !working.HasOnlyAppends() || working.FlushRecord() != nil || working.IsSaving() {
+	if edited == nil || edited.State().Role != editsession.Document || !working.HasOnlyAppends() || working.FlushRecord() != nil || working.IsSaving() {
 		return
 	}
-	mutation.Mode, mutation.Fence, mutation.BaseVersionId = api.Mutation_NORMAL, edited.Fence, c.tree.GetView(written.Key()).VersionID
-	if edited.IsBranch() {
+	mutation.Mode, mutation.Fence, mutation.BaseVersionId = api.Mutation_NORMAL, edited.State().Fence, c.tree.GetView(written.Key()).VersionID
+	if edited.State().IsBranch() {
 		mutation.Mode = api.Mutation_BRANCH
 	}
 	mutation.Client, mutation.Inode.Backup, record.SessionOpenTime = uint64(working.EditorClient()), false, edited.OpenTime()
