@@ -3048,7 +3048,7 @@ type FileSet struct {
 	Tree             *DocumentTree `protobuf:"bytes,11,opt,name=tree,proto3" json:"tree,omitempty"`                                                        // of a document directory that has a branch
 	IsSparse         bool          `protobuf:"varint,12,opt,name=is_sparse,json=isSparse,proto3" json:"is_sparse,omitempty"`                               // members omits files that the office had, so another office's deletion after feed_position counts too
 	RequiresTree     bool          `protobuf:"varint,13,opt,name=requires_tree,json=requiresTree,proto3" json:"requires_tree,omitempty"`                   // with if_stale: if the set counts and its document has other directories, the request fails with STALE_FENCE
-	// Only with a witnessed_position, and without a stem. The hub gives each its name, and any other subdirectory a conflict name.
+	// Only with a cached_commit_position, and without a stem. The hub gives each its name, and any other subdirectory a conflict name.
 	Subdirectories *SubdirectoryList `protobuf:"bytes,14,opt,name=subdirectories,proto3" json:"subdirectories,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -3521,10 +3521,10 @@ type Mutation struct {
 	Revision uint32 `protobuf:"varint,44,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Only in the log entries of format 5 and earlier: the mutation is a head that another office committed at this feed position, and that a restore may have lost.
 	// Its group has only such mutations, and changes no head unless it is resent and trusted. Its file sets have all the names that exist.
-	WitnessedPosition uint64 `protobuf:"varint,45,opt,name=witnessed_position,json=witnessedPosition,proto3" json:"witnessed_position,omitempty"`
-	// With witnessed_position, trusted or not: the name has at least directory_generation, and inode, if set, is a directory that
+	CachedCommitPosition uint64 `protobuf:"varint,45,opt,name=cached_commit_position,json=cachedCommitPosition,proto3" json:"cached_commit_position,omitempty"`
+	// With cached_commit_position, trusted or not: the name has at least directory_generation, and inode, if set, is a directory that
 	// was moved here. The hub links that directory if it has no link and has not been removed.
-	WitnessesMove bool `protobuf:"varint,46,opt,name=witnesses_move,json=witnessesMove,proto3" json:"witnesses_move,omitempty"`
+	HasCachedMove bool `protobuf:"varint,46,opt,name=has_cached_move,json=hasCachedMove,proto3" json:"has_cached_move,omitempty"`
 	// The renames from and to this name since the base, in order. The group has both halves of each.
 	Moves       []*Move `protobuf:"bytes,72,rep,name=moves,proto3" json:"moves,omitempty"`
 	IsWholeSave bool    `protobuf:"varint,80,opt,name=is_whole_save,json=isWholeSave,proto3" json:"is_whole_save,omitempty"` // the filer has every byte, so the hub takes none of the chunks on trust
@@ -3763,16 +3763,16 @@ func (x *Mutation) GetRevision() uint32 {
 	return 0
 }
 
-func (x *Mutation) GetWitnessedPosition() uint64 {
+func (x *Mutation) GetCachedCommitPosition() uint64 {
 	if x != nil {
-		return x.WitnessedPosition
+		return x.CachedCommitPosition
 	}
 	return 0
 }
 
-func (x *Mutation) GetWitnessesMove() bool {
+func (x *Mutation) GetHasCachedMove() bool {
 	if x != nil {
-		return x.WitnessesMove
+		return x.HasCachedMove
 	}
 	return false
 }
@@ -6291,7 +6291,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12%\n" +
 	"\x0erequires_order\x18\x03 \x01(\bR\rrequiresOrder\x12$\n" +
-	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xfc\r\n" +
+	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\x84\x0e\n" +
 	"\bMutation\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12&\n" +
@@ -6324,9 +6324,9 @@ const file_hub_proto_rawDesc = "" +
 	"\x0eflush_sequence\x18* \x01(\x04R\rflushSequence\x12 \n" +
 	"\fmust_be_kept\x18+ \x01(\bR\n" +
 	"mustBeKept\x12\x1a\n" +
-	"\brevision\x18, \x01(\rR\brevision\x12-\n" +
-	"\x12witnessed_position\x18- \x01(\x04R\x11witnessedPosition\x12%\n" +
-	"\x0ewitnesses_move\x18. \x01(\bR\rwitnessesMove\x12#\n" +
+	"\brevision\x18, \x01(\rR\brevision\x124\n" +
+	"\x16cached_commit_position\x18- \x01(\x04R\x14cachedCommitPosition\x12&\n" +
+	"\x0fhas_cached_move\x18. \x01(\bR\rhasCachedMove\x12#\n" +
 	"\x05moves\x18H \x03(\v2\r.leasefs.MoveR\x05moves\x12\"\n" +
 	"\ris_whole_save\x18P \x01(\bR\visWholeSave\x12&\n" +
 	"\x0eepoch_position\x18\x96\x01 \x01(\x04R\repochPosition\x124\n" +

@@ -159,7 +159,7 @@ type PairHistory struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Stamps         []*PairStamp           `protobuf:"bytes,1,rep,name=stamps,proto3" json:"stamps,omitempty"` // the last batch of each recent writer, oldest first
 	LeaseSessionId string                 `protobuf:"bytes,2,opt,name=lease_session_id,json=leaseSessionId,proto3" json:"lease_session_id,omitempty"`
-	// The primary has written through, so its disk alone knows which leases it has surrendered since. After a
+	// The primary has written through, so its disk alone knows which leases it has released since. After a
 	// restart only the registry can tell whether that disk is current, and until then no term is confirmed.
 	AreLeasesUnwitnessed bool `protobuf:"varint,3,opt,name=are_leases_unwitnessed,json=areLeasesUnwitnessed,proto3" json:"are_leases_unwitnessed,omitempty"`
 	unknownFields        protoimpl.UnknownFields

@@ -21,24 +21,24 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Knowledge_Source int32
+type Observation_Source int32
 
 const (
-	Knowledge_OPENED           Knowledge_Source = 0 // presumed from a read-only open
-	Knowledge_READ             Knowledge_Source = 1 // more than half, or through the kernel's cache
-	Knowledge_READ_UNDER_LEASE Knowledge_Source = 2 // more than half, through a write handle
-	Knowledge_WRITTEN          Knowledge_Source = 3
+	Observation_OPENED           Observation_Source = 0 // presumed from a read-only open
+	Observation_READ             Observation_Source = 1 // more than half, or through the kernel's cache
+	Observation_READ_UNDER_LEASE Observation_Source = 2 // more than half, through a write handle
+	Observation_WRITTEN          Observation_Source = 3
 )
 
-// Enum value maps for Knowledge_Source.
+// Enum value maps for Observation_Source.
 var (
-	Knowledge_Source_name = map[int32]string{
+	Observation_Source_name = map[int32]string{
 		0: "OPENED",
 		1: "READ",
 		2: "READ_UNDER_LEASE",
 		3: "WRITTEN",
 	}
-	Knowledge_Source_value = map[string]int32{
+	Observation_Source_value = map[string]int32{
 		"OPENED":           0,
 		"READ":             1,
 		"READ_UNDER_LEASE": 2,
@@ -46,120 +46,120 @@ var (
 	}
 )
 
-func (x Knowledge_Source) Enum() *Knowledge_Source {
-	p := new(Knowledge_Source)
+func (x Observation_Source) Enum() *Observation_Source {
+	p := new(Observation_Source)
 	*p = x
 	return p
 }
 
-func (x Knowledge_Source) String() string {
+func (x Observation_Source) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Knowledge_Source) Descriptor() protoreflect.EnumDescriptor {
+func (Observation_Source) Descriptor() protoreflect.EnumDescriptor {
 	return file_provenance_proto_enumTypes[0].Descriptor()
 }
 
-func (Knowledge_Source) Type() protoreflect.EnumType {
+func (Observation_Source) Type() protoreflect.EnumType {
 	return &file_provenance_proto_enumTypes[0]
 }
 
-func (x Knowledge_Source) Number() protoreflect.EnumNumber {
+func (x Observation_Source) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Knowledge_Source.Descriptor instead.
-func (Knowledge_Source) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use Observation_Source.Descriptor instead.
+func (Observation_Source) EnumDescriptor() ([]byte, []int) {
 	return file_provenance_proto_rawDescGZIP(), []int{2, 0}
 }
 
-type Knowledge_Predecessor int32
+type Observation_Predecessor int32
 
 const (
-	Knowledge_NONE    Knowledge_Predecessor = 0
-	Knowledge_OWN     Knowledge_Predecessor = 1
-	Knowledge_FOREIGN Knowledge_Predecessor = 2
+	Observation_NONE    Observation_Predecessor = 0
+	Observation_OWN     Observation_Predecessor = 1
+	Observation_FOREIGN Observation_Predecessor = 2
 )
 
-// Enum value maps for Knowledge_Predecessor.
+// Enum value maps for Observation_Predecessor.
 var (
-	Knowledge_Predecessor_name = map[int32]string{
+	Observation_Predecessor_name = map[int32]string{
 		0: "NONE",
 		1: "OWN",
 		2: "FOREIGN",
 	}
-	Knowledge_Predecessor_value = map[string]int32{
+	Observation_Predecessor_value = map[string]int32{
 		"NONE":    0,
 		"OWN":     1,
 		"FOREIGN": 2,
 	}
 )
 
-func (x Knowledge_Predecessor) Enum() *Knowledge_Predecessor {
-	p := new(Knowledge_Predecessor)
+func (x Observation_Predecessor) Enum() *Observation_Predecessor {
+	p := new(Observation_Predecessor)
 	*p = x
 	return p
 }
 
-func (x Knowledge_Predecessor) String() string {
+func (x Observation_Predecessor) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Knowledge_Predecessor) Descriptor() protoreflect.EnumDescriptor {
+func (Observation_Predecessor) Descriptor() protoreflect.EnumDescriptor {
 	return file_provenance_proto_enumTypes[1].Descriptor()
 }
 
-func (Knowledge_Predecessor) Type() protoreflect.EnumType {
+func (Observation_Predecessor) Type() protoreflect.EnumType {
 	return &file_provenance_proto_enumTypes[1]
 }
 
-func (x Knowledge_Predecessor) Number() protoreflect.EnumNumber {
+func (x Observation_Predecessor) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Knowledge_Predecessor.Descriptor instead.
-func (Knowledge_Predecessor) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use Observation_Predecessor.Descriptor instead.
+func (Observation_Predecessor) EnumDescriptor() ([]byte, []int) {
 	return file_provenance_proto_rawDescGZIP(), []int{2, 1}
 }
 
-// KnowledgeRecord holds the versions that one user and that user's clients last came to know under one path.
-type KnowledgeRecord struct {
+// ObservedVersions holds the versions that one user and that user's clients last came to know under one path.
+type ObservedVersions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Format 1 had only these two in place of user.
-	Format1ContentId        string             `protobuf:"bytes,1,opt,name=format1_content_id,json=format1ContentId,proto3" json:"format1_content_id,omitempty"`
-	Format1OtherAuthor      bool               `protobuf:"varint,8,opt,name=format1_other_author,json=format1OtherAuthor,proto3" json:"format1_other_author,omitempty"`
-	User                    *Knowledge         `protobuf:"bytes,9,opt,name=user,proto3" json:"user,omitempty"`
-	Clients                 []*Knowledge       `protobuf:"bytes,10,rep,name=clients,proto3" json:"clients,omitempty"`                                                                    // least recently changed first
-	Removed                 *RemovedVersion    `protobuf:"bytes,11,opt,name=removed,proto3" json:"removed,omitempty"`                                                                    // the head that the user has deleted or renamed away, until the user's next save
-	ServiceHour             uint64             `protobuf:"varint,12,opt,name=service_hour,json=serviceHour,proto3" json:"service_hour,omitempty"`                                        // ServiceClock.hours at the last change
-	Facts                   []*ClientFacts     `protobuf:"bytes,13,rep,name=facts,proto3" json:"facts,omitempty"`                                                                        // least recently changed first
-	BranchContentId         string             `protobuf:"bytes,14,opt,name=branch_content_id,json=branchContentId,proto3" json:"branch_content_id,omitempty"`                           // as in ClientFacts, for every remote client, because a reconnect makes a new one
-	DirectoryId             string             `protobuf:"bytes,15,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`                                         // of the directory that held the path's file at the last change; empty: unknown
-	Earlier                 []*KnowledgeRecord `protobuf:"bytes,16,rep,name=earlier,proto3" json:"earlier,omitempty"`                                                                    // the record as it was before each change of directory_id, newest first
-	DocumentId              string             `protobuf:"bytes,17,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`                                            // of the path's file at the last change that found one; see Inode.document_id
-	RemoteLoadExpiryHour    uint64             `protobuf:"varint,18,opt,name=remote_load_expiry_hour,json=remoteLoadExpiryHour,proto3" json:"remote_load_expiry_hour,omitempty"`         // until this ServiceClock.hours, ClientFacts.has_loaded holds for every remote client
-	LastFormerName          *FormerName        `protobuf:"bytes,19,opt,name=last_former_name,json=lastFormerName,proto3" json:"last_former_name,omitempty"`                              // of the file that document_id is from
-	PreviousDocument        *KnowledgeRecord   `protobuf:"bytes,20,opt,name=previous_document,json=previousDocument,proto3" json:"previous_document,omitempty"`                          // the record as it was before the last change of document_id
-	RemoteEditExpiryHour    uint64             `protobuf:"varint,21,opt,name=remote_edit_expiry_hour,json=remoteEditExpiryHour,proto3" json:"remote_edit_expiry_hour,omitempty"`         // as remote_load_expiry_hour, but only for a save over a head that is not Inode.blind
-	UnfinishedSaveContentId string             `protobuf:"bytes,22,opt,name=unfinished_save_content_id,json=unfinishedSaveContentId,proto3" json:"unfinished_save_content_id,omitempty"` // the contents that a stalled save by rename has removed, until the user's next save
+	Format1ContentId        string              `protobuf:"bytes,1,opt,name=format1_content_id,json=format1ContentId,proto3" json:"format1_content_id,omitempty"`
+	Format1OtherAuthor      bool                `protobuf:"varint,8,opt,name=format1_other_author,json=format1OtherAuthor,proto3" json:"format1_other_author,omitempty"`
+	User                    *Observation        `protobuf:"bytes,9,opt,name=user,proto3" json:"user,omitempty"`
+	Clients                 []*Observation      `protobuf:"bytes,10,rep,name=clients,proto3" json:"clients,omitempty"`                                                                    // least recently changed first
+	Removed                 *RemovedVersion     `protobuf:"bytes,11,opt,name=removed,proto3" json:"removed,omitempty"`                                                                    // the head that the user has deleted or renamed away, until the user's next save
+	ServiceHour             uint64              `protobuf:"varint,12,opt,name=service_hour,json=serviceHour,proto3" json:"service_hour,omitempty"`                                        // ServiceClock.hours at the last change
+	Facts                   []*ClientFacts      `protobuf:"bytes,13,rep,name=facts,proto3" json:"facts,omitempty"`                                                                        // least recently changed first
+	BranchContentId         string              `protobuf:"bytes,14,opt,name=branch_content_id,json=branchContentId,proto3" json:"branch_content_id,omitempty"`                           // as in ClientFacts, for every remote client, because a reconnect makes a new one
+	DirectoryId             string              `protobuf:"bytes,15,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`                                         // of the directory that held the path's file at the last change; empty: unknown
+	Earlier                 []*ObservedVersions `protobuf:"bytes,16,rep,name=earlier,proto3" json:"earlier,omitempty"`                                                                    // the record as it was before each change of directory_id, newest first
+	DocumentId              string              `protobuf:"bytes,17,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`                                            // of the path's file at the last change that found one; see Inode.document_id
+	RemoteLoadExpiryHour    uint64              `protobuf:"varint,18,opt,name=remote_load_expiry_hour,json=remoteLoadExpiryHour,proto3" json:"remote_load_expiry_hour,omitempty"`         // until this ServiceClock.hours, ClientFacts.has_loaded holds for every remote client
+	LastFormerName          *FormerName         `protobuf:"bytes,19,opt,name=last_former_name,json=lastFormerName,proto3" json:"last_former_name,omitempty"`                              // of the file that document_id is from
+	PreviousDocument        *ObservedVersions   `protobuf:"bytes,20,opt,name=previous_document,json=previousDocument,proto3" json:"previous_document,omitempty"`                          // the record as it was before the last change of document_id
+	RemoteEditExpiryHour    uint64              `protobuf:"varint,21,opt,name=remote_edit_expiry_hour,json=remoteEditExpiryHour,proto3" json:"remote_edit_expiry_hour,omitempty"`         // as remote_load_expiry_hour, but only for a save over a head that is not Inode.blind
+	UnfinishedSaveContentId string              `protobuf:"bytes,22,opt,name=unfinished_save_content_id,json=unfinishedSaveContentId,proto3" json:"unfinished_save_content_id,omitempty"` // the contents that a stalled save by rename has removed, until the user's next save
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
 
-func (x *KnowledgeRecord) Reset() {
-	*x = KnowledgeRecord{}
+func (x *ObservedVersions) Reset() {
+	*x = ObservedVersions{}
 	mi := &file_provenance_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *KnowledgeRecord) String() string {
+func (x *ObservedVersions) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*KnowledgeRecord) ProtoMessage() {}
+func (*ObservedVersions) ProtoMessage() {}
 
-func (x *KnowledgeRecord) ProtoReflect() protoreflect.Message {
+func (x *ObservedVersions) ProtoReflect() protoreflect.Message {
 	mi := &file_provenance_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -171,117 +171,117 @@ func (x *KnowledgeRecord) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use KnowledgeRecord.ProtoReflect.Descriptor instead.
-func (*KnowledgeRecord) Descriptor() ([]byte, []int) {
+// Deprecated: Use ObservedVersions.ProtoReflect.Descriptor instead.
+func (*ObservedVersions) Descriptor() ([]byte, []int) {
 	return file_provenance_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *KnowledgeRecord) GetFormat1ContentId() string {
+func (x *ObservedVersions) GetFormat1ContentId() string {
 	if x != nil {
 		return x.Format1ContentId
 	}
 	return ""
 }
 
-func (x *KnowledgeRecord) GetFormat1OtherAuthor() bool {
+func (x *ObservedVersions) GetFormat1OtherAuthor() bool {
 	if x != nil {
 		return x.Format1OtherAuthor
 	}
 	return false
 }
 
-func (x *KnowledgeRecord) GetUser() *Knowledge {
+func (x *ObservedVersions) GetUser() *Observation {
 	if x != nil {
 		return x.User
 	}
 	return nil
 }
 
-func (x *KnowledgeRecord) GetClients() []*Knowledge {
+func (x *ObservedVersions) GetClients() []*Observation {
 	if x != nil {
 		return x.Clients
 	}
 	return nil
 }
 
-func (x *KnowledgeRecord) GetRemoved() *RemovedVersion {
+func (x *ObservedVersions) GetRemoved() *RemovedVersion {
 	if x != nil {
 		return x.Removed
 	}
 	return nil
 }
 
-func (x *KnowledgeRecord) GetServiceHour() uint64 {
+func (x *ObservedVersions) GetServiceHour() uint64 {
 	if x != nil {
 		return x.ServiceHour
 	}
 	return 0
 }
 
-func (x *KnowledgeRecord) GetFacts() []*ClientFacts {
+func (x *ObservedVersions) GetFacts() []*ClientFacts {
 	if x != nil {
 		return x.Facts
 	}
 	return nil
 }
 
-func (x *KnowledgeRecord) GetBranchContentId() string {
+func (x *ObservedVersions) GetBranchContentId() string {
 	if x != nil {
 		return x.BranchContentId
 	}
 	return ""
 }
 
-func (x *KnowledgeRecord) GetDirectoryId() string {
+func (x *ObservedVersions) GetDirectoryId() string {
 	if x != nil {
 		return x.DirectoryId
 	}
 	return ""
 }
 
-func (x *KnowledgeRecord) GetEarlier() []*KnowledgeRecord {
+func (x *ObservedVersions) GetEarlier() []*ObservedVersions {
 	if x != nil {
 		return x.Earlier
 	}
 	return nil
 }
 
-func (x *KnowledgeRecord) GetDocumentId() string {
+func (x *ObservedVersions) GetDocumentId() string {
 	if x != nil {
 		return x.DocumentId
 	}
 	return ""
 }
 
-func (x *KnowledgeRecord) GetRemoteLoadExpiryHour() uint64 {
+func (x *ObservedVersions) GetRemoteLoadExpiryHour() uint64 {
 	if x != nil {
 		return x.RemoteLoadExpiryHour
 	}
 	return 0
 }
 
-func (x *KnowledgeRecord) GetLastFormerName() *FormerName {
+func (x *ObservedVersions) GetLastFormerName() *FormerName {
 	if x != nil {
 		return x.LastFormerName
 	}
 	return nil
 }
 
-func (x *KnowledgeRecord) GetPreviousDocument() *KnowledgeRecord {
+func (x *ObservedVersions) GetPreviousDocument() *ObservedVersions {
 	if x != nil {
 		return x.PreviousDocument
 	}
 	return nil
 }
 
-func (x *KnowledgeRecord) GetRemoteEditExpiryHour() uint64 {
+func (x *ObservedVersions) GetRemoteEditExpiryHour() uint64 {
 	if x != nil {
 		return x.RemoteEditExpiryHour
 	}
 	return 0
 }
 
-func (x *KnowledgeRecord) GetUnfinishedSaveContentId() string {
+func (x *ObservedVersions) GetUnfinishedSaveContentId() string {
 	if x != nil {
 		return x.UnfinishedSaveContentId
 	}
@@ -292,7 +292,7 @@ func (x *KnowledgeRecord) GetUnfinishedSaveContentId() string {
 type ClientFacts struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Client           uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
-	HasLoaded        bool                   `protobuf:"varint,2,opt,name=has_loaded,json=hasLoaded,proto3" json:"has_loaded,omitempty"`                       // it has read a version that it did not write, so it is no plotter
+	HasLoaded        bool                   `protobuf:"varint,2,opt,name=has_loaded,json=hasLoaded,proto3" json:"has_loaded,omitempty"`                       // it has read a version that it did not write, so it is no blind writer
 	BranchContentId  string                 `protobuf:"bytes,3,opt,name=branch_content_id,json=branchContentId,proto3" json:"branch_content_id,omitempty"`    // the contents that it was editing when it lost the lease or its handle
 	SampledContentId string                 `protobuf:"bytes,4,opt,name=sampled_content_id,json=sampledContentId,proto3" json:"sampled_content_id,omitempty"` // it has read some bytes of these contents
 	PatchedContentId string                 `protobuf:"bytes,5,opt,name=patched_content_id,json=patchedContentId,proto3" json:"patched_content_id,omitempty"` // it has patched these contents, and a copy has all that other clients wrote in them
@@ -365,41 +365,41 @@ func (x *ClientFacts) GetPatchedContentId() string {
 	return ""
 }
 
-// Knowledge says which version a client knows, how and since when.
-type Knowledge struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Client               uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`                      // 0: an unknown process
-	ContentId            string                 `protobuf:"bytes,2,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"` // empty: any of several versions
-	Source               Knowledge_Source       `protobuf:"varint,3,opt,name=source,proto3,enum=leasefs.Knowledge_Source" json:"source,omitempty"`
-	Own                  bool                   `protobuf:"varint,4,opt,name=own,proto3" json:"own,omitempty"`                                                                 // the user wrote the version, or gave it this path
-	Fence                uint64                 `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`                                                             // READ_UNDER_LEASE: of that lease
-	Learned              *Stamp                 `protobuf:"bytes,6,opt,name=learned,proto3" json:"learned,omitempty"`                                                          // since when the client knows the other clients' edits in the version; unset: always
-	Proven               *Stamp                 `protobuf:"bytes,7,opt,name=proven,proto3" json:"proven,omitempty"`                                                            // since when it has proof of that; unset: always
-	Predecessor          Knowledge_Predecessor  `protobuf:"varint,8,opt,name=predecessor,proto3,enum=leasefs.Knowledge_Predecessor" json:"predecessor,omitempty"`              // what it knew before learned
-	SaveStart            *Stamp                 `protobuf:"bytes,9,opt,name=save_start,json=saveStart,proto3" json:"save_start,omitempty"`                                     // WRITTEN: when the save began
-	FirstWrite           *Stamp                 `protobuf:"bytes,10,opt,name=first_write,json=firstWrite,proto3" json:"first_write,omitempty"`                                 // WRITTEN: when it wrote its first byte
-	ReplacedOther        bool                   `protobuf:"varint,11,opt,name=replaced_other,json=replacedOther,proto3" json:"replaced_other,omitempty"`                       // WRITTEN: the path held another client's version before, so it is no temporary name
-	ReloadedByWriter     bool                   `protobuf:"varint,12,opt,name=reloaded_by_writer,json=reloadedByWriter,proto3" json:"reloaded_by_writer,omitempty"`            // the client itself knew the predecessor, and has read this version through a write handle
-	PredecessorContentId string                 `protobuf:"bytes,13,opt,name=predecessor_content_id,json=predecessorContentId,proto3" json:"predecessor_content_id,omitempty"` // set if the client itself knew the predecessor
-	PlacedContentId      string                 `protobuf:"bytes,14,opt,name=placed_content_id,json=placedContentId,proto3" json:"placed_content_id,omitempty"`                // these contents were renamed to the path, and the client knew only an older version under the former path
+// Observation says which version a client knows, how and since when.
+type Observation struct {
+	state                protoimpl.MessageState  `protogen:"open.v1"`
+	Client               uint64                  `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`                      // 0: an unknown process
+	ContentId            string                  `protobuf:"bytes,2,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"` // empty: any of several versions
+	Source               Observation_Source      `protobuf:"varint,3,opt,name=source,proto3,enum=leasefs.Observation_Source" json:"source,omitempty"`
+	Own                  bool                    `protobuf:"varint,4,opt,name=own,proto3" json:"own,omitempty"`                                                                 // the user wrote the version, or gave it this path
+	Fence                uint64                  `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`                                                             // READ_UNDER_LEASE: of that lease
+	Learned              *Stamp                  `protobuf:"bytes,6,opt,name=learned,proto3" json:"learned,omitempty"`                                                          // since when the client knows the other clients' edits in the version; unset: always
+	Proven               *Stamp                  `protobuf:"bytes,7,opt,name=proven,proto3" json:"proven,omitempty"`                                                            // since when it has proof of that; unset: always
+	Predecessor          Observation_Predecessor `protobuf:"varint,8,opt,name=predecessor,proto3,enum=leasefs.Observation_Predecessor" json:"predecessor,omitempty"`            // what it knew before learned
+	SaveStart            *Stamp                  `protobuf:"bytes,9,opt,name=save_start,json=saveStart,proto3" json:"save_start,omitempty"`                                     // WRITTEN: when the save began
+	FirstWrite           *Stamp                  `protobuf:"bytes,10,opt,name=first_write,json=firstWrite,proto3" json:"first_write,omitempty"`                                 // WRITTEN: when it wrote its first byte
+	ReplacedOther        bool                    `protobuf:"varint,11,opt,name=replaced_other,json=replacedOther,proto3" json:"replaced_other,omitempty"`                       // WRITTEN: the path held another client's version before, so it is no temporary name
+	ReloadedByWriter     bool                    `protobuf:"varint,12,opt,name=reloaded_by_writer,json=reloadedByWriter,proto3" json:"reloaded_by_writer,omitempty"`            // the client itself knew the predecessor, and has read this version through a write handle
+	PredecessorContentId string                  `protobuf:"bytes,13,opt,name=predecessor_content_id,json=predecessorContentId,proto3" json:"predecessor_content_id,omitempty"` // set if the client itself knew the predecessor
+	PlacedContentId      string                  `protobuf:"bytes,14,opt,name=placed_content_id,json=placedContentId,proto3" json:"placed_content_id,omitempty"`                // these contents were renamed to the path, and the client knew only an older version under the former path
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
-func (x *Knowledge) Reset() {
-	*x = Knowledge{}
+func (x *Observation) Reset() {
+	*x = Observation{}
 	mi := &file_provenance_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Knowledge) String() string {
+func (x *Observation) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Knowledge) ProtoMessage() {}
+func (*Observation) ProtoMessage() {}
 
-func (x *Knowledge) ProtoReflect() protoreflect.Message {
+func (x *Observation) ProtoReflect() protoreflect.Message {
 	mi := &file_provenance_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -411,103 +411,103 @@ func (x *Knowledge) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Knowledge.ProtoReflect.Descriptor instead.
-func (*Knowledge) Descriptor() ([]byte, []int) {
+// Deprecated: Use Observation.ProtoReflect.Descriptor instead.
+func (*Observation) Descriptor() ([]byte, []int) {
 	return file_provenance_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Knowledge) GetClient() uint64 {
+func (x *Observation) GetClient() uint64 {
 	if x != nil {
 		return x.Client
 	}
 	return 0
 }
 
-func (x *Knowledge) GetContentId() string {
+func (x *Observation) GetContentId() string {
 	if x != nil {
 		return x.ContentId
 	}
 	return ""
 }
 
-func (x *Knowledge) GetSource() Knowledge_Source {
+func (x *Observation) GetSource() Observation_Source {
 	if x != nil {
 		return x.Source
 	}
-	return Knowledge_OPENED
+	return Observation_OPENED
 }
 
-func (x *Knowledge) GetOwn() bool {
+func (x *Observation) GetOwn() bool {
 	if x != nil {
 		return x.Own
 	}
 	return false
 }
 
-func (x *Knowledge) GetFence() uint64 {
+func (x *Observation) GetFence() uint64 {
 	if x != nil {
 		return x.Fence
 	}
 	return 0
 }
 
-func (x *Knowledge) GetLearned() *Stamp {
+func (x *Observation) GetLearned() *Stamp {
 	if x != nil {
 		return x.Learned
 	}
 	return nil
 }
 
-func (x *Knowledge) GetProven() *Stamp {
+func (x *Observation) GetProven() *Stamp {
 	if x != nil {
 		return x.Proven
 	}
 	return nil
 }
 
-func (x *Knowledge) GetPredecessor() Knowledge_Predecessor {
+func (x *Observation) GetPredecessor() Observation_Predecessor {
 	if x != nil {
 		return x.Predecessor
 	}
-	return Knowledge_NONE
+	return Observation_NONE
 }
 
-func (x *Knowledge) GetSaveStart() *Stamp {
+func (x *Observation) GetSaveStart() *Stamp {
 	if x != nil {
 		return x.SaveStart
 	}
 	return nil
 }
 
-func (x *Knowledge) GetFirstWrite() *Stamp {
+func (x *Observation) GetFirstWrite() *Stamp {
 	if x != nil {
 		return x.FirstWrite
 	}
 	return nil
 }
 
-func (x *Knowledge) GetReplacedOther() bool {
+func (x *Observation) GetReplacedOther() bool {
 	if x != nil {
 		return x.ReplacedOther
 	}
 	return false
 }
 
-func (x *Knowledge) GetReloadedByWriter() bool {
+func (x *Observation) GetReloadedByWriter() bool {
 	if x != nil {
 		return x.ReloadedByWriter
 	}
 	return false
 }
 
-func (x *Knowledge) GetPredecessorContentId() string {
+func (x *Observation) GetPredecessorContentId() string {
 	if x != nil {
 		return x.PredecessorContentId
 	}
 	return ""
 }
 
-func (x *Knowledge) GetPlacedContentId() string {
+func (x *Observation) GetPlacedContentId() string {
 	if x != nil {
 		return x.PlacedContentId
 	}
@@ -631,7 +631,7 @@ func (x *RemovedVersion) GetBlind() bool {
 type ServiceClock struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Hours               uint64                 `protobuf:"varint,1,opt,name=hours,proto3" json:"hours,omitempty"`
-	IncompleteUntilHour uint64                 `protobuf:"varint,2,opt,name=incomplete_until_hour,json=incompleteUntilHour,proto3" json:"incomplete_until_hour,omitempty"` // until then a KnowledgeRecord may be missing, after a takeover out of sync
+	IncompleteUntilHour uint64                 `protobuf:"varint,2,opt,name=incomplete_until_hour,json=incompleteUntilHour,proto3" json:"incomplete_until_hour,omitempty"` // until then an ObservedVersions record may be missing, after a takeover out of sync
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -859,24 +859,24 @@ var File_provenance_proto protoreflect.FileDescriptor
 
 const file_provenance_proto_rawDesc = "" +
 	"\n" +
-	"\x10provenance.proto\x12\aleasefs\x1a\vtypes.proto\"\xa4\x06\n" +
-	"\x0fKnowledgeRecord\x12,\n" +
+	"\x10provenance.proto\x12\aleasefs\x1a\vtypes.proto\"\xab\x06\n" +
+	"\x10ObservedVersions\x12,\n" +
 	"\x12format1_content_id\x18\x01 \x01(\tR\x10format1ContentId\x120\n" +
-	"\x14format1_other_author\x18\b \x01(\bR\x12format1OtherAuthor\x12&\n" +
-	"\x04user\x18\t \x01(\v2\x12.leasefs.KnowledgeR\x04user\x12,\n" +
+	"\x14format1_other_author\x18\b \x01(\bR\x12format1OtherAuthor\x12(\n" +
+	"\x04user\x18\t \x01(\v2\x14.leasefs.ObservationR\x04user\x12.\n" +
 	"\aclients\x18\n" +
-	" \x03(\v2\x12.leasefs.KnowledgeR\aclients\x121\n" +
+	" \x03(\v2\x14.leasefs.ObservationR\aclients\x121\n" +
 	"\aremoved\x18\v \x01(\v2\x17.leasefs.RemovedVersionR\aremoved\x12!\n" +
 	"\fservice_hour\x18\f \x01(\x04R\vserviceHour\x12*\n" +
 	"\x05facts\x18\r \x03(\v2\x14.leasefs.ClientFactsR\x05facts\x12*\n" +
 	"\x11branch_content_id\x18\x0e \x01(\tR\x0fbranchContentId\x12!\n" +
-	"\fdirectory_id\x18\x0f \x01(\tR\vdirectoryId\x122\n" +
-	"\aearlier\x18\x10 \x03(\v2\x18.leasefs.KnowledgeRecordR\aearlier\x12\x1f\n" +
+	"\fdirectory_id\x18\x0f \x01(\tR\vdirectoryId\x123\n" +
+	"\aearlier\x18\x10 \x03(\v2\x19.leasefs.ObservedVersionsR\aearlier\x12\x1f\n" +
 	"\vdocument_id\x18\x11 \x01(\tR\n" +
 	"documentId\x125\n" +
 	"\x17remote_load_expiry_hour\x18\x12 \x01(\x04R\x14remoteLoadExpiryHour\x12=\n" +
-	"\x10last_former_name\x18\x13 \x01(\v2\x13.leasefs.FormerNameR\x0elastFormerName\x12E\n" +
-	"\x11previous_document\x18\x14 \x01(\v2\x18.leasefs.KnowledgeRecordR\x10previousDocument\x125\n" +
+	"\x10last_former_name\x18\x13 \x01(\v2\x13.leasefs.FormerNameR\x0elastFormerName\x12F\n" +
+	"\x11previous_document\x18\x14 \x01(\v2\x19.leasefs.ObservedVersionsR\x10previousDocument\x125\n" +
 	"\x17remote_edit_expiry_hour\x18\x15 \x01(\x04R\x14remoteEditExpiryHour\x12;\n" +
 	"\x1aunfinished_save_content_id\x18\x16 \x01(\tR\x17unfinishedSaveContentIdJ\x04\b\x02\x10\b\"\xcc\x01\n" +
 	"\vClientFacts\x12\x16\n" +
@@ -885,17 +885,17 @@ const file_provenance_proto_rawDesc = "" +
 	"has_loaded\x18\x02 \x01(\bR\thasLoaded\x12*\n" +
 	"\x11branch_content_id\x18\x03 \x01(\tR\x0fbranchContentId\x12,\n" +
 	"\x12sampled_content_id\x18\x04 \x01(\tR\x10sampledContentId\x12,\n" +
-	"\x12patched_content_id\x18\x05 \x01(\tR\x10patchedContentId\"\xba\x05\n" +
-	"\tKnowledge\x12\x16\n" +
+	"\x12patched_content_id\x18\x05 \x01(\tR\x10patchedContentId\"\xc0\x05\n" +
+	"\vObservation\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1d\n" +
 	"\n" +
-	"content_id\x18\x02 \x01(\tR\tcontentId\x121\n" +
-	"\x06source\x18\x03 \x01(\x0e2\x19.leasefs.Knowledge.SourceR\x06source\x12\x10\n" +
+	"content_id\x18\x02 \x01(\tR\tcontentId\x123\n" +
+	"\x06source\x18\x03 \x01(\x0e2\x1b.leasefs.Observation.SourceR\x06source\x12\x10\n" +
 	"\x03own\x18\x04 \x01(\bR\x03own\x12\x14\n" +
 	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12(\n" +
 	"\alearned\x18\x06 \x01(\v2\x0e.leasefs.StampR\alearned\x12&\n" +
-	"\x06proven\x18\a \x01(\v2\x0e.leasefs.StampR\x06proven\x12@\n" +
-	"\vpredecessor\x18\b \x01(\x0e2\x1e.leasefs.Knowledge.PredecessorR\vpredecessor\x12-\n" +
+	"\x06proven\x18\a \x01(\v2\x0e.leasefs.StampR\x06proven\x12B\n" +
+	"\vpredecessor\x18\b \x01(\x0e2 .leasefs.Observation.PredecessorR\vpredecessor\x12-\n" +
 	"\n" +
 	"save_start\x18\t \x01(\v2\x0e.leasefs.StampR\tsaveStart\x12/\n" +
 	"\vfirst_write\x18\n" +
@@ -954,34 +954,34 @@ func file_provenance_proto_rawDescGZIP() []byte {
 var file_provenance_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_provenance_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_provenance_proto_goTypes = []any{
-	(Knowledge_Source)(0),      // 0: leasefs.Knowledge.Source
-	(Knowledge_Predecessor)(0), // 1: leasefs.Knowledge.Predecessor
-	(*KnowledgeRecord)(nil),    // 2: leasefs.KnowledgeRecord
-	(*ClientFacts)(nil),        // 3: leasefs.ClientFacts
-	(*Knowledge)(nil),          // 4: leasefs.Knowledge
-	(*Stamp)(nil),              // 5: leasefs.Stamp
-	(*RemovedVersion)(nil),     // 6: leasefs.RemovedVersion
-	(*ServiceClock)(nil),       // 7: leasefs.ServiceClock
-	(*OutageRecord)(nil),       // 8: leasefs.OutageRecord
-	(*DeletedVersion)(nil),     // 9: leasefs.DeletedVersion
-	(*MovedDirectory)(nil),     // 10: leasefs.MovedDirectory
-	(*FormerName)(nil),         // 11: leasefs.FormerName
-	(*Entry)(nil),              // 12: leasefs.Entry
+	(Observation_Source)(0),      // 0: leasefs.Observation.Source
+	(Observation_Predecessor)(0), // 1: leasefs.Observation.Predecessor
+	(*ObservedVersions)(nil),     // 2: leasefs.ObservedVersions
+	(*ClientFacts)(nil),          // 3: leasefs.ClientFacts
+	(*Observation)(nil),          // 4: leasefs.Observation
+	(*Stamp)(nil),                // 5: leasefs.Stamp
+	(*RemovedVersion)(nil),       // 6: leasefs.RemovedVersion
+	(*ServiceClock)(nil),         // 7: leasefs.ServiceClock
+	(*OutageRecord)(nil),         // 8: leasefs.OutageRecord
+	(*DeletedVersion)(nil),       // 9: leasefs.DeletedVersion
+	(*MovedDirectory)(nil),       // 10: leasefs.MovedDirectory
+	(*FormerName)(nil),           // 11: leasefs.FormerName
+	(*Entry)(nil),                // 12: leasefs.Entry
 }
 var file_provenance_proto_depIdxs = []int32{
-	4,  // 0: leasefs.KnowledgeRecord.user:type_name -> leasefs.Knowledge
-	4,  // 1: leasefs.KnowledgeRecord.clients:type_name -> leasefs.Knowledge
-	6,  // 2: leasefs.KnowledgeRecord.removed:type_name -> leasefs.RemovedVersion
-	3,  // 3: leasefs.KnowledgeRecord.facts:type_name -> leasefs.ClientFacts
-	2,  // 4: leasefs.KnowledgeRecord.earlier:type_name -> leasefs.KnowledgeRecord
-	11, // 5: leasefs.KnowledgeRecord.last_former_name:type_name -> leasefs.FormerName
-	2,  // 6: leasefs.KnowledgeRecord.previous_document:type_name -> leasefs.KnowledgeRecord
-	0,  // 7: leasefs.Knowledge.source:type_name -> leasefs.Knowledge.Source
-	5,  // 8: leasefs.Knowledge.learned:type_name -> leasefs.Stamp
-	5,  // 9: leasefs.Knowledge.proven:type_name -> leasefs.Stamp
-	1,  // 10: leasefs.Knowledge.predecessor:type_name -> leasefs.Knowledge.Predecessor
-	5,  // 11: leasefs.Knowledge.save_start:type_name -> leasefs.Stamp
-	5,  // 12: leasefs.Knowledge.first_write:type_name -> leasefs.Stamp
+	4,  // 0: leasefs.ObservedVersions.user:type_name -> leasefs.Observation
+	4,  // 1: leasefs.ObservedVersions.clients:type_name -> leasefs.Observation
+	6,  // 2: leasefs.ObservedVersions.removed:type_name -> leasefs.RemovedVersion
+	3,  // 3: leasefs.ObservedVersions.facts:type_name -> leasefs.ClientFacts
+	2,  // 4: leasefs.ObservedVersions.earlier:type_name -> leasefs.ObservedVersions
+	11, // 5: leasefs.ObservedVersions.last_former_name:type_name -> leasefs.FormerName
+	2,  // 6: leasefs.ObservedVersions.previous_document:type_name -> leasefs.ObservedVersions
+	0,  // 7: leasefs.Observation.source:type_name -> leasefs.Observation.Source
+	5,  // 8: leasefs.Observation.learned:type_name -> leasefs.Stamp
+	5,  // 9: leasefs.Observation.proven:type_name -> leasefs.Stamp
+	1,  // 10: leasefs.Observation.predecessor:type_name -> leasefs.Observation.Predecessor
+	5,  // 11: leasefs.Observation.save_start:type_name -> leasefs.Stamp
+	5,  // 12: leasefs.Observation.first_write:type_name -> leasefs.Stamp
 	12, // 13: leasefs.DeletedVersion.version:type_name -> leasefs.Entry
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type

@@ -36,3 +36,18 @@ The 131 test files of `vfs` passed at the first run.
 
 The operation log, the catalog, the lease table and the table of file sets are leaf packages that several components hold. Their records and leases have exported fields,
 which the check of writers does not cover. `feed.Follower` and `committer.Dispatcher` call their owners through interfaces. `filesystem.Caller` still has the kernel's details.
+
+## Names
+
+| Before | Now |
+|---|---|
+| `surrender` | `release` |
+| `KnowledgeRecord`, `Knowledge` | `ObservedVersions`, `Observation` |
+| `witnessed_position` | `cached_commit_position` |
+| `setAside` | `quarantine` |
+| `plotter`, `colleague` | `blindWriter`, `otherUser` |
+| `Past` | `History` |
+
+Stored keys, field numbers and the names in JSON and on the command line are unchanged. Earlier journal entries have the old names.
+`salvage` stays, although the design proposed `recover`: a filer already *recovers* its edit sessions at a takeover and makes *recovery copies*, and all three meet in the same functions.
+`witness` stays where it means a third party that records a disk's state.

@@ -24,11 +24,11 @@ func newStatusCommand() *cobra.Command {
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{Use: "drain [PATH]", Short: "Commit an office's saves, then return its leases (root only)", Args: cobra.MaximumNArgs(1)}
 	timeout := command.Flags().Duration("timeout", time.Hour, "how long to wait for the commits")
-	discardsSetAside := command.Flags().Bool("discard-set-aside", false, "delete the saves that 'status' shows as set aside")
+	discardsQuarantined := command.Flags().Bool("discard-set-aside", false, "delete the saves that 'status' shows as set aside")
 	return query[admin.DrainRequest, admin.DrainResponse]{
 		method: admin.Drain,
 		newRequest: func(string) (admin.DrainRequest, error) {
-			return admin.DrainRequest{WaitRequest: admin.WaitRequest{Timeout: *timeout}, DiscardsSetAside: *discardsSetAside}, nil
+			return admin.DrainRequest{WaitRequest: admin.WaitRequest{Timeout: *timeout}, DiscardsQuarantined: *discardsQuarantined}, nil
 		},
 		print: func(output *printer, response *admin.DrainResponse) {
 			output.printLine("All saves are committed. The office holds %d leases.", response.LeaseCount)
@@ -93,7 +93,7 @@ func printEdgeStatus(output *printer, edge *admin.EdgeStatus) {
 			edge.UncommittedCount, humanize.IBytes(edge.UncommittedBytes), admin.FormatTime(edge.OldestUncommittedTime))
 	}
 	output.printRow("Uncommitted:", backlog)
-	for _, save := range edge.SetAside {
+	for _, save := range edge.Quarantined {
 		output.printRow("Set aside:", fmt.Sprintf("%s, saved %s: %q", formatPath(save.Path), admin.FormatTime(save.SaveTime), save.Cause))
 	}
 	output.printRow("Disk:", humanize.IBytes(edge.CacheFreeBytes)+" free for saves")

@@ -50,7 +50,7 @@ type RevokeResponse struct {
 // DrainRequest asks an office to commit its saves and return its leases.
 type DrainRequest struct {
 	WaitRequest
-	DiscardsSetAside bool `json:"discard_set_aside,omitempty"` // deletes the saves of EdgeStatus.SetAside
+	DiscardsQuarantined bool `json:"discard_set_aside,omitempty"` // deletes the saves of EdgeStatus.Quarantined
 }
 
 // DrainResponse says what the office still holds after it has committed its saves and returned its idle leases.

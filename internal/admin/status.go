@@ -40,23 +40,23 @@ type EdgeStatus struct {
 	MountPoint   string `json:"mount_point"`
 	IsMounted    bool   `json:"mounted"`
 
-	IsConnected           bool           `json:"connected"` // every shard has answered recently
-	SinceContactSeconds   float64        `json:"since_contact_seconds"`
-	AwaitedOffice         string         `json:"awaited_office,omitempty"` // by a restored hub
-	LeaseRemainingSeconds float64        `json:"lease_remaining_seconds"`
-	LeaseCount            int            `json:"lease_count"`
-	OpenFileCount         int            `json:"open_file_count"`
-	UncommittedCount      int            `json:"uncommitted_count"`
-	UncommittedBytes      uint64         `json:"uncommitted_bytes"`
-	OldestUncommittedTime time.Time      `json:"oldest_uncommitted_time,omitzero"`
-	SetAside              []SetAsideSave `json:"set_aside,omitempty"` // the oldest 100, which also count as uncommitted
-	CacheTotalBytes       uint64         `json:"cache_total_bytes"`
-	CacheFreeBytes        uint64         `json:"cache_free_bytes"`
-	BlockingCallCount     uint64         `json:"blocking_call_count"` // hub requests that file operations have waited for
+	IsConnected           bool              `json:"connected"` // every shard has answered recently
+	SinceContactSeconds   float64           `json:"since_contact_seconds"`
+	AwaitedOffice         string            `json:"awaited_office,omitempty"` // by a restored hub
+	LeaseRemainingSeconds float64           `json:"lease_remaining_seconds"`
+	LeaseCount            int               `json:"lease_count"`
+	OpenFileCount         int               `json:"open_file_count"`
+	UncommittedCount      int               `json:"uncommitted_count"`
+	UncommittedBytes      uint64            `json:"uncommitted_bytes"`
+	OldestUncommittedTime time.Time         `json:"oldest_uncommitted_time,omitzero"`
+	Quarantined           []QuarantinedSave `json:"set_aside,omitempty"` // the oldest 100, which also count as uncommitted
+	CacheTotalBytes       uint64            `json:"cache_total_bytes"`
+	CacheFreeBytes        uint64            `json:"cache_free_bytes"`
+	BlockingCallCount     uint64            `json:"blocking_call_count"` // hub requests that file operations have waited for
 }
 
-// SetAsideSave is an acknowledged change that cannot be committed, because its bytes are damaged or the hub refuses it.
-type SetAsideSave struct {
+// QuarantinedSave is an acknowledged change that cannot be committed, because its bytes are damaged or the hub refuses it.
+type QuarantinedSave struct {
 	Path     string    `json:"path"`
 	SaveTime time.Time `json:"save_time"`
 	Cause    string    `json:"cause"`

@@ -87,7 +87,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		{formatCommit(keyText + ` renamed_to: {}`), "renamed_to"},
 		{formatCommit(keyText + ` revision: 1000`), "revision"},
 		{formatCommit(keyText + `} mutations: {` + keyText + ` revision: 1`), "differ in revision"},
-		{formatCommit(keyText + ` witnessed_position: 1`), "witnessed_position is set"},
+		{formatCommit(keyText + ` cached_commit_position: 1`), "cached_commit_position is set"},
 		{`commit: {operation_id: "o" resent: true mutations: {` + fileText + `}}`, "resent or outcome is set"},
 		{`commit: {operation_id: "o" mutations: {` + fileText + `} file_sets: {directory_id: "d" stem: "a" branch_id: "b" members: {name: "a" version_id: "a\000b"}}}`, "without NUL"},
 		{``, "no known body"},

@@ -47,7 +47,7 @@ func (p *process) startCollector(hubConfig *config.Hub, hubs *enroll.Hubs, hubNo
 		if err := garbageCollector.RunIfDue(p.ctx, interval); err != nil || hasRecordedMoves {
 			return err
 		}
-		hasRecordedMoves, err = garbageCollector.RecordPastMoves(p.ctx)
+		hasRecordedMoves, err = garbageCollector.RecordHistoricalMoves(p.ctx)
 		return err
 	}
 	checkInterval := min(interval/2, maxCollectionCheckTime)

@@ -207,8 +207,8 @@ func (e *edge) describe() *admin.EdgeStatus {
 	status.UncommittedBytes = office.UncommittedBytes
 	status.OldestUncommittedTime = office.OldestUncommittedTime
 	status.BlockingCallCount = office.BlockingCallCount
-	for _, save := range fileSystem.ListSetAside() {
-		status.SetAside = append(status.SetAside, admin.SetAsideSave(save))
+	for _, save := range fileSystem.ListQuarantined() {
+		status.Quarantined = append(status.Quarantined, admin.QuarantinedSave(save))
 	}
 	return status
 }

@@ -202,7 +202,7 @@ func (p *process) makePrivateDirectory(name string) (string, error) {
 	return path, os.MkdirAll(path, 0o700)
 }
 
-// openMetadata opens the key-value store. If other nodes can rebuild it, a corrupt one is set aside.
+// openMetadata opens the key-value store. If other nodes can rebuild it, a corrupt one is quarantined.
 func (p *process) openMetadata(open func(string, *slog.Logger) (*pebblekv.Store, error), isReplicated bool) (*pebblekv.Store, error) {
 	directory, err := p.makePrivateDirectory(metadataDirectory)
 	if err != nil {

@@ -70,7 +70,7 @@ var productLayout = edgeLayout{
 		"internal/edge/prefetcher.Prefetcher.watchRun",
 		"internal/edge/tree/notifier.Notifier.deliverNotifications",
 		"internal/edge/tree/notifier.Notifier.resolveNotifications",
-		"internal/edge/vfs/changefeed.Receiver.SweepKnowledge",
+		"internal/edge/vfs/changefeed.Receiver.SweepObservedVersions",
 		"internal/edge/workingcopy/records.Checkpoints.publishAfterDelay",
 		"internal/edge/workingcopy/records.Flushes.awaitRelease",
 		"internal/edge/workingcopy/records.Markers.awaitPartnerMarkers",

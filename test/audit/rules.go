@@ -573,8 +573,8 @@ func (c *checker) mayBeLocked(open event) bool {
 			return false
 		}
 		isInUse := e.overlaps(open.Start-reopenWindow, open.End) && (e.Kind != kindOpen || e.Error != "EACCES") &&
-			(e.Office != open.Office || c.mayExcludeColleague(e, open))
-		// After a failover, a file that was open over SMB refuses colleagues until its user has reopened it.
+			(e.Office != open.Office || c.mayExcludeOtherUser(e, open))
+		// After a failover, a file that was open over SMB refuses other users until its user has reopened it.
 		isRecovered := e.Kind == kindOpen && e.Error == "" && e.Transport == transportSMB && e.Office == open.Office && e.User != open.User &&
 			e.Detail != "" && c.mayHaveLostHandle(e) && open.Start < c.getReopenDeadline(e)
 		// An open whose reply was lost can have succeeded.
@@ -592,8 +592,8 @@ func (c *checker) holdsLease(office string, e event) bool {
 	return slices.ContainsFunc(c.leases[e.Path], func(lease event) bool { return lease.Office == office && lease.overlaps(e.Start, e.End) })
 }
 
-// mayExcludeColleague reports whether e can refuse open in the same office, through an SMB share mode or as part of a branch.
-func (c *checker) mayExcludeColleague(e, open event) bool {
+// mayExcludeOtherUser reports whether e can refuse open in the same office, through an SMB share mode or as part of a branch.
+func (c *checker) mayExcludeOtherUser(e, open event) bool {
 	return e.Session != open.Session && hasShareModeConflict(open, []event{e}) ||
 		c.faults.mayHaveLostLease(event{Office: e.Office, Start: c.getSessionStart(e), End: e.End})
 }

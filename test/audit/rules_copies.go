@@ -10,7 +10,7 @@ import (
 // maxComparedSize bounds the versions whose words the filer compares.
 const maxComparedSize = 1 << 20
 
-// checkConflictCauses requires a lost lease, a failed filer or a colleague's removal of the open file for the copy of
+// checkConflictCauses requires a lost lease, a failed filer or another user's removal of the open file for the copy of
 // a rejected save. A recovery copy may also hold a failed save. The copy of a replaced head needs a cause in the save that replaced it.
 func (c *checker) checkConflictCauses(v *verdict) {
 	removals := c.getRemovals()

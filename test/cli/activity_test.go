@@ -260,7 +260,7 @@ func TestRevertKeepsASetWithALaterChangeOfAnyMember(t *testing.T) {
 	require.Equal(t, expected, describeTree(t, c.Path(0, "job")))
 }
 
-func TestRevertKeepsAColleaguesSavesOfTheSameCommit(t *testing.T) {
+func TestRevertKeepsAnotherUsersSavesOfTheSameCommit(t *testing.T) {
 	c, s := startWithJob(t)
 	commitScript(t, c, 0, aliceUID, "echo base | tee saved renamed deleted")
 	since := time.Now().Format(time.RFC3339Nano)

@@ -65,8 +65,8 @@ func (n *modelNode) isWithin(ancestor *modelNode) bool {
 	return n == ancestor || n.parent != nil && n.parent.isWithin(ancestor)
 }
 
-// pastContents is a way to read one version.
-type pastContents struct {
+// historicalContents is a way to read one version.
+type historicalContents struct {
 	contents  string
 	mountPath string   // in a snapshot, or of a listed copy
 	download  []string // or the arguments of the command
@@ -83,7 +83,7 @@ type permissionModel struct {
 	random                 *rand.Rand
 	directories, documents []*modelNode
 	nameCount              int
-	routes                 []pastContents
+	routes                 []historicalContents
 	isKnownRoute           map[string]bool
 	wasReadable            map[contentsReader]bool // while the contents were current
 }
@@ -222,7 +222,7 @@ func (m *permissionModel) recordAccess() {
 }
 
 // readRoute returns what uid gets through route in office1, and any error message.
-func (m *permissionModel) readRoute(uid uint32, route pastContents) (output string) {
+func (m *permissionModel) readRoute(uid uint32, route historicalContents) (output string) {
 	switch {
 	case route.download == nil:
 		output, _ = m.runScript(1, uid, "cat '"+route.mountPath+"'")
@@ -236,22 +236,22 @@ func (m *permissionModel) readRoute(uid uint32, route pastContents) (output stri
 
 // findRoutes adds the ways to the versions that root can read and that are not known yet.
 func (m *permissionModel) findRoutes() {
-	var candidates []pastContents
-	addCandidate := func(identity string, route pastContents) {
+	var candidates []historicalContents
+	addCandidate := func(identity string, route historicalContents) {
 		if !m.isKnownRoute[identity] {
 			candidates, m.isKnownRoute[identity] = append(candidates, route), true
 		}
 	}
 	addDownload := func(version admin.Version) {
 		if version.Kind == "file" {
-			addCandidate(version.Path+version.VersionID, pastContents{download: []string{"download", m.Path(1, version.Path), "--version-id", version.VersionID}})
+			addCandidate(version.Path+version.VersionID, historicalContents{download: []string{"download", m.Path(1, version.Path), "--version-id", version.VersionID}})
 		}
 	}
 	snapshot := time.Now().UTC().Format(".snapshots/@GMT-2006.01.02-15.04.05/")
 	harness.WaitForNextSecond()
 	for _, document := range m.documents {
 		if name := document.formatPath(); !document.isDeleted {
-			addCandidate(name+document.contents[len(document.contents)-1], pastContents{mountPath: snapshot + name})
+			addCandidate(name+document.contents[len(document.contents)-1], historicalContents{mountPath: snapshot + name})
 		}
 	}
 	for _, directory := range m.directories { // this finds the names of backups too
@@ -260,7 +260,7 @@ func (m *permissionModel) findRoutes() {
 		}
 	}
 	for _, conflict := range runJSON[admin.ConflictsResponse](m.root, "conflicts", "list", "--all", m.Path(1)).Conflicts {
-		addCandidate(conflict.CopyPath, pastContents{mountPath: conflict.CopyPath})
+		addCandidate(conflict.CopyPath, historicalContents{mountPath: conflict.CopyPath})
 	}
 	var probes errgroup.Group
 	probes.SetLimit(maxConcurrentProbe)
@@ -271,7 +271,7 @@ func (m *permissionModel) findRoutes() {
 		})
 	}
 	require.NoError(m.root.t, probes.Wait())
-	m.routes = append(m.routes, slices.DeleteFunc(candidates, func(route pastContents) bool { return route.contents == "" })...)
+	m.routes = append(m.routes, slices.DeleteFunc(candidates, func(route historicalContents) bool { return route.contents == "" })...)
 }
 
 func (m *permissionModel) findDocument(contents string) *modelNode {

@@ -215,7 +215,7 @@ func (f *fixture) listConflicts() []admin.Conflict {
 	return response.Conflicts
 }
 
-// requireNoConflict accepts only the listed copies of turns. A user who returns to a file lists a colleague's version, because a reload is no proof.
+// requireNoConflict accepts only the listed copies of turns. A user who returns to a file lists another user's version, because a reload is no proof.
 // After a takeover in the first office no read may be proof.
 func (f *fixture) requireNoConflict() {
 	f.t.Helper()

@@ -374,7 +374,7 @@ func TestP5EditorWithoutAHandleCannotReplaceANewerVersionSilently(t *testing.T) 
 }
 
 // A lock recovered in a failover keeps one edit session open, so both saves join it. Both are rejected for their fence.
-func TestP5SaveThatAColleagueReplacedUnseenSurvivesALostLease(t *testing.T) {
+func TestP5SaveThatAnotherUserReplacedUnseenSurvivesALostLease(t *testing.T) {
 	requireRoot(t)
 	f := startCluster(t, harness.Options{LeaseTerm: 2 * shortTerm})
 	f.createDocument("notes.txt")

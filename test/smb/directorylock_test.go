@@ -41,7 +41,7 @@ func TestChangeThatWaitsForAnUploadLeavesItsDirectoriesUnlocked(t *testing.T) {
 		o.alice.writeText(o.directory+change.name, generateContent(change.name, 16<<20))
 	}
 
-	colleague, results := getAccount(o.Cluster, 1, "alice").connect(t), make(chan error, len(changes))
+	otherUser, results := getAccount(o.Cluster, 1, "alice").connect(t), make(chan error, len(changes))
 	for _, change := range changes {
 		go func() {
 			// The name is refused just after its save, and Samba's wait is limited.
@@ -59,9 +59,9 @@ func TestChangeThatWaitsForAnUploadLeavesItsDirectoriesUnlocked(t *testing.T) {
 	}
 	for index := range 30 { // longer than the uploads if each waited for one of Samba's attempts
 		name := fmt.Sprint("note", index)
-		colleague.writeText(o.directory+"sub/"+name, "text")
-		require.NoError(t, colleague.Rename(o.directory+"sub/"+name, o.directory+name))
-		require.Contains(t, colleague.listNames(o.directory), name)
+		otherUser.writeText(o.directory+"sub/"+name, "text")
+		require.NoError(t, otherUser.Rename(o.directory+"sub/"+name, o.directory+name))
+		require.Contains(t, otherUser.listNames(o.directory), name)
 		require.Empty(t, results)
 	}
 	setLinkRate("1Gbit")

@@ -16,14 +16,14 @@ func TestEndSessionFreesTheFileInItsOwnOffice(t *testing.T) {
 	o.alice.writeText(path, "base")
 	abandoned := o.alice.openFile(path, os.O_RDWR)
 	require.NoError(t, o.alice.openFile(ownerPath, os.O_RDWR|os.O_CREATE).Sync())
-	colleague := getAccount(o.Cluster, 0, "bob").connect(t)
-	requireSharingViolation(t, colleague.Rename(path, o.directory+"plan.bak")) // the handle does not share deletion
+	otherUser := getAccount(o.Cluster, 0, "bob").connect(t)
+	requireSharingViolation(t, otherUser.Rename(path, o.directory+"plan.bak")) // the handle does not share deletion
 
 	_, err := harness.Run(t, "end-session", o.Path(0, path))
 	require.NoError(t, err)
-	require.NoError(t, colleague.Remove(ownerPath))
-	require.NoError(t, colleague.Rename(path, o.directory+"plan.bak"))
-	colleague.writeText(path, "next")
+	require.NoError(t, otherUser.Remove(ownerPath))
+	require.NoError(t, otherUser.Rename(path, o.directory+"plan.bak"))
+	otherUser.writeText(path, "next")
 	_, err = abandoned.WriteAt([]byte("late"), 0)
 	require.NoError(t, err)
 	require.NoError(t, abandoned.Close())
@@ -34,7 +34,7 @@ func TestEndSessionFreesTheFileInItsOwnOffice(t *testing.T) {
 	require.Equal(t, "late", o.bob.readText(copies[0]))
 }
 
-func TestNewFolderIsRenamedAndRemovedDuringOutage(t *testing.T) {
+func TestNewDirectoryIsRenamedAndRemovedDuringOutage(t *testing.T) {
 	t.Parallel()
 	o := connectOffices(t, startCluster(t, harness.Options{}), "site")
 	o.WaitCommitted()

@@ -119,17 +119,17 @@ func testWindowsMetadata(t *testing.T, o offices) {
 }
 
 func testShareModes(t *testing.T, o offices) {
-	path, colleague := o.directory+"shared.dat", getAccount(o.Cluster, 0, "bob").connect(t)
-	first, second := o.alice.openFile(path, os.O_RDWR|os.O_CREATE), colleague.openFile(path, os.O_RDWR)
+	path, otherUser := o.directory+"shared.dat", getAccount(o.Cluster, 0, "bob").connect(t)
+	first, second := o.alice.openFile(path, os.O_RDWR|os.O_CREATE), otherUser.openFile(path, os.O_RDWR)
 	_, err := first.WriteString("alice")
 	require.NoError(t, err)
 	text, err := io.ReadAll(second)
 	require.NoError(t, err)
 	require.Equal(t, "alice", string(text))
 	require.NoError(t, second.Close())
-	requireSharingViolation(t, colleague.Remove(path)) // the open handle does not share deletion
+	requireSharingViolation(t, otherUser.Remove(path)) // the open handle does not share deletion
 	require.NoError(t, first.Close())
-	require.NoError(t, colleague.Remove(path))
+	require.NoError(t, otherUser.Remove(path))
 }
 
 func testRemoteCommit(t *testing.T, o offices) {

@@ -76,7 +76,7 @@ func (c *Client) BrowseDirectory(request admin.BrowseRequest) (admin.BrowseRespo
 }
 
 // collectNames adds up to limit names of directory, which has had the path of target. Those that moved away with it count as renamed.
-func (c *Client) collectNames(names map[string]*api.BrowsedName, directory history.PastDirectory, request admin.BrowseRequest, limit int, target *share.Location) error {
+func (c *Client) collectNames(names map[string]*api.BrowsedName, directory history.HistoricalDirectory, request admin.BrowseRequest, limit int, target *share.Location) error {
 	isFormer := directory.Version.GetKey() != nil
 	for after := request.After; limit > 0; {
 		page, err := c.readNames(&api.BrowseRequest{

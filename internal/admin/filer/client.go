@@ -98,9 +98,9 @@ func (c *Client) Drain(request admin.DrainRequest) (admin.DrainResponse, error) 
 	if err := c.view.Caller.RequireAdministrator(); err != nil {
 		return admin.DrainResponse{}, err
 	}
-	if request.DiscardsSetAside {
-		c.view.FileSystem.DiscardSetAside()
-	} else if saves := c.view.FileSystem.ListSetAside(); len(saves) > 0 {
+	if request.DiscardsQuarantined {
+		c.view.FileSystem.DiscardQuarantined()
+	} else if saves := c.view.FileSystem.ListQuarantined(); len(saves) > 0 {
 		return admin.DrainResponse{}, fmt.Errorf("the save of %q is set aside (%s); see 'leasefs status', and repair it or pass --discard-set-aside", saves[0].Path, saves[0].Cause)
 	}
 	deadline := time.Now().Add(request.Timeout)

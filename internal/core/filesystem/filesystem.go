@@ -160,7 +160,7 @@ type FileSystem interface {
 	StatusCalls
 	AdministrationCalls
 	ChangeSource
-	Past
+	History
 }
 
 // NameCalls look up and change names.
@@ -313,8 +313,8 @@ type OpenFile struct {
 	IsBranch bool
 }
 
-// SetAsideSave is an acknowledged change that cannot be committed, because its bytes are damaged or the hub refuses it.
-type SetAsideSave struct {
+// QuarantinedSave is an acknowledged change that cannot be committed, because its bytes are damaged or the hub refuses it.
+type QuarantinedSave struct {
 	Path     string // only the name, if the directory is not in memory
 	SaveTime time.Time
 	Cause    string

@@ -62,7 +62,7 @@ func (p *Policy) IsRemovalFinal(own *edits.Session, removal *oplog.Record) bool 
 		return false
 	}
 	if !remover.HasFileOpen() {
-		return !own.State().HasMember(removal.Mutation.GetUser().GetUid()) // the handle is a colleague's
+		return !own.State().HasMember(removal.Mutation.GetUser().GetUid()) // the handle is another user's
 	}
 	// The remover's application may be saving if it has the renamed file open, or had it before a failover.
 	maySave := removal.AppendTime <= own.BeginTime() ||

@@ -128,7 +128,7 @@ func (p *Policy) predictReplacement(op *call.Operation, from, to *edits.Session,
 	evidence.mayBeRecreated, evidence.isDeletedByReader = hasBackup || to == nil, false
 	if directory := p.nodes.GetDirectoryByID(from.Key().DirectoryID); to == nil && directory != nil && !p.config.Patterns.IsLockFile(from.Key().Name) &&
 		!namespace.IsJournalName(from.Key().Name) {
-		_, record := p.observed.FindKnowledge(observed.ListKnowledgeKeys(op.UID, directory, from.Key().Name))
+		_, record := p.observed.FindObservedVersions(observed.ListObservationKeys(op.UID, directory, from.Key().Name))
 		evidence.isDeletedByReader = record.HasLoaded(uint64(op.Client))
 	}
 	if to != nil && isEditor && (hasBackup || isSaveStep) {

@@ -108,7 +108,7 @@ func (p *Policy) IsOwnNewFile(op *call.Operation, name *call.Name) bool {
 	if current.Entry.GetVersionNumber() > 2 { // the first may be the empty version
 		return false
 	}
-	_, record := p.observed.FindKnowledge(observed.ListKnowledgeKeys(op.UID, name.Directory, name.Key.Name))
+	_, record := p.observed.FindObservedVersions(observed.ListObservationKeys(op.UID, name.Directory, name.Key.Name))
 	origin := record.FindOrigin(nodes.GetContentID(current.Inode))
 	return origin.Start != nil && origin.Client == uint64(op.Client)
 }

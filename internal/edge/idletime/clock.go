@@ -12,7 +12,7 @@ import (
 )
 
 // The kernel locks a directory during each lookup, listing, create, unlink and rename. While one of them
-// waits for the WAN, the next step of a colleague's save is queued in the kernel, where this process cannot
+// waits for the WAN, the next step of another user's save is queued in the kernel, where this process cannot
 // see it. Idle time therefore counts only while the directory is unlocked and this process is running.
 
 const (

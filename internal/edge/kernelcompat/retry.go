@@ -91,7 +91,7 @@ func GetRetries(op *call.Operation) *RetryState { return attachment.Get[RetrySta
 func (r *Retries) ExpectRetry(op *call.Operation, key namespace.Key, staleNode filesystem.NodeID) error {
 	retries := GetRetries(op)
 	r.FinishRetry(op, key)
-	// Between the two attempts a colleague may have replaced the file, the lease may have expired, or a directory
+	// Between the two attempts another user may have replaced the file, the lease may have expired, or a directory
 	// may have moved. In each case somebody else was using the path during the system call.
 	if current := r.tree.GetLiveInode(key); retries.pathRetry != nil ||
 		retries.retry != nil && (staleNode == 0 || retries.retry.staleNode != staleNode && !r.nodes.IsAuthor(op.UID, current)) {

@@ -1,10 +1,10 @@
 // Package leaseclient is an office's side of the lease protocol: the leases that it holds, the fences that it has
-// surrendered, and the term of each shard's lease session.
+// released, and the term of each shard's lease session.
 //
 // It reads no clock and calls no other node. It reads its store only in Load. The caller serializes all calls.
 //
 // Invariants:
-//   - A surrendered fence is recorded in the same batch that drops its lease, and stays recorded until the hub
+//   - A released fence is recorded in the same batch that drops its lease, and stays recorded until the hub
 //     has acknowledged the release.
 //   - The exclusions of a directory lease only grow.
 //   - A term counts from a clock reading taken before its renewal was sent.
@@ -13,7 +13,7 @@
 //
 //	held/<directory>/<name>        api.HeldLease; an empty name is the directory lease
 //	excluded/<directory>/<name>    a name that the directory lease does not cover
-//	surrendered/<directory>/...    api.LeaseRelease that the hub has not acknowledged
+//	released/<directory>/...    api.LeaseRelease that the hub has not acknowledged
 package leaseclient
 
 import (
@@ -28,9 +28,9 @@ import (
 )
 
 const (
-	heldPrefix        = replica.PrefixLease + "held/"
-	excludedPrefix    = replica.PrefixLease + "excluded/"
-	surrenderedPrefix = replica.PrefixLease + "surrendered/"
+	heldPrefix     = replica.PrefixLease + "held/"
+	excludedPrefix = replica.PrefixLease + "excluded/"
+	releasedPrefix = replica.PrefixLease + "surrendered/"
 )
 
 // Ref identifies one grant. A key without a name stands for the directory lease.
@@ -94,14 +94,14 @@ type Table struct {
 	directoryLeases map[string]*Lease
 	leaseCount      int
 	exclusions      map[string]map[string]bool // by directory ID, then name
-	surrendered     map[string]map[Ref]bool    // by directory ID
+	released        map[string]map[Ref]bool    // by directory ID
 }
 
 // Load returns the table in store, and the releases that the hub has not acknowledged.
 func Load(store replica.Store, now time.Duration) (table *Table, releases []*api.LeaseRelease) {
 	table = &Table{
 		store: store, nameLeases: map[string]map[string]*Lease{}, directoryLeases: map[string]*Lease{},
-		exclusions: map[string]map[string]bool{}, surrendered: map[string]map[Ref]bool{},
+		exclusions: map[string]map[string]bool{}, released: map[string]map[Ref]bool{},
 	}
 	replica.ScanPrefix(store, heldPrefix, func(record replica.Record) {
 		held := replica.Decode[api.HeldLease](record)
@@ -113,9 +113,9 @@ func Load(store replica.Store, now time.Duration) (table *Table, releases []*api
 		directoryID, name, _ := strings.Cut(strings.TrimPrefix(record.Key, excludedPrefix), "/")
 		setNested(table.exclusions, directoryID, name, true)
 	})
-	replica.ScanPrefix(store, surrenderedPrefix, func(record replica.Record) {
+	replica.ScanPrefix(store, releasedPrefix, func(record replica.Record) {
 		release := replica.Decode[api.LeaseRelease](record)
-		setNested(table.surrendered, release.GetKey().GetDirectoryId(), DecodeRef(release), true)
+		setNested(table.released, release.GetKey().GetDirectoryId(), DecodeRef(release), true)
 		releases = append(releases, release)
 	})
 	return table, releases
@@ -199,20 +199,20 @@ func (t *Table) index(held *Lease) {
 	}
 }
 
-// AddNameLease stores held in place of any other lease on its name, unless its fence is surrendered.
+// AddNameLease stores held in place of any other lease on its name, unless its fence is released.
 func (t *Table) AddNameLease(held *Lease) {
-	if !t.IsSurrendered(held.Ref) {
+	if !t.IsReleased(held.Ref) {
 		t.index(held)
 		t.store.Apply(held.encode())
 	}
 }
 
 // AddDirectoryLease stores grant, or adds its exclusions if the table has it already. The names of unacknowledged
-// releases and of surrenderedInFlight are excluded too, since the grant may predate them.
-func (t *Table) AddDirectoryLease(grant *api.Grant, surrenderedInFlight []Ref, now time.Duration) {
+// releases and of releasedInFlight are excluded too, since the grant may predate them.
+func (t *Table) AddDirectoryLease(grant *api.Grant, releasedInFlight []Ref, now time.Duration) {
 	var writes []replica.Record
 	ref := DecodeRef(grant)
-	if t.IsSurrendered(ref) {
+	if t.IsReleased(ref) {
 		return
 	}
 	if !t.IsHeld(ref) {
@@ -221,7 +221,7 @@ func (t *Table) AddDirectoryLease(grant *api.Grant, surrenderedInFlight []Ref, n
 		writes = append(t.clearExclusions(ref.Key), held.encode())
 	}
 	excludedNames := slices.Clone(grant.GetExclusions())
-	for _, other := range append(t.ListSurrendered(ref.Key.DirectoryID), surrenderedInFlight...) {
+	for _, other := range append(t.ListReleased(ref.Key.DirectoryID), releasedInFlight...) {
 		if other.Key.DirectoryID == ref.Key.DirectoryID && other.Key.Name != "" {
 			excludedNames = append(excludedNames, other.Key.Name)
 		}

@@ -28,19 +28,19 @@ func TestLoadedTableEqualsTheTableInMemory(t *testing.T) {
 			"grant directory": func(t *rapid.T) {
 				ref := drawRef(t, "")
 				table.AddDirectoryLease(&api.Grant{Key: ref.Key.Encode(), Fence: ref.Fence}, nil, 0)
-				for _, surrendered := range table.ListSurrendered(ref.Key.DirectoryID) {
-					if table.IsHeld(ref) && surrendered.Key.Name != "" {
-						require.True(t, table.IsExcluded(surrendered.Key))
+				for _, released := range table.ListReleased(ref.Key.DirectoryID) {
+					if table.IsHeld(ref) && released.Key.Name != "" {
+						require.True(t, table.IsExcluded(released.Key))
 					}
 				}
 			},
 			"revoke": func(t *rapid.T) { table.Revoke(drawRef(t, "", "a", "b")) },
 			"surrender": func(t *rapid.T) {
 				ref := drawRef(t, "", "a", "b")
-				releases, _ := table.Surrender(ref)
+				releases, _ := table.Release(ref)
 				pending = append(pending, releases...)
 				require.False(t, table.IsHeld(ref))
-				require.True(t, table.IsSurrendered(ref))
+				require.True(t, table.IsReleased(ref))
 			},
 			"acknowledge": func(*rapid.T) {
 				table.AcknowledgeReleases(pending)

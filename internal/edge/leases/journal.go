@@ -6,9 +6,9 @@ import (
 	"leasefs/internal/edge/leaseclient"
 )
 
-// SurrenderJournals gives up the leases on the journals of database, unless the office holds database itself.
+// ReleaseJournals gives up the leases on the journals of database, unless the office holds database itself.
 // The holder of a database creates its journals without their leases, and must be able to get them for its commit.
-func (m *Manager) SurrenderJournals(database namespace.Key) {
+func (m *Manager) ReleaseJournals(database namespace.Key) {
 	var refs []leaseclient.Ref
 	for _, key := range edits.ListJournalKeys(database) {
 		if held := m.leaseTable.Get(key); held != nil && m.leaseTable.Get(database) == nil {
@@ -16,6 +16,6 @@ func (m *Manager) SurrenderJournals(database namespace.Key) {
 		}
 	}
 	if len(refs) > 0 {
-		m.SurrenderLeases(refs...)
+		m.ReleaseLeases(refs...)
 	}
 }

@@ -1,6 +1,6 @@
 // Package leases installs grants, derives name leases from directory leases, and releases fences.
 //
-// Invariant: a fence is durably marked as surrendered before its release is sent, and is never used again.
+// Invariant: a fence is durably marked as released before its release is sent, and is never used again.
 package leases
 
 import (
@@ -45,12 +45,12 @@ type Manager struct {
 	edits       *edits.Table
 	hubCalls    *hubcall.Caller
 
-	// surrenderedInFlight has, for each requested name, the fences of its directory that were given up while the request was in flight.
+	// releasedInFlight has, for each requested name, the fences of its directory that were given up while the request was in flight.
 	// A recall can overtake its grant, and the late grant must then be unusable.
-	surrenderedInFlight map[namespace.Key][]leaseclient.Ref
-	recalls             map[namespace.Key]*Recall
-	loggedRemovals      map[string]*oplog.Record         // by the ID of the removed directory
-	removedDirectories  *simplelru.LRU[string, struct{}] // the IDs that the hub has reported as removed
+	releasedInFlight   map[namespace.Key][]leaseclient.Ref
+	recalls            map[namespace.Key]*Recall
+	loggedRemovals     map[string]*oplog.Record         // by the ID of the removed directory
+	removedDirectories *simplelru.LRU[string, struct{}] // the IDs that the hub has reported as removed
 }
 
 // New returns a Manager with its collaborators.
@@ -61,7 +61,7 @@ func New(
 ) *Manager {
 	m := &Manager{
 		config: config, primaryTerm: primaryTerm, catalog: catalog, log: log, leaseTable: leaseTable, dispatcher: dispatcher, monitor: monitor,
-		nodes: nodes, hub: hub, tree: tree, edits: edits, hubCalls: hubCalls, surrenderedInFlight: map[namespace.Key][]leaseclient.Ref{},
+		nodes: nodes, hub: hub, tree: tree, edits: edits, hubCalls: hubCalls, releasedInFlight: map[namespace.Key][]leaseclient.Ref{},
 		recalls: map[namespace.Key]*Recall{}, loggedRemovals: map[string]*oplog.Record{},
 	}
 	m.initRemovedDirectories()
@@ -89,14 +89,14 @@ func (m *Manager) addLease(held *leaseclient.Lease) {
 	m.edits.NoteGrant(held.Key, held.Fence)
 }
 
-// CanInstall reports whether a grant is usable. It is not if this office has surrendered its fence, possibly while the grant was in flight.
-func (m *Manager) CanInstall(grant *api.Grant, surrenderedInFlight []leaseclient.Ref) bool {
+// CanInstall reports whether a grant is usable. It is not if this office has released its fence, possibly while the grant was in flight.
+func (m *Manager) CanInstall(grant *api.Grant, releasedInFlight []leaseclient.Ref) bool {
 	ref := leaseclient.DecodeRef(grant)
-	return !m.leaseTable.IsSurrendered(ref) && !slices.Contains(surrenderedInFlight, ref) && m.leaseTable.GetFence(ref.Key) <= ref.Fence
+	return !m.leaseTable.IsReleased(ref) && !slices.Contains(releasedInFlight, ref) && m.leaseTable.GetFence(ref.Key) <= ref.Fence
 }
 
 // InstallGrant stores a grant for which CanInstall is true, once the catalog has its entry.
-func (m *Manager) InstallGrant(grant *api.Grant, surrenderedInFlight []leaseclient.Ref) {
+func (m *Manager) InstallGrant(grant *api.Grant, releasedInFlight []leaseclient.Ref) {
 	ref := leaseclient.DecodeRef(grant)
 	if ref.Key.Name != "" {
 		if held := m.leaseTable.Get(ref.Key); held == nil || held.Fence != ref.Fence || held.IsImplicit {
@@ -104,19 +104,19 @@ func (m *Manager) InstallGrant(grant *api.Grant, surrenderedInFlight []leaseclie
 		}
 		return
 	}
-	m.leaseTable.AddDirectoryLease(grant, surrenderedInFlight, m.monitor.Now())
+	m.leaseTable.AddDirectoryLease(grant, releasedInFlight, m.monitor.Now())
 	m.monitor.WorkDue().Broadcast()
 	m.StartCoveringLocalNames(ref.Key.DirectoryID)
 }
 
 // BeginRequest precedes each request for the lease on key.
 func (m *Manager) BeginRequest(key namespace.Key) {
-	m.surrenderedInFlight[key] = m.leaseTable.ListSurrendered(key.DirectoryID)
+	m.releasedInFlight[key] = m.leaseTable.ListReleased(key.DirectoryID)
 }
 
-// ListSurrenderedInFlight returns the fences that the response to the last request for key must not bring back.
-func (m *Manager) ListSurrenderedInFlight(key namespace.Key) []leaseclient.Ref {
-	return m.surrenderedInFlight[key]
+// ListReleasedInFlight returns the fences that the response to the last request for key must not bring back.
+func (m *Manager) ListReleasedInFlight(key namespace.Key) []leaseclient.Ref {
+	return m.releasedInFlight[key]
 }
 
 // DropUnlistedLeases precedes the installation of grants, which are all leases of the office in shard.
@@ -128,7 +128,7 @@ func (m *Manager) DropUnlistedLeases(shard *hubsession.Shard, grants []*api.Gran
 }
 
 // EndRequest follows the last request for key.
-func (m *Manager) EndRequest(key namespace.Key) { delete(m.surrenderedInFlight, key) }
+func (m *Manager) EndRequest(key namespace.Key) { delete(m.releasedInFlight, key) }
 
 // CoverName returns the lease on key, taking it from the directory lease if that covers the name.
 func (m *Manager) CoverName(key namespace.Key) *leaseclient.Lease {

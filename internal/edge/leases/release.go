@@ -16,24 +16,24 @@ const (
 	maxReleaseBytes = 128 << 10
 )
 
-// HasSurrendered reports whether shard has yet to acknowledge a release.
-func (m *Manager) HasSurrendered(shard *hubsession.Shard) bool {
-	return m.leaseTable.HasSurrendered(func(directoryID string) bool { return m.hub.GetShard(directoryID) == shard })
+// HasReleased reports whether shard has yet to acknowledge a release.
+func (m *Manager) HasReleased(shard *hubsession.Shard) bool {
+	return m.leaseTable.HasReleased(func(directoryID string) bool { return m.hub.GetShard(directoryID) == shard })
 }
 
-// SurrenderLeases gives up fences for good, whether or not the table has them, and releases them in the background.
-func (m *Manager) SurrenderLeases(refs ...leaseclient.Ref) {
+// ReleaseLeases gives up fences for good, whether or not the table has them, and releases them in the background.
+func (m *Manager) ReleaseLeases(refs ...leaseclient.Ref) {
 	for _, ref := range refs {
-		if ref.Key.Name == "" && !m.leaseTable.IsSurrendered(ref) {
+		if ref.Key.Name == "" && !m.leaseTable.IsReleased(ref) {
 			m.coverLocalNames(ref.Key.DirectoryID)
 		}
-		for key, surrendered := range m.surrenderedInFlight {
+		for key, released := range m.releasedInFlight {
 			if key.DirectoryID == ref.Key.DirectoryID {
-				m.surrenderedInFlight[key] = append(surrendered, ref)
+				m.releasedInFlight[key] = append(released, ref)
 			}
 		}
 	}
-	if releases, position := m.leaseTable.Surrender(refs...); len(releases) > 0 {
+	if releases, position := m.leaseTable.Release(refs...); len(releases) > 0 {
 		m.startReleases(releases, position)
 		m.monitor.Changed().Broadcast()
 	}

@@ -80,7 +80,7 @@ func (s *Scheduler) runDispatcher() {
 		if s.monitor.Now()-sweepTime >= idle.LeaseSweepInterval {
 			sweepTime = s.monitor.Now()
 			s.idleLeases.ReturnIdleLeases()
-			s.monitor.Spawn(s.changeFeed.SweepKnowledge)
+			s.monitor.Spawn(s.changeFeed.SweepObservedVersions)
 		}
 		timeout := idle.LeaseSweepInterval
 		if len(s.leaseTable.ListDirectoryLeases()) > 0 || s.log.Len() > 0 {

@@ -128,7 +128,7 @@ func (p *Preparer) obtainFence(record *oplog.Record, mutation *api.Mutation) err
 		return nil
 	}
 	if database, isJournal := namespace.GetDatabaseKey(key); isJournal && p.leases.CoverName(key) == nil {
-		// The lease on a journal comes only with that on its database; see leases.Manager.SurrenderJournals.
+		// The lease on a journal comes only with that on its database; see leases.Manager.ReleaseJournals.
 		isOnBranch := func() bool { return p.tree.IsOnBranch(key) }
 		if err := p.recallNames([]namespace.Key{database}, record.Group(), isOnBranch); err != nil || isOnBranch() || p.leases.CoverName(database) == nil {
 			return err

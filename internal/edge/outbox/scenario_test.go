@@ -21,9 +21,9 @@ func TestScenarios(t *testing.T) {
 				return map[committer.SetActivity]string{0: "idle", committer.SetEdited: "edited", committer.SetWritten: "written",
 					committer.SetUnfinished: "unfinished"}[scheduler.GetSetActivity(record)]
 			},
-			"ListSetAside":    edgetest.Blocking{Function: (*outbox.Outcomes).ListSetAside},
-			"DiscardSetAside": edgetest.Blocking{Function: (*outbox.Outcomes).DiscardSetAside},
-			"operation-id":    func(group *oplog.Group) string { return group.OperationID },
+			"ListQuarantined":    edgetest.Blocking{Function: (*outbox.Outcomes).ListQuarantined},
+			"DiscardQuarantined": edgetest.Blocking{Function: (*outbox.Outcomes).DiscardQuarantined},
+			"operation-id":       func(group *oplog.Group) string { return group.OperationID },
 			// From damage-uploads on, no file with the contents edgetest.DamagedText can be uploaded.
 			"damage-uploads": edgetest.Blocking{Function: func(cluster *edgetest.Cluster, office *edgetest.Office) {
 				office.Content = &edgetest.DamagedStore{Store: cluster.Blobs}

@@ -457,18 +457,18 @@ func TestPairOnCopiedDisksContinuesOnceTheHubAnswers(t *testing.T) {
 
 func TestSplitPairMergesWhatItsClientsKnow(t *testing.T) {
 	runPair(t, func(o *testOffice, a, b *testMachine) {
-		const key = replica.PrefixKnowledge + "x"
+		const key = replica.PrefixObservedVersions + "x"
 		head := provenance.Version{ContentID: "head", Size: 1}
 		healWAN, healLAN := o.cutWAN(), o.cutLAN()
 		for index, m := range []*testMachine{a, b} {
 			m.waitForMode(replica.ModeAlone)
 			record := provenance.NewRecord(nil)
 			record.NoteRead(uint64(index+1), []provenance.Version{head, {ContentID: "older"}}[index], nil)
-			m.primaryTerm.Apply(replica.NewRecord(key, record.KnowledgeRecord))
+			m.primaryTerm.Apply(replica.NewRecord(key, record.ObservedVersions))
 		}
 		healLAN()
 		healWAN()
-		merged := provenance.NewRecord(replica.Load[api.KnowledgeRecord](o.waitForAnyPair().primaryTerm, key))
+		merged := provenance.NewRecord(replica.Load[api.ObservedVersions](o.waitForAnyPair().primaryTerm, key))
 		for client, expected := range []provenance.Verdict{provenance.VisibleCopy, provenance.ListedCopy, provenance.VisibleCopy} {
 			require.Equal(t, expected, merged.Judge(provenance.Save{Client: uint64(client), Head: head}).Verdict, "client %d", client)
 		}
@@ -477,11 +477,11 @@ func TestSplitPairMergesWhatItsClientsKnow(t *testing.T) {
 
 func TestSplitPairMergesARecordWithAKeptStampOnlyAfterAnotherChange(t *testing.T) {
 	runPair(t, func(o *testOffice, a, b *testMachine) {
-		const unchangedKey, changedKey = replica.PrefixKnowledge + "unchanged", replica.PrefixKnowledge + "changed"
+		const unchangedKey, changedKey = replica.PrefixObservedVersions + "unchanged", replica.PrefixObservedVersions + "changed"
 		putRead := func(m *testMachine, key string, client uint64, keepsStamp bool) {
 			record := provenance.NewRecord(nil)
 			record.NoteRead(client, provenance.Version{ContentID: "head", Size: 1}, nil)
-			stored := replica.NewRecord(key, record.KnowledgeRecord)
+			stored := replica.NewRecord(key, record.ObservedVersions)
 			stored.KeepsStamp = keepsStamp
 			m.primaryTerm.Apply(stored)
 		}
@@ -498,8 +498,8 @@ func TestSplitPairMergesARecordWithAKeptStampOnlyAfterAnotherChange(t *testing.T
 		healLAN()
 		healWAN()
 		term := o.waitForAnyPair().primaryTerm
-		require.Len(t, replica.Load[api.KnowledgeRecord](term, unchangedKey).GetClients(), 1)
-		require.Len(t, replica.Load[api.KnowledgeRecord](term, changedKey).GetClients(), 2)
+		require.Len(t, replica.Load[api.ObservedVersions](term, unchangedKey).GetClients(), 1)
+		require.Len(t, replica.Load[api.ObservedVersions](term, changedKey).GetClients(), 2)
 	})
 }
 

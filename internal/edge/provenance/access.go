@@ -213,7 +213,7 @@ func (a *Access) Finish(contentID string, sharedCounts ...uint64) (Evidence, Cha
 	case (!a.hasBlindWrite || a.isCheckpoint()) && evidence.Verdict != History && !evidence.isConflictFinal():
 		// A database reads each page before it changes it, but writes the first before it has read the last.
 		// A checkpoint writes the pages that other clients have read and changed.
-		evidence.Verdict, evidence.known = ListedCopy, &api.Knowledge{Source: api.Knowledge_READ, ReloadedByWriter: true}
+		evidence.Verdict, evidence.known = ListedCopy, &api.Observation{Source: api.Observation_READ, ReloadedByWriter: true}
 	}
 	if a.connection.hasMissedSave = false; len(sharedCounts) > 1 {
 		*a = Access{contentID: contentID, isShared: true, connection: a.connection}

@@ -50,10 +50,10 @@ func (r Record) noteLoad(client ClientID, version Version) {
 	}
 }
 
-// noteForeignLoad records that client is no plotter, unless it has written version.
+// noteForeignLoad records that client is no blind writer, unless it has written version.
 func (r Record) noteForeignLoad(client ClientID, version Version) {
 	own := r.findClient(client)
-	isWrittenByClient := own.GetContentId() == version.ContentID && own.GetOwn() && (own.GetSource() == api.Knowledge_WRITTEN || own.GetProven() == nil)
+	isWrittenByClient := own.GetContentId() == version.ContentID && own.GetOwn() && (own.GetSource() == api.Observation_WRITTEN || own.GetProven() == nil)
 	if !isWrittenByClient {
 		r.updateFacts(client, func(facts *api.ClientFacts) { facts.HasLoaded = true })
 	}

@@ -9,6 +9,6 @@ func (r Record) NoteInterruptedRemoval(client ClientID, head Version) {
 		r.Removed = &api.RemovedVersion{VersionId: head.ID, ContentId: head.ContentID, Blind: head.IsBlind}
 	}
 	if r.GetUser() == nil { // an empty record is not stored
-		r.User = &api.Knowledge{ContentId: head.ContentID, Own: head.IsOwn}
+		r.User = &api.Observation{ContentId: head.ContentID, Own: head.IsOwn}
 	}
 }

@@ -45,7 +45,7 @@ type modelState struct {
 	cast           *[modelClientCount]modelClient
 	clients        [modelClientCount]modelClientState
 	head, unproven modelContent // unproven is the deleted head that the hub lists at the next save
-	records        [2]*api.KnowledgeRecord
+	records        [2]*api.ObservedVersions
 	holder         int
 	fence, term    uint64
 	counter        uint64
@@ -75,7 +75,7 @@ func (s *modelState) newContent(index int, hasEdit bool) modelContent {
 // editRecord returns a copy of the record of the client's user, which replaces it.
 func (s *modelState) editRecord(index int) Record {
 	stored := &s.records[s.cast[index].user]
-	*stored = &api.KnowledgeRecord{User: (*stored).GetUser(), Clients: (*stored).GetClients(), Removed: (*stored).GetRemoved(), Facts: (*stored).GetFacts()}
+	*stored = &api.ObservedVersions{User: (*stored).GetUser(), Clients: (*stored).GetClients(), Removed: (*stored).GetRemoved(), Facts: (*stored).GetFacts()}
 	return Record{*stored}
 }
 
@@ -354,7 +354,7 @@ func (e *stateEncoder) encode(s *modelState) []byte {
 		e.addFlags(client.buffer.hasEdit, s.cast[client.buffer.author].user == 0, client.temporary.hasEdit, client.isTransparent)
 		e.stamps = append(e.stamps, client.origin.Start, client.origin.FirstWrite)
 	}
-	addKnowledge := func(known *api.Knowledge) {
+	addObservedVersions := func(known *api.Observation) {
 		e.addContentID(known.GetContentId())
 		e.encoded = append(e.encoded, byte(known.GetSource()), byte(known.GetPredecessor()))
 		e.addFlags(known == nil, known.GetOwn(), known.GetFence() == s.fence)
@@ -369,12 +369,12 @@ func (e *stateEncoder) encode(s *modelState) []byte {
 		e.addFlags(known.GetLearned().GetTerm() == s.term, known.GetProven().GetTerm() == s.term, known.GetLearned() == nil, known.GetProven() == nil)
 	}
 	for _, record := range s.records {
-		addKnowledge(record.GetUser())
+		addObservedVersions(record.GetUser())
 		e.addContent(modelContent{id: record.GetRemoved().GetContentId(), isBlind: record.GetRemoved().GetBlind()})
 	}
 	for _, client := range s.cast {
 		record := Record{s.records[client.user]}
-		addKnowledge(record.findClient(client.id))
+		addObservedVersions(record.findClient(client.id))
 		e.addFlags(record.findFacts(client.id).GetHasLoaded(), record.findClient(client.id).GetReloadedByWriter())
 		e.addContentID(record.findFacts(client.id).GetPatchedContentId())
 	}

@@ -94,13 +94,13 @@ type Evidence struct {
 	Start   *api.Stamp
 	Origin  Origin // of the saved file, which the save may only continue
 	// known is how the client, or without a record its user, knew Head at Start, or nil.
-	known              *api.Knowledge
+	known              *api.Observation
 	olderContentID     string // the last version other than Head that the client itself has known
 	isBranch, isRemote bool
 	// HasOlderOpen says that the client has a version open that precedes Head, and no proof.
 	HasOlderOpen bool
 	isDiverged   bool // the client was editing another version when it lost the lease, and has not replaced a head since
-	mayHaveBase  bool // the client has loaded the file, or may have, so it is no plotter
+	mayHaveBase  bool // the client has loaded the file, or may have, so it is no blind writer
 	hasSampled   bool // the client has read some of Head
 	isKept       bool // a copy has all that other clients wrote in Head
 	mayHoldOlder bool // the client knew a version before Head, or its user did and another user wrote Head
@@ -121,7 +121,7 @@ func (r Record) Judge(save Save) Evidence {
 	if evidence.olderContentID = own.GetContentId(); own.GetContentId() == head.ContentID {
 		evidence.olderContentID = own.GetPredecessorContentId()
 	}
-	outdated := api.Knowledge_NONE
+	outdated := api.Observation_NONE
 	last := r.findLast(save.Client)
 	limit := cmp.Or(save.FirstWrite, save.Start)
 	if own.GetReloadedByWriter() { // an editor reopens its document between the creation of its temporary file and the first write
@@ -139,11 +139,11 @@ func (r Record) Judge(save Save) Evidence {
 	default:
 		evidence.known = last
 	}
-	if save.MayLackRecords && own == nil && !head.IsOwn && !last.GetOwn() && last.GetPredecessor() == api.Knowledge_NONE {
-		outdated = max(outdated, api.Knowledge_OWN) // the user's record, if any, may have begun with another client's preview
+	if save.MayLackRecords && own == nil && !head.IsOwn && !last.GetOwn() && last.GetPredecessor() == api.Observation_NONE {
+		outdated = max(outdated, api.Observation_OWN) // the user's record, if any, may have begun with another client's preview
 	}
-	evidence.mayHoldOlder = evidence.olderContentID != "" || !head.IsOwn && max(outdated, last.GetPredecessor()) != api.Knowledge_NONE
-	olderOpen := api.Knowledge_NONE
+	evidence.mayHoldOlder = evidence.olderContentID != "" || !head.IsOwn && max(outdated, last.GetPredecessor()) != api.Observation_NONE
+	olderOpen := api.Observation_NONE
 	for _, open := range save.OpenVersions {
 		if open.ContentID != head.ContentID {
 			olderOpen = max(olderOpen, classifyPredecessor(open.IsOwn))
@@ -151,15 +151,15 @@ func (r Record) Judge(save Save) Evidence {
 	}
 	hasLoaded := facts.GetHasLoaded() || r.hasSharedLoad(save)
 	// A client's own branch counts as a foreign version, but does not show that the client reads the file.
-	evidence.mayHaveBase = hasLoaded || max(outdated, olderOpen) == api.Knowledge_FOREIGN && last.GetSource() != api.Knowledge_WRITTEN
-	isConflict := func(predecessor api.Knowledge_Predecessor) bool {
-		return predecessor == api.Knowledge_FOREIGN || predecessor == api.Knowledge_OWN && (!head.IsBlind || hasLoaded)
+	evidence.mayHaveBase = hasLoaded || max(outdated, olderOpen) == api.Observation_FOREIGN && last.GetSource() != api.Observation_WRITTEN
+	isConflict := func(predecessor api.Observation_Predecessor) bool {
+		return predecessor == api.Observation_FOREIGN || predecessor == api.Observation_OWN && (!head.IsBlind || hasLoaded)
 	}
-	isUnderLease := own.GetSource() == api.Knowledge_READ_UNDER_LEASE && (own.GetFence() == save.Fence || own.GetFence() == LocalFence && save.WasLocal && !save.IsBranch)
-	isFirstLoad := isUnderLease && own.GetPredecessor() == api.Knowledge_NONE && olderOpen == api.Knowledge_NONE && !save.MayLackRecords
+	isUnderLease := own.GetSource() == api.Observation_READ_UNDER_LEASE && (own.GetFence() == save.Fence || own.GetFence() == LocalFence && save.WasLocal && !save.IsBranch)
+	isFirstLoad := isUnderLease && own.GetPredecessor() == api.Observation_NONE && olderOpen == api.Observation_NONE && !save.MayLackRecords
 	isDiverged := r.isDiverged(save, facts)
 	isProven := own != nil && own == evidence.known && save.isBefore(own.GetProven(), save.Start) &&
-		(own.GetSource() == api.Knowledge_WRITTEN || isFirstLoad && !isDiverged)
+		(own.GetSource() == api.Observation_WRITTEN || isFirstLoad && !isDiverged)
 	switch {
 	case isProven || head.Size == 0:
 		evidence.Verdict = History
@@ -170,11 +170,11 @@ func (r Record) Judge(save Save) Evidence {
 	return evidence
 }
 
-func classifyPredecessor(isOwn bool) api.Knowledge_Predecessor {
+func classifyPredecessor(isOwn bool) api.Observation_Predecessor {
 	if isOwn {
-		return api.Knowledge_OWN
+		return api.Observation_OWN
 	}
-	return api.Knowledge_FOREIGN
+	return api.Observation_FOREIGN
 }
 
 // isConflictFinal reports whether the copy is visible whatever the client has read of the head.
@@ -182,15 +182,15 @@ func (e Evidence) isConflictFinal() bool { return e.HasOlderOpen || e.isDiverged
 
 // IsBlind returns api.Inode.Blind for the version that the save makes.
 func (e Evidence) IsBlind(change Change) bool {
-	if e.known.GetSource() == api.Knowledge_WRITTEN {
+	if e.known.GetSource() == api.Observation_WRITTEN {
 		return e.Head.IsBlind && !e.mayHaveBase
 	}
-	return change == Replacement && e.known.GetSource() == api.Knowledge_OPENED && !e.mayHaveBase
+	return change == Replacement && e.known.GetSource() == api.Observation_OPENED && !e.mayHaveBase
 }
 
 // IsReadByWriter reports whether the client had read the head through a write handle when the save began.
 func (e Evidence) IsReadByWriter() bool {
-	return e.known.GetReloadedByWriter() || e.known.GetSource() == api.Knowledge_READ_UNDER_LEASE
+	return e.known.GetReloadedByWriter() || e.known.GetSource() == api.Observation_READ_UNDER_LEASE
 }
 
 // LimitToListedCopy rules out a visible copy.

@@ -13,16 +13,16 @@ import (
 const MaxClients = 32
 
 // Record is the knowledge of one user under one path. An api.Knowledge in it is replaced and never changed.
-type Record struct{ *api.KnowledgeRecord }
+type Record struct{ *api.ObservedVersions }
 
 // NewRecord takes over stored, which may be nil.
-func NewRecord(stored *api.KnowledgeRecord) Record {
+func NewRecord(stored *api.ObservedVersions) Record {
 	switch {
 	case stored == nil:
-		stored = &api.KnowledgeRecord{}
+		stored = &api.ObservedVersions{}
 	case Record{stored}.IsEmpty(): // format 1
-		stored = &api.KnowledgeRecord{User: &api.Knowledge{
-			ContentId: stored.GetFormat1ContentId(), Source: api.Knowledge_READ, Own: !stored.GetFormat1OtherAuthor(),
+		stored = &api.ObservedVersions{User: &api.Observation{
+			ContentId: stored.GetFormat1ContentId(), Source: api.Observation_READ, Own: !stored.GetFormat1OtherAuthor(),
 		}}
 	}
 	return Record{stored}
@@ -36,7 +36,7 @@ func (r Record) IsEmpty() bool {
 // HasClient reports whether client has knowledge of its own.
 func (r Record) HasClient(client ClientID) bool { return r.findClient(client) != nil }
 
-func (r Record) findClient(client ClientID) *api.Knowledge {
+func (r Record) findClient(client ClientID) *api.Observation {
 	for _, known := range r.GetClients() {
 		if known.GetClient() == client {
 			return known
@@ -46,25 +46,25 @@ func (r Record) findClient(client ClientID) *api.Knowledge {
 }
 
 // findLast returns the knowledge of client, or without one that of its user.
-func (r Record) findLast(client ClientID) *api.Knowledge {
+func (r Record) findLast(client ClientID) *api.Observation {
 	return cmp.Or(r.findClient(client), r.GetUser())
 }
 
 // DropClient forgets a client that has ended.
 func (r Record) DropClient(client ClientID) {
-	r.dropKnowledge(client)
+	r.dropObservedVersions(client)
 	r.dropFacts(client)
 }
 
-func (r Record) dropKnowledge(client ClientID) {
-	r.Clients = slices.DeleteFunc(slices.Clone(r.Clients), func(known *api.Knowledge) bool { return known.GetClient() == client })
+func (r Record) dropObservedVersions(client ClientID) {
+	r.Clients = slices.DeleteFunc(slices.Clone(r.Clients), func(known *api.Observation) bool { return known.GetClient() == client })
 }
 
 // EndProof leaves client knowing its version as if it had only read it.
 func (r Record) EndProof(client ClientID) {
-	if own := r.findClient(client); own.GetSource() > api.Knowledge_READ {
+	if own := r.findClient(client); own.GetSource() > api.Observation_READ {
 		own = proto.CloneOf(own)
-		own.Source, own.Fence = api.Knowledge_READ, 0
+		own.Source, own.Fence = api.Observation_READ, 0
 		r.setClient(own)
 	}
 }
@@ -72,7 +72,7 @@ func (r Record) EndProof(client ClientID) {
 // ReplaceFence makes the reads under the fence former count under fence, which continues the same lease.
 func (r Record) ReplaceFence(former, fence uint64) {
 	for _, known := range r.GetClients() {
-		if known.GetSource() == api.Knowledge_READ_UNDER_LEASE && known.GetFence() == former {
+		if known.GetSource() == api.Observation_READ_UNDER_LEASE && known.GetFence() == former {
 			known = proto.CloneOf(known)
 			known.Fence = fence
 			r.setClient(known)
@@ -81,25 +81,25 @@ func (r Record) ReplaceFence(former, fence uint64) {
 }
 
 // NoteForeignRead records that client has read another user's contents that are no version yet. What it knew before then
-// counts as a version by somebody else, and it is no plotter even if it knew nothing.
+// counts as a version by somebody else, and it is no blind writer even if it knew nothing.
 func (r Record) NoteForeignRead(client ClientID) {
 	r.updateFacts(client, func(facts *api.ClientFacts) { facts.HasLoaded = true })
 	if last := r.findLast(client); last != nil {
 		last = proto.CloneOf(last)
-		last.Client, last.Source, last.Fence, last.Own, last.PlacedContentId = client, api.Knowledge_READ, 0, false, ""
+		last.Client, last.Source, last.Fence, last.Own, last.PlacedContentId = client, api.Observation_READ, 0, false, ""
 		r.setClient(last)
 	}
 }
 
-func (r Record) setClient(known *api.Knowledge) {
+func (r Record) setClient(known *api.Observation) {
 	if known.GetClient() != 0 {
-		r.dropKnowledge(known.GetClient())
+		r.dropObservedVersions(known.GetClient())
 		r.Clients = append(r.Clients, known)
 		r.Clients = r.Clients[max(len(r.Clients)-MaxClients, 0):]
 	}
 }
 
-func knowsOther(known *api.Knowledge, version Version) bool {
+func knowsOther(known *api.Observation, version Version) bool {
 	return known != nil && known.GetContentId() != version.ContentID
 }
 
@@ -109,9 +109,9 @@ func (r Record) NoteOpen(client ClientID, version Version, mayBeCached bool, now
 	if knowsOther(r.GetUser(), version) || knowsOther(r.findClient(client), version) {
 		return true
 	}
-	source := api.Knowledge_OPENED
+	source := api.Observation_OPENED
 	if mayBeCached {
-		source = api.Knowledge_READ
+		source = api.Observation_READ
 		r.noteLoad(client, version)
 	}
 	r.learnVersion(client, version, source, 0, now)
@@ -120,12 +120,12 @@ func (r Record) NoteOpen(client ClientID, version Version, mayBeCached bool, now
 
 // WithdrawOpen undoes NoteOpen for a client whose first read of contentID has failed.
 func (r Record) WithdrawOpen(client ClientID, contentID string) {
-	isPresumed := func(known *api.Knowledge) bool {
-		return known.GetClient() == client && known.GetContentId() == contentID && known.GetSource() == api.Knowledge_OPENED &&
+	isPresumed := func(known *api.Observation) bool {
+		return known.GetClient() == client && known.GetContentId() == contentID && known.GetSource() == api.Observation_OPENED &&
 			!known.GetOwn() && known.GetProven() != nil
 	}
 	if isPresumed(r.findClient(client)) {
-		r.dropKnowledge(client)
+		r.dropObservedVersions(client)
 	}
 	if isPresumed(r.GetUser()) && len(r.GetClients()) == 0 {
 		r.User = nil
@@ -133,7 +133,7 @@ func (r Record) WithdrawOpen(client ClientID, contentID string) {
 }
 
 // NoteEmptyLoad records that client has opened an empty version with read access. It needs no read to load that.
-// If isWriter is set, the client may still be a plotter, which writes through that handle. It then returns true, and
+// If isWriter is set, the client may still be a blind writer, which writes through that handle. It then returns true, and
 // ConfirmEmptyLoad must follow if the handle is closed without a write.
 func (r Record) NoteEmptyLoad(client ClientID, version Version, isWriter bool, now *api.Stamp) (isUnconfirmed bool) {
 	own, user := r.findClient(client), r.GetUser()
@@ -142,19 +142,19 @@ func (r Record) NoteEmptyLoad(client ClientID, version Version, isWriter bool, n
 	}
 	switch mayBePlot := isWriter && version.IsOwn; {
 	case !mayBePlot && !knowsOther(user, version) && !knowsOther(own, version):
-		r.learnVersion(client, version, api.Knowledge_READ, 0, now)
+		r.learnVersion(client, version, api.Observation_READ, 0, now)
 	case own != nil:
 	case user.GetContentId() == version.ContentID: // what its user learns later must not count for this client
 		inherited := proto.CloneOf(user)
 		inherited.Client = client
 		r.setClient(inherited)
 	default:
-		r.setClient(&api.Knowledge{Client: client, Own: user == nil || user.GetOwn()})
+		r.setClient(&api.Observation{Client: client, Own: user == nil || user.GetOwn()})
 	}
 	return isWriter && own.GetContentId() != version.ContentID
 }
 
-// ConfirmEmptyLoad records that client has only loaded an empty version, so that it is no plotter.
+// ConfirmEmptyLoad records that client has only loaded an empty version, so that it is no blind writer.
 func (r Record) ConfirmEmptyLoad(client ClientID) {
 	r.updateFacts(client, func(facts *api.ClientFacts) { facts.HasLoaded = true })
 }
@@ -163,31 +163,31 @@ func (r Record) ConfirmEmptyLoad(client ClientID) {
 // handle's first read, because a filter such as sed begins to write before it has read half.
 func (r Record) NoteRead(client ClientID, version Version, firstRead *api.Stamp) {
 	last := r.findLast(client)
-	if knowsOther(last, version) && last.GetContentId() == version.HeadContentID && last.GetSource() == api.Knowledge_WRITTEN { // a save has overtaken the read
+	if knowsOther(last, version) && last.GetContentId() == version.HeadContentID && last.GetSource() == api.Observation_WRITTEN { // a save has overtaken the read
 		if last.GetClient() == client {
 			return
 		}
 		// Another client of the user has made it, so only this one holds the older version.
-		defer func(user *api.Knowledge) { r.User = user }(r.GetUser())
+		defer func(user *api.Observation) { r.User = user }(r.GetUser())
 	}
 	r.noteLoad(client, version)
 	// An editor may have been open throughout the outage, and a preview makes the same calls as a reload.
 	switch {
 	case !version.IsFromOutage || !knowsOther(last, version):
-		r.learnVersion(client, version, api.Knowledge_READ, 0, firstRead)
+		r.learnVersion(client, version, api.Observation_READ, 0, firstRead)
 	case last.GetOwn(): // the buffer may now hold either version
-		r.User = &api.Knowledge{Client: client}
+		r.User = &api.Observation{Client: client}
 		r.setClient(r.GetUser())
 	case !r.HasClient(client): // what its user learns later must not count for this client
-		r.setClient(&api.Knowledge{Client: client})
+		r.setClient(&api.Observation{Client: client})
 	}
 }
 
 // NoteWriterRead records that client has read more than half of version through write handles. fence may be 0.
 func (r Record) NoteWriterRead(client ClientID, version Version, fence uint64, now *api.Stamp) {
-	source := api.Knowledge_READ_UNDER_LEASE
+	source := api.Observation_READ_UNDER_LEASE
 	if fence == 0 {
-		source = api.Knowledge_READ
+		source = api.Observation_READ
 	}
 	r.noteLoad(client, version)
 	isReload := knowsOther(r.findClient(client), version)
@@ -196,9 +196,9 @@ func (r Record) NoteWriterRead(client ClientID, version Version, fence uint64, n
 	}
 }
 
-func (r Record) learnVersion(client ClientID, version Version, source api.Knowledge_Source, fence uint64, now *api.Stamp) {
-	advance := func(previous *api.Knowledge) *api.Knowledge {
-		next := &api.Knowledge{Client: client, ContentId: version.ContentID, Source: source, Own: version.IsOwn, Fence: fence, Learned: now, Proven: now}
+func (r Record) learnVersion(client ClientID, version Version, source api.Observation_Source, fence uint64, now *api.Stamp) {
+	advance := func(previous *api.Observation) *api.Observation {
+		next := &api.Observation{Client: client, ContentId: version.ContentID, Source: source, Own: version.IsOwn, Fence: fence, Learned: now, Proven: now}
 		if knowsOther(previous, version) {
 			if next.Predecessor = classifyPredecessor(previous.GetOwn()); previous.GetClient() == client {
 				next.PredecessorContentId = previous.GetContentId()
@@ -211,7 +211,7 @@ func (r Record) learnVersion(client ClientID, version Version, source api.Knowle
 		}
 		return next
 	}
-	isWeaker := func(known *api.Knowledge) bool {
+	isWeaker := func(known *api.Observation) bool {
 		return known == nil || knowsOther(known, version) || known.GetSource() < source || known.GetSource() == source && known.GetFence() != fence
 	}
 	if own := r.findClient(client); isWeaker(own) {
@@ -236,8 +236,8 @@ func (r Record) NoteSave(client ClientID, evidence Evidence, change Change, prev
 		}
 		return
 	}
-	r.User = &api.Knowledge{
-		Client: client, ContentId: contentID, Source: api.Knowledge_WRITTEN, Own: !evidence.isBranch,
+	r.User = &api.Observation{
+		Client: client, ContentId: contentID, Source: api.Observation_WRITTEN, Own: !evidence.isBranch,
 		SaveStart: evidence.Origin.Start, FirstWrite: evidence.Origin.FirstWrite,
 		ReplacedOther: evidence.Verdict != History || evidence.known.GetReplacedOther(),
 	}
@@ -249,7 +249,7 @@ func (r Record) NoteSave(client ClientID, evidence Evidence, change Change, prev
 	r.setClient(r.GetUser())
 }
 
-func applyPatch(known *api.Knowledge, contentID string) *api.Knowledge {
+func applyPatch(known *api.Observation, contentID string) *api.Observation {
 	known = proto.CloneOf(known)
 	known.ContentId, known.Own = contentID, true
 	return known
@@ -257,13 +257,13 @@ func applyPatch(known *api.Knowledge, contentID string) *api.Knowledge {
 
 // NotePlacement records that client has put contents under the path that it has not written, or not alone.
 func (r Record) NotePlacement(client ClientID, contentID string) {
-	r.User, r.Removed = &api.Knowledge{Client: client, ContentId: contentID, Own: true}, nil
+	r.User, r.Removed = &api.Observation{Client: client, ContentId: contentID, Own: true}, nil
 	r.setClient(r.GetUser())
 }
 
 // NoteOutdatedPlacement follows NoteRename. It records that client and its user know only an older version than contentID.
 func (r Record) NoteOutdatedPlacement(client ClientID, contentID string) {
-	r.User = &api.Knowledge{Client: client, PlacedContentId: contentID}
+	r.User = &api.Observation{Client: client, PlacedContentId: contentID}
 	r.setClient(r.GetUser())
 }
 
@@ -271,8 +271,8 @@ func (r Record) NoteOutdatedPlacement(client ClientID, contentID string) {
 // a buffer of this one, so what this user knew under a former path of the head does not count.
 func (r Record) judgeRename(save Save, moved Version) Evidence {
 	if placedID := r.findLast(save.Client).GetPlacedContentId(); placedID != "" && !moved.IsOwn {
-		r = Record{proto.CloneOf(r.KnowledgeRecord)}
-		r.User = &api.Knowledge{Client: save.Client, ContentId: placedID, Own: true}
+		r = Record{proto.CloneOf(r.ObservedVersions)}
+		r.User = &api.Observation{Client: save.Client, ContentId: placedID, Own: true}
 		r.setClient(r.GetUser())
 	}
 	return r.Judge(save)
@@ -280,8 +280,8 @@ func (r Record) judgeRename(save Save, moved Version) Evidence {
 
 // NoteAbsence records that client has found no file under a path that has one. That counts as an older version by somebody else.
 func (r Record) NoteAbsence(client ClientID) {
-	if r.setClient(&api.Knowledge{Client: client}); r.GetUser() == nil || client == 0 {
-		r.User = &api.Knowledge{Client: client}
+	if r.setClient(&api.Observation{Client: client}); r.GetUser() == nil || client == 0 {
+		r.User = &api.Observation{Client: client}
 	}
 }
 
@@ -295,9 +295,9 @@ func (r Record) IsPlacedBy(client ClientID, head Version) bool {
 // verdict is that on a replacement now.
 func (r Record) NoteRemoval(head Version, verdict Verdict) {
 	if r.GetUser() == nil && verdict == VisibleCopy { // a takeover has lost what the user knew
-		r.User = &api.Knowledge{Own: true}
+		r.User = &api.Observation{Own: true}
 	}
-	isOutdated := func(known *api.Knowledge) bool { return knowsOther(known, head) }
+	isOutdated := func(known *api.Observation) bool { return knowsOther(known, head) }
 	switch user := r.GetUser(); {
 	case user == nil || head.IsSymlink: // the hub lists the head
 	case user.GetOwn() && head.IsBlind && user.GetProven() == nil && !user.GetReplacedOther() && !isOutdated(user) &&
@@ -327,7 +327,7 @@ type Origin struct {
 
 // FindOrigin returns the origin of the contents that the path holds.
 func (r Record) FindOrigin(contentID string) Origin {
-	if user := r.GetUser(); user.GetContentId() == contentID && user.GetSource() == api.Knowledge_WRITTEN {
+	if user := r.GetUser(); user.GetContentId() == contentID && user.GetSource() == api.Observation_WRITTEN {
 		return Origin{Client: user.GetClient(), Start: user.GetSaveStart(), FirstWrite: user.GetFirstWrite()}
 	}
 	return Origin{}
@@ -361,18 +361,18 @@ func (r Record) NoteRename(save Save, moved Version, origin Origin) (evidence Ev
 // Merge adds what the other machine of a split pair has recorded. Their events are unordered, so a client
 // that knows different versions on the two may hold either.
 func (r Record) Merge(other Record) {
-	r.User, r.Removed = mergeKnowledge(r.GetUser(), other.GetUser()), cmp.Or(r.GetRemoved(), other.GetRemoved())
+	r.User, r.Removed = mergeObservedVersions(r.GetUser(), other.GetUser()), cmp.Or(r.GetRemoved(), other.GetRemoved())
 	for _, known := range other.GetClients() {
-		r.setClient(mergeKnowledge(r.findClient(known.GetClient()), known))
+		r.setClient(mergeObservedVersions(r.findClient(known.GetClient()), known))
 	}
 	r.mergeFacts(other)
 	r.mergeDirectories(other)
 	r.ServiceHour = max(r.GetServiceHour(), other.GetServiceHour())
 }
 
-func mergeKnowledge(own, other *api.Knowledge) *api.Knowledge {
+func mergeObservedVersions(own, other *api.Observation) *api.Observation {
 	if own == nil || other == nil || own.GetContentId() == other.GetContentId() {
 		return cmp.Or(own, other)
 	}
-	return &api.Knowledge{Client: own.GetClient(), Own: own.GetOwn() && other.GetOwn()}
+	return &api.Observation{Client: own.GetClient(), Own: own.GetOwn() && other.GetOwn()}
 }

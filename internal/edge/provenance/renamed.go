@@ -15,9 +15,9 @@ func (r Record) NoteRenamedRead(client ClientID, version Version, isLearned bool
 	user := r.GetUser()
 	switch {
 	case !knowsOther(user, version) && !knowsOther(r.findClient(client), version):
-		r.learnVersion(client, version, api.Knowledge_READ, 0, firstRead)
+		r.learnVersion(client, version, api.Observation_READ, 0, firstRead)
 	case isLearned && !r.HasClient(client) && user.GetOwn():
-		r.learnVersion(client, version, api.Knowledge_READ, 0, firstRead)
+		r.learnVersion(client, version, api.Observation_READ, 0, firstRead)
 		r.User = user
 	default:
 		r.noteForeignLoad(client, version)
@@ -27,20 +27,20 @@ func (r Record) NoteRenamedRead(client ClientID, version Version, isLearned bool
 // FollowRename returns the record for the new path of a document, which is in directoryID and has headContentID.
 // It has no proof. A rename makes the head blind, so isEdited says that it was no plot before.
 func (r Record) FollowRename(headContentID, directoryID string, isEdited bool) Record {
-	convert := func(known *api.Knowledge) *api.Knowledge {
+	convert := func(known *api.Observation) *api.Observation {
 		if known = proto.CloneOf(known); known == nil {
 			return nil
 		}
 		if known.GetContentId() != headContentID {
 			known.Own, known.PlacedContentId = known.GetOwn() && !isEdited, headContentID
 		}
-		if known.GetSource() == api.Knowledge_WRITTEN {
-			known.Source = api.Knowledge_OPENED
+		if known.GetSource() == api.Observation_WRITTEN {
+			known.Source = api.Observation_OPENED
 		}
-		known.Source, known.Fence = min(known.GetSource(), api.Knowledge_READ), 0
+		known.Source, known.Fence = min(known.GetSource(), api.Observation_READ), 0
 		return known
 	}
-	followed := &api.KnowledgeRecord{
+	followed := &api.ObservedVersions{
 		User: convert(r.GetUser()), Facts: r.GetFacts(), BranchContentId: r.GetBranchContentId(), DirectoryId: directoryID,
 		RemoteLoadExpiryHour: r.GetRemoteLoadExpiryHour(), RemoteEditExpiryHour: r.GetRemoteEditExpiryHour(),
 	}
@@ -65,11 +65,11 @@ func (r Record) HasUsed(contentID string) bool {
 	return r.GetUser().GetContentId() == contentID || r.GetRemoved().GetContentId() == contentID
 }
 
-// SetDocument precedes an update for the file that has the record's path. If a colleague has renamed the previous document
+// SetDocument precedes an update for the file that has the record's path. If another user has renamed the previous document
 // away, an editor may still hold it.
 func (r Record) SetDocument(documentID string, lastFormerName *api.FormerName) {
 	if r.GetDocumentId() != documentID && r.GetDocumentId() != "" && r.GetRemoved() == nil {
-		previous := proto.CloneOf(r.KnowledgeRecord)
+		previous := proto.CloneOf(r.ObservedVersions)
 		previous.Earlier, previous.PreviousDocument = nil, nil
 		r.PreviousDocument = previous
 	}

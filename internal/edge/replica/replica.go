@@ -25,8 +25,8 @@ const (
 	// PrefixUser records hold which versions each user knows, and constants of the deployment. They are too many
 	// for the hub, and an old copy is better than none, so a machine that takes over keeps the ones it has.
 	PrefixUser = "u/"
-	// PrefixKnowledge records are the PrefixUser records of package provenance. A pair that re-forms merges them.
-	PrefixKnowledge = PrefixUser + "seen/"
+	// PrefixObservedVersions records are the PrefixUser records of package provenance. A pair that re-forms merges them.
+	PrefixObservedVersions = PrefixUser + "seen/"
 )
 
 // Errors of a PrimaryTerm.
@@ -56,7 +56,7 @@ type Record struct {
 	Draft  *api.Draft
 	Delete bool
 	End    string // with Delete: delete the range [Key, End), which holds no drafts
-	// KeepsStamp is for a PrefixKnowledge record. A pair that re-forms merges it only if it would have merged the value that it replaces.
+	// KeepsStamp is for a PrefixObservedVersions record. A pair that re-forms merges it only if it would have merged the value that it replaces.
 	KeepsStamp bool
 }
 

@@ -11,27 +11,27 @@ import (
 	"leasefs/internal/core/filesystem"
 )
 
-func TestColleagueCannotSaveAbandonedWrites(t *testing.T) {
+func TestOtherUserCannotSaveAbandonedWrites(t *testing.T) {
 	t.Parallel()
 	for _, writesFirst := range []bool{false, true} {
 		t.Run(fmt.Sprint("writesFirst=", writesFirst), func(t *testing.T) {
 			runFailedSave(t, func(f *testCluster, author user) {
-				colleague := f.leeds.as(3)
-				colleagueHandle, _ := colleague.edit("plan.dwg")
+				otherUser := f.leeds.as(3)
+				otherUserHandle, _ := otherUser.edit("plan.dwg")
 				handle, _ := author.edit("plan.dwg")
 				author.writeHandle(handle, "ne")
 				if writesFirst {
-					require.NoError(t, colleague.tryWriteAt(colleagueHandle, "!", 3))
+					require.NoError(t, otherUser.tryWriteAt(otherUserHandle, "!", 3))
 				} else {
-					require.Equal(t, "nese", colleague.readHandle(colleagueHandle))
+					require.Equal(t, "nese", otherUser.readHandle(otherUserHandle))
 				}
 				saveInterruptions["disconnect"](author, handle)
 				require.Equal(t, "base", f.leeds.as(4).read("plan.dwg"))
 				if writesFirst {
-					require.ErrorIs(t, colleague.tryClose(colleagueHandle), filesystem.ErrSaveInterrupted)
+					require.ErrorIs(t, otherUser.tryClose(otherUserHandle), filesystem.ErrSaveInterrupted)
 				} else {
-					require.ErrorIs(t, colleague.tryWriteAt(colleagueHandle, "!", 3), filesystem.ErrSaveInterrupted)
-					colleague.close(colleagueHandle)
+					require.ErrorIs(t, otherUser.tryWriteAt(otherUserHandle, "!", 3), filesystem.ErrSaveInterrupted)
+					otherUser.close(otherUserHandle)
 				}
 				f.waitUntilConverged()
 				require.Equal(t, "base", f.perth.as(2).read("plan.dwg"))
@@ -47,12 +47,12 @@ func TestOpenBeforeTheReleaseOfAnAbandonedHandleGetsTheLastVersion(t *testing.T)
 		handle, _ := author.edit("plan.dwg")
 		author.writeHandle(handle, "ne")
 		author.fs.Abandon(handle)
-		colleague := f.leeds.as(3)
-		colleagueHandle, text := colleague.edit("plan.dwg")
+		otherUser := f.leeds.as(3)
+		otherUserHandle, text := otherUser.edit("plan.dwg")
 		require.Equal(t, "base", text)
 		author.close(handle)
-		require.NoError(t, colleague.tryWriteAt(colleagueHandle, "!", 3))
-		colleague.close(colleagueHandle)
+		require.NoError(t, otherUser.tryWriteAt(otherUserHandle, "!", 3))
+		otherUser.close(otherUserHandle)
 		f.requireTree(map[string]string{"plan.dwg": "bas!", leedsCopy: "nese"})
 	})
 }
@@ -114,19 +114,19 @@ func TestZeroedRangeIsSaved(t *testing.T) {
 	})
 }
 
-func TestColleagueWhoHasNotSeenAbandonedWritesContinuesOnTheLastVersion(t *testing.T) {
+func TestOtherUserWhoHasNotSeenAbandonedWritesContinuesOnTheLastVersion(t *testing.T) {
 	t.Parallel()
 	runFailedSave(t, func(f *testCluster, author user) {
-		colleague := f.leeds.as(3)
-		colleagueHandle, _ := colleague.edit("plan.dwg")
+		otherUser := f.leeds.as(3)
+		otherUserHandle, _ := otherUser.edit("plan.dwg")
 		handle, _ := author.edit("plan.dwg")
 		author.writeHandle(handle, "ne")
 		saveInterruptions["disconnect"](author, handle)
-		require.Equal(t, "base", colleague.readHandle(colleagueHandle))
+		require.Equal(t, "base", otherUser.readHandle(otherUserHandle))
 		_, err := author.tryOpen("plan.dwg", forWriting)
 		require.ErrorIs(t, err, filesystem.ErrSaveInterrupted)
-		require.NoError(t, colleague.tryWriteAt(colleagueHandle, "!", 3))
-		colleague.close(colleagueHandle)
+		require.NoError(t, otherUser.tryWriteAt(otherUserHandle, "!", 3))
+		otherUser.close(otherUserHandle)
 		f.requireTree(map[string]string{"plan.dwg": "bas!", leedsCopy: "nese"})
 	})
 }

@@ -66,16 +66,16 @@ func TestAppendToAMemberOfAFileSetStaysOutOfTheHead(t *testing.T) {
 func TestStalledSaveKeepsAFileThatHasTakenItsNameVisible(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		editor, colleague, handle := f.startEdit()
+		editor, otherUser, handle := f.startEdit()
 		editor.write("sav1.tmp", "ours")
 		editor.close(handle)
 		editor.rename("plan.dwg", "plan.bak")
 		f.world.Sleep(40 * time.Second)
-		colleague.write("plan.dwg", "theirs")
+		otherUser.write("plan.dwg", "theirs")
 		f.waitUntilConverged()
 		editor.rename("sav1.tmp", "plan.dwg")
 		f.waitUntilConverged()
-		require.ElementsMatch(t, []string{"base", "ours", "theirs"}, slices.Collect(maps.Values(colleague.readTree(""))))
+		require.ElementsMatch(t, []string{"base", "ours", "theirs"}, slices.Collect(maps.Values(otherUser.readTree(""))))
 	})
 }
 

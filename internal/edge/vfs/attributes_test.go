@@ -34,7 +34,7 @@ func TestAttributeChangeDuringTheLastReleaseIsSaved(t *testing.T) {
 	})
 }
 
-func TestAttributeChangeIsCreditedToItsCallerBesideAColleaguesEditSession(t *testing.T) {
+func TestAttributeChangeIsCreditedToItsCallerBesideAnotherUsersEditSession(t *testing.T) {
 	t.Parallel()
 	for _, isWritten := range []bool{false, true} {
 		runCluster(t, func(f *testCluster) {

@@ -22,19 +22,19 @@ func (u user) listVisibleCopies() []string {
 	return slices.Sorted(maps.Values(tree))
 }
 
-func TestSaveInterruptedOnABranchDoesNotCopyAColleaguesSaveAgain(t *testing.T) {
+func TestSaveInterruptedOnABranchDoesNotCopyAnotherUsersSaveAgain(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"plan.dwg"}, func(f *testCluster, alice, bob user) {
 		handle, _ := alice.edit("plan.dwg")
 		f.leeds.IsCut = true
 		alice.saveAndClose("alice", handle)
-		colleague := f.leeds.as(3).startClient(3)
-		handle, _ = colleague.edit("plan.dwg")
+		otherUser := f.leeds.as(3).startClient(3)
+		handle, _ = otherUser.edit("plan.dwg")
 		f.world.Sleep(regrantWait)
 		bob.revise("plan.dwg", "bob")
-		colleague.write("8A3C71E0", "unfinished")
-		colleague.close(handle)
-		colleague.rename("plan.dwg", "F14D6FDA.tmp")
+		otherUser.write("8A3C71E0", "unfinished")
+		otherUser.close(handle)
+		otherUser.rename("plan.dwg", "F14D6FDA.tmp")
 		f.leeds.restart()
 		f.world.Sleep(2 * idletime.FailedSaveTimeout)
 		f.healAndCommit()

@@ -65,7 +65,7 @@ func TestOpenersCloseAfterAChildsSurvivesAFailoverBeforeItsRelease(t *testing.T)
 	}
 }
 
-func TestInterruptedSaveThatAColleagueHasPublishedKeepsThePreviousVersion(t *testing.T) {
+func TestInterruptedSaveThatAnotherUserHasPublishedKeepsThePreviousVersion(t *testing.T) {
 	t.Parallel()
 	publications := map[string]func(user, filesystem.HandleID){
 		"fsync": func(u user, handle filesystem.HandleID) {

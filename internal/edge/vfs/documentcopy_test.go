@@ -175,7 +175,7 @@ func TestDirectoriesBeyondTheLimitOfAnOfficeBelongToItsTree(t *testing.T) {
 	}
 }
 
-func TestOutdatedSaveCopiesTheUncommittedSaveOfAColleague(t *testing.T) {
+func TestOutdatedSaveCopiesTheUncommittedSaveOfAnotherUser(t *testing.T) {
 	t.Parallel()
 	runWithTree(t, func(f *testCluster, alice, _ user) {
 		alice.rewrite("old", shapefile...)

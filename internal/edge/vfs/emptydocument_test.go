@@ -13,29 +13,29 @@ func (u user) previewPlan(flags filesystem.OpenFlags) { u.close(u.openPlan(flags
 func TestOutdatedSaveOfAnEmptyDocumentKeepsTheHead(t *testing.T) {
 	t.Parallel()
 	readOnly := filesystem.OpenFlags{}
-	for name, prepare := range map[string]func(creator, colleague user) (editor user){
-		"the colleague has opened it": func(creator, colleague user) user {
-			colleague.previewPlan(readOnly)
-			colleague.write("plan.dwg", "theirs")
+	for name, prepare := range map[string]func(creator, otherUser user) (editor user){
+		"the colleague has opened it": func(creator, otherUser user) user {
+			otherUser.previewPlan(readOnly)
+			otherUser.write("plan.dwg", "theirs")
 			return creator
 		},
-		"the colleague has opened it for writing": func(creator, colleague user) user {
-			colleague.previewPlan(forWriting)
-			colleague.write("plan.dwg", "theirs")
+		"the colleague has opened it for writing": func(creator, otherUser user) user {
+			otherUser.previewPlan(forWriting)
+			otherUser.write("plan.dwg", "theirs")
 			return creator
 		},
-		"the colleague appends": func(creator, colleague user) user {
-			colleague.saveAndClose("theirs", colleague.openPlan(filesystem.OpenFlags{Write: true, WriteOnly: true, Append: true}))
+		"the colleague appends": func(creator, otherUser user) user {
+			otherUser.saveAndClose("theirs", otherUser.openPlan(filesystem.OpenFlags{Write: true, WriteOnly: true, Append: true}))
 			return creator
 		},
-		"another process of the creator has opened it": func(creator, colleague user) user {
+		"another process of the creator has opened it": func(creator, otherUser user) user {
 			creator.startClient(1).previewPlan(readOnly)
-			colleague.write("plan.dwg", "theirs")
+			otherUser.write("plan.dwg", "theirs")
 			return creator.startClient(1)
 		},
-		"a third user has opened it for writing": func(creator, colleague user) user {
+		"a third user has opened it for writing": func(creator, otherUser user) user {
 			creator.as(3).previewPlan(forWriting)
-			colleague.write("plan.dwg", "theirs")
+			otherUser.write("plan.dwg", "theirs")
 			return creator.as(3)
 		},
 		"two editors of one user": func(creator, _ user) user {
@@ -58,13 +58,13 @@ func TestOutdatedSaveOfAnEmptyDocumentKeepsTheHead(t *testing.T) {
 	}
 }
 
-func TestPlotterThatEmptiesItsOutputFirstMakesNoVisibleCopy(t *testing.T) {
+func TestBlindWriterThatEmptiesItsOutputFirstMakesNoVisibleCopy(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		for index := range 4 {
-			plotter := []user{f.leeds.as(1), f.perth.as(2)}[index%2]
-			plotter.write("plan.dwg", "")
-			plotter.saveAndClose(fmt.Sprint("plot ", index), plotter.openPlan(forWriting))
+			blindWriter := []user{f.leeds.as(1), f.perth.as(2)}[index%2]
+			blindWriter.write("plan.dwg", "")
+			blindWriter.saveAndClose(fmt.Sprint("plot ", index), blindWriter.openPlan(forWriting))
 			f.waitUntilConverged()
 		}
 		f.requireTree(map[string]string{"plan.dwg": "plot 3"})
@@ -90,16 +90,16 @@ func TestPreviewDoesNotUpdateTheEditorOfAnEmptyDocument(t *testing.T) {
 		for _, flags := range []filesystem.OpenFlags{{}, forWriting} {
 			t.Run(fmt.Sprint("own ", isOwn, ", write ", flags.Write), func(t *testing.T) {
 				runCluster(t, func(f *testCluster) {
-					creator, colleague := f.leeds.as(1), f.perth.as(2)
+					creator, otherUser := f.leeds.as(1), f.perth.as(2)
 					creator.write("plan.dwg", "")
 					if f.waitUntilConverged(); !isOwn {
-						colleague.write("plan.dwg", "draft")
-						colleague.write("plan.dwg", "")
+						otherUser.write("plan.dwg", "draft")
+						otherUser.write("plan.dwg", "")
 						f.waitUntilConverged()
 					}
 					creator.startClient(1).previewPlan(flags)
 					f.waitUntilConverged()
-					colleague.write("plan.dwg", "theirs")
+					otherUser.write("plan.dwg", "theirs")
 					f.waitUntilConverged()
 					creator.startClient(2).read("plan.dwg")
 					creator.startClient(1).write("plan.dwg", "stale!")

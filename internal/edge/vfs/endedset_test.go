@@ -35,11 +35,11 @@ func TestEndSessionTakesTheWholeFileSet(t *testing.T) {
 func TestSavesThroughTheHandlesOfAReplacedTreeGoToOneCopy(t *testing.T) {
 	t.Parallel()
 	runWithTree(t, func(f *testCluster, alice, _ user) {
-		handles, colleague := alice.openAll("Site.gdb/table", "Site.gdb/index/a.spx"), f.leeds.as(3)
+		handles, otherUser := alice.openAll("Site.gdb/table", "Site.gdb/index/a.spx"), f.leeds.as(3)
 		for _, member := range geodatabaseTree {
-			colleague.read("Site.gdb/" + member)
-			colleague.unlink("Site.gdb/" + member)
-			colleague.write("Site.gdb/"+member, "bbb")
+			otherUser.read("Site.gdb/" + member)
+			otherUser.unlink("Site.gdb/" + member)
+			otherUser.write("Site.gdb/"+member, "bbb")
 		}
 		f.world.Sleep(20 * time.Second)
 		alice.saveAndClose("aaa", handles...)

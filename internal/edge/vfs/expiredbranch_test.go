@@ -57,11 +57,11 @@ func TestWriteOpenUnderAnExpiredLeaseIsRefusedOutsideASave(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(f *testCluster) {
-				editor, colleague, handle := f.startEdit()
-				colleague.write("previous.dwg", "base")
+				editor, otherUser, handle := f.startEdit()
+				otherUser.write("previous.dwg", "base")
 				f.waitUntilConverged()
 				f.cutUntilRegrant()
-				colleague.write("plan.dwg", "theirs")
+				otherUser.write("plan.dwg", "theirs")
 				_, err := endEdit(editor, handle).tryOpen("plan.dwg", forWriting)
 				require.Error(t, err)
 			})
@@ -72,14 +72,14 @@ func TestWriteOpenUnderAnExpiredLeaseIsRefusedOutsideASave(t *testing.T) {
 func TestStalledSaveKeepsTheLockForABoundedTime(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		editor, colleague, handle := f.startEdit()
+		editor, otherUser, handle := f.startEdit()
 		editor.write("sav.tmp", "ours")
 		editor.close(handle)
 		f.world.Sleep(12 * time.Second)
-		_, err := colleague.tryOpen("plan.dwg", forWriting)
+		_, err := otherUser.tryOpen("plan.dwg", forWriting)
 		f.requireRefusal(err, "leeds")
 		f.world.Sleep(5 * time.Second)
-		colleague.edit("plan.dwg")
+		otherUser.edit("plan.dwg")
 	})
 }
 
@@ -87,15 +87,15 @@ func TestSaveThatAFailoverInterruptsCommitsWithinAMinute(t *testing.T) {
 	t.Parallel()
 	for _, isOpen := range []bool{false, true} {
 		runClusterWithTerm(t, 30*time.Minute, func(f *testCluster) {
-			editor, colleague, handle := f.startEdit()
+			editor, otherUser, handle := f.startEdit()
 			if editor.saveAndSync("ours", handle); !isOpen {
 				editor.close(handle)
 			}
 			editor.rename("plan.dwg", "plan.dwg.old")
 			editor.restart()
 			f.world.Sleep(idletime.FailedSaveTimeout + 10*time.Second)
-			require.Equal(t, map[string]string{"plan.dwg.old": "ours"}, colleague.readTree(""))
-			_, err := colleague.tryOpen("plan.dwg", forWriting)
+			require.Equal(t, map[string]string{"plan.dwg.old": "ours"}, otherUser.readTree(""))
+			_, err := otherUser.tryOpen("plan.dwg", forWriting)
 			require.Equal(t, isOpen, err != nil, "only a user who had the file open keeps the lock: %v", err)
 		})
 	}
@@ -104,15 +104,15 @@ func TestSaveThatAFailoverInterruptsCommitsWithinAMinute(t *testing.T) {
 func TestOpenOwnerFileKeepsTheLockAcrossAFailover(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		editor, colleague, handle := f.startEdit()
+		editor, otherUser, handle := f.startEdit()
 		editor.saveAndSync("owner", editor.openWithFlags("plan.dwl", forWriting))
 		editor.close(handle)
 		editor.restart()
 		f.world.Sleep(20 * time.Second)
-		_, err := colleague.tryOpen("plan.dwg", forWriting)
+		_, err := otherUser.tryOpen("plan.dwg", forWriting)
 		f.requireRefusal(err, "leeds")
 		editor.unlink("plan.dwl")
-		colleague.edit("plan.dwg")
+		otherUser.edit("plan.dwg")
 	})
 }
 
@@ -120,39 +120,39 @@ func TestCallOnThePathOfAMovedOpenDocumentActsOnTheFileThatHasThePath(t *testing
 	t.Parallel()
 	for _, client := range []filesystem.ClientID{1, 1001} {
 		runCluster(t, func(f *testCluster) {
-			editor, colleague := f.leeds.as(1), f.perth.as(2)
+			editor, otherUser := f.leeds.as(1), f.perth.as(2)
 			editor.mkdir("current")
 			editor.write("current/plan.dwg", "old")
 			f.waitUntilConverged()
 			editor.edit("current/plan.dwg")
 			f.cutUntilRegrant()
-			colleague.rename("current", "archive")
-			colleague.mkdir("current")
-			colleague.write("current/plan.dwg", "new")
+			otherUser.rename("current", "archive")
+			otherUser.mkdir("current")
+			otherUser.write("current/plan.dwg", "new")
 			f.healAndCommit()
 			editor.caller.Client = client
 			editor.rename("current/plan.dwg", "issued.dwg")
 			f.world.Sleep(5 * time.Second)
-			require.Equal(t, map[string]string{"archive/plan.dwg": "old", "issued.dwg": "new"}, colleague.readTree(""))
+			require.Equal(t, map[string]string{"archive/plan.dwg": "old", "issued.dwg": "new"}, otherUser.readTree(""))
 		})
 	}
 }
 
-func TestColleagueInTheSameOfficeDoesNotGetAFileThatWasOpenOverSMBAtAFailover(t *testing.T) {
+func TestOtherUserInTheSameOfficeDoesNotGetAFileThatWasOpenOverSMBAtAFailover(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		editor, colleague := f.leeds.as(1).connectRemotely(1), f.leeds.as(3)
+		editor, otherUser := f.leeds.as(1).connectRemotely(1), f.leeds.as(3)
 		editor.write("plan.dwg", "base")
 		editor.edit("plan.dwg")
 		for range 2 {
 			f.leeds.restart()
 			f.world.Sleep(5 * time.Second)
-			_, err := colleague.tryOpen("plan.dwg", forWriting)
+			_, err := otherUser.tryOpen("plan.dwg", forWriting)
 			f.requireRefusal(err, "leeds")
-			f.requireRefusal(colleague.tryRename("plan.dwg", "other.dwg"), "leeds")
+			f.requireRefusal(otherUser.tryRename("plan.dwg", "other.dwg"), "leeds")
 		}
 		editor.connectRemotely(2).edit("plan.dwg")
-		colleague.edit("plan.dwg") // Samba has the share mode again
+		otherUser.edit("plan.dwg") // Samba has the share mode again
 	})
 }
 
@@ -160,12 +160,12 @@ func TestRemovalOfAFileThatWasOpenAtAFailoverCommitsSoon(t *testing.T) {
 	t.Parallel()
 	for _, uid := range []uint32{1, 3} {
 		runCluster(t, func(f *testCluster) {
-			editor, colleague, _ := f.startEdit()
+			editor, otherUser, _ := f.startEdit()
 			editor.restart()
 			f.world.Sleep(5 * time.Second)
 			f.leeds.as(uid).unlink("plan.dwg")
 			f.world.Sleep(10 * time.Second)
-			require.Empty(t, colleague.readTree(""))
+			require.Empty(t, otherUser.readTree(""))
 		})
 	}
 }
@@ -173,26 +173,26 @@ func TestRemovalOfAFileThatWasOpenAtAFailoverCommitsSoon(t *testing.T) {
 func TestTemporaryFileThatFollowsTheCloseIsNoStalledSave(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		editor, colleague, handle := f.startEdit()
+		editor, otherUser, handle := f.startEdit()
 		editor.close(handle)
 		f.world.Sleep(10 * time.Millisecond)
 		editor.write("job.tmp", "job")
 		editor.write("plan.dwl", "owner")
 		f.world.Sleep(idletime.SaveGap + time.Second)
-		colleague.edit("plan.dwg")
+		otherUser.edit("plan.dwg")
 	})
 }
 
 func TestTemporaryFileThatPrecedesOnlyTheReleaseIsNoStalledSave(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		editor, colleague, handle := f.startEdit()
+		editor, otherUser, handle := f.startEdit()
 		require.NoError(t, editor.fs.Flush(handle))
 		f.world.Sleep(10 * time.Millisecond)
 		editor.write("job.tmp", "job")
 		editor.fs.Release(handle)
 		f.world.Sleep(idletime.SaveGap + time.Second)
-		colleague.edit("plan.dwg")
+		otherUser.edit("plan.dwg")
 	})
 }
 
@@ -255,16 +255,16 @@ func TestWriteOpenIsAdmittedAgainIfItsNewFileIsRejectedWhileItWaitsForTheStandby
 func TestRepeatedFailoversDoNotPostponeThePublicationOfAnInterruptedSave(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		editor, colleague, _ := f.startEdit()
+		editor, otherUser, _ := f.startEdit()
 		editor.write("x.tmp", "ours")
 		editor.unlink("plan.dwg")
 		for elapsed := time.Duration(0); elapsed < idletime.MaxPublicationDelay+5*time.Second; elapsed += 5 * time.Second {
 			if editor.restart(); elapsed < idletime.MaxPublicationDelay {
-				require.Equal(t, "base", colleague.read("plan.dwg"), "the editor can still finish its save after %s", elapsed)
+				require.Equal(t, "base", otherUser.read("plan.dwg"), "the editor can still finish its save after %s", elapsed)
 			}
 			f.world.Sleep(5 * time.Second)
 		}
-		require.Equal(t, map[string]string{"x.tmp": "ours"}, colleague.readTree(""))
+		require.Equal(t, map[string]string{"x.tmp": "ours"}, otherUser.readTree(""))
 	})
 }
 
@@ -312,13 +312,13 @@ func TestSaveReopensItsBranchAfterAnotherOfficeHasRemovedItsOwnerFile(t *testing
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(f *testCluster) {
-				editor, colleague, handle := f.startEdit()
+				editor, otherUser, handle := f.startEdit()
 				editor.write("~$plan.dwg", "owner")
 				f.waitUntilConverged()
 				f.cutUntilRegrant()
-				colleague.write("plan.dwg", "theirs")
-				colleague.edit("plan.dwg")
-				colleague.unlink("~$plan.dwg")
+				otherUser.write("plan.dwg", "theirs")
+				otherUser.edit("plan.dwg")
+				otherUser.unlink("~$plan.dwg")
 				f.healAndCommit()
 				editor.write("sav.tmp", "branch")
 				afterRename := closeDocument(editor, handle)
@@ -337,11 +337,11 @@ func TestLibreOfficeReopensItsBranchUntilItRemovesItsOwnerFile(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		const ownerName = ".~lock.plan.dwg#"
-		editor, colleague, handle := f.startEdit()
+		editor, otherUser, handle := f.startEdit()
 		editor.write(ownerName, "owner")
 		f.waitUntilConverged()
 		f.cutUntilRegrant()
-		colleague.write("plan.dwg", "theirs")
+		otherUser.write("plan.dwg", "theirs")
 		editor.close(handle)
 		editor.unlink(ownerName)
 		editor.write("lu1234abcd.tmp", "branch")

@@ -245,7 +245,7 @@ func TestLaterSavesFollowTheBranchUntilAllMembersAreClosed(t *testing.T) {
 	}
 }
 
-func TestBranchStartsAnotherWholeCopyOnceAColleagueEditsTheFirst(t *testing.T) {
+func TestBranchStartsAnotherWholeCopyOnceAnotherUserEditsTheFirst(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, shapefile, func(f *testCluster, alice, bob user) {
 		handles := alice.openAll("Roads.shp", "Roads.shx")

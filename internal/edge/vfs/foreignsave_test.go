@@ -13,7 +13,7 @@ import (
 	"leasefs/internal/core/filesystem"
 )
 
-func TestColleaguesRenameMovesTheLastSavedVersion(t *testing.T) {
+func TestOtherUsersRenameMovesTheLastSavedVersion(t *testing.T) {
 	t.Parallel()
 	for _, isFlushed := range []bool{false, true} {
 		for _, isFinished := range []bool{false, true} {
@@ -69,7 +69,7 @@ func TestRotationSavesTheAppendsOfAnotherUser(t *testing.T) {
 	})
 }
 
-func TestColleaguesFsyncKeepsHalfASaveOnlyAsACopy(t *testing.T) {
+func TestOtherUsersFsyncKeepsHalfASaveOnlyAsACopy(t *testing.T) {
 	t.Parallel()
 	runFailedSave(t, func(f *testCluster, author user) {
 		author.writeHandle(author.openWithFlags("plan.dwg", forOverwriting), "ne")

@@ -31,7 +31,7 @@ var renamingEdits = map[string]func(u user){
 	},
 }
 
-func TestKnowledgeFollowsAColleaguesRename(t *testing.T) {
+func TestObservedVersionsFollowAnotherUsersRename(t *testing.T) {
 	t.Parallel()
 	for editName, edit := range renamingEdits {
 		for name, test := range map[string]struct {
@@ -63,11 +63,11 @@ func TestKnowledgeFollowsAColleaguesRename(t *testing.T) {
 func TestEditorStaysOutdatedAfterARenameByAnotherProcessOfItsUser(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		editor, colleague := f.leeds.as(1), f.perth.as(2)
-		colleague.write("notes.txt", "base")
+		editor, otherUser := f.leeds.as(1), f.perth.as(2)
+		otherUser.write("notes.txt", "base")
 		f.waitUntilConverged()
 		editor.read("notes.txt")
-		colleague.revise("notes.txt", "theirs")
+		otherUser.revise("notes.txt", "theirs")
 		f.waitUntilConverged()
 		editor.startClient(1).read("notes.txt")
 		editor.startClient(1).rename("notes.txt", "plan.dwg")
@@ -100,7 +100,7 @@ func TestRotationsAndDeliveriesInTurnMakeNoVisibleCopy(t *testing.T) {
 	}
 }
 
-func TestKnowledgeFollowsARenameOntoAFileOfTheEditor(t *testing.T) {
+func TestObservedVersionsFollowARenameOntoAFileOfTheEditor(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		editor := f.leeds.as(1)

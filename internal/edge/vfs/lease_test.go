@@ -75,7 +75,7 @@ func TestRecallThatOvertakesItsGrantLeavesOneHolder(t *testing.T) {
 	})
 }
 
-func TestSurrenderedLeaseStaysUnusableAfterARestartWhileCutOff(t *testing.T) {
+func TestReleasedLeaseStaysUnusableAfterARestartWhileCutOff(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		f.leeds.as(1).write("plan.dwg", "one")

@@ -27,14 +27,14 @@ func TestTakeoverThatServesNobodyLeavesThePrimarysEditorItsProof(t *testing.T) {
 		f.leeds.Scan("", "z", func(record replica.Record) bool { return lone.Apply(record) > 0 })
 		lone.restartWith(recordingTerm{lone, &written})
 		lone.Process.Kill()
-		require.True(t, slices.ContainsFunc(written, func(record replica.Record) bool { return strings.HasPrefix(record.Key, replica.PrefixKnowledge) }))
+		require.True(t, slices.ContainsFunc(written, func(record replica.Record) bool { return strings.HasPrefix(record.Key, replica.PrefixObservedVersions) }))
 		editor.saveAndSync("second", handle)
 		f.waitUntilConverged()
 		for _, record := range written {
-			if strings.HasPrefix(record.Key, replica.PrefixKnowledge) && !record.KeepsStamp {
-				merged := provenance.NewRecord(replica.Load[api.KnowledgeRecord](f.leeds, record.Key))
-				merged.Merge(provenance.NewRecord(replica.Decode[api.KnowledgeRecord](record)))
-				f.leeds.Apply(replica.NewRecord(record.Key, merged.KnowledgeRecord))
+			if strings.HasPrefix(record.Key, replica.PrefixObservedVersions) && !record.KeepsStamp {
+				merged := provenance.NewRecord(replica.Load[api.ObservedVersions](f.leeds, record.Key))
+				merged.Merge(provenance.NewRecord(replica.Decode[api.ObservedVersions](record)))
+				f.leeds.Apply(replica.NewRecord(record.Key, merged.ObservedVersions))
 			}
 		}
 		editor.write("plan.tmp", "third save")

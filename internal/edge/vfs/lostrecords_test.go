@@ -42,7 +42,7 @@ func TestSaveAfterLostRecordsMakesAVisibleCopy(t *testing.T) {
 func TestLocksSurviveTwoFailovers(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		editor, colleague, handle := f.startEdit()
+		editor, otherUser, handle := f.startEdit()
 		editor.saveAndSync("owner", editor.openWithFlags("plan.dwl", forWriting))
 		editor.saveAndSync("log", editor.openWithFlags("plan.dwg.log", forWriting))
 		editor.close(handle)
@@ -50,16 +50,16 @@ func TestLocksSurviveTwoFailovers(t *testing.T) {
 			editor.restart()
 			f.world.Sleep(10 * time.Second)
 			for _, name := range []string{"plan.dwg", "plan.dwg.log"} {
-				_, err := colleague.tryOpen(name, forWriting)
+				_, err := otherUser.tryOpen(name, forWriting)
 				f.requireRefusal(err, "leeds")
 			}
 		}
 		editor.unlink("plan.dwl")
-		colleague.edit("plan.dwg")
+		otherUser.edit("plan.dwg")
 	})
 }
 
-func TestReconnectedEditorIsNoPlotter(t *testing.T) {
+func TestReconnectedEditorIsNoBlindWriter(t *testing.T) {
 	t.Parallel()
 	for _, isEditor := range []bool{true, false} {
 		runCluster(t, func(f *testCluster) {

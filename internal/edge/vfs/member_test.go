@@ -25,43 +25,43 @@ func TestFileClosedJustBeforeALongFailureIsNotReopened(t *testing.T) {
 	})
 }
 
-func TestColleagueCannotTakeTheNameOfAnInterruptedSave(t *testing.T) {
+func TestOtherUserCannotTakeTheNameOfAnInterruptedSave(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, _, _ := f.startEdit()
-		colleague := f.leeds.as(3)
-		require.Equal(t, "base", colleague.read("plan.dwg"))
+		otherUser := f.leeds.as(3)
+		require.Equal(t, "base", otherUser.read("plan.dwg"))
 		first.write("sav.tmp", "ours")
 		first.unlink("plan.dwg")
 		f.leeds.restart()
-		for _, reader := range []user{first, colleague} {
+		for _, reader := range []user{first, otherUser} {
 			_, err := reader.lookup("plan.dwg")
 			require.ErrorIs(t, err, filesystem.ErrNotFound)
 		}
-		_, err := colleague.tryOpen("plan.dwg", forWriting)
+		_, err := otherUser.tryOpen("plan.dwg", forWriting)
 		f.requireRefusal(err, "leeds")
 
 		first.rename("sav.tmp", "plan.dwg")
-		colleague.write("plan.dwg", "from base")
+		otherUser.write("plan.dwg", "from base")
 		f.requireTree(map[string]string{"plan.dwg": "from base", leedsCopy: "ours"})
 	})
 }
 
-func TestEachSaveThatAColleagueReplacesInALostSessionIsKept(t *testing.T) {
+func TestEachSaveThatAnotherUserReplacesInALostSessionIsKept(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
-		colleagueHandle, _ := f.leeds.as(3).edit("plan.dwg")
+		otherUserHandle, _ := f.leeds.as(3).edit("plan.dwg")
 		f.leeds.IsCut = true
 		f.world.Sleep(regrantWait)
 		second.write("plan.dwg", "theirs")
 		for index, text := range []string{"save 1", "save 2", "save 3", "save 4"} {
-			writer := []filesystem.HandleID{handle, colleagueHandle}[index%2]
+			writer := []filesystem.HandleID{handle, otherUserHandle}[index%2]
 			first.writeHandle(writer, text)
 			require.NoError(t, f.leeds.fs.Fsync(writer))
 		}
 		first.close(handle)
-		first.close(colleagueHandle)
+		first.close(otherUserHandle)
 		f.leeds.IsCut = false
 		texts := f.readEveryFile()
 		require.Equal(t, "theirs", texts["plan.dwg"])

@@ -14,29 +14,29 @@ func TestMovedFileIsNotJudgedByTheNextFileOfItsFormerPath(t *testing.T) {
 	t.Parallel()
 	const planPath, movedPath = "site/floor/plan.dwg", "archive/floor/plan.dwg"
 	for name, test := range map[string]struct {
-		prepare    func(editor, colleague user)
+		prepare    func(editor, otherUser user)
 		isOutdated bool
 	}{
-		"no record": {func(_, colleague user) { colleague.revise(planPath, "theirs") }, false},
-		"current": {func(editor, colleague user) {
-			colleague.revise(planPath, "theirs")
+		"no record": {func(_, otherUser user) { otherUser.revise(planPath, "theirs") }, false},
+		"current": {func(editor, otherUser user) {
+			otherUser.revise(planPath, "theirs")
 			editor.testCluster.waitUntilConverged()
 			editor.read(planPath)
 		}, false},
-		"outdated by an edit": {func(editor, colleague user) {
+		"outdated by an edit": {func(editor, otherUser user) {
 			editor.read(planPath)
-			colleague.revise(planPath, "theirs")
+			otherUser.revise(planPath, "theirs")
 		}, true},
-		"outdated by an overwrite": {func(editor, colleague user) {
+		"outdated by an overwrite": {func(editor, otherUser user) {
 			editor.read(planPath)
-			colleague.write(planPath, "theirs")
+			otherUser.write(planPath, "theirs")
 		}, true},
-		"outdated by a new directory": {func(editor, colleague user) {
+		"outdated by a new directory": {func(editor, otherUser user) {
 			editor.read(planPath)
-			colleague.read(planPath)
-			colleague.removeSite("site")
-			colleague.testCluster.waitUntilConverged()
-			colleague.createSite("site", "theirs")
+			otherUser.read(planPath)
+			otherUser.removeSite("site")
+			otherUser.testCluster.waitUntilConverged()
+			otherUser.createSite("site", "theirs")
 		}, true},
 	} {
 		for _, change := range []string{"overwrite", "delete", "delete after a failover"} {
@@ -72,19 +72,19 @@ func TestMovedFileIsNotJudgedByTheNextFileOfItsFormerPath(t *testing.T) {
 	}
 }
 
-func TestKnowledgeFollowsAMovedDirectoryAcrossAFailover(t *testing.T) {
+func TestObservedVersionsFollowAMovedDirectoryAcrossAFailover(t *testing.T) {
 	t.Parallel()
 	for _, isMovedLocally := range []bool{false, true} {
 		for _, isCurrent := range []bool{false, true} {
 			runCluster(t, func(f *testCluster) {
-				editor, colleague, mover := f.leeds.as(1), f.perth.as(2), f.perth.as(4)
+				editor, otherUser, mover := f.leeds.as(1), f.perth.as(2), f.perth.as(4)
 				if isMovedLocally {
 					mover = f.leeds.as(4)
 				}
-				colleague.createSite("first", "base")
+				otherUser.createSite("first", "base")
 				f.waitUntilConverged()
 				editor.read("first/floor/plan.dwg")
-				colleague.write("first/floor/plan.dwg", "theirs")
+				otherUser.write("first/floor/plan.dwg", "theirs")
 				f.waitUntilConverged()
 				mover.rename("first", "second")
 				if f.waitUntilConverged(); isCurrent {

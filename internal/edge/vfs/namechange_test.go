@@ -79,7 +79,7 @@ func TestDocumentThatPassesThroughATemporaryNameKeepsItsPermissions(t *testing.T
 	}
 }
 
-func TestTemporaryFileOfAColleagueKeepsItsOwner(t *testing.T) {
+func TestTemporaryFileOfAnotherUserKeepsItsOwner(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		alice, bob := f.leeds.as(1), f.leeds.as(3)

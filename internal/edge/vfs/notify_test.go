@@ -11,17 +11,17 @@ import (
 func TestSubscriberLearnsOfEachChangeThatSambaHasNotMade(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		program, smbClient, colleague := f.leeds.as(1), f.leeds.as(3), f.perth.as(2)
+		program, smbClient, otherUser := f.leeds.as(1), f.leeds.as(3), f.perth.as(2)
 		smbClient.caller.IsRemote = true
-		colleague.mkdir("Site")
-		colleague.mkdir("Site/Level 2")
+		otherUser.mkdir("Site")
+		otherUser.mkdir("Site/Level 2")
 		f.waitUntilConverged()
 		var changes []filesystem.RemoteChange
 		f.leeds.fs.Subscribe(func(change filesystem.RemoteChange) { changes = append(changes, change) })
 		smbClient.write("costs.xlsx", "costs")
 		program.write("plan.pdf", "plot")
 		program.unlink("plan.pdf")
-		colleague.write("Site/Level 2/Plan.dwg", "plan")
+		otherUser.write("Site/Level 2/Plan.dwg", "plan")
 		f.waitUntilConverged()
 		require.Equal(t, []filesystem.RemoteChange{
 			{Path: "plan.pdf", IsCreated: true}, {Path: "plan.pdf"}, {Path: "plan.pdf", IsDeleted: true}, {Path: "Site/Level 2/Plan.dwg", IsCreated: true},
@@ -32,16 +32,16 @@ func TestSubscriberLearnsOfEachChangeThatSambaHasNotMade(t *testing.T) {
 func TestChangeBeneathARestrictedDirectoryIsPrivate(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		program, colleague := f.leeds.as(1), f.perth.as(2)
+		program, otherUser := f.leeds.as(1), f.perth.as(2)
 		program.mkdir("Site")
 		program.changeMode("Site", 0o770)
 		f.waitUntilConverged()
-		colleague.mkdir("Site/Level 2")
+		otherUser.mkdir("Site/Level 2")
 		f.waitUntilConverged()
 		var changes []filesystem.RemoteChange
 		f.leeds.fs.Subscribe(func(change filesystem.RemoteChange) { changes = append(changes, change) })
 		program.write("Site/plan.pdf", "plot")
-		colleague.write("Site/Level 2/Plan.dwg", "plan")
+		otherUser.write("Site/Level 2/Plan.dwg", "plan")
 		f.waitUntilConverged()
 		require.Equal(t, []filesystem.RemoteChange{
 			{Path: "Site/plan.pdf", IsCreated: true, IsPrivate: true}, {Path: "Site/plan.pdf", IsPrivate: true},

@@ -13,9 +13,9 @@ func TestRenameOntoABackupThatAnotherOfficeHasOpenKeepsTheDocumentVisible(t *tes
 	t.Parallel()
 	for _, isCut := range []bool{false, true} {
 		runCluster(t, func(f *testCluster) {
-			editor, colleague := f.leeds.as(1), f.perth.as(2)
-			colleague.write("plan.bak", "backup")
-			backup, _ := colleague.edit("plan.bak")
+			editor, otherUser := f.leeds.as(1), f.perth.as(2)
+			otherUser.write("plan.bak", "backup")
+			backup, _ := otherUser.edit("plan.bak")
 			editor.write("plan.dwg", "base")
 			f.waitUntilConverged()
 			handle, _ := editor.edit("plan.dwg")
@@ -30,9 +30,9 @@ func TestRenameOntoABackupThatAnotherOfficeHasOpenKeepsTheDocumentVisible(t *tes
 			}
 			f.leeds.IsCut = false
 			f.world.Sleep(3 * time.Minute)
-			colleague.saveAndClose("theirs", backup)
+			otherUser.saveAndClose("theirs", backup)
 			f.waitUntilConverged()
-			require.ElementsMatch(t, []string{"ours", "theirs"}, slices.Collect(maps.Values(colleague.readTree(""))))
+			require.ElementsMatch(t, []string{"ours", "theirs"}, slices.Collect(maps.Values(otherUser.readTree(""))))
 		})
 	}
 }

@@ -21,7 +21,7 @@ func TestSaveInAnOutageReplacesAnUnleasedBackup(t *testing.T) {
 				runClusterWithTerm(t, 30*time.Minute, func(f *testCluster) {
 					f.perth.as(2).write(backup, "older")
 					f.perth.as(2).write("other.txt", "other")
-					editor, colleague, handle := f.startEdit()
+					editor, otherUser, handle := f.startEdit()
 					editor.readTree("")
 					f.leeds.IsCut = true
 					f.world.Sleep(10 * time.Second)
@@ -35,7 +35,7 @@ func TestSaveInAnOutageReplacesAnUnleasedBackup(t *testing.T) {
 					editor.rename("sav1.tmp", "plan.dwg")
 					expected := map[string]string{"plan.dwg": "next", backup: "base", "other.txt": "other"}
 					if isContested {
-						colleague.write(backup, "theirs")
+						otherUser.write(backup, "theirs")
 						expected[backup] = "theirs"
 					}
 					f.healAndCommit()
@@ -51,7 +51,7 @@ func TestRenameOntoAContestedBackupKeepsTheDocumentVisible(t *testing.T) {
 	for _, isOpen := range []bool{false, true} {
 		runClusterWithTerm(t, 30*time.Minute, func(f *testCluster) {
 			f.perth.as(2).write("plan.dwg.old", "older")
-			editor, colleague, handle := f.startEdit()
+			editor, otherUser, handle := f.startEdit()
 			if !isOpen {
 				editor.close(handle)
 			}
@@ -62,11 +62,11 @@ func TestRenameOntoAContestedBackupKeepsTheDocumentVisible(t *testing.T) {
 			if isOpen {
 				editor.close(handle)
 			}
-			colleague.write("plan.dwg.old", "theirs")
+			otherUser.write("plan.dwg.old", "theirs")
 			f.healAndCommit()
 			f.world.Sleep(3 * time.Minute)
 			f.waitUntilConverged()
-			texts := slices.Collect(maps.Values(colleague.readTree("")))
+			texts := slices.Collect(maps.Values(otherUser.readTree("")))
 			assert.ElementsMatch(t, []string{"base", "theirs"}, texts, "isOpen=%t", isOpen)
 		})
 	}
@@ -106,7 +106,7 @@ func TestSaveInAnOutageSucceedsWhateverItDoesWithItsBackup(t *testing.T) {
 					if f.perth.as(2).write("plan.dwg2", "oldest"); !save.isAbsent {
 						f.perth.as(2).write(save.backup, "older")
 					}
-					editor, colleague, handle := f.startEdit()
+					editor, otherUser, handle := f.startEdit()
 					editor.readTree("")
 					f.leeds.IsCut = true
 					f.world.Sleep(10 * time.Second)
@@ -122,15 +122,15 @@ func TestSaveInAnOutageSucceedsWhateverItDoesWithItsBackup(t *testing.T) {
 					expectedBackup := "first"
 					if isContested {
 						expectedBackup = "theirs"
-						colleague.write(save.backup, expectedBackup)
+						otherUser.write(save.backup, expectedBackup)
 					}
 					f.healAndCommit()
-					require.Equal(t, "second", colleague.read("plan.dwg"))
-					require.Equal(t, expectedBackup, colleague.read(save.backup))
+					require.Equal(t, "second", otherUser.read("plan.dwg"))
+					require.Equal(t, expectedBackup, otherUser.read(save.backup))
 					if isContested {
 						require.Contains(t, append(f.readConflictCopies(), f.readListedCopies()...), "first")
 					} else {
-						require.Empty(t, colleague.listVisibleCopies())
+						require.Empty(t, otherUser.listVisibleCopies())
 					}
 				})
 			})
@@ -208,7 +208,7 @@ func TestDocumentThatPassesAsBackupKeepsEverySave(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/isContested=%t", document, isContested), func(t *testing.T) {
 				runClusterWithTerm(t, 30*time.Minute, func(f *testCluster) {
 					f.perth.as(2).write(document, "older")
-					editor, colleague, handle := f.startEdit()
+					editor, otherUser, handle := f.startEdit()
 					second := editor.startClient(77)
 					second.read(document)
 					editor.readTree("")
@@ -218,12 +218,12 @@ func TestDocumentThatPassesAsBackupKeepsEverySave(t *testing.T) {
 					editor.rename("plan.dwg", document)
 					second.write(document, "second")
 					if isContested {
-						colleague.write(document, "theirs")
+						otherUser.write(document, "theirs")
 					}
 					f.healAndCommit()
-					texts := slices.Concat(slices.Collect(maps.Values(colleague.readTree(""))), f.readListedCopies())
+					texts := slices.Concat(slices.Collect(maps.Values(otherUser.readTree(""))), f.readListedCopies())
 					require.Subset(t, texts, []string{"first", "second"})
-					require.Equal(t, map[bool]string{false: "second", true: "theirs"}[isContested], colleague.read(document))
+					require.Equal(t, map[bool]string{false: "second", true: "theirs"}[isContested], otherUser.read(document))
 				})
 			})
 		}
@@ -234,7 +234,7 @@ func TestCollisionOfNewFileLeavesLeasedSaveOfItsStem(t *testing.T) {
 	t.Parallel()
 	for _, isOpen := range []bool{false, true} {
 		runClusterWithTerm(t, 30*time.Minute, func(f *testCluster) {
-			editor, colleague, handle := f.startEdit()
+			editor, otherUser, handle := f.startEdit()
 			editor.readTree("")
 			f.leeds.IsCut = true
 			f.world.Sleep(10 * time.Second)
@@ -242,7 +242,7 @@ func TestCollisionOfNewFileLeavesLeasedSaveOfItsStem(t *testing.T) {
 			if editor.saveAndSync("ours", handle); !isOpen {
 				editor.close(handle)
 			}
-			colleague.write("plan.skb", "theirs")
+			otherUser.write("plan.skb", "theirs")
 			f.healAndCommit()
 			expected := "ours"
 			if isOpen {

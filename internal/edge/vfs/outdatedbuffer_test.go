@@ -209,11 +209,11 @@ func TestReloadAfterALostLeaseIsNoSignOfACurrentBuffer(t *testing.T) {
 func TestReloadAfterARejectedSaveIsNoSignOfACurrentBuffer(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		editor, colleague, handle := f.startEdit()
+		editor, otherUser, handle := f.startEdit()
 		f.leeds.IsCut = true
 		editor.saveAndClose("ours", handle)
 		f.world.Sleep(regrantWait)
-		colleague.write("plan.dwg", "theirs")
+		otherUser.write("plan.dwg", "theirs")
 		f.healAndCommit()
 		editor.revise("plan.dwg", "stale!")
 		f.requireCopies([]string{"ours", "theirs"}, []string{"base"})
@@ -246,7 +246,7 @@ func TestReopenBetweenTheCreationOfATemporaryFileAndItsFirstWriteIsNoReload(t *t
 	})
 }
 
-func TestEditorThatHasLoadedTheFileIsNoPlotter(t *testing.T) {
+func TestEditorThatHasLoadedTheFileIsNoBlindWriter(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		f.perth.as(4).write("plan.dwg", "base")
@@ -263,13 +263,13 @@ func TestEditorThatHasLoadedTheFileIsNoPlotter(t *testing.T) {
 	})
 }
 
-func TestClientThatReadsOnlyItsOwnOutputIsAPlotter(t *testing.T) {
+func TestClientThatReadsOnlyItsOwnOutputIsABlindWriter(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		for index := range 4 {
-			plotter := []user{f.leeds.as(1), f.perth.as(2)}[index%2]
-			plotter.write("sheet.pdf", fmt.Sprint("plot ", index))
-			plotter.read("sheet.pdf")
+			blindWriter := []user{f.leeds.as(1), f.perth.as(2)}[index%2]
+			blindWriter.write("sheet.pdf", fmt.Sprint("plot ", index))
+			blindWriter.read("sheet.pdf")
 			f.waitUntilConverged()
 		}
 		f.requireTree(map[string]string{"sheet.pdf": "plot 3"})
@@ -347,10 +347,10 @@ func TestLoadFromTheLoneMachineOfASplitPairSurvivesTheMerge(t *testing.T) {
 		require.Equal(t, "base", lone.as(1).read("plan.dwg"))
 		lone.Process.Kill()
 		for _, record := range written {
-			if strings.HasPrefix(record.Key, replica.PrefixKnowledge) {
-				merged := provenance.NewRecord(replica.Load[api.KnowledgeRecord](f.leeds, record.Key))
-				merged.Merge(provenance.NewRecord(replica.Decode[api.KnowledgeRecord](record)))
-				f.leeds.Apply(replica.NewRecord(record.Key, merged.KnowledgeRecord))
+			if strings.HasPrefix(record.Key, replica.PrefixObservedVersions) {
+				merged := provenance.NewRecord(replica.Load[api.ObservedVersions](f.leeds, record.Key))
+				merged.Merge(provenance.NewRecord(replica.Decode[api.ObservedVersions](record)))
+				f.leeds.Apply(replica.NewRecord(record.Key, merged.ObservedVersions))
 			}
 		}
 		editor.write("plan.dwg", "stale!")

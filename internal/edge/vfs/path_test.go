@@ -43,13 +43,13 @@ func TestRetryOfARenameBeneathMovedDirectoriesIsNeverStale(t *testing.T) {
 func TestRetryOfAnOpenOfAContendedLockFileIsNeverStale(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		first, colleague := f.leeds.as(1), f.leeds.as(3)
-		colleague.write("lock", "one")
+		first, otherUser := f.leeds.as(1), f.leeds.as(3)
+		otherUser.write("lock", "one")
 		node := first.stat("lock").Node
-		colleague.unlink("lock")
+		otherUser.unlink("lock")
 		_, err := first.fs.Open(first.caller, node, forWriting)
 		require.ErrorIs(t, err, filesystem.ErrStale)
-		colleague.write("lock", "two") // after the lookup of the second attempt
+		otherUser.write("lock", "two") // after the lookup of the second attempt
 		_, _, err = first.fs.Create(first.caller, filesystem.RootNode, "lock", 0o644, forWriting)
 		f.requireRefusal(err, "leeds")
 	})

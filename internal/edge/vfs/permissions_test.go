@@ -146,8 +146,8 @@ func TestFilesWaitForTheRestrictionOfTheirDirectory(t *testing.T) {
 func TestCopyOfAnUnchangedSetMemberHasItsLatestPermissions(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		author, colleague := f.leeds.as(1), f.perth.as(2)
-		colleague.write("roads.dbf", "records")
+		author, otherUser := f.leeds.as(1), f.perth.as(2)
+		otherUser.write("roads.dbf", "records")
 		author.write("roads.shp", "shapes")
 		author.write("roads.shx", "index")
 		f.requireTree(map[string]string{"roads.dbf": "records", "roads.shp": "shapes", "roads.shx": "index"})
@@ -155,14 +155,14 @@ func TestCopyOfAnUnchangedSetMemberHasItsLatestPermissions(t *testing.T) {
 		author.write("roads.shp", "new shapes")
 		author.write("roads.shx", "new index")
 		f.world.Sleep(regrantWait)
-		colleague.write("roads.dbf", "new records")
-		require.NoError(f, colleague.trySetPermissions("roads.dbf", &api.Inode{Mode: 0o600, Uid: 2}))
+		otherUser.write("roads.dbf", "new records")
+		require.NoError(f, otherUser.trySetPermissions("roads.dbf", &api.Inode{Mode: 0o600, Uid: 2}))
 		f.leeds.IsCut = false
 		f.waitUntilConverged()
-		entries, err := colleague.fs.ReadDirectory(colleague.caller, filesystem.RootNode)
+		entries, err := otherUser.fs.ReadDirectory(otherUser.caller, filesystem.RootNode)
 		require.NoError(f, err)
 		index := slices.IndexFunc(entries, func(entry filesystem.DirectoryEntry) bool { return strings.HasSuffix(entry.Name, ").dbf") })
 		require.GreaterOrEqual(f, index, 0, "%v", entries)
-		require.Empty(f, accesstest.ListExtraReaders(colleague.stat(entries[index].Name).Inode, colleague.stat("roads.dbf").Inode, 0))
+		require.Empty(f, accesstest.ListExtraReaders(otherUser.stat(entries[index].Name).Inode, otherUser.stat("roads.dbf").Inode, 0))
 	})
 }

@@ -196,7 +196,7 @@ func TestSaveWithoutASignOfAnOldBufferMakesNoVisibleCopy(t *testing.T) {
 		"records that are lost after an unlink": {func(u user) {
 			u.unlink("plan.dwg")
 			u.testCluster.waitUntilConverged()
-			u.Apply(replica.NewPrefixDeletion(replica.PrefixKnowledge))
+			u.Apply(replica.NewPrefixDeletion(replica.PrefixObservedVersions))
 			u.write("plan.dwg", "stale!")
 		}, "stale!", []string{"theirs"}},
 	} {
@@ -288,8 +288,8 @@ func TestRecordOfTheFirstFormatStillShowsAStaleSave(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		editor := f.startStaleEditor()
 		var records []replica.Record
-		replica.ScanPrefix(f.leeds, replica.PrefixKnowledge, func(record replica.Record) {
-			records = append(records, replica.NewRecord(record.Key, &api.KnowledgeRecord{Format1ContentId: "older", Format1OtherAuthor: true}))
+		replica.ScanPrefix(f.leeds, replica.PrefixObservedVersions, func(record replica.Record) {
+			records = append(records, replica.NewRecord(record.Key, &api.ObservedVersions{Format1ContentId: "older", Format1OtherAuthor: true}))
 		})
 		f.leeds.Apply(records...)
 		editor.write("plan.dwg", "stale!")
@@ -390,7 +390,7 @@ func TestStaleSaveThatIsReplacedInTurnStaysVisible(t *testing.T) {
 	})
 }
 
-func TestReadThatAnOutageVoidsStillShowsThatTheClientIsNoPlotter(t *testing.T) {
+func TestReadThatAnOutageVoidsStillShowsThatTheClientIsNoBlindWriter(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		editor := f.leeds.as(1)

@@ -139,15 +139,15 @@ func TestRecreatedDocumentIsSentWithinTwoSecondsOfItsSave(t *testing.T) {
 	})
 }
 
-func TestColleaguesFileThatIsRenamedAndDeletedInADirectoryOfAnOutageIsListed(t *testing.T) {
+func TestOtherUsersFileThatIsRenamedAndDeletedInADirectoryOfAnOutageIsListed(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		author, colleague := f.startOutage(), f.leeds.as(3)
+		author, otherUser := f.startOutage(), f.leeds.as(3)
 		author.mkdir("new")
 		author.write("new/a.txt", "work")
-		colleague.rename("new/a.txt", "new/b.txt")
-		colleague.unlink("new/b.txt")
-		colleague.removeEmptyDirectory("new")
+		otherUser.rename("new/a.txt", "new/b.txt")
+		otherUser.unlink("new/b.txt")
+		otherUser.removeEmptyDirectory("new")
 		f.healAndCommit()
 		require.Contains(t, f.readListedCopies(), "work")
 	})
@@ -209,13 +209,13 @@ func TestFirstReadOfAnUnfinishedSaveCountsAsALoad(t *testing.T) {
 func TestReadAfterASaveToAReplacedFileIsNoProof(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		alice, colleague := f.leeds.as(1), f.leeds.as(3).startClient(3)
+		alice, otherUser := f.leeds.as(1), f.leeds.as(3).startClient(3)
 		alice.write("plan.dwg", "old")
-		handle := colleague.openPlan(filesystem.OpenFlags{Write: true})
+		handle := otherUser.openPlan(filesystem.OpenFlags{Write: true})
 		alice.write("new.tmp", "theirs")
 		alice.rename("new.tmp", "plan.dwg")
-		colleague.saveAndClose("first!", handle)
-		colleague.revise("plan.dwg", "SECOND")
+		otherUser.saveAndClose("first!", handle)
+		otherUser.revise("plan.dwg", "SECOND")
 		f.world.Sleep(20 * time.Second)
 		f.waitUntilConverged()
 		require.ElementsMatch(t, []string{"SECOND", "first!", "theirs"}, f.perth.as(2).readRootFiles())

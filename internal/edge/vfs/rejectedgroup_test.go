@@ -101,13 +101,13 @@ func TestSalvageKeepsAFileThatOnlyARenameHas(t *testing.T) {
 func TestRemovalOfAnUnsentDirectoryKeepsADueCopy(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		alice, colleague := f.startOutage(), f.leeds.as(3)
+		alice, otherUser := f.startOutage(), f.leeds.as(3)
 		alice.mkdir("scratch")
 		_, err := alice.fs.SetAttributes(alice.caller, alice.stat("scratch").Node, 0, filesystem.Change{Mode: new(uint32(0o750))})
 		require.NoError(t, err)
 		alice.write("scratch/notes.txt", "base")
 		f.world.Sleep(3 * time.Second)
-		colleague.revise("scratch/notes.txt", "ccc1")
+		otherUser.revise("scratch/notes.txt", "ccc1")
 		f.world.Sleep(3 * time.Second)
 		alice.write("scratch/notes.txt", "aaa1")
 		f.world.Sleep(3 * time.Second)

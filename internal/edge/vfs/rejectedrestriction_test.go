@@ -88,7 +88,7 @@ func TestFilesBeneathARejectedRestrictionBecomeCopiesThatHaveIt(t *testing.T) {
 		for _, hasFailover := range []bool{false, true} {
 			t.Run(fmt.Sprint(steps, hasFailover), func(t *testing.T) {
 				runCluster(t, func(f *testCluster) {
-					owner, colleague, expectedMode := f.leeds.as(ownerUID), f.perth.as(ownerUID), uint32(0o755)
+					owner, otherUser, expectedMode := f.leeds.as(ownerUID), f.perth.as(ownerUID), uint32(0o755)
 					owner.runSteps("mkdir p; mkdir q0; mkdir q1; mkdir q2; mkdir p/d; mkdir p/d/e; write p/d/e/old; write p/d/open; commit")
 					handle, _ := owner.edit("p/d/open")
 					f.leeds.IsCut = true
@@ -100,9 +100,9 @@ func TestFilesBeneathARejectedRestrictionBecomeCopiesThatHaveIt(t *testing.T) {
 					f.world.Sleep(2 * regrantWait)
 					if steps == "chmod" {
 						expectedMode = 0o775
-						colleague.changeMode("p/d", expectedMode)
+						otherUser.changeMode("p/d", expectedMode)
 					} else {
-						colleague.runSteps(steps)
+						otherUser.runSteps(steps)
 					}
 					lastText := "saved through an open handle"
 					if f.leeds.IsCut = false; hasFailover { // between the outcome of the restriction and the commits of the files

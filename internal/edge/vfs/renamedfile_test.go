@@ -92,16 +92,16 @@ func TestFiltersInTurnMakeNoVisibleCopy(t *testing.T) {
 	})
 }
 
-func TestPlottersThatKeepABackupMakeNoVisibleCopy(t *testing.T) {
+func TestBlindWritersThatKeepABackupMakeNoVisibleCopy(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		f.leeds.as(1).write("sheet.pdf", "first")
 		for index := range 4 {
 			f.waitUntilConverged()
-			plotter := []user{f.perth.as(2), f.leeds.as(1)}[index%2]
-			plotter.rename("sheet.pdf", "sheet.pdf.old")
-			plotter.write("sheet.pdf", fmt.Sprint("plot ", index))
-			plotter.unlink("sheet.pdf.old")
+			blindWriter := []user{f.perth.as(2), f.leeds.as(1)}[index%2]
+			blindWriter.rename("sheet.pdf", "sheet.pdf.old")
+			blindWriter.write("sheet.pdf", fmt.Sprint("plot ", index))
+			blindWriter.unlink("sheet.pdf.old")
 		}
 		f.requireTree(map[string]string{"sheet.pdf": "plot 3"})
 	})

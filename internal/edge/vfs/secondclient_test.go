@@ -83,18 +83,18 @@ func TestClientThatLoadsAfterAnOutageDoesNotInheritItsUsersLaterSave(t *testing.
 
 func TestPlotAfterABranchIsStillAPlot(t *testing.T) {
 	t.Parallel()
-	runFailedSave(t, func(f *testCluster, plotter user) {
-		handle := plotter.openPlan(forWriting)
+	runFailedSave(t, func(f *testCluster, blindWriter user) {
+		handle := blindWriter.openPlan(forWriting)
 		f.cutUntilRegrant()
 		f.perth.as(2).write("plan.dwg", "theirs")
-		plotter.write("plan.dwg", "branch")
-		plotter.close(handle)
+		blindWriter.write("plan.dwg", "branch")
+		blindWriter.close(handle)
 		f.healAndCommit()
-		plotter.write("plan.dwg", "plot")
+		blindWriter.write("plan.dwg", "plot")
 		f.waitUntilConverged()
 		f.perth.as(2).write("plan.dwg", "last")
 		f.waitUntilConverged()
-		require.NotContains(t, slices.Collect(maps.Values(plotter.readTree(""))), "plot")
+		require.NotContains(t, slices.Collect(maps.Values(blindWriter.readTree(""))), "plot")
 	})
 }
 
@@ -224,12 +224,12 @@ func TestResumedSaveFailsWhileAnotherHandleKeepsItsReplacedFileOpen(t *testing.T
 func TestReloadOfAnAbandonedSaveEndsTheProof(t *testing.T) {
 	t.Parallel()
 	runFailedSave(t, func(f *testCluster, author user) {
-		colleague := f.leeds.as(3)
-		handle := colleague.openPlan(forOverwriting)
-		colleague.writeHandle(handle, "blind")
+		otherUser := f.leeds.as(3)
+		handle := otherUser.openPlan(forOverwriting)
+		otherUser.writeHandle(handle, "blind")
 		require.Equal(t, "blind", author.read("plan.dwg"))
-		colleague.fs.Abandon(handle)
-		colleague.fs.Release(handle)
+		otherUser.fs.Abandon(handle)
+		otherUser.fs.Release(handle)
 		author.write("plan.dwg", "from blind")
 		require.Equal(t, []string{"base"}, f.readListedCopies())
 	})

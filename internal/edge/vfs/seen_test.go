@@ -15,13 +15,13 @@ import (
 func TestHeadIsKeptWhenAUserSavesFromARejectedVersionReadInAnOutage(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		first, colleague, second := f.leeds.as(1), f.leeds.as(3), f.perth.as(2)
+		first, otherUser, second := f.leeds.as(1), f.leeds.as(3), f.perth.as(2)
 		f.leeds.as(4).write("plan.dwg", "head")
 		f.waitUntilConverged()
 		first.read("plan.dwg")
 		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
-		colleague.write("plan.dwg", "rejected")
+		otherUser.write("plan.dwg", "rejected")
 		first.read("plan.dwg")
 		f.world.Sleep(regrantWait)
 		handle, _ := second.edit("plan.dwg")

@@ -304,12 +304,12 @@ func TestSaveThatAFailoverInterruptsForGoodLeavesItsBackupAndTemporaryFile(t *te
 	})
 }
 
-func TestUserWhoHasClosedIsRefusedTheBranchOfAColleague(t *testing.T) {
+func TestUserWhoHasClosedIsRefusedTheBranchOfAnotherUser(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, _, handle := f.startEdit()
-		colleague := f.leeds.as(3)
-		colleague.edit("plan.dwg")
+		otherUser := f.leeds.as(3)
+		otherUser.edit("plan.dwg")
 		first.close(handle)
 		f.leeds.IsCut = true
 		f.world.Sleep(regrantWait)
@@ -334,7 +334,7 @@ func TestSavesOfAnotherDocumentDoNotProlongASession(t *testing.T) {
 	})
 }
 
-func TestColleaguesDoNotProlongARecoveredSession(t *testing.T) {
+func TestOtherUsersDoNotProlongARecoveredSession(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		_, second, _ := f.startEdit()
@@ -348,7 +348,7 @@ func TestColleaguesDoNotProlongARecoveredSession(t *testing.T) {
 	})
 }
 
-func TestSessionOutlastsAColleaguesWaitInTheSameDirectory(t *testing.T) {
+func TestSessionOutlastsAnotherUsersWaitInTheSameDirectory(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
@@ -500,17 +500,17 @@ func TestRenamedSaveSurvivesARejectionWhenItsOldNameIsReused(t *testing.T) {
 	})
 }
 
-func TestRejectionKeepsASaveThatAColleagueReplacedUnseen(t *testing.T) {
+func TestRejectionKeepsASaveThatAnotherUserReplacedUnseen(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		first, colleague := f.leeds.as(1), f.leeds.as(3)
+		first, otherUser := f.leeds.as(1), f.leeds.as(3)
 		first.write("plan.dwg", "base")
 		f.waitUntilConverged()
-		colleague.read("plan.dwg")
+		otherUser.read("plan.dwg")
 		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		first.edit("plan.dwg")
-		for _, editor := range []user{first, colleague} {
+		for _, editor := range []user{first, otherUser} {
 			editor.write("save.tmp", fmt.Sprint("user", editor.caller.UID))
 			editor.rename("save.tmp", "plan.dwg")
 		}
@@ -522,7 +522,7 @@ func TestRejectionKeepsASaveThatAColleagueReplacedUnseen(t *testing.T) {
 	})
 }
 
-func TestSessionOutlastsAColleaguesSlowLookupInTheSameDirectory(t *testing.T) {
+func TestSessionOutlastsAnotherUsersSlowLookupInTheSameDirectory(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, second, handle := f.startEdit()
@@ -548,12 +548,12 @@ func TestSessionOutlastsAColleaguesSlowLookupInTheSameDirectory(t *testing.T) {
 func TestOwnHeadIsKeptWhenItsAuthorSavesFromARejectedVersion(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		first, colleague := f.leeds.as(1), f.leeds.as(3)
+		first, otherUser := f.leeds.as(1), f.leeds.as(3)
 		first.write("plan.dwg", "head")
 		f.waitUntilConverged()
 		f.leeds.IsCut = true
 		f.world.Sleep(10 * time.Second)
-		colleague.write("plan.dwg", "rejected")
+		otherUser.write("plan.dwg", "rejected")
 		handle, _ := first.edit("plan.dwg")
 		first.close(handle)
 		f.world.Sleep(regrantWait)

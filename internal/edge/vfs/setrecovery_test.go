@@ -393,7 +393,7 @@ func TestLoadOfANewFileStaysProofOnceTheFileHasALease(t *testing.T) {
 	})
 }
 
-func TestPlotterThatReadAnUnfinishedSaveMakesAVisibleCopy(t *testing.T) {
+func TestBlindWriterThatReadAnUnfinishedSaveMakesAVisibleCopy(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, nil, func(f *testCluster, alice, _ user) {
 		carol := f.leeds.as(3)

@@ -43,16 +43,16 @@ func TestResumedSaveOfAFileThatAnotherClientHasRenamedAwayFails(t *testing.T) {
 	}
 }
 
-func TestRejectedSaveThatAColleagueHasReplacedOrDeletedIsKept(t *testing.T) {
+func TestRejectedSaveThatAnotherUserHasReplacedOrDeletedIsKept(t *testing.T) {
 	t.Parallel()
-	for name, change := range map[string]func(author, colleague user){
-		"the author continues the colleague's version": func(author, colleague user) {
-			colleague.rename("plan.shp", "former")
-			colleague.write("plan.shp", "blind")
-			colleague.unlink("former")
+	for name, change := range map[string]func(author, otherUser user){
+		"the author continues the colleague's version": func(author, otherUser user) {
+			otherUser.rename("plan.shp", "former")
+			otherUser.write("plan.shp", "blind")
+			otherUser.unlink("former")
 			author.revise("plan.shp", "blind, continued")
 		},
-		"the colleague deletes it": func(_, colleague user) { colleague.unlink("plan.shp") },
+		"the colleague deletes it": func(_, otherUser user) { otherUser.unlink("plan.shp") },
 	} {
 		for _, isSet := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, isSet=%t", name, isSet), func(t *testing.T) {
@@ -106,13 +106,13 @@ func TestEachUserOfAReplacedFileGetsARecoveryCopy(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first, _, handle := f.startEdit()
-		colleagueHandle, _ := f.leeds.as(3).edit("plan.dwg")
+		otherUserHandle, _ := f.leeds.as(3).edit("plan.dwg")
 		f.leeds.as(4).write("new.tmp", "other")
 		f.leeds.as(4).rename("new.tmp", "plan.dwg")
 		first.writePart(handle, "ours", 0)
-		first.writePart(colleagueHandle, "also", 0)
+		first.writePart(otherUserHandle, "also", 0)
 		first.close(handle)
-		first.close(colleagueHandle)
+		first.close(otherUserHandle)
 		f.requireTree(map[string]string{"plan.dwg": "other", leedsCopy: "ours", "plan (conflict, leeds, user3": "also"})
 	})
 }
@@ -122,9 +122,9 @@ func TestSaveThroughAHandleOfADeletedBackupIsKept(t *testing.T) {
 	runCluster(t, func(f *testCluster) {
 		first, _, handle := f.startEdit()
 		for _, text := range []string{"other", "again"} {
-			colleagueHandle, _ := f.leeds.as(3).edit("plan.dwg")
+			otherUserHandle, _ := f.leeds.as(3).edit("plan.dwg")
 			f.leeds.as(3).saveLikeAutoCAD("plan", text)
-			first.close(colleagueHandle)
+			first.close(otherUserHandle)
 		}
 		first.writePart(handle, "kept edit", 0)
 		first.close(handle)
@@ -153,10 +153,10 @@ func TestRemovalOfASavesTemporaryDirectoryDoesNotWaitForItsOwnEditSession(t *tes
 		first, _, handle := f.startEdit()
 		first.mkdir("work")
 		f.waitUntilConverged()
-		colleague := f.leeds.as(3)
-		colleague.rename("plan.dwg", "former") // the handle keeps an edit session on this name
-		colleague.unlink("former")
-		colleague.write("plan.dwg", "base")
+		otherUser := f.leeds.as(3)
+		otherUser.rename("plan.dwg", "former") // the handle keeps an edit session on this name
+		otherUser.unlink("former")
+		otherUser.write("plan.dwg", "base")
 		first.write("new", "saved")
 		first.rename("plan.dwg", "work/plan.dwg")
 		first.rename("new", "plan.dwg")

@@ -178,7 +178,7 @@ func TestUnseenSaveIsKeptAlthoughItsReleaseIsLate(t *testing.T) {
 	})
 }
 
-func TestBackupOfAnInterruptedSaveRefusesNoColleague(t *testing.T) {
+func TestBackupOfAnInterruptedSaveRefusesNoOtherUser(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		alice, bob := f.leeds.as(1), f.leeds.as(2)

@@ -235,7 +235,7 @@ func TestLeaseWaitsForTheKernelsOnlyRetry(t *testing.T) {
 	}
 }
 
-func TestRetryThatAColleaguesSaveOvertakesIsRefused(t *testing.T) {
+func TestRetryThatAnotherUsersSaveOvertakesIsRefused(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		first := f.failFirstOpenAttempt("plan.dwg")

@@ -73,13 +73,13 @@ func TestAnotherClientsNamedStreamIsKeptWhenItIsOverwritten(t *testing.T) {
 func TestNamedStreamThatHasChangedSinceItsOpenBecomesAVisibleCopy(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		editor, colleague := f.leeds.as(1), f.perth.as(2)
-		colleague.write("plan.dwg", "base")
-		colleague.writeNotes("draft")
+		editor, otherUser := f.leeds.as(1), f.perth.as(2)
+		otherUser.write("plan.dwg", "base")
+		otherUser.writeNotes("draft")
 		f.waitUntilConverged()
 		opened := editor.stat("plan.dwg")
 		editor.caller.IsChecked = func(revision filesystem.Revision) bool { return revision == opened.Revision }
-		colleague.writeNotes("theirs")
+		otherUser.writeNotes("theirs")
 		f.waitUntilConverged()
 		require.Error(t, editor.fs.SetXattr(editor.caller, opened.Node, "user.other", []byte("ours"), 0))
 		require.NoError(t, editor.fs.SetXattr(editor.caller, opened.Node, notesStream, []byte("ours\x00"), 0))

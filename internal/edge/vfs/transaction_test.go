@@ -51,8 +51,8 @@ func TestTransactionsMakeNoCopy(t *testing.T) {
 		for _, suffix := range []string{"-journal", "-wal"} {
 			t.Run(name+" and "+suffix, func(t *testing.T) {
 				runWithFiles(t, []string{"parts.db"}, func(f *testCluster, first, second user) {
-					for index, colleague := range []user{second, first, f.leeds.as(3), second, first, second, first} {
-						client := colleague.startClient(filesystem.ClientID(index))
+					for index, otherUser := range []user{second, first, f.leeds.as(3), second, first, second, first} {
+						client := otherUser.startClient(filesystem.ClientID(index))
 						database := connect(client)
 						if client.runTransaction(database, suffix, fmt.Sprint("row ", index)); index%2 == 1 { // the others leave their journals
 							client.close(database)

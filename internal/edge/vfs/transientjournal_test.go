@@ -15,9 +15,9 @@ func TestCheckpointIsNotAppliedBesideAnotherOfficesJournal(t *testing.T) {
 		f.world.Sleep(10 * time.Second)
 		alice.rewrite("aaa", "roads.gpkg-wal")
 		alice.close(database)
-		colleague := f.leeds.as(3)
-		colleague.rewrite("aaa", "roads.gpkg")
-		colleague.unlink("roads.gpkg-wal")
+		otherUser := f.leeds.as(3)
+		otherUser.rewrite("aaa", "roads.gpkg")
+		otherUser.unlink("roads.gpkg-wal")
 		f.cutUntilRegrant()
 		database = bob.openAll("roads.gpkg")[0]
 		bob.rewrite("bbb", "roads.gpkg-wal")

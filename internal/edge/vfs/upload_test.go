@@ -22,7 +22,7 @@ func (s slowStore) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Co
 	return s.blobStore.Upload(draft, transfer)
 }
 
-func TestCommitsKeepUpWithColleaguesWhoSaveFasterThanAnUpload(t *testing.T) {
+func TestCommitsKeepUpWithOtherUsersWhoSaveFasterThanAnUpload(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		f.leeds.Content = slowStore{f.Blobs, f}

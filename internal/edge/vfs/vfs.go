@@ -39,7 +39,7 @@ type FileSystem struct {
 	filesystem.StatusCalls
 	filesystem.AdministrationCalls
 	filesystem.ChangeSource
-	filesystem.Past
+	filesystem.History
 	filesystem.Pinner
 	filesystem.CacheControl
 
@@ -95,8 +95,10 @@ func (fs *FileSystem) ListSessionContents() []*api.Content { return fs.status.Li
 // NeedsReplacedVersions is filesets.Branches.NeedsReplacedVersions.
 func (fs *FileSystem) NeedsReplacedVersions() bool { return fs.branches.NeedsReplacedVersions() }
 
-// ListSetAside is outbox.Outcomes.ListSetAside.
-func (fs *FileSystem) ListSetAside() []filesystem.SetAsideSave { return fs.outcomes.ListSetAside() }
+// ListQuarantined is outbox.Outcomes.ListQuarantined.
+func (fs *FileSystem) ListQuarantined() []filesystem.QuarantinedSave {
+	return fs.outcomes.ListQuarantined()
+}
 
-// DiscardSetAside is outbox.Outcomes.DiscardSetAside.
-func (fs *FileSystem) DiscardSetAside() { fs.outcomes.DiscardSetAside() }
+// DiscardQuarantined is outbox.Outcomes.DiscardQuarantined.
+func (fs *FileSystem) DiscardQuarantined() { fs.outcomes.DiscardQuarantined() }

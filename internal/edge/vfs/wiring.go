@@ -171,7 +171,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	pinner.StartCachePins()
 	return &FileSystem{
 		NameCalls: nameOperations, Renamer: renamer, AttributeCalls: attributeEditor, OpenCalls: opener, HandleCalls: saver, FileLocker: fileLocks,
-		StatusCalls: statusReader, AdministrationCalls: manager, Pinner: manager, Past: history, ChangeSource: changeNotifier,
+		StatusCalls: statusReader, AdministrationCalls: manager, Pinner: manager, History: history, ChangeSource: changeNotifier,
 		CacheControl: clientCaches,
 		monitor:      waitLoop, handles: handleTable, retries: retries, prefetcher: filePrefetcher, changeFeed: feedReceiver,
 		branches: branches, outcomes: outcomes, status: statusReader, manager: manager,

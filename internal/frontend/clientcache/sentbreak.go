@@ -7,7 +7,7 @@ import (
 
 // Samba merges a break into one that awaits its acknowledgement, and sends the remainder under the same epoch. Linux's client
 // ignores that remainder: it keeps its read cache although Samba's table shows none, or Samba waits until its timeout.
-// A colleague's open or write can overlap any break of the Breaker. So the Breaker follows each to its end, and repeats it
+// Another user's open or write can overlap any break of the Breaker. So the Breaker follows each to its end, and repeats it
 // under a new epoch unless the table proves that the client has applied it. A needless repetition changes nothing.
 
 const maxSentBreaks = 1 << 14

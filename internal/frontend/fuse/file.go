@@ -95,7 +95,7 @@ func (a *adapter) isLarge(node filesystem.NodeID) bool {
 // its client knows. Before Linux 6.6 such a handle cannot be mapped, so there it only starts with an empty cache.
 func (a *adapter) selectUncachedFlags(origin request) uint32 {
 	if origin.isSamba {
-		// Dropping the pages would wait for a colleague's download into them, and stall the client's connection.
+		// Dropping the pages would wait for another user's download into them, and stall the client's connection.
 		// Parallel writes share checkpoints. The kernel still serializes those that extend the file.
 		return gofuse.FOPEN_DIRECT_IO | gofuse.FOPEN_KEEP_CACHE | gofuse.FOPEN_PARALLEL_DIRECT_WRITES
 	}

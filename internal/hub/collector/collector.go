@@ -183,7 +183,7 @@ func (c *Collector) applyRetention(ctx context.Context, generation uint64) (reti
 	}); err != nil {
 		return 0, err
 	}
-	if _, err := c.recordPastMoves(ctx, generation); err != nil {
+	if _, err := c.recordHistoricalMoves(ctx, generation); err != nil {
 		return 0, err
 	}
 	policy := &api.RetentionPolicy{Retention: int64(c.config.Retention), MinVersions: c.config.MinVersions, Usage: usage}

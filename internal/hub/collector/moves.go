@@ -14,18 +14,18 @@ import (
 // maxCommandMoves keeps a log entry short, because commits wait behind it.
 const maxCommandMoves = 128
 
-// RecordPastMoves does the part of a round that an upgrade should not wait for. It reports whether every shard was ready for it.
-func (c *Collector) RecordPastMoves(ctx context.Context) (isComplete bool, err error) {
+// RecordHistoricalMoves does the part of a round that an upgrade should not wait for. It reports whether every shard was ready for it.
+func (c *Collector) RecordHistoricalMoves(ctx context.Context) (isComplete bool, err error) {
 	ledger, err := readLedger(ctx, c.config.Store)
 	if err != nil || ledger.isSweeping {
 		return false, err
 	}
-	return c.recordPastMoves(ctx, ledger.getGeneration())
+	return c.recordHistoricalMoves(ctx, ledger.getGeneration())
 }
 
-// recordPastMoves records both halves of each rename that a filer before revision 2 has committed. Such a rename
+// recordHistoricalMoves records both halves of each rename that a filer before revision 2 has committed. Such a rename
 // left no trace under its source if another file took that name in the same commit.
-func (c *Collector) recordPastMoves(ctx context.Context, generation uint64) (isComplete bool, err error) {
+func (c *Collector) recordHistoricalMoves(ctx context.Context, generation uint64) (isComplete bool, err error) {
 	isComplete = true
 	request := &api.CollectionRequest{Step: &api.CollectionRequest_FindUnrecordedMoves{FindUnrecordedMoves: true}}
 	for shard := range c.config.ShardCount {

@@ -91,9 +91,9 @@ func (d *directory) findState(isEarlier func(*api.Entry) bool) *api.Entry {
 	return d.states[index]
 }
 
-// listPastLimits returns the limits of a directory and of its ancestors when a change in it was committed, and when that
+// listHistoricalLimits returns the limits of a directory and of its ancestors when a change in it was committed, and when that
 // was saved. An office does not commit its changes in the order of their saves. A saveTime of 0 is unknown.
-func (w *Walker) listPastLimits(directoryID string, commitTime, saveTime int64) (limits []*api.Inode) {
+func (w *Walker) listHistoricalLimits(directoryID string, commitTime, saveTime int64) (limits []*api.Inode) {
 	wasCommitted := func(state *api.Entry) bool { return state.CommitTime <= commitTime }
 	wasSaved := func(state *api.Entry) bool {
 		return wasCommitted(state) && (saveTime == 0 || state.SaveTime <= saveTime)

@@ -102,8 +102,8 @@ func (w *Walker) limitVersion(version *api.VersionRef) *api.VersionLimits {
 		}
 	}
 	if own.EndTime != 0 {
-		limits.StartDirectories = w.listPastLimits(version.Key.DirectoryId, own.StartTime, own.StartSaveTime)
-		limits.EndDirectories = w.listPastLimits(version.Key.DirectoryId, own.EndTime, own.EndSaveTime)
+		limits.StartDirectories = w.listHistoricalLimits(version.Key.DirectoryId, own.StartTime, own.StartSaveTime)
+		limits.EndDirectories = w.listHistoricalLimits(version.Key.DirectoryId, own.EndTime, own.EndSaveTime)
 	}
 	return limits
 }

@@ -146,11 +146,11 @@ func matchesUser(user *api.User, text string) bool {
 
 // ReadActivity returns a page of this shard's rows. The caller applies the filters that need paths.
 func (v HistoryView) ReadActivity(request *api.ActivityRequest) *api.ActivityPage {
-	page, rowBytes, isPast := &api.ActivityPage{}, 0, false
+	page, rowBytes, isHistorical := &api.ActivityPage{}, 0, false
 	var last string
 	more := v.scanPage(prefixActivity, []byte(prefixActivity+string(request.After)+terminator), func(key string, value []byte) bool {
 		row := decodeRecord[api.Activity](key, value)
-		if last, isPast = key[len(prefixActivity):], row.CommitTime < request.StartTime; isPast {
+		if last, isHistorical = key[len(prefixActivity):], row.CommitTime < request.StartTime; isHistorical {
 			return true
 		}
 		isListed := row.Action != api.Activity_ARRIVAL && row.Action != api.Activity_ATTRIBUTES
@@ -163,7 +163,7 @@ func (v HistoryView) ReadActivity(request *api.ActivityRequest) *api.ActivityPag
 		}
 		return rowBytes >= maxPageBytes
 	})
-	if more != nil && !isPast {
+	if more != nil && !isHistorical {
 		page.Next = []byte(last)
 	}
 	return page

@@ -75,7 +75,7 @@ func (c *collector) runCollection(command *api.CollectionCommand) *api.HubError 
 		}
 	}
 	for _, move := range command.RecordMoves {
-		c.names.recordPastMove(move)
+		c.names.recordHistoricalMove(move)
 	}
 	for _, seen := range command.Release {
 		key := formatRetainedKey(seen.Content)

@@ -126,7 +126,7 @@ func IsCopyOfBranch(document *api.DocumentCopy) bool {
 	return document.Unseen.ConflictId != "" && document.Unseen.Key.GetDirectoryId() != document.Key.DirectoryId
 }
 
-// isPartOfSave reports whether the outdated user has made version since the last change by others, or a colleague has made it after
+// isPartOfSave reports whether the outdated user has made version since the last change by others, or another user has made it after
 // the save began, as one commit can have both. Positions of two shards have no order.
 func isPartOfSave(version *api.Entry, document *api.DocumentCopy) bool {
 	unseen, saver := document.Unseen, document.Saver

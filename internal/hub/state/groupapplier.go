@@ -24,7 +24,7 @@ type groupApplier struct {
 	setCopies     setCopier
 	rejection     rejection
 	permissions   permissionKeeper
-	witnesses     witnessRestorer
+	witnesses     cachedCommitRestorer
 }
 
 // applyGroup returns the group with its outcome.
@@ -51,14 +51,14 @@ func (c *committer) newGroupApplier(g *group) *groupApplier {
 	a.setCopies = setCopier{change: c.change, names: c.names, copies: c.copies, group: g, edits: &a.edits, sessionCopies: &a.sessionCopies, sets: &a.sets, placer: &a.placer, preserver: &a.preserver}
 	a.rejection = rejection{change: c.change, copies: c.copies, group: g, writer: &a.writer, sessionCopies: &a.sessionCopies, sets: &a.sets, preserver: &a.preserver, setCopies: &a.setCopies}
 	a.permissions = permissionKeeper{change: c.change, names: c.names, copies: c.copies, restrictions: c.restrictions, group: g, sessionCopies: &a.sessionCopies}
-	a.witnesses = witnessRestorer{change: c.change, names: c.names, copies: c.copies, directories: c.directories, group: g, writer: &a.writer, preserver: &a.preserver}
+	a.witnesses = cachedCommitRestorer{change: c.change, names: c.names, copies: c.copies, directories: c.directories, group: g, writer: &a.writer, preserver: &a.preserver}
 	return a
 }
 
 func (a *groupApplier) applyRequest(request *api.CommitRequest, otherShard verdict) {
 	if len(request.Mutations) > 0 {
-		if a.group.revision = request.Mutations[0].Revision; request.Mutations[0].WitnessedPosition != 0 {
-			a.witnesses.restoreWitnessedHeads()
+		if a.group.revision = request.Mutations[0].Revision; request.Mutations[0].CachedCommitPosition != 0 {
+			a.witnesses.restoreCachedHeads()
 			return
 		}
 	}

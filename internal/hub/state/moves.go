@@ -158,8 +158,8 @@ func (v RetentionView) FindUnrecordedMoves(cursor []byte) (arrivals []*api.Named
 // HasLineage reports whether every replica of the shard can apply the commands that record moves and restrictions.
 func (v View) HasLineage() bool { return v.getShard().HasLineage }
 
-// recordPastMove stores one half of a rename that FindUnrecordedMoves has found.
-func (t *nameTable) recordPastMove(named *api.NamedMove) {
+// recordHistoricalMove stores one half of a rename that FindUnrecordedMoves has found.
+func (t *nameTable) recordHistoricalMove(named *api.NamedMove) {
 	key := namespace.DecodeKey(named.Key)
 	if named.Move.IsArrival {
 		t.putMove(key, named.VersionNumber-1, named.Move)

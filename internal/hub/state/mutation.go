@@ -29,7 +29,7 @@ func (w *mutationWriter) applyMutation(m *mutation, fence uint64) {
 	}
 	version := m.newVersion(fence)
 	if w.isResent && w.group.revision > 0 {
-		version.FirstPosition = cmp.Or(m.WitnessedPosition, w.group.known.GetFirstPosition())
+		version.FirstPosition = cmp.Or(m.CachedCommitPosition, w.group.known.GetFirstPosition())
 		w.releaseOutdatedLease(m.key, fence)
 	}
 	if namespace.IsDerivedDirectory(m.key, m.Inode, m.DirectoryGeneration) {

@@ -14,7 +14,7 @@ import (
 )
 
 // restoreSubdirectories applies api.FileSet.subdirectories of a trusted witness.
-func (w *witnessRestorer) restoreSubdirectories(set *api.FileSet) {
+func (w *cachedCommitRestorer) restoreSubdirectories(set *api.FileSet) {
 	if set.Subdirectories == nil || !w.isResent || w.group.revision < 3 {
 		return
 	}
@@ -43,7 +43,7 @@ func (w *witnessRestorer) restoreSubdirectories(set *api.FileSet) {
 }
 
 // isSubdirectoryOutdated reports whether head is a directory whose name precedes link, which is nil if set lacks it.
-func (w *witnessRestorer) isSubdirectoryOutdated(set *api.FileSet, head *api.Entry, link *api.SubdirectoryList_Link) bool {
+func (w *cachedCommitRestorer) isSubdirectoryOutdated(set *api.FileSet, head *api.Entry, link *api.SubdirectoryList_Link) bool {
 	if !namespace.IsDirectory(head.Inode) || head.Hidden || link.GetSpelling() == head.Inode.Name {
 		return false
 	}
@@ -56,7 +56,7 @@ func (w *witnessRestorer) isSubdirectoryOutdated(set *api.FileSet, head *api.Ent
 }
 
 // relinkSubdirectory links the directory of former as link says, or under a conflict name if link is nil or its name is taken.
-func (w *witnessRestorer) relinkSubdirectory(set *api.FileSet, former *api.Entry, link *api.SubdirectoryList_Link) {
+func (w *cachedCommitRestorer) relinkSubdirectory(set *api.FileSet, former *api.Entry, link *api.SubdirectoryList_Link) {
 	directoryID, key := former.Inode.FileId, w.newKey(set.DirectoryId, link.GetSpelling())
 	version := &api.Entry{
 		Inode: proto.CloneOf(former.Inode), VersionId: identifier.Derive("subdirectory", set.BranchId, directoryID), SaveTime: w.command.Time,

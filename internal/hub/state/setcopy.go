@@ -186,7 +186,7 @@ func (s *setCopier) copySet(set *fileSet) (displaced []*api.Inode) {
 				writeMember(name, m.newVersion(0), m)
 				s.putRecord(s.sessionCopies.formatCopiedKey(m), target.keys[name].Encode())
 				s.sessionCopies.indexCopiedVersion(m, target.keys[name].Encode())
-				s.preserver.preserveVersions(&mutation{Mutation: m.Mutation, key: target.keys[name]}) // a colleague's save in the same branch
+				s.preserver.preserveVersions(&mutation{Mutation: m.Mutation, key: target.keys[name]}) // another user's save in the same branch
 			} else if previous != nil && !s.group.isReplacedLater(m) && !s.group.mayLeaveShard(m) {
 				s.names.writeHead(target.keys[name], m.newVersion(s.getName(target.keys[name]).Head.Fence))
 				s.group.reportCopy(target.keys[name].Encode())

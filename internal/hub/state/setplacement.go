@@ -67,7 +67,7 @@ func (p *setPlacer) createDocumentCopy(set *fileSet, setID string, user *api.Use
 		p.directories.createTreeCopy(removal, user)
 	} else {
 		p.putRecord(joinParts(prefixRemoval, removal.Directory.FileId), removal)
-		if p.group.revision >= 2 { // its first entry may be a colleague's
+		if p.group.revision >= 2 { // its first entry may be another user's
 			p.names.startRestoration(removal.Directory.FileId, user)
 		}
 	}

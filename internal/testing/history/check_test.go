@@ -84,13 +84,13 @@ func (h *History) addUncooperativeCopy(openSeconds float64, isRecovery bool) {
 	h.setFinal("bob1", newCopy("alice2"), kept)
 }
 
-// addRecoveryCopy is addUncooperativeCopy for a handle from 390 s, with a colleague's rename over the document at renameSeconds.
+// addRecoveryCopy is addUncooperativeCopy for a handle from 390 s, with another user's rename over the document at renameSeconds.
 func (h *History) addRecoveryCopy(renameSeconds float64) {
 	h.addUncooperativeCopy(390, true)
 	h.Add(Event{Step: &Step{Client: newClient("leeds", 9), Call: newCall(renameSeconds), Operation: OperationRename, Name: "new", NewName: "plan"}})
 }
 
-// addMovedCopy is addUncooperativeCopy for a listed recovery copy, with a colleague's later rename of the document to newName.
+// addMovedCopy is addUncooperativeCopy for a listed recovery copy, with another user's later rename of the document to newName.
 func (h *History) addMovedCopy(newName string) {
 	h.addUncooperativeCopy(390, true)
 	h.Finals[0].Copies[1].IsApplied = true

@@ -127,7 +127,7 @@ func (d *document) followsLoad(save *Save) bool {
 	return author == nil || author.User != saver.User || d.followsLoad(known)
 }
 
-// knewOlderVersion reports whether the last version that the client of save knew precedes head, and the two clients are not both plotters.
+// knewOlderVersion reports whether the last version that the client of save knew precedes head, and the two clients are not both blind writers.
 func (d *document) knewOlderVersion(save, head *Save) bool {
 	known, saver := d.history.Saves[save.Known], d.history.Sessions[save.Session]
 	if known == nil || saver == nil || known == head || !d.includes(head.ID, known.ID) || d.includes(save.ID, head.ID) {

@@ -10,7 +10,7 @@ import (
 // hasUncooperativeCause reports whether a copy of save has a cause in a document of the uncooperative editors.
 func (d *document) hasUncooperativeCause(conflictCopy Copy, save *Save) bool {
 	if conflictCopy.IsRecovery {
-		return !save.IsAcknowledged || d.hasLostItsFile(save) || d.mayBeWithdrawn(save) || conflictCopy.IsApplied && d.wasMovedAsideByColleague(save)
+		return !save.IsAcknowledged || d.hasLostItsFile(save) || d.mayBeWithdrawn(save) || conflictCopy.IsApplied && d.wasMovedAsideByOtherUser(save)
 	}
 	return d.mayBeRejected(save) || slices.ContainsFunc(d.steps, func(step *Step) bool {
 		// A later save may have moved the version aside and had it put back on a branch, or taken it into the copy of a file set.
@@ -20,9 +20,9 @@ func (d *document) hasUncooperativeCause(conflictCopy Copy, save *Save) bool {
 	})
 }
 
-// wasMovedAsideByColleague reports whether another user has moved the document into a directory after save began. If that directory
+// wasMovedAsideByOtherUser reports whether another user has moved the document into a directory after save began. If that directory
 // is removed before the hub has it, the version that was deleted in it becomes a listed recovery copy.
-func (d *document) wasMovedAsideByColleague(save *Save) bool {
+func (d *document) wasMovedAsideByOtherUser(save *Save) bool {
 	return slices.ContainsFunc(d.steps, func(step *Step) bool {
 		return step.Operation == OperationRename && step.Name == path.Base(d.name) && path.Dir(step.NewName) != "." && step.End > save.Start &&
 			!d.isSavedBy(save, step.Client)

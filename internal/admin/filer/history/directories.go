@@ -21,8 +21,8 @@ const (
 	MaxConcurrentReads = 32
 )
 
-// PastDirectory is one of the directories that have had a path.
-type PastDirectory struct {
+// HistoricalDirectory is one of the directories that have had a path.
+type HistoricalDirectory struct {
 	ID      string
 	Version *api.Entry // its last one under the path; of the present directory, only the inode
 	EndTime int64      // when it left the path
@@ -30,9 +30,9 @@ type PastDirectory struct {
 
 // ListDirectories returns the directories that have had the path of target, newest first, at least one. It leaves out
 // former ones that the caller cannot search. A target that does not exist gets the spelling of the first.
-func (h *Reader) ListDirectories(target *share.Location) (directories []PastDirectory, err error) {
+func (h *Reader) ListDirectories(target *share.Location) (directories []HistoricalDirectory, err error) {
 	if target.IsDirectory() {
-		directories = []PastDirectory{{target.GetDirectoryID(), &api.Entry{Inode: target.GetInode()}, math.MaxInt64}}
+		directories = []HistoricalDirectory{{target.GetDirectoryID(), &api.Entry{Inode: target.GetInode()}, math.MaxInt64}}
 		h.view.RecordDirectory(target)
 	}
 	if target.Parent == nil {
@@ -59,10 +59,10 @@ func (h *Reader) ListDirectories(target *share.Location) (directories []PastDire
 			return nil, err
 		}
 		for _, version := range h.directoryHistories[key] {
-			former := PastDirectory{version.GetInode().GetFileId(), version, endTime}
+			former := HistoricalDirectory{version.GetInode().GetFileId(), version, endTime}
 			endTime = min(endTime, version.GetCommitTime())
 			if !namespace.IsDirectory(version.GetInode()) || version.GetCommitTime() > parent.EndTime || len(directories) == maxDirectoriesPerPath ||
-				slices.ContainsFunc(directories, func(known PastDirectory) bool { return known.ID == former.ID }) {
+				slices.ContainsFunc(directories, func(known HistoricalDirectory) bool { return known.ID == former.ID }) {
 				continue
 			}
 			if err := h.view.CheckDirectory(former.ID); errors.Is(err, filesystem.ErrPermission) {

@@ -30,8 +30,8 @@ const (
 // ErrNeverExisted reports a path without any version.
 var ErrNeverExisted = fmt.Errorf("%w, now or in any earlier version", filesystem.ErrNotFound)
 
-// PastVersion is a version, without its chunks, and the path that it had.
-type PastVersion struct {
+// HistoricalVersion is a version, without its chunks, and the path that it had.
+type HistoricalVersion struct {
 	*api.Entry
 	Path         string
 	replacesFile bool
@@ -47,19 +47,19 @@ type versionKey struct {
 type lineageReader struct {
 	*Reader
 	limit      int
-	versions   []PastVersion
+	versions   []HistoricalVersion
 	isListed   map[versionKey]bool
 	isFollowed map[string]bool // by the version ID of an origin
 }
 
 // ReadLineage returns the newest limit versions of target, newest first. They are those of its name in each
 // directory that has had its parent's path, and those that a file among them had before it was renamed.
-func (h *Reader) ReadLineage(target *share.Location, limit int) ([]PastVersion, error) {
+func (h *Reader) ReadLineage(target *share.Location, limit int) ([]HistoricalVersion, error) {
 	r := &lineageReader{Reader: h, limit: limit, isListed: map[versionKey]bool{}, isFollowed: map[string]bool{}}
 	if target.Parent == nil {
 		versions, err := h.ReadVersions(namespace.RootKey.Encode(), 0, limit)
 		for _, version := range versions {
-			r.versions = append(r.versions, PastVersion{Entry: version})
+			r.versions = append(r.versions, HistoricalVersion{Entry: version})
 		}
 		return r.versions, err
 	}
@@ -94,20 +94,20 @@ func (h *Reader) ReadLineage(target *share.Location, limit int) ([]PastVersion, 
 			return nil, err
 		}
 	}
-	slices.SortStableFunc(r.versions, func(first, second PastVersion) int {
+	slices.SortStableFunc(r.versions, func(first, second HistoricalVersion) int {
 		return cmp.Or(cmp.Compare(second.GetCommitTime(), first.GetCommitTime()), cmp.Compare(second.GetVersionNumber(), first.GetVersionNumber()))
 	})
 	return r.versions[:min(len(r.versions), limit)], nil
 }
 
 // readRelocatedCopy returns the only version of the listed copy at key, whose directory has been removed.
-func (h *Reader) readRelocatedCopy(target *share.Location, key namespace.Key) (lineage []PastVersion, err error) {
+func (h *Reader) readRelocatedCopy(target *share.Location, key namespace.Key) (lineage []HistoricalVersion, err error) {
 	if err := h.view.CheckDirectory(key.DirectoryID); err != nil {
 		return nil, target.WrapError(err)
 	}
 	versions, err := h.ReadVersions(key.Encode(), 0, 1)
 	for _, version := range versions {
-		lineage = append(lineage, PastVersion{Entry: version, Path: target.Path})
+		lineage = append(lineage, HistoricalVersion{Entry: version, Path: target.Path})
 	}
 	return lineage, err
 }
@@ -119,7 +119,7 @@ func (r *lineageReader) addVersions(directoryPath string, versions []*api.Entry)
 	for _, version := range slices.Backward(versions) {
 		spelling = cmp.Or(version.GetInode().GetName(), spelling, version.GetKey().GetName())
 		if key := (versionKey{namespace.DecodeKey(version.GetKey()), version.GetVersionNumber()}); !r.isListed[key] {
-			r.versions, r.isListed[key] = append(r.versions, PastVersion{version, path.Join(directoryPath, spelling), hadFile}), true
+			r.versions, r.isListed[key] = append(r.versions, HistoricalVersion{version, path.Join(directoryPath, spelling), hadFile}), true
 		}
 		hadFile = version.GetInode() != nil
 	}
@@ -127,7 +127,7 @@ func (r *lineageReader) addVersions(directoryPath string, versions []*api.Entry)
 
 // followOrigins adds the versions that the files of renamed had under their previous names. It reads them
 // concurrently, because a program that saves by renaming can give every version an origin.
-func (r *lineageReader) followOrigins(renamed []PastVersion) error {
+func (r *lineageReader) followOrigins(renamed []HistoricalVersion) error {
 	var reads errgroup.Group
 	reads.SetLimit(MaxConcurrentReads)
 	directoryPaths, histories := make([]string, len(renamed)), make([][]*api.Entry, len(renamed))
@@ -196,8 +196,8 @@ func (r *lineageReader) readLifetime(renamed *api.Entry) (lifetime []*api.Entry,
 }
 
 // AdoptSpelling gives a name that does not exist the spelling that it had last.
-func AdoptSpelling(target *share.Location, lineage []PastVersion) {
-	if index := slices.IndexFunc(lineage, func(past PastVersion) bool { return share.IsSamePath(past.Path, target.Path) }); index >= 0 && target.Attributes == nil {
+func AdoptSpelling(target *share.Location, lineage []HistoricalVersion) {
+	if index := slices.IndexFunc(lineage, func(past HistoricalVersion) bool { return share.IsSamePath(past.Path, target.Path) }); index >= 0 && target.Attributes == nil {
 		target.SetSpelling(path.Base(lineage[index].Path))
 	}
 }

@@ -43,7 +43,7 @@ func (h *Reader) LinkRenamedDirectories(departures []DirectoryDeparture) error {
 }
 
 // ListDirectoryDepartures takes a lineage, newest first.
-func ListDirectoryDepartures(lineage []PastVersion) (departures []DirectoryDeparture) {
+func ListDirectoryDepartures(lineage []HistoricalVersion) (departures []DirectoryDeparture) {
 	previous := map[namespace.Key]*api.Inode{}
 	for _, past := range slices.Backward(lineage) {
 		key := namespace.DecodeKey(past.GetKey())

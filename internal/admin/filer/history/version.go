@@ -134,7 +134,7 @@ func (h *Reader) searchLineage(target *share.Location, isMatch func(*api.Entry) 
 			return nil, err
 		}
 		AdoptSpelling(target, lineage)
-		if index := slices.IndexFunc(lineage, func(past PastVersion) bool { return isMatch(past.Entry) }); index >= 0 {
+		if index := slices.IndexFunc(lineage, func(past HistoricalVersion) bool { return isMatch(past.Entry) }); index >= 0 {
 			return h.ReadChunks(lineage[index].Entry)
 		}
 		if len(lineage) < limit {

@@ -73,11 +73,11 @@ func (r *restoration) loadChanges(directory *share.Location, member *relative, w
 
 // addDirectoryReplacements adds a change to member for each time after wallTime at which a directory has left the path of
 // directory, if the member left with it or was waiting in a later one. That changes the path without a commit of the file.
-func (r *restoration) addDirectoryReplacements(directory *share.Location, member *relative, lineage []history.PastVersion, wallTime int64) error {
+func (r *restoration) addDirectoryReplacements(directory *share.Location, member *relative, lineage []history.HistoricalVersion, wallTime int64) error {
 	directories, err := r.history.ListDirectories(directory)
 	for index, former := range directories {
-		hadFile := func(holder history.PastDirectory) bool {
-			last := slices.IndexFunc(lineage, func(past history.PastVersion) bool {
+		hadFile := func(holder history.HistoricalDirectory) bool {
+			last := slices.IndexFunc(lineage, func(past history.HistoricalVersion) bool {
 				return past.GetCommitTime() <= former.EndTime && namespace.DecodeKey(past.GetKey()) == namespace.NewKey(holder.ID, member.spelling)
 			})
 			return last >= 0 && lineage[last].GetInode() != nil
@@ -91,7 +91,7 @@ func (r *restoration) addDirectoryReplacements(directory *share.Location, member
 
 // dropUndoneDeletions removes from the changes of member each deletion after which the same bytes were put back, and that
 // creation. The deletion and the restoration of a directory's files thus link none of them.
-func (r *restoration) dropUndoneDeletions(member *relative, lineage []history.PastVersion) error {
+func (r *restoration) dropUndoneDeletions(member *relative, lineage []history.HistoricalVersion) error {
 	for index := 1; index+1 < len(lineage) && !namespace.HasMultiFileSuffix(namespace.FoldName(member.spelling)); index++ {
 		creation, deletion, deleted := lineage[index-1].Entry, lineage[index].Entry, lineage[index+1].Entry
 		if deletion.GetInode() != nil || !slices.Contains(member.changes, deletion) || creation.GetInode() == nil || deleted.GetInode() == nil ||

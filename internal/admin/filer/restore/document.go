@@ -49,12 +49,12 @@ func (r *restoration) restoreNestedFile(document, target *share.Location, member
 }
 
 // listTreeMembers returns the members that give the subdirectories of directory, and its own files if includesFiles is set, the
-// state that those of pastID had. pastID is empty if there was no such directory. It recreates the missing subdirectories.
-func (r *restoration) listTreeMembers(directory *share.Location, pastID string, includesFiles bool, depth int) (members []setMember, err error) {
+// state that those of historicalID had. historicalID is empty if there was no such directory. It recreates the missing subdirectories.
+func (r *restoration) listTreeMembers(directory *share.Location, historicalID string, includesFiles bool, depth int) (members []setMember, err error) {
 	if depth > share.MaxPathDepth {
 		return nil, directory.WrapError(fmt.Errorf("is nested deeper than %d directories", share.MaxPathDepth))
 	}
-	files, subdirectories, err := r.readPastChildren(directory, pastID, includesFiles)
+	files, subdirectories, err := r.readHistoricalChildren(directory, historicalID, includesFiles)
 	if err == nil && includesFiles {
 		members, err = r.addRemovals(directory, files, true)
 	}
@@ -93,12 +93,12 @@ func (r *restoration) listTreeMembers(directory *share.Location, pastID string, 
 	return members, nil
 }
 
-// readPastChildren returns the subdirectories that pastID had, and its files if includesFiles is set. It prepares their restoration in directory.
-func (r *restoration) readPastChildren(directory *share.Location, pastID string, includesFiles bool) (files, subdirectories []setMember, err error) {
-	if pastID == "" {
+// readHistoricalChildren returns the subdirectories that historicalID had, and its files if includesFiles is set. It prepares their restoration in directory.
+func (r *restoration) readHistoricalChildren(directory *share.Location, historicalID string, includesFiles bool) (files, subdirectories []setMember, err error) {
+	if historicalID == "" {
 		return nil, nil, nil
 	}
-	for readPage := func() (*pastPage, error) { return r.pages.readPage(pastID, "") }; readPage != nil; {
+	for readPage := func() (*historicalPage, error) { return r.pages.readPage(historicalID, "") }; readPage != nil; {
 		page, err := readPage()
 		if err == nil && includesFiles {
 			err = r.preparePage(directory, page)

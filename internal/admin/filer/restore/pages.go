@@ -22,17 +22,17 @@ type pageReader struct {
 	slots      chan struct{}
 }
 
-// pastName is a name as it was at the reader's time.
-type pastName struct {
+// historicalName is a name as it was at the reader's time.
+type historicalName struct {
 	version *api.Entry         // without a key if it is the present directory
 	limits  *api.VersionLimits // nil for the present directory
 	// readChildren, of a directory, blocks until its result has been read.
-	readChildren func() (*pastPage, error)
+	readChildren func() (*historicalPage, error)
 }
 
-type pastPage struct {
-	names    []pastName
-	readNext func() (*pastPage, error) // nil on the last page
+type historicalPage struct {
+	names    []historicalName
+	readNext func() (*historicalPage, error) // nil on the last page
 }
 
 // readAhead returns read, memoized. Unless the reader is far enough ahead, it also starts read in the background.
@@ -49,7 +49,7 @@ func readAhead[T any](r *pageReader, read func() (T, error)) func() (T, error) {
 }
 
 // describeNames reads the limits of versions, and starts to read the children of the directories among them.
-func (r *pageReader) describeNames(versions ...*api.Entry) (names []pastName, err error) {
+func (r *pageReader) describeNames(versions ...*api.Entry) (names []historicalName, err error) {
 	limits := make([]*api.VersionLimits, len(versions))
 	if len(versions) > 0 && versions[0].GetKey() != nil {
 		if limits, err = r.history.ReadLimits(versions...); err != nil {
@@ -57,27 +57,27 @@ func (r *pageReader) describeNames(versions ...*api.Entry) (names []pastName, er
 		}
 	}
 	for index, version := range versions {
-		name := pastName{version: version, limits: limits[index]}
+		name := historicalName{version: version, limits: limits[index]}
 		if inode := version.GetInode(); namespace.IsDirectory(inode) {
-			name.readChildren = readAhead(r, func() (*pastPage, error) { return r.readPage(inode.GetFileId(), "") })
+			name.readChildren = readAhead(r, func() (*historicalPage, error) { return r.readPage(inode.GetFileId(), "") })
 		}
 		names = append(names, name)
 	}
 	return names, nil
 }
 
-func (r *pageReader) readPage(directoryID, afterName string) (*pastPage, error) {
+func (r *pageReader) readPage(directoryID, afterName string) (*historicalPage, error) {
 	response, err := r.history.ReadHistory(&api.HistoryRequest{
 		Key: &api.Key{DirectoryId: directoryID}, Limit: history.PageLength, AtTime: r.time, AfterName: afterName, IncludeExpired: true,
 	})
 	if err != nil {
 		return nil, err
 	}
-	versions, page := response.GetVersions(), &pastPage{}
+	versions, page := response.GetVersions(), &historicalPage{}
 	r.aheadCount.Add(int64(len(versions)))
 	if response.GetMore() {
 		lastName := versions[len(versions)-1].GetKey().GetName()
-		page.readNext = readAhead(r, func() (*pastPage, error) { return r.readPage(directoryID, lastName) })
+		page.readNext = readAhead(r, func() (*historicalPage, error) { return r.readPage(directoryID, lastName) })
 	}
 	page.names, err = r.describeNames(versions...)
 	return page, err

@@ -81,15 +81,15 @@ func (r *restoration) listSetNames(target *share.Location, formerKey namespace.K
 		return nil, err
 	}
 	for _, past := range versions {
-		pastKey, spelling := namespace.DecodeKey(past.GetKey()), past.GetInode().GetName()
-		if pastKey == formerKey || r.isTransient(target.Parent, past) || namespace.IsSharedMemoryName(pastKey.Name) || r.view.IsCompanion(pastKey.Name, formerKey.Name) {
+		historicalKey, spelling := namespace.DecodeKey(past.GetKey()), past.GetInode().GetName()
+		if historicalKey == formerKey || r.isTransient(target.Parent, past) || namespace.IsSharedMemoryName(historicalKey.Name) || r.view.IsCompanion(historicalKey.Name, formerKey.Name) {
 			continue
 		}
 		if !isInDocument {
 			spelling = ConvertMemberName(spelling, formerKey.Name, target.Name)
 		}
 		if name := namespace.FoldName(spelling); relatives[name] == nil && namespace.ValidateName(spelling) == nil {
-			relatives[name] = &relative{spelling: spelling, formerKey: pastKey, past: past}
+			relatives[name] = &relative{spelling: spelling, formerKey: historicalKey, past: past}
 		}
 	}
 	set := namespace.NewSetID(key, isInDocument)

@@ -97,7 +97,7 @@ func MakeDirectoryLike(view *share.View, reader *history.Reader, target, source 
 	if err := r.recreateAncestors(target); err != nil {
 		return err
 	}
-	return r.prepareDirectory(target, pastName{version: &api.Entry{Key: source.GetKey(), Inode: source.GetInode()}})
+	return r.prepareDirectory(target, historicalName{version: &api.Entry{Key: source.GetKey(), Inode: source.GetInode()}})
 }
 
 func (r *restoration) recreateAncestors(target *share.Location) error {
@@ -116,7 +116,7 @@ func (r *restoration) recreateAncestors(target *share.Location) error {
 	if err != nil {
 		return parent.WrapError(err)
 	}
-	return r.recreateDirectory(parent, pastName{version: directories[0].Version, limits: limits[0]})
+	return r.recreateDirectory(parent, historicalName{version: directories[0].Version, limits: limits[0]})
 }
 
 // restoreFile restores the file that the request names, with its relatives. It fails if one of them does.
@@ -164,7 +164,7 @@ func (r *restoration) restoreFile(target *share.Location, member setMember, isSe
 }
 
 // restoreNamedDirectory restores the directory that the request names, with the rest of the document directory that it is part of.
-func (r *restoration) restoreNamedDirectory(target *share.Location, past pastName) error {
+func (r *restoration) restoreNamedDirectory(target *share.Location, past historicalName) error {
 	if document := share.FindDocumentDirectory(target); document != nil && namespace.IsDocumentSubdirectory(namespace.FoldName(target.Name)) {
 		if isRestored, err := r.restoreNestedFile(document, target, setMember{spelling: target.Name, past: past}, false); isRestored || err != nil {
 			return err
@@ -175,7 +175,7 @@ func (r *restoration) restoreNamedDirectory(target *share.Location, past pastNam
 
 // restoreDirectory gives target the state of past. It records the failures of the names beneath it and carries on, so
 // that one file in use does not stop a whole tree.
-func (r *restoration) restoreDirectory(target *share.Location, past pastName, depth int) error {
+func (r *restoration) restoreDirectory(target *share.Location, past historicalName, depth int) error {
 	if depth > share.MaxPathDepth {
 		return target.WrapError(fmt.Errorf("is nested deeper than %d directories", share.MaxPathDepth))
 	}
@@ -213,13 +213,13 @@ func (r *restoration) restoreDirectory(target *share.Location, past pastName, de
 				delete(sets, stem)
 			}
 		}
-		readPage, *page = page.readNext, pastPage{} // the memoized page must not keep the restored names
+		readPage, *page = page.readNext, historicalPage{} // the memoized page must not keep the restored names
 	}
 	return r.view.Ctx.Err()
 }
 
 // prepareDirectory checks that the caller may list past, and recreates target if it is missing.
-func (r *restoration) prepareDirectory(target *share.Location, past pastName) error {
+func (r *restoration) prepareDirectory(target *share.Location, past historicalName) error {
 	inode, err := r.history.ApplyLimits(past.version, past.limits)
 	if err == nil {
 		err = r.view.CheckAccess(inode, access.Read|access.Search)
@@ -238,7 +238,7 @@ func (r *restoration) prepareDirectory(target *share.Location, past pastName) er
 }
 
 // preparePage recalls the leases of the files of page, and checks the contents that directory lacks in few requests.
-func (r *restoration) preparePage(directory *share.Location, page *pastPage) error {
+func (r *restoration) preparePage(directory *share.Location, page *historicalPage) error {
 	defer r.view.ForgetSince(r.view.CountReferences())
 	var spellings []string
 	for _, past := range page.names {
@@ -262,7 +262,7 @@ func (r *restoration) preparePage(directory *share.Location, page *pastPage) err
 }
 
 // visitChild restores a subdirectory, and adds a file to its set among sets.
-func (r *restoration) visitChild(directory *share.Location, past pastName, sets map[string][]setMember, depth int) {
+func (r *restoration) visitChild(directory *share.Location, past historicalName, sets map[string][]setMember, depth int) {
 	defer r.view.ForgetSince(r.view.CountReferences())
 	key, spelling := namespace.DecodeKey(past.version.GetKey()), past.version.GetInode().GetName()
 	if r.isTransient(directory, past.version) {
@@ -352,7 +352,7 @@ func PlanReplacement(view *share.View, reader *history.Reader, target *share.Loc
 }
 
 // recreateDirectory makes target, which does not exist, with its final permissions.
-func (r *restoration) recreateDirectory(target *share.Location, past pastName) error {
+func (r *restoration) recreateDirectory(target *share.Location, past historicalName) error {
 	inode, err := r.history.ApplyLimits(past.version, past.limits)
 	if err != nil {
 		return target.WrapError(err)

@@ -18,7 +18,7 @@ import (
 // setMember is one name of a file set, and the state that it is to get.
 type setMember struct {
 	spelling string
-	past     pastName // without a version if the name is to be removed
+	past     historicalName // without a version if the name is to be removed
 	// expectedVersionID is as in filesystem.Replacement.
 	expectedVersionID *string
 	directory         *share.Location // nil: that of the set

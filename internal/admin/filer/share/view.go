@@ -38,10 +38,10 @@ type FileSystem interface {
 	filesystem.Pinner
 	// ReturnLeases gives up the leases that are not in use, and waits until the hub knows.
 	ReturnLeases(timeout time.Duration) error
-	// ListSetAside returns the oldest of the changes that cannot be committed.
-	ListSetAside() []filesystem.SetAsideSave
-	// DiscardSetAside deletes the saves that cannot be committed.
-	DiscardSetAside()
+	// ListQuarantined returns the oldest of the changes that cannot be committed.
+	ListQuarantined() []filesystem.QuarantinedSave
+	// DiscardQuarantined deletes the saves that cannot be committed.
+	DiscardQuarantined()
 }
 
 // View is the share as one caller may see it during one request. It is not safe for concurrent use.

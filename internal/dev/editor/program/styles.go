@@ -26,7 +26,7 @@ const (
 // The styles that hold no handle between saves.
 const (
 	Handleless Style = "handleless" // temporary file over the document
-	Notepad    Style = "notepad"    // open with truncation, write, close; a plotter does the same without reading
+	Notepad    Style = "notepad"    // open with truncation, write, close; a blind writer does the same without reading
 	Vim        Style = "vim"        // document to x~, create the document, delete x~
 )
 

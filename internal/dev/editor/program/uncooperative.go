@@ -38,13 +38,13 @@ type uncooperativeEditor struct {
 	Document
 	host       Host
 	connection *reconnectingClient
-	known      knowledge
+	known      observedVersions
 	loader     Client // has loaded or saved the buffer
 	reader     File   // a read-only handle that stays open, or nil
 }
 
-// knowledge is the version that a client last wrote or read as a whole.
-type knowledge struct {
+// observedVersions is the version that a client last wrote or read as a whole.
+type observedVersions struct {
 	client Client
 	data   []byte
 }
@@ -111,7 +111,7 @@ func (e *uncooperativeEditor) load() {
 			e.reconnect() // this client may have read a version that is not in the buffer
 			return
 		}
-		e.known, e.loader = knowledge{e.connection.current, data}, e.connection.current
+		e.known, e.loader = observedVersions{e.connection.current, data}, e.connection.current
 		if !e.Style.HoldsHandle() && e.Random.IntN(4) > 0 {
 			e.closeFiles()
 		}
@@ -128,7 +128,7 @@ func (e *uncooperativeEditor) reopen() {
 	}
 	limit := 1 // as a check of the file's type does
 	if e.loader == e.connection.current && e.Random.IntN(2) == 0 {
-		limit, e.known = WholeFile, knowledge{} // as a save that reopens its document does
+		limit, e.known = WholeFile, observedVersions{} // as a save that reopens its document does
 	}
 	client := e.connection.current
 	if _, _ = e.File.Read(limit); limit == WholeFile && e.connection.current != client {
@@ -143,10 +143,10 @@ func (e *uncooperativeEditor) preview() {
 		_, _ = ReadFile(e.Client, e.Name, OpenFlags{}, limit)
 		return
 	}
-	e.known = knowledge{}
+	e.known = observedVersions{}
 	if file, err := e.Client.Open(e.Name, OpenFlags{}); err == nil {
 		data, _ := file.Read(WholeFile)
-		e.known = knowledge{e.connection.current, data} // before the close, which may reconnect
+		e.known = observedVersions{e.connection.current, data} // before the close, which may reconnect
 		_ = file.Close()
 	}
 }
@@ -161,18 +161,18 @@ func (e *uncooperativeEditor) previewInBackground() {
 func (e *uncooperativeEditor) save() {
 	e.host.RunExclusively(func() {
 		e.host.Save(func(data []byte, acknowledge func([]byte)) error {
-			var knownAtStart knowledge
+			var knownAtStart observedVersions
 			e.connection.removedNames = nil
 			e.connection.beforeWrite = func() { knownAtStart, e.connection.beforeWrite = e.known, nil }
 			err := e.runPlan(e.drawPlan(data), func() {
-				if e.known = (knowledge{e.connection.current, data}); knownAtStart.client != e.known.client {
+				if e.known = (observedVersions{e.connection.current, data}); knownAtStart.client != e.known.client {
 					knownAtStart.data = nil
 				}
 				e.connection.removedNames, e.loader = nil, e.connection.current
 				acknowledge(knownAtStart.data)
 			})
 			if err != nil {
-				e.known = knowledge{} // the file system may or may not count the save as written
+				e.known = observedVersions{} // the file system may or may not count the save as written
 			}
 			if err != nil || !e.Style.HoldsHandle() {
 				_ = e.CloseFile() // after a failure the handle may belong to a file that the save has renamed

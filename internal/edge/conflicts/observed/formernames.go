@@ -38,7 +38,7 @@ func ContinueDocument(inode, replaced *api.Inode, key namespace.Key) {
 }
 
 // FindDocument returns the inode of the file of keys. It returns nil for a named stream.
-func (s *Store) FindDocument(keys KnowledgeKeys) *api.Inode {
+func (s *Store) FindDocument(keys ObservationKeys) *api.Inode {
 	if strings.Contains(keys.Name, "/") {
 		return nil
 	}
@@ -70,8 +70,8 @@ func (s *Store) IsRenamedLikeBackup(name string, document *api.Inode) bool {
 	return s.config.Patterns.IsBackup(name, formerKey.Name) && s.tree.GetLiveInode(formerKey) == nil
 }
 
-// findRenamedKnowledge returns the record that a user without one under keys continues, which may be empty.
-func (s *Store) findRenamedKnowledge(keys KnowledgeKeys) provenance.Record {
+// findRenamedObservedVersions returns the record that a user without one under keys continues, which may be empty.
+func (s *Store) findRenamedObservedVersions(keys ObservationKeys) provenance.Record {
 	document := s.FindDocument(keys)
 	for _, former := range document.GetFormerNames() {
 		if record := s.followRename(keys, document, former); !record.IsEmpty() {
@@ -81,13 +81,13 @@ func (s *Store) findRenamedKnowledge(keys KnowledgeKeys) provenance.Record {
 	return provenance.NewRecord(nil)
 }
 
-// mergeRenamedKnowledge adds to record, which is stored under keys, that its user knew an older version of a document that
+// mergeRenamedObservedVersions adds to record, which is stored under keys, that its user knew an older version of a document that
 // has since been renamed to that name.
-func (s *Store) mergeRenamedKnowledge(keys KnowledgeKeys, record provenance.Record) (isMerged bool) {
+func (s *Store) mergeRenamedObservedVersions(keys ObservationKeys, record provenance.Record) (isMerged bool) {
 	document := s.FindDocument(keys)
 	former := getLastFormerName(document)
 	if s.IsRenamedLikeBackup(keys.Name, document) &&
-		record.KeepOutdatedRenamer(s.LoadFormerKnowledge(keys.UID, former), nodes.GetContentID(document), former.GetEdited()) {
+		record.KeepOutdatedRenamer(s.LoadFormerObservedVersions(keys.UID, former), nodes.GetContentID(document), former.GetEdited()) {
 		return true
 	}
 	if former == nil || proto.Equal(former, record.GetLastFormerName()) || record.HasUsed(nodes.GetContentID(document)) {
@@ -101,8 +101,8 @@ func (s *Store) mergeRenamedKnowledge(keys KnowledgeKeys, record provenance.Reco
 }
 
 // followRename returns what the user of keys knew of document under former, which may be an empty record.
-func (s *Store) followRename(keys KnowledgeKeys, document *api.Inode, former *api.FormerName) provenance.Record {
-	formerKey, record := namespace.DecodeKey(former.GetKey()), s.LoadFormerKnowledge(keys.UID, former)
+func (s *Store) followRename(keys ObservationKeys, document *api.Inode, former *api.FormerName) provenance.Record {
+	formerKey, record := namespace.DecodeKey(former.GetKey()), s.LoadFormerObservedVersions(keys.UID, former)
 	if record.IsEmpty() || s.config.Patterns.IsBackup(keys.Name, formerKey.Name) && !s.IsRenamedLikeBackup(keys.Name, document) { // an editor saves to no backup
 		return provenance.NewRecord(nil)
 	}
@@ -114,15 +114,15 @@ func (s *Store) followRename(keys KnowledgeKeys, document *api.Inode, former *ap
 	return record.FollowRename(nodes.GetContentID(document), keys.DirectoryID, slices.ContainsFunc(laterNames, (*api.FormerName).GetEdited))
 }
 
-// LoadFormerKnowledge returns the record of uid under former, unless it is of another document. It does not need the mutex.
-func (s *Store) LoadFormerKnowledge(uid uint32, former *api.FormerName) provenance.Record {
+// LoadFormerObservedVersions returns the record of uid under former, unless it is of another document. It does not need the mutex.
+func (s *Store) LoadFormerObservedVersions(uid uint32, former *api.FormerName) provenance.Record {
 	key := namespace.DecodeKey(former.GetKey())
-	keys := s.AddRecordedPaths(NewKnowledgeKeys(uid, key))
+	keys := s.AddRecordedPaths(NewObservationKeys(uid, key))
 	if key.DirectoryID == namespace.RootID {
 		keys.Prefixes = []string{""}
 	}
 	for index := range keys.Prefixes {
-		if _, record := s.LoadKnowledge(keys.FormatKey(index)); record.GetDocumentId() == former.GetDocumentId() {
+		if _, record := s.LoadObservedVersions(keys.FormatKey(index)); record.GetDocumentId() == former.GetDocumentId() {
 			return record
 		} else if previous := record.GetPreviousDocument(); previous.GetDocumentId() == former.GetDocumentId() {
 			return provenance.NewRecord(previous)

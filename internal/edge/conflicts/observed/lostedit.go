@@ -27,7 +27,7 @@ func (s *Store) NoteEditEnd(edited *edits.Session, writer *opens.Handle) {
 	if isAtRisk && shard.IsCatalogFresh() && s.edits.IsDescendedFrom(edited, s.catalog.Get(edited.Key())) {
 		return // nobody else has changed the file so far, and the outcome of each commit says whether it is applied
 	}
-	s.UpdateKnowledge(writer.UID(), file.Parent(), file.Key().Name, func(record provenance.Record) {
+	s.UpdateObservedVersions(writer.UID(), file.Parent(), file.Key().Name, func(record provenance.Record) {
 		if isAtRisk {
 			record.NoteBranch(uint64(writer.Client()), writer.IsRemote(), nodes.GetContentID(file.Inode()))
 		} else {
@@ -43,7 +43,7 @@ func (s *Store) AdvanceSharedBranch(saved *nodes.Node, previousID string) {
 		return
 	}
 	for _, writer := range opens.ListWriters(saved) {
-		s.UpdateKnowledge(writer.UID(), saved.Parent(), saved.Key().Name, func(record provenance.Record) {
+		s.UpdateObservedVersions(writer.UID(), saved.Parent(), saved.Key().Name, func(record provenance.Record) {
 			record.AdvanceBranch(uint64(writer.Client()), previousID, nodes.GetContentID(saved.Inode()))
 		})
 	}
@@ -55,7 +55,7 @@ func (s *Store) NoteLostHandles(recovered *edits.Session) {
 	contentID := nodes.GetContentID(s.edits.FindLastDocument(recovered).Inode)
 	for _, member := range recovered.State().Members {
 		if member.HasFileOpen() && !recovered.State().IsAuxiliary() && contentID != "" {
-			s.storeRecordUpdate(NewKnowledgeKeys(member.UID, recovered.Key(), recovered.Path()), true, func(record provenance.Record) { record.NoteLostEdit(contentID) })
+			s.storeRecordUpdate(NewObservationKeys(member.UID, recovered.Key(), recovered.Path()), true, func(record provenance.Record) { record.NoteLostEdit(contentID) })
 		}
 	}
 }
@@ -68,7 +68,7 @@ func (s *Store) NoteReplacedFences(grants []*api.Grant) {
 			continue
 		}
 		for _, member := range edited.State().Members {
-			s.updateRecord(NewKnowledgeKeys(member.UID, edited.Key(), edited.Path()), func(record provenance.Record) { record.ReplaceFence(grant.GetFormerFence(), edited.State().Fence) })
+			s.updateRecord(NewObservationKeys(member.UID, edited.Key(), edited.Path()), func(record provenance.Record) { record.ReplaceFence(grant.GetFormerFence(), edited.State().Fence) })
 		}
 	}
 }
@@ -86,7 +86,7 @@ func (s *Store) NoteSaveOutcome(save *api.Mutation, later []*api.Mutation, outco
 	head := s.catalog.Get(key)
 	isApplied := nodes.GetContentID(head.GetInode()) == contentID ||
 		slices.ContainsFunc(later, func(successor *api.Mutation) bool { return successor.GetVersionId() == head.GetVersionId() })
-	s.UpdateKnowledge(save.GetUser().GetUid(), directory, key.Name, func(record provenance.Record) {
+	s.UpdateObservedVersions(save.GetUser().GetUid(), directory, key.Name, func(record provenance.Record) {
 		if isApplied {
 			record.EndBranch(contentID)
 		} else {
@@ -99,7 +99,7 @@ func (s *Store) NoteSaveOutcome(save *api.Mutation, later []*api.Mutation, outco
 // whatever it reads there.
 func (s *Store) NoteMissedName(writer *opens.Handle, key namespace.Key) {
 	if directory := s.nodes.GetDirectoryByID(key.DirectoryID); directory != nil {
-		s.UpdateKnowledge(writer.UID(), directory, key.Name, func(record provenance.Record) {
+		s.UpdateObservedVersions(writer.UID(), directory, key.Name, func(record provenance.Record) {
 			if head := s.tree.GetLiveInode(key); head.GetFileId() == writer.Node().Inode().GetFileId() && record.FindOrigin(nodes.GetContentID(head)).Start != nil &&
 				record.GetUser().GetClient() == uint64(writer.Client()) {
 				return // its edit session was ended, and key still has its own last save
@@ -116,7 +116,7 @@ func (s *Store) NoteUnfinishedSave(ended *edits.Session) {
 	contentID := nodes.GetContentID(ended.Replaced())
 	if ended.State().Content == editsession.Replacing && contentID != "" &&
 		slices.ContainsFunc(ended.Replacements(), func(key namespace.Key) bool { return s.tree.GetLiveInode(key) != nil }) {
-		s.storeRecordUpdate(NewKnowledgeKeys(ended.User().GetUid(), ended.Key(), ended.Path()), false,
+		s.storeRecordUpdate(NewObservationKeys(ended.User().GetUid(), ended.Key(), ended.Path()), false,
 			func(record provenance.Record) { record.NoteUnfinishedSave(contentID) })
 	}
 }

@@ -34,13 +34,13 @@ import (
 
 const (
 	serviceClockKey = replica.PrefixUser + "service-clock"
-	// KnowledgeRetentionHours is measured by the service clock.
-	KnowledgeRetentionHours = 90 * 24
-	// lostKnowledgeHours is how long after a takeover out of sync or a reconnect an editor may still hold a version whose record is lost.
-	lostKnowledgeHours = 7 * 24
-	// KnowledgeSweepRecords bounds the records that one step of a sweep reads.
-	KnowledgeSweepRecords = 256
-	maxFormerPaths        = 16
+	// ObservationRetentionHours is measured by the service clock.
+	ObservationRetentionHours = 90 * 24
+	// lostObservedVersionsHours is how long after a takeover out of sync or a reconnect an editor may still hold a version whose record is lost.
+	lostObservedVersionsHours = 7 * 24
+	// ObservationSweepRecords bounds the records that one step of a sweep reads.
+	ObservationSweepRecords = 256
+	maxFormerPaths          = 16
 	// MinPrunedClients is the number of clients from which a record is checked for ended ones before it gets another.
 	MinPrunedClients = 4
 )
@@ -86,8 +86,8 @@ func (s *Store) SetLacksDeletedPaths(lacksDeletedPaths bool) { s.lacksDeletedPat
 
 // observedNode is a node's part in the records.
 type observedNode struct {
-	knownPaths      []string         // under which users may have records of the names in this directory, newest first
-	formerKnowledge []replica.Record // undoes what the flush record has added to the records of package provenance
+	knownPaths             []string         // under which users may have records of the names in this directory, newest first
+	formerObservedVersions []replica.Record // undoes what the flush record has added to the records of package provenance
 }
 
 func getObservedNode(n *nodes.Node) *observedNode {
@@ -113,13 +113,13 @@ func (s *Store) LoadServiceState() {
 	// A takeover out of sync drops the lease records, and lacks the latest records of this file.
 	if clock := s.serviceClock; s.primaryTerm.State().Epoch > 1 &&
 		!slices.ContainsFunc(s.hub.Shards(), func(shard *hubsession.Shard) bool { return shard.LastGeneration() > 0 }) {
-		clock.IncompleteUntilHour = clock.GetHours() + lostKnowledgeHours
+		clock.IncompleteUntilHour = clock.GetHours() + lostObservedVersionsHours
 		s.primaryTerm.Apply(replica.NewRecord(serviceClockKey, clock))
 	}
 }
 
-// MayLackKnowledge reports whether a takeover may have lost the record of a version that an editor still holds.
-func (s *Store) MayLackKnowledge() bool {
+// MayLackObservedVersions reports whether a takeover may have lost the record of a version that an editor still holds.
+func (s *Store) MayLackObservedVersions() bool {
 	return s.GetServiceHours() < s.serviceClock.GetIncompleteUntilHour()
 }
 
@@ -137,7 +137,7 @@ func (s *Store) AdvanceServiceClock() {
 // ShareLoad precedes an update of record for a save by client; see provenance.Record.ShareLoad.
 func (s *Store) ShareLoad(record provenance.Record, client filesystem.ClientID, isRemote bool) {
 	if hour := s.GetServiceHours(); isRemote {
-		record.ShareLoad(uint64(client), hour, (hour/24+1)*24+lostKnowledgeHours)
+		record.ShareLoad(uint64(client), hour, (hour/24+1)*24+lostObservedVersionsHours)
 	}
 }
 
@@ -176,13 +176,13 @@ func (s *Store) NewStamp() *api.Stamp {
 	return &api.Stamp{Term: s.stampTerm, Sequence: s.stampSequence}
 }
 
-// FormatKnowledgeKey returns the key of the record of the user uid for filePath.
-func FormatKnowledgeKey(uid uint32, filePath string) string {
-	return replica.PrefixKnowledge + identifier.Derive(strconv.FormatUint(uint64(uid), 10), namespace.FoldName(filePath))
+// FormatObservationKey returns the key of the record of the user uid for filePath.
+func FormatObservationKey(uid uint32, filePath string) string {
+	return replica.PrefixObservedVersions + identifier.Derive(strconv.FormatUint(uint64(uid), 10), namespace.FoldName(filePath))
 }
 
-// KnowledgeKeys locates a user's record of a name.
-type KnowledgeKeys struct {
+// ObservationKeys locates a user's record of a name.
+type ObservationKeys struct {
 	UID               uint32
 	DirectoryID, Name string
 	// prefixes are the paths of the directory, with a final slash, the present one first.
@@ -190,20 +190,20 @@ type KnowledgeKeys struct {
 }
 
 // FormatKey returns the key under the path at index.
-func (k KnowledgeKeys) FormatKey(index int) string {
-	return FormatKnowledgeKey(k.UID, k.Prefixes[index]+k.Name)
+func (k ObservationKeys) FormatKey(index int) string {
+	return FormatObservationKey(k.UID, k.Prefixes[index]+k.Name)
 }
 
-// ListKnowledgeKeys returns the keys under which a user may have a record of a name.
+// ListObservationKeys returns the keys under which a user may have a record of a name.
 // A program whose working directory is moved reaches the name under a new path.
-func ListKnowledgeKeys(uid uint32, directory *nodes.Node, name string) KnowledgeKeys {
+func ListObservationKeys(uid uint32, directory *nodes.Node, name string) ObservationKeys {
 	RecordPath(directory)
-	return KnowledgeKeys{uid, directory.Inode().GetFileId(), name, slices.Clone(getObservedNode(directory).knownPaths)}
+	return ObservationKeys{uid, directory.Inode().GetFileId(), name, slices.Clone(getObservedNode(directory).knownPaths)}
 }
 
-// NewKnowledgeKeys returns the keys of the file at key under paths, which differ only in their directories.
-func NewKnowledgeKeys(uid uint32, key namespace.Key, paths ...string) KnowledgeKeys {
-	keys := KnowledgeKeys{UID: uid, DirectoryID: key.DirectoryID, Name: key.Name}
+// NewObservationKeys returns the keys of the file at key under paths, which differ only in their directories.
+func NewObservationKeys(uid uint32, key namespace.Key, paths ...string) ObservationKeys {
+	keys := ObservationKeys{UID: uid, DirectoryID: key.DirectoryID, Name: key.Name}
 	for _, filePath := range paths {
 		prefix, _ := path.Split(filePath)
 		keys.Prefixes = append(keys.Prefixes, prefix)
@@ -219,52 +219,52 @@ func RecordPath(n *nodes.Node) {
 	}
 }
 
-// FindKnowledge returns the first record of keys that applies to their file, and its encoding.
-func (s *Store) FindKnowledge(keys KnowledgeKeys) (replica.Record, provenance.Record) {
-	if stored, record := s.LoadKnowledge(keys.FormatKey(0)); stored.Key != "" {
-		if s.mergeRenamedKnowledge(keys, record) {
-			stored = replica.NewRecord(stored.Key, record.KnowledgeRecord)
+// FindObservedVersions returns the first record of keys that applies to their file, and its encoding.
+func (s *Store) FindObservedVersions(keys ObservationKeys) (replica.Record, provenance.Record) {
+	if stored, record := s.LoadObservedVersions(keys.FormatKey(0)); stored.Key != "" {
+		if s.mergeRenamedObservedVersions(keys, record) {
+			stored = replica.NewRecord(stored.Key, record.ObservedVersions)
 		}
 		return stored, record
 	}
 	keys = s.AddRecordedPaths(keys)
 	for index := 1; index < len(keys.Prefixes); index++ {
-		if stored, record := s.LoadKnowledge(keys.FormatKey(index)); stored.Key != "" {
+		if stored, record := s.LoadObservedVersions(keys.FormatKey(index)); stored.Key != "" {
 			if record = record.SelectMoved(keys.DirectoryID, s.tree.FindDirectoryID(keys.Prefixes[index])); !record.IsEmpty() {
-				return replica.NewRecord(stored.Key, record.KnowledgeRecord), record
+				return replica.NewRecord(stored.Key, record.ObservedVersions), record
 			}
 		}
 	}
-	if record := s.findRenamedKnowledge(keys); !record.IsEmpty() {
-		return replica.NewRecord(keys.FormatKey(0), record.KnowledgeRecord), record
+	if record := s.findRenamedObservedVersions(keys); !record.IsEmpty() {
+		return replica.NewRecord(keys.FormatKey(0), record.ObservedVersions), record
 	}
 	return replica.Record{}, provenance.NewRecord(nil)
 }
 
-// LoadKnowledge does not need the mutex.
-func (s *Store) LoadKnowledge(key string) (replica.Record, provenance.Record) {
+// LoadObservedVersions does not need the mutex.
+func (s *Store) LoadObservedVersions(key string) (replica.Record, provenance.Record) {
 	if stored, isFound := s.primaryTerm.Get(key); isFound {
-		return stored, provenance.NewRecord(replica.Decode[api.KnowledgeRecord](stored))
+		return stored, provenance.NewRecord(replica.Decode[api.ObservedVersions](stored))
 	}
 	return replica.Record{}, provenance.NewRecord(nil)
 }
 
-// UpdateKnowledge stores what update leaves of a user's record of a name, and returns the write that undoes it.
-func (s *Store) UpdateKnowledge(uid uint32, directory *nodes.Node, name string, update Update) (former replica.Record) {
-	return s.updateRecord(ListKnowledgeKeys(uid, directory, name), update)
+// UpdateObservedVersions stores what update leaves of a user's record of a name, and returns the write that undoes it.
+func (s *Store) UpdateObservedVersions(uid uint32, directory *nodes.Node, name string, update Update) (former replica.Record) {
+	return s.updateRecord(ListObservationKeys(uid, directory, name), update)
 }
 
 // Update changes a record. It is called once, before the function that takes it returns.
 type Update func(provenance.Record)
 
-// updateRecord is UpdateKnowledge for the record of keys.
-func (s *Store) updateRecord(keys KnowledgeKeys, update Update) (former replica.Record) {
+// updateRecord is UpdateObservedVersions for the record of keys.
+func (s *Store) updateRecord(keys ObservationKeys, update Update) (former replica.Record) {
 	return s.storeRecordUpdate(keys, false, update)
 }
 
 // storeRecordUpdate is updateRecord with a value for replica.Record.KeepsStamp.
-func (s *Store) storeRecordUpdate(keys KnowledgeKeys, keepsStamp bool, update Update) (former replica.Record) {
-	stored, record := s.FindKnowledge(keys)
+func (s *Store) storeRecordUpdate(keys ObservationKeys, keepsStamp bool, update Update) (former replica.Record) {
+	stored, record := s.FindObservedVersions(keys)
 	former = replica.Record{Key: keys.FormatKey(0), Value: stored.Value, Delete: stored.Key == ""}
 	record.SetDirectory(keys.DirectoryID)
 	SetDocument(record, s.FindDocument(keys))
@@ -276,7 +276,7 @@ func (s *Store) storeRecordUpdate(keys KnowledgeKeys, keepsStamp bool, update Up
 	}
 	record.ServiceHour = s.GetServiceHours() / 24 * 24 // an unchanged record is renewed once a day
 	// A pair that re-forms merges only the records that were written while it was split, so a machine alone writes each that it uses.
-	next, isAlone := replica.NewRecord(former.Key, record.KnowledgeRecord), s.primaryTerm.State().Mode == replica.ModeAlone
+	next, isAlone := replica.NewRecord(former.Key, record.ObservedVersions), s.primaryTerm.State().Mode == replica.ModeAlone
 	if next.KeepsStamp = keepsStamp; next.Key != stored.Key || !bytes.Equal(next.Value, stored.Value) || isAlone {
 		s.primaryTerm.Apply(append(s.listRecordedPathWrites(keys, record.GetServiceHour()), next)...)
 	}

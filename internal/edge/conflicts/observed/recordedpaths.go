@@ -12,7 +12,7 @@ import (
 const PrefixRecordedPaths = replica.PrefixUser + "paths/"
 
 // listRecordedPathWrites returns the writes that must accompany a record under the first of keys.
-func (s *Store) listRecordedPathWrites(keys KnowledgeKeys, serviceHour uint64) []replica.Record {
+func (s *Store) listRecordedPathWrites(keys ObservationKeys, serviceHour uint64) []replica.Record {
 	storeKey, prefix := PrefixRecordedPaths+keys.DirectoryID, []byte(keys.Prefixes[0])
 	stored := replica.Load[api.MovedDirectory](s.primaryTerm, storeKey)
 	paths := stored.GetFormerPaths()
@@ -25,7 +25,7 @@ func (s *Store) listRecordedPathWrites(keys KnowledgeKeys, serviceHour uint64) [
 }
 
 // AddRecordedPaths returns keys with the stored paths of their directory. It does not need the mutex.
-func (s *Store) AddRecordedPaths(keys KnowledgeKeys) KnowledgeKeys {
+func (s *Store) AddRecordedPaths(keys ObservationKeys) ObservationKeys {
 	keys.Prefixes = slices.Clone(keys.Prefixes)
 	for _, prefix := range replica.Load[api.MovedDirectory](s.primaryTerm, PrefixRecordedPaths+keys.DirectoryID).GetFormerPaths() {
 		if !slices.Contains(keys.Prefixes, string(prefix)) {

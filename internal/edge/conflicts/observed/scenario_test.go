@@ -14,21 +14,21 @@ import (
 )
 
 func TestScenarios(t *testing.T) {
-	edgetest.RunScenarios(t, (*observed.Store).MayLackKnowledge, (*observed.Store).GetServiceHours, (*observed.Store).AdvanceServiceClock,
+	edgetest.RunScenarios(t, (*observed.Store).MayLackObservedVersions, (*observed.Store).GetServiceHours, (*observed.Store).AdvanceServiceClock,
 		(*observed.Store).DescribeHead,
 		edgetest.Commands{
 			// judge prints what the stored record makes of the head if the caller replaces it now.
 			"judge": func(store *observed.Store, caller filesystem.Caller, name *call.Name) string {
-				_, record := store.FindKnowledge(observed.ListKnowledgeKeys(caller.UID, name.Directory, name.Key.Name))
+				_, record := store.FindObservedVersions(observed.ListObservationKeys(caller.UID, name.Directory, name.Key.Name))
 				return record.Judge(provenance.Save{
 					Client: uint64(caller.Client), Head: store.DescribeHead(caller.UID, name.Key), Start: store.NewStamp(), Term: store.StampTerm(),
-					MayLackRecords: store.MayLackKnowledge(),
+					MayLackRecords: store.MayLackObservedVersions(),
 				}).Verdict.String()
 			},
 			"count-deleted-paths": func(office *edgetest.Office) int { return office.CountRecords(observed.PrefixDeletedPath) },
 			// lose-records leaves what a standby that was out of sync has.
 			"lose-records": func(office *edgetest.Office) {
-				office.Apply(replica.NewPrefixDeletion(replica.PrefixLease), replica.NewPrefixDeletion(replica.PrefixKnowledge))
+				office.Apply(replica.NewPrefixDeletion(replica.PrefixLease), replica.NewPrefixDeletion(replica.PrefixObservedVersions))
 			},
 			"IsFromOutage": func(sessions *hubsession.Sessions, entry *api.Entry) bool {
 				return observed.IsFromOutage(sessions.GetShard(entry.GetKey().GetDirectoryId()), entry.GetPosition())

@@ -34,22 +34,22 @@ func (s *Store) DescribeHead(uid uint32, key namespace.Key) provenance.Version {
 
 // NoteWithdrawal makes the writers of a flush record that will not become a version know what they knew before it.
 func (s *Store) NoteWithdrawal(failed *nodes.Node) {
-	s.primaryTerm.Apply(getObservedNode(failed).formerKnowledge...)
+	s.primaryTerm.Apply(getObservedNode(failed).formerObservedVersions...)
 	ClearUndoRecords(failed)
 }
 
 // ClearUndoRecords precedes a save that continues no flush record.
-func ClearUndoRecords(saved *nodes.Node) { getObservedNode(saved).formerKnowledge = nil }
+func ClearUndoRecords(saved *nodes.Node) { getObservedNode(saved).formerObservedVersions = nil }
 
 // AddUndoRecords adds writes that NoteWithdrawal applies.
 func AddUndoRecords(saved *nodes.Node, records ...replica.Record) {
 	state := getObservedNode(saved)
-	state.formerKnowledge = append(state.formerKnowledge, records...)
+	state.formerObservedVersions = append(state.formerObservedVersions, records...)
 }
 
 // AddFirstUndoRecord is AddUndoRecords, unless an earlier write has the key of record.
 func AddFirstUndoRecord(saved *nodes.Node, record replica.Record) {
-	if !slices.ContainsFunc(getObservedNode(saved).formerKnowledge, func(other replica.Record) bool { return other.Key == record.Key }) {
+	if !slices.ContainsFunc(getObservedNode(saved).formerObservedVersions, func(other replica.Record) bool { return other.Key == record.Key }) {
 		AddUndoRecords(saved, record)
 	}
 }

@@ -51,8 +51,8 @@ func listOverlappingDepartures(op *call.Operation, opened *nodes.Node) []departu
 	})
 }
 
-// updateFormerKnowledge calls update with the record of each name that the file of reader has lost since its client resolved it.
-func (j *Judge) updateFormerKnowledge(reader *opens.Handle, update func(provenance.Record, provenance.Version)) {
+// updateFormerObservedVersions calls update with the record of each name that the file of reader has lost since its client resolved it.
+func (j *Judge) updateFormerObservedVersions(reader *opens.Handle, update func(provenance.Record, provenance.Version)) {
 	tracked := GetTrackedHandle(reader)
 	names := slices.Clone(tracked.departures)
 	if directory, key := j.findRenameSource(reader); directory != nil { // noteRenamedRead records that read
@@ -65,12 +65,12 @@ func (j *Judge) updateFormerKnowledge(reader *opens.Handle, update func(provenan
 		if left.key != reader.Node().Key() {
 			version := j.describeOpenVersion(reader)
 			version.HeadContentID = j.observed.DescribeHead(reader.UID(), left.key).ContentID
-			j.observed.UpdateKnowledge(reader.UID(), left.directory, left.key.Name, func(record provenance.Record) { update(record, version) })
+			j.observed.UpdateObservedVersions(reader.UID(), left.directory, left.key.Name, func(record provenance.Record) { update(record, version) })
 		}
 	}
 }
 
-// setFormerName follows a write-open by op. If it may have been meant for a name that a colleague has just renamed the file from,
+// setFormerName follows a write-open by op. If it may have been meant for a name that another user has just renamed the file from,
 // its saves are kept under that name too. A user's own local commands follow each other, as in "mv a b; echo > b".
 func setFormerName(h *opens.Handle, op *call.Operation) {
 	for _, left := range GetTrackedHandle(h).departures {

@@ -34,7 +34,7 @@ func (j *Judge) RecordUnderFormerPaths(op *call.Operation, name *call.Name) {
 			if isPending || namespace.FoldName(formerPath) == namespace.FoldName(path) {
 				continue
 			}
-			_, record := j.observed.FindKnowledge(observed.NewKnowledgeKeys(op.UID, name.Key, path, formerPath))
+			_, record := j.observed.FindObservedVersions(observed.NewObservationKeys(op.UID, name.Key, path, formerPath))
 			evidence := record.Judge(save)
 			evidence.Verdict = max(evidence.Verdict, provenance.ListedCopy)
 			j.observed.RecordDeletedVersion(op.UID, name, formerPath, evidence)
@@ -52,7 +52,7 @@ func (j *Judge) KeepInterruptedDocument(op *call.Operation, name *call.Name) {
 		document := j.edits.FindLastDocument(stopped)
 		head := j.observed.DescribeVersion(op.UID, document.Inode, document.GetSize())
 		head.ID = document.VersionID
-		j.observed.UpdateKnowledge(op.UID, name.Directory, name.Key.Name, func(record provenance.Record) { record.NoteInterruptedRemoval(uint64(op.Client), head) })
+		j.observed.UpdateObservedVersions(op.UID, name.Directory, name.Key.Name, func(record provenance.Record) { record.NoteInterruptedRemoval(uint64(op.Client), head) })
 	}
 }
 
@@ -69,7 +69,7 @@ func (j *Judge) NoteUnexpectedFiles(op *call.Operation, names []*call.Name) {
 			continue
 		}
 		if inode := j.tree.GetLiveInode(name.Key); inode.GetKind() == api.Kind_KIND_FILE && inode.GetAuthor().GetOffice() != j.config.Office {
-			j.observed.UpdateKnowledge(op.UID, name.Directory, name.Key.Name, func(record provenance.Record) { record.NoteAbsence(uint64(op.Client)) })
+			j.observed.UpdateObservedVersions(op.UID, name.Directory, name.Key.Name, func(record provenance.Record) { record.NoteAbsence(uint64(op.Client)) })
 		}
 	}
 }
@@ -78,7 +78,7 @@ func (j *Judge) NoteUnexpectedFiles(op *call.Operation, names []*call.Name) {
 func (j *Judge) JudgeRemoval(op *call.Operation, name *call.Name) (replaced *api.ReplacedVersion, origin provenance.Origin) {
 	save := j.describeSave(op.Caller, name, j.observed.NewStamp())
 	if save.Head.ContentID != "" {
-		j.observed.UpdateKnowledge(op.UID, name.Directory, name.Key.Name, func(record provenance.Record) {
+		j.observed.UpdateObservedVersions(op.UID, name.Directory, name.Key.Name, func(record provenance.Record) {
 			evidence := record.Judge(save)
 			if j.isConnectedJournal(op.UID, op.Client, name.Directory, name.Key) {
 				evidence.AcceptTransaction()
@@ -118,7 +118,7 @@ func (j *Judge) JudgeRename(op *call.Operation, source, destination *call.Name, 
 	// An editor follows the rename of its document, but saves to no backup.
 	isBackup, mayHaveEditors := j.config.Patterns.IsBackup(destination.Key.Name, source.Key.Name), j.mayHaveEditors(op, source, destination)
 	staysOutdated := !isBackup && j.isOutdatedClient(op, source)
-	_, sourceRecord := j.observed.FindKnowledge(observed.ListKnowledgeKeys(op.UID, source.Directory, source.Key.Name))
+	_, sourceRecord := j.observed.FindObservedVersions(observed.ListObservationKeys(op.UID, source.Directory, source.Key.Name))
 	if mayHaveEditors {
 		j.recordDeparture(op, moved, source)
 		former := &api.FormerName{Key: source.Key.Encode(), DocumentId: observed.GetDocumentID(inode), Edited: !inode.GetBlind()}
@@ -128,7 +128,7 @@ func (j *Judge) JudgeRename(op *call.Operation, source, destination *call.Name, 
 	returnsAsEdit := j.recordRenameSource(op.UID, inode, source.Key, destination.Key)
 	removed, origin := j.JudgeRemoval(op, source)
 	save := j.describeSave(op.Caller, destination, nil)
-	j.observed.UpdateKnowledge(op.UID, destination.Directory, destination.Key.Name, func(record provenance.Record) {
+	j.observed.UpdateObservedVersions(op.UID, destination.Directory, destination.Key.Name, func(record provenance.Record) {
 		j.observed.ShareLoad(record, op.Client, op.IsRemote)
 		evidence, isBlind := record.NoteRename(save, j.observed.DescribeHead(op.UID, source.Key), origin)
 		j.judgeDiscardedStreams(op.Caller, destination, inode, &evidence)
@@ -153,7 +153,7 @@ func (j *Judge) JudgeRename(op *call.Operation, source, destination *call.Name, 
 // unless the listed copy that the hub makes by itself is enough.
 func (j *Judge) JudgeSymlink(op *call.Operation, name *call.Name, link *api.Inode) (replaced *api.ReplacedVersion) {
 	if j.isOutdatedClient(op, name) {
-		j.observed.UpdateKnowledge(op.UID, name.Directory, name.Key.Name, func(record provenance.Record) {
+		j.observed.UpdateObservedVersions(op.UID, name.Directory, name.Key.Name, func(record provenance.Record) {
 			replaced = j.encodeVerdict(name.Key, record.Judge(j.describeSave(op.Caller, name, j.observed.NewStamp())))
 			record.NotePlacement(uint64(op.Client), nodes.GetContentID(link))
 		})
@@ -164,14 +164,14 @@ func (j *Judge) JudgeSymlink(op *call.Operation, name *call.Name, link *api.Inod
 
 // isOutdatedClient reports whether a save by the client of op would make a visible copy of the head of name.
 func (j *Judge) isOutdatedClient(op *call.Operation, name *call.Name) bool {
-	_, record := j.observed.FindKnowledge(observed.ListKnowledgeKeys(op.UID, name.Directory, name.Key.Name))
+	_, record := j.observed.FindObservedVersions(observed.ListObservationKeys(op.UID, name.Directory, name.Key.Name))
 	return record.Judge(j.describeSave(op.Caller, name, j.observed.NewStamp())).Verdict == provenance.VisibleCopy
 }
 
 // JudgeRestore precedes the record that puts an earlier version under a name, which its user has chosen to do.
 func (j *Judge) JudgeRestore(op *call.Operation, name *call.Name, restored *api.Inode) *api.ReplacedVersion {
 	restored.Blind, restored.Backup = false, false
-	j.observed.UpdateKnowledge(op.UID, name.Directory, name.Key.Name, func(record provenance.Record) {
+	j.observed.UpdateObservedVersions(op.UID, name.Directory, name.Key.Name, func(record provenance.Record) {
 		record.NotePlacement(uint64(op.Client), nodes.GetContentID(restored))
 	})
 	evidence := provenance.NewRecord(nil).Judge(provenance.Save{Head: j.observed.DescribeHead(op.UID, name.Key)})

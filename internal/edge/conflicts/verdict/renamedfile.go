@@ -12,7 +12,7 @@ import (
 // A program can edit a document under another name: it renames the file, and then reads it or renames it back.
 // This file connects those calls to the document's name, so that the result is not taken for a plot.
 
-// maxRenameSources bounds knowledgeTable.renameSources.
+// maxRenameSources bounds observationTable.renameSources.
 const maxRenameSources = 16384
 
 type userFile struct {
@@ -52,7 +52,7 @@ func (j *Judge) noteRenamedRead(reader *opens.Handle, version provenance.Version
 	if directory == nil {
 		return
 	}
-	j.observed.UpdateKnowledge(reader.UID(), directory, key.Name, func(record provenance.Record) {
+	j.observed.UpdateObservedVersions(reader.UID(), directory, key.Name, func(record provenance.Record) {
 		record.NoteRenamedRead(uint64(reader.Client()), version, isLearned, GetTrackedHandle(reader).access.GetFirstRead())
 	})
 	// A filter creates its output before it reads, so its save begins again.

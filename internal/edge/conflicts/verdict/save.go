@@ -26,7 +26,7 @@ func (j *Judge) beginSave(writer *opens.Handle, discardsAll bool) {
 	if !access.NeedsEvidence(contentID) || written.Link() != nodes.LinkCurrent {
 		return
 	}
-	_, record := j.observed.FindKnowledge(observed.ListKnowledgeKeys(writer.UID(), written.Parent(), written.Key().Name))
+	_, record := j.observed.FindObservedVersions(observed.ListObservationKeys(writer.UID(), written.Parent(), written.Key().Name))
 	saver := filesystem.Caller{UID: writer.UID(), Client: writer.Client(), IsRemote: writer.IsRemote()}
 	evidence := record.Judge(j.describeSave(saver, call.NewOwnName(written, call.IntentOpen), cmp.Or(access.GetStart(), j.observed.NewStamp())))
 	if origin := record.FindOrigin(contentID); origin.Start != nil && !discardsAll { // a temporary file may be written in several passes
@@ -124,7 +124,7 @@ func (j *Judge) JudgeSave(saved *nodes.Node, inode *api.Inode, writers []*opens.
 	isBlind := true
 	for _, writer := range savers {
 		evidence, change := GetTrackedHandle(writer).access.Finish(contentID, overwrittenCounts...)
-		former := j.observed.UpdateKnowledge(writer.UID(), saved.Parent(), saved.Key().Name, func(record provenance.Record) {
+		former := j.observed.UpdateObservedVersions(writer.UID(), saved.Parent(), saved.Key().Name, func(record provenance.Record) {
 			if j.observed.ShareLoad(record, writer.Client(), writer.IsRemote()); len(savers) == 1 {
 				record.NoteSave(uint64(writer.Client()), evidence, change, previousID, contentID)
 			} else if change == provenance.Replacement {

@@ -55,12 +55,12 @@ func deriveStreamID(stream *api.Xattr) string { return identifier.Derive(string(
 
 // isForeignStream reports whether a stream of name has bytes that the client of caller has not written.
 func (j *Judge) isForeignStream(caller filesystem.Caller, name *call.Name, stream *api.Xattr) bool {
-	_, record := j.observed.FindKnowledge(observed.ListKnowledgeKeys(caller.UID, name.Directory, formatStreamRecordName(name, stream)))
+	_, record := j.observed.FindObservedVersions(observed.ListObservationKeys(caller.UID, name.Directory, formatStreamRecordName(name, stream)))
 	return !namespace.IsEmptyStream(stream) && !record.IsPlacedBy(uint64(caller.Client), provenance.Version{ContentID: deriveStreamID(stream)})
 }
 
 func (j *Judge) noteOwnStream(caller filesystem.Caller, name *call.Name, stream *api.Xattr) {
-	j.observed.UpdateKnowledge(caller.UID, name.Directory, formatStreamRecordName(name, stream), func(record provenance.Record) {
+	j.observed.UpdateObservedVersions(caller.UID, name.Directory, formatStreamRecordName(name, stream), func(record provenance.Record) {
 		record.NotePlacement(uint64(caller.Client), deriveStreamID(stream))
 	})
 }

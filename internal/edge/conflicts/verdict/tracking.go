@@ -84,7 +84,7 @@ func (j *Judge) hasTemporaryBeside(reader *opens.Handle) bool {
 func (j *Judge) TrackHandle(op *call.Operation, opened *opens.Handle) {
 	tracked := GetTrackedHandle(opened)
 	file := opened.Node()
-	tracked.path = clientPath{observed.FormatKnowledgeKey(op.UID, file.Parent().JoinPath(file.Key().Name)), op.Client}
+	tracked.path = clientPath{observed.FormatObservationKey(op.UID, file.Parent().JoinPath(file.Key().Name)), op.Client}
 	tracked.openedKey, tracked.openedParent, tracked.access = file.Key(), file.Parent(), provenance.NewAccess(nodes.GetContentID(file.Inode()))
 	file.KeepOpenedVersionNumber(file.GetFormerVersionNumber())
 	tracked.departures = listOverlappingDepartures(op, file)
@@ -114,10 +114,10 @@ func (j *Judge) noteEmptyLoad(reader *opens.Handle) {
 		return
 	}
 	if head := j.observed.DescribeHead(reader.UID(), read.Key()); head.Size == 0 && head.ContentID == nodes.GetContentID(read.Inode()) {
-		j.observed.UpdateKnowledge(reader.UID(), read.Parent(), read.Key().Name, func(record provenance.Record) {
+		j.observed.UpdateObservedVersions(reader.UID(), read.Parent(), read.Key().Name, func(record provenance.Record) {
 			GetTrackedHandle(reader).hasUnconfirmedLoad = record.NoteEmptyLoad(uint64(reader.Client()), head, reader.IsWriter(), j.observed.NewStamp())
 		})
-		j.updateFormerKnowledge(reader, func(record provenance.Record, version provenance.Version) {
+		j.updateFormerObservedVersions(reader, func(record provenance.Record, version provenance.Version) {
 			record.NoteEmptyLoad(uint64(reader.Client()), version, reader.IsWriter(), j.observed.NewStamp())
 		})
 	}
@@ -127,7 +127,7 @@ func (j *Judge) noteEmptyLoad(reader *opens.Handle) {
 func (j *Judge) UntrackHandle(closed *opens.Handle) {
 	tracked := GetTrackedHandle(closed)
 	if file := closed.Node(); tracked.hasUnconfirmedLoad && file.Link() == nodes.LinkCurrent && tracked.access.IsUnchanged() {
-		j.observed.UpdateKnowledge(closed.UID(), file.Parent(), file.Key().Name, func(record provenance.Record) {
+		j.observed.UpdateObservedVersions(closed.UID(), file.Parent(), file.Key().Name, func(record provenance.Record) {
 			record.ConfirmEmptyLoad(uint64(closed.Client()))
 		})
 	}
@@ -171,10 +171,10 @@ func (j *Judge) TrackReader(op *call.Operation, reader *opens.Handle) (needsDire
 		return false
 	}
 	j.TrackHandle(op, reader)
-	j.observed.UpdateKnowledge(op.UID, read.Parent(), read.Key().Name, func(record provenance.Record) {
+	j.observed.UpdateObservedVersions(op.UID, read.Parent(), read.Key().Name, func(record provenance.Record) {
 		needsDirectIO = record.NoteOpen(uint64(op.Client), j.describeOpenVersion(reader), getTrackedNode(read).mayBeCached, j.observed.NewStamp())
 	})
-	j.updateFormerKnowledge(reader, func(record provenance.Record, version provenance.Version) {
+	j.updateFormerObservedVersions(reader, func(record provenance.Record, version provenance.Version) {
 		needsDirectIO = record.NoteOpen(uint64(op.Client), version, getTrackedNode(read).mayBeCached, j.observed.NewStamp()) || needsDirectIO
 	})
 	if source, _ := j.findRenameSource(reader); source != nil && !j.nodes.IsAuthor(op.UID, read.Inode()) {
@@ -207,7 +207,7 @@ func (j *Judge) NoteRead(reader *opens.Handle, start, end uint64) {
 	}
 	client, version := uint64(reader.Client()), j.describeOpenVersion(reader)
 	j.noteRenamedRead(reader, version, isLearned)
-	j.observed.UpdateKnowledge(reader.UID(), read.Parent(), read.Key().Name, func(record provenance.Record) {
+	j.observed.UpdateObservedVersions(reader.UID(), read.Parent(), read.Key().Name, func(record provenance.Record) {
 		switch {
 		case !isLearned && !tracked.isCached:
 			record.NoteSample(client, version)
@@ -224,7 +224,7 @@ func (j *Judge) NoteRead(reader *opens.Handle, start, end uint64) {
 		}
 	})
 	if isLearned { // its program saves to the name that it opened
-		j.updateFormerKnowledge(reader, func(record provenance.Record, version provenance.Version) {
+		j.updateFormerObservedVersions(reader, func(record provenance.Record, version provenance.Version) {
 			record.NoteRead(client, version, tracked.access.GetFirstRead())
 		})
 	}
@@ -233,7 +233,7 @@ func (j *Judge) NoteRead(reader *opens.Handle, start, end uint64) {
 
 // noteUnsavedRead ends the proof of a client that reads another client's unfinished save.
 // That save may never become a version, and the reader's buffer may now derive from it. If isPastHalf is set and the
-// save is another user's, the reader is also no plotter.
+// save is another user's, the reader is also no blind writer.
 func (j *Judge) noteUnsavedRead(reader *opens.Handle, isPastHalf bool) {
 	read := reader.Node()
 	working := workingcopy.Get(read)
@@ -244,7 +244,7 @@ func (j *Judge) noteUnsavedRead(reader *opens.Handle, isPastHalf bool) {
 	if !isOtherClient {
 		return
 	}
-	j.observed.UpdateKnowledge(reader.UID(), read.Parent(), read.Key().Name, func(record provenance.Record) {
+	j.observed.UpdateObservedVersions(reader.UID(), read.Parent(), read.Key().Name, func(record provenance.Record) {
 		if record.EndProof(uint64(reader.Client())); isPastHalf && working.Editor().GetUid() != reader.UID() {
 			record.NoteForeignRead(uint64(reader.Client()))
 		}
@@ -253,7 +253,7 @@ func (j *Judge) noteUnsavedRead(reader *opens.Handle, isPastHalf bool) {
 
 // ListClientHandles returns the handles of a client on name, oldest first.
 func (j *Judge) ListClientHandles(uid uint32, client filesystem.ClientID, directory *nodes.Node, name string) []*opens.Handle {
-	return j.clientHandles[clientPath{observed.FormatKnowledgeKey(uid, directory.JoinPath(name)), client}]
+	return j.clientHandles[clientPath{observed.FormatObservationKey(uid, directory.JoinPath(name)), client}]
 }
 
 // NoteOvertakenRead records a read of the range [start, end) during which the file was saved, so that its version is unknown.
@@ -263,6 +263,6 @@ func (j *Judge) NoteOvertakenRead(reader *opens.Handle, start, end uint64) {
 		return
 	}
 	if middle := read.File().Size() / 2; start <= middle && middle < end {
-		j.observed.UpdateKnowledge(reader.UID(), read.Parent(), read.Key().Name, func(record provenance.Record) { record.NoteForeignRead(uint64(reader.Client())) })
+		j.observed.UpdateObservedVersions(reader.UID(), read.Parent(), read.Key().Name, func(record provenance.Record) { record.NoteForeignRead(uint64(reader.Client())) })
 	}
 }

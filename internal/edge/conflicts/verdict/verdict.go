@@ -100,12 +100,12 @@ func (j *Judge) describeSave(saver filesystem.Caller, name *call.Name, start *ap
 	uid, client := saver.UID, saver.Client
 	save := provenance.Save{
 		Client: uint64(client), IsRemote: saver.IsRemote, Head: j.observed.DescribeHead(uid, name.Key), Start: start, Term: j.observed.StampTerm(),
-		MayLackRecords: j.observed.MayLackKnowledge(), ServiceHour: j.observed.GetServiceHours(),
+		MayLackRecords: j.observed.MayLackObservedVersions(), ServiceHour: j.observed.GetServiceHours(),
 	}
 	session := j.edits.GetSession(name.Key)
 	save.Fence, save.IsBranch = j.getSessionFence(name.Key), session != nil && session.State().IsBranch()
 	save.WasLocal = session != nil && getTrackedSession(session).wasLocal
-	for _, open := range j.clientHandles[clientPath{observed.FormatKnowledgeKey(uid, name.Directory.JoinPath(name.Key.Name)), client}] {
+	for _, open := range j.clientHandles[clientPath{observed.FormatObservationKey(uid, name.Directory.JoinPath(name.Key.Name)), client}] {
 		if former := open.Node(); former.Link() != nodes.LinkCurrent && former.Key() == GetTrackedHandle(open).openedKey && former.File().Size() > 0 {
 			save.OpenVersions = append(save.OpenVersions, j.observed.DescribeVersion(uid, former.Inode(), former.File().Size()))
 		}

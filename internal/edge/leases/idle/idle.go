@@ -103,7 +103,7 @@ func (r *Releaser) ReturnIdleDirectoryLeases() {
 			idle = append(idle, held.Ref)
 		}
 	}
-	r.leases.SurrenderLeases(idle...)
+	r.leases.ReleaseLeases(idle...)
 }
 
 // ReturnIfMigratory follows the end of an edit session. The next office then needs no recall.
@@ -121,7 +121,7 @@ func (r *Releaser) returnOnceIdle(key namespace.Key, held *leaseclient.Lease) {
 	for deadline := r.monitor.Now() + SharedLeaseIdleTime; !r.monitor.IsClosed() && r.leaseTable.Get(key) == held && r.edits.GetSession(key) == nil &&
 		r.monitor.Now() < deadline; r.monitor.Sleep(monitor.PollInterval) {
 		if r.hub.GetShard(key.DirectoryID).IsCatalogFresh() && !slices.ContainsFunc(keys, func(other namespace.Key) bool { return !r.IsNameIdle(other) }) {
-			r.leases.SurrenderLeases(r.ListSetLeases(held)...)
+			r.leases.ReleaseLeases(r.ListSetLeases(held)...)
 		}
 	}
 }
@@ -145,7 +145,7 @@ func (r *Releaser) ReturnIdleLeases() {
 		}
 		idle = append(idle, r.ListSetLeases(held)...)
 	}
-	r.leases.SurrenderLeases(idle...)
+	r.leases.ReleaseLeases(idle...)
 }
 
 func (r *Releaser) shouldReturnLease(held *leaseclient.Lease) bool {
@@ -163,7 +163,7 @@ func (r *Releaser) shouldReturnLease(held *leaseclient.Lease) bool {
 // ReturnLeaseIfIdle releases the lease on key unless something depends on it.
 func (r *Releaser) ReturnLeaseIfIdle(key namespace.Key) {
 	if held := r.leaseTable.Get(key); held != nil && r.IsNameIdle(key) {
-		r.leases.SurrenderLeases(held.Ref)
+		r.leases.ReleaseLeases(held.Ref)
 	}
 }
 

@@ -26,10 +26,10 @@ func (s *Sender) collectUserRecords() bool {
 			unmatched := replica.Record{Key: string(record.GetKey()), Value: record.GetValue()}
 			if own := store.Records().ReadRecord(unmatched.Key); own == nil {
 				adopted = append(adopted, unmatched)
-			} else if strings.HasPrefix(unmatched.Key, replica.PrefixKnowledge) {
-				merged := provenance.NewRecord(replica.Decode[api.KnowledgeRecord](replica.Record{Key: unmatched.Key, Value: own.GetValue()}))
-				merged.Merge(provenance.NewRecord(replica.Decode[api.KnowledgeRecord](unmatched)))
-				adopted = append(adopted, replica.NewRecord(unmatched.Key, merged.KnowledgeRecord))
+			} else if strings.HasPrefix(unmatched.Key, replica.PrefixObservedVersions) {
+				merged := provenance.NewRecord(replica.Decode[api.ObservedVersions](replica.Record{Key: unmatched.Key, Value: own.GetValue()}))
+				merged.Merge(provenance.NewRecord(replica.Decode[api.ObservedVersions](unmatched)))
+				adopted = append(adopted, replica.NewRecord(unmatched.Key, merged.ObservedVersions))
 			}
 		}
 		if len(adopted) > 0 {

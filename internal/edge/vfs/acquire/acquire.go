@@ -1,6 +1,6 @@
 // Package acquire asks the hub for leases. The operations that need one name share one request.
 //
-// Invariant: a grant whose fence was surrendered while it was in flight is not installed.
+// Invariant: a grant whose fence was released while it was in flight is not installed.
 package acquire
 
 import (
@@ -238,7 +238,7 @@ func (a *Acquirer) requestGrant(running *Acquisition, template *api.AcquireReque
 			a.leases.NoteDirectoryRemoval(key.DirectoryID, acquired.GetIsDirectoryRemoved())
 			a.changeFeed.StoreEarlierChanges(acquired.GetEntries())
 			for _, grant := range acquired.GetGrants() {
-				a.installGrant(grant, a.leases.ListSurrenderedInFlight(key))
+				a.installGrant(grant, a.leases.ListReleasedInFlight(key))
 			}
 			if key.Name == "" {
 				return a.waitForDirectoryLease(key.DirectoryID)

@@ -6,7 +6,7 @@ import (
 	"leasefs/internal/edge/leaseclient"
 )
 
-// ReconcileLeases makes the table equal to the hub's, apart from what this office has surrendered.
+// ReconcileLeases makes the table equal to the hub's, apart from what this office has released.
 // The local table may be older than the hub's after a takeover.
 func (a *Acquirer) ReconcileLeases(shard *hubsession.Shard, grants []*api.Grant) {
 	a.leases.DropUnlistedLeases(shard, grants)
@@ -21,12 +21,12 @@ func (a *Acquirer) ReconcileLeases(shard *hubsession.Shard, grants []*api.Grant)
 }
 
 // installGrant stores a usable grant and its entry.
-func (a *Acquirer) installGrant(grant *api.Grant, surrenderedInFlight []leaseclient.Ref) {
-	if !a.leases.CanInstall(grant, surrenderedInFlight) {
+func (a *Acquirer) installGrant(grant *api.Grant, releasedInFlight []leaseclient.Ref) {
+	if !a.leases.CanInstall(grant, releasedInFlight) {
 		return
 	}
 	if grant.GetEntry() != nil {
 		a.entryWriter.Put(grant.GetEntry())
 	}
-	a.leases.InstallGrant(grant, surrenderedInFlight)
+	a.leases.InstallGrant(grant, releasedInFlight)
 }

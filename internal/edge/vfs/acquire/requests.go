@@ -44,10 +44,10 @@ func (a *Acquirer) AcquireUnlessCutOff(op *call.Operation, key namespace.Key) er
 func (a *Acquirer) AcquireEveryName(op *call.Operation, directoryID string) error {
 	key, shard := namespace.Key{DirectoryID: directoryID}, a.hub.GetShard(directoryID)
 	if held := a.leaseTable.GetDirectoryLease(directoryID); held != nil && !a.leaseTable.HoldsExclusions(directoryID) {
-		a.leases.SurrenderLeases(held.Ref) // a lease never loses an exclusion
+		a.leases.ReleaseLeases(held.Ref) // a lease never loses an exclusion
 	}
 	if err := a.hubCalls.WaitForHandOff(op, shard, a.monitor.Changed(), func() bool {
-		return a.acquisitions[key] == nil && len(a.leaseTable.ListSurrendered(directoryID)) == 0
+		return a.acquisitions[key] == nil && len(a.leaseTable.ListReleased(directoryID)) == 0
 	}); err != nil {
 		return err
 	}

@@ -13,12 +13,12 @@ import (
 	"leasefs/internal/storage/kv"
 )
 
-// readRecordPage blocks. It returns up to KnowledgeSweepRecords records with prefix, from the key start on.
+// readRecordPage blocks. It returns up to ObservationSweepRecords records with prefix, from the key start on.
 func (r *Receiver) readRecordPage(prefix, start string) (page []replica.Record) {
 	err := r.monitor.RunUnlocked(func() error {
 		r.primaryTerm.Scan(max(prefix, start), kv.ComputePrefixEnd(prefix), func(stored replica.Record) bool {
 			page = append(page, stored)
-			return len(page) < observed.KnowledgeSweepRecords
+			return len(page) < observed.ObservationSweepRecords
 		})
 		return nil
 	})

@@ -14,7 +14,7 @@ import (
 // The path of a deleted version can get a file without a call that completes here: another office creates it, or the filer
 // dies during a directory's rename. So the records of deleted versions are also compared with the committed tree.
 
-// deletedPathPageInterval limits a sweep to KnowledgeSweepRecords records in that time.
+// deletedPathPageInterval limits a sweep to ObservationSweepRecords records in that time.
 const deletedPathPageInterval = time.Second
 
 type deletedPathSweep struct {
@@ -73,26 +73,26 @@ func (r *Receiver) reconcileDeletedPath(stored replica.Record) {
 	}
 }
 
-// SweepKnowledge blocks. It advances the service clock, and deletes the expired records among a few from a random key on.
-func (r *Receiver) SweepKnowledge() {
+// SweepObservedVersions blocks. It advances the service clock, and deletes the expired records among a few from a random key on.
+func (r *Receiver) SweepObservedVersions() {
 	r.observed.AdvanceServiceClock()
 	r.observed.SetLacksDeletedPaths(false) // a pair that re-forms adopts records
 	r.requestDeletedPathSweep()
 	r.sweepDirectoryRecords(observed.PrefixMovedDirectory, observed.DeletedPathRetentionHours)
-	r.sweepDirectoryRecords(observed.PrefixRecordedPaths, observed.KnowledgeRetentionHours)
+	r.sweepDirectoryRecords(observed.PrefixRecordedPaths, observed.ObservationRetentionHours)
 	hours := r.observed.GetServiceHours()
-	if hours <= observed.KnowledgeRetentionHours {
+	if hours <= observed.ObservationRetentionHours {
 		return
 	}
 	var deletions []replica.Record
-	start, visitedCount := replica.PrefixKnowledge+r.monitor.GenerateID(), 0
+	start, visitedCount := replica.PrefixObservedVersions+r.monitor.GenerateID(), 0
 	err := r.monitor.RunUnlocked(func() error {
-		r.primaryTerm.Scan(start, kv.ComputePrefixEnd(replica.PrefixKnowledge), func(record replica.Record) bool {
-			if replica.Decode[api.KnowledgeRecord](record).GetServiceHour()+observed.KnowledgeRetentionHours < hours {
+		r.primaryTerm.Scan(start, kv.ComputePrefixEnd(replica.PrefixObservedVersions), func(record replica.Record) bool {
+			if replica.Decode[api.ObservedVersions](record).GetServiceHour()+observed.ObservationRetentionHours < hours {
 				deletions = append(deletions, replica.NewDeletion(record.Key))
 			}
 			visitedCount++
-			return visitedCount < observed.KnowledgeSweepRecords
+			return visitedCount < observed.ObservationSweepRecords
 		})
 		return nil
 	})

@@ -51,7 +51,7 @@ func (t *Tracker) LoadCacheRecords() {
 	replica.ScanPrefix(t.primaryTerm, cacheRecordPrefix, func(record replica.Record) { records = append(records, record) })
 	for _, stored := range records {
 		id, record := filesystem.CacheID(strings.TrimPrefix(stored.Key, cacheRecordPrefix)), &cacheRecord{isDetached: true}
-		if table.setRecord(id, record, replica.Decode[api.ClientCacheRecord](stored)); record.GetServiceHour()+observed.KnowledgeRetentionHours < t.observed.GetServiceHours() {
+		if table.setRecord(id, record, replica.Decode[api.ClientCacheRecord](stored)); record.GetServiceHour()+observed.ObservationRetentionHours < t.observed.GetServiceHours() {
 			table.recordsByID.Remove(id)
 		}
 	}

@@ -133,7 +133,7 @@ func (r *Remover) RemoveDirectory(op *call.Operation, name *call.Name, precedesM
 	if removed := r.nodes.GetDirectoryByID(directoryID); removed != nil {
 		r.nodes.UnlinkNode(removed, nodes.LinkRemoved)
 	}
-	r.leases.SurrenderLeases(r.idleLeases.ListIdleLeases(directoryID)...)
+	r.leases.ReleaseLeases(r.idleLeases.ListIdleLeases(directoryID)...)
 	return nil
 }
 

@@ -65,7 +65,7 @@ func (r *Remover) acquireAndLogRemoval(op *call.Operation, name *call.Name, dire
 	}
 	isLogged, err = r.logRemoval(op, name, directoryID)
 	if held := r.leaseTable.GetDirectoryLease(directoryID); held != nil && !isLogged {
-		r.leases.SurrenderLeases(held.Ref)
+		r.leases.ReleaseLeases(held.Ref)
 	}
 	return isLogged, err
 }
@@ -90,6 +90,6 @@ func (r *Remover) CommitRemoval(group *oplog.Group) error {
 	}
 	r.log.Remove(group)
 	r.leases.ForgetLoggedRemoval(record.RemovedDirectoryID)
-	r.leases.SurrenderLeases(r.idleLeases.ListIdleLeases(record.RemovedDirectoryID)...)
+	r.leases.ReleaseLeases(r.idleLeases.ListIdleLeases(record.RemovedDirectoryID)...)
 	return nil
 }

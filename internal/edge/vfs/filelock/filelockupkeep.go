@@ -112,7 +112,7 @@ func (l *Locks) ReturnInheritedLockLeases() {
 					idle = append(idle, held.Ref)
 				}
 			}
-			l.leases.SurrenderLeases(idle...)
+			l.leases.ReleaseLeases(idle...)
 		}
 	})
 }

@@ -167,7 +167,7 @@ func (o *Opener) Open(caller filesystem.Caller, id filesystem.NodeID, flags file
 		return result, err
 	}
 	err = o.runner.RunChange(caller, func(op *call.Operation) error {
-		if err := o.resolver.PreloadNodeKnowledge(op, id); err != nil {
+		if err := o.resolver.PreloadNodeObservedVersions(op, id); err != nil {
 			return err
 		}
 		op.ReadsContent, op.TruncatesFile = !flags.Truncate && !flags.Append, flags.Truncate
@@ -206,7 +206,7 @@ func (o *Opener) Open(caller filesystem.Caller, id filesystem.NodeID, flags file
 }
 
 func (o *Opener) openForReading(op *call.Operation, id filesystem.NodeID) (result filesystem.OpenResult, err error) {
-	if err := o.resolver.PreloadNodeKnowledge(op, id); err != nil {
+	if err := o.resolver.PreloadNodeObservedVersions(op, id); err != nil {
 		return result, err
 	}
 	opened, err := o.nodes.GetNode(id)

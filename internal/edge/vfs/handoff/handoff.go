@@ -125,7 +125,7 @@ func (s *Server) pollRecalls(shard *hubsession.Shard) {
 	}
 }
 
-// handleRecall blocks until the lease is surrendered, or the recall is refused or abandoned.
+// handleRecall blocks until the lease is released, or the recall is refused or abandoned.
 func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 	key, start := ref.Key, s.monitor.Now()
 	shard, stallTime, probe := s.hub.GetShard(key.DirectoryID), start, s.ordering.NewStallProbe(key)
@@ -145,7 +145,7 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 			s.monitor.Changed().WaitTimeout(monitor.PollInterval)
 			continue
 		case held == nil || held.Fence < ref.Fence || key.Name == "":
-			s.leases.SurrenderLeases(ref)
+			s.leases.ReleaseLeases(ref)
 			return
 		}
 		members := s.sets.ListSetKeys(key)
@@ -198,7 +198,7 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 		}
 		if running.IsAccepted() && s.drainSet(members) &&
 			!s.ordering.GuardsUncommittedSaves(held, sequence) && s.fileLocks.FindUnorderedUser(s.tree.GetLiveInode(key).GetFileId()) == nil {
-			s.leases.SurrenderLeases(s.idleLeases.ListSetLeases(held)...)
+			s.leases.ReleaseLeases(s.idleLeases.ListSetLeases(held)...)
 			return
 		}
 		if s.ordering.DetectStall(probe) {

@@ -172,7 +172,7 @@ func (r *Renewer) openLeaseSession(shard *hubsession.Shard) {
 	for _, revocation := range opened.GetRevocations() {
 		revoked := leaseclient.DecodeRef(revocation)
 		r.leaseTable.Revoke(revoked)
-		r.leases.SurrenderJournals(revoked.Key)
+		r.leases.ReleaseJournals(revoked.Key)
 	}
 	if opened.GetMustResynchronize() {
 		if err := r.reconcileRestoredLeases(shard, opened); err != nil {
@@ -188,7 +188,7 @@ func (r *Renewer) openLeaseSession(shard *hubsession.Shard) {
 		r.observed.NoteReplacedFences(opened.GetLeases())
 		for _, grant := range opened.GetLeases() {
 			if database, isJournal := namespace.GetDatabaseKey(namespace.DecodeKey(grant.GetKey())); isJournal {
-				r.leases.SurrenderJournals(database)
+				r.leases.ReleaseJournals(database)
 			}
 		}
 	}

@@ -43,7 +43,7 @@ func (r *Renewer) reconcileRestoredLeases(shard *hubsession.Shard, opened *api.O
 		}
 	}
 	r.acquirer.ReconcileLeases(shard, held)
-	r.leases.SurrenderLeases(unconfirmed...)
+	r.leases.ReleaseLeases(unconfirmed...)
 	return nil
 }
 
@@ -57,7 +57,7 @@ func (r *Renewer) reclaimLeases(shard *hubsession.Shard, opened *api.OpenSession
 			directoryLeases = append(directoryLeases, held.Ref)
 		}
 	}
-	r.leases.SurrenderLeases(directoryLeases...)
+	r.leases.ReleaseLeases(directoryLeases...)
 	isListed := map[leaseclient.Ref]bool{}
 	for _, grant := range opened.GetLeases() {
 		isListed[leaseclient.DecodeRef(grant)] = true
@@ -106,7 +106,7 @@ func (r *Renewer) reportResynchronization(shard *hubsession.Shard) error {
 	generation := shard.Generation()
 	// A late commit would turn an archived directory lease into a lease on a released name.
 	if err := r.hubCalls.WaitUntil(&call.Operation{IsPartOfRecovery: true}, shard, r.monitor.Changed(), func() bool {
-		return !r.leases.HasSurrendered(shard)
+		return !r.leases.HasReleased(shard)
 	}); err != nil {
 		return err
 	}

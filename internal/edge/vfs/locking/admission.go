@@ -176,7 +176,7 @@ func (l *Locker) lockWhileCutOff(op *call.Operation, name *call.Name) error {
 	default:
 		// An expired lease on the absent name must not make the new file look leased.
 		if held := l.leaseTable.Get(name.Key); held != nil {
-			l.leases.SurrenderLeases(held.Ref)
+			l.leases.ReleaseLeases(held.Ref)
 		}
 	}
 	name.Fence = 0

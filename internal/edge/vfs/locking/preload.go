@@ -9,9 +9,9 @@ import (
 	"leasefs/internal/edge/provenance"
 )
 
-// preloadKnowledge blocks to bring the caller's records of a name into memory, and to drop its ended clients.
-func (r *Resolver) preloadKnowledge(op *call.Operation, directory *nodes.Node, name string) error {
-	keys, changeKeys := observed.ListKnowledgeKeys(op.UID, directory, name), []string{observed.FormatDeletedPathKey(directory.JoinPath(name))}
+// preloadObservedVersions blocks to bring the caller's records of a name into memory, and to drop its ended clients.
+func (r *Resolver) preloadObservedVersions(op *call.Operation, directory *nodes.Node, name string) error {
+	keys, changeKeys := observed.ListObservationKeys(op.UID, directory, name), []string{observed.FormatDeletedPathKey(directory.JoinPath(name))}
 	formerNames := r.observed.FindDocument(keys).GetFormerNames()
 	logKey := namespace.GetWriteAheadLogKey(namespace.Key{DirectoryID: directory.Inode().GetFileId(), Name: name})
 	var ended []provenance.ClientID
@@ -26,12 +26,12 @@ func (r *Resolver) preloadKnowledge(op *call.Operation, directory *nodes.Node, n
 			r.catalog.Preload(logKey) // for findOutdatedLogID
 		}
 		keys := r.observed.AddRecordedPaths(keys)
-		_, record := r.observed.LoadKnowledge(keys.FormatKey(0))
+		_, record := r.observed.LoadObservedVersions(keys.FormatKey(0))
 		for index := 1; index < len(keys.Prefixes) && record.IsEmpty(); index++ {
 			r.primaryTerm.Get(keys.FormatKey(index))
 		}
 		for index := 0; index < len(formerNames) && record.IsEmpty(); index++ {
-			r.observed.LoadFormerKnowledge(op.UID, formerNames[index])
+			r.observed.LoadFormerObservedVersions(op.UID, formerNames[index])
 		}
 		if len(record.GetClients()) < observed.MinPrunedClients || r.config.IsClientRunning == nil || record.HasClient(uint64(op.Client)) {
 			return nil
@@ -44,7 +44,7 @@ func (r *Resolver) preloadKnowledge(op *call.Operation, directory *nodes.Node, n
 		return nil
 	})
 	if err == nil && len(ended) > 0 {
-		r.observed.UpdateKnowledge(op.UID, directory, name, func(record provenance.Record) {
+		r.observed.UpdateObservedVersions(op.UID, directory, name, func(record provenance.Record) {
 			for _, client := range ended {
 				record.DropClient(client)
 			}
@@ -53,13 +53,13 @@ func (r *Resolver) preloadKnowledge(op *call.Operation, directory *nodes.Node, n
 	return err
 }
 
-// PreloadNodeKnowledge is PreloadNode, and preloadKnowledge for the name of a file.
-func (r *Resolver) PreloadNodeKnowledge(op *call.Operation, id filesystem.NodeID) error {
+// PreloadNodeObservedVersions is PreloadNode, and preloadObservedVersions for the name of a file.
+func (r *Resolver) PreloadNodeObservedVersions(op *call.Operation, id filesystem.NodeID) error {
 	if err := r.hubCalls.PreloadNode(r.nodes.Find(id)); err != nil {
 		return err
 	}
 	if opened := r.nodes.Find(id); opened != nil && opened.Link() != nodes.LinkHistoric && !namespace.IsDirectory(opened.Inode()) {
-		return r.preloadKnowledge(op, opened.Parent(), opened.Key().Name)
+		return r.preloadObservedVersions(op, opened.Parent(), opened.Key().Name)
 	}
 	return nil
 }

@@ -112,7 +112,7 @@ func (r *Resolver) ResolveName(op *call.Operation, parent filesystem.NodeID, spe
 		return nil, err
 	}
 	if op.User != nil {
-		if err := r.preloadKnowledge(op, directory, name.Key.Name); err != nil {
+		if err := r.preloadObservedVersions(op, directory, name.Key.Name); err != nil {
 			return nil, err
 		}
 	}

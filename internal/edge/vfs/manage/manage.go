@@ -88,9 +88,9 @@ func (m *Manager) ReturnLeases(timeout time.Duration) error {
 		for _, held := range m.leaseTable.Select(func(held *leaseclient.Lease) bool { return m.idleLeases.IsNameIdle(held.Key) }) {
 			idle = append(idle, held.Ref)
 		}
-		m.leases.SurrenderLeases(idle...)
-		if !m.monitor.WaitForChange(timeout, func() bool { return m.leaseTable.CountSurrendered() == 0 }) {
-			return fmt.Errorf("the hub has not acknowledged %d releases after %s", m.leaseTable.CountSurrendered(), timeout)
+		m.leases.ReleaseLeases(idle...)
+		if !m.monitor.WaitForChange(timeout, func() bool { return m.leaseTable.CountReleased() == 0 }) {
+			return fmt.Errorf("the hub has not acknowledged %d releases after %s", m.leaseTable.CountReleased(), timeout)
 		}
 		return nil
 	})

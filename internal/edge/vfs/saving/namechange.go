@@ -21,9 +21,9 @@ import (
 
 // NameChange is what such a call needs for the withdrawal.
 type NameChange struct {
-	checkpoint *oplog.Checkpoint
-	names      []formerName
-	knowledge  []replica.Record
+	checkpoint       *oplog.Checkpoint
+	names            []formerName
+	observedVersions []replica.Record
 }
 
 // formerName is the state of a name before the call.
@@ -49,9 +49,9 @@ func (s *Saver) BeginNameChange(op *call.Operation, names ...*call.Name) *NameCh
 			former.writers, former.replaced = slices.Clone(session.Writers()), session.Replaced()
 		}
 		if name.Directory != nil { // the root has none
-			recordKeys := observed.ListKnowledgeKeys(op.UID, name.Directory, name.Key.Name)
-			stored, _ := s.observed.FindKnowledge(recordKeys)
-			change.knowledge = append(change.knowledge, replica.Record{Key: recordKeys.FormatKey(0), Value: stored.Value, Delete: stored.Key == ""})
+			recordKeys := observed.ListObservationKeys(op.UID, name.Directory, name.Key.Name)
+			stored, _ := s.observed.FindObservedVersions(recordKeys)
+			change.observedVersions = append(change.observedVersions, replica.Record{Key: recordKeys.FormatKey(0), Value: stored.Value, Delete: stored.Key == ""})
 		}
 		change.names, keys = append(change.names, former), append(keys, name.Key)
 	}
@@ -89,7 +89,7 @@ func (s *Saver) FinishNameChange(op *call.Operation, change *NameChange, positio
 		}
 		return nil
 	}
-	s.appender.SetLastPosition(s.log.Withdraw(change.checkpoint, change.knowledge...))
+	s.appender.SetLastPosition(s.log.Withdraw(change.checkpoint, change.observedVersions...))
 	s.restoreNames(op, change.names)
 	_ = s.monitor.WaitDurable(s.appender.LastPosition()) // even if it fails, this machine's disk has the withdrawal
 	return err

@@ -169,17 +169,17 @@ func (h *history) findVersion(key namespace.Key, second int64) (*api.Entry, erro
 // hasOtherDirectoryAt reports whether the present path of a directory led to another directory at second. A name that did
 // not exist then stands for the directory that has it now. path has the directories below the root, outermost first.
 func (h *history) hasOtherDirectoryAt(path []*api.Inode, second int64) (bool, error) {
-	presentID, pastID := namespace.RootID, namespace.RootID
+	presentID, historicalID := namespace.RootID, namespace.RootID
 	for _, directory := range path {
-		version, err := h.findVersion(namespace.NewKey(pastID, directory.GetName()), second)
+		version, err := h.findVersion(namespace.NewKey(historicalID, directory.GetName()), second)
 		if err != nil && !errors.Is(err, filesystem.ErrNotFound) {
 			return false, err
 		}
-		if presentID, pastID = directory.GetFileId(), directory.GetFileId(); namespace.IsDirectory(version.GetInode()) {
-			pastID = version.GetInode().GetFileId()
+		if presentID, historicalID = directory.GetFileId(), directory.GetFileId(); namespace.IsDirectory(version.GetInode()) {
+			historicalID = version.GetInode().GetFileId()
 		}
 	}
-	return pastID != presentID, nil
+	return historicalID != presentID, nil
 }
 
 func (h *history) resolveListedName(key namespace.Key) (namespace.Key, error) {

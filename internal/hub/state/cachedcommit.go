@@ -11,11 +11,11 @@ import (
 	"leasefs/internal/core/namespace"
 )
 
-// isWitnessed reports whether restoreWitnessedHeads has written version. The rest of its group is then still missing.
+// isWitnessed reports whether restoreCachedHeads has written version. The rest of its group is then still missing.
 func isWitnessed(version *api.Entry) bool { return version.FirstPosition != 0 && version.User == nil }
 
-// witnessRestorer applies the witnessed heads in log entries of format 5 and earlier.
-type witnessRestorer struct {
+// cachedCommitRestorer applies the witnessed heads in log entries of format 5 and earlier.
+type cachedCommitRestorer struct {
 	*change
 	names       *nameTable
 	copies      *copyWriter
@@ -25,11 +25,11 @@ type witnessRestorer struct {
 	preserver   *preserver
 }
 
-// restoreWitnessedHeads applies the mutations with a WitnessedPosition that are newer than the heads.
+// restoreCachedHeads applies the mutations with a CachedCommitPosition that are newer than the heads.
 // A witness has no proof, so each replaced head is kept. As in skipLostVersions, the copy of another file is visible.
 // After the wait it only adds them to the history, from which the copy of the witness's file set takes them.
-func (w *witnessRestorer) restoreWitnessedHeads() {
-	mutations := slices.Concat(w.groupMutations, w.listWitnessedAbsences())
+func (w *cachedCommitRestorer) restoreCachedHeads() {
+	mutations := slices.Concat(w.groupMutations, w.listCachedAbsences())
 	for _, set := range w.group.requestedSets {
 		w.restoreSubdirectories(set)
 	}
@@ -37,17 +37,17 @@ func (w *witnessRestorer) restoreWitnessedHeads() {
 	for _, witnessed := range mutations {
 		m := &mutation{Mutation: proto.CloneOf(witnessed), key: namespace.DecodeKey(witnessed.Key)}
 		m.User = nil // the witness's office has not made it
-		if m.WitnessesMove {
-			w.restoreWitnessedMove(m)
+		if m.HasCachedMove {
+			w.restoreCachedMove(m)
 			continue
 		}
 		if !w.isResent && w.group.revision >= 3 && namespace.HasContents(m.Inode) && w.findVersion(m.key, m.VersionId) == nil {
 			version := m.newVersion(w.getName(m.key).Head.Fence) // the fences in a history never fall
-			version.FirstPosition = m.WitnessedPosition
+			version.FirstPosition = m.CachedCommitPosition
 			w.names.appendHistory(m.key, version)
 		}
 		head := w.getName(m.key).Head
-		isNewer := cmp.Or(cmp.Compare(m.Fence, head.Fence), cmp.Compare(m.WitnessedPosition, getFirstPosition(head))) > 0
+		isNewer := cmp.Or(cmp.Compare(m.Fence, head.Fence), cmp.Compare(m.CachedCommitPosition, getFirstPosition(head))) > 0
 		if !w.isResent || !isNewer || !m.canReplace(head.Inode) || w.findVersion(m.key, m.VersionId) != nil || w.canAuthorRepeat(m) {
 			continue
 		}
@@ -57,8 +57,8 @@ func (w *witnessRestorer) restoreWitnessedHeads() {
 	}
 }
 
-// listWitnessedAbsences returns a deletion for each file that a set of the group lacks, although its feed position is later.
-func (w *witnessRestorer) listWitnessedAbsences() (deletions []*api.Mutation) {
+// listCachedAbsences returns a deletion for each file that a set of the group lacks, although its feed position is later.
+func (w *cachedCommitRestorer) listCachedAbsences() (deletions []*api.Mutation) {
 	if w.group.revision < 3 {
 		return nil
 	}
@@ -69,7 +69,7 @@ func (w *witnessRestorer) listWitnessedAbsences() (deletions []*api.Mutation) {
 		}
 		for _, key := range w.listSetKeys(prefixName, &fileSet{FileSet: message, id: namespace.SetID{DirectoryID: message.DirectoryId, Stem: message.Stem}}) {
 			if head := w.getName(key).Head; !isKnown[key.Name] && namespace.HasContents(head.Inode) && head.ConflictId == "" && w.precedesRestore(getFirstPosition(head)) {
-				deletions = append(deletions, &api.Mutation{Key: key.Encode(), Fence: head.Fence, WitnessedPosition: message.FeedPosition})
+				deletions = append(deletions, &api.Mutation{Key: key.Encode(), Fence: head.Fence, CachedCommitPosition: message.FeedPosition})
 			}
 		}
 	}
@@ -78,7 +78,7 @@ func (w *witnessRestorer) listWitnessedAbsences() (deletions []*api.Mutation) {
 
 // canAuthorRepeat reports whether the office that made m has resent its commits without m, and still has the lease.
 // It has then had no response from the lost hub, and commits m again. A backup also lacks commits that the author has forgotten.
-func (w *witnessRestorer) canAuthorRepeat(m *mutation) bool {
+func (w *cachedCommitRestorer) canAuthorRepeat(m *mutation) bool {
 	if w.group.revision >= 3 && w.Offices().GetBackupRestorePosition() != 0 {
 		return false
 	}
@@ -86,8 +86,8 @@ func (w *witnessRestorer) canAuthorRepeat(m *mutation) bool {
 	return isHeld && held.Fence == m.Fence && !w.Offices().MustResynchronize(held.Holder.Office) && !w.hasKey(formatCopiedVersionKey(m))
 }
 
-// restoreWitnessedMove applies a mutation with WitnessesMove. The leader has looked for a link in the other shards.
-func (w *witnessRestorer) restoreWitnessedMove(m *mutation) {
+// restoreCachedMove applies a mutation with HasCachedMove. The leader has looked for a link in the other shards.
+func (w *cachedCommitRestorer) restoreCachedMove(m *mutation) {
 	if w.getName(m.key).Head.DirectoryGeneration < m.DirectoryGeneration {
 		w.writer.setDirectoryGeneration(m.key, m.DirectoryGeneration)
 	}

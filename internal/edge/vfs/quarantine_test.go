@@ -38,7 +38,7 @@ func (u user) listTexts() []string {
 	return texts
 }
 
-func TestDamagedSaveIsSetAsideAndCommitsAfterARepair(t *testing.T) {
+func TestDamagedSaveIsQuarantinedAndCommitsAfterARepair(t *testing.T) {
 	t.Parallel()
 	runWithDamage(t, []string{"model.rvt", "model.txt"}, func(f *testCluster, store *edgetest.DamagedStore, alice, bob user) {
 		handles := alice.openAll("model.rvt", "model.txt")
@@ -49,12 +49,12 @@ func TestDamagedSaveIsSetAsideAndCommitsAfterARepair(t *testing.T) {
 		bob.revise("model.rvt", "bbb")
 		f.leeds.restart()
 		f.world.Sleep(2 * time.Hour)
-		require.Len(t, f.leeds.fs.ListSetAside(), 1)
+		require.Len(t, f.leeds.fs.ListQuarantined(), 1)
 		require.Error(t, f.leeds.fs.WaitCommitted(time.Second))
 		store.IsRepaired = true
 		f.world.Sleep(time.Minute)
 		require.Contains(t, bob.listTexts(), "model~.rvt="+edgetest.DamagedText)
-		require.Empty(t, f.leeds.fs.ListSetAside())
+		require.Empty(t, f.leeds.fs.ListQuarantined())
 	})
 }
 
@@ -78,14 +78,14 @@ func TestDamagedSaveWaitsForTheAbsentPartner(t *testing.T) {
 	}
 }
 
-func TestAdministratorCanDiscardASaveThatIsSetAside(t *testing.T) {
+func TestAdministratorCanDiscardASaveThatIsQuarantined(t *testing.T) {
 	t.Parallel()
 	runWithDamage(t, []string{"plan.dwg"}, func(f *testCluster, _ *edgetest.DamagedStore, alice, _ user) {
 		alice.write("sav1.tmp", edgetest.DamagedText)
 		alice.rename("sav1.tmp", "plan.dwg")
 		f.world.Sleep(20 * time.Second)
-		require.Equal(t, "plan.dwg", f.leeds.fs.ListSetAside()[0].Path)
-		f.leeds.fs.DiscardSetAside()
+		require.Equal(t, "plan.dwg", f.leeds.fs.ListQuarantined()[0].Path)
+		f.leeds.fs.DiscardQuarantined()
 		f.requireTree(map[string]string{"plan.dwg": "old"})
 	})
 }
@@ -123,8 +123,8 @@ func TestInvalidRecordDoesNotHoldUpItsGroup(t *testing.T) {
 		for _, expected := range []string{"t0=aa0", "t1=aa1", "t3=aa3", "t4=aa4"} {
 			require.Contains(t, texts, expected)
 		}
-		require.Len(t, f.leeds.fs.ListSetAside(), 1)
-		require.Equal(t, "Site.gdb/t2", f.leeds.fs.ListSetAside()[0].Path)
+		require.Len(t, f.leeds.fs.ListQuarantined(), 1)
+		require.Equal(t, "Site.gdb/t2", f.leeds.fs.ListQuarantined()[0].Path)
 	})
 }
 

@@ -9,8 +9,8 @@ import (
 // ErrPermission reports that the later permissions of a document exclude the caller from one of its earlier versions.
 var ErrPermission = errors.New("permission denied")
 
-// Past is the part of a FileSystem that serves earlier versions.
-type Past interface {
+// History is the part of a FileSystem that serves earlier versions.
+type History interface {
 	// ReadLimits asks the hub for the limits of a prefix of versions, at least one, and adds those that follow from the
 	// office's uncommitted changes.
 	ReadLimits(versions []*api.VersionRef) ([]*api.VersionLimits, error)

@@ -9,21 +9,21 @@ import (
 func TestInterruptedSaveLooksTheSameToThePreviousEditor(t *testing.T) {
 	t.Parallel()
 	runFailedSave(t, func(f *testCluster, author user) {
-		colleague := f.leeds.as(3)
-		previous, _ := colleague.edit("plan.dwg")
+		otherUser := f.leeds.as(3)
+		previous, _ := otherUser.edit("plan.dwg")
 		author.edit("plan.dwg")
-		colleague.close(previous)
+		otherUser.close(previous)
 		author.write("sav1.tmp", "next")
 		author.rename("plan.dwg", "old1.tmp")
 		f.leeds.restart()
 		f.healAndCommit()
-		require.Equal(t, map[string]string{"old1.tmp": "base", "sav1.tmp": "next"}, colleague.readTree(""))
+		require.Equal(t, map[string]string{"old1.tmp": "base", "sav1.tmp": "next"}, otherUser.readTree(""))
 		author.rename("sav1.tmp", "plan.dwg")
-		require.Equal(t, "next", colleague.read("plan.dwg"))
+		require.Equal(t, "next", otherUser.read("plan.dwg"))
 	})
 }
 
-func TestSaveThatAColleagueReplacesInASetsCopyIsNamedAfterTheDocument(t *testing.T) {
+func TestSaveThatAnotherUserReplacesInASetsCopyIsNamedAfterTheDocument(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"Roads.shp", "Roads.dbf"}, func(f *testCluster, alice, bob user) {
 		carol := f.leeds.as(3)

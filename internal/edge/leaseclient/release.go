@@ -12,46 +12,46 @@ import (
 	"leasefs/internal/edge/replica"
 )
 
-func formatSurrenderedKey(ref Ref) string {
-	return fmt.Sprintf("%s%s/%d", surrenderedPrefix, ref.Key, ref.Fence)
+func formatReleasedKey(ref Ref) string {
+	return fmt.Sprintf("%s%s/%d", releasedPrefix, ref.Key, ref.Fence)
 }
 
-// IsSurrendered reports whether ref has a release that the hub has not acknowledged.
-func (t *Table) IsSurrendered(ref Ref) bool { return t.surrendered[ref.Key.DirectoryID][ref] }
+// IsReleased reports whether ref has a release that the hub has not acknowledged.
+func (t *Table) IsReleased(ref Ref) bool { return t.released[ref.Key.DirectoryID][ref] }
 
-// ListSurrendered returns the unacknowledged releases of a directory in no particular order.
-func (t *Table) ListSurrendered(directoryID string) []Ref {
-	return slices.Collect(maps.Keys(t.surrendered[directoryID]))
+// ListReleased returns the unacknowledged releases of a directory in no particular order.
+func (t *Table) ListReleased(directoryID string) []Ref {
+	return slices.Collect(maps.Keys(t.released[directoryID]))
 }
 
-// CountSurrendered returns the number of unacknowledged releases.
-func (t *Table) CountSurrendered() (count int) {
-	for _, refs := range t.surrendered {
+// CountReleased returns the number of unacknowledged releases.
+func (t *Table) CountReleased() (count int) {
+	for _, refs := range t.released {
 		count += len(refs)
 	}
 	return count
 }
 
-// HasSurrendered reports whether a directory for which isSelected is true has an unacknowledged release.
-func (t *Table) HasSurrendered(isSelected func(directoryID string) bool) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Keys(t.surrendered)), isSelected)
+// HasReleased reports whether a directory for which isSelected is true has an unacknowledged release.
+func (t *Table) HasReleased(isSelected func(directoryID string) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(t.released)), isSelected)
 }
 
-// Surrender gives up fences for good, whether or not the table has them. It returns the new releases, which
+// Release gives up fences for good, whether or not the table has them. It returns the new releases, which
 // may be sent once position is durable in two places.
-func (t *Table) Surrender(refs ...Ref) (releases []*api.LeaseRelease, position uint64) {
+func (t *Table) Release(refs ...Ref) (releases []*api.LeaseRelease, position uint64) {
 	var writes []replica.Record
 	for _, ref := range refs {
-		if t.IsSurrendered(ref) {
+		if t.IsReleased(ref) {
 			continue
 		}
 		release := &api.LeaseRelease{Key: ref.Key.Encode(), Fence: ref.Fence}
 		for _, held := range t.listImplicit(ref) {
 			release.KeepNames = append(release.KeepNames, held.Key.Name)
 		}
-		setNested(t.surrendered, ref.Key.DirectoryID, ref, true)
+		setNested(t.released, ref.Key.DirectoryID, ref, true)
 		releases = append(releases, release)
-		writes = append(append(writes, t.drop(ref)...), replica.NewRecord(formatSurrenderedKey(ref), release))
+		writes = append(append(writes, t.drop(ref)...), replica.NewRecord(formatReleasedKey(ref), release))
 	}
 	if len(releases) == 0 {
 		return nil, 0
@@ -64,8 +64,8 @@ func (t *Table) AcknowledgeReleases(releases []*api.LeaseRelease) {
 	var writes []replica.Record
 	for _, release := range releases {
 		ref := DecodeRef(release)
-		deleteNested(t.surrendered, ref.Key.DirectoryID, ref)
-		writes = append(writes, replica.NewDeletion(formatSurrenderedKey(ref)))
+		deleteNested(t.released, ref.Key.DirectoryID, ref)
+		writes = append(writes, replica.NewDeletion(formatReleasedKey(ref)))
 		for _, name := range release.GetKeepNames() {
 			writes = append(writes, t.markExplicit(Ref{namespace.Key{DirectoryID: ref.Key.DirectoryID, Name: name}, ref.Fence})...)
 		}

@@ -18,11 +18,11 @@ import (
 )
 
 const (
-	// setAsideDelay is how long a group must keep failing before it is split, or a record is set aside.
-	setAsideDelay = 10 * time.Second
-	// repairTimeout replaces setAsideDelay while nobody waits for damaged bytes that the absent partner may have intact.
+	// quarantineDelay is how long a group must keep failing before it is split, or a record is quarantined.
+	quarantineDelay = 10 * time.Second
+	// repairTimeout replaces quarantineDelay while nobody waits for damaged bytes that the absent partner may have intact.
 	repairTimeout = time.Hour
-	// maxReportedFailures bounds the result of ListSetAside.
+	// maxReportedFailures bounds the result of ListQuarantined.
 	maxReportedFailures = 100
 )
 
@@ -64,35 +64,35 @@ func (o *Outcomes) isolateFailure(group *oplog.Group, cause error) bool {
 		return true
 	}
 	upload, isDamaged := errors.AsType[*committer.UploadError](cause)
-	delay := setAsideDelay
+	delay := quarantineDelay
 	if isDamaged && !group.Transfer.IsAwaited.Load() && o.primaryTerm.State().Mode != replica.ModePaired {
 		delay = repairTimeout
 	}
 	// A hub of an earlier release refuses every request, heartbeats included.
-	if o.monitor.Now()-failure.startTime < delay || !o.hub.GetShard(group.Records[0].Key().DirectoryID).IsCatalogFresh() || !canSetAside(group) {
+	if o.monitor.Now()-failure.startTime < delay || !o.hub.GetShard(group.Records[0].Key().DirectoryID).IsCatalogFresh() || !canQuarantine(group) {
 		return false
 	}
 	if isDamaged {
-		o.setAside(group, []*oplog.Record{upload.Record}, cause)
+		o.quarantine(group, []*oplog.Record{upload.Record}, cause)
 		return true
 	}
 	sent := o.selectRecordsToSend(group).Records
 	if failure.maxCount = len(sent) / 2; len(group.SelectPrefix(failure.maxCount).Records) == len(sent) {
-		o.setAside(group, sent, cause)
+		o.quarantine(group, sent, cause)
 		failure.maxCount = len(group.Records)
 	}
 	return true
 }
 
-// canSetAside is false for a recovery copy, and for a directory, which the records beneath it need.
-func canSetAside(group *oplog.Group) bool {
+// canQuarantine is false for a recovery copy, and for a directory, which the records beneath it need.
+func canQuarantine(group *oplog.Group) bool {
 	return !slices.ContainsFunc(group.Records, func(record *oplog.Record) bool {
 		return record.Mutation.GetMode() == api.Mutation_RECOVERY || record.RemovedDirectoryID != "" || namespace.IsDirectory(record.Mutation.GetInode())
 	})
 }
 
-// setAside takes the names of failed out of group. As in a rejection, a file that was renamed to one keeps its former name.
-func (o *Outcomes) setAside(group *oplog.Group, failed []*oplog.Record, cause error) {
+// quarantine takes the names of failed out of group. As in a rejection, a file that was renamed to one keeps its former name.
+func (o *Outcomes) quarantine(group *oplog.Group, failed []*oplog.Record, cause error) {
 	isExtracted := map[namespace.Key]bool{}
 	for _, record := range failed {
 		isExtracted[record.Key()] = true
@@ -133,11 +133,11 @@ func (o *Outcomes) setAside(group *oplog.Group, failed []*oplog.Record, cause er
 	o.monitor.WorkDue().Broadcast()
 }
 
-// awaitRetry blocks for delay after a persistent error of group. From setAsideDelay on, other groups start meanwhile.
+// awaitRetry blocks for delay after a persistent error of group. From quarantineDelay on, other groups start meanwhile.
 func (o *Outcomes) awaitRetry(group *oplog.Group, delay time.Duration) {
 	failure, wasAwaited := o.commitFailures[group], group.Transfer.IsAwaited.Load()
-	if canSetAside(group) && o.monitor.Now()-failure.startTime < setAsideDelay {
-		o.monitor.Sleep(min(delay, setAsideDelay/4))
+	if canQuarantine(group) && o.monitor.Now()-failure.startTime < quarantineDelay {
+		o.monitor.Sleep(min(delay, quarantineDelay/4))
 		return
 	}
 	defer o.dispatcher.Pause(group)()
@@ -149,15 +149,15 @@ func (o *Outcomes) awaitRetry(group *oplog.Group, delay time.Duration) {
 
 // listFailingGroups returns the groups that only a repair or an administrator can take out of the log, oldest first.
 func (o *Outcomes) listFailingGroups() []*oplog.Group {
-	groups := slices.DeleteFunc(slices.Collect(maps.Keys(o.commitFailures)), canSetAside)
+	groups := slices.DeleteFunc(slices.Collect(maps.Keys(o.commitFailures)), canQuarantine)
 	slices.SortFunc(groups, func(a, b *oplog.Group) int {
 		return int(a.Records[0].Mutation.GetSequence()) - int(b.Records[0].Mutation.GetSequence())
 	})
 	return groups
 }
 
-// ListSetAside returns the oldest of the changes that cannot be committed. They count as uncommitted.
-func (o *Outcomes) ListSetAside() (saves []filesystem.SetAsideSave) {
+// ListQuarantined returns the oldest of the changes that cannot be committed. They count as uncommitted.
+func (o *Outcomes) ListQuarantined() (saves []filesystem.QuarantinedSave) {
 	o.monitor.Lock()
 	defer o.monitor.Unlock()
 	groups := o.listFailingGroups()
@@ -167,15 +167,15 @@ func (o *Outcomes) ListSetAside() (saves []filesystem.SetAsideSave) {
 		if directory := o.nodes.GetDirectoryByID(record.Key().DirectoryID); directory != nil {
 			name = directory.JoinPath(name)
 		}
-		saves = append(saves, filesystem.SetAsideSave{
+		saves = append(saves, filesystem.QuarantinedSave{
 			Path: name, SaveTime: time.Unix(0, record.Mutation.GetSaveTime()), Cause: o.commitFailures[group].cause.Error(),
 		})
 	}
 	return saves
 }
 
-// DiscardSetAside deletes the saves that are set aside, unless one more attempt succeeds.
-func (o *Outcomes) DiscardSetAside() {
+// DiscardQuarantined deletes the saves that are quarantined, unless one more attempt succeeds.
+func (o *Outcomes) DiscardQuarantined() {
 	o.monitor.Lock()
 	defer o.monitor.Unlock()
 	for _, group := range o.listFailingGroups() {
