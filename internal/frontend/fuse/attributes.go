@@ -10,6 +10,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/frontend/fuse/smbd"
 )
 
 func convertKind(kind api.Kind) uint32 {
@@ -175,5 +176,8 @@ func (a *adapter) changeAttributes(origin request, change func(filesystem.Caller
 		return err
 	}
 	defer releaseMachine()
+	if origin.isSamba {
+		defer smbd.LimitChangeWait(origin.threadID, &origin.caller)()
+	}
 	return a.restarts.changeAttributes(origin, change)
 }

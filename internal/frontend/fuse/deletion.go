@@ -69,7 +69,7 @@ func (d *deletionReserver) prepareSambaDirectoryRemoval(cancel <-chan struct{}, 
 
 // reserveForDeletion fails only if another office or an outage would make the deletion fail.
 func (d *deletionReserver) reserveForDeletion(origin request, file filesystem.Attributes) gofuse.Status {
-	defer smbd.LimitRemovalWait(origin.threadID, &origin.caller)()
+	defer smbd.LimitChangeWait(origin.threadID, &origin.caller)()
 	err := d.announceDeletion(origin.caller, file)
 	if _, isBusy := errors.AsType[*filesystem.BusyError](err); isBusy || errors.Is(err, filesystem.ErrCutOff) || errors.Is(err, filesystem.ErrPending) {
 		return d.errnos.convertError(origin, err)

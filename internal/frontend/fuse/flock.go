@@ -239,16 +239,11 @@ func (m *flockManager) releaseNameLease(lock *fileLock) {
 
 // hasNewerVersion reports whether the office knows that another has changed the file of origin.node in place.
 func (m *flockManager) hasNewerVersion(origin request) bool {
-	opened, err := m.fileSystem.GetAttributes(origin.node)
-	if err != nil {
-		return false
-	}
-	latest, err := m.fileSystem.Lookup(origin.caller, opened.Parent, opened.Inode.GetName())
-	if err != nil {
-		return false
-	}
-	defer m.fileSystem.Forget(latest.Node, 1)
-	return latest.Node != opened.Node && latest.Inode.GetFileId() == opened.Inode.GetFileId() && latest.Inode.GetContentId() != opened.Inode.GetContentId()
+	hasOtherContents := false
+	visitNewerVersion(m.fileSystem, origin, func(opened, latest filesystem.Attributes) {
+		hasOtherContents = latest.Inode.GetContentId() != opened.Inode.GetContentId()
+	})
+	return hasOtherContents
 }
 
 func (m *flockManager) markOutdated(lock *fileLock, node filesystem.NodeID) {

@@ -60,6 +60,22 @@ func (a *adapter) Lookup(cancel <-chan struct{}, header *gofuse.InHeader, name s
 	return a.replyWithEntry(origin, name, attributes, err, out)
 }
 
+// visitNewerVersion calls visit if the name of origin.node leads to another node of the same file.
+func visitNewerVersion(fileSystem filesystem.FileSystem, origin request, visit func(opened, latest filesystem.Attributes)) {
+	opened, err := fileSystem.GetAttributes(origin.node)
+	if err != nil {
+		return
+	}
+	latest, err := fileSystem.Lookup(origin.caller, opened.Parent, opened.Inode.GetName())
+	if err != nil {
+		return
+	}
+	defer fileSystem.Forget(latest.Node, 1)
+	if latest.Node != opened.Node && latest.Inode.GetFileId() == opened.Inode.GetFileId() {
+		visit(opened, latest)
+	}
+}
+
 func (a *adapter) Forget(node, referenceCount uint64) {
 	a.fileSystem.Forget(filesystem.NodeID(node), referenceCount)
 }

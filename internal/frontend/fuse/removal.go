@@ -126,7 +126,7 @@ func (r *removal) apply(change func(filesystem.Caller) error) gofuse.Status {
 	}
 	err := r.restarts.changeNames(r.origin, func(origin request) error {
 		if origin.isSamba {
-			defer smbd.LimitRemovalWait(origin.threadID, &origin.caller)()
+			defer smbd.LimitChangeWait(origin.threadID, &origin.caller)()
 		}
 		return change(origin.caller)
 	})

@@ -3,15 +3,19 @@ package fuse
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
+	"leasefs/api"
 	"leasefs/internal/core/access"
 	"leasefs/internal/core/access/ntacl"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/frontend/fuse/smbd"
 )
 
@@ -122,10 +126,8 @@ func (a *adapter) readXattr(origin request, name string) ([]byte, error) {
 		a.recordSambaCheck(origin, attributes)
 		return a.rights.restrictDeletion(attributes), nil
 	}
-	for _, xattr := range attributes.Inode.GetXattrs() {
-		if xattr.GetName() == name {
-			return xattr.GetValue(), nil
-		}
+	if xattr := findXattr(attributes.Inode, name); xattr != nil {
+		return xattr.GetValue(), nil
 	}
 	return nil, filesystem.ErrNoXattr
 }
@@ -167,14 +169,47 @@ func (a *adapter) SetXAttr(cancel <-chan struct{}, in *gofuse.SetXAttrIn, name s
 		mode = filesystem.XattrReplace
 	}
 	origin := a.requests.parseChangeRequest(cancel, &in.InHeader)
-	// The request's buffer is reused after the reply.
-	err := a.changeAttributes(origin, func(caller filesystem.Caller) error {
-		return a.fileSystem.SetXattr(caller, origin.node, name, append([]byte(nil), value...), mode)
-	})
+	set := func(origin request) error {
+		return a.changeAttributes(origin, func(caller filesystem.Caller) error {
+			return a.fileSystem.SetXattr(caller, origin.node, name, slices.Clone(value), mode) // the request's buffer is reused after the reply
+		})
+	}
+	err := set(origin)
+	if errors.Is(err, filesystem.ErrStale) && origin.isSamba && !namespace.IsStreamName(name) {
+		err = a.changeNewerVersion(origin, name, set)
+	}
 	if errors.Is(err, filesystem.ErrTooLarge) {
 		return gofuse.Status(unix.ENOSPC)
 	}
-	return a.errnos.convertNodeError(origin, err)
+	status := a.errnos.convertNodeError(origin, err)
+	if status == gofuse.EAGAIN { // setxattr(2) would return EOPNOTSUPP for it
+		return a.errnos.convertError(origin, &filesystem.BusyError{})
+	}
+	return status
+}
+
+// changeNewerVersion follows a change of the extended attribute name through a handle that another office's save has outdated.
+// Samba does not repeat it. Its checks hold for the newer version, unless that has other permissions or another value of name.
+func (a *adapter) changeNewerVersion(origin request, name string, change func(request) error) error {
+	err := filesystem.ErrStale
+	visitNewerVersion(a.fileSystem, origin, func(opened, latest filesystem.Attributes) {
+		if origin.caller.IsChecked(opened.Revision) && access.HaveEqualPermissions(opened.Inode, latest.Inode) &&
+			proto.Equal(findXattr(opened.Inode, name), findXattr(latest.Inode, name)) {
+			origin.node, origin.caller.IsChecked = latest.Node, func(revision filesystem.Revision) bool { return revision == latest.Revision }
+			err = change(origin)
+		}
+	})
+	return err
+}
+
+// findXattr returns nil if inode has no such attribute.
+func findXattr(inode *api.Inode, name string) *api.Xattr {
+	for _, xattr := range inode.GetXattrs() {
+		if xattr.GetName() == name {
+			return xattr
+		}
+	}
+	return nil
 }
 
 func (a *adapter) RemoveXAttr(cancel <-chan struct{}, header *gofuse.InHeader, name string) gofuse.Status {

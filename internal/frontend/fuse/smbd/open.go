@@ -14,8 +14,8 @@ import (
 const (
 	// ChangeWait applies to renames, deletions and attribute changes, which Samba does not retry.
 	ChangeWait = 2 * time.Second
-	// idleRemovalWait replaces it for a rename or a deletion while the connection has no other work. smbclient times out after 20 s.
-	idleRemovalWait = 15 * time.Second
+	// idleChangeWait replaces it while the connection has no other work. smbclient times out after 20 s.
+	idleChangeWait = 15 * time.Second
 	// idleWait applies while the connection has no other work. Samba retries a pending open only once a second,
 	// and no message makes it retry sooner.
 	idleWait = 5 * time.Second
@@ -50,12 +50,12 @@ func (o *Observer) LimitOpenWait(processID uint32, target OpenTarget, caller *fi
 	return probe.close
 }
 
-// LimitRemovalWait lets a rename or a deletion by caller block beyond ChangeWait until its process has other work.
+// LimitChangeWait lets a change by caller block beyond ChangeWait until its process has other work.
 // Call finish after the change.
-func LimitRemovalWait(processID uint32, caller *filesystem.Caller) (finish func()) {
+func LimitChangeWait(processID uint32, caller *filesystem.Caller) (finish func()) {
 	deadline := time.Now().Add(ChangeWait)
 	probe := &eventLoopProbe{processID: processID, blindDeadline: deadline}
-	caller.MaxWait, caller.HasOtherWork = idleRemovalWait, func() bool { return time.Now().After(deadline) && probe.hasEvents() }
+	caller.MaxWait, caller.HasOtherWork = idleChangeWait, func() bool { return time.Now().After(deadline) && probe.hasEvents() }
 	return probe.close
 }
 
