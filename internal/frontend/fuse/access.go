@@ -34,7 +34,6 @@ type accessGuard struct {
 func newAccessGuard(a *adapter, config Config) *accessGuard {
 	checker := &accessChecker{
 		fileSystem: a.fileSystem, requests: a.requests, errnos: a.errnos, rights: a.rights, ownerUID: uint32(os.Geteuid()), admitsUser: config.AdmitsUser,
-		widenedModes: newWidenedModeTable(),
 	}
 	return &accessGuard{
 		RawFileSystem: a, adapter: a, fileSystem: a.fileSystem, samba: config.Samba, smbd: a.smbd,
@@ -52,14 +51,6 @@ func (g *accessGuard) Lookup(cancel <-chan struct{}, header *gofuse.InHeader, na
 		return status
 	}
 	return g.adapter.Lookup(cancel, header, name, out)
-}
-
-func (g *accessGuard) GetAttr(cancel <-chan struct{}, in *gofuse.GetAttrIn, out *gofuse.AttrOut) gofuse.Status {
-	status := g.adapter.GetAttr(cancel, in, out)
-	if status.Ok() && restrictsWriters(out.Mode) && g.checker.isSambaUser(&in.InHeader) {
-		g.checker.widenedModes.widenForDeletion(&in.InHeader, out)
-	}
-	return status
 }
 
 func (g *accessGuard) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {

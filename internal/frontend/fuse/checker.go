@@ -21,8 +21,6 @@ type accessChecker struct {
 	rights     *sambaRights
 	ownerUID   uint32
 	admitsUser func(uid uint32) bool // nil admits all
-
-	widenedModes widenedModeTable
 }
 
 func (c *accessChecker) isExempt(header *gofuse.InHeader) bool {
@@ -45,12 +43,6 @@ func identifyUser(header *gofuse.InHeader, inodes ...*api.Inode) access.User {
 
 // checkRights with no rights checks only that the user is admitted to the mount.
 func (c *accessChecker) checkRights(header *gofuse.InHeader, node uint64, rights ntacl.Rights) gofuse.Status {
-	if rights&(ntacl.WriteData|ntacl.AppendData) != 0 && header.Uid != c.ownerUID && c.widenedModes.needsRecheck(filesystem.NodeID(node)) {
-		// The owner of a directory may change its attributes without the right to write, and can give itself that right.
-		if directory, err := c.fileSystem.GetAttributes(filesystem.NodeID(node)); err == nil && directory.Inode.GetUid() != header.Uid && !isWritableByMode(header, directory.Inode) {
-			return gofuse.EACCES
-		}
-	}
 	switch isAdmitted := c.admitsUser == nil || c.admitsUser(header.Uid); {
 	case isAdmitted && rights == 0, c.isExempt(header):
 		return gofuse.OK

@@ -39,8 +39,12 @@ func (d *deletionReserver) prepareSambaRemoval(cancel <-chan struct{}, header *g
 	if err != nil || !d.rights.allowsSambaRemoval(header, directory.Inode, file.Inode, true) {
 		return gofuse.OK // Samba refuses the open
 	}
-	if access.HasACL(file.Inode) && !isRemovableByMode(header, directory.Inode, file.Inode) { // restrictDeletion covers the other files
-		return gofuse.EACCES
+	// Samba does not repeat the deletion as root if another handle closes last. restrictDeletion covers the files without an ACL.
+	if access.HasACL(file.Inode) {
+		user := access.User{UID: header.Uid, GID: header.Gid, Groups: procinfo.ReadGroups(header.Pid)}
+		if !access.Allows(omitACL(directory.Inode), user, access.Write) || isProtectedByStickyBit(directory.Inode, file.Inode, user.UID) {
+			return gofuse.EACCES
+		}
 	}
 	return d.reserveForDeletion(origin, file)
 }

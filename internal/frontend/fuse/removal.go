@@ -72,7 +72,7 @@ func (r *removal) checkName(parent filesystem.NodeID, name string, isSource bool
 	}
 	r.checked = append(r.checked, removed)
 	r.needsExpiry = r.needsExpiry || removed.Inode.GetName() != name // the kernel may also have it under the stored spelling
-	if !r.authorizeBypassedMode(parent, removed.Inode) {
+	if r.origin.isSamba && r.header.Uid == r.checker.ownerUID && !r.authorizeSambaRetry(parent, removed.Inode) {
 		return gofuse.EACCES
 	}
 	if r.isRename && isSource {
@@ -103,22 +103,16 @@ func (r *removal) checkName(parent filesystem.NodeID, name string, isSource bool
 	return gofuse.OK
 }
 
-// authorizeBypassedMode is true if the kernel has checked the request by the mode of parent. It has not for a widened mode, nor
-// when Samba repeats a refused deletion as root. An SMB user's deletion then takes effect, as that user's, if an ACL allows it.
-func (r *removal) authorizeBypassedMode(parent filesystem.NodeID, removed *api.Inode) bool {
-	isRoot := r.header.Uid == r.checker.ownerUID
-	if isRoot && !r.origin.isSamba || !isRoot && !r.checker.widenedModes.needsRecheck(parent) {
-		return true
-	}
+// authorizeSambaRetry precedes a request that Samba makes as root. Samba repeats in this way a deletion that the mode of parent
+// has denied, because a refusal at the close would not reach the program. It takes effect, as the user's, only if an ACL allows it.
+func (r *removal) authorizeSambaRetry(parent filesystem.NodeID, removed *api.Inode) bool {
 	directory, err := r.fileSystem.GetAttributes(parent)
-	if err == nil && !isRoot && isRemovableByMode(r.header, directory.Inode, removed) {
-		return true
-	}
-	if err != nil || r.isRename || !r.origin.isSamba {
+	uid := r.smbd.FindAuthor(r.origin.threadID, 0)
+	if err != nil || r.isRename || uid == 0 {
 		return false
 	}
-	r.origin.caller.UID = r.smbd.FindAuthor(r.origin.threadID, r.header.Uid)
-	return r.origin.caller.UID != 0 && r.rights.overridesMode(r.origin.caller.UID, directory.Inode, removed)
+	r.origin.caller.UID = uid
+	return r.rights.overridesMode(uid, directory.Inode, removed)
 }
 
 func isProtectedByStickyBit(directory, file *api.Inode, uid uint32) bool {
