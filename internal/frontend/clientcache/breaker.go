@@ -34,14 +34,15 @@ const (
 
 // Breaker serves one mount. It is safe for concurrent use.
 type Breaker struct {
-	server           Server
-	control          filesystem.CacheControl
-	logger           *slog.Logger
-	errorLog         rate.Sometimes
-	connections      *lru.Cache[filesystem.ClientID, *connection]
-	deletingHandles  *lru.Cache[handleKey, struct{}] // have FILE_DELETE_ON_CLOSE
-	sweepDue         chan struct{}
-	hasRenamedLeases atomic.Bool
+	server            Server
+	control           filesystem.CacheControl
+	logger            *slog.Logger
+	errorLog          rate.Sometimes
+	connections       *lru.Cache[filesystem.ClientID, *connection]
+	deletingHandles   *lru.Cache[handleKey, struct{}]         // have FILE_DELETE_ON_CLOSE
+	directoryDeleters *lru.Cache[uint64, filesystem.ClientID] // by inode number; have asked for its deletion through their only handle
+	sweepDue          chan struct{}
+	hasRenamedLeases  atomic.Bool
 
 	mutex         sync.Mutex // guards the fields below; never held during a call of server or control
 	filesByInode  fileIndex[uint64]
@@ -76,6 +77,7 @@ func NewBreaker(server Server, control filesystem.CacheControl, logger *slog.Log
 	breaker.sizeReports, _ = simplelru.NewLRU[clientInode, sizeReports](maxSizeReports, nil) // likewise
 	breaker.sentBreaks, _ = simplelru.NewLRU[handleKey, sentBreak](maxSentBreaks, nil)       // likewise
 	breaker.deletingHandles, _ = lru.New[handleKey, struct{}](maxDeletingHandles)            // likewise
+	breaker.directoryDeleters, _ = lru.New[uint64, filesystem.ClientID](maxDeletingHandles)  // likewise
 	control.SetClientCaches(breaker)
 	return breaker
 }

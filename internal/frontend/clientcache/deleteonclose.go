@@ -34,8 +34,11 @@ func (b *Breaker) RecordDirectoryReply(client filesystem.ClientID, threadID uint
 	}
 }
 
-// RecordDirectoryListing precedes a listing for which MayRequestDeletion is true.
-func (b *Breaker) RecordDirectoryListing(client filesystem.ClientID, threadID uint32, inode uint64) {
+// RecordDirectoryListing precedes a listing for which MayRequestDeletion is true. The process has handleCount handles on inode.
+func (b *Breaker) RecordDirectoryListing(client filesystem.ClientID, threadID uint32, inode uint64, handleCount int) {
+	if b.directoryDeleters.Remove(inode); handleCount == 1 {
+		b.directoryDeleters.Add(inode, client)
+	}
 	if handle, isNew := b.takeNewHandle(client, threadID, inode); isNew {
 		b.deletingHandles.Add(handle, struct{}{})
 	}
@@ -47,5 +50,19 @@ func (b *Breaker) hasDeleteOnClose(inode uint64, processIDs []uint64) bool {
 	b.logError(err)
 	return slices.ContainsFunc(grants, func(grant Grant) bool {
 		return slices.Contains(processIDs, grant.ProcessID) && b.deletingHandles.Contains(handleKey{inode, grant.ProcessID, grant.OpenID})
+	})
+}
+
+// MayCloseDeletingHandle is called while the process of client deletes inode as uid, in the close of its last handle.
+// It reports whether that can be the handle which has asked for the deletion.
+func (b *Breaker) MayCloseDeletingHandle(client filesystem.ClientID, threadID, uid uint32, inode uint64) bool {
+	closer := b.getConnection(Open{Client: client, ThreadID: threadID})
+	grants, err := b.server.ListGrants(inode)
+	if b.logError(err); len(grants) == 0 { // Samba 4.17 drops the record of a directory before it deletes it
+		deleter, _ := b.directoryDeleters.Peek(inode)
+		return deleter == client
+	}
+	return slices.ContainsFunc(grants, func(grant Grant) bool {
+		return grant.ProcessID == closer.processID && grant.UID == uid && grant.MayDelete
 	})
 }

@@ -37,6 +37,8 @@ type Grant struct {
 	Inode     uint64
 	ProcessID uint64 // of the connection, in Samba's PID namespace
 	OpenID    uint64 // identifies the handle in that process
+	UID       uint32
+	MayDelete bool
 	IsLease   bool   // false for an oplock, and for a handle that asked for neither
 	LeaseKey  string // in Samba's table of leases
 	State     State  // what the client may still be using

@@ -28,21 +28,20 @@ type accessGuard struct {
 	rights     *sambaRights
 	checker    *accessChecker
 	remover    *nameRemover
-	deletions  *deletionReserver
+	deletions  *deletionTracker
 }
 
 func newAccessGuard(a *adapter, config Config) *accessGuard {
 	checker := &accessChecker{
 		fileSystem: a.fileSystem, requests: a.requests, errnos: a.errnos, rights: a.rights, ownerUID: uint32(os.Geteuid()), admitsUser: config.AdmitsUser,
 	}
+	remover := &nameRemover{
+		fileSystem: a.fileSystem, connection: a.connection, requests: a.requests, errnos: a.errnos, restarts: a.restarts,
+		files: a.files, checker: checker, rights: a.rights, smbd: a.smbd, breaker: a.breaker,
+	}
 	return &accessGuard{
-		RawFileSystem: a, adapter: a, fileSystem: a.fileSystem, samba: config.Samba, smbd: a.smbd,
-		requests: a.requests, errnos: a.errnos, files: a.files, rights: a.rights, checker: checker,
-		remover: &nameRemover{
-			fileSystem: a.fileSystem, connection: a.connection, requests: a.requests, errnos: a.errnos, restarts: a.restarts,
-			files: a.files, checker: checker, rights: a.rights, smbd: a.smbd, breaker: a.breaker,
-		},
-		deletions: &deletionReserver{fileSystem: a.fileSystem, requests: a.requests, errnos: a.errnos, rights: a.rights, smbd: a.smbd, breaker: a.breaker},
+		RawFileSystem: a, adapter: a, fileSystem: a.fileSystem, samba: config.Samba, smbd: a.smbd, requests: a.requests,
+		errnos: a.errnos, files: a.files, rights: a.rights, checker: checker, remover: remover, deletions: newDeletionTracker(remover),
 	}
 }
 
@@ -51,6 +50,14 @@ func (g *accessGuard) Lookup(cancel <-chan struct{}, header *gofuse.InHeader, na
 		return status
 	}
 	return g.adapter.Lookup(cancel, header, name, out)
+}
+
+func (g *accessGuard) GetAttr(cancel <-chan struct{}, in *gofuse.GetAttrIn, out *gofuse.AttrOut) gofuse.Status {
+	status := g.adapter.GetAttr(cancel, in, out)
+	if status.Ok() && out.IsDir() && g.checker.isSambaUser(&in.InHeader) {
+		return g.deletions.finishSambaDeletion(cancel, &in.InHeader, out)
+	}
+	return status
 }
 
 func (g *accessGuard) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.OpenOut) gofuse.Status {

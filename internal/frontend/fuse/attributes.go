@@ -63,7 +63,7 @@ func (a *adapter) GetAttr(cancel <-chan struct{}, in *gofuse.GetAttrIn, out *gof
 		return a.errnos.convertError(a.requests.parseRequest(cancel, &in.InHeader), err)
 	}
 	out.Attr = a.convertAttributes(attributes)
-	out.SetTimeout(a.selectAttributeTimeout(attributes.Node))
+	out.SetTimeout(a.selectAttributeTimeout(attributes))
 	return gofuse.OK
 }
 
@@ -72,7 +72,7 @@ func (a *adapter) Statx(cancel <-chan struct{}, in *gofuse.StatxIn, out *gofuse.
 	if err != nil {
 		return a.errnos.convertError(a.requests.parseRequest(cancel, &in.InHeader), err)
 	}
-	out.SetTimeout(a.selectAttributeTimeout(attributes.Node))
+	out.SetTimeout(a.selectAttributeTimeout(attributes))
 	basic, inode := a.convertAttributes(attributes), attributes.Inode
 	out.Statx = gofuse.Statx{
 		Mask: unix.STATX_BASIC_STATS | unix.STATX_BTIME, Ino: basic.Ino, Size: basic.Size, Blocks: basic.Blocks,
@@ -113,7 +113,7 @@ func (a *adapter) SetAttr(cancel <-chan struct{}, in *gofuse.SetAttrIn, out *gof
 		a.smbd.RecordEmptying(origin.threadID, origin.node, in.Fh)
 	}
 	out.Attr = a.convertAttributes(attributes)
-	out.SetTimeout(a.selectAttributeTimeout(attributes.Node))
+	out.SetTimeout(a.selectAttributeTimeout(attributes))
 	return gofuse.OK
 }
 
@@ -161,9 +161,10 @@ func isRevised(attributes filesystem.Attributes) bool {
 	return uint64(attributes.Revision) > uint64(attributes.Node)
 }
 
-// selectAttributeTimeout keeps other replies from refreshing a node whose GETATTR a restart or an outdated flock needs.
-func (a *adapter) selectAttributeTimeout(node filesystem.NodeID) time.Duration {
-	if a.restarts.mayHaveDryRun(node) || a.flocks.mayHaveOutdatedFile(node) {
+// selectAttributeTimeout keeps other replies from refreshing a node whose GETATTR a restart, an outdated flock or
+// finishSambaDeletion needs. The kernel refuses a deletion by a cached sticky bit without a refresh.
+func (a *adapter) selectAttributeTimeout(file filesystem.Attributes) time.Duration {
+	if a.restarts.mayHaveDryRun(file.Node) || a.flocks.mayHaveOutdatedFile(file.Node) || a.breaker != nil && file.Inode.GetMode()&unix.S_ISVTX != 0 {
 		return 0
 	}
 	return filesystem.CacheLifetime

@@ -25,7 +25,7 @@ func (a *adapter) replyWithEntry(origin request, name string, attributes filesys
 func (a *adapter) fillEntry(attributes filesystem.Attributes, name string, out *gofuse.EntryOut) {
 	a.restarts.dropFormerEntry(attributes)
 	out.NodeId, out.Attr = uint64(attributes.Node), a.convertAttributes(attributes)
-	out.SetAttrTimeout(a.selectAttributeTimeout(attributes.Node))
+	out.SetAttrTimeout(a.selectAttributeTimeout(attributes))
 	if name == attributes.Inode.GetName() && !attributes.IsUncacheable && !a.breaker.NeedsLookups(attributes.Parent, name, out.Ino) {
 		out.SetEntryTimeout(filesystem.CacheLifetime)
 	}

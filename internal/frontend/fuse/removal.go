@@ -15,6 +15,7 @@ import (
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/frontend/clientcache"
 	"leasefs/internal/frontend/fuse/device"
+	"leasefs/internal/frontend/fuse/procinfo"
 	"leasefs/internal/frontend/fuse/smbd"
 )
 
@@ -117,6 +118,12 @@ func (r *removal) authorizeSambaRetry(parent filesystem.NodeID, removed *api.Ino
 
 func isProtectedByStickyBit(directory, file *api.Inode, uid uint32) bool {
 	return directory.GetMode()&unix.S_ISVTX != 0 && uid != directory.GetUid() && uid != file.GetUid()
+}
+
+// isRemovableByMode is the kernel's check of the deletion of file from directory.
+func isRemovableByMode(header *gofuse.InHeader, directory, file *api.Inode) bool {
+	user := access.User{UID: header.Uid, GID: header.Gid, Groups: procinfo.ReadGroups(header.Pid)}
+	return access.Allows(omitACL(directory), user, access.Write) && !isProtectedByStickyBit(directory, file, user.UID)
 }
 
 // apply runs change on the checked files.

@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
-
-	"leasefs/internal/core/access/ntacl"
 )
 
 // dataDeleteTokenCount is the offset of the number of pending deletions in a share_mode_data.
@@ -36,7 +34,7 @@ func listDeletingProcesses(value []byte) (processIDs []uint64, isPending bool, e
 	isPending = len(data) >= dataDeleteTokenCount+4 && binary.LittleEndian.Uint32(data[dataDeleteTokenCount:]) > 0
 	entries, err := decodeShareEntries(value)
 	for _, entry := range entries {
-		if isPending || entry.rights&ntacl.Delete != 0 {
+		if isPending || entry.MayDelete {
 			processIDs = append(processIDs, entry.ProcessID)
 		}
 	}

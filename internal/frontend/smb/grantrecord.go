@@ -30,6 +30,7 @@ const (
 	entryLeaseKey   = 56
 	entryAccessMask = 72
 	entryOpenID     = 100
+	entryUID        = 108
 	entryBytes      = 132
 	guidBytes       = 16
 )
@@ -52,12 +53,6 @@ const (
 // queryRights are FILE_READ_ATTRIBUTES, READ_CONTROL and SYNCHRONIZE.
 const queryRights ntacl.Rights = 0x80 | 0x20000 | 0x100000
 
-// shareEntry is a grant without its inode number, and for a lease without its states.
-type shareEntry struct {
-	clientcache.Grant
-	rights ntacl.Rights
-}
-
 // splitLockingHeaders splits a value of locking.tdb. A record that is being created or deleted ends after a header.
 func splitLockingHeaders(value []byte) (headers [][]byte, entries []byte, err error) {
 	for index, header := range lockingHeaders {
@@ -76,8 +71,8 @@ func splitLockingHeaders(value []byte) (headers [][]byte, entries []byte, err er
 	return headers, value, nil
 }
 
-// decodeShareEntries decodes a value of locking.tdb.
-func decodeShareEntries(value []byte) ([]shareEntry, error) {
+// decodeShareEntries decodes a value of locking.tdb. Its grants lack the inode number, and the states of a lease.
+func decodeShareEntries(value []byte) ([]clientcache.Grant, error) {
 	_, value, err := splitLockingHeaders(value)
 	if err != nil {
 		return nil, err
@@ -85,11 +80,12 @@ func decodeShareEntries(value []byte) ([]shareEntry, error) {
 	if len(value)%entryBytes != 0 {
 		return nil, fmt.Errorf("the entries of a record of locking.tdb have %d bytes, which is no multiple of %d", len(value), entryBytes)
 	}
-	var entries []shareEntry
+	var entries []clientcache.Grant
 	for data := range slices.Chunk(value, entryBytes) {
-		var entry shareEntry
+		var entry clientcache.Grant
 		entry.ProcessID, entry.OpenID = binary.LittleEndian.Uint64(data[entryProcessID:]), binary.LittleEndian.Uint64(data[entryOpenID:])
-		entry.rights = binary.LittleEndian.Uint32(data[entryAccessMask:])
+		rights := binary.LittleEndian.Uint32(data[entryAccessMask:])
+		entry.UID, entry.MayDelete = binary.LittleEndian.Uint32(data[entryUID:]), rights&ntacl.Delete != 0
 		switch oplockType := binary.LittleEndian.Uint16(data[entryOplockType:]); {
 		case oplockType&oplockLease != 0:
 			entry.IsLease, entry.LeaseKey = true, string(slices.Concat(data[entryClientGUID:][:guidBytes], data[entryLeaseKey:][:guidBytes]))
@@ -102,7 +98,7 @@ func decodeShareEntries(value []byte) ([]shareEntry, error) {
 			entry.State = clientcache.Read
 		}
 		entry.TargetState = entry.State
-		entry.IsQueryOnly = entry.rights&^queryRights == 0 && !entry.IsLease && entry.State == 0
+		entry.IsQueryOnly = rights&^queryRights == 0 && !entry.IsLease && entry.State == 0
 		entries = append(entries, entry)
 	}
 	return entries, nil

@@ -95,7 +95,7 @@ func (s *Server) ListGrants(inode uint64) ([]clientcache.Grant, error) {
 				return nil, err
 			}
 		}
-		grants[index] = entry.Grant
+		grants[index] = entry
 	}
 	return grants, nil
 }
@@ -114,7 +114,7 @@ func (s *Server) ListOpenInodes() (inodes []uint64, err error) {
 		}
 		table.device.Store(file.Device)
 		// ListGrants reports a malformed record.
-		if entries, err := decodeShareEntries(record.Value); err != nil || slices.ContainsFunc(entries, func(entry shareEntry) bool { return entry.IsLease || entry.State != 0 }) {
+		if entries, err := decodeShareEntries(record.Value); err != nil || slices.ContainsFunc(entries, func(entry clientcache.Grant) bool { return entry.IsLease || entry.State != 0 }) {
 			inodes = append(inodes, file.Inode)
 		}
 	}
