@@ -105,18 +105,22 @@ func TestAttributeChangeOutlivesUnsavedWrites(t *testing.T) {
 						caller := f.leeds.as(uid)
 						caller.changeAttributes("plan.dwg", 0, filesystem.Change{Mode: new(uint32(0o600))})
 						require.NoError(t, caller.fs.SetXattr(caller.caller, caller.stat("plan.dwg").Node, "user.note", []byte("x"), 0))
-						requireChanged := func() {
+						requireChanged := func(expectedText string) {
 							inode := f.perth.as(1).stat("plan.dwg").Inode
 							require.Equal(t, uint32(0o600), inode.GetMode())
 							require.Len(t, inode.GetXattrs(), 1)
-							require.Equal(t, "base", f.perth.as(1).read("plan.dwg"))
+							require.Equal(t, expectedText, f.perth.as(1).read("plan.dwg"))
 						}
 						f.world.Sleep(2 * time.Second)
-						requireChanged()
+						requireChanged("base")
 						author.writeHandle(handle, "ne")
 						interrupt(author, handle)
 						f.waitUntilConverged()
-						requireChanged()
+						if name == "failover" && state == "flushed" {
+							requireChanged("nase") // the writer's own close has saved its change in place
+						} else {
+							requireChanged("base")
+						}
 					})
 				})
 			}
@@ -177,6 +181,33 @@ func TestFailoverMakesACopyOfAFlushWhoseSaveContinued(t *testing.T) {
 				continueSave(author, handle)
 				f.leeds.restart()
 				f.requireTree(map[string]string{"plan.dwg": "base", leedsCopy: "ne"})
+			})
+		})
+	}
+}
+
+func TestFailoverKeepsOnlyTheOpenersCloseOfAChangeInPlace(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isEmptied, isInherited bool
+		expectedTree           map[string]string
+	}{
+		"in place":  {false, false, map[string]string{"plan.dwg": "nese"}},
+		"emptied":   {true, false, map[string]string{"plan.dwg": "base", leedsCopy: "ne"}},
+		"inherited": {false, true, map[string]string{"plan.dwg": "base", leedsCopy: "nese"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFailedSave(t, func(f *testCluster, author user) {
+				handle := author.openWithFlags("plan.dwg", filesystem.OpenFlags{Write: true, Truncate: test.isEmptied})
+				author.writeHandle(handle, "ne")
+				if test.isInherited {
+					require.NoError(t, author.fs.FlushInherited(handle, func() bool { return false }))
+				} else {
+					require.NoError(t, author.fs.Flush(handle))
+				}
+				require.NoError(t, author.tryWriteAt(handle, "xt", 2))
+				f.leeds.restart()
+				f.requireTree(test.expectedTree)
 			})
 		})
 	}

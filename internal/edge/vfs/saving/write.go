@@ -133,7 +133,9 @@ func (s *Saver) beginChange(writer *opens.Handle, offset int64) (markerPosition 
 	}
 	s.flushes.NoteWriteAfterEmptying(writer)
 	s.flushes.NoteAppend(writer, offset)
-	if slices.Contains(working.FlushedWriters(), writer) {
+	// The opener's own close of a duplicate saves a change in place. A shell makes such closes while it fills an empty file.
+	if slices.Contains(working.FlushedWriters(), writer) &&
+		(getHandleProgress(writer).hasInheritedSave || working.IsRewritten() || !s.flushes.HasVersionToProtect(written)) {
 		s.flushes.MarkFlushUnfinished(written)
 	}
 	return s.markers.StoreWriteMarkerAt(writer, offset)
