@@ -14,8 +14,34 @@ Without an ACL on the name or its directory, the mode still decides.
 
 **Cost.** `chmod 555` of a directory no longer keeps SMB users from deleting a subdirectory whose ACL allows it. The sticky bit does not either.
 
-**Open.** If another handle is the last to close, the deletion has no effect and no error (`smb_deletion_with_open_reader_has_no_effect`, with 4.17 and 4.22). That is so even if both users may delete the name,
-so the inferred cause is that Samba repeats the deletion only for the handle that has requested it. For a file with an ACL that was a regression, so the refusal at its open, which had been deleted, is back.
+## Another handle closes last
+
+**Problem.** The deletion then had no effect and no error (`smb_deletion_with_open_reader_has_no_effect`). `acl_common_remove_object` in Samba 4.17 and 4.22 repeats it as root only
+if the closing handle has asked for it. The kernel refuses the first attempt by the mode, so the mount gets no `UNLINK`. It gets one request: the `GETATTR` with which the kernel refreshes that mode before it refuses.
+
+| Option | Result |
+|---|---|
+| Refuse the deletion at the open | Kept for files with an ACL. It [fails for directories](bugs/smb-rmdir-ignores-directory-mode.md). |
+| Answer that `GETATTR` with a mode that admits the user, and repeat the kernel's check in the mount | Built ("Widen a directory's mode for Samba's deletion at another handle's close", removed by the next commit). The kernel discards a reply if another has refreshed the node meanwhile. Beside a busy local program, 0 of 80 deletions were lost in ordinary directories, and 14 of 40 in a sticky one. |
+| Delete the name once Samba's record of the pending deletion has gone | Not built. A cancelled deletion looks the same. |
+| **Delete the name in that `GETATTR`** | Chosen. The thread's `unlinkat` gives the name, and the ACL must allow the deletion as for Samba's repetition. |
+
+The mount leaves the deletion to Samba if the closing handle can be the one that has asked for it, because that close would otherwise fail. Samba's table shows the handle's user and rights.
+Samba 4.17 drops a directory's record before it deletes it, which failed my first version in all six cases; there the connection that has listed the directory for its deletion counts.
+
+**Cost.** The other handle's close takes 0.2 s and still reports an error. On an exported mount the kernel does not cache the attributes of a sticky directory.
+
+**Open.** The name stays if the last handle is another one of the same user with the right to delete, or with 4.17 a directory handle that the deleting connection has opened later. The mount sees nothing that tells those from the requesting handle.
+
+## A change of an ACL meets a hand-off
+
+**Problem.** It failed with `NOT_SUPPORTED`, and so did a change of DOS attributes. I expected Samba's translation of the error. But Samba maps the mount's `EAGAIN` to `NETWORK_BUSY`;
+it is `setxattr` that returns `EOPNOTSUPP` for it. A longer wait alone does not help either: the other office's save outdates Samba's descriptor, which gives the same error.
+
+**Decision.** Such a change waits like a rename, for up to 15 s on an idle connection. It then applies to the file's newer version if that has the same permissions and the same value of that attribute,
+so that Samba's checks still hold. Otherwise it fails as "in use". Named streams are contents, and never move to another version. In `smb_acl_change_fails_during_upload` both changes failed after 2.0 s, and now succeed after 3.9 s.
+
+**Cost.** The kernel holds the file's lock during that wait, so a rename or deletion of that file by another client waits with its directory's lock.
 
 ## `restore` skips the removal of streams
 
