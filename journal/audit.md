@@ -478,7 +478,7 @@ A listed copy of a replaced database is not opened with SQLite. It is one versio
 | A new SQLite process in a connected office missed another office's committed rows: 3 of 867 queries | It fell back to a read-only open, got a colleague's lost branch, and could lock it. | Fixed in 42d8867e |
 | A refused WAL connection made visible copies in an office without a fault | It could still create `-wal` and `-shm`. | Not seen since 40814521 |
 | A rejected change of a file's permissions is listed under the author of its contents | `listVersion` prefers the inode's author. | Fixed: `TestRejectedChangeOfPermissionsIsListedUnderItsUser` |
-| Setting an ACL over SMB fails with `NOT_SUPPORTED` during a hand-off of more than 2 s | Presumably Samba's translation of the error that a rename reports as `NETWORK_BUSY` | **Open.** The change is not applied. |
+| Setting an ACL over SMB fails with `NOT_SUPPORTED` during a hand-off of more than 2 s | `setxattr` returns `EOPNOTSUPP` for the mount's `EAGAIN`. | [Fixed](smb-deletions-and-previous-versions.md#a-change-of-an-acl-meets-a-hand-off) |
 
 ### The long runs
 
