@@ -26,6 +26,7 @@ type Evidence struct {
 	isDeletedByReader bool                // it was an unlink by a client that has loaded the document
 	editor            filesystem.ClientID // has made the last save of this primary term, or has since opened the document alone
 	saveTime          time.Duration       // of the last record
+	placementTime     time.Duration       // of the last record that was no removal
 	closeTime         time.Duration       // of the last write handle
 	isReopened        bool                // since saveTime
 	// closesBeforeSaving is set if the application begins each save with the calls that also end an edit.
@@ -76,7 +77,9 @@ func (e *Evidence) NoteClose(closeTime time.Duration) { e.closeTime = max(e.clos
 func (p *Policy) NoteSave(edited *edits.Session, inode *api.Inode) {
 	evidence := GetEvidence(edited)
 	p.hints.NoteWrite(edited.Key(), p.monitor.Now())
-	evidence.saveTime, evidence.isReopened = p.monitor.Now(), false
+	if evidence.saveTime, evidence.isReopened = p.monitor.Now(), false; inode != nil {
+		evidence.placementTime = evidence.saveTime
+	}
 	evidence.isClosedForRename = evidence.isClosedForRename && nodes.GetContentID(inode) == nodes.GetContentID(p.tree.GetView(edited.Key()).Inode)
 }
 

@@ -39,15 +39,14 @@ func (p *Policy) NoteRefusedStep(op *call.Operation) {
 
 // isSavePending reports whether the editor of a closed document is still running, has created temporary since its last save,
 // and has closed the document within idletime.SaveGap of writing it. LibreOffice closes the document first.
+// The save stays pending while it deletes a backup or removes the document.
 func (p *Policy) isSavePending(edited *edits.Session, temporary *idletime.Temporary) bool {
 	evidence := GetEvidence(edited)
-	timer := evidence.timers[temporary.UID]
-	if timer == nil || temporary.Client != uint64(evidence.editor) || !p.config.Patterns.IsTemporary(temporary.Name) || temporary.IsRewritten() {
+	if evidence.timers[temporary.UID] == nil || temporary.Client != uint64(evidence.editor) || !p.config.Patterns.IsTemporary(temporary.Name) || temporary.IsRewritten() {
 		return false
 	}
-	idleTime := p.hints.MeasureIdleTime(timer, p.monitor.Now())
-	return temporary.CreationTime >= max(edited.BeginTime(), evidence.saveTime) && (evidence.closesBeforeSaving || temporary.CreationTime <= evidence.closeTime) &&
-		p.hints.MeasureIdleTime(&temporary.Timer, p.monitor.Now())-idleTime < idletime.SaveGap &&
+	return temporary.CreationTime >= max(edited.BeginTime(), evidence.placementTime) && (evidence.closesBeforeSaving || temporary.CreationTime <= evidence.closeTime) &&
+		p.hints.MeasureIdleTime(&temporary.Timer, p.monitor.Now())-(p.monitor.Now()-evidence.closeTime) < idletime.SaveGap &&
 		p.tree.GetLiveInode(temporary.Key()) != nil && !temporary.HasClientEnded
 }
 
