@@ -477,11 +477,13 @@ func (c *checker) checkSaveProgress(v *verdict) {
 }
 
 // isOutdatedSecondOpen reports whether save was refused a second handle on its branch after the link had returned. P3 forbids that
-// write-open once another office has committed.
+// write-open once another office has had the file.
 func (c *checker) isOutdatedSecondOpen(save event) bool {
 	session := event{Office: save.Office, Start: c.getSessionStart(save), End: save.End}
-	head := c.getHead(save.Path, save.End)
-	return path.Ext(save.Path) == styleTruncate && save.Error == "EACCES" && head.Office != save.Office && head.End > session.Start && c.faults.mayHaveLostLease(session) &&
+	isContested := slices.ContainsFunc(slices.Concat(c.holds[save.Path], c.versions[save.Path]), func(e event) bool {
+		return e.Office != save.Office && e.overlaps(session.Start, session.End)
+	})
+	return path.Ext(save.Path) == styleTruncate && save.Error == "EACCES" && isContested && c.faults.mayHaveLostLease(session) &&
 		!slices.ContainsFunc(c.byKind[kindFault], func(cut event) bool {
 			return cut.Detail == faultCut && cut.Office == save.Office && cut.Start < save.Start && save.End < cut.End-clockTolerance
 		})

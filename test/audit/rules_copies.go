@@ -44,12 +44,16 @@ func (c *checker) checkConflictCauses(v *verdict) {
 // checkVisibility requires a file in the tree for work that a client replaced with an older version. A listed copy is
 // enough only if the filer cannot know that the client's version was older.
 func (c *checker) checkVisibility(v *verdict) {
-	visible := c.getVisibleContents()
+	visible, hasCommittedDescendant := c.getVisibleContents(), map[string]bool{}
+	for _, versions := range c.versions {
+		for _, version := range versions { // Its parent need not be a version, because a later save supersedes an uncommitted one.
+			c.addAncestors(hasCommittedDescendant, c.writes[version.Content].Parent)
+		}
+	}
 	for _, conflict := range c.getSuccesses(kindConflict) {
 		if replaced := c.writes[conflict.Content]; conflict.Listed && replaced.Path == conflict.Path {
 			staleSaves := slices.DeleteFunc(c.getSuccessors(replaced), func(next event) bool { return c.isDerived(next.Content, replaced.Content) })
-			isDerived := slices.ContainsFunc(c.writesByPath[replaced.Path], func(next event) bool { return next.Parent == replaced.Content && c.isCommitted(next) })
-			v.require(visible[replaced.Content] || isDerived || slices.ContainsFunc(staleSaves, func(next event) bool { return c.mayLookCurrent(replaced, next) }),
+			v.require(visible[replaced.Content] || hasCommittedDescendant[replaced.Content] || slices.ContainsFunc(staleSaves, func(next event) bool { return c.mayLookCurrent(replaced, next) }),
 				"work that a stale save replaced is only in a listed copy", append([]event{conflict}, staleSaves...)...)
 		}
 	}

@@ -182,6 +182,10 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{"integrity", "failed save in place", []event{{Kind: kindSave, Start: 20, Path: testInPlace, Content: "x", Parent: "first", Error: "EROFS"}}, []event{torn}, nil},
 		{"visibility", "stale save", slices.Concat(twoVersions, []event{lateSave, {Kind: kindConflict, Listed: true, Content: "second"}}),
 			nil, []event{{Kind: kindRead, Start: 20, Content: "second"}}},
+		{"visibility", "successor that a later save has superseded", []event{
+			twoVersions[0], twoVersions[1], {Kind: kindConflict, Listed: true, Content: "first"}, {Kind: kindSave, Start: 3, Content: "second", Parent: "first", Size: 2},
+			{Kind: kindVersion, Start: 4, End: 5, Size: 3, Label: label{Version: 2}},
+		}, []event{{Kind: kindSave, Start: 4, Content: "third", Parent: "older", Size: 3}}, []event{{Kind: kindSave, Start: 4, Content: "third", Parent: "second", Size: 3}}},
 		{"failed-save", "refused save", []event{{Kind: kindVersion, Start: 2, Path: testInPlace, Size: 1}},
 			[]event{{Kind: kindSave, Start: 1, Path: testInPlace, Content: "x", Size: 1, Error: "EROFS"}},
 			[]event{{Kind: kindSave, Start: 1, Path: testInPlace, Content: "x", Size: 1, Error: "ENOTCONN"}}},

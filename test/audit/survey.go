@@ -110,8 +110,7 @@ func surveyHub(binary string, mount mountShare) error {
 	group.SetLimit(surveyConcurrency)
 	var databaseCopyPaths []string
 	for _, conflict := range conflicts {
-		// A listed copy of a replaced head is one version of one file, which needs the journal that it had at that time.
-		if path.Ext(conflict.CopyPath) == databaseExtension && (!conflict.Listed || conflict.Cause != causeUnseenHead) {
+		if path.Ext(conflict.CopyPath) == databaseExtension {
 			databaseCopyPaths = append(databaseCopyPaths, conflict.CopyPath)
 		}
 		e := event{
