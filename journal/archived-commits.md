@@ -30,7 +30,7 @@ and the removal of a directory two (`internal/hub/archive_test.go`). It was not 
 In an outage of the store, deletions and renames stay in their office. After the restore of a backup, users copy their work back; the subdirectories of a `*.gdb` are separate copies.
 An editor whose filer also fails over cannot reopen the file until her edit session ends. The recovery copy of a file that was deleted while open has no edit session, so it counts as new work.
 
-Seed 1000011514 (at 6d58674b) fails `P2` without a loss: a hub was destroyed 0.2 s after it had given an office's lease a new fence, and the next one listed the former fence to the same office. No commit had used the new one. It is not fixed.
+Seed 1000011514 (at 6d58674b) fails `P2` without a loss: a hub was destroyed 0.2 s after it had given an office's lease a new fence, and the next one listed the former fence to the same office. No commit had used the new one. It is [fixed](bugs/rebuild-accepts-revoked-fence.md).
 
 ## Replaced tests
 

@@ -164,6 +164,13 @@ No check of the simulation was changed.
 | 960004913 | `missing` | A stalled save recreated its document, deleted a backup with the same stem, and stalled in its next save. The commit had not come after 4.9 s. By the code, it waited for that member of its file set |
 | 960031751 | `save-refused` | An office on a branch kept saving after its link had returned, and refused the recall of the backup. The lease holder's save failed at the deletion of that backup. It is [fixed](bugs/late-save-on-branch-refuses-recall.md) |
 
+## 40,000 seeds from 100000 in each range
+
+They ran with the [backup's new rule](backup-guess.md), and one failed. In 106084 (`save-refused`) a slow save had published its temporary file, whose lease was valid, and the shard of its directory's name was down.
+The path could not be verified, and only the other ways into `lockWhileCutOff` knew that a user's own temporary file needs no lease. That function now decides it (`TestPublishedTemporaryFileNeedsNoVerifiedPathInAnOutage`).
+
+Seed 4000201166, from a later run, (`hidden-copy`) is documented behavior. A document named `*.tmp` was absent at the hub and recreated in an outage, so it counted as a temporary file, whose copies are listed. The check is unchanged.
+
 ## Open
 
 - The audit found [other open faults](audit.md#the-long-runs).
@@ -177,7 +184,9 @@ No check of the simulation was changed.
 - At 50109993, 2 of 4,900 seeds failed. 1000003960 (`P5`) is fixed: an open just after a colleague's rename had its write marker only under the former name, so after a failover the rest of the save landed on the colleague's version.
   112 was [an error of the check](checker-review.md#a-third-review-two-excuses-of-the-simulation-and-the-second-reviews-changes).
 - Seed 1000000128 failed `P5` on an intermediate commit, after a colleague had deleted and recreated an open document during a hub's rebuild. That commit is not in the history, so it cannot be traced.
-  The seed passes at 50109993, cd7c68d2, 02e8d6ac, f63b8cd9 and 423e7237, and so do 8,000 other seeds with its scenario's parameters at 043ccef9.
+  The seed passes at 50109993, cd7c68d2, 02e8d6ac, f63b8cd9 and 423e7237. Of 8,000 other seeds with its scenario's parameters, none lost a save.
+  Seven failed `P3`: an office read a commit that the hub had applied and [not yet archived](archived-commits.md#options), the hub was destroyed, and the repeated commit became a conflict copy.
+  That is a documented limit. The check is unchanged, so other seeds can fail in the same way.
 - The [real faults from e294ace9](final-measurements.md#real-faults-and-seeds-from-e294ace9) left five violations, and none lost a save: two copies after [a brief takeover](bugs/brief-takeover-ends-proof.md),
   two probably from [a chance match of words](bugs/chance-words-reveal-copy.md), and [a wrong error](bugs/lone-filer-reports-missing-lease.md). Each has a fix with a directed test, and its entry says what remains. The long runs have not been repeated.
 - The findings of the real faults are [traced and fixed](real-fault-traces.md). That entry has the later runs, and what they left open.

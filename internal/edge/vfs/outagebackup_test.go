@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
 )
 
 func TestSaveInAnOutageReplacesAnUnleasedBackup(t *testing.T) {
@@ -252,4 +254,32 @@ func TestCollisionOfNewFileLeavesLeasedSaveOfItsStem(t *testing.T) {
 			f.requireTree(map[string]string{"plan.dwg": expected, "plan.skb": "theirs", "plan (conflict, leeds, user1": "base"})
 		})
 	}
+}
+
+func TestPublishedTemporaryFileNeedsNoVerifiedPathInAnOutage(t *testing.T) {
+	t.Parallel()
+	runClusterWithTerm(t, time.Minute, func(f *testCluster) {
+		author := f.leeds.as(1)
+		f.perth.as(2).mkdir("site")
+		f.waitUntilConverged()
+		author.write("site/plan.dwg", "base")
+		author.edit("site/plan.dwg")
+		author.write("site/sav1.tmp", "")
+		f.world.Sleep(10 * time.Second)
+		f.leeds.IsCut = true
+		f.world.Sleep(90 * time.Second)
+		f.leeds.IsCut = false
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration { // the shard with the name "site" stays down
+			if open := request.GetOpenSession(); open != nil && open.GetShard() == namespace.SelectShard(namespace.RootID, 4) {
+				return time.Hour
+			}
+			return 0
+		}
+		f.world.Sleep(10 * time.Second)
+		author.write("site/sav1.tmp", "next")
+		author.rename("site/sav1.tmp", "site/plan.dwg")
+		f.leeds.DelayRequest = nil
+		f.healAndCommit()
+		require.Equal(t, "next", f.perth.as(2).read("site/plan.dwg"))
+	})
 }

@@ -159,6 +159,9 @@ func (l *Locker) newOpenRequest(op *call.Operation, edited *edits.Session, follo
 
 // lockWhileCutOff lets open edit sessions keep saving, and new names be created provisionally.
 func (l *Locker) lockWhileCutOff(op *call.Operation, name *call.Name) error {
+	if l.policy.IsOwnTemporary(op.UID, name.Key) {
+		name.Role = editsession.Temporary // a slow save has published it
+	}
 	session := l.edits.GetSession(name.Key)
 	mayContinue := session != nil && session.State().HasMember(op.UID) && !session.IsUnconfirmed(op.UID)
 	if mayContinue && name.Intent == call.IntentOpen &&
