@@ -265,6 +265,7 @@ type Inode struct {
 	DocumentId        string                 `protobuf:"bytes,32,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`                        // the file_id of the first file that saves by rename or by recreation have replaced; empty: file_id
 	FormerNames       []*FormerName          `protobuf:"bytes,33,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`                     // of the document, the latest first
 	OutdatedLogId     string                 `protobuf:"bytes,35,opt,name=outdated_log_id,json=outdatedLogId,proto3" json:"outdated_log_id,omitempty"`             // of a SQLite database: the file_id of a write-ahead log that has pages for an earlier version
+	JournalId         string                 `protobuf:"bytes,36,opt,name=journal_id,json=journalId,proto3" json:"journal_id,omitempty"`                           // if a SQLite transaction has written content_id: the file_id of its journal, which may be this file
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -463,6 +464,13 @@ func (x *Inode) GetFormerNames() []*FormerName {
 func (x *Inode) GetOutdatedLogId() string {
 	if x != nil {
 		return x.OutdatedLogId
+	}
+	return ""
+}
+
+func (x *Inode) GetJournalId() string {
+	if x != nil {
+		return x.JournalId
 	}
 	return ""
 }
@@ -894,7 +902,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xa2\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xc1\x06\n" +
 	"\x05Inode\x12!\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\r.leasefs.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -926,7 +934,9 @@ const file_types_proto_rawDesc = "" +
 	"\vdocument_id\x18  \x01(\tR\n" +
 	"documentId\x126\n" +
 	"\fformer_names\x18! \x03(\v2\x13.leasefs.FormerNameR\vformerNames\x12&\n" +
-	"\x0foutdated_log_id\x18# \x01(\tR\routdatedLogIdJ\x04\b\"\x10#\"e\n" +
+	"\x0foutdated_log_id\x18# \x01(\tR\routdatedLogId\x12\x1d\n" +
+	"\n" +
+	"journal_id\x18$ \x01(\tR\tjournalIdJ\x04\b\"\x10#\"e\n" +
 	"\n" +
 	"FormerName\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x1f\n" +

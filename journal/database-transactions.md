@@ -16,10 +16,14 @@ The former rules still judge these:
 | The client has an older version open, or was editing when the lease was lost | Its locks did not exclude the other office. |
 | The client has emptied the database | No transaction does. `cp` does. |
 | The first save after a change of the open file outside a transaction | A copied database can have the same change counter, and SQLite then keeps its cached pages. |
-| The recovery of a rollback journal; a log that is older than its database, or whose database is empty | The journal may belong to another version. |
+| The recovery of a rollback journal that the version was not written with; a log that is older than its database, or whose database is empty | The journal may belong to another version. |
 | `journal_mode=off` or `memory`, and programs without locks | A record that is written back under a lock may come from an earlier read. |
 
 **Options.** Names alone, as in the rule for shared databases, would make a guess into proof. A mark in the inode for "written by a transaction" would catch no more than the flag on the open file, because another office's change fails the next lock.
+
+That missed a program that exits in mid-transaction. The next connection's rollback was judged by the former rules, so it made a visible copy of the half-written database, and in `delete` mode
+without its journal: 8 torn copies in 453 transactions of a load in which every eighth exits. Both inodes now name the journal of the transaction that wrote them, and a rollback is a transaction if they agree
+(`recovered_transaction_makes_torn_copy`).
 
 **Results.** The audit's database load, three offices:
 

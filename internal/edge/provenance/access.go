@@ -49,7 +49,7 @@ type Access struct {
 	hasPositionedChange bool
 	// changeCount counts the writes and emptyings since evidence, and copiedPageCount those of NoteCopiedPage.
 	changeCount, copiedPageCount int
-	isTransaction                bool // see NoteTransaction
+	journalID                    string // see NoteTransaction
 	connection                   connection
 }
 
@@ -121,7 +121,7 @@ func (a *Access) Begin(contentID string, evidence Evidence) {
 		a.evidence, a.overwritten, a.hasBlindWrite, a.isAppending, a.isExtending = evidence, rangeSet{}, false, false, false
 		a.mayHaveImplicitRead, a.hasPositionedChange, a.changeCount, a.copiedPageCount = false, false, 0, 0
 	}
-	a.phase, a.isTransaction = writing, false
+	a.phase, a.journalID = writing, ""
 }
 
 // NoteWrite records a write to the range [start, end).
@@ -203,7 +203,7 @@ func (a *Access) Finish(contentID string, sharedCounts ...uint64) (Evidence, Cha
 	}
 	switch {
 	case size == 0:
-	case a.isTransaction && !a.connection.hasMissedSave && evidence.AcceptTransaction():
+	case a.IsInTransaction() && !a.connection.hasMissedSave && evidence.AcceptTransaction():
 		a.phase, a.evidence.Verdict, change = patched, History, Patch
 	case max(a.CountOverwritten(), sharedCount) <= size/2:
 		a.phase, change, evidence.Verdict, evidence.olderContentID = patched, Patch, a.judgePatch(), ""

@@ -15,16 +15,19 @@ type connection struct {
 func (a *Access) NoteLock() { a.connection.isLocked = true }
 
 // EndConnection records that the client has emptied a database, which no transaction does.
-func (a *Access) EndConnection() { a.connection.isLocked, a.isTransaction = false, false }
+func (a *Access) EndConnection() { a.connection.isLocked, a.journalID = false, "" }
 
 // IsLocked reports whether NoteLock has been called since the last EndConnection.
 func (a *Access) IsLocked() bool { return a.connection.isLocked }
 
 // IsInTransaction reports whether NoteTransaction applies to the client's last save, or to the one in progress.
-func (a *Access) IsInTransaction() bool { return a.isTransaction }
+func (a *Access) IsInTransaction() bool { return a.journalID != "" }
 
-// NoteTransaction follows Begin if the client has locked a database and uses its journal, and the file is one of them.
-func (a *Access) NoteTransaction() { a.isTransaction = true }
+// JournalID returns the argument of that NoteTransaction, or "".
+func (a *Access) JournalID() string { return a.journalID }
+
+// NoteTransaction follows Begin. journalID is empty unless the client has locked a database and uses that journal, and the file is one of them.
+func (a *Access) NoteTransaction(journalID string) { a.journalID = journalID }
 
 // NoteMissedSave records that another client has saved the file outside a transaction.
 func (a *Access) NoteMissedSave() { a.connection.hasMissedSave = true }

@@ -27,6 +27,20 @@ func (u user) runTransaction(database filesystem.HandleID, suffix, text string) 
 	u.close(journal)
 }
 
+// abandonTransaction writes text over the database, and leaves its rollback journal.
+func (u user) abandonTransaction(text string) {
+	database := u.connect()
+	u.runTransaction(database, "-journal", text)
+	u.close(database)
+}
+
+// rollBack reads the rollback journal, and writes text over the database.
+func (u user) rollBack(text string) {
+	database := u.connect()
+	u.edit("parts.db-journal")
+	u.writePart(database, text, 0)
+}
+
 // readKeptVersions returns the contents of all listed and visible copies.
 func (f *testCluster) readKeptVersions() []string {
 	listed, tree := f.readListedCopies(), f.leeds.as(0).readTree("")
@@ -70,6 +84,16 @@ func TestTransactionsMakeNoCopy(t *testing.T) {
 	}
 }
 
+func TestRollbackOfAnotherOfficesTransactionMakesNoCopy(t *testing.T) {
+	t.Parallel()
+	runWithFiles(t, []string{"parts.db"}, func(f *testCluster, alice, bob user) {
+		alice.abandonTransaction("half")
+		f.waitUntilConverged()
+		bob.rollBack("back")
+		require.Empty(t, f.readKeptVersions())
+	})
+}
+
 func TestChangeOutsideATransactionKeepsTheVersion(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -86,6 +110,16 @@ func TestChangeOutsideATransactionKeepsTheVersion(t *testing.T) {
 			client.edit("parts.db-journal")
 			client.writePart(database, "new", 0)
 		}, "old"},
+		"from the journal of a replaced database": {func(client user) {
+			client.startClient(8).abandonTransaction("half")
+			client.as(3).write("parts.db", "copied")
+			client.rollBack("stale!")
+		}, "copied"},
+		"from a replaced journal": {func(client user) {
+			client.startClient(8).abandonTransaction("half")
+			client.as(3).write("parts.db-journal", "copied")
+			client.rollBack("stale")
+		}, "half"},
 		"after an emptying": {func(client user) {
 			database := client.connect()
 			client.openWithFlags("parts.db-wal", forWriting)

@@ -5,6 +5,7 @@ package verdict
 import (
 	"slices"
 
+	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/nodes"
@@ -26,18 +27,30 @@ func (j *Judge) findWriter(key namespace.Key, client filesystem.ClientID) *opens
 	return nil
 }
 
-// isTransaction reports whether writer changes a database that its client has locked and whose journal it uses, or that journal.
-// A rollback journal must be written, because the recovery of a foreign one only reads it.
-func (j *Judge) isTransaction(writer *opens.Handle) bool {
+// findJournalID returns the file ID of the journal if writer changes a database that its client has locked and whose journal it uses,
+// or that journal. Otherwise the change is no transaction, and the result is empty.
+func (j *Judge) findJournalID(writer *opens.Handle) string {
 	file, key, isLocked := writer.Node(), writer.Node().Key(), GetTrackedHandle(writer).access.IsLocked()
 	if namespace.IsJournalName(key.Name) {
 		// The kernel writes the mapped pages of an index through any handle, also after its client has closed the database.
-		return isLocked && namespace.IsSharedMemoryName(key.Name) || j.isConnectedJournal(writer.UID(), writer.Client(), file.Parent(), key)
+		if isLocked && namespace.IsSharedMemoryName(key.Name) || j.isConnectedJournal(writer.UID(), writer.Client(), file.Parent(), key) {
+			return file.Inode().GetFileId()
+		}
+	} else if isLocked && !j.hasOutdatedLog(file) {
+		for _, name := range namespace.ListJournalNames(key.Name) {
+			journal := j.findWriter(namespace.Key{DirectoryID: key.DirectoryID, Name: name}, writer.Client())
+			if journal != nil && (!namespace.IsRollbackJournalName(name) || GetTrackedHandle(journal).access.IsInTransaction() || isJournalOf(journal.Node(), file)) {
+				return journal.Node().Inode().GetFileId()
+			}
+		}
 	}
-	return isLocked && !j.hasOutdatedLog(file) && slices.ContainsFunc(namespace.ListJournalNames(key.Name), func(name string) bool {
-		journal := j.findWriter(namespace.Key{DirectoryID: key.DirectoryID, Name: name}, writer.Client())
-		return journal != nil && (!namespace.IsRollbackJournalName(name) || GetTrackedHandle(journal).access.IsInTransaction())
-	})
+	return ""
+}
+
+// isJournalOf reports whether one transaction has written both files. A rollback from any other journal mixes two versions.
+func isJournalOf(journal, database *nodes.Node) bool {
+	id := journal.Inode().GetFileId()
+	return journal.Inode().GetJournalId() == id && database.Inode().GetJournalId() == id
 }
 
 // isConnectedJournal reports whether key, in directory, is a journal of a database that client has locked.
@@ -56,12 +69,14 @@ func (j *Judge) hasOutdatedLog(database *nodes.Node) bool {
 	return outdatedID != "" && outdatedID == j.tree.GetLiveInode(namespace.GetWriteAheadLogKey(database.Key())).GetFileId()
 }
 
-// noteMissedSave tells the writers of saved if one of savers has changed it outside a transaction.
-func noteMissedSave(saved *nodes.Node, savers []*opens.Handle) {
+// noteTransactions sets the JournalId of inode, or tells the writers of saved that one of savers has changed it outside a transaction.
+func noteTransactions(saved *nodes.Node, inode *api.Inode, savers []*opens.Handle) {
 	if slices.ContainsFunc(savers, func(saver *opens.Handle) bool { return !GetTrackedHandle(saver).access.IsInTransaction() }) {
 		for _, writer := range opens.ListWriters(saved) {
 			GetTrackedHandle(writer).access.NoteMissedSave()
 		}
+	} else if len(savers) > 0 {
+		inode.JournalId = GetTrackedHandle(savers[0]).access.JournalID()
 	}
 }
 

@@ -32,9 +32,8 @@ func (j *Judge) beginSave(writer *opens.Handle, discardsAll bool) {
 	if origin := record.FindOrigin(contentID); origin.Start != nil && !discardsAll { // a temporary file may be written in several passes
 		evidence.Origin = origin
 	}
-	if access.Begin(contentID, evidence); j.isTransaction(writer) {
-		access.NoteTransaction()
-	}
+	access.Begin(contentID, evidence)
+	access.NoteTransaction(j.findJournalID(writer))
 }
 
 // CheckDeltaBase refuses a change in place by a process that reads an older version through another handle, as rsync does.
@@ -81,7 +80,7 @@ func (j *Judge) JudgeSave(saved *nodes.Node, inode *api.Inode, writers []*opens.
 	working := workingcopy.Get(saved)
 	previousID, contentID := nodes.GetContentID(inode), j.monitor.GenerateID()
 	defer func() { inode.ContentId, inode.Backup = contentID, false }()
-	if saved.Link() != nodes.LinkCurrent {
+	if inode.JournalId = ""; saved.Link() != nodes.LinkCurrent {
 		return nil
 	}
 	if inode.OutdatedLogId = ""; !slices.ContainsFunc(writers, func(writer *opens.Handle) bool { return GetTrackedHandle(writer).usesLog }) {
@@ -120,7 +119,7 @@ func (j *Judge) JudgeSave(saved *nodes.Node, inode *api.Inode, writers []*opens.
 		j.prefetcher.NoteRunSave(prefetcher.NewRunKey(writer.UID(), writer.Client(), writer.IsRemote()), saved.Key())
 		overwrittenCounts = append(overwrittenCounts, GetTrackedHandle(writer).access.CountOverwritten())
 	}
-	noteMissedSave(saved, savers)
+	noteTransactions(saved, inode, savers)
 	isBlind := true
 	for _, writer := range savers {
 		evidence, change := GetTrackedHandle(writer).access.Finish(contentID, overwrittenCounts...)
