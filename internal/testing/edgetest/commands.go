@@ -27,6 +27,12 @@ import (
 var fileCommands = Commands{
 	"write": Blocking{func(client Client, path string, text Text) error { return client.WriteFile(path, string(text)) }},
 	"read":  Blocking{func(client Client, path string) (Text, error) { return convertText(client.ReadFile(path)) }},
+	// "load PATH" opens a file for writing, prints it and closes it. "edit PATH SUFFIX" does a save instead of printing.
+	"load": Blocking{func(client Client, path string) (Text, error) { return editFile(client, path, "") }},
+	"edit": Blocking{func(client Client, path string, suffix Text) error {
+		_, err := editFile(client, path, suffix)
+		return err
+	}},
 	"lookup": Blocking{func(client Client, path string) error {
 		_, err := client.Lookup(path)
 		return err
@@ -57,6 +63,11 @@ var fileCommands = Commands{
 	}},
 	"ftruncate": Blocking{func(fs *vfs.FileSystem, caller filesystem.Caller, handle *opens.Handle, size uint64) error {
 		_, err := fs.SetAttributes(caller, handle.Node().ID(), handle.ID(), filesystem.Change{Size: &size})
+		return err
+	}},
+	// "save HANDLE SUFFIX" reads the file, writes it again with a suffix, and syncs it.
+	"save": Blocking{func(o *Office, handle filesystem.HandleID, suffix Text) error {
+		_, err := saveWithSuffix(o, handle, suffix)
 		return err
 	}},
 	"flush":   Blocking{(*vfs.FileSystem).Flush},
@@ -112,6 +123,7 @@ var stateCommands = Commands{
 	"conflicts": Blocking{printConflicts},
 	"history":   Blocking{func(cluster *Cluster, key *api.Key) []*api.Entry { return cluster.ListVersions(key, 100) }},
 	"node":      func(node *nodes.Node) *nodes.Node { return node },
+	"inode":     func(inode *api.Inode) *api.Inode { return inode },
 	"sessions":  func(table *edits.Table) []*edits.Session { return table.ListSessions(editsession.All()) },
 	"leases": func(c *Command, table *leaseclient.Table) []*leaseclient.Lease {
 		leases := table.Select(func(*leaseclient.Lease) bool { return true })
@@ -133,6 +145,26 @@ var stateCommands = Commands{
 func (o *Office) CountRecords(prefix string) (count int) {
 	replica.ScanPrefix(o, prefix, func(replica.Record) { count++ })
 	return count
+}
+
+func editFile(client Client, path string, suffix Text) (loaded Text, err error) {
+	handle, err := client.Open(path, filesystem.OpenFlags{Write: true})
+	if err != nil {
+		return "", err
+	}
+	loaded, err = saveWithSuffix(client.Office, handle, suffix)
+	return loaded, cmp.Or(err, client.Office.CloseHandle(handle))
+}
+
+// saveWithSuffix only reads if suffix is empty.
+func saveWithSuffix(o *Office, handle filesystem.HandleID, suffix Text) (loaded Text, err error) {
+	if loaded, err = convertText(o.ReadHandle(handle)); err != nil || suffix == "" {
+		return loaded, err
+	}
+	if _, err := o.FileSystem.Write(handle, []byte(loaded+suffix), 0); err != nil {
+		return loaded, err
+	}
+	return loaded, o.FileSystem.Fsync(handle)
 }
 
 func convertText(text string, err error) (Text, error) { return Text(text), err }

@@ -66,7 +66,8 @@ func (c *Command) Format(value any) string {
 	case Text:
 		return strconv.Quote(string(value))
 	case error:
-		return value.Error()
+		text, _, _ := strings.Cut(value.Error(), ": available in ")
+		return text
 	case time.Duration:
 		return value.Round(10 * time.Millisecond).String()
 	case namespace.Key:
