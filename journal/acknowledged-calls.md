@@ -52,7 +52,7 @@ The controls of the three scripts that a single server also fails were repeated 
 | `failover_leaves_document_renamed`, `failed_save_leaves_document_missing` | The document returns | Exactly the backup and the replacement, within the same or a shorter time; the name is free |
 | `failover_leaves_sed_document_missing` | `plan.txt` exists | The backup and the complete temporary file |
 | `failover_commits_first_childs_output` | The previous or the whole output | The first child's output, a failed script, and the previous version in the history |
-| `long_pause_hides_deleted_document` | Never missing | Present for 9 s, then missing or unchanged, then the new version; the previous one is in the history |
+| `long_pause_hides_deleted_document`, now part of the scenario `stalled_save_hides_document` | Never missing | Present for 9 s, then missing or unchanged, then the new version; the previous one is in the history |
 | `end_session_misses_removed_name` | The colleague loads the restored document | He starts an empty file; his edit, hers and the backup are all visible |
 | `TestFailoverUndoesNoRemoval` (was `…UndoesARemovalOnlyInASaveOfOneClient`) | 8 of 17 cases undone | The whole tree as the program left it, in all 17, and in the other office after 32 s |
 | `TestDocumentStaysReadableElsewhereFor30SecondsOfAStalledSave`, `TestDocumentIsNeverMissingInMidSave` | Readable for 100 s and 40 s | Readable for 29 s and 28 s; the first also requires the publication |

@@ -26,4 +26,4 @@ Every rule therefore has a pause that hides the document, and shows each real de
 
 Nothing is lost: the document is missing in the saving office too, as on a local disk, and a file that another office creates meanwhile is kept. A save that shows its intent by a temporary file or an open handle gets 2 minutes.
 
-**Test.** `stalled_save_hides_document`, `TestOtherOfficesKeepADocumentThatItsReaderHasDeleted`, which has both runs; `long_pause_hides_deleted_document`, an expected failure.
+**Test.** `stalled_save_hides_document`, `TestOtherOfficesKeepADocumentThatItsReaderHasDeleted`, which has both runs. The scenario also has the longer pause.

@@ -31,6 +31,14 @@ func TestPackageCommentsStateJobAndInvariants(t *testing.T) {
 }
 
 // A row of the table covers the subpackages of its packages, except for those of the hub.
+func TestEachComponentHasScenarios(t *testing.T) {
+	for _, row := range productLayout.rows {
+		if row.role == component {
+			require.DirExists(t, filepath.Join(moduleRoot, row.path, "testdata"), "see edgetest.RunScenarios")
+		}
+	}
+}
+
 func TestPackageTableIsComplete(t *testing.T) {
 	text, err := os.ReadFile(filepath.Join(moduleRoot, "docs", "architecture.md"))
 	require.NoError(t, err)
