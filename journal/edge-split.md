@@ -32,6 +32,20 @@ The 131 test files of `vfs` passed at the first run.
 | How many packages | The planned 13; more | The 13 are the top level. Several have a part that must come later in the order, such as `edits/lifecycle`, which ends sessions and so calls `conflicts`, which reads `edits`. |
 | `kernelcompat` as a wrapper of `vfs` | Wrapper; component | Component. A recall must see the expected second attempts, and a wrapper has no access to recalls. |
 
+## Speed
+
+`leasefs-bench throughput --duration 3s` on an idle machine with 32 cores, three alternating runs. The later commit also has the splits of the pair, the file store, the FUSE adapter and the hub.
+
+| | Before, `329f15d4` | After, `f6b520bd` |
+|---|---|---|
+| Write-opens a second, uniform | 3,251, 4,140, 3,928 | 3,890, 3,987, 3,909 |
+| The same, Zipf | 3,088, 4,138, 3,964 | 3,649, 3,676, 3,587 |
+| Saves a second, uniform | 765, 1,187, 1,050 | 1,046, 1,107, 1,094 |
+| The same, Zipf | 909, 1,163, 1,103 | 1,073, 1,125, 1,036 |
+
+Every median is inside the earlier range. The first earlier run waited for the host's processors; without it, Zipf's write-opens are about 10% slower now.
+The primary uses 2.8 to 3.7 cores in both, because the split kept the one mutex.
+
 ## What is still shared
 
 The operation log, the catalog, the lease table and the table of file sets are leaf packages that several components hold. Their records and leases have exported fields,
