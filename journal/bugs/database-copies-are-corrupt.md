@@ -24,6 +24,9 @@ The first search had looked only at visible copies after a contested outage. Tho
 2. It took a deletion in the replaced version's own commit for a later one, because an announcement raises its position.
 3. It gave the present journal to a version that other offices had since replaced.
 
+**A later find.** The hub can copy only a journal that it gets. If a connection committed again after the replacement, that save superseded the journal's last one in the filer's log,
+and the copy lacked an acknowledged transaction. A verdict that copies a database now keeps those records (`copy_of_replaced_database_lacks_transaction`).
+
 **Left as it was.** A recovery copy has the unacknowledged writes of one file, so that of a database can be in mid-transaction. In a `*.gdb`, each file has its own applied copy.
 A version that is replaced inside the copy of a set is listed without its journal.
 

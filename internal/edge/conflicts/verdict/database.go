@@ -8,6 +8,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
 )
@@ -77,6 +78,15 @@ func noteTransactions(saved *nodes.Node, inode *api.Inode, savers []*opens.Handl
 		}
 	} else if len(savers) > 0 {
 		inode.JournalId = GetTrackedHandle(savers[0]).access.JournalID()
+	}
+}
+
+// ensureJournalCommits lets no later save supersede the present journals of database, because the hub copies them with its head.
+func (j *Judge) ensureJournalCommits(database namespace.Key) {
+	for _, key := range edits.ListJournalKeys(database) {
+		if last := j.log.GetLast(key); last != nil {
+			last.MayBeCopied = true
+		}
 	}
 }
 

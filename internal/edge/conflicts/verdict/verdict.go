@@ -137,6 +137,9 @@ func (j *Judge) encodeVerdict(key namespace.Key, evidence provenance.Evidence) *
 		evidence.LimitToListedCopy()
 	}
 	replaced := evidence.Encode()
+	if replaced != nil {
+		j.ensureJournalCommits(key)
+	}
 	// A database, or a program that locks its document with an owner file, has loaded what it read for writing, so its user means to undo an edit.
 	if replaced.GetOlderContentId() != "" && evidence.IsReadByWriter() && session != nil &&
 		(j.edits.HasOwnerFile(session, session.User().GetUid()) || j.edits.IsOpenDatabase(key)) {
