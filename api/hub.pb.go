@@ -2887,10 +2887,13 @@ type CommitRequest struct {
 	Salvaged bool `protobuf:"varint,3,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	// Only in the log entries of format 5 and earlier: the group, of one shard, had an outcome before a restore; with salvaged, a rejection. Each fence is the
 	// one under which the name changed, or zero if it did not, and is trusted while the shard waits for the office.
-	Resent        bool          `protobuf:"varint,50,opt,name=resent,proto3" json:"resent,omitempty"`
-	Outcome       *KnownOutcome `protobuf:"bytes,51,opt,name=outcome,proto3" json:"outcome,omitempty"`                          // with resent
-	FileSets      []*FileSet    `protobuf:"bytes,4,rep,name=file_sets,json=fileSets,proto3" json:"file_sets,omitempty"`         // the sets of the mutations that were edited across a lost lease
-	CopyLimits    []*CopyLimit  `protobuf:"bytes,110,rep,name=copy_limits,json=copyLimits,proto3" json:"copy_limits,omitempty"` // set by the leader
+	Resent     bool          `protobuf:"varint,50,opt,name=resent,proto3" json:"resent,omitempty"`
+	Outcome    *KnownOutcome `protobuf:"bytes,51,opt,name=outcome,proto3" json:"outcome,omitempty"`                          // with resent
+	FileSets   []*FileSet    `protobuf:"bytes,4,rep,name=file_sets,json=fileSets,proto3" json:"file_sets,omitempty"`         // the sets of the mutations that were edited across a lost lease
+	CopyLimits []*CopyLimit  `protobuf:"bytes,110,rep,name=copy_limits,json=copyLimits,proto3" json:"copy_limits,omitempty"` // set by the leader
+	// The further groups of a save that does not fit in one, without continuations of their own. The hub node commits each once
+	// the one before it has taken effect, whether or not the caller is still connected. No log entry has them.
+	Continuations []*CommitRequest `protobuf:"bytes,160,rep,name=continuations,proto3" json:"continuations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2970,6 +2973,13 @@ func (x *CommitRequest) GetFileSets() []*FileSet {
 func (x *CommitRequest) GetCopyLimits() []*CopyLimit {
 	if x != nil {
 		return x.CopyLimits
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetContinuations() []*CommitRequest {
+	if x != nil {
+		return x.Continuations
 	}
 	return nil
 }
@@ -4058,8 +4068,9 @@ type CommitResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Rejected bool                   `protobuf:"varint,1,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	// The entries of all the group's keys and of the conflict copies written, as of the commit or later.
-	Entries       []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	AppliedWhole  bool     `protobuf:"varint,3,opt,name=applied_whole,json=appliedWhole,proto3" json:"applied_whole,omitempty"` // the group is rejected, and has taken effect because nobody contests it
+	Entries       []*Entry          `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	AppliedWhole  bool              `protobuf:"varint,3,opt,name=applied_whole,json=appliedWhole,proto3" json:"applied_whole,omitempty"` // the group is rejected, and has taken effect because nobody contests it
+	Continuations []*CommitResponse `protobuf:"bytes,160,rep,name=continuations,proto3" json:"continuations,omitempty"`                  // of the first CommitRequest.continuations; the others have no known outcome
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4113,6 +4124,13 @@ func (x *CommitResponse) GetAppliedWhole() bool {
 		return x.AppliedWhole
 	}
 	return false
+}
+
+func (x *CommitResponse) GetContinuations() []*CommitResponse {
+	if x != nil {
+		return x.Continuations
+	}
+	return nil
 }
 
 // Watch is a long poll on a shard's change feed. Its cursor acknowledges the announcements up to there.
@@ -6233,7 +6251,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0elock_notice_id\x18x \x01(\x06R\flockNoticeId\"e\n" +
 	"\x0eRecallProgress\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x04R\x0eremainingBytes\x12*\n" +
-	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\xac\x02\n" +
+	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\xeb\x02\n" +
 	"\rCommitRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12/\n" +
 	"\tmutations\x18\x02 \x03(\v2\x11.leasefs.MutationR\tmutations\x12\x1a\n" +
@@ -6242,7 +6260,8 @@ const file_hub_proto_rawDesc = "" +
 	"\aoutcome\x183 \x01(\v2\x15.leasefs.KnownOutcomeR\aoutcome\x12-\n" +
 	"\tfile_sets\x18\x04 \x03(\v2\x10.leasefs.FileSetR\bfileSets\x123\n" +
 	"\vcopy_limits\x18n \x03(\v2\x12.leasefs.CopyLimitR\n" +
-	"copyLimits\"T\n" +
+	"copyLimits\x12=\n" +
+	"\rcontinuations\x18\xa0\x01 \x03(\v2\x16.leasefs.CommitRequestR\rcontinuations\"T\n" +
 	"\tCopyLimit\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12$\n" +
 	"\x05limit\x18\x02 \x01(\v2\x0e.leasefs.InodeR\x05limit\"\xbf\x04\n" +
@@ -6364,11 +6383,12 @@ const file_hub_proto_rawDesc = "" +
 	"\avisible\x18\x02 \x01(\bR\avisible\x12(\n" +
 	"\x10older_content_id\x18\x03 \x01(\tR\x0eolderContentId\x12\x18\n" +
 	"\apartial\x18\x04 \x01(\bR\apartial\x12,\n" +
-	"\tdisplaced\x18\x05 \x01(\v2\x0e.leasefs.EntryR\tdisplaced\"{\n" +
+	"\tdisplaced\x18\x05 \x01(\v2\x0e.leasefs.EntryR\tdisplaced\"\xbb\x01\n" +
 	"\x0eCommitResponse\x12\x1a\n" +
 	"\brejected\x18\x01 \x01(\bR\brejected\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.leasefs.EntryR\aentries\x12#\n" +
-	"\rapplied_whole\x18\x03 \x01(\bR\fappliedWhole\"{\n" +
+	"\rapplied_whole\x18\x03 \x01(\bR\fappliedWhole\x12>\n" +
+	"\rcontinuations\x18\xa0\x01 \x03(\v2\x17.leasefs.CommitResponseR\rcontinuations\"{\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x12\n" +
@@ -6714,75 +6734,77 @@ var file_hub_proto_depIdxs = []int32{
 	38,  // 83: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
 	34,  // 84: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
 	33,  // 85: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
-	82,  // 86: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
-	37,  // 87: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
-	80,  // 88: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
-	36,  // 89: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
-	35,  // 90: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
-	69,  // 91: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
-	80,  // 92: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
-	79,  // 93: leasefs.DocumentTree.user:type_name -> leasefs.User
-	73,  // 94: leasefs.DocumentTree.root:type_name -> leasefs.Key
-	73,  // 95: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
-	73,  // 96: leasefs.Mutation.key:type_name -> leasefs.Key
-	82,  // 97: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	79,  // 98: leasefs.Mutation.user:type_name -> leasefs.User
-	1,   // 99: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	42,  // 100: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
-	41,  // 101: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
-	73,  // 102: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
-	83,  // 103: leasefs.Mutation.moves:type_name -> leasefs.Move
-	40,  // 104: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
-	82,  // 105: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
-	73,  // 106: leasefs.Mutation.document_root:type_name -> leasefs.Key
-	82,  // 107: leasefs.PathLimits.directories:type_name -> leasefs.Inode
-	80,  // 108: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
-	80,  // 109: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	45,  // 110: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	73,  // 111: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,   // 112: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	80,  // 113: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	49,  // 114: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
-	80,  // 115: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
-	73,  // 116: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	80,  // 117: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	73,  // 118: leasefs.LookupResponse.path:type_name -> leasefs.Key
-	73,  // 119: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	54,  // 120: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	73,  // 121: leasefs.ListPage.start:type_name -> leasefs.Key
-	80,  // 122: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	15,  // 123: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	79,  // 124: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 125: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	15,  // 126: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 127: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	79,  // 128: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 129: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	80,  // 130: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	73,  // 131: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	80,  // 132: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	73,  // 133: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	84,  // 134: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	62,  // 135: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	73,  // 136: leasefs.Lock.key:type_name -> leasefs.Key
-	79,  // 137: leasefs.Lock.user:type_name -> leasefs.User
-	79,  // 138: leasefs.Lock.waiters:type_name -> leasefs.User
-	31,  // 139: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	84,  // 140: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	65,  // 141: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	73,  // 142: leasefs.Conflict.original:type_name -> leasefs.Key
-	73,  // 143: leasefs.Conflict.copy:type_name -> leasefs.Key
-	79,  // 144: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 145: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	80,  // 146: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	80,  // 147: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	80,  // 148: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	81,  // 149: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	150, // [150:150] is the sub-list for method output_type
-	150, // [150:150] is the sub-list for method input_type
-	150, // [150:150] is the sub-list for extension type_name
-	150, // [150:150] is the sub-list for extension extendee
-	0,   // [0:150] is the sub-list for field type_name
+	32,  // 86: leasefs.CommitRequest.continuations:type_name -> leasefs.CommitRequest
+	82,  // 87: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
+	37,  // 88: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
+	80,  // 89: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
+	36,  // 90: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
+	35,  // 91: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
+	69,  // 92: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
+	80,  // 93: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
+	79,  // 94: leasefs.DocumentTree.user:type_name -> leasefs.User
+	73,  // 95: leasefs.DocumentTree.root:type_name -> leasefs.Key
+	73,  // 96: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
+	73,  // 97: leasefs.Mutation.key:type_name -> leasefs.Key
+	82,  // 98: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	79,  // 99: leasefs.Mutation.user:type_name -> leasefs.User
+	1,   // 100: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	42,  // 101: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
+	41,  // 102: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
+	73,  // 103: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
+	83,  // 104: leasefs.Mutation.moves:type_name -> leasefs.Move
+	40,  // 105: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
+	82,  // 106: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
+	73,  // 107: leasefs.Mutation.document_root:type_name -> leasefs.Key
+	82,  // 108: leasefs.PathLimits.directories:type_name -> leasefs.Inode
+	80,  // 109: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
+	80,  // 110: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	43,  // 111: leasefs.CommitResponse.continuations:type_name -> leasefs.CommitResponse
+	45,  // 112: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	73,  // 113: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 114: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	80,  // 115: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	49,  // 116: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
+	80,  // 117: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
+	73,  // 118: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	80,  // 119: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	73,  // 120: leasefs.LookupResponse.path:type_name -> leasefs.Key
+	73,  // 121: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	54,  // 122: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	73,  // 123: leasefs.ListPage.start:type_name -> leasefs.Key
+	80,  // 124: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	15,  // 125: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	79,  // 126: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 127: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	15,  // 128: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 129: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	79,  // 130: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 131: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	80,  // 132: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	73,  // 133: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	80,  // 134: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	73,  // 135: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	84,  // 136: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	62,  // 137: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	73,  // 138: leasefs.Lock.key:type_name -> leasefs.Key
+	79,  // 139: leasefs.Lock.user:type_name -> leasefs.User
+	79,  // 140: leasefs.Lock.waiters:type_name -> leasefs.User
+	31,  // 141: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	84,  // 142: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	65,  // 143: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	73,  // 144: leasefs.Conflict.original:type_name -> leasefs.Key
+	73,  // 145: leasefs.Conflict.copy:type_name -> leasefs.Key
+	79,  // 146: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 147: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	80,  // 148: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	80,  // 149: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	80,  // 150: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	81,  // 151: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	152, // [152:152] is the sub-list for method output_type
+	152, // [152:152] is the sub-list for method input_type
+	152, // [152:152] is the sub-list for extension type_name
+	152, // [152:152] is the sub-list for extension extendee
+	0,   // [0:152] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }

@@ -28,7 +28,7 @@ nobody can contest it any more. Otherwise the directory is stored in the branch,
 with its list of directories and its search of the hub's conflicts: 246 lines deleted, 250 added. The hub needed no change.
 
 **One commit holds 2,048 changes of a geodatabase.** That was 1,024 for a save or restore, and 128 for a resolution.
-This moves the limit and does not remove it: `save_beyond_commit_limit_commits_in_parts` shows it with 2,100 files.
+This moved the limit and did not remove it.
 The first attempt was 4,096, as many as an office describes of a set. It met quadratic loops, of which the worst are fixed:
 
 | At about 4,100 changes, CPU time in a test on a busy machine | Before | After |
@@ -50,6 +50,19 @@ Slow links ended that attempt. The change feed delivers a commit in one response
 
 The first guess was the commit's timeout, which now grows with its mutations. The second was that late heartbeats made the office send the commit again; waiting through them changed nothing, and was dropped.
 A higher limit needs a feed that does not repeat a response in transit, or manifests, whose entry is one hash.
+
+**A larger save is several commits in one request.** A second try of one larger commit, at 8,192 changes, took 136 s of CPU time in two tests, spread over many quadratic loops in the filer and the hub.
+But a save does not need one log entry. It needs the hub to have all of it before any part takes effect, and the set's lease already keeps other writers out between the parts.
+So a full group waits for the end of its save, the filer uploads the contents of all groups, and one request carries them as `continuations`. The hub node commits them in order, whether or not the office is still connected.
+Each keeps its operation ID, so a repeated request or a failover needs nothing new. The node stops after a contested group, whose heads are unchanged. The cost is linear in the number of groups.
+
+| New files, one run each on a busy machine | Link | Until `wait-committed` returns, before | Now |
+|---|---|---|---|
+| 10,000 | 20 Mbit/s | 5 s; all but the last commit overlap the save | 9 s |
+| 4,000 | 1 Mbit/s | 28 s, after a save of 129 s | 66 s, after a save of 42 s |
+
+`save_beyond_commit_limit_commits_in_parts` passes unchanged. A request must be bounded, so a limit remains, at 16 groups. The parts are not atomic for a reader without the lease, and the hub node keeps
+them only in memory. Staging them in the log would survive that node's failure, but the collector would have to follow them. Groups of several directories are not chained, since each directory's start by themselves.
 
 **A resolution replaces a file by a directory in one commit.** The hub always accepted a new directory over a file, and names in a directory of the same group. The resolution now sends both.
 

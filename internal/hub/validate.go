@@ -313,6 +313,7 @@ func (v *validator) checkCommit(request *api.CommitRequest) {
 		v.require(mutation.GetRevision() == first.GetRevision(), "the mutations of the group differ in revision")
 		v.require(mutation.GetCachedCommitPosition() == 0, "cached_commit_position is set, which only earlier log entries have")
 	}
+	v.require(len(request.Continuations) == 0, "a continuation has continuations")
 	v.require(len(request.CopyLimits) == 0, "copy_limits is set, which only the hub may do")
 	v.checkCount("the number of file_sets", len(request.FileSets), 0, maxMutations)
 	for _, set := range request.FileSets {

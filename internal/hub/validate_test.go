@@ -129,6 +129,19 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	}
 }
 
+func TestInvalidContinuationsAreRefused(t *testing.T) {
+	const commitText = `operation_id: "o" mutations: {` + fileText + `}`
+	for continuations, expected := range map[string]string{
+		strings.Repeat(` continuations: {`+commitText+`}`, namespace.MaxContinuations+1):           "number of continuations is 16",
+		`continuations: {` + commitText + ` continuations: {` + commitText + `}}`:                  "a continuation has continuations",
+		`continuations: {operation_id: "p"}`:                                                       "number of mutations is 0",
+		`continuations: {operation_id: "p" mutations: {` + fileText + ` user: {office: "perth"}}}`: `names a user of office "perth"`,
+	} {
+		_, err := splitCommit("leeds", parseRequest(t, `commit: {`+commitText+` `+continuations+`}`), testShardCount)
+		require.Contains(t, err.GetMessage(), expected)
+	}
+}
+
 func TestRequestsActAsTheAuthenticatedOffice(t *testing.T) {
 	for _, text := range validRequests {
 		original := parseRequest(t, text)

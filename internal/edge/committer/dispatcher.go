@@ -246,6 +246,10 @@ func (d *Dispatcher) examineGroup(group *oplog.Group, state *groupState, now tim
 	if group.HasTentativeRecord() {
 		return // the log reports the change
 	}
+	if group.IsSealed && !d.sealContinuations(group, now) {
+		d.poll(group, state, now)
+		return
+	}
 	if group.IsSealed {
 		d.log.Claim(group)
 		delete(d.states, group)
@@ -260,27 +264,30 @@ func (d *Dispatcher) examineGroup(group *oplog.Group, state *groupState, now tim
 		}
 		return
 	}
-	var together []*oplog.Group
-	if !d.isHeldByStep(group, state, now) && !group.IsClaimed() && !group.IsSealed { // IsDeferred may append
-		together = d.gatherSets(group, state, now)
+	if merged := d.sealIfComplete(group, state, now); merged != nil {
+		d.examineGroup(merged, d.getState(merged), now)
+	} else {
+		d.poll(group, state, now)
 	}
-	if together == nil {
-		if !state.isPolled {
-			state.isPolled, d.polled = true, append(d.polled, timer{group, now + pollInterval})
-		}
-		return
+}
+
+// poll arranges for an examination of group after pollInterval.
+func (d *Dispatcher) poll(group *oplog.Group, state *groupState, now time.Duration) {
+	if !state.isPolled {
+		state.isPolled, d.polled = true, append(d.polled, timer{group, now + pollInterval})
 	}
-	merged := d.log.SealTogether(together)
-	d.getState(group) // drops the state of a group that has been merged into another
-	d.examineGroup(merged, d.getState(merged), now)
+}
+
+func countBytes(group *oplog.Group) (byteCount uint64) {
+	for _, record := range group.Records {
+		byteCount += record.Draft.GetSize()
+	}
+	return byteCount
 }
 
 // computeWeight gives a group without bytes the largest weight, because no upload limits the rate of such groups.
 func computeWeight(group *oplog.Group) uint64 {
-	var byteCount uint64
-	for _, record := range group.Records {
-		byteCount += record.Draft.GetSize()
-	}
+	byteCount := countBytes(group)
 	if byteCount == 0 {
 		return maxGroupWeight
 	}

@@ -41,6 +41,40 @@ const (
 	SetUnfinished             // that member is one without which the others are not valid, and has no recent save
 )
 
+// sealIfComplete returns the sealed group with the records of an open one, or nil while its save continues.
+func (d *Dispatcher) sealIfComplete(group *oplog.Group, state *groupState, now time.Duration) *oplog.Group {
+	if d.isHeldByStep(group, state, now) || group.IsClaimed() || group.IsSealed { // IsDeferred may append
+		return nil
+	}
+	together := d.gatherSets(group, state, now)
+	if together == nil {
+		return nil
+	}
+	merged := d.log.SealTogether(together)
+	d.getState(group) // drops the state of a group that has been merged into another
+	return merged
+}
+
+// sealContinuations reports whether a sealed group can start. A full one waits for the rest of its save, which commits in the same request.
+func (d *Dispatcher) sealContinuations(group *oplog.Group, now time.Duration) bool {
+	parts := append([]*oplog.Group{group}, d.log.ListContinuations(group)...)
+	if !parts[len(parts)-1].IsFull() || len(parts) > namespace.MaxContinuations {
+		return true
+	}
+	var byteCount uint64
+	for _, part := range parts {
+		byteCount += countBytes(part)
+	}
+	open := d.log.ListOpenGroups(group.Sets[0])
+	if len(open) == 0 || !d.office.CanDelayCommit(byteCount) {
+		return true
+	}
+	if group.Transfer.IsAwaited.Load() {
+		d.Prioritize(open[0])
+	}
+	return d.sealIfComplete(open[0], d.getState(open[0]), now) != nil || group.Transfer.IsAwaited.Load()
+}
+
 // gatherSets returns group and the open groups that commit with it, or nil while more members are expected.
 func (d *Dispatcher) gatherSets(group *oplog.Group, state *groupState, now time.Duration) []*oplog.Group {
 	root := namespace.DecodeKey(group.Records[0].Mutation.GetDocumentRoot())
@@ -64,6 +98,9 @@ func (d *Dispatcher) gatherSets(group *oplog.Group, state *groupState, now time.
 		firstTime, lastTime = min(firstTime, other.Records[0].AppendTime), max(lastTime, getAppendTime(other))
 	}
 	documentGap := min(max(lastTime-firstTime, memberGap), maxDocumentGap)
+	if d.log.FollowsFullGroup(group) {
+		documentGap = maxDocumentGap
+	}
 	isIncomplete = isIncomplete || slices.ContainsFunc(listLatestSaves(together), func(record *oplog.Record) bool { return d.expectsMember(record, now, documentGap) })
 	if isIncomplete && now < d.advanceDeadline(state, together, now) && !group.Transfer.IsAwaited.Load() {
 		if documentSets != nil && len(together) >= minSharedWaitGroups {

@@ -82,6 +82,34 @@ func (l *Log) sealFullSets(records []*Record) {
 	}
 }
 
+// IsFull reports whether a sealed group has no room for the records of a rename in its only set, which is in a document directory.
+// A later group may have the rest of its save.
+func (g *Group) IsFull() bool {
+	return g.IsSealed && len(g.Sets) == 1 && g.Sets[0].Stem == "" && len(g.Records)+2 > namespace.MaxDocumentMutations
+}
+
+// ListContinuations returns the sealed groups of the set of group that follow it, as long as the one before each is full.
+func (l *Log) ListContinuations(group *Group) []*Group {
+	if !group.IsFull() {
+		return nil
+	}
+	sealed := l.sets[group.Sets[0]].sealed
+	start, _ := slices.BinarySearchFunc(sealed, group, compareSealOrder)
+	end := start + 1
+	for end < len(sealed) && end-start <= namespace.MaxContinuations && sealed[end-1].IsFull() {
+		end++
+	}
+	return slices.Clone(sealed[start+1 : end])
+}
+
+// FollowsFullGroup reports whether an open group continues a full one.
+func (l *Log) FollowsFullGroup(group *Group) bool {
+	return slices.ContainsFunc(group.Sets, func(id namespace.SetID) bool {
+		predecessor := l.findSetPredecessor(id, group)
+		return predecessor != nil && predecessor.IsFull()
+	})
+}
+
 // getMaxRecords returns the size up to which a group can take records.
 func getMaxRecords(records []*Record) int {
 	if slices.ContainsFunc(records, func(record *Record) bool { return record.DocumentDirectory != nil }) {

@@ -120,12 +120,40 @@ func (c *Committer) attemptCommit(group *oplog.Group) error {
 			return err
 		}
 	}
-	op := &call.Operation{}
+	first, err := c.prepareCommit(group)
+	if err != nil {
+		return err
+	}
+	continuations, release, err := c.prepareContinuations(first)
+	defer release()
+	if err != nil {
+		return err
+	}
+	response, err := c.commitWithFileSets(&call.Operation{}, first.shard, first.group, first.request)
+	if err != nil {
+		return err
+	}
+	c.outcomes.applyOutcome(first.group, first.request.GetMutations(), response.GetCommit())
+	for index, outcome := range response.GetCommit().GetContinuations() {
+		c.outcomes.applyOutcome(continuations[index].group, continuations[index].request.GetMutations(), outcome)
+	}
+	return nil
+}
+
+// preparedCommit is a request without its file sets, whose contents the hub has.
+type preparedCommit struct {
+	group   *oplog.Group // the claimed group, or a prefix of it
+	request *api.CommitRequest
+	shard   *hubsession.Shard // of the first record
+}
+
+// prepareCommit blocks. It freezes a claimed group.
+func (c *Committer) prepareCommit(group *oplog.Group) (*preparedCommit, error) {
 	request := &api.CommitRequest{}
 	for _, record := range group.Records {
 		mutation := proto.CloneOf(record.Mutation)
 		if err := c.preparer.obtainFence(record, mutation); err != nil {
-			return err
+			return nil, err
 		}
 		request.Mutations = append(request.Mutations, mutation)
 	}
@@ -137,33 +165,29 @@ func (c *Committer) attemptCommit(group *oplog.Group) error {
 	if err := c.monitor.RunUnlocked(func() error {
 		return committer.UploadDrafts(c.config.NewCommitterConfig(), group.Records, request.GetMutations(), transfer)
 	}); err != nil {
-		return err
+		return nil, err
 	}
 	if err := c.preparer.loadDisplacedVersions(request.GetMutations()); err != nil {
-		return err
+		return nil, err
 	}
 	if err := c.preparer.revealUndoneEdits(group.Records, request.GetMutations()); err != nil {
-		return err
+		return nil, err
 	}
 	if err := c.monitor.WaitDurable(position); err != nil {
-		return err
+		return nil, err
 	}
 	// The request presents one epoch, which each of its shards must have installed.
 	var shard *hubsession.Shard
 	for _, record := range slices.Backward(group.Records) {
 		shard = c.hub.GetShard(record.Key().DirectoryID)
-		if err := c.hubCalls.WaitUntil(op, shard, c.monitor.Changed(), func() bool { return shard.IsOpen() }); err != nil {
-			return err
+		if err := c.hubCalls.WaitUntil(&call.Operation{}, shard, c.monitor.Changed(), func() bool { return shard.IsOpen() }); err != nil {
+			return nil, err
 		}
 	}
 	if err := c.preparePreviousEpoch(group, request.GetMutations()); err != nil {
-		return err
+		return nil, err
 	}
-	response, err := c.commitWithFileSets(op, shard, group, request)
-	if err == nil {
-		c.outcomes.applyOutcome(group, request.GetMutations(), response.GetCommit())
-	}
-	return err
+	return &preparedCommit{group, request, shard}, nil
 }
 
 // sendCommit is call for the request that commits group. Each repetition counts as a failure, since the hub refuses a commit that it cannot archive.

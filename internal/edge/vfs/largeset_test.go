@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/api"
+	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/hub/state"
 )
@@ -44,6 +45,60 @@ func TestSaveOfALargeGeodatabaseIsOneCommit(t *testing.T) {
 			require.Equal(t, "new", f.perth.as(2).read("Site.gdb/t0"))
 		})
 	}
+}
+
+func TestSaveBeyondOneGroupReachesTheHubWhole(t *testing.T) {
+	t.Parallel()
+	const tableCount = 2*namespace.MaxDocumentMutations + 10
+	for _, outage := range []time.Duration{0, time.Minute, regrantWait} {
+		t.Run(fmt.Sprint("after an outage of ", outage), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, func(f *testCluster) {
+				alice := f.leeds.as(1)
+				alice.mkdir("Site.gdb")
+				alice.write("Site.gdb/t0", "old")
+				f.waitUntilConverged()
+				f.leeds.IsCut = outage > 0
+				f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
+					f.leeds.IsCut = f.leeds.IsCut || request.GetCommit() != nil // the link fails with the first commit
+					return 0
+				}
+				for index := range tableCount {
+					alice.write(fmt.Sprint("Site.gdb/t", index), "new")
+					if f.world.Sleep(time.Millisecond); index == namespace.MaxDocumentMutations+1 {
+						f.world.Sleep(2 * time.Second)
+					}
+				}
+				f.world.Sleep(outage)
+				f.leeds.IsCut = false
+				f.world.Sleep(30 * time.Second)
+				require.True(t, f.leeds.IsCut, "the office has sent no commit")
+				bob := f.perth.as(2)
+				require.Len(t, bob.listFiles("", bob.stat("Site.gdb").Node), tableCount)
+				f.leeds.DelayResponse, f.leeds.IsCut = nil, false
+				f.waitUntilConverged()
+				require.Equal(t, tableCount, len(alice.listFiles("", filesystem.RootNode)), "the repeated request must make no copy")
+			})
+		})
+	}
+}
+
+func TestRejectedSaveBeyondOneGroupIsOneCopy(t *testing.T) {
+	t.Parallel()
+	runWithFiles(t, []string{"Site.gdb/t0"}, func(f *testCluster, alice, bob user) {
+		f.leeds.IsCut = true
+		f.world.Sleep(10 * time.Second)
+		expected := map[string]string{"Site.gdb/t0": "bbb"}
+		for index := range namespace.MaxDocumentMutations + 10 {
+			alice.write(fmt.Sprint("Site.gdb/t", index), "new")
+			expected[fmt.Sprint("Site~1.gdb/t", index)] = "new"
+		}
+		f.cutUntilRegrant()
+		bob.rewrite("bbb", "Site.gdb/t0")
+		f.healAndCommit()
+		f.world.Sleep(10 * time.Minute) // each new name asks for its lease
+		f.requireSets(expected)
+	})
 }
 
 func TestRejectedSaveOfALargeGeodatabaseIsOneCommitAndOneCopy(t *testing.T) {
