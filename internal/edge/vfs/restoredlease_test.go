@@ -49,6 +49,39 @@ func TestRestoreKeepsTheLeaseOfADatabaseWhoseJournalIsUncommitted(t *testing.T) 
 	})
 }
 
+func TestJournalIsCopiedWithItsOwnDatabaseAfterAnUnarchivedExpiry(t *testing.T) {
+	t.Parallel()
+	runArchivedCluster(t, func(f archivedCluster) {
+		alice, bob := f.leeds.as(1), f.perth.as(2)
+		alice.rewrite("old", "roads.gpkg")
+		database := alice.openAll("roads.gpkg")[0]
+		f.freezeArchive()
+		f.leeds.IsCut = true
+		f.world.Sleep(regrantWait + 20*time.Second)
+		alice.write("roads.gpkg-wal", "log")
+		alice.close(database)
+		f.world.Sleep(20 * time.Second)
+		handle, _ := bob.edit("roads.gpkg")
+		f.leeds.Machine = f.world.NewMachine("leeds-b") // it has no term that could lapse
+		f.leeds.restart()
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
+			if request.GetAcquire() != nil {
+				return 3 * time.Second // Bob's commit arrives while the journal waits for its lease
+			}
+			return 0
+		}
+		f.restoreHub()
+		f.leeds.IsCut = false
+		for deadline := f.world.Now() + time.Minute; !f.leeds.fs.GetStatus().IsConnected && f.world.Now() < deadline; {
+			f.world.Sleep(100 * time.Millisecond)
+		}
+		require.Equal(t, "old", f.leeds.as(3).read("roads.gpkg"))
+		bob.saveAndClose("new", handle)
+		f.world.Sleep(time.Minute)
+		f.requireSets(map[string]string{"plan": "v1", "roads.gpkg": "new", "roads~1.gpkg": "old", "roads~1.gpkg-wal": "log"})
+	})
+}
+
 func TestRestoreReplacesTheFenceOfALeaseThatMayHaveExpired(t *testing.T) {
 	t.Parallel()
 	for name, healDelay := range map[string]time.Duration{"within the wait": 0, "after the wait": 2 * regrantWait} {

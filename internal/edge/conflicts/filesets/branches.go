@@ -87,7 +87,7 @@ func (b *Branches) MarkSetMembers(records ...*oplog.Record) {
 func (b *Branches) NoteRevival(shard *hubsession.Shard, opened *api.OpenSessionResponse) {
 	hadExpired := opened.GetWasExpired()
 	if opened.GetMustResynchronize() { // the archive may lack the lease session, or its expiry
-		hadExpired = !opened.GetMayReclaim()
+		hadExpired = !opened.GetMayReclaim() || opened.GetHasUnconfirmedFences()
 	}
 	hadExpired = hadExpired || len(opened.GetRevocations()) > 0 || shard.HasTermLapsed() ||
 		shard.Term().Duration == 0 && opened.GetGeneration() > shard.LastGeneration()+1 && !opened.GetMustResynchronize()
