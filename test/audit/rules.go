@@ -334,7 +334,7 @@ func (c *checker) checkConflictCopies(v *verdict) {
 		if write := c.writes[conflict.Content]; write.isAcknowledged() || conflict.Error != "" && len(c.versions[conflict.Path]) > 0 {
 			v.require(conflict.Error == "" && (!conflict.Torn || conflict.Detail == causeRecovery), "a conflict copy is unreadable or torn", conflict)
 		}
-		if conflict.InSet { // The members of a copy have one suffix, whoever saved each.
+		if conflict.InSet || isJournal(conflict.Path) { // The members of a copy have one suffix, whoever saved each.
 			conflict.User = ""
 		}
 		v.require(strings.Contains(conflict.Target, " (conflict, "+conflict.Office+", "+conflict.User),

@@ -20,7 +20,8 @@ func (c *checker) checkFinalCalls(v *verdict) {
 			v.caseCount++
 		} else {
 			seen := observations[call.Path][index]
-			v.require(c.faults.mayHaveExpired(call) || seen.Kind == kindOpen && c.isBranchReopen(seen),
+			session := event{Office: call.Office, Start: c.sessionStarts[call.Session], End: call.End} // Its branch outlasts the outage.
+			v.require(c.faults.mayHaveExpired(session) || seen.Kind == kindOpen && c.isBranchReopen(seen),
 				"a file is back under the name from which it was renamed or deleted", call, seen)
 		}
 	}
@@ -152,6 +153,8 @@ func (c *checker) checkDatabaseAccess(v *verdict) {
 		}
 	}
 }
+
+func isJournal(name string) bool { return strings.Contains(name, databaseExtension+"-") }
 
 func getDatabaseOfJournal(name string) string {
 	stem, _, _ := strings.Cut(name, databaseExtension)

@@ -237,6 +237,9 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 			[]event{{Kind: kindOpen, Start: 70, Content: "first"}}, []event{{Kind: kindOpen, Start: 70, Error: "ENOENT"}}},
 		{"final-call", "rename under an expired lease", []event{{Kind: kindVacate, Start: 27, Content: "first"}, {Kind: kindEntry, Start: 70, Content: "first"}},
 			nil, []event{cut}},
+		{"final-call", "rename on a branch after the outage", []event{
+			cut, {Kind: kindVacate, Start: 60, Session: "1", Content: "first"}, {Kind: kindOpen, Start: 70, Session: "2", Office: "york", Content: "first"},
+		}, []event{{Kind: kindOpen, Start: 58, Session: "1"}}, []event{{Kind: kindOpen, Start: 9, Session: "1"}}},
 		{"namespace", "removal undone by a failover", []event{
 			{Kind: kindSave, Content: "id", Path: "pool/id-1"}, {Kind: kindRemove, Start: 27, Content: "id"}, {Kind: kindEntry, Path: "pool/id-1"},
 		}, []event{failover}, []event{cut}},
