@@ -143,6 +143,9 @@ func (l *primaryTermLoop) serveMount(ctx context.Context, fileSystem *vfs.FileSy
 			if l.edge.ctx.Err() != nil {
 				l.lastServingSample = l.edge.takeSample()
 			}
+			if l.edge.samba != nil {
+				l.edge.samba.Freeze()
+			}
 			closeFileSystem() // first, or the end of Samba would close its users' files and unlock them
 			return nil
 		case <-mount.Done():

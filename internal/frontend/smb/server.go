@@ -117,6 +117,18 @@ func (s *Server) IsRunning() bool {
 	return err == nil && status.Flags&exitingFlag == 0
 }
 
+// Freeze keeps smbd from answering until Stop, without closing its files. It would report the errors of a closed file system
+// as a missing path or as denied access.
+func (s *Server) Freeze() {
+	current := s.current.Load()
+	if current == nil || current.isEnding.Load() {
+		return
+	}
+	if groupID := int(current.sessionID.Load()); groupID > 1 {
+		_ = unix.Kill(-groupID, unix.SIGSTOP) // fails only if the process group has ended
+	}
+}
+
 // Stop kills Samba, which resets its connections. Call it before unmounting. It is idempotent.
 func (s *Server) Stop() {
 	s.mutex.Lock()
