@@ -345,6 +345,7 @@ type EditSession struct {
 	AwaitsReplacement bool                   `protobuf:"varint,12,opt,name=awaits_replacement,json=awaitsReplacement,proto3" json:"awaits_replacement,omitempty"` // a save has removed the document, and a file exists that is expected to replace it
 	RemoteUids        []uint32               `protobuf:"varint,30,rep,packed,name=remote_uids,json=remoteUids,proto3" json:"remote_uids,omitempty"`               // those of handle_uids who have it open over SMB
 	OwnerFileUids     []uint32               `protobuf:"varint,33,rep,packed,name=owner_file_uids,json=ownerFileUids,proto3" json:"owner_file_uids,omitempty"`    // those of handle_uids who had only its owner file open at a failover
+	IsDocument        bool                   `protobuf:"varint,34,opt,name=is_document,json=isDocument,proto3" json:"is_document,omitempty"`                      // it is no companion, whatever the profiles of the next primary say about its name
 	EpochPosition     uint64                 `protobuf:"varint,91,opt,name=epoch_position,json=epochPosition,proto3" json:"epoch_position,omitempty"`             // see Mutation
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -476,6 +477,13 @@ func (x *EditSession) GetOwnerFileUids() []uint32 {
 		return x.OwnerFileUids
 	}
 	return nil
+}
+
+func (x *EditSession) GetIsDocument() bool {
+	if x != nil {
+		return x.IsDocument
+	}
+	return false
 }
 
 func (x *EditSession) GetEpochPosition() uint64 {
@@ -1007,7 +1015,7 @@ const file_edge_proto_rawDesc = "" +
 	"\vSealedGroup\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x1d\n" +
 	"\n" +
-	"seal_order\x18\x02 \x01(\x04R\tsealOrder\"\x88\x04\n" +
+	"seal_order\x18\x02 \x01(\x04R\tsealOrder\"\xa9\x04\n" +
 	"\vEditSession\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12!\n" +
 	"\x04user\x18\x02 \x01(\v2\r.leasefs.UserR\x04user\x12\x14\n" +
@@ -1026,7 +1034,9 @@ const file_edge_proto_rawDesc = "" +
 	"\x12awaits_replacement\x18\f \x01(\bR\x11awaitsReplacement\x12\x1f\n" +
 	"\vremote_uids\x18\x1e \x03(\rR\n" +
 	"remoteUids\x12&\n" +
-	"\x0fowner_file_uids\x18! \x03(\rR\rownerFileUids\x12%\n" +
+	"\x0fowner_file_uids\x18! \x03(\rR\rownerFileUids\x12\x1f\n" +
+	"\vis_document\x18\" \x01(\bR\n" +
+	"isDocument\x12%\n" +
 	"\x0eepoch_position\x18[ \x01(\x04R\repochPositionJ\x04\b\x1f\x10 J\x04\b,\x10-J\x04\bP\x10QJ\x04\bZ\x10[\"\xb1\x01\n" +
 	"\rFileSetBranch\x12\"\n" +
 	"\x03set\x18\x01 \x01(\v2\x10.leasefs.FileSetR\x03set\x12(\n" +

@@ -26,10 +26,18 @@ func (t *Table) IsCompanion(key namespace.Key) bool {
 	return session != nil && session.base.IsCompanion()
 }
 
-// IsOwnerFileInUse reports whether key is the owner file of a document with an edit session. Its saves are not
-// guarded against failures, so none of them has proof.
+// IsOwnerFileInUse reports whether key is the owner file of a document that is being edited. Its saves are not
+// guarded against failures, so none of them has proof. A closed file that is new or gone is a step of a save, and no such document.
 func (t *Table) IsOwnerFileInUse(key namespace.Key) bool {
-	return t.config.Patterns.IsOwnerFile(key.Name) && t.FindDocumentSession(key) != nil
+	if !t.IsCompanion(key) || !t.config.Patterns.IsOwnerFile(key.Name) {
+		return false
+	}
+	for document := range t.SelectSessions(editsession.WithCompanion(key)) {
+		if document.base.HasFileOpen() || !document.start.beganAbsent && (t.tree.GetLiveInode(document.base.Key) != nil || t.IsMidSave(document)) {
+			return true
+		}
+	}
+	return false
 }
 
 // IsOnlyRecoveredBy reports whether the edit session remains only for a handle of uid that a failover has lost, outside a save.

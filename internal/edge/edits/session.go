@@ -100,6 +100,7 @@ type sessionStart struct {
 	beginTime time.Duration // in this primary term
 	// beganAbsent says that the name had no file when the edit session began. It is not stored.
 	beganAbsent bool
+	wasDocument bool // in the previous primary term
 	// epochPosition is the api.Mutation.EpochPosition of its records.
 	epochPosition uint64
 }

@@ -49,7 +49,7 @@ func (t *Table) storeSessionRecord(key namespace.Key) {
 	stored := &api.EditSession{
 		Key: key.Encode(), User: edited.user, Fence: edited.base.Fence, Lost: edited.base.IsBranch(), HasSaved: edited.base.HasSaved,
 		OpenTime: edited.start.openTime, Path: edited.base.Path, AncestorIds: edited.base.AncestorIDs, EpochPosition: edited.start.epochPosition,
-		AwaitsReplacement: len(edited.base.Replacements) > 0,
+		AwaitsReplacement: len(edited.base.Replacements) > 0, IsDocument: edited.base.Role == editsession.Document,
 	}
 	for _, member := range edited.base.Members {
 		// A handle that one failover has lost gives no access to a branch after the next, which would renew its term.
@@ -88,6 +88,7 @@ func (t *Table) storeSessionRecord(key namespace.Key) {
 // DecodeSession returns a stored edit session, which is in no table yet.
 func (t *Table) DecodeSession(stored *api.EditSession) *Session {
 	decoded := &Session{user: stored.GetUser()}
+	decoded.start.wasDocument = stored.GetIsDocument()
 	decoded.ids.id, decoded.start.epochPosition, decoded.start.openTime = t.monitor.GenerateID(), stored.GetEpochPosition(), stored.GetOpenTime()
 	decoded.base = editsession.Session{
 		State: editsession.NewState(editsession.Document, stored.GetFence()), Key: namespace.DecodeKey(stored.GetKey()),
@@ -134,7 +135,8 @@ func (t *Table) RecoverOwnerFileLock(recovered *Session) {
 // CompleteSession gives a decoded edit session what the operation log says about it.
 func (t *Table) CompleteSession(recovered *Session) {
 	key, last := recovered.base.Key, t.log.GetLast(recovered.base.Key)
-	if t.FindDocumentSession(key) != nil || t.IsOwnerFileOfClosedDocument(key) || last != nil && last.Mutation.GetCompanion() {
+	hasCompanionName := t.FindDocumentSession(key) != nil || t.IsOwnerFileOfClosedDocument(key)
+	if hasCompanionName && !recovered.start.wasDocument || last != nil && last.Mutation.GetCompanion() {
 		recovered.base.Role = editsession.Companion
 	} else if last != nil && last.IsTemporary {
 		recovered.base.Role = editsession.Temporary

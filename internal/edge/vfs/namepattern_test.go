@@ -53,8 +53,9 @@ func TestEachContestedSaveUnderAnOwnerNameIsKept(t *testing.T) {
 		}
 		f.cutUntilRegrant()
 		f.perth.as(2).write(path, "theirs")
-		author.write(path, "first")
-		f.leeds.as(3).write(path, "second")
+		author.saveAndClose("first", author.openWithFlags(path, forOverwriting))
+		colleague := f.leeds.as(3)
+		colleague.saveAndClose("second", colleague.openWithFlags(path, forOverwriting))
 		f.healAndCommit()
 		require.Subset(f, f.readConflictCopies(), []string{"first", "second"})
 	})

@@ -125,7 +125,11 @@ func (s *simulation) isNewHead(key namespace.Key, mutation *api.Mutation, outcom
 // checkHistoryFences requires that the fences in each name's history never fall.
 func (s *simulation) checkHistoryFences(final *finalState) {
 	for _, observed := range s.history.documents {
-		versions := final.getHistory(s.history.keysByPath[observed.path])
+		// The history also has the companions that the hub has not applied.
+		versions := slices.DeleteFunc(slices.Clone(final.getHistory(s.history.keysByPath[observed.path])), func(version *api.Entry) bool {
+			return s.isMistakenForCompanion(version) && version.GetFence() == 0 &&
+				!slices.ContainsFunc(s.history.heads[s.history.keysByPath[observed.path]], func(head observedHead) bool { return head.isVersion(version) })
+		})
 		for index := 1; index < len(versions); index++ {
 			if newer, older := versions[index-1], versions[index]; newer.GetFence() < older.GetFence() {
 				s.fail("P2", "version %d of %s has fence %d, after fence %d", newer.GetVersionNumber(), observed.path, newer.GetFence(), older.GetFence())

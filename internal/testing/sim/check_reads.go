@@ -191,10 +191,10 @@ func (s *simulation) hasLocalRemoval(observation *openObservation) bool {
 	return isFound && firstTime <= observation.startTime
 }
 
-// isProvisional reports whether content descends from a file that its office created around an outage.
+// isProvisional reports whether content descends from a file that its office created without a lease: around an outage, or under a temporary name.
 func (s *simulation) isProvisional(content *save) bool {
 	first := content.findAncestor(func(ancestor *save) bool { return ancestor.parent == nil })
-	return first.office == content.office && first.office.getOutageTime() > first.startTime-minDisconnectGap
+	return first.office == content.office && (first.office.getOutageTime() > first.startTime-minDisconnectGap || first.hasTemporaryName)
 }
 
 func (s *simulation) checkLabel(observation *openObservation, versions []*api.Entry) {

@@ -36,7 +36,9 @@ func (s *simulation) listHeads(final *finalState, name string) (heads, removedHe
 		}
 		deletion = nil
 		head := s.findSave(version)
-		if head == nil {
+		if head == nil && s.isMistakenForCompanion(version) {
+			continue // an owner file is published while it is being written
+		} else if head == nil {
 			s.fail("torn", "version %d of %s is %q, which is no whole save", version.GetVersionNumber(), name, s.universe.GetBytes(version.GetInode().GetContent()))
 		}
 		if head.refusedBy != nil && !s.mayPartnerMissRefusal(head) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/edge/outbox/replay"
 	"leasefs/internal/edge/pair"
 	"leasefs/internal/edge/replica"
@@ -42,6 +43,7 @@ type mount struct {
 	process     *simsched.Process
 	primaryTerm *pair.PrimaryTerm
 	fs          *vfs.FileSystem
+	patterns    *namepattern.Patterns
 	// isPathInUse stands for the share modes by which Samba keeps the users of one office apart.
 	isPathInUse map[string]bool
 	pageCache   map[cachedVersion][]byte
@@ -150,7 +152,7 @@ func (e *edge) servePrimaryTerm(config vfs.Config, process *simsched.Process, pr
 	s.counts["primary terms"]++
 	e.office.failoverTime, e.termStartTimes = s.world.Now(), append(e.termStartTimes, s.world.Now())
 	e.mount = &mount{
-		edge: e, process: process, primaryTerm: primaryTerm, fs: fs, isPathInUse: map[string]bool{},
+		edge: e, process: process, primaryTerm: primaryTerm, fs: fs, isPathInUse: map[string]bool{}, patterns: config.Patterns,
 		pageCache: map[cachedVersion][]byte{}, content: config.Content.(*simcontent.Store),
 	}
 	primaryTerm.WaitForEnd()

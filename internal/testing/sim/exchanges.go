@@ -66,6 +66,7 @@ func (s *simulation) observeRequest(exchange *hubExchange) {
 	}
 	for _, mutation := range exchange.request.GetCommit().GetMutations() {
 		s.history.isSavedVersion[mutation.GetVersionId()] = mutation.GetIsSave()
+		s.history.isCompanionVersion[mutation.GetVersionId()] = mutation.GetCompanion()
 	}
 	if id := exchange.request.GetCommit().GetOperationId(); id != "" && s.history.operations[id] == 0 {
 		s.history.operations[id] = s.world.Now()

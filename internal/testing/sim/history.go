@@ -31,12 +31,13 @@ type history struct {
 	writeOpens       map[officePath]writeOpen
 	exclusiveCreates map[string]exclusiveCreate // the first that succeeded
 
-	keysByPath     map[string]namespace.Key  // for paths in the fixed directories
-	moves          map[string]*directoryMove // the last request for each directory ID
-	heads          map[namespace.Key][]observedHead
-	isSavedVersion map[string]bool          // by version ID; its mutation was marked as a save
-	isNewName      map[string]bool          // by version ID; the hub accepted it, not resent, while its name was absent
-	operations     map[string]time.Duration // when each commit or move first reached the hub
+	keysByPath         map[string]namespace.Key  // for paths in the fixed directories
+	moves              map[string]*directoryMove // the last request for each directory ID
+	heads              map[namespace.Key][]observedHead
+	isSavedVersion     map[string]bool          // by version ID; its mutation was marked as a save
+	isCompanionVersion map[string]bool          // likewise, as a companion
+	isNewName          map[string]bool          // by version ID; the hub accepted it, not resent, while its name was absent
+	operations         map[string]time.Duration // when each commit or move first reached the hub
 
 	leases   leaseHistory
 	recovery restoreHistory
@@ -57,7 +58,8 @@ func newHistory() history {
 		keysByPath: map[string]namespace.Key{}, heads: map[namespace.Key][]observedHead{},
 		operations: map[string]time.Duration{}, removals: map[officePath]time.Duration{}, moves: map[string]*directoryMove{},
 		writeOpens: map[officePath]writeOpen{}, exclusiveCreates: map[string]exclusiveCreate{}, isSavedVersion: map[string]bool{},
-		isPathInUse: map[officePath]bool{}, isNewName: map[string]bool{}, useEndTimes: map[userDirectory]time.Duration{},
+		isCompanionVersion: map[string]bool{},
+		isPathInUse:        map[officePath]bool{}, isNewName: map[string]bool{}, useEndTimes: map[userDirectory]time.Duration{},
 		reads: map[userPath][]observedRead{},
 		leases: leaseHistory{
 			recallTimes: map[namespace.Key]time.Duration{},
@@ -95,15 +97,16 @@ type save struct {
 	// isBlind: it was written without a lock since its parent was read, so it may replace a version that it lacks.
 	isBlind bool
 	// isBranch: its edit session had lost the lease before it began.
-	isBranch     bool
-	hasFailed    bool
-	refusedBy    *edge // the machine on which a write, an fsync or a close of its bytes has failed, or nil
-	refusalTime  time.Duration
-	readsNothing bool     // see application
-	known        *save    // what an uncooperative editor's client had last written or read as a whole; nil if uncertain
-	isContinued  bool     // at once by an acknowledged save of another member, in one save of the file set
-	movedTo      []string // the destination of each move of its file
-	isNewJournal bool
+	isBranch         bool
+	hasFailed        bool
+	refusedBy        *edge // the machine on which a write, an fsync or a close of its bytes has failed, or nil
+	refusalTime      time.Duration
+	readsNothing     bool     // see application
+	known            *save    // what an uncooperative editor's client had last written or read as a whole; nil if uncertain
+	isContinued      bool     // at once by an acknowledged save of another member, in one save of the file set
+	movedTo          []string // the destination of each move of its file
+	isNewJournal     bool
+	hasTemporaryName bool // it has created its file, which a profile took for a temporary one
 	// collisionTime is when its creation of the file failed because the name exists, or 0.
 	collisionTime time.Duration
 	// missingTime is when its removal of the document may be committed by itself, or 0 if it has removed nothing.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"leasefs/api"
 	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/profile"
 	"leasefs/internal/core/tomlfile"
@@ -45,6 +46,11 @@ var adviceChecks = []string{
 
 func (p Policy) isInForce(check string) bool {
 	return p == BuiltInPolicy || !slices.Contains(adviceChecks, check)
+}
+
+// isMistakenForCompanion reports whether a random profile has made a filer commit a version of a document as a companion.
+func (s *simulation) isMistakenForCompanion(version *api.Entry) bool {
+	return s.scenario.Policy == RandomPolicy && s.history.isCompanionVersion[version.GetVersionId()]
 }
 
 // profileChangeInterval is the limit of the time between two changes of a filer's random profiles.

@@ -34,7 +34,7 @@ func TestFixedSeedsKeepThePromises(t *testing.T) {
 }
 
 func TestPromisesHoldWithoutKnowledgeOfApplications(t *testing.T) {
-	for _, policy := range []sim.Policy{sim.EmptyPolicy} {
+	for _, policy := range []sim.Policy{sim.EmptyPolicy, sim.RandomPolicy} {
 		for offset := range uint64(focusedSeedCount) {
 			for _, seed := range []uint64{offset, sim.FirstFileSetSeed + offset, sim.FirstUncooperativeSeed + offset} {
 				t.Run(fmt.Sprint(policy, "/", seed), func(t *testing.T) {

@@ -172,6 +172,7 @@ func (c *client) runExclusively(activity func(), paths ...string) {
 
 func (c *client) createFile(name string) error {
 	created := c.beginSave(name, nil)
+	created.hasTemporaryName = c.simulation.scenario.Policy == RandomPolicy && c.mount.patterns.IsTemporary(strings.ToLower(path.Base(name)))
 	err := c.writeNewFile(name, []byte(created.formatData()))
 	if err == nil {
 		c.simulation.acknowledgeSave(created)

@@ -26,8 +26,10 @@ func (s *Store) DescribeHead(uid uint32, key namespace.Key) provenance.Version {
 	head := s.DescribeVersion(uid, current.Inode, current.GetSize())
 	head.ID, head.IsSymlink = current.VersionID, current.Inode.GetKind() == api.Kind_KIND_SYMLINK
 	head.IsCommitted = current.Entry.GetInode() != nil
-	if session := s.edits.GetSession(key); current.Inode.GetBackup() && session != nil && session.State().IsCompanion() && !s.IsRenamedLikeBackup(key.Name, current.Inode) {
-		head.Size = 0 // it has been judged under its document's name
+	if session := s.edits.GetSession(key); current.Inode.GetBackup() && session != nil && session.State().IsCompanion() {
+		if former := getLastFormerName(current.Inode); former == nil || s.tree.GetLiveInode(namespace.DecodeKey(former.GetKey())) != nil {
+			head.Size = 0 // the save of its successor has judged it under its document's name
+		}
 	}
 	return head
 }

@@ -144,7 +144,11 @@ func (j *Judge) JudgeRename(op *call.Operation, source, destination *call.Name, 
 	})
 	j.moveStreamRecords(op.Caller, source, destination, inode)
 	replaced, _ = j.observed.AddDisplacedVersion(op.UID, destination.Directory, destination.Key, replaced)
-	inode.Backup = j.edits.GetSession(destination.Key).State().IsCompanion() && source.Key.DirectoryID == destination.Key.DirectoryID &&
+	// A profile can call any name a backup, also that of the document which a new file replaces.
+	from := j.edits.GetSession(source.Key)
+	renamer, _ := from.State().FindMember(op.UID)
+	isDocument := mayHaveEditors || renamer.IsEditor && !from.HasOnlyNewFile()
+	inode.Backup = isDocument && j.edits.GetSession(destination.Key).State().IsCompanion() && source.Key.DirectoryID == destination.Key.DirectoryID &&
 		slices.Contains(j.config.Patterns.ListCompanions(source.Key.Name), destination.Key.Name)
 	return removed, replaced
 }

@@ -77,6 +77,7 @@ func (l *Locker) classifyName(op *call.Operation, name *call.Name) (needsNoLease
 	document := l.edits.FindDocumentSession(key)
 	isNewFile := (name.Intent == call.IntentOpen || name.Intent == call.IntentPlaceFile) && l.tree.GetView(key).Inode == nil
 	switch {
+	case l.policy.IsUsedAsDocument(op, name):
 	case document == nil && l.edits.IsOwnerFileOfClosedDocument(key): // LibreOffice creates it before it opens the document
 		name.Role = editsession.Companion
 		return false, nil
@@ -84,7 +85,10 @@ func (l *Locker) classifyName(op *call.Operation, name *call.Name) (needsNoLease
 		// Its creation must succeed in one office only. The lease has usually come with the document's.
 		name.Role = editsession.Companion
 		l.edits.UpdateLoss(document)
-		return !isNewFile || document.State().IsBranch(), nil
+		if document.State().IsBranch() {
+			return !l.policy.MayShowOutdatedVersion(op, name), nil
+		}
+		return !isNewFile && !l.policy.OpensCommittedFile(op, name), nil
 	case document != nil && document.State().HasMember(op.UID) && name.Intent != call.IntentOpen:
 		name.Role = editsession.Companion
 		// Another office may be editing the backup. Its lease has usually come with the document's.
@@ -159,7 +163,7 @@ func (l *Locker) newOpenRequest(op *call.Operation, edited *edits.Session, follo
 
 // lockWhileCutOff lets open edit sessions keep saving, and new names be created provisionally.
 func (l *Locker) lockWhileCutOff(op *call.Operation, name *call.Name) error {
-	if l.policy.IsOwnTemporary(op.UID, name.Key) {
+	if l.policy.IsOwnTemporary(op.UID, name.Key) && !l.policy.MayShowOutdatedVersion(op, name) {
 		name.Role = editsession.Temporary // a slow save has published it
 	}
 	session := l.edits.GetSession(name.Key)
@@ -171,7 +175,7 @@ func (l *Locker) lockWhileCutOff(op *call.Operation, name *call.Name) error {
 		mayContinue = session.State().MayReopen(request)
 	}
 	switch {
-	case mayContinue, name.Role != editsession.Document && !l.isForeignOwnerFile(name):
+	case mayContinue, name.Role != editsession.Document && !l.isForeignOwnerFile(name) && !l.policy.MayShowOutdatedVersion(op, name):
 	case l.policy.MayChangeAsBackup(op, name):
 		name.IsBackup = true
 	case !l.tree.IsProvisional(name.Key) || session != nil && session.State().Fence != 0:

@@ -245,7 +245,7 @@ func (l *Locker) LockName(op *call.Operation, name *call.Name) error {
 		}
 		busy, isBusy := errors.AsType[*filesystem.BusyError](err)
 		isHolderUnreachable := isBusy && busy.Refusal.GetUnreachable()
-		if (isHolderUnreachable || errors.Is(err, filesystem.ErrCutOff)) && l.policy.IsOwnTemporary(op.UID, key) {
+		if (isHolderUnreachable || errors.Is(err, filesystem.ErrCutOff)) && l.policy.IsOwnTemporary(op.UID, key) && !l.policy.MayShowOutdatedVersion(op, name) {
 			return l.lockWhileCutOff(op, name)
 		}
 		if isHolderUnreachable && (l.edits.FindDocumentSession(key) != nil && name.Role == editsession.Companion || l.policy.MayChangeAsBackup(op, name)) {

@@ -36,9 +36,9 @@ func (s *Saver) PublishNewFile(joined *edits.Session) {
 	case !isUnpublished || working.Failure() != nil || working.IsTorn() || created.File().Size() > apppolicy.MaxLockFileBytes:
 	case joined.State().IsCompanion() && s.edits.IsOwnerFileInUse(joined.Key()):
 		s.publishOwnerFileSoon(created)
+	case s.edits.IsDocumentMissing(joined): // the file replaces a document, which must not become empty
 	case s.config.Patterns.IsLockFile(joined.Key().Name) && !s.config.Patterns.IsOwnerFile(joined.Key().Name) && s.edits.IsEditingBeside(user.GetUid(), joined.Key()):
 		s.publishOwnerFileSoon(created)
-	case s.edits.IsDocumentMissing(joined): // the file replaces a document, which must not become empty
 	case working.IsSaving() || working.ActiveWriteCount() > 0 || s.policy.IsBesideClosedSave(joined.Key(), user.GetUid()):
 		s.policy.RepeatPublicationTimer(joined)
 	case working.FlushRecord() != nil:
