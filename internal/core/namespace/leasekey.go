@@ -10,7 +10,7 @@ import (
 // SetProfile is the profile.Set of a lease key.
 type SetProfile struct {
 	profile.Set
-	// IsAdded is set if an administrator has added the directory of the set, so that another office may not know it yet.
+	// IsAdded is set if an administrator has added any part of the set, so that another office may not know it yet.
 	IsAdded bool
 }
 
@@ -35,8 +35,9 @@ func NewSetRules(profiles []*profile.Profile) *SetRules {
 				index, rules.sets = len(rules.sets), append(rules.sets, SetProfile{Set: profile.Set{PrimarySuffix: set.PrimarySuffix}})
 			}
 			merged := &rules.sets[index]
-			if merged.SiblingSuffixes = append(merged.SiblingSuffixes, set.SiblingSuffixes...); set.DirectorySuffix != "" {
-				merged.DirectorySuffix, merged.ChildSuffixes, merged.IsAdded = set.DirectorySuffix, set.ChildSuffixes, !source.IsBuiltIn()
+			merged.SiblingSuffixes, merged.IsAdded = append(merged.SiblingSuffixes, set.SiblingSuffixes...), merged.IsAdded || !source.IsBuiltIn()
+			if set.DirectorySuffix != "" {
+				merged.DirectorySuffix, merged.ChildSuffixes = set.DirectorySuffix, set.ChildSuffixes
 			}
 		}
 	}

@@ -103,8 +103,8 @@ func findKeyLines(text []byte) map[string]int {
 		}
 		key = strings.ToLower(key)
 		keyLines[key] = line
-		if table, _, _ := strings.Cut(key, "."); keyLines[table] == 0 { // a table that a dotted key implies
-			keyLines[table] = line
+		if end := strings.IndexAny(key, ".["); end > 0 && keyLines[key[:end]] == 0 { // the table or array that the key implies
+			keyLines[key[:end]] = line
 		}
 	}
 	return keyLines

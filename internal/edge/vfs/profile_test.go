@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/profile"
 )
 
@@ -79,6 +80,20 @@ func TestAddedSetWaitsForTheLeasesOfACutOffOfficeWithoutItsProfile(t *testing.T)
 		require.True(f, f.requireRefusal(err, "perth").GetUnreachable())
 		f.world.Sleep(regrantWait)
 		alice.openAll(aliceFile)
+	})
+}
+
+func TestCutOffOfficesDoNotShareAnAddedSetByTheirEarlierLeases(t *testing.T) {
+	t.Parallel()
+	runWithSurveyPairs(t, func(f *testCluster, alice, bob user, aliceFile, bobFile string) {
+		f.leeds.addProfile(surveyProfile)
+		f.perth.addProfile(surveyProfile)
+		f.leeds.IsCut, f.perth.IsCut = true, true
+		f.world.Sleep(10 * time.Second)
+		_, err := alice.tryOpen(aliceFile, forWriting)
+		require.ErrorIs(f, err, filesystem.ErrCutOff)
+		_, err = bob.tryOpen(bobFile, forWriting)
+		require.ErrorIs(f, err, filesystem.ErrCutOff)
 	})
 }
 

@@ -41,7 +41,7 @@ func (a *Acquirer) WaitForChildLeases(op *call.Operation, leaseKey namespace.Key
 func (a *Acquirer) listChildren(op *call.Operation, leaseKey namespace.Key) (children []namespace.Key, err error) {
 	set, stem, _ := a.config.Patterns.GetSetRules().FindSetProfile(leaseKey)
 	root := namespace.Key{DirectoryID: leaseKey.DirectoryID, Name: stem + set.DirectorySuffix}
-	if isValid := root.Name != "" && root.Validate() == nil; !isValid { // the profile has just been removed, or the name is too long
+	if isValid := len(set.ChildSuffixes) > 0 && root.Validate() == nil; !isValid { // the set has no directory of children, or the name is too long
 		return nil, nil
 	}
 	if a.catalog.Get(root) == nil {

@@ -98,8 +98,9 @@ func (l *Locker) lockSet(op *call.Operation, name *call.Name) error {
 	if edited := l.edits.GetSession(name.Key); edited != nil && edited.State().HasMember(op.UID) && l.policy.IsInUse(edited) && (isCutOff || call.IsRefusal(err)) {
 		return nil // an edit that began without the lease of its set continues under its own fence
 	}
-	if isCutOff && (leaseKey.DirectoryID == name.Key.DirectoryID || set.IsAdded) {
-		return nil // no other office has got all members while this one has the lease of a member
+	// The members of an added set can have gone to several offices before it was one, and all of those may be cut off.
+	if isCutOff && leaseKey.DirectoryID == name.Key.DirectoryID && !set.IsAdded {
+		return nil // no other office has passed the loop above while this one has the lease of a member
 	}
 	return err
 }
