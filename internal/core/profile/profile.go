@@ -151,7 +151,13 @@ func Read(filePath string, reader io.Reader) (*Profile, error) {
 	if added.checkReservedKeys(); added.file.JoinErrors() != nil {
 		return nil, added.file.JoinErrors()
 	}
-	return added, added.CheckAgainst(loadBuiltIn())
+	if err := added.CheckAgainst(loadBuiltIn()); err != nil {
+		return nil, err
+	}
+	if len(added.Temporary)+len(added.BackupSuffixes)+len(added.LockExtensions)+len(added.Documents)+len(added.Sets) == 0 {
+		return nil, fmt.Errorf("%s: the profile describes no file; expected a key such as temporary, or a [[documents]] or [[sets]] table", filePath)
+	}
+	return added, nil
 }
 
 func read(filePath string, reader io.Reader) (*Profile, error) {

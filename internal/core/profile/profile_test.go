@@ -76,7 +76,8 @@ func TestOversizedProfileIsRefused(t *testing.T) {
 
 func TestReadStoredSkipsOnlyTheInvalidProfile(t *testing.T) {
 	profiles, errs := ReadStored([]*api.StoredProfile{
-		{Name: "a", Text: sampleText}, {Name: "b", Text: "later_key = 1"}, {Name: "c", Text: "[[sets]]\nprimary = '.cloud'\nmembers = ['.pts']"}, {Name: "d"},
+		{Name: "a", Text: sampleText}, {Name: "b", Text: "later_key = 1"}, {Name: "c", Text: "[[sets]]\nprimary = '.cloud'\nmembers = ['.pts']"},
+		{Name: "d", Text: "temporary = ['*.new']"},
 	})
 	require.Len(t, profiles, 2)
 	require.Equal(t, []string{"a", "d"}, []string{profiles[0].Name(), profiles[1].Name()})
