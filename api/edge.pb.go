@@ -622,6 +622,7 @@ type HeldLease struct {
 	Shared        bool                   `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
 	Implicit      bool                   `protobuf:"varint,4,opt,name=implicit,proto3" json:"implicit,omitempty"`                             // taken from a directory lease; the hub may have no record of the name
 	FeedPosition  uint64                 `protobuf:"varint,5,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"` // directory lease
+	Transient     bool                   `protobuf:"varint,6,opt,name=transient,proto3" json:"transient,omitempty"`                           // it has served no edit, and is released once it is idle
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +690,13 @@ func (x *HeldLease) GetFeedPosition() uint64 {
 		return x.FeedPosition
 	}
 	return 0
+}
+
+func (x *HeldLease) GetTransient() bool {
+	if x != nil {
+		return x.Transient
+	}
+	return false
 }
 
 // ShardLease is the last recorded renewal of a lease session.
@@ -1045,13 +1053,14 @@ const file_edge_proto_rawDesc = "" +
 	"\runknown_names\x18\x04 \x03(\tR\funknownNamesJ\x04\b\x05\x10\x06\"O\n" +
 	"\fLeaseRevival\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12#\n" +
-	"\rfeed_position\x18\x02 \x01(\x04R\ffeedPosition\"\x9a\x01\n" +
+	"\rfeed_position\x18\x02 \x01(\x04R\ffeedPosition\"\xb8\x01\n" +
 	"\tHeldLease\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x16\n" +
 	"\x06shared\x18\x03 \x01(\bR\x06shared\x12\x1a\n" +
 	"\bimplicit\x18\x04 \x01(\bR\bimplicit\x12#\n" +
-	"\rfeed_position\x18\x05 \x01(\x04R\ffeedPosition\"\x88\x03\n" +
+	"\rfeed_position\x18\x05 \x01(\x04R\ffeedPosition\x12\x1c\n" +
+	"\ttransient\x18\x06 \x01(\bR\ttransient\"\x88\x03\n" +
 	"\n" +
 	"ShardLease\x12+\n" +
 	"\x11revocation_cursor\x18\x01 \x01(\x04R\x10revocationCursor\x12\x12\n" +

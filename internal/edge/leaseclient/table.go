@@ -55,6 +55,8 @@ type Lease struct {
 	IsMigratory  bool   // it is returned after its first edit; not stored
 	HasWriteOpen bool   // a file has been opened for writing under it; not stored
 	IsImplicit   bool   // taken from the directory lease; the hub may have no record of the name
+	IsTransient  bool   // it has served no edit, and is released once it is idle; see SetTransient
+	HasRangeLock bool   // a read-only handle has locked the file under it; not stored
 	FeedPosition uint64 // which the catalog must reach before the lease is used
 	UseTime      time.Duration
 	// LookupTime is when the sweep of idle leases last looked the name up.
@@ -63,6 +65,8 @@ type Lease struct {
 	ReservedUntil time.Duration
 	// SetKey is the lease key of the set for which the office has taken this lease on a member in another directory; not stored.
 	SetKey namespace.Key
+	// RequestedKey is the name whose request has brought this lease; not stored.
+	RequestedKey namespace.Key
 	// These describe a name that programs use as a mutex, and are not stored.
 	GrantTime  time.Duration // when the grant arrived, which for an implicit lease is that of its directory
 	IsOrdered  bool          // the catalog has the commits of all shards from before GrantTime
@@ -83,7 +87,7 @@ func (l *Lease) GuardSaves(uids []uint32, unlockTime time.Duration) {
 
 func (l *Lease) encode() replica.Record {
 	return replica.NewRecord(heldPrefix+l.Key.String(), &api.HeldLease{
-		Key: l.Key.Encode(), Fence: l.Fence, Shared: l.IsShared, Implicit: l.IsImplicit, FeedPosition: l.FeedPosition,
+		Key: l.Key.Encode(), Fence: l.Fence, Shared: l.IsShared, Implicit: l.IsImplicit, FeedPosition: l.FeedPosition, Transient: l.IsTransient,
 	})
 }
 
@@ -93,6 +97,7 @@ type Table struct {
 	nameLeases      map[string]map[string]*Lease // by directory ID, then name
 	directoryLeases map[string]*Lease
 	leaseCount      int
+	transient       map[namespace.Key]*Lease
 	exclusions      map[string]map[string]bool // by directory ID, then name
 	released        map[string]map[Ref]bool    // by directory ID
 }
@@ -101,12 +106,13 @@ type Table struct {
 func Load(store replica.Store, now time.Duration) (table *Table, releases []*api.LeaseRelease) {
 	table = &Table{
 		store: store, nameLeases: map[string]map[string]*Lease{}, directoryLeases: map[string]*Lease{},
-		exclusions: map[string]map[string]bool{}, released: map[string]map[Ref]bool{},
+		exclusions: map[string]map[string]bool{}, released: map[string]map[Ref]bool{}, transient: map[namespace.Key]*Lease{},
 	}
 	replica.ScanPrefix(store, heldPrefix, func(record replica.Record) {
 		held := replica.Decode[api.HeldLease](record)
 		table.index(&Lease{
 			Ref: DecodeRef(held), IsShared: held.GetShared(), IsImplicit: held.GetImplicit(), FeedPosition: held.GetFeedPosition(), UseTime: now,
+			IsTransient: held.GetTransient(),
 		})
 	})
 	replica.ScanPrefix(store, excludedPrefix, func(record replica.Record) {
@@ -197,6 +203,25 @@ func (t *Table) index(held *Lease) {
 	} else {
 		setNested(t.nameLeases, held.Key.DirectoryID, held.Key.Name, held)
 	}
+	if delete(t.transient, held.Key); held.IsTransient {
+		t.transient[held.Key] = held
+	}
+}
+
+// SetTransient changes IsTransient of the lease on key, if there is one.
+func (t *Table) SetTransient(key namespace.Key, isTransient bool) {
+	if held := t.Get(key); held != nil && held.IsTransient != isTransient {
+		held.IsTransient = isTransient
+		t.AddNameLease(held)
+	}
+}
+
+// HasTransientLeases reports whether any lease is transient.
+func (t *Table) HasTransientLeases() bool { return len(t.transient) > 0 }
+
+// ListTransientLeases returns the transient leases in key order.
+func (t *Table) ListTransientLeases() []*Lease {
+	return slices.SortedFunc(maps.Values(t.transient), compareLeases)
 }
 
 // AddNameLease stores held in place of any other lease on its name, unless its fence is released.
@@ -257,6 +282,7 @@ func (t *Table) clearExclusions(directory namespace.Key) []replica.Record {
 func (t *Table) drop(ref Ref) (writes []replica.Record) {
 	if key := ref.Key; t.Get(key) != nil && t.IsHeld(ref) {
 		t.leaseCount--
+		delete(t.transient, key)
 		writes = append(writes, replica.NewDeletion(heldPrefix+key.String()))
 		if key.Name == "" {
 			delete(t.directoryLeases, key.DirectoryID)

@@ -25,6 +25,7 @@ func TestLoadedTableEqualsTheTableInMemory(t *testing.T) {
 			"grant name": func(t *rapid.T) {
 				table.AddNameLease(&Lease{Ref: drawRef(t, "a", "b"), IsImplicit: rapid.Bool().Draw(t, "implicit")})
 			},
+			"set transient": func(t *rapid.T) { table.SetTransient(drawRef(t, "a", "b").Key, rapid.Bool().Draw(t, "transient")) },
 			"grant directory": func(t *rapid.T) {
 				ref := drawRef(t, "")
 				table.AddDirectoryLease(&api.Grant{Key: ref.Key.Encode(), Fence: ref.Fence}, nil, 0)

@@ -4,12 +4,14 @@
 package leases
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"leasefs/api"
+	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/catalog"
@@ -85,6 +87,9 @@ func (m *Manager) addLease(held *leaseclient.Lease) {
 	if last := m.log.GetLast(held.Key); (last != nil || m.edits.GetSession(held.Key) != nil) && m.catalog.Get(held.Key).GetInode() == nil {
 		held.HasWriteOpen = m.tree.GetLiveInode(held.Key).GetOrigin() == nil // the one that created the file, before the grant
 	}
+	if last := m.log.GetLast(held.Key); last != nil {
+		held.IsTransient = IsHiddenChange(last, nil)
+	}
 	m.leaseTable.AddNameLease(held)
 	m.edits.NoteGrant(held.Key, held.Fence)
 }
@@ -95,12 +100,17 @@ func (m *Manager) CanInstall(grant *api.Grant, releasedInFlight []leaseclient.Re
 	return !m.leaseTable.IsReleased(ref) && !slices.Contains(releasedInFlight, ref) && m.leaseTable.GetFence(ref.Key) <= ref.Fence
 }
 
-// InstallGrant stores a grant for which CanInstall is true, once the catalog has its entry.
-func (m *Manager) InstallGrant(grant *api.Grant, releasedInFlight []leaseclient.Ref) {
+// InstallGrant stores a grant for which CanInstall is true, once the catalog has its entry. requestedKey is the name that
+// an application's call has asked for, which makes a new lease transient, or else the zero key.
+func (m *Manager) InstallGrant(grant *api.Grant, releasedInFlight []leaseclient.Ref, requestedKey namespace.Key) {
 	ref := leaseclient.DecodeRef(grant)
 	if ref.Key.Name != "" {
 		if held := m.leaseTable.Get(ref.Key); held == nil || held.Fence != ref.Fence || held.IsImplicit {
-			m.addLease(&leaseclient.Lease{Ref: ref, IsShared: grant.GetShared(), FeedPosition: grant.GetFeedPosition(), GrantTime: m.monitor.Now()})
+			m.addLease(&leaseclient.Lease{
+				Ref: ref, IsShared: grant.GetShared(), FeedPosition: grant.GetFeedPosition(), GrantTime: m.monitor.Now(), RequestedKey: requestedKey,
+				IsTransient: requestedKey.Name != "" && !filesystem.IsLockDirectoryID(ref.Key.DirectoryID) && (held == nil || held.IsTransient),
+			})
+			m.monitor.WorkDue().Broadcast()
 		}
 		return
 	}
@@ -229,6 +239,12 @@ func (m *Manager) NoteEditUse(edited *edits.Session) {
 			companionLease.UseTime = m.monitor.Now()
 		}
 	}
+}
+
+// IsHiddenChange reports whether record leaves a hidden file under its name, or deletes previous and that is one. File browsers
+// keep their own state in such files. An owner file is hidden too, but belongs to an edit.
+func IsHiddenChange(record *oplog.Record, previous *api.Inode) bool {
+	return !record.Mutation.GetCompanion() && access.HasHiddenAttribute(cmp.Or(record.Mutation.GetInode(), previous))
 }
 
 // IsFenceValid reports whether the office holds key under fence, which may be 0, by this machine's clock.

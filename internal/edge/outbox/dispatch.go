@@ -76,6 +76,7 @@ func (s *Scheduler) runDispatcher() {
 		if s.monitor.Now()-timerTime >= monitor.PollInterval {
 			timerTime = s.monitor.Now()
 			s.idleLeases.ReturnIdleDirectoryLeases()
+			s.idleLeases.ReturnTransientLeases()
 		}
 		if s.monitor.Now()-sweepTime >= idle.LeaseSweepInterval {
 			sweepTime = s.monitor.Now()
@@ -83,7 +84,7 @@ func (s *Scheduler) runDispatcher() {
 			s.monitor.Spawn(s.changeFeed.SweepObservedVersions)
 		}
 		timeout := idle.LeaseSweepInterval
-		if len(s.leaseTable.ListDirectoryLeases()) > 0 || s.log.Len() > 0 {
+		if len(s.leaseTable.ListDirectoryLeases()) > 0 || s.leaseTable.HasTransientLeases() || s.log.Len() > 0 {
 			timeout = monitor.PollInterval
 		}
 		s.monitor.WorkDue().WaitTimeout(s.dispatcher.Dispatch(s, s.monitor.Now(), timeout))

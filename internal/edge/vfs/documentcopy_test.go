@@ -157,8 +157,8 @@ func TestDirectoriesBeyondTheLimitOfAnOfficeBelongToItsTree(t *testing.T) {
 			for index := range namespace.MaxDocumentDirectories {
 				alice.mkdir(fmt.Sprint("Site.gdb/a", index))
 			}
-			bob.rewrite("old", "Site.gdb/logs/e.log")       // an idle lease contests nothing
-			alice.close(alice.openAll("Site.gdb/table")[0]) // takes the lease of the set back
+			bob.rewrite("old", "Site.gdb/logs/e.log") // an idle lease contests nothing
+			alice.rewrite("old", "Site.gdb/table")    // takes the lease of the set back
 			f.waitUntilConverged()
 			ours := map[string]string{"table": "aaa", "index/deep/c.spx": "aaa"}
 			f.leeds.IsCut = true

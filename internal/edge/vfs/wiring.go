@@ -88,7 +88,8 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 		leaseManager, setIndex, branches, observedStore)
 	readerLocks := readerlocks.New(leaseTable, waitLoop, nodeTable, hubSessions, nameTree, editTable, policy)
 	commitOrder := ordering.New(config, log, fileSets, dispatcher, waitLoop, nodeTable, hubSessions, nameTree, editTable, policy)
-	idleLeases := idle.New(config, entries, log, leaseTable, waitLoop, hubSessions, nameLocks, editTable, retries, leaseManager, setIndex, readerLocks, commitOrder)
+	idleLeases := idle.New(config, entries, log, leaseTable, waitLoop, nodeTable, hubSessions, nameLocks, editTable, retries, leaseManager, setIndex,
+		readerLocks, commitOrder)
 	editDriver := lifecycle.New(config, primaryTerm, log, leaseTable, fileSets, hints, waitLoop, hubSessions, nameLocks, nameTree, editTable, leaseManager,
 		setIndex, branches, observedStore, policy, idleLeases)
 	logAppender := appender.New(config, entries, log, waitLoop, nodeTable, hubSessions, nameTree, editTable, leaseManager, branches, observedStore,

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"leasefs/api"
+	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/editsession"
@@ -50,6 +51,16 @@ var fileCommands = Commands{
 	"setxattr": Blocking{func(client Client, path, name string, value Text) error {
 		return client.callOnNode(path, func(node filesystem.NodeID) error {
 			return client.Office.FileSystem.SetXattr(client.Caller, node, name, []byte(value), filesystem.XattrSet)
+		})
+	}},
+	// "set-hidden PATH BOOL" sets the DOS attribute as Samba does.
+	"set-hidden": Blocking{func(client Client, path string, isHidden bool) error {
+		value := []byte{0, 0, 5, 0, 5, 0, 0, 0, 1, 0, 0, 0, 0x20, 0, 0, 0}
+		if isHidden {
+			value[12] |= 0x2
+		}
+		return client.callOnNode(path, func(node filesystem.NodeID) error {
+			return client.Office.FileSystem.SetXattr(client.Caller, node, access.DOSXattrName, value, filesystem.XattrSet)
 		})
 	}},
 

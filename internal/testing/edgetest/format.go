@@ -94,7 +94,8 @@ func (c *Command) Format(value any) string {
 	case leaseclient.Ref:
 		return c.Format(value.Key) + " " + c.Alias("fence", fmt.Sprint(value.Key.DirectoryID, value.Fence))
 	case *leaseclient.Lease:
-		return JoinWords(c.Format(value.Ref), scenario.FormatIf(value.IsImplicit, "implicit"), scenario.FormatIf(value.IsMutex, "mutex"))
+		return JoinWords(c.Format(value.Ref), scenario.FormatIf(value.IsImplicit, "implicit"), scenario.FormatIf(value.IsMutex, "mutex"),
+			scenario.FormatIf(value.IsTransient, "transient"))
 	case *edits.Session:
 		return c.formatSession(value)
 	case *oplog.Record:

@@ -145,6 +145,7 @@ func (d *Driver) JoinSession(op *call.Operation, name *call.Name) *edits.Session
 	}
 	d.noteSessionStep(joined)
 	d.leases.NoteEditUse(joined)
+	d.keepOwnedDocument(joined, name.Intent)
 	return joined
 }
 

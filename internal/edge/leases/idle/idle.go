@@ -18,6 +18,7 @@ import (
 	"leasefs/internal/edge/leases"
 	"leasefs/internal/edge/leases/namelocks"
 	"leasefs/internal/edge/monitor"
+	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens/readerlocks"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/outbox/ordering"
@@ -40,6 +41,7 @@ type Releaser struct {
 	log         *oplog.Log
 	leaseTable  *leaseclient.Table
 	monitor     *monitor.Monitor
+	nodes       *nodes.Table
 	hub         *hubsession.Sessions
 	nameLocks   *namelocks.Table
 	edits       *edits.Table
@@ -52,13 +54,13 @@ type Releaser struct {
 
 // New returns a Releaser with its collaborators.
 func New(
-	config *host.Config, catalog *catalog.Catalog, log *oplog.Log, leaseTable *leaseclient.Table, monitor *monitor.Monitor,
+	config *host.Config, catalog *catalog.Catalog, log *oplog.Log, leaseTable *leaseclient.Table, monitor *monitor.Monitor, nodes *nodes.Table,
 	hub *hubsession.Sessions, nameLocks *namelocks.Table, edits *edits.Table, retries *kernelcompat.Retries, leases *leases.Manager,
 	sets *filesets.Index, readerLocks *readerlocks.Table, ordering *ordering.Order,
 ) *Releaser {
 	return &Releaser{
-		config: config, catalog: catalog, log: log, leaseTable: leaseTable, monitor: monitor, hub: hub, nameLocks: nameLocks, edits: edits,
-		retries: retries, leases: leases, sets: sets, readerLocks: readerLocks, ordering: ordering,
+		config: config, catalog: catalog, log: log, leaseTable: leaseTable, monitor: monitor, nodes: nodes, hub: hub, nameLocks: nameLocks,
+		edits: edits, retries: retries, leases: leases, sets: sets, readerLocks: readerLocks, ordering: ordering,
 	}
 }
 

@@ -168,6 +168,14 @@ func (a *Acquirer) runAcquisition(running *Acquisition, request *api.AcquireRequ
 	a.forgetAcquisition(key, running)
 }
 
+// getRequestedKey returns the name in request if it serves an application's call, and the zero key if it serves a commit.
+func (a *Acquisition) getRequestedKey(request *api.AcquireRequest) namespace.Key {
+	if a.isForUser || !a.hasHadWaiter && !request.GetIsSpeculative() {
+		return namespace.DecodeKey(request.GetKey())
+	}
+	return namespace.Key{}
+}
+
 // addFetch cancels the oldest fetch beyond maxFetchCount. By then the newer ones have joined its downloads.
 func (a *Acquisition) addFetch(added content.Fetch) {
 	if a.fetches = append(a.fetches, added); len(a.fetches) > maxFetchCount {
@@ -238,7 +246,7 @@ func (a *Acquirer) requestGrant(running *Acquisition, template *api.AcquireReque
 			a.leases.NoteDirectoryRemoval(key.DirectoryID, acquired.GetIsDirectoryRemoved())
 			a.changeFeed.StoreEarlierChanges(acquired.GetEntries())
 			for _, grant := range acquired.GetGrants() {
-				a.installGrant(grant, a.leases.ListReleasedInFlight(key))
+				a.installGrant(grant, a.leases.ListReleasedInFlight(key), running.getRequestedKey(request))
 			}
 			if key.Name == "" {
 				return a.waitForDirectoryLease(key.DirectoryID)

@@ -2,6 +2,7 @@ package acquire
 
 import (
 	"leasefs/api"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/hubsession"
 	"leasefs/internal/edge/leaseclient"
 )
@@ -14,19 +15,19 @@ func (a *Acquirer) ReconcileLeases(shard *hubsession.Shard, grants []*api.Grant)
 	for _, isDirectoryPass := range []bool{false, true} {
 		for _, grant := range grants {
 			if (grant.GetKey().GetName() == "") == isDirectoryPass {
-				a.installGrant(grant, nil)
+				a.installGrant(grant, nil, namespace.Key{})
 			}
 		}
 	}
 }
 
-// installGrant stores a usable grant and its entry.
-func (a *Acquirer) installGrant(grant *api.Grant, releasedInFlight []leaseclient.Ref) {
+// installGrant stores a usable grant and its entry. requestedKey is that of leases.Manager.InstallGrant.
+func (a *Acquirer) installGrant(grant *api.Grant, releasedInFlight []leaseclient.Ref, requestedKey namespace.Key) {
 	if !a.leases.CanInstall(grant, releasedInFlight) {
 		return
 	}
 	if grant.GetEntry() != nil {
 		a.entryWriter.Put(grant.GetEntry())
 	}
-	a.leases.InstallGrant(grant, releasedInFlight)
+	a.leases.InstallGrant(grant, releasedInFlight, requestedKey)
 }

@@ -71,7 +71,7 @@ func (o *Opener) holdLease(op *call.Operation, reader *opens.Handle) (release fu
 		}
 		fence, isLocked = name.Fence, name.Key == file.Key() && !o.locker.HasLockLapsed(name)
 		if held := o.leaseTable.Get(name.Key); held != nil {
-			held.UseTime, held.ReservedUntil = o.monitor.Now(), 0
+			held.UseTime, held.ReservedUntil, held.HasRangeLock = o.monitor.Now(), 0, true
 			if o.leases.IsLeaseValid(name.Key) { // an edit session may have admitted op
 				fence = held.Fence
 			}

@@ -72,7 +72,7 @@ func (FirstOpen) Run(ctx context.Context, e *bench.Environment) error {
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			result, err := d.Touch(step.office)
+			result, err := d.TouchAsEditor(step.office)
 			e.RecordOperation(d.Path, step.name, result.AbsoluteTime, err)
 		}
 		e.AddDuration("median "+step.name, e.ComputeSeriesPercentile(step.name, 50), report.FormatFloor(step.floor))

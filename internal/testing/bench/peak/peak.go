@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -363,12 +361,7 @@ func (r *peakRun) runArrival(a arrival, c workload.Client) {
 
 // editAndClose returns a saveTime of 0 without a save, or if a failover has interrupted it.
 func (r *peakRun) editAndClose(session *workload.EditSession, a arrival) (saveTime time.Duration, err error) {
-	ownerPath := session.GetSiblingPath(".dwl")
-	ownerFile, err := session.Client.OpenFile(ownerPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-	if err == nil {
-		_, err = io.WriteString(ownerFile, session.Office.Name)
-		err = errors.Join(err, ownerFile.Close())
-	}
+	err = session.CreateOwnerFile()
 	time.Sleep(a.holdTime)
 	if a.isSaved && err == nil {
 		if saveTime, err = session.SaveVersion(a.version, a.saveKind); err != nil {
@@ -377,5 +370,5 @@ func (r *peakRun) editAndClose(session *workload.EditSession, a arrival) (saveTi
 			}
 		}
 	}
-	return saveTime, errors.Join(err, session.Client.Remove(ownerPath), session.Close())
+	return saveTime, errors.Join(err, session.RemoveOwnerFile(), session.Close())
 }

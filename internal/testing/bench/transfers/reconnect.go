@@ -68,7 +68,10 @@ func (r Reconnect) Run(ctx context.Context, e *bench.Environment) error {
 		return err
 	}
 	if !connectedOffices[0].IsRemote {
-		if err := bench.RunForEach(ctx, moved, bench.TreeConcurrency, func(d *workload.Document) error { _, err := d.Touch(connectedOffices[0]); return err }); err != nil {
+		if err := bench.RunForEach(ctx, moved, bench.TreeConcurrency, func(d *workload.Document) error {
+			_, err := d.TouchAsEditor(connectedOffices[0])
+			return err
+		}); err != nil {
 			return err
 		}
 	}
@@ -102,7 +105,7 @@ func moveLeases(ctx context.Context, e *bench.Environment, seriesName string, of
 		movers.Go(func() error {
 			for turn := index; group.SleepUntil(ctx, startTime.Add(time.Duration(turn)*moveInterval)) == nil; turn += len(documents) {
 				if o := offices[1-turn/len(documents)%2]; !o.IsRemote {
-					result, err := d.Touch(o)
+					result, err := d.TouchAsEditor(o)
 					e.RecordOperation(d.Path, seriesName, result.AbsoluteTime, err)
 				}
 			}

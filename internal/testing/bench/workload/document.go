@@ -264,6 +264,19 @@ func (s *EditSession) GetSiblingPath(extension string) string {
 	return strings.TrimSuffix(s.Path, filepath.Ext(s.Path)) + extension
 }
 
+// CreateOwnerFile writes the owner file of a drawing.
+func (s *EditSession) CreateOwnerFile() error {
+	file, err := s.Client.OpenFile(s.GetSiblingPath(".dwl"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	if err != nil {
+		return err
+	}
+	_, err = io.WriteString(file, s.Office.Name)
+	return errors.Join(err, file.Close())
+}
+
+// RemoveOwnerFile removes the file of CreateOwnerFile.
+func (s *EditSession) RemoveOwnerFile() error { return s.Client.Remove(s.GetSiblingPath(".dwl")) }
+
 // LargeSaveRegionCount is the number of changed regions outside the morning peak.
 const LargeSaveRegionCount = 20
 
@@ -331,6 +344,15 @@ func (d *Document) Touch(o *Office) (Opening, error) {
 		return result, err
 	}
 	return result, session.Close()
+}
+
+// TouchAsEditor is Touch of a drawing with an owner file, so that o keeps the lease.
+func (d *Document) TouchAsEditor(o *Office) (Opening, error) {
+	session, result, err := d.OpenForEditing(o)
+	if err != nil {
+		return result, err
+	}
+	return result, errors.Join(session.CreateOwnerFile(), session.RemoveOwnerFile(), session.Close())
 }
 
 // Edit write-opens, verifies, saves and closes the document, and returns the time of the save.
