@@ -183,8 +183,9 @@ func (c *checker) getReopenDeadline(e event) time.Duration {
 // isProvisional reports whether open gets a file that its office has created during the same outage. Such a file has no lease.
 func (c *checker) isProvisional(open event) bool {
 	return slices.ContainsFunc(c.writesByPath[open.Path], func(creation event) bool {
+		isRefused := creation.Error == "EEXIST" || slices.Contains(refusalErrors, creation.Error)
 		return creation.Parent == "" && creation.Office == open.Office && creation.Start <= open.End &&
-			(open.Content == "" || c.isDerived(open.Content, creation.Content)) && !c.isCommittedBefore(creation, open.Start) &&
+			(open.Content == "" && !isRefused || c.isDerived(open.Content, creation.Content)) && !c.isCommittedBefore(creation, open.Start) &&
 			slices.ContainsFunc(c.faults.getOutages(open.Office, faultCut, faultLink, faultHub), func(outage event) bool {
 				return outage.overlaps(creation.Start, creation.End) && outage.overlaps(open.Start, open.End)
 			})

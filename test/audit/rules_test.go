@@ -92,6 +92,10 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{"P2-create", "two winners", []event{{Kind: kindSave, Start: 20, Path: "claims/x"}, {Kind: kindSave, Start: 20, Path: "claims/x", Office: "york"}},
 			nil, []event{cut}},
 		{"P2-P4-exclusion", "healthy holder", openInLeeds, []event{openInYork}, []event{refusal}},
+		{"P2-P4-exclusion", "open after a refused creation", []event{
+			cut, {Kind: kindOpen, Start: 1, Session: "1", Office: "york"}, {Kind: kindClose, Start: 60, Session: "1", Office: "york"},
+			{Kind: kindOpen, Start: 13, Session: "2", User: "bob"},
+		}, []event{{Kind: kindSave, Start: 12, Content: "new", Error: "EEXIST"}}, []event{{Kind: kindSave, Start: 12, Content: "new"}}},
 		{"P2-P4-exclusion", "early regrant", openInLeeds, []event{openInYork, buildFault(faultCut, 20, 50)}, []event{openInYork, cut}},
 		{"P2-P4-exclusion", "lock lost in a failover", slices.Concat(openInLeeds, []event{abort, openInYork}),
 			[]event{filerFailure}, []event{buildFault(faultFiler, 19, 20)}},
