@@ -316,3 +316,37 @@ At 4af265a5, seeds 980076717 and 980077176 fail without their excuses, and pass 
 The same review added one excuse, which nobody else has reviewed. In seed 112 a user found a document missing, and her exclusive creation met the file that another office had just created. Her next process loaded and replaced it.
 The [guarantees](../docs/guarantees.md#what-a-save-may-replace) count the absence as an older version, so the load was no proof and the copy was listed. That record is also what makes the copy visible if another process of hers overwrites the file unread.
 `isLoadAfterCollision` accepts a listed copy only after such a failed creation by the same user in the same office, between the two saves.
+
+### Changes since 423e7237
+
+An independent, model-run review read each change to a test or checker. Nobody has reviewed its own changes.
+
+| Change | Verdict |
+|---|---|
+| 33 regression scripts of the edge and 8 of the hub became scenarios | **12 had lost strictness, and are back** beside their scenarios. They kill a filer, and a scenario's failover keeps every record without replication or a kernel. All 41 scripts still passed. |
+| The hub's 8 scenarios | Each fails without its fix: four at revision 2, and four with a line removed. They write the filer's requests by hand, so they do not test that it sends them. |
+| `isProvisional` in the audit, now also for P2, P3 and P4 | **Was too wide:** a creation that was refused excused any write-open without a read in the same outage. It no longer does, and three earlier records still pass. |
+| The audit's other excuses: `mayHaveStoppedInGap`, `mayBePending`, `mayBeRejected`, `hasOlderOpen`, `EPERM`, queries on a branch | Narrower than before. |
+| `isOutdatedSecondOpen`, `awaitsLinkAfterWipe` and `holdsLease` in the audit | New, and admit only a refusal with a documented cause. |
+| `hasCommittedDescendant` in the audit | As strict. The descendant has the work, and is checked in its turn. |
+| `isLoadAfterCollision` and `isBesideDatabase` in the simulation | They admit only a needless listed copy, and a journal whose database's copy has a cause. |
+| `checkFileSet` for hidden copies | Stricter, but it accepts a database's copy without any journal. So it missed [a torn copy](database-transactions.md) and [a missing transaction](bugs/database-copies-are-corrupt.md). |
+| `isMistakenForCompanion` and `hasTemporaryName` in the simulation | They apply only with random profiles. There they admit a half-written version of a document that a profile calls an owner file. |
+| `mayBeRemoved` and the retry's read in the fault test | Narrower. |
+| `TestTornTailLeavesTheSyncedDraftIntact` | As strict. Before and after, it passes without the checksum, because the torn segment is too short. |
+| `linux_shared_handle_reads_zeros` | The same condition with a better message. |
+| `linux_append_zeroes_colleagues_lines` | Set-up only: it waits for the reader's exit instead of 0.3 s. |
+| `concurrent_offices_lose_no_transaction` | Stricter: no copy at all. |
+| `TestJournalThatGetsNoLeaseIsKeptWithItsDatabase` | As strict. The holder of the database now wins, and both journals are still required. |
+| `TestAttributeChangeOutlivesUnsavedWrites`; the scenario `flush_record` | As strict. A change in place that its writer has closed is now the head. The former results are still required of an emptied file and of an inherited descriptor. |
+| `TestPreparedCommitIsAcceptedAfterARestoreDropsItsLease` | The scenario `transactions/restore` has the same steps and result. No other Go test was removed. |
+| `TestListCompanions` ignores the order | The order now follows the profiles' names. The set is still exact. |
+
+| Attempt on a real cluster | Result |
+|---|---|
+| Nine programs in three offices save documents in six ways and commit SQLite transactions, through cuts beyond the term, failovers and changing sets. Each save adds a token. | No token was missing. **A bug:** the rollback of an abandoned transaction made a torn copy. |
+| The same with backups whose names are other documents | No token was missing. |
+| The same while programs copy over the databases | **A bug:** the copy of a replaced database lacked its last transaction. An overwrite during a transaction or a checkpoint can still destroy it, as on one server. |
+| A set is added while its members' leases are in two offices, which are then cut off | **A bug:** both could edit it. |
+| 31 odd profiles: encodings, cases, types, 600 owners, names with NUL, sets of temporary and lock files | Each was refused with its file's name, or did no harm. One message was wrong. |
+| A save of 4,500 files of a geodatabase in an outage, then a failover during its commit, or another office's change after the term | The set and its copy were whole. |

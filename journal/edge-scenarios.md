@@ -30,4 +30,4 @@ A script was deleted only after its scenario had failed with the fix disabled. A
 Six scripts stay because no mutation that was tried made their scenarios show the bug: `lock_files_deadlock_commits`, `outage_undoes_rename_and_deletion`,
 `uncontested_set_keeps_deleted_member`, `lifted_restriction_returns`, `deleted_member_splits_file_set` and `failover_delays_closed_save`.
 
-A scenario's failover keeps every record and starts a new machine. The pair's replication and the kernel are not part of it.
+A scenario's failover keeps every record and starts a new machine. The pair's replication and the kernel are not part of it. So the 11 scripts that kill a filer [were restored](checker-review.md#changes-since-423e7237).
