@@ -25,7 +25,8 @@ func TestCapacityBenchmarksReportTheirMeasurements(t *testing.T) {
 			[]string{`uniform: write-opens +[1-9]\S* +a second`, `Zipf: saves +[1-9]\S* +a second`, `Zipf: saves at 40 a second, p99 +\d`},
 		},
 		"idle-leases": {
-			capacity.IdleLeases{LeaseCount: 100, Duration: 500 * time.Millisecond},
+			// The office returns idle directory leases, which are under a third of all, during the measurement.
+			capacity.IdleLeases{LeaseCount: 150, Duration: 500 * time.Millisecond},
 			[]string{`steady: leases at the end +[1-9]\d\d`, `steady: primary resident memory, median +[1-9]`},
 		},
 	} {

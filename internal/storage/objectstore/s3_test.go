@@ -20,6 +20,10 @@ import (
 
 // openScriptedStore returns a store whose service answers each request with the next of responses.
 func openScriptedStore(t *testing.T, responses ...http.HandlerFunc) Store {
+	return openScriptedStoreWithTimeout(t, s3StallTimeout, responses...)
+}
+
+func openScriptedStoreWithTimeout(t *testing.T, stallTimeout time.Duration, responses ...http.HandlerFunc) Store {
 	var requestCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		responses[min(int(requestCount.Add(1)), len(responses))-1](writer, request)
@@ -27,7 +31,7 @@ func openScriptedStore(t *testing.T, responses ...http.HandlerFunc) Store {
 	t.Cleanup(server.Close)
 	t.Setenv("AWS_ACCESS_KEY_ID", "identifier")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	store, err := openS3(&url.URL{Host: "bucket", Path: "/prefix", RawQuery: "endpoint=" + server.URL}, 2*time.Second)
+	store, err := openS3(&url.URL{Host: "bucket", Path: "/prefix", RawQuery: "endpoint=" + server.URL}, stallTimeout)
 	require.NoError(t, err)
 	return store
 }
@@ -63,7 +67,7 @@ func TestS3RepeatsAWriteAfterATransientFailure(t *testing.T) {
 		"stall":      func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() },
 	} {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		require.NoError(t, openScriptedStore(t, failure, respondWithBody("")).Create(ctx, "a", nil), name)
+		require.NoError(t, openScriptedStoreWithTimeout(t, 2*time.Second, failure, respondWithBody("")).Create(ctx, "a", nil), name)
 		cancel()
 	}
 }
