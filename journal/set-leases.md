@@ -34,7 +34,7 @@ and can edit every member in an outage. The grant of a `*.gdb` comes from its pa
 - In an outage the holder of a geodatabase can edit only the members whose own leases it has too.
 - The members of a geodatabase or model are not recalled with its key, because they can be thousands. An old filer, and an edit that has outlasted the set's lease without losing its own,
   can therefore write one member while another office has the set. No name ever has two writers. In a geodatabase such an edit counts as having lost its lease, so the hub checks the whole set.
-- The hub does not version the profiles, because they are compiled in. Once an administrator can add one, the hub must publish its table, and refuse the acquisitions of a filer with another.
+- Sets that an administrator adds follow [application-profiles.md](application-profiles.md).
 - The files in `NAME_backup` share the lease of `NAME.rvt`, but do not commit with it.
 
 It deleted `findUnfinishedMember`, `drainJournals` and `listWithCompanions`, about 45 lines, and added about 330. Seed 2076000410 was not replayed: any change of the code gives a seed another schedule.
