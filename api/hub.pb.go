@@ -5182,7 +5182,8 @@ type ListLocksRequest struct {
 	Key           *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`                                     // unset: all shards
 	IncludeIdle   bool                   `protobuf:"varint,2,opt,name=include_idle,json=includeIdle,proto3" json:"include_idle,omitempty"` // also the leases of reachable offices that no edit session uses and nobody waits for
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Filter        *ListFilter            `protobuf:"bytes,70,opt,name=filter,proto3" json:"filter,omitempty"` // a lock's cursor is its path
+	Filter        *ListFilter            `protobuf:"bytes,70,opt,name=filter,proto3" json:"filter,omitempty"`                            // a lock's cursor is its path
+	OmitAbsent    bool                   `protobuf:"varint,71,opt,name=omit_absent,json=omitAbsent,proto3" json:"omit_absent,omitempty"` // leave out the leases of names without a file, unless somebody uses or awaits them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5243,6 +5244,13 @@ func (x *ListLocksRequest) GetFilter() *ListFilter {
 		return x.Filter
 	}
 	return nil
+}
+
+func (x *ListLocksRequest) GetOmitAbsent() bool {
+	if x != nil {
+		return x.OmitAbsent
+	}
+	return false
 }
 
 type ListLocksResponse struct {
@@ -6463,12 +6471,14 @@ const file_hub_proto_rawDesc = "" +
 	"\x0finclude_expired\x18G \x01(\bR\x0eincludeExpired\"Q\n" +
 	"\x0fHistoryResponse\x12*\n" +
 	"\bversions\x18\x01 \x03(\v2\x0e.leasefs.EntryR\bversions\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x98\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xb9\x01\n" +
 	"\x10ListLocksRequest\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12!\n" +
 	"\finclude_idle\x18\x02 \x01(\bR\vincludeIdle\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12+\n" +
-	"\x06filter\x18F \x01(\v2\x13.leasefs.ListFilterR\x06filter\"\x8d\x01\n" +
+	"\x06filter\x18F \x01(\v2\x13.leasefs.ListFilterR\x06filter\x12\x1f\n" +
+	"\vomit_absent\x18G \x01(\bR\n" +
+	"omitAbsent\"\x8d\x01\n" +
 	"\x11ListLocksResponse\x12#\n" +
 	"\x05locks\x18\x01 \x03(\v2\r.leasefs.LockR\x05locks\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1f\n" +

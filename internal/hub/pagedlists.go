@@ -22,7 +22,9 @@ func selectPage[Row any](rows []Row, after string, limit uint32, getCursor func(
 
 func (n *Node) listLocks(requester *api.Requester, request *api.ListLocksRequest) (*api.HubResponse, *api.HubError) {
 	part := newForward(n.selectShard(request.GetKey().GetDirectoryId()), requester, &api.HubRequest{
-		Body: &api.HubRequest_ListLocks{ListLocks: &api.ListLocksRequest{Key: request.Key, IncludeIdle: request.IncludeIdle, Limit: maxShardRows}},
+		Body: &api.HubRequest_ListLocks{ListLocks: &api.ListLocksRequest{
+			Key: request.Key, IncludeIdle: request.IncludeIdle, OmitAbsent: request.OmitAbsent, Limit: maxShardRows,
+		}},
 	})
 	var responses []*api.ForwardResponse
 	var err *api.HubError

@@ -96,7 +96,7 @@ func (c *checker) getRemovals() map[string][]event {
 		bySession[e.Session] = e
 	}
 	for _, e := range bySession {
-		if !slices.Contains([]string{"EACCES", "ENOENT", "ENOTEMPTY"}, e.Error) {
+		if !slices.Contains([]string{"EACCES", "EROFS", "ENOENT", "ENOTEMPTY"}, e.Error) {
 			removals[e.Content] = append(removals[e.Content], e)
 		}
 	}
@@ -484,7 +484,7 @@ func (c *checker) isOutdatedSecondOpen(save event) bool {
 	isContested := slices.ContainsFunc(slices.Concat(c.holds[save.Path], c.versions[save.Path]), func(e event) bool {
 		return e.Office != save.Office && e.overlaps(session.Start, session.End)
 	})
-	return path.Ext(save.Path) == styleTruncate && save.Error == "EACCES" && isContested && c.faults.mayHaveLostLease(session) &&
+	return path.Ext(save.Path) == styleTruncate && isRefusal(save.Error) && isContested && c.faults.mayHaveLostLease(session) &&
 		!slices.ContainsFunc(c.byKind[kindFault], func(cut event) bool {
 			return cut.Detail == faultCut && cut.Office == save.Office && cut.Start < save.Start && save.End < cut.End-clockTolerance
 		})
@@ -520,7 +520,7 @@ func (c *checker) checkRefusals(v *verdict) {
 		case slices.Contains(disconnectionErrors, e.Error): // A client notices a power loss only after its keep-alive interval.
 			hasCause = c.faults.hasFault(e.Office, c.getConnectionStart(e), e.End, faultFiler)
 		case e.Error == "EROFS" && needsLease:
-			hasCause = c.faults.hasFault(e.Office, e.Start, e.End, faultFiler) || c.faults.awaitsLinkAfterWipe(e)
+			hasCause = c.faults.hasFault(e.Office, e.Start, e.End, faultFiler) || isCutOff || c.mayBeLocked(e)
 		case e.Kind == kindConnect:
 			hasCause = c.faults.hasFault(e.Office, e.Start, e.End, faultFiler)
 		case e.Error == "EIO":
@@ -575,7 +575,7 @@ func (c *checker) mayBeLocked(open event) bool {
 		if e.Start > open.End || e == open {
 			return false
 		}
-		isInUse := e.overlaps(open.Start-reopenWindow, open.End) && (e.Kind != kindOpen || e.Error != "EACCES") &&
+		isInUse := e.overlaps(open.Start-reopenWindow, open.End) && (e.Kind != kindOpen || !isRefusal(e.Error)) &&
 			(e.Office != open.Office || c.mayExcludeOtherUser(e, open))
 		// After a failover, a file that was open over SMB refuses other users until its user has reopened it.
 		isRecovered := e.Kind == kindOpen && e.Error == "" && e.Transport == transportSMB && e.Office == open.Office && e.User != open.User &&

@@ -41,7 +41,7 @@ func (c *checker) checkModes(v *verdict) {
 func (c *checker) checkPermissions(v *verdict) {
 	changes := map[string][]event{}
 	for _, change := range c.byKind[kindPermit] {
-		if change.Error != "" && change.Error != "EACCES" { // The outcome is unknown, and the call can outlive its connection.
+		if change.Error != "" && !isRefusal(change.Error) { // The outcome is unknown, and the call can outlive its connection.
 			change.End += recoveryTime
 		}
 		changes[change.Path] = append(changes[change.Path], change)
@@ -64,7 +64,10 @@ func (c *checker) checkPermissions(v *verdict) {
 }
 
 // refusalErrors say that a call was not applied.
-var refusalErrors = []string{"EACCES", "EHOSTUNREACH", statusNotSupported}
+var refusalErrors = []string{"EACCES", "EROFS", "EHOSTUNREACH", statusNotSupported}
+
+// isRefusal reports whether errorCode says that a file is in use, or read-only because of an outage.
+func isRefusal(errorCode string) bool { return errorCode == "EACCES" || errorCode == "EROFS" }
 
 // isSupersededRejection reports whether conflict lists a later change that the office of change has made before change could commit.
 func (c *checker) isSupersededRejection(change, conflict event) bool {

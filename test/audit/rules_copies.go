@@ -123,7 +123,7 @@ func (c *checker) mayLackRecords(save event) bool {
 // A read is no proof either if it follows a temporary file of the same client, with which the save can have begun.
 func (c *checker) mayLackProof(save event) bool {
 	return path.Ext(save.Path) == styleNoHandle || slices.ContainsFunc(c.opensByPath[save.Path], func(open event) bool {
-		return open.Office != save.Office && open.Error != "EACCES" && open.overlaps(c.sessionStarts[save.Session], save.End)
+		return open.Office != save.Office && !isRefusal(open.Error) && open.overlaps(c.sessionStarts[save.Session], save.End)
 	}) || slices.ContainsFunc(c.byKind[kindSave], func(other event) bool {
 		if other.Error != "" {
 			other.End += abandonedSaveTimeout
@@ -135,7 +135,7 @@ func (c *checker) mayLackProof(save event) bool {
 // listEarlierUses returns the calls, before the session of next, from which its user can know another version than replaced.
 func (c *checker) listEarlierUses(replaced, next event) []event {
 	return slices.DeleteFunc(slices.Concat(c.opensByPath[next.Path], c.writesByPath[next.Path], c.byKind[kindRead]), func(e event) bool {
-		return e.Path != next.Path || !isSameUser(e, next) || e.End >= c.sessionStarts[next.Session] || e.Content == replaced.Content || e.Error == "EACCES"
+		return e.Path != next.Path || !isSameUser(e, next) || e.End >= c.sessionStarts[next.Session] || e.Content == replaced.Content || isRefusal(e.Error)
 	})
 }
 

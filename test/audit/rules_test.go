@@ -277,8 +277,8 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{"refusal", "lease that a commit has taken back", []event{
 			refusal, cut, {Kind: kindOpen, Start: 3, Session: "1", Label: label{Known: true}}, {Kind: kindOpen, Start: 5, Session: "2", Office: "bath", Label: label{Known: true}},
 		}, []event{{Kind: kindLease, Start: 3, End: 5}}, []event{{Kind: kindLease, Start: 9, End: 51}}},
-		{"refusal", "pair that needs the link after a wipe", []event{cut, {Kind: kindOpen, Start: 30, Error: "EROFS"}},
-			[]event{{Kind: kindFault, Detail: faultFiler, Target: "kill", Start: 8, End: 12}}, []event{{Kind: kindFault, Detail: faultFiler, Target: "wipe", Start: 8, End: 12}}},
+		{"refusal", "write protection", []event{{Kind: kindOpen, Start: 30, Error: "EROFS"}},
+			[]event{{Kind: kindFault, Detail: faultFiler, Target: "kill", Start: 8, End: 12}}, []event{cut}},
 		{"save-progress", "second handle on an outdated branch", []event{
 			cut, {Kind: kindOpen, Start: 1, Session: "1", Path: testTruncate}, {Kind: kindVersion, Start: 30, Path: testTruncate, Office: "york"},
 		}, []event{{Kind: kindSave, Start: 40, Session: "1", Path: testTruncate, Content: "late", Parent: "first", Error: "EACCES"}},

@@ -210,7 +210,7 @@ func (s *smbShare) dial(address, user, password string) (err error) {
 func (*smbShare) isUnmounted() bool { return false }
 
 func (s *smbShare) release(err error) {
-	if err == nil || getErrorCode(err) == "EACCES" || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
+	if err == nil || isRefusal(getErrorCode(err)) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
 		select {
 		case s.idle <- s:
 			return

@@ -105,16 +105,6 @@ func (t *timeline) isUnreachable(office string, open event) bool {
 		t.hasFault(office, open.Start-t.regrantWait, open.End, faultFiler))
 }
 
-// awaitsLinkAfterWipe reports whether the office of e has not reached the hub since a filer lost its disk. It cannot pair until then.
-func (t *timeline) awaitsLinkAfterWipe(e event) bool {
-	return slices.ContainsFunc(t.faults, func(wipe event) bool {
-		return wipe.Office == e.Office && strings.HasPrefix(wipe.Target, "wipe") && wipe.Start < e.Start &&
-			slices.ContainsFunc(t.getOutages(e.Office, faultCut, faultLink, faultHub), func(outage event) bool {
-				return outage.Start < wipe.End+recoveryTime && outage.overlaps(e.Start, e.End)
-			})
-	})
-}
-
 // mayBePending reports whether the lease of change can have expired before seen, in another office, and change can still have been uncommitted.
 func (t *timeline) mayBePending(change, seen event) bool {
 	return seen.Office != change.Office && t.mayHaveExpired(change) && seen.Start < t.getCommitDeadline(change) &&

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -12,10 +13,12 @@ import (
 
 func TestEveryLockThatRefusesIsListed(t *testing.T) {
 	c, s := startCluster(t, 0)
-	expected := []string{"bridge/a", "bridge/deck/b", "bridge/deck/c"}
+	expected := []string{"bridge/a", "bridge/deck/b", "bridge/deck/c.dwg"} // a drawing has the leases of its absent owner files
 	for _, name := range append([]string{"bridge2/d"}, expected...) {
 		writeFile(t, c.Path(0, name), "one")
 	}
+	writeFile(t, c.Path(0, "bridge/deleted"), "one")
+	require.NoError(t, os.Remove(c.Path(0, "bridge/deleted")))
 	c.WaitCommitted()
 	require.Equal(t, "No locks.\n", s.run("locks", c.Path(1, "bridge")))
 	require.Contains(t, s.run("status", "--json", "--config", c.Node(c.Office(0).Standby).Config), `"uncommitted_count": null`)
@@ -34,6 +37,7 @@ func TestEveryLockThatRefusesIsListed(t *testing.T) {
 	}
 	harness.WaitUntil(t, "the idle leases of office0 are listed", func() bool { return len(listPaths()) >= len(expected) })
 	require.Equal(t, expected, listPaths())
+	require.Equal(t, expected, listPaths("--all"))
 	require.Equal(t, expected[1:], listPaths("--filter", "DECK"))
 	require.Regexp(t, `office unreachable, locked until \d{4}-\d\d-\d\d \d\d:\d\d:\d\d [+-]\d\d:\d\d `, s.run("locks", c.Path(1)))
 

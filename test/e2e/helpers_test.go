@@ -149,6 +149,12 @@ func (f *fixture) requireRefusal(office int, name string, uid int) {
 	require.ErrorIs(f.t, err, unix.EACCES)
 }
 
+func (f *fixture) requireWriteProtection(office int, name string, uid int) {
+	f.t.Helper()
+	_, err := f.tryOpen(office, name, editor.InPlace, uid)
+	require.ErrorIs(f.t, err, unix.EROFS)
+}
+
 func (f *fixture) requireDocument(document *editor.Document, expected []byte) {
 	f.t.Helper()
 	actual, err := document.Read()

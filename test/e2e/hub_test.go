@@ -106,7 +106,7 @@ func TestOfficesKeepSavingWhileTheWholeHubIsDown(t *testing.T) {
 	}
 	harness.WaitUntil(t, "the office notices", func() bool { return !f.Office(1).IsConnected })
 	saved = f.edit(1, "plan.dwg", bob, saved)
-	f.requireRefusal(0, "plan.dwg", alice)
+	f.requireWriteProtection(0, "plan.dwg", alice)
 	for _, load := range loads {
 		load.waitForSaves()
 	}

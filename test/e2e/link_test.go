@@ -24,7 +24,7 @@ func TestOneWayCutWithinTheTermCausesNoConflict(t *testing.T) {
 			harness.WaitUntil(t, "the office notices the cut", func() bool { return !f.Office(0).IsConnected })
 			saved := f.save(document)
 			require.NoError(t, document.Close())
-			f.requireRefusal(1, "plan.dwg", bob)
+			f.requireWriteProtection(1, "plan.dwg", bob)
 			f.Heal(0)
 			f.requireConverged("plan.dwg", f.edit(1, "plan.dwg", bob, saved))
 		})

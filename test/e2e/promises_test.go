@@ -216,7 +216,7 @@ func TestP3ReadsDuringAnOutageAreLabeled(t *testing.T) {
 	harness.RunJSON(t, &status, "stat", f.Path(1, "plan.dwg"))
 	require.True(t, status.MayBeStale)
 	require.Equal(t, originalVersion, strconv.FormatUint(status.Version, 10))
-	f.requireRefusal(1, "plan.dwg", bob)
+	f.requireWriteProtection(1, "plan.dwg", bob)
 
 	reader, err := os.Open(f.Path(1, "plan.dwg"))
 	require.NoError(t, err)
@@ -247,7 +247,7 @@ func TestP4NothingIsGrantedBeforeTermAndMargin(t *testing.T) {
 			f.Cut(0)
 			readTime := time.Now()
 			renewalTime := readTime.Add(time.Duration(f.getEdgeStatus(0).LeaseRemainingSeconds*float64(time.Second)) - shortTerm)
-			f.requireRefusal(1, "open.dwg", bob)
+			f.requireWriteProtection(1, "open.dwg", bob)
 			if isHubRestarted {
 				for _, hub := range []string{"hub0", "hub1", "hub2"} {
 					f.Kill(hub)
@@ -264,7 +264,7 @@ func TestP4NothingIsGrantedBeforeTermAndMargin(t *testing.T) {
 				})
 			}
 			attempts.Wait()
-			f.requireRefusal(0, "closed.dwg", carol)
+			f.requireWriteProtection(0, "closed.dwg", carol)
 		})
 	}
 }
@@ -295,7 +295,7 @@ func TestP5EditsUnderAnExpiredLeaseBecomeOneConflictCopy(t *testing.T) {
 		e.alice = slices.Concat(e.original, []byte("branch"))
 		isAcknowledged, err := e.document.Save(e.alice)
 		require.True(t, isAcknowledged)
-		require.ErrorIs(t, err, os.ErrPermission, "its plain reopen would miss the commit")
+		require.ErrorIs(t, err, unix.EROFS, "its plain reopen would miss the commit")
 		require.Equal(t, "true", f.getXattr(0, e.name, fuse.XattrStale), e.name)
 		f.requireContent(0, e.name, e.alice)
 	}
@@ -338,7 +338,7 @@ func TestP5UncontendedEditIsAppliedAndListed(t *testing.T) {
 	document := f.open(0, "plan.dwg", editor.AutoCAD, alice)
 	f.Cut(0)
 	waitForTerm(time.Now())
-	f.requireRefusal(0, "idle.dwg", carol)
+	f.requireWriteProtection(0, "idle.dwg", carol)
 	saved := f.save(document)
 	require.NoError(t, document.Close())
 	f.Heal(0)

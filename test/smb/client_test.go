@@ -27,6 +27,7 @@ import (
 
 const (
 	statusSharingViolation = 0xc0000043
+	statusWriteProtected   = 0xc00000a2
 	shareName              = "projects"
 
 	// A local user's RID is twice the UID plus 1000.
@@ -115,14 +116,14 @@ func (a account) runSmbclient(t testing.TB, commands string) string {
 	return string(output)
 }
 
-func isSharingViolation(err error) bool {
+func hasStatus(err error, status uint32) bool {
 	response, isResponse := errors.AsType[*smb2.ResponseError](err)
-	return isResponse && response.Code == statusSharingViolation
+	return isResponse && response.Code == status
 }
 
 func requireSharingViolation(t testing.TB, err error) {
 	t.Helper()
-	require.True(t, isSharingViolation(err), "expected a sharing violation, and the result is %v", err)
+	require.True(t, hasStatus(err, statusSharingViolation), "expected a sharing violation, and the result is %v", err)
 }
 
 func (c *client) readText(name string) string {
@@ -148,13 +149,13 @@ func (c *client) openFile(name string, flags int) *smb2.File {
 	return file
 }
 
-// openWhenFree retries a write-open for as long as it is a sharing violation.
+// openWhenFree retries a write-open for as long as the file is in use or write-protected.
 func (c *client) openWhenFree(name string) (file *smb2.File) {
 	c.t.Helper()
 	var err error
 	harness.WaitUntil(c.t, name+" is free", func() bool {
 		file, err = c.OpenFile(name, os.O_RDWR, 0o666)
-		return !isSharingViolation(err)
+		return !hasStatus(err, statusSharingViolation) && !hasStatus(err, statusWriteProtected)
 	})
 	require.NoError(c.t, err)
 	c.files = append(c.files, file)

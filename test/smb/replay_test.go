@@ -108,11 +108,11 @@ func selectSave(label string) func(*editor) []step {
 	}
 }
 
-func (r *replay) requireRefused() {
+func (r *replay) requireRefused(expectedStatus uint32) {
 	r.t.Helper()
 	for _, e := range r.bob {
 		_, err := e.OpenFile(e.getPath(e.document), os.O_RDWR, 0)
-		requireSharingViolation(r.t, err)
+		require.True(r.t, hasStatus(err, expectedStatus), "expected status %#x, and the result is %v", expectedStatus, err)
 		require.NoError(r.t, e.openFile(e.getPath(e.document), os.O_RDONLY).Close())
 	}
 }
@@ -158,10 +158,10 @@ func TestApplicationsWithLinkUp(t *testing.T) {
 	cluster := startCluster(t, harness.Options{Offices: 3})
 	r := startReplay(t, cluster, "up")
 	r.runSteps(r.alice, selectOpen)
-	r.requireRefused()
+	r.requireRefused(statusSharingViolation)
 	harness.WaitForNextSecond()
 	r.runSteps(r.alice, selectSave("alice"))
-	r.requireRefused()
+	r.requireRefused(statusSharingViolation)
 	r.runSteps(r.alice, selectClose)
 	cluster.WaitCommitted()
 	harness.WaitForNextSecond()
@@ -184,7 +184,7 @@ func TestApplicationsWithLinkCut(t *testing.T) {
 	cluster.Cut(0)
 	r.runSteps(r.alice, func(e *editor) []step { return slices.Concat(selectSave("alice 1")(e), e.close, e.open) })
 	r.runSteps(r.alice, func(e *editor) []step { return slices.Concat(selectSave("alice 2")(e), e.close) })
-	r.requireRefused()
+	r.requireRefused(statusWriteProtected)
 	cluster.Heal(0)
 	r.requireOutcome("alice 2")
 }
@@ -264,7 +264,7 @@ func replayWithFailover(t *testing.T, cluster *harness.Cluster, stepCount int) {
 		}
 	}
 	if stepCount <= 2 { // the user had the document open, and keeps the lock while reconnecting
-		r.requireRefused()
+		r.requireRefused(statusSharingViolation)
 	}
 	for _, e := range r.alice {
 		if e.savesInPlace && stepCount > len(e.open) && stepCount < len(e.open)+e.durableStepCount {

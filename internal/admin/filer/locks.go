@@ -29,7 +29,7 @@ func (c *Client) ListLocks(request admin.LocksRequest) (admin.LocksResponse, err
 		return c.view.ListFileLocks(target), nil
 	}
 	locks, page := share.ReadPage(c.view, target.Path, request.PageRequest, func(filter *api.ListFilter, hubLimit uint32) ([]*api.Lock, share.HubPage, error) {
-		list, err := c.view.ReadLocks(&api.ListLocksRequest{IncludeIdle: request.IncludeIdle, Limit: hubLimit, Filter: filter})
+		list, err := c.view.ReadLocks(&api.ListLocksRequest{IncludeIdle: request.IncludeIdle, OmitAbsent: true, Limit: hubLimit, Filter: filter})
 		return list.GetLocks(), list, err
 	}, (*api.Lock).GetPath, func(lock *api.Lock) bool { return c.view.CanSee(lock.GetPath()) })
 	filter := namespace.NewFilter(target.Path, request.Filter)

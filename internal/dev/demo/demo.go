@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -176,7 +177,7 @@ func (d *demo) saveWhileCut() error {
 
 func (d *demo) editAfterExpiry() error {
 	document, err := editor.Open(d.getPath(bob, documentName), editor.AutoCAD, 0)
-	for errors.Is(err, fs.ErrPermission) {
+	for errors.Is(err, syscall.EROFS) {
 		time.Sleep(250 * time.Millisecond)
 		document, err = editor.Open(d.getPath(bob, documentName), editor.AutoCAD, 0)
 	}

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -73,7 +74,7 @@ func (d *documentDirectory) Remove(name string) error {
 
 // noteRemoval returns err, the result of a call that removes name. A refused call has no effect, but any other failure may have one.
 func (d *documentDirectory) noteRemoval(name string, err error) error {
-	d.mayBeRemoved = d.mayBeRemoved || name == d.documentName && !errors.Is(err, fs.ErrPermission)
+	d.mayBeRemoved = d.mayBeRemoved || name == d.documentName && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS)
 	return err
 }
 

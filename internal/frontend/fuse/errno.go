@@ -17,7 +17,8 @@ import (
 )
 
 // Programs open a file read-only after EACCES or EROFS; many do not after EBUSY, and LibreOffice fails
-// after ETXTBSY. Samba reports ETXTBSY, and nothing else, as a sharing violation.
+// after ETXTBSY. Samba reports ETXTBSY, and nothing else, as a sharing violation, which applications show as "in use by another user".
+// A refusal that an outage causes is therefore EROFS, which Samba reports as write protection.
 const (
 	localBusyErrno = syscall.EACCES
 	sambaBusyErrno = syscall.ETXTBSY
@@ -44,8 +45,8 @@ var errnoTable = []struct {
 	// After ESTALE the kernel resolves the path again. Samba opens by descriptor, so it must retry itself.
 	{filesystem.ErrStale, syscall.ESTALE, syscall.EAGAIN},
 	{filesystem.ErrWouldBlock, syscall.ESTALE, syscall.ESTALE},
-	{filesystem.ErrCutOff, localBusyErrno, sambaBusyErrno},
-	{replica.ErrTermExpired, localBusyErrno, sambaBusyErrno},
+	{filesystem.ErrCutOff, syscall.EROFS, syscall.EROFS},
+	{replica.ErrTermExpired, syscall.EROFS, syscall.EROFS},
 	{filesystem.ErrUnavailable, syscall.EHOSTUNREACH, syscall.EHOSTUNREACH},
 	{content.ErrUnavailable, syscall.EHOSTUNREACH, syscall.EHOSTUNREACH},
 	{content.ErrNoSpace, syscall.ENOSPC, syscall.ENOSPC}, // also as the cause of ErrNoQuorum
@@ -92,7 +93,9 @@ func (c *errorConverter) convertError(origin request, err error) gofuse.Status {
 			return selectErrno(row.local, row.samba)
 		}
 	}
-	if _, isBusy := errors.AsType[*filesystem.BusyError](err); isBusy {
+	if busy, isBusy := errors.AsType[*filesystem.BusyError](err); isBusy && (busy.Refusal.GetUnreachable() || busy.Refusal.GetIsCommitFailing()) {
+		return gofuse.Status(syscall.EROFS)
+	} else if isBusy {
 		return selectErrno(localBusyErrno, sambaBusyErrno)
 	}
 	c.logger.Error("file operation failed", "node", origin.node, "uid", origin.caller.UID, "error", err)

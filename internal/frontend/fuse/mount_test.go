@@ -145,8 +145,10 @@ func TestDeadMountIsCleared(t *testing.T) {
 func TestConvertError(t *testing.T) {
 	converter := &errorConverter{restarts: &restartManager{}, logger: slog.New(slog.DiscardHandler)}
 	for err, expected := range map[error][2]unix.Errno{
-		&filesystem.BusyError{}:  {unix.EACCES, unix.ETXTBSY},
-		filesystem.ErrCutOff:     {unix.EACCES, unix.ETXTBSY},
+		&filesystem.BusyError{}: {unix.EACCES, unix.ETXTBSY},
+		filesystem.ErrCutOff:    {unix.EROFS, unix.EROFS},
+		&filesystem.BusyError{Refusal: &api.Refusal{Unreachable: true}}:     {unix.EROFS, unix.EROFS},
+		&filesystem.BusyError{Refusal: &api.Refusal{IsCommitFailing: true}}: {unix.EROFS, unix.EROFS},
 		filesystem.ErrStale:      {unix.ESTALE, unix.EAGAIN},
 		namespace.ErrNameTooLong: {unix.ENAMETOOLONG, unix.ENAMETOOLONG},
 		os.ErrClosed:             {unix.EIO, unix.EIO},

@@ -23,7 +23,8 @@ func (s *queryService) listLocks(c *call, request *api.ListLocksRequest) (*api.L
 		isListed := map[namespace.Key]bool{}
 		addLock := func(key namespace.Key, held lease.Lease, includeIdle bool) bool {
 			lock := s.describeLock(key, held, request.Key == nil)
-			if isListed[key] || !includeIdle && !lock.InUse && len(lock.Waiters) == 0 {
+			isIdle := !lock.InUse && len(lock.Waiters) == 0
+			if isListed[key] || isIdle && (!includeIdle || request.OmitAbsent && key.Name != "" && view.GetEntry(key).GetInode() == nil) {
 				return true
 			}
 			if response.More = len(response.Locks) == int(request.Limit); !response.More {

@@ -319,6 +319,7 @@ func (o *office) save(session *history.Session, parent string, isInPlace bool, w
 	// Only a drawing's backup is a companion. Any other backup is an ordinary name with its own lease.
 	isOrdinaryBackup := strings.Contains(save.Error, ".bak") && filepath.Ext(save.Document) != ".dwg"
 	save.IsRefused = errors.Is(err, unix.EACCES) && !isOrdinaryBackup
+	save.IsWriteProtected = errors.Is(err, unix.EROFS) && !isOrdinaryBackup
 	o.Recorder.Record(history.Event{Save: save})
 	if err != nil {
 		return "", save

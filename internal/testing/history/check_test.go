@@ -243,6 +243,7 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			h.setFinal("bob1", newCopy("alice2"), newCopy("rejected"))
 		}, []Rule{RuleCause}},
 		"open file refuses a save":                                       {func(h *History) { h.Saves["alice2"].IsRefused = true }, []Rule{RuleProgress}},
+		"open file is write-protected":                                   {func(h *History) { h.Saves["alice2"].IsWriteProtected = true }, []Rule{RuleProgress}},
 		"reopen refused after a long-absent standby returns in a cut":    {func(h *History) { h.addRefusedReopen(50, 103) }, nil},
 		"reopen refused after a briefly absent standby returns in a cut": {func(h *History) { h.addRefusedReopen(95, 103) }, []Rule{RuleProgress}},
 		"reopen refused after a standby returns before the cut":          {func(h *History) { h.addRefusedReopen(50, 90) }, []Rule{RuleProgress}},

@@ -103,6 +103,8 @@ type Save struct {
 	IsDisconnected bool `json:",omitempty"`
 	// IsRefused reports that a step of the save was refused because the office lacked a lease.
 	IsRefused bool `json:",omitempty"`
+	// IsWriteProtected reports that a step failed with EROFS. That is a refusal too, unless the filer may have lacked a second party.
+	IsWriteProtected bool `json:",omitempty"`
 	// HasKeptName reports that the save failed before its removal of the document, or because that was refused.
 	HasKeptName bool `json:",omitempty"`
 	// RecoveryTime is when the user of a failed save by rename has found the document, or has saved it again.

@@ -42,7 +42,7 @@ func (d *document) listPossibleReplacements(head *Save) (replacements []*Save) {
 		parent := d.history.Saves[save.Parent]
 		// An editor that has loaded a version from after the commit of head found head replaced already.
 		hasLoadedLater := parent != nil && parent.Start > commitTime && d.getOffice(parent.ID) != d.getOffice(save.ID)
-		if (save.IsAcknowledged || !save.IsRefused) && !d.includes(head.ID, save.ID) && !hasLoadedLater &&
+		if (save.IsAcknowledged || !d.isRefused(save)) && !d.includes(head.ID, save.ID) && !hasLoadedLater &&
 			save.Start < replacedTime && cmp.Or(save.End, never)+d.history.Settings.ClockSkew > head.Start {
 			replacements = append(replacements, save)
 		}

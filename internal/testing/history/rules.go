@@ -117,6 +117,11 @@ func (d *document) checkWriteOpens() {
 	}
 }
 
+// isRefused reports whether a step of save failed because its office lacked a lease.
+func (d *document) isRefused(save *Save) bool {
+	return save.IsRefused || save.IsWriteProtected && !d.hasFault(d.getOffice(save.ID), save.Start, save.End, FaultFiler, FaultFailover)
+}
+
 // checkRefusals verifies that an open edit session keeps saving, whatever has become of its lease.
 func (d *document) checkRefusals() {
 	for _, save := range d.saves {
@@ -124,7 +129,7 @@ func (d *document) checkRefusals() {
 			// While connected, a write-open that follows a finished save in place does not continue a branch.
 			isNewOpen := save.IsAcknowledged && save.IsInPlace &&
 				(d.hasOutage(session.Office, d.history.Settings.LeaseTerm, d.findContinued(session).Open.Start, save.End) || d.hasUnconfirmedTerm(session.Office, save.End))
-			d.verify(RuleProgress, !save.IsRefused || isNewOpen, "%s had the file open, and its %s save at %s was refused: %s",
+			d.verify(RuleProgress, !d.isRefused(save) || isNewOpen, "%s had the file open, and its %s save at %s was refused: %s",
 				session.describe(), session.Style, formatTime(save.Start), save.Error)
 		}
 	}

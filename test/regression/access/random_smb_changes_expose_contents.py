@@ -17,7 +17,7 @@ from harness.checks import IS_CONTROL, capture_error, require_condition
 from harness.cluster import run_scenario
 from harness.files import format_snapshot, read_file
 from harness.processes import Program
-from harness.smb import ALICE_SID, BOB_SID, CAROL, CAROL_SID, SMB_FLAGS, retry_sharing_violation
+from harness.smb import ALICE_SID, BOB_SID, CAROL, CAROL_SID, SMB_FLAGS, retry_while_refused
 from harness.smb2client import ACCESS_ALL
 
 SEED, STEP_COUNT, CHANGES_PER_STEP = int(os.environ.get("SEED", 1)), int(os.environ.get("STEP_COUNT", 5)), 5
@@ -73,7 +73,7 @@ class Workload:
             if method == "change_mode":
                 self.change_mode(office, *arguments)
             else:
-                retry_sharing_violation(lambda: getattr(self.sessions[office, uid], method)(*arguments))
+                retry_while_refused(lambda: getattr(self.sessions[office, uid], method)(*arguments))
 
     def list_writes(self, document, path):
         return [("write_file", path, document.content), ("write_file", f"{path}:note", document.content)]

@@ -11,7 +11,7 @@ import time
 from harness.checks import IS_CONTROL, capture_error
 from harness.cluster import run_scenario
 from harness.files import format_snapshot, mark_time, read_file
-from harness.smb import ALICE_SID, retry_sharing_violation
+from harness.smb import ALICE_SID, retry_while_refused
 from harness.smb2client import ACCESS_ALL, EVERYONE_SID
 
 DOCUMENT_ACL, INHERIT_FLAGS = [(0, 0, ACCESS_ALL, ALICE_SID)], 3
@@ -56,7 +56,7 @@ def check_saves(cluster):
     def run_steps(directory, steps):
         for verb, *names in map(str.split, steps):
             paths = [f"{directory}/{name}" for name in names]
-            retry_sharing_violation({
+            retry_while_refused({
                 "write": lambda: write_version(directory, *paths), "leave": lambda: bob.write_file(*paths, b"leftover"),
                 "delete": lambda: alice.delete_file(*paths), "rename": lambda: alice.rename_file(*paths, True),
             }[verb])

@@ -19,7 +19,7 @@ def print_state(cluster, title):
     label = call_as(0, os.getxattr, path, "user.leasefs.stale")
     results = {name: try_call_as(ALICE_UID, open_and_close, cluster.get_path(0, name)) for name in ("plan.dwg", "closed.xlsx")}
     print(f"{title}: head={head} stale={label} write_opens={results} names={call_as(0, os.listdir, cluster.get_path(0))}")
-    return head != b"new" or "EACCES" in results.values()
+    return head != b"new" or not {"EACCES", "EROFS"}.isdisjoint(results.values())
 
 
 def check_survivor():

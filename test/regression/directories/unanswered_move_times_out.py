@@ -22,14 +22,14 @@ def check_move(cluster):
     if not IS_CONTROL:
         cluster.run_dev("cut", "office0", "--path", "down")
     error = capture_error(os.rename, local / "site", local / "moved")
-    later_error = "EACCES" if IS_CONTROL else capture_error(os.rename, local / "other", local / "renamed")
+    later_error = "EROFS" if IS_CONTROL else capture_error(os.rename, local / "other", local / "renamed")
     cluster.heal_link(0)
     cluster.wait_committed()
     expected_trees = [{"other/": None, f"{name}/": None, f"{name}/plan.dwg": b"plan"} for name in ("moved", "site")[:2 - IS_CONTROL]]
     tree = cluster.read_tree(1)
     checks = {
         f"the unanswered move returns {error}": error == (None if IS_CONTROL else "ETIMEDOUT"),
-        f"the move during the outage returns {later_error}": later_error in ("EACCES", "EHOSTUNREACH"),
+        f"the move during the outage returns {later_error}": later_error in ("EROFS", "EHOSTUNREACH"),
         f"office1 has {tree}": tree in expected_trees,
         "office0 differs from office1": wait_until(lambda: cluster.read_tree(0) == tree, 10),
     }

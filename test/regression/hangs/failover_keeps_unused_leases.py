@@ -41,7 +41,7 @@ def check_unused_leases():
         results = {path: try_call_as(BOB_UID, open_and_close, cluster.get_path(1, path)) for path in PART_PATHS[2:]}
         print("write-opens in office1 of files that office0 has never opened:", results)
         print(cluster.run_command("locks", "/" + PART_PATHS[-1], "--office", "office1").stdout)
-        return "EACCES" in results.values()
+        return not {"EACCES", "EROFS"}.isdisjoint(results.values())
 
 
 run_script(check_unused_leases)

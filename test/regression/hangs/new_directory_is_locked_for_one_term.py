@@ -1,5 +1,5 @@
 """An office that is cut off while it fills a new directory keeps other offices from creating files there, until its term and
-the margin have ended. They are refused with EACCES, and the files of both offices are kept.
+the margin have ended. They are refused with EROFS, and the files of both offices are kept.
 
 With --control the link is cut 5 s after the last file, and nobody is refused.
 """
@@ -35,7 +35,7 @@ def check_creation(cluster):
     cluster.wait_committed()
     tree = cluster.read_tree(1, "site")
     checks = {
-        f"the creation within the term returns {early_error}": early_error == (None if IS_CONTROL else "EACCES"),
+        f"the creation within the term returns {early_error}": early_error == (None if IS_CONTROL else "EROFS"),
         f"the creation after the margin returns {late_error}": late_error is None,
         f"office1 has {tree}": tree == {"new.dwg": b"new", **{f"part{index}.dwg": b"part" for index in range(25)}},
     }

@@ -28,7 +28,7 @@ def check_unopened_files():
         results = {name: try_call_as(BOB_UID, open_and_close, cluster.get_path(1, "site/" + name), os.O_RDWR | os.O_CREAT) for name in ("part10.dwg", "part11.dwg", "new.dwg")}
         print("write-opens in office1 of names that office0 has never opened:", results)
         print(cluster.run_command("locks", "/site/part11.dwg", "--office", "office1").stdout)
-        return "EACCES" in results.values()
+        return not {"EACCES", "EROFS"}.isdisjoint(results.values())
 
 
 run_script(check_unopened_files)

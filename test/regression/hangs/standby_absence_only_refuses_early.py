@@ -1,5 +1,5 @@
 """A standby that has been down for several terms returns at the start of an outage, and cannot vouch for the whole term.
-A write-open may then be refused with EACCES. The file stays readable, and is writable once the link returns.
+A write-open may then be refused with EROFS. The file stays readable, and is writable once the link returns.
 
 With --control the standby is down only during the cut, and the write-open must succeed within the term.
 """
@@ -33,7 +33,7 @@ def check_write_open(cluster):
     cluster.heal_link(0)
     cluster.wait_for_status(0, "connected", True)
     checks = {
-        f"the write-open in the outage returns {result}": result == "opened" or result == "EACCES" and may_be_refused,
+        f"the write-open in the outage returns {result}": result == "opened" or result == "EROFS" and may_be_refused,
         f"the read in the outage returns {content}": content == b"old",
         "no write-open succeeds after the outage": wait_until(lambda: try_call_as(0, open_and_close, path) == "opened", 10),
         "the tree has changed": cluster.read_tree(0) == {"plan.dwg": b"old"},

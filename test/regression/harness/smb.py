@@ -19,12 +19,12 @@ def open_concurrently(sessions, path, **options):
         return list(executor.map(lambda session: capture_status(session.open_file, path, **options), sessions))
 
 
-def retry_sharing_violation(call, timeout_seconds=60):
+def retry_while_refused(call, timeout_seconds=60):
     deadline = time.monotonic() + timeout_seconds
     while True:
         try:
             return call()
         except SMBError as error:
-            if error.name != "SHARING_VIOLATION" or time.monotonic() > deadline:
+            if error.name not in ("SHARING_VIOLATION", "MEDIA_WRITE_PROTECTED") or time.monotonic() > deadline:
                 raise
             time.sleep(0.3)

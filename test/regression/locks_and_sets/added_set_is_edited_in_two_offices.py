@@ -32,7 +32,7 @@ def check_exclusion(cluster):
     for members in MEMBER_PAIRS:
         results = [capture_error(programs[office].call, os.open, cluster.get_path(office, name), os.O_RDWR) for office, name in enumerate(members)]
         print(members, results)
-        violations += [f"{members} are open for writing in two offices"] * ("EACCES" not in results)
+        violations += [f"{members} are open for writing in two offices"] * ("EROFS" not in results)
     return violations
 
 

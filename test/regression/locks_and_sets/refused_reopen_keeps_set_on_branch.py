@@ -33,7 +33,7 @@ def check_reopen(cluster):
     alice.exit()
     if not IS_CONTROL:
         result = try_call_as(ALICE_UID, edit_file, paths[0], b"")
-        require_condition(result == "EACCES", f"the write-open during the outage returned {result}")
+        require_condition(result == "EROFS", f"the write-open during the outage returned {result}")
     cluster.heal_link(0)
     cluster.wait_committed()
     time.sleep(10)

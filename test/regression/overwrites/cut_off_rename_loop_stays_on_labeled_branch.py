@@ -46,7 +46,7 @@ def check_write_opens(cluster):
     cluster.wait_committed()
     tree = cluster.read_tree(1)
     checks = {
-        "the write-open is neither refused nor a labeled branch": result == "EACCES" or not IS_CONTROL and result[1]["branch"] and result[1]["stale"],
+        "the write-open is neither refused nor a labeled branch": result == "EROFS" or not IS_CONTROL and result[1]["branch"] and result[1]["stale"],
         "the head is not the commit of office1": tree["register.csv"] == b"office1\n",
         f"no visible copy in {sorted(tree)} has the last save": last_content in [content for name, content in tree.items() if "(conflict" in name],
     }

@@ -10,7 +10,7 @@ import time
 
 from harness.checks import IS_CONTROL, capture_status
 from harness.cluster import run_scenario
-from harness.smb import SMB_FLAGS, retry_sharing_violation
+from harness.smb import SMB_FLAGS, retry_while_refused
 from harness.smb2client import CREATE_NEW
 
 DOCUMENT_BYTES = 200_000
@@ -57,7 +57,7 @@ def run_replays(cluster):
         alice.open_document()
         alice.session.write_file(alice.lock_path, b"owner")
         cluster.run_dev("cut", "office0")
-        retry_sharing_violation(bob.open_document)
+        retry_while_refused(bob.open_document)
         bob.save_document("bob")
         bob.close_document()
         alice.save_document("alice 1")

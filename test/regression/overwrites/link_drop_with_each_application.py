@@ -10,7 +10,7 @@ from typing import Callable, NamedTuple
 
 from harness.checks import capture_status
 from harness.cluster import Cluster, run_scenario
-from harness.smb import retry_sharing_violation
+from harness.smb import retry_while_refused
 from harness.smb2client import CREATE_NEW, OVERWRITE_IF, SHARE_READ
 
 TERM_SECONDS = 20
@@ -100,7 +100,7 @@ class LinkDrop:
                     self.violations.append(f"{editor.path}: {action} returned {str(actual)[:40]}, expected {str(expected)[:40]}")
 
     def open_documents(self, editors: list[Editor], expected_label: str) -> None:
-        self.check_all(editors, "the open", lambda editor: retry_sharing_violation(editor.open_document), create_content(expected_label))
+        self.check_all(editors, "the open", lambda editor: retry_while_refused(editor.open_document), create_content(expected_label))
 
     def save_documents(self, editors: list[Editor], label: str) -> None:
         self.check_all(editors, f"the save '{label}'", lambda editor: editor.save_document(label))
@@ -124,7 +124,7 @@ class LinkDrop:
             killed_node = self.cluster.fail_over(0)
             self.cluster.restart_node(0, killed_node)
             self.alice = self.connect_editors(0, "alice")
-        self.check_all(self.bob, "the open in the other office", lambda editor: editor.session.open_file(editor.path), "SHARING_VIOLATION")
+        self.check_all(self.bob, "the open in the other office", lambda editor: editor.session.open_file(editor.path), "MEDIA_WRITE_PROTECTED")
         if self.case.endswith("failover"):
             self.open_documents(self.alice, "alice 1")
         if self.case.startswith("long"):

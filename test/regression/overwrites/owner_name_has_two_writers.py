@@ -28,7 +28,7 @@ def check_exclusion(cluster):
     cluster.cut_and_disconnect("office0")
     with switch_user(21002):
         error = capture_errno(other_path.write_bytes, b"cut-off office")
-    print(f"write-open in the cut-off office while office1 has the file open: {error or 'succeeded'}, expected EACCES")
+    print(f"write-open in the cut-off office while office1 has the file open: {error or 'succeeded'}, expected EROFS")
     cluster.heal_link("office0")
     cluster.wait_for_status("office0", "connected", True)
     os.close(descriptor)

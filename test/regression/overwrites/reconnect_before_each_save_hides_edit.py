@@ -8,7 +8,7 @@ import time
 from harness.checks import IS_CONTROL
 from harness.cluster import run_scenario
 from harness.files import contains_text
-from harness.smb import SMB_FLAGS, retry_sharing_violation
+from harness.smb import SMB_FLAGS, retry_while_refused
 
 ORIGINAL = b"".join(b"line %d of the notes\n" % index for index in range(50))
 
@@ -25,7 +25,7 @@ class Editor:
             time.sleep(1)
             self.session = self.cluster.connect_user(self.office, self.user)
         self.buffer += text + b"\n"
-        retry_sharing_violation(lambda: self.session.write_file("notes.txt", self.buffer))
+        retry_while_refused(lambda: self.session.write_file("notes.txt", self.buffer))
         self.cluster.wait_committed()
 
 

@@ -8,7 +8,7 @@ import time
 from harness.checks import IS_CONTROL
 from harness.cluster import run_scenario
 from harness.files import contains_text, print_tree
-from harness.smb import SMB_FLAGS, retry_sharing_violation
+from harness.smb import SMB_FLAGS, retry_while_refused
 
 
 class Editor:
@@ -19,7 +19,7 @@ class Editor:
 
     def save_edit(self, text):
         self.buffer += text
-        retry_sharing_violation(lambda: self.session.write_file("notes.txt", self.buffer))
+        retry_while_refused(lambda: self.session.write_file("notes.txt", self.buffer))
         self.cluster.wait_committed()
 
     def reconnect_session(self):

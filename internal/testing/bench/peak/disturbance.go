@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"syscall"
 	"time"
 
 	"leasefs/internal/dev/devcluster"
@@ -140,7 +139,7 @@ func (r *peakRun) openAcrossFailover(o *workload.Office, open func() (workload.O
 		lostTime := time.Since(startTime)
 		result, err := open()
 		_, isViolation := errors.AsType[*report.Violation](err)
-		isAnswered := err == nil || isViolation || errors.Is(err, workload.ErrInUse) || errors.Is(err, syscall.EACCES)
+		isAnswered := err == nil || isViolation || errors.Is(err, workload.ErrInUse) || workload.IsRefusal(err)
 		if now := time.Since(r.startTime); isAnswered || !r.isFailingOver(o, now) || !r.hasClients(o, now) {
 			result.WaitTime += lostTime
 			result.AbsoluteTime += lostTime

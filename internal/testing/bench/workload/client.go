@@ -1,10 +1,12 @@
 package workload
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // ClientFile is an open file of a client.
@@ -16,7 +18,7 @@ type ClientFile interface {
 }
 
 // Client is one user's access to an office's files, through the mount or through SMB. Paths are relative to
-// the root. A refused write-open returns an error that wraps syscall.EACCES.
+// the root. A refused write-open returns an error for which IsRefusal is true.
 type Client interface {
 	OpenFile(path string, flags int) (ClientFile, error)
 	Rename(oldPath, newPath string) error
@@ -74,4 +76,9 @@ func (o *Office) GetClient(userIndex int) Client {
 		return MountClient(o.Mount)
 	}
 	return o.SMB.GetClient(userIndex)
+}
+
+// IsRefusal reports whether err says that a file is in use, or read-only because of an outage.
+func IsRefusal(err error) bool {
+	return errors.Is(err, syscall.EACCES) || errors.Is(err, syscall.EROFS)
 }

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cloudsoda/go-smb2"
@@ -207,7 +206,7 @@ func (s *EditSession) openFile() (err error) {
 	s.File, err = s.Client.OpenFile(s.Path, os.O_RDWR)
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()
-	s.Record.AnswerTime, s.Record.IsGranted, s.Record.IsRefused = group.ReadClock(), err == nil, errors.Is(err, syscall.EACCES)
+	s.Record.AnswerTime, s.Record.IsGranted, s.Record.IsRefused = group.ReadClock(), err == nil, IsRefusal(err)
 	if err == nil {
 		s.LastWriter = s.Office
 	}

@@ -18,6 +18,7 @@ import (
 const (
 	logonTimeout           = time.Minute
 	statusSharingViolation = 0xc0000043
+	statusWriteProtected   = 0xc00000a2
 )
 
 // SMBServer is the share of one office, and the connections to it.
@@ -129,6 +130,8 @@ func (c *SMBClient) sendRequest(request func(*smb2.Share) error) error {
 		}
 		if response, ok := errors.AsType[*smb2.ResponseError](err); ok && response.Code == statusSharingViolation {
 			return fmt.Errorf("%w: %w", syscall.EACCES, err)
+		} else if ok && response.Code == statusWriteProtected {
+			return fmt.Errorf("%w: %w", syscall.EROFS, err)
 		}
 		return err
 	}
