@@ -20,7 +20,9 @@ func (i *Index) FindLeaseKey(key namespace.Key) namespace.Key {
 
 // IsInSet reports whether a change of key needs any other lease than its own.
 func (i *Index) IsInSet(key namespace.Key) bool {
-	return i.FindLeaseKey(key) != key || len(i.config.Patterns.GetSetRules().ListSiblingMembers(key)) > 0
+	rules := i.config.Patterns.GetSetRules()
+	set, _, _ := rules.FindSetProfile(key)
+	return i.FindLeaseKey(key) != key || set.IsAdded || len(rules.ListSiblingMembers(key)) > 0
 }
 
 // NoteSetStep counts a call in the edit session on member as a use of the lease of its set.
