@@ -38,7 +38,7 @@ func (r *Releaser) ReturnTransientLeases() {
 
 // listDocumentLeases returns the other leases that held has come with: that of the requested name, and that of its set.
 func (r *Releaser) listDocumentLeases(held *leaseclient.Lease) (documents []*leaseclient.Lease) {
-	for _, key := range []namespace.Key{held.RequestedKey, r.sets.FindLeaseKey(held.Key)} {
+	for _, key := range []namespace.Key{held.RequestedKey, held.SetKey, r.sets.FindLeaseKey(held.Key)} {
 		if document := r.leaseTable.Get(key); document != nil && document != held {
 			documents = append(documents, document)
 		}
