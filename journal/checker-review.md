@@ -81,6 +81,8 @@ It ran the scripts below with 2f11672, and the former versions of six unit tests
 | `TestFsyncSavesTheWritesOfAnotherUserOfASharedFile` | **Had lost a case:** a journal's read-only handle, now restored. It is also weaker on purpose: the `fsync` of an idle write handle no longer saves a colleague's writes, because that published half a save. The manual says so. |
 | `TestAppenderContinuesAfterOneError`, and two tests of recovered checkpoints | Right. Each former workload now leaves a visible copy where it left a listed one or none. |
 | Two tests of a rejected version close the other office's handle later | Set-up only. An idle lease no longer contests the save, so nothing was rejected. |
+| `refused_resolution_keeps_replaced_entries` | Stricter. It needs no deletion by hand, compares both offices, and runs `fsck`. |
+| `TestDirectoriesBeyondTheLimitOfAnOfficeBelongToItsTree` | Set-up only: a save takes the lease, because an open no longer keeps one. |
 | `TestJournalThatGetsNoLeaseIsKeptWithItsDatabase` opens the journal after the cut | The assertion is unchanged. The former set-up now fails before it. |
 | `TestSurvivorContinuesFromSeveralSets` | Reversed with its fix, and right: it requires every save, and a new test keeps the refusal for a missing deletion. |
 | `TestOnlyTheRemovedDirectoryOfABackupLimitsNothing` | Stricter about access. The cost is recorded. |
@@ -348,5 +350,6 @@ An independent, model-run review read each change to a test or checker. Nobody h
 | The same with backups whose names are other documents | No token was missing. |
 | The same while programs copy over the databases | **A bug:** the copy of a replaced database lacked its last transaction. An overwrite during a transaction or a checkpoint can still destroy it, as on one server. |
 | A set is added while its members' leases are in two offices, which are then cut off | **A bug:** both could edit it. |
+| 18 kinds of edit, a pause, and another edit in an outage | **Two bugs** of added sets with a directory. The leases of its files were returned as if only viewed. Without a member beside it, the primary file did not ask for them at all. |
 | 31 odd profiles: encodings, cases, types, 600 owners, names with NUL, sets of temporary and lock files | Each was refused with its file's name, or did no harm. One message was wrong. |
 | A save of 4,500 files of a geodatabase in an outage, then a failover during its commit, or another office's change after the term | The set and its copy were whole. |
