@@ -510,6 +510,8 @@ Parallel SMB writes lost nothing in 66 kills, pauses and disconnects, with and w
 
 Twelve minutes with 91 faults, 26,138 acknowledged saves (12,776 over SMB), 2,508 saves of sets and 5,201 transactions. The survey read every conflict. No save or transaction is missing, and no permission is wrong. The checker reports 31 findings:
 
+The [next section](#tracing-the-findings-of-a0ccebdc) has the causes that this table lacks.
+
 | Finding | Count | Cause |
 |---|---|---|
 | Two offices had one document open, and write-opens missed a commit | 8 | An office found the document missing, lost its link and created that name. Its saves became `name-collision` copies, as the limit on new names defines. Why the document was missing is not traced. |
@@ -520,3 +522,71 @@ Twelve minutes with 91 faults, 26,138 acknowledged saves (12,776 over SMB), 2,50
 | A visible copy of a database without a fault | 9 | Not traced |
 | Another copy without a cause | 3 | Not traced |
 | A refusal without a documented cause | 5 | Not traced |
+
+## Tracing the findings of a0ccebdc
+
+Its record was gone, so nine new runs repeated the load until each kind of finding had come back. The causes below are those of the new instances.
+All ran on one machine with 32 cores, whose load average other work kept between 100 and 500. Calls took up to 20 times as long as usual in runs 6 and 7. Runs 3 and 5 used `--rate 3 --connection-rate 24`.
+
+| Run | Minutes | Faults | Acknowledged saves (SMB) | Transactions | Findings, with the checker of that time |
+|---|---|---|---|---|---|
+| 1 | 5 | 35 | 11,427 (5,354) | 2,097 | 20, with **two lost transactions** |
+| 2 | 5 | 40 | 11,749 (5,633) | 2,273 | 5 |
+| 3 | 7 | 54 | 1,633 (602) | 6,777 | 53, of which 21 were corrupt copies |
+| 4 | 8 | 59 | 15,967 (7,725) | 897 | 1 |
+| 5 | 7 | 51 | 1,437 (559) | 6,580 | 14, all corrupt copies |
+| 6 | 8 | 61 | 16,487 (7,908) | 1,639 | 6 |
+| 7 | 8 | 58 | 13,957 (6,696) | 2,312 | 14 |
+| 8, after the fixes, on tmpfs | 8 | 66 | 18,478 (8,931) | 3,403 | 0 |
+| 9, at 354600de, on tmpfs | 7 | 53 | 16,181 (7,932) | 2,967 | 32; see the last two tables |
+
+No rule for P1 to P5 had a finding in the 34,659 saves of the last two runs, and no transaction was missing from the final state.
+
+### Causes in the product
+
+| Finding | Cause |
+|---|---|
+| An acknowledged transaction was lost | [The hub discarded the deletion of its journal](bugs/expired-lease-rolls-back-transaction.md). |
+| A query missed a transaction | [A second process joined the branch](bugs/second-program-joins-database-branch.md). |
+| A visible copy of a database without a fault | [Another office held only its journal](bugs/journal-lease-rejects-holders-commit.md). |
+| A corrupt copy of a database | [A journal of another transaction](bugs/database-copies-are-corrupt.md) |
+| A document was missing, or denied | [Samba answered for a filer that had stopped](bugs/crash-reports-missing-document.md). |
+| A visible copy of a version that its saver had loaded | An earlier open in an outage counted as a load, although its read had failed. `TestClientDoesNotKnowAVersionThatItFailedToRead` |
+| A colleague was refused 20 s after a restart | Each refused open by the user whose handle was lost renewed that lock for a term. `TestRefusedOpensDoNotProlongARecoveredSession` |
+| A save lost its lock between its renames | The 15 s for a pending save ended at its next call, and covered only a save with one rename. `TestSlowSaveKeepsTheLockBetweenItsRenames` |
+
+### Causes in the checker
+
+| Finding | What it lacked |
+|---|---|
+| A replaced version was only in a listed copy | Its successor derived from it, but was superseded before its commit. The checker knew only committed children. |
+| A visible copy of a database without a fault | The commit had waited for the object store until the lease was lost. The checker looked only 5 s ahead. |
+| Two offices had one document open | A file that is created in an outage has no lease. This did not recur, so the rule follows the earlier description. |
+| A refusal | A commit had taken the lease back, which only the hub's log shows; a pair waited for the link after a wipe; the creation of a database was not recorded. |
+| A save through a second handle was refused | P3 forbids that write-open of a branch once the link is back. |
+| A rename was undone | It ran on a branch after the outage. |
+| A visible copy after a failover | The user's open had been interrupted, and the filer cannot tell whether it returned. |
+| A torn read | A resumed primary still had the handle of an interrupted write in place. |
+
+### Exceptions that were wider than their cause
+
+| It accepted | It accepts now |
+|---|---|
+| A missing document, or a version only in a backup, after any failed save | Only if that save had attempted the removal, and was not refused |
+| Any transaction near an outage as missed for ever, and any query by the user of a branch | Only from the earliest expiry until the commit is due |
+| The former permissions during any fault | The same interval |
+| A rejection of permissions under any office, or any later copy | The changing office, and a copy before the commit is due |
+| A visible copy of a database within 30 s of any disconnection | Only if its lease can have expired, or for a failed save |
+| A refusal because of any open that had timed out | Only if the hub's log has that lease |
+| Any other version that the user had open | An older one, in the same process |
+| `ACCESS_DENIED` during a filer's fault | Nothing |
+| Any listed copy of a database | One that passes `integrity_check` with its journal |
+
+### Still reported
+
+| Finding | Runs | Cause |
+|---|---|---|
+| 11 queries missed a transaction, 13 transactions were only in a copy, and one set had a visible copy | 9 | Two databases had up to 19 s of uncommitted transactions when both filers of their office were killed, and the hub then revoked the leases. The checker allows a commit 5 s. I first blamed a backlog, but that office's documents committed in about 1 s. Overlapping connections had [held back](../docs/file-sets.md#while-the-link-works) both commits. One database had then been closed for 6 s, and why its commit took longer is **not traced**. |
+| Two LibreOffice saves failed, and a document was missing during a save of 20 s | 7 | The saves stalled for longer than [a closed file stays locked](../docs/guarantees.md#how-long-a-closed-file-stays-locked). |
+| A closed file was refused for 5 to 7 s | 6, 7 | In run 6 its user was saving other documents in that directory, which stops the idle time. Run 7 was not traced to that detail. |
+| The holder's rename onto its backup was refused after 10 s | 7 | A branch in another office held the backup, and its commit took those 10 s. Which rule then refused is **not traced**. |

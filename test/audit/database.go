@@ -102,7 +102,7 @@ func (p *sqliteProcess) Close() error {
 	return p.command.Wait()
 }
 
-func createDatabases(mount mountShare) error {
+func createDatabases(office string, mount mountShare) error {
 	for index := range databaseCount {
 		name := mount.resolvePath(getDatabasePath(index))
 		if err := os.WriteFile(name, nil, initialMode); err != nil { // Its journals get the same mode.
@@ -111,6 +111,8 @@ func createDatabases(mount mountShare) error {
 		if _, err := runProgram("sqlite3", name, "PRAGMA journal_mode="+getJournalMode(index)+"; BEGIN;"+databaseSchema+"COMMIT;"); err != nil {
 			return err
 		}
+		// The office keeps the lease of this connection.
+		recordEvent(event{Kind: kindQuery, Office: office, Transport: transportMount, Session: generateID(), Path: getDatabasePath(index), Content: "initial"}, nil)
 	}
 	return nil
 }

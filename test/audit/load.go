@@ -64,7 +64,7 @@ func createTree(office string, mount mountShare, connectSMB connector) error {
 		return err
 	}
 	defer connected.release(nil)
-	return errors.Join(createPermissionFiles(transportMount, mount), createPermissionFiles(transportSMB, connected), createDatabases(mount))
+	return errors.Join(createPermissionFiles(transportMount, mount), createPermissionFiles(transportSMB, connected), createDatabases(office, mount))
 }
 
 // runLoad starts editRate edits and as many reads a second until ctx ends, and waits for them.

@@ -379,6 +379,11 @@ func (c *checker) checkIntegrity(v *verdict) {
 		}
 		isConcurrent := e.Kind == kindRead && slices.ContainsFunc(writes, func(write event) bool {
 			isInPlace := write.Parent == "" || isSavedInPlace(e.Path)
+			for _, fault := range c.byKind[kindFault] { // A paused filer still has the handle after its client has lost the connection.
+				if slices.Contains(disconnectionErrors, write.Error) && fault.Office == write.Office && strings.HasPrefix(fault.Target, "pause") && fault.overlaps(write.Start, write.End) {
+					write.End = max(write.End, fault.End)
+				}
+			}
 			return isInPlace && write.Office == e.Office && write.overlaps(e.Start-clockTolerance, e.End+clockTolerance)
 		})
 		v.require(isConcurrent, "a document is torn", e)

@@ -158,7 +158,10 @@ func (c *checker) mayUndoEdit(replaced, next event) bool {
 // followsLostEdit reports whether the user of next was editing another version than replaced when the office lost the lease or the
 // handle, and has committed no save in a later session since.
 func (c *checker) followsLostEdit(replaced, next event) bool {
-	edits := c.holds[next.Path]
+	// The filer cannot tell whether an open that its failure has interrupted had returned.
+	edits := slices.Concat(c.holds[next.Path], slices.DeleteFunc(slices.Clone(c.opensByPath[next.Path]), func(open event) bool {
+		return !slices.Contains(disconnectionErrors, open.Error)
+	}))
 	if path.Ext(next.Path) == styleNoHandle {
 		edits = slices.DeleteFunc(slices.Clone(c.writesByPath[next.Path]), func(save event) bool { return !save.isAcknowledged() || c.isCommitted(save) })
 	}

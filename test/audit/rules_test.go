@@ -190,6 +190,12 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 			twoVersions[0], twoVersions[1], {Kind: kindConflict, Listed: true, Content: "first"}, {Kind: kindSave, Start: 3, Content: "second", Parent: "first", Size: 2},
 			{Kind: kindVersion, Start: 4, End: 5, Size: 3, Label: label{Version: 2}},
 		}, []event{{Kind: kindSave, Start: 4, Content: "third", Parent: "older", Size: 3}}, []event{{Kind: kindSave, Start: 4, Content: "third", Parent: "second", Size: 3}}},
+		{"integrity", "write that a resumed filer still has open", []event{torn, {Kind: kindSave, Start: 20, Path: testInPlace, Content: "x", Parent: "first", Error: "ENOTCONN"}},
+			[]event{{Kind: kindFault, Detail: faultFiler, Target: "kill", Start: 19, End: 31}}, []event{{Kind: kindFault, Detail: faultFiler, Target: "pause", Start: 19, End: 31}}},
+		{"conflict-cause", "open that a failover has interrupted", []event{
+			buildFault(faultFiler, 1, 20), {Kind: kindSave, Start: 40, Content: "first", Office: "york"}, {Kind: kindConflict, Content: "first", Detail: causeUnseenHead},
+			{Kind: kindSave, Start: 60, Session: "2", Content: "second", Parent: "first"},
+		}, []event{{Kind: kindOpen, Start: 2, Session: "1", Error: "EACCES"}}, []event{{Kind: kindOpen, Start: 2, Session: "1", Error: "ENOTCONN"}}},
 		{"failed-save", "refused save", []event{{Kind: kindVersion, Start: 2, Path: testInPlace, Size: 1}},
 			[]event{{Kind: kindSave, Start: 1, Path: testInPlace, Content: "x", Size: 1, Error: "EROFS"}},
 			[]event{{Kind: kindSave, Start: 1, Path: testInPlace, Content: "x", Size: 1, Error: "ENOTCONN"}}},
