@@ -80,3 +80,18 @@ A hidden name would leave nothing to see after an interruption, but would also h
 - A resolution that keeps the copy has two changes for each file, so it is atomic up to 1,024 files.
 
 `refused_resolution_keeps_replaced_entries` demanded the refusal of a file over a directory. An open member now causes its refusal, and the copy must then be kept without any manual deletion.
+
+## Faults between the parts
+
+On the real programs, with one hub node, office0 saved 10,000 new files in five commits. The fault came as soon as a reader in office1 found the first file. Each row is one run on a busy machine.
+
+| Fault | What office1 saw | Outcome |
+|---|---|---|
+| The link of office0 is cut | One part after another, for 3 s | Whole |
+| Its primary is killed | The same, for 19 s | Whole |
+| Both | The same, for 8 s | Whole |
+| The hub is killed, and started after 6 s | 1 file during the outage, then one part after another | Whole |
+| That, and office0 is cut off beyond its lease | 2,048 files, which it could edit | The original keeps that part; a conflict copy has all 10,000 |
+
+No run lost a file or, in the histories sampled, committed one twice. `hub_failure_separates_large_save` repeats the last row; its fix is to stage the parts in the log.
+The single file is no effect of the parts: a save of 2,000 files in one commit shows it too. The likely cause is that the reader's lookup brings its entry ahead of the change feed.
