@@ -319,6 +319,12 @@ The same review added one excuse, which nobody else has reviewed. In seed 112 a 
 The [guarantees](../docs/guarantees.md#what-a-save-may-replace) count the absence as an older version, so the load was no proof and the copy was listed. That record is also what makes the copy visible if another process of hers overwrites the file unread.
 `isLoadAfterCollision` accepts a listed copy only after such a failed creation by the same user in the same office, between the two saves.
 
+A second review found that the excuse holds, and left it unchanged:
+
+- Only the check for needless copies uses it, and only for a listed copy. It cannot excuse a lost save, a missing copy or a needless visible one.
+- Apart from the set-up, `createFile` runs only after an open has found the name absent, so each collision follows an absence that this user saw.
+- The replaced save must have begun before the collision, in another office. So it excuses no copy of a later version, or of one that this office wrote.
+
 ### Changes since 423e7237
 
 An independent, model-run review read each change to a test or checker. Nobody has reviewed its own changes.
