@@ -107,7 +107,7 @@ func (s *simulation) checkStaleFenceIsRejected(request *api.CommitRequest, outco
 		key := namespace.DecodeKey(mutation.GetKey())
 		later, isStale := s.history.findLaterGrant(key, mutation.GetFence(), s.history.operations[request.GetOperationId()])
 		// The hub skips a mutation that it has already applied in another group, which is no rejection.
-		if isStale && !request.GetSalvaged() && !mutation.GetCompanion() && mutation.GetIsSave() && s.isNewHead(key, mutation, outcome) {
+		if isStale && !request.GetSalvaged() && mutation.GetIsSave() && s.isNewHead(key, mutation, outcome) {
 			s.fail("P2", "a commit of %s with fence %d was accepted after fence %d went to %s", key, mutation.GetFence(), later.fence, later.office.name)
 		}
 	}

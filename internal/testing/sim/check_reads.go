@@ -173,7 +173,7 @@ func (s *simulation) checkWriteOpenIsCurrent(observation *openObservation, versi
 	switch {
 	case content == nil && (!observation.document.isPermanent && s.hasLocalRemoval(observation) || len(observation.document.unfinishedSaves) > 0):
 	case isUncommitted && (committed == nil || content.findAncestor(func(ancestor *save) bool { return ancestor.isBlind }) != nil):
-	case observation.label.IsUncommitted && (s.hasLocalRemoval(observation) || s.isProvisional(content)):
+	case observation.label.IsUncommitted && (s.hasLocalRemoval(observation) || s.isProvisional(content) && !committed.contains(content.findCreation())):
 	default:
 		s.fail("P3", "%s opened %s for writing at %s and got %s with label %+v, after the commit of version %d, %s",
 			observation.client, observation.document.path, observation.startTime, content, observation.label, newest.GetVersionNumber(), committed)
@@ -193,7 +193,7 @@ func (s *simulation) hasLocalRemoval(observation *openObservation) bool {
 
 // isProvisional reports whether content descends from a file that its office created without a lease: around an outage, or under a temporary name.
 func (s *simulation) isProvisional(content *save) bool {
-	first := content.findAncestor(func(ancestor *save) bool { return ancestor.parent == nil })
+	first := content.findCreation()
 	return first.office == content.office && (first.office.getOutageTime() > first.startTime-minDisconnectGap || first.hasTemporaryName)
 }
 

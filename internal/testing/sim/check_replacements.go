@@ -120,7 +120,7 @@ func (s *simulation) isReloadOfOwnVersion(name string, replacement, replaced *sa
 // isReloadOfSuccessor reports whether a user moved a file away from name and at once created the first version of replaced there, and the
 // moved file descends from a save by the user of replacement. Those are the calls of a save, so that user knows an older version of the document.
 func (s *simulation) isReloadOfSuccessor(name string, replacement, replaced *save) bool {
-	created := replaced.findAncestor(func(ancestor *save) bool { return ancestor.parent == nil })
+	created := replaced.findCreation()
 	precedesCreation := func(read observedRead) bool {
 		return read.content == nil && read.time <= created.startTime && created.startTime-read.time <= maxLockLinger
 	}

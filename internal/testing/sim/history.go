@@ -131,6 +131,11 @@ func (s *save) findAncestor(isMatch func(*save) bool) *save {
 	return s
 }
 
+// findCreation returns the oldest save in s's lineage.
+func (s *save) findCreation() *save {
+	return s.findAncestor(func(ancestor *save) bool { return ancestor.parent == nil })
+}
+
 func (s *save) contains(other *save) bool {
 	return s.findAncestor(func(ancestor *save) bool { return ancestor == other }) != nil
 }
