@@ -46,7 +46,7 @@ Edits that are open when the profile arrives continue, and an office that lacks 
 The rows after the changes also have the three allowances below, and other changes have given each seed another schedule.
 
 The empty policy's P2 failed under the built-in profiles too. Its P5 was not fixed: a save went through a handle that had followed a rename to `.bak`, and another user then deleted that file
-unread, which leaves it only in the history. The last `torn` is an incomplete owner file that the partner, with another profile, committed as a document. The version before it was kept.
+unread, which leaves it only in the history; see [below](#a-save-that-follows-a-rename). The last `torn` is an incomplete owner file that the partner, with another profile, committed as a document. The version before it was kept.
 
 | Cause | Change |
 |---|---|
@@ -62,6 +62,28 @@ Three outcomes of a wrong profile are by design, and the checks allow them under
 One that the hub did not apply is in the history without a fence. A new file under a temporary name may collide with another office's, as in an outage.
 
 Without profiles, 182 saves in 1,000 seeds were refused, and 204 conflict copies had no fault as their cause. That is what the profiles are for.
+
+## A save that follows a rename
+
+The scenario `save_follows_renamed_file` has the calls of that P5 failure. It uses the built-in profiles and the backup `early.old`, which none describes. It was written from the description above, not from the seed's trace.
+
+1. User 1 has the document open for writing.
+2. User 3, in the same office, renames it to the backup.
+3. User 1 saves. The document's name is absent and the new name matches no pattern, so `KeepUnderFormerName` makes no copy.
+4. User 3 renames a new file to the document's name, and somebody deletes the backup unread.
+
+One file server deletes the same save after the same calls, so this is [a limit](../docs/guarantees.md#limits), and the product is unchanged.
+
+| Variant | The save of step 3 |
+|---|---|
+| Connected; an outage within the term, also with a failover; deletion by another office; both clients of one user | In the backup's history |
+| The term expires, and another office changes the document | In a listed copy, or in the history if the backup's name lacks the document's stem |
+| The term expires, and another office creates the backup's name | In a visible copy |
+| The backup is in a directory that is made and removed in an outage | In a listed copy |
+| The backup is `site.bak`, `site.xyz.prev` or `A1B2C3D4.tmp`; or step 3 follows the second rename | In a visible copy |
+
+A copy for every save through a renamed handle would remove the dependence on names. It was not built: an ordinary rename of an open file would then make copies,
+and a file that was moved to a private directory would leave its later contents in the former one. The simulation's P1 has no exception for this case, so a rare seed can still fail under `empty` or `random`.
 
 ## Changed tests
 

@@ -359,3 +359,17 @@ An independent, model-run review read each change to a test or checker. Nobody h
 | 18 kinds of edit, a pause, and another edit in an outage | **Two bugs** of added sets with a directory. The leases of its files were returned as if only viewed. Without a member beside it, the primary file did not ask for them at all. |
 | 31 odd profiles: encodings, cases, types, 600 owners, names with NUL, sets of temporary and lock files | Each was refused with its file's name, or did no harm. One message was wrong. |
 | A save of 4,500 files of a geodatabase in an outage, then a failover during its commit, or another office's change after the term | The set and its copy were whole. |
+
+### The allowances of the random policy
+
+An independent, model-run review read the three [allowances](application-profiles.md#what-wrong-profiles-lost). Nobody has reviewed its own changes.
+None can hide a lost save, because `checkSavesSurvive` uses none of them. It accepts a listed copy, so these runs do not show that a copy is visible.
+
+| Allowance | Verdict |
+|---|---|
+| An incomplete version that was committed as a companion | Holds. The version that it replaces must still be in a file or a copy, and a client that reads it still fails `torn`. With a hub that keeps no version that a companion replaces, 20 of 800 seeds fail P1 or P5. |
+| A companion without a fence in the history | Holds. It must never have been a head. With a hub that lists no unapplied companion, 6 of 800 seeds fail P1 or P5. |
+| A new temporary name may collide | **Was too wide for P3.** If a document had a temporary name at its creation, any uncommitted version from its creator's office could be outdated for the rest of the run. The committed version must now descend from another file. The older exception for a creation around an outage had the same defect under every policy, and has the same condition. |
+| `checkStaleFenceIsRejected` skipped companions | **A fourth, older allowance,** which under this policy covered documents. Removed. |
+
+With the narrower checks, 2,000 seeds pass under `random`, 2,000 under `empty` and 3,000 under `built-in`, from all five ranges.
