@@ -190,6 +190,7 @@ func (p *Preparer) loadDisplacedVersions(mutations []*api.Mutation) error {
 
 // renewDirectoryID may block. It precedes the first commit of a mkdir. If another office has made a directory under that
 // name and moved or removed it, the two have one ID although they are unrelated, so this one gets that of the present generation.
+// So it does if the hub has refused the removal that preceded it, and then the two merge.
 func (p *Preparer) renewDirectoryID(creation *oplog.Record) error {
 	key, directoryID := creation.Key(), creation.Mutation.GetInode().GetFileId()
 	if err := p.obtainFence(creation, proto.CloneOf(creation.Mutation)); err != nil {
@@ -202,7 +203,8 @@ func (p *Preparer) renewDirectoryID(creation *oplog.Record) error {
 	}
 	hasPassed := func() bool {
 		entry := p.catalog.Get(key)
-		return entry.GetDirectoryGeneration() > creation.Mutation.GetDirectoryGeneration() && entry.GetInode().GetFileId() != directoryID
+		hasStayed := p.tree.IsDirectoryMadeAt(key) && entry.GetDirectoryGeneration()+1 == creation.Mutation.GetDirectoryGeneration()
+		return hasStayed || entry.GetDirectoryGeneration() > creation.Mutation.GetDirectoryGeneration() && entry.GetInode().GetFileId() != directoryID
 	}
 	if !hasPassed() {
 		return nil

@@ -52,12 +52,37 @@ func (t *Tree) IsInsideUnsentDirectory(key namespace.Key) bool {
 	return parent != nil && parent.Group().OperationID == "" && t.IsProvisional(key)
 }
 
-// IsProvisional reports whether key has never existed at the hub as far as this office knows.
+// IsProvisional reports whether key has never existed at the hub as far as this office knows, or not since an unsent removal.
 func (t *Tree) IsProvisional(key namespace.Key) bool {
-	entry := t.catalog.Get(key)
-	return entry != nil && entry.GetInode() == nil && !slices.ContainsFunc(t.log.GetQueue(key), func(record *oplog.Record) bool {
+	entry, queue := t.catalog.Get(key), t.log.GetQueue(key)
+	index := t.findUnsentRemoval(key)
+	return entry != nil && (entry.GetInode() == nil || index >= 0) && !slices.ContainsFunc(queue[index+1:], func(record *oplog.Record) bool {
 		return record.Mutation.GetFence() != 0 || record.Mutation.GetMode() != api.Mutation_NORMAL || record.Group().OperationID != ""
 	})
+}
+
+// HasUnsentRemoval reports whether the log removes the directory that was made at key, and the hub has not been told of that.
+func (t *Tree) HasUnsentRemoval(key namespace.Key) bool { return t.findUnsentRemoval(key) >= 0 }
+
+// findUnsentRemoval returns the index of that removal in the queue of key, or -1.
+func (t *Tree) findUnsentRemoval(key namespace.Key) int {
+	return slices.IndexFunc(t.log.GetQueue(key), func(record *oplog.Record) bool {
+		return record.RemovedDirectoryID != "" && record.Group().OperationID == "" && t.IsDirectoryMadeAt(key)
+	})
+}
+
+// IsDirectoryMadeAt reports whether the hub has a directory at key that was made there, and not moved there.
+func (t *Tree) IsDirectoryMadeAt(key namespace.Key) bool {
+	entry := t.catalog.Get(key)
+	return namespace.IsDerivedDirectory(key, entry.GetInode(), entry.GetDirectoryGeneration())
+}
+
+// GetNextDirectoryGeneration returns the generation of a directory that is made at key now.
+func (t *Tree) GetNextDirectoryGeneration(key namespace.Key) uint64 {
+	if t.HasUnsentRemoval(key) {
+		return t.catalog.Get(key).GetDirectoryGeneration() + 1
+	}
+	return t.catalog.Get(key).GetDirectoryGeneration()
 }
 
 // FindCommittedHeadID returns the version that the next commit of key must build on, or nil if the catalog lacks key.
@@ -110,5 +135,5 @@ func (t *Tree) MayExist(key namespace.Key) bool {
 func (t *Tree) IsOnlyLocal(key namespace.Key) bool {
 	creation := t.log.GetNewDirectory(t.GetView(key).Inode.GetFileId())
 	return creation != nil && creation.Group().OperationID == "" &&
-		!t.hub.GetShard(key.DirectoryID).IsConnected() && !namespace.IsDirectory(t.catalog.Get(key).GetInode())
+		!t.hub.GetShard(key.DirectoryID).IsConnected() && (!namespace.IsDirectory(t.catalog.Get(key).GetInode()) || t.HasUnsentRemoval(key))
 }

@@ -107,6 +107,9 @@ func (r *Remover) RemoveDirectory(op *call.Operation, name *call.Name, precedesM
 	for _, inside := range r.edits.ListLocalNames(directoryID) {
 		r.lifecycle.DrainName(namespace.Key{DirectoryID: directoryID, Name: inside})
 	}
+	if !precedesMove && r.canRemoveInOutage(name, directoryID) {
+		return r.removeInOutage(op, name, directoryID)
+	}
 	if isLogged, err := r.logRemoval(op, name, directoryID); isLogged || err != nil {
 		return err
 	}
@@ -123,6 +126,9 @@ func (r *Remover) RemoveDirectory(op *call.Operation, name *call.Name, precedesM
 	}
 	if !precedesMove {
 		if isLogged, err := r.acquireAndLogRemoval(op, name, directoryID); isLogged || err != nil {
+			if errors.Is(err, filesystem.ErrUnavailable) && !isLogged && r.canRemoveInOutage(name, directoryID) {
+				return r.removeInOutage(op, name, directoryID)
+			}
 			return err
 		}
 	}
@@ -148,15 +154,19 @@ func (r *Remover) PrepareDirectoryDeletion(op *call.Operation, name *call.Name) 
 		switch {
 		case err != nil:
 			return err
-		case r.tree.IsOnlyLocal(name.Key) && !r.appender.RestrictsEarlierVersions(name, r.log.ListRecordsIn(directoryID)):
+		case r.tree.IsOnlyLocal(name.Key) && !r.appender.RestrictsEarlierVersions(name, r.log.ListRecordsIn(directoryID)),
+			r.canRemoveInOutage(name, directoryID):
 			return filesystem.ErrReady
 		case !r.hub.GetShard(name.Key.DirectoryID).IsConnected() || !r.hub.GetShard(directoryID).IsConnected():
 			return filesystem.ErrCutOff
 		}
-		if err := r.locker.LockNames(op, name); !errors.Is(err, filesystem.ErrReady) || r.leases.HoldsEveryName(directoryID) || attempt == maxDirectoryAcquisitions {
-			return err
+		err = r.locker.LockNames(op, name)
+		if errors.Is(err, filesystem.ErrReady) && !r.leases.HoldsEveryName(directoryID) && attempt < maxDirectoryAcquisitions {
+			err = r.acquirer.AcquireEveryName(op, directoryID)
 		}
-		if err := r.acquirer.AcquireEveryName(op, directoryID); err != nil {
+		if errors.Is(err, filesystem.ErrCutOff) && r.canRemoveInOutage(name, directoryID) {
+			return filesystem.ErrReady // the outage has been noticed during the call
+		} else if err != nil {
 			return err
 		}
 	}

@@ -65,10 +65,15 @@ func (m *Mover) restoreDirectory(op *call.Operation, name *call.Name, removed *a
 	if err := m.locker.LockForChange(op, name); err != nil || m.tree.GetLiveInode(name.Key) != nil {
 		return err
 	}
-	inode, generation := proto.CloneOf(removed), m.catalog.Get(name.Key).GetDirectoryGeneration()
+	return m.monitor.WaitDurable(m.appendEmptyCopy(op, name, proto.CloneOf(removed)))
+}
+
+// appendEmptyCopy logs the creation of a directory at name, and gives inode its ID.
+func (m *Mover) appendEmptyCopy(op *call.Operation, name *call.Name, inode *api.Inode) (position uint64) {
+	generation := m.tree.GetNextDirectoryGeneration(name.Key)
 	inode.FileId = namespace.DeriveDirectoryID(name.Key, generation)
 	record := m.lifecycle.NewRecord(m.lifecycle.JoinSession(op, name), op.User, inode, nil)
 	record.IsTemporary, record.Mutation.Companion, record.Mutation.DirectoryGeneration = false, false, generation
 	m.catalog.MarkListed(inode.GetFileId())
-	return m.monitor.WaitDurable(m.appender.AppendRecords([]*oplog.Record{record}, false))
+	return m.appender.AppendRecords([]*oplog.Record{record}, false)
 }

@@ -13,6 +13,7 @@ import (
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/vfs/hubcall"
+	"leasefs/internal/edge/vfs/saving"
 )
 
 // An office that holds every name of an empty directory knows that the hub will remove it, so it logs the removal
@@ -41,7 +42,11 @@ func (r *Remover) logRemoval(op *call.Operation, name *call.Name, directoryID st
 	if directoryID, err = r.checkEmptyDirectory(op, name.Key); err != nil || !r.canLogRemoval(name.Key, directoryID) {
 		return false, err
 	}
-	change := r.saver.BeginNameChange(op, name)
+	return true, r.finishRemoval(op, name, directoryID, r.saver.BeginNameChange(op, name))
+}
+
+// finishRemoval blocks. It logs the removal of the directory at name as the last record of change.
+func (r *Remover) finishRemoval(op *call.Operation, name *call.Name, directoryID string, change *saving.NameChange) error {
 	if removed := r.nodes.GetDirectoryByID(directoryID); removed != nil {
 		r.nodes.UnlinkNode(removed, nodes.LinkRemoved)
 	}
@@ -49,10 +54,11 @@ func (r *Remover) logRemoval(op *call.Operation, name *call.Name, directoryID st
 		Key: name.Key.Encode(), Fence: name.Fence, BaseVersionId: r.tree.GetView(name.Key).VersionID, User: op.User, SaveTime: r.monitor.ReadWallTime(),
 	}}
 	r.leases.AddLoggedRemoval(record)
-	if err = r.saver.FinishNameChange(op, change, r.appender.AppendRecords([]*oplog.Record{record}, true)); r.log.GetLast(name.Key) != record {
+	err := r.saver.FinishNameChange(op, change, r.appender.AppendRecords([]*oplog.Record{record}, true))
+	if r.log.GetLast(name.Key) != record {
 		r.leases.ForgetLoggedRemoval(directoryID) // it has been withdrawn, or has committed
 	}
-	return true, err
+	return err
 }
 
 // acquireAndLogRemoval blocks. It is logRemoval after a request for every name in the directory. If the response to that

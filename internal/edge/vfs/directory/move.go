@@ -82,6 +82,9 @@ func (m *Mover) MoveDirectory(op *call.Operation, source, destination *call.Name
 	if source.Intent = call.IntentMake; m.tree.IsOnlyLocal(source.Key) {
 		return m.rewriter.moveUnsentDirectory(op, source, destination)
 	}
+	if source.Key != destination.Key && m.remover.canRemoveInOutage(source, directoryID) {
+		return m.moveEmptyDirectory(op, source, destination)
+	}
 	err := m.revocations.commitRevocations(op, directoryID, source, destination)
 	if err == nil {
 		err = m.locker.LockCommitted(op, source, destination)

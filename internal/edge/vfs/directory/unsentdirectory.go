@@ -208,7 +208,7 @@ func (r *Rewriter) moveUnsentDirectory(op *call.Operation, source, destination *
 		return filesystem.ErrInvalid
 	case r.tree.GetLiveInode(destination.Key) != nil:
 		return filesystem.ErrExists
-	case r.log.GetLast(destination.Key) != nil || r.edits.GetSession(destination.Key) != nil:
+	case r.log.GetLast(destination.Key) != nil && !r.followsUnsentRemoval(directoryID, destination.Key) || r.edits.GetSession(destination.Key) != nil:
 		return filesystem.ErrCutOff // the removal of the name's former file must commit first
 	case r.tree.ReliesOnRestriction(source.Directory, destination.Directory):
 		return filesystem.ErrCutOff // the moved records would not wait for that restriction
@@ -229,9 +229,15 @@ func (r *Rewriter) moveUnsentDirectory(op *call.Operation, source, destination *
 	return r.monitor.WaitDurable(r.primaryTerm.Apply())
 }
 
+// followsUnsentRemoval reports whether the unsent directory directoryID was made after the unsent removal that is the last record of key.
+func (r *Rewriter) followsUnsentRemoval(directoryID string, key namespace.Key) bool {
+	last := r.log.GetLast(key)
+	return r.tree.HasUnsentRemoval(key) && last.RemovedDirectoryID != "" && last.Mutation.GetSequence() < r.log.GetNewDirectory(directoryID).Mutation.GetSequence()
+}
+
 // ListMoveRewrites returns the rewrites that move the unsent directory of records, and all beneath it, to destination.
 func (r *Rewriter) ListMoveRewrites(records []*oplog.Record, destination *call.Name) (rewrites []oplog.Rewrite) {
-	generation := r.catalog.Get(destination.Key).GetDirectoryGeneration()
+	generation := r.tree.GetNextDirectoryGeneration(destination.Key)
 	newID := namespace.DeriveDirectoryID(destination.Key, generation)
 	for _, record := range records {
 		mutation := proto.CloneOf(record.Mutation)

@@ -182,7 +182,7 @@ func (l *Locker) lockWhileCutOff(op *call.Operation, name *call.Name) error {
 		return l.findCutOffCause(name.Key)
 	default:
 		// An expired lease on the absent name must not make the new file look leased.
-		if held := l.leaseTable.Get(name.Key); held != nil {
+		if held := l.leaseTable.Get(name.Key); held != nil && !l.tree.HasUnsentRemoval(name.Key) {
 			l.leases.ReleaseLeases(held.Ref)
 		}
 	}

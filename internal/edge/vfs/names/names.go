@@ -80,7 +80,7 @@ func (o *Operations) MakeDirectory(caller filesystem.Caller, parent filesystem.N
 
 // FillNewDirectory gives mutation the inode of a new, empty directory at name.
 func (o *Operations) FillNewDirectory(op *call.Operation, name *call.Name, mutation *api.Mutation, mode uint32) {
-	mutation.DirectoryGeneration = o.catalog.Get(name.Key).GetDirectoryGeneration()
+	mutation.DirectoryGeneration = o.tree.GetNextDirectoryGeneration(name.Key)
 	mutation.Inode = o.opener.NewInode(op, api.Kind_KIND_DIRECTORY, name.Spelling, mode)
 	access.Inherit(mutation.Inode, o.tree.GetCurrentInode(name.Directory))
 	mutation.Inode.FileId = namespace.DeriveDirectoryID(name.Key, mutation.GetDirectoryGeneration())
