@@ -2497,8 +2497,9 @@ type LeaseRelease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Fence         uint64                 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
-	KeepNames     []string               `protobuf:"bytes,3,rep,name=keep_names,json=keepNames,proto3" json:"keep_names,omitempty"`   // directory lease: these stay as name leases, unless excluded
-	IsPartial     bool                   `protobuf:"varint,95,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"` // directory lease: keep_names become name leases, and a later request ends the lease
+	KeepNames     []string               `protobuf:"bytes,3,rep,name=keep_names,json=keepNames,proto3" json:"keep_names,omitempty"`         // directory lease: these stay as name leases, unless excluded
+	IsPartial     bool                   `protobuf:"varint,95,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`       // directory lease: keep_names become name leases, and a later request ends the lease
+	IsTransient   bool                   `protobuf:"varint,96,opt,name=is_transient,json=isTransient,proto3" json:"is_transient,omitempty"` // the lease has served no edit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2557,6 +2558,13 @@ func (x *LeaseRelease) GetKeepNames() []string {
 func (x *LeaseRelease) GetIsPartial() bool {
 	if x != nil {
 		return x.IsPartial
+	}
+	return false
+}
+
+func (x *LeaseRelease) GetIsTransient() bool {
+	if x != nil {
+		return x.IsTransient
 	}
 	return false
 }
@@ -2624,8 +2632,10 @@ type WaitRecallsResponse struct {
 	// released together with the recalled name are not excluded from it.
 	BurstDirectoryIds []string      `protobuf:"bytes,2,rep,name=burst_directory_ids,json=burstDirectoryIds,proto3" json:"burst_directory_ids,omitempty"`
 	LockNotices       []*LockNotice `protobuf:"bytes,120,rep,name=lock_notices,json=lockNotices,proto3" json:"lock_notices,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Names that this office has handed over, and that are free again without an edit. Each is sent at most once.
+	UneditedKeys  []*Key `protobuf:"bytes,121,rep,name=unedited_keys,json=uneditedKeys,proto3" json:"unedited_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaitRecallsResponse) Reset() {
@@ -2675,6 +2685,13 @@ func (x *WaitRecallsResponse) GetBurstDirectoryIds() []string {
 func (x *WaitRecallsResponse) GetLockNotices() []*LockNotice {
 	if x != nil {
 		return x.LockNotices
+	}
+	return nil
+}
+
+func (x *WaitRecallsResponse) GetUneditedKeys() []*Key {
+	if x != nil {
+		return x.UneditedKeys
 	}
 	return nil
 }
@@ -6232,21 +6249,23 @@ const file_hub_proto_rawDesc = "" +
 	"\rfeed_position\x18\x06 \x01(\x04R\ffeedPosition\x12!\n" +
 	"\fformer_fence\x182 \x01(\x04R\vformerFence\"?\n" +
 	"\x0eReleaseRequest\x12-\n" +
-	"\x06leases\x18\x01 \x03(\v2\x15.leasefs.LeaseReleaseR\x06leases\"\x82\x01\n" +
+	"\x06leases\x18\x01 \x03(\v2\x15.leasefs.LeaseReleaseR\x06leases\"\xa5\x01\n" +
 	"\fLeaseRelease\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x1d\n" +
 	"\n" +
 	"keep_names\x18\x03 \x03(\tR\tkeepNames\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18_ \x01(\bR\tisPartial\">\n" +
+	"is_partial\x18_ \x01(\bR\tisPartial\x12!\n" +
+	"\fis_transient\x18` \x01(\bR\visTransient\">\n" +
 	"\x12WaitRecallsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\x03R\x04wait\"\xaa\x01\n" +
+	"\x04wait\x18\x02 \x01(\x03R\x04wait\"\xdd\x01\n" +
 	"\x13WaitRecallsResponse\x12+\n" +
 	"\arecalls\x18\x01 \x03(\v2\x11.leasefs.LeaseRefR\arecalls\x12.\n" +
 	"\x13burst_directory_ids\x18\x02 \x03(\tR\x11burstDirectoryIds\x126\n" +
-	"\flock_notices\x18x \x03(\v2\x13.leasefs.LockNoticeR\vlockNotices\"^\n" +
+	"\flock_notices\x18x \x03(\v2\x13.leasefs.LockNoticeR\vlockNotices\x121\n" +
+	"\runedited_keys\x18y \x03(\v2\f.leasefs.KeyR\funeditedKeys\"^\n" +
 	"\n" +
 	"LockNotice\x12'\n" +
 	"\x05lease\x18\x01 \x01(\v2\x11.leasefs.LeaseRefR\x05lease\x12\x0e\n" +
@@ -6735,86 +6754,87 @@ var file_hub_proto_depIdxs = []int32{
 	73,  // 74: leasefs.LeaseRelease.key:type_name -> leasefs.Key
 	15,  // 75: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
 	29,  // 76: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
-	15,  // 77: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
-	15,  // 78: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
-	6,   // 79: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
-	31,  // 80: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	81,  // 81: leasefs.RecallProgress.partial:type_name -> leasefs.Content
-	39,  // 82: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
-	38,  // 83: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
-	34,  // 84: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
-	33,  // 85: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
-	32,  // 86: leasefs.CommitRequest.continuations:type_name -> leasefs.CommitRequest
-	82,  // 87: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
-	37,  // 88: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
-	80,  // 89: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
-	36,  // 90: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
-	35,  // 91: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
-	69,  // 92: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
-	80,  // 93: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
-	79,  // 94: leasefs.DocumentTree.user:type_name -> leasefs.User
-	73,  // 95: leasefs.DocumentTree.root:type_name -> leasefs.Key
-	73,  // 96: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
-	73,  // 97: leasefs.Mutation.key:type_name -> leasefs.Key
-	82,  // 98: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	79,  // 99: leasefs.Mutation.user:type_name -> leasefs.User
-	1,   // 100: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	42,  // 101: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
-	41,  // 102: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
-	73,  // 103: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
-	83,  // 104: leasefs.Mutation.moves:type_name -> leasefs.Move
-	40,  // 105: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
-	82,  // 106: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
-	73,  // 107: leasefs.Mutation.document_root:type_name -> leasefs.Key
-	82,  // 108: leasefs.PathLimits.directories:type_name -> leasefs.Inode
-	80,  // 109: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
-	80,  // 110: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	43,  // 111: leasefs.CommitResponse.continuations:type_name -> leasefs.CommitResponse
-	45,  // 112: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	73,  // 113: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,   // 114: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	80,  // 115: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	49,  // 116: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
-	80,  // 117: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
-	73,  // 118: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	80,  // 119: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	73,  // 120: leasefs.LookupResponse.path:type_name -> leasefs.Key
-	73,  // 121: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	54,  // 122: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	73,  // 123: leasefs.ListPage.start:type_name -> leasefs.Key
-	80,  // 124: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	15,  // 125: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	79,  // 126: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 127: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	15,  // 128: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 129: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	79,  // 130: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 131: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	80,  // 132: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	73,  // 133: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	80,  // 134: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	73,  // 135: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	84,  // 136: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	62,  // 137: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	73,  // 138: leasefs.Lock.key:type_name -> leasefs.Key
-	79,  // 139: leasefs.Lock.user:type_name -> leasefs.User
-	79,  // 140: leasefs.Lock.waiters:type_name -> leasefs.User
-	31,  // 141: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	84,  // 142: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	65,  // 143: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	73,  // 144: leasefs.Conflict.original:type_name -> leasefs.Key
-	73,  // 145: leasefs.Conflict.copy:type_name -> leasefs.Key
-	79,  // 146: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 147: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	80,  // 148: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	80,  // 149: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	80,  // 150: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	81,  // 151: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	152, // [152:152] is the sub-list for method output_type
-	152, // [152:152] is the sub-list for method input_type
-	152, // [152:152] is the sub-list for extension type_name
-	152, // [152:152] is the sub-list for extension extendee
-	0,   // [0:152] is the sub-list for field type_name
+	73,  // 77: leasefs.WaitRecallsResponse.unedited_keys:type_name -> leasefs.Key
+	15,  // 78: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
+	15,  // 79: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
+	6,   // 80: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
+	31,  // 81: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
+	81,  // 82: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	39,  // 83: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
+	38,  // 84: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
+	34,  // 85: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
+	33,  // 86: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
+	32,  // 87: leasefs.CommitRequest.continuations:type_name -> leasefs.CommitRequest
+	82,  // 88: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
+	37,  // 89: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
+	80,  // 90: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
+	36,  // 91: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
+	35,  // 92: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
+	69,  // 93: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
+	80,  // 94: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
+	79,  // 95: leasefs.DocumentTree.user:type_name -> leasefs.User
+	73,  // 96: leasefs.DocumentTree.root:type_name -> leasefs.Key
+	73,  // 97: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
+	73,  // 98: leasefs.Mutation.key:type_name -> leasefs.Key
+	82,  // 99: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	79,  // 100: leasefs.Mutation.user:type_name -> leasefs.User
+	1,   // 101: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	42,  // 102: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
+	41,  // 103: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
+	73,  // 104: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
+	83,  // 105: leasefs.Mutation.moves:type_name -> leasefs.Move
+	40,  // 106: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
+	82,  // 107: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
+	73,  // 108: leasefs.Mutation.document_root:type_name -> leasefs.Key
+	82,  // 109: leasefs.PathLimits.directories:type_name -> leasefs.Inode
+	80,  // 110: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
+	80,  // 111: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	43,  // 112: leasefs.CommitResponse.continuations:type_name -> leasefs.CommitResponse
+	45,  // 113: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	73,  // 114: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 115: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	80,  // 116: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	49,  // 117: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
+	80,  // 118: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
+	73,  // 119: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	80,  // 120: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	73,  // 121: leasefs.LookupResponse.path:type_name -> leasefs.Key
+	73,  // 122: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	54,  // 123: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	73,  // 124: leasefs.ListPage.start:type_name -> leasefs.Key
+	80,  // 125: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	15,  // 126: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	79,  // 127: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 128: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	15,  // 129: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 130: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	79,  // 131: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 132: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	80,  // 133: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	73,  // 134: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	80,  // 135: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	73,  // 136: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	84,  // 137: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	62,  // 138: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	73,  // 139: leasefs.Lock.key:type_name -> leasefs.Key
+	79,  // 140: leasefs.Lock.user:type_name -> leasefs.User
+	79,  // 141: leasefs.Lock.waiters:type_name -> leasefs.User
+	31,  // 142: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	84,  // 143: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	65,  // 144: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	73,  // 145: leasefs.Conflict.original:type_name -> leasefs.Key
+	73,  // 146: leasefs.Conflict.copy:type_name -> leasefs.Key
+	79,  // 147: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 148: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	80,  // 149: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	80,  // 150: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	80,  // 151: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	81,  // 152: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	153, // [153:153] is the sub-list for method output_type
+	153, // [153:153] is the sub-list for method input_type
+	153, // [153:153] is the sub-list for extension type_name
+	153, // [153:153] is the sub-list for extension extendee
+	0,   // [0:153] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }

@@ -27,6 +27,19 @@ on each new name that starts with a dot. Treating all such names as hidden was r
 
 **Timing.** The lease goes back 1.5 s after its last call, and no sooner than the end of its edit session, 1 s after the close. Samba repeats a pending open after 1 s.
 
+## The last editor takes the lease back
+
+Returning the lease to the hub was not enough. The view had recalled it from the last editor, who could then not edit the file in an outage of its own or of the hub.
+
+| Option | Result |
+|---|---|
+| The former holder polls for the lease | Not built. It would ask every few seconds throughout each real edit in another office. |
+| The former holder watches the feed | Not built. A write-open without a save commits nothing. |
+| **The shard's leader tells it** | Chosen. A release says whether the lease was transient. The leader remembers who handed the name over, and offers it in the next poll for recalls. |
+
+The former holder then asks as usual, so no rule of the grant changes. It restores the lease's idle time, and the leader does not count the view as a turn. The offer is advisory:
+a new leader, or a failover in that office, leaves the lease at the hub. Each view of a file that another office holds now costs a recall, where only the first did.
+
 ## Wrong guesses
 
 - The first version looked the owner files up in the catalog, which read the disk under the mutex. The lease table has the same fact.

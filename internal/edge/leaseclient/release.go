@@ -45,7 +45,7 @@ func (t *Table) Release(refs ...Ref) (releases []*api.LeaseRelease, position uin
 		if t.IsReleased(ref) {
 			continue
 		}
-		release := &api.LeaseRelease{Key: ref.Key.Encode(), Fence: ref.Fence}
+		release := &api.LeaseRelease{Key: ref.Key.Encode(), Fence: ref.Fence, IsTransient: t.transient[ref.Key] != nil && t.IsHeld(ref)}
 		for _, held := range t.listImplicit(ref) {
 			release.KeepNames = append(release.KeepNames, held.Key.Name)
 		}
@@ -91,7 +91,7 @@ func SplitReleases(releases []*api.LeaseRelease, maxBytes int) (requests []*api.
 	const nameOverheadBytes = 4
 	current, byteCount := &api.ReleaseRequest{}, 0
 	for _, release := range releases {
-		part := &api.LeaseRelease{Key: release.GetKey(), Fence: release.GetFence()}
+		part := &api.LeaseRelease{Key: release.GetKey(), Fence: release.GetFence(), IsTransient: release.GetIsTransient()}
 		current.Leases, byteCount = append(current.Leases, part), byteCount+proto.Size(part)
 		for _, name := range release.GetKeepNames() {
 			if byteCount >= maxBytes {

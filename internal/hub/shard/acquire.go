@@ -131,8 +131,19 @@ func (s *leaseService) awaitGrantLocked(q *queuedCall, request *api.AcquireReque
 // releaseLeases grants each name to its first waiter in the entry of the release.
 func (s *leaseService) releaseLeases(c *call, request *api.ReleaseRequest) *api.HubError {
 	command := &api.ReleaseCommand{Leases: request.Leases, Successors: s.recalls.listSuccessors(c.holder, request.Leases)}
-	_, err := s.proposer.executeCommand(c, &api.ShardCommand{Body: &api.ShardCommand_Release{Release: command}})
-	return err
+	if _, err := s.proposer.executeCommand(c, &api.ShardCommand{Body: &api.ShardCommand_Release{Release: command}}); err != nil {
+		return err
+	}
+	hasSuccessor := map[namespace.Key]bool{}
+	for _, successor := range command.Successors {
+		hasSuccessor[namespace.DecodeKey(successor.Request.Key)] = true
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, release := range request.Leases {
+		s.recalls.offerNameLocked(s.recentHolders.noteRelease(release, c.holder, hasSuccessor[namespace.DecodeKey(release.Key)]), release.Key)
+	}
+	return nil
 }
 
 func (s *leaseService) reclaimLeases(c *call, request *api.ReclaimRequest) (*api.ReclaimResponse, *api.HubError) {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
+	"leasefs/internal/core/lease"
 	"leasefs/internal/core/namespace"
 )
 
@@ -28,6 +29,8 @@ type recentHolder struct {
 	office    string
 	time      time.Duration
 	moveCount int // of consecutive grants that each went to another office
+	// editor is who has handed the name over after an edit, if only transient leases have followed.
+	editor lease.Holder
 }
 
 // noteHolder returns the number of consecutive moves of key. A repeated grant to its office ends them.
@@ -36,7 +39,7 @@ func (r *recentHolders) noteHolder(key namespace.Key, office string, now time.Du
 		r.byKey, _ = simplelru.NewLRU[namespace.Key, recentHolder](maxRecentHolders, nil) // fails only for a size below 1
 	}
 	previous, isKnown := r.byKey.Get(key)
-	next := recentHolder{office: office, time: now}
+	next := recentHolder{office: office, time: now, editor: previous.editor}
 	switch {
 	case !isKnown || now-previous.time >= migrationWindow:
 	case previous.office != office:
@@ -46,6 +49,25 @@ func (r *recentHolders) noteHolder(key namespace.Key, office string, now time.Du
 	}
 	r.byKey.Add(key, next)
 	return next.moveCount
+}
+
+// noteRelease follows a release by holder. It returns the office that may take the name back, or the zero Holder.
+func (r *recentHolders) noteRelease(release *api.LeaseRelease, holder lease.Holder, hasSuccessor bool) (editor lease.Holder) {
+	key := namespace.DecodeKey(release.Key)
+	if r.byKey == nil || !r.byKey.Contains(key) {
+		return lease.Holder{}
+	}
+	recent, _ := r.byKey.Peek(key)
+	switch {
+	case !release.IsTransient && hasSuccessor:
+		recent.editor = holder
+	case !release.IsTransient:
+		recent.editor = lease.Holder{}
+	case !hasSuccessor && recent.editor.Office != "": // a view is no turn
+		editor, recent = recent.editor, recentHolder{office: recent.editor.Office, time: recent.time}
+	}
+	r.byKey.Add(key, recent)
+	return editor
 }
 
 // markMigratory returns grants, with the first one marked if its name keeps moving between offices.

@@ -23,6 +23,8 @@ type recallQueue struct {
 	recalls []*contention
 	polls   []*call // the WaitRecalls in progress, oldest first
 	changed sched.Cond
+
+	uneditedKeys []*api.Key // for the next response
 }
 
 func (r *recallTable) getQueueLocked(session *leaseSession) *recallQueue {
@@ -34,7 +36,8 @@ func (r *recallTable) getQueueLocked(session *leaseSession) *recallQueue {
 
 // takeDueRecalls returns the recalls to send now, and when the next one is due.
 func (q *recallQueue) takeDueRecalls(now time.Duration) (response *api.WaitRecallsResponse, nextTime time.Duration) {
-	response, nextTime = &api.WaitRecallsResponse{}, now+recallInterval
+	response, nextTime = &api.WaitRecallsResponse{UneditedKeys: q.uneditedKeys}, now+recallInterval
+	q.uneditedKeys = nil
 	for _, name := range q.recalls {
 		if name.recallTime <= now && len(response.Recalls)+len(response.LockNotices) < maxRecallsPerResponse {
 			name.recallTime = now + recallInterval
@@ -52,6 +55,14 @@ func (q *recallQueue) takeDueRecalls(now time.Duration) (response *api.WaitRecal
 	slices.Sort(response.BurstDirectoryIds)
 	response.BurstDirectoryIds = slices.Compact(response.BurstDirectoryIds)
 	return response, nextTime
+}
+
+// offerNameLocked tells editor that key is free again, unless it has expired or has maxRecallsPerResponse unsent offers.
+func (r *recallTable) offerNameLocked(editor lease.Holder, key *api.Key) {
+	if queue := r.queues[editor]; queue != nil && len(queue.uneditedKeys) < maxRecallsPerResponse {
+		queue.uneditedKeys = append(queue.uneditedKeys, key)
+		queue.changed.Broadcast()
+	}
 }
 
 // waitRecalls serves the newest poll first, because an older one may belong to a dead connection.
@@ -73,9 +84,9 @@ func (r *recallTable) waitRecalls(c *call, request *api.WaitRecallsRequest) (*ap
 		if current, err := r.sessions.getSessionLocked(c); current != session {
 			return &api.WaitRecallsResponse{}, err
 		}
-		if queue.polls[len(queue.polls)-1] == c && len(queue.recalls) > 0 {
+		if queue.polls[len(queue.polls)-1] == c && len(queue.recalls)+len(queue.uneditedKeys) > 0 {
 			response, nextTime := queue.takeDueRecalls(now)
-			if response.Recalls != nil || response.LockNotices != nil {
+			if response.Recalls != nil || response.LockNotices != nil || response.UneditedKeys != nil {
 				return response, nil
 			}
 			wakeTime = min(wakeTime, nextTime)

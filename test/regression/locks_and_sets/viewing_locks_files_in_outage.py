@@ -1,4 +1,4 @@
-"""An office that has only viewed files and directories locks them if its link fails 3 s later.
+"""An office that has only viewed files and directories locks them if its link, or that of their last editor, fails 3 s later.
 
 Finder and Explorer write streams, times and hidden files, and viewers ask for more access than they use.
 With --control the viewer only reads.
@@ -42,8 +42,9 @@ def check_outage(cluster):
         write_side_effects(bob)
     cluster.wait_committed()
     time.sleep(3)
-    cluster.cut_link(1)
+    cluster.cut_link(0, 1)
     results = {"save " + name: capture_status(alice.write_file, "site/" + name, b"revision C") for name in DOCUMENTS}
+    cluster.heal_link(0)
     results["rename site"] = capture_status(alice.rename_file, "site", "yard")
     directory = "site" if results["rename site"] else "yard"
     results |= {"delete " + name: capture_status(alice.delete_file, f"{directory}/{name}") for name in alice.list_directory(directory)}

@@ -85,12 +85,7 @@ func (a *Acquirer) AcquireLease(op *call.Operation, key namespace.Key, user *api
 	if running == nil {
 		request := &api.AcquireRequest{Key: key.Encode(), User: user}
 		if op.User != nil {
-			request.OptionalNames = a.config.Patterns.ListLikelyCompanions(key.Name)
-			for _, member := range a.config.Patterns.GetSetRules().ListSiblingMembers(key) {
-				if a.catalog.Get(member) == nil || a.tree.MayExist(member) {
-					request.OptionalNames = append(request.OptionalNames, member.Name)
-				}
-			}
+			request.OptionalNames = a.listOptionalNames(key)
 		}
 		running = a.StartAcquisition(request)
 	}
@@ -107,6 +102,17 @@ func (a *Acquirer) AcquireLease(op *call.Operation, key namespace.Key, user *api
 	}
 	a.forgetAcquisition(key, running)
 	return running.err
+}
+
+// listOptionalNames returns the likely companions of key, and the members beside it that may exist.
+func (a *Acquirer) listOptionalNames(key namespace.Key) []string {
+	names := a.config.Patterns.ListLikelyCompanions(key.Name)
+	for _, member := range a.config.Patterns.GetSetRules().ListSiblingMembers(key) {
+		if a.catalog.Get(member) == nil || a.tree.MayExist(member) {
+			names = append(names, member.Name)
+		}
+	}
+	return names
 }
 
 // StartAcquisition sends request, unless its name has an acquisition already.

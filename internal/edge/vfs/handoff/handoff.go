@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"leasefs/api"
 	"leasefs/internal/core/attachment"
 	"leasefs/internal/core/namespace"
@@ -56,6 +58,8 @@ type Server struct {
 	lifecycle   *lifecycle.Driver
 	acquirer    *acquire.Acquirer
 	fileLocks   *filelock.Locks
+
+	handedOver *simplelru.LRU[namespace.Key, formerLease]
 }
 
 // New returns a Server with its collaborators.
@@ -65,10 +69,11 @@ func New(
 	readerLocks *readerlocks.Table, ordering *ordering.Order, idleLeases *idle.Releaser, lifecycle *lifecycle.Driver,
 	acquirer *acquire.Acquirer, fileLocks *filelock.Locks,
 ) *Server {
+	handedOver, _ := simplelru.NewLRU[namespace.Key, formerLease](maxFormerLeases, nil) // fails only for a size below 1
 	return &Server{
 		log: log, leaseTable: leaseTable, monitor: monitor, hub: hub, nameLocks: nameLocks, tree: tree, edits: edits, hubCalls: hubCalls,
 		leases: leases, sets: sets, policy: policy, readerLocks: readerLocks, ordering: ordering, idleLeases: idleLeases, lifecycle: lifecycle,
-		acquirer: acquirer, fileLocks: fileLocks,
+		acquirer: acquirer, fileLocks: fileLocks, handedOver: handedOver,
 	}
 }
 
@@ -109,6 +114,9 @@ func (s *Server) pollRecalls(shard *hubsession.Shard) {
 	}
 	for _, notice := range response.GetWaitRecalls().GetLockNotices() {
 		s.monitor.Spawn(func() { s.fileLocks.AnswerLockNotice(notice) })
+	}
+	for _, key := range response.GetWaitRecalls().GetUneditedKeys() {
+		s.monitor.Spawn(func() { s.takeLeaseBack(namespace.DecodeKey(key)) })
 	}
 	for _, recalled := range response.GetWaitRecalls().GetRecalls() {
 		ref := leaseclient.DecodeRef(recalled)
@@ -198,6 +206,7 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 		}
 		if running.IsAccepted() && s.drainSet(members) &&
 			!s.ordering.GuardsUncommittedSaves(held, sequence) && s.fileLocks.FindUnorderedUser(s.tree.GetLiveInode(key).GetFileId()) == nil {
+			s.noteHandOver(held)
 			s.leases.ReleaseLeases(s.idleLeases.ListSetLeases(held)...)
 			return
 		}
