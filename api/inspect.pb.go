@@ -97,6 +97,8 @@ type InspectRequest struct {
 	//	*InspectRequest_Activity
 	//	*InspectRequest_ListBursts
 	//	*InspectRequest_SettingsUnlessRevision
+	//	*InspectRequest_SubtreeUsage
+	//	*InspectRequest_ReadCounters
 	Body          isInspectRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -229,6 +231,24 @@ func (x *InspectRequest) GetSettingsUnlessRevision() int64 {
 	return 0
 }
 
+func (x *InspectRequest) GetSubtreeUsage() *SubtreeUsageRequest {
+	if x != nil {
+		if x, ok := x.Body.(*InspectRequest_SubtreeUsage); ok {
+			return x.SubtreeUsage
+		}
+	}
+	return nil
+}
+
+func (x *InspectRequest) GetReadCounters() *CounterQueryList {
+	if x != nil {
+		if x, ok := x.Body.(*InspectRequest_ReadCounters); ok {
+			return x.ReadCounters
+		}
+	}
+	return nil
+}
+
 type isInspectRequest_Body interface {
 	isInspectRequest_Body()
 }
@@ -273,6 +293,14 @@ type InspectRequest_SettingsUnlessRevision struct {
 	SettingsUnlessRevision int64 `protobuf:"varint,22,opt,name=settings_unless_revision,json=settingsUnlessRevision,proto3,oneof"`
 }
 
+type InspectRequest_SubtreeUsage struct {
+	SubtreeUsage *SubtreeUsageRequest `protobuf:"bytes,23,opt,name=subtree_usage,json=subtreeUsage,proto3,oneof"`
+}
+
+type InspectRequest_ReadCounters struct {
+	ReadCounters *CounterQueryList `protobuf:"bytes,24,opt,name=read_counters,json=readCounters,proto3,oneof"` // only between hub nodes
+}
+
 func (*InspectRequest_LocateDirectoryId) isInspectRequest_Body() {}
 
 func (*InspectRequest_Browse) isInspectRequest_Body() {}
@@ -292,6 +320,10 @@ func (*InspectRequest_Activity) isInspectRequest_Body() {}
 func (*InspectRequest_ListBursts) isInspectRequest_Body() {}
 
 func (*InspectRequest_SettingsUnlessRevision) isInspectRequest_Body() {}
+
+func (*InspectRequest_SubtreeUsage) isInspectRequest_Body() {}
+
+func (*InspectRequest_ReadCounters) isInspectRequest_Body() {}
 
 type ContentRangeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -413,6 +445,8 @@ type InspectResponse struct {
 	Activity        *ActivityPage    `protobuf:"bytes,20,opt,name=activity,proto3" json:"activity,omitempty"`
 	Bursts          []*Burst         `protobuf:"bytes,21,rep,name=bursts,proto3" json:"bursts,omitempty"`
 	Settings        *FirmSettings    `protobuf:"bytes,22,opt,name=settings,proto3" json:"settings,omitempty"`
+	SubtreeUsage    *SubtreeUsage    `protobuf:"bytes,23,opt,name=subtree_usage,json=subtreeUsage,proto3" json:"subtree_usage,omitempty"`
+	Counters        *CounterPage     `protobuf:"bytes,24,opt,name=counters,proto3" json:"counters,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -527,6 +561,20 @@ func (x *InspectResponse) GetBursts() []*Burst {
 func (x *InspectResponse) GetSettings() *FirmSettings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetSubtreeUsage() *SubtreeUsage {
+	if x != nil {
+		return x.SubtreeUsage
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetCounters() *CounterPage {
+	if x != nil {
+		return x.Counters
 	}
 	return nil
 }
@@ -812,12 +860,12 @@ var File_inspect_proto protoreflect.FileDescriptor
 
 const file_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\rinspect.proto\x12\aleasefs\x1a\x0eactivity.proto\x1a\x10collection.proto\x1a\rcontent.proto\x1a\rlineage.proto\x1a\x0esettings.proto\x1a\vtypes.proto\"N\n" +
+	"\rinspect.proto\x12\aleasefs\x1a\x0eactivity.proto\x1a\x10collection.proto\x1a\rcontent.proto\x1a\rlineage.proto\x1a\x0esettings.proto\x1a\vspace.proto\x1a\vtypes.proto\"N\n" +
 	"\n" +
 	"ListFilter\x12\x16\n" +
 	"\x06within\x18\x01 \x01(\tR\x06within\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\tR\x05after\"\xc7\x04\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\"\xce\x05\n" +
 	"\x0eInspectRequest\x120\n" +
 	"\x13locate_directory_id\x18\x01 \x01(\tH\x00R\x11locateDirectoryId\x120\n" +
 	"\x06browse\x18\x02 \x01(\v2\x16.leasefs.BrowseRequestH\x00R\x06browse\x126\n" +
@@ -830,14 +878,16 @@ const file_inspect_proto_rawDesc = "" +
 	"\bactivity\x18\x14 \x01(\v2\x18.leasefs.ActivityRequestH\x00R\bactivity\x12!\n" +
 	"\vlist_bursts\x18\x15 \x01(\bH\x00R\n" +
 	"listBursts\x12:\n" +
-	"\x18settings_unless_revision\x18\x16 \x01(\x03H\x00R\x16settingsUnlessRevisionB\x06\n" +
+	"\x18settings_unless_revision\x18\x16 \x01(\x03H\x00R\x16settingsUnlessRevision\x12C\n" +
+	"\rsubtree_usage\x18\x17 \x01(\v2\x1c.leasefs.SubtreeUsageRequestH\x00R\fsubtreeUsage\x12@\n" +
+	"\rread_counters\x18\x18 \x01(\v2\x19.leasefs.CounterQueryListH\x00R\freadCountersB\x06\n" +
 	"\x04body\"A\n" +
 	"\x10ContentRangeList\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.leasefs.ContentRangeR\x06ranges\"j\n" +
 	"\fContentRange\x12*\n" +
 	"\acontent\x18\x01 \x01(\v2\x10.leasefs.ContentR\acontent\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x04R\x06length\"\xf3\x03\n" +
+	"\x06length\x18\x03 \x01(\x04R\x06length\"\xe1\x04\n" +
 	"\x0fInspectResponse\x12/\n" +
 	"\tancestors\x18\x01 \x03(\v2\x11.leasefs.AncestorR\tancestors\x12*\n" +
 	"\x05names\x18\x02 \x03(\v2\x14.leasefs.BrowsedNameR\x05names\x12\x18\n" +
@@ -851,7 +901,9 @@ const file_inspect_proto_rawDesc = "" +
 	"\adamages\x18\t \x03(\tR\adamages\x121\n" +
 	"\bactivity\x18\x14 \x01(\v2\x15.leasefs.ActivityPageR\bactivity\x12&\n" +
 	"\x06bursts\x18\x15 \x03(\v2\x0e.leasefs.BurstR\x06bursts\x121\n" +
-	"\bsettings\x18\x16 \x01(\v2\x15.leasefs.FirmSettingsR\bsettings\"A\n" +
+	"\bsettings\x18\x16 \x01(\v2\x15.leasefs.FirmSettingsR\bsettings\x12:\n" +
+	"\rsubtree_usage\x18\x17 \x01(\v2\x15.leasefs.SubtreeUsageR\fsubtreeUsage\x120\n" +
+	"\bcounters\x18\x18 \x01(\v2\x14.leasefs.CounterPageR\bcounters\"A\n" +
 	"\x0eVersionRefList\x12/\n" +
 	"\bversions\x18\x01 \x03(\v2\x13.leasefs.VersionRefR\bversions\"{\n" +
 	"\bAncestor\x12!\n" +
@@ -884,26 +936,30 @@ func file_inspect_proto_rawDescGZIP() []byte {
 
 var file_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_inspect_proto_goTypes = []any{
-	(*ListFilter)(nil),         // 0: leasefs.ListFilter
-	(*InspectRequest)(nil),     // 1: leasefs.InspectRequest
-	(*ContentRangeList)(nil),   // 2: leasefs.ContentRangeList
-	(*ContentRange)(nil),       // 3: leasefs.ContentRange
-	(*InspectResponse)(nil),    // 4: leasefs.InspectResponse
-	(*VersionRefList)(nil),     // 5: leasefs.VersionRefList
-	(*Ancestor)(nil),           // 6: leasefs.Ancestor
-	(*BrowseRequest)(nil),      // 7: leasefs.BrowseRequest
-	(*BrowsedName)(nil),        // 8: leasefs.BrowsedName
-	(*ScanChangesRequest)(nil), // 9: leasefs.ScanChangesRequest
-	(*Key)(nil),                // 10: leasefs.Key
-	(*ActivityRequest)(nil),    // 11: leasefs.ActivityRequest
-	(*Content)(nil),            // 12: leasefs.Content
-	(*VersionLimits)(nil),      // 13: leasefs.VersionLimits
-	(*ActivityPage)(nil),       // 14: leasefs.ActivityPage
-	(*Burst)(nil),              // 15: leasefs.Burst
-	(*FirmSettings)(nil),       // 16: leasefs.FirmSettings
-	(*VersionRef)(nil),         // 17: leasefs.VersionRef
-	(*Inode)(nil),              // 18: leasefs.Inode
-	(*Entry)(nil),              // 19: leasefs.Entry
+	(*ListFilter)(nil),          // 0: leasefs.ListFilter
+	(*InspectRequest)(nil),      // 1: leasefs.InspectRequest
+	(*ContentRangeList)(nil),    // 2: leasefs.ContentRangeList
+	(*ContentRange)(nil),        // 3: leasefs.ContentRange
+	(*InspectResponse)(nil),     // 4: leasefs.InspectResponse
+	(*VersionRefList)(nil),      // 5: leasefs.VersionRefList
+	(*Ancestor)(nil),            // 6: leasefs.Ancestor
+	(*BrowseRequest)(nil),       // 7: leasefs.BrowseRequest
+	(*BrowsedName)(nil),         // 8: leasefs.BrowsedName
+	(*ScanChangesRequest)(nil),  // 9: leasefs.ScanChangesRequest
+	(*Key)(nil),                 // 10: leasefs.Key
+	(*ActivityRequest)(nil),     // 11: leasefs.ActivityRequest
+	(*SubtreeUsageRequest)(nil), // 12: leasefs.SubtreeUsageRequest
+	(*CounterQueryList)(nil),    // 13: leasefs.CounterQueryList
+	(*Content)(nil),             // 14: leasefs.Content
+	(*VersionLimits)(nil),       // 15: leasefs.VersionLimits
+	(*ActivityPage)(nil),        // 16: leasefs.ActivityPage
+	(*Burst)(nil),               // 17: leasefs.Burst
+	(*FirmSettings)(nil),        // 18: leasefs.FirmSettings
+	(*SubtreeUsage)(nil),        // 19: leasefs.SubtreeUsage
+	(*CounterPage)(nil),         // 20: leasefs.CounterPage
+	(*VersionRef)(nil),          // 21: leasefs.VersionRef
+	(*Inode)(nil),               // 22: leasefs.Inode
+	(*Entry)(nil),               // 23: leasefs.Entry
 }
 var file_inspect_proto_depIdxs = []int32{
 	7,  // 0: leasefs.InspectRequest.browse:type_name -> leasefs.BrowseRequest
@@ -912,25 +968,29 @@ var file_inspect_proto_depIdxs = []int32{
 	10, // 3: leasefs.InspectRequest.find_listed_copy:type_name -> leasefs.Key
 	2,  // 4: leasefs.InspectRequest.find_damage:type_name -> leasefs.ContentRangeList
 	11, // 5: leasefs.InspectRequest.activity:type_name -> leasefs.ActivityRequest
-	3,  // 6: leasefs.ContentRangeList.ranges:type_name -> leasefs.ContentRange
-	12, // 7: leasefs.ContentRange.content:type_name -> leasefs.Content
-	6,  // 8: leasefs.InspectResponse.ancestors:type_name -> leasefs.Ancestor
-	8,  // 9: leasefs.InspectResponse.names:type_name -> leasefs.BrowsedName
-	13, // 10: leasefs.InspectResponse.limits:type_name -> leasefs.VersionLimits
-	10, // 11: leasefs.InspectResponse.listed_copy:type_name -> leasefs.Key
-	14, // 12: leasefs.InspectResponse.activity:type_name -> leasefs.ActivityPage
-	15, // 13: leasefs.InspectResponse.bursts:type_name -> leasefs.Burst
-	16, // 14: leasefs.InspectResponse.settings:type_name -> leasefs.FirmSettings
-	17, // 15: leasefs.VersionRefList.versions:type_name -> leasefs.VersionRef
-	18, // 16: leasefs.Ancestor.permissions:type_name -> leasefs.Inode
-	10, // 17: leasefs.BrowseRequest.start:type_name -> leasefs.Key
-	19, // 18: leasefs.BrowsedName.latest:type_name -> leasefs.Entry
-	19, // 19: leasefs.BrowsedName.deletion:type_name -> leasefs.Entry
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 6: leasefs.InspectRequest.subtree_usage:type_name -> leasefs.SubtreeUsageRequest
+	13, // 7: leasefs.InspectRequest.read_counters:type_name -> leasefs.CounterQueryList
+	3,  // 8: leasefs.ContentRangeList.ranges:type_name -> leasefs.ContentRange
+	14, // 9: leasefs.ContentRange.content:type_name -> leasefs.Content
+	6,  // 10: leasefs.InspectResponse.ancestors:type_name -> leasefs.Ancestor
+	8,  // 11: leasefs.InspectResponse.names:type_name -> leasefs.BrowsedName
+	15, // 12: leasefs.InspectResponse.limits:type_name -> leasefs.VersionLimits
+	10, // 13: leasefs.InspectResponse.listed_copy:type_name -> leasefs.Key
+	16, // 14: leasefs.InspectResponse.activity:type_name -> leasefs.ActivityPage
+	17, // 15: leasefs.InspectResponse.bursts:type_name -> leasefs.Burst
+	18, // 16: leasefs.InspectResponse.settings:type_name -> leasefs.FirmSettings
+	19, // 17: leasefs.InspectResponse.subtree_usage:type_name -> leasefs.SubtreeUsage
+	20, // 18: leasefs.InspectResponse.counters:type_name -> leasefs.CounterPage
+	21, // 19: leasefs.VersionRefList.versions:type_name -> leasefs.VersionRef
+	22, // 20: leasefs.Ancestor.permissions:type_name -> leasefs.Inode
+	10, // 21: leasefs.BrowseRequest.start:type_name -> leasefs.Key
+	23, // 22: leasefs.BrowsedName.latest:type_name -> leasefs.Entry
+	23, // 23: leasefs.BrowsedName.deletion:type_name -> leasefs.Entry
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_inspect_proto_init() }
@@ -943,6 +1003,7 @@ func file_inspect_proto_init() {
 	file_content_proto_init()
 	file_lineage_proto_init()
 	file_settings_proto_init()
+	file_space_proto_init()
 	file_types_proto_init()
 	file_inspect_proto_msgTypes[1].OneofWrappers = []any{
 		(*InspectRequest_LocateDirectoryId)(nil),
@@ -955,6 +1016,8 @@ func file_inspect_proto_init() {
 		(*InspectRequest_Activity)(nil),
 		(*InspectRequest_ListBursts)(nil),
 		(*InspectRequest_SettingsUnlessRevision)(nil),
+		(*InspectRequest_SubtreeUsage)(nil),
+		(*InspectRequest_ReadCounters)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1256,6 +1256,8 @@ type ShardRecord struct {
 	EpochId              uint64                 `protobuf:"varint,83,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`                                         // of that restore
 	HasNtfsFolding       bool                   `protobuf:"varint,80,opt,name=has_ntfs_folding,json=hasNtfsFolding,proto3" json:"has_ntfs_folding,omitempty"`                  // a command of control version 6 has been applied, so names fold as on NTFS
 	FoldingCursor        []byte                 `protobuf:"bytes,81,opt,name=folding_cursor,json=foldingCursor,proto3" json:"folding_cursor,omitempty"`                        // the stored key at which the migration to that folding continues; empty once it has ended
+	HasSpaceCounters     bool                   `protobuf:"varint,84,opt,name=has_space_counters,json=hasSpaceCounters,proto3" json:"has_space_counters,omitempty"`            // every replica maintains them
+	SpaceCursor          []byte                 `protobuf:"bytes,85,opt,name=space_cursor,json=spaceCursor,proto3" json:"space_cursor,omitempty"`                              // the first stored key that they do not include yet; empty once they include all
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1391,6 +1393,20 @@ func (x *ShardRecord) GetHasNtfsFolding() bool {
 func (x *ShardRecord) GetFoldingCursor() []byte {
 	if x != nil {
 		return x.FoldingCursor
+	}
+	return nil
+}
+
+func (x *ShardRecord) GetHasSpaceCounters() bool {
+	if x != nil {
+		return x.HasSpaceCounters
+	}
+	return false
+}
+
+func (x *ShardRecord) GetSpaceCursor() []byte {
+	if x != nil {
+		return x.SpaceCursor
 	}
 	return nil
 }
@@ -2448,7 +2464,7 @@ const file_shard_proto_rawDesc = "" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12,\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x0e.leasefs.InodeR\tdirectory\x12\"\n" +
 	"\fparticipants\x18\x04 \x03(\rR\fparticipants\x12%\n" +
-	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\"\xd6\x04\n" +
+	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\"\xa7\x05\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2469,7 +2485,9 @@ const file_shard_proto_rawDesc = "" +
 	"epochStart\x12\x19\n" +
 	"\bepoch_id\x18S \x01(\x04R\aepochId\x12(\n" +
 	"\x10has_ntfs_folding\x18P \x01(\bR\x0ehasNtfsFolding\x12%\n" +
-	"\x0efolding_cursor\x18Q \x01(\fR\rfoldingCursor\"$\n" +
+	"\x0efolding_cursor\x18Q \x01(\fR\rfoldingCursor\x12,\n" +
+	"\x12has_space_counters\x18T \x01(\bR\x10hasSpaceCounters\x12!\n" +
+	"\fspace_cursor\x18U \x01(\fR\vspaceCursor\"$\n" +
 	"\fOfficeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xe0\x02\n" +
 	"\rSessionRecord\x12,\n" +

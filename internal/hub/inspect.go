@@ -60,6 +60,9 @@ func (v *validator) checkInspect(request *api.InspectRequest) {
 	case *api.InspectRequest_Activity:
 		v.checkFilter(body.Activity)
 		v.checkCount("limit", int(body.Activity.GetLimit()), 1, maxLimit)
+	case *api.InspectRequest_SubtreeUsage:
+		v.checkID("directory_id", body.SubtreeUsage.GetDirectoryId())
+		v.checkCount("limit", int(body.SubtreeUsage.GetLimit()), 1, maxLimit)
 	case *api.InspectRequest_ListBursts, *api.InspectRequest_SettingsUnlessRevision:
 	default:
 		v.require(false, "the inspection has no body that an office may send")
@@ -77,6 +80,8 @@ func (n *Node) inspectTree(requester *api.Requester, request *api.InspectRequest
 		group = n.selectShard(body.Browse.Start.DirectoryId)
 	case *api.InspectRequest_Activity:
 		return n.listActivity(requester, body.Activity)
+	case *api.InspectRequest_SubtreeUsage:
+		return n.sumUsage(requester, body.SubtreeUsage)
 	case *api.InspectRequest_ListBursts:
 		return &api.HubResponse{Inspect: &api.InspectResponse{Bursts: n.ListBursts()}}, nil
 	case *api.InspectRequest_LocateDirectoryId:

@@ -77,7 +77,7 @@ func (o *testOffice) getUser() *api.User { return &api.User{Office: o.name, Name
 
 // sendTo makes one attempt. A transport error becomes UNAVAILABLE.
 func (o *testOffice) sendTo(node *testNode, request *api.HubRequest, timeout time.Duration) *api.HubResponse {
-	stamped := &api.HubRequest{FormatVersion: api.FormatVersion, Epoch: o.epoch, LeaseSessionId: o.sessionID, Body: request.Body}
+	stamped := &api.HubRequest{FormatVersion: max(request.FormatVersion, api.FormatVersion), Epoch: o.epoch, LeaseSessionId: o.sessionID, Body: request.Body}
 	if o.cluster.config.Objects != nil { // a restored hub serves no earlier filer
 		stamped.FormatVersion = api.ControlVersion
 	}

@@ -18,6 +18,7 @@ func (e *edge) serveFileMethods() {
 	handleMounted(e, admin.BrowseDirectory, (*filer.Client).BrowseDirectory)
 	handleMounted(e, admin.ListConflicts, (*filer.Client).ShowConflicts)
 	handleMounted(e, admin.ListActivity, (*filer.Client).ListActivity)
+	handleMounted(e, admin.ReadUsage, (*filer.Client).ReadUsage)
 	handleChange(e, admin.Revert, (*filer.Client).Revert)
 	admin.HandleDownloads(e.admin, e.downloadFile)
 	handleChange(e, admin.ResolveConflict, (*filer.Client).ResolveConflict)

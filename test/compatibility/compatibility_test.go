@@ -132,6 +132,12 @@ func checkTree(t *testing.T, c *harness.Cluster, lost string) {
 	var history admin.HistoryResponse
 	harness.RunJSON(t, &history, "history", c.Path(0, "final", "Plan.dwg"))
 	require.Len(t, history.Versions, 3)
+	var usage admin.UsageResponse
+	harness.RunJSON(t, &usage, "usage", c.Path(0, "final"))
+	require.EqualValues(t, len("second")+len(expected["final/new.txt"]), usage.Total.CurrentBytes)
+	if lost != "hub0" { // there the applied copy of new.txt counts too
+		require.EqualValues(t, len("first"), usage.Total.HistoricalBytes)
+	}
 	var conflicts admin.ConflictsResponse
 	harness.RunJSON(t, &conflicts, "conflicts", "list", "--all", c.Path(0))
 	var expectedPaths, appliedPaths []string

@@ -64,6 +64,7 @@ func NewHandler(config Config) http.Handler {
 	private.HandleFunc("GET /activity", c.showActivity)
 	private.HandleFunc("GET /activity.csv", c.exportActivity)
 	private.HandleFunc("POST /activity", c.revertChanges)
+	private.HandleFunc("GET /usage", c.showUsage)
 	private.HandleFunc("GET /users", c.showUsers)
 	private.HandleFunc("POST /users", c.blockUser)
 	private.HandleFunc("GET /download", c.downloadFile)

@@ -76,6 +76,11 @@ func (c *console) showHistory(writer http.ResponseWriter, request *http.Request)
 	c.renderList(writer, request, "History", history, err)
 }
 
+func (c *console) showUsage(writer http.ResponseWriter, request *http.Request) {
+	usage, err := callFiler(request.Context(), c, (*filer.Client).ReadUsage, admin.UsageRequest{Path: parsePath(request.URL.Query()), Limit: pageLength})
+	c.renderList(writer, request, "Usage", usage, err)
+}
+
 // listAncestors returns the paths of the directories between the root and sharePath.
 func listAncestors(sharePath string) (ancestors []string) {
 	for index, character := range sharePath {

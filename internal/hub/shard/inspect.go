@@ -18,6 +18,8 @@ func inspectTree(c *call, request *api.InspectRequest) (response *api.InspectRes
 			response = browseDirectory(view, body.Browse)
 		case *api.InspectRequest_Activity:
 			response = &api.InspectResponse{Activity: view.History().ReadActivity(body.Activity)}
+		case *api.InspectRequest_ReadCounters:
+			response = &api.InspectResponse{Counters: view.Retention().ReadCounters(body.ReadCounters.GetQueries())}
 		case *api.InspectRequest_SettingsUnlessRevision:
 			response = &api.InspectResponse{}
 			if settings := view.GetSettings(); settings.Revision != body.SettingsUnlessRevision {

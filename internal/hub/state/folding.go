@@ -32,8 +32,12 @@ func (v View) newKey(directoryID, spelling string) namespace.Key {
 	return namespace.Key{DirectoryID: directoryID, Name: v.foldName(spelling)}
 }
 
-// IsMigrating reports whether the migration of the keys needs more log entries.
-func (v View) IsMigrating() bool { return len(v.getShard().FoldingCursor) > 0 }
+// IsMigrating reports whether the migration of the keys or the rebuild of the space counters needs more log entries.
+func (v View) IsMigrating() bool { return isMigrating(v.getShard()) }
+
+func isMigrating(shard *api.ShardRecord) bool {
+	return len(shard.FoldingCursor) > 0 || len(shard.SpaceCursor) > 0
+}
 
 // foldingMigration moves the names of format 5 to their present keys.
 type foldingMigration struct {

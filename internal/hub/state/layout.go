@@ -53,6 +53,8 @@ import (
 //	t transaction ID                 PreparedRecord
 //	T transaction ID                 TransactionDecision, in the coordinator
 //	u key, content ID, set ID        MissingMember
+//	U directory ID                   SpaceUsage of its files
+//	U directory ID, directory ID     SpaceUsage that counts the heads and versions of a subdirectory
 //	v key, ^version number           VersionRecord of a version other than the head
 //	V key, ^version number           Entry of an expired version
 //	w digest of the contents         RetainedRecord
@@ -89,6 +91,7 @@ const (
 	prefixPrepared      = "t"
 	prefixDecision      = "T"
 	prefixMissing       = "u"
+	prefixSpace         = "U"
 	prefixVersion       = "v"
 	prefixExpired       = "V"
 	prefixRetained      = "w"

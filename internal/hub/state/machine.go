@@ -92,7 +92,8 @@ func (m Machine) Apply(store Store, entry []byte) *Result {
 	if command.FormatVersion > api.ControlVersion {
 		panic(fmt.Sprintf("command format version %d is above the supported %d", command.FormatVersion, api.ControlVersion))
 	}
-	a := newApplier(m, store, command)
+	tracker := &versionTracker{Store: store}
+	a := newApplier(m, tracker, command)
 	a.setRequester(command.Requester)
 	a.result.Requester, a.result.Time = command.Requester, command.Time
 	a.shard.HasLineage = a.shard.HasLineage || command.FormatVersion >= LineageVersion
@@ -104,7 +105,8 @@ func (m Machine) Apply(store Store, entry []byte) *Result {
 		}
 		a.folding.continueFoldingMigration()
 	}
-	a.result.IsMigrating = len(a.shard.FoldingCursor) > 0
+	(&spaceCounter{change: &a.change, tracker: tracker}).updateCounters()
+	a.result.IsMigrating = isMigrating(a.shard)
 	a.activity.logActivity()
 	a.names.publishChanges()
 	a.result.Position = a.shard.FeedPosition

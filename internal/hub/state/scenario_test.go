@@ -83,7 +83,11 @@ func (f *fixture) newRequester(session string) *api.Requester {
 
 func (f *fixture) apply(requester *api.Requester, command *api.ShardCommand) *Result {
 	command.Requester, command.Time = requester, f.getTime().UnixNano()
-	return Machine{ShardCount: 1, FeedBytes: DefaultFeedBytes}.Apply(f.store, EncodeCommand(command))
+	result := Machine{ShardCount: 1, FeedBytes: DefaultFeedBytes}.Apply(f.store, EncodeCommand(command))
+	if f.view.getShard().HasSpaceCounters {
+		requireExactCounters(f.t, f.store)
+	}
+	return result
 }
 
 // execute returns nil after it has printed why the command has not taken effect. Like a leader, it then links the directories that need it.
