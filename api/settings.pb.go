@@ -27,6 +27,7 @@ type FirmSettings struct {
 	Revision      int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // the time of the last change; in a request to store them, that of the settings to replace
 	BlockedUsers  []*BlockedUser         `protobuf:"bytes,2,rep,name=blocked_users,json=blockedUsers,proto3" json:"blocked_users,omitempty"`
 	Profiles      []*StoredProfile       `protobuf:"bytes,3,rep,name=profiles,proto3" json:"profiles,omitempty"`
+	Snapshots     []*NamedSnapshot       `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +83,90 @@ func (x *FirmSettings) GetProfiles() []*StoredProfile {
 	return nil
 }
 
+func (x *FirmSettings) GetSnapshots() []*NamedSnapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+// NamedSnapshot keeps the versions that were the heads beneath a directory at its time.
+type NamedSnapshot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	DirectoryId   string                 `protobuf:"bytes,3,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	Path          string                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`  // of the directory at that time
+	Time          int64                  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"` // the last nanosecond of a second; if 0, the hub sets it when it stores the settings
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedSnapshot) Reset() {
+	*x = NamedSnapshot{}
+	mi := &file_settings_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedSnapshot) ProtoMessage() {}
+
+func (x *NamedSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_settings_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedSnapshot.ProtoReflect.Descriptor instead.
+func (*NamedSnapshot) Descriptor() ([]byte, []int) {
+	return file_settings_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NamedSnapshot) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *NamedSnapshot) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NamedSnapshot) GetDirectoryId() string {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return ""
+}
+
+func (x *NamedSnapshot) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *NamedSnapshot) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 // StoredProfile is an application profile that an administrator has added for all offices.
 type StoredProfile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -93,7 +178,7 @@ type StoredProfile struct {
 
 func (x *StoredProfile) Reset() {
 	*x = StoredProfile{}
-	mi := &file_settings_proto_msgTypes[1]
+	mi := &file_settings_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -105,7 +190,7 @@ func (x *StoredProfile) String() string {
 func (*StoredProfile) ProtoMessage() {}
 
 func (x *StoredProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[1]
+	mi := &file_settings_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -118,7 +203,7 @@ func (x *StoredProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredProfile.ProtoReflect.Descriptor instead.
 func (*StoredProfile) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{1}
+	return file_settings_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoredProfile) GetName() string {
@@ -146,7 +231,7 @@ type BlockedUser struct {
 
 func (x *BlockedUser) Reset() {
 	*x = BlockedUser{}
-	mi := &file_settings_proto_msgTypes[2]
+	mi := &file_settings_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +243,7 @@ func (x *BlockedUser) String() string {
 func (*BlockedUser) ProtoMessage() {}
 
 func (x *BlockedUser) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[2]
+	mi := &file_settings_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -171,7 +256,7 @@ func (x *BlockedUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedUser.ProtoReflect.Descriptor instead.
 func (*BlockedUser) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{2}
+	return file_settings_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BlockedUser) GetUid() uint32 {
@@ -199,11 +284,18 @@ var File_settings_proto protoreflect.FileDescriptor
 
 const file_settings_proto_rawDesc = "" +
 	"\n" +
-	"\x0esettings.proto\x12\aleasefs\"\x99\x01\n" +
+	"\x0esettings.proto\x12\aleasefs\"\xcf\x01\n" +
 	"\fFirmSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x129\n" +
 	"\rblocked_users\x18\x02 \x03(\v2\x14.leasefs.BlockedUserR\fblockedUsers\x122\n" +
-	"\bprofiles\x18\x03 \x03(\v2\x16.leasefs.StoredProfileR\bprofiles\"7\n" +
+	"\bprofiles\x18\x03 \x03(\v2\x16.leasefs.StoredProfileR\bprofiles\x124\n" +
+	"\tsnapshots\x18\x04 \x03(\v2\x16.leasefs.NamedSnapshotR\tsnapshots\"~\n" +
+	"\rNamedSnapshot\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
+	"\fdirectory_id\x18\x03 \x01(\tR\vdirectoryId\x12\x12\n" +
+	"\x04path\x18\x04 \x01(\tR\x04path\x12\x12\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"7\n" +
 	"\rStoredProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\"G\n" +
@@ -224,20 +316,22 @@ func file_settings_proto_rawDescGZIP() []byte {
 	return file_settings_proto_rawDescData
 }
 
-var file_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_settings_proto_goTypes = []any{
 	(*FirmSettings)(nil),  // 0: leasefs.FirmSettings
-	(*StoredProfile)(nil), // 1: leasefs.StoredProfile
-	(*BlockedUser)(nil),   // 2: leasefs.BlockedUser
+	(*NamedSnapshot)(nil), // 1: leasefs.NamedSnapshot
+	(*StoredProfile)(nil), // 2: leasefs.StoredProfile
+	(*BlockedUser)(nil),   // 3: leasefs.BlockedUser
 }
 var file_settings_proto_depIdxs = []int32{
-	2, // 0: leasefs.FirmSettings.blocked_users:type_name -> leasefs.BlockedUser
-	1, // 1: leasefs.FirmSettings.profiles:type_name -> leasefs.StoredProfile
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: leasefs.FirmSettings.blocked_users:type_name -> leasefs.BlockedUser
+	2, // 1: leasefs.FirmSettings.profiles:type_name -> leasefs.StoredProfile
+	1, // 2: leasefs.FirmSettings.snapshots:type_name -> leasefs.NamedSnapshot
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_settings_proto_init() }
@@ -251,7 +345,7 @@ func file_settings_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_settings_proto_rawDesc), len(file_settings_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

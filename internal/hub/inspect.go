@@ -12,7 +12,7 @@ import (
 const (
 	// maxOriginVersionNumber keeps version numbers far from an overflow.
 	maxOriginVersionNumber = 1 << 48
-	maxSettingsBytes       = 256 << 10
+	maxSettingsBytes       = 512 << 10
 )
 
 func (v *validator) checkOrigin(origin *api.Origin) {

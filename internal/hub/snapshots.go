@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/hub/state"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	maxSnapshotLevels = 64
 	// maxSnapshots leaves room for a file's own versions below the 512 snapshots that Windows shows.
 	maxSnapshots = 400
+	// maxNamedSnapshots take the place of the oldest changes of the first tier.
+	maxNamedSnapshots = 150
 )
 
 // snapshotTiers share maxSnapshots. From the newest change back, each tier keeps the last change of count intervals.
@@ -47,7 +50,44 @@ func (n *Node) listSnapshots(requester *api.Requester, directoryID string) (*api
 	if isIncomplete || len(level) > 0 {
 		seconds = append(seconds, listRegularSeconds(n.config.Scheduler.WallTime())...)
 	}
-	return &api.HubResponse{Inspect: &api.InspectResponse{Seconds: thinSeconds(seconds)}}, nil
+	namedSeconds, err := n.listNamedSeconds(requester, directoryID)
+	return &api.HubResponse{Inspect: &api.InspectResponse{Seconds: addNamedSeconds(thinSeconds(seconds), namedSeconds)}}, err
+}
+
+// listNamedSeconds returns the times of the newest named snapshots of a directory and of its ancestors, and then of its subdirectories.
+func (n *Node) listNamedSeconds(requester *api.Requester, directoryID string) (seconds []int64, err *api.HubError) {
+	response, err := n.router.Call(newForward(state.SettingsShard, requester, newInspection(&api.InspectRequest{Body: &api.InspectRequest_SettingsUnlessRevision{}})), pathTimeout)
+	snapshots := response.GetResponse().GetInspect().GetSettings().GetSnapshots()
+	if err != nil || len(snapshots) == 0 {
+		return nil, err
+	}
+	directoryIDs := []string{directoryID}
+	for _, snapshot := range snapshots {
+		directoryIDs = append(directoryIDs, snapshot.DirectoryId)
+	}
+	links, err := n.router.FindLastLinks(directoryIDs, pathTimeout)
+	ancestorIDs := links.ListAncestors(directoryID)
+	var innerSeconds []int64
+	for _, snapshot := range slices.Backward(snapshots) {
+		if second := snapshot.Time / int64(time.Second); slices.Contains(ancestorIDs, snapshot.DirectoryId) {
+			seconds = append(seconds, second)
+		} else if slices.Contains(links.ListAncestors(snapshot.DirectoryId), directoryID) {
+			innerSeconds = append(innerSeconds, second)
+		}
+	}
+	seconds = append(seconds, innerSeconds...)
+	return seconds[:min(len(seconds), maxNamedSnapshots)], err
+}
+
+// addNamedSeconds returns at most maxSnapshots seconds in ascending order, with all of namedSeconds.
+func addNamedSeconds(thinned, namedSeconds []int64) []int64 {
+	if surplusCount := len(thinned) + len(namedSeconds) - maxSnapshots; surplusCount > 0 {
+		start := len(thinned) - snapshotTiers[0].count
+		thinned = slices.Delete(thinned, start, start+surplusCount)
+	}
+	seconds := slices.Concat(thinned, namedSeconds)
+	slices.Sort(seconds)
+	return slices.Compact(seconds)
 }
 
 // splitChangeScan gives each shard of directoryIDs an equal share of versionLimit.

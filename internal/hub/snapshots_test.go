@@ -8,6 +8,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestNamedSnapshotsDisplaceOnlyRecentChanges(t *testing.T) {
+	var thinned, namedSeconds []int64
+	for index := range int64(maxSnapshots) {
+		thinned = append(thinned, 1000+index)
+	}
+	for second := range int64(maxNamedSnapshots) {
+		namedSeconds = append(namedSeconds, second)
+	}
+	require.Equal(t, slices.Concat(namedSeconds, thinned[:200], thinned[350:]), addNamedSeconds(slices.Clone(thinned), namedSeconds))
+}
+
 func TestSnapshotsOfABusyTreeReachBackForMonths(t *testing.T) {
 	const end, daySeconds = 1_800_000_000, 24 * 3600
 	var seconds []int64

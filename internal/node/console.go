@@ -117,6 +117,7 @@ func (e *edge) newConsole(password string, history *report.History, reports api.
 	return console.NewHandler(console.Config{
 		URL: e.formatConsoleURL(), PartnerName: e.config.PartnerName, PartnerHost: partnerHost,
 		Office: e.config.Office, Node: e.config.Name, Password: password, Logger: e.logger, ListUsers: e.firm.ListUsers, BlockUser: e.firm.BlockUser,
+		ListSnapshots: e.firm.ListSnapshots, CreateSnapshot: e.createSnapshot, DeleteSnapshot: e.firm.DeleteSnapshot,
 		OpenClient: func(ctx context.Context) (*filer.Client, error) { return e.openClient(ctx, admin.Caller{}) },
 		ListReports: func(ctx context.Context) (*api.ListReportsResponse, error) {
 			ctx, cancel := context.WithTimeout(ctx, reportTimeout)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"leasefs/internal/admin"
+	"leasefs/internal/admin/filer"
 	"leasefs/internal/admin/firm"
 	"leasefs/internal/hub"
 )
@@ -26,6 +27,13 @@ func (e *edge) startFirmSettings() (err error) {
 	e.runPeriodically(0, firm.RefreshInterval, func() { _ = e.firm.Refresh() }) // the status shows an outage or a full disk
 	serveSettingsQuery(e.process, admin.ListUsers, e.firm.ListUsers)
 	serveSettingsQuery(e.process, admin.ListProfiles, e.firm.ListProfiles)
+	admin.ListSnapshots.Handle(e.admin, func(_ context.Context, caller admin.Caller, request admin.SnapshotsRequest) (response admin.SnapshotsResponse, err error) {
+		if err = caller.RequireAdministrator(); err == nil {
+			response = e.firm.ListSnapshots(request)
+		}
+		return response, err
+	})
+	serveSettingsChange(e.process, admin.DeleteSnapshot, e.firm.DeleteSnapshot)
 	serveSettingsChange(e.process, admin.BlockUser, e.firm.BlockUser)
 	serveSettingsChange(e.process, admin.AddProfile, e.firm.AddProfile)
 	serveSettingsChange(e.process, admin.RemoveProfile, e.firm.RemoveProfile)
@@ -49,6 +57,10 @@ func serveSettingsChange[Request, Response any](p *process, method admin.Method[
 		p.logger.Info("administrative action", "method", method.Name(), "uid", caller.UID, "request", request, "error", err)
 		return response, err
 	})
+}
+
+func (e *edge) createSnapshot(client *filer.Client, request admin.SnapshotRequest) (admin.SnapshotChange, error) {
+	return e.firm.CreateSnapshot(request, client.PrepareSnapshot)
 }
 
 func (e *edge) findUID(name string) (uid uint32, isKnown bool) {

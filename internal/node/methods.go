@@ -19,6 +19,7 @@ func (e *edge) serveFileMethods() {
 	handleMounted(e, admin.ListConflicts, (*filer.Client).ShowConflicts)
 	handleMounted(e, admin.ListActivity, (*filer.Client).ListActivity)
 	handleMounted(e, admin.ReadUsage, (*filer.Client).ReadUsage)
+	handleChange(e, admin.CreateSnapshot, e.createSnapshot)
 	handleChange(e, admin.Revert, (*filer.Client).Revert)
 	admin.HandleDownloads(e.admin, e.downloadFile)
 	handleChange(e, admin.ResolveConflict, (*filer.Client).ResolveConflict)

@@ -37,6 +37,10 @@ type Config struct {
 	ListUsers    func() admin.UsersResponse
 	BlockUser    func(admin.BlockRequest) (admin.BlockedUser, error)
 	Logger       *slog.Logger
+
+	ListSnapshots  func(admin.SnapshotsRequest) admin.SnapshotsResponse
+	CreateSnapshot func(*filer.Client, admin.SnapshotRequest) (admin.SnapshotChange, error)
+	DeleteSnapshot func(admin.SnapshotRequest) (admin.SnapshotChange, error)
 }
 
 type console struct {
@@ -65,6 +69,8 @@ func NewHandler(config Config) http.Handler {
 	private.HandleFunc("GET /activity.csv", c.exportActivity)
 	private.HandleFunc("POST /activity", c.revertChanges)
 	private.HandleFunc("GET /usage", c.showUsage)
+	private.HandleFunc("GET /snapshots", c.showSnapshots)
+	private.HandleFunc("POST /snapshots", c.changeSnapshot)
 	private.HandleFunc("GET /users", c.showUsers)
 	private.HandleFunc("POST /users", c.blockUser)
 	private.HandleFunc("GET /download", c.downloadFile)

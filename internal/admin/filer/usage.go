@@ -1,13 +1,18 @@
 package filer
 
 import (
+	"fmt"
 	"path"
+	"time"
 
 	"leasefs/api"
 	"leasefs/internal/admin"
 	"leasefs/internal/admin/filer/share"
 	"leasefs/internal/core/filesystem"
 )
+
+// snapshotCommitTimeout leaves time for the rest of a command's minute.
+const snapshotCommitTimeout = 30 * time.Second
 
 // ReadUsage implements admin.ReadUsage. It requires root, because the sums include directories that a user cannot search.
 func (c *Client) ReadUsage(request admin.UsageRequest) (admin.UsageResponse, error) {
@@ -18,12 +23,9 @@ func (c *Client) ReadUsage(request admin.UsageRequest) (admin.UsageResponse, err
 	if err != nil {
 		return admin.UsageResponse{}, err
 	}
-	target, err := c.view.LocateExisting(request.Path)
+	target, err := c.locateDirectory(request.Path)
 	if err != nil {
 		return admin.UsageResponse{}, err
-	}
-	if !target.IsDirectory() {
-		return admin.UsageResponse{}, target.WrapError(filesystem.ErrNotDirectory)
 	}
 	inspection, err := c.view.InspectTree(&api.InspectRequest{Body: &api.InspectRequest_SubtreeUsage{
 		SubtreeUsage: &api.SubtreeUsageRequest{DirectoryId: target.GetDirectoryID(), Limit: uint32(limit)},
@@ -47,4 +49,33 @@ func convertUsage(sharePath string, usage *api.SpaceUsage) admin.Usage {
 		Path: sharePath, FileCount: uint64(usage.GetCurrentCount()), CurrentBytes: uint64(usage.GetCurrentBytes()),
 		VersionCount: uint64(usage.GetHistoricalCount()), HistoricalBytes: uint64(usage.GetHistoricalBytes()),
 	}
+}
+
+func (c *Client) locateDirectory(sharePath string) (*share.Location, error) {
+	target, err := c.view.LocateExisting(sharePath)
+	if err == nil && !target.IsDirectory() {
+		return nil, target.WrapError(filesystem.ErrNotDirectory)
+	}
+	return target, err
+}
+
+// PrepareSnapshot returns the spelled path and the ID of a directory, once the hub has this office's earlier saves.
+func (c *Client) PrepareSnapshot(sharePath string) (spelledPath, directoryID string, err error) {
+	if err := c.view.Caller.RequireAdministrator(); err != nil {
+		return "", "", err
+	}
+	if err := c.view.CatchUp(); err != nil {
+		return "", "", err
+	}
+	if _, err := c.locateDirectory(sharePath); err != nil {
+		return "", "", err
+	}
+	if err := c.view.WaitInSlices(snapshotCommitTimeout, c.view.FileSystem.WaitCommitted); err != nil {
+		return "", "", fmt.Errorf("no snapshot was created, because this office's saves are not committed yet: %w", err)
+	}
+	target, err := c.locateDirectory(sharePath) // its commit can give a new directory another ID
+	if err != nil {
+		return "", "", err
+	}
+	return target.Path, target.GetDirectoryID(), nil
 }

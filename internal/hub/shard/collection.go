@@ -54,8 +54,30 @@ func (l *leader) runCollectionStep(c *call, request *api.CollectionRequest) (*ap
 	return response, err
 }
 
-// planRetirement leaves out the versions of expired that a file under another name keeps.
+// selectHeld returns those of expired that a named snapshot shows. The settings are read after the versions have been
+// replaced, so a snapshot that is created later shows none of them.
+func selectHeld(c *call, expired []*api.VersionRef) ([]*api.VersionRef, *api.HubError) {
+	response, err := c.callShard(state.SettingsShard, &api.ForwardRequest{Body: &api.ForwardRequest_Request{Request: &api.HubRequest{
+		Body: &api.HubRequest_Inspect{Inspect: &api.InspectRequest{Body: &api.InspectRequest_SettingsUnlessRevision{}}},
+	}}})
+	snapshots := response.GetResponse().GetInspect().GetSettings().GetSnapshots()
+	if err != nil || len(snapshots) == 0 {
+		return nil, err
+	}
+	var periods []state.HeadPeriod
+	if err := c.readState(func(view state.View) { periods = view.Retention().ListHeadPeriods(expired) }); err != nil {
+		return nil, err
+	}
+	return c.newWalker().SelectHeld(periods, snapshots)
+}
+
+// planRetirement leaves out the versions of expired that a snapshot or a file under another name keeps.
 func planRetirement(c *call, expired []*api.VersionRef, minVersions uint32) (planned []*api.VersionRef, err *api.HubError) {
+	held, err := selectHeld(c, expired)
+	if err != nil {
+		return nil, err
+	}
+	expired = slices.DeleteFunc(expired, func(version *api.VersionRef) bool { return slices.Contains(held, version) })
 	var renamed []*api.VersionRef
 	if err := c.readState(func(view state.View) { renamed = view.Retention().SelectRenamed(expired, minVersions) }); err != nil {
 		return nil, err

@@ -124,6 +124,9 @@ func (l *leader) serveRequest(c *call, request *api.HubRequest) (response *api.H
 		_, err = l.proposer.executeCommand(c, &api.ShardCommand{Body: &api.ShardCommand_StoreReferences{StoreReferences: body.StoreReferences}})
 	case *api.HubRequest_StoreSettings:
 		_, err = l.proposer.executeCommand(c, &api.ShardCommand{Body: &api.ShardCommand_StoreSettings{StoreSettings: body.StoreSettings}})
+		if err == nil {
+			err = c.archiveCommit() // a rebuilt hub must keep every confirmed snapshot
+		}
 	case *api.HubRequest_ReportUsage:
 		response.ReportUsage, err = l.reportUsage(c, body.ReportUsage)
 	case *api.HubRequest_ResolveConflict:

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,6 +22,10 @@ func (a *applier) storeSettings(settings *api.FirmSettings) {
 	if settings.Revision == a.GetSettings().Revision {
 		stored := proto.CloneOf(settings)
 		stored.Revision = max(a.command.Time, settings.Revision+1)
+		for _, snapshot := range stored.Snapshots {
+			// Previous Versions shows whole seconds.
+			snapshot.Time = cmp.Or(snapshot.Time, time.Unix(0, a.command.Time).Truncate(time.Second).Add(time.Second).UnixNano()-1)
+		}
 		a.putRecord(keySettings, stored)
 	}
 }

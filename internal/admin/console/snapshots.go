@@ -1,0 +1,28 @@
+package console
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"leasefs/internal/admin"
+)
+
+func (c *console) showSnapshots(writer http.ResponseWriter, request *http.Request) {
+	c.renderList(writer, request, "Snapshots", c.ListSnapshots(admin.SnapshotsRequest{}), nil)
+}
+
+func (c *console) changeSnapshot(writer http.ResponseWriter, request *http.Request) {
+	c.runAction(writer, request, "/snapshots", func(ctx context.Context) (notice string, err error) {
+		selection := admin.SnapshotRequest{Path: parsePath(request.PostForm), Name: strings.TrimSpace(request.PostFormValue("name"))}
+		var change admin.SnapshotChange
+		if request.PostForm.Has("delete") {
+			change, err = c.DeleteSnapshot(selection)
+			logAction(c, request, admin.DeleteSnapshot, selection, err)
+		} else {
+			change, err = callFiler(ctx, c, c.CreateSnapshot, selection)
+			logAction(c, request, admin.CreateSnapshot, selection, err)
+		}
+		return change.String(), err
+	})
+}
