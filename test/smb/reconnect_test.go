@@ -49,12 +49,16 @@ func TestLinuxClientInterruptedInMidSave(t *testing.T) {
 			t.Run(directory, func(t *testing.T) {
 				cluster, guest := cluster.ForTest(t), guest.ForTest(t)
 				guest.RunScript(fmt.Sprintf("mkdir /mnt/%s && cd /mnt/%[1]s", directory))
+				headPath := cluster.Path(1, directory, "plan.dwg")
 				if save.name != "new-file" {
 					guest.RunScript("cat /tmp/half /tmp/half | tr n o | dd of=plan.dwg bs=1M iflag=fullblock")
+					// The client can send the close that publishes this version after dd has exited.
+					harness.WaitUntil(t, "the other office has the old version", func() bool {
+						return summarizeFile(t, headPath) == fmt.Sprintf("old=%d new=0 other=0", 2*halfSaveBytes)
+					})
 				}
 				cluster.WaitCommitted()
 				cluster.WaitPaired(0)
-				headPath := cluster.Path(1, directory, "plan.dwg")
 				expectedHeads := []string{summarizeFile(t, headPath)}
 				if save.name == "new-file" {
 					expectedHeads = append(expectedHeads, "old=0 new=0 other=0") // the client flushes a file when it truncates it
