@@ -3568,12 +3568,14 @@ type Mutation struct {
 	// With changes_permissions: the uncommitted mkdir of this directory. If that merges, the change merges as a part of it.
 	CreationVersionId string `protobuf:"bytes,131,opt,name=creation_version_id,json=creationVersionId,proto3" json:"creation_version_id,omitempty"`
 	// Of a resolution: inode is a file, and the base is a directory. If the group is accepted, that directory gets a conflict name.
-	DisplacesDirectory bool     `protobuf:"varint,160,opt,name=displaces_directory,json=displacesDirectory,proto3" json:"displaces_directory,omitempty"`
-	RemovedPermissions *Inode   `protobuf:"bytes,110,opt,name=removed_permissions,json=removedPermissions,proto3" json:"removed_permissions,omitempty"` // see Entry
-	DocumentRoot       *Key     `protobuf:"bytes,91,opt,name=document_root,json=documentRoot,proto3" json:"document_root,omitempty"`                    // the name of the nearest document directory above key
-	FeedPositions      []uint64 `protobuf:"varint,101,rep,packed,name=feed_positions,json=feedPositions,proto3" json:"feed_positions,omitempty"`        // for the filer alone, with document_root: of its catalog, by shard
-	OrphanTime         int64    `protobuf:"varint,103,opt,name=orphan_time,json=orphanTime,proto3" json:"orphan_time,omitempty"`                        // for the filer alone: when the open files of its document directory lost their names
-	Client             uint64   `protobuf:"fixed64,102,opt,name=client,proto3" json:"client,omitempty"`                                                 // the process or SMB connection that changed the contents under key; 0 if unknown
+	DisplacesDirectory bool `protobuf:"varint,160,opt,name=displaces_directory,json=displacesDirectory,proto3" json:"displaces_directory,omitempty"`
+	// The office's lease on a shared set that had participants there. If the group is rejected, none of it takes effect.
+	SharedSet          *LeaseRef `protobuf:"bytes,170,opt,name=shared_set,json=sharedSet,proto3" json:"shared_set,omitempty"`
+	RemovedPermissions *Inode    `protobuf:"bytes,110,opt,name=removed_permissions,json=removedPermissions,proto3" json:"removed_permissions,omitempty"` // see Entry
+	DocumentRoot       *Key      `protobuf:"bytes,91,opt,name=document_root,json=documentRoot,proto3" json:"document_root,omitempty"`                    // the name of the nearest document directory above key
+	FeedPositions      []uint64  `protobuf:"varint,101,rep,packed,name=feed_positions,json=feedPositions,proto3" json:"feed_positions,omitempty"`        // for the filer alone, with document_root: of its catalog, by shard
+	OrphanTime         int64     `protobuf:"varint,103,opt,name=orphan_time,json=orphanTime,proto3" json:"orphan_time,omitempty"`                        // for the filer alone: when the open files of its document directory lost their names
+	Client             uint64    `protobuf:"fixed64,102,opt,name=client,proto3" json:"client,omitempty"`                                                 // the process or SMB connection that changed the contents under key; 0 if unknown
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -3865,6 +3867,13 @@ func (x *Mutation) GetDisplacesDirectory() bool {
 		return x.DisplacesDirectory
 	}
 	return false
+}
+
+func (x *Mutation) GetSharedSet() *LeaseRef {
+	if x != nil {
+		return x.SharedSet
+	}
+	return nil
 }
 
 func (x *Mutation) GetRemovedPermissions() *Inode {
@@ -6337,7 +6346,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12%\n" +
 	"\x0erequires_order\x18\x03 \x01(\bR\rrequiresOrder\x12$\n" +
-	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\x84\x0e\n" +
+	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xb7\x0e\n" +
 	"\bMutation\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12&\n" +
@@ -6382,7 +6391,9 @@ const file_hub_proto_rawDesc = "" +
 	"\x0emust_not_widen\x18J \x01(\bR\fmustNotWiden\x12A\n" +
 	"\x1cfollows_rejected_restriction\x18\x82\x01 \x01(\bR\x1afollowsRejectedRestriction\x12/\n" +
 	"\x13creation_version_id\x18\x83\x01 \x01(\tR\x11creationVersionId\x120\n" +
-	"\x13displaces_directory\x18\xa0\x01 \x01(\bR\x12displacesDirectory\x12?\n" +
+	"\x13displaces_directory\x18\xa0\x01 \x01(\bR\x12displacesDirectory\x121\n" +
+	"\n" +
+	"shared_set\x18\xaa\x01 \x01(\v2\x11.leasefs.LeaseRefR\tsharedSet\x12?\n" +
 	"\x13removed_permissions\x18n \x01(\v2\x0e.leasefs.InodeR\x12removedPermissions\x121\n" +
 	"\rdocument_root\x18[ \x01(\v2\f.leasefs.KeyR\fdocumentRoot\x12%\n" +
 	"\x0efeed_positions\x18e \x03(\x04R\rfeedPositions\x12\x1f\n" +
@@ -6784,57 +6795,58 @@ var file_hub_proto_depIdxs = []int32{
 	73,  // 104: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
 	83,  // 105: leasefs.Mutation.moves:type_name -> leasefs.Move
 	40,  // 106: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
-	82,  // 107: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
-	73,  // 108: leasefs.Mutation.document_root:type_name -> leasefs.Key
-	82,  // 109: leasefs.PathLimits.directories:type_name -> leasefs.Inode
-	80,  // 110: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
-	80,  // 111: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	43,  // 112: leasefs.CommitResponse.continuations:type_name -> leasefs.CommitResponse
-	45,  // 113: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	73,  // 114: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,   // 115: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	80,  // 116: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	49,  // 117: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
-	80,  // 118: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
-	73,  // 119: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	80,  // 120: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	73,  // 121: leasefs.LookupResponse.path:type_name -> leasefs.Key
-	73,  // 122: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	54,  // 123: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	73,  // 124: leasefs.ListPage.start:type_name -> leasefs.Key
-	80,  // 125: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	15,  // 126: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	79,  // 127: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 128: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	15,  // 129: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 130: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	79,  // 131: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 132: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	80,  // 133: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	73,  // 134: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	80,  // 135: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	73,  // 136: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	84,  // 137: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	62,  // 138: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	73,  // 139: leasefs.Lock.key:type_name -> leasefs.Key
-	79,  // 140: leasefs.Lock.user:type_name -> leasefs.User
-	79,  // 141: leasefs.Lock.waiters:type_name -> leasefs.User
-	31,  // 142: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	84,  // 143: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	65,  // 144: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	73,  // 145: leasefs.Conflict.original:type_name -> leasefs.Key
-	73,  // 146: leasefs.Conflict.copy:type_name -> leasefs.Key
-	79,  // 147: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 148: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	80,  // 149: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	80,  // 150: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	80,  // 151: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	81,  // 152: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	153, // [153:153] is the sub-list for method output_type
-	153, // [153:153] is the sub-list for method input_type
-	153, // [153:153] is the sub-list for extension type_name
-	153, // [153:153] is the sub-list for extension extendee
-	0,   // [0:153] is the sub-list for field type_name
+	15,  // 107: leasefs.Mutation.shared_set:type_name -> leasefs.LeaseRef
+	82,  // 108: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
+	73,  // 109: leasefs.Mutation.document_root:type_name -> leasefs.Key
+	82,  // 110: leasefs.PathLimits.directories:type_name -> leasefs.Inode
+	80,  // 111: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
+	80,  // 112: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	43,  // 113: leasefs.CommitResponse.continuations:type_name -> leasefs.CommitResponse
+	45,  // 114: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	73,  // 115: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 116: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	80,  // 117: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	49,  // 118: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
+	80,  // 119: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
+	73,  // 120: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	80,  // 121: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	73,  // 122: leasefs.LookupResponse.path:type_name -> leasefs.Key
+	73,  // 123: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	54,  // 124: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	73,  // 125: leasefs.ListPage.start:type_name -> leasefs.Key
+	80,  // 126: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	15,  // 127: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	79,  // 128: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 129: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	15,  // 130: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 131: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	79,  // 132: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 133: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	80,  // 134: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	73,  // 135: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	80,  // 136: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	73,  // 137: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	84,  // 138: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	62,  // 139: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	73,  // 140: leasefs.Lock.key:type_name -> leasefs.Key
+	79,  // 141: leasefs.Lock.user:type_name -> leasefs.User
+	79,  // 142: leasefs.Lock.waiters:type_name -> leasefs.User
+	31,  // 143: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	84,  // 144: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	65,  // 145: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	73,  // 146: leasefs.Conflict.original:type_name -> leasefs.Key
+	73,  // 147: leasefs.Conflict.copy:type_name -> leasefs.Key
+	79,  // 148: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 149: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	80,  // 150: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	80,  // 151: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	80,  // 152: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	81,  // 153: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	154, // [154:154] is the sub-list for method output_type
+	154, // [154:154] is the sub-list for method input_type
+	154, // [154:154] is the sub-list for extension type_name
+	154, // [154:154] is the sub-list for extension extendee
+	0,   // [0:154] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }

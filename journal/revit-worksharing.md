@@ -1,15 +1,73 @@
 # Revit worksharing across offices
 
 In file-based worksharing, every user keeps the model's `.slog` open for writing, and takes short exclusive opens and byte-range locks on the
-central file and on small files beside it. One office at a time may write a file, so the first office to open the log has the model. The
-others get a sharing violation on the log, before they have changed anything. `test/smb` replays the opens and writes, without the locks, with two users
-in one office and one in another. The sequence comes from the vendor's documentation; Revit itself was not run.
+central file and on small files beside it. One office at a time may write a file, so the first office to open the log had the model. The sequence
+comes from the vendor's documentation; Revit itself was not run. [The manual](../docs/shared-models.md) has the result.
 
 Two shortcuts were rejected. A private log for each office would let the second office in, and then two offices would each believe that they
 own an element between two lease moves. Merging appends would work for the log and for nothing else in the set, and a conflict copy of one member of the set is
 useless.
 
-## How forwarding could lift the limit
+## The lease moves between calls
+
+**A log handle is a reader.** Giving up the lease under an open write handle would have touched edit sessions, branches and their recovery. Instead `vfs/sharing` returns a read-only handle,
+and each write opens, saves and closes a write handle of its own. The one new rule in the core is that the node of such a handle *follows* later versions.
+Redirecting the calls of a superseded node was the other option; it needed a case in every call that takes a node.
+
+**Writes append.** The first idea was to track the bytes that each handle has read, and to append only if a write would cover others. But a client takes its offset from a size that the kernel may have cached,
+so a read can pass that offset in between. Appending always would break a copy of the directory, which sets the size and writes blocks out of order. So a write stays in place only while one handle has written every byte.
+
+**Holds are advice.** Edit sessions and the holders of byte-range locks already keep a lease, and a participant's read-only handle is one of the latter. `opens/participants` only makes a recall wait
+instead of being refused, and stops new holds. The hub already queues the waiting offices in order. The turn first began with the recall, which arrives with the grant. At 250 ms it was over before the leases of the
+members had arrived, and one user completed fewer than 3 operations in 150 s. It now begins with the first hold.
+
+**One group, all or nothing.** The file sets of the log and of the hub are one stem in one directory, or one tree. A model is neither, so its members committed one by one, and after a lost lease the hub applied
+those that no other office had changed: a model from one office with the owners of another. `Mutation.shared_set` joins the records in one group and orders the groups, and the hub applies nothing of a rejected one.
+That seemed enough, because an office takes the leases of all existing members before it uses any. `shared_set_is_mixed_after_expiry` has five cases that still mixed two offices' work:
+
+| Case | Remedy |
+|---|---|
+| A member created in the outage has no lease that the next holder could take. | The record has the fence of the set, and is sent without a fence once that is lost. |
+| A user who had nothing to reject continued her synchronization after the outage. | A lost hold loses all handles of its client. |
+| Renames and deletions took no hold. | They are checked like opens. |
+| A full group was sealed, and committed beside an open writer. | Sealed groups wait too. |
+| The model was opened before the log. | The open of a log makes holds of its client's write handles. |
+
+**A waiver that lost data.** Each save over another user's version leaves a listed copy. Dropping the verdict for participants removed those, and also the copy of a version that a participant overwrote from an old buffer
+(`overwrites/participant_replaces_unseen_version`). The verdict is back. A sound rule needs what SQLite has: a mark on the head that a participant wrote it, and a read of the set during the present hold.
+
+## Measurements
+
+Twelve users in four offices at 30, 80, 150 and 250 ms, with pauses of at most 1 s, so all offices always wait for the lease. The model has 20 MB (`MODEL_MEGABYTES` changes that).
+The machine's load average was 100 to 400, so the times only show the order of magnitude.
+
+| | Median borrow | Median synchronization |
+|---|---|---|
+| Plain Samba, no delay | under 0.01 s | 0.07 s |
+| leasefs, all offices contending | 5 to 9 s | 6 to 10 s |
+| The same with 300 MB, one run | 5 to 8 s | 40 to 59 s, with the download of the others' changes |
+
+In the office that has the lease, a borrow waits for no hub call (`TestParticipantsTakeTurnsWithoutRefusalsOrVisibleCopies`). A central Samba behind the same links was not measured.
+
+## What remains
+
+The built-in profile names no log, because of the first three.
+
+1. **One whole copy after a lost lease.** An office that went on through a 15 s term left 85 copies, one for each edit session of each member. `DocumentTree` copies nested directories; a model needs the same for a file and the
+   directory beside it, under one suffix, so that `NAME (conflict).rvt` finds `NAME (conflict)_backup`. Restores and resolutions need the same set.
+2. **Needless copies.** The listed ones are described above. One replay also left a visible copy of a version that its saver had read; a run that logged each verdict did not repeat it.
+   A guess is that the late release of the client's previous handle counts as an open older version.
+3. **Members' leases.** Only an added set takes the leases of all members of its directory (`SetProfile.IsAdded`). A built-in shared set must too.
+4. **More than 128 changes.** They commit in parts. The continuations of a large `*.gdb` save could cover them.
+5. **A lease move** takes, one after another: the recall with its commit, the grant, the feeds of all shards, the members' leases, and the contents. Samba then repeats an open that met an outdated node after 1 s.
+   A grant that carries the members' leases and small contents would leave the first two. A synchronization's bytes could stream ahead to the offices that have the log open.
+6. **Handles that a failover has lost** keep the lease for a term, unless their user opens that file again.
+7. **Share modes of log handles** bind one office. The others would need to know which offices have participants.
+8. **One cut-off holder was refused** for a whole outage in `shared_model_in_outage`. That was before an open of the model itself took the members' leases, and before transient leases followed
+   their set. Ten cuts with both did not repeat it, so the cause is not proven.
+9. The simulation has no shared set.
+
+## The alternative: serve the model from one office
 
 Not built. An office that is refused a name in a model's directory would open it *at the holder*, through the hub, and send reads, writes and
 flushes there. There is still one lease, one fence and one log, so the promises hold as they stand.

@@ -35,6 +35,7 @@ func NewSetRules(profiles []*profile.Profile) *SetRules {
 				index, rules.sets = len(rules.sets), append(rules.sets, SetProfile{Set: profile.Set{PrimarySuffix: set.PrimarySuffix}})
 			}
 			merged := &rules.sets[index]
+			merged.LogSuffixes = append(merged.LogSuffixes, set.LogSuffixes...)
 			merged.SiblingSuffixes, merged.IsAdded = append(merged.SiblingSuffixes, set.SiblingSuffixes...), merged.IsAdded || !source.IsBuiltIn()
 			if set.DirectorySuffix != "" {
 				merged.DirectorySuffix, merged.ChildSuffixes = set.DirectorySuffix, set.ChildSuffixes
@@ -42,6 +43,17 @@ func NewSetRules(profiles []*profile.Profile) *SetRules {
 		}
 	}
 	return rules
+}
+
+// HasSharedSets reports whether any set has logs.
+func (r *SetRules) HasSharedSets() bool { return slices.ContainsFunc(r.sets, SetProfile.IsShared) }
+
+// IsShared reports whether the set has logs, so that its lease moves between the calls of users in several offices.
+func (p SetProfile) IsShared() bool { return len(p.LogSuffixes) > 0 }
+
+// IsLog reports whether the member name is a log.
+func (p SetProfile) IsLog(name string) bool {
+	return slices.ContainsFunc(p.LogSuffixes, func(suffix string) bool { return strings.HasSuffix(name, suffix) })
 }
 
 // GetLeaseKey returns the name whose lease an office needs to change key. ancestors are the names of the directories above key,

@@ -7,6 +7,7 @@
 package profile
 
 import (
+	"cmp"
 	"embed"
 	"fmt"
 	"io"
@@ -89,6 +90,9 @@ type Set struct {
 	// ChildSuffixes end the names of the members in that directory. Without any, it is a document directory: all names
 	// beneath it are members, except lock files. Like Journals, that needs a built-in profile.
 	ChildSuffixes []string `toml:"children,omitempty"`
+	// LogSuffixes are among the SiblingSuffixes and ChildSuffixes of this profile or a built-in one. With any, the set is shared:
+	// users in several offices keep those members open and append to them, and the lease moves between their calls.
+	LogSuffixes []string `toml:"logs,omitempty"`
 }
 
 // Journals are the suffixes that follow the whole name of a database in the names of the files beside it.
@@ -126,7 +130,7 @@ var loadBuiltIn = sync.OnceValue(func() (profiles []*Profile) {
 		text, _ := builtInFiles.ReadFile("builtin/" + entry.Name())
 		loaded, err := read(entry.Name(), strings.NewReader(string(text)))
 		if err == nil {
-			err = loaded.CheckAgainst(profiles)
+			err = cmp.Or(loaded.CheckAgainst(profiles), loaded.checkLogs(nil))
 		}
 		if err != nil {
 			panic(fmt.Sprintf("invalid built-in profile: %v", err))
@@ -151,7 +155,7 @@ func Read(filePath string, reader io.Reader) (*Profile, error) {
 	if added.checkReservedKeys(); added.file.JoinErrors() != nil {
 		return nil, added.file.JoinErrors()
 	}
-	if err := added.CheckAgainst(loadBuiltIn()); err != nil {
+	if err := cmp.Or(added.CheckAgainst(loadBuiltIn()), added.checkLogs(loadBuiltIn())); err != nil {
 		return nil, err
 	}
 	if len(added.Temporary)+len(added.BackupSuffixes)+len(added.LockExtensions)+len(added.Documents)+len(added.Sets) == 0 {

@@ -74,9 +74,10 @@ func (p *Profile) normalizeSet(table string, set *Set) {
 	p.normalizeValue(table+".primary", &set.PrimarySuffix, checkSetSuffix)
 	p.normalizeList(table+".members", set.SiblingSuffixes, checkSetSuffix)
 	p.normalizeList(table+".children", set.ChildSuffixes, checkSetSuffix)
+	p.normalizeList(table+".logs", set.LogSuffixes, checkSetSuffix)
 	if set.DirectorySuffix != "" || len(set.ChildSuffixes) > 0 {
 		p.normalizeValue(table+".directory", &set.DirectorySuffix, checkSetSuffix)
-	} else if len(set.SiblingSuffixes) == 0 {
+	} else if len(set.SiblingSuffixes)+len(set.LogSuffixes) == 0 {
 		p.file.Check(table, errors.New("needs members, or a directory with children"))
 	}
 }
@@ -166,6 +167,25 @@ func (p *Profile) CheckAgainst(others []*Profile) error {
 			return p.file.DescribeError(added.key, fmt.Errorf("the set of %q exceeds the limit of %d suffixes", added.primarySuffix, maxSetSuffixCount))
 		}
 		earlierClaims = append(earlierClaims, added)
+	}
+	return nil
+}
+
+// checkLogs returns an error unless each log of the profile is a member of its set in it or in one of builtIn.
+func (p *Profile) checkLogs(builtIn []*Profile) error {
+	memberSuffixes := map[string][]string{} // by primary suffix
+	for _, source := range append(slices.Clone(builtIn), p) {
+		for _, set := range source.Sets {
+			memberSuffixes[set.PrimarySuffix] = slices.Concat(memberSuffixes[set.PrimarySuffix], set.SiblingSuffixes, set.ChildSuffixes)
+		}
+	}
+	for index, set := range p.Sets {
+		for _, suffix := range set.LogSuffixes {
+			if !slices.Contains(memberSuffixes[set.PrimarySuffix], suffix) {
+				return p.file.DescribeError(fmt.Sprintf("sets[%d].logs", index),
+					fmt.Errorf("%q is not among the members or children of the set of %q", suffix, set.PrimarySuffix))
+			}
+		}
 	}
 	return nil
 }

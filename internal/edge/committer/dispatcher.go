@@ -10,6 +10,7 @@ package committer
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"leasefs/internal/core/namespace"
@@ -36,6 +37,8 @@ type Office interface {
 	IsShardReady(shard uint32) bool
 	// IsDeferred reports whether record is a step of a save that other offices must not see by itself.
 	IsDeferred(record *oplog.Record) bool
+	// HasSharedWriter reports whether record is of a shared set that a participant is still changing. That also holds back a sealed group.
+	HasSharedWriter(record *oplog.Record) bool
 	// IsOpen reports whether a user has the name of record open for writing.
 	IsOpen(record *oplog.Record) bool
 	// IsBeingReplaced reports whether new contents for the name of record are being written.
@@ -246,7 +249,7 @@ func (d *Dispatcher) examineGroup(group *oplog.Group, state *groupState, now tim
 	if group.HasTentativeRecord() {
 		return // the log reports the change
 	}
-	if group.IsSealed && !d.sealContinuations(group, now) {
+	if slices.ContainsFunc(group.Records, d.office.HasSharedWriter) || group.IsSealed && !d.sealContinuations(group, now) {
 		d.poll(group, state, now)
 		return
 	}

@@ -51,7 +51,9 @@ func (*office) IsBeingReplaced(*oplog.Record) bool     { return false }
 func (*office) CanDelayCommit(uint64) bool { return true }
 
 func (*office) IsBehindEarlierSaves(*oplog.Record) bool { return false }
-func (*office) IsOpen(*oplog.Record) bool               { return false }
+func (*office) HasSharedWriter(*oplog.Record) bool      { return false }
+
+func (*office) IsOpen(*oplog.Record) bool { return false }
 
 func (o *office) GetSetActivity(*oplog.Record) committer.SetActivity { return o.activity }
 func (o *office) StartCommit(group *oplog.Group)                     { o.started = append(o.started, group) }

@@ -9,11 +9,15 @@ import (
 
 // Recall is the hand-off of one name to another office.
 type Recall struct {
+	startTime  time.Duration
 	repeatTime time.Duration // when the hub last asked
 	stepCount  int           // of the set's edit sessions since the recall arrived
 
 	isAccepted bool // new local operations queue behind the waiter
 }
+
+// StartTime returns when the recall arrived.
+func (r *Recall) StartTime() time.Duration { return r.startTime }
 
 // RepeatTime returns when the hub last asked.
 func (r *Recall) RepeatTime() time.Duration { return r.repeatTime }
@@ -40,7 +44,7 @@ func (m *Manager) PrioritizeGroup(group *oplog.Group) {
 
 // BeginRecall records the hand-off of key, which has none.
 func (m *Manager) BeginRecall(key namespace.Key) *Recall {
-	m.recalls[key] = &Recall{repeatTime: m.monitor.Now()}
+	m.recalls[key] = &Recall{startTime: m.monitor.Now(), repeatTime: m.monitor.Now()}
 	return m.recalls[key]
 }
 

@@ -21,6 +21,9 @@ func (l *Log) Append(records []*Record, endsGroup bool, otherWrites ...replica.R
 	openGroups := l.listOpenGroups(records)
 	if !standsAlone {
 		openGroups = l.addLargeDocuments(l.addVacatingGroups(openGroups, records), records)
+		var seals []replica.Record
+		openGroups, seals = l.addSharedGroups(openGroups, records)
+		writes = append(writes, seals...)
 	}
 	if standsAlone || slices.ContainsFunc(records, l.followsCompanion) || countRecords(openGroups)+len(records) > getMaxRecords(records) {
 		for _, group := range openGroups {

@@ -153,6 +153,7 @@ type Log struct {
 	detached          map[string][]*Record // by directory ID
 	revocations       map[string][]*Record // likewise
 	sets              map[namespace.SetID]*setGroups
+	sharedSets        sharedSetIndex
 	changed           []*Group
 	records           list.List // oldest first
 	byteCount         uint64
@@ -165,7 +166,7 @@ func Load(store replica.Store, appendTime time.Duration) *Log {
 	log := &Log{
 		store: store, nextSequence: 1, detached: map[string][]*Record{}, revocations: map[string][]*Record{},
 		queues: map[string]map[string][]*Record{}, groups: map[uint64]*Group{}, newDirectories: map[string]*Record{},
-		permissionChanges: map[string][]*Record{}, sets: map[namespace.SetID]*setGroups{},
+		permissionChanges: map[string][]*Record{}, sets: map[namespace.SetID]*setGroups{}, sharedSets: sharedSetIndex{},
 	}
 	seals := map[string]*api.SealedGroup{}
 	replica.ScanPrefix(store, groupPrefix, func(stored replica.Record) { seals[stored.Key] = replica.Decode[api.SealedGroup](stored) })
@@ -285,7 +286,7 @@ func (l *Log) listDependencies(group *Group) []*Group {
 		if record.previous != nil && record.previous.group != group {
 			predecessors = append(predecessors, record.previous.group)
 		}
-		predecessors = l.appendDisplacementOrder(predecessors, record)
+		predecessors = l.sharedSets.appendPredecessor(l.appendDisplacementOrder(predecessors, record), record)
 		for _, member := range l.listCopiedMembers(record) {
 			predecessors = append(predecessors, member.group)
 		}
@@ -432,6 +433,7 @@ func (l *Log) link(record *Record, group *Group) {
 	record.group, record.element = group, l.records.PushBack(record)
 	l.markChanged(group)
 	l.joinSet(record)
+	l.sharedSets.addRecord(record)
 	group.Records = append(group.Records, record)
 	l.byteCount += record.Draft.GetSize()
 	l.indexByName(record)
@@ -464,6 +466,7 @@ func (l *Log) unlink(record *Record) replica.Record {
 	record.group.Records = slices.DeleteFunc(record.group.Records, func(other *Record) bool { return other == record })
 	l.byteCount -= record.Draft.GetSize()
 	l.records.Remove(record.element)
+	l.sharedSets.removeRecord(record)
 	l.removeFromNameIndex(record)
 	return replica.NewDeletion(record.formatStoreKey())
 }

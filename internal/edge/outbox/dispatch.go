@@ -103,6 +103,11 @@ func (s *Scheduler) IsDeferred(record *oplog.Record) bool {
 	return s.lifecycle.IsCommitDeferred(record) || s.ordering.IsBehindEarlierSaves(record)
 }
 
+// HasSharedWriter implements committer.Office.
+func (s *Scheduler) HasSharedWriter(record *oplog.Record) bool {
+	return s.lifecycle.HasSharedWriter(record)
+}
+
 // IsOpen implements committer.Office.
 func (s *Scheduler) IsOpen(record *oplog.Record) bool {
 	edited := s.edits.GetSession(record.Key())

@@ -17,6 +17,7 @@ import (
 	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/nodes"
+	"leasefs/internal/edge/opens/participants"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/outbox/appender"
 	"leasefs/internal/edge/replica"
@@ -27,22 +28,23 @@ import (
 
 // Outcomes applies the hub's answers, and isolates the records that it refuses.
 type Outcomes struct {
-	config      *host.Config
-	primaryTerm replica.PrimaryTerm
-	catalog     *catalog.Catalog
-	log         *oplog.Log
-	leaseTable  *leaseclient.Table
-	dispatcher  *committer.Dispatcher
-	monitor     *monitor.Monitor
-	nodes       *nodes.Table
-	hub         *hubsession.Sessions
-	tree        *tree.Tree
-	edits       *edits.Table
-	branches    *filesets.Branches
-	entryWriter *entrywriter.Writer
-	notifier    *notifier.Notifier
-	observed    *observed.Store
-	appender    *appender.Appender
+	config       *host.Config
+	primaryTerm  replica.PrimaryTerm
+	catalog      *catalog.Catalog
+	log          *oplog.Log
+	leaseTable   *leaseclient.Table
+	dispatcher   *committer.Dispatcher
+	monitor      *monitor.Monitor
+	nodes        *nodes.Table
+	hub          *hubsession.Sessions
+	tree         *tree.Tree
+	edits        *edits.Table
+	branches     *filesets.Branches
+	entryWriter  *entrywriter.Writer
+	notifier     *notifier.Notifier
+	observed     *observed.Store
+	participants *participants.Table
+	appender     *appender.Appender
 
 	commitFailures map[*oplog.Group]*commitFailure
 }
@@ -52,12 +54,12 @@ func NewOutcomes(
 	config *host.Config, primaryTerm replica.PrimaryTerm, catalog *catalog.Catalog, log *oplog.Log, leaseTable *leaseclient.Table,
 	dispatcher *committer.Dispatcher, monitor *monitor.Monitor, nodes *nodes.Table, hub *hubsession.Sessions, tree *tree.Tree,
 	edits *edits.Table, branches *filesets.Branches, entryWriter *entrywriter.Writer, notifier *notifier.Notifier, observed *observed.Store,
-	appender *appender.Appender,
+	participants *participants.Table, appender *appender.Appender,
 ) *Outcomes {
 	return &Outcomes{
 		config: config, primaryTerm: primaryTerm, catalog: catalog, log: log, leaseTable: leaseTable, dispatcher: dispatcher, monitor: monitor,
 		nodes: nodes, hub: hub, tree: tree, edits: edits, branches: branches, entryWriter: entryWriter, notifier: notifier, observed: observed,
-		appender: appender, commitFailures: map[*oplog.Group]*commitFailure{},
+		participants: participants, appender: appender, commitFailures: map[*oplog.Group]*commitFailure{},
 	}
 }
 
@@ -124,6 +126,9 @@ func (o *Outcomes) applyOutcome(group *oplog.Group, mutations []*api.Mutation, o
 		key := namespace.DecodeKey(mutation.GetKey())
 		if !outcome.GetRejected() && !mutation.GetCompanion() {
 			o.leaseTable.MarkExplicit(leaseclient.DecodeRef(mutation))
+		}
+		if outcome.GetRejected() && mutation.GetMode() != api.Mutation_RECOVERY {
+			o.participants.NoteRejection(key)
 		}
 		isLastOfName := !slices.ContainsFunc(group.Records[index+1:], func(later *oplog.Record) bool { return later.Key() == key })
 		if session := o.edits.GetSession(key); session != nil && isLastOfName && mutation.GetMode() != api.Mutation_RECOVERY {

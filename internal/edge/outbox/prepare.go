@@ -124,6 +124,10 @@ func (p *Preparer) prepareNewDirectory(creation *oplog.Record) error {
 // fence, or none if another office keeps the name.
 func (p *Preparer) obtainFence(record *oplog.Record, mutation *api.Mutation) error {
 	key := record.Key()
+	if isLost, err := p.hasLostSharedSet(mutation.GetSharedSet()); isLost || err != nil {
+		mutation.Fence = 0
+		return err
+	}
 	if mutation.GetFence() != 0 || mutation.GetMode() != api.Mutation_NORMAL {
 		return nil
 	}
@@ -145,6 +149,20 @@ func (p *Preparer) obtainFence(record *oplog.Record, mutation *api.Mutation) err
 	}
 	mutation.Fence = p.leaseTable.GetFence(key)
 	return nil
+}
+
+// hasLostSharedSet may block. set is the lease under which a member of a shared set was changed, or nil. The fence of the
+// member does not show its loss if that is a new name, which the next holder could not take.
+func (p *Preparer) hasLostSharedSet(set *api.LeaseRef) (isLost bool, err error) {
+	if set.GetFence() == 0 {
+		return false, nil
+	}
+	leaseKey := namespace.DecodeKey(set.GetKey())
+	shard := p.hub.GetShard(leaseKey.DirectoryID)
+	err = p.hubCalls.WaitUntil(&call.Operation{}, shard, p.monitor.Changed(), func() bool {
+		return shard.IsOpen() && shard.IsTermValid() && shard.Cursor() >= shard.RequiredCursor()
+	})
+	return p.leaseTable.GetFence(leaseKey) != set.GetFence(), err
 }
 
 // acquireForCommit blocks. A refusal is no error if the name collides: the hub then keeps the save as a conflict copy.

@@ -43,6 +43,8 @@ func (t *Tree) RefreshNode(refreshed *nodes.Node) {
 		t.nodes.RefreshAttributes(refreshed, current)
 	case len(opens.ListWriters(refreshed)) > 0:
 		t.OrphanNode(refreshed)
+	case current.Inode.GetFileId() == refreshed.Inode().GetFileId() && refreshed.IsFollowed():
+		t.nodes.FollowVersion(refreshed, current)
 	case current.Entry != nil || current.IsUncommitted:
 		t.nodes.UnlinkNode(refreshed, nodes.LinkSuperseded)
 	}

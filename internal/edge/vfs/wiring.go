@@ -22,6 +22,7 @@ import (
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
+	"leasefs/internal/edge/opens/participants"
 	"leasefs/internal/edge/opens/readerlocks"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/outbox"
@@ -47,6 +48,7 @@ import (
 	"leasefs/internal/edge/vfs/pins"
 	"leasefs/internal/edge/vfs/runner"
 	"leasefs/internal/edge/vfs/saving"
+	"leasefs/internal/edge/vfs/sharing"
 	"leasefs/internal/edge/vfs/timers"
 	"leasefs/internal/edge/workingcopy/records"
 )
@@ -87,11 +89,12 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	policy := apppolicy.New(config, entries, log, fileSets, hints, dispatcher, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, retries,
 		leaseManager, setIndex, branches, observedStore)
 	readerLocks := readerlocks.New(leaseTable, waitLoop, nodeTable, hubSessions, nameTree, editTable, policy)
+	participantTable := participants.New(config, leaseTable, waitLoop, handleTable, leaseManager, setIndex)
 	commitOrder := ordering.New(config, log, fileSets, dispatcher, waitLoop, nodeTable, hubSessions, nameTree, editTable, policy)
 	idleLeases := idle.New(config, entries, log, leaseTable, waitLoop, nodeTable, hubSessions, nameLocks, editTable, retries, leaseManager, setIndex,
 		readerLocks, commitOrder)
 	editDriver := lifecycle.New(config, primaryTerm, log, leaseTable, fileSets, hints, waitLoop, hubSessions, nameLocks, nameTree, editTable, leaseManager,
-		setIndex, branches, observedStore, policy, idleLeases)
+		setIndex, branches, observedStore, policy, participantTable, idleLeases)
 	logAppender := appender.New(config, entries, log, waitLoop, nodeTable, hubSessions, nameTree, editTable, leaseManager, branches, observedStore,
 		commitOrder, editDriver, loadedSets)
 	checkpoints := records.NewCheckpoints(primaryTerm, log, waitLoop, nameTree, editTable, branches, policy, logAppender)
@@ -123,7 +126,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	mover := directory.NewMover(config, primaryTerm, entries, waitLoop, nodeTable, nameLocks, nameTree, editTable, branches, observedStore, policy,
 		editDriver, logAppender, feedReceiver, locker, rewriter, revocations, remover)
 	outcomes := outbox.NewOutcomes(config, primaryTerm, entries, log, leaseTable, dispatcher, waitLoop, nodeTable, hubSessions, nameTree, editTable,
-		branches, entryWriter, changeNotifier, observedStore, logAppender)
+		branches, entryWriter, changeNotifier, observedStore, participantTable, logAppender)
 	preparer := outbox.NewPreparer(config, primaryTerm, entries, log, leaseTable, fileSets, dispatcher, waitLoop, hubSessions, nameTree, editTable,
 		hubCalls, leaseManager, setIndex, branches, entryWriter, lister, changeNotifier, policy, editDriver, logAppender,
 		checkpoints, acquirer, saver, rewriter)
@@ -132,7 +135,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	commitScheduler := outbox.NewScheduler(config, log, leaseTable, dispatcher, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, setIndex,
 		branches, policy, commitOrder, idleLeases, editDriver, feedReceiver, acquirer, groupCommitter)
 	recallServer := handoff.New(log, leaseTable, waitLoop, hubSessions, nameLocks, nameTree, editTable, hubCalls, leaseManager, setIndex, policy, readerLocks,
-		commitOrder, idleLeases, editDriver, acquirer, fileLocks)
+		participantTable, commitOrder, idleLeases, editDriver, acquirer, fileLocks)
 	renewer := heartbeat.New(config, primaryTerm, leaseTable, waitLoop, hubSessions, nameTree, editTable, hubCalls, leaseManager, branches, observedStore,
 		policy, readerLocks, commitOrder, idleLeases, feedReceiver, acquirer, recallServer)
 	clientCaches := clientcaches.New(primaryTerm, waitLoop, nodeTable, handleTable, nameTree, observedStore, judge, callRunner)
@@ -140,10 +143,14 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 		filePrefetcher, leaseManager, setIndex, policy, readerLocks, commitOrder, editDriver, markers, judge, resolver, locker, callRunner, saver, fileLocks)
 	attributeEditor := files.NewAttributeEditor(waitLoop, nodeTable, nameTree, hubCalls, lister, leaseManager, editDriver, logAppender, flushes, judge,
 		locker, callRunner, saver, opener)
+	setHolder := sharing.NewHolder(waitLoop, hubSessions, nameTree, editTable, retries, hubCalls, leaseManager, setIndex, readerLocks, participantTable,
+		acquirer, locker, callRunner)
+	fileCalls := sharing.NewCalls(config, waitLoop, nodeTable, handleTable, hubCalls, participantTable, callRunner, saver, opener, attributeEditor, setHolder)
 	nameOperations := names.New(config, entries, waitLoop, nodeTable, hubSessions, nameTree, retries, lister, commitOrder, editDriver, logAppender, judge,
 		feedReceiver, resolver, locker, callRunner, saver, remover, opener)
 	renamer := names.NewRenamer(config, log, waitLoop, nodeTable, nameLocks, nameTree, editTable, policy, editDriver, logAppender, markers, flushes, judge,
 		resolver, locker, callRunner, saver, mover)
+	nameCalls := sharing.NewNameCalls(nodeTable, nameOperations, renamer, setHolder)
 	statusReader := manage.NewStatusReader(config, primaryTerm, entries, log, leaseTable, dispatcher, waitLoop, nodeTable, handleTable, hubSessions, nameTree,
 		editTable, hubCalls, leaseManager, policy, readerLocks, editDriver, checkpoints, locker, callRunner, clientCaches)
 	history := manage.NewHistory(config, entries, log, waitLoop, nodeTable, hubSessions, nameTree, callRunner, nameOperations)
@@ -171,7 +178,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	lister.StartCatalogFill()
 	pinner.StartCachePins()
 	return &FileSystem{
-		NameCalls: nameOperations, Renamer: renamer, AttributeCalls: attributeEditor, OpenCalls: opener, HandleCalls: saver, FileLocker: fileLocks,
+		NameCalls: nameCalls, Renamer: nameCalls, AttributeCalls: fileCalls, OpenCalls: fileCalls, HandleCalls: fileCalls, FileLocker: fileLocks,
 		StatusCalls: statusReader, AdministrationCalls: manager, Pinner: manager, History: history, ChangeSource: changeNotifier,
 		CacheControl: clientCaches,
 		monitor:      waitLoop, handles: handleTable, retries: retries, prefetcher: filePrefetcher, changeFeed: feedReceiver,

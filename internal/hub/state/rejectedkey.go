@@ -10,15 +10,23 @@ import (
 )
 
 // isUncontended reports whether the head is the base of first, the group's first mutation of a name, and no other lease session holds it.
-// A name with a file that was saved beneath a rejected restriction is always contended.
+// A name with a file that was saved beneath a rejected restriction is always contended, and so is each name in a group with a shared set.
 func (r *rejection) isUncontended(first *mutation) bool {
 	held, isHeld := lease.Find(r, first.key)
 	isFree := !isHeld || held.Holder == r.holder && (!r.group.salvaged || r.group.isReplay)
 	if r.isResent { // the lease table may be older than the first outcome
 		isFree = first.Fence != 0
 	}
-	return isFree && r.getName(first.key).Head.VersionId == first.BaseVersionId &&
+	return isFree && !r.hasSharedSet() && r.getName(first.key).Head.VersionId == first.BaseVersionId &&
 		!slices.ContainsFunc(r.group.mutations, func(m *mutation) bool { return m.key == first.key && m.FollowsRejectedRestriction })
+}
+
+// hasSharedSet reports whether another office has taken a shared set that the group changes, and may have relied on any member as it was.
+// A salvaged or resent group, and one from before a restore, is rejected for another reason.
+func (r *rejection) hasSharedSet() bool {
+	return !r.group.salvaged && !r.isResent && slices.ContainsFunc(r.group.mutations, func(m *mutation) bool {
+		return m.SharedSet != nil && !r.precedesRestore(m.Fence)
+	})
 }
 
 func (r *rejection) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLastApplied bool) {

@@ -71,6 +71,9 @@ func (d *Driver) DrainStalledRemovals(keys []namespace.Key) {
 // IsCommitDeferred reports whether record is a step of a save that other offices must not see by itself.
 func (d *Driver) IsCommitDeferred(record *oplog.Record) bool {
 	key := record.Key()
+	if d.HasSharedWriter(record) {
+		return true
+	}
 	if d.log.GetLast(key) != record {
 		return false
 	}
@@ -111,4 +114,9 @@ func (d *Driver) DrainName(key namespace.Key) {
 	for _, record := range d.log.GetQueue(key) {
 		d.leases.PrioritizeGroup(record.Group())
 	}
+}
+
+// HasSharedWriter reports whether record is of a shared set that a participant is still changing.
+func (d *Driver) HasSharedWriter(record *oplog.Record) bool {
+	return d.participants.HasWriter(record.Mutation.GetSharedSet().GetKey())
 }

@@ -24,6 +24,7 @@ import (
 	"leasefs/internal/edge/leases/namelocks"
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/opens"
+	"leasefs/internal/edge/opens/participants"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/tree"
@@ -31,23 +32,24 @@ import (
 
 // Driver sends events to the edit sessions and carries out their effects.
 type Driver struct {
-	config      *host.Config
-	primaryTerm replica.PrimaryTerm
-	log         *oplog.Log
-	leaseTable  *leaseclient.Table
-	fileSets    *fileset.Table
-	hints       *idletime.Tracker
-	monitor     *monitor.Monitor
-	hub         *hubsession.Sessions
-	nameLocks   *namelocks.Table
-	tree        *tree.Tree
-	edits       *edits.Table
-	leases      *leases.Manager
-	sets        *filesets.Index
-	branches    *filesets.Branches
-	observed    *observed.Store
-	policy      *apppolicy.Policy
-	idleLeases  *idle.Releaser
+	config       *host.Config
+	primaryTerm  replica.PrimaryTerm
+	log          *oplog.Log
+	leaseTable   *leaseclient.Table
+	fileSets     *fileset.Table
+	hints        *idletime.Tracker
+	monitor      *monitor.Monitor
+	hub          *hubsession.Sessions
+	nameLocks    *namelocks.Table
+	tree         *tree.Tree
+	edits        *edits.Table
+	leases       *leases.Manager
+	sets         *filesets.Index
+	branches     *filesets.Branches
+	observed     *observed.Store
+	policy       *apppolicy.Policy
+	participants *participants.Table
+	idleLeases   *idle.Releaser
 }
 
 // New returns a Driver with its collaborators.
@@ -55,12 +57,12 @@ func New(
 	config *host.Config, primaryTerm replica.PrimaryTerm, log *oplog.Log, leaseTable *leaseclient.Table, fileSets *fileset.Table,
 	hints *idletime.Tracker, monitor *monitor.Monitor, hub *hubsession.Sessions, nameLocks *namelocks.Table, tree *tree.Tree,
 	edits *edits.Table, leases *leases.Manager, sets *filesets.Index, branches *filesets.Branches, observed *observed.Store,
-	policy *apppolicy.Policy, idleLeases *idle.Releaser,
+	policy *apppolicy.Policy, participants *participants.Table, idleLeases *idle.Releaser,
 ) *Driver {
 	return &Driver{
 		config: config, primaryTerm: primaryTerm, log: log, leaseTable: leaseTable, fileSets: fileSets, hints: hints, monitor: monitor,
 		hub: hub, nameLocks: nameLocks, tree: tree, edits: edits, leases: leases, sets: sets, branches: branches, observed: observed,
-		policy: policy, idleLeases: idleLeases,
+		policy: policy, participants: participants, idleLeases: idleLeases,
 	}
 }
 
@@ -101,6 +103,9 @@ func (d *Driver) NewRecord(session *edits.Session, user *api.User, inode *api.In
 	mutation := &api.Mutation{
 		Key: session.Key().Encode(), Fence: session.State().Fence, BaseVersionId: d.tree.GetView(session.Key()).VersionID, Inode: inode,
 		EditSessionId: session.ID(), User: user, SaveTime: d.monitor.ReadWallTime(), Companion: session.State().IsCompanion(), EpochPosition: session.EpochPosition(),
+	}
+	if !session.State().IsAuxiliary() && !namespace.IsDirectory(inode) {
+		mutation.SharedSet = d.participants.FindUsedSet(session.Key())
 	}
 	if inode != nil {
 		mutation.VersionId = d.monitor.GenerateID()

@@ -170,12 +170,14 @@ func (r *Releaser) ReturnLeaseIfIdle(key namespace.Key) {
 }
 
 // ListSetLeases returns held, and the idle leases on the members beside it and on their companions. The members of a directory
-// keep theirs, so that the office can edit them in an outage once it has the set again.
+// keep theirs, so that the office can edit them in an outage once it has the set again. Those of a shared set go with it.
 func (r *Releaser) ListSetLeases(held *leaseclient.Lease) []leaseclient.Ref {
 	refs := []leaseclient.Ref{held.Ref}
+	set, _, _ := r.config.Patterns.GetSetRules().FindSetProfile(held.Key)
 	for _, member := range r.sets.ListSetKeys(held.Key) {
 		for _, key := range append(r.edits.ListCompanionKeys(member), member) {
-			if other := r.leaseTable.Get(key); other != nil && other != held && key.DirectoryID == held.Key.DirectoryID && r.isNameUnused(key) {
+			if other := r.leaseTable.Get(key); other != nil && other != held && (key.DirectoryID == held.Key.DirectoryID || set.IsShared()) &&
+				r.isNameUnused(key) {
 				refs = append(refs, other.Ref)
 			}
 		}

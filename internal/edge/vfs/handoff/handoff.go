@@ -22,6 +22,7 @@ import (
 	"leasefs/internal/edge/leases/idle"
 	"leasefs/internal/edge/leases/namelocks"
 	"leasefs/internal/edge/monitor"
+	"leasefs/internal/edge/opens/participants"
 	"leasefs/internal/edge/opens/readerlocks"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/outbox/ordering"
@@ -41,23 +42,24 @@ const (
 
 // Server answers the recalls.
 type Server struct {
-	log         *oplog.Log
-	leaseTable  *leaseclient.Table
-	monitor     *monitor.Monitor
-	hub         *hubsession.Sessions
-	nameLocks   *namelocks.Table
-	tree        *tree.Tree
-	edits       *edits.Table
-	hubCalls    *hubcall.Caller
-	leases      *leases.Manager
-	sets        *filesets.Index
-	policy      *apppolicy.Policy
-	readerLocks *readerlocks.Table
-	ordering    *ordering.Order
-	idleLeases  *idle.Releaser
-	lifecycle   *lifecycle.Driver
-	acquirer    *acquire.Acquirer
-	fileLocks   *filelock.Locks
+	log          *oplog.Log
+	leaseTable   *leaseclient.Table
+	monitor      *monitor.Monitor
+	hub          *hubsession.Sessions
+	nameLocks    *namelocks.Table
+	tree         *tree.Tree
+	edits        *edits.Table
+	hubCalls     *hubcall.Caller
+	leases       *leases.Manager
+	sets         *filesets.Index
+	policy       *apppolicy.Policy
+	readerLocks  *readerlocks.Table
+	participants *participants.Table
+	ordering     *ordering.Order
+	idleLeases   *idle.Releaser
+	lifecycle    *lifecycle.Driver
+	acquirer     *acquire.Acquirer
+	fileLocks    *filelock.Locks
 
 	handedOver *simplelru.LRU[namespace.Key, formerLease]
 }
@@ -66,14 +68,14 @@ type Server struct {
 func New(
 	log *oplog.Log, leaseTable *leaseclient.Table, monitor *monitor.Monitor, hub *hubsession.Sessions, nameLocks *namelocks.Table,
 	tree *tree.Tree, edits *edits.Table, hubCalls *hubcall.Caller, leases *leases.Manager, sets *filesets.Index, policy *apppolicy.Policy,
-	readerLocks *readerlocks.Table, ordering *ordering.Order, idleLeases *idle.Releaser, lifecycle *lifecycle.Driver,
+	readerLocks *readerlocks.Table, participants *participants.Table, ordering *ordering.Order, idleLeases *idle.Releaser, lifecycle *lifecycle.Driver,
 	acquirer *acquire.Acquirer, fileLocks *filelock.Locks,
 ) *Server {
 	handedOver, _ := simplelru.NewLRU[namespace.Key, formerLease](maxFormerLeases, nil) // fails only for a size below 1
 	return &Server{
 		log: log, leaseTable: leaseTable, monitor: monitor, hub: hub, nameLocks: nameLocks, tree: tree, edits: edits, hubCalls: hubCalls,
 		leases: leases, sets: sets, policy: policy, readerLocks: readerLocks, ordering: ordering, idleLeases: idleLeases, lifecycle: lifecycle,
-		acquirer: acquirer, fileLocks: fileLocks, handedOver: handedOver,
+		participants: participants, acquirer: acquirer, fileLocks: fileLocks, handedOver: handedOver,
 	}
 }
 
@@ -155,6 +157,11 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 		case held == nil || held.Fence < ref.Fence || key.Name == "":
 			s.leases.ReleaseLeases(ref)
 			return
+		case s.participants.DelaysRecall(key):
+			running.SetAccepted(false)
+			s.monitor.Changed().WaitTimeout(monitor.PollInterval)
+			stallTime = s.monitor.Now()
+			continue
 		}
 		members := s.sets.ListSetKeys(key)
 		if held.SetKey.Name != "" {

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
 )
 
@@ -14,12 +15,12 @@ func (s *Saver) Read(id filesystem.HandleID, buffer []byte, offset int64) (count
 		if err := s.flushes.CheckGuardedRead(reader, offset); err != nil {
 			return err
 		}
-		file, contentID := reader.Node().File(), reader.Node().Inode().GetContentId()
+		if reader.Node().IsFollowed() {
+			s.tree.RefreshNode(reader.Node())
+		}
+		contentID := reader.Node().Inode().GetContentId()
 		defer s.prefetcher.NoteReadEnd(reader)
-		err := s.monitor.RunUnlocked(func() (err error) {
-			count, err = file.ReadAt(buffer, offset)
-			return err
-		})
+		count, err = s.readFile(reader.Node(), buffer, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			s.judge.NoteFailedRead(reader)
 			return err
@@ -32,4 +33,18 @@ func (s *Saver) Read(id filesystem.HandleID, buffer []byte, offset int64) (count
 		return nil
 	})
 	return count, err
+}
+
+// readFile blocks. It repeats a read that has failed because the node has taken a later version.
+func (s *Saver) readFile(opened *nodes.Node, buffer []byte, offset int64) (count int, err error) {
+	for {
+		file := opened.File()
+		err = s.monitor.RunUnlocked(func() (err error) {
+			count, err = file.ReadAt(buffer, offset)
+			return err
+		})
+		if err == nil || !opened.IsFollowed() || opened.File() == file || opened.File() == nil {
+			return count, err
+		}
+	}
 }

@@ -1,0 +1,57 @@
+package participants
+
+import (
+	"time"
+
+	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/nodes"
+	"leasefs/internal/edge/opens/readerlocks"
+)
+
+// Use is a log handle, or a hold: any other handle, byte-range lock or log write of a participant.
+type Use struct {
+	leaseKey  namespace.Key
+	caller    filesystem.Caller
+	handle    filesystem.HandleID // 0 for a lock, a log write, and an open in progress
+	isLog     bool
+	isLost    bool
+	startTime time.Duration
+	fence     uint64 // of the set's lease; 0 for a log handle, an unconfirmed hold, and in a directory that the hub does not know
+
+	// ownContentID is that of the log after the last change through the handle, if no other handle had written any of its bytes.
+	ownContentID string
+	lockedFile   *nodes.Node
+	readerLock   *readerlocks.RangeLockHolder
+}
+
+// LeaseKey returns the name whose lease covers the set.
+func (u *Use) LeaseKey() namespace.Key { return u.leaseKey }
+
+// Caller returns the user and the client.
+func (u *Use) Caller() filesystem.Caller { return u.caller }
+
+// IsLog reports whether the use is a log handle.
+func (u *Use) IsLog() bool { return u.isLog }
+
+func (u *Use) belongsTo(caller filesystem.Caller) bool {
+	return u.caller.UID == caller.UID && u.caller.Client == caller.Client
+}
+
+// OwnsContents reports whether the open log has no byte that another handle has written.
+func (u *Use) OwnsContents(log *nodes.Node) bool {
+	return log.File().Size() == 0 || u.ownContentID != "" && u.ownContentID == log.Inode().GetContentId()
+}
+
+// NoteOwnContents follows a saved change after which the log has only bytes that were written through the handle.
+func (u *Use) NoteOwnContents(log *nodes.Node) { u.ownContentID = log.Inode().GetContentId() }
+
+// SetReaderLock stores the lock with which a read-only handle on file keeps the lease.
+func (u *Use) SetReaderLock(file *nodes.Node, lock *readerlocks.RangeLockHolder) {
+	u.lockedFile, u.readerLock = file, lock
+}
+
+// ReaderLock returns the arguments of SetReaderLock, or nil.
+func (u *Use) ReaderLock() (*nodes.Node, *readerlocks.RangeLockHolder) {
+	return u.lockedFile, u.readerLock
+}

@@ -1,0 +1,60 @@
+package oplog
+
+import (
+	"slices"
+
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/replica"
+)
+
+// The members of a shared set are valid only together, and have no common stem or directory. So their records join one group
+// until that is sealed, and the groups commit in order. Each commit leaves the set in a state that it has had in this office.
+
+// findSharedSet returns the lease key of the shared set whose participants were at work when the record was made.
+func (r *Record) findSharedSet() (leaseKey namespace.Key, isFound bool) {
+	return namespace.DecodeKey(r.Mutation.GetSharedSet().GetKey()), r.Mutation.GetSharedSet() != nil && !r.isDetached()
+}
+
+// sharedSetIndex has the records of each shared set by its lease key, oldest first.
+type sharedSetIndex map[namespace.Key][]*Record
+
+func (i sharedSetIndex) addRecord(record *Record) {
+	if leaseKey, isFound := record.findSharedSet(); isFound {
+		i[leaseKey] = append(i[leaseKey], record)
+	}
+}
+
+func (i sharedSetIndex) removeRecord(record *Record) {
+	leaseKey, _ := record.findSharedSet()
+	if i[leaseKey] = removeElement(i[leaseKey], record); len(i[leaseKey]) == 0 {
+		delete(i, leaseKey)
+	}
+}
+
+// addSharedGroups adds to groups, which records are about to join, the open groups of their shared sets.
+// It seals one instead if the result could span three shards.
+func (l *Log) addSharedGroups(groups []*Group, records []*Record) (extended []*Group, writes []replica.Record) {
+	for _, record := range records {
+		leaseKey, isFound := record.findSharedSet()
+		earlier := l.sharedSets[leaseKey]
+		if !isFound || len(earlier) == 0 {
+			continue
+		}
+		switch last := earlier[len(earlier)-1].group; {
+		case last.IsSealed || slices.Contains(groups, last):
+		case countDirectories(append([]*Group{last, {Records: records}}, groups...)) <= 2:
+			groups = append(groups, last)
+		default:
+			writes = append(writes, l.seal(last)...)
+		}
+	}
+	return groups, writes
+}
+
+// appendPredecessor adds the oldest group of the shared set of record, unless that is its own.
+func (i sharedSetIndex) appendPredecessor(predecessors []*Group, record *Record) []*Group {
+	if leaseKey, isFound := record.findSharedSet(); isFound && i[leaseKey][0].group != record.group {
+		return append(predecessors, i[leaseKey][0].group)
+	}
+	return predecessors
+}

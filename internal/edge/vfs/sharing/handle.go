@@ -1,0 +1,111 @@
+package sharing
+
+import (
+	"leasefs/internal/core/filesystem"
+	"leasefs/internal/edge/opens/participants"
+)
+
+// findUse takes the mutex unless no set is in use. It returns nil for the handle of an ordinary file.
+func (c *Calls) findUse(handle filesystem.HandleID) (use *participants.Use, isLost bool) {
+	if c.participants.IsEmpty() {
+		return nil, false
+	}
+	c.monitor.Lock()
+	defer c.monitor.Unlock()
+	use = c.participants.Get(handle)
+	return use, use != nil && c.participants.IsLost(use)
+}
+
+// checkHandle precedes a call through handle, and returns its use if that is a log handle. The unsaved writes
+// of a hold that has outlasted its lease become a recovery copy.
+func (c *Calls) checkHandle(handle filesystem.HandleID) (log *participants.Use, err error) {
+	switch use, isLost := c.findUse(handle); {
+	case isLost:
+		c.Abandon(handle)
+		return nil, ErrLeaseLost
+	case use != nil && use.IsLog():
+		return use, nil
+	}
+	return nil, nil
+}
+
+// Read implements filesystem.FileSystem.
+func (c *Calls) Read(handle filesystem.HandleID, buffer []byte, offset int64) (int, error) {
+	if _, err := c.checkHandle(handle); err != nil {
+		return 0, err
+	}
+	return c.HandleCalls.Read(handle, buffer, offset)
+}
+
+// Write implements filesystem.FileSystem.
+func (c *Calls) Write(handle filesystem.HandleID, data []byte, offset int64) (int, error) {
+	return c.writeData(c.HandleCalls.Write, handle, data, offset)
+}
+
+// WritePart implements filesystem.FileSystem.
+func (c *Calls) WritePart(handle filesystem.HandleID, data []byte, offset int64) (int, error) {
+	return c.writeData(c.HandleCalls.WritePart, handle, data, offset)
+}
+
+func (c *Calls) writeData(write func(filesystem.HandleID, []byte, int64) (int, error), handle filesystem.HandleID, data []byte, offset int64) (int, error) {
+	log, err := c.checkHandle(handle)
+	if err != nil {
+		return 0, err
+	} else if log != nil {
+		return c.writeLog(log, handle, data, offset)
+	}
+	return write(handle, data, offset)
+}
+
+// SetAttributes implements filesystem.FileSystem.
+func (c *Calls) SetAttributes(
+	caller filesystem.Caller, id filesystem.NodeID, handle filesystem.HandleID, change filesystem.Change,
+) (filesystem.Attributes, error) {
+	log, err := c.checkHandle(handle)
+	if log != nil && change.Size != nil {
+		err, change.Size = c.resizeLog(log, handle, *change.Size), nil
+	}
+	if err != nil {
+		return filesystem.Attributes{}, err
+	}
+	return c.AttributeCalls.SetAttributes(caller, id, handle, change)
+}
+
+// Flush implements filesystem.FileSystem.
+func (c *Calls) Flush(handle filesystem.HandleID) error {
+	return c.saveChanges(handle, c.HandleCalls.Flush)
+}
+
+// FlushInherited implements filesystem.FileSystem.
+func (c *Calls) FlushInherited(handle filesystem.HandleID, isHeldByOpener func() bool) error {
+	return c.saveChanges(handle, func(handle filesystem.HandleID) error { return c.HandleCalls.FlushInherited(handle, isHeldByOpener) })
+}
+
+// Fsync implements filesystem.FileSystem.
+func (c *Calls) Fsync(handle filesystem.HandleID) error {
+	return c.saveChanges(handle, c.HandleCalls.Fsync)
+}
+
+// saveChanges calls save unless handle is a log handle, whose changes are saved as they are made.
+func (c *Calls) saveChanges(handle filesystem.HandleID, save func(filesystem.HandleID) error) error {
+	if log, err := c.checkHandle(handle); log != nil || err != nil {
+		return err
+	}
+	return save(handle)
+}
+
+// Release implements filesystem.FileSystem.
+func (c *Calls) Release(handle filesystem.HandleID) {
+	use, isLost := c.findUse(handle)
+	if isLost {
+		c.AbandonUnlessSaved(handle)
+	}
+	if use != nil && use.IsLog() {
+		c.monitor.Lock()
+		c.opens.Get(handle).Node().AddFollowers(-1)
+		c.monitor.Unlock()
+	}
+	c.HandleCalls.Release(handle)
+	use, _ = c.findUse(handle) // an open of the log may have made it a hold meanwhile
+	c.holder.endHold(use)
+}
