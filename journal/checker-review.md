@@ -373,3 +373,19 @@ None can hide a lost save, because `checkSavesSurvive` uses none of them. It acc
 | `checkStaleFenceIsRejected` skipped companions | **A fourth, older allowance,** which under this policy covered documents. Removed. |
 
 With the narrower checks, 2,000 seeds pass under `random`, 2,000 under `empty` and 3,000 under `built-in`, from all five ranges.
+
+### Write protection and the audit's traced causes
+
+An independent, model-run review read these changes and ran the checkers' unit tests, but neither the fault test nor the audit. Nobody has reviewed its own changes. Each has a record that the former checker accepted.
+
+| Change | Verdict |
+|---|---|
+| `history`: `EROFS` during a filer's fault | **Had lost a case:** a reopen that is refused in a cut, just after a brief absence of the standby. Its test still passed because it recorded `EACCES`. A save that is acknowledged in a cut now ends the allowance for recovery. While the fault lasts, a wrong refusal still looks like a missing second party. That can hide a refusal, and no loss. |
+| Audit: `EROFS` wherever a lock excused `EACCES`, also for a second handle | **Was too wide.** It now needs an outage of this office, of a possible holder, or of the object store. |
+| Audit: no `awaitsLinkAfterWipe` | Right. Any cut now explains `EROFS`, as it explained `EACCES`. The saves of open files have their own rule. |
+| Audit: `EROFS` means that a call was not applied | Stricter |
+| Audit: a torn read after a paused filer's interrupted write | **Was too wide:** it excused the new primary for the whole pause. Now only the last 5 s, which include the resumption. |
+| Audit: a rename on a branch is dated from its session | Wider, and right. The session must overlap an outage that can end its lease, and P1 still covers its saves. |
+| Audit: an interrupted open in `followsLostEdit`; the recorded creation of a database; the user in the name of a journal's copy | They admit a needless copy, a refusal or a name, and no loss. |
+| Audit: the other changes since 423e7237 | The [earlier verdicts](#changes-since-423e7237) hold. |
+| `TestLinuxClientInterruptedInMidSave` waits for the old version | Stricter. The baseline must be the whole old version, where an empty file could have become an accepted result. |

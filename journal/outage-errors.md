@@ -18,6 +18,6 @@ It applies if this office is cut off, if the holder is, and if the holder cannot
 ## Cost
 
 A filer without a second party also returns `EROFS`, so the checkers can no longer tell the two by the error. The fault test counts `EROFS` as a refused save unless a fault of that office's filers overlaps it.
-The audit accepts it in any outage, as it did `EACCES`.
+The audit accepts it only in an outage of that office, the holder or the object store. A [review](checker-review.md#write-protection-and-the-audits-traced-causes) narrowed both.
 
 The hub leaves absent names out of `locks` only on request, because the resolution of a conflict needs every lease.

@@ -379,12 +379,12 @@ func (c *checker) checkIntegrity(v *verdict) {
 		}
 		isConcurrent := e.Kind == kindRead && slices.ContainsFunc(writes, func(write event) bool {
 			isInPlace := write.Parent == "" || isSavedInPlace(e.Path)
-			for _, fault := range c.byKind[kindFault] { // A paused filer still has the handle after its client has lost the connection.
-				if slices.Contains(disconnectionErrors, write.Error) && fault.Office == write.Office && strings.HasPrefix(fault.Target, "pause") && fault.overlaps(write.Start, write.End) {
-					write.End = max(write.End, fault.End)
-				}
-			}
-			return isInPlace && write.Office == e.Office && write.overlaps(e.Start-clockTolerance, e.End+clockTolerance)
+			// A resumed filer still has the handle of a client that has lost its connection. The new primary must not serve that write.
+			isResumed := slices.Contains(disconnectionErrors, write.Error) && slices.ContainsFunc(c.byKind[kindFault], func(fault event) bool {
+				return fault.Office == write.Office && strings.HasPrefix(fault.Target, "pause") && fault.overlaps(write.Start, write.End) &&
+					e.overlaps(max(write.Start, fault.End-recoveryTime), fault.End+clockTolerance)
+			})
+			return isInPlace && write.Office == e.Office && (isResumed || write.overlaps(e.Start-clockTolerance, e.End+clockTolerance))
 		})
 		v.require(isConcurrent, "a document is torn", e)
 	}
@@ -489,7 +489,8 @@ func (c *checker) isOutdatedSecondOpen(save event) bool {
 	isContested := slices.ContainsFunc(slices.Concat(c.holds[save.Path], c.versions[save.Path]), func(e event) bool {
 		return e.Office != save.Office && e.overlaps(session.Start, session.End)
 	})
-	return path.Ext(save.Path) == styleTruncate && isRefusal(save.Error) && isContested && c.faults.mayHaveLostLease(session) &&
+	isRefused := save.Error == "EACCES" || save.Error == "EROFS" && c.mayBeWriteProtected(save)
+	return path.Ext(save.Path) == styleTruncate && isRefused && isContested && c.faults.mayHaveLostLease(session) &&
 		!slices.ContainsFunc(c.byKind[kindFault], func(cut event) bool {
 			return cut.Detail == faultCut && cut.Office == save.Office && cut.Start < save.Start && save.End < cut.End-clockTolerance
 		})
@@ -525,7 +526,7 @@ func (c *checker) checkRefusals(v *verdict) {
 		case slices.Contains(disconnectionErrors, e.Error): // A client notices a power loss only after its keep-alive interval.
 			hasCause = c.faults.hasFault(e.Office, c.getConnectionStart(e), e.End, faultFiler)
 		case e.Error == "EROFS" && needsLease:
-			hasCause = c.faults.hasFault(e.Office, e.Start, e.End, faultFiler) || isCutOff || c.mayBeLocked(e)
+			hasCause = c.mayBeWriteProtected(e)
 		case e.Kind == kindConnect:
 			hasCause = c.faults.hasFault(e.Office, e.Start, e.End, faultFiler)
 		case e.Error == "EIO":
@@ -567,19 +568,22 @@ func (c *checker) followsDiscardedSave(e event) bool {
 	})
 }
 
+// mayBeWriteProtected reports whether an outage can explain EROFS for open. A connected holder that can commit causes EACCES instead.
+func (c *checker) mayBeWriteProtected(open event) bool {
+	return c.faults.hasFault(open.Office, open.Start, open.End+clockTolerance, disconnections...) || c.mayHaveUnreachableHolder(open) ||
+		c.faults.hasFault("", open.Start, open.End, faultStore) && c.mayBeLocked(open)
+}
+
+// listOtherUses returns the other handles, saves and write-opens of the file of open that began before it ended.
+func (c *checker) listOtherUses(open event) []event {
+	return slices.DeleteFunc(slices.Concat(c.holds[open.Path], c.writesByPath[open.Path], c.opensByPath[open.Path]), func(e event) bool {
+		return e.Start > open.End || e == open
+	})
+}
+
 // mayBeLocked reports whether another session can have had the file of open in use, or its lease while unreachable.
-// An office has no lease if another one was granted the file after its last use.
 func (c *checker) mayBeLocked(open event) bool {
-	var lastGrant event
-	for _, e := range c.opensByPath[open.Path] {
-		if e.Error == "" && e.End < open.Start && e.Label.Known && !e.Label.Branch {
-			lastGrant = e
-		}
-	}
-	return slices.ContainsFunc(slices.Concat(c.holds[open.Path], c.writesByPath[open.Path], c.opensByPath[open.Path]), func(e event) bool {
-		if e.Start > open.End || e == open {
-			return false
-		}
+	return c.mayHaveUnreachableHolder(open) || slices.ContainsFunc(c.listOtherUses(open), func(e event) bool {
 		isInUse := e.overlaps(open.Start-reopenWindow, open.End) && (e.Kind != kindOpen || !isRefusal(e.Error)) &&
 			(e.Office != open.Office || c.mayExcludeOtherUser(e, open))
 		// After a failover, a file that was open over SMB refuses other users until its user has reopened it.
@@ -588,8 +592,22 @@ func (c *checker) mayBeLocked(open event) bool {
 		// An open whose reply was lost can have succeeded.
 		isUnanswered := e.Kind == kindOpen && slices.Contains(disconnectionErrors, e.Error) && e.Transport == transportSMB && e.Office == open.Office &&
 			e.User != open.User && open.Start < c.getReopenDeadline(e)
+		return isInUse || isRecovered || isUnanswered
+	})
+}
+
+// mayHaveUnreachableHolder reports whether an unreachable office can have had the lease on the file of open.
+// An office has no lease if another one was granted the file after its last use.
+func (c *checker) mayHaveUnreachableHolder(open event) bool {
+	var lastGrant event
+	for _, e := range c.opensByPath[open.Path] {
+		if e.Error == "" && e.End < open.Start && e.Label.Known && !e.Label.Branch {
+			lastGrant = e
+		}
+	}
+	return slices.ContainsFunc(c.listOtherUses(open), func(e event) bool {
 		// The hub's log also has the grants to an open that has timed out, and to the commit of a save whose lease was revoked.
-		return isInUse || isRecovered || isUnanswered || c.faults.isUnreachable(e.Office, open) && (e.End >= lastGrant.Start || c.holdsLease(e.Office, open))
+		return c.faults.isUnreachable(e.Office, open) && (e.End >= lastGrant.Start || c.holdsLease(e.Office, open))
 	}) || slices.ContainsFunc(c.leases[path.Dir(open.Path)], func(lease event) bool {
 		return lease.overlaps(open.Start, open.End) && c.faults.isUnreachable(lease.Office, open)
 	})

@@ -283,6 +283,14 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{"refusal", "lease that a commit has taken back", []event{
 			refusal, cut, {Kind: kindOpen, Start: 3, Session: "1", Label: label{Known: true}}, {Kind: kindOpen, Start: 5, Session: "2", Office: "bath", Label: label{Known: true}},
 		}, []event{{Kind: kindLease, Start: 3, End: 5}}, []event{{Kind: kindLease, Start: 9, End: 51}}},
+		{"refusal", "write protection by a connected holder", slices.Concat(openInLeeds, []event{{Kind: kindOpen, Start: 30, Office: "york", Error: "EROFS"}}),
+			nil, []event{cut}},
+		{"save-progress", "write protection after the link has returned", []event{
+			cut, {Kind: kindOpen, Start: 1, Session: "1", Path: testTruncate}, {Kind: kindVersion, Start: 30, Path: testTruncate, Office: "york"},
+		}, []event{{Kind: kindSave, Start: 70, Session: "1", Path: testTruncate, Content: "late", Parent: "first", Error: "EROFS"}},
+			[]event{{Kind: kindSave, Start: 70, Session: "1", Path: testTruncate, Content: "late", Parent: "first", Error: "EACCES"}}},
+		{"integrity", "partial write that the new primary serves", []event{torn, {Kind: kindSave, Start: 20, Path: testInPlace, Content: "x", Parent: "first", Error: "ENOTCONN"}},
+			[]event{{Kind: kindFault, Detail: faultFiler, Target: "pause", Start: 19, End: 39}}, []event{{Kind: kindFault, Detail: faultFiler, Target: "pause", Start: 19, End: 31}}},
 		{"refusal", "write protection", []event{{Kind: kindOpen, Start: 30, Error: "EROFS"}},
 			[]event{{Kind: kindFault, Detail: faultFiler, Target: "kill", Start: 8, End: 12}}, []event{cut}},
 		{"save-progress", "second handle on an outdated branch", []event{

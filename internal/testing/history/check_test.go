@@ -124,7 +124,7 @@ func (h *History) addReload(knownID string) {
 
 // addRefusedReopen refuses the reopen after a save in place at 105 s, and keeps a filer of Leeds down between two times.
 func (h *History) addRefusedReopen(startSeconds, endSeconds float64) {
-	h.Saves["alice1"].IsRefused, h.Saves["alice1"].IsInPlace = true, true
+	h.Saves["alice1"].IsWriteProtected, h.Saves["alice1"].IsInPlace = true, true
 	start, end := toTime(startSeconds), toTime(endSeconds)
 	h.Add(Event{Fault: &Fault{Kind: FaultFailover, Office: "leeds", Start: start, Injected: start, Removed: end, End: end}})
 }

@@ -119,7 +119,14 @@ func (d *document) checkWriteOpens() {
 
 // isRefused reports whether a step of save failed because its office lacked a lease.
 func (d *document) isRefused(save *Save) bool {
-	return save.IsRefused || save.IsWriteProtected && !d.hasFault(d.getOffice(save.ID), save.Start, save.End, FaultFiler, FaultFailover)
+	office, start := d.getOffice(save.ID), save.Start
+	// Only the partner can acknowledge a save during a cut, so the pair has then recovered from every earlier fault.
+	if save.IsAcknowledged && slices.ContainsFunc(d.history.Faults, func(cut *Fault) bool {
+		return cut.Kind == FaultCut && cut.Office == office && cut.Injected < save.Start && save.End < cut.Removed
+	}) {
+		start += recoveryTime
+	}
+	return save.IsRefused || save.IsWriteProtected && !d.hasFault(office, start, save.End, FaultFiler, FaultFailover)
 }
 
 // checkRefusals verifies that an open edit session keeps saving, whatever has become of its lease.
