@@ -28,7 +28,7 @@ def check_scenario():
         cluster.read_tree(0)
         plan_path, moved_path = cluster.get_path(0, "work/plan.dwg"), cluster.get_path(0, "superseded/plan.dwg")
         editor = Program(ALICE_UID)
-        editor.call(edit_file, plan_path, b"")
+        editor.call(edit_file, plan_path, b".")  # only an edit keeps the lease
         time.sleep(4)  # office1 returns the leases on its new directories
         cluster.cut_link(0)
 

@@ -29,11 +29,12 @@ def check_wait():
         regrant_seconds = cluster.get_status()["regrant_wait_seconds"]
         is_opened = wait_until(lambda: try_call_as(0, open_and_close, path) == "opened", regrant_seconds + 20)
         duration = time.monotonic() - start_time
+        tree = cluster.read_tree(1)
         checks = {
             f"the read returns {content}": content == b"drawing",
             f"no write-open succeeds in {duration:.0f} s": is_opened,
             f"the first write-open succeeds after {duration:.0f} s": (duration < TERM_SECONDS) == IS_CONTROL,
-            "the tree has changed": cluster.read_tree(1) == {"plan.dwg": b"drawing"},
+            f"the tree has changed to {tree}": tree == {"plan.dwg": b"drawing"},
         }
         return [violation for violation, is_correct in checks.items() if not is_correct]
 
