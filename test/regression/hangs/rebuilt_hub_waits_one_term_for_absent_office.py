@@ -4,6 +4,7 @@ the term and the margin have passed. Reads work meanwhile, and the file is writa
 With --control that office is connected, and nobody waits for the term.
 """
 
+import os
 import time
 
 from harness.checks import IS_CONTROL, run_script, wait_until
@@ -12,6 +13,7 @@ from harness.files import open_and_close, read_file, write_file
 from harness.processes import call_as, try_call_as
 
 TERM_SECONDS = 30
+OFFLINE_NAME = "OFFLINE - files may be stale.txt"
 
 
 def check_wait():
@@ -29,12 +31,16 @@ def check_wait():
         regrant_seconds = cluster.get_status()["regrant_wait_seconds"]
         is_opened = wait_until(lambda: try_call_as(0, open_and_close, path) == "opened", regrant_seconds + 20)
         duration = time.monotonic() - start_time
-        tree = cluster.read_tree(1)
+        # Each shard ends its wait by itself, and the office is labeled offline while it reopens its session with another.
+        names = set(call_as(0, os.listdir, cluster.get_path(1, ""))) - {OFFLINE_NAME}
+        tree = {name: call_as(0, read_file, cluster.get_path(1, name)) for name in names}
+        is_online = wait_until(lambda: not call_as(0, os.path.exists, cluster.get_path(1, OFFLINE_NAME)), 10)
         checks = {
             f"the read returns {content}": content == b"drawing",
             f"no write-open succeeds in {duration:.0f} s": is_opened,
             f"the first write-open succeeds after {duration:.0f} s": (duration < TERM_SECONDS) == IS_CONTROL,
             f"the tree has changed to {tree}": tree == {"plan.dwg": b"drawing"},
+            "the office stays offline": is_online,
         }
         return [violation for violation, is_correct in checks.items() if not is_correct]
 
