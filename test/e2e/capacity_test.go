@@ -3,6 +3,8 @@ package e2e
 import (
 	"io"
 	"os"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -25,9 +27,8 @@ func TestCapacityBenchmarksReportTheirMeasurements(t *testing.T) {
 			[]string{`uniform: write-opens +[1-9]\S* +a second`, `Zipf: saves +[1-9]\S* +a second`, `Zipf: saves at 40 a second, p99 +\d`},
 		},
 		"idle-leases": {
-			// The office returns idle directory leases, which are under a third of all, during the measurement.
-			capacity.IdleLeases{LeaseCount: 150, Duration: 500 * time.Millisecond},
-			[]string{`steady: leases at the end +[1-9]\d\d`, `steady: primary resident memory, median +[1-9]`},
+			capacity.IdleLeases{LeaseCount: 100, Duration: 500 * time.Millisecond},
+			[]string{`steady: primary resident memory, median +[1-9]`},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -42,6 +43,19 @@ func TestCapacityBenchmarksReportTheirMeasurements(t *testing.T) {
 			for _, row := range test.expectedRows {
 				require.Regexp(t, row, table.String())
 			}
+			if name == "idle-leases" { // the office may return idle directory leases, but none of a drawing
+				require.GreaterOrEqual(t, parseCount(t, `steady: leases at the end +(\d+)`, table.String()), parseCount(t, `files +(\d+) drawings`, table.String()))
+			}
 		})
 	}
+}
+
+// parseCount returns the positive number that the first group of pattern matches in table.
+func parseCount(t *testing.T, pattern, table string) int {
+	match := regexp.MustCompile(pattern).FindStringSubmatch(table)
+	require.NotNil(t, match, table)
+	count, err := strconv.Atoi(match[1])
+	require.NoError(t, err)
+	require.Positive(t, count, table)
+	return count
 }

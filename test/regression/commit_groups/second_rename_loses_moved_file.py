@@ -23,12 +23,13 @@ def check_scenario():
     with start_cluster("--offices", "2", "--shards", "16") as cluster:
         for name in ("work", "superseded"):
             call_as(BOB_UID, os.mkdir, cluster.get_path(1, name))
-        call_as(BOB_UID, write_file, cluster.get_path(1, "work/plan.dwg"), OLD_CONTENT)
+        call_as(BOB_UID, write_file, cluster.get_path(1, "work/plan.dwg"), OLD_CONTENT[:-1])
         cluster.wait_committed()
         cluster.read_tree(0)
         plan_path, moved_path = cluster.get_path(0, "work/plan.dwg"), cluster.get_path(0, "superseded/plan.dwg")
         editor = Program(ALICE_UID)
-        editor.call(edit_file, plan_path, b".")  # only an edit keeps the lease
+        editor.call(edit_file, plan_path, OLD_CONTENT[-1:])  # only an edit keeps the lease
+        cluster.wait_committed()
         time.sleep(4)  # office1 returns the leases on its new directories
         cluster.cut_link(0)
 

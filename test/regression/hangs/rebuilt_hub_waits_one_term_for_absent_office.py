@@ -34,7 +34,7 @@ def check_wait():
         # Each shard ends its wait by itself, and the office is labeled offline while it reopens its session with another.
         names = set(call_as(0, os.listdir, cluster.get_path(1, ""))) - {OFFLINE_NAME}
         tree = {name: call_as(0, read_file, cluster.get_path(1, name)) for name in names}
-        is_online = wait_until(lambda: not call_as(0, os.path.exists, cluster.get_path(1, OFFLINE_NAME)), 10)
+        is_online = wait_until(lambda: OFFLINE_NAME not in call_as(0, os.listdir, cluster.get_path(1, "")), 10)
         checks = {
             f"the read returns {content}": content == b"drawing",
             f"no write-open succeeds in {duration:.0f} s": is_opened,
