@@ -32,10 +32,13 @@ func inheritLineage(record, previous *Record) {
 	}
 	newer.IsRestriction = newer.GetIsRestriction() || older.GetIsRestriction()
 	// A save by rename has replaced a document that has just got this name, and continues its history.
-	if origin := older.GetInode().GetOrigin(); origin != nil && newer.GetInode().GetOrigin() == nil &&
-		slices.ContainsFunc(inherited, func(move *api.Move) bool { return move.GetIsArrival() && move.GetId() == origin.GetVersionId() }) {
+	if origin := older.GetInode().GetOrigin(); newer.GetInode().GetOrigin() == nil && hasArrivalFrom(inherited, origin) {
 		newer.Inode.Origin = origin
 	}
+}
+
+func hasArrivalFrom(moves []*api.Move, origin *api.Origin) bool {
+	return origin != nil && slices.ContainsFunc(moves, func(move *api.Move) bool { return move.GetIsArrival() && move.GetId() == origin.GetVersionId() })
 }
 
 // FindDeparture returns the other half of move, if that is an arrival of the record, and the name that has this half.
@@ -51,14 +54,16 @@ func (r *Record) FindDeparture(move *api.Move) (source namespace.Key, departure 
 }
 
 // keepsLineageOf reports whether the hub can follow the document of previous if record supersedes it. It cannot if the last
-// permissions of a file with a history would be lost with that file, or the place where it was deleted.
+// permissions of a file with a history would be lost with that file, the name where it was deleted, or its former name.
 func keepsLineageOf(record, previous *Record) bool {
 	older := previous.Mutation
 	hasHistory := older.GetBaseVersionId() != "" || len(older.GetMoves()) > 0
 	losesRestriction := older.GetIsRestriction() && hasHistory && older.GetInode().GetFileId() != record.Mutation.GetInode().GetFileId()
 	losesDeletion := previous.IsDeletion() && len(older.GetMoves()) == 0 && previous.previous != nil &&
 		slices.ContainsFunc(previous.previous.Mutation.GetMoves(), func(move *api.Move) bool { return move.GetIsArrival() && !move.GetIsBackup() })
-	return !losesRestriction && !losesDeletion && len(older.GetMoves()) < maxInheritedMoves
+	olderOrigin, newerOrigin := older.GetInode().GetOrigin(), record.Mutation.GetInode().GetOrigin()
+	losesOrigin := hasArrivalFrom(older.GetMoves(), olderOrigin) && newerOrigin != nil && newerOrigin.GetVersionId() != olderOrigin.GetVersionId()
+	return !losesRestriction && !losesDeletion && !losesOrigin && len(older.GetMoves()) < maxInheritedMoves
 }
 
 // vacatedName is a name whose only file has been renamed within its directory before the hub saw it, so that it has no record.

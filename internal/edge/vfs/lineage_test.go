@@ -294,6 +294,19 @@ func TestVersionNumbersContinueAcrossQuickRenames(t *testing.T) {
 	})
 }
 
+func TestSaveFromACommittedFileKeepsTheFormerNameOfADocument(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		owner := f.leeds.as(ownerUID)
+		owner.runSteps("mkdir d; write a; commit; write a; commit; write a; commit; mv a d/b; write d/s.tmp; sleep 20ms; mv d/s.tmp d/b; commit")
+		require.NotEmpty(t, f.listVersions(owner.getKey("d/s.tmp")))
+		versions := f.listVersions(owner.getKey("d/b"))
+		require.Len(t, versions, 2)
+		require.Equal(t, "a", versions[1].Inode.GetOrigin().GetKey().GetName())
+		require.Equal(t, uint64(5), versions[0].VersionNumber)
+	})
+}
+
 func (f *testCluster) requireMode(expected uint32, path string) {
 	f.Helper()
 	f.waitUntilConverged()
