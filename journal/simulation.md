@@ -68,6 +68,11 @@ At `ccc7f20`, 22 of the 24 mutations were caught, 16 of them within 25 seeds and
 seeds, and `standby-skips-fsync` was not caught in the same budget. Both need a crash within milliseconds together with a second
 fault, and both had been reported as caught in the first run, whose catches are doubtful. The simulation is weak there.
 
+At `55846bb0`, `grant-head-ignored` survived thousands of seeds. The checks had no hole: since `0484c4f5` a grant also brings its directory's changes, which include the head.
+An assertion showed that the grant's head is newer only where the office's own log still has the change, or where the lease waits for the feed (1,000 seeds).
+With both copies ignored, `P3` fails within 34 seeds, so the mutation now has both edits. The head stays in the grant, because it saves a lookup for a name that the catalog lacks.
+Ignoring only the directory's changes survives 1,000 seeds, since no simulated program reads one file under another's lock; `TestReadsAfterAGrantSeeEarlierCommits` catches it.
+
 ## Bugs found
 
 Each got a fix. "Rate" is the share of seeds that showed the bug when it was found; seeds themselves change with every commit.
