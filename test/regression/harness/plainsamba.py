@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import pwd
 import shutil
 import signal
 import socket
@@ -32,6 +33,7 @@ log file = {directory}/log
 [projects]
 path = {directory}/share
 read only = no
+{share_options}
 """
 
 
@@ -44,22 +46,25 @@ def is_listening(process_id, port):
 
 
 @contextlib.contextmanager
-def start_plain_samba():
-    """Yields a function that returns a session on a new connection."""
+def start_plain_samba(user="root", share_options=""):
+    """Yields the share's directory, and a function that returns a session of the Unix account user on a new connection."""
     with tempfile.TemporaryDirectory(prefix="lfs") as name:
         directory, password = Path(name), os.urandom(8).hex()
         with socket.create_server(("127.0.0.1", 0)) as listener:
             port = listener.getsockname()[1]
+        uid = pwd.getpwnam(user).pw_uid
+        directory.chmod(0o711)
         (directory / "share").mkdir()
-        (directory / "smb.conf").write_text(CONFIGURATION.format(directory=directory, port=port))
+        os.chown(directory / "share", uid, -1)
+        (directory / "smb.conf").write_text(CONFIGURATION.format(directory=directory, port=port, share_options=share_options))
         password_hash = compute_md4(password.encode("utf-16le")).hex().upper()
-        (directory / "smbpasswd").write_text(f"root:0:{'X' * 32}:{password_hash}:[UX         ]:LCT-{int(time.time()):08X}:\n")
+        (directory / "smbpasswd").write_text(f"{user}:{uid}:{'X' * 32}:{password_hash}:[UX         ]:LCT-{int(time.time()):08X}:\n")
         program = shutil.which("smbd", path=os.environ["PATH"] + ":/usr/sbin")
         command = [program, "--foreground", "--no-process-group", "--configfile", directory / "smb.conf", "--log-basename", directory]
         server = subprocess.Popen(command, stdin=subprocess.DEVNULL, start_new_session=True)
         try:
             require_condition(wait_until(lambda: is_listening(server.pid, port), 60), f"smbd does not listen on port {port} after 60 s")
-            yield lambda: Session(Connection(port), "root", password)
+            yield directory / "share", lambda: Session(Connection(port), user, password)
         finally:
             os.killpg(server.pid, signal.SIGKILL)
             server.wait()

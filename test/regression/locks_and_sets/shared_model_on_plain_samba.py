@@ -6,7 +6,7 @@ from harness.worksharing import Replay
 
 
 def run_replay():
-    with start_plain_samba() as connect:
+    with start_plain_samba() as (_, connect):
         replay = Replay(lambda office, user: connect())
         replay.create_model()
         replay.start_users()
