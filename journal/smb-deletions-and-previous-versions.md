@@ -31,7 +31,24 @@ Samba 4.17 drops a directory's record before it deletes it, which failed my firs
 
 **Cost.** The other handle's close takes 0.2 s and still reports an error. On an exported mount the kernel does not cache the attributes of a sticky directory.
 
-**Open.** The name stays if the last handle is another one of the same user with the right to delete, or with 4.17 a directory handle that the deleting connection has opened later. The mount sees nothing that tells those from the requesting handle.
+**Limit.** The name stays if the last handle is another one of the same user with the right to delete, or with 4.17 a directory handle that the deleting connection has opened later. The mount sees nothing that tells those from the requesting handle.
+With 4.17, the requesting close of a directory also reports `OBJECT_NAME_NOT_FOUND` after the deletion, if its connection had another handle at the request.
+
+One stock Samba with `acl_xattr` on ext4 does the same, and more often. `second_handle_deletion_matches_plain_samba` makes eight such deletions on both servers, with two handles of one connection:
+
+| Deletions without effect | Stock Samba | leasefs |
+|---|---|---|
+| 4.17 | 8 | 2 |
+| 4.22 | 8 | 4 |
+
+In those cases every status is equal too. So this is a limit of Samba, and these exact mechanisms were not built:
+
+| Option | Why not |
+|---|---|
+| Mount without `default_permissions` | The kernel then checks no search permission, so no name beneath a private directory may be cached. A change that waits for another office also needs the `GETATTR` of that check, which holds no lock. |
+| Let smbd keep `CAP_DAC_OVERRIDE` as a user | The same for names, and every client's request would run with all capabilities. It saves no request: the kernel refreshes the mode before it looks at capabilities. |
+| Intercept `unlinkat` with a seccomp listener | A further round trip for every deletion, and smbd could not start in a container that has a listener of its own. |
+| Give Samba ACLs from which the mode has removed the right to delete | Clients read the same ACL, and would copy the restriction to other files. |
 
 ## A change of an ACL meets a hand-off
 
