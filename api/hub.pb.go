@@ -4590,7 +4590,8 @@ func (x *LookupRequest) GetIncludePath() bool {
 type LookupResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entry         *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	Path          []*Key                 `protobuf:"bytes,80,rep,name=path,proto3" json:"path,omitempty"` // with include_path: the names from the root to the key's directory, unless that has been removed
+	Path          []*Key                 `protobuf:"bytes,80,rep,name=path,proto3" json:"path,omitempty"`                             // with include_path: the names from the root to the key's directory, unless that has been removed
+	SaveMarks     []*Entry               `protobuf:"bytes,160,rep,name=save_marks,json=saveMarks,proto3" json:"save_marks,omitempty"` // the announced ones of the key's directory; see namespace.SaveMarkPrefix
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4635,6 +4636,13 @@ func (x *LookupResponse) GetEntry() *Entry {
 func (x *LookupResponse) GetPath() []*Key {
 	if x != nil {
 		return x.Path
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetSaveMarks() []*Entry {
+	if x != nil {
+		return x.SaveMarks
 	}
 	return nil
 }
@@ -6454,10 +6462,12 @@ const file_hub_proto_rawDesc = "" +
 	"\fstart_cursor\x18\x04 \x01(\x04R\vstartCursor\"R\n" +
 	"\rLookupRequest\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12!\n" +
-	"\finclude_path\x18P \x01(\bR\vincludePath\"X\n" +
+	"\finclude_path\x18P \x01(\bR\vincludePath\"\x88\x01\n" +
 	"\x0eLookupResponse\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.leasefs.EntryR\x05entry\x12 \n" +
-	"\x04path\x18P \x03(\v2\f.leasefs.KeyR\x04path\"x\n" +
+	"\x04path\x18P \x03(\v2\f.leasefs.KeyR\x04path\x12.\n" +
+	"\n" +
+	"save_marks\x18\xa0\x01 \x03(\v2\x0e.leasefs.EntryR\tsaveMarks\"x\n" +
 	"\vListRequest\x12.\n" +
 	"\vdirectories\x18\x01 \x03(\v2\f.leasefs.KeyR\vdirectories\x12\x1f\n" +
 	"\ventry_limit\x18\x02 \x01(\rR\n" +
@@ -6811,42 +6821,43 @@ var file_hub_proto_depIdxs = []int32{
 	73,  // 120: leasefs.LookupRequest.key:type_name -> leasefs.Key
 	80,  // 121: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
 	73,  // 122: leasefs.LookupResponse.path:type_name -> leasefs.Key
-	73,  // 123: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	54,  // 124: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	73,  // 125: leasefs.ListPage.start:type_name -> leasefs.Key
-	80,  // 126: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	15,  // 127: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	79,  // 128: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 129: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	15,  // 130: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 131: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	79,  // 132: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 133: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	80,  // 134: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	73,  // 135: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	80,  // 136: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	73,  // 137: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	84,  // 138: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	62,  // 139: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	73,  // 140: leasefs.Lock.key:type_name -> leasefs.Key
-	79,  // 141: leasefs.Lock.user:type_name -> leasefs.User
-	79,  // 142: leasefs.Lock.waiters:type_name -> leasefs.User
-	31,  // 143: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	84,  // 144: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	65,  // 145: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	73,  // 146: leasefs.Conflict.original:type_name -> leasefs.Key
-	73,  // 147: leasefs.Conflict.copy:type_name -> leasefs.Key
-	79,  // 148: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 149: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	80,  // 150: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	80,  // 151: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	80,  // 152: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	81,  // 153: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	154, // [154:154] is the sub-list for method output_type
-	154, // [154:154] is the sub-list for method input_type
-	154, // [154:154] is the sub-list for extension type_name
-	154, // [154:154] is the sub-list for extension extendee
-	0,   // [0:154] is the sub-list for field type_name
+	80,  // 123: leasefs.LookupResponse.save_marks:type_name -> leasefs.Entry
+	73,  // 124: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	54,  // 125: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	73,  // 126: leasefs.ListPage.start:type_name -> leasefs.Key
+	80,  // 127: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	15,  // 128: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	79,  // 129: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 130: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	15,  // 131: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 132: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	79,  // 133: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 134: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	80,  // 135: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	73,  // 136: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	80,  // 137: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	73,  // 138: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	84,  // 139: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	62,  // 140: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	73,  // 141: leasefs.Lock.key:type_name -> leasefs.Key
+	79,  // 142: leasefs.Lock.user:type_name -> leasefs.User
+	79,  // 143: leasefs.Lock.waiters:type_name -> leasefs.User
+	31,  // 144: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	84,  // 145: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	65,  // 146: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	73,  // 147: leasefs.Conflict.original:type_name -> leasefs.Key
+	73,  // 148: leasefs.Conflict.copy:type_name -> leasefs.Key
+	79,  // 149: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 150: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	80,  // 151: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	80,  // 152: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	80,  // 153: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	81,  // 154: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	155, // [155:155] is the sub-list for method output_type
+	155, // [155:155] is the sub-list for method input_type
+	155, // [155:155] is the sub-list for extension type_name
+	155, // [155:155] is the sub-list for extension extendee
+	0,   // [0:155] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }
