@@ -14,6 +14,14 @@ func (r *runner) addLocalServerCommands(root *cobra.Command) {
 	flags.IntSliceVar(&netBench.ClientCounts, "clients", []int{1, 10, 50}, "numbers of clients")
 	addCountFlag(flags, &netBench.OperationCount, "operations", 10_000, "number of operations of each client")
 
+	smbSaves := &comparison.SMBSaves{}
+	flags = r.addCommand(root, "smb-saves", "Time single saves and write-opens over SMB, alternately with default Samba; needs root and Samba", smbSaves)
+	flags.StringSliceVar(&smbSaves.CaseNames, "cases", comparison.SMBSaveCaseNames, "operations to time")
+	addCountFlag(flags, &smbSaves.RoundCount, "rounds", 5, "number of turns of each server")
+	addCountFlag(flags, &smbSaves.UserCount, "users", 1, "number of concurrent users, each in its own directory")
+	addSizeFlag(flags, &smbSaves.LargeBytes, "size", 20*megabyte, "file size of the case large")
+	flags.BoolVar(&smbSaves.IsWithoutStandby, "no-standby", false, "kill the standby, and compare with the link at a round trip of 250 ms")
+
 	shared := &comparison.SharedDirectory{}
 	flags = r.addCommand(root, "shared-directory", "Save over SMB in one directory, also on default Samba; needs root and Samba", shared)
 	addCountFlag(flags, &shared.ClientCount, "clients", 150, "number of clients")

@@ -199,6 +199,8 @@ func (c *Cluster) WaitCommitted(ctx context.Context) error {
 type OfficeStatus struct {
 	Name      string `json:"name"`
 	Primary   string `json:"primary"`
+	Standby   string `json:"standby"`
+	Mode      string `json:"mode"`
 	IsServing bool   `json:"serving"`
 	BytesUp   int64  `json:"wan_bytes_up"`
 	BytesDown int64  `json:"wan_bytes_down"`

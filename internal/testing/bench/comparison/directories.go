@@ -25,12 +25,16 @@ const (
 	meanCycleInterval   = 2 * time.Second
 )
 
-func createClientFile(user workload.Client, path string, data []byte) error {
+func createClientFile(user workload.Client, path string, writes ...[]byte) error {
 	file, err := user.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
+	for _, data := range writes {
+		if _, err = file.Write(data); err != nil {
+			break
+		}
+	}
 	return errors.Join(err, file.Sync(), file.Close())
 }
 

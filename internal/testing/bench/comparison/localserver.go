@@ -47,15 +47,19 @@ type fileServer struct {
 	*workload.Office
 }
 
-// serverComparison has an office at TypicalRTT, and a plain directory on the same disk that default Samba serves.
+// serverComparison has one office, and a plain directory on the same disk that default Samba serves.
 type serverComparison struct {
 	*bench.Cluster
 	plain, filer fileServer
 }
 
 func startComparison(ctx context.Context, e *bench.Environment) (*serverComparison, error) {
-	e.AddParameter("office", "%s, %s", bench.TypicalRTT, bench.FormatRate(bench.OfficeBitsPerSecond))
-	c, err := e.StartCluster(ctx, []time.Duration{bench.TypicalRTT})
+	return startComparisonAt(ctx, e, bench.TypicalRTT)
+}
+
+func startComparisonAt(ctx context.Context, e *bench.Environment, rtt time.Duration) (*serverComparison, error) {
+	e.AddParameter("office", "%s, %s", rtt, bench.FormatRate(bench.OfficeBitsPerSecond))
+	c, err := e.StartCluster(ctx, []time.Duration{rtt})
 	if err != nil {
 		return nil, err
 	}
@@ -109,9 +113,13 @@ func compareServers(e *bench.Environment, c *serverComparison, name, note string
 		}
 		durations = append(durations, duration)
 	}
-	e.AddMetric(name, float64(durations[1])/float64(durations[0]), "times slower",
-		fmt.Sprintf("%s against %s; %s", durations[1].Round(time.Microsecond), durations[0].Round(time.Microsecond), note))
+	addRatio(e, name, durations[1], durations[0], note)
 	return nil
+}
+
+func addRatio(e *bench.Environment, name string, filerTime, plainTime time.Duration, note string) {
+	e.AddMetric(name, float64(filerTime)/float64(plainTime), "times slower",
+		fmt.Sprintf("%s against %s; %s", filerTime.Round(time.Microsecond), plainTime.Round(time.Microsecond), note))
 }
 
 // drainQuickly commits the filer's saves over a fast link, so that they do not load the next measurement.

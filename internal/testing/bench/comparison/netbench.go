@@ -75,7 +75,7 @@ func (n *NetBench) Run(ctx context.Context, e *bench.Environment) error {
 	}
 	for round, clientCount := range n.ClientCounts {
 		name := fmt.Sprintf("%d clients, %d operations each", clientCount, len(operations))
-		err := compareServers(e, c, name, "target 2.5", func(server fileServer) (time.Duration, error) {
+		err := compareServers(e, c, name, "target 2", func(server fileServer) (time.Duration, error) {
 			err := connectClients(ctx, server.SMB, clientCount)
 			startTime := time.Now()
 			err = errors.Join(err, bench.RunForIndexes(ctx, clientCount, clientCount, func(index int) error {
