@@ -86,6 +86,12 @@ func (r *runner) addScenarioCommands(root *cobra.Command) {
 	addCountFlag(flags, &writePath.SaveCount, "saves", 2000, "number of 50 kB saves")
 	addCountFlag(flags, &writePath.BacklogCount, "backlog", 50_000, "number of uncommitted saves at the failover")
 
+	writeThrough := &saves.WriteThrough{}
+	flags = r.addCommand(root, "write-through", "Save small files by rename, and a large file, without a standby at a round trip of 250 ms", writeThrough)
+	addCountFlag(flags, &writeThrough.UserCount, "users", 20, "number of concurrent users")
+	addCountFlag(flags, &writeThrough.SaveCount, "saves", 8, "number of 50 kB saves of each user")
+	addSizeFlag(flags, &writeThrough.LargeBytes, "size", 30*megabyte, "size of the large file")
+
 	tree := &opens.ForeignTree{}
 	flags = r.addCommand(root, "foreign-tree", "Run chmod -R, rm -r and restores on trees that another office holds", tree)
 	addCountFlag(flags, &tree.FileCount, "files", 2500, "number of files in each tree")

@@ -195,6 +195,30 @@ func (c *Cluster) WaitCommitted(ctx context.Context) error {
 	return c.Group.WaitForAll("see all commits")
 }
 
+// KillStandby returns when the primary of o writes through to the hub.
+func (c *Cluster) KillStandby(ctx context.Context, o *workload.Office) error {
+	const modeTimeout = time.Minute
+	statuses, err := c.ReadStatus(ctx)
+	if err := errors.Join(err, c.WaitCommitted(ctx)); err != nil {
+		return err
+	}
+	if err := c.RunDev(ctx, "kill", statuses[o].Standby); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(modeTimeout); statuses[o].Mode != "write-through"; {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("the filer's mode is %q after %s without a standby", statuses[o].Mode, modeTimeout)
+		}
+		if err := group.SleepUntil(ctx, time.Now().Add(100*time.Millisecond)); err != nil {
+			return err
+		}
+		if statuses, err = c.ReadStatus(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // OfficeStatus is an element of the offices in `leasefs dev status --json`.
 type OfficeStatus struct {
 	Name      string `json:"name"`

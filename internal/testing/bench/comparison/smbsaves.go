@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"leasefs/internal/testing/bench"
-	"leasefs/internal/testing/bench/group"
 	"leasefs/internal/testing/bench/workload"
 )
 
@@ -134,7 +133,7 @@ func (s *SMBSaves) Run(ctx context.Context, e *bench.Environment) error {
 		}
 	}
 	if s.IsWithoutStandby {
-		if servers, err = servers[1:], c.killStandby(ctx); err != nil {
+		if servers, err = servers[1:], c.KillStandby(ctx, c.filer.Office); err != nil {
 			return err
 		}
 	}
@@ -168,28 +167,4 @@ func (s *SMBSaves) reportCase(e *bench.Environment, c *serverComparison, measure
 	default:
 		e.AddLinkShare(measured.description, c.filer.Office, int64(measured.fileBytes*s.UserCount), median, "target 85")
 	}
-}
-
-// killStandby returns when the filer writes through to the hub.
-func (c *serverComparison) killStandby(ctx context.Context) error {
-	const modeTimeout = time.Minute
-	statuses, err := c.ReadStatus(ctx)
-	if err := errors.Join(err, c.WaitCommitted(ctx)); err != nil {
-		return err
-	}
-	if err := c.RunDev(ctx, "kill", statuses[c.filer.Office].Standby); err != nil {
-		return err
-	}
-	for deadline := time.Now().Add(modeTimeout); statuses[c.filer.Office].Mode != "write-through"; {
-		if time.Now().After(deadline) {
-			return fmt.Errorf("the filer's mode is %q after %s without a standby", statuses[c.filer.Office].Mode, modeTimeout)
-		}
-		if err := group.SleepUntil(ctx, time.Now().Add(100*time.Millisecond)); err != nil {
-			return err
-		}
-		if statuses, err = c.ReadStatus(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
 }
