@@ -123,9 +123,12 @@ func (r *SetRules) ListSiblingMembers(leaseKey Key) (members []Key) {
 }
 
 // HasMultiFileSuffix reports whether a folded name is that of a member of a built-in format that always has several files.
-func HasMultiFileSuffix(name string) bool {
+func HasMultiFileSuffix(name string) bool { return builtInSets.HasMultiFileSuffix(name) }
+
+// HasMultiFileSuffix is the function of that name for the built-in and the added formats.
+func (r *SetRules) HasMultiFileSuffix(name string) bool {
 	_, suffix := SplitSetName(name)
-	return slices.ContainsFunc(builtInSets.sets, func(set SetProfile) bool {
+	return slices.ContainsFunc(r.sets, func(set SetProfile) bool {
 		return len(set.SiblingSuffixes) > 0 && (suffix == set.PrimarySuffix || slices.Contains(set.SiblingSuffixes, suffix))
 	})
 }

@@ -80,7 +80,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	setIndex := filesets.NewIndex(config, entries, log, leaseTable, fileSets, waitLoop, nodeTable, handleTable, hubSessions, nameTree, editTable, leaseManager)
 	branches := filesets.NewBranches(config, entries, log, leaseTable, fileSets, dispatcher, waitLoop, hubSessions, nameTree, editTable, setIndex)
 	loadedSets := loadedsets.New(config, entries, log, waitLoop, nodeTable, handleTable, hubSessions, nameTree, editTable, setIndex)
-	entryWriter := entrywriter.New(entries, branches, loadedSets)
+	entryWriter := entrywriter.New(config, entries, hubSessions, setIndex, branches, loadedSets)
 	lister := listing.New(config, primaryTerm, entries, fileSets, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, hubCalls, entryWriter)
 	changeNotifier := notifier.New(entries, waitLoop, nodeTable, hubSessions, nameTree, hubCalls)
 	filePrefetcher := prefetcher.New(config, primaryTerm, entries, leaseTable, waitLoop, hubSessions, hubCalls, lister)

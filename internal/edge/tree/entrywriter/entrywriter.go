@@ -5,21 +5,40 @@ package entrywriter
 
 import (
 	"leasefs/api"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/catalog"
 	"leasefs/internal/edge/conflicts/filesets"
 	"leasefs/internal/edge/conflicts/loadedsets"
+	"leasefs/internal/edge/host"
+	"leasefs/internal/edge/hubsession"
 )
 
 // Writer is the only writer of the catalog's entries.
 type Writer struct {
+	config     *host.Config
 	catalog    *catalog.Catalog
+	hub        *hubsession.Sessions
+	sets       *filesets.Index
 	branches   *filesets.Branches
 	loadedSets *loadedsets.Table
 }
 
 // New returns a Writer with its collaborators.
-func New(catalog *catalog.Catalog, branches *filesets.Branches, loadedSets *loadedsets.Table) *Writer {
-	return &Writer{catalog: catalog, branches: branches, loadedSets: loadedSets}
+func New(
+	config *host.Config, catalog *catalog.Catalog, hub *hubsession.Sessions, sets *filesets.Index, branches *filesets.Branches, loadedSets *loadedsets.Table,
+) *Writer {
+	return &Writer{config: config, catalog: catalog, hub: hub, sets: sets, branches: branches, loadedSets: loadedSets}
+}
+
+// IsAheadOfSet reports whether entry would change a member of a file set, by a commit of another office that the feed has yet to bring.
+func (w *Writer) IsAheadOfSet(entry *api.Entry) bool {
+	key := namespace.DecodeKey(entry.GetKey())
+	if entry.GetPosition() <= w.hub.GetShard(key.DirectoryID).Cursor() || entry.GetUser().GetOffice() == w.config.Office ||
+		!w.sets.IsDependentMember(key) && !w.config.Patterns.GetSetRules().HasMultiFileSuffix(key.Name) {
+		return false
+	}
+	stored := w.catalog.Get(key)
+	return stored.GetPosition() < entry.GetPosition() && stored.GetVersionId() != entry.GetVersionId() || stored == nil && entry.GetVersionNumber() > 0
 }
 
 // Put stores the entries that are newer than the stored ones, atomically.

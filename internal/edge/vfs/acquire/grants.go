@@ -26,8 +26,11 @@ func (a *Acquirer) installGrant(grant *api.Grant, releasedInFlight []leaseclient
 	if !a.leases.CanInstall(grant, releasedInFlight) {
 		return
 	}
-	if grant.GetEntry() != nil {
-		a.entryWriter.Put(grant.GetEntry())
+	// Such a lease is unusable until the feed has brought its entry, together with the other members of that commit.
+	entry, shard := grant.GetEntry(), a.hub.GetShard(grant.GetKey().GetDirectoryId())
+	awaitsFeed := entry.GetPosition() <= max(grant.GetFeedPosition(), shard.RequiredCursor())
+	if entry != nil && (!awaitsFeed || !a.entryWriter.IsAheadOfSet(entry)) {
+		a.entryWriter.Put(entry)
 	}
 	a.leases.InstallGrant(grant, releasedInFlight, requestedKey)
 }

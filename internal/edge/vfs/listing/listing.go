@@ -1,6 +1,8 @@
 // Package listing fetches entries and directories into the catalog, on demand and in the background.
 //
-// Invariant: a page from before a catalog reset never completes a listing.
+// Invariants:
+//   - A page from before a catalog reset never completes a listing.
+//   - No member of a file set enters the catalog before the rest of its commit.
 package listing
 
 import (
@@ -134,13 +136,10 @@ func GetNextPageStart(page *api.ListPage) namespace.Key {
 	return namespace.DecodeKey(page.GetStart())
 }
 
-// CallList blocks on a List request.
-func (l *Lister) CallList(request *api.ListRequest) ([]*api.ListPage, error) {
+// requestPages blocks on a List request.
+func (l *Lister) requestPages(request *api.ListRequest) ([]*api.ListPage, error) {
 	shard := l.hub.GetShard(request.GetDirectories()[0].GetDirectoryId())
 	response, err := l.hubCalls.Call(&call.Operation{}, shard, &api.HubRequest{Body: &api.HubRequest_List{List: request}}, ListTimeout)
-	for _, page := range response.GetList().GetPages() {
-		l.nodes.NoteCommittedLinks(page.GetEntries(), nil)
-	}
 	return response.GetList().GetPages(), hubcall.ConvertHubError(err)
 }
 
@@ -243,12 +242,19 @@ func (l *Lister) FetchEntry(op *call.Operation, key namespace.Key) error {
 		running.lookupCount++
 	}
 	request := &api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: &api.LookupRequest{Key: key.Encode()}}}
-	response, err := l.hubCalls.Call(op, shard, request, hubcall.CallTimeout)
-	if err != nil {
-		return hubcall.ConvertHubError(err)
+	for {
+		response, err := l.hubCalls.Call(op, shard, request, hubcall.CallTimeout)
+		if err != nil {
+			return hubcall.ConvertHubError(err)
+		}
+		entry := response.GetLookup().GetEntry()
+		if isCurrent, err := l.WaitForMemberCommits(op, entry); err != nil {
+			return err
+		} else if isCurrent {
+			l.entryWriter.Put(entry)
+			return nil
+		}
 	}
-	l.entryWriter.Put(response.GetLookup().GetEntry())
-	return nil
 }
 
 // LoadDirectories blocks while it lists directories concurrently.
