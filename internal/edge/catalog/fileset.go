@@ -26,6 +26,9 @@ func (c *Catalog) ListSetEntries(id namespace.SetID, limit int) (entries map[str
 		remaining--
 		return remaining > 0
 	})
-	maps.DeleteFunc(entries, func(_ string, entry *api.Entry) bool { return !id.Contains(namespace.DecodeKey(entry.GetKey())) })
+	maps.DeleteFunc(entries, func(_ string, entry *api.Entry) bool {
+		key := namespace.DecodeKey(entry.GetKey())
+		return !id.Contains(key) || namespace.IsSaveMark(key)
+	})
 	return entries, remaining > 0
 }

@@ -4,6 +4,7 @@
 package outbox
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -132,6 +133,10 @@ func (c *Committer) attemptCommit(group *oplog.Group) error {
 	response, err := c.commitWithFileSets(&call.Operation{}, first.shard, first.group, first.request)
 	if err != nil {
 		return err
+	}
+	// A rejection has the heads that another office has written, without the other members of that commit.
+	if isCurrent, err := c.preparer.listings.WaitForMemberCommits(&call.Operation{}, response.GetCommit().GetEntries()...); !isCurrent {
+		return cmp.Or(err, filesystem.ErrCutOff)
 	}
 	c.outcomes.applyOutcome(first.group, first.request.GetMutations(), response.GetCommit())
 	for index, outcome := range response.GetCommit().GetContinuations() {

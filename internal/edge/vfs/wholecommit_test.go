@@ -116,3 +116,23 @@ func TestListingHasNoPartOfACommit(t *testing.T) {
 		})
 	}
 }
+
+func TestRejectionBringsNoMemberAheadOfItsCommit(t *testing.T) {
+	t.Parallel()
+	for _, paths := range [][]string{shapefile, {"Site.gdb/a", "Site.gdb/b"}} {
+		runWithFiles(t, paths, func(f *testCluster, alice, bob user) {
+			f.leeds.IsCut = true
+			alice.rewrite("aaa", paths[0])
+			f.cutUntilRegrant()
+			bob.saveAndSync("bbb", bob.openAll(paths...)...) // no grant brings this commit to leeds
+			f.world.Sleep(20 * time.Second)
+			f.leeds.delayFeedBy(30 * time.Second)
+			f.leeds.IsCut = false
+			for range 12 {
+				f.world.Sleep(5 * time.Second)
+				require.Equal(t, f.leeds.as(3).read(paths[0]) == "bbb", f.leeds.as(3).read(paths[1]) == "bbb")
+			}
+			require.Equal(t, "bbb", f.leeds.as(3).read(paths[0]))
+		})
+	}
+}

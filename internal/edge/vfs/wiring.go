@@ -81,7 +81,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	branches := filesets.NewBranches(config, entries, log, leaseTable, fileSets, dispatcher, waitLoop, hubSessions, nameTree, editTable, setIndex)
 	loadedSets := loadedsets.New(config, entries, log, waitLoop, nodeTable, handleTable, hubSessions, nameTree, editTable, setIndex)
 	entryWriter := entrywriter.New(config, entries, hubSessions, setIndex, branches, loadedSets)
-	lister := listing.New(config, primaryTerm, entries, fileSets, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, hubCalls, entryWriter)
+	lister := listing.New(config, primaryTerm, entries, fileSets, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, hubCalls, setIndex, entryWriter)
 	changeNotifier := notifier.New(entries, waitLoop, nodeTable, hubSessions, nameTree, hubCalls)
 	filePrefetcher := prefetcher.New(config, primaryTerm, entries, leaseTable, waitLoop, hubSessions, hubCalls, lister)
 	pinner := pins.New(config, primaryTerm, entries, waitLoop, hubCalls, lister, filePrefetcher)

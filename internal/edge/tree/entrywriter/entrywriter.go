@@ -56,6 +56,9 @@ func (w *Writer) PutPage(page *api.ListPage) {
 func (w *Writer) announceChanges(entries []*api.Entry) []catalog.Change {
 	changes := w.catalog.FindChanges(entries...)
 	for _, change := range changes {
+		if namespace.IsSaveMark(namespace.DecodeKey(change.Entry.GetKey())) {
+			continue
+		}
 		w.branches.BranchTreesAfterLapse()
 		w.loadedSets.NoteRemoteMember(change)
 		w.branches.NoteMemberChange(change)

@@ -206,7 +206,7 @@ func (o *Opener) Open(caller filesystem.Caller, id filesystem.NodeID, flags file
 }
 
 func (o *Opener) openForReading(op *call.Operation, id filesystem.NodeID) (result filesystem.OpenResult, err error) {
-	if err := o.resolver.PreloadNodeObservedVersions(op, id); err != nil {
+	if err := o.resolver.PrepareReadOpen(op, id); err != nil {
 		return result, err
 	}
 	opened, err := o.nodes.GetNode(id)

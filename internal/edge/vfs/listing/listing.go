@@ -14,6 +14,7 @@ import (
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/catalog"
+	"leasefs/internal/edge/conflicts/filesets"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/host"
@@ -56,6 +57,7 @@ type Lister struct {
 	tree        *tree.Tree
 	edits       *edits.Table
 	hubCalls    *hubcall.Caller
+	sets        *filesets.Index
 	entryWriter *entrywriter.Writer
 
 	listings map[string]*Listing // the directories being listed
@@ -65,11 +67,11 @@ type Lister struct {
 func New(
 	config *host.Config, primaryTerm replica.PrimaryTerm, catalog *catalog.Catalog, fileSets *fileset.Table, monitor *monitor.Monitor,
 	nodes *nodes.Table, hub *hubsession.Sessions, nameLocks *namelocks.Table, tree *tree.Tree, edits *edits.Table, hubCalls *hubcall.Caller,
-	entryWriter *entrywriter.Writer,
+	sets *filesets.Index, entryWriter *entrywriter.Writer,
 ) *Lister {
 	return &Lister{
 		config: config, primaryTerm: primaryTerm, catalog: catalog, fileSets: fileSets, monitor: monitor, nodes: nodes, hub: hub,
-		nameLocks: nameLocks, tree: tree, edits: edits, hubCalls: hubCalls, entryWriter: entryWriter, listings: map[string]*Listing{},
+		nameLocks: nameLocks, tree: tree, edits: edits, hubCalls: hubCalls, sets: sets, entryWriter: entryWriter, listings: map[string]*Listing{},
 	}
 }
 
@@ -148,10 +150,15 @@ func (l *Lister) LoadDirectory(op *call.Operation, directoryID string) error {
 	if err := l.monitor.RunUnlocked(func() error { l.hubCalls.PreloadDirectory(directoryID); return nil }); err != nil {
 		return err
 	}
+	if !l.catalog.IsListed(directoryID) && !kernelcompat.MayWait(op) {
+		return filesystem.ErrWouldBlock
+	}
+	return call.ConvertReadError(l.waitUntilListed(op, directoryID))
+}
+
+// waitUntilListed may block.
+func (l *Lister) waitUntilListed(op *call.Operation, directoryID string) error {
 	for !l.catalog.IsListed(directoryID) {
-		if !kernelcompat.MayWait(op) {
-			return filesystem.ErrWouldBlock
-		}
 		l.hub.CountBlockingCall()
 		running := l.StartListing(directoryID)
 		running.isAwaited = true
@@ -160,7 +167,7 @@ func (l *Lister) LoadDirectory(op *call.Operation, directoryID string) error {
 			err = running.err
 		}
 		if err != nil {
-			return call.ConvertReadError(err)
+			return err
 		}
 	}
 	return nil
@@ -173,14 +180,23 @@ func (l *Lister) ListDirectory(op *call.Operation, directoryID string) (entries 
 		return nil, err
 	}
 	// A local name may be committed into a part of the catalog that has been read.
-	localNames, resetCount := l.edits.ListLocalNames(directoryID), l.hub.ResetCount()
+	localNames, resetCount, changeCount := l.edits.ListLocalNames(directoryID), l.hub.ResetCount(), l.catalog.CountChanges()
 	var stored []filesystem.DirectoryEntry
 	var storedNames []string
 	if err := l.monitor.RunUnlocked(func() error { storedNames, stored = l.readStoredEntries(directoryID); return nil }); err != nil {
 		return nil, err
 	}
+	root := l.sets.FindDocumentRoot(directoryID)
+	if root != nil {
+		if err := l.waitForSaveMark(op, directoryID, namespace.DecodeKey(root)); err != nil {
+			return nil, err
+		}
+	}
 	if resetCount != l.hub.ResetCount() {
 		return l.ListDirectory(op, directoryID)
+	}
+	if root != nil && changeCount != l.catalog.CountChanges() { // a commit may have come between two pages
+		storedNames, stored = l.readStoredEntries(directoryID)
 	}
 	localNames = slices.Concat(localNames, l.edits.ListLocalNames(directoryID), l.fileSets.ListDivergedNames(directoryID))
 	slices.Sort(localNames)
@@ -209,7 +225,7 @@ func newDirectoryEntry(inode *api.Inode) filesystem.DirectoryEntry {
 	return filesystem.DirectoryEntry{Name: inode.GetName(), Kind: inode.GetKind(), FileID: inode.GetFileId()}
 }
 
-// readStoredEntries runs without the mutex. It returns the catalog's visible entries of a directory and their folded names, sorted.
+// readStoredEntries needs no mutex. It returns the catalog's visible entries of a directory and their folded names, sorted.
 func (l *Lister) readStoredEntries(directoryID string) (names []string, entries []filesystem.DirectoryEntry) {
 	for start := (namespace.Key{DirectoryID: directoryID}); ; {
 		page := l.catalog.ListEntries(start, readPageEntries)

@@ -118,9 +118,22 @@ func (r *Resolver) ResolveName(op *call.Operation, parent filesystem.NodeID, spe
 	}
 	r.retries.NotePathRetry(op)
 	if err = r.resolveKey(op, directory, name.Key); errors.Is(err, filesystem.ErrStale) {
-		err = r.retries.ExpectPathRetry(op, name)
+		return name, r.retries.ExpectPathRetry(op, name)
+	} else if err != nil {
+		return name, err
 	}
-	return name, err
+	return name, r.listings.WaitForWholeSave(op, name.Key)
+}
+
+// PrepareReadOpen may block. The kernel may have cached the node's name, so no ResolveName need precede the open.
+func (r *Resolver) PrepareReadOpen(op *call.Operation, id filesystem.NodeID) error {
+	if err := r.PreloadNodeObservedVersions(op, id); err != nil {
+		return err
+	}
+	if opened := r.nodes.Find(id); opened != nil && opened.Link() != nodes.LinkHistoric {
+		return r.listings.WaitForWholeSave(op, opened.Key())
+	}
+	return nil
 }
 
 // resolveKey may block. A stale hit is corrected by the grant of a write-open, but nothing corrects a
