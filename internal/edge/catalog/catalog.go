@@ -13,6 +13,7 @@
 //	<shard>/e/<directory>/<name>   api.Entry
 //	<shard>/l/<directory>          the directory's listing is complete
 //	<shard>/count                  entries received in listings
+//	<shard>/unordered              1 + the position of NoteUnorderedMarks
 //	fill/item/<index>              a directory ID; see directoryQueue
 //	fill/known/<directory>         the directory has an item
 //	fill/length, fill/head         the number of items, and the first that may be unlisted
@@ -51,17 +52,24 @@ type Catalog struct {
 	changeCount uint64
 	// listedCounts has the stored count of each shard, by its prefix.
 	listedCounts map[string]uint64
-	queue        directoryQueue
+	// unorderedPositions has the positions of NoteUnorderedMarks, by prefix.
+	unorderedPositions map[string]uint64
+	queue              directoryQueue
 }
 
 // New returns the catalog in store.
 func New(store replica.Store, shardCount uint32) *Catalog {
 	decoded, _ := simplelru.NewLRU[namespace.Key, *api.Entry](maxDecodedEntries, nil) // fails only for a size below 1
-	catalog := &Catalog{store: store, decoded: decoded, listedCounts: map[string]uint64{}, queue: loadDirectoryQueue(store)}
+	catalog := &Catalog{
+		store: store, decoded: decoded, listedCounts: map[string]uint64{}, unorderedPositions: map[string]uint64{}, queue: loadDirectoryQueue(store),
+	}
 	for shard := range shardCount {
 		prefix := fmt.Sprintf("%s%d/", replica.PrefixCache, shard)
 		catalog.shardPrefixes = append(catalog.shardPrefixes, prefix)
 		catalog.listedCounts[prefix] = replica.Load[wrapperspb.UInt64Value](store, prefix+"count").GetValue()
+		if stored := replica.Load[wrapperspb.UInt64Value](store, prefix+"unordered"); stored != nil {
+			catalog.unorderedPositions[prefix] = stored.GetValue() - 1
+		}
 	}
 	return catalog
 }
@@ -216,6 +224,8 @@ func (c *Catalog) Reset(shard uint32) {
 	c.queue.rewind()
 	c.listedCounts[prefix] = 0
 	c.store.Apply(replica.NewPrefixDeletion(prefix))
+	delete(c.unorderedPositions, prefix)
+	c.NoteUnorderedMarks(shard, 0) // a listing omits the marks that have ended
 }
 
 func newMarker(key string) replica.Record {

@@ -150,6 +150,11 @@ func (h *Sessions) HasCommitsBefore(grantTime time.Duration) bool {
 	return !slices.ContainsFunc(h.shards, func(shard *Shard) bool { return shard.CurrentTime() < grantTime })
 }
 
+// IsCatalogFresh reports whether the catalog is fresh in all shards.
+func (h *Sessions) IsCatalogFresh() bool {
+	return !slices.ContainsFunc(h.shards, func(shard *Shard) bool { return !shard.IsCatalogFresh() })
+}
+
 // deleteUnarchivedCommits removes the copies of answered commits that format 5 kept.
 func (h *Sessions) deleteUnarchivedCommits() {
 	var deletions []replica.Record

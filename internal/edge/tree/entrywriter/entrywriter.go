@@ -56,7 +56,10 @@ func (w *Writer) PutPage(page *api.ListPage) {
 func (w *Writer) announceChanges(entries []*api.Entry) []catalog.Change {
 	changes := w.catalog.FindChanges(entries...)
 	for _, change := range changes {
-		if namespace.IsSaveMark(namespace.DecodeKey(change.Entry.GetKey())) {
+		if key := namespace.DecodeKey(change.Entry.GetKey()); namespace.IsSaveMark(key) {
+			if !change.Entry.GetAnnounced() && change.Previous.GetUser().GetOffice() != w.config.Office && !w.hub.IsCatalogFresh() {
+				w.catalog.NoteUnorderedMarks(w.hub.GetShard(key.DirectoryID).Index(), change.Entry.GetPosition())
+			}
 			continue
 		}
 		w.branches.BranchTreesAfterLapse()

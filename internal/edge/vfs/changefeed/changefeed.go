@@ -101,6 +101,10 @@ func (r *Receiver) RestartFeed(shard *hubsession.Shard) { r.follower.Restart(sha
 // NoteFeedRenewal takes the feed position and the freshness term from the response to a heartbeat sent at sendTime.
 func (r *Receiver) NoteFeedRenewal(renewal *api.ShardRenewal, sendTime time.Duration) {
 	r.follower.NoteRenewal(renewal, sendTime)
+	if r.catalog.HasUnorderedMarks() && r.hub.IsCatalogFresh() {
+		r.catalog.ForgetUnorderedMarks()
+		r.monitor.Changed().Broadcast()
+	}
 }
 
 // Watch implements feed.Office.

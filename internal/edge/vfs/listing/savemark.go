@@ -29,7 +29,9 @@ func (l *Lister) WaitForWholeSave(op *call.Operation, key namespace.Key) error {
 // hasForeignSaveMark is false while the operation log or a branch overlays the catalog with this office's own state of the set.
 func (l *Lister) hasForeignSaveMark(directoryID string, leaseKey namespace.Key) bool {
 	mark := l.catalog.Get(namespace.GetSaveMarkKey(directoryID, leaseKey))
-	return mark.GetAnnounced() && !l.nodes.IsOwnChange(mark) && !l.fileSets.GetBranch(namespace.SetID{DirectoryID: directoryID}).IsDiverged()
+	isMarked := mark.GetAnnounced() && !l.nodes.IsOwnChange(mark) ||
+		l.catalog.IsMarkUnordered(mark) && namespace.IsDocumentDirectory(leaseKey.Name) && !l.hub.IsCatalogFresh()
+	return isMarked && !l.fileSets.GetBranch(namespace.SetID{DirectoryID: directoryID}).IsDiverged()
 }
 
 // waitForSaveMark may block until hasForeignSaveMark is false.
