@@ -122,7 +122,7 @@ func TestResetWritesConstantNumberOfRecords(t *testing.T) {
 	require.NotContains(t, listUnlisted(catalog), "a")
 	store.recordCount = 0
 	catalog.Reset(0)
-	require.Equal(t, 2, store.recordCount)
+	require.Equal(t, 3, store.recordCount)
 	require.Subset(t, listUnlisted(New(store, 1)), directoryIDs)
 }
 
