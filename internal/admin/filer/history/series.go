@@ -28,8 +28,8 @@ type memberChange struct {
 }
 
 // FindSeriesEnd returns the commit time of the last change in the series of version, which was then still the head.
-// documentID is the ID of its document directory, or empty.
-func (h *Reader) FindSeriesEnd(version *api.Entry, documentID string) (int64, error) {
+// readMembers returns the files that its set had at a time.
+func (h *Reader) FindSeriesEnd(version *api.Entry, readMembers func(wallTime int64) ([]*api.Entry, error)) (int64, error) {
 	startTime, endTime := version.GetCommitTime(), time.Now().UnixNano()
 	versions, err := h.ReadVersions(version.GetKey(), 0, MaxLength)
 	if err != nil {
@@ -44,12 +44,7 @@ func (h *Reader) FindSeriesEnd(version *api.Entry, documentID string) (int64, er
 		return startTime, nil
 	}
 	key := namespace.DecodeKey(version.GetKey())
-	var members []*api.Entry
-	if documentID != "" {
-		members, _, err = h.ReadTreeAtTime(documentID, endTime-1)
-	} else {
-		members, err = h.ReadSetAtTime(namespace.NewSetID(key, false), endTime-1)
-	}
+	members, err := readMembers(endTime - 1)
 	if err != nil {
 		return 0, err
 	}

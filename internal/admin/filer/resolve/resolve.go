@@ -200,6 +200,9 @@ func (r *resolution) addSet(members []*api.Conflict) error {
 		return errors.New("nothing was done, because the copy lacks some files of its set; complete the copy from a snapshot, and replace the original by hand")
 	}
 	if r.keep == admin.KeepCopy {
+		if err := r.checkWholeModel(members); err != nil {
+			return err
+		}
 		for _, relativePath := range r.difference.copyDirectories {
 			if r.isInReplacingDirectory(path.Join(r.difference.copyRoot, relativePath)) {
 				continue

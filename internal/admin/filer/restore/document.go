@@ -31,7 +31,7 @@ func (r *restoration) restoreNestedFile(document, target *share.Location, member
 		return false, err
 	}
 	if isSelectedByVersion {
-		if r.pages.time, err = r.history.FindSeriesEnd(version, documentID); err != nil {
+		if r.pages.time, err = r.findSeriesEnd(target, version, documentID); err != nil {
 			return false, target.WrapError(err)
 		}
 	}

@@ -32,7 +32,8 @@ type restoration struct {
 	pages    pageReader
 	response admin.RestoreResponse
 	// firstErr is the error of the first failure.
-	firstErr error
+	firstErr   error
+	modelCheck modelCheck
 }
 
 // Run implements admin.Restore.
@@ -69,6 +70,11 @@ func Run(view *share.View, reader *history.Reader, request admin.RestoreRequest)
 		pages: pageReader{view: view, history: reader, time: wallTime, slots: make(chan struct{}, history.MaxConcurrentReads)},
 	}
 	names, err := r.pages.describeNames(version)
+	if err == nil && !namespace.IsDirectory(version.GetInode()) {
+		if _, err = r.checkModelChild(target.Parent, target.Name, wallTime); err != nil {
+			err = target.WrapError(err)
+		}
+	}
 	if err == nil {
 		err = r.recreateAncestors(target)
 	}
@@ -135,7 +141,7 @@ func (r *restoration) restoreFile(target *share.Location, member setMember, isSe
 		documentID = member.past.version.GetKey().GetDirectoryId()
 	}
 	if err == nil && isSelectedByVersion {
-		r.pages.time, err = r.history.FindSeriesEnd(member.past.version, documentID)
+		r.pages.time, err = r.findSeriesEnd(target, member.past.version, documentID)
 	}
 	if err != nil {
 		return target.WrapError(err)
@@ -149,6 +155,9 @@ func (r *restoration) restoreFile(target *share.Location, member setMember, isSe
 		return err
 	}
 	if !isInDocument {
+		if members, err = r.addModelMembers(target.Parent, members); err != nil {
+			return err
+		}
 		var spellings []string
 		for _, member := range members {
 			spellings = append(spellings, member.spelling)
@@ -161,6 +170,22 @@ func (r *restoration) restoreFile(target *share.Location, member setMember, isSe
 	}
 	r.restoreSet(target.Parent, members)
 	return r.firstErr
+}
+
+// findSeriesEnd is history.Reader.FindSeriesEnd for a version of target. documentID is the ID of its document directory, or empty.
+func (r *restoration) findSeriesEnd(target *share.Location, version *api.Entry, documentID string) (int64, error) {
+	return r.history.FindSeriesEnd(version, func(wallTime int64) (members []*api.Entry, err error) {
+		if documentID != "" {
+			members, _, err = r.history.ReadTreeAtTime(documentID, wallTime)
+			return members, err
+		}
+		members, err = r.history.ReadSetAtTime(namespace.NewSetID(namespace.DecodeKey(version.GetKey()), false), wallTime)
+		if model := r.view.FindModel(target.Parent, target.Name); model != nil && err == nil {
+			children, err := r.readModelChildren(model, version, wallTime)
+			return append(members, children...), err
+		}
+		return members, err
+	})
 }
 
 // restoreNamedDirectory restores the directory that the request names, with the rest of the document directory that it is part of.
@@ -207,7 +232,7 @@ func (r *restoration) restoreDirectory(target *share.Location, past historicalNa
 		// Each member of a set continues its stem with "-" or ".", so it sorts before the stem with "/".
 		for _, stem := range slices.Sorted(maps.Keys(sets)) {
 			if r.view.Ctx.Err() == nil && (page.readNext == nil || stem+"/" < lastName) {
-				if err := r.restoreStem(target, stem, sets[stem]); err != nil {
+				if err := r.restoreStem(target, stem, r.omitModelChildren(target, sets[stem], depth > 0)); err != nil {
 					return err
 				}
 				delete(sets, stem)
@@ -295,6 +320,7 @@ func (r *restoration) isTransient(directory *share.Location, version *api.Entry)
 
 // restoreStem restores the files of directory that have stem. Their companions are in no set.
 func (r *restoration) restoreStem(directory *share.Location, stem string, files []setMember) error {
+	defer r.view.ForgetSince(r.view.CountReferences())
 	var members []setMember
 	var versions []*api.Entry
 	companions := r.view.Companions.ListStemCompanions(stem)
@@ -309,10 +335,15 @@ func (r *restoration) restoreStem(directory *share.Location, stem string, files 
 		return err
 	}
 	members, err := r.addRemovals(directory, members, false)
-	if err == nil {
-		r.restoreSet(directory, members)
+	if err != nil {
+		return err
 	}
-	return err
+	if whole, err := r.addModelMembers(directory, members); err != nil {
+		r.recordFailure(directory, members[0].spelling, err)
+	} else {
+		r.restoreSet(directory, whole)
+	}
+	return nil
 }
 
 func (r *restoration) recordFailure(directory *share.Location, spelling string, err error) {

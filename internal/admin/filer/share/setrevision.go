@@ -28,6 +28,14 @@ func (v *View) ComputeSetRevision(sharePath string) (string, error) {
 		versions, err = v.listMemberVersions(target.Parent, func(name string) bool {
 			return target.Parent.getStem(name) == stem && !slices.Contains(companions, name)
 		}, false)
+		if model := v.FindModel(target.Parent, target.Name); model != nil && err == nil {
+			var directory *Location
+			var children []string
+			if directory, err = v.LocateModelDirectory(model); directory != nil {
+				children, err = v.listMemberVersions(directory, model.HasChild, false)
+			}
+			versions = append(versions, children...)
+		}
 	}
 	slices.Sort(versions)
 	return identifier.Derive(versions...), err
