@@ -1,23 +1,69 @@
 package resolve
 
 import (
+	"errors"
 	"fmt"
+	"math"
+	"path"
 	"slices"
 
 	"leasefs/api"
 	"leasefs/internal/admin/filer/share"
+	"leasefs/internal/core/filesystem"
 )
 
 // findModel returns the model that a file at sharePath would be a member of, or nil.
 func (r *Resolver) findModel(sharePath string) (*share.Model, error) {
 	file, err := r.view.Locate(sharePath)
-	if err != nil || file.Parent == nil {
+	if errors.Is(err, filesystem.ErrNotDirectory) {
+		return nil, nil
+	} else if err != nil || file.Parent == nil {
 		return nil, err
 	}
 	if model := r.view.FindModelOfChild(file.Parent, file.Name); model != nil {
 		return model, nil
 	}
 	return r.view.FindModel(file.Parent, file.Name), nil
+}
+
+// isBesideModel reports whether member is the copy of a primary file or of a sibling, in the copy of a whole model.
+func isBesideModel(member *api.Conflict) bool {
+	return member.GetTreeId() != "" && member.GetCopyHead() != nil && member.GetCopy().GetDirectoryId() == member.GetOriginal().GetDirectoryId()
+}
+
+// isReplaced reports whether members, the conflicts of one set, have a copy of original or list it as a file that the copy lacks.
+func isReplaced(members []*api.Conflict, original *share.Location) bool {
+	return slices.ContainsFunc(members, func(member *api.Conflict) bool {
+		return share.IsSamePath(member.GetOriginalPath(), original.Path) || slices.ContainsFunc(member.GetUnmatchedHeads(), func(head *api.Entry) bool {
+			return share.IsSamePath(formatSiblingPath(member, head), original.Path)
+		})
+	})
+}
+
+// compareModels is compareTrees for the copy of a whole model. It finds the members that only the original has, and that the hub does not list.
+func (r *Resolver) compareModels(members []*api.Conflict) (difference treeDifference, err error) {
+	defer r.view.ForgetSince(r.view.CountReferences())
+	model, err := r.findModel(members[slices.IndexFunc(members, isBesideModel)].GetOriginalPath())
+	if err != nil || model == nil {
+		return treeDifference{}, err
+	}
+	originals, err := r.view.ListModelMembers(model)
+	if err != nil {
+		return treeDifference{}, err
+	}
+	hasDirectoryCopy := slices.ContainsFunc(members, func(member *api.Conflict) bool { return !isBesideModel(member) })
+	for _, original := range originals {
+		if isReplaced(members, original) || hasDirectoryCopy && original.Parent != model.Parent || share.IsSamePath(original.Path, model.FormatPrimaryPath()) {
+			continue
+		}
+		head, err := r.history.ReadHeadAtTime(original.GetKey(), math.MaxInt64)
+		if err != nil {
+			return treeDifference{}, err
+		} else if head != nil {
+			difference.originalFiles = append(difference.originalFiles, treeFile{original.Path, head})
+		}
+	}
+	return difference, nil
 }
 
 // checkWholeModel fails if members, the conflicts of one set, would replace a part of a model and leave the rest.
@@ -34,13 +80,9 @@ func (r *resolution) checkWholeModel(members []*api.Conflict) error {
 			return err
 		}
 		for _, original := range originals {
-			// The copy of a set has all that its side had in one directory.
-			isReplaced := slices.ContainsFunc(members, func(other *api.Conflict) bool {
-				return share.IsSamePath(other.GetOriginalPath(), original.Path) || slices.ContainsFunc(other.GetUnmatchedHeads(), func(head *api.Entry) bool {
-					return share.IsSamePath(formatSiblingPath(other, head), original.Path)
-				})
-			})
-			if !isReplaced {
+			if !isReplaced(members, original) && !slices.ContainsFunc(r.difference.originalFiles, func(file treeFile) bool {
+				return share.IsSamePath(path.Join(r.difference.originalRoot, file.path), original.Path)
+			}) {
 				return fmt.Errorf("nothing was done, because the copy is only a part of the model %q, and does not fit its %q; keep the original or both, "+
 					"or return the whole model to an earlier state with `leasefs restore %q --at TIME`", model.FormatPrimaryPath(), original.Name, model.FormatPrimaryPath())
 			}

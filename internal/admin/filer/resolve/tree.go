@@ -30,6 +30,9 @@ type treeFile struct {
 
 // findTreeRoots returns the paths of the document directories of members, the unresolved conflicts of one set, or "" for both.
 func findTreeRoots(members []*api.Conflict) (copyRoot, originalRoot string) {
+	if slices.ContainsFunc(members, isBesideModel) {
+		return "", ""
+	}
 	minDepth := share.MaxPathDepth
 	for _, member := range members {
 		copied, original := path.Dir(member.GetCopyPath()), path.Dir(member.GetOriginalPath())
@@ -45,8 +48,11 @@ func findTreeRoots(members []*api.Conflict) (copyRoot, originalRoot string) {
 	return copyRoot, originalRoot
 }
 
-// compareTrees returns an empty difference unless members, the conflicts of one set, are a complete copy of a document directory.
+// compareTrees returns an empty difference unless members, the conflicts of one set, are a complete copy of a document directory or a model.
 func (r *Resolver) compareTrees(members []*api.Conflict) (difference treeDifference, err error) {
+	if slices.ContainsFunc(members, isBesideModel) && !slices.ContainsFunc(members, (*api.Conflict).GetIsSetIncomplete) {
+		return r.compareModels(members)
+	}
 	if difference.copyRoot, difference.originalRoot = findTreeRoots(members); difference.copyRoot == "" || slices.ContainsFunc(members, (*api.Conflict).GetIsSetIncomplete) {
 		return treeDifference{}, nil
 	}

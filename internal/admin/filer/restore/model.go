@@ -147,7 +147,7 @@ func (r *restoration) readModelChildren(model *share.Model, version *api.Entry, 
 // hadPrimary reports the latter.
 func (r *restoration) checkModelChild(directory *share.Location, spelling string, wallTime int64) (hadPrimary bool, err error) {
 	model := r.view.FindModelOfChild(directory, spelling)
-	if model == nil || namespace.ValidateName(model.Stem+model.PrimarySuffix) != nil {
+	if model == nil {
 		return false, nil
 	}
 	primary, err := r.view.LocateChild(model.Parent, model.Stem+model.PrimarySuffix)

@@ -34,7 +34,7 @@ func (v *View) FindModelOfChild(directory *Location, spelling string) *Model {
 	}
 	rules := v.Companions.GetSetRules()
 	leaseKey := rules.GetLeaseKey(namespace.NewKey(directory.Path, spelling), []namespace.Key{namespace.NewKey("", directory.Name)})
-	if set, stem, _ := rules.FindSetProfile(leaseKey); leaseKey.DirectoryID == "" && len(set.ChildSuffixes) > 0 {
+	if set, stem, _ := rules.FindSetProfile(leaseKey); leaseKey.DirectoryID == "" && len(set.ChildSuffixes) > 0 && len(leaseKey.Name) <= namespace.MaxNameBytes {
 		return &Model{SetProfile: set, Parent: directory.Parent, Stem: spellStem(stem, directory.Name)}
 	}
 	return nil
