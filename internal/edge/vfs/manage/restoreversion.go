@@ -45,7 +45,7 @@ func (m *Manager) ReplaceFiles(caller filesystem.Caller, replacements ...filesys
 			return records
 		}
 		maxRecords := maxRestoredSets
-		if slices.ContainsFunc(names, func(name *call.Name) bool { return m.sets.FindDocumentDirectory(name.Key.DirectoryID) != nil }) {
+		if slices.ContainsFunc(names, m.allowsLargeCommit) {
 			maxRecords = namespace.MaxDocumentMutations
 		} else if isResolution {
 			maxRecords = namespace.MaxGroupMutations
@@ -66,6 +66,12 @@ func (m *Manager) ReplaceFiles(caller filesystem.Caller, replacements ...filesys
 		}
 		return nil
 	})
+}
+
+// allowsLargeCommit reports whether name is in a document directory or a shared set.
+func (m *Manager) allowsLargeCommit(name *call.Name) bool {
+	set, _, _ := m.config.Patterns.GetSetRules().FindSetProfile(m.sets.FindLeaseKey(name.Key))
+	return set.IsShared() || m.sets.FindDocumentDirectory(name.Key.DirectoryID) != nil
 }
 
 func makesDirectory(replacement filesystem.Replacement) bool {
