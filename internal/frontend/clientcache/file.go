@@ -43,6 +43,7 @@ type File struct {
 	modifyTime                     int64      // see GetReportedModifyTime; guarded by the breaker's mutex
 	hasFailedRead                  atomic.Bool
 	isShared                       atomic.Bool // a local program may write the file, or have a lock on it
+	pages                          atomic.Pointer[cachedPages]
 }
 
 type processPath struct {
@@ -119,7 +120,11 @@ func (f *File) PrepareAccess() {
 		f.connection.recordRequest()
 		f.firstAccess.Do(func() {
 			f.isAccessed.Store(true)
-			if result := f.breaker.checkInode(f.open.Inode); result.isUnreadable {
+			result := f.breaker.checkInode(f.open.Inode)
+			if result.hasWriteCache && (f.isShared.Load() || f.isOutdated()) {
+				f.startPageTracking()
+			}
+			if result.isUnreadable {
 				f.reportCaching()
 			} else if slices.Contains(result.staleProcessIDs, f.processID) {
 				f.firstBreakTime = time.Now()

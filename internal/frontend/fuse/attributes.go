@@ -97,6 +97,7 @@ func (a *adapter) SetAttr(cancel <-chan struct{}, in *gofuse.SetAttrIn, out *gof
 	if number, hasHandle := in.GetFh(); hasHandle && change.Size != nil {
 		handle = a.files.getModifiedHandle(origin.node, number)
 		a.files.get(number).cached.RecordOwnSize(*change.Size)
+		a.files.get(number).cached.EndPageTracking()
 	}
 	var attributes filesystem.Attributes
 	err := a.changeAttributes(origin, func(caller filesystem.Caller) (err error) {

@@ -116,6 +116,9 @@ func (a *adapter) Read(cancel <-chan struct{}, in *gofuse.ReadIn, buffer []byte)
 		return nil, gofuse.EIO
 	}
 	byteCount, err := a.fileSystem.Read(file.handle, buffer[:in.Size], int64(in.Offset))
+	if err == nil {
+		err = file.cached.RecordRead(in.Offset, buffer[:byteCount])
+	}
 	if err != nil {
 		return nil, a.errnos.convertError(a.requests.parseRequest(cancel, &in.InHeader), err)
 	}
@@ -148,7 +151,9 @@ func (a *adapter) Write(cancel <-chan struct{}, in *gofuse.WriteIn, data []byte)
 	} else if partLength := computePartLength(in); origin.isSamba && partLength > 0 {
 		write, data = a.fileSystem.WritePart, data[:partLength]
 	}
-	byteCount, err := write(handle, data, int64(offset))
+	byteCount, err := cached.MergeWrite(offset, data, // the kernel's inode lock excludes local writes
+		func(present []byte) (int, error) { return a.fileSystem.Read(handle, present, int64(offset)) },
+		func(merged []byte) (int, error) { return write(handle, merged, int64(offset)) })
 	// The kernel sends no fsync after a direct write. O_SYNC includes O_DSYNC, and so do RWF_SYNC and RWF_DSYNC.
 	if err == nil && in.Flags&unix.O_DSYNC != 0 {
 		if status := a.syncFile(origin, a.files.get(in.Fh)); !status.Ok() {
@@ -176,6 +181,7 @@ func (a *adapter) Fallocate(cancel <-chan struct{}, in *gofuse.FallocateIn) gofu
 		return gofuse.ENOTSUP
 	}
 	origin, handle, end := a.requests.parseRequest(cancel, &in.InHeader), a.files.getModifiedHandle(filesystem.NodeID(in.NodeId), in.Fh), in.Offset+in.Length
+	a.files.get(in.Fh).cached.EndPageTracking()
 	attributes, err := a.fileSystem.GetAttributes(origin.node)
 	if err == nil && in.Mode&zeroingModes != 0 {
 		err = a.fileSystem.ZeroRange(handle, in.Offset, in.Length)
