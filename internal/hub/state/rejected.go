@@ -142,12 +142,19 @@ func getContentIdentity(inode *api.Inode) string {
 	return cmp.Or(inode.GetContentId(), inode.GetFileId())
 }
 
-// canDiscard reports whether m puts back what its name had before the group, or one of candidates that no save replaces has its contents.
+// canDiscard reports whether m puts back what its name had before the group, or replaces no file and one of candidates
+// that no save replaces has its contents.
 func (r *rejection) canDiscard(m *mutation, byKey map[namespace.Key][]*mutation, candidates []namespace.Key) bool {
 	replacesHead := func(other *mutation) bool { return other.isSave || namespace.IsDirectory(other.Inode) }
-	if baseID := byKey[m.key][0].BaseVersionId; baseID != "" && !slices.ContainsFunc(byKey[m.key], replacesHead) &&
-		namespace.HaveSameContents(r.findVersion(m.key, baseID).GetInode(), m.Inode) {
+	var base *api.Inode
+	if baseID := byKey[m.key][0].BaseVersionId; baseID != "" {
+		base = r.findVersion(m.key, baseID).GetInode()
+	}
+	if !slices.ContainsFunc(byKey[m.key], replacesHead) && namespace.HaveSameContents(base, m.Inode) {
 		return true
+	}
+	if head := r.getName(m.key).Head.Inode; r.group.revision >= 4 && (base != nil || head != nil) && !namespace.HaveSameContents(head, m.Inode) {
+		return false // a rename onto a file may end a save, whatever the filer has guessed
 	}
 	for _, key := range candidates {
 		if mutations := byKey[key]; !slices.ContainsFunc(mutations, replacesHead) && r.isUncontended(mutations[0]) && namespace.HaveSameContents(r.getName(key).Head.Inode, m.Inode) {
