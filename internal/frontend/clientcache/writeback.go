@@ -11,16 +11,16 @@ import (
 // Samba grants write caching although a local program has the file open. The break follows the client's first request, so one call
 // of its program can still change a cached page, which the client then writes back whole. A local write cannot wait for that,
 // because it holds the inode lock that the write-back needs. So the write-back changes only the bytes that the client has changed.
-// That call began before the break, so it is concurrent with every local write that its page lacks.
+// That call begins before the break, which precedes the reply to the page's read. So it is concurrent with every local write
+// that the page lacks. Nothing proves that of a page that the client has not read, so such a page is written as it is.
 
 // maxCachedPages bounds the reads of one file between a break and its acknowledgement.
 const maxCachedPages = 64 << 20 / clientPageBytes
 
 // cachedPages is what one connection has cached of a file that a local program writes, until it has given up write caching.
 type cachedPages struct {
-	mutex      sync.Mutex
-	pages      map[uint64][]byte // by offset; the bytes of the first read since the client last wrote that page
-	zeroOffset uint64            // the client takes the unread bytes from here on for zeros
+	mutex sync.Mutex
+	pages map[uint64][]byte // by offset; the bytes of the first read since the client last wrote that page
 }
 
 // listSiblings returns the handles that share the client's cache with f, and f itself.
@@ -32,7 +32,7 @@ func (f *File) listSiblings() []*File {
 
 // startPageTracking precedes the first access of a client that caches writes beside a local program.
 func (f *File) startPageTracking() {
-	siblings, tracked := f.listSiblings(), &cachedPages{pages: map[uint64][]byte{}, zeroOffset: f.open.Size}
+	siblings, tracked := f.listSiblings(), &cachedPages{pages: map[uint64][]byte{}}
 	for _, sibling := range siblings {
 		if existing := sibling.pages.Load(); existing != nil {
 			tracked = existing
@@ -94,14 +94,14 @@ func (f *File) MergeWrite(offset uint64, data []byte, read, write func([]byte) (
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
 	merged := data
-	if offset%clientPageBytes == 0 {
+	if offset%clientPageBytes == 0 && len(cached.pages) > 0 {
 		merged = make([]byte, len(data))
 		if _, err := read(merged); err != nil {
 			return 0, err
 		}
 		for start := 0; start < len(data); start += clientPageBytes {
 			end := min(start+clientPageBytes, len(data))
-			cached.mergePage(offset+uint64(start), data[start:end], merged[start:end])
+			mergePage(cached.pages[offset+uint64(start)], data[start:end], merged[start:end])
 		}
 	}
 	byteCount, err = write(merged)
@@ -109,23 +109,14 @@ func (f *File) MergeWrite(offset uint64, data []byte, read, write func([]byte) (
 	for pageOffset := offset - offset%clientPageBytes; pageOffset < end; pageOffset += clientPageBytes {
 		delete(cached.pages, pageOffset)
 	}
-	cached.zeroOffset = max(cached.zeroOffset, end)
 	return byteCount, err
 }
 
-// mergePage copies to present the bytes of written that differ from the client's cached page at offset.
-func (c *cachedPages) mergePage(offset uint64, written, present []byte) {
-	original := c.pages[offset]
-	if len(written) < len(original) { // a write-back covers its page
-		copy(present, written)
-		return
-	}
+// mergePage copies to present the bytes of written that differ from original, which the client has read of that page.
+func mergePage(original, written, present []byte) {
+	isWriteBack := len(written) >= len(original)
 	for index, value := range written {
-		isUnchanged := value == 0 && offset+uint64(index) >= c.zeroOffset
-		if index < len(original) {
-			isUnchanged = value == original[index]
-		}
-		if !isUnchanged {
+		if !isWriteBack || index >= len(original) || value != original[index] {
 			present[index] = value
 		}
 	}

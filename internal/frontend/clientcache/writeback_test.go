@@ -14,7 +14,7 @@ func TestWriteBackKeepsConcurrentLocalWrites(t *testing.T) {
 		read, present, written, expected string
 	}{
 		{name: "outdated page", read: "aa..", present: "aabb", written: "cc..", expected: "ccbb"},
-		{name: "gap beyond the known size", read: "aa", present: "aabb", written: "aa\x00\x00c", expected: "aabbc"},
+		{name: "zeros over unread bytes", read: "aa", present: "aabb", written: "aa\x00\x00c", expected: "aa\x00\x00c"},
 		{name: "part of a page", read: "aa..", present: "bbbb", written: "aa", expected: "aabb"},
 		{name: "after the acknowledgement", between: func(f *fixture, _ *File) { f.acknowledgeBreaks() }, read: "aa..", present: "aabb", written: "cc..", expected: "cc.."},
 		{name: "after a truncation", between: func(f *fixture, _ *File) { f.openHandle(1).EndPageTracking() }, read: "aa..", written: "aa..", expected: "aa.."},
