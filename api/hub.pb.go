@@ -2889,7 +2889,7 @@ func (x *RecallProgress) GetPartial() *Content {
 // its (edit session, key). A name is uncontested if its head is still the base of its first mutation in the
 // group and no other lease session holds it. If all names and file sets are uncontested, in both shards, the
 // whole group takes effect too. Otherwise only the saves of the uncontested names do, and the other mutations are
-// discarded; a put with must_be_kept then counts as a save unless its contents stay in a file of the group.
+// discarded; a put with must_be_kept then counts as a save unless it replaces no file and its contents stay in one.
 // A copy stops growing once its contents are deleted or renamed away. A RECOVERY save never takes effect, and
 // replaces only another RECOVERY save.
 //

@@ -44,6 +44,7 @@ package api
 //   - The copy of a replaced database has its journals, and no other copy has the name of a journal.
 //   - A replay is contested if the salvage of a flush record has copied one of its saves.
 //   - A deletion in the commit of a replaced version precedes the save that replaces it.
+//   - In a contested group, a put with must_be_kept counts as a save if its name had or has another file.
 const MutationRevision = 4
 
 // PreviousEpochPosition is a Mutation.epoch_position that precedes every restore.

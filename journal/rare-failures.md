@@ -180,7 +180,7 @@ Seed 4000201166, from a later run, (`hidden-copy`) is documented behavior. A doc
     edit session, in which a second client's save superseded the first in the log. The test of `IsEditor` was meant to exclude new files, but their creators have that flag too.
   - Now an edit session that has neither found nor replaced a file admits only a backup with a known name (`TestDocumentIsNoBackupOfItsTemporaryFile`). The seeds' calls are refused, as in any outage without a lease.
   - A document can still be admitted as a backup, but [that no longer changes how its saves are kept](backup-guess.md).
-- A fault test once left [a rejected save under its temporary name](bugs/rejected-save-stays-under-temporary-name.md).
+- A fault test once left [a rejected save under its temporary name](bugs/rejected-save-stays-under-temporary-name.md). The hub no longer discards such a rename.
 - At 50109993, 2 of 4,900 seeds failed. 1000003960 (`P5`) is fixed: an open just after a colleague's rename had its write marker only under the former name, so after a failover the rest of the save landed on the colleague's version.
   112 was [an error of the check](checker-review.md#a-third-review-two-excuses-of-the-simulation-and-the-second-reviews-changes).
 - Seed 1000000128 failed `P5` on an intermediate commit, after a colleague had deleted and recreated an open document during a hub's rebuild. That commit is not in the history, so it cannot be traced.

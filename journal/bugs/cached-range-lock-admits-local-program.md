@@ -8,7 +8,7 @@
 
 **Fix.** A local write-open takes that right away and waits for the acknowledgement, which follows the client's locks. So does a local lock, [which the mount now gets](remote-change-cancels-range-lock.md), and a later SMB open of a locked file loses the right too.
 
-A lock that the client's program takes within 25 ms of its open is still granted, without any request. The same interval lets it change a cached page of a file that a local program is writing.
+A lock that the client's program takes within 25 ms of its open is still granted, without any request. A page that it changes in that interval [is merged](../outdated-write-back.md).
 The mount cannot influence what Samba grants with the reply to an open. Both other ways [were built and failed](linux-client-reads-zeros.md): a break that is sent at once overtakes the reply, and without leases Linux reads wrong bytes.
 
 **Cost.** A local write-open or lock waits for the client.

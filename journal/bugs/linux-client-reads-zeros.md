@@ -6,7 +6,8 @@
 without an SMB lease pads it with zeros. A 5-byte file that never changed gave 131,072 bytes through BusyBox's `cat` with `cache=none`, and 5 through `dd`.
 
 **Cause.** The first is in the client's `zero_point`; see `../smb-client-caching.md`. It requests only the bytes of the size that its older handle reports, until it has processed a break.
-The second depends only on the system call, so it is taken to be the client's too. Neither was compared with a plain Samba share.
+The second depends only on the system call, so it is taken to be the client's too. Stock Samba 4.17 on a local disk shows it too: for 5 bytes, Linux 6.1 gave 131,072 with `cache=none`, 114,688 with `nolease`,
+and 5 under a lease or through `dd`. Linux 6.12 gave 5 each time.
 
 **Fix.** Partial. A read that ends exactly at the size that a Linux connection knew before its open waits for the break and fails. The client repeats it with the right size,
 and the program sees no error.

@@ -1,4 +1,4 @@
-# A rejected save stayed under its temporary name (open)
+# A rejected save stayed under its temporary name
 
 **Found by.** `TestPromisesHoldUnderRandomFaults`, seed 1, at 6d58674b with the race detector, at a load average above 400 on 32 cores. It happened once.
 
@@ -20,3 +20,8 @@ Four simulation seeds of the same commit had the latter: a document passed as th
 **Tried.** 6,000 runs of these steps on the simulated cluster of `internal/edge/vfs`, with random pauses, cuts, delayed responses and an overlapping release, all kept the save. They lack FUSE's deferred renames.
 Six directed sequences at 423e7237, in which `draft.txt` passed as a backup and a committed file was renamed onto it, all made the conflict copy too.
 It is not known whether c2f7336e has the fault.
+
+**Fix.** The outcome needs the hub to discard a rename onto a file, which it did whenever the filer's guess had not marked that rename as a save. The hub now keeps every rejected rename onto a name
+that had or has another file. So no guess decides it, whichever one failed here. A rename to a free name is still discarded if its source stays.
+
+**Test.** `commits/rename_onto_contested_file` of `hub/state` sends the group without the mark. Before the change it ended as above.
