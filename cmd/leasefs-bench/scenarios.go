@@ -52,6 +52,14 @@ func (r *runner) addScenarioCommands(root *cobra.Command) {
 	flags = r.addCommand(root, "large-uploads", "Hand off small files while three large ones upload on the same link", uploads)
 	addSizeFlag(flags, &uploads.FileBytes, "size", 2*gigabyte, "size of each large file")
 
+	bulk := &transfers.Bulk{}
+	flags = r.addCommand(root, "bulk", "Upload and download files on a fast link, with the CPU time and allocation for each byte", bulk)
+	addCountFlag(flags, &bulk.FileCount, "files", 1, "number of files")
+	addSizeFlag(flags, &bulk.FileBytes, "size", 2*gigabyte, "size of each file")
+	addCountFlag(flags, &bulk.Megabits, "megabits", 1000, "link rate in Mbit/s")
+	flags.DurationVar(&bulk.RTT, "rtt", 250*time.Millisecond, "round trip")
+	flags.BoolVar(&bulk.IsBacklog, "backlog", false, "save the files in an outage, and time the commits from the reconnection")
+
 	handOff := &transfers.HandOff{}
 	flags = r.addCommand(root, "hand-off", "Save a file with every byte changed, and open it in another office", handOff)
 	addSizeFlag(flags, &handOff.FileBytes, "size", 2*gigabyte, "file size")

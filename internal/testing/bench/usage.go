@@ -18,7 +18,7 @@ import (
 
 // The roles of a process.
 const (
-	roleHub     = "hub node"
+	RoleHub     = "hub node"
 	RolePrimary = "primary"
 	RoleStandby = "standby"
 )
@@ -61,7 +61,7 @@ func (c *Cluster) readUsage(ctx context.Context) (Usage, error) {
 	}
 	for _, node := range status.Nodes {
 		if strings.HasPrefix(node.Name, "hub") {
-			roles[node.Name] = roleHub
+			roles[node.Name] = RoleHub
 		}
 		if process, err := procfs.NewProc(node.ProcessID); err == nil { // otherwise it is remote or has ended
 			times, timesErr := process.Stat()
@@ -170,7 +170,7 @@ func (e *Environment) AddProcessUsage(prefix string, u Usage, roles ...string) {
 		e.addDistribution(prefix+role+" resident memory", "MB", ComputeDistribution(processes, func(p ProcessUsage) float64 { return float64(p.ResidentBytes) / 1e6 }))
 		e.addDistribution(prefix+role+" private memory", "MB", ComputeDistribution(processes, func(p ProcessUsage) float64 { return float64(p.PrivateBytes) / 1e6 }))
 	}
-	e.AddMetric(prefix+"hub CPU per office", ComputeDistribution(u.SelectProcesses(roleHub), u.computeCPUPercent).sum/float64(len(u.Links)), "% of a core")
+	e.AddMetric(prefix+"hub CPU per office", ComputeDistribution(u.SelectProcesses(RoleHub), u.computeCPUPercent).sum/float64(len(u.Links)), "% of a core")
 }
 
 // AddLoad reports how close the links, processes and machines were to saturation.
@@ -184,7 +184,7 @@ func (e *Environment) AddLoad(u Usage) {
 	e.addDistribution("machine CPU steal time", "%", ComputeDistribution(u.Machines, func(m machineUsage) float64 {
 		return 100 * m.StealSeconds / (m.BusySeconds + m.IdleSeconds)
 	}))
-	e.AddProcessUsage("", u, RolePrimary, roleHub)
+	e.AddProcessUsage("", u, RolePrimary, RoleHub)
 }
 
 // MeasureIdleCluster waits for idleQuiescenceTime, and then reports the usage during duration.
@@ -197,7 +197,7 @@ func (e *Environment) MeasureIdleCluster(ctx context.Context, c *Cluster, durati
 	if err != nil {
 		return err
 	}
-	e.AddProcessUsage("idle: ", u, RolePrimary, RoleStandby, roleHub)
+	e.AddProcessUsage("idle: ", u, RolePrimary, RoleStandby, RoleHub)
 	e.addDistribution("idle: WAN up", "B/s", ComputeDistribution(u.Links, func(link linkUsage) float64 { return float64(link.BytesUp) / u.Elapsed.Seconds() }))
 	e.addDistribution("idle: WAN down", "B/s", ComputeDistribution(u.Links, func(link linkUsage) float64 { return float64(link.BytesDown) / u.Elapsed.Seconds() }))
 	return nil
