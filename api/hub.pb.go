@@ -204,7 +204,7 @@ func (x Conflict_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Conflict_Cause.Descriptor instead.
 func (Conflict_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{62, 0}
+	return file_hub_proto_rawDescGZIP(), []int{63, 0}
 }
 
 // HubRequest is the envelope of the control protocol. Any hub node accepts any request, routes it to
@@ -2911,6 +2911,8 @@ type CommitRequest struct {
 	// The further groups of a save that does not fit in one, without continuations of their own. The hub node commits each once
 	// the one before it has taken effect, whether or not the caller is still connected. No log entry has them.
 	Continuations []*CommitRequest `protobuf:"bytes,160,rep,name=continuations,proto3" json:"continuations,omitempty"`
+	// Set by the leader, for a shard without a mutation: the user, save_time and shared_set of each copy that another shard has begun.
+	SharedSaves   []*Mutation `protobuf:"bytes,171,rep,name=shared_saves,json=sharedSaves,proto3" json:"shared_saves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2997,6 +2999,13 @@ func (x *CommitRequest) GetCopyLimits() []*CopyLimit {
 func (x *CommitRequest) GetContinuations() []*CommitRequest {
 	if x != nil {
 		return x.Continuations
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetSharedSaves() []*Mutation {
+	if x != nil {
+		return x.SharedSaves
 	}
 	return nil
 }
@@ -3568,14 +3577,13 @@ type Mutation struct {
 	// With changes_permissions: the uncommitted mkdir of this directory. If that merges, the change merges as a part of it.
 	CreationVersionId string `protobuf:"bytes,131,opt,name=creation_version_id,json=creationVersionId,proto3" json:"creation_version_id,omitempty"`
 	// Of a resolution: inode is a file, and the base is a directory. If the group is accepted, that directory gets a conflict name.
-	DisplacesDirectory bool `protobuf:"varint,160,opt,name=displaces_directory,json=displacesDirectory,proto3" json:"displaces_directory,omitempty"`
-	// The office's lease on a shared set that had participants there. If the group is rejected, none of it takes effect.
-	SharedSet          *LeaseRef `protobuf:"bytes,170,opt,name=shared_set,json=sharedSet,proto3" json:"shared_set,omitempty"`
-	RemovedPermissions *Inode    `protobuf:"bytes,110,opt,name=removed_permissions,json=removedPermissions,proto3" json:"removed_permissions,omitempty"` // see Entry
-	DocumentRoot       *Key      `protobuf:"bytes,91,opt,name=document_root,json=documentRoot,proto3" json:"document_root,omitempty"`                    // the name of the nearest document directory above key
-	FeedPositions      []uint64  `protobuf:"varint,101,rep,packed,name=feed_positions,json=feedPositions,proto3" json:"feed_positions,omitempty"`        // for the filer alone, with document_root: of its catalog, by shard
-	OrphanTime         int64     `protobuf:"varint,103,opt,name=orphan_time,json=orphanTime,proto3" json:"orphan_time,omitempty"`                        // for the filer alone: when the open files of its document directory lost their names
-	Client             uint64    `protobuf:"fixed64,102,opt,name=client,proto3" json:"client,omitempty"`                                                 // the process or SMB connection that changed the contents under key; 0 if unknown
+	DisplacesDirectory bool       `protobuf:"varint,160,opt,name=displaces_directory,json=displacesDirectory,proto3" json:"displaces_directory,omitempty"`
+	SharedSet          *SharedSet `protobuf:"bytes,170,opt,name=shared_set,json=sharedSet,proto3" json:"shared_set,omitempty"`                            // if the group is rejected, none of it takes effect
+	RemovedPermissions *Inode     `protobuf:"bytes,110,opt,name=removed_permissions,json=removedPermissions,proto3" json:"removed_permissions,omitempty"` // see Entry
+	DocumentRoot       *Key       `protobuf:"bytes,91,opt,name=document_root,json=documentRoot,proto3" json:"document_root,omitempty"`                    // the name of the nearest document directory above key
+	FeedPositions      []uint64   `protobuf:"varint,101,rep,packed,name=feed_positions,json=feedPositions,proto3" json:"feed_positions,omitempty"`        // for the filer alone, with document_root: of its catalog, by shard
+	OrphanTime         int64      `protobuf:"varint,103,opt,name=orphan_time,json=orphanTime,proto3" json:"orphan_time,omitempty"`                        // for the filer alone: when the open files of its document directory lost their names
+	Client             uint64     `protobuf:"fixed64,102,opt,name=client,proto3" json:"client,omitempty"`                                                 // the process or SMB connection that changed the contents under key; 0 if unknown
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -3869,7 +3877,7 @@ func (x *Mutation) GetDisplacesDirectory() bool {
 	return false
 }
 
-func (x *Mutation) GetSharedSet() *LeaseRef {
+func (x *Mutation) GetSharedSet() *SharedSet {
 	if x != nil {
 		return x.SharedSet
 	}
@@ -3911,6 +3919,107 @@ func (x *Mutation) GetClient() uint64 {
 	return 0
 }
 
+// SharedSet is an office's lease on a shared set, and what the hub needs to copy all its members.
+type SharedSet struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Key             *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"` // of the primary
+	Fence           uint64                 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	CopyId          string                 `protobuf:"bytes,3,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"` // rejected mutations with one ID go to one copy; empty without a fence
+	Stem            string                 `protobuf:"bytes,4,opt,name=stem,proto3" json:"stem,omitempty"`                   // as spelled
+	Suffixes        []string               `protobuf:"bytes,5,rep,name=suffixes,proto3" json:"suffixes,omitempty"`           // of the primary, and then of the members beside it
+	DirectorySuffix string                 `protobuf:"bytes,6,opt,name=directory_suffix,json=directorySuffix,proto3" json:"directory_suffix,omitempty"`
+	DirectoryId     string                 `protobuf:"bytes,7,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`               // empty if the set has no directory
+	FeedPositions   []uint64               `protobuf:"varint,8,rep,packed,name=feed_positions,json=feedPositions,proto3" json:"feed_positions,omitempty"` // by shard; no other office has changed the set between these and the mutation
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SharedSet) Reset() {
+	*x = SharedSet{}
+	mi := &file_hub_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedSet) ProtoMessage() {}
+
+func (x *SharedSet) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedSet.ProtoReflect.Descriptor instead.
+func (*SharedSet) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *SharedSet) GetKey() *Key {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *SharedSet) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *SharedSet) GetCopyId() string {
+	if x != nil {
+		return x.CopyId
+	}
+	return ""
+}
+
+func (x *SharedSet) GetStem() string {
+	if x != nil {
+		return x.Stem
+	}
+	return ""
+}
+
+func (x *SharedSet) GetSuffixes() []string {
+	if x != nil {
+		return x.Suffixes
+	}
+	return nil
+}
+
+func (x *SharedSet) GetDirectorySuffix() string {
+	if x != nil {
+		return x.DirectorySuffix
+	}
+	return ""
+}
+
+func (x *SharedSet) GetDirectoryId() string {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return ""
+}
+
+func (x *SharedSet) GetFeedPositions() []uint64 {
+	if x != nil {
+		return x.FeedPositions
+	}
+	return nil
+}
+
 // PathLimits is the modes and owners of the directories above a save that exclude a user.
 type PathLimits struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3921,7 +4030,7 @@ type PathLimits struct {
 
 func (x *PathLimits) Reset() {
 	*x = PathLimits{}
-	mi := &file_hub_proto_msgTypes[37]
+	mi := &file_hub_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4042,7 @@ func (x *PathLimits) String() string {
 func (*PathLimits) ProtoMessage() {}
 
 func (x *PathLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[37]
+	mi := &file_hub_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4055,7 @@ func (x *PathLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathLimits.ProtoReflect.Descriptor instead.
 func (*PathLimits) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{37}
+	return file_hub_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PathLimits) GetDirectories() []*Inode {
@@ -3968,7 +4077,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_hub_proto_msgTypes[38]
+	mi := &file_hub_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4089,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[38]
+	mi := &file_hub_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4102,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{38}
+	return file_hub_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Resolution) GetConflictId() string {
@@ -4027,7 +4136,7 @@ type ReplacedVersion struct {
 
 func (x *ReplacedVersion) Reset() {
 	*x = ReplacedVersion{}
-	mi := &file_hub_proto_msgTypes[39]
+	mi := &file_hub_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4148,7 @@ func (x *ReplacedVersion) String() string {
 func (*ReplacedVersion) ProtoMessage() {}
 
 func (x *ReplacedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[39]
+	mi := &file_hub_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4161,7 @@ func (x *ReplacedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedVersion.ProtoReflect.Descriptor instead.
 func (*ReplacedVersion) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{39}
+	return file_hub_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReplacedVersion) GetVersionId() string {
@@ -4103,7 +4212,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_hub_proto_msgTypes[40]
+	mi := &file_hub_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4115,7 +4224,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[40]
+	mi := &file_hub_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4237,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{40}
+	return file_hub_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CommitResponse) GetRejected() bool {
@@ -4172,7 +4281,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_hub_proto_msgTypes[41]
+	mi := &file_hub_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4293,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[41]
+	mi := &file_hub_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4306,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{41}
+	return file_hub_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WatchRequest) GetShard() uint32 {
@@ -4240,7 +4349,7 @@ type MoveVeto struct {
 
 func (x *MoveVeto) Reset() {
 	*x = MoveVeto{}
-	mi := &file_hub_proto_msgTypes[42]
+	mi := &file_hub_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4361,7 @@ func (x *MoveVeto) String() string {
 func (*MoveVeto) ProtoMessage() {}
 
 func (x *MoveVeto) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[42]
+	mi := &file_hub_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4374,7 @@ func (x *MoveVeto) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveVeto.ProtoReflect.Descriptor instead.
 func (*MoveVeto) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{42}
+	return file_hub_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MoveVeto) GetKey() *Key {
@@ -4300,7 +4409,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_hub_proto_msgTypes[43]
+	mi := &file_hub_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4312,7 +4421,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[43]
+	mi := &file_hub_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4325,7 +4434,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{43}
+	return file_hub_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WatchResponse) GetEntries() []*Entry {
@@ -4364,7 +4473,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_hub_proto_msgTypes[44]
+	mi := &file_hub_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4376,7 +4485,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[44]
+	mi := &file_hub_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4389,7 +4498,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{44}
+	return file_hub_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FollowRequest) GetCursors() []uint64 {
@@ -4423,7 +4532,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_hub_proto_msgTypes[45]
+	mi := &file_hub_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4544,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[45]
+	mi := &file_hub_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4557,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{45}
+	return file_hub_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FollowResponse) GetChanges() []*ShardChanges {
@@ -4478,7 +4587,7 @@ type ShardChanges struct {
 
 func (x *ShardChanges) Reset() {
 	*x = ShardChanges{}
-	mi := &file_hub_proto_msgTypes[46]
+	mi := &file_hub_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4490,7 +4599,7 @@ func (x *ShardChanges) String() string {
 func (*ShardChanges) ProtoMessage() {}
 
 func (x *ShardChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[46]
+	mi := &file_hub_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4503,7 +4612,7 @@ func (x *ShardChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChanges.ProtoReflect.Descriptor instead.
 func (*ShardChanges) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{46}
+	return file_hub_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ShardChanges) GetShard() uint32 {
@@ -4545,7 +4654,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_hub_proto_msgTypes[47]
+	mi := &file_hub_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4557,7 +4666,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[47]
+	mi := &file_hub_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4570,7 +4679,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{47}
+	return file_hub_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LookupRequest) GetKey() *Key {
@@ -4598,7 +4707,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_hub_proto_msgTypes[48]
+	mi := &file_hub_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4610,7 +4719,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[48]
+	mi := &file_hub_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4623,7 +4732,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{48}
+	return file_hub_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LookupResponse) GetEntry() *Entry {
@@ -4660,7 +4769,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_hub_proto_msgTypes[49]
+	mi := &file_hub_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4672,7 +4781,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[49]
+	mi := &file_hub_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4685,7 +4794,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{49}
+	return file_hub_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListRequest) GetDirectories() []*Key {
@@ -4718,7 +4827,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_hub_proto_msgTypes[50]
+	mi := &file_hub_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4730,7 +4839,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[50]
+	mi := &file_hub_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4743,7 +4852,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{50}
+	return file_hub_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListResponse) GetPages() []*ListPage {
@@ -4765,7 +4874,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_hub_proto_msgTypes[51]
+	mi := &file_hub_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4777,7 +4886,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[51]
+	mi := &file_hub_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4790,7 +4899,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{51}
+	return file_hub_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListPage) GetStart() *Key {
@@ -4840,7 +4949,7 @@ type RemoveDirectoryRequest struct {
 
 func (x *RemoveDirectoryRequest) Reset() {
 	*x = RemoveDirectoryRequest{}
-	mi := &file_hub_proto_msgTypes[52]
+	mi := &file_hub_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4852,7 +4961,7 @@ func (x *RemoveDirectoryRequest) String() string {
 func (*RemoveDirectoryRequest) ProtoMessage() {}
 
 func (x *RemoveDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[52]
+	mi := &file_hub_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4865,7 +4974,7 @@ func (x *RemoveDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{52}
+	return file_hub_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RemoveDirectoryRequest) GetOperationId() string {
@@ -4944,7 +5053,7 @@ type MoveDirectoryRequest struct {
 
 func (x *MoveDirectoryRequest) Reset() {
 	*x = MoveDirectoryRequest{}
-	mi := &file_hub_proto_msgTypes[53]
+	mi := &file_hub_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4956,7 +5065,7 @@ func (x *MoveDirectoryRequest) String() string {
 func (*MoveDirectoryRequest) ProtoMessage() {}
 
 func (x *MoveDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[53]
+	mi := &file_hub_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4969,7 +5078,7 @@ func (x *MoveDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*MoveDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{53}
+	return file_hub_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *MoveDirectoryRequest) GetOperationId() string {
@@ -5030,7 +5139,7 @@ type DirectoryResponse struct {
 
 func (x *DirectoryResponse) Reset() {
 	*x = DirectoryResponse{}
-	mi := &file_hub_proto_msgTypes[54]
+	mi := &file_hub_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5042,7 +5151,7 @@ func (x *DirectoryResponse) String() string {
 func (*DirectoryResponse) ProtoMessage() {}
 
 func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[54]
+	mi := &file_hub_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5055,7 +5164,7 @@ func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResponse.ProtoReflect.Descriptor instead.
 func (*DirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{54}
+	return file_hub_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DirectoryResponse) GetEntries() []*Entry {
@@ -5082,7 +5191,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_hub_proto_msgTypes[55]
+	mi := &file_hub_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5094,7 +5203,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[55]
+	mi := &file_hub_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5107,7 +5216,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{55}
+	return file_hub_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *HistoryRequest) GetKey() *Key {
@@ -5169,7 +5278,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_hub_proto_msgTypes[56]
+	mi := &file_hub_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5181,7 +5290,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[56]
+	mi := &file_hub_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5194,7 +5303,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{56}
+	return file_hub_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *HistoryResponse) GetVersions() []*Entry {
@@ -5224,7 +5333,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_hub_proto_msgTypes[57]
+	mi := &file_hub_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5236,7 +5345,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[57]
+	mi := &file_hub_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5249,7 +5358,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{57}
+	return file_hub_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListLocksRequest) GetKey() *Key {
@@ -5299,7 +5408,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_hub_proto_msgTypes[58]
+	mi := &file_hub_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5311,7 +5420,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[58]
+	mi := &file_hub_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5324,7 +5433,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{58}
+	return file_hub_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListLocksResponse) GetLocks() []*Lock {
@@ -5374,7 +5483,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_hub_proto_msgTypes[59]
+	mi := &file_hub_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5386,7 +5495,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[59]
+	mi := &file_hub_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5399,7 +5508,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{59}
+	return file_hub_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Lock) GetKey() *Key {
@@ -5490,7 +5599,7 @@ type ListConflictsRequest struct {
 
 func (x *ListConflictsRequest) Reset() {
 	*x = ListConflictsRequest{}
-	mi := &file_hub_proto_msgTypes[60]
+	mi := &file_hub_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5502,7 +5611,7 @@ func (x *ListConflictsRequest) String() string {
 func (*ListConflictsRequest) ProtoMessage() {}
 
 func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[60]
+	mi := &file_hub_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5515,7 +5624,7 @@ func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsRequest.ProtoReflect.Descriptor instead.
 func (*ListConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{60}
+	return file_hub_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListConflictsRequest) GetIncludeResolved() bool {
@@ -5551,7 +5660,7 @@ type ListConflictsResponse struct {
 
 func (x *ListConflictsResponse) Reset() {
 	*x = ListConflictsResponse{}
-	mi := &file_hub_proto_msgTypes[61]
+	mi := &file_hub_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5563,7 +5672,7 @@ func (x *ListConflictsResponse) String() string {
 func (*ListConflictsResponse) ProtoMessage() {}
 
 func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[61]
+	mi := &file_hub_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5576,7 +5685,7 @@ func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsResponse.ProtoReflect.Descriptor instead.
 func (*ListConflictsResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{61}
+	return file_hub_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListConflictsResponse) GetConflicts() []*Conflict {
@@ -5637,7 +5746,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_hub_proto_msgTypes[62]
+	mi := &file_hub_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5649,7 +5758,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[62]
+	mi := &file_hub_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5662,7 +5771,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{62}
+	return file_hub_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Conflict) GetId() string {
@@ -5809,7 +5918,7 @@ type ResolveConflictRequest struct {
 
 func (x *ResolveConflictRequest) Reset() {
 	*x = ResolveConflictRequest{}
-	mi := &file_hub_proto_msgTypes[63]
+	mi := &file_hub_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5821,7 +5930,7 @@ func (x *ResolveConflictRequest) String() string {
 func (*ResolveConflictRequest) ProtoMessage() {}
 
 func (x *ResolveConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[63]
+	mi := &file_hub_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5834,7 +5943,7 @@ func (x *ResolveConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveConflictRequest.ProtoReflect.Descriptor instead.
 func (*ResolveConflictRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{63}
+	return file_hub_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ResolveConflictRequest) GetDirectoryId() string {
@@ -5866,7 +5975,7 @@ type ReportUsageRequest struct {
 
 func (x *ReportUsageRequest) Reset() {
 	*x = ReportUsageRequest{}
-	mi := &file_hub_proto_msgTypes[64]
+	mi := &file_hub_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5878,7 +5987,7 @@ func (x *ReportUsageRequest) String() string {
 func (*ReportUsageRequest) ProtoMessage() {}
 
 func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[64]
+	mi := &file_hub_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5891,7 +6000,7 @@ func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageRequest.ProtoReflect.Descriptor instead.
 func (*ReportUsageRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{64}
+	return file_hub_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReportUsageRequest) GetMachine() string {
@@ -5939,7 +6048,7 @@ type ReportUsageResponse struct {
 
 func (x *ReportUsageResponse) Reset() {
 	*x = ReportUsageResponse{}
-	mi := &file_hub_proto_msgTypes[65]
+	mi := &file_hub_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5951,7 +6060,7 @@ func (x *ReportUsageResponse) String() string {
 func (*ReportUsageResponse) ProtoMessage() {}
 
 func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[65]
+	mi := &file_hub_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5964,7 +6073,7 @@ func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageResponse.ProtoReflect.Descriptor instead.
 func (*ReportUsageResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{65}
+	return file_hub_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReportUsageResponse) GetTime() int64 {
@@ -5992,7 +6101,7 @@ type SubdirectoryList_Link struct {
 
 func (x *SubdirectoryList_Link) Reset() {
 	*x = SubdirectoryList_Link{}
-	mi := &file_hub_proto_msgTypes[66]
+	mi := &file_hub_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6004,7 +6113,7 @@ func (x *SubdirectoryList_Link) String() string {
 func (*SubdirectoryList_Link) ProtoMessage() {}
 
 func (x *SubdirectoryList_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[66]
+	mi := &file_hub_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6295,7 +6404,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0elock_notice_id\x18x \x01(\x06R\flockNoticeId\"e\n" +
 	"\x0eRecallProgress\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x04R\x0eremainingBytes\x12*\n" +
-	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\xeb\x02\n" +
+	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\xa2\x03\n" +
 	"\rCommitRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12/\n" +
 	"\tmutations\x18\x02 \x03(\v2\x11.leasefs.MutationR\tmutations\x12\x1a\n" +
@@ -6305,7 +6414,8 @@ const file_hub_proto_rawDesc = "" +
 	"\tfile_sets\x18\x04 \x03(\v2\x10.leasefs.FileSetR\bfileSets\x123\n" +
 	"\vcopy_limits\x18n \x03(\v2\x12.leasefs.CopyLimitR\n" +
 	"copyLimits\x12=\n" +
-	"\rcontinuations\x18\xa0\x01 \x03(\v2\x16.leasefs.CommitRequestR\rcontinuations\"T\n" +
+	"\rcontinuations\x18\xa0\x01 \x03(\v2\x16.leasefs.CommitRequestR\rcontinuations\x125\n" +
+	"\fshared_saves\x18\xab\x01 \x03(\v2\x11.leasefs.MutationR\vsharedSaves\"T\n" +
 	"\tCopyLimit\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12$\n" +
 	"\x05limit\x18\x02 \x01(\v2\x0e.leasefs.InodeR\x05limit\"\xbf\x04\n" +
@@ -6354,7 +6464,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12%\n" +
 	"\x0erequires_order\x18\x03 \x01(\bR\rrequiresOrder\x12$\n" +
-	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xb7\x0e\n" +
+	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xb8\x0e\n" +
 	"\bMutation\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12&\n" +
@@ -6399,9 +6509,9 @@ const file_hub_proto_rawDesc = "" +
 	"\x0emust_not_widen\x18J \x01(\bR\fmustNotWiden\x12A\n" +
 	"\x1cfollows_rejected_restriction\x18\x82\x01 \x01(\bR\x1afollowsRejectedRestriction\x12/\n" +
 	"\x13creation_version_id\x18\x83\x01 \x01(\tR\x11creationVersionId\x120\n" +
-	"\x13displaces_directory\x18\xa0\x01 \x01(\bR\x12displacesDirectory\x121\n" +
+	"\x13displaces_directory\x18\xa0\x01 \x01(\bR\x12displacesDirectory\x122\n" +
 	"\n" +
-	"shared_set\x18\xaa\x01 \x01(\v2\x11.leasefs.LeaseRefR\tsharedSet\x12?\n" +
+	"shared_set\x18\xaa\x01 \x01(\v2\x12.leasefs.SharedSetR\tsharedSet\x12?\n" +
 	"\x13removed_permissions\x18n \x01(\v2\x0e.leasefs.InodeR\x12removedPermissions\x121\n" +
 	"\rdocument_root\x18[ \x01(\v2\f.leasefs.KeyR\fdocumentRoot\x12%\n" +
 	"\x0efeed_positions\x18e \x03(\x04R\rfeedPositions\x12\x1f\n" +
@@ -6413,7 +6523,16 @@ const file_hub_proto_rawDesc = "" +
 	"\x06NORMAL\x10\x00\x12\n" +
 	"\n" +
 	"\x06BRANCH\x10\x01\x12\f\n" +
-	"\bRECOVERY\x10\x02\"D\n" +
+	"\bRECOVERY\x10\x02\"\xff\x01\n" +
+	"\tSharedSet\x12\x1e\n" +
+	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
+	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x17\n" +
+	"\acopy_id\x18\x03 \x01(\tR\x06copyId\x12\x12\n" +
+	"\x04stem\x18\x04 \x01(\tR\x04stem\x12\x1a\n" +
+	"\bsuffixes\x18\x05 \x03(\tR\bsuffixes\x12)\n" +
+	"\x10directory_suffix\x18\x06 \x01(\tR\x0fdirectorySuffix\x12!\n" +
+	"\fdirectory_id\x18\a \x01(\tR\vdirectoryId\x12%\n" +
+	"\x0efeed_positions\x18\b \x03(\x04R\rfeedPositions\"D\n" +
 	"\n" +
 	"PathLimits\x120\n" +
 	"\vdirectories\x18\x01 \x03(\v2\x0e.leasefs.InodeR\vdirectoriesJ\x04\b\x02\x10\x03\"z\n" +
@@ -6609,7 +6728,7 @@ func file_hub_proto_rawDescGZIP() []byte {
 }
 
 var file_hub_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_hub_proto_goTypes = []any{
 	(HubError_Code)(0),             // 0: leasefs.HubError.Code
 	(Mutation_Mode)(0),             // 1: leasefs.Mutation.Mode
@@ -6651,51 +6770,52 @@ var file_hub_proto_goTypes = []any{
 	(*FileSetMember)(nil),          // 37: leasefs.FileSetMember
 	(*KnownOutcome)(nil),           // 38: leasefs.KnownOutcome
 	(*Mutation)(nil),               // 39: leasefs.Mutation
-	(*PathLimits)(nil),             // 40: leasefs.PathLimits
-	(*Resolution)(nil),             // 41: leasefs.Resolution
-	(*ReplacedVersion)(nil),        // 42: leasefs.ReplacedVersion
-	(*CommitResponse)(nil),         // 43: leasefs.CommitResponse
-	(*WatchRequest)(nil),           // 44: leasefs.WatchRequest
-	(*MoveVeto)(nil),               // 45: leasefs.MoveVeto
-	(*WatchResponse)(nil),          // 46: leasefs.WatchResponse
-	(*FollowRequest)(nil),          // 47: leasefs.FollowRequest
-	(*FollowResponse)(nil),         // 48: leasefs.FollowResponse
-	(*ShardChanges)(nil),           // 49: leasefs.ShardChanges
-	(*LookupRequest)(nil),          // 50: leasefs.LookupRequest
-	(*LookupResponse)(nil),         // 51: leasefs.LookupResponse
-	(*ListRequest)(nil),            // 52: leasefs.ListRequest
-	(*ListResponse)(nil),           // 53: leasefs.ListResponse
-	(*ListPage)(nil),               // 54: leasefs.ListPage
-	(*RemoveDirectoryRequest)(nil), // 55: leasefs.RemoveDirectoryRequest
-	(*MoveDirectoryRequest)(nil),   // 56: leasefs.MoveDirectoryRequest
-	(*DirectoryResponse)(nil),      // 57: leasefs.DirectoryResponse
-	(*HistoryRequest)(nil),         // 58: leasefs.HistoryRequest
-	(*HistoryResponse)(nil),        // 59: leasefs.HistoryResponse
-	(*ListLocksRequest)(nil),       // 60: leasefs.ListLocksRequest
-	(*ListLocksResponse)(nil),      // 61: leasefs.ListLocksResponse
-	(*Lock)(nil),                   // 62: leasefs.Lock
-	(*ListConflictsRequest)(nil),   // 63: leasefs.ListConflictsRequest
-	(*ListConflictsResponse)(nil),  // 64: leasefs.ListConflictsResponse
-	(*Conflict)(nil),               // 65: leasefs.Conflict
-	(*ResolveConflictRequest)(nil), // 66: leasefs.ResolveConflictRequest
-	(*ReportUsageRequest)(nil),     // 67: leasefs.ReportUsageRequest
-	(*ReportUsageResponse)(nil),    // 68: leasefs.ReportUsageResponse
-	(*SubdirectoryList_Link)(nil),  // 69: leasefs.SubdirectoryList.Link
-	(*RegistryRequest)(nil),        // 70: leasefs.RegistryRequest
-	(*ConfirmArchiveRequest)(nil),  // 71: leasefs.ConfirmArchiveRequest
-	(*InspectRequest)(nil),         // 72: leasefs.InspectRequest
-	(*Key)(nil),                    // 73: leasefs.Key
-	(*ReferenceList)(nil),          // 74: leasefs.ReferenceList
-	(*FirmSettings)(nil),           // 75: leasefs.FirmSettings
-	(*RegistryResponse)(nil),       // 76: leasefs.RegistryResponse
-	(*ConfirmArchiveResponse)(nil), // 77: leasefs.ConfirmArchiveResponse
-	(*InspectResponse)(nil),        // 78: leasefs.InspectResponse
-	(*User)(nil),                   // 79: leasefs.User
-	(*Entry)(nil),                  // 80: leasefs.Entry
-	(*Content)(nil),                // 81: leasefs.Content
-	(*Inode)(nil),                  // 82: leasefs.Inode
-	(*Move)(nil),                   // 83: leasefs.Move
-	(*ListFilter)(nil),             // 84: leasefs.ListFilter
+	(*SharedSet)(nil),              // 40: leasefs.SharedSet
+	(*PathLimits)(nil),             // 41: leasefs.PathLimits
+	(*Resolution)(nil),             // 42: leasefs.Resolution
+	(*ReplacedVersion)(nil),        // 43: leasefs.ReplacedVersion
+	(*CommitResponse)(nil),         // 44: leasefs.CommitResponse
+	(*WatchRequest)(nil),           // 45: leasefs.WatchRequest
+	(*MoveVeto)(nil),               // 46: leasefs.MoveVeto
+	(*WatchResponse)(nil),          // 47: leasefs.WatchResponse
+	(*FollowRequest)(nil),          // 48: leasefs.FollowRequest
+	(*FollowResponse)(nil),         // 49: leasefs.FollowResponse
+	(*ShardChanges)(nil),           // 50: leasefs.ShardChanges
+	(*LookupRequest)(nil),          // 51: leasefs.LookupRequest
+	(*LookupResponse)(nil),         // 52: leasefs.LookupResponse
+	(*ListRequest)(nil),            // 53: leasefs.ListRequest
+	(*ListResponse)(nil),           // 54: leasefs.ListResponse
+	(*ListPage)(nil),               // 55: leasefs.ListPage
+	(*RemoveDirectoryRequest)(nil), // 56: leasefs.RemoveDirectoryRequest
+	(*MoveDirectoryRequest)(nil),   // 57: leasefs.MoveDirectoryRequest
+	(*DirectoryResponse)(nil),      // 58: leasefs.DirectoryResponse
+	(*HistoryRequest)(nil),         // 59: leasefs.HistoryRequest
+	(*HistoryResponse)(nil),        // 60: leasefs.HistoryResponse
+	(*ListLocksRequest)(nil),       // 61: leasefs.ListLocksRequest
+	(*ListLocksResponse)(nil),      // 62: leasefs.ListLocksResponse
+	(*Lock)(nil),                   // 63: leasefs.Lock
+	(*ListConflictsRequest)(nil),   // 64: leasefs.ListConflictsRequest
+	(*ListConflictsResponse)(nil),  // 65: leasefs.ListConflictsResponse
+	(*Conflict)(nil),               // 66: leasefs.Conflict
+	(*ResolveConflictRequest)(nil), // 67: leasefs.ResolveConflictRequest
+	(*ReportUsageRequest)(nil),     // 68: leasefs.ReportUsageRequest
+	(*ReportUsageResponse)(nil),    // 69: leasefs.ReportUsageResponse
+	(*SubdirectoryList_Link)(nil),  // 70: leasefs.SubdirectoryList.Link
+	(*RegistryRequest)(nil),        // 71: leasefs.RegistryRequest
+	(*ConfirmArchiveRequest)(nil),  // 72: leasefs.ConfirmArchiveRequest
+	(*InspectRequest)(nil),         // 73: leasefs.InspectRequest
+	(*Key)(nil),                    // 74: leasefs.Key
+	(*ReferenceList)(nil),          // 75: leasefs.ReferenceList
+	(*FirmSettings)(nil),           // 76: leasefs.FirmSettings
+	(*RegistryResponse)(nil),       // 77: leasefs.RegistryResponse
+	(*ConfirmArchiveResponse)(nil), // 78: leasefs.ConfirmArchiveResponse
+	(*InspectResponse)(nil),        // 79: leasefs.InspectResponse
+	(*User)(nil),                   // 80: leasefs.User
+	(*Entry)(nil),                  // 81: leasefs.Entry
+	(*Content)(nil),                // 82: leasefs.Content
+	(*Inode)(nil),                  // 83: leasefs.Inode
+	(*Move)(nil),                   // 84: leasefs.Move
+	(*ListFilter)(nil),             // 85: leasefs.ListFilter
 }
 var file_hub_proto_depIdxs = []int32{
 	7,   // 0: leasefs.HubRequest.describe:type_name -> leasefs.DescribeRequest
@@ -6706,158 +6826,160 @@ var file_hub_proto_depIdxs = []int32{
 	27,  // 5: leasefs.HubRequest.wait_recalls:type_name -> leasefs.WaitRecallsRequest
 	30,  // 6: leasefs.HubRequest.answer_recall:type_name -> leasefs.AnswerRecallRequest
 	32,  // 7: leasefs.HubRequest.commit:type_name -> leasefs.CommitRequest
-	44,  // 8: leasefs.HubRequest.watch:type_name -> leasefs.WatchRequest
-	47,  // 9: leasefs.HubRequest.follow:type_name -> leasefs.FollowRequest
-	50,  // 10: leasefs.HubRequest.lookup:type_name -> leasefs.LookupRequest
-	52,  // 11: leasefs.HubRequest.list:type_name -> leasefs.ListRequest
-	55,  // 12: leasefs.HubRequest.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
-	56,  // 13: leasefs.HubRequest.move_directory:type_name -> leasefs.MoveDirectoryRequest
-	58,  // 14: leasefs.HubRequest.history:type_name -> leasefs.HistoryRequest
-	60,  // 15: leasefs.HubRequest.list_locks:type_name -> leasefs.ListLocksRequest
-	63,  // 16: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
-	66,  // 17: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	70,  // 18: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
-	71,  // 19: leasefs.HubRequest.confirm_archive:type_name -> leasefs.ConfirmArchiveRequest
+	45,  // 8: leasefs.HubRequest.watch:type_name -> leasefs.WatchRequest
+	48,  // 9: leasefs.HubRequest.follow:type_name -> leasefs.FollowRequest
+	51,  // 10: leasefs.HubRequest.lookup:type_name -> leasefs.LookupRequest
+	53,  // 11: leasefs.HubRequest.list:type_name -> leasefs.ListRequest
+	56,  // 12: leasefs.HubRequest.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
+	57,  // 13: leasefs.HubRequest.move_directory:type_name -> leasefs.MoveDirectoryRequest
+	59,  // 14: leasefs.HubRequest.history:type_name -> leasefs.HistoryRequest
+	61,  // 15: leasefs.HubRequest.list_locks:type_name -> leasefs.ListLocksRequest
+	64,  // 16: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
+	67,  // 17: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
+	71,  // 18: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
+	72,  // 19: leasefs.HubRequest.confirm_archive:type_name -> leasefs.ConfirmArchiveRequest
 	12,  // 20: leasefs.HubRequest.reclaim:type_name -> leasefs.ReclaimRequest
-	67,  // 21: leasefs.HubRequest.report_usage:type_name -> leasefs.ReportUsageRequest
-	72,  // 22: leasefs.HubRequest.inspect:type_name -> leasefs.InspectRequest
-	73,  // 23: leasefs.HubRequest.read_references:type_name -> leasefs.Key
-	74,  // 24: leasefs.HubRequest.store_references:type_name -> leasefs.ReferenceList
-	75,  // 25: leasefs.HubRequest.store_settings:type_name -> leasefs.FirmSettings
+	68,  // 21: leasefs.HubRequest.report_usage:type_name -> leasefs.ReportUsageRequest
+	73,  // 22: leasefs.HubRequest.inspect:type_name -> leasefs.InspectRequest
+	74,  // 23: leasefs.HubRequest.read_references:type_name -> leasefs.Key
+	75,  // 24: leasefs.HubRequest.store_references:type_name -> leasefs.ReferenceList
+	76,  // 25: leasefs.HubRequest.store_settings:type_name -> leasefs.FirmSettings
 	5,   // 26: leasefs.HubResponse.error:type_name -> leasefs.HubError
 	8,   // 27: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
 	11,  // 28: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
 	19,  // 29: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
 	23,  // 30: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
 	28,  // 31: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
-	43,  // 32: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
-	46,  // 33: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
-	48,  // 34: leasefs.HubResponse.follow:type_name -> leasefs.FollowResponse
-	51,  // 35: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
-	53,  // 36: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
-	57,  // 37: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
-	59,  // 38: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
-	61,  // 39: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
-	64,  // 40: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
-	76,  // 41: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
-	77,  // 42: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
+	44,  // 32: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
+	47,  // 33: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
+	49,  // 34: leasefs.HubResponse.follow:type_name -> leasefs.FollowResponse
+	52,  // 35: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
+	54,  // 36: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
+	58,  // 37: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
+	60,  // 38: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
+	62,  // 39: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
+	65,  // 40: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
+	77,  // 41: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
+	78,  // 42: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
 	14,  // 43: leasefs.HubResponse.reclaim:type_name -> leasefs.ReclaimResponse
-	68,  // 44: leasefs.HubResponse.report_usage:type_name -> leasefs.ReportUsageResponse
-	78,  // 45: leasefs.HubResponse.inspect:type_name -> leasefs.InspectResponse
-	74,  // 46: leasefs.HubResponse.references:type_name -> leasefs.ReferenceList
+	69,  // 44: leasefs.HubResponse.report_usage:type_name -> leasefs.ReportUsageResponse
+	79,  // 45: leasefs.HubResponse.inspect:type_name -> leasefs.InspectResponse
+	75,  // 46: leasefs.HubResponse.references:type_name -> leasefs.ReferenceList
 	0,   // 47: leasefs.HubError.code:type_name -> leasefs.HubError.Code
 	6,   // 48: leasefs.HubError.refusal:type_name -> leasefs.Refusal
-	79,  // 49: leasefs.Refusal.user:type_name -> leasefs.User
+	80,  // 49: leasefs.Refusal.user:type_name -> leasefs.User
 	15,  // 50: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
 	24,  // 51: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
 	10,  // 52: leasefs.OpenSessionResponse.clock:type_name -> leasefs.HubClock
 	13,  // 53: leasefs.ReclaimRequest.leases:type_name -> leasefs.ReclaimedLease
-	73,  // 54: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
+	74,  // 54: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
 	24,  // 55: leasefs.ReclaimResponse.leases:type_name -> leasefs.Grant
-	73,  // 56: leasefs.LeaseRef.key:type_name -> leasefs.Key
+	74,  // 56: leasefs.LeaseRef.key:type_name -> leasefs.Key
 	17,  // 57: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
 	18,  // 58: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
-	73,  // 59: leasefs.ShardHeartbeat.closed_files:type_name -> leasefs.Key
-	73,  // 60: leasefs.OpenFile.key:type_name -> leasefs.Key
-	79,  // 61: leasefs.OpenFile.user:type_name -> leasefs.User
+	74,  // 59: leasefs.ShardHeartbeat.closed_files:type_name -> leasefs.Key
+	74,  // 60: leasefs.OpenFile.key:type_name -> leasefs.Key
+	80,  // 61: leasefs.OpenFile.user:type_name -> leasefs.User
 	20,  // 62: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
 	5,   // 63: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
 	21,  // 64: leasefs.ShardRenewal.office_list:type_name -> leasefs.OfficeList
 	10,  // 65: leasefs.ShardRenewal.clock:type_name -> leasefs.HubClock
-	73,  // 66: leasefs.AcquireRequest.key:type_name -> leasefs.Key
-	79,  // 67: leasefs.AcquireRequest.user:type_name -> leasefs.User
+	74,  // 66: leasefs.AcquireRequest.key:type_name -> leasefs.Key
+	80,  // 67: leasefs.AcquireRequest.user:type_name -> leasefs.User
 	24,  // 68: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
 	31,  // 69: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
-	80,  // 70: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
-	73,  // 71: leasefs.Grant.key:type_name -> leasefs.Key
-	80,  // 72: leasefs.Grant.entry:type_name -> leasefs.Entry
+	81,  // 70: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
+	74,  // 71: leasefs.Grant.key:type_name -> leasefs.Key
+	81,  // 72: leasefs.Grant.entry:type_name -> leasefs.Entry
 	26,  // 73: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
-	73,  // 74: leasefs.LeaseRelease.key:type_name -> leasefs.Key
+	74,  // 74: leasefs.LeaseRelease.key:type_name -> leasefs.Key
 	15,  // 75: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
 	29,  // 76: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
-	73,  // 77: leasefs.WaitRecallsResponse.unedited_keys:type_name -> leasefs.Key
+	74,  // 77: leasefs.WaitRecallsResponse.unedited_keys:type_name -> leasefs.Key
 	15,  // 78: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
 	15,  // 79: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
 	6,   // 80: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
 	31,  // 81: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	81,  // 82: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	82,  // 82: leasefs.RecallProgress.partial:type_name -> leasefs.Content
 	39,  // 83: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
 	38,  // 84: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
 	34,  // 85: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
 	33,  // 86: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
 	32,  // 87: leasefs.CommitRequest.continuations:type_name -> leasefs.CommitRequest
-	82,  // 88: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
-	37,  // 89: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
-	80,  // 90: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
-	36,  // 91: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
-	35,  // 92: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
-	69,  // 93: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
-	80,  // 94: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
-	79,  // 95: leasefs.DocumentTree.user:type_name -> leasefs.User
-	73,  // 96: leasefs.DocumentTree.root:type_name -> leasefs.Key
-	73,  // 97: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
-	73,  // 98: leasefs.Mutation.key:type_name -> leasefs.Key
-	82,  // 99: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	79,  // 100: leasefs.Mutation.user:type_name -> leasefs.User
-	1,   // 101: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	42,  // 102: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
-	41,  // 103: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
-	73,  // 104: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
-	83,  // 105: leasefs.Mutation.moves:type_name -> leasefs.Move
-	40,  // 106: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
-	15,  // 107: leasefs.Mutation.shared_set:type_name -> leasefs.LeaseRef
-	82,  // 108: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
-	73,  // 109: leasefs.Mutation.document_root:type_name -> leasefs.Key
-	82,  // 110: leasefs.PathLimits.directories:type_name -> leasefs.Inode
-	80,  // 111: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
-	80,  // 112: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	43,  // 113: leasefs.CommitResponse.continuations:type_name -> leasefs.CommitResponse
-	45,  // 114: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	73,  // 115: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,   // 116: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	80,  // 117: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	49,  // 118: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
-	80,  // 119: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
-	73,  // 120: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	80,  // 121: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	73,  // 122: leasefs.LookupResponse.path:type_name -> leasefs.Key
-	80,  // 123: leasefs.LookupResponse.save_marks:type_name -> leasefs.Entry
-	73,  // 124: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	54,  // 125: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	73,  // 126: leasefs.ListPage.start:type_name -> leasefs.Key
-	80,  // 127: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	15,  // 128: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	79,  // 129: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 130: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	15,  // 131: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 132: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	79,  // 133: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 134: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	80,  // 135: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	73,  // 136: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	80,  // 137: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	73,  // 138: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	84,  // 139: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	62,  // 140: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	73,  // 141: leasefs.Lock.key:type_name -> leasefs.Key
-	79,  // 142: leasefs.Lock.user:type_name -> leasefs.User
-	79,  // 143: leasefs.Lock.waiters:type_name -> leasefs.User
-	31,  // 144: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	84,  // 145: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	65,  // 146: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	73,  // 147: leasefs.Conflict.original:type_name -> leasefs.Key
-	73,  // 148: leasefs.Conflict.copy:type_name -> leasefs.Key
-	79,  // 149: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 150: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	80,  // 151: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	80,  // 152: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	80,  // 153: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	81,  // 154: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	155, // [155:155] is the sub-list for method output_type
-	155, // [155:155] is the sub-list for method input_type
-	155, // [155:155] is the sub-list for extension type_name
-	155, // [155:155] is the sub-list for extension extendee
-	0,   // [0:155] is the sub-list for field type_name
+	39,  // 88: leasefs.CommitRequest.shared_saves:type_name -> leasefs.Mutation
+	83,  // 89: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
+	37,  // 90: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
+	81,  // 91: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
+	36,  // 92: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
+	35,  // 93: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
+	70,  // 94: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
+	81,  // 95: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
+	80,  // 96: leasefs.DocumentTree.user:type_name -> leasefs.User
+	74,  // 97: leasefs.DocumentTree.root:type_name -> leasefs.Key
+	74,  // 98: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
+	74,  // 99: leasefs.Mutation.key:type_name -> leasefs.Key
+	83,  // 100: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	80,  // 101: leasefs.Mutation.user:type_name -> leasefs.User
+	1,   // 102: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	43,  // 103: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
+	42,  // 104: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
+	74,  // 105: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
+	84,  // 106: leasefs.Mutation.moves:type_name -> leasefs.Move
+	41,  // 107: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
+	40,  // 108: leasefs.Mutation.shared_set:type_name -> leasefs.SharedSet
+	83,  // 109: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
+	74,  // 110: leasefs.Mutation.document_root:type_name -> leasefs.Key
+	74,  // 111: leasefs.SharedSet.key:type_name -> leasefs.Key
+	83,  // 112: leasefs.PathLimits.directories:type_name -> leasefs.Inode
+	81,  // 113: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
+	81,  // 114: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	44,  // 115: leasefs.CommitResponse.continuations:type_name -> leasefs.CommitResponse
+	46,  // 116: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	74,  // 117: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 118: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	81,  // 119: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	50,  // 120: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
+	81,  // 121: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
+	74,  // 122: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	81,  // 123: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	74,  // 124: leasefs.LookupResponse.path:type_name -> leasefs.Key
+	81,  // 125: leasefs.LookupResponse.save_marks:type_name -> leasefs.Entry
+	74,  // 126: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	55,  // 127: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	74,  // 128: leasefs.ListPage.start:type_name -> leasefs.Key
+	81,  // 129: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	15,  // 130: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	80,  // 131: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 132: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	15,  // 133: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 134: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	80,  // 135: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 136: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	81,  // 137: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	74,  // 138: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	81,  // 139: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	74,  // 140: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	85,  // 141: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	63,  // 142: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	74,  // 143: leasefs.Lock.key:type_name -> leasefs.Key
+	80,  // 144: leasefs.Lock.user:type_name -> leasefs.User
+	80,  // 145: leasefs.Lock.waiters:type_name -> leasefs.User
+	31,  // 146: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	85,  // 147: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	66,  // 148: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	74,  // 149: leasefs.Conflict.original:type_name -> leasefs.Key
+	74,  // 150: leasefs.Conflict.copy:type_name -> leasefs.Key
+	80,  // 151: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 152: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	81,  // 153: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	81,  // 154: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	81,  // 155: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	82,  // 156: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	157, // [157:157] is the sub-list for method output_type
+	157, // [157:157] is the sub-list for method input_type
+	157, // [157:157] is the sub-list for extension type_name
+	157, // [157:157] is the sub-list for extension extendee
+	0,   // [0:157] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }
@@ -6903,14 +7025,14 @@ func file_hub_proto_init() {
 	file_hub_proto_msgTypes[10].OneofWrappers = []any{}
 	file_hub_proto_msgTypes[14].OneofWrappers = []any{}
 	file_hub_proto_msgTypes[31].OneofWrappers = []any{}
-	file_hub_proto_msgTypes[38].OneofWrappers = []any{}
+	file_hub_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hub_proto_rawDesc), len(file_hub_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   67,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2228,6 +2228,7 @@ type DirectoryRemoval struct {
 	RestoreTime    int64                  `protobuf:"varint,5,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
 	IsDocumentCopy bool                   `protobuf:"varint,40,opt,name=is_document_copy,json=isDocumentCopy,proto3" json:"is_document_copy,omitempty"` // directory is a new conflict copy of the one at key, and is linked beside it
 	ParentCopy     *DirectoryRemoval      `protobuf:"bytes,41,opt,name=parent_copy,json=parentCopy,proto3" json:"parent_copy,omitempty"`                // if set, the copy is linked in this copy of its parent instead
+	SharedSave     *Mutation              `protobuf:"bytes,170,opt,name=shared_save,json=sharedSave,proto3" json:"shared_save,omitempty"`               // if set, the copy gets the stem of this copy of a shared set; see CommitRequest.shared_saves
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2307,6 +2308,13 @@ func (x *DirectoryRemoval) GetIsDocumentCopy() bool {
 func (x *DirectoryRemoval) GetParentCopy() *DirectoryRemoval {
 	if x != nil {
 		return x.ParentCopy
+	}
+	return nil
+}
+
+func (x *DirectoryRemoval) GetSharedSave() *Mutation {
+	if x != nil {
+		return x.SharedSave
 	}
 	return nil
 }
@@ -2555,7 +2563,7 @@ const file_shard_proto_rawDesc = "" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\tR\bparentId\x12\x1a\n" +
 	"\bspelling\x18\x03 \x01(\tR\bspelling\x12;\n" +
-	"\x11removed_directory\x18F \x01(\v2\x0e.leasefs.InodeR\x10removedDirectory\"\xc6\x02\n" +
+	"\x11removed_directory\x18F \x01(\v2\x0e.leasefs.InodeR\x10removedDirectory\"\xfb\x02\n" +
 	"\x10DirectoryRemoval\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1e\n" +
 	"\x03key\x18\x02 \x01(\v2\f.leasefs.KeyR\x03key\x12,\n" +
@@ -2564,7 +2572,9 @@ const file_shard_proto_rawDesc = "" +
 	"\frestore_time\x18\x05 \x01(\x03R\vrestoreTime\x12(\n" +
 	"\x10is_document_copy\x18( \x01(\bR\x0eisDocumentCopy\x12:\n" +
 	"\vparent_copy\x18) \x01(\v2\x19.leasefs.DirectoryRemovalR\n" +
-	"parentCopy\"\x9f\x01\n" +
+	"parentCopy\x123\n" +
+	"\vshared_save\x18\xaa\x01 \x01(\v2\x11.leasefs.MutationR\n" +
+	"sharedSave\"\x9f\x01\n" +
 	"\x0ePreparedRecord\x12,\n" +
 	"\x04part\x18\x01 \x01(\v2\x18.leasefs.TransactionPartR\x04part\x120\n" +
 	"\trequester\x18\x02 \x01(\v2\x12.leasefs.RequesterR\trequester\x12-\n" +
@@ -2634,6 +2644,7 @@ var file_shard_proto_goTypes = []any{
 	(*Entry)(nil),                  // 46: leasefs.Entry
 	(*ImposedRestriction)(nil),     // 47: leasefs.ImposedRestriction
 	(*Conflict)(nil),               // 48: leasefs.Conflict
+	(*Mutation)(nil),               // 49: leasefs.Mutation
 }
 var file_shard_proto_depIdxs = []int32{
 	1,  // 0: leasefs.ShardCommand.requester:type_name -> leasefs.Requester
@@ -2688,14 +2699,15 @@ var file_shard_proto_depIdxs = []int32{
 	44, // 49: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
 	45, // 50: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
 	26, // 51: leasefs.DirectoryRemoval.parent_copy:type_name -> leasefs.DirectoryRemoval
-	11, // 52: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
-	1,  // 53: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
-	29, // 54: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	49, // 52: leasefs.DirectoryRemoval.shared_save:type_name -> leasefs.Mutation
+	11, // 53: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
+	1,  // 54: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
+	29, // 55: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

@@ -305,6 +305,7 @@ func (v *validator) checkCommit(request *api.CommitRequest) {
 		v.keepError(namespace.ValidateMutation(mutation))
 		v.checkOrigin(mutation.GetInode().GetOrigin())
 		v.checkMoves(mutation.GetMoves())
+		v.checkSharedSet(mutation.GetSharedSet())
 		v.checkCount("the number of path_limits", len(mutation.GetPathLimits().GetDirectories()), 0, access.MaxPathLimits)
 		v.checkCount("the bytes of removed_permissions", proto.Size(mutation.GetRemovedPermissions()), 0, 2*namespace.MaxXattrValueBytes)
 		v.require(mutation.RenamedTo == nil, "renamed_to is set, which only the hub may do")
@@ -315,6 +316,7 @@ func (v *validator) checkCommit(request *api.CommitRequest) {
 	}
 	v.require(len(request.Continuations) == 0, "a continuation has continuations")
 	v.require(len(request.CopyLimits) == 0, "copy_limits is set, which only the hub may do")
+	v.require(len(request.SharedSaves) == 0, "shared_saves is set, which only the hub may do")
 	v.checkCount("the number of file_sets", len(request.FileSets), 0, maxMutations)
 	for _, set := range request.FileSets {
 		v.checkFileSet(set)
@@ -324,6 +326,23 @@ func (v *validator) checkCommit(request *api.CommitRequest) {
 	if v.err == nil {
 		shardCount := len(shard.ListCommitShards(request, v.shardCount))
 		v.checkCount("the number of shards in the group", shardCount, 1, maxShards)
+	}
+}
+
+func (v *validator) checkSharedSet(set *api.SharedSet) {
+	if set.GetCopyId() == "" {
+		return
+	}
+	v.checkNameKey(set.Key)
+	v.checkID("a shared set's copy_id", set.CopyId)
+	v.checkOptionalID("a shared set's directory_id", set.DirectoryId)
+	v.checkCount("the number of a shared set's feed_positions", len(set.FeedPositions), int(v.shardCount), int(v.shardCount))
+	v.checkCount("the number of a shared set's suffixes", len(set.Suffixes), 1, namespace.MaxSetMembers)
+	v.require((set.DirectoryId == "") == (set.DirectorySuffix == ""), "a shared set has only one of directory_id and directory_suffix")
+	stem := namespace.FormatSharedStem(set.Stem, nil, time.Time{}, 1)
+	for _, suffix := range append([]string{set.DirectorySuffix}, set.Suffixes...) {
+		v.checkCount("the length of a shared set's suffix", len(suffix), 0, namespace.MaxSuffixBytes)
+		v.keepError(namespace.ValidateName(stem + suffix))
 	}
 }
 

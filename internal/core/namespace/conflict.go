@@ -67,6 +67,14 @@ func FormatConflictStem(spellings []string, user *api.User, saveTime time.Time, 
 	return formatConflictStem(replaceIllegalCharacters(stem), suffixBytes, user, saveTime, "", ordinal)
 }
 
+// MaxSuffixBytes bounds the suffixes in the profile of a file set.
+const MaxSuffixBytes = maxExtensionBytes
+
+// FormatSharedStem returns the stem of the copy of a shared set. It leaves room for any suffix of a profile.
+func FormatSharedStem(stem string, user *api.User, saveTime time.Time, ordinal int) string {
+	return formatConflictStem(replaceIllegalCharacters(stem), MaxSuffixBytes, user, saveTime, "", ordinal)
+}
+
 func formatConflictStem(stem string, reservedBytes int, user *api.User, saveTime time.Time, detail string, ordinal int) string {
 	if deviceNamePattern.MatchString(stem) {
 		stem = "_" + stem

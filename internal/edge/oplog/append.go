@@ -37,6 +37,7 @@ func (l *Log) Append(records []*Record, endsGroup bool, otherWrites ...replica.R
 	for _, record := range records {
 		record.Mutation.Sequence = l.nextSequence
 		l.nextSequence++
+		l.sharedSets.inheritSharedCopy(record)
 		var superseded *Record
 		for previous := l.GetLast(record.Key()); canSupersede(record, previous); previous = l.GetLast(record.Key()) {
 			superseded = previous

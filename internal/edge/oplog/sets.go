@@ -112,7 +112,9 @@ func (l *Log) FollowsFullGroup(group *Group) bool {
 
 // getMaxRecords returns the size up to which a group can take records.
 func getMaxRecords(records []*Record) int {
-	if slices.ContainsFunc(records, func(record *Record) bool { return record.DocumentDirectory != nil }) {
+	if slices.ContainsFunc(records, func(record *Record) bool {
+		return record.DocumentDirectory != nil || record.Mutation.GetSharedSet() != nil
+	}) {
 		return namespace.MaxDocumentMutations
 	}
 	return namespace.MaxGroupMutations

@@ -10,7 +10,7 @@ import (
 // The members of a shared set are valid only together, and have no common stem or directory. So their records join one group
 // until that is sealed, and the groups commit in order. Each commit leaves the set in a state that it has had in this office.
 
-// findSharedSet returns the lease key of the shared set whose participants were at work when the record was made.
+// findSharedSet returns the lease key of the shared set of the record.
 func (r *Record) findSharedSet() (leaseKey namespace.Key, isFound bool) {
 	return namespace.DecodeKey(r.Mutation.GetSharedSet().GetKey()), r.Mutation.GetSharedSet() != nil && !r.isDetached()
 }
@@ -49,6 +49,27 @@ func (l *Log) addSharedGroups(groups []*Group, records []*Record) (extended []*G
 		}
 	}
 	return groups, writes
+}
+
+// inheritSharedCopy makes record go to the same copy as the earlier changes under its lease, if the hub rejects them.
+func (i sharedSetIndex) inheritSharedCopy(record *Record) {
+	leaseKey, isFound := record.findSharedSet()
+	if !isFound || len(i[leaseKey]) == 0 {
+		return
+	}
+	if own, last := record.Mutation.GetSharedSet(), i[leaseKey][len(i[leaseKey])-1].Mutation.GetSharedSet(); own.GetFence() == last.GetFence() {
+		own.CopyId, own.FeedPositions = last.GetCopyId(), last.GetFeedPositions()
+	}
+}
+
+// FindLargeSharedGroup returns the open group of a shared set if it has reached the size of an ordinary one, and otherwise nil.
+func (l *Log) FindLargeSharedGroup(leaseKey namespace.Key) *Group {
+	if records := l.sharedSets[leaseKey]; len(records) > 0 {
+		if last := records[len(records)-1].group; !last.IsSealed && len(last.Records) >= namespace.MaxGroupMutations {
+			return last
+		}
+	}
+	return nil
 }
 
 // appendPredecessor adds the oldest group of the shared set of record, unless that is its own.

@@ -153,7 +153,7 @@ func (p *Preparer) obtainFence(record *oplog.Record, mutation *api.Mutation) err
 
 // hasLostSharedSet may block. set is the lease under which a member of a shared set was changed, or nil. The fence of the
 // member does not show its loss if that is a new name, which the next holder could not take.
-func (p *Preparer) hasLostSharedSet(set *api.LeaseRef) (isLost bool, err error) {
+func (p *Preparer) hasLostSharedSet(set *api.SharedSet) (isLost bool, err error) {
 	if set.GetFence() == 0 {
 		return false, nil
 	}

@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -60,15 +61,16 @@ func runWithModel(t *testing.T, scenario func(f *testCluster, alice, bob partici
 	})
 }
 
-// requireModel expects "old" in each member that changed lacks, and the further files of changed.
+// newModel returns changed, with "old" in each member that it lacks.
+func newModel(changed map[string]string) map[string]string {
+	model := map[string]string{modelPath: "old", logPath: "old", ownersPath: "old", usersPath: "old"}
+	maps.Copy(model, changed)
+	return model
+}
+
 func (f *testCluster) requireModel(changed map[string]string) {
 	f.Helper()
-	for _, path := range []string{modelPath, logPath, ownersPath, usersPath} {
-		if _, isChanged := changed[path]; !isChanged {
-			changed[path] = "old"
-		}
-	}
-	f.requireTree(changed)
+	f.requireTree(newModel(changed))
 }
 
 // startTask runs task concurrently, and returns a function that waits for it.
@@ -270,25 +272,6 @@ func TestSharedSetCommitsOnlyWithoutWriters(t *testing.T) {
 		alice.close(handle)
 		f.requireModel(map[string]string{modelPath: "new", ownersPath: "olda", logPath: "olda"})
 		require.Equal(t, []int{3}, commitSizes)
-	})
-}
-
-func TestNoChangeOfASharedSetTakesEffectAfterAnotherOfficeHasUsedIt(t *testing.T) {
-	runWithModel(t, func(f *testCluster, alice, bob participant) {
-		alice.appendText(usersPath, "a")
-		f.waitUntilConverged()
-		f.leeds.IsCut = true
-		alice.appendText(modelPath, "a")
-		alice.write("Tower_backup/1.rws", "a")
-		alice.appendText(usersPath, "a")
-		f.leeds.restart()
-		f.world.Sleep(regrantWait)
-		bob.appendText(ownersPath, "b")
-		f.healAndCommit()
-		f.requireModel(map[string]string{
-			usersPath: "olda", ownersPath: "oldb", "Tower (conflict, leeds, user1": "olda", "Tower_backup/1 (conflict, leeds, user1": "a",
-			"Tower_backup/users (conflict, leeds, user1": "oldaa",
-		})
 	})
 }
 

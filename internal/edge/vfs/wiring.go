@@ -144,7 +144,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	attributeEditor := files.NewAttributeEditor(waitLoop, nodeTable, nameTree, hubCalls, lister, leaseManager, editDriver, logAppender, flushes, judge,
 		locker, callRunner, saver, opener)
 	setHolder := sharing.NewHolder(waitLoop, hubSessions, nameTree, editTable, retries, hubCalls, leaseManager, setIndex, readerLocks, participantTable,
-		acquirer, locker, callRunner)
+		editDriver, acquirer, locker, callRunner)
 	fileCalls := sharing.NewCalls(config, waitLoop, nodeTable, handleTable, hubCalls, participantTable, callRunner, saver, opener, attributeEditor, setHolder)
 	nameOperations := names.New(config, entries, waitLoop, nodeTable, hubSessions, nameTree, retries, lister, commitOrder, editDriver, logAppender, judge,
 		feedReceiver, resolver, locker, callRunner, saver, remover, opener)

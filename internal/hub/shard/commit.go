@@ -43,6 +43,9 @@ func (s *commitService) serveCommit(c *call, request *api.CommitRequest) (*api.C
 	}
 	response, err := s.commitGroup(c, request)
 	if err == nil {
+		err = completeSharedCopies(c, request, response)
+	}
+	if err == nil {
 		err = copyOutdatedDocuments(c, request)
 	}
 	if err == nil {

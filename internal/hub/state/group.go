@@ -19,6 +19,7 @@ type group struct {
 	revision uint32            // see api.MutationRevision
 	known    *api.KnownOutcome // nil unless the group is resent, trusted or not
 
+	sharedSaves   []*api.Mutation // see api.CommitRequest
 	requestedSets []*api.FileSet
 	sets          []*fileSet // those of requestedSets that must be checked
 }

@@ -22,6 +22,7 @@ type groupApplier struct {
 	streams       streamKeeper
 	preserver     preserver
 	setCopies     setCopier
+	sharedCopies  sharedCopier
 	rejection     rejection
 	permissions   permissionKeeper
 	witnesses     cachedCommitRestorer
@@ -31,7 +32,7 @@ type groupApplier struct {
 func (c *committer) applyGroup(request *api.CommitRequest, otherShard verdict) *group {
 	g := &group{
 		salvaged: request.Salvaged, isPart: otherShard == verdictContested, outcome: &api.OutcomeRecord{}, known: request.Outcome, requestedSets: request.FileSets,
-		isReplay: request.Salvaged && c.command.GetCommit() == nil, // no other salvaged group is part of a transaction
+		sharedSaves: request.SharedSaves, isReplay: request.Salvaged && c.command.GetCommit() == nil, // no other salvaged group is part of a transaction
 	}
 	c.isResent, c.groupMutations = c.Offices().IsTrusted(c.holder.Office, request), request.Mutations
 	c.copies.beginGroup(request)
@@ -49,7 +50,8 @@ func (c *committer) newGroupApplier(g *group) *groupApplier {
 	a.streams = streamKeeper{change: c.change, copies: c.copies, group: g, edits: &a.edits, sessionCopies: &a.sessionCopies}
 	a.preserver = preserver{change: c.change, names: c.names, copies: c.copies, group: g, placer: &a.placer, streams: &a.streams}
 	a.setCopies = setCopier{change: c.change, names: c.names, copies: c.copies, group: g, edits: &a.edits, sessionCopies: &a.sessionCopies, sets: &a.sets, placer: &a.placer, preserver: &a.preserver}
-	a.rejection = rejection{change: c.change, copies: c.copies, group: g, writer: &a.writer, sessionCopies: &a.sessionCopies, sets: &a.sets, preserver: &a.preserver, setCopies: &a.setCopies}
+	a.sharedCopies = sharedCopier{change: c.change, names: c.names, copies: c.copies, directories: c.directories, group: g, sessionCopies: &a.sessionCopies, preserver: &a.preserver}
+	a.rejection = rejection{change: c.change, copies: c.copies, group: g, writer: &a.writer, sessionCopies: &a.sessionCopies, sets: &a.sets, preserver: &a.preserver, setCopies: &a.setCopies, sharedCopies: &a.sharedCopies}
 	a.permissions = permissionKeeper{change: c.change, names: c.names, copies: c.copies, restrictions: c.restrictions, group: g, sessionCopies: &a.sessionCopies}
 	a.witnesses = cachedCommitRestorer{change: c.change, names: c.names, copies: c.copies, directories: c.directories, group: g, writer: &a.writer, preserver: &a.preserver}
 	return a

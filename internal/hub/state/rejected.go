@@ -18,6 +18,7 @@ type rejection struct {
 	sets          *setChecker
 	preserver     *preserver
 	setCopies     *setCopier
+	sharedCopies  *sharedCopier
 }
 
 // keepSaves turns the saves of a rejected group into conflict copies. It returns true if each key that
@@ -49,6 +50,11 @@ func (r *rejection) keepSaves() (tookEffect bool) {
 		r.promoteRenames(keys, byKey)
 	} else {
 		r.promoteUnkeptContents(byKey)
+	}
+	if r.hasSharedSet() && !r.group.salvaged { // a salvage can have gaps, and lacks the deletions
+		r.sharedCopies.copySets(ListSharedSaves(r.groupMutations), byKey)
+	} else if r.group.sharedSaves != nil {
+		r.sharedCopies.copySets(r.group.sharedSaves, byKey)
 	}
 	r.keepSets(byKey)
 	for _, key := range keys {

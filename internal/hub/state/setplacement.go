@@ -87,7 +87,11 @@ func (t *directoryTable) nameDocumentCopy(removal *api.DirectoryRemoval) (namesp
 		directory.Mode, directory.Uid = 0o700, removal.RestoringUser.GetUid()
 	}
 	key := namespace.Key{DirectoryID: cmp.Or(removal.ParentCopy.GetDirectory().GetFileId(), removal.Key.DirectoryId), Name: removal.Key.Name}
-	if removal.ParentCopy == nil || !t.copies.isCopyNameFree(key) || namespace.ValidateName(directory.Name) != nil {
+	if save := removal.SharedSave; save != nil {
+		directory.Name = t.copies.reserveSharedStem(save) + save.SharedSet.DirectorySuffix
+		key = t.newKey(key.DirectoryID, directory.Name)
+	}
+	if removal.ParentCopy == nil && removal.SharedSave == nil || !t.copies.isCopyNameFree(key) || namespace.ValidateName(directory.Name) != nil {
 		// The name is chosen as for a file, so that it keeps its extension.
 		directory.Name = t.copies.chooseConflictName(
 			&api.Conflict{Original: key.Encode(), User: removal.RestoringUser, SaveTime: removal.RestoreTime}, &api.Inode{Name: directory.Name})

@@ -113,13 +113,13 @@ class Replay:
         if missing := set(expected).difference(changes):
             self.violations.append(f"{reader} has read {path} without the acknowledged changes {sorted(missing)}")
 
-    def check_model(self, reader, session, model, known_changes=None):
+    def check_model(self, reader, session, model, known_changes=None, directory=BACKUP):
         """Returns the synchronizations of the open model. Reads the blocks that those in known_changes do not account for, or all."""
-        changes, history = json.loads(model.read(0, BLOCK_BYTES)), json.loads(session.read_file(HISTORY))
+        changes, history = json.loads(model.read(0, BLOCK_BYTES)), json.loads(session.read_file(HISTORY.replace(BACKUP, directory)))
         # One server also shows a synchronization that has failed between the two files.
         if history != changes[:len(history)] or not self.interrupted_changes.issuperset(changes[len(history):]):
             self.violations.append(f"{reader} has read a model with {changes[-3:]} and a history with {history[-3:]}")
-        if history and session.read_file(f"{BACKUP}/{len(history)}.rws") != history[-1].encode():
+        if history and session.read_file(f"{directory}/{len(history)}.rws") != history[-1].encode():
             self.violations.append(f"{reader} has read a history with {history[-1]} and the .rws file of another synchronization")
         last_changes = {index: change for change in changes for index in list_changed_blocks(change)}
         for index in range(1, BLOCK_COUNT):

@@ -1,13 +1,15 @@
 """An office loses the lease on a shared model that it has changed in an outage, and the other offices go on.
 
-Its uncommitted changes must all be in conflict copies, none in the model, and their users must get an error.
+Its uncommitted changes must all be in one whole copy, none in the model, and their users must get an error.
 Trigger: a cut in the middle of a synchronization that outlasts the lease. --control has no cut.
 """
 
+import collections
 import re
 
 from harness.checks import IS_CONTROL, require_condition
 from harness.cluster import run_scenario
+from harness.smb2client import ACCESS_READ
 from harness.worksharing import BACKUP, CLUSTER_FLAGS, LOG, MODEL, OWNERS, start_replay
 
 
@@ -15,16 +17,21 @@ def find_changes(session, paths):
     return {change.decode() for path in paths for change in re.findall(rb"(?:alice|bob|user\d+)-\d+", session.read_file(path))}
 
 
-def check_lost_changes(replay, office):
+def check_lost_changes(replay, office, conflicts):
     session = replay.connect(office, "alice")
-    paths = [*session.list_directory(""), *(f"{BACKUP}/{name}" for name in session.list_directory(BACKUP))]
-    applied, copied = find_changes(session, (MODEL, OWNERS, LOG)), find_changes(session, (path for path in paths if " (conflict, " in path))
+    stems = [name.removesuffix("_backup") for name in session.list_directory("") if name.endswith("_backup") and name != BACKUP]
+    require_condition(len(stems) == 1, f"expected one copy of {BACKUP}, found {stems}")
+    applied, copied = (find_changes(session, (stem + path.removeprefix("Tower") for path in (MODEL, OWNERS, LOG))) for stem in ("Tower", *stems))
+    with session.open_file(f"{stems[0]}.rvt", ACCESS_READ) as model:
+        replay.check_model("a viewer of the copy", session, model, directory=f"{stems[0]}_backup")
+    if lone := [conflict["copy_path"] for conflict in conflicts if stems[0] not in conflict["copy_path"] and conflict["cause"] == "lease-lost"]:
+        replay.violations.append(f"members have copies of their own: {lone}")
     lost = [change for change in replay.optional_changes if change not in applied]
-    print(f"acknowledged and not applied: {lost}; {sum(' (conflict, ' in path for path in paths)} copies")
+    print(f"acknowledged and not applied: {lost}; causes of the copies: {collections.Counter(conflict['cause'] for conflict in conflicts)}")
     require_condition(lost, "the office has had no uncommitted change")
     if later := applied.intersection(replay.optional_changes[replay.optional_changes.index(lost[0]):]):
         replay.violations.append(f"{later} have taken effect without the earlier change {lost[0]}")
-    replay.check_changes("a viewer", "the conflict copies", lost, copied)
+    replay.check_changes("a viewer", "the copy", lost, copied)
     if unaware := [user.name for user in replay.users if user.office == office and user.reopen_count == 0]:
         replay.violations.append(f"{unaware} have continued without an error")
 
@@ -46,7 +53,7 @@ def run_replay(cluster):
     replay.stop_users()
     cluster.wait_committed()
     if not IS_CONTROL:
-        check_lost_changes(replay, office)
+        check_lost_changes(replay, office, cluster.list_conflicts())
     return replay.check_outcome()
 
 

@@ -105,7 +105,7 @@ func (d *Driver) NewRecord(session *edits.Session, user *api.User, inode *api.In
 		EditSessionId: session.ID(), User: user, SaveTime: d.monitor.ReadWallTime(), Companion: session.State().IsCompanion(), EpochPosition: session.EpochPosition(),
 	}
 	if !session.State().IsAuxiliary() && !namespace.IsDirectory(inode) {
-		mutation.SharedSet = d.participants.FindUsedSet(session.Key())
+		mutation.SharedSet = d.participants.DescribeSet(session.Key())
 	}
 	if inode != nil {
 		mutation.VersionId = d.monitor.GenerateID()

@@ -69,15 +69,17 @@ func (t *Table) FindSet(key namespace.Key) (leaseKey namespace.Key, isLog, isSha
 	return leaseKey, key != leaseKey && set.IsLog(key.Name), set.IsShared()
 }
 
-// FindUsedSet returns the lease on the set of member if that has participants, and otherwise nil.
-func (t *Table) FindUsedSet(member namespace.Key) *api.LeaseRef {
-	if t.IsEmpty() {
+// DescribeSet returns what a record of member says of its shared set. It returns nil unless the set has participants or its directory:
+// a lone primary is an ordinary document.
+func (t *Table) DescribeSet(member namespace.Key) *api.SharedSet {
+	if !t.config.Patterns.GetSetRules().HasSharedSets() {
 		return nil
 	}
-	if leaseKey := t.fileSets.FindLeaseKey(member); t.sets[leaseKey] != nil {
-		return &api.LeaseRef{Key: leaseKey.Encode(), Fence: t.leaseTable.GetFence(leaseKey)}
+	described := t.fileSets.DescribeSharedSet(member)
+	if described.GetDirectoryId() == "" && t.sets[namespace.DecodeKey(described.GetKey())] == nil {
+		return nil
 	}
-	return nil
+	return described
 }
 
 // HasWriter reports whether a participant has a member other than a log open for writing, so that the set may be half changed.

@@ -16,7 +16,7 @@ func TestScenarios(t *testing.T) {
 	edgetest.RunScenarios(t,
 		(*participants.Table).FindSet, (*participants.Table).AddHold, (*participants.Table).ConfirmHold, (*participants.Table).Remove,
 		(*participants.Table).DelaysRecall, (*participants.Table).MustYield, (*participants.Table).NoteRejection, (*participants.Table).IsLost,
-		(*participants.Table).IsEmpty, (*participants.Table).FindUsedSet, (*participants.Table).TryLockLogs, (*participants.Table).UnlockLogs,
+		(*participants.Table).IsEmpty, (*participants.Table).DescribeSet, (*participants.Table).TryLockLogs, (*participants.Table).UnlockLogs,
 		(*leases.Manager).BeginRecall,
 		edgetest.Commands{
 			"share": func(office *edgetest.Office) error {

@@ -14,6 +14,7 @@ import (
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/conflicts/filesets"
 	"leasefs/internal/edge/edits"
+	"leasefs/internal/edge/edits/lifecycle"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/hubsession"
 	"leasefs/internal/edge/kernelcompat"
@@ -45,6 +46,7 @@ type Holder struct {
 	sets         *filesets.Index
 	readerLocks  *readerlocks.Table
 	participants *participants.Table
+	lifecycle    *lifecycle.Driver
 	acquirer     *acquire.Acquirer
 	locker       *locking.Locker
 	runner       *runner.Runner
@@ -54,11 +56,11 @@ type Holder struct {
 func NewHolder(
 	monitor *monitor.Monitor, hub *hubsession.Sessions, tree *tree.Tree, edits *edits.Table, retries *kernelcompat.Retries,
 	hubCalls *hubcall.Caller, leases *leases.Manager, sets *filesets.Index, readerLocks *readerlocks.Table, participants *participants.Table,
-	acquirer *acquire.Acquirer, locker *locking.Locker, runner *runner.Runner,
+	lifecycle *lifecycle.Driver, acquirer *acquire.Acquirer, locker *locking.Locker, runner *runner.Runner,
 ) *Holder {
 	return &Holder{
 		monitor: monitor, hub: hub, tree: tree, edits: edits, retries: retries, hubCalls: hubCalls, leases: leases, sets: sets,
-		readerLocks: readerLocks, participants: participants, acquirer: acquirer, locker: locker, runner: runner,
+		readerLocks: readerLocks, participants: participants, lifecycle: lifecycle, acquirer: acquirer, locker: locker, runner: runner,
 	}
 }
 
@@ -151,6 +153,7 @@ func (h *Holder) endHold(hold *participants.Use) {
 		h.readerLocks.RemoveRangeLockHolder(file, lock)
 	}
 	h.participants.Remove(hold)
+	h.lifecycle.SealSharedGroup(hold.LeaseKey())
 }
 
 // Calls implements the calls of a filesystem.FileSystem that open a file or use a handle.

@@ -1,0 +1,30 @@
+package filesets
+
+import (
+	"leasefs/api"
+	"leasefs/internal/core/namespace"
+)
+
+// DescribeSharedSet returns the present state of the shared set of member, with a new copy ID. It returns nil for any other name.
+func (i *Index) DescribeSharedSet(member namespace.Key) *api.SharedSet {
+	leaseKey := i.FindLeaseKey(member)
+	profile, stem, _ := i.config.Patterns.GetSetRules().FindSetProfile(leaseKey)
+	if !profile.IsShared() {
+		return nil
+	}
+	set := &api.SharedSet{
+		Key: leaseKey.Encode(), Fence: i.leaseTable.GetFence(leaseKey), Stem: stem, Suffixes: append([]string{profile.PrimarySuffix}, profile.SiblingSuffixes...),
+	}
+	if spelling := i.tree.GetLiveInode(leaseKey).GetName(); len(spelling) > len(profile.PrimarySuffix) {
+		if spelled := spelling[:len(spelling)-len(profile.PrimarySuffix)]; namespace.FoldName(spelled) == stem {
+			set.Stem = spelled
+		}
+	}
+	if _, directoryIDs := i.listMemberDirectories(leaseKey); len(directoryIDs) > 0 {
+		set.DirectoryId, set.DirectorySuffix = directoryIDs[0], profile.DirectorySuffix
+	}
+	if set.GetFence() != 0 {
+		set.CopyId, set.FeedPositions = i.monitor.GenerateID(), i.hub.ListFeedPositions()
+	}
+	return set
+}
