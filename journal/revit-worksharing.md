@@ -36,6 +36,22 @@ That seemed enough, because an office takes the leases of all existing members b
 **A waiver that lost data.** Each save over another user's version leaves a listed copy. Dropping the verdict for participants removed those, and also the copy of a version that a participant overwrote from an old buffer
 (`overwrites/participant_replaces_unseen_version`). The verdict is back. A sound rule needs what SQLite has: a mark on the head that a participant wrote it, and a read of the set during the present hold.
 
+## One whole copy
+
+An office that went on through a 15 s term left 85 copies, one for each edit session of each member. Three ways to get one were considered.
+
+| Way | Result |
+|---|---|
+| The filer writes the copy as new files. | Its catalog has the next holder's versions by then, and a request that is rejected in flight needs a second path. |
+| Two `FileSet`s in a `DocumentTree` | Every borrow would be a transaction of two shards, and `Tower.dwg` would be copied too. |
+| Each mutation describes its set (`SharedSet`), and the hub copies on rejection. | Chosen. An accepted commit costs about 100 bytes more for each mutation. |
+
+The shard of the model chooses the stem, whether its own part or the link of the directory's copy comes first. Unchanged members are taken at the feed positions of the first lost change.
+The copy's ID was first to be the fence, but an office can be rejected, commit again and lose the lease under one fence, and the second rejection would update a copy with outdated members.
+So a record inherits the ID of the one before it in the log.
+
+A group holds 2,048 changes. That alone would only move the cut, since a long outage fills any group, so one of 128 or more ends with the next hold that leaves no writer.
+
 ## Measurements
 
 Twelve users in four offices at 30, 80, 150 and 250 ms, with pauses of at most 1 s, so all offices always wait for the lease. The model has 20 MB (`MODEL_MEGABYTES` changes that).
@@ -51,21 +67,18 @@ In the office that has the lease, a borrow waits for no hub call (`TestParticipa
 
 ## What remains
 
-The built-in profile names no log, because of the first three.
+The built-in profile names no log, because of the first two.
 
-1. **One whole copy after a lost lease.** An office that went on through a 15 s term left 85 copies, one for each edit session of each member. `DocumentTree` copies nested directories; a model needs the same for a file and the
-   directory beside it, under one suffix, so that `NAME (conflict).rvt` finds `NAME (conflict)_backup`. Restores and resolutions need the same set.
-2. **Needless copies.** The listed ones are described above. One replay also left a visible copy of a version that its saver had read; a run that logged each verdict did not repeat it.
+- **Needless copies.** The listed ones are described above. One replay also left a visible copy of a version that its saver had read; a run that logged each verdict did not repeat it.
    A guess is that the late release of the client's previous handle counts as an open older version.
-3. **Members' leases.** Only an added set takes the leases of all members of its directory (`SetProfile.IsAdded`). A built-in shared set must too.
-4. **More than 128 changes.** They commit in parts. The continuations of a large `*.gdb` save could cover them.
-5. **A lease move** takes, one after another: the recall with its commit, the grant, the feeds of all shards, the members' leases, and the contents. Samba then repeats an open that met an outdated node after 1 s.
+- **Members' leases.** Only an added set takes the leases of all members of its directory (`SetProfile.IsAdded`). A built-in shared set must too.
+- **A lease move** takes, one after another: the recall with its commit, the grant, the feeds of all shards, the members' leases, and the contents. Samba then repeats an open that met an outdated node after 1 s.
    A grant that carries the members' leases and small contents would leave the first two. A synchronization's bytes could stream ahead to the offices that have the log open.
-6. **Handles that a failover has lost** keep the lease for a term, unless their user opens that file again.
-7. **Share modes of log handles** bind one office. The others would need to know which offices have participants.
-8. **One cut-off holder was refused** for a whole outage in `shared_model_in_outage`. That was before an open of the model itself took the members' leases, and before transient leases followed
+- **Handles that a failover has lost** keep the lease for a term, unless their user opens that file again.
+- **Share modes of log handles** bind one office. The others would need to know which offices have participants.
+- **One cut-off holder was refused** for a whole outage in `shared_model_in_outage`. That was before an open of the model itself took the members' leases, and before transient leases followed
    their set. Ten cuts with both did not repeat it, so the cause is not proven.
-9. The simulation has no shared set.
+- The simulation has no shared set.
 
 ## The alternative: serve the model from one office
 

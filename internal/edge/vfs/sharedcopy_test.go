@@ -3,6 +3,7 @@ package vfs_test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -46,7 +47,7 @@ func (f *testCluster) requireWholeCopy(original, copied map[string]string) {
 			}
 		}
 	}
-	conflicts := f.ListConflicts()
+	conflicts := slices.DeleteFunc(f.ListConflicts(), func(conflict *api.Conflict) bool { return conflict.GetListedVersionNumber() != 0 })
 	for _, conflict := range conflicts {
 		require.NotEmpty(f, conflict.GetTreeId())
 		require.Equal(f, conflicts[0].GetTreeId(), conflict.GetTreeId())
