@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -75,33 +76,45 @@ func findFreeAddress() (netip.AddrPort, error) {
 	return netip.AddrPortFrom(loopback, listener.Addr().(*net.TCPAddr).AddrPort().Port()), listener.Close()
 }
 
-// linkOffices puts an emulated link between each of two offices and server, and returns their addresses for it.
-func linkOffices(e *bench.Environment, system *peerSystem, server netip.AddrPort) ([]netip.AddrPort, error) {
-	var links []*wanem.Link
-	var addresses []netip.AddrPort
-	for range 2 {
+// officeLinks has an emulated link between each office and one server.
+type officeLinks []*wanem.Link
+
+// linkOffices also returns each office's address for server.
+func linkOffices(e *bench.Environment, officeCount int, server netip.AddrPort) (links officeLinks, addresses []netip.AddrPort, err error) {
+	for range officeCount {
 		link := wanem.NewLink(wanem.Conditions{RTT: bench.NearbyRTT})
 		e.AddCleanup(func() error { link.Close(); return nil })
 		address, err := link.ForwardToCurrent(netip.AddrPortFrom(loopback, 0), func() netip.AddrPort { return server })
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		links, addresses = append(links, link), append(addresses, address)
 	}
-	system.setLinkRate = func(bitsPerSecond int64) error {
-		for _, link := range links {
-			link.SetConditions(wanem.Conditions{RTT: bench.TypicalRTT, BitsPerSecond: bitsPerSecond})
-		}
-		return nil
-	}
-	return addresses, nil
+	return links, addresses, nil
 }
 
-// startCentralSamba serves a bare directory with the configuration that a filer uses.
-func startCentralSamba(_ context.Context, e *bench.Environment) ([]*peerSystem, error) {
+func (l officeLinks) setLinks(rtts []time.Duration, bitsPerSecond int64) {
+	for index, link := range l {
+		link.SetConditions(wanem.Conditions{RTT: rtts[index], BitsPerSecond: bitsPerSecond})
+	}
+}
+
+// setTypicalLinks is peerSystem.setLinkRate.
+func (l officeLinks) setTypicalLinks(bitsPerSecond int64) error {
+	l.setLinks(slices.Repeat([]time.Duration{bench.TypicalRTT}, len(l)), bitsPerSecond)
+	return nil
+}
+
+// centralServer is Samba on a bare directory, with the configuration that a filer uses.
+type centralServer struct {
+	officeLinks
+	shares []*workload.SMBServer // by office
+}
+
+func startCentralServer(e *bench.Environment, officeCount int) (*centralServer, error) {
 	address, err := findFreeAddress()
 	directory, user := filepath.Join(e.Directory, "samba-share"), smb.User{Name: "alice", UID: smb.UserGID + 1, Password: rand.Text()}
-	if err = errors.Join(err, os.Mkdir(directory, 0o777), os.Chmod(directory, 0o777)); err != nil {
+	if err = errors.Join(err, os.MkdirAll(directory, 0o777), os.Chmod(directory, 0o777)); err != nil {
 		return nil, err
 	}
 	server, err := smb.New(smb.Config{
@@ -112,15 +125,21 @@ func startCentralSamba(_ context.Context, e *bench.Environment) ([]*peerSystem, 
 		return nil, err
 	}
 	e.AddCleanup(func() error { server.Stop(); return nil })
-	system := &peerSystem{name: "samba", hasLocks: true, waitUploaded: func() error { return nil }}
-	addresses, err := linkOffices(e, system, address)
-	if err = errors.Join(err, server.Start(context.Background())); err != nil {
+	links, addresses, err := linkOffices(e, officeCount, address)
+	central := &centralServer{officeLinks: links}
+	for _, address := range addresses {
+		central.shares = append(central.shares, e.AddSMBServer([]string{address.String()}, []string{user.Name}, user.Password))
+	}
+	return central, errors.Join(err, server.Start(context.Background()))
+}
+
+func startCentralSamba(_ context.Context, e *bench.Environment) ([]*peerSystem, error) {
+	central, err := startCentralServer(e, 2)
+	if err != nil {
 		return nil, err
 	}
-	addServer := func(officeIndex int) *workload.SMBServer {
-		return e.AddSMBServer([]string{addresses[officeIndex].String()}, []string{user.Name}, user.Password)
-	}
-	return []*peerSystem{system}, system.connectSMB(addServer(0), addServer(1))
+	system := &peerSystem{name: "samba", hasLocks: true, setLinkRate: central.setTypicalLinks, waitUploaded: func() error { return nil }}
+	return []*peerSystem{system}, system.connectSMB(central.shares[0], central.shares[1])
 }
 
 // startRclone mounts an S3 server, which is rclone's own, with a full cache.
@@ -136,11 +155,11 @@ func startRclone(ctx context.Context, e *bench.Environment) ([]*peerSystem, erro
 	}, "serve", "s3", filepath.Join(directory, "server"), "--addr", address.String(), "--auth-key", "bench,"+secret); err != nil {
 		return nil, err
 	}
-	system := &peerSystem{name: "rclone"}
-	addresses, err := linkOffices(e, system, address)
+	links, addresses, err := linkOffices(e, 2, address)
 	if err != nil {
 		return nil, err
 	}
+	system := &peerSystem{name: "rclone", setLinkRate: links.setTypicalLinks}
 	var sockets []string
 	for index, user := range []*workload.Client{&system.first, &system.second} {
 		mount := filepath.Join(directory, fmt.Sprint("mount", index))
