@@ -3930,6 +3930,7 @@ type SharedSet struct {
 	DirectorySuffix string                 `protobuf:"bytes,6,opt,name=directory_suffix,json=directorySuffix,proto3" json:"directory_suffix,omitempty"`
 	DirectoryId     string                 `protobuf:"bytes,7,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`               // empty if the set has no directory
 	FeedPositions   []uint64               `protobuf:"varint,8,rep,packed,name=feed_positions,json=feedPositions,proto3" json:"feed_positions,omitempty"` // by shard; no other office has changed the set between these and the mutation
+	DirectoryFence  uint64                 `protobuf:"varint,9,opt,name=directory_fence,json=directoryFence,proto3" json:"directory_fence,omitempty"`     // the office's highest in the directory, which no earlier version of a member exceeds
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -4018,6 +4019,13 @@ func (x *SharedSet) GetFeedPositions() []uint64 {
 		return x.FeedPositions
 	}
 	return nil
+}
+
+func (x *SharedSet) GetDirectoryFence() uint64 {
+	if x != nil {
+		return x.DirectoryFence
+	}
+	return 0
 }
 
 // PathLimits is the modes and owners of the directories above a save that exclude a user.
@@ -6523,7 +6531,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x06NORMAL\x10\x00\x12\n" +
 	"\n" +
 	"\x06BRANCH\x10\x01\x12\f\n" +
-	"\bRECOVERY\x10\x02\"\xff\x01\n" +
+	"\bRECOVERY\x10\x02\"\xa8\x02\n" +
 	"\tSharedSet\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x17\n" +
@@ -6532,7 +6540,8 @@ const file_hub_proto_rawDesc = "" +
 	"\bsuffixes\x18\x05 \x03(\tR\bsuffixes\x12)\n" +
 	"\x10directory_suffix\x18\x06 \x01(\tR\x0fdirectorySuffix\x12!\n" +
 	"\fdirectory_id\x18\a \x01(\tR\vdirectoryId\x12%\n" +
-	"\x0efeed_positions\x18\b \x03(\x04R\rfeedPositions\"D\n" +
+	"\x0efeed_positions\x18\b \x03(\x04R\rfeedPositions\x12'\n" +
+	"\x0fdirectory_fence\x18\t \x01(\x04R\x0edirectoryFence\"D\n" +
 	"\n" +
 	"PathLimits\x120\n" +
 	"\vdirectories\x18\x01 \x03(\v2\x0e.leasefs.InodeR\vdirectoriesJ\x04\b\x02\x10\x03\"z\n" +

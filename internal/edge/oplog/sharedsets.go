@@ -58,7 +58,7 @@ func (i sharedSetIndex) inheritSharedCopy(record *Record) {
 		return
 	}
 	if own, last := record.Mutation.GetSharedSet(), i[leaseKey][len(i[leaseKey])-1].Mutation.GetSharedSet(); own.GetFence() == last.GetFence() {
-		own.CopyId, own.FeedPositions = last.GetCopyId(), last.GetFeedPositions()
+		own.CopyId, own.FeedPositions, own.DirectoryFence = last.GetCopyId(), last.GetFeedPositions(), max(own.GetDirectoryFence(), last.GetDirectoryFence())
 	}
 }
 

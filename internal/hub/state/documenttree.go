@@ -54,7 +54,8 @@ func (s *setCopier) isCopyIncomplete(set *fileSet, target *setCopy) bool {
 type OfficeState struct {
 	Office       string
 	FeedPosition uint64
-	OrphanTime   int64 // if set, only its own versions before this time count
+	OrphanTime   int64  // if set, only its own versions before this time count
+	Fence        uint64 // if set, the versions up to this fence count too
 }
 
 // GetOrphanTime returns the OfficeState.OrphanTime of tree, which may be nil.
@@ -68,7 +69,7 @@ func GetOrphanTime(tree *api.DocumentTree) int64 {
 // findKnownHead returns head, or else the last head of key, that is in office. It may return nil.
 func (v HistoryView) findKnownHead(key namespace.Key, head *api.Entry, office OfficeState) *api.Entry {
 	isKnown := func(version *api.Entry) bool {
-		if getFirstPosition(version) <= office.FeedPosition ||
+		if getFirstPosition(version) <= office.FeedPosition || office.Fence != 0 && version.Fence <= office.Fence ||
 			version.User.GetOffice() == office.Office && (office.OrphanTime == 0 || version.SaveTime < office.OrphanTime) {
 			return true
 		}

@@ -140,7 +140,7 @@ func (c *setChecker) addChangedMember(set *fileSet, key namespace.Key, head *api
 	if !set.IsSparse || set.known[key.Name] != nil || set.mutations[key.Name] != nil {
 		return false
 	}
-	base := c.History().findKnownHead(key, head, OfficeState{c.holder.Office, set.FeedPosition, GetOrphanTime(set.Tree)})
+	base := c.History().findKnownHead(key, head, OfficeState{Office: c.holder.Office, FeedPosition: set.FeedPosition, OrphanTime: GetOrphanTime(set.Tree)})
 	if base == head || !namespace.HasContents(base.GetInode()) || base.Hidden || namespace.HasMutexExtension(key.Name) {
 		return false
 	}

@@ -142,9 +142,14 @@ func (s *sharedCopier) copyDirectory(save *api.Mutation, byKey map[namespace.Key
 	s.writePart(part, heads, byKey)
 }
 
-// findBase returns the file that the office had under key when it made the changes of save, or nil.
+// findBase returns the file that the office had under key when it made the changes of save, or nil. The positions alone miss
+// a version that came with a grant, or whose transaction a restored hub has finished again.
 func (s *sharedCopier) findBase(save *api.Mutation, key namespace.Key, head *api.Entry) *api.Entry {
-	office := OfficeState{Office: s.holder.Office, FeedPosition: save.SharedSet.FeedPositions[namespace.SelectShard(key.DirectoryID, s.machine.ShardCount)]}
+	set := save.SharedSet
+	office := OfficeState{Office: s.holder.Office, FeedPosition: set.FeedPositions[namespace.SelectShard(key.DirectoryID, s.machine.ShardCount)], Fence: set.Fence}
+	if key.DirectoryID == set.DirectoryId {
+		office.Fence = set.DirectoryFence
+	}
 	if base := s.History().findKnownHead(key, head, office); namespace.HasContents(base.GetInode()) && !base.Hidden {
 		return base
 	}

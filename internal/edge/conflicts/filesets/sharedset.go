@@ -22,6 +22,9 @@ func (i *Index) DescribeSharedSet(member namespace.Key) *api.SharedSet {
 	}
 	if _, directoryIDs := i.listMemberDirectories(leaseKey); len(directoryIDs) > 0 {
 		set.DirectoryId, set.DirectorySuffix = directoryIDs[0], profile.DirectorySuffix
+		for _, held := range i.leaseTable.ListNameLeases(set.GetDirectoryId()) {
+			set.DirectoryFence = max(set.GetDirectoryFence(), held.Fence)
+		}
 	}
 	if set.GetFence() != 0 {
 		set.CopyId, set.FeedPositions = i.monitor.GenerateID(), i.hub.ListFeedPositions()
