@@ -62,6 +62,14 @@ func (i sharedSetIndex) inheritSharedCopy(record *Record) {
 	}
 }
 
+// GetOldestSharedFence returns the fence of a shared set in its oldest record, or 0.
+func (l *Log) GetOldestSharedFence(leaseKey namespace.Key) uint64 {
+	if records := l.sharedSets[leaseKey]; len(records) > 0 {
+		return records[0].Mutation.GetSharedSet().GetFence()
+	}
+	return 0
+}
+
 // FindLargeSharedGroup returns the open group of a shared set if it has reached the size of an ordinary one, and otherwise nil.
 func (l *Log) FindLargeSharedGroup(leaseKey namespace.Key) *Group {
 	if records := l.sharedSets[leaseKey]; len(records) > 0 {

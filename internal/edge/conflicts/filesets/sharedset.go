@@ -31,3 +31,9 @@ func (i *Index) DescribeSharedSet(member namespace.Key) *api.SharedSet {
 	}
 	return set
 }
+
+// HasLostSharedChanges reports whether the log has a change of a shared set from under a former fence, which the hub will reject.
+func (i *Index) HasLostSharedChanges(leaseKey namespace.Key) bool {
+	fence := i.log.GetOldestSharedFence(leaseKey)
+	return fence != 0 && fence != i.leaseTable.GetFence(leaseKey)
+}
