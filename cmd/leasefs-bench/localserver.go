@@ -32,6 +32,13 @@ func (r *runner) addLocalServerCommands(root *cobra.Command) {
 	addCountFlag(flags, &listings.EntryCount, "entries", 200_000, "number of entries for ls -l")
 	addCountFlag(flags, &listings.SMBEntryCount, "smb-entries", 5000, "number of entries to list over SMB")
 
+	trees := &comparison.TreeChanges{}
+	flags = r.addCommand(root, "tree-changes", "Change the permissions of own, foreign and imported trees and delete them, also on the plain disk", trees)
+	addCountFlag(flags, &trees.FileCount, "files", 10_000, "number of files in each tree")
+	addCountFlag(flags, &trees.DirectoryCount, "directories", 500, "number of directories in each tree")
+	addCountFlag(flags, &trees.ContendedCount, "contended", 200, "number of files in the directory that two offices work through at once")
+	flags.DurationVar(&trees.ContendedPause, "contended-pause", 0, "time between two of those files")
+
 	handles := &comparison.WriteHandles{}
 	flags = r.addCommand(root, "write-handles", "Write-open many leased files, and keep them open", handles)
 	addCountFlag(flags, &handles.FileCount, "files", 25_000, "number of files")

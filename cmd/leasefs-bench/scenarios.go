@@ -134,6 +134,8 @@ func (r *runner) addScenarioCommands(root *cobra.Command) {
 	addCountFlag(flags, &references.DirectoryCount, "directories", 10, "number of directories")
 	addSizeFlag(flags, &references.MeanBytes, "mean-size", 100_000, "mean file size")
 	flags.DurationVar(&references.ParseTime, "parse-time", 0, "time between two opens")
+	flags.DurationVar(&references.HolderRTT, "holder-rtt", bench.NearbyRTT, "round trip of the office that has the leases")
+	flags.BoolVar(&references.IsCached, "cached", false, "read all files first, and time only the write-opens")
 
 	r.addCommand(root, "lossy-link", "Transfer files at 250 ms with 1% packet loss; needs root", transfers.LossyLink{})
 	r.addCommand(root, "link-rates", "Transfer files over slow, fast and shared links", transfers.LinkRates{})

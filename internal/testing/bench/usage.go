@@ -154,6 +154,11 @@ func (u *Usage) SelectProcesses(role string) map[string]ProcessUsage {
 	return processes
 }
 
+// SumHubCPUSeconds returns the CPU time of all hub nodes.
+func (u *Usage) SumHubCPUSeconds() float64 {
+	return ComputeDistribution(u.SelectProcesses(roleHub), func(process ProcessUsage) float64 { return process.CPUSeconds }).sum
+}
+
 func (u *Usage) computeCPUPercent(process ProcessUsage) float64 {
 	return 100 * process.CPUSeconds / u.Elapsed.Seconds()
 }

@@ -97,10 +97,15 @@ func formatEntryPath(directory string, index int) string {
 
 // importEmptyFiles creates files on the plain server, and imports them.
 func (c *serverComparison) importEmptyFiles(ctx context.Context, directory string, fileCount int) error {
-	status, err := c.ReadMachineStatus(ctx)
-	if err := errors.Join(err, c.createEmptyFiles(ctx, directory, fileCount, c.plain)); err != nil {
+	if err := c.createEmptyFiles(ctx, directory, fileCount, c.plain); err != nil {
 		return err
 	}
+	return c.importPlainTree(ctx)
+}
+
+// importPlainTree imports all files of the plain server.
+func (c *serverComparison) importPlainTree(ctx context.Context) error {
+	status, err := c.ReadMachineStatus(ctx)
 	for _, node := range status.Nodes {
 		if node.Name == "hub0" {
 			_, err = bench.RunCommand(ctx, c.Executable, "import", c.plain.Mount, "--config", node.ConfigPath)

@@ -57,9 +57,9 @@ func startComparison(ctx context.Context, e *bench.Environment) (*serverComparis
 	return startComparisonAt(ctx, e, bench.TypicalRTT)
 }
 
-func startComparisonAt(ctx context.Context, e *bench.Environment, rtt time.Duration) (*serverComparison, error) {
+func startComparisonAt(ctx context.Context, e *bench.Environment, rtt time.Duration, otherRTTs ...time.Duration) (*serverComparison, error) {
 	e.AddParameter("office", "%s, %s", rtt, bench.FormatRate(bench.OfficeBitsPerSecond))
-	c, err := e.StartCluster(ctx, []time.Duration{rtt})
+	c, err := e.StartCluster(ctx, append([]time.Duration{rtt}, otherRTTs...))
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ type Bursts struct {
 
 // Run implements bench.Scenario.
 func (b Bursts) Run(ctx context.Context, e *bench.Environment) error {
-	const copiedFileBytes, searchPathCount = 4000, 20
+	const copiedFileBytes, addedFileCount, searchPathCount = 4000, 200, 20
 	e.AddParameter("office", "%s, %s", bench.MaxRTT, bench.FormatRate(bench.OfficeBitsPerSecond))
 	c, err := e.StartCluster(ctx, []time.Duration{bench.NearbyRTT, bench.MaxRTT})
 	if err != nil {
@@ -28,10 +28,11 @@ func (b Bursts) Run(ctx context.Context, e *bench.Environment) error {
 	}
 	nearby, o := c.Offices[0], c.Offices[1]
 	copies := e.NewDocuments("copies/%d/%d.txt", b.CopyCount, copiedFileBytes)
+	additions := e.NewDocuments("existing/%[2]d.txt", 1+addedFileCount, copiedFileBytes)
 	parts := e.NewDocuments("assembly/part%[2]d.sldprt", b.PartCount, workload.MinFileBytes)
 	fonts := e.NewDocuments("support/%[2]d/font.shx", searchPathCount, bench.LeasedFileBytes)
 	entries := e.NewDocuments("listing/%[2]d.txt", b.EntryCount, 0)
-	if err := errors.Join(e.SeedTree(ctx, c, map[*workload.Office][]*workload.Document{nearby: slices.Concat(parts, fonts, entries)}),
+	if err := errors.Join(e.SeedTree(ctx, c, map[*workload.Office][]*workload.Document{nearby: slices.Concat(parts, fonts, entries, additions[:1])}),
 		c.SetLinkRate(ctx, bench.OfficeBitsPerSecond, o)); err != nil {
 		return err
 	}
@@ -52,6 +53,9 @@ func (b Bursts) Run(ctx context.Context, e *bench.Environment) error {
 	}
 
 	measure(fmt.Sprintf("copy in %d files", b.CopyCount), b.CopyCount, 0, func(index int) error { return copies[index].CopyIn(o.GetClient(0)) })
+	measure(fmt.Sprintf("copy %d files into an existing directory", addedFileCount), addedFileCount, 0, func(index int) error {
+		return additions[1+index].CopyIn(o.GetClient(0))
+	})
 	measure("commit the rest of them", 1, 0, func(int) error { return c.WaitCommitted(ctx) })
 
 	var sessions []*workload.EditSession
@@ -81,5 +85,5 @@ func (b Bursts) Run(ctx context.Context, e *bench.Environment) error {
 		}
 		return err
 	})
-	return bench.CacheDocuments(ctx, nearby, copies)
+	return bench.CacheDocuments(ctx, nearby, slices.Concat(copies, additions))
 }

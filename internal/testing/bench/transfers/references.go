@@ -20,6 +20,8 @@ type References struct {
 	ReferenceCount, DecoyCount, DirectoryCount int
 	MeanBytes                                  int64
 	ParseTime                                  time.Duration // between two opens
+	HolderRTT                                  time.Duration // of the office that has written the files
+	IsCached                                   bool          // the offices have read all files before
 }
 
 // Run implements bench.Scenario.
@@ -27,7 +29,7 @@ func (r References) Run(ctx context.Context, e *bench.Environment) error {
 	e.AddParameter("offices", "%s, %s", bench.MaxRTT, bench.FormatRate(bench.OfficeBitsPerSecond))
 	e.AddParameter("files", "%d references and %d decoys of %s on average in %d directories; %s between two opens",
 		r.ReferenceCount, r.DecoyCount, bench.FormatBytes(r.MeanBytes), r.DirectoryCount, r.ParseTime)
-	c, err := e.StartCluster(ctx, []time.Duration{bench.NearbyRTT, bench.MaxRTT, bench.MaxRTT})
+	c, err := e.StartCluster(ctx, []time.Duration{r.HolderRTT, bench.MaxRTT, bench.MaxRTT})
 	if err != nil {
 		return err
 	}
@@ -37,8 +39,20 @@ func (r References) Run(ctx context.Context, e *bench.Environment) error {
 		c.SetLinkRate(ctx, bench.OfficeBitsPerSecond, c.Offices[1:]...)); err != nil {
 		return err
 	}
+	if r.IsCached {
+		if err := errors.Join(bench.CacheDocuments(ctx, c.Offices[1], assembly), bench.CacheDocuments(ctx, c.Offices[2], assembly)); err != nil {
+			return err
+		}
+		drawing = nil
+	}
+	if err := group.SleepUntil(ctx, time.Now().Add(bench.WarmUpTime)); err != nil { // the files then count as unused
+		return err
+	}
 	for projectIndex, project := range [][]*workload.Document{drawing, assembly} {
 		for officeIndex, o := range c.Offices[1:] {
+			if project == nil {
+				continue
+			}
 			opened := project[:1+r.ReferenceCount]
 			random.Shuffle(r.ReferenceCount, func(a, b int) { opened[1+a], opened[1+b] = opened[1+b], opened[1+a] })
 			name := []string{"read-only", "write-open"}[projectIndex] + ", " + []string{"first office", "second office"}[officeIndex]
