@@ -36,23 +36,28 @@ def check_resolutions(cluster):
     cluster.run_in_office(0, "profiles", "add", profile_path)
     time.sleep(3)  # each filer loads the profile within 2 s
     alice, bob = Program(ALICE_UID), Program(BOB_UID)
-    for directory in CASES:
+    for directory in (*CASES, "moved"):
         alice.call(write_files, cluster.get_path(0, directory), BASE)
     cluster.wait_committed()
     if not IS_CONTROL:
         cluster.cut_link(0)
-    for directory in CASES:
+    for directory in (*CASES, "moved"):
         alice.call(write_files, cluster.get_path(0, directory), ALICE)
     if IS_CONTROL:
         cluster.wait_committed()
         return [f"{directory} differs" for directory in CASES if read_files(cluster.get_path(0, directory)) != BASE | ALICE]
     cluster.wait_for_regrant()
-    for directory in CASES:
+    for directory in (*CASES, "moved"):
         bob.call(write_files, cluster.get_path(1, directory), BOB)
+    for suffix in (".rvt", ".notes", "_backup"):
+        bob.call(os.rename, cluster.get_path(1, f"moved/Tower{suffix}"), cluster.get_path(1, f"moved/Hall{suffix}"))
     cluster.heal_link(0)
     cluster.wait_for_status(0, "connected", True)
     cluster.wait_committed()
-    findings = []
+    expected = read_files(cluster.get_path(1, "moved"))
+    result = cluster.run_in_office(1, "conflicts", "resolve", "moved/Hall_backup/0.dat", "--keep", "copy", check=False)
+    is_refused = "has been moved" in result.stderr and read_files(cluster.get_path(1, "moved")) == expected
+    findings = [f"a copy has been kept in place of a renamed model: {result.stderr}"] * (not is_refused)
     for directory, (side, name) in CASES.items():
         require_condition(cluster.list_conflicts(directory), f"{directory} has no conflict")
         result = cluster.run_in_office(1, "conflicts", "resolve", f"{directory}/{name}", "--keep", side, check=False)

@@ -66,8 +66,30 @@ func (r *Resolver) compareModels(members []*api.Conflict) (difference treeDiffer
 	return difference, nil
 }
 
+// checkModelDirectory fails if members are the copy of a whole model, and the directory of the original is no longer beside its primary file.
+func (r *resolution) checkModelDirectory(members []*api.Conflict) error {
+	index := slices.IndexFunc(members, isBesideModel)
+	if index < 0 {
+		return nil
+	}
+	model, err := r.findModel(members[index].GetOriginalPath())
+	if err != nil || model == nil {
+		return err
+	}
+	expectedPath := path.Join("/", model.Parent.Path, model.Stem+model.DirectorySuffix)
+	for _, member := range members {
+		if directoryPath := path.Dir("/" + share.CleanPath(member.GetOriginalPath())); !isBesideModel(member) && !share.IsSamePath(directoryPath, expectedPath) {
+			return fmt.Errorf("nothing was done, because %q has been moved to %q; move the model back, or keep both and rename the copy", expectedPath, directoryPath)
+		}
+	}
+	return nil
+}
+
 // checkWholeModel fails if members, the conflicts of one set, would replace a part of a model and leave the rest.
 func (r *resolution) checkWholeModel(members []*api.Conflict) error {
+	if err := r.checkModelDirectory(members); err != nil {
+		return err
+	}
 	for _, member := range members {
 		model, err := r.findModel(member.GetOriginalPath())
 		if err != nil {
