@@ -156,7 +156,7 @@ func (u *Usage) SelectProcesses(role string) map[string]ProcessUsage {
 
 // SumHubCPUSeconds returns the CPU time of all hub nodes.
 func (u *Usage) SumHubCPUSeconds() float64 {
-	return ComputeDistribution(u.SelectProcesses(roleHub), func(process ProcessUsage) float64 { return process.CPUSeconds }).sum
+	return ComputeDistribution(u.SelectProcesses(RoleHub), func(process ProcessUsage) float64 { return process.CPUSeconds }).sum
 }
 
 func (u *Usage) computeCPUPercent(process ProcessUsage) float64 {

@@ -8,10 +8,12 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/cloudsoda/go-smb2"
 	"github.com/cloudsoda/sddl"
+	"golang.org/x/sys/unix"
 
 	"leasefs/internal/testing/bench"
 	"leasefs/internal/testing/bench/group"
@@ -33,20 +35,29 @@ type TreeChanges struct {
 }
 
 // createTree gives each directory treeFanOut subdirectories, and all of them the same number of files.
-func createTree(ctx context.Context, o *workload.Office, root string, fileCount, directoryCount int) error {
+func createTree(ctx context.Context, o *workload.Office, root string, uid, fileCount, directoryCount int) error {
 	directories := []string{root}
 	for index := 1; index < directoryCount; index++ {
 		directories = append(directories, fmt.Sprintf("%s/d%d", directories[(index-1)/treeFanOut], index))
 	}
 	for _, directory := range directories {
-		if err := os.Mkdir(o.GetPath(directory), 0o777); err != nil {
+		if err := errors.Join(os.Mkdir(o.GetPath(directory), 0o777), os.Chown(o.GetPath(directory), uid, -1)); err != nil {
 			return err
 		}
 	}
 	return bench.RunForIndexes(ctx, fileCount, bench.TreeConcurrency, func(index int) error {
 		name := fmt.Sprintf("%d.%s", index, []string{"dwg", "pdf", "jpg", "xlsx"}[index%4])
-		return os.WriteFile(o.GetPath(path.Join(directories[index*directoryCount/fileCount], name)), fmt.Appendf(nil, "%4096s", root+name), 0o666)
+		filePath := o.GetPath(path.Join(directories[index*directoryCount/fileCount], name))
+		return errors.Join(os.WriteFile(filePath, fmt.Appendf(nil, "%4096s", root+name), 0o666), os.Chown(filePath, uid, -1))
 	})
+}
+
+// findClientUID returns the owner of what the first client of o creates. Only an owner may set an ACL.
+func findClientUID(o *workload.Office) (int, error) {
+	const probeName = "probe"
+	var status unix.Stat_t
+	err := errors.Join(createClientFile(o.GetClient(0), probeName), unix.Stat(o.GetPath(probeName), &status), o.GetClient(0).Remove(probeName))
+	return int(status.Uid), err
 }
 
 // visitTree calls visit for each file and directory, and for a directory after its contents.
@@ -98,13 +109,19 @@ func (t *TreeChanges) Run(ctx context.Context, e *bench.Environment) error {
 		name   string
 		change func(context.Context, *workload.Office, string) error
 	}{{"permissions", changeTreePermissions}, {"deletion", deleteTree}}
-	err = c.SetLinkRate(ctx, bench.SetupBitsPerSecond, c.Offices...)
+	uid, err := findClientUID(user)
+	plainUID, plainErr := findClientUID(c.plain.Office)
+	err = errors.Join(err, plainErr, c.SetLinkRate(ctx, bench.SetupBitsPerSecond, c.Offices...))
 	for _, step := range steps {
-		err = errors.Join(err, createTree(ctx, c.plain.Office, "imported-"+step.name, t.FileCount, t.DirectoryCount),
-			createTree(ctx, user, "own-"+step.name, t.FileCount, t.DirectoryCount), createTree(ctx, holder, "foreign-"+step.name, t.FileCount, t.DirectoryCount))
+		err = errors.Join(err, createTree(ctx, c.plain.Office, "imported-"+step.name, uid, t.FileCount, t.DirectoryCount),
+			createTree(ctx, user, "own-"+step.name, uid, t.FileCount, t.DirectoryCount),
+			createTree(ctx, holder, "foreign-"+step.name, uid, t.FileCount, t.DirectoryCount))
 	}
-	if err := errors.Join(err, createTree(ctx, c.plain.Office, "contended", t.ContendedCount, 1), c.importPlainTree(ctx),
+	if err := errors.Join(err, createTree(ctx, c.plain.Office, "contended", uid, t.ContendedCount, 1), c.importPlainTree(ctx),
 		group.SleepUntil(ctx, time.Now().Add(treeIdleTime))); err != nil {
+		return err
+	}
+	if _, err := bench.RunCommand(ctx, "chown", "-R", strconv.Itoa(plainUID), c.plain.Mount); err != nil {
 		return err
 	}
 	for _, step := range steps {
