@@ -22,4 +22,9 @@ func (r *runner) addCapacityCommands(root *cobra.Command) {
 	flags.DurationVar(&idle.Delay, "delay", 20*time.Second, "time from the last commit to the first measurement")
 	flags.DurationVar(&idle.SteadyDelay, "steady-delay", 2*time.Minute, "time from the end of the first measurement to the second")
 	flags.DurationVar(&idle.Duration, "duration", time.Minute, "length of each measurement")
+
+	takeover := &capacity.Takeover{}
+	flags = r.addCommand(root, "takeover", "Measure the time without service after a primary with many leases is killed or frozen", takeover)
+	addCountFlag(flags, &takeover.LeaseCount, "leases", 250_000, "number of leases")
+	addCountFlag(flags, &takeover.RoundCount, "rounds", 3, "number of failures of each kind")
 }

@@ -40,6 +40,7 @@ func (r *runner) addScenarioCommands(root *cobra.Command) {
 	flags = r.addCommand(root, "failover", "Run the morning peak and kill a node halfway", failover)
 	addPeakFlags(flags, failover)
 	flags.StringSliceVar(&failover.Victims, "victim", []string{peak.VictimFiler}, victimUsage)
+	flags.BoolVar(&failover.IsFailureSilent, "silent", false, "freeze each victim before killing it, as if it had lost power; a victim on its own machine always is")
 
 	reconnect := &transfers.Reconnect{}
 	flags = r.addCommand(root, "reconnect", "Heal the links of offices that have many leases and modified files", reconnect)

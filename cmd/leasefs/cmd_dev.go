@@ -111,6 +111,7 @@ func (d *devCommands) newUpCommand() *cobra.Command {
 	flags.IntVar(&options.HubCount, "hubs", 0, fmt.Sprintf("number of hub nodes"+resumed, devcluster.DefaultHubCount))
 	flags.Uint32Var(&options.ShardCount, "shards", 0, fmt.Sprintf("number of shards"+resumed, config.DefaultShardCount))
 	flags.Var(&options.RTT, "rtt", "round trip from an office to the hub, or a range over the offices such as 30ms..250ms")
+	flags.Var(&options.HubRTT, "hub-rtt", "put the hub nodes into three regions with this round trip, or a range such as 30ms..80ms")
 	flags.Var(&options.LinkRate, "link-rate", "rate of each office's link, in each direction")
 	flags.Var((*lossFlag)(&options.Loss), "loss", lossUsage)
 	flags.BoolVar(&options.UsePackets, "packets", false, "emulate links packet by packet even without --loss; needs root")

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"leasefs/internal/admin"
+	"leasefs/internal/dev/wanem"
 	"leasefs/internal/frontend/fuse"
 	"leasefs/internal/net/pki"
 )
@@ -28,6 +29,7 @@ type Cluster struct {
 	addresses       *addressBlock
 	server          *admin.Server
 	hubs            []*node
+	regionLinks     []*wanem.Link
 	offices         []*office
 	nodes           []*node
 	goroutines      sync.WaitGroup
@@ -74,6 +76,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	}
 	for index := range c.options.HubCount {
 		c.hubs = append(c.hubs, c.addNode(FormatHubName(index), pki.RoleHub))
+	}
+	if err := c.connectRegions(); err != nil {
+		return err
 	}
 	for index := range c.options.OfficeCount {
 		if p := c.options.Placement; p != nil && p.Machines[p.MachineIndex].CountFilers(index) == 0 {
@@ -216,6 +221,9 @@ func (c *Cluster) stop() {
 			o.lan.Close()
 			o.smb.Close()
 		})
+	}
+	for _, link := range c.regionLinks {
+		c.goroutines.Go(link.Close)
 	}
 	c.goroutines.Wait()
 	if c.addresses != nil {

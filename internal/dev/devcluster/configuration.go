@@ -73,11 +73,11 @@ func (c *Cluster) writeConfigurations() error {
 			return err
 		}
 	}
-	hubAddresses := make(map[string]string)
 	for index, hub := range c.hubs {
-		hubAddresses[hub.name] = c.getHubAddress(index).String()
-	}
-	for index, hub := range c.hubs {
+		hubAddresses := make(map[string]string)
+		for peerIndex, peer := range c.hubs {
+			hubAddresses[peer.name] = c.getPeerAddress(index, peerIndex).String()
+		}
 		err := hub.writeConfiguration(authority, &config.Hub{
 			Node:        hub.describeNode(c.getHubAddress(index)),
 			ObjectStore: cmp.Or(c.options.ObjectStore, c.layout.join("objects")),

@@ -41,6 +41,7 @@ type Options struct {
 	// Topology's zero values take those of the data in Directory, or else the defaults.
 	Topology
 	RTT          RTTRange
+	HubRTT       RTTRange // between the three regions of the hub nodes
 	LinkRate     config.Rate
 	Loss         float64
 	UsePackets   bool // emulate links at the packet level even without loss
@@ -80,7 +81,7 @@ func NewOptions(directory string) Options {
 	}
 }
 
-// RTTRange spreads round-trip times evenly over the offices. It is a command-line flag value.
+// RTTRange spreads round-trip times evenly over the offices, or over the links between regions. It is a command-line flag value.
 type RTTRange struct {
 	Min, Max time.Duration
 }
@@ -118,6 +119,9 @@ func (r RTTRange) interpolate(index, count int) time.Duration {
 func (o *Options) Validate() error {
 	if o.Directory == "" {
 		return errors.New("--directory is empty")
+	}
+	if o.HubRTT.Max > 0 && o.Placement != nil {
+		return errors.New("--hub-rtt needs all hub nodes on this machine, so it excludes --machines")
 	}
 	return errors.Join(
 		checkFlag("offices", cmp.Or(o.OfficeCount, 1), 1, MaxOfficeCount),

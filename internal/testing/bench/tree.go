@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -119,7 +121,7 @@ func (c *Cluster) seedOffice(ctx context.Context, o *workload.Office, documents 
 	}
 }
 
-// CheckSaves verifies in reader that the last acknowledged save of each document was committed, and that
+// CheckSaves verifies in reader, or in a document's Checker, that the last acknowledged save of each document was committed, and that
 // no directory of a saved document has a conflict copy, except the recovery copy of a save that a failover has interrupted.
 func (e *Environment) CheckSaves(ctx context.Context, c *Cluster, reader *workload.Office, documents []*workload.Document) error {
 	var saved []*workload.Document
@@ -129,7 +131,7 @@ func (e *Environment) CheckSaves(ctx context.Context, c *Cluster, reader *worklo
 			saved, directories[filepath.Dir(d.Path)] = append(saved, d), true
 		}
 	}
-	e.LogProgress("checking %d saved files in %s", len(saved), reader.Name)
+	e.LogProgress("checking %d saved files", len(saved))
 	emulated := slices.DeleteFunc(slices.Clone(c.Offices), func(o *workload.Office) bool { return o.BitsPerSecond == 0 })
 	if err := c.SetLinkRate(ctx, SetupBitsPerSecond, emulated...); err != nil {
 		return err
@@ -166,7 +168,7 @@ func (e *Environment) CheckSaves(ctx context.Context, c *Cluster, reader *worklo
 	}
 	for _, d := range saved {
 		if version, isRead := finalVersions[d.Path]; !isRead {
-			e.RecordError("check "+d.Path, fmt.Errorf("no machine read the file in %s", reader.Name))
+			e.RecordError("check "+d.Path, errors.New("no machine read the file"))
 		} else if version != workload.UnknownVersion {
 			e.RecordError("check "+d.Path, d.Sessions.CheckFinalVersion(version))
 		}
@@ -193,22 +195,27 @@ func omitRecoveryCopies(copyPaths []string, documents []*workload.Document) []st
 	return copyPaths
 }
 
-// readFinalVersions reads documents in reader, and returns their versions by path on the first machine.
+// readFinalVersions reads documents in their checkers or in reader, and returns their versions by path on the first machine.
 func (e *Environment) readFinalVersions(ctx context.Context, reader *workload.Office, documents []*workload.Document) (map[string]int, error) {
-	if reader.IsRemote {
-		documents = nil
+	byOffice := map[*workload.Office][]*workload.Document{}
+	for _, d := range documents {
+		if o := cmp.Or(d.Checker, reader); !o.IsRemote {
+			byOffice[o] = append(byOffice[o], d)
+		}
 	}
 	var mutex sync.Mutex
 	versions := map[string]int{}
-	err := RunForEach(ctx, documents, TreeConcurrency, func(d *workload.Document) error {
-		result, err := d.ReadWith(reader, workload.MountClient(reader.Mount))
-		if e.RecordError("check "+d.Path, err) {
-			result.Version = workload.UnknownVersion
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		versions[d.Path] = result.Version
-		return nil
+	err := RunForEach(ctx, slices.Collect(maps.Keys(byOffice)), len(byOffice), func(o *workload.Office) error {
+		return RunForEach(ctx, byOffice[o], TreeConcurrency, func(d *workload.Document) error {
+			result, err := d.ReadWith(o, workload.MountClient(o.Mount))
+			if e.RecordError("check "+d.Path, err) {
+				result.Version = workload.UnknownVersion
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			versions[d.Path] = result.Version
+			return nil
+		})
 	})
 	if err != nil {
 		return nil, err

@@ -108,7 +108,7 @@ func (r *peakRun) killVictim(ctx context.Context, victim string) error {
 		_, err := devcluster.Send(ctx, r.cluster.Directory, devcluster.Request{Action: action, Target: node})
 		return err
 	}
-	if isSilent {
+	if isSilent || r.scenario.IsFailureSilent {
 		if err := errors.Join(sendAction(devcluster.ActionPause), group.SleepUntil(ctx, time.Now().Add(silentTime))); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -38,8 +39,8 @@ const (
 
 // MorningPeak opens, edits and saves files in every office on a fixed schedule.
 //
-// An additional office beside the hub imports the files that nobody has opened yet, and at the end reads
-// every saved file. A write-open is a repeat open if its office was the file's last writer, a first open
+// An additional office beside the hub imports the files that nobody has opened yet. At the end each saved file
+// is read in an office that has never used its project. A write-open is a repeat open if its office was the file's last writer, a first open
 // if the importing office was, and otherwise a lease move.
 type MorningPeak struct {
 	OfficeCount    int
@@ -67,6 +68,8 @@ type MorningPeak struct {
 	Outage time.Duration
 	// Victims are the nodes that fail, VictimFiler or VictimHub: the first halfway, the second after three quarters.
 	Victims []string
+	// IsFailureSilent freezes the victims before it kills them, so that they send no resets, as after a power loss.
+	IsFailureSilent bool
 	// IdleTime, if not 0, is how long the idle cluster is measured at the end. A further office then opens
 	// nothing, so that its link carries only heartbeats and the change feed.
 	IdleTime time.Duration
@@ -241,9 +244,9 @@ func (r *peakRun) describeWorkload() (totalBytes int64) {
 // planDocuments creates the documents that this machine needs, with every version that the schedule saves,
 // and returns them by owner.
 func (r *peakRun) planDocuments() map[*workload.Office][]*workload.Document {
-	isOpenedHere := map[*plannedFile]bool{}
+	isOpenedHere, checkers := map[*plannedFile]bool{}, r.selectCheckers()
 	for _, a := range slices.Concat(r.schedule.previousDay, r.schedule.arrivals) {
-		if r.offices[a.officeIndex].HasLocalFiler() || a.isSaved && !r.importer.IsRemote {
+		if r.offices[a.officeIndex].HasLocalFiler() || a.isSaved && !checkers[a.file].IsRemote {
 			isOpenedHere[a.file] = true
 		}
 	}
@@ -255,6 +258,7 @@ func (r *peakRun) planDocuments() map[*workload.Office][]*workload.Document {
 		}
 		if r.env.Group.IsFirst() || !owner.IsRemote || isOpenedHere[file] {
 			file.document = workload.NewDocument(r.env.Seed, file.path, file.computeSize(r.scenario.MeanBytes))
+			file.document.Checker = checkers[file]
 			r.documents, documents[owner] = append(r.documents, file.document), append(documents[owner], file.document)
 		}
 	}
@@ -266,6 +270,36 @@ func (r *peakRun) planDocuments() map[*workload.Office][]*workload.Document {
 		}
 	}
 	return documents
+}
+
+// selectCheckers spreads the final reads of the saved files over the offices. Each gets whole directories of projects that it
+// has never used, so it must download them. The first office gets none, since its clients may move to another machine.
+func (r *peakRun) selectCheckers() map[*plannedFile]*workload.Office {
+	arrivals, users := slices.Concat(r.schedule.previousDay, r.schedule.arrivals), map[string][]bool{}
+	for _, a := range arrivals {
+		if users[a.file.projectPath] == nil {
+			users[a.file.projectPath] = make([]bool, len(r.offices))
+		}
+		users[a.file.projectPath][a.officeIndex] = true
+	}
+	checkers, byDirectory, assignedBytes := map[*plannedFile]*workload.Office{}, map[string]*workload.Office{}, map[*workload.Office]int64{}
+	for _, a := range arrivals {
+		if !a.isSaved || checkers[a.file] != nil {
+			continue
+		}
+		directory := path.Dir(a.file.path)
+		if byDirectory[directory] == nil {
+			byDirectory[directory] = r.importer
+			for index, o := range r.offices {
+				if index != 0 && index != a.file.ownerIndex && !users[a.file.projectPath][index] && assignedBytes[o] < assignedBytes[byDirectory[directory]] {
+					byDirectory[directory] = o
+				}
+			}
+		}
+		checkers[a.file] = byDirectory[directory]
+		assignedBytes[checkers[a.file]] += a.file.computeSize(r.scenario.MeanBytes)
+	}
+	return checkers
 }
 
 func (r *peakRun) updateRecord(update func(*peakRecord)) {

@@ -57,7 +57,9 @@ func (r *peakRun) summarize(used bench.Usage) error {
 	if r.scenario.PreviousDay > 0 {
 		r.summarizePreviousDay(day, documents)
 	}
-	r.env.AddMetric("wasted WAN bytes down", float64(day.DayBytes+day.NightBytes+bytesDown-day.NewBytes-newBytes)/1e6, "MB",
+	totalBytes := day.DayBytes + day.NightBytes + bytesDown
+	wastedBytes := totalBytes - day.NewBytes - newBytes
+	r.env.AddMetric("wasted WAN bytes down", float64(wastedBytes)/1e6, "MB", fmt.Sprintf("%d%%", 100*wastedBytes/max(totalBytes, 1)),
 		"unused prefetch and protocol overhead", "the opens needed "+bench.FormatBytes(day.NewBytes+newBytes))
 	if r.scenario.IdleTime > 0 {
 		observer := used.Links[r.cluster.Offices[len(r.cluster.Offices)-1].Name]

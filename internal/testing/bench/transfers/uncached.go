@@ -41,7 +41,8 @@ func (u Uncached) Run(ctx context.Context, e *bench.Environment) error {
 	for _, size := range []int64{1_000_000, 4_000_000, 16_000_000} {
 		drawings = append(drawings, e.NewDocuments(fmt.Sprintf("drawings/%d-%%[2]d/sheet.dwg", size), 2*repeatCount, size)...)
 	}
-	if err := errors.Join(e.SeedTree(ctx, c, map[*workload.Office][]*workload.Document{nearby: append(slices.Clip(drawings), large)}),
+	previewed := e.NewDocuments("previews/%[2]d/sheet.dwg", repeatCount, 16_000_000)
+	if err := errors.Join(e.SeedTree(ctx, c, map[*workload.Office][]*workload.Document{nearby: append(slices.Concat(drawings, previewed), large)}),
 		c.SetLinkRate(ctx, bench.OfficeBitsPerSecond, o)); err != nil {
 		return err
 	}
@@ -52,6 +53,9 @@ func (u Uncached) Run(ctx context.Context, e *bench.Environment) error {
 		}
 		result, err := open(o)
 		e.RecordOperation(d.Path, fmt.Sprintf("%s%s of %s", report.PrefixWait, name, bench.FormatBytes(d.Versions[0].GetSize())), result.WaitTime, err)
+	}
+	if err := measurePreviews(ctx, e, c, o, previewed); err != nil {
+		return err
 	}
 	for _, writeCount := range []int{1, u.WriteCount} {
 		name, startTime := fmt.Sprintf("%d writes of 4 kB", writeCount), time.Now()
@@ -77,6 +81,23 @@ func (u Uncached) Run(ctx context.Context, e *bench.Environment) error {
 	if expected := len(large.Versions) - 1; err == nil && result.Version != expected {
 		err = fmt.Errorf("%s has version %d in %s, expected %d", large.Path, result.Version, nearby.Name, expected)
 	}
+	return err
+}
+
+// measurePreviews reports what o downloads for a read of the start of each of documents.
+func measurePreviews(ctx context.Context, e *bench.Environment, c *bench.Cluster, o *workload.Office, documents []*workload.Document) error {
+	const previewBytes, drainTime = 64 << 10, 3 * time.Second
+	traffic, err := c.MeasureTraffic(ctx, func() error {
+		return bench.RunForEach(ctx, documents, 1, func(d *workload.Document) error {
+			file, err := o.GetClient(0).OpenFile(d.Path, os.O_RDONLY)
+			if err != nil {
+				return err
+			}
+			_, err = file.ReadAt(make([]byte, previewBytes), 0)
+			return errors.Join(err, file.Close(), group.SleepUntil(ctx, time.Now().Add(drainTime)))
+		})
+	})
+	e.AddMetric("WAN bytes down for a read of 64 KiB", float64(traffic[o].BytesDown)/1e6/float64(len(documents)), "MB")
 	return err
 }
 

@@ -31,6 +31,8 @@ type Document struct {
 
 	// IsPartial is set if other machines also open the document, so that sessions lacks their records.
 	IsPartial bool
+	// Checker, if not nil, is the office that reads the final version.
+	Checker *Office
 
 	Mutex               sync.Mutex // guards the fields below, the records, and the counter of each view
 	Versions            []Layout   // includes saves that are planned or in progress
