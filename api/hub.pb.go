@@ -4137,9 +4137,12 @@ type ReplacedVersion struct {
 	Partial        bool   `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"` // equal contents prove nothing: the save has not overwritten every byte of the version, or follows a reload
 	// The version itself, if it was deleted under the same path in another directory. A RECOVERY mutation that is no save
 	// only carries it, and the hub compares it with the head.
-	Displaced     *Entry `protobuf:"bytes,5,opt,name=displaced,proto3" json:"displaced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Displaced *Entry `protobuf:"bytes,5,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	// The version of each name of namespace.ListJournalNames when the overwrite of a database began, or "" for an absent one.
+	// If it is unset, the hub takes the journals from before the changes by the mutation's user.
+	JournalVersionIds []string `protobuf:"bytes,6,rep,name=journal_version_ids,json=journalVersionIds,proto3" json:"journal_version_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplacedVersion) Reset() {
@@ -4203,6 +4206,13 @@ func (x *ReplacedVersion) GetPartial() bool {
 func (x *ReplacedVersion) GetDisplaced() *Entry {
 	if x != nil {
 		return x.Displaced
+	}
+	return nil
+}
+
+func (x *ReplacedVersion) GetJournalVersionIds() []string {
+	if x != nil {
+		return x.JournalVersionIds
 	}
 	return nil
 }
@@ -6550,14 +6560,15 @@ const file_hub_proto_rawDesc = "" +
 	"\vconflict_id\x18\x01 \x01(\tR\n" +
 	"conflictId\x123\n" +
 	"\x13original_version_id\x18\x02 \x01(\tH\x00R\x11originalVersionId\x88\x01\x01B\x16\n" +
-	"\x14_original_version_id\"\xbc\x01\n" +
+	"\x14_original_version_id\"\xec\x01\n" +
 	"\x0fReplacedVersion\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12\x18\n" +
 	"\avisible\x18\x02 \x01(\bR\avisible\x12(\n" +
 	"\x10older_content_id\x18\x03 \x01(\tR\x0eolderContentId\x12\x18\n" +
 	"\apartial\x18\x04 \x01(\bR\apartial\x12,\n" +
-	"\tdisplaced\x18\x05 \x01(\v2\x0e.leasefs.EntryR\tdisplaced\"\xbb\x01\n" +
+	"\tdisplaced\x18\x05 \x01(\v2\x0e.leasefs.EntryR\tdisplaced\x12.\n" +
+	"\x13journal_version_ids\x18\x06 \x03(\tR\x11journalVersionIds\"\xbb\x01\n" +
 	"\x0eCommitResponse\x12\x1a\n" +
 	"\brejected\x18\x01 \x01(\bR\brejected\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.leasefs.EntryR\aentries\x12#\n" +

@@ -354,7 +354,7 @@ An independent, model-run review read each change to a test or checker. Nobody h
 |---|---|
 | Nine programs in three offices save documents in six ways and commit SQLite transactions, through cuts beyond the term, failovers and changing sets. Each save adds a token. | No token was missing. **A bug:** the rollback of an abandoned transaction made a torn copy. |
 | The same with backups whose names are other documents | No token was missing. |
-| The same while programs copy over the databases | **A bug:** the copy of a replaced database lacked its last transaction. An overwrite during a transaction or a checkpoint can still destroy it, as on one server. |
+| The same while programs copy over the databases | **A bug:** the copy of a replaced database lacked its last transaction. So did [an overwrite during a checkpoint](bugs/database-copies-are-corrupt.md). Later transactions can be lost, as on one server. |
 | A set is added while its members' leases are in two offices, which are then cut off | **A bug:** both could edit it. |
 | 18 kinds of edit, a pause, and another edit in an outage | **Two bugs** of added sets with a directory. The leases of its files were returned as if only viewed. Without a member beside it, the primary file did not ask for them at all. |
 | 31 odd profiles: encodings, cases, types, 600 owners, names with NUL, sets of temporary and lock files | Each was refused with its file's name, or did no harm. One message was wrong. |

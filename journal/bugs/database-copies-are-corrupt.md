@@ -27,6 +27,27 @@ The first search had looked only at visible copies after a contested outage. Tho
 **A later find.** The hub can copy only a journal that it gets. If a connection committed again after the replacement, that save superseded the journal's last one in the filer's log,
 and the copy lacked an acknowledged transaction. A verdict that copies a database now keeps those records (`copy_of_replaced_database_lacks_transaction`).
 
+**An overwrite of a database in use.** A review saw three acknowledged transactions in neither the head nor an intact copy. The load to repeat it: two users commit
+in a loop, and `cp` overwrites the database once. The control is a local directory, in which the test stops both programs, copies the database with its journals, and empties it.
+
+| WAL mode | Overwrites | Lost a transaction from before the overwrite | Lost a later one | Corrupt head |
+|---|---|---|---|---|
+| Local directory | 144 | 0 | 113 | 51 |
+| Before | 38 | 1 | 35 | 31 |
+| With fixes 1 and 2 | 931 | 2 | 777 | 765 |
+| With all three | 840 | 0 | 730 | 724 |
+
+The last two columns are SQLite's own hazard, and a stated limit. The third broke the promise that a copy has its journal. Rollback journals lost nothing earlier in about 300 overwrites.
+
+1. The hub took the journal of the moment at which the overwrite was *saved*. A connection that finds the database empty deletes its log before that, or starts the new database's.
+   The filer now notes the journals' versions at the first change, and sends them in `ReplacedVersion.journal_version_ids`.
+2. The hub skipped the saver's own changes to the log. That is right if a program replaces both files, but the saver can be the user of the last transactions, or a checkpoint that shares the save.
+   A log that a transaction has written is now named too.
+3. A new log whose name has a digit counts as a temporary file, and its deletion dropped its uncommitted versions. It no longer drops one that a copy needs.
+   I guessed this early and dismissed it, because my scripted database had no digit in its name. A trace of the failing runs showed the right versions in the request, and none at the hub.
+
+Refusing journal changes during an overwrite was the alternative. It would have left an outdated log beside the new database. The test is `overwrite_separates_database_from_log`.
+
 **Left as it was.** A recovery copy has the unacknowledged writes of one file, so that of a database can be in mid-transaction. In a `*.gdb`, each file has its own applied copy.
 A version that is replaced inside the copy of a set is listed without its journal.
 

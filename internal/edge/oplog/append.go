@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/internal/core/access"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/replica"
 )
 
@@ -156,8 +157,8 @@ func canSupersede(record, previous *Record) bool {
 	case older.GetReplaced() != nil && newer.GetReplaced() != nil && older.GetReplaced().GetVersionId() != newer.GetReplaced().GetVersionId():
 		return false
 	case record.IsDeletion():
-		// Once the name is back to absent, an earlier deletion and what precedes it must stay.
-		return record.DiscardsPrevious && newer.GetBaseVersionId() != ""
+		// Once the name is back to absent, an earlier deletion and what precedes it must stay. So must a journal that a copy of its database needs.
+		return record.DiscardsPrevious && newer.GetBaseVersionId() != "" && (!previous.MayBeCopied || !namespace.IsJournalName(record.Key().Name))
 	case previous.MayBeCopied, newer.GetReplaced() != nil && newer.GetReplaced().GetVersionId() == older.GetVersionId():
 		return false
 	}

@@ -110,6 +110,7 @@ func (a *Access) Begin(contentID string, evidence Evidence) {
 	case a.phase == writing && !a.hasPositionedChange: // the other client has saved the same file, of which this one discards nothing
 		*a = Access{contentID: contentID, evidence: evidence, firstRead: a.firstRead, isShared: true, connection: a.connection}
 	case a.phase == writing:
+		evidence.JournalVersionIDs = a.evidence.JournalVersionIDs // later journals may belong to this client's unsaved writes
 		a.contentID, a.evidence, a.read, a.isKnown, a.hasBlindWrite = contentID, evidence, rangeSet{}, false, true
 		a.isShared, a.readBoundaries = true, nil
 		a.changeCount++ // its earlier pages had another base

@@ -93,6 +93,8 @@ type Evidence struct {
 	Head    Version
 	Start   *api.Stamp
 	Origin  Origin // of the saved file, which the save may only continue
+	// JournalVersionIDs are the versions of the file's journals when a save outside a transaction began, or nil.
+	JournalVersionIDs []string
 	// known is how the client, or without a record its user, knew Head at Start, or nil.
 	known              *api.Observation
 	olderContentID     string // the last version other than Head that the client itself has known

@@ -29,6 +29,14 @@ func (a *Access) JournalID() string { return a.journalID }
 // NoteTransaction follows Begin. journalID is empty unless the client has locked a database and uses that journal, and the file is one of them.
 func (a *Access) NoteTransaction(journalID string) { a.journalID = journalID }
 
+// NeedsJournalVersions reports whether the save in progress is no transaction, may make a copy, and lacks a call of NoteJournalVersions.
+func (a *Access) NeedsJournalVersions() bool {
+	return !a.IsInTransaction() && a.evidence.Verdict != History && a.evidence.JournalVersionIDs == nil
+}
+
+// NoteJournalVersions sets Evidence.JournalVersionIDs of the save in progress.
+func (a *Access) NoteJournalVersions(ids []string) { a.evidence.JournalVersionIDs = ids }
+
 // NoteMissedSave records that another client has saved the file outside a transaction.
 func (a *Access) NoteMissedSave() { a.connection.hasMissedSave = true }
 

@@ -25,18 +25,28 @@ func (p *preserver) findJournals(m *mutation, replaced *api.Entry) (journals []*
 	if last.GetInode().GetContentId() != replaced.Inode.ContentId { // the journals belong to a later version
 		return nil
 	}
-	for _, name := range namespace.ListJournalNames(m.key.Name) {
+	for index, name := range namespace.ListJournalNames(m.key.Name) {
 		key := namespace.Key{DirectoryID: m.key.DirectoryID, Name: name}
-		if p.getName(key).LastVersionNumber == 0 {
+		if p.getName(key).LastVersionNumber == 0 || namespace.IsSharedMemoryName(name) {
 			continue
 		}
-		start := p.findSaveStart([]namespace.Key{key}, m, replaced)
-		journal := p.findVersion(key, p.findVersionBeforeSave(key, m, replaced, start).GetVersionId())
-		// The saver may have deleted a rollback journal to commit the transaction in replaced. A checkpointed log is harmless.
-		isCommitted := namespace.IsRollbackJournalName(name) && journal.GetVersionId() != p.getName(key).Head.VersionId
-		if hasBytes(journal.GetInode()) && !namespace.IsSharedMemoryName(name) && !isCommitted && journal.Inode.FileId != replaced.Inode.OutdatedLogId {
+		if journal := p.findJournal(m, replaced, key, index); hasBytes(journal.GetInode()) && journal.Inode.FileId != replaced.Inode.OutdatedLogId {
 			journals = append(journals, journal)
 		}
 	}
 	return journals
+}
+
+// findJournal returns the version of key that belongs to replaced, or nil. key has the name at index in namespace.ListJournalNames.
+func (p *preserver) findJournal(m *mutation, replaced *api.Entry, key namespace.Key, index int) *api.Entry {
+	if ids := m.Replaced.GetJournalVersionIds(); index < len(ids) && m.Replaced.VersionId == replaced.VersionId {
+		return p.findVersion(key, ids[index])
+	}
+	start := p.findSaveStart([]namespace.Key{key}, m, replaced)
+	journal := p.findVersion(key, p.findVersionBeforeSave(key, m, replaced, start).GetVersionId())
+	// The saver may have deleted a rollback journal to commit the transaction in replaced. A checkpointed log is harmless.
+	if namespace.IsRollbackJournalName(key.Name) && journal.GetVersionId() != p.getName(key).Head.VersionId {
+		return nil
+	}
+	return journal
 }

@@ -90,6 +90,42 @@ func (j *Judge) ensureJournalCommits(database namespace.Key) {
 	}
 }
 
+// noteOverwrittenJournals follows the start of a save. Connections see an overwrite before it is saved, so they can delete the
+// journals of the replaced version, or write others that belong to the new one.
+func (j *Judge) noteOverwrittenJournals(writer *opens.Handle) {
+	if access, key := GetTrackedHandle(writer).access, writer.Node().Key(); access.NeedsJournalVersions() {
+		access.NoteJournalVersions(j.listJournalVersionIDs(key))
+		j.ensureJournalCommits(key)
+	}
+}
+
+// listJournalVersionIDs returns the present value of api.ReplacedVersion.JournalVersionIds.
+// A rollback journal belongs only to a version that a transaction has written.
+func (j *Judge) listJournalVersionIDs(database namespace.Key) (ids []string) {
+	needsRollback := j.tree.GetLiveInode(database).GetJournalId() != ""
+	for _, key := range edits.ListJournalKeys(database) {
+		id := ""
+		if key == namespace.GetWriteAheadLogKey(database) || needsRollback && namespace.IsRollbackJournalName(key.Name) {
+			id = j.tree.GetView(key).VersionID
+		}
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// selectJournalVersionIDs returns api.ReplacedVersion.JournalVersionIds. formerIDs is provenance.Evidence.JournalVersionIDs.
+// The result is nil if no connection has used the journals, because the saver may have replaced them as the first step of its save.
+func (j *Judge) selectJournalVersionIDs(database namespace.Key, formerIDs []string) []string {
+	ids := j.listJournalVersionIDs(database)
+	if formerIDs != nil && !slices.Equal(formerIDs, ids) {
+		return formerIDs
+	}
+	if j.tree.GetLiveInode(namespace.GetWriteAheadLogKey(database)).GetJournalId() != "" {
+		return ids
+	}
+	return nil
+}
+
 // noteCheckpointWrite counts a write as a page from the file's write-ahead log, if its client has that open for writing.
 // The pages of an outdated log derive from an earlier version of the file.
 func (j *Judge) noteCheckpointWrite(writer *opens.Handle) {

@@ -34,6 +34,7 @@ func (j *Judge) beginSave(writer *opens.Handle, discardsAll bool) {
 	}
 	access.Begin(contentID, evidence)
 	access.NoteTransaction(j.findJournalID(writer))
+	j.noteOverwrittenJournals(writer)
 }
 
 // CheckDeltaBase refuses a change in place by a process that reads an older version through another handle, as rsync does.
@@ -121,8 +122,12 @@ func (j *Judge) JudgeSave(saved *nodes.Node, inode *api.Inode, writers []*opens.
 	}
 	noteTransactions(saved, inode, savers)
 	isBlind := true
+	var journalVersionIDs []string
 	for _, writer := range savers {
 		evidence, change := GetTrackedHandle(writer).access.Finish(contentID, overwrittenCounts...)
+		if journalVersionIDs == nil {
+			journalVersionIDs = evidence.JournalVersionIDs
+		}
 		former := j.observed.UpdateObservedVersions(writer.UID(), saved.Parent(), saved.Key().Name, func(record provenance.Record) {
 			if j.observed.ShareLoad(record, writer.Client(), writer.IsRemote()); len(savers) == 1 {
 				record.NoteSave(uint64(writer.Client()), evidence, change, previousID, contentID)
@@ -140,6 +145,7 @@ func (j *Judge) JudgeSave(saved *nodes.Node, inode *api.Inode, writers []*opens.
 			worst = evidence
 		}
 	}
+	worst.JournalVersionIDs = journalVersionIDs // a checkpoint may share the save with an overwrite
 	j.judgeRewrittenStreams(saved, &worst)
 	if inode.Blind = isBlind; working.WithdrawnRecord() != nil && working.WithdrawnRecord().Mutation.GetVersionId() == worst.Head.ID {
 		worst.Head.ID = j.tree.GetView(saved.Key()).VersionID

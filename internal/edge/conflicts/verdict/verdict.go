@@ -139,6 +139,7 @@ func (j *Judge) encodeVerdict(key namespace.Key, evidence provenance.Evidence) *
 	replaced := evidence.Encode()
 	if replaced != nil {
 		j.ensureJournalCommits(key)
+		replaced.JournalVersionIds = j.selectJournalVersionIDs(key, evidence.JournalVersionIDs)
 	}
 	// A database, or a program that locks its document with an owner file, has loaded what it read for writing, so its user means to undo an edit.
 	if replaced.GetOlderContentId() != "" && evidence.IsReadByWriter() && session != nil &&
