@@ -108,6 +108,8 @@ type ForwardRequest struct {
 	//	*ForwardRequest_Restrict
 	//	*ForwardRequest_CopyDocument
 	//	*ForwardRequest_ListSubdirectories
+	//	*ForwardRequest_AdvanceSave
+	//	*ForwardRequest_FindOperationId
 	Body          isForwardRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -386,6 +388,24 @@ func (x *ForwardRequest) GetListSubdirectories() *ListSubdirectoriesRequest {
 	return nil
 }
 
+func (x *ForwardRequest) GetAdvanceSave() *SaveStep {
+	if x != nil {
+		if x, ok := x.Body.(*ForwardRequest_AdvanceSave); ok {
+			return x.AdvanceSave
+		}
+	}
+	return nil
+}
+
+func (x *ForwardRequest) GetFindOperationId() string {
+	if x != nil {
+		if x, ok := x.Body.(*ForwardRequest_FindOperationId); ok {
+			return x.FindOperationId
+		}
+	}
+	return ""
+}
+
 type isForwardRequest_Body interface {
 	isForwardRequest_Body()
 }
@@ -470,6 +490,14 @@ type ForwardRequest_ListSubdirectories struct {
 	ListSubdirectories *ListSubdirectoriesRequest `protobuf:"bytes,102,opt,name=list_subdirectories,json=listSubdirectories,proto3,oneof"`
 }
 
+type ForwardRequest_AdvanceSave struct {
+	AdvanceSave *SaveStep `protobuf:"bytes,160,opt,name=advance_save,json=advanceSave,proto3,oneof"`
+}
+
+type ForwardRequest_FindOperationId struct {
+	FindOperationId string `protobuf:"bytes,161,opt,name=find_operation_id,json=findOperationId,proto3,oneof"`
+}
+
 func (*ForwardRequest_Request) isForwardRequest_Body() {}
 
 func (*ForwardRequest_Commit) isForwardRequest_Body() {}
@@ -510,6 +538,10 @@ func (*ForwardRequest_CopyDocument) isForwardRequest_Body() {}
 
 func (*ForwardRequest_ListSubdirectories) isForwardRequest_Body() {}
 
+func (*ForwardRequest_AdvanceSave) isForwardRequest_Body() {}
+
+func (*ForwardRequest_FindOperationId) isForwardRequest_Body() {}
+
 type ForwardResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Retry           bool                   `protobuf:"varint,1,opt,name=retry,proto3" json:"retry,omitempty"`      // this node is not the leader, or has stopped being it
@@ -524,6 +556,7 @@ type ForwardResponse struct {
 	Lineage         *LineageResponse       `protobuf:"bytes,70,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	DocumentCopy    *DocumentCopy          `protobuf:"bytes,101,opt,name=document_copy,json=documentCopy,proto3" json:"document_copy,omitempty"`
 	FileCount       uint64                 `protobuf:"varint,102,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	HasOutcome      bool                   `protobuf:"varint,161,opt,name=has_outcome,json=hasOutcome,proto3" json:"has_outcome,omitempty"` // of find_operation_id
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -640,6 +673,13 @@ func (x *ForwardResponse) GetFileCount() uint64 {
 		return x.FileCount
 	}
 	return 0
+}
+
+func (x *ForwardResponse) GetHasOutcome() bool {
+	if x != nil {
+		return x.HasOutcome
+	}
+	return false
 }
 
 // ListSubdirectoriesRequest asks for the subdirectories that the requester's office had at a feed position or has linked itself.
@@ -1074,7 +1114,7 @@ var File_forward_proto protoreflect.FileDescriptor
 
 const file_forward_proto_rawDesc = "" +
 	"\n" +
-	"\rforward.proto\x12\aleasefs\x1a\x10collection.proto\x1a\x12documentcopy.proto\x1a\thub.proto\x1a\rlineage.proto\x1a\vshard.proto\x1a\vtypes.proto\"\xce\v\n" +
+	"\rforward.proto\x12\aleasefs\x1a\x10collection.proto\x1a\x12documentcopy.proto\x1a\thub.proto\x1a\rlineage.proto\x1a\vshard.proto\x1a\vtypes.proto\"\xb6\f\n" +
 	"\x0eForwardRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -1107,8 +1147,10 @@ const file_forward_proto_rawDesc = "" +
 	"\alineage\x18F \x01(\v2\x17.leasefs.LineageRequestH\x00R\alineage\x126\n" +
 	"\brestrict\x18G \x01(\v2\x18.leasefs.RestrictCommandH\x00R\brestrict\x12@\n" +
 	"\rcopy_document\x18e \x01(\v2\x19.leasefs.DocumentCopyStepH\x00R\fcopyDocument\x12U\n" +
-	"\x13list_subdirectories\x18f \x01(\v2\".leasefs.ListSubdirectoriesRequestH\x00R\x12listSubdirectoriesB\x06\n" +
-	"\x04body\"\xe2\x04\n" +
+	"\x13list_subdirectories\x18f \x01(\v2\".leasefs.ListSubdirectoriesRequestH\x00R\x12listSubdirectories\x127\n" +
+	"\fadvance_save\x18\xa0\x01 \x01(\v2\x11.leasefs.SaveStepH\x00R\vadvanceSave\x12-\n" +
+	"\x11find_operation_id\x18\xa1\x01 \x01(\tH\x00R\x0ffindOperationIdB\x06\n" +
+	"\x04body\"\x84\x05\n" +
 	"\x0fForwardResponse\x12\x14\n" +
 	"\x05retry\x18\x01 \x01(\bR\x05retry\x120\n" +
 	"\bresponse\x18\x02 \x01(\v2\x14.leasefs.HubResponseR\bresponse\x120\n" +
@@ -1122,7 +1164,9 @@ const file_forward_proto_rawDesc = "" +
 	"\alineage\x18F \x01(\v2\x18.leasefs.LineageResponseR\alineage\x12:\n" +
 	"\rdocument_copy\x18e \x01(\v2\x15.leasefs.DocumentCopyR\fdocumentCopy\x12\x1d\n" +
 	"\n" +
-	"file_count\x18f \x01(\x04R\tfileCount\"\x81\x01\n" +
+	"file_count\x18f \x01(\x04R\tfileCount\x12 \n" +
+	"\vhas_outcome\x18\xa1\x01 \x01(\bR\n" +
+	"hasOutcome\"\x81\x01\n" +
 	"\x19ListSubdirectoriesRequest\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12#\n" +
 	"\rfeed_position\x18\x02 \x01(\x04R\ffeedPosition\x12\x1f\n" +
@@ -1191,16 +1235,17 @@ var file_forward_proto_goTypes = []any{
 	(*LineageRequest)(nil),             // 18: leasefs.LineageRequest
 	(*RestrictCommand)(nil),            // 19: leasefs.RestrictCommand
 	(*DocumentCopyStep)(nil),           // 20: leasefs.DocumentCopyStep
-	(*HubResponse)(nil),                // 21: leasefs.HubResponse
-	(*LeaseHolder)(nil),                // 22: leasefs.LeaseHolder
-	(*DirectoryLink)(nil),              // 23: leasefs.DirectoryLink
-	(*Entry)(nil),                      // 24: leasefs.Entry
-	(*CollectionResponse)(nil),         // 25: leasefs.CollectionResponse
-	(*LineageResponse)(nil),            // 26: leasefs.LineageResponse
-	(*DocumentCopy)(nil),               // 27: leasefs.DocumentCopy
-	(*Key)(nil),                        // 28: leasefs.Key
-	(*Inode)(nil),                      // 29: leasefs.Inode
-	(*Refusal)(nil),                    // 30: leasefs.Refusal
+	(*SaveStep)(nil),                   // 21: leasefs.SaveStep
+	(*HubResponse)(nil),                // 22: leasefs.HubResponse
+	(*LeaseHolder)(nil),                // 23: leasefs.LeaseHolder
+	(*DirectoryLink)(nil),              // 24: leasefs.DirectoryLink
+	(*Entry)(nil),                      // 25: leasefs.Entry
+	(*CollectionResponse)(nil),         // 26: leasefs.CollectionResponse
+	(*LineageResponse)(nil),            // 27: leasefs.LineageResponse
+	(*DocumentCopy)(nil),               // 28: leasefs.DocumentCopy
+	(*Key)(nil),                        // 29: leasefs.Key
+	(*Inode)(nil),                      // 30: leasefs.Inode
+	(*Refusal)(nil),                    // 31: leasefs.Refusal
 }
 var file_forward_proto_depIdxs = []int32{
 	11, // 0: leasefs.ForwardRequest.requester:type_name -> leasefs.Requester
@@ -1219,29 +1264,30 @@ var file_forward_proto_depIdxs = []int32{
 	19, // 13: leasefs.ForwardRequest.restrict:type_name -> leasefs.RestrictCommand
 	20, // 14: leasefs.ForwardRequest.copy_document:type_name -> leasefs.DocumentCopyStep
 	3,  // 15: leasefs.ForwardRequest.list_subdirectories:type_name -> leasefs.ListSubdirectoriesRequest
-	21, // 16: leasefs.ForwardResponse.response:type_name -> leasefs.HubResponse
-	6,  // 17: leasefs.ForwardResponse.prepare:type_name -> leasefs.PrepareResult
-	15, // 18: leasefs.ForwardResponse.decision:type_name -> leasefs.TransactionDecision
-	22, // 19: leasefs.ForwardResponse.acknowledged:type_name -> leasefs.LeaseHolder
-	23, // 20: leasefs.ForwardResponse.links:type_name -> leasefs.DirectoryLink
-	9,  // 21: leasefs.ForwardResponse.held_directories:type_name -> leasefs.HeldDirectories
-	24, // 22: leasefs.ForwardResponse.entries:type_name -> leasefs.Entry
-	25, // 23: leasefs.ForwardResponse.collect:type_name -> leasefs.CollectionResponse
-	26, // 24: leasefs.ForwardResponse.lineage:type_name -> leasefs.LineageResponse
-	27, // 25: leasefs.ForwardResponse.document_copy:type_name -> leasefs.DocumentCopy
-	28, // 26: leasefs.ListSubdirectoriesRequest.key:type_name -> leasefs.Key
-	5,  // 27: leasefs.FeedAcknowledgements.items:type_name -> leasefs.FeedAcknowledgement
-	11, // 28: leasefs.FeedAcknowledgement.requester:type_name -> leasefs.Requester
-	0,  // 29: leasefs.PrepareResult.vote:type_name -> leasefs.PrepareResult.Vote
-	29, // 30: leasefs.PrepareResult.directory:type_name -> leasefs.Inode
-	22, // 31: leasefs.FindHeldDirectoriesRequest.excluded:type_name -> leasefs.LeaseHolder
-	30, // 32: leasefs.HeldDirectories.refusal:type_name -> leasefs.Refusal
-	28, // 33: leasefs.ReadEntriesRequest.keys:type_name -> leasefs.Key
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	21, // 16: leasefs.ForwardRequest.advance_save:type_name -> leasefs.SaveStep
+	22, // 17: leasefs.ForwardResponse.response:type_name -> leasefs.HubResponse
+	6,  // 18: leasefs.ForwardResponse.prepare:type_name -> leasefs.PrepareResult
+	15, // 19: leasefs.ForwardResponse.decision:type_name -> leasefs.TransactionDecision
+	23, // 20: leasefs.ForwardResponse.acknowledged:type_name -> leasefs.LeaseHolder
+	24, // 21: leasefs.ForwardResponse.links:type_name -> leasefs.DirectoryLink
+	9,  // 22: leasefs.ForwardResponse.held_directories:type_name -> leasefs.HeldDirectories
+	25, // 23: leasefs.ForwardResponse.entries:type_name -> leasefs.Entry
+	26, // 24: leasefs.ForwardResponse.collect:type_name -> leasefs.CollectionResponse
+	27, // 25: leasefs.ForwardResponse.lineage:type_name -> leasefs.LineageResponse
+	28, // 26: leasefs.ForwardResponse.document_copy:type_name -> leasefs.DocumentCopy
+	29, // 27: leasefs.ListSubdirectoriesRequest.key:type_name -> leasefs.Key
+	5,  // 28: leasefs.FeedAcknowledgements.items:type_name -> leasefs.FeedAcknowledgement
+	11, // 29: leasefs.FeedAcknowledgement.requester:type_name -> leasefs.Requester
+	0,  // 30: leasefs.PrepareResult.vote:type_name -> leasefs.PrepareResult.Vote
+	30, // 31: leasefs.PrepareResult.directory:type_name -> leasefs.Inode
+	23, // 32: leasefs.FindHeldDirectoriesRequest.excluded:type_name -> leasefs.LeaseHolder
+	31, // 33: leasefs.HeldDirectories.refusal:type_name -> leasefs.Refusal
+	29, // 34: leasefs.ReadEntriesRequest.keys:type_name -> leasefs.Key
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_forward_proto_init() }
@@ -1276,6 +1322,8 @@ func file_forward_proto_init() {
 		(*ForwardRequest_Restrict)(nil),
 		(*ForwardRequest_CopyDocument)(nil),
 		(*ForwardRequest_ListSubdirectories)(nil),
+		(*ForwardRequest_AdvanceSave)(nil),
+		(*ForwardRequest_FindOperationId)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

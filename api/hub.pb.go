@@ -33,7 +33,7 @@ const (
 	HubError_EXISTS           HubError_Code = 6
 	HubError_NOT_EMPTY        HubError_Code = 7
 	HubError_CYCLE            HubError_Code = 8
-	HubError_STALE_FENCE      HubError_Code = 9  // directory operations only
+	HubError_STALE_FENCE      HubError_Code = 9  // directory operations and saves in parts only
 	HubError_UPLOAD_AGAIN     HubError_Code = 10 // a manifest needs a collected chunk or a condemned pack; nothing was recorded
 	HubError_FORBIDDEN        HubError_Code = 11
 )
@@ -143,7 +143,7 @@ func (x Mutation_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Mutation_Mode.Descriptor instead.
 func (Mutation_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{36, 0}
+	return file_hub_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type Conflict_Cause int32
@@ -204,7 +204,7 @@ func (x Conflict_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Conflict_Cause.Descriptor instead.
 func (Conflict_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{63, 0}
+	return file_hub_proto_rawDescGZIP(), []int{66, 0}
 }
 
 // HubRequest is the envelope of the control protocol. Any hub node accepts any request, routes it to
@@ -244,6 +244,7 @@ type HubRequest struct {
 	//	*HubRequest_ReadReferences
 	//	*HubRequest_StoreReferences
 	//	*HubRequest_StoreSettings
+	//	*HubRequest_DecideSave
 	Body          isHubRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -541,6 +542,15 @@ func (x *HubRequest) GetStoreSettings() *FirmSettings {
 	return nil
 }
 
+func (x *HubRequest) GetDecideSave() *DecideSaveRequest {
+	if x != nil {
+		if x, ok := x.Body.(*HubRequest_DecideSave); ok {
+			return x.DecideSave
+		}
+	}
+	return nil
+}
+
 type isHubRequest_Body interface {
 	isHubRequest_Body()
 }
@@ -649,6 +659,10 @@ type HubRequest_StoreSettings struct {
 	StoreSettings *FirmSettings `protobuf:"bytes,120,opt,name=store_settings,json=storeSettings,proto3,oneof"`
 }
 
+type HubRequest_DecideSave struct {
+	DecideSave *DecideSaveRequest `protobuf:"bytes,160,opt,name=decide_save,json=decideSave,proto3,oneof"`
+}
+
 func (*HubRequest_Describe) isHubRequest_Body() {}
 
 func (*HubRequest_OpenSession) isHubRequest_Body() {}
@@ -701,6 +715,8 @@ func (*HubRequest_StoreReferences) isHubRequest_Body() {}
 
 func (*HubRequest_StoreSettings) isHubRequest_Body() {}
 
+func (*HubRequest_DecideSave) isHubRequest_Body() {}
+
 // HubResponse has either an error or the field that matches the request.
 type HubResponse struct {
 	state          protoimpl.MessageState  `protogen:"open.v1"`
@@ -725,6 +741,7 @@ type HubResponse struct {
 	ReportUsage    *ReportUsageResponse    `protobuf:"bytes,40,opt,name=report_usage,json=reportUsage,proto3" json:"report_usage,omitempty"`
 	Inspect        *InspectResponse        `protobuf:"bytes,70,opt,name=inspect,proto3" json:"inspect,omitempty"`
 	References     *ReferenceList          `protobuf:"bytes,95,opt,name=references,proto3" json:"references,omitempty"` // absent if the document has none
+	DecideSave     *DecideSaveResponse     `protobuf:"bytes,160,opt,name=decide_save,json=decideSave,proto3" json:"decide_save,omitempty"`
 	// Only for an import: an office has lately requested a lease or a commit in the shard that answers.
 	HasActiveOffice bool `protobuf:"varint,110,opt,name=has_active_office,json=hasActiveOffice,proto3" json:"has_active_office,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -904,6 +921,13 @@ func (x *HubResponse) GetInspect() *InspectResponse {
 func (x *HubResponse) GetReferences() *ReferenceList {
 	if x != nil {
 		return x.References
+	}
+	return nil
+}
+
+func (x *HubResponse) GetDecideSave() *DecideSaveResponse {
+	if x != nil {
+		return x.DecideSave
 	}
 	return nil
 }
@@ -2908,13 +2932,14 @@ type CommitRequest struct {
 	Outcome    *KnownOutcome `protobuf:"bytes,51,opt,name=outcome,proto3" json:"outcome,omitempty"`                          // with resent
 	FileSets   []*FileSet    `protobuf:"bytes,4,rep,name=file_sets,json=fileSets,proto3" json:"file_sets,omitempty"`         // the sets of the mutations that were edited across a lost lease
 	CopyLimits []*CopyLimit  `protobuf:"bytes,110,rep,name=copy_limits,json=copyLimits,proto3" json:"copy_limits,omitempty"` // set by the leader
-	// The further groups of a save that does not fit in one, without continuations of their own. The hub node commits each once
-	// the one before it has taken effect, whether or not the caller is still connected. No log entry has them.
-	Continuations []*CommitRequest `protobuf:"bytes,160,rep,name=continuations,proto3" json:"continuations,omitempty"`
 	// Set by the leader, for a shard without a mutation: the user, save_time and shared_set of each copy that another shard has begun.
-	SharedSaves   []*Mutation `protobuf:"bytes,171,rep,name=shared_saves,json=sharedSaves,proto3" json:"shared_saves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SharedSaves []*Mutation `protobuf:"bytes,171,rep,name=shared_saves,json=sharedSaves,proto3" json:"shared_saves,omitempty"`
+	Part        *SavePart   `protobuf:"bytes,161,opt,name=part,proto3" json:"part,omitempty"`                          // if set, the group is only staged, and the response is empty
+	IsStaged    bool        `protobuf:"varint,162,opt,name=is_staged,json=isStaged,proto3" json:"is_staged,omitempty"` // set by the leader that applies a decided save: no epoch or collection generation is checked
+	// Likewise: an earlier part has taken effect. If the group is rejected, only the names that another office has taken become copies.
+	MustTakeEffect bool `protobuf:"varint,163,opt,name=must_take_effect,json=mustTakeEffect,proto3" json:"must_take_effect,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -2996,18 +3021,213 @@ func (x *CommitRequest) GetCopyLimits() []*CopyLimit {
 	return nil
 }
 
-func (x *CommitRequest) GetContinuations() []*CommitRequest {
-	if x != nil {
-		return x.Continuations
-	}
-	return nil
-}
-
 func (x *CommitRequest) GetSharedSaves() []*Mutation {
 	if x != nil {
 		return x.SharedSaves
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetPart() *SavePart {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetIsStaged() bool {
+	if x != nil {
+		return x.IsStaged
+	}
+	return false
+}
+
+func (x *CommitRequest) GetMustTakeEffect() bool {
+	if x != nil {
+		return x.MustTakeEffect
+	}
+	return false
+}
+
+// SavePart is the position of a group in a save of one file set that needs several groups.
+//
+// The office stages the parts in order, in the shard of the set's lease key. They have no effect until DecideSave, and are
+// dropped when the lease ends or another save of the set begins. The request fails with STALE_FENCE unless the lease is current.
+type SavePart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SaveId        string                 `protobuf:"bytes,1,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
+	Lease         *LeaseRef              `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	Index         uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavePart) Reset() {
+	*x = SavePart{}
+	mi := &file_hub_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavePart) ProtoMessage() {}
+
+func (x *SavePart) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavePart.ProtoReflect.Descriptor instead.
+func (*SavePart) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SavePart) GetSaveId() string {
+	if x != nil {
+		return x.SaveId
+	}
+	return ""
+}
+
+func (x *SavePart) GetLease() *LeaseRef {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *SavePart) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// DecideSave makes the shard's leader commit the staged parts in order, whatever becomes of the office or of that leader.
+// It returns when they have ended, and is idempotent by save_id.
+//
+// Meanwhile the directories of the save have marks (see namespace.SaveMarkPrefix), and no lease in them is revoked.
+// The save ends without any effect if the session has lost a lease since revocation_cursors, or if the first part changes no head.
+type DecideSaveRequest struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	SaveId            string                 `protobuf:"bytes,1,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
+	Lease             *LeaseRef              `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	PartCount         uint32                 `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	RevocationCursors []uint64               `protobuf:"varint,4,rep,packed,name=revocation_cursors,json=revocationCursors,proto3" json:"revocation_cursors,omitempty"` // of the lease session when the parts were built, by shard
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *DecideSaveRequest) Reset() {
+	*x = DecideSaveRequest{}
+	mi := &file_hub_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecideSaveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecideSaveRequest) ProtoMessage() {}
+
+func (x *DecideSaveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecideSaveRequest.ProtoReflect.Descriptor instead.
+func (*DecideSaveRequest) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *DecideSaveRequest) GetSaveId() string {
+	if x != nil {
+		return x.SaveId
+	}
+	return ""
+}
+
+func (x *DecideSaveRequest) GetLease() *LeaseRef {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *DecideSaveRequest) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *DecideSaveRequest) GetRevocationCursors() []uint64 {
+	if x != nil {
+		return x.RevocationCursors
+	}
+	return nil
+}
+
+type DecideSaveResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CommittedCount uint32                 `protobuf:"varint,1,opt,name=committed_count,json=committedCount,proto3" json:"committed_count,omitempty"` // the first parts that have an outcome, which their commits return
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DecideSaveResponse) Reset() {
+	*x = DecideSaveResponse{}
+	mi := &file_hub_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecideSaveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecideSaveResponse) ProtoMessage() {}
+
+func (x *DecideSaveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecideSaveResponse.ProtoReflect.Descriptor instead.
+func (*DecideSaveResponse) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *DecideSaveResponse) GetCommittedCount() uint32 {
+	if x != nil {
+		return x.CommittedCount
+	}
+	return 0
 }
 
 // CopyLimit is one of the PathLimits of a save in the directory with directory_id, which the path of that directory no longer enforces.
@@ -3021,7 +3241,7 @@ type CopyLimit struct {
 
 func (x *CopyLimit) Reset() {
 	*x = CopyLimit{}
-	mi := &file_hub_proto_msgTypes[30]
+	mi := &file_hub_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3253,7 @@ func (x *CopyLimit) String() string {
 func (*CopyLimit) ProtoMessage() {}
 
 func (x *CopyLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[30]
+	mi := &file_hub_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3266,7 @@ func (x *CopyLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyLimit.ProtoReflect.Descriptor instead.
 func (*CopyLimit) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{30}
+	return file_hub_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CopyLimit) GetDirectoryId() string {
@@ -3092,7 +3312,7 @@ type FileSet struct {
 
 func (x *FileSet) Reset() {
 	*x = FileSet{}
-	mi := &file_hub_proto_msgTypes[31]
+	mi := &file_hub_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3324,7 @@ func (x *FileSet) String() string {
 func (*FileSet) ProtoMessage() {}
 
 func (x *FileSet) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[31]
+	mi := &file_hub_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3337,7 @@ func (x *FileSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileSet.ProtoReflect.Descriptor instead.
 func (*FileSet) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{31}
+	return file_hub_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FileSet) GetDirectoryId() string {
@@ -3227,7 +3447,7 @@ type SubdirectoryList struct {
 
 func (x *SubdirectoryList) Reset() {
 	*x = SubdirectoryList{}
-	mi := &file_hub_proto_msgTypes[32]
+	mi := &file_hub_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3459,7 @@ func (x *SubdirectoryList) String() string {
 func (*SubdirectoryList) ProtoMessage() {}
 
 func (x *SubdirectoryList) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[32]
+	mi := &file_hub_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3472,7 @@ func (x *SubdirectoryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubdirectoryList.ProtoReflect.Descriptor instead.
 func (*SubdirectoryList) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{32}
+	return file_hub_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SubdirectoryList) GetLinks() []*SubdirectoryList_Link {
@@ -3283,7 +3503,7 @@ type DocumentTree struct {
 
 func (x *DocumentTree) Reset() {
 	*x = DocumentTree{}
-	mi := &file_hub_proto_msgTypes[33]
+	mi := &file_hub_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3515,7 @@ func (x *DocumentTree) String() string {
 func (*DocumentTree) ProtoMessage() {}
 
 func (x *DocumentTree) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[33]
+	mi := &file_hub_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3528,7 @@ func (x *DocumentTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentTree.ProtoReflect.Descriptor instead.
 func (*DocumentTree) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{33}
+	return file_hub_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DocumentTree) GetId() string {
@@ -3392,7 +3612,7 @@ type FileSetMember struct {
 
 func (x *FileSetMember) Reset() {
 	*x = FileSetMember{}
-	mi := &file_hub_proto_msgTypes[34]
+	mi := &file_hub_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3404,7 +3624,7 @@ func (x *FileSetMember) String() string {
 func (*FileSetMember) ProtoMessage() {}
 
 func (x *FileSetMember) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[34]
+	mi := &file_hub_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3417,7 +3637,7 @@ func (x *FileSetMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileSetMember.ProtoReflect.Descriptor instead.
 func (*FileSetMember) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{34}
+	return file_hub_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FileSetMember) GetName() string {
@@ -3455,7 +3675,7 @@ type KnownOutcome struct {
 
 func (x *KnownOutcome) Reset() {
 	*x = KnownOutcome{}
-	mi := &file_hub_proto_msgTypes[35]
+	mi := &file_hub_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3687,7 @@ func (x *KnownOutcome) String() string {
 func (*KnownOutcome) ProtoMessage() {}
 
 func (x *KnownOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[35]
+	mi := &file_hub_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3700,7 @@ func (x *KnownOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownOutcome.ProtoReflect.Descriptor instead.
 func (*KnownOutcome) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{35}
+	return file_hub_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KnownOutcome) GetFirstPosition() uint64 {
@@ -3590,7 +3810,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_hub_proto_msgTypes[36]
+	mi := &file_hub_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3822,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[36]
+	mi := &file_hub_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3835,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{36}
+	return file_hub_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Mutation) GetKey() *Key {
@@ -3937,7 +4157,7 @@ type SharedSet struct {
 
 func (x *SharedSet) Reset() {
 	*x = SharedSet{}
-	mi := &file_hub_proto_msgTypes[37]
+	mi := &file_hub_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +4169,7 @@ func (x *SharedSet) String() string {
 func (*SharedSet) ProtoMessage() {}
 
 func (x *SharedSet) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[37]
+	mi := &file_hub_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +4182,7 @@ func (x *SharedSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedSet.ProtoReflect.Descriptor instead.
 func (*SharedSet) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{37}
+	return file_hub_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SharedSet) GetKey() *Key {
@@ -4038,7 +4258,7 @@ type PathLimits struct {
 
 func (x *PathLimits) Reset() {
 	*x = PathLimits{}
-	mi := &file_hub_proto_msgTypes[38]
+	mi := &file_hub_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4050,7 +4270,7 @@ func (x *PathLimits) String() string {
 func (*PathLimits) ProtoMessage() {}
 
 func (x *PathLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[38]
+	mi := &file_hub_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4063,7 +4283,7 @@ func (x *PathLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathLimits.ProtoReflect.Descriptor instead.
 func (*PathLimits) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{38}
+	return file_hub_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PathLimits) GetDirectories() []*Inode {
@@ -4085,7 +4305,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_hub_proto_msgTypes[39]
+	mi := &file_hub_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4097,7 +4317,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[39]
+	mi := &file_hub_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4110,7 +4330,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{39}
+	return file_hub_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Resolution) GetConflictId() string {
@@ -4147,7 +4367,7 @@ type ReplacedVersion struct {
 
 func (x *ReplacedVersion) Reset() {
 	*x = ReplacedVersion{}
-	mi := &file_hub_proto_msgTypes[40]
+	mi := &file_hub_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4159,7 +4379,7 @@ func (x *ReplacedVersion) String() string {
 func (*ReplacedVersion) ProtoMessage() {}
 
 func (x *ReplacedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[40]
+	mi := &file_hub_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4172,7 +4392,7 @@ func (x *ReplacedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedVersion.ProtoReflect.Descriptor instead.
 func (*ReplacedVersion) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{40}
+	return file_hub_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReplacedVersion) GetVersionId() string {
@@ -4221,16 +4441,15 @@ type CommitResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Rejected bool                   `protobuf:"varint,1,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	// The entries of all the group's keys and of the conflict copies written, as of the commit or later.
-	Entries       []*Entry          `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	AppliedWhole  bool              `protobuf:"varint,3,opt,name=applied_whole,json=appliedWhole,proto3" json:"applied_whole,omitempty"` // the group is rejected, and has taken effect because nobody contests it
-	Continuations []*CommitResponse `protobuf:"bytes,160,rep,name=continuations,proto3" json:"continuations,omitempty"`                  // of the first CommitRequest.continuations; the others have no known outcome
+	Entries       []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	AppliedWhole  bool     `protobuf:"varint,3,opt,name=applied_whole,json=appliedWhole,proto3" json:"applied_whole,omitempty"` // the group is rejected, and has taken effect because nobody contests it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_hub_proto_msgTypes[41]
+	mi := &file_hub_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4242,7 +4461,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[41]
+	mi := &file_hub_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4255,7 +4474,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{41}
+	return file_hub_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CommitResponse) GetRejected() bool {
@@ -4279,13 +4498,6 @@ func (x *CommitResponse) GetAppliedWhole() bool {
 	return false
 }
 
-func (x *CommitResponse) GetContinuations() []*CommitResponse {
-	if x != nil {
-		return x.Continuations
-	}
-	return nil
-}
-
 // Watch is a long poll on a shard's change feed. Its cursor acknowledges the announcements up to there.
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4299,7 +4511,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_hub_proto_msgTypes[42]
+	mi := &file_hub_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4311,7 +4523,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[42]
+	mi := &file_hub_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4324,7 +4536,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{42}
+	return file_hub_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WatchRequest) GetShard() uint32 {
@@ -4367,7 +4579,7 @@ type MoveVeto struct {
 
 func (x *MoveVeto) Reset() {
 	*x = MoveVeto{}
-	mi := &file_hub_proto_msgTypes[43]
+	mi := &file_hub_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4379,7 +4591,7 @@ func (x *MoveVeto) String() string {
 func (*MoveVeto) ProtoMessage() {}
 
 func (x *MoveVeto) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[43]
+	mi := &file_hub_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4392,7 +4604,7 @@ func (x *MoveVeto) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveVeto.ProtoReflect.Descriptor instead.
 func (*MoveVeto) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{43}
+	return file_hub_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MoveVeto) GetKey() *Key {
@@ -4427,7 +4639,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_hub_proto_msgTypes[44]
+	mi := &file_hub_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4439,7 +4651,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[44]
+	mi := &file_hub_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4452,7 +4664,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{44}
+	return file_hub_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WatchResponse) GetEntries() []*Entry {
@@ -4491,7 +4703,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_hub_proto_msgTypes[45]
+	mi := &file_hub_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4503,7 +4715,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[45]
+	mi := &file_hub_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4516,7 +4728,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{45}
+	return file_hub_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FollowRequest) GetCursors() []uint64 {
@@ -4550,7 +4762,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_hub_proto_msgTypes[46]
+	mi := &file_hub_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4562,7 +4774,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[46]
+	mi := &file_hub_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4575,7 +4787,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{46}
+	return file_hub_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FollowResponse) GetChanges() []*ShardChanges {
@@ -4605,7 +4817,7 @@ type ShardChanges struct {
 
 func (x *ShardChanges) Reset() {
 	*x = ShardChanges{}
-	mi := &file_hub_proto_msgTypes[47]
+	mi := &file_hub_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4617,7 +4829,7 @@ func (x *ShardChanges) String() string {
 func (*ShardChanges) ProtoMessage() {}
 
 func (x *ShardChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[47]
+	mi := &file_hub_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4630,7 +4842,7 @@ func (x *ShardChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChanges.ProtoReflect.Descriptor instead.
 func (*ShardChanges) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{47}
+	return file_hub_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ShardChanges) GetShard() uint32 {
@@ -4672,7 +4884,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_hub_proto_msgTypes[48]
+	mi := &file_hub_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4684,7 +4896,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[48]
+	mi := &file_hub_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4697,7 +4909,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{48}
+	return file_hub_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LookupRequest) GetKey() *Key {
@@ -4717,15 +4929,14 @@ func (x *LookupRequest) GetIncludePath() bool {
 type LookupResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entry         *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	Path          []*Key                 `protobuf:"bytes,80,rep,name=path,proto3" json:"path,omitempty"`                             // with include_path: the names from the root to the key's directory, unless that has been removed
-	SaveMarks     []*Entry               `protobuf:"bytes,160,rep,name=save_marks,json=saveMarks,proto3" json:"save_marks,omitempty"` // the announced ones of the key's directory; see namespace.SaveMarkPrefix
+	Path          []*Key                 `protobuf:"bytes,80,rep,name=path,proto3" json:"path,omitempty"` // with include_path: the names from the root to the key's directory, unless that has been removed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_hub_proto_msgTypes[49]
+	mi := &file_hub_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4737,7 +4948,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[49]
+	mi := &file_hub_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4750,7 +4961,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{49}
+	return file_hub_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LookupResponse) GetEntry() *Entry {
@@ -4763,13 +4974,6 @@ func (x *LookupResponse) GetEntry() *Entry {
 func (x *LookupResponse) GetPath() []*Key {
 	if x != nil {
 		return x.Path
-	}
-	return nil
-}
-
-func (x *LookupResponse) GetSaveMarks() []*Entry {
-	if x != nil {
-		return x.SaveMarks
 	}
 	return nil
 }
@@ -4787,7 +4991,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_hub_proto_msgTypes[50]
+	mi := &file_hub_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4799,7 +5003,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[50]
+	mi := &file_hub_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4812,7 +5016,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{50}
+	return file_hub_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListRequest) GetDirectories() []*Key {
@@ -4845,7 +5049,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_hub_proto_msgTypes[51]
+	mi := &file_hub_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +5061,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[51]
+	mi := &file_hub_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4870,7 +5074,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{51}
+	return file_hub_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListResponse) GetPages() []*ListPage {
@@ -4892,7 +5096,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_hub_proto_msgTypes[52]
+	mi := &file_hub_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4904,7 +5108,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[52]
+	mi := &file_hub_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4917,7 +5121,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{52}
+	return file_hub_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListPage) GetStart() *Key {
@@ -4967,7 +5171,7 @@ type RemoveDirectoryRequest struct {
 
 func (x *RemoveDirectoryRequest) Reset() {
 	*x = RemoveDirectoryRequest{}
-	mi := &file_hub_proto_msgTypes[53]
+	mi := &file_hub_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4979,7 +5183,7 @@ func (x *RemoveDirectoryRequest) String() string {
 func (*RemoveDirectoryRequest) ProtoMessage() {}
 
 func (x *RemoveDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[53]
+	mi := &file_hub_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4992,7 +5196,7 @@ func (x *RemoveDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{53}
+	return file_hub_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RemoveDirectoryRequest) GetOperationId() string {
@@ -5071,7 +5275,7 @@ type MoveDirectoryRequest struct {
 
 func (x *MoveDirectoryRequest) Reset() {
 	*x = MoveDirectoryRequest{}
-	mi := &file_hub_proto_msgTypes[54]
+	mi := &file_hub_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5083,7 +5287,7 @@ func (x *MoveDirectoryRequest) String() string {
 func (*MoveDirectoryRequest) ProtoMessage() {}
 
 func (x *MoveDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[54]
+	mi := &file_hub_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5096,7 +5300,7 @@ func (x *MoveDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*MoveDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{54}
+	return file_hub_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *MoveDirectoryRequest) GetOperationId() string {
@@ -5157,7 +5361,7 @@ type DirectoryResponse struct {
 
 func (x *DirectoryResponse) Reset() {
 	*x = DirectoryResponse{}
-	mi := &file_hub_proto_msgTypes[55]
+	mi := &file_hub_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5169,7 +5373,7 @@ func (x *DirectoryResponse) String() string {
 func (*DirectoryResponse) ProtoMessage() {}
 
 func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[55]
+	mi := &file_hub_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5182,7 +5386,7 @@ func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResponse.ProtoReflect.Descriptor instead.
 func (*DirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{55}
+	return file_hub_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DirectoryResponse) GetEntries() []*Entry {
@@ -5209,7 +5413,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_hub_proto_msgTypes[56]
+	mi := &file_hub_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5221,7 +5425,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[56]
+	mi := &file_hub_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5234,7 +5438,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{56}
+	return file_hub_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *HistoryRequest) GetKey() *Key {
@@ -5296,7 +5500,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_hub_proto_msgTypes[57]
+	mi := &file_hub_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5308,7 +5512,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[57]
+	mi := &file_hub_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5321,7 +5525,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{57}
+	return file_hub_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *HistoryResponse) GetVersions() []*Entry {
@@ -5351,7 +5555,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_hub_proto_msgTypes[58]
+	mi := &file_hub_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5363,7 +5567,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[58]
+	mi := &file_hub_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5376,7 +5580,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{58}
+	return file_hub_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListLocksRequest) GetKey() *Key {
@@ -5426,7 +5630,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_hub_proto_msgTypes[59]
+	mi := &file_hub_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5438,7 +5642,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[59]
+	mi := &file_hub_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5451,7 +5655,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{59}
+	return file_hub_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListLocksResponse) GetLocks() []*Lock {
@@ -5501,7 +5705,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_hub_proto_msgTypes[60]
+	mi := &file_hub_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5513,7 +5717,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[60]
+	mi := &file_hub_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5526,7 +5730,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{60}
+	return file_hub_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Lock) GetKey() *Key {
@@ -5617,7 +5821,7 @@ type ListConflictsRequest struct {
 
 func (x *ListConflictsRequest) Reset() {
 	*x = ListConflictsRequest{}
-	mi := &file_hub_proto_msgTypes[61]
+	mi := &file_hub_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5629,7 +5833,7 @@ func (x *ListConflictsRequest) String() string {
 func (*ListConflictsRequest) ProtoMessage() {}
 
 func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[61]
+	mi := &file_hub_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5642,7 +5846,7 @@ func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsRequest.ProtoReflect.Descriptor instead.
 func (*ListConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{61}
+	return file_hub_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListConflictsRequest) GetIncludeResolved() bool {
@@ -5678,7 +5882,7 @@ type ListConflictsResponse struct {
 
 func (x *ListConflictsResponse) Reset() {
 	*x = ListConflictsResponse{}
-	mi := &file_hub_proto_msgTypes[62]
+	mi := &file_hub_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5690,7 +5894,7 @@ func (x *ListConflictsResponse) String() string {
 func (*ListConflictsResponse) ProtoMessage() {}
 
 func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[62]
+	mi := &file_hub_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5703,7 +5907,7 @@ func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsResponse.ProtoReflect.Descriptor instead.
 func (*ListConflictsResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{62}
+	return file_hub_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListConflictsResponse) GetConflicts() []*Conflict {
@@ -5764,7 +5968,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_hub_proto_msgTypes[63]
+	mi := &file_hub_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5776,7 +5980,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[63]
+	mi := &file_hub_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5789,7 +5993,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{63}
+	return file_hub_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Conflict) GetId() string {
@@ -5936,7 +6140,7 @@ type ResolveConflictRequest struct {
 
 func (x *ResolveConflictRequest) Reset() {
 	*x = ResolveConflictRequest{}
-	mi := &file_hub_proto_msgTypes[64]
+	mi := &file_hub_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5948,7 +6152,7 @@ func (x *ResolveConflictRequest) String() string {
 func (*ResolveConflictRequest) ProtoMessage() {}
 
 func (x *ResolveConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[64]
+	mi := &file_hub_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5961,7 +6165,7 @@ func (x *ResolveConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveConflictRequest.ProtoReflect.Descriptor instead.
 func (*ResolveConflictRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{64}
+	return file_hub_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ResolveConflictRequest) GetDirectoryId() string {
@@ -5993,7 +6197,7 @@ type ReportUsageRequest struct {
 
 func (x *ReportUsageRequest) Reset() {
 	*x = ReportUsageRequest{}
-	mi := &file_hub_proto_msgTypes[65]
+	mi := &file_hub_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6005,7 +6209,7 @@ func (x *ReportUsageRequest) String() string {
 func (*ReportUsageRequest) ProtoMessage() {}
 
 func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[65]
+	mi := &file_hub_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6018,7 +6222,7 @@ func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageRequest.ProtoReflect.Descriptor instead.
 func (*ReportUsageRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{65}
+	return file_hub_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ReportUsageRequest) GetMachine() string {
@@ -6066,7 +6270,7 @@ type ReportUsageResponse struct {
 
 func (x *ReportUsageResponse) Reset() {
 	*x = ReportUsageResponse{}
-	mi := &file_hub_proto_msgTypes[66]
+	mi := &file_hub_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6078,7 +6282,7 @@ func (x *ReportUsageResponse) String() string {
 func (*ReportUsageResponse) ProtoMessage() {}
 
 func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[66]
+	mi := &file_hub_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6091,7 +6295,7 @@ func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageResponse.ProtoReflect.Descriptor instead.
 func (*ReportUsageResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{66}
+	return file_hub_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReportUsageResponse) GetTime() int64 {
@@ -6119,7 +6323,7 @@ type SubdirectoryList_Link struct {
 
 func (x *SubdirectoryList_Link) Reset() {
 	*x = SubdirectoryList_Link{}
-	mi := &file_hub_proto_msgTypes[67]
+	mi := &file_hub_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6131,7 +6335,7 @@ func (x *SubdirectoryList_Link) String() string {
 func (*SubdirectoryList_Link) ProtoMessage() {}
 
 func (x *SubdirectoryList_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[67]
+	mi := &file_hub_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6144,7 +6348,7 @@ func (x *SubdirectoryList_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubdirectoryList_Link.ProtoReflect.Descriptor instead.
 func (*SubdirectoryList_Link) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{32, 0}
+	return file_hub_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *SubdirectoryList_Link) GetDirectoryId() string {
@@ -6173,7 +6377,7 @@ var File_hub_proto protoreflect.FileDescriptor
 const file_hub_proto_rawDesc = "" +
 	"\n" +
 	"\thub.proto\x12\aleasefs\x1a\rarchive.proto\x1a\rcontent.proto\x1a\rinspect.proto\x1a\n" +
-	"pair.proto\x1a\x0eprefetch.proto\x1a\x0esettings.proto\x1a\vtypes.proto\"\x9c\r\n" +
+	"pair.proto\x1a\x0eprefetch.proto\x1a\x0esettings.proto\x1a\vtypes.proto\"\xdc\r\n" +
 	"\n" +
 	"HubRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
@@ -6206,8 +6410,11 @@ const file_hub_proto_rawDesc = "" +
 	"\ainspect\x18F \x01(\v2\x17.leasefs.InspectRequestH\x00R\ainspect\x127\n" +
 	"\x0fread_references\x18_ \x01(\v2\f.leasefs.KeyH\x00R\x0ereadReferences\x12C\n" +
 	"\x10store_references\x18` \x01(\v2\x16.leasefs.ReferenceListH\x00R\x0fstoreReferences\x12>\n" +
-	"\x0estore_settings\x18x \x01(\v2\x15.leasefs.FirmSettingsH\x00R\rstoreSettingsB\x06\n" +
-	"\x04body\"\xc7\t\n" +
+	"\x0estore_settings\x18x \x01(\v2\x15.leasefs.FirmSettingsH\x00R\rstoreSettings\x12>\n" +
+	"\vdecide_save\x18\xa0\x01 \x01(\v2\x1a.leasefs.DecideSaveRequestH\x00R\n" +
+	"decideSaveB\x06\n" +
+	"\x04body\"\x86\n" +
+	"\n" +
 	"\vHubResponse\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.leasefs.HubErrorR\x05error\x125\n" +
 	"\bdescribe\x18\n" +
@@ -6233,7 +6440,9 @@ const file_hub_proto_rawDesc = "" +
 	"\ainspect\x18F \x01(\v2\x18.leasefs.InspectResponseR\ainspect\x126\n" +
 	"\n" +
 	"references\x18_ \x01(\v2\x16.leasefs.ReferenceListR\n" +
-	"references\x12*\n" +
+	"references\x12=\n" +
+	"\vdecide_save\x18\xa0\x01 \x01(\v2\x1b.leasefs.DecideSaveResponseR\n" +
+	"decideSave\x12*\n" +
 	"\x11has_active_office\x18n \x01(\bR\x0fhasActiveOffice\"\xf0\x02\n" +
 	"\bHubError\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.leasefs.HubError.CodeR\x04code\x12\x18\n" +
@@ -6422,7 +6631,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0elock_notice_id\x18x \x01(\x06R\flockNoticeId\"e\n" +
 	"\x0eRecallProgress\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x04R\x0eremainingBytes\x12*\n" +
-	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\xa2\x03\n" +
+	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\xdc\x03\n" +
 	"\rCommitRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12/\n" +
 	"\tmutations\x18\x02 \x03(\v2\x11.leasefs.MutationR\tmutations\x12\x1a\n" +
@@ -6431,9 +6640,23 @@ const file_hub_proto_rawDesc = "" +
 	"\aoutcome\x183 \x01(\v2\x15.leasefs.KnownOutcomeR\aoutcome\x12-\n" +
 	"\tfile_sets\x18\x04 \x03(\v2\x10.leasefs.FileSetR\bfileSets\x123\n" +
 	"\vcopy_limits\x18n \x03(\v2\x12.leasefs.CopyLimitR\n" +
-	"copyLimits\x12=\n" +
-	"\rcontinuations\x18\xa0\x01 \x03(\v2\x16.leasefs.CommitRequestR\rcontinuations\x125\n" +
-	"\fshared_saves\x18\xab\x01 \x03(\v2\x11.leasefs.MutationR\vsharedSaves\"T\n" +
+	"copyLimits\x125\n" +
+	"\fshared_saves\x18\xab\x01 \x03(\v2\x11.leasefs.MutationR\vsharedSaves\x12&\n" +
+	"\x04part\x18\xa1\x01 \x01(\v2\x11.leasefs.SavePartR\x04part\x12\x1c\n" +
+	"\tis_staged\x18\xa2\x01 \x01(\bR\bisStaged\x12)\n" +
+	"\x10must_take_effect\x18\xa3\x01 \x01(\bR\x0emustTakeEffectJ\x06\b\xa0\x01\x10\xa1\x01\"b\n" +
+	"\bSavePart\x12\x17\n" +
+	"\asave_id\x18\x01 \x01(\tR\x06saveId\x12'\n" +
+	"\x05lease\x18\x02 \x01(\v2\x11.leasefs.LeaseRefR\x05lease\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"\xa3\x01\n" +
+	"\x11DecideSaveRequest\x12\x17\n" +
+	"\asave_id\x18\x01 \x01(\tR\x06saveId\x12'\n" +
+	"\x05lease\x18\x02 \x01(\v2\x11.leasefs.LeaseRefR\x05lease\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x03 \x01(\rR\tpartCount\x12-\n" +
+	"\x12revocation_cursors\x18\x04 \x03(\x04R\x11revocationCursors\"=\n" +
+	"\x12DecideSaveResponse\x12'\n" +
+	"\x0fcommitted_count\x18\x01 \x01(\rR\x0ecommittedCount\"T\n" +
 	"\tCopyLimit\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12$\n" +
 	"\x05limit\x18\x02 \x01(\v2\x0e.leasefs.InodeR\x05limit\"\xbf\x04\n" +
@@ -6568,12 +6791,11 @@ const file_hub_proto_rawDesc = "" +
 	"\x10older_content_id\x18\x03 \x01(\tR\x0eolderContentId\x12\x18\n" +
 	"\apartial\x18\x04 \x01(\bR\apartial\x12,\n" +
 	"\tdisplaced\x18\x05 \x01(\v2\x0e.leasefs.EntryR\tdisplaced\x12.\n" +
-	"\x13journal_version_ids\x18\x06 \x03(\tR\x11journalVersionIds\"\xbb\x01\n" +
+	"\x13journal_version_ids\x18\x06 \x03(\tR\x11journalVersionIds\"\x83\x01\n" +
 	"\x0eCommitResponse\x12\x1a\n" +
 	"\brejected\x18\x01 \x01(\bR\brejected\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.leasefs.EntryR\aentries\x12#\n" +
-	"\rapplied_whole\x18\x03 \x01(\bR\fappliedWhole\x12>\n" +
-	"\rcontinuations\x18\xa0\x01 \x03(\v2\x17.leasefs.CommitResponseR\rcontinuations\"{\n" +
+	"\rapplied_whole\x18\x03 \x01(\bR\fappliedWholeJ\x06\b\xa0\x01\x10\xa1\x01\"{\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x12\n" +
@@ -6601,12 +6823,10 @@ const file_hub_proto_rawDesc = "" +
 	"\fstart_cursor\x18\x04 \x01(\x04R\vstartCursor\"R\n" +
 	"\rLookupRequest\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12!\n" +
-	"\finclude_path\x18P \x01(\bR\vincludePath\"\x88\x01\n" +
+	"\finclude_path\x18P \x01(\bR\vincludePath\"X\n" +
 	"\x0eLookupResponse\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.leasefs.EntryR\x05entry\x12 \n" +
-	"\x04path\x18P \x03(\v2\f.leasefs.KeyR\x04path\x12.\n" +
-	"\n" +
-	"save_marks\x18\xa0\x01 \x03(\v2\x0e.leasefs.EntryR\tsaveMarks\"x\n" +
+	"\x04path\x18P \x03(\v2\f.leasefs.KeyR\x04path\"x\n" +
 	"\vListRequest\x12.\n" +
 	"\vdirectories\x18\x01 \x03(\v2\f.leasefs.KeyR\vdirectories\x12\x1f\n" +
 	"\ventry_limit\x18\x02 \x01(\rR\n" +
@@ -6748,7 +6968,7 @@ func file_hub_proto_rawDescGZIP() []byte {
 }
 
 var file_hub_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_hub_proto_goTypes = []any{
 	(HubError_Code)(0),             // 0: leasefs.HubError.Code
 	(Mutation_Mode)(0),             // 1: leasefs.Mutation.Mode
@@ -6783,59 +7003,62 @@ var file_hub_proto_goTypes = []any{
 	(*AnswerRecallRequest)(nil),    // 30: leasefs.AnswerRecallRequest
 	(*RecallProgress)(nil),         // 31: leasefs.RecallProgress
 	(*CommitRequest)(nil),          // 32: leasefs.CommitRequest
-	(*CopyLimit)(nil),              // 33: leasefs.CopyLimit
-	(*FileSet)(nil),                // 34: leasefs.FileSet
-	(*SubdirectoryList)(nil),       // 35: leasefs.SubdirectoryList
-	(*DocumentTree)(nil),           // 36: leasefs.DocumentTree
-	(*FileSetMember)(nil),          // 37: leasefs.FileSetMember
-	(*KnownOutcome)(nil),           // 38: leasefs.KnownOutcome
-	(*Mutation)(nil),               // 39: leasefs.Mutation
-	(*SharedSet)(nil),              // 40: leasefs.SharedSet
-	(*PathLimits)(nil),             // 41: leasefs.PathLimits
-	(*Resolution)(nil),             // 42: leasefs.Resolution
-	(*ReplacedVersion)(nil),        // 43: leasefs.ReplacedVersion
-	(*CommitResponse)(nil),         // 44: leasefs.CommitResponse
-	(*WatchRequest)(nil),           // 45: leasefs.WatchRequest
-	(*MoveVeto)(nil),               // 46: leasefs.MoveVeto
-	(*WatchResponse)(nil),          // 47: leasefs.WatchResponse
-	(*FollowRequest)(nil),          // 48: leasefs.FollowRequest
-	(*FollowResponse)(nil),         // 49: leasefs.FollowResponse
-	(*ShardChanges)(nil),           // 50: leasefs.ShardChanges
-	(*LookupRequest)(nil),          // 51: leasefs.LookupRequest
-	(*LookupResponse)(nil),         // 52: leasefs.LookupResponse
-	(*ListRequest)(nil),            // 53: leasefs.ListRequest
-	(*ListResponse)(nil),           // 54: leasefs.ListResponse
-	(*ListPage)(nil),               // 55: leasefs.ListPage
-	(*RemoveDirectoryRequest)(nil), // 56: leasefs.RemoveDirectoryRequest
-	(*MoveDirectoryRequest)(nil),   // 57: leasefs.MoveDirectoryRequest
-	(*DirectoryResponse)(nil),      // 58: leasefs.DirectoryResponse
-	(*HistoryRequest)(nil),         // 59: leasefs.HistoryRequest
-	(*HistoryResponse)(nil),        // 60: leasefs.HistoryResponse
-	(*ListLocksRequest)(nil),       // 61: leasefs.ListLocksRequest
-	(*ListLocksResponse)(nil),      // 62: leasefs.ListLocksResponse
-	(*Lock)(nil),                   // 63: leasefs.Lock
-	(*ListConflictsRequest)(nil),   // 64: leasefs.ListConflictsRequest
-	(*ListConflictsResponse)(nil),  // 65: leasefs.ListConflictsResponse
-	(*Conflict)(nil),               // 66: leasefs.Conflict
-	(*ResolveConflictRequest)(nil), // 67: leasefs.ResolveConflictRequest
-	(*ReportUsageRequest)(nil),     // 68: leasefs.ReportUsageRequest
-	(*ReportUsageResponse)(nil),    // 69: leasefs.ReportUsageResponse
-	(*SubdirectoryList_Link)(nil),  // 70: leasefs.SubdirectoryList.Link
-	(*RegistryRequest)(nil),        // 71: leasefs.RegistryRequest
-	(*ConfirmArchiveRequest)(nil),  // 72: leasefs.ConfirmArchiveRequest
-	(*InspectRequest)(nil),         // 73: leasefs.InspectRequest
-	(*Key)(nil),                    // 74: leasefs.Key
-	(*ReferenceList)(nil),          // 75: leasefs.ReferenceList
-	(*FirmSettings)(nil),           // 76: leasefs.FirmSettings
-	(*RegistryResponse)(nil),       // 77: leasefs.RegistryResponse
-	(*ConfirmArchiveResponse)(nil), // 78: leasefs.ConfirmArchiveResponse
-	(*InspectResponse)(nil),        // 79: leasefs.InspectResponse
-	(*User)(nil),                   // 80: leasefs.User
-	(*Entry)(nil),                  // 81: leasefs.Entry
-	(*Content)(nil),                // 82: leasefs.Content
-	(*Inode)(nil),                  // 83: leasefs.Inode
-	(*Move)(nil),                   // 84: leasefs.Move
-	(*ListFilter)(nil),             // 85: leasefs.ListFilter
+	(*SavePart)(nil),               // 33: leasefs.SavePart
+	(*DecideSaveRequest)(nil),      // 34: leasefs.DecideSaveRequest
+	(*DecideSaveResponse)(nil),     // 35: leasefs.DecideSaveResponse
+	(*CopyLimit)(nil),              // 36: leasefs.CopyLimit
+	(*FileSet)(nil),                // 37: leasefs.FileSet
+	(*SubdirectoryList)(nil),       // 38: leasefs.SubdirectoryList
+	(*DocumentTree)(nil),           // 39: leasefs.DocumentTree
+	(*FileSetMember)(nil),          // 40: leasefs.FileSetMember
+	(*KnownOutcome)(nil),           // 41: leasefs.KnownOutcome
+	(*Mutation)(nil),               // 42: leasefs.Mutation
+	(*SharedSet)(nil),              // 43: leasefs.SharedSet
+	(*PathLimits)(nil),             // 44: leasefs.PathLimits
+	(*Resolution)(nil),             // 45: leasefs.Resolution
+	(*ReplacedVersion)(nil),        // 46: leasefs.ReplacedVersion
+	(*CommitResponse)(nil),         // 47: leasefs.CommitResponse
+	(*WatchRequest)(nil),           // 48: leasefs.WatchRequest
+	(*MoveVeto)(nil),               // 49: leasefs.MoveVeto
+	(*WatchResponse)(nil),          // 50: leasefs.WatchResponse
+	(*FollowRequest)(nil),          // 51: leasefs.FollowRequest
+	(*FollowResponse)(nil),         // 52: leasefs.FollowResponse
+	(*ShardChanges)(nil),           // 53: leasefs.ShardChanges
+	(*LookupRequest)(nil),          // 54: leasefs.LookupRequest
+	(*LookupResponse)(nil),         // 55: leasefs.LookupResponse
+	(*ListRequest)(nil),            // 56: leasefs.ListRequest
+	(*ListResponse)(nil),           // 57: leasefs.ListResponse
+	(*ListPage)(nil),               // 58: leasefs.ListPage
+	(*RemoveDirectoryRequest)(nil), // 59: leasefs.RemoveDirectoryRequest
+	(*MoveDirectoryRequest)(nil),   // 60: leasefs.MoveDirectoryRequest
+	(*DirectoryResponse)(nil),      // 61: leasefs.DirectoryResponse
+	(*HistoryRequest)(nil),         // 62: leasefs.HistoryRequest
+	(*HistoryResponse)(nil),        // 63: leasefs.HistoryResponse
+	(*ListLocksRequest)(nil),       // 64: leasefs.ListLocksRequest
+	(*ListLocksResponse)(nil),      // 65: leasefs.ListLocksResponse
+	(*Lock)(nil),                   // 66: leasefs.Lock
+	(*ListConflictsRequest)(nil),   // 67: leasefs.ListConflictsRequest
+	(*ListConflictsResponse)(nil),  // 68: leasefs.ListConflictsResponse
+	(*Conflict)(nil),               // 69: leasefs.Conflict
+	(*ResolveConflictRequest)(nil), // 70: leasefs.ResolveConflictRequest
+	(*ReportUsageRequest)(nil),     // 71: leasefs.ReportUsageRequest
+	(*ReportUsageResponse)(nil),    // 72: leasefs.ReportUsageResponse
+	(*SubdirectoryList_Link)(nil),  // 73: leasefs.SubdirectoryList.Link
+	(*RegistryRequest)(nil),        // 74: leasefs.RegistryRequest
+	(*ConfirmArchiveRequest)(nil),  // 75: leasefs.ConfirmArchiveRequest
+	(*InspectRequest)(nil),         // 76: leasefs.InspectRequest
+	(*Key)(nil),                    // 77: leasefs.Key
+	(*ReferenceList)(nil),          // 78: leasefs.ReferenceList
+	(*FirmSettings)(nil),           // 79: leasefs.FirmSettings
+	(*RegistryResponse)(nil),       // 80: leasefs.RegistryResponse
+	(*ConfirmArchiveResponse)(nil), // 81: leasefs.ConfirmArchiveResponse
+	(*InspectResponse)(nil),        // 82: leasefs.InspectResponse
+	(*User)(nil),                   // 83: leasefs.User
+	(*Entry)(nil),                  // 84: leasefs.Entry
+	(*Content)(nil),                // 85: leasefs.Content
+	(*Inode)(nil),                  // 86: leasefs.Inode
+	(*Move)(nil),                   // 87: leasefs.Move
+	(*ListFilter)(nil),             // 88: leasefs.ListFilter
 }
 var file_hub_proto_depIdxs = []int32{
 	7,   // 0: leasefs.HubRequest.describe:type_name -> leasefs.DescribeRequest
@@ -6846,160 +7069,162 @@ var file_hub_proto_depIdxs = []int32{
 	27,  // 5: leasefs.HubRequest.wait_recalls:type_name -> leasefs.WaitRecallsRequest
 	30,  // 6: leasefs.HubRequest.answer_recall:type_name -> leasefs.AnswerRecallRequest
 	32,  // 7: leasefs.HubRequest.commit:type_name -> leasefs.CommitRequest
-	45,  // 8: leasefs.HubRequest.watch:type_name -> leasefs.WatchRequest
-	48,  // 9: leasefs.HubRequest.follow:type_name -> leasefs.FollowRequest
-	51,  // 10: leasefs.HubRequest.lookup:type_name -> leasefs.LookupRequest
-	53,  // 11: leasefs.HubRequest.list:type_name -> leasefs.ListRequest
-	56,  // 12: leasefs.HubRequest.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
-	57,  // 13: leasefs.HubRequest.move_directory:type_name -> leasefs.MoveDirectoryRequest
-	59,  // 14: leasefs.HubRequest.history:type_name -> leasefs.HistoryRequest
-	61,  // 15: leasefs.HubRequest.list_locks:type_name -> leasefs.ListLocksRequest
-	64,  // 16: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
-	67,  // 17: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	71,  // 18: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
-	72,  // 19: leasefs.HubRequest.confirm_archive:type_name -> leasefs.ConfirmArchiveRequest
+	48,  // 8: leasefs.HubRequest.watch:type_name -> leasefs.WatchRequest
+	51,  // 9: leasefs.HubRequest.follow:type_name -> leasefs.FollowRequest
+	54,  // 10: leasefs.HubRequest.lookup:type_name -> leasefs.LookupRequest
+	56,  // 11: leasefs.HubRequest.list:type_name -> leasefs.ListRequest
+	59,  // 12: leasefs.HubRequest.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
+	60,  // 13: leasefs.HubRequest.move_directory:type_name -> leasefs.MoveDirectoryRequest
+	62,  // 14: leasefs.HubRequest.history:type_name -> leasefs.HistoryRequest
+	64,  // 15: leasefs.HubRequest.list_locks:type_name -> leasefs.ListLocksRequest
+	67,  // 16: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
+	70,  // 17: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
+	74,  // 18: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
+	75,  // 19: leasefs.HubRequest.confirm_archive:type_name -> leasefs.ConfirmArchiveRequest
 	12,  // 20: leasefs.HubRequest.reclaim:type_name -> leasefs.ReclaimRequest
-	68,  // 21: leasefs.HubRequest.report_usage:type_name -> leasefs.ReportUsageRequest
-	73,  // 22: leasefs.HubRequest.inspect:type_name -> leasefs.InspectRequest
-	74,  // 23: leasefs.HubRequest.read_references:type_name -> leasefs.Key
-	75,  // 24: leasefs.HubRequest.store_references:type_name -> leasefs.ReferenceList
-	76,  // 25: leasefs.HubRequest.store_settings:type_name -> leasefs.FirmSettings
-	5,   // 26: leasefs.HubResponse.error:type_name -> leasefs.HubError
-	8,   // 27: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
-	11,  // 28: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
-	19,  // 29: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
-	23,  // 30: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
-	28,  // 31: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
-	44,  // 32: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
-	47,  // 33: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
-	49,  // 34: leasefs.HubResponse.follow:type_name -> leasefs.FollowResponse
-	52,  // 35: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
-	54,  // 36: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
-	58,  // 37: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
-	60,  // 38: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
-	62,  // 39: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
-	65,  // 40: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
-	77,  // 41: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
-	78,  // 42: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
-	14,  // 43: leasefs.HubResponse.reclaim:type_name -> leasefs.ReclaimResponse
-	69,  // 44: leasefs.HubResponse.report_usage:type_name -> leasefs.ReportUsageResponse
-	79,  // 45: leasefs.HubResponse.inspect:type_name -> leasefs.InspectResponse
-	75,  // 46: leasefs.HubResponse.references:type_name -> leasefs.ReferenceList
-	0,   // 47: leasefs.HubError.code:type_name -> leasefs.HubError.Code
-	6,   // 48: leasefs.HubError.refusal:type_name -> leasefs.Refusal
-	80,  // 49: leasefs.Refusal.user:type_name -> leasefs.User
-	15,  // 50: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
-	24,  // 51: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
-	10,  // 52: leasefs.OpenSessionResponse.clock:type_name -> leasefs.HubClock
-	13,  // 53: leasefs.ReclaimRequest.leases:type_name -> leasefs.ReclaimedLease
-	74,  // 54: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
-	24,  // 55: leasefs.ReclaimResponse.leases:type_name -> leasefs.Grant
-	74,  // 56: leasefs.LeaseRef.key:type_name -> leasefs.Key
-	17,  // 57: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
-	18,  // 58: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
-	74,  // 59: leasefs.ShardHeartbeat.closed_files:type_name -> leasefs.Key
-	74,  // 60: leasefs.OpenFile.key:type_name -> leasefs.Key
-	80,  // 61: leasefs.OpenFile.user:type_name -> leasefs.User
-	20,  // 62: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
-	5,   // 63: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
-	21,  // 64: leasefs.ShardRenewal.office_list:type_name -> leasefs.OfficeList
-	10,  // 65: leasefs.ShardRenewal.clock:type_name -> leasefs.HubClock
-	74,  // 66: leasefs.AcquireRequest.key:type_name -> leasefs.Key
-	80,  // 67: leasefs.AcquireRequest.user:type_name -> leasefs.User
-	24,  // 68: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
-	31,  // 69: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
-	81,  // 70: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
-	74,  // 71: leasefs.Grant.key:type_name -> leasefs.Key
-	81,  // 72: leasefs.Grant.entry:type_name -> leasefs.Entry
-	26,  // 73: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
-	74,  // 74: leasefs.LeaseRelease.key:type_name -> leasefs.Key
-	15,  // 75: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
-	29,  // 76: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
-	74,  // 77: leasefs.WaitRecallsResponse.unedited_keys:type_name -> leasefs.Key
-	15,  // 78: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
-	15,  // 79: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
-	6,   // 80: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
-	31,  // 81: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	82,  // 82: leasefs.RecallProgress.partial:type_name -> leasefs.Content
-	39,  // 83: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
-	38,  // 84: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
-	34,  // 85: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
-	33,  // 86: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
-	32,  // 87: leasefs.CommitRequest.continuations:type_name -> leasefs.CommitRequest
-	39,  // 88: leasefs.CommitRequest.shared_saves:type_name -> leasefs.Mutation
-	83,  // 89: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
-	37,  // 90: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
-	81,  // 91: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
-	36,  // 92: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
-	35,  // 93: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
-	70,  // 94: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
-	81,  // 95: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
-	80,  // 96: leasefs.DocumentTree.user:type_name -> leasefs.User
-	74,  // 97: leasefs.DocumentTree.root:type_name -> leasefs.Key
-	74,  // 98: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
-	74,  // 99: leasefs.Mutation.key:type_name -> leasefs.Key
-	83,  // 100: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	80,  // 101: leasefs.Mutation.user:type_name -> leasefs.User
-	1,   // 102: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	43,  // 103: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
-	42,  // 104: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
-	74,  // 105: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
-	84,  // 106: leasefs.Mutation.moves:type_name -> leasefs.Move
-	41,  // 107: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
-	40,  // 108: leasefs.Mutation.shared_set:type_name -> leasefs.SharedSet
-	83,  // 109: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
-	74,  // 110: leasefs.Mutation.document_root:type_name -> leasefs.Key
-	74,  // 111: leasefs.SharedSet.key:type_name -> leasefs.Key
-	83,  // 112: leasefs.PathLimits.directories:type_name -> leasefs.Inode
-	81,  // 113: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
-	81,  // 114: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	44,  // 115: leasefs.CommitResponse.continuations:type_name -> leasefs.CommitResponse
-	46,  // 116: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	74,  // 117: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,   // 118: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	81,  // 119: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	50,  // 120: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
-	81,  // 121: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
-	74,  // 122: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	81,  // 123: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	74,  // 124: leasefs.LookupResponse.path:type_name -> leasefs.Key
-	81,  // 125: leasefs.LookupResponse.save_marks:type_name -> leasefs.Entry
-	74,  // 126: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	55,  // 127: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	74,  // 128: leasefs.ListPage.start:type_name -> leasefs.Key
-	81,  // 129: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	15,  // 130: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	80,  // 131: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 132: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	15,  // 133: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 134: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	80,  // 135: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 136: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	81,  // 137: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	74,  // 138: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	81,  // 139: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	74,  // 140: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	85,  // 141: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	63,  // 142: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	74,  // 143: leasefs.Lock.key:type_name -> leasefs.Key
-	80,  // 144: leasefs.Lock.user:type_name -> leasefs.User
-	80,  // 145: leasefs.Lock.waiters:type_name -> leasefs.User
-	31,  // 146: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	85,  // 147: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	66,  // 148: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	74,  // 149: leasefs.Conflict.original:type_name -> leasefs.Key
-	74,  // 150: leasefs.Conflict.copy:type_name -> leasefs.Key
-	80,  // 151: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 152: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	81,  // 153: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	81,  // 154: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	81,  // 155: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	82,  // 156: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	157, // [157:157] is the sub-list for method output_type
-	157, // [157:157] is the sub-list for method input_type
-	157, // [157:157] is the sub-list for extension type_name
-	157, // [157:157] is the sub-list for extension extendee
-	0,   // [0:157] is the sub-list for field type_name
+	71,  // 21: leasefs.HubRequest.report_usage:type_name -> leasefs.ReportUsageRequest
+	76,  // 22: leasefs.HubRequest.inspect:type_name -> leasefs.InspectRequest
+	77,  // 23: leasefs.HubRequest.read_references:type_name -> leasefs.Key
+	78,  // 24: leasefs.HubRequest.store_references:type_name -> leasefs.ReferenceList
+	79,  // 25: leasefs.HubRequest.store_settings:type_name -> leasefs.FirmSettings
+	34,  // 26: leasefs.HubRequest.decide_save:type_name -> leasefs.DecideSaveRequest
+	5,   // 27: leasefs.HubResponse.error:type_name -> leasefs.HubError
+	8,   // 28: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
+	11,  // 29: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
+	19,  // 30: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
+	23,  // 31: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
+	28,  // 32: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
+	47,  // 33: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
+	50,  // 34: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
+	52,  // 35: leasefs.HubResponse.follow:type_name -> leasefs.FollowResponse
+	55,  // 36: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
+	57,  // 37: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
+	61,  // 38: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
+	63,  // 39: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
+	65,  // 40: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
+	68,  // 41: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
+	80,  // 42: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
+	81,  // 43: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
+	14,  // 44: leasefs.HubResponse.reclaim:type_name -> leasefs.ReclaimResponse
+	72,  // 45: leasefs.HubResponse.report_usage:type_name -> leasefs.ReportUsageResponse
+	82,  // 46: leasefs.HubResponse.inspect:type_name -> leasefs.InspectResponse
+	78,  // 47: leasefs.HubResponse.references:type_name -> leasefs.ReferenceList
+	35,  // 48: leasefs.HubResponse.decide_save:type_name -> leasefs.DecideSaveResponse
+	0,   // 49: leasefs.HubError.code:type_name -> leasefs.HubError.Code
+	6,   // 50: leasefs.HubError.refusal:type_name -> leasefs.Refusal
+	83,  // 51: leasefs.Refusal.user:type_name -> leasefs.User
+	15,  // 52: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
+	24,  // 53: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
+	10,  // 54: leasefs.OpenSessionResponse.clock:type_name -> leasefs.HubClock
+	13,  // 55: leasefs.ReclaimRequest.leases:type_name -> leasefs.ReclaimedLease
+	77,  // 56: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
+	24,  // 57: leasefs.ReclaimResponse.leases:type_name -> leasefs.Grant
+	77,  // 58: leasefs.LeaseRef.key:type_name -> leasefs.Key
+	17,  // 59: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
+	18,  // 60: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
+	77,  // 61: leasefs.ShardHeartbeat.closed_files:type_name -> leasefs.Key
+	77,  // 62: leasefs.OpenFile.key:type_name -> leasefs.Key
+	83,  // 63: leasefs.OpenFile.user:type_name -> leasefs.User
+	20,  // 64: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
+	5,   // 65: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
+	21,  // 66: leasefs.ShardRenewal.office_list:type_name -> leasefs.OfficeList
+	10,  // 67: leasefs.ShardRenewal.clock:type_name -> leasefs.HubClock
+	77,  // 68: leasefs.AcquireRequest.key:type_name -> leasefs.Key
+	83,  // 69: leasefs.AcquireRequest.user:type_name -> leasefs.User
+	24,  // 70: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
+	31,  // 71: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
+	84,  // 72: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
+	77,  // 73: leasefs.Grant.key:type_name -> leasefs.Key
+	84,  // 74: leasefs.Grant.entry:type_name -> leasefs.Entry
+	26,  // 75: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
+	77,  // 76: leasefs.LeaseRelease.key:type_name -> leasefs.Key
+	15,  // 77: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
+	29,  // 78: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
+	77,  // 79: leasefs.WaitRecallsResponse.unedited_keys:type_name -> leasefs.Key
+	15,  // 80: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
+	15,  // 81: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
+	6,   // 82: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
+	31,  // 83: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
+	85,  // 84: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	42,  // 85: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
+	41,  // 86: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
+	37,  // 87: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
+	36,  // 88: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
+	42,  // 89: leasefs.CommitRequest.shared_saves:type_name -> leasefs.Mutation
+	33,  // 90: leasefs.CommitRequest.part:type_name -> leasefs.SavePart
+	15,  // 91: leasefs.SavePart.lease:type_name -> leasefs.LeaseRef
+	15,  // 92: leasefs.DecideSaveRequest.lease:type_name -> leasefs.LeaseRef
+	86,  // 93: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
+	40,  // 94: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
+	84,  // 95: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
+	39,  // 96: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
+	38,  // 97: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
+	73,  // 98: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
+	84,  // 99: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
+	83,  // 100: leasefs.DocumentTree.user:type_name -> leasefs.User
+	77,  // 101: leasefs.DocumentTree.root:type_name -> leasefs.Key
+	77,  // 102: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
+	77,  // 103: leasefs.Mutation.key:type_name -> leasefs.Key
+	86,  // 104: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	83,  // 105: leasefs.Mutation.user:type_name -> leasefs.User
+	1,   // 106: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	46,  // 107: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
+	45,  // 108: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
+	77,  // 109: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
+	87,  // 110: leasefs.Mutation.moves:type_name -> leasefs.Move
+	44,  // 111: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
+	43,  // 112: leasefs.Mutation.shared_set:type_name -> leasefs.SharedSet
+	86,  // 113: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
+	77,  // 114: leasefs.Mutation.document_root:type_name -> leasefs.Key
+	77,  // 115: leasefs.SharedSet.key:type_name -> leasefs.Key
+	86,  // 116: leasefs.PathLimits.directories:type_name -> leasefs.Inode
+	84,  // 117: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
+	84,  // 118: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	49,  // 119: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	77,  // 120: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 121: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	84,  // 122: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	53,  // 123: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
+	84,  // 124: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
+	77,  // 125: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	84,  // 126: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	77,  // 127: leasefs.LookupResponse.path:type_name -> leasefs.Key
+	77,  // 128: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	58,  // 129: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	77,  // 130: leasefs.ListPage.start:type_name -> leasefs.Key
+	84,  // 131: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	15,  // 132: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	83,  // 133: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 134: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	15,  // 135: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 136: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	83,  // 137: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 138: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	84,  // 139: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	77,  // 140: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	84,  // 141: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	77,  // 142: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	88,  // 143: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	66,  // 144: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	77,  // 145: leasefs.Lock.key:type_name -> leasefs.Key
+	83,  // 146: leasefs.Lock.user:type_name -> leasefs.User
+	83,  // 147: leasefs.Lock.waiters:type_name -> leasefs.User
+	31,  // 148: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	88,  // 149: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	69,  // 150: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	77,  // 151: leasefs.Conflict.original:type_name -> leasefs.Key
+	77,  // 152: leasefs.Conflict.copy:type_name -> leasefs.Key
+	83,  // 153: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 154: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	84,  // 155: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	84,  // 156: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	84,  // 157: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	85,  // 158: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	159, // [159:159] is the sub-list for method output_type
+	159, // [159:159] is the sub-list for method input_type
+	159, // [159:159] is the sub-list for extension type_name
+	159, // [159:159] is the sub-list for extension extendee
+	0,   // [0:159] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }
@@ -7041,18 +7266,19 @@ func file_hub_proto_init() {
 		(*HubRequest_ReadReferences)(nil),
 		(*HubRequest_StoreReferences)(nil),
 		(*HubRequest_StoreSettings)(nil),
+		(*HubRequest_DecideSave)(nil),
 	}
 	file_hub_proto_msgTypes[10].OneofWrappers = []any{}
 	file_hub_proto_msgTypes[14].OneofWrappers = []any{}
-	file_hub_proto_msgTypes[31].OneofWrappers = []any{}
-	file_hub_proto_msgTypes[39].OneofWrappers = []any{}
+	file_hub_proto_msgTypes[34].OneofWrappers = []any{}
+	file_hub_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hub_proto_rawDesc), len(file_hub_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   68,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

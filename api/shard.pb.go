@@ -184,6 +184,9 @@ type ShardCommand struct {
 	//	*ShardCommand_StoreSettings
 	//	*ShardCommand_Restrict
 	//	*ShardCommand_CopyDocument
+	//	*ShardCommand_StagePart
+	//	*ShardCommand_DecideSave
+	//	*ShardCommand_AdvanceSave
 	//	*ShardCommand_LostDirectoryId
 	Body          isShardCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -460,6 +463,33 @@ func (x *ShardCommand) GetCopyDocument() *DocumentCopyStep {
 	return nil
 }
 
+func (x *ShardCommand) GetStagePart() *CommitRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ShardCommand_StagePart); ok {
+			return x.StagePart
+		}
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetDecideSave() *DecideSaveRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ShardCommand_DecideSave); ok {
+			return x.DecideSave
+		}
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetAdvanceSave() *SaveStep {
+	if x != nil {
+		if x, ok := x.Body.(*ShardCommand_AdvanceSave); ok {
+			return x.AdvanceSave
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetLostDirectoryId() string {
 	if x != nil {
 		if x, ok := x.Body.(*ShardCommand_LostDirectoryId); ok {
@@ -561,6 +591,18 @@ type ShardCommand_CopyDocument struct {
 	CopyDocument *DocumentCopyStep `protobuf:"bytes,101,opt,name=copy_document,json=copyDocument,proto3,oneof"`
 }
 
+type ShardCommand_StagePart struct {
+	StagePart *CommitRequest `protobuf:"bytes,160,opt,name=stage_part,json=stagePart,proto3,oneof"`
+}
+
+type ShardCommand_DecideSave struct {
+	DecideSave *DecideSaveRequest `protobuf:"bytes,161,opt,name=decide_save,json=decideSave,proto3,oneof"`
+}
+
+type ShardCommand_AdvanceSave struct {
+	AdvanceSave *SaveStep `protobuf:"bytes,162,opt,name=advance_save,json=advanceSave,proto3,oneof"`
+}
+
 type ShardCommand_LostDirectoryId struct {
 	LostDirectoryId string `protobuf:"bytes,24,opt,name=lost_directory_id,json=lostDirectoryId,proto3,oneof"` // no shard links this directory, so its entries move to a new one in the root
 }
@@ -608,6 +650,12 @@ func (*ShardCommand_StoreSettings) isShardCommand_Body() {}
 func (*ShardCommand_Restrict) isShardCommand_Body() {}
 
 func (*ShardCommand_CopyDocument) isShardCommand_Body() {}
+
+func (*ShardCommand_StagePart) isShardCommand_Body() {}
+
+func (*ShardCommand_DecideSave) isShardCommand_Body() {}
+
+func (*ShardCommand_AdvanceSave) isShardCommand_Body() {}
 
 func (*ShardCommand_LostDirectoryId) isShardCommand_Body() {}
 
@@ -1238,6 +1286,179 @@ func (x *TransactionDecision) GetChangesParent() bool {
 	return false
 }
 
+// StagedSave is a save in parts, in the shard of its lease key.
+type StagedSave struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Id                   string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	LeaseKey             *Key                   `protobuf:"bytes,2,opt,name=lease_key,json=leaseKey,proto3" json:"lease_key,omitempty"`
+	PartCount            uint32                 `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	ByteCount            uint64                 `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	CollectionGeneration uint64                 `protobuf:"varint,5,opt,name=collection_generation,json=collectionGeneration,proto3" json:"collection_generation,omitempty"` // in which the first part was verified
+	Requester            *Requester             `protobuf:"bytes,6,opt,name=requester,proto3" json:"requester,omitempty"`                                                    // set by the decision
+	RevocationCursors    []uint64               `protobuf:"varint,7,rep,packed,name=revocation_cursors,json=revocationCursors,proto3" json:"revocation_cursors,omitempty"`   // likewise
+	User                 *User                  `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`                                                              // of the first mutation
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *StagedSave) Reset() {
+	*x = StagedSave{}
+	mi := &file_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedSave) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedSave) ProtoMessage() {}
+
+func (x *StagedSave) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedSave.ProtoReflect.Descriptor instead.
+func (*StagedSave) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *StagedSave) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *StagedSave) GetLeaseKey() *Key {
+	if x != nil {
+		return x.LeaseKey
+	}
+	return nil
+}
+
+func (x *StagedSave) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *StagedSave) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *StagedSave) GetCollectionGeneration() uint64 {
+	if x != nil {
+		return x.CollectionGeneration
+	}
+	return 0
+}
+
+func (x *StagedSave) GetRequester() *Requester {
+	if x != nil {
+		return x.Requester
+	}
+	return nil
+}
+
+func (x *StagedSave) GetRevocationCursors() []uint64 {
+	if x != nil {
+		return x.RevocationCursors
+	}
+	return nil
+}
+
+func (x *StagedSave) GetUser() *User {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
+// SaveStep begins or ends a decided save in one shard. It has no effect after the end of that save there.
+//
+// The beginning sets the marks. It fails with STALE_FENCE after the end, or if the save's revocation cursor is outdated and the marks are not set yet.
+// The end clears them, and in the shard of the lease key it drops the parts.
+type SaveStep struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Save           *StagedSave            `protobuf:"bytes,1,opt,name=save,proto3" json:"save,omitempty"`
+	DirectoryIds   []string               `protobuf:"bytes,2,rep,name=directory_ids,json=directoryIds,proto3" json:"directory_ids,omitempty"` // those of this shard
+	IsEnd          bool                   `protobuf:"varint,3,opt,name=is_end,json=isEnd,proto3" json:"is_end,omitempty"`
+	CommittedCount uint32                 `protobuf:"varint,4,opt,name=committed_count,json=committedCount,proto3" json:"committed_count,omitempty"` // with is_end
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SaveStep) Reset() {
+	*x = SaveStep{}
+	mi := &file_shard_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveStep) ProtoMessage() {}
+
+func (x *SaveStep) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveStep.ProtoReflect.Descriptor instead.
+func (*SaveStep) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SaveStep) GetSave() *StagedSave {
+	if x != nil {
+		return x.Save
+	}
+	return nil
+}
+
+func (x *SaveStep) GetDirectoryIds() []string {
+	if x != nil {
+		return x.DirectoryIds
+	}
+	return nil
+}
+
+func (x *SaveStep) GetIsEnd() bool {
+	if x != nil {
+		return x.IsEnd
+	}
+	return false
+}
+
+func (x *SaveStep) GetCommittedCount() uint32 {
+	if x != nil {
+		return x.CommittedCount
+	}
+	return 0
+}
+
 // ShardRecord holds a shard's counters.
 type ShardRecord struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1247,6 +1468,8 @@ type ShardRecord struct {
 	FeedStart            uint64                 `protobuf:"varint,4,opt,name=feed_start,json=feedStart,proto3" json:"feed_start,omitempty"` // the feed holds the positions in (feed_start, feed_position]
 	FeedBytes            uint64                 `protobuf:"varint,5,opt,name=feed_bytes,json=feedBytes,proto3" json:"feed_bytes,omitempty"`
 	PreparedCount        uint32                 `protobuf:"varint,6,opt,name=prepared_count,json=preparedCount,proto3" json:"prepared_count,omitempty"`
+	StagedSaveCount      uint32                 `protobuf:"varint,160,opt,name=staged_save_count,json=stagedSaveCount,proto3" json:"staged_save_count,omitempty"`
+	MarkedSaveCount      uint32                 `protobuf:"varint,161,opt,name=marked_save_count,json=markedSaveCount,proto3" json:"marked_save_count,omitempty"`
 	RestoreTime          int64                  `protobuf:"varint,50,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
 	UnknownOfficeSession *SessionRecord         `protobuf:"bytes,52,opt,name=unknown_office_session,json=unknownOfficeSession,proto3" json:"unknown_office_session,omitempty"` // after the restore of a backup: the restore session for an office that it lacks
 	RestoreFence         uint64                 `protobuf:"varint,51,opt,name=restore_fence,json=restoreFence,proto3" json:"restore_fence,omitempty"`                          // lower fences and session generations precede the last restore
@@ -1264,7 +1487,7 @@ type ShardRecord struct {
 
 func (x *ShardRecord) Reset() {
 	*x = ShardRecord{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1499,7 @@ func (x *ShardRecord) String() string {
 func (*ShardRecord) ProtoMessage() {}
 
 func (x *ShardRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1512,7 @@ func (x *ShardRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecord.ProtoReflect.Descriptor instead.
 func (*ShardRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardRecord) GetFormatVersion() uint32 {
@@ -1330,6 +1553,20 @@ func (x *ShardRecord) GetFeedBytes() uint64 {
 func (x *ShardRecord) GetPreparedCount() uint32 {
 	if x != nil {
 		return x.PreparedCount
+	}
+	return 0
+}
+
+func (x *ShardRecord) GetStagedSaveCount() uint32 {
+	if x != nil {
+		return x.StagedSaveCount
+	}
+	return 0
+}
+
+func (x *ShardRecord) GetMarkedSaveCount() uint32 {
+	if x != nil {
+		return x.MarkedSaveCount
 	}
 	return 0
 }
@@ -1420,7 +1657,7 @@ type OfficeRecord struct {
 
 func (x *OfficeRecord) Reset() {
 	*x = OfficeRecord{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1669,7 @@ func (x *OfficeRecord) String() string {
 func (*OfficeRecord) ProtoMessage() {}
 
 func (x *OfficeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1682,7 @@ func (x *OfficeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfficeRecord.ProtoReflect.Descriptor instead.
 func (*OfficeRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OfficeRecord) GetEpoch() uint64 {
@@ -1473,7 +1710,7 @@ type SessionRecord struct {
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1722,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1735,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SessionRecord) GetHolder() *LeaseHolder {
@@ -1570,7 +1807,7 @@ type LeaseRecord struct {
 
 func (x *LeaseRecord) Reset() {
 	*x = LeaseRecord{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1819,7 @@ func (x *LeaseRecord) String() string {
 func (*LeaseRecord) ProtoMessage() {}
 
 func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1832,7 @@ func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
 func (*LeaseRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LeaseRecord) GetHolder() *LeaseHolder {
@@ -1647,7 +1884,7 @@ type NameRecord struct {
 
 func (x *NameRecord) Reset() {
 	*x = NameRecord{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1896,7 @@ func (x *NameRecord) String() string {
 func (*NameRecord) ProtoMessage() {}
 
 func (x *NameRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1909,7 @@ func (x *NameRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRecord.ProtoReflect.Descriptor instead.
 func (*NameRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NameRecord) GetHead() *Entry {
@@ -1730,7 +1967,7 @@ type MissingMember struct {
 
 func (x *MissingMember) Reset() {
 	*x = MissingMember{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1979,7 @@ func (x *MissingMember) String() string {
 func (*MissingMember) ProtoMessage() {}
 
 func (x *MissingMember) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1992,7 @@ func (x *MissingMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingMember.ProtoReflect.Descriptor instead.
 func (*MissingMember) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MissingMember) GetConflict() *Conflict {
@@ -1796,7 +2033,7 @@ type VersionRecord struct {
 
 func (x *VersionRecord) Reset() {
 	*x = VersionRecord{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +2045,7 @@ func (x *VersionRecord) String() string {
 func (*VersionRecord) ProtoMessage() {}
 
 func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +2058,7 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
 func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VersionRecord) GetVersion() *Entry {
@@ -1848,7 +2085,7 @@ type FeedRecord struct {
 
 func (x *FeedRecord) Reset() {
 	*x = FeedRecord{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +2097,7 @@ func (x *FeedRecord) String() string {
 func (*FeedRecord) ProtoMessage() {}
 
 func (x *FeedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +2110,7 @@ func (x *FeedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRecord.ProtoReflect.Descriptor instead.
 func (*FeedRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FeedRecord) GetEntries() []*Entry {
@@ -1884,17 +2121,18 @@ func (x *FeedRecord) GetEntries() []*Entry {
 }
 
 type OutcomeRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rejected      bool                   `protobuf:"varint,1,opt,name=rejected,proto3" json:"rejected,omitempty"`
-	Copies        []*Key                 `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
-	AppliedWhole  bool                   `protobuf:"varint,3,opt,name=applied_whole,json=appliedWhole,proto3" json:"applied_whole,omitempty"` // see CommitResponse
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Rejected       bool                   `protobuf:"varint,1,opt,name=rejected,proto3" json:"rejected,omitempty"`
+	Copies         []*Key                 `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
+	AppliedWhole   bool                   `protobuf:"varint,3,opt,name=applied_whole,json=appliedWhole,proto3" json:"applied_whole,omitempty"`         // see CommitResponse
+	CommittedCount uint32                 `protobuf:"varint,160,opt,name=committed_count,json=committedCount,proto3" json:"committed_count,omitempty"` // of a save in parts; see DecideSaveResponse
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OutcomeRecord) Reset() {
 	*x = OutcomeRecord{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2144,7 @@ func (x *OutcomeRecord) String() string {
 func (*OutcomeRecord) ProtoMessage() {}
 
 func (x *OutcomeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2157,7 @@ func (x *OutcomeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRecord.ProtoReflect.Descriptor instead.
 func (*OutcomeRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OutcomeRecord) GetRejected() bool {
@@ -1943,6 +2181,13 @@ func (x *OutcomeRecord) GetAppliedWhole() bool {
 	return false
 }
 
+func (x *OutcomeRecord) GetCommittedCount() uint32 {
+	if x != nil {
+		return x.CommittedCount
+	}
+	return 0
+}
+
 // EditRecord belongs to one (edit session, key).
 type EditRecord struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1958,7 +2203,7 @@ type EditRecord struct {
 
 func (x *EditRecord) Reset() {
 	*x = EditRecord{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2215,7 @@ func (x *EditRecord) String() string {
 func (*EditRecord) ProtoMessage() {}
 
 func (x *EditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2228,7 @@ func (x *EditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditRecord.ProtoReflect.Descriptor instead.
 func (*EditRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EditRecord) GetSequence() uint64 {
@@ -2041,7 +2286,7 @@ type BranchRecord struct {
 
 func (x *BranchRecord) Reset() {
 	*x = BranchRecord{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2298,7 @@ func (x *BranchRecord) String() string {
 func (*BranchRecord) ProtoMessage() {}
 
 func (x *BranchRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2311,7 @@ func (x *BranchRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BranchRecord.ProtoReflect.Descriptor instead.
 func (*BranchRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BranchRecord) GetSetId() string {
@@ -2107,7 +2352,7 @@ type MemberCopy struct {
 
 func (x *MemberCopy) Reset() {
 	*x = MemberCopy{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2364,7 @@ func (x *MemberCopy) String() string {
 func (*MemberCopy) ProtoMessage() {}
 
 func (x *MemberCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2377,7 @@ func (x *MemberCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberCopy.ProtoReflect.Descriptor instead.
 func (*MemberCopy) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MemberCopy) GetName() string {
@@ -2162,7 +2407,7 @@ type DirectoryLink struct {
 
 func (x *DirectoryLink) Reset() {
 	*x = DirectoryLink{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2419,7 @@ func (x *DirectoryLink) String() string {
 func (*DirectoryLink) ProtoMessage() {}
 
 func (x *DirectoryLink) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2432,7 @@ func (x *DirectoryLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryLink.ProtoReflect.Descriptor instead.
 func (*DirectoryLink) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DirectoryLink) GetDirectoryId() string {
@@ -2235,7 +2480,7 @@ type DirectoryRemoval struct {
 
 func (x *DirectoryRemoval) Reset() {
 	*x = DirectoryRemoval{}
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2492,7 @@ func (x *DirectoryRemoval) String() string {
 func (*DirectoryRemoval) ProtoMessage() {}
 
 func (x *DirectoryRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2505,7 @@ func (x *DirectoryRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRemoval.ProtoReflect.Descriptor instead.
 func (*DirectoryRemoval) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
+	return file_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DirectoryRemoval) GetTransactionId() string {
@@ -2330,7 +2575,7 @@ type PreparedRecord struct {
 
 func (x *PreparedRecord) Reset() {
 	*x = PreparedRecord{}
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2587,7 @@ func (x *PreparedRecord) String() string {
 func (*PreparedRecord) ProtoMessage() {}
 
 func (x *PreparedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2600,7 @@ func (x *PreparedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedRecord.ProtoReflect.Descriptor instead.
 func (*PreparedRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27}
+	return file_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PreparedRecord) GetPart() *TransactionPart {
@@ -2392,7 +2637,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x10lease_session_id\x18\x02 \x01(\tR\x0eleaseSessionId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x123\n" +
 	"\x15collection_generation\x18\x04 \x01(\x04R\x14collectionGeneration\x12'\n" +
-	"\x0fcontrol_version\x18\x05 \x01(\rR\x0econtrolVersion\"\xaf\f\n" +
+	"\x0fcontrol_version\x18\x05 \x01(\rR\x0econtrolVersion\"\xe2\r\n" +
 	"\fShardCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x120\n" +
@@ -2423,7 +2668,12 @@ const file_shard_proto_rawDesc = "" +
 	"\x10store_references\x18` \x01(\v2\x16.leasefs.ReferenceListH\x00R\x0fstoreReferences\x12>\n" +
 	"\x0estore_settings\x18x \x01(\v2\x15.leasefs.FirmSettingsH\x00R\rstoreSettings\x126\n" +
 	"\brestrict\x18F \x01(\v2\x18.leasefs.RestrictCommandH\x00R\brestrict\x12@\n" +
-	"\rcopy_document\x18e \x01(\v2\x19.leasefs.DocumentCopyStepH\x00R\fcopyDocument\x12,\n" +
+	"\rcopy_document\x18e \x01(\v2\x19.leasefs.DocumentCopyStepH\x00R\fcopyDocument\x128\n" +
+	"\n" +
+	"stage_part\x18\xa0\x01 \x01(\v2\x16.leasefs.CommitRequestH\x00R\tstagePart\x12>\n" +
+	"\vdecide_save\x18\xa1\x01 \x01(\v2\x1a.leasefs.DecideSaveRequestH\x00R\n" +
+	"decideSave\x127\n" +
+	"\fadvance_save\x18\xa2\x01 \x01(\v2\x11.leasefs.SaveStepH\x00R\vadvanceSave\x12,\n" +
 	"\x11lost_directory_id\x18\x18 \x01(\tH\x00R\x0flostDirectoryIdB\x06\n" +
 	"\x04body\"\x8d\x01\n" +
 	"\x12OpenSessionCommand\x12!\n" +
@@ -2472,7 +2722,24 @@ const file_shard_proto_rawDesc = "" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12,\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x0e.leasefs.InodeR\tdirectory\x12\"\n" +
 	"\fparticipants\x18\x04 \x03(\rR\fparticipants\x12%\n" +
-	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\"\xa7\x05\n" +
+	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\"\xbe\x02\n" +
+	"\n" +
+	"StagedSave\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12)\n" +
+	"\tlease_key\x18\x02 \x01(\v2\f.leasefs.KeyR\bleaseKey\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x03 \x01(\rR\tpartCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x04 \x01(\x04R\tbyteCount\x123\n" +
+	"\x15collection_generation\x18\x05 \x01(\x04R\x14collectionGeneration\x120\n" +
+	"\trequester\x18\x06 \x01(\v2\x12.leasefs.RequesterR\trequester\x12-\n" +
+	"\x12revocation_cursors\x18\a \x03(\x04R\x11revocationCursors\x12!\n" +
+	"\x04user\x18\b \x01(\v2\r.leasefs.UserR\x04user\"\x98\x01\n" +
+	"\bSaveStep\x12'\n" +
+	"\x04save\x18\x01 \x01(\v2\x13.leasefs.StagedSaveR\x04save\x12#\n" +
+	"\rdirectory_ids\x18\x02 \x03(\tR\fdirectoryIds\x12\x15\n" +
+	"\x06is_end\x18\x03 \x01(\bR\x05isEnd\x12'\n" +
+	"\x0fcommitted_count\x18\x04 \x01(\rR\x0ecommittedCount\"\x81\x06\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2482,7 +2749,9 @@ const file_shard_proto_rawDesc = "" +
 	"feed_start\x18\x04 \x01(\x04R\tfeedStart\x12\x1d\n" +
 	"\n" +
 	"feed_bytes\x18\x05 \x01(\x04R\tfeedBytes\x12%\n" +
-	"\x0eprepared_count\x18\x06 \x01(\rR\rpreparedCount\x12!\n" +
+	"\x0eprepared_count\x18\x06 \x01(\rR\rpreparedCount\x12+\n" +
+	"\x11staged_save_count\x18\xa0\x01 \x01(\rR\x0fstagedSaveCount\x12+\n" +
+	"\x11marked_save_count\x18\xa1\x01 \x01(\rR\x0fmarkedSaveCount\x12!\n" +
 	"\frestore_time\x182 \x01(\x03R\vrestoreTime\x12L\n" +
 	"\x16unknown_office_session\x184 \x01(\v2\x16.leasefs.SessionRecordR\x14unknownOfficeSession\x12#\n" +
 	"\rrestore_fence\x183 \x01(\x04R\frestoreFence\x123\n" +
@@ -2536,11 +2805,12 @@ const file_shard_proto_rawDesc = "" +
 	"never_head\x18\x02 \x01(\bR\tneverHead\"6\n" +
 	"\n" +
 	"FeedRecord\x12(\n" +
-	"\aentries\x18\x01 \x03(\v2\x0e.leasefs.EntryR\aentries\"v\n" +
+	"\aentries\x18\x01 \x03(\v2\x0e.leasefs.EntryR\aentries\"\xa0\x01\n" +
 	"\rOutcomeRecord\x12\x1a\n" +
 	"\brejected\x18\x01 \x01(\bR\brejected\x12$\n" +
 	"\x06copies\x18\x02 \x03(\v2\f.leasefs.KeyR\x06copies\x12#\n" +
-	"\rapplied_whole\x18\x03 \x01(\bR\fappliedWhole\"\xfb\x01\n" +
+	"\rapplied_whole\x18\x03 \x01(\bR\fappliedWhole\x12(\n" +
+	"\x0fcommitted_count\x18\xa0\x01 \x01(\rR\x0ecommittedCount\"\xfb\x01\n" +
 	"\n" +
 	"EditRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -2593,7 +2863,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_shard_proto_goTypes = []any{
 	(*LeaseHolder)(nil),            // 0: leasefs.LeaseHolder
 	(*Requester)(nil),              // 1: leasefs.Requester
@@ -2608,106 +2878,116 @@ var file_shard_proto_goTypes = []any{
 	(*PreviousEpoch)(nil),          // 10: leasefs.PreviousEpoch
 	(*TransactionPart)(nil),        // 11: leasefs.TransactionPart
 	(*TransactionDecision)(nil),    // 12: leasefs.TransactionDecision
-	(*ShardRecord)(nil),            // 13: leasefs.ShardRecord
-	(*OfficeRecord)(nil),           // 14: leasefs.OfficeRecord
-	(*SessionRecord)(nil),          // 15: leasefs.SessionRecord
-	(*LeaseRecord)(nil),            // 16: leasefs.LeaseRecord
-	(*NameRecord)(nil),             // 17: leasefs.NameRecord
-	(*MissingMember)(nil),          // 18: leasefs.MissingMember
-	(*VersionRecord)(nil),          // 19: leasefs.VersionRecord
-	(*FeedRecord)(nil),             // 20: leasefs.FeedRecord
-	(*OutcomeRecord)(nil),          // 21: leasefs.OutcomeRecord
-	(*EditRecord)(nil),             // 22: leasefs.EditRecord
-	(*BranchRecord)(nil),           // 23: leasefs.BranchRecord
-	(*MemberCopy)(nil),             // 24: leasefs.MemberCopy
-	(*DirectoryLink)(nil),          // 25: leasefs.DirectoryLink
-	(*DirectoryRemoval)(nil),       // 26: leasefs.DirectoryRemoval
-	(*PreparedRecord)(nil),         // 27: leasefs.PreparedRecord
-	nil,                            // 28: leasefs.PreviousEpoch.DirectorySpellingsEntry
-	(*Key)(nil),                    // 29: leasefs.Key
-	(*AcquireRequest)(nil),         // 30: leasefs.AcquireRequest
-	(*ResolveConflictRequest)(nil), // 31: leasefs.ResolveConflictRequest
-	(*OfficeRegistration)(nil),     // 32: leasefs.OfficeRegistration
-	(*ReclaimRequest)(nil),         // 33: leasefs.ReclaimRequest
-	(*CollectionCommand)(nil),      // 34: leasefs.CollectionCommand
-	(*ReportUsageRequest)(nil),     // 35: leasefs.ReportUsageRequest
-	(*ReferenceList)(nil),          // 36: leasefs.ReferenceList
-	(*FirmSettings)(nil),           // 37: leasefs.FirmSettings
-	(*RestrictCommand)(nil),        // 38: leasefs.RestrictCommand
-	(*DocumentCopyStep)(nil),       // 39: leasefs.DocumentCopyStep
-	(*LeaseRelease)(nil),           // 40: leasefs.LeaseRelease
-	(*CommitRequest)(nil),          // 41: leasefs.CommitRequest
-	(*RemoveDirectoryRequest)(nil), // 42: leasefs.RemoveDirectoryRequest
-	(*MoveDirectoryRequest)(nil),   // 43: leasefs.MoveDirectoryRequest
-	(*Inode)(nil),                  // 44: leasefs.Inode
-	(*User)(nil),                   // 45: leasefs.User
-	(*Entry)(nil),                  // 46: leasefs.Entry
-	(*ImposedRestriction)(nil),     // 47: leasefs.ImposedRestriction
-	(*Conflict)(nil),               // 48: leasefs.Conflict
-	(*Mutation)(nil),               // 49: leasefs.Mutation
+	(*StagedSave)(nil),             // 13: leasefs.StagedSave
+	(*SaveStep)(nil),               // 14: leasefs.SaveStep
+	(*ShardRecord)(nil),            // 15: leasefs.ShardRecord
+	(*OfficeRecord)(nil),           // 16: leasefs.OfficeRecord
+	(*SessionRecord)(nil),          // 17: leasefs.SessionRecord
+	(*LeaseRecord)(nil),            // 18: leasefs.LeaseRecord
+	(*NameRecord)(nil),             // 19: leasefs.NameRecord
+	(*MissingMember)(nil),          // 20: leasefs.MissingMember
+	(*VersionRecord)(nil),          // 21: leasefs.VersionRecord
+	(*FeedRecord)(nil),             // 22: leasefs.FeedRecord
+	(*OutcomeRecord)(nil),          // 23: leasefs.OutcomeRecord
+	(*EditRecord)(nil),             // 24: leasefs.EditRecord
+	(*BranchRecord)(nil),           // 25: leasefs.BranchRecord
+	(*MemberCopy)(nil),             // 26: leasefs.MemberCopy
+	(*DirectoryLink)(nil),          // 27: leasefs.DirectoryLink
+	(*DirectoryRemoval)(nil),       // 28: leasefs.DirectoryRemoval
+	(*PreparedRecord)(nil),         // 29: leasefs.PreparedRecord
+	nil,                            // 30: leasefs.PreviousEpoch.DirectorySpellingsEntry
+	(*Key)(nil),                    // 31: leasefs.Key
+	(*AcquireRequest)(nil),         // 32: leasefs.AcquireRequest
+	(*ResolveConflictRequest)(nil), // 33: leasefs.ResolveConflictRequest
+	(*OfficeRegistration)(nil),     // 34: leasefs.OfficeRegistration
+	(*ReclaimRequest)(nil),         // 35: leasefs.ReclaimRequest
+	(*CollectionCommand)(nil),      // 36: leasefs.CollectionCommand
+	(*ReportUsageRequest)(nil),     // 37: leasefs.ReportUsageRequest
+	(*ReferenceList)(nil),          // 38: leasefs.ReferenceList
+	(*FirmSettings)(nil),           // 39: leasefs.FirmSettings
+	(*RestrictCommand)(nil),        // 40: leasefs.RestrictCommand
+	(*DocumentCopyStep)(nil),       // 41: leasefs.DocumentCopyStep
+	(*CommitRequest)(nil),          // 42: leasefs.CommitRequest
+	(*DecideSaveRequest)(nil),      // 43: leasefs.DecideSaveRequest
+	(*LeaseRelease)(nil),           // 44: leasefs.LeaseRelease
+	(*RemoveDirectoryRequest)(nil), // 45: leasefs.RemoveDirectoryRequest
+	(*MoveDirectoryRequest)(nil),   // 46: leasefs.MoveDirectoryRequest
+	(*Inode)(nil),                  // 47: leasefs.Inode
+	(*User)(nil),                   // 48: leasefs.User
+	(*Entry)(nil),                  // 49: leasefs.Entry
+	(*ImposedRestriction)(nil),     // 50: leasefs.ImposedRestriction
+	(*Conflict)(nil),               // 51: leasefs.Conflict
+	(*Mutation)(nil),               // 52: leasefs.Mutation
 }
 var file_shard_proto_depIdxs = []int32{
 	1,  // 0: leasefs.ShardCommand.requester:type_name -> leasefs.Requester
-	29, // 1: leasefs.ShardCommand.announced_keys:type_name -> leasefs.Key
+	31, // 1: leasefs.ShardCommand.announced_keys:type_name -> leasefs.Key
 	3,  // 2: leasefs.ShardCommand.open_session:type_name -> leasefs.OpenSessionCommand
 	4,  // 3: leasefs.ShardCommand.renew:type_name -> leasefs.RenewCommand
 	5,  // 4: leasefs.ShardCommand.checkpoint:type_name -> leasefs.CheckpointCommand
-	30, // 5: leasefs.ShardCommand.acquire:type_name -> leasefs.AcquireRequest
+	32, // 5: leasefs.ShardCommand.acquire:type_name -> leasefs.AcquireRequest
 	7,  // 6: leasefs.ShardCommand.release:type_name -> leasefs.ReleaseCommand
 	9,  // 7: leasefs.ShardCommand.commit:type_name -> leasefs.CommitCommand
 	11, // 8: leasefs.ShardCommand.prepare:type_name -> leasefs.TransactionPart
 	12, // 9: leasefs.ShardCommand.decide:type_name -> leasefs.TransactionDecision
 	12, // 10: leasefs.ShardCommand.finish:type_name -> leasefs.TransactionDecision
-	26, // 11: leasefs.ShardCommand.relink:type_name -> leasefs.DirectoryRemoval
-	26, // 12: leasefs.ShardCommand.complete_restoration:type_name -> leasefs.DirectoryRemoval
-	31, // 13: leasefs.ShardCommand.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	32, // 14: leasefs.ShardCommand.register_office:type_name -> leasefs.OfficeRegistration
-	33, // 15: leasefs.ShardCommand.reclaim:type_name -> leasefs.ReclaimRequest
-	34, // 16: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
-	35, // 17: leasefs.ShardCommand.report_usage:type_name -> leasefs.ReportUsageRequest
-	36, // 18: leasefs.ShardCommand.store_references:type_name -> leasefs.ReferenceList
-	37, // 19: leasefs.ShardCommand.store_settings:type_name -> leasefs.FirmSettings
-	38, // 20: leasefs.ShardCommand.restrict:type_name -> leasefs.RestrictCommand
-	39, // 21: leasefs.ShardCommand.copy_document:type_name -> leasefs.DocumentCopyStep
-	6,  // 22: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
-	0,  // 23: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
-	40, // 24: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
-	8,  // 25: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
-	1,  // 26: leasefs.Successor.requester:type_name -> leasefs.Requester
-	30, // 27: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
-	41, // 28: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
-	10, // 29: leasefs.CommitCommand.previous_epoch:type_name -> leasefs.PreviousEpoch
-	28, // 30: leasefs.PreviousEpoch.directory_spellings:type_name -> leasefs.PreviousEpoch.DirectorySpellingsEntry
-	41, // 31: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
-	42, // 32: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
-	43, // 33: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
-	44, // 34: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
-	15, // 35: leasefs.ShardRecord.unknown_office_session:type_name -> leasefs.SessionRecord
-	0,  // 36: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
-	0,  // 37: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
-	45, // 38: leasefs.LeaseRecord.user:type_name -> leasefs.User
-	46, // 39: leasefs.NameRecord.head:type_name -> leasefs.Entry
-	47, // 40: leasefs.NameRecord.imposed:type_name -> leasefs.ImposedRestriction
-	48, // 41: leasefs.MissingMember.conflict:type_name -> leasefs.Conflict
-	46, // 42: leasefs.VersionRecord.version:type_name -> leasefs.Entry
-	46, // 43: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
-	29, // 44: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
-	24, // 45: leasefs.BranchRecord.copies:type_name -> leasefs.MemberCopy
-	29, // 46: leasefs.MemberCopy.copy:type_name -> leasefs.Key
-	44, // 47: leasefs.DirectoryLink.removed_directory:type_name -> leasefs.Inode
-	29, // 48: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
-	44, // 49: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
-	45, // 50: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
-	26, // 51: leasefs.DirectoryRemoval.parent_copy:type_name -> leasefs.DirectoryRemoval
-	49, // 52: leasefs.DirectoryRemoval.shared_save:type_name -> leasefs.Mutation
-	11, // 53: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
-	1,  // 54: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
-	29, // 55: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	28, // 11: leasefs.ShardCommand.relink:type_name -> leasefs.DirectoryRemoval
+	28, // 12: leasefs.ShardCommand.complete_restoration:type_name -> leasefs.DirectoryRemoval
+	33, // 13: leasefs.ShardCommand.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
+	34, // 14: leasefs.ShardCommand.register_office:type_name -> leasefs.OfficeRegistration
+	35, // 15: leasefs.ShardCommand.reclaim:type_name -> leasefs.ReclaimRequest
+	36, // 16: leasefs.ShardCommand.collect:type_name -> leasefs.CollectionCommand
+	37, // 17: leasefs.ShardCommand.report_usage:type_name -> leasefs.ReportUsageRequest
+	38, // 18: leasefs.ShardCommand.store_references:type_name -> leasefs.ReferenceList
+	39, // 19: leasefs.ShardCommand.store_settings:type_name -> leasefs.FirmSettings
+	40, // 20: leasefs.ShardCommand.restrict:type_name -> leasefs.RestrictCommand
+	41, // 21: leasefs.ShardCommand.copy_document:type_name -> leasefs.DocumentCopyStep
+	42, // 22: leasefs.ShardCommand.stage_part:type_name -> leasefs.CommitRequest
+	43, // 23: leasefs.ShardCommand.decide_save:type_name -> leasefs.DecideSaveRequest
+	14, // 24: leasefs.ShardCommand.advance_save:type_name -> leasefs.SaveStep
+	6,  // 25: leasefs.CheckpointCommand.sessions:type_name -> leasefs.SessionCheckpoint
+	0,  // 26: leasefs.SessionCheckpoint.holder:type_name -> leasefs.LeaseHolder
+	44, // 27: leasefs.ReleaseCommand.leases:type_name -> leasefs.LeaseRelease
+	8,  // 28: leasefs.ReleaseCommand.successors:type_name -> leasefs.Successor
+	1,  // 29: leasefs.Successor.requester:type_name -> leasefs.Requester
+	32, // 30: leasefs.Successor.request:type_name -> leasefs.AcquireRequest
+	42, // 31: leasefs.CommitCommand.request:type_name -> leasefs.CommitRequest
+	10, // 32: leasefs.CommitCommand.previous_epoch:type_name -> leasefs.PreviousEpoch
+	30, // 33: leasefs.PreviousEpoch.directory_spellings:type_name -> leasefs.PreviousEpoch.DirectorySpellingsEntry
+	42, // 34: leasefs.TransactionPart.commit:type_name -> leasefs.CommitRequest
+	45, // 35: leasefs.TransactionPart.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
+	46, // 36: leasefs.TransactionPart.move_directory:type_name -> leasefs.MoveDirectoryRequest
+	47, // 37: leasefs.TransactionDecision.directory:type_name -> leasefs.Inode
+	31, // 38: leasefs.StagedSave.lease_key:type_name -> leasefs.Key
+	1,  // 39: leasefs.StagedSave.requester:type_name -> leasefs.Requester
+	48, // 40: leasefs.StagedSave.user:type_name -> leasefs.User
+	13, // 41: leasefs.SaveStep.save:type_name -> leasefs.StagedSave
+	17, // 42: leasefs.ShardRecord.unknown_office_session:type_name -> leasefs.SessionRecord
+	0,  // 43: leasefs.SessionRecord.holder:type_name -> leasefs.LeaseHolder
+	0,  // 44: leasefs.LeaseRecord.holder:type_name -> leasefs.LeaseHolder
+	48, // 45: leasefs.LeaseRecord.user:type_name -> leasefs.User
+	49, // 46: leasefs.NameRecord.head:type_name -> leasefs.Entry
+	50, // 47: leasefs.NameRecord.imposed:type_name -> leasefs.ImposedRestriction
+	51, // 48: leasefs.MissingMember.conflict:type_name -> leasefs.Conflict
+	49, // 49: leasefs.VersionRecord.version:type_name -> leasefs.Entry
+	49, // 50: leasefs.FeedRecord.entries:type_name -> leasefs.Entry
+	31, // 51: leasefs.OutcomeRecord.copies:type_name -> leasefs.Key
+	26, // 52: leasefs.BranchRecord.copies:type_name -> leasefs.MemberCopy
+	31, // 53: leasefs.MemberCopy.copy:type_name -> leasefs.Key
+	47, // 54: leasefs.DirectoryLink.removed_directory:type_name -> leasefs.Inode
+	31, // 55: leasefs.DirectoryRemoval.key:type_name -> leasefs.Key
+	47, // 56: leasefs.DirectoryRemoval.directory:type_name -> leasefs.Inode
+	48, // 57: leasefs.DirectoryRemoval.restoring_user:type_name -> leasefs.User
+	28, // 58: leasefs.DirectoryRemoval.parent_copy:type_name -> leasefs.DirectoryRemoval
+	52, // 59: leasefs.DirectoryRemoval.shared_save:type_name -> leasefs.Mutation
+	11, // 60: leasefs.PreparedRecord.part:type_name -> leasefs.TransactionPart
+	1,  // 61: leasefs.PreparedRecord.requester:type_name -> leasefs.Requester
+	31, // 62: leasefs.PreparedRecord.locked_keys:type_name -> leasefs.Key
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -2746,6 +3026,9 @@ func file_shard_proto_init() {
 		(*ShardCommand_StoreSettings)(nil),
 		(*ShardCommand_Restrict)(nil),
 		(*ShardCommand_CopyDocument)(nil),
+		(*ShardCommand_StagePart)(nil),
+		(*ShardCommand_DecideSave)(nil),
+		(*ShardCommand_AdvanceSave)(nil),
 		(*ShardCommand_LostDirectoryId)(nil),
 	}
 	file_shard_proto_msgTypes[11].OneofWrappers = []any{
@@ -2753,14 +3036,14 @@ func file_shard_proto_init() {
 		(*TransactionPart_RemoveDirectory)(nil),
 		(*TransactionPart_MoveDirectory)(nil),
 	}
-	file_shard_proto_msgTypes[16].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

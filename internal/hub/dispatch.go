@@ -70,6 +70,11 @@ func (n *Node) dispatchRequest(requester *api.Requester, request *api.HubRequest
 		group = n.selectShard(body.AnswerRecall.Lease.Key.DirectoryId)
 	case *api.HubRequest_Commit:
 		group, timeout = shard.ListCommitShards(body.Commit, n.config.ShardCount)[0], directoryTimeout
+		if part := body.Commit.Part; part != nil {
+			group = n.selectShard(part.Lease.Key.DirectoryId)
+		}
+	case *api.HubRequest_DecideSave:
+		group = n.selectShard(body.DecideSave.Lease.Key.DirectoryId)
 	case *api.HubRequest_Watch:
 		group, timeout = body.Watch.Shard, timeout+time.Duration(body.Watch.Wait)
 	case *api.HubRequest_Lookup:

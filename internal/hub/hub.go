@@ -160,9 +160,6 @@ func (n *Node) Handle(office string, request *api.HubRequest) *api.HubResponse {
 	if request.GetFormatVersion() > 1 {
 		requester.ControlVersion = request.GetFormatVersion()
 	}
-	if request.GetCommit().GetContinuations() != nil {
-		return n.commitParts(requester, request)
-	}
 	request, err := prepareRequest(office, request, n.config.ShardCount)
 	if err != nil {
 		return &api.HubResponse{Error: err}

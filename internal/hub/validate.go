@@ -185,6 +185,10 @@ func (v *validator) checkRequest(office string, request *api.HubRequest) {
 		v.checkCount("the answer's size in bytes", proto.Size(body.AnswerRecall), 0, maxProgressBytes)
 	case *api.HubRequest_Commit:
 		v.checkCommit(body.Commit)
+	case *api.HubRequest_DecideSave:
+		v.checkID("save_id", body.DecideSave.GetSaveId())
+		v.checkNameKey(body.DecideSave.GetLease().GetKey())
+		v.checkCount("the number of revocation_cursors", len(body.DecideSave.GetRevocationCursors()), int(v.shardCount), int(v.shardCount))
 	case *api.HubRequest_Reclaim:
 		v.checkReclaim(body.Reclaim)
 	case *api.HubRequest_ConfirmArchive:
@@ -314,7 +318,12 @@ func (v *validator) checkCommit(request *api.CommitRequest) {
 		v.require(mutation.GetRevision() == first.GetRevision(), "the mutations of the group differ in revision")
 		v.require(mutation.GetCachedCommitPosition() == 0, "cached_commit_position is set, which only earlier log entries have")
 	}
-	v.require(len(request.Continuations) == 0, "a continuation has continuations")
+	if part := request.Part; part != nil {
+		v.checkID("save_id", part.SaveId)
+		v.checkNameKey(part.Lease.GetKey())
+		v.require(!request.Salvaged, "a salvaged group is the part of a save")
+	}
+	v.require(!request.IsStaged && !request.MustTakeEffect, "is_staged or must_take_effect is set, which only the hub may do")
 	v.require(len(request.CopyLimits) == 0, "copy_limits is set, which only the hub may do")
 	v.require(len(request.SharedSaves) == 0, "shared_saves is set, which only the hub may do")
 	v.checkCount("the number of file_sets", len(request.FileSets), 0, maxMutations)
@@ -349,10 +358,18 @@ func (v *validator) checkSharedSet(set *api.SharedSet) {
 func (v *validator) checkFileSet(set *api.FileSet) {
 	v.checkKey(&api.Key{DirectoryId: set.GetDirectoryId(), Name: set.GetStem()})
 	v.checkID("branch_id", set.GetBranchId())
-	v.checkNames("ignored_names", set.GetDirectoryId(), set.GetIgnoredNames(), namespace.MaxSetMembers)
+	v.checkCount("the number of ignored_names", len(set.GetIgnoredNames()), 0, namespace.MaxSetMembers)
+	checkName := func(name string) {
+		if !strings.Contains(name, namespace.SaveMarkPrefix) { // a filer of format 5 takes a mark for an absent member, which has companions
+			v.checkNameKey(&api.Key{DirectoryId: set.DirectoryId, Name: name})
+		}
+	}
+	for _, name := range set.GetIgnoredNames() {
+		checkName(name)
+	}
 	v.checkCount("the number of members", len(set.GetMembers()), 0, namespace.MaxSetMembers)
 	for _, member := range set.GetMembers() {
-		v.checkNameKey(&api.Key{DirectoryId: set.DirectoryId, Name: member.GetName()})
+		checkName(member.GetName())
 		v.checkOptionalID("a member's version_id", member.GetVersionId())
 		v.checkOptionalID("a member's content_id", member.GetContentId())
 	}

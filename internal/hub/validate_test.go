@@ -43,6 +43,8 @@ var validRequests = []string{
 	`commit: {operation_id: "o" mutations: {key: {directory_id: "superblock" name: "root"} version_id: "v" inode: {kind: KIND_DIRECTORY file_id: "root"}}}`,
 	`commit: {operation_id: "o" salvaged: true mutations: {` + fileText + ` is_save: true edit_session_id: "e" salvaged_session_id: "s"}}`,
 	`commit: {operation_id: "o" mutations: {` + fileText + ` revision: 1} file_sets: {directory_id: "root" stem: "a" branch_id: "b" if_stale: true revocation_cursor: 1}}`,
+	`commit: {operation_id: "o" mutations: {` + fileText + `} part: {save_id: "s" lease: {` + keyText + ` fence: 1}}}`,
+	`decide_save: {save_id: "s" lease: {` + keyText + ` fence: 1} part_count: 1` + strings.Repeat(` revocation_cursors: 0`, testShardCount) + `}`,
 	`confirm_archive: {shard: 1 resynchronized_generation: 1}`,
 	formatReclaim(`fence: 1 head_version_id: ""`),
 	`watch: {cursor: 1 vetoes: {` + keyText + ` position: 1 refusal: {}}}`,
@@ -129,16 +131,18 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	}
 }
 
-func TestInvalidContinuationsAreRefused(t *testing.T) {
+func TestInvalidPartsOfASaveAreRefused(t *testing.T) {
 	const commitText = `operation_id: "o" mutations: {` + fileText + `}`
-	for continuations, expected := range map[string]string{
-		strings.Repeat(` continuations: {`+commitText+`}`, namespace.MaxContinuations+1):           "number of continuations is 16",
-		`continuations: {` + commitText + ` continuations: {` + commitText + `}}`:                  "a continuation has continuations",
-		`continuations: {operation_id: "p"}`:                                                       "number of mutations is 0",
-		`continuations: {operation_id: "p" mutations: {` + fileText + ` user: {office: "perth"}}}`: `names a user of office "perth"`,
+	for text, expected := range map[string]string{
+		`commit: {` + commitText + ` part: {lease: {` + keyText + `}}}`:                             "save_id",
+		`commit: {` + commitText + ` part: {save_id: "s" lease: {key: {directory_id: "root"}}}}`:    "key.name is empty",
+		`commit: {` + commitText + ` salvaged: true part: {save_id: "s" lease: {` + keyText + `}}}`: "a salvaged group",
+		`commit: {` + commitText + ` is_staged: true}`:                                              "only the hub",
+		`commit: {` + commitText + ` must_take_effect: true}`:                                       "only the hub",
+		`decide_save: {save_id: "s" lease: {` + keyText + `} part_count: 1}`:                        "number of revocation_cursors is 0",
 	} {
-		_, err := splitCommit("leeds", parseRequest(t, `commit: {`+commitText+` `+continuations+`}`), testShardCount)
-		require.Contains(t, err.GetMessage(), expected)
+		_, err := prepareRequest("leeds", parseRequest(t, text), testShardCount)
+		require.Contains(t, err.GetMessage(), expected, text)
 	}
 }
 

@@ -15,9 +15,6 @@ const MaxSetMembers = 4096
 // The change feed delivers a commit in one response, and one of twice this size congests a link of 1 Mbit/s; see journal/set-versions.md.
 const MaxDocumentMutations = 2048
 
-// MaxContinuations bounds the further groups of a save that one request commits; see api.CommitRequest.Continuations.
-const MaxContinuations = 15
-
 // MaxDocumentDirectories bounds the directories of one document that an office describes, its own included. The hub adds the others.
 const MaxDocumentDirectories = 64
 

@@ -2,8 +2,8 @@
 // its bytes, remembers it until the hub's archive has it, and sends the saves of a machine that has left its pair.
 //
 // Invariants:
-//   - A group starts only after its predecessors have left the log.
-//   - The members of a file set that were saved together start as one group.
+//   - A group starts only after its predecessors have left the log, or behind them in one save.
+//   - The members of a file set that were saved together start together, as one group or as the parts of one save.
 //   - A waiting group is examined when it changes, when its predecessor commits or when its own timer expires. No call
 //     visits the whole backlog.
 package committer
@@ -49,8 +49,11 @@ type Office interface {
 	GetSetActivity(record *oplog.Record) SetActivity
 	// CanDelayCommit reports whether saves of byteCount bytes may stay uncommitted for longer than maxSetDelay.
 	CanDelayCommit(byteCount uint64) bool
-	// StartCommit starts a task that takes a claimed group out of the log, and then calls Dispatcher.Finish.
-	StartCommit(group *oplog.Group)
+	// FindSaveKey returns the lease key under which group can commit as a part of a larger save.
+	FindSaveKey(group *oplog.Group) (leaseKey namespace.Key, isFound bool)
+	// StartCommit starts a task that takes claimed groups out of the log or unclaims them, and then calls Dispatcher.Finish for the first.
+	// Several are the parts of one save, in order.
+	StartCommit(groups []*oplog.Group)
 }
 
 // Dispatcher decides when the groups of a log commit. It never blocks, and the caller serializes all calls.
@@ -66,8 +69,8 @@ type Dispatcher struct {
 	successors    map[*oplog.Group][]*oplog.Group
 
 	setsByDocument map[namespace.Key][]namespace.SetID
-	// waitingDocuments has the document directories with many groups and an incomplete save. One group is examined for all of them.
-	waitingDocuments map[namespace.Key]timer
+	// waitingSaves has the lease keys of the sets with many groups and an incomplete save. One group is examined for all of them.
+	waitingSaves map[namespace.Key]timer
 
 	weights     map[*oplog.Group]uint64 // of the groups that have started
 	totalWeight uint64                  // of those that are not paused
@@ -93,7 +96,7 @@ func NewDispatcher(log *oplog.Log, shardCount uint32) *Dispatcher {
 	return &Dispatcher{
 		log: log, states: map[*oplog.Group]*groupState{}, successors: map[*oplog.Group][]*oplog.Group{},
 		weights: map[*oplog.Group]uint64{}, paused: map[*oplog.Group]bool{}, setsByDocument: map[namespace.Key][]namespace.SetID{},
-		urgent: make([][]*oplog.Group, shardCount), ordinary: make([][]*oplog.Group, shardCount), waitingDocuments: map[namespace.Key]timer{},
+		urgent: make([][]*oplog.Group, shardCount), ordinary: make([][]*oplog.Group, shardCount), waitingSaves: map[namespace.Key]timer{},
 	}
 }
 
@@ -101,7 +104,7 @@ func NewDispatcher(log *oplog.Log, shardCount uint32) *Dispatcher {
 func (d *Dispatcher) Dispatch(office Office, now, maxDelay time.Duration) time.Duration {
 	d.office = office
 	defer func() { d.office = nil }()
-	maps.DeleteFunc(d.waitingDocuments, func(_ namespace.Key, wait timer) bool { return wait.expiry <= now })
+	maps.DeleteFunc(d.waitingSaves, func(_ namespace.Key, wait timer) bool { return wait.expiry <= now })
 	for _, group := range d.log.TakeChanged() {
 		d.indexDocumentSets(group)            // an outage or a backlog delays its examination
 		if d.Wake(group); group.IsClaimed() { // it may have been dropped, or merged into another
@@ -249,28 +252,29 @@ func (d *Dispatcher) examineGroup(group *oplog.Group, state *groupState, now tim
 	if group.HasTentativeRecord() {
 		return // the log reports the change
 	}
-	if slices.ContainsFunc(group.Records, d.office.HasSharedWriter) || group.IsSealed && !d.sealContinuations(group, now) {
+	if slices.ContainsFunc(group.Records, d.office.HasSharedWriter) {
 		d.poll(group, state, now)
 		return
 	}
-	if group.IsSealed {
-		d.log.Claim(group)
-		delete(d.states, group)
-		d.weights[group] = computeWeight(group)
-		d.totalWeight += d.weights[group]
-		d.office.StartCommit(group)
-		return
-	}
-	if expiry := getAppendTime(group) + commitDelay; now < expiry && !isAwaited {
+	if expiry := getAppendTime(group) + commitDelay; !group.IsSealed && now < expiry && !isAwaited {
 		if !state.isYoung {
 			state.isYoung, d.young = true, append(d.young, timer{group, expiry})
 		}
 		return
 	}
-	if merged := d.sealIfComplete(group, state, now); merged != nil {
-		d.examineGroup(merged, d.getState(merged), now)
-	} else {
+	switch parts := d.sealIfComplete(group, state, now); {
+	case parts == nil:
 		d.poll(group, state, now)
+	case len(parts) == 1 && (len(d.log.ListPredecessors(parts[0])) > 0 || parts[0].HasTentativeRecord() || slices.ContainsFunc(parts[0].Records, d.office.HasSharedWriter)):
+		d.examineGroup(parts[0], d.getState(parts[0]), now) // it has been merged with a group that must wait
+	default:
+		for _, part := range parts {
+			d.log.Claim(part)
+			delete(d.states, part)
+		}
+		d.weights[parts[0]] = computeWeight(parts[0])
+		d.totalWeight += d.weights[parts[0]]
+		d.office.StartCommit(parts)
 	}
 }
 

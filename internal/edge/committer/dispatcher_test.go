@@ -56,7 +56,8 @@ func (*office) HasSharedWriter(*oplog.Record) bool      { return false }
 func (*office) IsOpen(*oplog.Record) bool { return false }
 
 func (o *office) GetSetActivity(*oplog.Record) committer.SetActivity { return o.activity }
-func (o *office) StartCommit(group *oplog.Group)                     { o.started = append(o.started, group) }
+func (o *office) StartCommit(groups []*oplog.Group)                  { o.started = append(o.started, groups...) }
+func (*office) FindSaveKey(*oplog.Group) (namespace.Key, bool)       { return namespace.Key{}, false }
 
 func (o *office) saveFiles(names ...string) {
 	for _, name := range names {

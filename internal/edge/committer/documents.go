@@ -34,38 +34,3 @@ func (d *Dispatcher) pruneDocumentSets() {
 		}
 	}
 }
-
-// listDocumentSets returns the sets with open groups in the document directory of group. It returns nil unless there are
-// several, and one commit can hold them.
-func (d *Dispatcher) listDocumentSets(group *oplog.Group) (ids []namespace.SetID) {
-	groupCount := 0
-	for _, id := range d.setsByDocument[namespace.DecodeKey(group.Records[0].Mutation.GetDocumentRoot())] {
-		if open := d.log.ListOpenGroups(id); len(open) > 0 {
-			ids, groupCount = append(ids, id), groupCount+len(open)
-		}
-		if len(ids) > namespace.MaxDocumentDirectories || groupCount > namespace.MaxDocumentMutations {
-			return nil
-		}
-	}
-	if len(ids) < 2 {
-		return nil
-	}
-	return ids
-}
-
-// findBlocker returns the end of a chain of predecessors of one of groups, or nil if none has any.
-func (d *Dispatcher) findBlocker(groups []*oplog.Group) (blocker *oplog.Group) {
-	for _, group := range groups {
-		for range namespace.MaxDocumentDirectories {
-			predecessors := d.log.ListPredecessors(group)
-			if len(predecessors) == 0 {
-				break
-			}
-			blocker, group = predecessors[0], predecessors[0]
-		}
-		if blocker != nil {
-			break
-		}
-	}
-	return blocker
-}

@@ -16,19 +16,12 @@ import (
 // Only extended attributes make a group that large.
 const MaxMutationBytes = 4 << 20
 
-// MaxContinuedBytes bounds a request with its continuations. The hub accepts a third more, which leaves room for its first file sets.
-const MaxContinuedBytes = 24 << 20
-
 // mutationsPerTimeout is the number of mutations for which a commit gets each further CommitTimeout.
 const mutationsPerTimeout = 1024
 
 // ComputeCommitTimeout returns the timeout of request, which includes its transfer and that of its response.
 func ComputeCommitTimeout(request *api.CommitRequest) time.Duration {
-	mutationCount := len(request.GetMutations())
-	for _, continuation := range request.GetContinuations() {
-		mutationCount += len(continuation.GetMutations())
-	}
-	return CommitTimeout * time.Duration(1+mutationCount/mutationsPerTimeout)
+	return CommitTimeout * time.Duration(1+len(request.GetMutations())/mutationsPerTimeout)
 }
 
 // CountFittingRecords returns how many of the first records fit in one request. It is at least 1.

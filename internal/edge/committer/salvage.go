@@ -53,9 +53,13 @@ func Salvage(config Config, patterns *namepattern.Patterns, records []replica.Re
 		mutations[index] = record.Mutation
 	}
 	MarkContentsToKeep(all, mutations)
+	memberCounts := countDocumentMembers(all)
 	all = slices.DeleteFunc(all, isDispensable)
 	for _, batch := range batchBySet(all) {
 		request := addTreeBranches(newSalvageRequest(batch, branches, branchIDs, patterns), branches, all)
+		if root := namespace.DecodeKey(batch[0].Mutation.GetDocumentRoot()); countDocumentMembers(batch)[root] < memberCounts[root] {
+			keepSets(request) // it has only a part of the changes in its document directory
+		}
 		err := sendSalvage(config, batch, request)
 		if err == nil {
 			continue
@@ -64,9 +68,7 @@ func Salvage(config Config, patterns *namepattern.Patterns, records []replica.Re
 		}
 		for single := range slices.Chunk(batch, 1) { // a damaged member must not take the others with it
 			request := addTreeBranches(newSalvageRequest(single, branches, branchIDs, patterns), branches, all)
-			for _, set := range request.GetFileSets() {
-				set.Kept = true
-			}
+			keepSets(request)
 			switch err := sendSalvage(config, single, request); {
 			case err == nil:
 			case !IsPersistent(err):
@@ -79,6 +81,24 @@ func Salvage(config Config, patterns *namepattern.Patterns, records []replica.Re
 		}
 	}
 	return persistentErr
+}
+
+// keepSets makes the hub put the changes of request in the copies of their sets.
+func keepSets(request *api.CommitRequest) {
+	for _, set := range request.GetFileSets() {
+		set.Kept = true
+	}
+}
+
+// countDocumentMembers returns the number of records that change the contents of a dependent member, by document directory.
+func countDocumentMembers(records []*oplog.Record) map[namespace.Key]int {
+	counts := map[namespace.Key]int{}
+	for _, record := range records {
+		if _, isMember := record.SetID(); isMember && record.Mutation.GetDocumentRoot() != nil && isDependent(record) && !record.KeepsContents {
+			counts[namespace.DecodeKey(record.Mutation.GetDocumentRoot())]++
+		}
+	}
+	return counts
 }
 
 // isDispensable reports whether record holds nobody's work. The deletion of a journal does, because the journal would be replayed.

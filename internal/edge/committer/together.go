@@ -27,7 +27,7 @@ const (
 	maxSaveDuration = time.Hour
 )
 
-// minSharedWaitGroups is the number of groups from which a document directory is in Dispatcher.waitingDocuments.
+// minSharedWaitGroups is the number of groups from which a document directory is in Dispatcher.waitingSaves.
 const minSharedWaitGroups = 16
 
 // SetActivity is what a user is doing with the members of a file set.
@@ -41,74 +41,55 @@ const (
 	SetUnfinished             // that member is one without which the others are not valid, and has no recent save
 )
 
-// sealIfComplete returns the sealed group with the records of an open one, or nil while its save continues.
-func (d *Dispatcher) sealIfComplete(group *oplog.Group, state *groupState, now time.Duration) *oplog.Group {
-	if d.isHeldByStep(group, state, now) || group.IsClaimed() || group.IsSealed { // IsDeferred may append
+// sealIfComplete returns the sealed groups with the save of group, in the order of their commits, or nil while that save continues.
+func (d *Dispatcher) sealIfComplete(group *oplog.Group, state *groupState, now time.Duration) []*oplog.Group {
+	if !group.IsSealed && (d.isHeldByStep(group, state, now) || group.IsClaimed() || group.IsSealed) { // IsDeferred may append
 		return nil
 	}
-	together := d.gatherSets(group, state, now)
-	if together == nil {
-		return nil
+	defer d.getState(group) // drops the state of a group that has been merged into another
+	if leaseKey, isFound := d.findSaveKey(group); isFound {
+		return d.sealSave(group, leaseKey, state, now)
 	}
-	merged := d.log.SealTogether(together)
-	d.getState(group) // drops the state of a group that has been merged into another
-	return merged
+	if group.IsSealed {
+		return []*oplog.Group{group}
+	}
+	if together := d.gatherSets(group, nil, nil, state, now); together != nil {
+		return []*oplog.Group{d.log.SealTogether(together)}
+	}
+	return nil
 }
 
-// sealContinuations reports whether a sealed group can start. A full one waits for the rest of its save, which commits in the same request.
-func (d *Dispatcher) sealContinuations(group *oplog.Group, now time.Duration) bool {
-	parts := append([]*oplog.Group{group}, d.log.ListContinuations(group)...)
-	if !parts[len(parts)-1].IsFull() || len(parts) > namespace.MaxContinuations {
-		return true
-	}
-	var byteCount uint64
-	for _, part := range parts {
-		byteCount += countBytes(part)
-	}
-	open := d.log.ListOpenGroups(group.Sets[0])
-	if len(open) == 0 || !d.office.CanDelayCommit(byteCount) {
-		return true
-	}
-	if group.Transfer.IsAwaited.Load() {
-		d.Prioritize(open[0])
-	}
-	return d.sealIfComplete(open[0], d.getState(open[0]), now) != nil || group.Transfer.IsAwaited.Load()
-}
-
-// gatherSets returns group and the open groups that commit with it, or nil while more members are expected.
-func (d *Dispatcher) gatherSets(group *oplog.Group, state *groupState, now time.Duration) []*oplog.Group {
-	root := namespace.DecodeKey(group.Records[0].Mutation.GetDocumentRoot())
-	if wait := d.waitingDocuments[root]; now < wait.expiry && wait.group != group && !wait.group.IsClaimed() && !wait.group.IsSealed && !group.Transfer.IsAwaited.Load() {
-		return nil
-	}
-	documentSets := d.listDocumentSets(group)
-	together, isIncomplete := d.collectGroups(group, documentSets, now)
-	if documentSets != nil {
-		// A group with a predecessor may depend on another directory's, and the two would then wait for each other.
-		if blocker := d.findBlocker(together); blocker != nil {
-			together, isIncomplete = d.collectGroups(group, nil, now)
-			isIncomplete = isIncomplete || blocker.IsClaimed()
-		}
-	}
-	if slices.ContainsFunc(together, func(other *oplog.Group) bool { return other.IsClaimed() || other.IsSealed }) {
+// gatherSets returns group and the open groups of its sets and of otherSets that commit with it, or nil while more members are expected.
+// sealed are the other groups of the same save.
+func (d *Dispatcher) gatherSets(group *oplog.Group, otherSets []namespace.SetID, sealed []*oplog.Group, state *groupState, now time.Duration) []*oplog.Group {
+	wasSealed := group.IsSealed
+	together, isIncomplete := d.collectGroups(group, otherSets, now)
+	if slices.ContainsFunc(together, func(other *oplog.Group) bool {
+		return other.IsClaimed() || other.IsSealed && (other != group || !wasSealed)
+	}) {
 		return nil // IsDeferred has changed the log
 	}
-	firstTime, lastTime := now, time.Duration(0)
-	for _, other := range together {
+	all, firstTime, lastTime := slices.Concat(sealed, together), now, time.Duration(0)
+	for _, other := range all {
 		firstTime, lastTime = min(firstTime, other.Records[0].AppendTime), max(lastTime, getAppendTime(other))
 	}
 	documentGap := min(max(lastTime-firstTime, memberGap), maxDocumentGap)
-	if d.log.FollowsFullGroup(group) {
+	if slices.ContainsFunc(all, (*oplog.Group).IsFull) {
 		documentGap = maxDocumentGap
 	}
-	isIncomplete = isIncomplete || slices.ContainsFunc(listLatestSaves(together), func(record *oplog.Record) bool { return d.expectsMember(record, now, documentGap) })
-	if isIncomplete && now < d.advanceDeadline(state, together, now) && !group.Transfer.IsAwaited.Load() {
-		if documentSets != nil && len(together) >= minSharedWaitGroups {
-			d.waitingDocuments[root] = timer{group, now + 2*pollInterval}
-		}
+	isIncomplete = isIncomplete || slices.ContainsFunc(listLatestSaves(all), func(record *oplog.Record) bool { return d.expectsMember(record, now, documentGap) })
+	if isIncomplete && now < d.advanceDeadline(state, all, now) && !group.Transfer.IsAwaited.Load() {
 		return nil
 	}
 	return together
+}
+
+// listExaminedRecords returns the records of group that tell whether its save continues. A save can have hundreds of full groups.
+func listExaminedRecords(group *oplog.Group) []*oplog.Record {
+	if group.IsFull() && len(group.Records) > namespace.MaxGroupMutations {
+		return group.Records[len(group.Records)-namespace.MaxGroupMutations:]
+	}
+	return group.Records
 }
 
 // listLatestSaves returns the records of groups, but only the last two members of each user in each directory of a document.
@@ -120,7 +101,7 @@ func listLatestSaves(groups []*oplog.Group) (selected []*oplog.Record) {
 	}
 	var records []*oplog.Record
 	for _, group := range groups {
-		records = append(records, group.Records...)
+		records = append(records, listExaminedRecords(group)...)
 	}
 	slices.SortStableFunc(records, func(a, b *oplog.Record) int { return cmp.Compare(a.AppendTime, b.AppendTime) })
 	namesBySaver := map[saver][]string{}
@@ -140,12 +121,14 @@ func listLatestSaves(groups []*oplog.Group) (selected []*oplog.Record) {
 // advanceDeadline returns the end of the wait for the rest of the save in groups. The wait starts again while the save makes progress:
 // it has reached a further dependent member, or is still writing one. It does not once groups have the saves of several users.
 func (d *Dispatcher) advanceDeadline(state *groupState, groups []*oplog.Group, now time.Duration) time.Duration {
-	isUnfinished := false
+	isUnfinished, omittedCount := false, 0
 	members, saverUIDs := map[namespace.Key]bool{}, map[uint32]bool{}
 	var byteCount uint64
 	for _, group := range groups {
-		for _, record := range group.Records {
-			if byteCount += record.Draft.GetSize(); isDependent(record) && !record.KeepsContents { // Samba sets attributes as root
+		examined := listExaminedRecords(group)
+		byteCount, omittedCount = byteCount+countBytes(group), omittedCount+len(group.Records)-len(examined)
+		for _, record := range examined {
+			if isDependent(record) && !record.KeepsContents { // Samba sets attributes as root
 				saverUIDs[record.Mutation.GetUser().GetUid()] = true
 			}
 			if isDependent(record) && !members[record.Key()] {
@@ -158,8 +141,8 @@ func (d *Dispatcher) advanceDeadline(state *groupState, groups []*oplog.Group, n
 	if state.setDeadline == 0 {
 		state.setDeadline, state.setWaitTime = now+maxSetDelay, now
 	}
-	if (len(members) > state.memberCount || isUnfinished) && len(saverUIDs) <= 1 {
-		state.setDeadline, state.memberCount = min(now+maxSetDelay, state.setWaitTime+maxSaveDuration), max(len(members), state.memberCount)
+	if memberCount := len(members) + omittedCount; (memberCount > state.memberCount || isUnfinished) && len(saverUIDs) <= 1 {
+		state.setDeadline, state.memberCount = min(now+maxSetDelay, state.setWaitTime+maxSaveDuration), max(memberCount, state.memberCount)
 	}
 	if now >= state.setWaitTime+maxSetDelay && !d.office.CanDelayCommit(byteCount) {
 		return now
@@ -183,6 +166,8 @@ func (d *Dispatcher) collectGroups(group *oplog.Group, otherSets []namespace.Set
 				case isCollected[other]:
 				case !d.hasDeferredStep(other):
 					together, isCollected[other] = append(together, other), true
+				case len(other.Records) > namespace.MaxGroupMutations || d.hasClosedDependency(other, together[index]): // a wait that ends early takes it along
+					together, isCollected[other], isIncomplete = append(together, other), true, true
 				case !d.hasOpenDependency(other, together[index], id):
 					isIncomplete = isIncomplete || d.awaitsStep(other, together[index], id, now)
 				case d.isStepFinal(other, group, now):
@@ -194,6 +179,17 @@ func (d *Dispatcher) collectGroups(group *oplog.Group, otherSets []namespace.Set
 		}
 	}
 	return together, isIncomplete
+}
+
+// hasClosedDependency reports whether deferred only has steps by the user of saved on closed members, such as deletions, without which saved is not valid.
+func (d *Dispatcher) hasClosedDependency(deferred, saved *oplog.Group) bool {
+	return slices.ContainsFunc(deferred.Records, func(step *oplog.Record) bool {
+		return isDependent(step) && slices.ContainsFunc(saved.Records, func(member *oplog.Record) bool {
+			return isDependent(member) && member.Mutation.GetUser().GetUid() == step.Mutation.GetUser().GetUid()
+		})
+	}) && !slices.ContainsFunc(deferred.Records, func(step *oplog.Record) bool {
+		return d.office.IsOpen(step) || d.office.IsBehindEarlierSaves(step) || d.office.IsBeingReplaced(step)
+	})
 }
 
 // hasOpenDependency reports whether the user of saved has changed, in deferred, an open member without which saved is not valid.

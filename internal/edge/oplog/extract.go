@@ -24,19 +24,33 @@ func (g *Group) SelectPrefix(maxCount int) *Group {
 	if count == len(g.Records) {
 		return g
 	}
-	prefix := &Group{Records: slices.Clone(g.Records[:count]), IsSealed: true, OperationID: identifier.Derive(g.OperationID, strconv.Itoa(count))}
-	for _, id := range g.Sets {
-		if len(prefix.ListSetRecords(id)) > 0 {
-			prefix.Sets = append(prefix.Sets, id)
-		}
-	}
-	return prefix
+	return g.selectRecords(g.Records[:count], identifier.Derive(g.OperationID, strconv.Itoa(count)))
 }
 
-// RemovePrefix drops a result of SelectPrefix whose outcome the hub has recorded. The rest gets a new operation ID.
+// SelectRest returns what RemovePrefix will leave of the group, in no log. It returns nil if that is nothing.
+func (g *Group) SelectRest(prefix *Group) *Group {
+	if prefix == g {
+		return nil
+	}
+	return g.selectRecords(g.Records[len(prefix.Records):], deriveRestID(prefix))
+}
+
+func deriveRestID(prefix *Group) string { return identifier.Derive(prefix.OperationID, "rest") }
+
+func (g *Group) selectRecords(records []*Record, operationID string) *Group {
+	selected := &Group{Records: slices.Clone(records), IsSealed: true, OperationID: operationID}
+	for _, id := range g.Sets {
+		if len(selected.ListSetRecords(id)) > 0 {
+			selected.Sets = append(selected.Sets, id)
+		}
+	}
+	return selected
+}
+
+// RemovePrefix drops a result of SelectPrefix or SelectRest whose outcome the hub has recorded. The rest gets a new operation ID.
 func (l *Log) RemovePrefix(prefix *Group) {
 	if group := prefix.Records[0].group; group != prefix {
-		group.OperationID = identifier.Derive(prefix.OperationID, "rest")
+		group.OperationID = deriveRestID(prefix)
 		l.store.Apply(l.extractRecords(group, prefix.Records)...)
 	} else {
 		l.Remove(group)

@@ -52,15 +52,18 @@ func (l *Log) GetDocumentDirectory(directoryID string) *api.Key {
 // SealTogether merges the first of some unsealed groups with the others that fit, and seals the result.
 func (l *Log) SealTogether(groups []*Group) *Group {
 	var writes []replica.Record
-	selected := groups[:1:1]
-	for next := range slices.Chunk(groups[1:], 1) {
+	selected, recordCount, directoryIDs := groups[:1:1], len(groups[0].Records), addDirectories(nil, groups[0])
+	for _, next := range groups[1:] {
+		if recordCount+len(next.Records) > getMaxRecords(next.Records) {
+			continue
+		}
 		// A group spans at most two shards. That holds for two directories, and for those of an existing group.
-		maxDirectories, extended := max(2, countDirectories(selected), countDirectories(next)), slices.Concat(selected, next)
-		if next[0].Records[0].DocumentDirectory != nil { // the hub accepts more for a document directory
+		maxDirectories := max(2, len(directoryIDs), len(addDirectories(nil, next)))
+		if next.Records[0].DocumentDirectory != nil { // the hub accepts more for a document directory
 			maxDirectories = max(maxDirectories, namespace.MaxDocumentDirectories)
 		}
-		if countRecords(extended) <= getMaxRecords(next[0].Records) && countDirectories(extended) <= maxDirectories {
-			selected = extended
+		if extended := addDirectories(slices.Clip(directoryIDs), next); len(extended) <= maxDirectories {
+			selected, recordCount, directoryIDs = append(selected, next), recordCount+len(next.Records), extended
 		}
 	}
 	merged, movedRecords := l.mergeGroups(selected)
@@ -82,32 +85,32 @@ func (l *Log) sealFullSets(records []*Record) {
 	}
 }
 
-// IsFull reports whether a sealed group has no room for the records of a rename in its only set, which is in a document directory.
-// A later group may have the rest of its save.
-func (g *Group) IsFull() bool {
-	return g.IsSealed && len(g.Sets) == 1 && g.Sets[0].Stem == "" && len(g.Records)+2 > namespace.MaxDocumentMutations
+// IsFull reports whether a sealed group has no room for the records of a rename. A later group may have the rest of its save.
+func (g *Group) IsFull() bool { return g.IsSealed && len(g.Records)+2 > getMaxRecords(g.Records) }
+
+// ListSealedGroups returns the sealed groups of a set, in the order of their commits.
+func (l *Log) ListSealedGroups(id namespace.SetID) []*Group {
+	if set := l.sets[id]; set != nil {
+		return slices.Clone(set.sealed)
+	}
+	return nil
 }
 
-// ListContinuations returns the sealed groups of the set of group that follow it, as long as the one before each is full.
-func (l *Log) ListContinuations(group *Group) []*Group {
-	if !group.IsFull() {
-		return nil
+// SealAll seals the unsealed ones of groups. It merges those that fit in one commit, and returns all that remain.
+func (l *Log) SealAll(groups []*Group) (sealed []*Group) {
+	var open []*Group
+	for _, group := range groups {
+		if group.IsSealed {
+			sealed = append(sealed, group)
+		} else {
+			open = append(open, group)
+		}
 	}
-	sealed := l.sets[group.Sets[0]].sealed
-	start, _ := slices.BinarySearchFunc(sealed, group, compareSealOrder)
-	end := start + 1
-	for end < len(sealed) && end-start <= namespace.MaxContinuations && sealed[end-1].IsFull() {
-		end++
+	for len(open) > 0 {
+		sealed = append(sealed, l.SealTogether(open))
+		open = slices.DeleteFunc(open, func(group *Group) bool { return group.IsSealed || group.IsClaimed() })
 	}
-	return slices.Clone(sealed[start+1 : end])
-}
-
-// FollowsFullGroup reports whether an open group continues a full one.
-func (l *Log) FollowsFullGroup(group *Group) bool {
-	return slices.ContainsFunc(group.Sets, func(id namespace.SetID) bool {
-		predecessor := l.findSetPredecessor(id, group)
-		return predecessor != nil && predecessor.IsFull()
-	})
+	return sealed
 }
 
 // getMaxRecords returns the size up to which a group can take records.
@@ -143,8 +146,10 @@ func countRecords(groups []*Group) (count int) {
 	return count
 }
 
-func countDirectories(groups []*Group) int {
-	var directoryIDs []string
+func countDirectories(groups []*Group) int { return len(addDirectories(nil, groups...)) }
+
+// addDirectories appends the directories of groups that directoryIDs lacks.
+func addDirectories(directoryIDs []string, groups ...*Group) []string {
 	for _, group := range groups {
 		for _, record := range group.Records {
 			if directoryID := record.Key().DirectoryID; !slices.Contains(directoryIDs, directoryID) {
@@ -152,7 +157,7 @@ func countDirectories(groups []*Group) int {
 			}
 		}
 	}
-	return len(directoryIDs)
+	return directoryIDs
 }
 
 // joinSet adds the group of record to the record's set.

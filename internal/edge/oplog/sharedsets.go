@@ -87,3 +87,21 @@ func (i sharedSetIndex) appendPredecessor(predecessors []*Group, record *Record)
 	}
 	return predecessors
 }
+
+// ListSharedGroups returns the groups of the shared set of group, oldest first, or nil if it is of none.
+func (l *Log) ListSharedGroups(group *Group) (groups []*Group) {
+	index := slices.IndexFunc(group.Records, func(record *Record) bool {
+		_, isFound := record.findSharedSet()
+		return isFound
+	})
+	if index < 0 {
+		return nil
+	}
+	leaseKey, _ := group.Records[index].findSharedSet()
+	for _, record := range l.sharedSets[leaseKey] {
+		if !slices.Contains(groups, record.group) {
+			groups = append(groups, record.group)
+		}
+	}
+	return groups
+}

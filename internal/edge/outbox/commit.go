@@ -17,6 +17,7 @@ import (
 	"leasefs/internal/edge/committer"
 	"leasefs/internal/edge/conflicts/filesets"
 	"leasefs/internal/edge/conflicts/loadedsets"
+	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/hubsession"
@@ -121,16 +122,23 @@ func (c *Committer) attemptCommit(group *oplog.Group) error {
 			return err
 		}
 	}
-	first, err := c.prepareCommit(group)
+	parts, err := c.prepareCommit(group, false)
 	if err != nil {
 		return err
 	}
-	continuations, release, err := c.prepareContinuations(first)
-	defer release()
-	if err != nil {
-		return err
-	}
-	response, err := c.commitWithFileSets(&call.Operation{}, first.shard, first.group, first.request)
+	return c.commitPrepared(parts[0])
+}
+
+// preparedCommit is a request without its file sets, whose contents the hub has.
+type preparedCommit struct {
+	group   *oplog.Group // the claimed group, or some of its records
+	request *api.CommitRequest
+	shard   *hubsession.Shard // of the first record
+}
+
+// commitPrepared blocks.
+func (c *Committer) commitPrepared(prepared *preparedCommit) error {
+	response, err := c.commitWithFileSets(&call.Operation{}, prepared.shard, prepared.group, prepared.request)
 	if err != nil {
 		return err
 	}
@@ -138,34 +146,36 @@ func (c *Committer) attemptCommit(group *oplog.Group) error {
 	if isCurrent, err := c.preparer.listings.WaitForMemberCommits(&call.Operation{}, response.GetCommit().GetEntries()...); !isCurrent {
 		return cmp.Or(err, filesystem.ErrCutOff)
 	}
-	c.outcomes.applyOutcome(first.group, first.request.GetMutations(), response.GetCommit())
-	for index, outcome := range response.GetCommit().GetContinuations() {
-		c.outcomes.applyOutcome(continuations[index].group, continuations[index].request.GetMutations(), outcome)
-	}
+	c.outcomes.applyOutcome(prepared.group, prepared.request.GetMutations(), response.GetCommit())
 	return nil
 }
 
-// preparedCommit is a request without its file sets, whose contents the hub has.
-type preparedCommit struct {
-	group   *oplog.Group // the claimed group, or a prefix of it
-	request *api.CommitRequest
-	shard   *hubsession.Shard // of the first record
-}
-
-// prepareCommit blocks. It freezes a claimed group.
-func (c *Committer) prepareCommit(group *oplog.Group) (*preparedCommit, error) {
-	request := &api.CommitRequest{}
+// prepareCommit blocks. It freezes a claimed group, and returns its first request, or with isWhole all that it needs.
+func (c *Committer) prepareCommit(group *oplog.Group, isWhole bool) (parts []*preparedCommit, err error) {
+	var mutations []*api.Mutation
 	for _, record := range group.Records {
 		mutation := proto.CloneOf(record.Mutation)
 		if err := c.preparer.obtainFence(record, mutation); err != nil {
 			return nil, err
 		}
-		request.Mutations = append(request.Mutations, mutation)
+		mutations = append(mutations, mutation)
 	}
 	c.ordering.EndLeaseWait(group)
-	position, transfer := c.log.Freeze(group, c.monitor.GenerateID()), &group.Transfer
-	group = c.outcomes.selectRecordsToSend(group)
-	request.OperationId, request.Mutations = group.OperationID, request.GetMutations()[:len(group.Records)]
+	position := c.log.Freeze(group, c.monitor.GenerateID())
+	for rest := group; rest != nil && (isWhole || parts == nil); {
+		prefix := c.outcomes.selectRecordsToSend(rest)
+		part, err := c.prepareRequest(prefix, mutations[:len(prefix.Records)], &group.Transfer, position)
+		if err != nil {
+			return nil, err
+		}
+		parts, rest, mutations = append(parts, part), rest.SelectRest(prefix), mutations[len(prefix.Records):]
+	}
+	return parts, nil
+}
+
+// prepareRequest blocks. mutations are those of group with their fences, and position is that of its operation ID.
+func (c *Committer) prepareRequest(group *oplog.Group, mutations []*api.Mutation, transfer *content.Transfer, position uint64) (*preparedCommit, error) {
+	request := &api.CommitRequest{OperationId: group.OperationID, Mutations: mutations}
 	c.preparer.setCommitFlags(group.Records, request.GetMutations())
 	if err := c.monitor.RunUnlocked(func() error {
 		return committer.UploadDrafts(c.config.NewCommitterConfig(), group.Records, request.GetMutations(), transfer)

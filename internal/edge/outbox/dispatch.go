@@ -126,18 +126,25 @@ func (s *Scheduler) CanDelayCommit(byteCount uint64) bool {
 }
 
 // StartCommit implements committer.Office.
-func (s *Scheduler) StartCommit(group *oplog.Group) {
-	for _, record := range group.Records {
-		if session := s.edits.GetSession(record.Key()); session != nil && session.State().IsTemporary() && !record.IsDeletion() {
-			s.lifecycle.NotifySession(session, editsession.Publish, 0) // it has lasted, and gets a lease like any other name
+func (s *Scheduler) StartCommit(groups []*oplog.Group) {
+	for _, group := range groups {
+		for _, record := range group.Records {
+			if session := s.edits.GetSession(record.Key()); session != nil && session.State().IsTemporary() && !record.IsDeletion() {
+				s.lifecycle.NotifySession(session, editsession.Publish, 0) // it has lasted, and gets a lease like any other name
+			}
 		}
 	}
 	s.monitor.Spawn(func() {
-		s.commits.commitGroup(group)
-		s.dispatcher.Finish(group)
+		s.commits.commitGroups(groups)
+		s.dispatcher.Finish(groups[0])
 		s.monitor.Changed().Broadcast()
 		s.monitor.WorkDue().Broadcast()
 	})
+}
+
+// FindSaveKey implements committer.Office.
+func (s *Scheduler) FindSaveKey(group *oplog.Group) (leaseKey namespace.Key, isFound bool) {
+	return s.commits.findSaveKey(group)
 }
 
 // GetSetActivity implements committer.Office.

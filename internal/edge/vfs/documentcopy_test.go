@@ -226,15 +226,17 @@ func TestTreeThatWasSavedInAnOutageCommitsInOneGroup(t *testing.T) {
 }
 
 // recordCommitSizes returns the number of names in each later commit of leeds.
+// recordCommitSizes omits the request for the outcome of a staged group.
 func (f *testCluster) recordCommitSizes() *[]int {
 	var sizes []int
+	isStaged := map[string]bool{}
 	f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
 		keys := map[namespace.Key]bool{}
 		for _, mutation := range request.GetCommit().GetMutations() {
 			keys[namespace.DecodeKey(mutation.GetKey())] = true
 		}
-		if len(keys) > 0 {
-			sizes = append(sizes, len(keys))
+		if commit := request.GetCommit(); len(keys) > 0 && (commit.GetPart() != nil || !isStaged[commit.GetOperationId()]) {
+			sizes, isStaged[commit.GetOperationId()] = append(sizes, len(keys)), commit.GetPart() != nil
 		}
 		return 0
 	}

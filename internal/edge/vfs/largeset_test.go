@@ -60,7 +60,7 @@ func TestSaveBeyondOneGroupReachesTheHubWhole(t *testing.T) {
 				f.waitUntilConverged()
 				f.leeds.IsCut = outage > 0
 				f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
-					f.leeds.IsCut = f.leeds.IsCut || request.GetCommit() != nil // the link fails with the first commit
+					f.leeds.IsCut = f.leeds.IsCut || request.GetDecideSave() != nil // the link fails with the first request that has an effect
 					return 0
 				}
 				for index := range tableCount {
@@ -72,7 +72,7 @@ func TestSaveBeyondOneGroupReachesTheHubWhole(t *testing.T) {
 				f.world.Sleep(outage)
 				f.leeds.IsCut = false
 				f.world.Sleep(30 * time.Second)
-				require.True(t, f.leeds.IsCut, "the office has sent no commit")
+				require.True(t, f.leeds.IsCut, "the office has not decided the save")
 				bob := f.perth.as(2)
 				require.Len(t, bob.listFiles("", bob.stat("Site.gdb").Node), tableCount)
 				f.leeds.DelayResponse, f.leeds.IsCut = nil, false

@@ -36,9 +36,13 @@ func (s *commitService) serveCommit(c *call, request *api.CommitRequest) (*api.C
 	if err := c.checkArchiveWorks(); err != nil {
 		return nil, err
 	}
+	if request.Part != nil {
+		_, err := s.proposer.executeCommand(c, &api.ShardCommand{Body: &api.ShardCommand_StagePart{StagePart: request}})
+		return &api.CommitResponse{}, err
+	}
 	if isPrevious, err := precedesEpoch(c, request); err != nil {
 		return nil, err
-	} else if isPrevious {
+	} else if isPrevious && !request.IsStaged {
 		return keepPreviousEpoch(c, request)
 	}
 	response, err := s.commitGroup(c, request)
@@ -71,7 +75,10 @@ func (s *commitService) commitGroup(c *call, request *api.CommitRequest) (*api.C
 		return s.commitLocally(c, &api.CommitCommand{Request: request})
 	}
 	selectPart := func(shard uint32) *api.CommitRequest {
-		part := &api.CommitRequest{OperationId: request.OperationId, Salvaged: request.Salvaged, FileSets: request.FileSets, CopyLimits: request.CopyLimits}
+		part := &api.CommitRequest{
+			OperationId: request.OperationId, Salvaged: request.Salvaged, FileSets: request.FileSets, CopyLimits: request.CopyLimits,
+			IsStaged: request.IsStaged, MustTakeEffect: request.MustTakeEffect,
+		}
 		for _, mutation := range request.Mutations {
 			if c.selectShard(mutation.Key.DirectoryId) == shard {
 				part.Mutations = append(part.Mutations, mutation)

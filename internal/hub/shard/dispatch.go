@@ -37,6 +37,10 @@ func (l *leader) serveForwarded(request *api.ForwardRequest) *api.ForwardRespons
 		response.Prepare, err = l.commits.preparePart(c, body.Prepare)
 	case *api.ForwardRequest_Finish:
 		_, err = l.proposer.executeCommand(c, &api.ShardCommand{Body: &api.ShardCommand_Finish{Finish: body.Finish}})
+	case *api.ForwardRequest_AdvanceSave:
+		err = l.saves.advanceSave(c, body.AdvanceSave)
+	case *api.ForwardRequest_FindOperationId:
+		err = c.readState(func(view state.View) { response.HasOutcome = view.GetOutcome(c.holder.Office, body.FindOperationId) != nil })
 	case *api.ForwardRequest_ResolveTransactionId:
 		response.Decision, err = l.coordinator.resolveTransaction(c, body.ResolveTransactionId)
 	case *api.ForwardRequest_AwaitMoveTransactionId:
@@ -94,6 +98,8 @@ func (l *leader) serveRequest(c *call, request *api.HubRequest) (response *api.H
 		err = l.recalls.answerRecall(c, body.AnswerRecall)
 	case *api.HubRequest_Commit:
 		response.Commit, err = l.commits.serveCommit(c, body.Commit)
+	case *api.HubRequest_DecideSave:
+		response.DecideSave, err = l.saves.decideSave(c, body.DecideSave)
 	case *api.HubRequest_ConfirmArchive:
 		response.ConfirmArchive, err = l.sessionService.confirmArchive(c, body.ConfirmArchive)
 	case *api.HubRequest_Reclaim:

@@ -33,6 +33,7 @@ type leader struct {
 	sessionService *sessionService
 	leases         *leaseService
 	commits        *commitService
+	saves          *saveRunner
 	directories    *directoryService
 	copier         *documentCopier
 	queries        *queryService
@@ -60,6 +61,7 @@ func startLeader(config Config, group *multiraft.Group, raftTerm uint64) *leader
 		},
 		leases:      &leaseService{sessions: sessions, recalls: recalls, feed: feed, proposer: proposer},
 		commits:     &commitService{recalls: recalls, transactions: transactions, proposer: proposer, coordinator: coordinator, restorer: restorer},
+		saves:       &saveRunner{term: t, transactions: transactions, readers: readers, proposer: proposer},
 		directories: &directoryService{sessions: sessions, recalls: recalls, transactions: transactions, proposer: proposer, coordinator: coordinator},
 		copier:      &documentCopier{proposer: proposer, restorer: restorer},
 		queries:     &queryService{term: t, sessions: sessions, recalls: recalls, transactions: transactions},
@@ -68,6 +70,9 @@ func startLeader(config Config, group *multiraft.Group, raftTerm uint64) *leader
 	t.Scheduler.Go(l.runMaintenance)
 	t.Scheduler.Go(feed.runPublisher)
 	t.Scheduler.Go(restorer.runLinkScans)
+	for _, save := range view.Saves().ListDecided() {
+		l.saves.startSave(save)
+	}
 	return l
 }
 
@@ -97,6 +102,9 @@ func (l *leader) observeResult(result *state.Result) {
 	l.transactions.observeResultLocked(result)
 	l.restorer.observeResultLocked(result)
 	l.sessionService.observeResultLocked(result)
+	if result.DecidedSave != nil {
+		l.saves.startSave(result.DecidedSave)
+	}
 	l.isMigrating = result.IsMigrating
 }
 

@@ -42,7 +42,7 @@ func (p *proposer) selectGate(command *api.ShardCommand) (gate *admission.Gate, 
 	if command.GetStoreReferences() != nil {
 		return p.background, 1
 	}
-	mutations := cmp.Or(command.GetCommit().GetRequest(), command.GetPrepare().GetCommit()).GetMutations()
+	mutations := cmp.Or(command.GetCommit().GetRequest(), command.GetPrepare().GetCommit(), command.GetStagePart()).GetMutations()
 	if mutations == nil {
 		return nil, 0
 	}

@@ -51,7 +51,10 @@ func (s *sessionTable) checkRestoreWait(c *call, forwarded *api.ForwardRequest) 
 	}
 	request := forwarded.GetRequest()
 	commit := cmp.Or(request.GetCommit(), forwarded.GetCommit().GetRequest())
-	isChange := commit != nil || request.GetAcquire() != nil || request.GetRemoveDirectory() != nil ||
+	if commit.GetIsStaged() || forwarded.GetPrepare().GetCommit().GetIsStaged() { // its office may never return
+		return s.checkNoOfficeIsAwaited()
+	}
+	isChange := commit != nil || request.GetDecideSave() != nil || request.GetAcquire() != nil || request.GetRemoveDirectory() != nil ||
 		request.GetMoveDirectory() != nil || forwarded.GetPrepare() != nil || forwarded.GetFindHeldDirectories() != nil
 	// An office keeps its catalog until it can edit again. An export must not precede the commits that the lost hub left unanswered.
 	isRead := (request.GetLookup() != nil || request.GetList() != nil || request.GetWatch() != nil) && c.holder.Office != ""

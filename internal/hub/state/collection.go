@@ -38,7 +38,7 @@ type collector struct {
 }
 
 // checkGeneration returns an error if packs may have been condemned since generation.
-func (c *collector) checkGeneration(generation uint64) *api.HubError {
+func (c *change) checkGeneration(generation uint64) *api.HubError {
 	if generation >= c.shard.CollectionGeneration {
 		return nil
 	}
@@ -48,7 +48,7 @@ func (c *collector) checkGeneration(generation uint64) *api.HubError {
 }
 
 func (c *collector) checkVerified(request *api.CommitRequest) *api.HubError {
-	if ListContents(request) == nil {
+	if ListContents(request) == nil || request.IsStaged {
 		return nil
 	}
 	return c.checkGeneration(c.requester.CollectionGeneration)
@@ -59,6 +59,10 @@ func (c *collector) runCollection(command *api.CollectionCommand) *api.HubError 
 		return err
 	}
 	if command.RaisesGeneration {
+		// The scan of the new generation must find the contents of a decided save, which are not verified again.
+		if c.result.IsBlocked = c.shard.StagedSaveCount > 0 && c.Saves().ListDecided() != nil; c.result.IsBlocked {
+			return nil
+		}
 		c.shard.CollectionGeneration = command.Generation
 	}
 	for _, ref := range command.Retire {

@@ -35,7 +35,7 @@ func (c *committer) commitGroup(command *api.CommitCommand) *api.HubError {
 	keys := ListMutationKeys(request.Mutations)
 	outcome := c.GetOutcome(c.holder.Office, request.OperationId)
 	if outcome == nil {
-		if err := c.checkEpoch(); err != nil && !request.Salvaged {
+		if err := c.checkEpoch(); err != nil && !request.Salvaged && !request.IsStaged {
 			return err
 		}
 		if err := c.collector.checkVerified(request); err != nil {

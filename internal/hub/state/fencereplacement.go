@@ -39,7 +39,7 @@ func (t *sessionTable) confirmFences(session *api.SessionRecord, mayHaveExpired 
 func (t *sessionTable) checkFencesConfirmed() *api.HubError {
 	request := t.command.GetCommit().GetRequest()
 	usesFences := t.command.GetPrepare() != nil || request != nil && !request.Resent && request.Outcome == nil && !request.Salvaged
-	if !usesFences || !t.GetSession(t.holder).GetHasUnconfirmedFences() {
+	if !usesFences || request.GetIsStaged() || t.command.GetPrepare().GetCommit().GetIsStaged() || !t.GetSession(t.holder).GetHasUnconfirmedFences() {
 		return nil
 	}
 	// Nobody reopens an abandoned lease session. Its replay needs no fence, and waits only until the other offices have reclaimed theirs.

@@ -96,7 +96,7 @@ func (c *setChecker) loadFileSets(requested []*api.FileSet) {
 	c.lacksTreeSave = c.group.salvaged && len(c.groupMutations) > 0 && c.group.known == nil &&
 		!slices.ContainsFunc(c.group.sets, func(set *fileSet) bool { return set.Tree != nil && c.findSaveToCopy(set) != nil })
 	// A prepared group must not fail.
-	c.isSetContested = c.result.FinishedID == "" && slices.ContainsFunc(c.group.sets, c.isContested)
+	c.isSetContested = c.result.FinishedID == "" && !c.group.mustTakeEffect && slices.ContainsFunc(c.group.sets, c.isContested)
 }
 
 // hasContestedSet describes the state before the group.

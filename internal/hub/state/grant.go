@@ -16,10 +16,14 @@ const (
 )
 
 func (t *leaseTable) acquireLeases(request *api.AcquireRequest) (err *api.HubError) {
-	if !t.blockIfLocked(namespace.DecodeKey(request.Key)) {
+	if t.result.IsBlocked = t.isGrantBlocked(namespace.DecodeKey(request.Key)); !t.result.IsBlocked {
 		t.result.Grants, err = t.grantRequest(request)
 	}
 	return err
+}
+
+func (t *leaseTable) isGrantBlocked(key namespace.Key) bool {
+	return t.isLocked(key) || t.saves.isLeaseNeeded(key)
 }
 
 // grantRequest grants nothing if another unexpired session holds the request's name.
@@ -38,7 +42,7 @@ func (t *leaseTable) grantRequest(request *api.AcquireRequest) ([]*api.Grant, *a
 	}
 	for _, name := range request.OptionalNames {
 		optional := namespace.Key{DirectoryID: key.DirectoryID, Name: name}
-		if optional == key || t.isLocked(optional) {
+		if optional == key || t.isGrantBlocked(optional) {
 			continue
 		}
 		if fence, granted := lease.AcquireIfFree(t, optional, t.holder, request.User); granted {
@@ -104,10 +108,9 @@ func (t *leaseTable) releaseLeases(command *api.ReleaseCommand) *api.HubError {
 		}
 	}
 	for _, successor := range command.Successors {
-		if t.isLocked(namespace.DecodeKey(successor.Request.Key)) {
+		if t.setRequester(successor.Requester); t.isGrantBlocked(namespace.DecodeKey(successor.Request.Key)) {
 			continue
 		}
-		t.setRequester(successor.Requester)
 		if grants, _ := t.grantRequest(successor.Request); grants != nil {
 			t.result.Successors = append(t.result.Successors, GrantedSuccessor{successor, grants})
 		}

@@ -12,12 +12,13 @@ type group struct {
 	mutations []*mutation // without the skipped ones
 	salvaged  bool
 	// isReplay: the group is salvaged whole, on behalf of the lease session that it was made in.
-	isReplay bool
-	isPart   bool // see verdictContested
-	isWhole  bool // the group is rejected, and takes effect with its renames and deletions
-	outcome  *api.OutcomeRecord
-	revision uint32            // see api.MutationRevision
-	known    *api.KnownOutcome // nil unless the group is resent, trusted or not
+	isReplay       bool
+	isPart         bool // see verdictContested
+	isWhole        bool // the group is rejected, and takes effect with its renames and deletions
+	mustTakeEffect bool // see api.CommitRequest
+	outcome        *api.OutcomeRecord
+	revision       uint32            // see api.MutationRevision
+	known          *api.KnownOutcome // nil unless the group is resent, trusted or not
 
 	sharedSaves   []*api.Mutation // see api.CommitRequest
 	requestedSets []*api.FileSet

@@ -32,7 +32,8 @@ type groupApplier struct {
 func (c *committer) applyGroup(request *api.CommitRequest, otherShard verdict) *group {
 	g := &group{
 		salvaged: request.Salvaged, isPart: otherShard == verdictContested, outcome: &api.OutcomeRecord{}, known: request.Outcome, requestedSets: request.FileSets,
-		sharedSaves: request.SharedSaves, isReplay: request.Salvaged && c.command.GetCommit() == nil, // no other salvaged group is part of a transaction
+		mustTakeEffect: request.MustTakeEffect,
+		sharedSaves:    request.SharedSaves, isReplay: request.Salvaged && c.command.GetCommit() == nil, // no other salvaged group is part of a transaction
 	}
 	c.isResent, c.groupMutations = c.Offices().IsTrusted(c.holder.Office, request), request.Mutations
 	c.copies.beginGroup(request)

@@ -60,6 +60,8 @@ import (
 //	w digest of the contents         RetainedRecord
 //	x key                            empty: excluded from the directory lease
 //	y office, machine                UsageRecord, in shard 0
+//	z lease key                      StagedSave
+//	Z lease key, index               CommitRequest: a part of that save
 const (
 	prefixActivity      = "a"
 	prefixBranch        = "b"
@@ -97,6 +99,8 @@ const (
 	prefixRetained      = "w"
 	prefixExclusion     = "x"
 	prefixUsage         = "y"
+	prefixSave          = "z"
+	prefixSavePart      = "Z"
 )
 
 // formatVersion is the version of the key layout, the records and the commands.

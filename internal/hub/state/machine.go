@@ -31,7 +31,7 @@ type Machine struct {
 // Result tells the leader what a command did.
 type Result struct {
 	Error *api.HubError
-	// IsBlocked: a prepared transaction locks a key. Nothing has changed; retry when it has finished.
+	// IsBlocked: a prepared transaction or a decided save locks a key. Nothing has changed; retry when it has finished.
 	IsBlocked bool
 	// Announced is set if the command only announced these names; retry after the barrier of Position.
 	Announced []*api.Key
@@ -53,7 +53,8 @@ type Result struct {
 	Requester       *api.Requester
 	Released        []namespace.Key
 	Prepared        *api.TransactionPart
-	FinishedID      string
+	FinishedID      string // of a transaction, or of a save in parts
+	DecidedSave     *api.StagedSave
 	OfficeList      *api.OfficeList // nil if unchanged
 
 	Time   int64 // of the command

@@ -24,7 +24,7 @@ func (r *rejection) isUncontended(first *mutation) bool {
 // hasSharedSet reports whether another office has taken a shared set that the group changes, and may have relied on any member as it was.
 // A replayed or resent group, and one from before a restore, is rejected for another reason.
 func (r *rejection) hasSharedSet() bool {
-	return !r.group.isReplay && !r.isResent && slices.ContainsFunc(r.group.mutations, func(m *mutation) bool {
+	return !r.group.isReplay && !r.isResent && !r.group.mustTakeEffect && slices.ContainsFunc(r.group.mutations, func(m *mutation) bool {
 		return m.SharedSet != nil && !r.precedesRestore(m.Fence)
 	})
 }

@@ -43,3 +43,9 @@ type TransactionView struct{ View }
 
 // Transactions returns the TransactionView of the same state.
 func (v View) Transactions() TransactionView { return TransactionView{v} }
+
+// SaveView reads the saves in parts.
+type SaveView struct{ View }
+
+// Saves returns the SaveView of v.
+func (v View) Saves() SaveView { return SaveView{v} }

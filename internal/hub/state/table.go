@@ -105,6 +105,7 @@ func (v LeaseView) hasMoreLeasesThan(directoryID string, limit int) bool {
 type leaseTable struct {
 	*change
 	names *nameTable
+	saves *saveTable
 }
 
 // PutLease implements lease.Table.
@@ -120,6 +121,7 @@ func (t *leaseTable) DeleteLease(key namespace.Key, holder lease.Holder) {
 	t.deleteKey(joinKey(joinHolder(prefixHeld, holder), key))
 	t.result.Released = append(t.result.Released, key)
 	if key.Name != "" {
+		t.saves.dropUndecidedSave(key)
 		return
 	}
 	var exclusions []string

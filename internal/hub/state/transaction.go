@@ -38,7 +38,7 @@ func (t *transactionTable) prepareTransaction(part *api.TransactionPart) *api.Hu
 		t.result.Prepare.Directory = t.directories.getDepartingDirectory(part)
 		return nil
 	}
-	if err := t.checkEpoch(); err != nil && !part.GetCommit().GetSalvaged() && !part.GetRemoveDirectory().GetSalvaged() {
+	if err := t.checkEpoch(); err != nil && !part.GetCommit().GetSalvaged() && !part.GetCommit().GetIsStaged() && !part.GetRemoveDirectory().GetSalvaged() {
 		return err
 	}
 	if err := t.collector.checkVerified(part.GetCommit()); err != nil {

@@ -11,6 +11,9 @@ import (
 // isUncontested reports whether a rejected group can take effect whole. Of the salvaged requests only a replay can,
 // because the others lack the deletions of their groups.
 func (r *rejection) isUncontested(byKey map[namespace.Key][]*mutation) bool {
+	if r.group.mustTakeEffect {
+		return true
+	}
 	if r.group.revision < 2 || r.group.isPart || r.sets.hasContestedSet() || r.group.salvaged && r.group.known == nil && (!r.group.isReplay || r.hasSkippedCopy()) {
 		return false
 	}

@@ -35,6 +35,8 @@ type Cluster struct {
 	HubConfig hub.Config
 	Blobs     BlobStore
 	Offices   []*Office // from StartOffice
+
+	hubStore *memkv.Store
 }
 
 // StartCluster starts a hub and the offices "leeds" and "perth", and waits until they are connected.
@@ -50,9 +52,21 @@ func StartCluster(t testing.TB, world *simsched.World, config hub.Config) *Clust
 
 // StartEmptyHub replaces the hub by one without data.
 func (c *Cluster) StartEmptyHub() {
+	c.hubStore = memkv.New(nil)
+	c.startHub()
+}
+
+// RestartHub ends all that the hub is doing, and starts it again with its data after downtime.
+func (c *Cluster) RestartHub(downtime time.Duration) {
+	c.Hub.Close()
+	c.World.Sleep(downtime)
+	c.startHub()
+}
+
+func (c *Cluster) startHub() {
 	config := c.HubConfig
 	config.Node, config.Nodes, config.ShardCount = "hub0", []string{"hub0"}, 4
-	if config.Store, config.Logger = memkv.New(nil), slog.New(slog.DiscardHandler); config.Scheduler == nil {
+	if config.Store, config.Logger = c.hubStore, slog.New(slog.DiscardHandler); config.Scheduler == nil {
 		config.Scheduler = c.World.Root()
 	}
 	var err error

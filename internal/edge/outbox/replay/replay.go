@@ -35,6 +35,29 @@ func getFileSet(record *oplog.Record) namespace.SetID {
 	return id
 }
 
+// getDocument is getFileSet, but equal for all directories of a document directory or of a shared set.
+func getDocument(record *oplog.Record) namespace.SetID {
+	if leaseKey := cmp.Or(record.Mutation.GetSharedSet().GetKey(), record.Mutation.GetDocumentRoot()); leaseKey != nil {
+		return namespace.SetID{DirectoryID: namespace.DecodeKey(leaseKey).String()}
+	}
+	return getFileSet(record)
+}
+
+// listSplitDocuments returns the document directories and shared sets that have files in several of units. A fault between
+// two of them would leave a part of a save, so none is replayed.
+func listSplitDocuments(units []*replayUnit) (isSplit map[namespace.SetID]bool) {
+	isSplit, firstUnits := map[namespace.SetID]bool{}, map[namespace.SetID]*replayUnit{}
+	for _, unit := range units {
+		for _, record := range unit.records {
+			if id := getDocument(record); id != getFileSet(record) && !isDirectoryChange(unit.records) {
+				firstUnits[id] = cmp.Or(firstUnits[id], unit)
+				isSplit[id] = firstUnits[id] != unit
+			}
+		}
+	}
+	return isSplit
+}
+
 // isDirectoryChange reports whether records are one record that makes, changes or removes a directory.
 func isDirectoryChange(records []*oplog.Record) bool {
 	return len(records) == 1 && (namespace.IsDirectory(records[0].Mutation.GetInode()) || records[0].RemovedDirectoryID != "")
@@ -51,13 +74,14 @@ func replayLog(config host.Config, records []replica.Record, sessionID string) (
 		slices.Concat(groups...), sessionID)
 	units := mergeReplayUnits(groups, described.GetDescribe().GetShardCount())
 	isHeldBack, isDone := map[namespace.SetID]bool{}, map[string]bool{}
-	hasGap := false
+	hasGap, isSplit := false, listSplitDocuments(units)
 	for _, unit := range splitUnfinishedSaves(units, listSetsInSave(records, groups)) {
 		first := unit.records[0]
 		hasDirectory := namespace.IsDirectory(first.Mutation.GetInode())
 		// A change of a directory's permissions must not expose what an earlier record would have removed.
-		isApplied := !unit.isUnfinished && !slices.ContainsFunc(unit.records, func(record *oplog.Record) bool { return isHeldBack[getFileSet(record)] }) &&
-			(!hasGap || !hasDirectory || !first.Mutation.GetChangesPermissions() || first.IsNewDirectory())
+		isApplied := !unit.isUnfinished && !slices.ContainsFunc(unit.records, func(record *oplog.Record) bool {
+			return isHeldBack[getFileSet(record)] || isSplit[getDocument(record)] && !unit.records[0].IsNewDirectory()
+		}) && (!hasGap || !hasDirectory || !first.Mutation.GetChangesPermissions() || first.IsNewDirectory())
 		if isApplied {
 			var mutations []*api.Mutation
 			for _, record := range unit.records {
@@ -131,7 +155,7 @@ func compareSequences(a, b *oplog.Record) int {
 	return cmp.Compare(a.Mutation.GetSequence(), b.Mutation.GetSequence())
 }
 
-// mergeReplayUnits puts the groups of each file set in one unit, as far as one request holds them. A unit takes the
+// mergeReplayUnits puts the groups of each document in one unit, as far as one request holds them. A unit takes the
 // position of its last group, so none spans a change of a directory that must follow its first.
 func mergeReplayUnits(groups [][]*oplog.Record, shardCount uint32) (units []*replayUnit) {
 	openUnits := map[namespace.SetID]*replayUnit{}
@@ -139,7 +163,8 @@ func mergeReplayUnits(groups [][]*oplog.Record, shardCount uint32) (units []*rep
 		unit := &replayUnit{records: group}
 		units = append(units, unit)
 		if first := group[0]; isDirectoryChange(group) {
-			if !first.IsNewDirectory() || openUnits[getFileSet(first)] != nil {
+			if earlier := openUnits[getDocument(first)]; !first.IsNewDirectory() ||
+				earlier != nil && slices.ContainsFunc(earlier.records, func(record *oplog.Record) bool { return record.Key() == first.Key() }) {
 				clear(openUnits)
 			}
 			continue
@@ -147,7 +172,7 @@ func mergeReplayUnits(groups [][]*oplog.Record, shardCount uint32) (units []*rep
 		merged := group
 		var earlierUnits []*replayUnit
 		for _, record := range group {
-			if earlier := openUnits[getFileSet(record)]; earlier != nil && !slices.Contains(earlierUnits, earlier) {
+			if earlier := openUnits[getDocument(record)]; earlier != nil && !slices.Contains(earlierUnits, earlier) {
 				earlierUnits, merged = append(earlierUnits, earlier), slices.Concat(earlier.records, merged)
 			}
 		}
@@ -155,7 +180,7 @@ func mergeReplayUnits(groups [][]*oplog.Record, shardCount uint32) (units []*rep
 		for _, earlier := range earlierUnits {
 			earlier.isMerged = isFitting
 			for _, record := range earlier.records {
-				delete(openUnits, getFileSet(record))
+				delete(openUnits, getDocument(record))
 			}
 		}
 		if isFitting {
@@ -163,7 +188,7 @@ func mergeReplayUnits(groups [][]*oplog.Record, shardCount uint32) (units []*rep
 			unit.records = merged
 		}
 		for _, record := range unit.records {
-			openUnits[getFileSet(record)] = unit
+			openUnits[getDocument(record)] = unit
 		}
 	}
 	return slices.DeleteFunc(units, func(unit *replayUnit) bool { return unit.isMerged })
@@ -174,5 +199,5 @@ func fitsInRequest(records []*oplog.Record, shardCount uint32) bool {
 	for _, record := range records {
 		shards[namespace.SelectShard(record.Key().DirectoryID, shardCount)] = true
 	}
-	return len(shards) <= 2 && len(records) <= namespace.MaxDocumentMutations && committer.CountFittingRecords(records) == len(records)
+	return (len(shards) <= 2 || records[0].DocumentDirectory != nil && len(shards) <= namespace.MaxDocumentDirectories) && len(records) <= namespace.MaxDocumentMutations && committer.CountFittingRecords(records) == len(records)
 }

@@ -76,9 +76,6 @@ func (c *Caller) SetPreloadedPrefix(prefix *string) { c.preloadedPrefix.Store(pr
 
 func listResponseEntries(response *api.HubResponse) (entries []*api.Entry) {
 	entries = append(append(entries, response.GetWatch().GetEntries()...), response.GetCommit().GetEntries()...)
-	for _, continuation := range response.GetCommit().GetContinuations() {
-		entries = append(entries, continuation.GetEntries()...)
-	}
 	if entry := response.GetLookup().GetEntry(); entry != nil {
 		entries = append(entries, entry)
 	}
