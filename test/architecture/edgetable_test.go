@@ -61,7 +61,7 @@ var productLayout = edgeLayout{
 		"internal/edge/leases/idle.Releaser.returnOnceIdle",
 
 		"internal/edge/opens/readerlocks.Table.watchPendingDeletion",
-		"internal/edge/outbox.Committer.commitGroup",
+		"internal/edge/outbox.Committer.commitGroups",
 		"internal/edge/outbox.Scheduler.runDispatcher",
 		"internal/edge/prefetcher.Prefetcher.awaitIdleFetch",
 		"internal/edge/prefetcher.Prefetcher.fetchReferences",

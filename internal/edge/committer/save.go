@@ -29,7 +29,19 @@ func (d *Dispatcher) sealSave(group *oplog.Group, leaseKey namespace.Key, state 
 		}
 		return nil
 	}
-	return d.log.SealAll(parts)
+	return d.sealParts(parts)
+}
+
+// sealParts seals the open ones of parts, and merges those that fit in one commit. It returns all that remain.
+func (d *Dispatcher) sealParts(parts []*oplog.Group) []*oplog.Group {
+	isOpen := func(group *oplog.Group) bool { return !group.IsSealed && !group.IsClaimed() }
+	sealed := slices.DeleteFunc(slices.Clone(parts), isOpen)
+	for {
+		if parts = slices.DeleteFunc(parts, func(group *oplog.Group) bool { return !isOpen(group) }); len(parts) == 0 {
+			return sealed
+		}
+		sealed = append(sealed, d.log.SealTogether(parts))
+	}
 }
 
 // gatherSave returns group and the others of its save, or nil while that continues. groupCount is the number that it has examined.

@@ -96,23 +96,6 @@ func (l *Log) ListSealedGroups(id namespace.SetID) []*Group {
 	return nil
 }
 
-// SealAll seals the unsealed ones of groups. It merges those that fit in one commit, and returns all that remain.
-func (l *Log) SealAll(groups []*Group) (sealed []*Group) {
-	var open []*Group
-	for _, group := range groups {
-		if group.IsSealed {
-			sealed = append(sealed, group)
-		} else {
-			open = append(open, group)
-		}
-	}
-	for len(open) > 0 {
-		sealed = append(sealed, l.SealTogether(open))
-		open = slices.DeleteFunc(open, func(group *Group) bool { return group.IsSealed || group.IsClaimed() })
-	}
-	return sealed
-}
-
 // getMaxRecords returns the size up to which a group can take records.
 func getMaxRecords(records []*Record) int {
 	if slices.ContainsFunc(records, func(record *Record) bool {

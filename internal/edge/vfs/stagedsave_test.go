@@ -191,7 +191,7 @@ func TestSaveWithLargeAttributesTakesEffectWhole(t *testing.T) {
 
 func TestBacklogOfAShapefileTakesEffectWhole(t *testing.T) {
 	t.Parallel()
-	runWithFiles(t, shapefile, func(f *testCluster, alice, _ user) {
+	runWithFiles(t, shapefile, func(f *testCluster, _, _ user) {
 		f.leeds.IsCut = true
 		f.world.Sleep(5 * time.Second)
 		expected := map[string]string{}
@@ -222,7 +222,7 @@ func TestLargeSynchronizationOfASharedModelTakesEffectWhole(t *testing.T) {
 	})
 }
 
-func TestAwaitedSaveTakesItsDeletionsAlong(t *testing.T) {
+func TestSaveIncludesItsDeletionsAndOutlastsTheRemovalOfADirectory(t *testing.T) {
 	runWideSave(t, func(s wideSave) {
 		s.saveTables("new")
 		expected := s.listExpected("Site.gdb", "new")
@@ -231,6 +231,8 @@ func TestAwaitedSaveTakesItsDeletionsAlong(t *testing.T) {
 			delete(expected, path)
 		}
 		require.NoError(s, s.alice.tryRemoveDirectory("Site.gdb/d0"))
+		s.alice.write("Site.gdb/last", "new")
+		expected["Site.gdb/last"] = "new"
 		wait := s.startTask(func() { _ = s.alice.fs.WaitCommitted(time.Second) })
 		s.cutAfter(endsSave)
 		wait()

@@ -40,7 +40,9 @@ func (l *leader) serveForwarded(request *api.ForwardRequest) *api.ForwardRespons
 	case *api.ForwardRequest_AdvanceSave:
 		err = l.saves.advanceSave(c, body.AdvanceSave)
 	case *api.ForwardRequest_FindOperationId:
-		err = c.readState(func(view state.View) { response.HasOutcome = view.GetOutcome(c.holder.Office, body.FindOperationId) != nil })
+		err = c.readState(func(view state.View) {
+			response.HasOutcome = view.GetOutcome(c.holder.Office, body.FindOperationId) != nil
+		})
 	case *api.ForwardRequest_ResolveTransactionId:
 		response.Decision, err = l.coordinator.resolveTransaction(c, body.ResolveTransactionId)
 	case *api.ForwardRequest_AwaitMoveTransactionId:

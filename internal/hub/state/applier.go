@@ -10,7 +10,6 @@ import (
 type applier struct {
 	change
 	names        nameTable
-	saves        saveTable
 	leases       leaseTable
 	sessions     sessionTable
 	copies       copyWriter
@@ -30,8 +29,7 @@ func newApplier(machine Machine, store Store, command *api.ShardCommand) *applie
 	a := &applier{change: change{View: view, machine: machine, store: undoStore{Store: store}, command: command, shard: view.getShard()}}
 	c := &a.change
 	a.names = nameTable{change: c}
-	a.saves = saveTable{change: c, names: &a.names}
-	a.leases = leaseTable{change: c, names: &a.names, saves: &a.saves}
+	a.leases = leaseTable{change: c, names: &a.names, saves: saveTable{change: c, names: &a.names}}
 	a.sessions = sessionTable{change: c, leases: &a.leases}
 	a.copies = copyWriter{change: c, names: &a.names}
 	a.directories = directoryTable{change: c, names: &a.names, leases: &a.leases, copies: &a.copies}
@@ -64,11 +62,11 @@ func (a *applier) runCommand() *api.HubError {
 	case *api.ShardCommand_Commit:
 		return a.commits.commitGroup(body.Commit)
 	case *api.ShardCommand_StagePart:
-		return a.saves.stagePart(body.StagePart)
+		return a.leases.saves.stagePart(body.StagePart)
 	case *api.ShardCommand_DecideSave:
-		return a.saves.decideSave(body.DecideSave)
+		return a.leases.saves.decideSave(body.DecideSave)
 	case *api.ShardCommand_AdvanceSave:
-		return a.saves.advanceSave(body.AdvanceSave)
+		return a.leases.saves.advanceSave(body.AdvanceSave)
 	case *api.ShardCommand_Prepare:
 		return a.transactions.prepareTransaction(body.Prepare)
 	case *api.ShardCommand_RegisterOffice:

@@ -105,7 +105,7 @@ func (v LeaseView) hasMoreLeasesThan(directoryID string, limit int) bool {
 type leaseTable struct {
 	*change
 	names *nameTable
-	saves *saveTable
+	saves saveTable
 }
 
 // PutLease implements lease.Table.

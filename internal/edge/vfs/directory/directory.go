@@ -104,6 +104,11 @@ func (r *Remover) RemoveDirectory(op *call.Operation, name *call.Name, precedesM
 	if err := r.branches.CheckOutsideBranch(op, name); err != nil {
 		return err
 	}
+	if name.Directory.FindDocumentRoot() != nil && !precedesMove && r.hub.GetShard(name.Key.DirectoryID).IsConnected() {
+		if isLogged, err := r.logRemovalInDocument(op, name, directoryID); isLogged || err != nil && !errors.Is(err, filesystem.ErrUnavailable) {
+			return err
+		}
+	}
 	for _, inside := range r.edits.ListLocalNames(directoryID) {
 		r.lifecycle.DrainName(namespace.Key{DirectoryID: directoryID, Name: inside})
 	}

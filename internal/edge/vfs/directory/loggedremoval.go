@@ -27,7 +27,7 @@ func (r *Remover) canLogRemoval(key namespace.Key, directoryID string) bool {
 			return r.edits.GetSession(namespace.Key{DirectoryID: directoryID, Name: inside}) != nil
 		}) &&
 		!slices.ContainsFunc(r.log.ListRecordsIn(directoryID), func(record *oplog.Record) bool {
-			return !record.IsDeletion() || record.Mutation.GetMode() != api.Mutation_NORMAL
+			return !record.IsDeletion() && record.DocumentDirectory == nil || record.Mutation.GetMode() != api.Mutation_NORMAL
 		})
 }
 
@@ -74,6 +74,24 @@ func (r *Remover) acquireAndLogRemoval(op *call.Operation, name *call.Name, dire
 		r.leases.ReleaseLeases(held.Ref)
 	}
 	return isLogged, err
+}
+
+// logRemovalInDocument blocks. It is logRemoval for a subdirectory of a document directory, and hastens no commit, which would split the save in progress.
+func (r *Remover) logRemovalInDocument(op *call.Operation, name *call.Name, directoryID string) (isLogged bool, err error) {
+	for _, inside := range r.edits.ListLocalNames(directoryID) {
+		key := namespace.Key{DirectoryID: directoryID, Name: inside}
+		if err := r.locker.WaitUntilUnused(op, key); err != nil {
+			return false, err
+		}
+		r.lifecycle.EndSessionIfUnused(key)
+	}
+	if err := r.locker.LockCommitted(op, name); err != nil {
+		return false, err
+	}
+	if r.leases.HoldsEveryName(directoryID) {
+		return r.logRemoval(op, name, directoryID)
+	}
+	return r.acquireAndLogRemoval(op, name, directoryID)
 }
 
 // CommitRemoval blocks until the hub has removed the directory of a logged removal, or has refused to.

@@ -17,6 +17,17 @@ const ReleaseGrace = 200 * time.Millisecond
 
 // CommitName blocks until key has no edit session and no uncommitted record.
 func (l *Locker) CommitName(op *call.Operation, key namespace.Key) error {
+	if err := l.WaitUntilUnused(op, key); err != nil {
+		return err
+	}
+	if !kernelcompat.MayWait(op) && l.log.GetLast(key) != nil {
+		return filesystem.ErrWouldBlock
+	}
+	return l.resolver.WaitUntilDrained(op, key)
+}
+
+// WaitUntilUnused blocks. It ends the caller's own edit session on key, and refuses if another stays in use.
+func (l *Locker) WaitUntilUnused(op *call.Operation, key namespace.Key) error {
 	op.EndsSessions = true
 	isUnused := func() bool {
 		session := l.edits.GetSession(key)
@@ -31,10 +42,7 @@ func (l *Locker) CommitName(op *call.Operation, key namespace.Key) error {
 	if !l.monitor.WaitForChange(ReleaseGrace, isUnused) {
 		return &filesystem.BusyError{Refusal: l.edits.GetSession(key).NewRefusal()}
 	}
-	if !kernelcompat.MayWait(op) && l.log.GetLast(key) != nil {
-		return filesystem.ErrWouldBlock
-	}
-	return l.resolver.WaitUntilDrained(op, key)
+	return nil
 }
 
 // WaitUntilDrained blocks until key has no uncommitted record, or a stalled save holds one back.
