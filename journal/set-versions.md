@@ -51,7 +51,7 @@ Slow links ended that attempt. The change feed delivers a commit in one response
 The first guess was the commit's timeout, which now grows with its mutations. The second was that late heartbeats made the office send the commit again; waiting through them changed nothing, and was dropped.
 A higher limit needs a feed that does not repeat a response in transit, or manifests, whose entry is one hash.
 
-**A larger save is several commits in one request.** A second try of one larger commit, at 8,192 changes, took 136 s of CPU time in two tests, spread over many quadratic loops in the filer and the hub.
+**A larger save was several commits in one request**, until [staged saves](#staged-saves) replaced that. A second try of one larger commit, at 8,192 changes, took 136 s of CPU time in two tests, spread over many quadratic loops in the filer and the hub.
 But a save does not need one log entry. It needs the hub to have all of it before any part takes effect, and the set's lease already keeps other writers out between the parts.
 So a full group waits for the end of its save, the filer uploads the contents of all groups, and one request carries them as `continuations`. The hub node commits them in order, whether or not the office is still connected.
 Each keeps its operation ID, so a repeated request or a failover needs nothing new. The node stops after a contested group, whose heads are unchanged. The cost is linear in the number of groups.
@@ -95,3 +95,32 @@ On the real programs, with one hub node, office0 saved 10,000 new files in five 
 
 No run lost a file or, in the histories sampled, committed one twice. `hub_failure_separates_large_save` repeats the last row; its fix is to stage the parts in the log.
 The single file is no effect of the parts: a save of 2,000 files in one commit shows it too. The likely cause is that the reader's lookup brings its entry ahead of the change feed.
+
+## Staged saves
+
+The last row of that table, and the limits of 16 groups, one directory and 64 directories, all left another office with half a save.
+
+| Option | Verdict |
+|---|---|
+| Mark the set at the first part, and roll it back from the history if the lease ends first | Not built. The filer would need least change, and uploads would overlap the save. But readers need the former state for the whole upload, also in directories that they have never listed, and the conflict copy must collect parts that were committed and then undone. |
+| Keep the lease while a save is incomplete | Not built. A lost office would lock the set until an administrator acts. |
+| One two-phase transaction over all parts | Not built. A name can be in several parts, so the hub would have to partition the save again, and give each group an outcome. |
+| Stage the parts in the log of the lease key's shard, decide, and let its leader commit them | Chosen. Each part stays an ordinary group with its operation ID, so a failover or a lost response needs nothing new. |
+
+The office uploads all contents, stages the parts, and sends `DecideSave`. The leader marks the directories, waits until the connected offices know the marks, commits the parts and clears the marks.
+Readers wait at a mark. No lease is revoked beside one, so a later part cannot lose its fence, and the shards check the whole set only for the first.
+A decided save holds back the next generation of the collector, and an undecided one is staged again after it. So the collector follows no new record.
+A save in two shards is staged even if it is one group, because the feeds of two shards are not ordered: a load with faults found a reader with one directory new and one old.
+
+The office then sends each part once more to get its outcome. That doubles the metadata on the link and adds two round trips, and delays only `wait-committed` and a hand-off.
+
+What failed:
+
+- At first the leader went on after a first part that changed nothing. After a failover that part had been committed by the earlier save, and the next part's description was outdated: its copy had one old table.
+  Now such a save ends, and the office describes the set again.
+- The deletions of a save followed in a second commit if somebody waited for it, because a deletion waits for a replacement. An awaited save now takes those of closed members along.
+- An `rmdir` in mid-save waited for the deletions inside, and so committed the save so far. It is now logged under the set's lease. The first fix asked for the directory's lease, which an expired office still held.
+- A save that was known to be contested was staged too, and its marks blocked readers for 14 s while the hub made the copy. It now goes to the copy directly.
+- The replay of an abandoned log sent each directory by itself. It now sends a document in one request, or keeps it as a copy.
+
+Open: a part that the hub can never commit would keep its set locked, with an error in the log. Validation precedes staging, so no such part is known. Garbage collection during a save has only been reasoned about.

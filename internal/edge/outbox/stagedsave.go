@@ -198,12 +198,17 @@ func (c *Committer) describeSave(groups []*oplog.Group, parts []*preparedCommit,
 	return decision, nil
 }
 
-// isSaveContested reports whether the hub will reject each of groups without effect.
+// isSaveContested reports whether the hub will reject each of groups without effect. Marks would then only block the readers of the original.
 func (c *Committer) isSaveContested(groups []*oplog.Group) bool {
+	if !slices.ContainsFunc(groups, func(group *oplog.Group) bool {
+		return !slices.ContainsFunc(c.branches.ListGroupBranches(group), (*fileset.Branch).IsDiverged)
+	}) {
+		c.keepBranches(groups)
+		return true
+	}
 	return !slices.ContainsFunc(groups, func(group *oplog.Group) bool {
 		set := group.Records[0].Mutation.GetSharedSet()
 		hasLostSet := set.GetFence() != 0 && set.GetFence() != c.preparer.leaseTable.GetFence(namespace.DecodeKey(set.GetKey()))
-		return !hasLostSet && !slices.ContainsFunc(group.Records, c.sets.IsFromPreviousEpoch) &&
-			!slices.ContainsFunc(c.branches.ListGroupBranches(group), (*fileset.Branch).HasCopy)
+		return !hasLostSet && !slices.ContainsFunc(group.Records, c.sets.IsFromPreviousEpoch)
 	})
 }

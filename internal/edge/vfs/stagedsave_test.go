@@ -239,3 +239,21 @@ func TestSaveIncludesItsDeletionsAndOutlastsTheRemovalOfADirectory(t *testing.T)
 		s.requireSets(expected)
 	})
 }
+
+func TestSaveOutlastsTheRemovalOfADirectoryThatAnExpiredOfficeHasLeased(t *testing.T) {
+	t.Parallel()
+	runWithFiles(t, []string{"Site.gdb/a"}, func(f *testCluster, alice, bob user) {
+		bob.mkdir("Site.gdb/index")
+		bob.write("Site.gdb/index/i", "old")
+		require.NoError(t, bob.fs.WaitCommitted(time.Second))
+		f.perth.IsCut = true
+		f.world.Sleep(regrantWait + 5*time.Second)
+		sizes := f.recordCommitSizes()
+		alice.revise("Site.gdb/a", "new")
+		alice.unlink("Site.gdb/index/i")
+		require.NoError(t, alice.tryRemoveDirectory("Site.gdb/index"))
+		alice.write("Site.gdb/b", "new")
+		f.requireSets(map[string]string{"Site.gdb/a": "new", "Site.gdb/b": "new"})
+		require.Equal(t, []int{3}, *sizes)
+	})
+}

@@ -22,12 +22,14 @@ import (
 
 // canLogRemoval reports whether only deletions that nobody is about to replace keep the hub from removing the directory at key.
 func (r *Remover) canLogRemoval(key namespace.Key, directoryID string) bool {
-	return r.leases.HoldsEveryName(directoryID) && r.hub.GetShard(key.DirectoryID).IsCatalogFresh() && r.edits.GetSession(key) == nil && r.log.GetLast(key) == nil &&
+	// The lease of a document directory keeps other offices out of its subdirectories.
+	isInDocument := r.nodes.GetDirectoryByID(key.DirectoryID).FindDocumentRoot() != nil
+	return (isInDocument || r.leases.HoldsEveryName(directoryID)) && r.hub.GetShard(key.DirectoryID).IsCatalogFresh() && r.edits.GetSession(key) == nil && r.log.GetLast(key) == nil &&
 		!slices.ContainsFunc(r.edits.ListLocalNames(directoryID), func(inside string) bool {
 			return r.edits.GetSession(namespace.Key{DirectoryID: directoryID, Name: inside}) != nil
 		}) &&
 		!slices.ContainsFunc(r.log.ListRecordsIn(directoryID), func(record *oplog.Record) bool {
-			return !record.IsDeletion() && record.DocumentDirectory == nil || record.Mutation.GetMode() != api.Mutation_NORMAL
+			return !record.IsDeletion() && !isInDocument || record.Mutation.GetMode() != api.Mutation_NORMAL
 		})
 }
 
@@ -88,10 +90,7 @@ func (r *Remover) logRemovalInDocument(op *call.Operation, name *call.Name, dire
 	if err := r.locker.LockCommitted(op, name); err != nil {
 		return false, err
 	}
-	if r.leases.HoldsEveryName(directoryID) {
-		return r.logRemoval(op, name, directoryID)
-	}
-	return r.acquireAndLogRemoval(op, name, directoryID)
+	return r.logRemoval(op, name, directoryID)
 }
 
 // CommitRemoval blocks until the hub has removed the directory of a logged removal, or has refused to.
