@@ -136,6 +136,43 @@ func TestParticipantsTakeTurnsWithoutRefusalsOrVisibleCopies(t *testing.T) {
 	})
 }
 
+func TestParticipantKeepsACopyOnlyOfAVersionOutsideTheProtocol(t *testing.T) {
+	synchronize := func(p participant, text string) {
+		model, _ := p.edit(modelPath)
+		p.writeHandle(model, text)
+		p.write(usersPath, text)
+		p.close(model)
+	}
+	for name, test := range map[string]struct {
+		change    func(alice, bob participant)
+		copyCount int
+	}{
+		"after a participant": {func(alice, bob participant) { synchronize(bob, "bob"); synchronize(alice, "new") }, 0},
+		"after another user": {func(alice, bob participant) {
+			bob.testCluster.perth.as(7).revise(modelPath, "bob")
+			synchronize(alice, "new")
+		}, 1},
+		"without a read": {func(alice, bob participant) { synchronize(bob, "bob"); alice.write(modelPath, "new") }, 1},
+		"after the read's hold": {func(alice, bob participant) {
+			alice.read(ownersPath)
+			synchronize(bob, "bob")
+			alice.write(modelPath, "new")
+		}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithModel(t, func(f *testCluster, alice, bob participant) {
+				synchronize(bob, "one")
+				synchronize(alice, "two")
+				f.waitUntilConverged()
+				earlierCount := len(f.ListConflicts())
+				test.change(alice, bob)
+				f.waitUntilConverged()
+				require.Len(t, f.ListConflicts(), earlierCount+test.copyCount)
+			})
+		})
+	}
+}
+
 func TestEachHoldKeepsTheLeaseUntilItEnds(t *testing.T) {
 	for name, beginHold := range map[string]func(alice participant) (end func()){
 		"reader": func(alice participant) func() {

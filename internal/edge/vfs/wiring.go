@@ -102,7 +102,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	flushes := records.NewFlushes(config, primaryTerm, log, waitLoop, nodeTable, nameTree, editTable, setIndex, observedStore, policy, loadedSets,
 		logAppender, checkpoints, markers)
 	judge := verdict.New(config, primaryTerm, entries, log, leaseTable, waitLoop, nodeTable, hubSessions, nameTree, editTable, filePrefetcher, setIndex,
-		observedStore, policy, loadedSets, flushes)
+		observedStore, policy, loadedSets, participantTable, flushes)
 	feedReceiver := changefeed.New(config, primaryTerm, entries, log, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, hubCalls, leaseManager,
 		branches, entryWriter, lister, changeNotifier, filePrefetcher, pinner, observedStore, policy, readerLocks, commitOrder,
 		logAppender)

@@ -32,6 +32,9 @@ func (j *Judge) beginSave(writer *opens.Handle, discardsAll bool) {
 	if origin := record.FindOrigin(contentID); origin.Start != nil && !discardsAll { // a temporary file may be written in several passes
 		evidence.Origin = origin
 	}
+	if !access.IsPatching() && j.continuesSharedWork(written, saver) {
+		evidence.AcceptTransaction()
+	}
 	access.Begin(contentID, evidence)
 	access.NoteTransaction(j.findJournalID(writer))
 	j.noteOverwrittenJournals(writer)
@@ -121,6 +124,7 @@ func (j *Judge) JudgeSave(saved *nodes.Node, inode *api.Inode, writers []*opens.
 		overwrittenCounts = append(overwrittenCounts, GetTrackedHandle(writer).access.CountOverwritten())
 	}
 	noteTransactions(saved, inode, savers)
+	j.markParticipantSave(inode, contentID, savers)
 	isBlind := true
 	var journalVersionIDs []string
 	for _, writer := range savers {

@@ -25,6 +25,7 @@ import (
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
+	"leasefs/internal/edge/opens/participants"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/prefetcher"
 	"leasefs/internal/edge/provenance"
@@ -37,22 +38,23 @@ const maxLastTemporaries = 16384
 
 // Judge follows each client's handles, and judges its changes.
 type Judge struct {
-	config      *host.Config
-	primaryTerm replica.PrimaryTerm
-	catalog     *catalog.Catalog
-	log         *oplog.Log
-	leaseTable  *leaseclient.Table
-	monitor     *monitor.Monitor
-	nodes       *nodes.Table
-	hub         *hubsession.Sessions
-	tree        *tree.Tree
-	edits       *edits.Table
-	prefetcher  *prefetcher.Prefetcher
-	sets        *filesets.Index
-	observed    *observed.Store
-	policy      *apppolicy.Policy
-	loadedSets  *loadedsets.Table
-	flushes     *records.Flushes
+	config       *host.Config
+	primaryTerm  replica.PrimaryTerm
+	catalog      *catalog.Catalog
+	log          *oplog.Log
+	leaseTable   *leaseclient.Table
+	monitor      *monitor.Monitor
+	nodes        *nodes.Table
+	hub          *hubsession.Sessions
+	tree         *tree.Tree
+	edits        *edits.Table
+	prefetcher   *prefetcher.Prefetcher
+	sets         *filesets.Index
+	observed     *observed.Store
+	policy       *apppolicy.Policy
+	loadedSets   *loadedsets.Table
+	participants *participants.Table
+	flushes      *records.Flushes
 
 	clientHandles   map[clientPath][]*opens.Handle
 	lastTemporaries *simplelru.LRU[opens.ClientDirectory, namespace.Key]
@@ -64,12 +66,12 @@ func New(
 	config *host.Config, primaryTerm replica.PrimaryTerm, catalog *catalog.Catalog, log *oplog.Log, leaseTable *leaseclient.Table,
 	monitor *monitor.Monitor, nodes *nodes.Table, hub *hubsession.Sessions, tree *tree.Tree, edits *edits.Table,
 	prefetcher *prefetcher.Prefetcher, sets *filesets.Index, observed *observed.Store, policy *apppolicy.Policy,
-	loadedSets *loadedsets.Table, flushes *records.Flushes,
+	loadedSets *loadedsets.Table, participants *participants.Table, flushes *records.Flushes,
 ) *Judge {
 	j := &Judge{
 		config: config, primaryTerm: primaryTerm, catalog: catalog, log: log, leaseTable: leaseTable, monitor: monitor, nodes: nodes, hub: hub,
 		tree: tree, edits: edits, prefetcher: prefetcher, sets: sets, observed: observed, policy: policy, loadedSets: loadedSets,
-		flushes: flushes, clientHandles: map[clientPath][]*opens.Handle{},
+		participants: participants, flushes: flushes, clientHandles: map[clientPath][]*opens.Handle{},
 	}
 	j.initRecentNames()
 	return j

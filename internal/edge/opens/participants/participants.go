@@ -145,6 +145,11 @@ func (t *Table) Get(handle filesystem.HandleID) *Use { return t.handles[handle] 
 func (t *Table) Remove(removed *Use) {
 	t.IsLost(removed) // the other uses of its client must learn of a loss
 	set := t.sets[removed.leaseKey]
+	for _, use := range set.uses {
+		if !removed.isLog && removed.hasRead.Load() && use.fence == removed.fence && use.belongsTo(removed.caller) {
+			use.NoteRead()
+		}
+	}
 	if set.uses = slices.DeleteFunc(set.uses, func(use *Use) bool { return use == removed }); len(set.uses) == 0 {
 		delete(t.sets, removed.leaseKey)
 	} else if removed.fence != 0 {
@@ -184,6 +189,13 @@ func (t *Table) IsLost(use *Use) bool {
 		}
 	}
 	return use.isLost
+}
+
+// HasReadSet reports whether the client of caller has read from the set of member during a hold that has not ended.
+func (t *Table) HasReadSet(member namespace.Key, caller filesystem.Caller) bool {
+	return !t.IsEmpty() && slices.ContainsFunc(t.listUses(t.fileSets.FindLeaseKey(member)), func(use *Use) bool {
+		return !use.isLog && use.hasRead.Load() && use.belongsTo(caller) && !t.IsLost(use)
+	})
 }
 
 // NoteRejection follows a change of member that was acknowledged and cannot commit. Each participant may have relied on it.

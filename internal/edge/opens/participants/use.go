@@ -1,6 +1,7 @@
 package participants
 
 import (
+	"sync/atomic"
 	"time"
 
 	"leasefs/internal/core/filesystem"
@@ -16,6 +17,7 @@ type Use struct {
 	handle    filesystem.HandleID // 0 for a lock, a log write, and an open in progress
 	isLog     bool
 	isLost    bool
+	hasRead   atomic.Bool
 	startTime time.Duration
 	fence     uint64 // of the set's lease; 0 for a log handle, an unconfirmed hold, and in a directory that the hub does not know
 
@@ -33,6 +35,9 @@ func (u *Use) Caller() filesystem.Caller { return u.caller }
 
 // IsLog reports whether the use is a log handle.
 func (u *Use) IsLog() bool { return u.isLog }
+
+// NoteRead follows a read through the handle. It needs no mutex.
+func (u *Use) NoteRead() { u.hasRead.Store(true) }
 
 func (u *Use) belongsTo(caller filesystem.Caller) bool {
 	return u.caller.UID == caller.UID && u.caller.Client == caller.Client

@@ -19,22 +19,34 @@ func (c *Calls) findUse(handle filesystem.HandleID) (use *participants.Use, isLo
 // checkHandle precedes a call through handle, and returns its use if that is a log handle. The unsaved writes
 // of a hold that has outlasted its lease become a recovery copy.
 func (c *Calls) checkHandle(handle filesystem.HandleID) (log *participants.Use, err error) {
-	switch use, isLost := c.findUse(handle); {
-	case isLost:
-		c.Abandon(handle)
-		return nil, ErrLeaseLost
-	case use != nil && use.IsLog():
+	use, err := c.checkUse(handle)
+	if use != nil && use.IsLog() {
 		return use, nil
 	}
-	return nil, nil
+	return nil, err
+}
+
+// checkUse is checkHandle, but it also returns a hold.
+func (c *Calls) checkUse(handle filesystem.HandleID) (*participants.Use, error) {
+	use, isLost := c.findUse(handle)
+	if isLost {
+		c.Abandon(handle)
+		return nil, ErrLeaseLost
+	}
+	return use, nil
 }
 
 // Read implements filesystem.FileSystem.
 func (c *Calls) Read(handle filesystem.HandleID, buffer []byte, offset int64) (int, error) {
-	if _, err := c.checkHandle(handle); err != nil {
+	use, err := c.checkUse(handle)
+	if err != nil {
 		return 0, err
 	}
-	return c.HandleCalls.Read(handle, buffer, offset)
+	byteCount, err := c.HandleCalls.Read(handle, buffer, offset)
+	if use != nil && err == nil {
+		use.NoteRead()
+	}
+	return byteCount, err
 }
 
 // Write implements filesystem.FileSystem.

@@ -66,7 +66,7 @@ func (c *Calls) Open(caller filesystem.Caller, id filesystem.NodeID, flags files
 	if err == nil {
 		result, err = c.opener.Open(caller, id, flags)
 	}
-	result.NeedsDirectIO = result.NeedsDirectIO || opened.isLog // its node may follow later versions
+	result.NeedsDirectIO = result.NeedsDirectIO || opened.isLog || opened.hold != nil // a log follows later versions, and a hold's reads count
 	return result, c.finishOpen(caller, opened, result.Handle, err)
 }
 
