@@ -69,6 +69,9 @@ func (s *simulation) checkProgress() {
 			return err
 		})
 	}
+	if s.scenario.HasSharedModel {
+		s.checkSharedModelProgress()
+	}
 	for _, name := range s.history.uncooperativePaths {
 		s.runOnHealthyOffice(pick(s.random, s.offices...), "opening "+name, func(c *client) error {
 			_, err := c.open(name, program.OpenFlags{Write: true})
@@ -143,6 +146,9 @@ func (s *simulation) checkFinalState() {
 	}
 	if s.scenario.HasFileSet {
 		s.checkFileSet(final, s.history.fileSet)
+	}
+	if s.scenario.HasSharedModel {
+		s.checkSharedModel(final)
 	}
 	s.checkHistoryFences(final)
 	s.checkOpens(final)

@@ -12,6 +12,7 @@ const (
 	FirstFileSetSeed       = 2 * focusSeedCount // users edit only a file set
 	FirstUncooperativeSeed = 3 * focusSeedCount // uncooperative editors save, and users edit their conflict copies
 	FirstAuxiliaryNameSeed = 4 * focusSeedCount // the same, and their documents are named like temporary files and owner files
+	FirstSharedModelSeed   = 5 * focusSeedCount // users work only on a shared model
 
 	focusSeedCount = 1_000_000_000
 )
@@ -29,6 +30,11 @@ func (s *scenario) applyFocus(seed uint64, random *rand.Rand) {
 	case FirstFileSetSeed:
 		s.HasFileSet, s.Activities, s.UncooperativeEditorsPerOffice, s.ShardCount = true, []string{fileSetActivity}, 0, 1
 		s.addRecoveryFaults(random)
+	case FirstSharedModelSeed:
+		s.HasSharedModel, s.HasFileSet, s.Activities, s.UncooperativeEditorsPerOffice = true, false, []string{sharedModelActivity}, 0
+		if random.IntN(2) == 0 {
+			s.addRecoveryFaults(random)
+		}
 	case FirstUncooperativeSeed, FirstAuxiliaryNameSeed:
 		s.HasAuxiliaryNames = seed >= FirstAuxiliaryNameSeed
 		s.HasFileSet, s.Activities, s.UncooperativeEditorsPerOffice, s.UsersPerOffice = false, []string{"conflict-copy"}, pick(random, 1, 2), 1

@@ -24,7 +24,7 @@ type scenario struct {
 	AccountCount                  uint32 // that the uncooperative editors of all offices share
 	MaxStall                      time.Duration
 	HasUnreliableClients          bool // their writes meet disconnects and a full disk
-	HasFileSet                    bool
+	HasFileSet, HasSharedModel    bool
 	HasAuxiliaryNames             bool // the uncooperative editors' documents look like temporary files and owner files
 }
 

@@ -21,7 +21,8 @@ func TestFixedSeedsKeepThePromises(t *testing.T) {
 		seeds = append(seeds, seed)
 	}
 	for offset := range uint64(focusedSeedCount) {
-		seeds = append(seeds, sim.FirstRestoreSeed+offset, sim.FirstFileSetSeed+offset, sim.FirstUncooperativeSeed+offset, sim.FirstAuxiliaryNameSeed+offset)
+		seeds = append(seeds, sim.FirstRestoreSeed+offset, sim.FirstFileSetSeed+offset, sim.FirstUncooperativeSeed+offset, sim.FirstAuxiliaryNameSeed+offset,
+			sim.FirstSharedModelSeed+offset)
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

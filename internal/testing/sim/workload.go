@@ -97,6 +97,9 @@ func (s *simulation) createDocuments() {
 		if s.scenario.HasFileSet {
 			err = errors.Join(err, c.createFileSet(s.history.fileSet))
 		}
+		if s.scenario.HasSharedModel {
+			err = errors.Join(err, c.createSharedModel())
+		}
 		return errors.Join(err, c.mount.fs.WaitCommitted(time.Minute))
 	})
 	for _, o := range s.offices {
@@ -140,6 +143,9 @@ func (s *simulation) runUser(o *office, uid uint32) {
 		}
 		name := pick(s.random, s.scenario.Activities...)
 		activity := activities[name]
+		if name == sharedModelActivity { // no other range draws it
+			activity = func(c *client, _ *editState) { c.workOnSharedModel() }
+		}
 		if state.isOpen && s.isOneIn(2) {
 			name, activity = "resume", (*client).resumeEdit
 			state = &editState{document: state.document, base: state.base, openTime: state.openTime}
