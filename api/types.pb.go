@@ -240,35 +240,36 @@ func (x *Xattr) GetValue() []byte {
 
 // Inode is what a name refers to.
 type Inode struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Kind                 Kind                   `protobuf:"varint,1,opt,name=kind,proto3,enum=leasefs.Kind" json:"kind,omitempty"`
-	Name                 string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`                   // as spelled by its creator
-	FileId               string                 `protobuf:"bytes,3,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"` // survives renames and writes; for a directory, its directory ID
-	Mode                 uint32                 `protobuf:"varint,4,opt,name=mode,proto3" json:"mode,omitempty"`                  // permission bits, 07777
-	Uid                  uint32                 `protobuf:"varint,5,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid                  uint32                 `protobuf:"varint,6,opt,name=gid,proto3" json:"gid,omitempty"`
-	AccessTime           int64                  `protobuf:"varint,7,opt,name=access_time,json=accessTime,proto3" json:"access_time,omitempty"`
-	ModifyTime           int64                  `protobuf:"varint,8,opt,name=modify_time,json=modifyTime,proto3" json:"modify_time,omitempty"`
-	ChangeTime           int64                  `protobuf:"varint,9,opt,name=change_time,json=changeTime,proto3" json:"change_time,omitempty"`
-	BirthTime            int64                  `protobuf:"varint,10,opt,name=birth_time,json=birthTime,proto3" json:"birth_time,omitempty"`
-	Xattrs               []*Xattr               `protobuf:"bytes,11,rep,name=xattrs,proto3" json:"xattrs,omitempty"` // sorted by name
-	Content              *Content               `protobuf:"bytes,12,opt,name=content,proto3" json:"content,omitempty"`
-	ContentId            string                 `protobuf:"bytes,13,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"` // changes with the bytes; survives renames and attribute changes
-	Author               *User                  `protobuf:"bytes,14,opt,name=author,proto3" json:"author,omitempty"`                        // who wrote content_id
-	SymlinkTarget        []byte                 `protobuf:"bytes,15,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
-	LinkTime             int64                  `protobuf:"varint,16,opt,name=link_time,json=linkTime,proto3" json:"link_time,omitempty"`                                       // when an office created or renamed it; 0 after an import
-	Origin               *Origin                `protobuf:"bytes,70,opt,name=origin,proto3" json:"origin,omitempty"`                                                            // set by a rename; survives writes
-	Blind                bool                   `protobuf:"varint,30,opt,name=blind,proto3" json:"blind,omitempty"`                                                             // content_id derives from no version that another client gave this name, as with a plot
-	Backup               bool                   `protobuf:"varint,31,opt,name=backup,proto3" json:"backup,omitempty"`                                                           // a save has renamed it from its document, where the hub keeps it if the save lacks proof
-	SourceDirectoryId    string                 `protobuf:"bytes,72,opt,name=source_directory_id,json=sourceDirectoryId,proto3" json:"source_directory_id,omitempty"`           // the outermost private directory that its last rename has left
-	ImportSource         []byte                 `protobuf:"bytes,95,opt,name=import_source,json=importSource,proto3" json:"import_source,omitempty"`                            // of a name that an import wrote: a hash of its path in the source
-	DocumentId           string                 `protobuf:"bytes,32,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`                                  // the file_id of the first file that saves by rename or by recreation have replaced; empty: file_id
-	FormerNames          []*FormerName          `protobuf:"bytes,33,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`                               // of the document, the latest first
-	OutdatedLogId        string                 `protobuf:"bytes,35,opt,name=outdated_log_id,json=outdatedLogId,proto3" json:"outdated_log_id,omitempty"`                       // of a SQLite database: the file_id of a write-ahead log that has pages for an earlier version
-	JournalId            string                 `protobuf:"bytes,36,opt,name=journal_id,json=journalId,proto3" json:"journal_id,omitempty"`                                     // if a SQLite transaction has written content_id: the file_id of its journal, which may be this file
-	ParticipantContentId string                 `protobuf:"bytes,170,opt,name=participant_content_id,json=participantContentId,proto3" json:"participant_content_id,omitempty"` // equals content_id if only participants of a shared set have written that
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Kind                  Kind                   `protobuf:"varint,1,opt,name=kind,proto3,enum=leasefs.Kind" json:"kind,omitempty"`
+	Name                  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`                   // as spelled by its creator
+	FileId                string                 `protobuf:"bytes,3,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"` // survives renames and writes; for a directory, its directory ID
+	Mode                  uint32                 `protobuf:"varint,4,opt,name=mode,proto3" json:"mode,omitempty"`                  // permission bits, 07777
+	Uid                   uint32                 `protobuf:"varint,5,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid                   uint32                 `protobuf:"varint,6,opt,name=gid,proto3" json:"gid,omitempty"`
+	AccessTime            int64                  `protobuf:"varint,7,opt,name=access_time,json=accessTime,proto3" json:"access_time,omitempty"`
+	ModifyTime            int64                  `protobuf:"varint,8,opt,name=modify_time,json=modifyTime,proto3" json:"modify_time,omitempty"`
+	ChangeTime            int64                  `protobuf:"varint,9,opt,name=change_time,json=changeTime,proto3" json:"change_time,omitempty"`
+	BirthTime             int64                  `protobuf:"varint,10,opt,name=birth_time,json=birthTime,proto3" json:"birth_time,omitempty"`
+	Xattrs                []*Xattr               `protobuf:"bytes,11,rep,name=xattrs,proto3" json:"xattrs,omitempty"` // sorted by name
+	Content               *Content               `protobuf:"bytes,12,opt,name=content,proto3" json:"content,omitempty"`
+	ContentId             string                 `protobuf:"bytes,13,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"` // changes with the bytes; survives renames and attribute changes
+	Author                *User                  `protobuf:"bytes,14,opt,name=author,proto3" json:"author,omitempty"`                        // who wrote content_id
+	SymlinkTarget         []byte                 `protobuf:"bytes,15,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
+	LinkTime              int64                  `protobuf:"varint,16,opt,name=link_time,json=linkTime,proto3" json:"link_time,omitempty"`                                               // when an office created or renamed it; 0 after an import
+	Origin                *Origin                `protobuf:"bytes,70,opt,name=origin,proto3" json:"origin,omitempty"`                                                                    // set by a rename; survives writes
+	Blind                 bool                   `protobuf:"varint,30,opt,name=blind,proto3" json:"blind,omitempty"`                                                                     // content_id derives from no version that another client gave this name, as with a plot
+	Backup                bool                   `protobuf:"varint,31,opt,name=backup,proto3" json:"backup,omitempty"`                                                                   // a save has renamed it from its document, where the hub keeps it if the save lacks proof
+	SourceDirectoryId     string                 `protobuf:"bytes,72,opt,name=source_directory_id,json=sourceDirectoryId,proto3" json:"source_directory_id,omitempty"`                   // the outermost private directory that its last rename has left
+	ImportSource          []byte                 `protobuf:"bytes,95,opt,name=import_source,json=importSource,proto3" json:"import_source,omitempty"`                                    // of a name that an import wrote: a hash of its path in the source
+	DocumentId            string                 `protobuf:"bytes,32,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`                                          // the file_id of the first file that saves by rename or by recreation have replaced; empty: file_id
+	FormerNames           []*FormerName          `protobuf:"bytes,33,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`                                       // of the document, the latest first
+	OutdatedLogId         string                 `protobuf:"bytes,35,opt,name=outdated_log_id,json=outdatedLogId,proto3" json:"outdated_log_id,omitempty"`                               // of a SQLite database: the file_id of a write-ahead log that has pages for an earlier version
+	JournalId             string                 `protobuf:"bytes,36,opt,name=journal_id,json=journalId,proto3" json:"journal_id,omitempty"`                                             // if a SQLite transaction has written content_id: the file_id of its journal, which may be this file
+	ParticipantContentId  string                 `protobuf:"bytes,170,opt,name=participant_content_id,json=participantContentId,proto3" json:"participant_content_id,omitempty"`         // equals content_id if only participants of a shared set have written that
+	IsLogOfSeveralOffices bool                   `protobuf:"varint,171,opt,name=is_log_of_several_offices,json=isLogOfSeveralOffices,proto3" json:"is_log_of_several_offices,omitempty"` // of a shared set's log: it has bytes from another office than that of author
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Inode) Reset() {
@@ -481,6 +482,13 @@ func (x *Inode) GetParticipantContentId() string {
 		return x.ParticipantContentId
 	}
 	return ""
+}
+
+func (x *Inode) GetIsLogOfSeveralOffices() bool {
+	if x != nil {
+		return x.IsLogOfSeveralOffices
+	}
+	return false
 }
 
 // FormerName is a name that a document was renamed from.
@@ -910,7 +918,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xf8\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xb3\a\n" +
 	"\x05Inode\x12!\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\r.leasefs.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -945,7 +953,8 @@ const file_types_proto_rawDesc = "" +
 	"\x0foutdated_log_id\x18# \x01(\tR\routdatedLogId\x12\x1d\n" +
 	"\n" +
 	"journal_id\x18$ \x01(\tR\tjournalId\x125\n" +
-	"\x16participant_content_id\x18\xaa\x01 \x01(\tR\x14participantContentIdJ\x04\b\"\x10#\"e\n" +
+	"\x16participant_content_id\x18\xaa\x01 \x01(\tR\x14participantContentId\x129\n" +
+	"\x19is_log_of_several_offices\x18\xab\x01 \x01(\bR\x15isLogOfSeveralOfficesJ\x04\b\"\x10#\"e\n" +
 	"\n" +
 	"FormerName\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x1f\n" +

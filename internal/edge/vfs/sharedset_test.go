@@ -33,9 +33,9 @@ func (u user) joinModel() participant {
 	return participant{u, log}
 }
 
-// tryLog writes line at an offset from before all other lines.
+// tryLog writes line at the end of the version that the office knows before it has the lease.
 func (p participant) tryLog(line string) error {
-	_, err := p.fs.Write(p.log, []byte(line), int64(len("old")))
+	_, err := p.fs.Write(p.log, []byte(line), int64(p.stat(logPath).Size))
 	return err
 }
 
@@ -103,19 +103,26 @@ func TestLogWritesOfTwoOfficesFollowEachOther(t *testing.T) {
 	})
 }
 
-func TestLogIsWrittenInPlaceOnlyWhileOneHandleHasWrittenAllOfIt(t *testing.T) {
+func TestLogIsWrittenInPlaceOnlyWhileOneOfficeHasWrittenAllOfIt(t *testing.T) {
 	runWithModel(t, func(f *testCluster, alice, bob participant) {
-		resize := func(size uint64) error {
-			_, err := bob.fs.SetAttributes(bob.caller, bob.stat(logPath).Node, bob.log, filesystem.Change{Size: &size})
+		resize := func(p participant, size uint64) error {
+			_, err := p.fs.SetAttributes(p.caller, p.stat(logPath).Node, p.log, filesystem.Change{Size: &size})
 			return err
 		}
-		require.ErrorIs(t, resize(2), filesystem.ErrInvalid)
-		require.Equal(t, "old", bob.readHandle(bob.log))
-		require.NoError(t, resize(0))
-		require.NoError(t, resize(6))
-		require.NoError(t, bob.tryLog("def"))
+		require.NoError(t, resize(alice, 2))
+		carol := f.leeds.as(3).joinModel()
+		carol.writeHandle(carol.log, "O")
+		require.ErrorIs(t, resize(bob, 1), filesystem.ErrInvalid)
+		bob.writeHandle(bob.log, "b")
+		bob.writeHandle(bob.log, "c")
+		require.Equal(t, "Olbc", bob.readHandle(bob.log))
+
+		require.NoError(t, resize(bob, 0))
+		require.NoError(t, resize(bob, 6))
+		_, err := bob.fs.Write(bob.log, []byte("def"), 3)
+		require.NoError(t, err)
 		bob.writeHandle(bob.log, "abc")
-		require.NoError(t, alice.tryLog("g"))
+		alice.writeHandle(alice.log, "g")
 		bob.writeHandle(bob.log, "h")
 		f.requireModel(map[string]string{logPath: "abcdefgh"})
 	})

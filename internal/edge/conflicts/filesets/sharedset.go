@@ -15,8 +15,9 @@ func (i *Index) DescribeSharedSet(member namespace.Key) *api.SharedSet {
 	set := &api.SharedSet{
 		Key: leaseKey.Encode(), Fence: i.leaseTable.GetFence(leaseKey), Stem: stem, Suffixes: append([]string{profile.PrimarySuffix}, profile.SiblingSuffixes...),
 	}
-	if spelling := i.tree.GetLiveInode(leaseKey).GetName(); len(spelling) > len(profile.PrimarySuffix) {
-		if spelled := spelling[:len(spelling)-len(profile.PrimarySuffix)]; namespace.FoldName(spelled) == stem {
+	for _, suffix := range []string{profile.DirectorySuffix, profile.PrimarySuffix} { // the primary is absent in a save by rename
+		spelling := i.tree.GetLiveInode(namespace.Key{DirectoryID: leaseKey.DirectoryID, Name: stem + suffix}).GetName()
+		if spelled := spelling[:max(len(spelling)-len(suffix), 0)]; namespace.FoldName(spelled) == stem {
 			set.Stem = spelled
 		}
 	}

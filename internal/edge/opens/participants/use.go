@@ -21,10 +21,8 @@ type Use struct {
 	startTime time.Duration
 	fence     uint64 // of the set's lease; 0 for a log handle, an unconfirmed hold, and in a directory that the hub does not know
 
-	// ownContentID is that of the log after the last change through the handle, if no other handle had written any of its bytes.
-	ownContentID string
-	lockedFile   *nodes.Node
-	readerLock   *readerlocks.RangeLockHolder
+	lockedFile *nodes.Node
+	readerLock *readerlocks.RangeLockHolder
 }
 
 // LeaseKey returns the name whose lease covers the set.
@@ -42,14 +40,6 @@ func (u *Use) NoteRead() { u.hasRead.Store(true) }
 func (u *Use) belongsTo(caller filesystem.Caller) bool {
 	return u.caller.UID == caller.UID && u.caller.Client == caller.Client
 }
-
-// OwnsContents reports whether the open log has no byte that another handle has written.
-func (u *Use) OwnsContents(log *nodes.Node) bool {
-	return log.File().Size() == 0 || u.ownContentID != "" && u.ownContentID == log.Inode().GetContentId()
-}
-
-// NoteOwnContents follows a saved change after which the log has only bytes that were written through the handle.
-func (u *Use) NoteOwnContents(log *nodes.Node) { u.ownContentID = log.Inode().GetContentId() }
 
 // SetReaderLock stores the lock with which a read-only handle on file keeps the lease.
 func (u *Use) SetReaderLock(file *nodes.Node, lock *readerlocks.RangeLockHolder) {

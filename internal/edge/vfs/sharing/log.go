@@ -10,6 +10,7 @@ import (
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
 	"leasefs/internal/edge/opens/participants"
+	"leasefs/internal/edge/workingcopy"
 )
 
 // A log handle is a read-only handle whose node follows later versions. Each change opens, saves and closes a write handle of its own.
@@ -80,17 +81,17 @@ func (c *Calls) beginLogHold(participant, caller filesystem.Caller, handle files
 
 // logChange is a write handle on the latest version of a log, which no other handle changes meanwhile.
 type logChange struct {
-	caller       filesystem.Caller
-	node         filesystem.NodeID
-	writer       filesystem.HandleID
-	size         uint64
-	ownsContents bool // see participants.Use.OwnsContents
+	caller  filesystem.Caller
+	node    filesystem.NodeID
+	writer  filesystem.HandleID
+	size    uint64
+	isLocal bool // only this office has written the log, so it behaves like any file
 }
 
-// writeLog blocks. It puts data at the end of the log if that has any byte from another handle, which offset may not allow for.
+// writeLog blocks. It puts data at the end of the log if that has any byte from another office, which offset may not allow for.
 func (c *Calls) writeLog(log *participants.Use, handle filesystem.HandleID, data []byte, offset int64) (count int, err error) {
 	err = c.changeLog(log, handle, func(change *logChange) (err error) {
-		if !change.ownsContents {
+		if !change.isLocal {
 			offset = int64(change.size)
 		}
 		count, err = c.HandleCalls.Write(change.writer, data, offset)
@@ -107,10 +108,10 @@ func (c *Calls) resizeLog(log *participants.Use, handle filesystem.HandleID, siz
 	return c.changeLog(log, handle, func(change *logChange) error {
 		if size == change.size {
 			return nil
-		} else if size > 0 && !change.ownsContents {
-			return fmt.Errorf("%w: size %d for a shared log of %d bytes, which can only be emptied or appended to", filesystem.ErrInvalid, size, change.size)
+		} else if size > 0 && !change.isLocal {
+			return fmt.Errorf("%w: size %d for a log of %d bytes that several offices write, which can only be emptied or appended to", filesystem.ErrInvalid, size, change.size)
 		}
-		change.ownsContents = true
+		change.isLocal = true
 		_, err := c.AttributeCalls.SetAttributes(change.caller, change.node, change.writer, filesystem.Change{Size: &size})
 		return err
 	})
@@ -122,7 +123,7 @@ func (c *Calls) changeLog(log *participants.Use, handle filesystem.HandleID, app
 	for {
 		caller.MaxWait = max(deadline-c.config.Scheduler.Now(), time.Millisecond)
 		isApplied := false
-		err := c.tryChangeLog(caller, log, handle, func(change *logChange) error {
+		err := c.tryChangeLog(caller, handle, func(change *logChange) error {
 			isApplied = true
 			return apply(change)
 		})
@@ -134,7 +135,7 @@ func (c *Calls) changeLog(log *participants.Use, handle filesystem.HandleID, app
 	}
 }
 
-func (c *Calls) tryChangeLog(caller filesystem.Caller, log *participants.Use, handle filesystem.HandleID, apply func(*logChange) error) error {
+func (c *Calls) tryChangeLog(caller filesystem.Caller, handle filesystem.HandleID, apply func(*logChange) error) error {
 	locked, file, err := c.beginLogHold(caller, caller, handle)
 	if err != nil {
 		return err
@@ -164,11 +165,20 @@ func (c *Calls) tryChangeLog(caller filesystem.Caller, log *participants.Use, ha
 	}
 	change := &logChange{caller: caller, node: file.ID(), writer: opened.Handle}
 	err = c.runner.RunOnHandle(opened.Handle, func(*opens.Handle) error {
-		change.size, change.ownsContents = file.File().Size(), log.OwnsContents(file)
+		change.size = file.File().Size()
+		change.isLocal = change.size == 0 || file.Inode().GetAuthor().GetOffice() == c.config.Office && !file.Inode().GetIsLogOfSeveralOffices()
 		return nil
 	})
 	if err == nil {
 		err = apply(change)
+	}
+	if err == nil {
+		err = c.runner.RunOnHandle(opened.Handle, func(*opens.Handle) error {
+			if workingcopy.Get(file).HasUnpublishedChanges() {
+				file.EditInode().IsLogOfSeveralOffices = !change.isLocal
+			}
+			return nil
+		})
 	}
 	if err == nil {
 		err = c.HandleCalls.Fsync(opened.Handle)
@@ -179,8 +189,6 @@ func (c *Calls) tryChangeLog(caller filesystem.Caller, log *participants.Use, ha
 	return c.runner.RunOnHandle(opened.Handle, func(*opens.Handle) error {
 		if c.participants.IsLost(locked.hold) {
 			return ErrLeaseLost
-		} else if change.ownsContents {
-			log.NoteOwnContents(file)
 		}
 		return nil
 	})
