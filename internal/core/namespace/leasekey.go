@@ -45,8 +45,13 @@ func NewSetRules(profiles []*profile.Profile) *SetRules {
 	return rules
 }
 
-// HasSharedSets reports whether any set has logs.
-func (r *SetRules) HasSharedSets() bool { return slices.ContainsFunc(r.sets, SetProfile.IsShared) }
+// MayBeShared reports whether a file with this folded name can be a member of a shared set, in some directory.
+func (r *SetRules) MayBeShared(name string) bool {
+	return slices.ContainsFunc(r.sets, func(set SetProfile) bool {
+		return set.IsShared() && (strings.HasSuffix(name, set.PrimarySuffix) || set.DirectorySuffix != "" && set.ContainsChild(name, 0) ||
+			slices.ContainsFunc(set.SiblingSuffixes, func(suffix string) bool { return strings.HasSuffix(name, suffix) }))
+	})
+}
 
 // IsShared reports whether the set has logs, so that its lease moves between the calls of users in several offices.
 func (p SetProfile) IsShared() bool { return len(p.LogSuffixes) > 0 }

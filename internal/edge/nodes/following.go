@@ -23,3 +23,6 @@ func (t *Table) FollowVersion(followed *Node, current View) {
 		t.InvalidateNode(followed)
 	}
 }
+
+// SetLogOfSeveralOffices changes api.Inode.IsLogOfSeveralOffices for the next save.
+func (n *Node) SetLogOfSeveralOffices(isSet bool) { n.EditInode().IsLogOfSeveralOffices = isSet }

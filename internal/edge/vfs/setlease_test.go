@@ -14,7 +14,7 @@ func TestOpenMemberKeepsItsSetFromOtherOffices(t *testing.T) {
 	t.Parallel()
 	for _, pair := range [][2]string{
 		{"Roads.shp", "Roads.dbf"}, {"Roads.dbf", "Roads.shp"}, {"Plots.ind", "Plots.map"}, {"Site.gdb/table", "Site.gdb/logs/e.log"},
-		{"Site.gdb/logs/e.log", "Site.gdb/table"}, {"Tower_backup/Tower.slog", "Tower.rvt"}, {"Tower.rvt", "Tower_backup/users.dat"},
+		{"Site.gdb/logs/e.log", "Site.gdb/table"}, {"Tower_backup/eperms.dat", "Tower.rvt"}, {"Tower.rvt", "Tower_backup/users.dat"},
 	} {
 		runWithTree(t, func(f *testCluster, alice, bob user) {
 			alice.mkdir("Tower_backup")

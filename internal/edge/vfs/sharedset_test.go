@@ -17,8 +17,6 @@ import (
 
 const (
 	modelPath, logPath, ownersPath, usersPath = "Tower.rvt", "Tower_backup/Tower.slog", "Tower_backup/eperms.dat", "Tower_backup/users.dat"
-
-	sharedModelProfile = "[[sets]]\nprimary = \".rvt\"\nlogs = [\".slog\"]\n"
 )
 
 // participant is a user with the log of the model open.
@@ -49,8 +47,6 @@ func (p participant) appendText(path, text string) {
 func runWithModel(t *testing.T, scenario func(f *testCluster, alice, bob participant)) {
 	t.Parallel()
 	runWithFiles(t, nil, func(f *testCluster, alice, bob user) {
-		f.leeds.addProfile(sharedModelProfile)
-		f.perth.addProfile(sharedModelProfile)
 		alice.mkdir("Tower_backup")
 		for _, path := range []string{modelPath, logPath, ownersPath, usersPath} {
 			alice.write(path, "old")
@@ -221,7 +217,6 @@ func TestEachHoldKeepsTheLeaseUntilItEnds(t *testing.T) {
 func TestBusyOfficeDoesNotStarveOthers(t *testing.T) {
 	runWithModel(t, func(f *testCluster, alice, bob participant) {
 		third := f.newOffice("quito")
-		third.addProfile(sharedModelProfile)
 		dave, isStopped := third.as(4).joinModel(), false
 		var waits []func()
 		for _, busy := range []participant{alice, f.leeds.as(3).joinModel()} { // their handles always overlap
@@ -316,6 +311,18 @@ func TestSharedSetCommitsOnlyWithoutWriters(t *testing.T) {
 		alice.close(handle)
 		f.requireModel(map[string]string{modelPath: "new", ownersPath: "olda", logPath: "olda"})
 		require.Equal(t, []int{3}, commitSizes)
+	})
+}
+
+func TestSharedSetCommitsBesideAnIdleWriter(t *testing.T) {
+	runWithModel(t, func(f *testCluster, alice, _ participant) {
+		handle, _ := alice.edit(modelPath)
+		alice.writeHandle(handle, "new")
+		require.NoError(t, alice.fs.Fsync(handle))
+		f.world.Sleep(participants.MaxWriterIdleTime - time.Second)
+		require.Equal(t, "old", f.perth.as(7).read(modelPath))
+		f.world.Sleep(5 * time.Second)
+		require.Equal(t, "new", f.perth.as(7).read(modelPath))
 	})
 }
 

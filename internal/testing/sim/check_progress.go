@@ -70,7 +70,7 @@ func (s *simulation) checkProgress() {
 		})
 	}
 	if s.scenario.HasSharedModel {
-		s.checkSharedModelProgress()
+		s.history.model.checkProgress()
 	}
 	for _, name := range s.history.uncooperativePaths {
 		s.runOnHealthyOffice(pick(s.random, s.offices...), "opening "+name, func(c *client) error {
@@ -148,7 +148,7 @@ func (s *simulation) checkFinalState() {
 		s.checkFileSet(final, s.history.fileSet)
 	}
 	if s.scenario.HasSharedModel {
-		s.checkSharedModel(final)
+		s.history.model.checkOutcome(final)
 	}
 	s.checkHistoryFences(final)
 	s.checkOpens(final)

@@ -20,7 +20,7 @@ type history struct {
 	uncooperativePaths []string
 	isPathInUse        map[officePath]bool             // by an uncooperative editor that loads or saves
 	fileSet            *fileSet                        // or nil
-	modelChanges       []*modelChange                  // by ID
+	model              *sharedModel                    // or nil
 	saves              []*save                         // by ID
 	useEndTimes        map[userDirectory]time.Duration // in the future during an activity
 	deleted            []*save                         // contents that a user read and then deleted

@@ -61,12 +61,6 @@ func (e *edge) startPolicy() *namepattern.Patterns {
 	s := e.simulation
 	switch s.scenario.Policy {
 	case BuiltInPolicy:
-		if s.scenario.HasSharedModel {
-			added, _ := profile.Read("x.toml", bytes.NewReader([]byte("[[sets]]\nprimary = \".rvt\"\nlogs = [\".slog\"]\n")))
-			patterns := namepattern.NewDefaultPatterns()
-			patterns.SetProfiles(append(profile.ListBuiltIn(), added))
-			return patterns
-		}
 		return namepattern.NewDefaultPatterns()
 	case EmptyPolicy:
 		return namepattern.NewPatterns(nil, nil)

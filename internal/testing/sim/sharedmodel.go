@@ -27,6 +27,12 @@ const (
 
 var modelSuffixes = [...]string{".rvt", "_backup/eperms.dat", "_backup/history.dat"}
 
+// sharedModel has the changes of all participants, by ID.
+type sharedModel struct {
+	simulation *simulation
+	changes    []*modelChange
+}
+
 // modelState has the last change of each member.
 type modelState [len(modelSuffixes)]*modelChange
 
@@ -41,44 +47,45 @@ type modelChange struct {
 	startTime, acknowledgeTime time.Duration
 }
 
-func (m *modelChange) String() string { return strings.TrimSpace(m.formatData()) }
+func (c *modelChange) String() string { return strings.TrimSpace(c.formatData()) }
 
-func (m *modelChange) formatData() string { return fmt.Sprintf("change%06d\n", m.id) }
+func (c *modelChange) formatData() string { return fmt.Sprintf("change%06d\n", c.id) }
 
-// contains reports whether m is other or derives from it. Both are of one member, and may be nil.
-func (m *modelChange) contains(other *modelChange) bool {
-	for m != nil && m != other {
-		m = m.seen[m.member]
+// contains reports whether c is other or derives from it. Both are of one member, and may be nil.
+func (c *modelChange) contains(other *modelChange) bool {
+	for c != nil && c != other {
+		c = c.seen[c.member]
 	}
-	return m == other
+	return c == other
 }
 
 // mayBeCopied reports whether the office may have lost its lease, or a machine, before the change was committed.
-func (m *modelChange) mayBeCopied() bool {
-	return max(m.office.getLeaseRiskTime(), m.office.fenceReplacementTime) > max(m.startTime-maxLockLinger, 0)
+func (c *modelChange) mayBeCopied() bool {
+	return max(c.office.getLeaseRiskTime(), c.office.fenceReplacementTime) > max(c.startTime-maxLockLinger, 0)
 }
 
 func (c *client) beginModelChange(member int, seen modelState) *modelChange {
-	s := c.simulation
-	begun := &modelChange{id: len(s.history.modelChanges), member: member, office: c.office, seen: seen, startTime: s.world.Now()}
-	s.history.modelChanges = append(s.history.modelChanges, begun)
+	s, m := c.simulation, c.simulation.history.model
+	begun := &modelChange{id: len(m.changes), member: member, office: c.office, seen: seen, startTime: s.world.Now()}
+	m.changes = append(m.changes, begun)
 	return begun
 }
 
-func (s *simulation) acknowledgeModelChange(change *modelChange) {
+func (m *sharedModel) acknowledgeChange(change *modelChange) {
+	s := m.simulation
 	change.acknowledgeTime = s.world.Now()
 	s.counts["saves"]++
 	s.tracef(change.office.name, "ACKNOWLEDGED %s of member %d, which saw %v", change, change.member, change.seen)
 	s.faults.triggerFault(change.office)
 }
 
-// parseModelChange returns nil unless data is a whole change.
-func (s *simulation) parseModelChange(data string) *modelChange {
+// parseChange returns nil unless data is a whole change.
+func (m *sharedModel) parseChange(data string) *modelChange {
 	var id int
-	if _, err := fmt.Sscanf(data, "change%d\n", &id); err != nil || id >= len(s.history.modelChanges) || s.history.modelChanges[id].formatData() != data {
+	if _, err := fmt.Sscanf(data, "change%d\n", &id); err != nil || id >= len(m.changes) || m.changes[id].formatData() != data {
 		return nil
 	}
-	return s.history.modelChanges[id]
+	return m.changes[id]
 }
 
 func (c *client) createSharedModel() error {
@@ -123,7 +130,7 @@ func (c *client) changeSharedModel(member int) error {
 	if err != nil {
 		return errors.Join(err, held.Close())
 	}
-	if c.simulation.acknowledgeModelChange(change); member != modelPrimary {
+	if c.simulation.history.model.acknowledgeChange(change); member != modelPrimary {
 		return held.Close()
 	}
 	state[member] = change
@@ -148,7 +155,7 @@ func (c *client) finishSynchronization(state modelState) (*modelChange, error) {
 	if err := errors.Join(history.Write([]byte(change.formatData()), 0), history.Close()); err != nil {
 		return nil, err
 	}
-	c.simulation.acknowledgeModelChange(change)
+	c.simulation.history.model.acknowledgeChange(change)
 	return change, nil
 }
 
@@ -158,7 +165,7 @@ func (c *client) readModelMember(name string) (*modelChange, error) {
 		return nil, err
 	}
 	data, err := file.Read(program.WholeFile)
-	change := c.simulation.parseModelChange(string(data))
+	change := c.simulation.history.model.parseChange(string(data))
 	if err == nil && change == nil {
 		c.simulation.fail("torn", "%s read %q from %s", c, data, name)
 	}
@@ -173,29 +180,30 @@ func (c *client) appendToModelLog(log *openFile) error {
 	}
 	line := c.beginModelChange(-1, modelState{})
 	if err = log.Write([]byte(line.formatData()), int(attributes.Size)); err == nil {
-		c.simulation.acknowledgeModelChange(line)
+		c.simulation.history.model.acknowledgeChange(line)
 	}
 	return err
 }
 
 // checkHeldState follows the reads under a hold that began at startTime.
 func (c *client) checkHeldState(state modelState, startTime time.Duration) {
-	s := c.simulation
+	s, m := c.simulation, c.simulation.history.model
 	s.counts["holds of a shared model"]++
 	if c.mount.hasEnded() || c.office.frozenEdge != nil {
 		return
 	}
-	for _, change := range s.history.modelChanges {
+	for _, change := range m.changes {
 		if change.member >= 0 && change.acknowledgeTime != 0 && change.acknowledgeTime < startTime && !change.mayBeCopied() && !state[change.member].contains(change) &&
 			c.office.getLeaseRiskTime() < startTime {
 			s.fail("P3", "%s has held the model since %s and read %v, without %s", c, startTime, state, change)
 		}
 	}
-	s.checkModelState("mixed-set", c.String()+" has read a model that", state)
+	m.checkState("mixed-set", c.String()+" has read a model that", state)
 }
 
-// checkModelState requires that each change in state comes with those that it has seen, and with the rest of its synchronization.
-func (s *simulation) checkModelState(check, subject string, state modelState) {
+// checkState requires that each change in state comes with those that it has seen, and with the rest of its synchronization.
+func (m *sharedModel) checkState(check, subject string, state modelState) {
+	s := m.simulation
 	if slices.Contains(state[:], nil) {
 		s.fail(check, "%s lacks a member: %v", subject, state)
 		return
@@ -212,34 +220,35 @@ func (s *simulation) checkModelState(check, subject string, state modelState) {
 	}
 }
 
-// checkSharedModel requires that the model and each whole copy are states that existed, and that they have every acknowledged change.
-func (s *simulation) checkSharedModel(final *finalState) {
+// checkOutcome requires that the model and each whole copy are states that existed, and that they have every acknowledged change.
+func (m *sharedModel) checkOutcome(final *finalState) {
+	s := m.simulation
 	readState := func(stem string) (state modelState) {
 		for member, suffix := range modelSuffixes {
-			state[member] = s.parseModelChange(final.files[stem+suffix])
+			state[member] = m.parseChange(final.files[stem+suffix])
 		}
 		return state
 	}
 	head, log := readState(modelStem), final.files[modelStem+modelLog]
-	s.checkModelState("mixed-set", "the model", head)
+	m.checkState("mixed-set", "the model", head)
 	var copies []string
 	for _, conflict := range final.conflicts {
 		latest, _ := final.getCopy(conflict)
 		copies = append(copies, string(s.universe.GetBytes(latest.GetInode().GetContent())))
 		if stem, isPrimary := strings.CutSuffix(conflict.GetCopyPath()[1:], modelSuffixes[modelPrimary]); isPrimary && conflict.GetTreeId() != "" && !conflict.GetIsSetIncomplete() {
 			s.counts["whole copies of a shared model"]++
-			s.checkModelState("incomplete-set-copy", stem, readState(stem))
+			m.checkState("incomplete-set-copy", stem, readState(stem))
 		}
 		if conflict.GetCause() == api.Conflict_UNSEEN_HEAD && !conflict.GetApplied() && strings.HasPrefix(conflict.GetOriginalPath(), "/"+modelStem) {
 			s.fail("needless-copy", "a participant's version became the copy %s", conflict.GetCopyPath())
 		}
 	}
-	for _, change := range s.history.modelChanges {
+	for _, change := range m.changes {
 		isIn := func(data string) bool {
 			if change.member < 0 {
 				return strings.Contains(data, change.formatData())
 			}
-			return s.parseModelChange(data).contains(change)
+			return m.parseChange(data).contains(change)
 		}
 		switch isApplied := change.member < 0 && isIn(log) || change.member >= 0 && head[change.member].contains(change); {
 		case strings.Count(log, change.formatData()) > 1:
@@ -253,8 +262,9 @@ func (s *simulation) checkSharedModel(final *finalState) {
 	}
 }
 
-// checkSharedModelProgress requires that each office can take part again.
-func (s *simulation) checkSharedModelProgress() {
+// checkProgress requires that each office can take part again.
+func (m *sharedModel) checkProgress() {
+	s := m.simulation
 	for _, o := range s.offices {
 		s.runOnHealthyOffice(o, "synchronizing the shared model", func(c *client) error {
 			if _, err := c.open(modelStem+modelLog, program.OpenFlags{Write: true}); err != nil {

@@ -98,6 +98,7 @@ func (s *simulation) createDocuments() {
 			err = errors.Join(err, c.createFileSet(s.history.fileSet))
 		}
 		if s.scenario.HasSharedModel {
+			s.history.model = &sharedModel{simulation: s}
 			err = errors.Join(err, c.createSharedModel())
 		}
 		return errors.Join(err, c.mount.fs.WaitCommitted(time.Minute))

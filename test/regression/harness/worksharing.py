@@ -22,7 +22,6 @@ ROUND_TRIPS = ("30ms", "80ms", "150ms", "250ms")
 USERS_PER_OFFICE, ELEMENT_COUNT, BLOCK_BYTES = 3, 20, 1 << 16
 BLOCK_COUNT = int(os.environ.get("MODEL_MEGABYTES", "20")) * 1_000_000 // BLOCK_BYTES
 CLUSTER_FLAGS = ("--smb", "--smb-users", "12", "--offices", "4", "--shards", "4", "--link-rate", "200Mbit")
-PROFILE = '[[sets]]\nprimary = ".rvt"\nlogs = [".slog"]\n'
 LOCK_OFFSET, UNLOCK = 1 << 40, 4
 REFUSALS = ("SHARING_VIOLATION", "MEDIA_WRITE_PROTECTED", "LOCK_NOT_GRANTED", "FILE_LOCK_CONFLICT")
 
@@ -264,15 +263,11 @@ class User:
 
 def start_replay(cluster, user_count=None):
     """Returns a running replay of the first user_count users, or of all, on a cluster with CLUSTER_FLAGS."""
-    profile_path = cluster.work_directory / "worksharing.toml"
-    profile_path.write_text(PROFILE)
-    cluster.run_in_office(0, "profiles", "add", profile_path)
     replay = Replay(lambda office, user: cluster.connect_user(office, user, 120))
     replay.create_model()
     cluster.wait_committed(200)
     for office, round_trip in enumerate(ROUND_TRIPS):
         cluster.run_dev("link", f"office{office}", "--rtt", round_trip)
-    time.sleep(3)  # each filer loads the profile within 2 s
     replay.users = replay.users[:user_count]
     replay.start_users()
     return replay

@@ -1,6 +1,6 @@
-"""A participant reads a member of a shared model and saves it, and the version that it has read becomes a visible conflict copy.
+"""A participant reads a member of a shared model and saves it, and the version that it has read becomes a conflict copy.
 
-That is rare, and its cause is not known. Trigger: twelve users take turns. --control has one.
+Trigger: twelve users take turns. --control has one.
 """
 
 from harness.checks import IS_CONTROL
@@ -13,7 +13,9 @@ def run_replay(cluster):
     replay.require_progress("healthy", 3)
     replay.stop_users()
     cluster.wait_committed()
-    return [f"visible copy {conflict['copy_path']}" for conflict in cluster.list_conflicts() if not conflict["listed"]]
+    # The first save of each member replaces a version that no participant has written.
+    copies = [conflict for conflict in cluster.list_conflicts() if not conflict["listed"] or ", version 1)" not in conflict["copy_path"]]
+    return [f"copy {conflict['copy_path']}" for conflict in copies]
 
 
 run_scenario(run_replay, *CLUSTER_FLAGS)

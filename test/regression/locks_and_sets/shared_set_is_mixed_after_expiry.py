@@ -20,9 +20,6 @@ def check_models(cluster):
         return cluster.get_path(office, f"{case}/{name}")
 
     os.umask(0)
-    (profile_path := cluster.work_directory / "worksharing.toml").write_text('[[sets]]\nprimary = ".rvt"\nlogs = [".slog"]\n')
-    cluster.run_in_office(0, "profiles", "add", profile_path)
-    time.sleep(3)
     for case in CASES:
         os.makedirs(get_path(0, case, "a_backup"))
         for name in (MODEL, LOG, DATA):

@@ -4,7 +4,6 @@ Bob is no participant, or Alice has lost the lease while she had the model open.
 """
 
 import os
-import time
 
 from harness.checks import IS_CONTROL, capture_error
 from harness.cluster import run_scenario
@@ -43,9 +42,6 @@ def check_save(cluster, has_outage):
 
 def check_saves(cluster):
     os.umask(0)
-    (profile_path := cluster.work_directory / "worksharing.toml").write_text('[[sets]]\nprimary = ".rvt"\nlogs = [".slog"]\n')
-    cluster.run_in_office(0, "profiles", "add", profile_path)
-    time.sleep(3)
     return check_save(cluster, False) + check_save(cluster, True)
 
 

@@ -22,7 +22,7 @@ func (i *Index) FindLeaseKey(key namespace.Key) namespace.Key {
 func (i *Index) IsInSet(key namespace.Key) bool {
 	rules := i.config.Patterns.GetSetRules()
 	set, _, _ := rules.FindSetProfile(key)
-	return i.FindLeaseKey(key) != key || set.IsAdded || len(rules.ListSiblingMembers(key)) > 0
+	return i.FindLeaseKey(key) != key || set.IsAdded || i.IsSharedModel(key) || len(rules.ListSiblingMembers(key)) > 0
 }
 
 // NoteSetStep counts a call in the edit session on member as a use of the lease of its set.

@@ -5,9 +5,16 @@ import (
 	"leasefs/internal/core/namespace"
 )
 
-// DescribeSharedSet returns the present state of the shared set of member, with a new copy ID. It returns nil for any other name.
-func (i *Index) DescribeSharedSet(member namespace.Key) *api.SharedSet {
-	leaseKey := i.FindLeaseKey(member)
+// IsSharedModel reports whether leaseKey is the primary of a shared set, and the office knows both that file and the set's directory.
+// Either of them alone is ordinary.
+func (i *Index) IsSharedModel(leaseKey namespace.Key) bool {
+	profile, stem, _ := i.config.Patterns.GetSetRules().FindSetProfile(leaseKey)
+	return profile.IsShared() && profile.DirectorySuffix != "" && (i.tree.GetLiveInode(leaseKey) != nil || i.catalog.Get(leaseKey).GetInode() != nil) &&
+		namespace.IsDirectory(i.tree.GetLiveInode(namespace.Key{DirectoryID: leaseKey.DirectoryID, Name: stem + profile.DirectorySuffix}))
+}
+
+// DescribeSharedSet returns the present state of the shared set of leaseKey, with a new copy ID.
+func (i *Index) DescribeSharedSet(leaseKey namespace.Key) *api.SharedSet {
 	profile, stem, _ := i.config.Patterns.GetSetRules().FindSetProfile(leaseKey)
 	if !profile.IsShared() {
 		return nil

@@ -23,8 +23,12 @@ import (
 	"leasefs/internal/edge/opens"
 )
 
-// MaxHoldWait is the age of a hold from which recalls are refused. It is below the timeout of an SMB request.
-const MaxHoldWait = 40 * time.Second
+const (
+	// MaxHoldWait is the age of a hold from which recalls are refused. It is below the timeout of an SMB request.
+	MaxHoldWait = 40 * time.Second
+	// MaxWriterIdleTime without a write lets a set commit beside a handle that a user keeps open all day.
+	MaxWriterIdleTime = 10 * time.Minute
+)
 
 // Table has the shared sets that are in use in this office.
 type Table struct {
@@ -69,17 +73,16 @@ func (t *Table) FindSet(key namespace.Key) (leaseKey namespace.Key, isLog, isSha
 	return leaseKey, key != leaseKey && set.IsLog(key.Name), set.IsShared()
 }
 
-// DescribeSet returns what a record of member says of its shared set. It returns nil unless the set has participants or its directory:
-// a lone primary is an ordinary document.
+// DescribeSet returns what a record of member says of its shared set. It returns nil unless the set has participants or
+// filesets.Index.IsSharedModel is true.
 func (t *Table) DescribeSet(member namespace.Key) *api.SharedSet {
-	if !t.config.Patterns.GetSetRules().HasSharedSets() {
+	if !t.config.Patterns.GetSetRules().MayBeShared(member.Name) {
 		return nil
 	}
-	described := t.fileSets.DescribeSharedSet(member)
-	if described.GetDirectoryId() == "" && t.sets[namespace.DecodeKey(described.GetKey())] == nil {
-		return nil
+	if leaseKey := t.fileSets.FindLeaseKey(member); t.sets[leaseKey] != nil || t.fileSets.IsSharedModel(leaseKey) {
+		return t.fileSets.DescribeSharedSet(leaseKey)
 	}
-	return described
+	return nil
 }
 
 // HasWriter reports whether a participant has a member other than a log open for writing, so that the set may be half changed.
@@ -87,7 +90,8 @@ func (t *Table) DescribeSet(member namespace.Key) *api.SharedSet {
 func (t *Table) HasWriter(leaseKey *api.Key) bool {
 	return leaseKey != nil && slices.ContainsFunc(t.listUses(namespace.DecodeKey(leaseKey)), func(use *Use) bool {
 		open := t.opens.Get(use.handle)
-		return open != nil && open.IsWriter() && !t.IsLost(use)
+		return open != nil && open.IsWriter() && !t.IsLost(use) &&
+			min(t.monitor.Now()-use.startTime, time.Duration(t.monitor.ReadWallTime()-open.Node().WriteTime())) < MaxWriterIdleTime
 	})
 }
 

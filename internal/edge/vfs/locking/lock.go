@@ -179,7 +179,7 @@ func (l *Locker) LockName(op *call.Operation, name *call.Name) error {
 	key := name.Key
 	shard := l.hub.GetShard(key.DirectoryID)
 	isGranted := false // the hub has confirmed the lease during this operation
-	isSetLocked := !l.sets.IsInSet(key)
+	isSetLocked := false
 	for {
 		name.Fence, name.Role, name.IsBackup = 0, editsession.Document, false
 		needsNoLease, err := l.classifyName(op, name)
@@ -193,8 +193,8 @@ func (l *Locker) LockName(op *call.Operation, name *call.Name) error {
 			l.MarkNameLocked(op, key)
 			return l.confirmEpoch(op, name)
 		}
-		l.lifecycle.SustainTargets(op, key) // a slow save has published its temporary file, which may now wait for a lease
-		if !isSetLocked {
+		l.lifecycle.SustainTargets(op, key)      // a slow save has published its temporary file, which may now wait for a lease
+		if !isSetLocked && l.sets.IsInSet(key) { // a grant can reveal the directory of a shared set
 			if err := l.lockSet(op, name); errors.Is(err, filesystem.ErrCutOff) {
 				return l.lockWhileCutOff(op, name)
 			} else if err != nil {

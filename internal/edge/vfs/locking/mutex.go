@@ -78,9 +78,10 @@ func (l *Locker) lockSet(op *call.Operation, name *call.Name) error {
 		return nil
 	}
 	err := l.acquirer.WaitForLease(op, leaseKey)
+	needsChildren := set.IsAdded || l.sets.IsSharedModel(leaseKey)
 	if err == nil {
 		l.nameLocks.AddSetLock(op, leaseKey)
-		if held := l.leaseTable.Get(leaseKey); (leaseKey.DirectoryID != name.Key.DirectoryID || set.IsAdded) && !held.IsOrdered {
+		if held := l.leaseTable.Get(leaseKey); (leaseKey.DirectoryID != name.Key.DirectoryID || needsChildren) && !held.IsOrdered {
 			err = l.hubCalls.WaitForFeeds(op, held.GrantTime) // a grant brings only the earlier commits of its own directory
 			held.IsOrdered = l.hub.HasCommitsBefore(held.GrantTime)
 		}
@@ -91,7 +92,7 @@ func (l *Locker) lockSet(op *call.Operation, name *call.Name) error {
 			err = l.acquirer.WaitForLease(op, sibling)
 		}
 	}
-	if err == nil && set.IsAdded {
+	if err == nil && needsChildren {
 		err = l.acquirer.WaitForChildLeases(op, leaseKey)
 	}
 	isCutOff := errors.Is(err, filesystem.ErrCutOff)
@@ -99,7 +100,7 @@ func (l *Locker) lockSet(op *call.Operation, name *call.Name) error {
 		return nil // an edit that began without the lease of its set continues under its own fence
 	}
 	// The members of an added set can have gone to several offices before it was one, and all of those may be cut off.
-	if isCutOff && leaseKey.DirectoryID == name.Key.DirectoryID && !set.IsAdded {
+	if isCutOff && leaseKey.DirectoryID == name.Key.DirectoryID && !needsChildren {
 		return nil // no other office has passed the loop above while this one has the lease of a member
 	}
 	return err

@@ -175,7 +175,7 @@ func (c *Calls) tryChangeLog(caller filesystem.Caller, handle filesystem.HandleI
 	if err == nil {
 		err = c.runner.RunOnHandle(opened.Handle, func(*opens.Handle) error {
 			if workingcopy.Get(file).HasUnpublishedChanges() {
-				file.EditInode().IsLogOfSeveralOffices = !change.isLocal
+				file.SetLogOfSeveralOffices(!change.isLocal)
 			}
 			return nil
 		})

@@ -43,9 +43,17 @@ func (c *Calls) finishOpen(caller filesystem.Caller, opened target, handle files
 	return nil
 }
 
+// mayBeShared takes the mutex.
+func (c *Calls) mayBeShared(id filesystem.NodeID) bool {
+	c.monitor.Lock()
+	defer c.monitor.Unlock()
+	file := c.nodes.Find(id)
+	return file != nil && c.config.Patterns.GetSetRules().MayBeShared(file.Key().Name)
+}
+
 // Open implements filesystem.FileSystem.
 func (c *Calls) Open(caller filesystem.Caller, id filesystem.NodeID, flags filesystem.OpenFlags) (result filesystem.OpenResult, err error) {
-	if !c.config.Patterns.GetSetRules().HasSharedSets() || flags.LockOnly {
+	if flags.LockOnly || !c.mayBeShared(id) {
 		return c.opener.Open(caller, id, flags)
 	}
 	var opened target
@@ -74,7 +82,7 @@ func (c *Calls) Open(caller filesystem.Caller, id filesystem.NodeID, flags files
 func (c *Calls) Create(
 	caller filesystem.Caller, parent filesystem.NodeID, spelling string, mode uint32, flags filesystem.OpenFlags,
 ) (attributes filesystem.Attributes, result filesystem.OpenResult, err error) {
-	if !c.config.Patterns.GetSetRules().HasSharedSets() {
+	if !c.config.Patterns.GetSetRules().MayBeShared(namespace.FoldName(spelling)) {
 		return c.opener.Create(caller, parent, spelling, mode, flags)
 	}
 	var created target

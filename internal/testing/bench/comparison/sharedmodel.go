@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -32,15 +31,13 @@ const (
 	// settleTime lets a synchronization reach the other offices before the next one begins.
 	settleTime = 15 * time.Second
 
-	rowLeaseMove        = "lease move of an ordinary file, with its commit"
-	rowRemoteBorrow     = "borrow after another office's"
-	rowLocalBorrow      = "borrow after the same office's"
-	rowContendedBorrow  = "borrow, all users at once"
-	rowImmediateSync    = "synchronization directly after another office's"
-	rowSettledSync      = "synchronization after a pause"
-	sharedModelProfile  = "[[sets]]\nprimary = \".rvt\"\nlogs = [\".slog\"]\n"
-	ordinaryFileName    = "ordinary.txt"
-	profileDeliveryTime = 3 * time.Second
+	rowLeaseMove       = "lease move of an ordinary file, with its commit"
+	rowRemoteBorrow    = "borrow after another office's"
+	rowLocalBorrow     = "borrow after the same office's"
+	rowContendedBorrow = "borrow, all users at once"
+	rowImmediateSync   = "synchronization directly after another office's"
+	rowSettledSync     = "synchronization after a pause"
+	ordinaryFileName   = "ordinary.txt"
 )
 
 var modelRTTs = []time.Duration{bench.MinRTT, 80 * time.Millisecond, 150 * time.Millisecond, bench.MaxRTT}
@@ -87,11 +84,7 @@ func (s *SharedModel) Run(ctx context.Context, e *bench.Environment) error {
 // startSystems returns leasefs and Samba, with the model in each office's cache and the log open.
 func (s *SharedModel) startSystems(ctx context.Context, e *bench.Environment) (*bench.Cluster, []*modelReplay, error) {
 	c, err := e.StartCluster(ctx, modelRTTs)
-	profilePath := filepath.Join(e.Directory, "worksharing.toml")
-	if err := errors.Join(err, os.WriteFile(profilePath, []byte(sharedModelProfile), 0o644)); err != nil {
-		return nil, nil, err
-	}
-	if _, err := bench.RunCommand(ctx, c.Executable, "profiles", "add", profilePath, "--directory", c.Directory, "--office", c.Offices[0].Name); err != nil {
+	if err != nil {
 		return nil, nil, err
 	}
 	central, err := startCentralServer(e.NewChild("central"), len(modelRTTs))
@@ -106,7 +99,6 @@ func (s *SharedModel) startSystems(ctx context.Context, e *bench.Environment) (*
 	if err := errors.Join(systems[0].createFiles(), systems[1].createFiles(), c.WaitCommitted(ctx)); err != nil {
 		return nil, nil, err
 	}
-	time.Sleep(profileDeliveryTime)
 	if err := errors.Join(systems[0].joinModel(ctx), systems[1].joinModel(ctx)); err != nil {
 		return nil, nil, err
 	}
