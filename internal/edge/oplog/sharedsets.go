@@ -3,6 +3,7 @@ package oplog
 import (
 	"slices"
 
+	"leasefs/api"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/replica"
 )
@@ -62,12 +63,12 @@ func (i sharedSetIndex) inheritSharedCopy(record *Record) {
 	}
 }
 
-// GetOldestSharedFence returns the fence of a shared set in its oldest record, or 0.
-func (l *Log) GetOldestSharedFence(leaseKey namespace.Key) uint64 {
+// GetOldestSharedSet returns a shared set as its oldest record describes it, or nil.
+func (l *Log) GetOldestSharedSet(leaseKey namespace.Key) *api.SharedSet {
 	if records := l.sharedSets[leaseKey]; len(records) > 0 {
-		return records[0].Mutation.GetSharedSet().GetFence()
+		return records[0].Mutation.GetSharedSet()
 	}
-	return 0
+	return nil
 }
 
 // FindLargeSharedGroup returns the open group of a shared set if it has reached the size of an ordinary one, and otherwise nil.

@@ -79,8 +79,8 @@ func (i *Index) listMemberDirectories(leaseKey namespace.Key) (profile namespace
 		return profile, nil
 	}
 	root := namespace.Key{DirectoryID: leaseKey.DirectoryID, Name: stem + profile.DirectorySuffix}
-	if inode := i.tree.GetLiveInode(root); namespace.IsDirectory(inode) {
-		directoryIDs = append(directoryIDs, inode.GetFileId())
+	if directoryID := i.findSetDirectoryID(leaseKey, root); directoryID != "" {
+		directoryIDs = append(directoryIDs, directoryID)
 	}
 	if len(profile.ChildSuffixes) > 0 {
 		return profile, directoryIDs
@@ -97,6 +97,23 @@ func (i *Index) listMemberDirectories(leaseKey namespace.Key) (profile namespace
 	}
 	slices.Sort(directoryIDs)
 	return profile, slices.Compact(directoryIDs)
+}
+
+// findSetDirectoryID returns the ID of the directory of a set, which has the name root, or "". After a reset the catalog lacks that
+// name, although members may be open or uncommitted.
+func (i *Index) findSetDirectoryID(leaseKey, root namespace.Key) string {
+	inode := i.tree.GetLiveInode(root)
+	if inode == nil && i.catalog.Get(root) == nil {
+		if linked := i.nodes.GetLinked(root); linked != nil {
+			inode = linked.Inode()
+		} else {
+			return i.log.GetOldestSharedSet(leaseKey).GetDirectoryId()
+		}
+	}
+	if !namespace.IsDirectory(inode) {
+		return ""
+	}
+	return inode.GetFileId()
 }
 
 // lacksDocumentLease reports whether edited is on a member of a document directory whose lease the office does not have.

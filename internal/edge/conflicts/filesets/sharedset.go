@@ -10,7 +10,7 @@ import (
 func (i *Index) IsSharedModel(leaseKey namespace.Key) bool {
 	profile, stem, _ := i.config.Patterns.GetSetRules().FindSetProfile(leaseKey)
 	return profile.IsShared() && profile.DirectorySuffix != "" && (i.tree.GetLiveInode(leaseKey) != nil || i.catalog.Get(leaseKey).GetInode() != nil) &&
-		namespace.IsDirectory(i.tree.GetLiveInode(namespace.Key{DirectoryID: leaseKey.DirectoryID, Name: stem + profile.DirectorySuffix}))
+		i.findSetDirectoryID(leaseKey, namespace.Key{DirectoryID: leaseKey.DirectoryID, Name: stem + profile.DirectorySuffix}) != ""
 }
 
 // DescribeSharedSet returns the present state of the shared set of leaseKey, with a new copy ID.
@@ -42,6 +42,6 @@ func (i *Index) DescribeSharedSet(leaseKey namespace.Key) *api.SharedSet {
 
 // HasLostSharedChanges reports whether the log has a change of a shared set from under a former fence, which the hub will reject.
 func (i *Index) HasLostSharedChanges(leaseKey namespace.Key) bool {
-	fence := i.log.GetOldestSharedFence(leaseKey)
+	fence := i.log.GetOldestSharedSet(leaseKey).GetFence()
 	return fence != 0 && fence != i.leaseTable.GetFence(leaseKey)
 }
