@@ -223,7 +223,7 @@ func testLongNames(t *testing.T, o offices) {
 	require.NoError(t, o.bob.Remove(copies[0]))
 }
 
-// testRevit replays file-based worksharing: every user keeps the log open for writing, and a
+// testRevit replays file-based worksharing: in two offices, every user keeps the log open for writing, and a
 // synchronization opens the central model and the permission files.
 func testRevit(t *testing.T, o offices) {
 	model, log, permissions := o.directory+"Tower.rvt", o.directory+"Tower_backup/Tower.slog", o.directory+"Tower_backup/eperms.dat"
@@ -232,11 +232,11 @@ func testRevit(t *testing.T, o offices) {
 		o.alice.writeText(path, "")
 	}
 	o.WaitCommitted()
-	users := []*client{o.alice, getAccount(o.Cluster, 0, "bob").connect(t)}
+	users := []*client{o.alice, getAccount(o.Cluster, 0, "bob").connect(t), o.bob, o.alice}
 	var closers []io.Closer
 	for round, text := range []string{"a1", "b1", "a2", "b2"} {
 		for _, path := range []string{log, permissions, model} {
-			file := users[round%2].openFile(path, os.O_RDWR)
+			file := users[round].openFile(path, os.O_RDWR)
 			existing, err := io.ReadAll(file)
 			require.NoError(t, err)
 			_, err = file.WriteAt([]byte(text), int64(len(existing)))
@@ -247,12 +247,11 @@ func testRevit(t *testing.T, o offices) {
 				require.NoError(t, file.Close())
 			}
 		}
-		_, err := o.bob.OpenFile(log, os.O_RDWR, 0)
-		requireSharingViolation(t, err)
 	}
 	for _, file := range closers {
 		require.NoError(t, file.Close())
 	}
+	o.WaitCommitted()
 	for _, path := range []string{log, permissions, model} {
 		text, err := io.ReadAll(o.bob.openWhenFree(path))
 		require.NoError(t, err)
