@@ -15,6 +15,7 @@ import (
 
 const (
 	sharedModelActivity = "shared-model"
+	firstLogLine        = "log\n"
 	modelStem, modelLog = "a/Tower", "_backup/Tower.slog"
 )
 
@@ -89,7 +90,7 @@ func (m *sharedModel) parseChange(data string) *modelChange {
 }
 
 func (c *client) createSharedModel() error {
-	err := errors.Join(c.MakeDirectory(modelStem+"_backup"), c.writeNewFile(modelStem+modelLog, []byte("log\n")))
+	err := errors.Join(c.MakeDirectory(modelStem+"_backup"), c.writeNewFile(modelStem+modelLog, []byte(firstLogLine)))
 	for member, suffix := range modelSuffixes {
 		err = errors.Join(err, c.writeNewFile(modelStem+suffix, []byte(c.beginModelChange(member, modelState{}).formatData())))
 	}
@@ -231,6 +232,11 @@ func (m *sharedModel) checkOutcome(final *finalState) {
 	}
 	head, log := readState(modelStem), final.files[modelStem+modelLog]
 	m.checkState("mixed-set", "the model", head)
+	for line := range strings.Lines(strings.TrimPrefix(log, firstLogLine)) {
+		if m.parseChange(line) == nil {
+			s.fail("torn", "the log has the line %q", line)
+		}
+	}
 	var copies []string
 	for _, conflict := range final.conflicts {
 		latest, _ := final.getCopy(conflict)
@@ -248,7 +254,8 @@ func (m *sharedModel) checkOutcome(final *finalState) {
 			if change.member < 0 {
 				return strings.Contains(data, change.formatData())
 			}
-			return m.parseChange(data).contains(change)
+			copied := m.parseChange(data)
+			return copied != nil && copied.member == change.member && copied.contains(change)
 		}
 		switch isApplied := change.member < 0 && isIn(log) || change.member >= 0 && head[change.member].contains(change); {
 		case strings.Count(log, change.formatData()) > 1:
