@@ -49,7 +49,9 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 		result, err = a.fileSystem.Open(origin.caller, origin.node, flags)
 	}
 	if flags.Write {
-		a.requests.recordOpenResult(origin, "", err)
+		if retryDelay := a.requests.recordOpenResult(origin, "", err); retryDelay > 0 {
+			a.requests.scheduleRetry(a.fileSystem, origin.node, retryDelay)
+		}
 		defer func() { a.caches.prepareRepeatedOpen(origin, err) }()
 	}
 	if err != nil {

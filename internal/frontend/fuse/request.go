@@ -2,7 +2,10 @@ package fuse
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"sync/atomic"
+	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 
@@ -92,8 +95,24 @@ func (p *requestParser) limitOpenWait(origin *request, name string) (finish func
 	return p.smbd.LimitOpenWait(origin.threadID, smbd.OpenTarget{Node: origin.node, Name: name}, &origin.caller)
 }
 
-func (p *requestParser) recordOpenResult(origin request, name string, err error) {
-	if origin.isSamba && !errors.Is(err, filesystem.ErrWouldBlock) {
-		p.smbd.RecordOpenResult(smbd.OpenTarget{Node: origin.node, Name: name}, err)
+// recordOpenResult returns 0 unless Samba repeats the open.
+func (p *requestParser) recordOpenResult(origin request, name string, err error) (retryDelay time.Duration) {
+	if !origin.isSamba || errors.Is(err, filesystem.ErrWouldBlock) {
+		return 0
+	}
+	return p.smbd.RecordOpenResult(smbd.OpenTarget{Node: origin.node, Name: name}, err)
+}
+
+// scheduleRetry precedes the reply to an open of node that Samba repeats.
+func (p *requestParser) scheduleRetry(fileSystem filesystem.FileSystem, node filesystem.NodeID, delay time.Duration) {
+	const maxDepth = 256 // concurrent moves can show a cycle
+	file, err := fileSystem.GetAttributes(node)
+	names := []string{file.Inode.GetName()}
+	for entry := file; err == nil && entry.Parent != filesystem.RootNode && len(names) < maxDepth; {
+		entry, err = fileSystem.GetAttributes(entry.Parent)
+		names = append(names, entry.Inode.GetName())
+	}
+	if slices.Reverse(names); err == nil {
+		p.samba.ScheduleRetry(strings.Join(names, "/"), filesystem.ComputeInodeNumber(file.Inode.GetFileId(), file.Generation), delay)
 	}
 }

@@ -30,26 +30,37 @@ func (s *Server) CheckHealth(ctx context.Context) error {
 func (i *instance) openShare(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
+	share, connection, err := i.connectShare(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	// The root directory's permissions may admit only some users.
+	if _, err = share.Stat(""); err != nil && !errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("open the share %q at %s: %w", i.config.ShareName, i.config.Address, err)
+	}
+	return nil
+}
+
+// connectShare logs on with the account of the health check. ctx bounds only this call.
+func (i *instance) connectShare(ctx context.Context) (*smb2.Share, net.Conn, error) {
 	address := i.config.Address.String() // an unspecified IP address means this machine
 	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
-		return fmt.Errorf("connect to Samba: %w", err)
+		return nil, nil, fmt.Errorf("connect to Samba: %w", err)
 	}
-	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	// The machine's name selects a local account, which needs no domain controller.
 	dialer := smb2.Dialer{Initiator: &smb2.NTLMInitiator{Domain: i.machineName, User: healthUserName, Password: i.config.healthPassword}}
 	session, err := dialer.DialConn(ctx, connection, address)
-	if err != nil {
-		return fmt.Errorf("log on to Samba at %s: %w", address, err)
-	}
-	share, err := session.Mount(i.config.ShareName)
+	var share *smb2.Share
 	if err == nil {
-		_, err = share.Stat("")
+		share, err = session.Mount(i.config.ShareName)
 	}
-	// The root directory's permissions may admit only some users.
-	if err != nil && !errors.Is(err, fs.ErrPermission) {
-		return fmt.Errorf("open the share %q at %s: %w", i.config.ShareName, address, err)
+	if err != nil {
+		connection.Close()
+		return nil, nil, fmt.Errorf("log on to the share %q at %s: %w", i.config.ShareName, address, err)
 	}
-	return nil
+	return share, connection, nil
 }

@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"leasefs/internal/core/access/ntacl"
 )
 
@@ -37,6 +39,7 @@ type instance struct {
 	isEnding    atomic.Bool               // a daemon has exited, or stop has begun
 	daemons     sync.WaitGroup
 	notifier    notifier
+	helper      helperConnection
 	grants      atomic.Pointer[grantTable] // nil until smbd has started, and if it grants no leases
 }
 
@@ -60,6 +63,7 @@ func newInstance(config *Config) (*instance, error) {
 	}
 	created := &instance{config: config, sandbox: started, exits: make(chan error, len(listDaemons(config)))}
 	created.sessionID.Store(-1)
+	created.helper.handles = semaphore.NewWeighted(maxHelperHandles)
 	return created, nil
 }
 

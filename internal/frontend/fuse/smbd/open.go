@@ -16,8 +16,7 @@ const (
 	ChangeWait = 2 * time.Second
 	// idleChangeWait replaces it while the connection has no other work. smbclient times out after 20 s.
 	idleChangeWait = 15 * time.Second
-	// idleWait applies while the connection has no other work. Samba retries a pending open only once a second,
-	// and no message makes it retry sooner.
+	// idleWait applies while the connection has no other work.
 	idleWait = 5 * time.Second
 	// openWait applies if other work cannot be detected. It covers an ordinary lease move.
 	openWait = 600 * time.Millisecond
@@ -29,6 +28,9 @@ const (
 	maxPendingOpens = 4096
 	// retryInterval is above the second that Samba waits between retries.
 	retryInterval = 3 * time.Second
+	// A retry follows after minRetryDelay, in which the connection does its other work, or after 1/retryDelayDivisor of the wait so far.
+	minRetryDelay     = 10 * time.Millisecond
+	retryDelayDivisor = 16
 	// maxEventDescriptor bounds the search for epoll descriptors, which Samba opens before any file of a client.
 	maxEventDescriptor = 64
 )
@@ -44,7 +46,7 @@ type OpenTarget struct {
 func (o *Observer) LimitOpenWait(processID uint32, target OpenTarget, caller *filesystem.Caller) (finish func()) {
 	probe := &eventLoopProbe{processID: processID, blindDeadline: time.Now().Add(openWait)}
 	caller.MaxWait, caller.HasOtherWork = idleWait, probe.hasEvents
-	if lastAttempt, _ := o.pendingOpens.Peek(target); time.Since(lastAttempt) < retryInterval {
+	if attempts, _ := o.pendingOpens.Peek(target); time.Since(attempts.lastTime) < retryInterval {
 		probe.blindDeadline = time.Now().Add(retryWait)
 	}
 	return probe.close
@@ -59,13 +61,22 @@ func LimitChangeWait(processID uint32, caller *filesystem.Caller) (finish func()
 	return probe.close
 }
 
-// RecordOpenResult lets LimitOpenWait recognize the retries of an open that waits for a hand-off.
-func (o *Observer) RecordOpenResult(target OpenTarget, err error) {
-	if errors.Is(err, filesystem.ErrPending) {
-		o.pendingOpens.Add(target, time.Now())
-	} else {
+// openAttempts are the ends of the first and the last attempt of an open that Samba repeats.
+type openAttempts struct{ firstTime, lastTime time.Time }
+
+// RecordOpenResult lets LimitOpenWait recognize the retries of an open. It returns when the next one is due, or 0 if Samba makes none.
+func (o *Observer) RecordOpenResult(target OpenTarget, err error) (retryDelay time.Duration) {
+	if !errors.Is(err, filesystem.ErrPending) && !errors.Is(err, filesystem.ErrStale) {
 		o.pendingOpens.Remove(target)
+		return 0
 	}
+	now := time.Now()
+	attempts, _ := o.pendingOpens.Peek(target)
+	if now.Sub(attempts.lastTime) >= retryInterval {
+		attempts.firstTime = now
+	}
+	o.pendingOpens.Add(target, openAttempts{attempts.firstTime, now})
+	return max(minRetryDelay, now.Sub(attempts.firstTime)/retryDelayDivisor)
 }
 
 // eventLoopProbe tells whether a blocked process has other work: a client's request, a completed read or write, or

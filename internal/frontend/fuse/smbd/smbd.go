@@ -10,7 +10,6 @@ package smbd
 import (
 	"cmp"
 	"sync/atomic"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
@@ -19,10 +18,10 @@ import (
 // Observer follows the requests that smbd sends to one mount. It is safe for concurrent use.
 type Observer struct {
 	*checkTable
-	pendingOpens     *lru.Cache[OpenTarget, time.Time] // the time of the last attempt
-	userIDs          threadValues                      // the last UID other than root
-	longMisses       threadValues                      // 1 if the last lookup missed a long name
-	streamMisses     threadValues                      // the low bits of a node; see RecordXattrRead
+	pendingOpens     *lru.Cache[OpenTarget, openAttempts]
+	userIDs          threadValues // the last UID other than root
+	longMisses       threadValues // 1 if the last lookup missed a long name
+	streamMisses     threadValues // the low bits of a node; see RecordXattrRead
 	xattrReads       xattrHistory
 	streamSteps      *lru.Cache[uint32, streamStep] // by thread ID
 	logoffCode       atomic.Pointer[logoffCode]
@@ -31,8 +30,8 @@ type Observer struct {
 
 // NewObserver returns an Observer that has seen no request.
 func NewObserver() *Observer {
-	pendingOpens, _ := lru.New[OpenTarget, time.Time](maxPendingOpens) // fails only for a size below 1
-	streamSteps, _ := lru.New[uint32, streamStep](maxStreamStepCount)  // likewise
+	pendingOpens, _ := lru.New[OpenTarget, openAttempts](maxPendingOpens) // fails only for a size below 1
+	streamSteps, _ := lru.New[uint32, streamStep](maxStreamStepCount)     // likewise
 	return &Observer{checkTable: newCheckTable(), pendingOpens: pendingOpens, streamSteps: streamSteps}
 }
 
