@@ -59,14 +59,32 @@ func TestOtherRequestsOvertakeALeaseMove(t *testing.T) {
 	require.Greater(t, len(delays), 8)
 }
 
+// With Samba's own timer, each open on a busy connection would take 0.6 s longer. A slow machine delays both kinds.
+func TestOpenOnABusyConnectionIsRepeatedWhenTheLeaseArrives(t *testing.T) {
+	t.Parallel()
+	o, paths := createLeasedFiles(t, 16)
+	for pair := range slices.Chunk(paths, 2) {
+		if idleWait, busyWait, _ := o.bob.measureOpens(pair[0], pair[1]); busyWait < idleWait+300*time.Millisecond {
+			return
+		}
+	}
+	t.Fatal("each open on a busy connection has waited for Samba's timer")
+}
+
+// measureOpens opens idlePath on an idle connection, and then busyPath beside other requests.
+func (c *client) measureOpens(idlePath, busyPath string) (idleWait, busyWait, maxDelay time.Duration) {
+	startTime := time.Now()
+	c.openFile(idlePath, os.O_RDWR)
+	idleWait = time.Since(startTime)
+	_, delays := c.openBesideEchoes(busyPath)
+	return idleWait, time.Since(startTime) - idleWait, slices.Max(delays)
+}
+
 // BenchmarkLeaseMove measures an open that moves a lease, on an idle and on a busy connection. Run it with -benchtime 1x -v.
 func BenchmarkLeaseMove(b *testing.B) {
 	o, paths := createLeasedFiles(b, 2*roundCount)
 	for pair := range slices.Chunk(paths, 2) {
-		start := time.Now()
-		o.bob.openFile(pair[0], os.O_RDWR)
-		idleWait := time.Since(start)
-		_, delays := o.bob.openBesideEchoes(pair[1])
-		b.Logf("open on an idle connection %s, on a busy one %s, longest other request %s", idleWait, time.Since(start)-idleWait, slices.Max(delays))
+		idleWait, busyWait, maxDelay := o.bob.measureOpens(pair[0], pair[1])
+		b.Logf("open on an idle connection %s, on a busy one %s, longest other request %s", idleWait, busyWait, maxDelay)
 	}
 }

@@ -46,12 +46,9 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 	var result filesystem.OpenResult
 	releaseMachine, err := a.sharedMemories.admitMachine(origin, origin.node)
 	if err == nil {
-		result, err = a.fileSystem.Open(origin.caller, origin.node, flags)
+		result, err = a.openWithPromptRetry(origin, flags)
 	}
 	if flags.Write {
-		if retryDelay := a.requests.recordOpenResult(origin, "", err); retryDelay > 0 {
-			a.requests.scheduleRetry(a.fileSystem, origin.node, retryDelay)
-		}
 		defer func() { a.caches.prepareRepeatedOpen(origin, err) }()
 	}
 	if err != nil {

@@ -48,8 +48,8 @@ type Samba interface {
 	ListUserSIDs(uid uint32, gids []uint32) []ntacl.SID
 	// ReportsStreamRenameErrors is false if the server may report success for a named stream's rename whose write has failed.
 	ReportsStreamRenameErrors() bool
-	// ScheduleRetry precedes the EAGAIN of an open of path, which has that inode number, and tries to have it repeated after delay.
-	ScheduleRetry(path string, inode uint64, delay time.Duration)
+	// PrepareRetry lets finish have an open of path repeated after retryDelay. finish precedes the reply, with 0 unless that is EAGAIN.
+	PrepareRetry(path string, inode uint64) (finish func(retryDelay time.Duration))
 	// NotifyChange passes another office's change on to SMB clients.
 	NotifyChange(change filesystem.RemoteChange)
 }

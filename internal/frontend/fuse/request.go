@@ -2,8 +2,6 @@ package fuse
 
 import (
 	"errors"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -101,18 +99,4 @@ func (p *requestParser) recordOpenResult(origin request, name string, err error)
 		return 0
 	}
 	return p.smbd.RecordOpenResult(smbd.OpenTarget{Node: origin.node, Name: name}, err)
-}
-
-// scheduleRetry precedes the reply to an open of node that Samba repeats.
-func (p *requestParser) scheduleRetry(fileSystem filesystem.FileSystem, node filesystem.NodeID, delay time.Duration) {
-	const maxDepth = 256 // concurrent moves can show a cycle
-	file, err := fileSystem.GetAttributes(node)
-	names := []string{file.Inode.GetName()}
-	for entry := file; err == nil && entry.Parent != filesystem.RootNode && len(names) < maxDepth; {
-		entry, err = fileSystem.GetAttributes(entry.Parent)
-		names = append(names, entry.Inode.GetName())
-	}
-	if slices.Reverse(names); err == nil {
-		p.samba.ScheduleRetry(strings.Join(names, "/"), filesystem.ComputeInodeNumber(file.Inode.GetFileId(), file.Generation), delay)
-	}
 }

@@ -16,10 +16,11 @@ import (
 // an SMB handle has a record. So the filer opens a handle without any rights before the EAGAIN, and closes it to cause the retry.
 
 const (
-	// helperOpenTimeout is how long that may delay the EAGAIN, and with it the client's other requests.
-	helperOpenTimeout = 50 * time.Millisecond
+	// helperTimeout is how long that may delay a reply, and with it the client's other requests.
+	helperTimeout = 50 * time.Millisecond
 	// sambaRetryInterval is Samba's own timer.
 	sambaRetryInterval = time.Second
+	watchTimeout       = 250 * time.Millisecond
 	watchPollInterval  = 2 * time.Millisecond
 	maxHelperHandles   = 64
 	// noAccess makes go-smb2 ask for no rights. Neither share modes nor ACLs apply to such an open.
@@ -33,33 +34,40 @@ type helperConnection struct {
 	share   *smb2.Share
 }
 
-// ScheduleRetry precedes the EAGAIN of an open of path, for which Samba has read the inode number inode. It makes Samba repeat that open
-// after delay. If it cannot, Samba's timer applies.
-func (s *Server) ScheduleRetry(path string, inode uint64, delay time.Duration) {
+// PrepareRetry does not block. It gives a record to the file at path, which has the inode number inode, while an open of it waits.
+// The caller calls finish before its reply: with the delay after which Samba should repeat that open, or with 0 if there is no EAGAIN.
+// After any failure, Samba's timer applies.
+func (s *Server) PrepareRetry(path string, inode uint64) (finish func(retryDelay time.Duration)) {
 	current := s.current.Load()
-	if current == nil || delay >= sambaRetryInterval || !current.helper.handles.TryAcquire(1) {
-		return
+	if current == nil || !current.helper.handles.TryAcquire(1) {
+		return func(time.Duration) {}
 	}
-	opened := make(chan struct{})
+	opened, closed, retryDelays := make(chan struct{}), make(chan struct{}), make(chan time.Duration, 1)
 	go func() {
 		defer current.helper.handles.Release(1)
-		startTime := time.Now()
+		defer close(closed)
 		file, err := current.openWithoutRights(path)
 		if close(opened); err != nil {
-			s.config.Logger.Debug("an SMB open waits for Samba's timer", "path", path, "error", err)
+			s.config.Logger.Debug("an SMB open depends on Samba's timer", "path", path, "error", err)
 			return
 		}
 		defer file.Close()
-		if time.Since(startTime) > helperOpenTimeout {
-			return // Samba has found no record to watch
-		}
-		for time.Sleep(delay); !s.mayBeWatched(inode) && time.Since(startTime) < sambaRetryInterval/4; {
-			time.Sleep(watchPollInterval)
+		if delay := <-retryDelays; delay > 0 && delay < sambaRetryInterval {
+			time.Sleep(delay)
+			for deadline := time.Now().Add(watchTimeout); !s.mayBeWatched(inode) && time.Now().Before(deadline); {
+				time.Sleep(watchPollInterval)
+			}
 		}
 	}()
-	select {
-	case <-opened:
-	case <-time.After(helperOpenTimeout):
+	return func(retryDelay time.Duration) {
+		awaited := opened
+		if retryDelays <- retryDelay; retryDelay == 0 {
+			awaited = closed // beside that handle, Samba 4.17 would grant no write caching
+		}
+		select {
+		case <-awaited:
+		case <-time.After(helperTimeout):
+		}
 	}
 }
 
