@@ -60,7 +60,7 @@ func (i *instance) connectShare(ctx context.Context) (*smb2.Share, net.Conn, err
 	}
 	if err != nil {
 		connection.Close()
-		return nil, nil, fmt.Errorf("log on to the share %q at %s: %w", i.config.ShareName, address, err)
+		return nil, nil, fmt.Errorf("open the share %q at %s: %w", i.config.ShareName, address, err)
 	}
 	return share, connection, nil
 }
