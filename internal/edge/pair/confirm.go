@@ -20,6 +20,15 @@ func (t *PrimaryTerm) ReadStandbyClock() replica.ClockReading {
 	return reading
 }
 
+// StartSync implements replica.PrimaryTerm.
+func (t *PrimaryTerm) StartSync(position uint64) {
+	t.monitor.Lock()
+	defer t.monitor.Unlock()
+	if t.isCurrentLocked() && position > t.store.Flusher().DuePosition() {
+		t.store.Flusher().StartFlush()
+	}
+}
+
 // Confirm implements replica.PrimaryTerm.
 func (t *PrimaryTerm) Confirm(renewal replica.ClockReading, term time.Duration) error {
 	t.monitor.Lock()

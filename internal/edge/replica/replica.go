@@ -100,6 +100,9 @@ type PrimaryTerm interface {
 	// Without a second party it still waits for this machine's disk.
 	WaitDurable(position uint64) error
 
+	// StartSync begins the fsyncs that WaitDurable(position) would wait for.
+	StartSync(position uint64)
+
 	// ReadStandbyClock returns the latest reading received from the standby, or the zero value.
 	// A renewal sent after this call counts from that reading on the standby.
 	ReadStandbyClock() ClockReading

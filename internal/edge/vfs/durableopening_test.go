@@ -1,10 +1,13 @@
 package vfs_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/edge/replica"
 )
 
 func TestWriteOpenOfADocumentWaitsUntilItsEditSessionIsDurable(t *testing.T) {
@@ -14,6 +17,39 @@ func TestWriteOpenOfADocumentWaitsUntilItsEditSessionIsDurable(t *testing.T) {
 		editor.write("plan.dwg", "base")
 		f.waitUntilConverged()
 		f.leeds.DurableDelay = time.Second
+		require.Equal(t, time.Second, f.measure(func() { editor.openPlan(forWriting) }))
+	})
+}
+
+// timedPair takes a second for a confirmation and for an fsync.
+type timedPair struct {
+	*office
+	syncEndTime time.Duration // 0 while none has started
+}
+
+func (p *timedPair) StartSync(uint64) {
+	p.syncEndTime = cmp.Or(p.syncEndTime, p.testCluster.world.Now()+time.Second)
+}
+
+func (p *timedPair) WaitDurable(position uint64) error {
+	p.StartSync(position)
+	p.testCluster.world.Sleep(max(p.syncEndTime-p.testCluster.world.Now(), 0))
+	p.syncEndTime = 0
+	return nil
+}
+
+func (p *timedPair) Confirm(replica.ClockReading, time.Duration) error {
+	p.testCluster.world.Sleep(time.Second)
+	return nil
+}
+
+func TestWriteOpenOverlapsItsFsyncAndItsConfirmation(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		f.leeds.restartWith(&timedPair{office: f.leeds})
+		editor := f.leeds.as(1)
+		editor.write("plan.dwg", "base")
+		f.waitUntilConverged()
 		require.Equal(t, time.Second, f.measure(func() { editor.openPlan(forWriting) }))
 	})
 }

@@ -123,6 +123,9 @@ func (o *Office) IsTermConfirmed(replica.ClockReading, time.Duration) bool {
 	return !o.HasStandbyRebooted
 }
 
+// StartSync implements replica.PrimaryTerm.
+func (*Office) StartSync(uint64) {}
+
 // Confirm implements replica.PrimaryTerm.
 func (o *Office) Confirm(_ replica.ClockReading, term time.Duration) error {
 	if term != 0 && o.HasStandbyRebooted {

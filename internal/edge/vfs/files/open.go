@@ -136,8 +136,7 @@ func (o *Opener) Create(
 		}
 		if op.IsRemote && guard == records.GuardNone {
 			// The marker becomes durable while the first write is on its way, which reports a failure.
-			position := o.markers.StoreWriteMarker(writer)
-			o.config.Scheduler.Go(func() { _ = o.primaryTerm.WaitDurable(position) })
+			o.primaryTerm.StartSync(o.markers.StoreWriteMarker(writer))
 		}
 		attributes = o.nodes.ExportAttributes(opened)
 		return nil

@@ -66,6 +66,9 @@ func (l *Locker) storeOpening(op *call.Operation, name *call.Name) *edits.Openin
 // confirmAtStandby blocks on replica.PrimaryTerm.Confirm, which carries the edit session of a write-open.
 func (l *Locker) confirmAtStandby(op *call.Operation, name *call.Name, renewal replica.ClockReading, term time.Duration) error {
 	stored := l.storeOpening(op, name)
+	if stored != nil && l.tree.GetView(name.Key).Inode != nil {
+		l.primaryTerm.StartSync(stored.Position()) // it overlaps the confirmation
+	}
 	err := l.monitor.RunUnlocked(func() error { return l.primaryTerm.Confirm(renewal, term) })
 	if stored != nil && err == nil {
 		if l.tree.GetView(name.Key).Inode != nil {

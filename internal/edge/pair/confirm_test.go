@@ -1,0 +1,26 @@
+package pair
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/edge/replica"
+)
+
+func TestStartedSyncOverlapsAConfirmation(t *testing.T) {
+	runPair(t, func(o *testOffice, a, _ *testMachine) {
+		measureOpen := func(startsSync bool) time.Duration {
+			startTime := o.world.Now()
+			position := a.primaryTerm.Apply(replica.Record{Key: "s/open", Value: []byte("session")})
+			if startsSync {
+				a.primaryTerm.StartSync(position)
+			}
+			require.NoError(t, a.primaryTerm.Confirm(replica.ClockReading{}, 0))
+			require.NoError(t, a.primaryTerm.WaitDurable(position))
+			return o.world.Now() - startTime
+		}
+		require.Less(t, measureOpen(true), measureOpen(false))
+	})
+}
