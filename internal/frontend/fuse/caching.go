@@ -74,13 +74,12 @@ func (t *cacheTracker) prepareRepeatedOpen(origin request, err error) {
 	}
 }
 
-// trackDirectoryReply precedes Samba's read of DOS attributes. Its other threads make those of a listing.
-func (t *cacheTracker) trackDirectoryReply(origin request) {
-	directory, err := t.fileSystem.GetAttributes(origin.node)
-	if err != nil || !namespace.IsDirectory(directory.Inode) {
-		return
-	}
-	if client := t.clients.identifyThread(origin.threadID); t.clients.getProcessID(origin.threadID) == origin.threadID {
-		t.breaker.RecordDirectoryReply(client, origin.threadID, filesystem.ComputeInodeNumber(directory.Inode.GetFileId(), directory.Generation))
+// trackDOSRead precedes the reply to Samba's read of the DOS attributes of file. Its other threads make those of a listing.
+func (t *cacheTracker) trackDOSRead(origin request, file filesystem.Attributes) {
+	switch client := t.clients.identifyThread(origin.threadID); {
+	case file.Inode.GetKind() == api.Kind_KIND_FILE:
+		t.breaker.RecordSizeReport(client, file)
+	case namespace.IsDirectory(file.Inode) && t.clients.getProcessID(origin.threadID) == origin.threadID:
+		t.breaker.RecordDirectoryReply(client, origin.threadID, filesystem.ComputeInodeNumber(file.Inode.GetFileId(), file.Generation))
 	}
 }

@@ -47,7 +47,8 @@ func (d *deletionTracker) prepareSambaRemoval(cancel <-chan struct{}, header *go
 	origin.caller.Client, origin.caller.Symlinks = d.requests.clients.identifyThread(origin.threadID), d.requests.symlinks.listRecent(origin.threadID)
 	file, err := d.fileSystem.GetAttributes(origin.node)
 	if err != nil || file.Inode.GetKind() != api.Kind_KIND_FILE || !d.smbd.IsOpeningForDeletion(origin.threadID, file, func(inodeNumber uint64) (int, bool) {
-		return d.breaker.CountHandles(origin.caller.Client, origin.threadID, inodeNumber)
+		handleCount, isKnown := d.breaker.CountHandles(origin.caller.Client, origin.threadID, inodeNumber)
+		return handleCount, isKnown && (handleCount == 0 || !d.breaker.IsDeletionAccepted(inodeNumber)) // Samba then refuses every open
 	}) {
 		return gofuse.OK
 	}

@@ -80,10 +80,6 @@ func (a *adapter) GetXAttr(cancel <-chan struct{}, header *gofuse.InHeader, name
 	origin := a.requests.parseRequest(cancel, header)
 	if origin.isSamba { // it reads the DOS attributes at each open
 		a.breaker.ExpectGrant(origin.node)
-		if name == access.DOSXattrName {
-			a.caches.trackSizeReport(origin, a.breaker.RecordSizeReport)
-			a.caches.trackDirectoryReply(origin)
-		}
 	}
 	value, err := a.readXattr(origin, name)
 	if origin.isSamba {
@@ -125,6 +121,9 @@ func (a *adapter) readXattr(origin request, name string) ([]byte, error) {
 	if name == ntacl.XattrName && origin.isSamba {
 		a.recordSambaCheck(origin, attributes)
 		return a.rights.restrictDeletion(attributes), nil
+	}
+	if name == access.DOSXattrName && origin.isSamba {
+		a.caches.trackDOSRead(origin, attributes)
 	}
 	if xattr := findXattr(attributes.Inode, name); xattr != nil {
 		return xattr.GetValue(), nil

@@ -18,10 +18,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
+
+	"leasefs/internal/frontend/fuse/procinfo"
 )
 
 const (
@@ -108,13 +108,7 @@ func (s *Server) IsRunning() bool {
 		return false
 	}
 	// The children of smbd can close their files before its exit is reported.
-	const exitingFlag = 0x4 // PF_EXITING
-	process, err := procfs.NewProc(int(current.sessionID.Load()))
-	if err != nil {
-		return false
-	}
-	status, err := process.Stat()
-	return err == nil && status.Flags&exitingFlag == 0
+	return !procinfo.IsExiting(uint32(current.sessionID.Load()))
 }
 
 // Freeze keeps smbd from answering until Stop, without closing its files. It would report the errors of a closed file system

@@ -30,37 +30,47 @@ func ListDescriptors(processID uint32) (descriptors []int, err error) {
 	return descriptors, err
 }
 
-// readInodeNumbers yields the inode number of each descriptor, highest descriptor first. Linux shows the numbers since 5.14.
-func readInodeNumbers(processID uint32) iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
+// readInodeNumber returns false if descriptor is closed. Linux shows the number since 5.14.
+func readInodeNumber(processID uint32, descriptor int) (inodeNumber uint64, isKnown bool) {
+	text, _ := ReadThreadFile(processID, "fdinfo/"+strconv.Itoa(descriptor))
+	_, text, _ = strings.Cut(text, "\nino:\t")
+	text, _, _ = strings.Cut(text, "\n")
+	inodeNumber, err := strconv.ParseUint(text, 10, 64)
+	return inodeNumber, err == nil
+}
+
+// readInodeNumbers yields each descriptor with its inode number, highest descriptor first.
+func readInodeNumbers(processID uint32) iter.Seq2[int, uint64] {
+	return func(yield func(int, uint64) bool) {
 		descriptors, _ := ListDescriptors(processID)
 		slices.Sort(descriptors)
 		for _, descriptor := range slices.Backward(descriptors) {
-			text, _ := ReadThreadFile(processID, fmt.Sprint("fdinfo/", descriptor))
-			_, text, _ = strings.Cut(text, "\nino:\t")
-			text, _, _ = strings.Cut(text, "\n")
-			if inodeNumber, err := strconv.ParseUint(text, 10, 64); err == nil && !yield(inodeNumber) {
+			if inodeNumber, isKnown := readInodeNumber(processID, descriptor); isKnown && !yield(descriptor, inodeNumber) {
 				return
 			}
 		}
 	}
 }
 
-// MayHaveInodeOpen reports false if the kernel shows that no descriptor of the process has inodeNumber.
-func MayHaveInodeOpen(processID uint32, inodeNumber uint64) bool {
+// FindInodeDescriptor returns a descriptor of the process that has inodeNumber, and tries likelyDescriptor first.
+// mayBeOpen is false if the kernel shows that there is none.
+func FindInodeDescriptor(processID uint32, inodeNumber uint64, likelyDescriptor int) (descriptor int, mayBeOpen bool) {
+	if found, isKnown := readInodeNumber(processID, likelyDescriptor); isKnown && found == inodeNumber {
+		return likelyDescriptor, true
+	}
 	hasNumbers := false
-	for found := range readInodeNumbers(processID) {
+	for descriptor, found := range readInodeNumbers(processID) {
 		if found == inodeNumber {
-			return true
+			return descriptor, true
 		}
 		hasNumbers = true
 	}
-	return !hasNumbers
+	return likelyDescriptor, !hasNumbers
 }
 
 // CountInodeDescriptors returns the number of the process's descriptors for which the kernel shows inodeNumber.
 func CountInodeDescriptors(processID uint32, inodeNumber uint64) (descriptorCount int) {
-	for found := range readInodeNumbers(processID) {
+	for _, found := range readInodeNumbers(processID) {
 		if found == inodeNumber {
 			descriptorCount++
 		}

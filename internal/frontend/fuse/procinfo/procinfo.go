@@ -17,8 +17,22 @@ import (
 
 // ReadThreadFile returns the file name of the thread's directory in /proc.
 func ReadThreadFile(threadID uint32, name string) (string, error) {
-	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/%s", threadID, threadID, name))
-	return string(data), err
+	path := fmt.Sprintf("/proc/%d/task/%d/%s", threadID, threadID, name)
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0) // os.ReadFile would make six more system calls
+	if err != nil {
+		return "", &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	defer unix.Close(descriptor)
+	var text strings.Builder
+	for buffer := [2048]byte{}; ; {
+		byteCount, err := unix.Read(descriptor, buffer[:])
+		if err != nil {
+			return "", &os.PathError{Op: "read", Path: path, Err: err}
+		} else if byteCount == 0 {
+			return text.String(), nil
+		}
+		text.Write(buffer[:byteCount])
+	}
 }
 
 // IsThreadOf reports whether threadID belongs to processID.
@@ -26,11 +40,26 @@ func IsThreadOf(threadID, processID uint32) bool {
 	return threadID == processID || unix.Access(fmt.Sprintf("/proc/%d/task/%d", processID, threadID), unix.F_OK) == nil
 }
 
+// IsExiting reports whether the thread has begun to exit, or does not exist.
+func IsExiting(threadID uint32) bool {
+	const flagsIndex, exitingFlag = 6, 0x4 // after the program's name; PF_EXITING
+	status, _ := ReadThreadFile(threadID, "stat")
+	fields := strings.SplitN(status[strings.LastIndexByte(status, ')')+1:], " ", flagsIndex+3)[1:]
+	if len(fields) <= flagsIndex {
+		return true
+	}
+	flags, err := strconv.ParseUint(fields[flagsIndex], 10, 32)
+	return err != nil || flags&exitingFlag != 0
+}
+
 func readSystemCallFields(threadID uint32) []string {
 	call, _ := ReadThreadFile(threadID, "syscall")
-	// The thread may not have gone to sleep yet.
-	for attempt := 0; strings.HasPrefix(call, "running") && attempt < 1000; attempt++ {
-		time.Sleep(time.Millisecond)
+	// The thread may not have gone to sleep yet, which takes it microseconds unless it has been preempted.
+	const immediateAttemptCount, maxAttemptCount = 10, 1000
+	for attempt := 0; strings.HasPrefix(call, "running") && attempt < maxAttemptCount; attempt++ {
+		if attempt >= immediateAttemptCount {
+			time.Sleep(time.Millisecond)
+		}
 		call, _ = ReadThreadFile(threadID, "syscall")
 	}
 	return strings.Fields(call)

@@ -31,6 +31,8 @@ type checkTable struct {
 	// newestEvicted is the highest revision whose check has been evicted. No revision up to it counts as unchecked.
 	newestEvicted filesystem.Revision
 	lastMisses    *simplelru.LRU[uint32, OpenTarget] // by thread ID
+	// lastDescriptors has the one that HasOpened has found. The thread's next open usually reuses it.
+	lastDescriptors threadValues
 }
 
 func newCheckTable() *checkTable {
@@ -64,7 +66,13 @@ func (t *checkTable) HasOpened(threadID uint32, file filesystem.Attributes) bool
 	t.mutex.Lock()
 	isChecked := file.Revision <= t.newestEvicted || t.checks.Contains(check{threadID: threadID, fileID: file.Inode.GetFileId()})
 	t.mutex.Unlock()
-	return isChecked && procinfo.MayHaveInodeOpen(threadID, filesystem.ComputeInodeNumber(file.Inode.GetFileId(), file.Generation))
+	if !isChecked {
+		return false
+	}
+	inodeNumber := filesystem.ComputeInodeNumber(file.Inode.GetFileId(), file.Generation)
+	descriptor, mayBeOpen := procinfo.FindInodeDescriptor(threadID, inodeNumber, int(t.lastDescriptors.get(threadID)))
+	t.lastDescriptors.set(threadID, uint32(descriptor))
+	return mayBeOpen
 }
 
 // recordMiss notes that the thread has found name absent.

@@ -27,7 +27,7 @@ func (o *Observer) RecordXattrRead(threadID uint32, node filesystem.NodeID, isMi
 func (o *Observer) FinishXattrListing(threadID uint32) { o.streamMisses.set(threadID, 0) }
 
 // IsOpeningForDeletion is called while the thread lists the extended attributes of file. countHandles returns the number of
-// SMB handles that the thread's process has on it, or false if that is unknown.
+// SMB handles that the thread's process has on it, or false if that is unknown or no open can succeed.
 func (o *Observer) IsOpeningForDeletion(threadID uint32, file filesystem.Attributes, countHandles func(inodeNumber uint64) (int, bool)) bool {
 	if o.streamMisses.get(threadID) == uint32(file.Node) {
 		return false
