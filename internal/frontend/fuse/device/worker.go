@@ -19,7 +19,7 @@ const (
 	overheadBytes = 4096
 	// maxSmallReplyBytes covers an extended attribute, a symlink's target and the result of an ioctl.
 	maxSmallReplyBytes = 64 << 10
-	maxIdleWorkerCount = 64
+	maxIdleWorkerCount = 256
 
 	// pollDuration covers the time in which a caller wakes up and makes its next system call.
 	pollDuration = 300 * time.Microsecond
@@ -29,20 +29,26 @@ const (
 
 type largeBuffer = [MaxDataBytes + overheadBytes]byte
 
-var largeBuffers = sync.Pool{New: func() any { return new(largeBuffer) }}
+var (
+	largeBuffers = sync.Pool{New: func() any { return new(largeBuffer) }}
+	// workers outlast their goroutines, of which a busy mount starts thousands a second.
+	workers = sync.Pool{New: func() any { return &worker{} }}
+)
 
 // worker serves one request at a time. While its handler blocks, it holds a largeBuffer only for a large READ or WRITE.
 type worker struct {
 	*Connection
-	request                  []byte       // in smallRequest or largeRequest
-	largeRequest             *largeBuffer // nil for a small request
-	smallRequest, smallReply []byte
+	request      []byte       // in smallRequest or largeRequest
+	largeRequest *largeBuffer // nil for a small request
+	smallRequest [overheadBytes]byte
+	smallReply   [maxSmallReplyBytes + overheadBytes]byte
 }
 
 // runWorker starts with the duty of waiting for the device.
 func (c *Connection) runWorker() {
-	w := &worker{Connection: c, smallRequest: make([]byte, overheadBytes), smallReply: make([]byte, maxSmallReplyBytes+overheadBytes)}
-	for w.waitForRequest() {
+	w := workers.Get().(*worker)
+	defer workers.Put(w)
+	for w.Connection = c; w.waitForRequest(); {
 		select {
 		case c.waitSignal <- struct{}{}:
 		default:
@@ -130,7 +136,7 @@ func (w *worker) readRequest(descriptor uintptr) error {
 	if err != nil {
 		return err
 	}
-	w.request = w.smallRequest[:copy(w.smallRequest, buffer[:length])]
+	w.request = w.smallRequest[:copy(w.smallRequest[:], buffer[:length])]
 	// The kernel sends INIT first, so no other worker exists yet.
 	if request := (*gofuse.InitIn)(unsafe.Pointer(&w.request[0])); request.Opcode == opcodeInit {
 		w.kernelFlags = request.Flags64()
@@ -139,7 +145,7 @@ func (w *worker) readRequest(descriptor uintptr) error {
 }
 
 func (w *worker) serveRequest() {
-	header, reply := (*gofuse.InHeader)(unsafe.Pointer(&w.request[0])), w.smallReply
+	header, reply := (*gofuse.InHeader)(unsafe.Pointer(&w.request[0])), w.smallReply[:]
 	switch header.Opcode {
 	case opcodeRead, opcodeReadDirectory, opcodeReadDirectoryPlus:
 		if (*gofuse.ReadIn)(unsafe.Pointer(header)).Size > maxSmallReplyBytes {

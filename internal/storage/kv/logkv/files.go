@@ -11,10 +11,9 @@ import (
 )
 
 const (
-	defaultFileBytes       = 8 << 20
-	maxRetainedBufferBytes = 4 << 20
-	fillBytes              = 64 << 10
-	maxSpareCount          = 4
+	defaultFileBytes = 8 << 20
+	fillBytes        = 64 << 10
+	maxSpareCount    = 4
 	// The full files may take twice the size of their payloads plus maxSurplusFileCount files before one is compacted.
 	maxSurplusFileCount = 8
 	// moveBatchLength bounds the time for which compaction delays a save.

@@ -3,6 +3,7 @@ package logkv
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -75,7 +76,11 @@ func roundUpToPage(length int) int { return (length + pageBytes - 1) / pageBytes
 
 // appendEntry requires an empty buffer.
 func appendEntry(buffer []byte, entryPosition position, batch []kv.Write) []byte {
-	buffer = append(buffer, make([]byte, headerBytes)...)
+	byteCount := headerBytes
+	for _, write := range batch {
+		byteCount += int(computeEncodedSize(write))
+	}
+	buffer = slices.Grow(buffer, roundUpToPage(byteCount))[:headerBytes]
 	for _, write := range batch {
 		buffer = append(buffer, byte(protowire.EncodeBool(write.Delete)))
 		buffer = protowire.AppendBytes(protowire.AppendString(protowire.AppendString(buffer, write.Key), write.End), write.Value)

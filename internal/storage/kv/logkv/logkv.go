@@ -20,6 +20,8 @@ import (
 	"leasefs/internal/storage/kv"
 )
 
+var entryBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // Config holds the dependencies of a Store.
 type Config struct {
 	FS        vfs.FS
@@ -42,7 +44,6 @@ type Store struct {
 	// writeMutex serializes appends, and guards the fields up to mutex.
 	writeMutex sync.Mutex
 	next       position
-	buffer     []byte
 	isClosed   bool
 
 	// mutex guards the rest. A reader of a payload holds it, so that its file is not recycled meanwhile.
@@ -128,16 +129,16 @@ func (s *Store) appendLocked(batch []kv.Write) {
 	if s.next.Offset >= s.config.FileBytes {
 		s.rotateLocked()
 	}
-	entry := appendEntry(s.buffer[:0], s.next, batch)
-	if cap(entry) <= maxRetainedBufferBytes {
-		s.buffer = entry
-	}
+	buffer := entryBuffers.Get().(*[]byte)
+	defer entryBuffers.Put(buffer)
+	entry := appendEntry((*buffer)[:0], s.next, batch)
+	*buffer = entry
 	_, err := s.active.WriteAt(entry, int64(s.next.Offset))
 	s.check("write", err)
 	s.check("fsync", s.active.SyncData())
 	writes := s.applyToBaseLocked(batch, uint64(len(entry)))
 	// Until the next entry overwrites it, an empty one shows that damage to this one is no torn write.
-	_, err = s.active.WriteAt(appendEntry(s.buffer[:0], s.next, nil), int64(s.next.Offset))
+	_, err = s.active.WriteAt(appendEntry(entry[:0], s.next, nil), int64(s.next.Offset))
 	s.check("write", err)
 
 	s.mutex.Lock()
