@@ -543,6 +543,7 @@ type PairRequest struct {
 	//	*PairRequest_Copy
 	//	*PairRequest_Append
 	//	*PairRequest_Collect
+	//	*PairRequest_Hold
 	Body          isPairRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -656,6 +657,15 @@ func (x *PairRequest) GetCollect() *PairCollect {
 	return nil
 }
 
+func (x *PairRequest) GetHold() *PairHoldRequest {
+	if x != nil {
+		if x, ok := x.Body.(*PairRequest_Hold); ok {
+			return x.Hold
+		}
+	}
+	return nil
+}
+
 type isPairRequest_Body interface {
 	isPairRequest_Body()
 }
@@ -676,6 +686,10 @@ type PairRequest_Collect struct {
 	Collect *PairCollect `protobuf:"bytes,13,opt,name=collect,proto3,oneof"`
 }
 
+type PairRequest_Hold struct {
+	Hold *PairHoldRequest `protobuf:"bytes,14,opt,name=hold,proto3,oneof"`
+}
+
 func (*PairRequest_Join) isPairRequest_Body() {}
 
 func (*PairRequest_Copy) isPairRequest_Body() {}
@@ -683,6 +697,8 @@ func (*PairRequest_Copy) isPairRequest_Body() {}
 func (*PairRequest_Append) isPairRequest_Body() {}
 
 func (*PairRequest_Collect) isPairRequest_Body() {}
+
+func (*PairRequest_Hold) isPairRequest_Body() {}
 
 type PairResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -694,6 +710,7 @@ type PairResponse struct {
 	NextKey        []byte                 `protobuf:"bytes,6,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`                         // for PairCollect; empty after the last page
 	IsStorageError bool                   `protobuf:"varint,7,opt,name=is_storage_error,json=isStorageError,proto3" json:"is_storage_error,omitempty"` // with error: the responder cannot store a save
 	IsFull         bool                   `protobuf:"varint,8,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`                           // with is_storage_error: the cause is a full disk
+	LacksBlocks    bool                   `protobuf:"varint,9,opt,name=lacks_blocks,json=lacksBlocks,proto3" json:"lacks_blocks,omitempty"`            // for PairHoldRequest: the standby has ignored the hold
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -780,6 +797,13 @@ func (x *PairResponse) GetIsStorageError() bool {
 func (x *PairResponse) GetIsFull() bool {
 	if x != nil {
 		return x.IsFull
+	}
+	return false
+}
+
+func (x *PairResponse) GetLacksBlocks() bool {
+	if x != nil {
+		return x.LacksBlocks
 	}
 	return false
 }
@@ -906,6 +930,8 @@ type PairJoin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"` // the receiver's
 	Sender        *PairMember            `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
+	Writer        uint64                 `protobuf:"fixed64,3,opt,name=writer,proto3" json:"writer,omitempty"` // of the sender's batches and holds
+	History       *PairHistory           `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,6 +976,20 @@ func (x *PairJoin) GetNonce() uint64 {
 func (x *PairJoin) GetSender() *PairMember {
 	if x != nil {
 		return x.Sender
+	}
+	return nil
+}
+
+func (x *PairJoin) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
+}
+
+func (x *PairJoin) GetHistory() *PairHistory {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -1162,6 +1202,145 @@ func (x *PairAppend) GetPayloads() []*SegmentWrite {
 	return nil
 }
 
+// PairHold is a record with unsaved writes, which is in no batch. It lasts until a batch deletes its guard.
+type PairHold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Record        *PairRecord            `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Writer        uint64                 `protobuf:"fixed64,2,opt,name=writer,proto3" json:"writer,omitempty"`
+	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"` // rises with each hold of writer
+	GuardPosition uint64                 `protobuf:"varint,4,opt,name=guard_position,json=guardPosition,proto3" json:"guard_position,omitempty"`
+	// Set on the disk only:
+	Rank          *PairRank `protobuf:"bytes,5,opt,name=rank,proto3" json:"rank,omitempty"`                           // the machine's
+	StreamId      uint64    `protobuf:"fixed64,6,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"` // the last stream that carried the hold
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PairHold) Reset() {
+	*x = PairHold{}
+	mi := &file_pair_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PairHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PairHold) ProtoMessage() {}
+
+func (x *PairHold) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PairHold.ProtoReflect.Descriptor instead.
+func (*PairHold) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PairHold) GetRecord() *PairRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *PairHold) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
+}
+
+func (x *PairHold) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *PairHold) GetGuardPosition() uint64 {
+	if x != nil {
+		return x.GuardPosition
+	}
+	return 0
+}
+
+func (x *PairHold) GetRank() *PairRank {
+	if x != nil {
+		return x.Rank
+	}
+	return nil
+}
+
+func (x *PairHold) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+// PairHoldRequest puts a hold into the standby's memory.
+type PairHoldRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hold          *PairHold              `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	Blocks        []*SegmentWrite        `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"` // the last blocks of its draft
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PairHoldRequest) Reset() {
+	*x = PairHoldRequest{}
+	mi := &file_pair_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PairHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PairHoldRequest) ProtoMessage() {}
+
+func (x *PairHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pair_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PairHoldRequest.ProtoReflect.Descriptor instead.
+func (*PairHoldRequest) Descriptor() ([]byte, []int) {
+	return file_pair_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PairHoldRequest) GetHold() *PairHold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *PairHoldRequest) GetBlocks() []*SegmentWrite {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
 // RegistryEntry is what the hub knows of one pair.
 type RegistryEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1181,7 +1360,7 @@ type RegistryEntry struct {
 
 func (x *RegistryEntry) Reset() {
 	*x = RegistryEntry{}
-	mi := &file_pair_proto_msgTypes[13]
+	mi := &file_pair_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1372,7 @@ func (x *RegistryEntry) String() string {
 func (*RegistryEntry) ProtoMessage() {}
 
 func (x *RegistryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[13]
+	mi := &file_pair_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1385,7 @@ func (x *RegistryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryEntry.ProtoReflect.Descriptor instead.
 func (*RegistryEntry) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{13}
+	return file_pair_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RegistryEntry) GetFormatVersion() uint32 {
@@ -1294,7 +1473,7 @@ type RegistryRequest struct {
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_pair_proto_msgTypes[14]
+	mi := &file_pair_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1485,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[14]
+	mi := &file_pair_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1498,7 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{14}
+	return file_pair_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RegistryRequest) GetBody() isRegistryRequest_Body {
@@ -1393,7 +1572,7 @@ type RegistryClaim struct {
 
 func (x *RegistryClaim) Reset() {
 	*x = RegistryClaim{}
-	mi := &file_pair_proto_msgTypes[15]
+	mi := &file_pair_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1584,7 @@ func (x *RegistryClaim) String() string {
 func (*RegistryClaim) ProtoMessage() {}
 
 func (x *RegistryClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[15]
+	mi := &file_pair_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1597,7 @@ func (x *RegistryClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryClaim.ProtoReflect.Descriptor instead.
 func (*RegistryClaim) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{15}
+	return file_pair_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RegistryClaim) GetMachine() string {
@@ -1474,7 +1653,7 @@ type RegistryUpdate struct {
 
 func (x *RegistryUpdate) Reset() {
 	*x = RegistryUpdate{}
-	mi := &file_pair_proto_msgTypes[16]
+	mi := &file_pair_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1665,7 @@ func (x *RegistryUpdate) String() string {
 func (*RegistryUpdate) ProtoMessage() {}
 
 func (x *RegistryUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[16]
+	mi := &file_pair_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1678,7 @@ func (x *RegistryUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryUpdate.ProtoReflect.Descriptor instead.
 func (*RegistryUpdate) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{16}
+	return file_pair_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RegistryUpdate) GetEpoch() uint64 {
@@ -1569,7 +1748,7 @@ type RegistryList struct {
 
 func (x *RegistryList) Reset() {
 	*x = RegistryList{}
-	mi := &file_pair_proto_msgTypes[17]
+	mi := &file_pair_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1760,7 @@ func (x *RegistryList) String() string {
 func (*RegistryList) ProtoMessage() {}
 
 func (x *RegistryList) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[17]
+	mi := &file_pair_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1773,7 @@ func (x *RegistryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryList.ProtoReflect.Descriptor instead.
 func (*RegistryList) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{17}
+	return file_pair_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegistryList) GetEpoch() uint64 {
@@ -1623,7 +1802,7 @@ type RegistryResponse struct {
 
 func (x *RegistryResponse) Reset() {
 	*x = RegistryResponse{}
-	mi := &file_pair_proto_msgTypes[18]
+	mi := &file_pair_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1814,7 @@ func (x *RegistryResponse) String() string {
 func (*RegistryResponse) ProtoMessage() {}
 
 func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[18]
+	mi := &file_pair_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1827,7 @@ func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
 func (*RegistryResponse) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{18}
+	return file_pair_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RegistryResponse) GetIsAccepted() bool {
@@ -1691,7 +1870,7 @@ type RegistryCommand struct {
 
 func (x *RegistryCommand) Reset() {
 	*x = RegistryCommand{}
-	mi := &file_pair_proto_msgTypes[19]
+	mi := &file_pair_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1882,7 @@ func (x *RegistryCommand) String() string {
 func (*RegistryCommand) ProtoMessage() {}
 
 func (x *RegistryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_pair_proto_msgTypes[19]
+	mi := &file_pair_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1895,7 @@ func (x *RegistryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryCommand.ProtoReflect.Descriptor instead.
 func (*RegistryCommand) Descriptor() ([]byte, []int) {
-	return file_pair_proto_rawDescGZIP(), []int{19}
+	return file_pair_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RegistryCommand) GetFormatVersion() uint32 {
@@ -1790,7 +1969,7 @@ const file_pair_proto_rawDesc = "" +
 	"\x0eis_disk_copied\x18\n" +
 	" \x01(\bR\fisDiskCopied\x122\n" +
 	"\x15partner_salvage_count\x18\v \x01(\rR\x13partnerSalvageCount\x12$\n" +
-	"\x0emay_lack_saves\x18\f \x01(\bR\fmayLackSaves\"\xf8\x02\n" +
+	"\x0emay_lack_saves\x18\f \x01(\bR\fmayLackSaves\"\xa8\x03\n" +
 	"\vPairRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tstream_id\x18\x02 \x01(\x06R\bstreamId\x12\x17\n" +
@@ -1801,8 +1980,9 @@ const file_pair_proto_rawDesc = "" +
 	" \x01(\v2\x11.leasefs.PairJoinH\x00R\x04join\x12'\n" +
 	"\x04copy\x18\v \x01(\v2\x11.leasefs.PairCopyH\x00R\x04copy\x12-\n" +
 	"\x06append\x18\f \x01(\v2\x13.leasefs.PairAppendH\x00R\x06append\x120\n" +
-	"\acollect\x18\r \x01(\v2\x14.leasefs.PairCollectH\x00R\acollectB\x06\n" +
-	"\x04body\"\x8d\x02\n" +
+	"\acollect\x18\r \x01(\v2\x14.leasefs.PairCollectH\x00R\acollect\x12.\n" +
+	"\x04hold\x18\x0e \x01(\v2\x18.leasefs.PairHoldRequestH\x00R\x04holdB\x06\n" +
+	"\x04body\"\xb0\x02\n" +
 	"\fPairResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.leasefs.PairMemberR\x06member\x12\x17\n" +
@@ -1811,7 +1991,8 @@ const file_pair_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x03(\v2\x13.leasefs.PairRecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x06 \x01(\fR\anextKey\x12(\n" +
 	"\x10is_storage_error\x18\a \x01(\bR\x0eisStorageError\x12\x17\n" +
-	"\ais_full\x18\b \x01(\bR\x06isFull\"\xd3\x02\n" +
+	"\ais_full\x18\b \x01(\bR\x06isFull\x12!\n" +
+	"\flacks_blocks\x18\t \x01(\bR\vlacksBlocks\"\xd3\x02\n" +
 	"\n" +
 	"PairMember\x12%\n" +
 	"\x04rank\x18\x01 \x01(\v2\x11.leasefs.PairRankR\x04rank\x12\x18\n" +
@@ -1825,10 +2006,12 @@ const file_pair_proto_rawDesc = "" +
 	"\x0eis_disk_copied\x18\b \x01(\bR\fisDiskCopied\x12&\n" +
 	"\x0flate_tick_count\x18\t \x01(\rR\rlateTickCount\x12#\n" +
 	"\rsalvage_count\x18\n" +
-	" \x01(\rR\fsalvageCount\"M\n" +
+	" \x01(\rR\fsalvageCount\"\x95\x01\n" +
 	"\bPairJoin\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12+\n" +
-	"\x06sender\x18\x02 \x01(\v2\x13.leasefs.PairMemberR\x06sender\"Z\n" +
+	"\x06sender\x18\x02 \x01(\v2\x13.leasefs.PairMemberR\x06sender\x12\x16\n" +
+	"\x06writer\x18\x03 \x01(\x06R\x06writer\x12.\n" +
+	"\ahistory\x18\x04 \x01(\v2\x14.leasefs.PairHistoryR\ahistory\"Z\n" +
 	"\vPairCollect\x12.\n" +
 	"\ahistory\x18\x01 \x01(\v2\x14.leasefs.PairHistoryR\ahistory\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\"\x88\x01\n" +
@@ -1846,7 +2029,17 @@ const file_pair_proto_rawDesc = "" +
 	"\vsynced_rank\x18\x05 \x01(\v2\x11.leasefs.PairRankR\n" +
 	"syncedRank\x12\"\n" +
 	"\rwait_for_sync\x18\x06 \x01(\bR\vwaitForSync\x121\n" +
-	"\bpayloads\x18\a \x03(\v2\x15.leasefs.SegmentWriteR\bpayloads\"\xca\x02\n" +
+	"\bpayloads\x18\a \x03(\v2\x15.leasefs.SegmentWriteR\bpayloads\"\xd2\x01\n" +
+	"\bPairHold\x12+\n" +
+	"\x06record\x18\x01 \x01(\v2\x13.leasefs.PairRecordR\x06record\x12\x16\n" +
+	"\x06writer\x18\x02 \x01(\x06R\x06writer\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12%\n" +
+	"\x0eguard_position\x18\x04 \x01(\x04R\rguardPosition\x12%\n" +
+	"\x04rank\x18\x05 \x01(\v2\x11.leasefs.PairRankR\x04rank\x12\x1b\n" +
+	"\tstream_id\x18\x06 \x01(\x06R\bstreamId\"g\n" +
+	"\x0fPairHoldRequest\x12%\n" +
+	"\x04hold\x18\x01 \x01(\v2\x11.leasefs.PairHoldR\x04hold\x12-\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x15.leasefs.SegmentWriteR\x06blocks\"\xca\x02\n" +
 	"\rRegistryEntry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1907,7 +2100,7 @@ func file_pair_proto_rawDescGZIP() []byte {
 	return file_pair_proto_rawDescData
 }
 
-var file_pair_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_pair_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_pair_proto_goTypes = []any{
 	(*PairRank)(nil),         // 0: leasefs.PairRank
 	(*PairStamp)(nil),        // 1: leasefs.PairStamp
@@ -1922,19 +2115,21 @@ var file_pair_proto_goTypes = []any{
 	(*PairCollect)(nil),      // 10: leasefs.PairCollect
 	(*PairCopy)(nil),         // 11: leasefs.PairCopy
 	(*PairAppend)(nil),       // 12: leasefs.PairAppend
-	(*RegistryEntry)(nil),    // 13: leasefs.RegistryEntry
-	(*RegistryRequest)(nil),  // 14: leasefs.RegistryRequest
-	(*RegistryClaim)(nil),    // 15: leasefs.RegistryClaim
-	(*RegistryUpdate)(nil),   // 16: leasefs.RegistryUpdate
-	(*RegistryList)(nil),     // 17: leasefs.RegistryList
-	(*RegistryResponse)(nil), // 18: leasefs.RegistryResponse
-	(*RegistryCommand)(nil),  // 19: leasefs.RegistryCommand
-	(*Draft)(nil),            // 20: leasefs.Draft
-	(*SegmentWrite)(nil),     // 21: leasefs.SegmentWrite
+	(*PairHold)(nil),         // 13: leasefs.PairHold
+	(*PairHoldRequest)(nil),  // 14: leasefs.PairHoldRequest
+	(*RegistryEntry)(nil),    // 15: leasefs.RegistryEntry
+	(*RegistryRequest)(nil),  // 16: leasefs.RegistryRequest
+	(*RegistryClaim)(nil),    // 17: leasefs.RegistryClaim
+	(*RegistryUpdate)(nil),   // 18: leasefs.RegistryUpdate
+	(*RegistryList)(nil),     // 19: leasefs.RegistryList
+	(*RegistryResponse)(nil), // 20: leasefs.RegistryResponse
+	(*RegistryCommand)(nil),  // 21: leasefs.RegistryCommand
+	(*Draft)(nil),            // 22: leasefs.Draft
+	(*SegmentWrite)(nil),     // 23: leasefs.SegmentWrite
 }
 var file_pair_proto_depIdxs = []int32{
 	1,  // 0: leasefs.PairHistory.stamps:type_name -> leasefs.PairStamp
-	20, // 1: leasefs.PairRecord.draft:type_name -> leasefs.Draft
+	22, // 1: leasefs.PairRecord.draft:type_name -> leasefs.Draft
 	1,  // 2: leasefs.PairRecord.stamp:type_name -> leasefs.PairStamp
 	0,  // 3: leasefs.PairDelta.floor:type_name -> leasefs.PairRank
 	2,  // 4: leasefs.PairDelta.history:type_name -> leasefs.PairHistory
@@ -1945,36 +2140,42 @@ var file_pair_proto_depIdxs = []int32{
 	11, // 9: leasefs.PairRequest.copy:type_name -> leasefs.PairCopy
 	12, // 10: leasefs.PairRequest.append:type_name -> leasefs.PairAppend
 	10, // 11: leasefs.PairRequest.collect:type_name -> leasefs.PairCollect
-	8,  // 12: leasefs.PairResponse.member:type_name -> leasefs.PairMember
-	3,  // 13: leasefs.PairResponse.records:type_name -> leasefs.PairRecord
-	0,  // 14: leasefs.PairMember.rank:type_name -> leasefs.PairRank
-	1,  // 15: leasefs.PairMember.head:type_name -> leasefs.PairStamp
-	8,  // 16: leasefs.PairJoin.sender:type_name -> leasefs.PairMember
-	2,  // 17: leasefs.PairCollect.history:type_name -> leasefs.PairHistory
-	3,  // 18: leasefs.PairCopy.records:type_name -> leasefs.PairRecord
-	2,  // 19: leasefs.PairCopy.history:type_name -> leasefs.PairHistory
-	3,  // 20: leasefs.PairAppend.records:type_name -> leasefs.PairRecord
-	2,  // 21: leasefs.PairAppend.history:type_name -> leasefs.PairHistory
-	0,  // 22: leasefs.PairAppend.rank:type_name -> leasefs.PairRank
-	0,  // 23: leasefs.PairAppend.synced_rank:type_name -> leasefs.PairRank
-	21, // 24: leasefs.PairAppend.payloads:type_name -> leasefs.SegmentWrite
-	0,  // 25: leasefs.RegistryEntry.floor:type_name -> leasefs.PairRank
-	2,  // 26: leasefs.RegistryEntry.history:type_name -> leasefs.PairHistory
-	15, // 27: leasefs.RegistryRequest.claim:type_name -> leasefs.RegistryClaim
-	16, // 28: leasefs.RegistryRequest.update:type_name -> leasefs.RegistryUpdate
-	17, // 29: leasefs.RegistryRequest.list:type_name -> leasefs.RegistryList
-	0,  // 30: leasefs.RegistryClaim.rank:type_name -> leasefs.PairRank
-	0,  // 31: leasefs.RegistryUpdate.floor:type_name -> leasefs.PairRank
-	3,  // 32: leasefs.RegistryUpdate.records:type_name -> leasefs.PairRecord
-	2,  // 33: leasefs.RegistryUpdate.history:type_name -> leasefs.PairHistory
-	13, // 34: leasefs.RegistryResponse.entry:type_name -> leasefs.RegistryEntry
-	3,  // 35: leasefs.RegistryResponse.records:type_name -> leasefs.PairRecord
-	14, // 36: leasefs.RegistryCommand.request:type_name -> leasefs.RegistryRequest
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	14, // 12: leasefs.PairRequest.hold:type_name -> leasefs.PairHoldRequest
+	8,  // 13: leasefs.PairResponse.member:type_name -> leasefs.PairMember
+	3,  // 14: leasefs.PairResponse.records:type_name -> leasefs.PairRecord
+	0,  // 15: leasefs.PairMember.rank:type_name -> leasefs.PairRank
+	1,  // 16: leasefs.PairMember.head:type_name -> leasefs.PairStamp
+	8,  // 17: leasefs.PairJoin.sender:type_name -> leasefs.PairMember
+	2,  // 18: leasefs.PairJoin.history:type_name -> leasefs.PairHistory
+	2,  // 19: leasefs.PairCollect.history:type_name -> leasefs.PairHistory
+	3,  // 20: leasefs.PairCopy.records:type_name -> leasefs.PairRecord
+	2,  // 21: leasefs.PairCopy.history:type_name -> leasefs.PairHistory
+	3,  // 22: leasefs.PairAppend.records:type_name -> leasefs.PairRecord
+	2,  // 23: leasefs.PairAppend.history:type_name -> leasefs.PairHistory
+	0,  // 24: leasefs.PairAppend.rank:type_name -> leasefs.PairRank
+	0,  // 25: leasefs.PairAppend.synced_rank:type_name -> leasefs.PairRank
+	23, // 26: leasefs.PairAppend.payloads:type_name -> leasefs.SegmentWrite
+	3,  // 27: leasefs.PairHold.record:type_name -> leasefs.PairRecord
+	0,  // 28: leasefs.PairHold.rank:type_name -> leasefs.PairRank
+	13, // 29: leasefs.PairHoldRequest.hold:type_name -> leasefs.PairHold
+	23, // 30: leasefs.PairHoldRequest.blocks:type_name -> leasefs.SegmentWrite
+	0,  // 31: leasefs.RegistryEntry.floor:type_name -> leasefs.PairRank
+	2,  // 32: leasefs.RegistryEntry.history:type_name -> leasefs.PairHistory
+	17, // 33: leasefs.RegistryRequest.claim:type_name -> leasefs.RegistryClaim
+	18, // 34: leasefs.RegistryRequest.update:type_name -> leasefs.RegistryUpdate
+	19, // 35: leasefs.RegistryRequest.list:type_name -> leasefs.RegistryList
+	0,  // 36: leasefs.RegistryClaim.rank:type_name -> leasefs.PairRank
+	0,  // 37: leasefs.RegistryUpdate.floor:type_name -> leasefs.PairRank
+	3,  // 38: leasefs.RegistryUpdate.records:type_name -> leasefs.PairRecord
+	2,  // 39: leasefs.RegistryUpdate.history:type_name -> leasefs.PairHistory
+	15, // 40: leasefs.RegistryResponse.entry:type_name -> leasefs.RegistryEntry
+	3,  // 41: leasefs.RegistryResponse.records:type_name -> leasefs.PairRecord
+	16, // 42: leasefs.RegistryCommand.request:type_name -> leasefs.RegistryRequest
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_pair_proto_init() }
@@ -1989,8 +2190,9 @@ func file_pair_proto_init() {
 		(*PairRequest_Copy)(nil),
 		(*PairRequest_Append)(nil),
 		(*PairRequest_Collect)(nil),
+		(*PairRequest_Hold)(nil),
 	}
-	file_pair_proto_msgTypes[14].OneofWrappers = []any{
+	file_pair_proto_msgTypes[16].OneofWrappers = []any{
 		(*RegistryRequest_Claim)(nil),
 		(*RegistryRequest_Update)(nil),
 		(*RegistryRequest_List)(nil),
@@ -2001,7 +2203,7 @@ func file_pair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pair_proto_rawDesc), len(file_pair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,12 @@ type Staging interface {
 	ReadPayloads(draft *api.Draft) ([]*api.SegmentWrite, error)
 	// StorePayloads logs bytes of the partner, and keeps them for as long as after the partner's Replicate.
 	StorePayloads(payloads []*api.SegmentWrite) error
+	// Push is Replicate into the partner's memory. It returns the last few blocks instead of sending them. It may
+	// leave out blocks that the partner has lost, which only the partner's Receive shows.
+	Push(draft *api.Draft) ([]*api.SegmentWrite, error)
+	// Receive takes the result of the partner's Push, and reports whether this machine now has all bytes of the retained draft.
+	// It waits for the disk only if that lags. The bytes are readable after Sync.
+	Receive(draft *api.Draft, writes []*api.SegmentWrite) (isComplete bool, err error)
 	// SetRole is called on every change of role or partner. Calls of Replicate in progress fail if it is RoleSolo.
 	// Call it on the standby before the catch-up starts.
 	SetRole(role Role)

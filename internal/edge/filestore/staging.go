@@ -40,3 +40,13 @@ func (s *Store) StorePayloads(payloads []*api.SegmentWrite) error {
 func (s *Store) CallSegment(_ context.Context, request *api.SegmentRequest) (*api.SegmentResponse, error) {
 	return s.warmer.Serve(request)
 }
+
+// Push implements content.Staging.
+func (s *Store) Push(draft *api.Draft) ([]*api.SegmentWrite, error) {
+	return s.segments.Push(draft.GetSegments())
+}
+
+// Receive implements content.Staging.
+func (s *Store) Receive(draft *api.Draft, writes []*api.SegmentWrite) (isComplete bool, err error) {
+	return s.segments.Receive(draft.GetSegments(), writes)
+}

@@ -61,7 +61,7 @@ func (m *Machine) runHubLoopLocked() {
 }
 
 func (m *Machine) mayClaimLocked() bool {
-	if m.monitor.IsClosed() || m.following != nil || !m.store.Flusher().IsAvailable() || m.isHandingOverLocked() {
+	if m.monitor.IsClosed() || m.isClosing || m.following != nil || !m.store.Flusher().IsAvailable() || m.isHandingOverLocked() {
 		return false
 	}
 	if m.partner.Member() == nil {
@@ -72,6 +72,11 @@ func (m *Machine) mayClaimLocked() bool {
 
 // claimEpochLocked blocks for one attempt to get an epoch.
 func (m *Machine) claimEpochLocked() {
+	if m.primaryTerm == nil && m.holds.IsStoring() {
+		if m.waitForStoredHoldsLocked(); !m.mayClaimLocked() {
+			return
+		}
+	}
 	partnerProcessID := m.partner.Member().GetProcessId()
 	entry := m.sendClaimLocked()
 	if entry == nil || m.claim.isOutOfSync && !m.replaceRecordsLocked(entry) {

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"leasefs/internal/edge/pair/drafttable"
+	"leasefs/internal/edge/pair/holds"
 	"leasefs/internal/edge/pair/localstore"
 	"leasefs/internal/edge/pair/monitor"
 	"leasefs/internal/edge/pair/partnerlink"
@@ -35,6 +36,9 @@ import (
 	"leasefs/internal/edge/replica"
 )
 
+// holdStoreTimeout bounds the wait for the holds before a takeover or a stop. After a takeover, later ones are salvaged.
+const holdStoreTimeout = 5 * time.Second
+
 // Machine is one member of a pair. It is safe for concurrent use.
 type Machine struct {
 	config    Config
@@ -44,10 +48,12 @@ type Machine struct {
 	drafts   *drafttable.Table
 	store    *localstore.Store
 	salvage  *salvage.Queue
+	holds    *holds.Table
 	registry *registryclient.Client
 	partner  *partnerlink.Link
 
-	failure error
+	failure   error
+	isClosing bool // it takes no new role
 	// nonce changes whenever the machine begins or ceases to follow.
 	nonce        uint64
 	claim        claim
@@ -103,13 +109,16 @@ func (m *Machine) recoverLocked() (err error) {
 	if err != nil {
 		return err
 	}
+	if m.holds, err = holds.Open(holds.Config{Monitor: m.monitor, Store: m.store, Drafts: m.drafts, Salvage: m.salvage}, config.Store); err != nil {
+		return err
+	}
 	m.store.FinishRecovery()
 	config.Content.Sweep()
 	return nil
 }
 
 func (m *Machine) newStreamConfig() stream.Config {
-	return stream.Config{Monitor: m.monitor, Store: m.store, Drafts: m.drafts, Partner: m.partner, Salvage: m.salvage, Content: m.config.Content}
+	return stream.Config{Monitor: m.monitor, Store: m.store, Drafts: m.drafts, Partner: m.partner, Salvage: m.salvage, Holds: m.holds, Content: m.config.Content}
 }
 
 // WaitForPrimaryTerm blocks until the machine should serve, and returns nil once the Machine is closed.
@@ -180,8 +189,21 @@ func (m *Machine) WaitSalvaged(timeout time.Duration) error {
 func (m *Machine) Close() {
 	m.monitor.Lock()
 	defer m.monitor.Unlock()
+	if len(m.holds.List()) > 0 {
+		m.isClosing = true
+		m.stopFollowingLocked(monitor.ErrClosed)
+		m.endPrimaryTermLocked(monitor.ErrClosed)
+		if m.waitForStoredHoldsLocked() && !m.store.Flusher().IsHung() {
+			m.store.Flusher().WaitForSync()
+		}
+	}
 	m.closeLocked(nil)
 	m.store.Flusher().WaitUntilIdle()
+}
+
+// waitForStoredHoldsLocked blocks while the bytes of holds are being fsynced, and returns false if the disk is too slow.
+func (m *Machine) waitForStoredHoldsLocked() bool {
+	return m.monitor.WaitUntil(m.monitor.ProgressMade, holdStoreTimeout, func() bool { return !m.holds.IsStoring() || m.monitor.IsClosed() })
 }
 
 func (m *Machine) closeLocked(failure error) {
@@ -201,7 +223,7 @@ func (m *Machine) closeLocked(failure error) {
 func (m *Machine) startPrimaryTermLocked() {
 	m.primaryTerm = newPrimaryTerm(writethrough.Config{
 		Monitor: m.monitor, Store: m.store, Drafts: m.drafts, Partner: m.partner, Registry: m.registry,
-	}, func() { m.primaryTerm = nil })
+	}, m.holds, func() { m.primaryTerm = nil })
 	m.monitor.BroadcastAll()
 }
 

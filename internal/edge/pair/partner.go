@@ -107,18 +107,22 @@ func (m *Machine) mayPairLocked() bool {
 // startStreamLocked blocks to ask the partner to follow, and returns false if it does not.
 func (m *Machine) startStreamLocked() bool {
 	sender := m.primaryTerm.createSenderLocked(m.newStreamConfig())
-	return sender.Start(m.describeLocked())
+	return sender.Start(m.describeLocked(), m.primaryTerm.writerID)
 }
 
 // Handle serves a request from the partner's Config.Peer. It may block.
 func (m *Machine) Handle(request *api.PairRequest) *api.PairResponse {
 	m.monitor.Lock()
 	defer m.monitor.Unlock()
-	if err := m.handleLocked(request); err != nil {
+	err, hasBlocks := m.handleLocked(request), true
+	if hold := request.GetHold(); hold != nil && err == nil {
+		hasBlocks, err = m.following.HandleHold(hold)
+	}
+	if err != nil {
 		isFull := errors.Is(err, content.ErrNoSpace)
 		return &api.PairResponse{Error: err.Error(), IsStorageError: isFull || errors.Is(err, stream.ErrPayloadsRefused), IsFull: isFull}
 	}
-	response := &api.PairResponse{Member: m.describeLocked(), BootId: m.config.Scheduler.BootID(), Clock: int64(m.monitor.Now())}
+	response := &api.PairResponse{Member: m.describeLocked(), BootId: m.config.Scheduler.BootID(), Clock: int64(m.monitor.Now()), LacksBlocks: !hasBlocks}
 	if collect := request.GetCollect(); collect != nil {
 		response.Records, response.NextKey = m.following.ListUnmatchedUserRecords(collect)
 	}
@@ -130,7 +134,7 @@ func (m *Machine) handleLocked(request *api.PairRequest) error {
 	switch {
 	case request.GetFormatVersion() > partnerlink.StreamVersion:
 		return fmt.Errorf("the request has format version %d, above %d", request.GetFormatVersion(), partnerlink.StreamVersion)
-	case m.monitor.IsClosed():
+	case m.monitor.IsClosed(), m.isClosing:
 		return monitor.ErrClosed
 	case !m.store.Flusher().IsAvailable():
 		return errors.New("the disk has not completed an fsync in time")
@@ -158,7 +162,7 @@ func (m *Machine) startFollowingLocked(streamID uint64, join *api.PairJoin) erro
 	m.monitor.Logger.Info("following the partner")
 	m.nonce = m.monitor.GenerateID()
 	m.resetClaimLocked()
-	m.following = stream.NewReceiver(m.newStreamConfig(), streamID, join.GetSender())
+	m.following = stream.NewReceiver(m.newStreamConfig(), streamID, join)
 	m.monitor.BroadcastAll()
 	return nil
 }

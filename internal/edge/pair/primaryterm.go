@@ -9,6 +9,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/edge/pair/batchlog"
 	"leasefs/internal/edge/pair/drafttable"
+	"leasefs/internal/edge/pair/holds"
 	"leasefs/internal/edge/pair/localstore"
 	"leasefs/internal/edge/pair/monitor"
 	"leasefs/internal/edge/pair/partnerlink"
@@ -34,6 +35,7 @@ type PrimaryTerm struct {
 	drafts   *drafttable.Table
 	partner  *partnerlink.Link
 	registry *registryclient.Client
+	holds    *holds.Table
 	onEnded  func()
 
 	leaseSessionID string
@@ -41,6 +43,8 @@ type PrimaryTerm struct {
 	writerID       uint64
 	log            *batchlog.Log // nil after the end
 	positions      termPositions
+	adopted        []*api.PairRecord // the batch with the holds of the previous primary term, which the partner lacks
+	holdSerial     uint64
 
 	epoch          uint64 // claimed by this primary term and not known to be superseded, or 0
 	updateSequence uint64
@@ -64,11 +68,13 @@ type termPositions struct {
 var _ replica.PrimaryTerm = (*PrimaryTerm)(nil)
 
 // newPrimaryTerm requires the mutex. The primary term has no second party yet.
-func newPrimaryTerm(config writethrough.Config, onEnded func()) *PrimaryTerm {
+func newPrimaryTerm(config writethrough.Config, holdTable *holds.Table, onEnded func()) *PrimaryTerm {
+	adopted := holdTable.Adopt()
 	store, position := config.Store, config.Store.Position()
 	store.BeginPrimaryTerm()
 	t := &PrimaryTerm{
 		monitor: config.Monitor, store: store, drafts: config.Drafts, partner: config.Partner, registry: config.Registry, onEnded: onEnded,
+		holds: holdTable, adopted: adopted,
 		leaseSessionID: store.State().GetHistory().GetLeaseSessionId(), records: store.Records(),
 		writerID: config.Monitor.GenerateID(), log: batchlog.New(position, maxLogBytes),
 		positions: termPositions{start: position, startAppliedCount: store.Flusher().AppliedCount()},
@@ -164,7 +170,9 @@ func (t *PrimaryTerm) applyLocked(records []replica.Record) {
 			t.writeThrough.MarkChanged(record)
 		}
 	}
-	t.log.AppendBatch(t.store.AppendBatch(t.writerID, records, t.positions.rank != 0))
+	batch := t.store.AppendBatch(t.writerID, records, t.positions.rank != 0)
+	t.log.AppendBatch(batch)
+	t.holds.DropUnguarded(batch)
 	if !t.sender.IsPaired() || len(records) == 0 || t.log.ByteCount() >= maxDeferredBytes {
 		t.store.Flusher().StartFlush()
 	} else if slices.ContainsFunc(records, func(record replica.Record) bool { return !strings.HasPrefix(record.Key, replica.PrefixCache) }) {

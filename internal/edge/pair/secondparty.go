@@ -63,7 +63,9 @@ func (t *PrimaryTerm) installEpochLocked(epoch uint64) {
 	}
 	t.raiseRankLocked()
 	if t.positions.durable == 0 {
-		t.extendDeltaLocked(t.positions.start)
+		if t.extendDeltaLocked(t.positions.start); t.writeThrough != nil {
+			t.writeThrough.ExtendDelta(t.adopted)
+		}
 	}
 }
 
@@ -87,6 +89,7 @@ func (t *PrimaryTerm) raiseRankLocked() {
 	t.applyLocked(nil)
 	if !t.sender.IsMember() {
 		t.startWriteThroughLocked()
+		t.holds.StoreAll()
 	}
 	t.updateModeLocked()
 }
@@ -107,6 +110,7 @@ func (t *PrimaryTerm) handleStandbySyncLocked() {
 	t.advanceDurableLocked()
 	t.monitor.ProgressMade.Broadcast()
 	if t.sender.IsPaired() && t.mode.current != replica.ModePaired {
+		t.holds.DeleteStored()
 		t.updateModeLocked()
 	}
 }
@@ -117,6 +121,8 @@ func (t *PrimaryTerm) handleStreamEndLocked() {
 		if t.raiseRankLocked(); ended.IsPaired() {
 			t.extendDeltaLocked(ended.DurablePosition())
 		}
+	} else if ended.IsMember() {
+		t.holds.StoreAll()
 	}
 	t.updateModeLocked()
 }

@@ -18,6 +18,8 @@ const (
 	// PrefixWriteMarker records are the PrefixSave records that say who has unsaved writes. A needless one is harmless, so
 	// a new lease session keeps those of this machine and the hub, and gets the partner's before the mode is ModePaired.
 	PrefixWriteMarker = PrefixSave + "w/"
+	// PrefixHoldGuard records are the PrefixSave records that PrimaryTerm.Hold requires; see FormatGuardKey.
+	PrefixHoldGuard = PrefixSave + "h/"
 	// PrefixLease records hold the lease table. A machine that takes over without being in sync drops them.
 	PrefixLease = "l/"
 	// PrefixCache records can be fetched again, and have no drafts. A machine that takes over without being in sync drops them.
@@ -28,6 +30,9 @@ const (
 	// PrefixObservedVersions records are the PrefixUser records of package provenance. A pair that re-forms merges them.
 	PrefixObservedVersions = PrefixUser + "seen/"
 )
+
+// FormatGuardKey returns the key of the guard of the hold under key.
+func FormatGuardKey(key string) string { return PrefixHoldGuard + key }
 
 // Errors of a PrimaryTerm.
 var (
@@ -74,7 +79,7 @@ type ClockReading struct {
 }
 
 // PrimaryTerm is the replicated store during one uninterrupted period in which a machine serves and no other
-// machine changes the records. Only ReplicateDraft, WaitDurable and Confirm block; across a change of mode
+// machine changes the records. Only ReplicateDraft, WaitDurable, WaitHeld and Confirm block; across a change of mode
 // they wait a few seconds for a new second party before they return ErrNoQuorum.
 type PrimaryTerm interface {
 	// LeaseSessionID names the office's lease session. It changes only when a machine takes over
@@ -102,6 +107,14 @@ type PrimaryTerm interface {
 
 	// StartSync begins the fsyncs that WaitDurable(position) would wait for.
 	StartSync(position uint64)
+	// Hold keeps a PrefixSave record with a retained draft outside the batches, in place of the earlier one with its key. The batch
+	// at guardPosition has its guard, whose deletion ends the hold. A guard's key is never used again.
+	// If this primary term ends first, the next has either the last record that WaitHeld has confirmed, or a later one, and no guard.
+	// Or else it has the guard, and each machine that has the hold salvages it.
+	Hold(record Record, guardPosition uint64)
+	// WaitHeld waits until the guard of key is durable, and its hold is in the standby's memory or, without a standby, on this
+	// machine's disk. Each machine fsyncs its holds when it loses its partner. If the hold has ended, it waits for all batches.
+	WaitHeld(key string) error
 
 	// ReadStandbyClock returns the latest reading received from the standby, or the zero value.
 	// A renewal sent after this call counts from that reading on the standby.

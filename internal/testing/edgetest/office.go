@@ -46,6 +46,8 @@ type Office struct {
 	StandbyClock       replica.ClockReading
 
 	EndedClients []filesystem.ClientID
+	// Holds has the records of Hold. Restart adopts them, so a test clears it for a crash of both filers.
+	Holds []replica.Record
 
 	cluster *Cluster
 }
@@ -68,7 +70,12 @@ func (o *Office) Restart(primaryTerm replica.PrimaryTerm) {
 		o.Process.Kill()
 		o.cluster.World.Sleep(time.Millisecond)
 	}
-	o.Process = o.Machine.StartProcess()
+	for _, held := range o.Holds {
+		if _, isGuarded := o.Get(replica.FormatGuardKey(held.Key)); isGuarded {
+			o.Apply(held, replica.NewDeletion(replica.FormatGuardKey(held.Key)))
+		}
+	}
+	o.Process, o.Holds = o.Machine.StartProcess(), nil
 	var err error
 	o.FileSystem, err = vfs.New(vfs.Config{
 		Office: o.Name, Machine: o.Name, Scheduler: o.Process, Hub: o, PrimaryTerm: primaryTerm, Content: cmp.Or[content.Store](o.Content, o.cluster.Blobs),
@@ -111,6 +118,14 @@ func (o *Office) State() replica.State { return o.PairState }
 
 // ReplicateDraft implements replica.PrimaryTerm.
 func (*Office) ReplicateDraft(*api.Draft) error { return nil }
+
+// Hold implements replica.PrimaryTerm.
+func (o *Office) Hold(record replica.Record, _ uint64) {
+	o.Holds = append(slices.DeleteFunc(o.Holds, func(held replica.Record) bool { return held.Key == record.Key }), record)
+}
+
+// WaitHeld implements replica.PrimaryTerm.
+func (o *Office) WaitHeld(string) error { return o.WaitDurable(0) }
 
 // ReadRunTime implements replica.PrimaryTerm.
 func (o *Office) ReadRunTime() time.Duration { return o.Machine.Now() }

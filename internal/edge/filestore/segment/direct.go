@@ -7,15 +7,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// writeUncached is writeBlocks for at most one batch that this machine does not expect to read. It bypasses the page
+// writeUncached is writeBlocks for aligned blocks that this machine does not expect to read. It bypasses the page
 // cache, where the file system allows that.
 func (s *Segment) writeUncached(first uint64, blocks []byte) error {
-	buffer := buffers.Get() // aligned to a page, as every large allocation is
-	defer buffers.Put(buffer)
 	s.adoptSpare()
 	err := s.modifyFile(func(file vfs.File) error {
 		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT) // affects only speed
-		_, err := file.WriteAt(buffer[:copy(buffer[:], blocks)], int64(first*BlockSize))
+		_, err := file.WriteAt(blocks, int64(first*BlockSize))
 		return err
 	})
 	if errors.Is(err, unix.EINVAL) { // the device needs an alignment above BlockSize

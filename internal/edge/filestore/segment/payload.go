@@ -139,6 +139,7 @@ func (s *Store) StorePayloads(payloads []*api.SegmentWrite) error {
 func (s *Segment) receivePayload(blocks []byte) (uint64, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	defer s.dropWrittenEntries()
 	markReceived := func() { s.addReceivedRangeLocked(blockRange{0, uint64(len(blocks) / BlockSize)}) }
 	previous, payload := s.readPayload(), blocks
 	if bytes.HasPrefix(previous, blocks) {

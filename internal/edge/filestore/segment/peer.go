@@ -100,6 +100,11 @@ func (s *Store) Replicate(refs []*api.SegmentRef) error {
 func (s *Segment) push(end uint64, shouldSync bool) error {
 	s.pushMutex.Lock()
 	defer s.pushMutex.Unlock()
+	return s.pushLocked(end, shouldSync)
+}
+
+// pushLocked is push with pushMutex.
+func (s *Segment) pushLocked(end uint64, shouldSync bool) error {
 	var gapEnd uint64 // the partner may have kept what a round sent beyond the end of its copy
 	for rewindCount := 0; rewindCount <= maxRewindCount; {
 		current := s.getState()
@@ -170,7 +175,12 @@ func (s *Segment) startStreaming() {
 	s.runWhileDue(&s.state.isPushing,
 		func() bool { return s.state.writtenCount >= s.state.pushedCount+streamBlockCount },
 		func() error {
-			err := s.push(s.getState().writtenCount, false)
+			var err error
+			s.pushMutex.Lock()
+			if current := s.getState(); current.writtenCount > current.pushedCount { // unless Push has sent them meanwhile
+				err = s.pushLocked(current.writtenCount, false)
+			}
+			s.pushMutex.Unlock()
 			if err != nil {
 				s.store.config.Tasks.Sleep(peerRetryInterval)
 			}

@@ -84,12 +84,15 @@ type state struct {
 	syncedCount  uint64
 	earlyRanges  []blockRange // written beyond a gap, because calls from the partner overtake each other
 	pushedCount  uint64       // the partner's last reported block count; only a hint
-	isScanned    bool         // writtenCount covers all that an earlier process left
-	isLinked     bool         // the directory entry is durable
-	needsRewrite bool         // an fsync failed, so the kernel may have marked unsynced pages clean
+	queue        []queuedBlocks
+	queuedBytes  int
+	isScanned    bool // writtenCount covers all that an earlier process left
+	isLinked     bool // the directory entry is durable
+	needsRewrite bool // an fsync failed, so the kernel may have marked unsynced pages clean
 	wasPushed    bool
 	isSyncing    bool // in the background
 	isPushing    bool // in the background
+	isDraining   bool // the queue is being written in the background
 }
 
 // CountBlocks returns the number of blocks that hold length bytes.
@@ -189,6 +192,9 @@ func (s *Segment) FlushIfLarge() error {
 func (s *Segment) flush() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	if err := s.writeQueued(); err != nil {
+		return err
+	}
 	current := s.getState()
 	blocks := current.pending[:len(current.pending)/BlockSize*BlockSize]
 	if len(blocks) == 0 {

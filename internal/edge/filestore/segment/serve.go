@@ -49,6 +49,7 @@ func (s *Store) serveRead(read *api.SegmentRead) (*api.SegmentResponse, error) {
 	}
 	segment := s.Acquire(read.SegmentId)
 	defer segment.Release()
+	_ = segment.flush() // the blocks that stay queued read as absent
 	blocks := make([]byte, read.BlockCount*BlockSize)
 	if validCount, err := segment.readLocalBlocks(read.FirstBlock, blocks); validCount == 0 && err != nil {
 		return nil, fmt.Errorf("read block %d of segment %s: %w", read.FirstBlock, read.SegmentId, err)
@@ -75,8 +76,10 @@ func (s *Store) serveWrite(write *api.SegmentWrite, isComplete bool) (blockCount
 	isSmall := write.FirstBlock == 0 && len(write.Blocks) > 0 && len(write.Blocks) <= maxPayloadBlockCount*BlockSize
 	if isComplete && isSmall && s.config.Log != nil && !segment.getState().isAppendable {
 		blockCount, err = segment.receivePayload(write.Blocks)
-	} else {
+	} else if write.Sync || segment.getState().isAppendable {
 		blockCount, err = segment.receiveBlocks(write.FirstBlock, write.Blocks)
+	} else {
+		blockCount, err = segment.queueBlocks(write.FirstBlock, write.Blocks)
 	}
 	if err != nil {
 		return 0, err
@@ -94,8 +97,19 @@ func (s *Segment) receiveBlocks(first uint64, blocks []byte) (uint64, error) {
 	if err := s.flush(); err != nil {
 		return 0, err
 	}
+	if err := s.store.config.ReserveSpace(uint64(len(blocks))); err != nil && first+uint64(len(blocks)/BlockSize) > s.countReceived() {
+		return 0, err
+	}
+	buffer := buffers.Get()
+	defer buffers.Put(buffer)
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	err := s.writeMissing(first, append(buffer[:0], blocks...))
+	return s.getState().writtenCount, err
+}
+
+// writeMissing writes the part of blocks that the file lacks. blocks is aligned to a page, as every large allocation is. It requires writeMutex.
+func (s *Segment) writeMissing(first uint64, blocks []byte) error {
 	s.scanOnce()
 	current, end := s.getState(), first+uint64(len(blocks)/BlockSize)
 	start := max(first, current.writtenCount)
@@ -107,19 +121,13 @@ func (s *Segment) receiveBlocks(first uint64, blocks []byte) (uint64, error) {
 		}
 	}
 	if current.isAppendable || start >= end || start > current.writtenCount+maxRoundBatchCount*pushBlockCount {
-		return current.writtenCount, nil
+		return nil
 	}
-	blocks = blocks[(start-first)*BlockSize : (end-first)*BlockSize]
-	if err := s.store.config.ReserveSpace(uint64(len(blocks))); err != nil {
-		return 0, err
+	if err := s.writeUncached(start, blocks[(start-first)*BlockSize:(end-first)*BlockSize]); err != nil {
+		return err
 	}
-	if err := s.writeUncached(start, blocks); err != nil {
-		return 0, err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.addReceivedRangeLocked(blockRange{start, end})
-	return s.state.writtenCount, nil
+	s.updateState(func() { s.addReceivedRangeLocked(blockRange{start, end}) })
+	return nil
 }
 
 func (s *Segment) addReceivedRangeLocked(received blockRange) {

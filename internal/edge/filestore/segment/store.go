@@ -44,6 +44,7 @@ type Store struct {
 	pushSlots     chan struct{} // one value for each call of a round with several
 	spares        spareList
 	bufferedCount atomic.Int64 // of segments with isBuffered
+	queuedBytes   atomic.Int64 // of all segments
 
 	mutex        sync.Mutex
 	segments     map[string]*Segment
@@ -180,6 +181,7 @@ func (s *Store) deleteIfUnreferenced(segment *Segment) {
 	deleted := segment.getState()
 	segment.updateState(func() {
 		segment.releaseBufferLocked()
+		segment.countQueuedLocked(-deleted.queuedBytes)
 		segment.state = state{}
 	})
 	s.mutex.Unlock()

@@ -45,18 +45,22 @@ func listSetsInSave(records []replica.Record, groups [][]*oplog.Record) saveStar
 		}
 	}
 	for _, stored := range records {
-		if !strings.HasPrefix(stored.Key, workingcopy.FlushPrefix) {
+		var key namespace.Key
+		hasUnsavedWrites, hasOrder := true, true
+		if strings.HasPrefix(stored.Key, replica.PrefixHoldGuard) {
+			key = namespace.DecodeKey(replica.Decode[api.WriteMarker](stored).GetKey())
+		} else if strings.HasPrefix(stored.Key, workingcopy.FlushPrefix) {
+			record, _ := oplog.DecodeRecord(stored)
+			key, hasUnsavedWrites, hasOrder = record.Key(), record.Mutation.GetMode() == api.Mutation_RECOVERY, record.Mutation.GetSequence() != 0
+		} else {
 			continue
 		}
-		record, _ := oplog.DecodeRecord(stored)
 		// A checkpoint does not say whether its directory is one document.
-		for _, id := range []namespace.SetID{namespace.NewSetID(record.Key(), false), namespace.NewSetID(record.Key(), true)} {
-			isSplit := record.Mutation.GetMode() == api.Mutation_RECOVERY &&
-				slices.ContainsFunc(savedKeys[id], func(key namespace.Key) bool { return key != record.Key() })
-			if record.Mutation.GetSequence() == 0 { // format 1 has no order
+		for _, id := range []namespace.SetID{namespace.NewSetID(key, false), namespace.NewSetID(key, true)} {
+			if !hasOrder { // format 1
 				startTimes.addStep(id, 0)
-			} else if isSplit {
-				startTimes.addStep(id, openTimes[record.Key()])
+			} else if hasUnsavedWrites && slices.ContainsFunc(savedKeys[id], func(saved namespace.Key) bool { return saved != key }) {
+				startTimes.addStep(id, openTimes[key])
 			}
 		}
 	}

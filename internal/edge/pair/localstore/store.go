@@ -6,6 +6,7 @@
 //	"m"                 PairState
 //	"0", "1"            records; see package recordset
 //	"x"                 records that await salvage; see package salvage
+//	"h"                 records outside the batches; see package holds
 //	"p" SEGMENT         bytes of a small draft; drafttable.Content owns these keys
 //
 // Invariant: every batch is applied atomically with the PairState that describes it.

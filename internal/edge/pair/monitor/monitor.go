@@ -30,6 +30,7 @@ type Monitor struct {
 	StreamMoved          sched.Cond // batches were sent or received
 	ConfirmationEnded    sched.Cond
 	DurablePositionMoved sched.Cond
+	HoldSent             sched.Cond
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -46,7 +47,7 @@ func New(scheduler sched.Scheduler, logger *slog.Logger) *Monitor {
 }
 
 func (m *Monitor) listConds() []*sched.Cond {
-	return []*sched.Cond{&m.RoleChanged, &m.WorkDue, &m.ProgressMade, &m.StreamMoved, &m.ConfirmationEnded, &m.DurablePositionMoved}
+	return []*sched.Cond{&m.RoleChanged, &m.WorkDue, &m.ProgressMade, &m.StreamMoved, &m.ConfirmationEnded, &m.DurablePositionMoved, &m.HoldSent}
 }
 
 // Lock acquires the mutex.

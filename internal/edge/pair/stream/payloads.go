@@ -63,14 +63,7 @@ func (s *Sender) StartReplication(held *drafttable.Entry) {
 	}
 	held.Retain()
 	s.config.Monitor.Spawn(func() {
-		var err error
-		_ = s.config.Partner.RetryWhileStarved(standbySyncTimeout, func(time.Duration) error {
-			s.config.Monitor.RunUnlocked(func() { err = s.config.Content.Replicate(held.Draft()) })
-			if s.isEnded || errors.Is(err, content.ErrCorrupt) || errors.Is(err, content.ErrNoSpace) {
-				return nil // a retry cannot change the outcome
-			}
-			return err
-		})
+		err := s.copyBytes(func() error { return s.config.Content.Replicate(held.Draft()) })
 		s.config.Drafts.Release(held)
 		if s.isEnded {
 			return
@@ -85,6 +78,18 @@ func (s *Sender) StartReplication(held *drafttable.Entry) {
 		held.MarkReplicated(s.id)
 		s.config.Monitor.ProgressMade.Broadcast()
 	})
+}
+
+// copyBytes blocks to run copyDraft without the mutex, and repeats it while a machine is starved.
+func (s *Sender) copyBytes(copyDraft func() error) (err error) {
+	_ = s.config.Partner.RetryWhileStarved(standbySyncTimeout, func(time.Duration) error {
+		s.config.Monitor.RunUnlocked(func() { err = copyDraft() })
+		if s.isEnded || errors.Is(err, content.ErrCorrupt) || errors.Is(err, content.ErrNoSpace) {
+			return nil // a retry cannot change the outcome
+		}
+		return err
+	})
+	return err
 }
 
 // replicateDrafts blocks until the standby has drafts, and returns false if s ends first.

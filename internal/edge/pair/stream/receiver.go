@@ -34,8 +34,10 @@ type Receiver struct {
 	pageCount uint64
 }
 
-// NewReceiver makes this machine the standby of primary.
-func NewReceiver(config Config, streamID uint64, primary *api.PairMember) *Receiver {
+// NewReceiver makes this machine the standby of the sender of join.
+func NewReceiver(config Config, streamID uint64, join *api.PairJoin) *Receiver {
+	primary := join.GetSender()
+	config.Holds.BeginFollowing(join.GetWriter(), join.GetHistory())
 	config.Partner.ObserveJoin(primary)
 	config.Store.BeginFollowing(primary.GetDiskId())
 	config.Content.SetRole(content.RoleStandby)
@@ -75,6 +77,7 @@ func (r *Receiver) End(cause error) {
 		r.config.Store.DiscardSnapshot(r.incoming)
 	}
 	r.isEnded = true
+	r.config.Holds.StoreAll()
 	r.config.Partner.ObservePrimaryLoss()
 	r.config.Content.SetRole(content.RoleSolo)
 }
@@ -127,10 +130,7 @@ func (r *Receiver) handleAppend(request *api.PairAppend) error {
 			return fmt.Errorf("%w: %w", ErrPayloadsRefused, err)
 		}
 	}
-	r.config.Monitor.WaitUntil(r.config.Monitor.StreamMoved, standbySyncTimeout*r.config.Monitor.RunClock().GetSlowdown(), func() bool {
-		return r.isEnded || store.Position() >= request.GetPreviousPosition()
-	})
-	if r.isEnded {
+	if r.waitForPosition(request.GetPreviousPosition()); r.isEnded {
 		return ErrUnknownStream
 	}
 	if position := batchlog.GetHead(request.GetHistory()).GetPosition(); position > store.Position() {
@@ -143,8 +143,11 @@ func (r *Receiver) handleAppend(request *api.PairAppend) error {
 			if request.GetPreviousPosition() > store.Position() {
 				return fmt.Errorf("received the batches after position %d, but have only position %d", request.GetPreviousPosition(), store.Position())
 			}
-			r.isMember = r.isMember || request.GetRank() != nil
 			store.ApplyAppend(request)
+			if r.config.Holds.DropUnguarded(request.GetRecords()); !r.isMember && request.GetRank() != nil {
+				r.isMember = true
+				r.config.Holds.BecomeMember(r.streamID)
+			}
 			r.config.Monitor.StreamMoved.Broadcast()
 		}
 	}
@@ -152,6 +155,13 @@ func (r *Receiver) handleAppend(request *api.PairAppend) error {
 		return monitor.ErrClosed
 	}
 	return nil
+}
+
+// waitForPosition blocks until the batch at position is applied, r ends, or the sender has stopped waiting.
+func (r *Receiver) waitForPosition(position uint64) {
+	r.config.Monitor.WaitUntil(r.config.Monitor.StreamMoved, standbySyncTimeout*r.config.Monitor.RunClock().GetSlowdown(), func() bool {
+		return r.isEnded || r.config.Store.Position() >= position
+	})
 }
 
 // checkDrafts holds the drafts of records, and blocks to check that their bytes have arrived.

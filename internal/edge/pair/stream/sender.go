@@ -58,6 +58,8 @@ type Sender struct {
 	nextConfirmation *confirmation
 	// memberPosition is the batch from which acknowledgements wait for the standby, or 0 while it catches up.
 	memberPosition uint64
+	sendsHolds     bool
+	holdCallCount  int
 }
 
 // NewSender returns a Sender of the batches in log, which it trims. It sends nothing before Start.
@@ -89,9 +91,9 @@ func (s *Sender) RecordUse() {
 	s.useTime = s.config.Monitor.Now()
 }
 
-// Start blocks to ask the partner to follow this machine, which self describes. It returns false if s has ended instead.
-func (s *Sender) Start(self *api.PairMember) bool {
-	join := &api.PairJoin{Nonce: s.config.Partner.Member().GetNonce(), Sender: self}
+// Start blocks to ask the partner to follow this machine, which self describes and whose batches have writer. It returns false if s has ended instead.
+func (s *Sender) Start(self *api.PairMember, writer uint64) bool {
+	join := &api.PairJoin{Nonce: s.config.Partner.Member().GetNonce(), Sender: self, Writer: writer, History: s.config.Store.State().GetHistory()}
 	response := s.callStandby(&api.PairRequest{Body: &api.PairRequest_Join{Join: join}}, partnerlink.CallTimeout)
 	if response == nil {
 		return false
@@ -162,8 +164,10 @@ func (s *Sender) sendBatches(head *api.PairStamp) {
 	for roundCount := 1; !s.isEnded && s.memberPosition == 0; roundCount++ {
 		startTime := monitor.Now()
 		if s.sendDurableAppend() && (monitor.Now()-startTime < CaughtUpRoundDuration || roundCount == maxCatchUpRoundCount) {
-			s.memberPosition = store.Position() + 1
-			s.hooks.OnCaughtUp()
+			if s.sendAllHolds(); !s.isEnded {
+				s.memberPosition = store.Position() + 1
+				s.hooks.OnCaughtUp()
+			}
 		}
 	}
 	for range senderTaskCount - 1 {

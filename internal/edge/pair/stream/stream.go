@@ -11,6 +11,7 @@ import (
 
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/pair/drafttable"
+	"leasefs/internal/edge/pair/holds"
 	"leasefs/internal/edge/pair/localstore"
 	"leasefs/internal/edge/pair/monitor"
 	"leasefs/internal/edge/pair/partnerlink"
@@ -40,5 +41,6 @@ type Config struct {
 	Drafts  *drafttable.Table
 	Partner *partnerlink.Link
 	Salvage *salvage.Queue
+	Holds   *holds.Table
 	Content content.Staging
 }

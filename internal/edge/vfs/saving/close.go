@@ -119,7 +119,7 @@ func (s *Saver) Fsync(id filesystem.HandleID) error {
 			return err
 		}
 		if workingcopy.Get(synced.Node()).Failure() == nil && !records.IsWriteBarrier(synced) && s.flushes.IsSavedByOthers(synced.Node(), isOwn) {
-			return s.storeCheckpoint(synced.Node())
+			return s.syncCheckpoint(synced.Node())
 		}
 		return s.SaveThrough(synced, true)
 	})

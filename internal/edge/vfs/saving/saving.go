@@ -73,6 +73,8 @@ type Saver struct {
 	flushes     *records.Flushes
 	judge       *verdict.Judge
 	runner      *runner.Runner
+
+	dueCheckpoints []dueCheckpoint // ascending by time
 }
 
 // New returns a Saver with its collaborators.
@@ -93,9 +95,10 @@ func New(
 
 // saveProgress has the background work on the writes to a node.
 type saveProgress struct {
-	unreplicatedBytes  int // written since the last throttleWrites upload began
-	isReplicating      bool
-	isPublishScheduled bool
+	unreplicatedBytes     int // written since the last throttleWrites upload began
+	isReplicating         bool
+	isPublishScheduled    bool
+	isCheckpointScheduled bool
 }
 
 func getSaveProgress(n *nodes.Node) *saveProgress {

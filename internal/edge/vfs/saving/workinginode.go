@@ -40,6 +40,9 @@ func (s *Saver) ChangeWorkingInode(op *call.Operation, changed *nodes.Node, name
 		return nil
 	}
 	err := s.monitor.WaitDurable(position)
+	if err == nil && s.checkpoints.FindCheckpoint(changed).HeldSerial() != 0 {
+		err = s.waitForHold(changed)
+	}
 	if err != nil && !s.monitor.IsClosed() && changed.Inode() == inode && (name == nil || name.Key == changed.Key()) {
 		s.storeWorkingInode(op, changed, name, proto.CloneOf(former), isResized)
 		_ = s.monitor.WaitDurable(s.primaryTerm.Apply()) // even if it fails, this machine's disk has the reversal

@@ -75,7 +75,7 @@ func (s *Saver) changeRange(writer *opens.Handle, offset int64, length int, ends
 	written := writer.Node()
 	working := workingcopy.Get(written)
 	working.BeginWrite(writer)
-	count, err = s.writeFile(writer, offset, length, change)
+	count, markerPosition, err := s.writeFile(writer, offset, length, change)
 	working.EndWrite(writer)
 	if count > 0 {
 		s.markWritten(writer)
@@ -83,6 +83,9 @@ func (s *Saver) changeRange(writer *opens.Handle, offset int64, length int, ends
 	}
 	if count > 0 && err == nil && endsRequest {
 		err = s.checkpointChange(writer)
+	}
+	if err == nil {
+		err = s.waitForMarker(writer, markerPosition)
 	}
 	// A database handles a failed write to its journal, whose earlier records are committed transactions.
 	if err != nil && !namespace.IsJournalName(written.Key().Name) {
@@ -93,10 +96,10 @@ func (s *Saver) changeRange(writer *opens.Handle, offset int64, length int, ends
 }
 
 // writeFile blocks.
-func (s *Saver) writeFile(writer *opens.Handle, offset int64, length int, change func(content.File) (int, error)) (count int, err error) {
-	file, position := writer.Node().File(), s.beginChange(writer, offset)
+func (s *Saver) writeFile(writer *opens.Handle, offset int64, length int, change func(content.File) (int, error)) (count int, markerPosition uint64, err error) {
+	file, markerPosition := writer.Node().File(), s.beginChange(writer, offset)
 	if offset < 0 || offset > namespace.MaxFileBytes-int64(length) {
-		return 0, filesystem.ErrTooLarge
+		return 0, 0, filesystem.ErrTooLarge
 	}
 	s.checkpoints.NoteRepetition(writer, offset, length)
 	s.judge.NoteWrite(writer, uint64(offset), uint64(offset)+uint64(length))
@@ -104,10 +107,7 @@ func (s *Saver) writeFile(writer *opens.Handle, offset int64, length int, change
 		count, err = change(file)
 		return err
 	})
-	if err == nil {
-		err = s.waitForMarker(writer, position)
-	}
-	return count, err
+	return count, markerPosition, err
 }
 
 // checkChange precedes a write at offset, or a change of the size to more than 0 with an offset of 0.
@@ -151,9 +151,10 @@ func (s *Saver) ResizeFile(writer *opens.Handle, size uint64) error {
 		return err
 	}
 	s.TruncateFile(writer, size)
-	err := s.waitForMarker(writer, s.markers.StoreWriteMarker(writer))
+	markerPosition := s.markers.StoreWriteMarker(writer)
+	err := s.checkpointChange(writer)
 	if err == nil {
-		err = s.checkpointChange(writer)
+		err = s.waitForMarker(writer, markerPosition)
 	}
 	if err != nil {
 		s.flushes.FailSave(writer.Node(), workingcopy.NewSaveFailure(err))

@@ -67,11 +67,12 @@ func NewCheckpoints(
 // RecoveredCheckpoints returns the checkpoints of the previous primary term that are neither published nor superseded.
 func (c *Checkpoints) RecoveredCheckpoints() []*Checkpoint { return c.recoveredCheckpoints }
 
-// Checkpoint is the state of a node that has a stored checkpoint, or is about to get one.
+// Checkpoint is the state of a node that has a stored or held checkpoint, or is about to get one.
 type Checkpoint struct {
 	storeKey string
 	record   *oplog.Record // nil until it is stored
 	serial   uint64        // the node's changeSerial at its snapshot
+	held     heldCheckpoint
 	// replication is the copy of a snapshot to its second place that is in progress, or nil.
 	replication *CheckpointReplication
 	// holdsUnreportedWrites marks a recovered one with writes whose loss no call has reported. No later save repeats those.
@@ -100,7 +101,7 @@ func (c *Checkpoint) BeginReplication() { c.replication = &CheckpointReplication
 func (c *Checkpoint) EndReplication(err error) { c.replication.err, c.replication = err, nil }
 
 // SkipChanges counts the changes up to serial as stored, because they need no checkpoint.
-func (c *Checkpoint) SkipChanges(serial uint64) { c.serial = serial }
+func (c *Checkpoint) SkipChanges(serial uint64) { c.serial, c.held.serial = serial, serial }
 
 // LacksChanges reports whether state is still the checkpoint of a node, and lacks changes up to serial.
 func (c *Checkpoints) LacksChanges(written *nodes.Node, state *Checkpoint, serial uint64) bool {
@@ -123,18 +124,26 @@ func (c *Checkpoints) GetCheckpoint(written *nodes.Node) *Checkpoint {
 func (c *Checkpoints) PutCheckpoint(written *nodes.Node, draft *api.Draft, serial uint64, otherWrites ...replica.Record) {
 	state := c.GetCheckpoint(written)
 	write := replica.NewDeletion(state.storeKey)
-	if state.record, state.serial = nil, serial; draft.GetSize() > 0 || len(c.listUnsavedStreams(written)) > 0 {
-		state.record = c.newCheckpointRecord(written.Key(), written.GetAttributes().Inode, workingcopy.Get(written).Editor(), draft)
-		if c.policy.IsTemporaryFile(written) { // its rename would report the loss, so the copy is only listed
-			state.record.Mutation.Companion = true
-		}
-		if session := c.edits.GetSession(written.Key()); session != nil && written.Link() == nodes.LinkCurrent {
-			state.record.Mutation.EditSessionId = session.ID() // see Salvage
-			c.promoteCheckpoint(written, state.record)
-		}
+	if state.record, state.serial = c.buildRecord(written, draft), serial; state.record != nil {
 		write = state.record.Encode(write.Key)
 	}
 	c.primaryTerm.Apply(append(otherWrites, write)...)
+}
+
+// buildRecord returns the checkpoint of a node whose bytes are draft, or nil if that would hold nobody's work.
+func (c *Checkpoints) buildRecord(written *nodes.Node, draft *api.Draft) *oplog.Record {
+	if draft.GetSize() == 0 && len(c.listUnsavedStreams(written)) == 0 {
+		return nil
+	}
+	record := c.newCheckpointRecord(written.Key(), written.GetAttributes().Inode, workingcopy.Get(written).Editor(), draft)
+	if c.policy.IsTemporaryFile(written) { // its rename would report the loss, so the copy is only listed
+		record.Mutation.Companion = true
+	}
+	if session := c.edits.GetSession(written.Key()); session != nil && written.Link() == nodes.LinkCurrent {
+		record.Mutation.EditSessionId = session.ID() // see Salvage
+		c.promoteCheckpoint(written, record)
+	}
+	return record
 }
 
 // newCheckpointRecord returns a recovery copy of key that has the attributes of inode.
@@ -156,7 +165,9 @@ func (c *Checkpoints) SupersedeCheckpoint(saved *nodes.Node, serial uint64) (del
 	if state.record != nil {
 		deletions = append(deletions, replica.NewDeletion(state.storeKey))
 	}
-	state.record, state.serial = nil, serial
+	if state.record, state.serial = nil, serial; state.held.serial <= serial {
+		deletions = append(deletions, c.endHold(state, serial)...)
+	}
 	return deletions
 }
 

@@ -180,6 +180,7 @@ func (f *Flushes) PublishFlushRecords() {
 		}
 		f.checkpoints.publishRecoveredRecord(record, stored.Key)
 	}
+	f.reportLostHolds()
 }
 
 // NoteAppend precedes a write at offset, or a truncation with an offset of -1.
@@ -198,17 +199,21 @@ func (f *Flushes) NoteAppend(writer *opens.Handle, offset int64) {
 func (f *Flushes) recoverCheckpoint(stored replica.Record) {
 	record, _ := oplog.DecodeRecord(stored)
 	mutation := record.Mutation
+	_, mayLackWrites := f.primaryTerm.Get(replica.FormatGuardKey(stored.Key))
 	if mutation.GetMode() != api.Mutation_RECOVERY && f.edits.GetSession(record.Key()) != nil &&
 		f.tree.GetView(record.Key()).VersionID == mutation.GetBaseVersionId() {
 		writer := WriterKey{record.Key(), mutation.GetUser().GetUid()}
-		if found := f.markers.findDiscardedSave(writer); found != nil && found.onlyExtends {
+		if found := f.markers.findDiscardedSave(writer); found != nil && found.onlyExtends && !mayLackWrites {
 			f.markers.ForgetDiscardedSave(writer) // its client can continue
 		}
 		f.checkpoints.publishRecoveredRecord(record, stored.Key)
 		return
 	}
 	mutation.Mode, mutation.Fence, mutation.BaseVersionId = api.Mutation_RECOVERY, 0, ""
-	f.checkpoints.holdRecoveredCheckpoint(record.Encode(stored.Key))
+	if stored = record.Encode(stored.Key); mayLackWrites {
+		f.primaryTerm.Apply(stored) // a later primary term does not see the guard
+	}
+	f.checkpoints.holdRecoveredCheckpoint(stored)
 }
 
 // UpdateCheckpoint follows a change of the node's attributes.
@@ -218,6 +223,9 @@ func (f *Flushes) UpdateCheckpoint(changed *nodes.Node) {
 		f.checkpoints.PutCheckpoint(changed, state.record.Draft, state.serial)
 	} else if len(f.checkpoints.listUnsavedStreams(changed)) > 0 {
 		f.checkpoints.PutCheckpoint(changed, content.NewDraft(nil), f.checkpoints.GetCheckpoint(changed).serial)
+	}
+	if state := f.checkpoints.checkpoints[changed]; state.HeldSerial() != 0 {
+		f.checkpoints.holdDraft(changed, state.held.draft, state.held.serial)
 	}
 }
 

@@ -37,3 +37,21 @@ func (s *Store) StorePayloads(payloads []*api.SegmentWrite) error {
 	}
 	return nil
 }
+
+// Push implements content.Staging.
+func (s *Store) Push(draft *api.Draft) ([]*api.SegmentWrite, error) {
+	if getSegmentID(draft) == "" {
+		return nil, nil
+	}
+	return s.ReadPayloads(draft)
+}
+
+// Receive implements content.Staging.
+func (s *Store) Receive(draft *api.Draft, writes []*api.SegmentWrite) (isComplete bool, err error) {
+	for _, write := range writes {
+		if s.isKeptForPeer[write.GetSegmentId()] = true; s.checkPresent(write.GetSegmentId()) != nil {
+			s.disk.isSynced[write.GetSegmentId()] = false
+		}
+	}
+	return getSegmentID(draft) == "" || s.checkPresent(getSegmentID(draft)) == nil, nil
+}
