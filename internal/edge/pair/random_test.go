@@ -3,6 +3,9 @@ package pair
 import (
 	"flag"
 	"fmt"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +34,15 @@ type randomRun struct {
 	hasRestoredDisk bool
 	oldDisks        map[*testMachine]testDisk
 	heals           []func()
+	heldFiles       []*randomHeldFile
+}
+
+// randomHeldFile says where the last answered write of a file is.
+type randomHeldFile struct {
+	*heldFile
+	isOnDisk bool
+	machines []*testMachine // that have not lost it
+	isEnded  bool
 }
 
 func TestRandomFaults(t *testing.T) {
@@ -89,6 +101,10 @@ func runRandomFaults(o *testOffice, restoresDisks bool) {
 	for name := range r.acknowledged {
 		require.True(o.t, r.committed[name] || o.salvaged[name], "acknowledged save %s is lost", name)
 	}
+	for _, file := range r.heldFiles {
+		require.True(o.t, file.isEnded || len(file.machines) == 0 || file.isAmong(r.committed) || file.isAmong(o.salvaged),
+			"the answered write %d of %s is lost", file.answeredCount, file.key)
+	}
 }
 
 // drawDuration is spread over the time scales of an fsync, a round trip and each timeout.
@@ -134,6 +150,7 @@ func (r *randomRun) injectFault(restoresDisks bool) {
 		r.oldDisks[m] = m.copyDisk()
 	case choice == 15 && (r.lostDisk == nil || r.lostDisk == m) && m.salvage.CountRecords() == 0:
 		m.crash()
+		r.forgetHolds(m, true)
 		r.lostDisk = m
 		if m.wipeDisk(); restoresDisks && r.oldDisks[m].store != nil {
 			m.disk, r.hasRestoredDisk = r.oldDisks[m], true
@@ -142,9 +159,54 @@ func (r *randomRun) injectFault(restoresDisks bool) {
 		}
 	case choice == 16:
 		m.kill()
+		r.forgetHolds(m, false)
 		m.start()
 	default:
 		m.crash()
+		r.forgetHolds(m, false)
+	}
+}
+
+func (r *randomRun) forgetHolds(m *testMachine, isDiskLost bool) {
+	for _, file := range r.heldFiles {
+		if isDiskLost || !file.isOnDisk {
+			file.machines = slices.DeleteFunc(file.machines, func(other *testMachine) bool { return other == m })
+		}
+	}
+}
+
+// writeHeldFile blocks to write a new file, and ends its hold unless a write fails.
+func (r *randomRun) writeHeldFile(m *testMachine, store *testContent, primaryTerm *PrimaryTerm) {
+	file, random := &randomHeldFile{heldFile: newHeldFile(store, primaryTerm, fmt.Sprint(len(r.heldFiles)))}, r.world.Random()
+	r.heldFiles = append(r.heldFiles, file)
+	for range random.IntN(30) {
+		wasOnDisk, partnerProcess := primaryTerm.mode.current == replica.ModeWriteThrough, m.partner.process
+		if file.tryWrite() != nil {
+			for !primaryTerm.HasEnded() && !r.isStopping {
+				store.Scheduler.Sleep(time.Second)
+			}
+			break
+		}
+		file.isOnDisk, file.machines = wasOnDisk && primaryTerm.mode.current == replica.ModeWriteThrough, []*testMachine{m}
+		if !wasOnDisk && primaryTerm.mode.current == replica.ModePaired && !partnerProcess.IsKilled() {
+			file.machines = append(file.machines, m.partner)
+		}
+		store.Scheduler.Sleep(time.Duration(random.Int64N(int64(300*time.Millisecond))) >> (8 * random.IntN(2)))
+	}
+	if !primaryTerm.HasEnded() {
+		file.isEnded = true
+		file.deleteGuard()
+	}
+}
+
+// checkAdoptedHolds follows the start of a primary term. One with a quorum must not take an outdated hold for complete.
+func (r *randomRun) checkAdoptedHolds(primaryTerm *PrimaryTerm) {
+	for _, file := range r.heldFiles {
+		record, isFound := primaryTerm.Get(file.key)
+		if isFound && !r.hasRestoredDisk && !file.hasGuard(primaryTerm) {
+			writeCount, _ := strconv.Atoi(string(record.Value))
+			require.GreaterOrEqual(r.t, writeCount, file.answeredCount, "%s is adopted without its last write", file.key)
+		}
 	}
 }
 
@@ -183,9 +245,23 @@ func (r *randomRun) startWorkload(m *testMachine, primaryTerm *PrimaryTerm) {
 			r.checkQuorum(primaryTerm, startTime)
 		}
 	})
+	var formerGuards []replica.Record
+	replica.ScanPrefix(primaryTerm, replica.PrefixHoldGuard, func(guard replica.Record) { formerGuards = append(formerGuards, replica.NewDeletion(guard.Key)) })
+	if primaryTerm.epoch != 0 {
+		r.checkAdoptedHolds(primaryTerm)
+	}
+	primaryTerm.Apply(formerGuards...)
+	repeat(time.Second, func() {
+		if !r.isStopping {
+			r.writeHeldFile(m, store, primaryTerm)
+		}
+	})
 	repeat(time.Second, func() { r.applyUnawaitedBatch(store, primaryTerm) })
 	repeat(4*time.Second, func() {
 		replica.ScanPrefix(primaryTerm, replica.PrefixSave, func(record replica.Record) {
+			if strings.HasPrefix(record.Key, replica.PrefixHoldGuard) {
+				return
+			}
 			store.Retain(record.Draft)
 			process.Go(func() {
 				defer store.Release(record.Draft)

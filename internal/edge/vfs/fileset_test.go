@@ -410,7 +410,7 @@ func TestNameOfAnOwnerFileDoesNotReplaceANewerCommit(t *testing.T) {
 
 func (o *office) listSaveRecords() (records []replica.Record) {
 	replica.ScanPrefix(o, replica.PrefixSave, func(record replica.Record) { records = append(records, record) })
-	return records
+	return append(records, o.ListHolds()...)
 }
 
 func (f *testCluster) salvageRecords(records []replica.Record) {

@@ -113,6 +113,7 @@ var faultCommands = Commands{
 		o.Machine = cluster.World.NewMachine(fmt.Sprint(o.Name, o.PairState.Epoch))
 		o.Restart(o)
 	}},
+	"lose-holds": func(o *Office) { o.Holds = nil },
 	"delay-sync": func(o *Office, delay time.Duration) { o.DurableDelay = delay },
 	"fail-sync": func(o *Office, isFailing bool) {
 		if o.DurableErr = nil; isFailing {

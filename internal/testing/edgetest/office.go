@@ -70,10 +70,8 @@ func (o *Office) Restart(primaryTerm replica.PrimaryTerm) {
 		o.Process.Kill()
 		o.cluster.World.Sleep(time.Millisecond)
 	}
-	for _, held := range o.Holds {
-		if _, isGuarded := o.Get(replica.FormatGuardKey(held.Key)); isGuarded {
-			o.Apply(held, replica.NewDeletion(replica.FormatGuardKey(held.Key)))
-		}
+	for _, held := range o.ListHolds() {
+		o.Apply(held, replica.NewDeletion(replica.FormatGuardKey(held.Key)))
 	}
 	o.Process, o.Holds = o.Machine.StartProcess(), nil
 	var err error
@@ -122,6 +120,14 @@ func (*Office) ReplicateDraft(*api.Draft) error { return nil }
 // Hold implements replica.PrimaryTerm.
 func (o *Office) Hold(record replica.Record, _ uint64) {
 	o.Holds = append(slices.DeleteFunc(o.Holds, func(held replica.Record) bool { return held.Key == record.Key }), record)
+}
+
+// ListHolds returns the Holds that have not ended.
+func (o *Office) ListHolds() []replica.Record {
+	return slices.DeleteFunc(slices.Clone(o.Holds), func(held replica.Record) bool {
+		_, isGuarded := o.Get(replica.FormatGuardKey(held.Key))
+		return !isGuarded
+	})
 }
 
 // WaitHeld implements replica.PrimaryTerm.

@@ -24,6 +24,7 @@ type office struct {
 	hasLostDisk       bool
 	unpairedLossTime  time.Duration // when a disk was last lost while the pair was not in sync
 	slowUploadEndTime time.Duration // of the latest transfer that stands for a large file
+	expectedHolds     expectedHolds
 	disruptions
 }
 
@@ -42,6 +43,7 @@ type mount struct {
 	edge        *edge
 	process     *simsched.Process
 	primaryTerm *pair.PrimaryTerm
+	holds       *holdRecorder
 	fs          *vfs.FileSystem
 	patterns    *namepattern.Patterns
 	// isPathInUse stands for the share modes by which Samba keeps the users of one office apart.
@@ -82,7 +84,7 @@ func (s *simulation) newOffice(name string) *office {
 	delay := pick[time.Duration](s.random, 15, 50, 125) * time.Millisecond
 	for index, suffix := range []string{"-a", "-b"} {
 		e := &edge{machine: s.newMachine(name + suffix), office: o}
-		e.start, o.edges[index] = e.startEdge, e
+		e.start, e.beforeStop, o.edges[index] = e.startEdge, e.noteExpectedHolds, e
 		for _, link := range s.listWANLinks(e, true, true) {
 			link.Delay, link.Jitter = delay, delay/4
 		}
@@ -141,7 +143,9 @@ func (e *edge) startEdge() {
 
 func (e *edge) servePrimaryTerm(config vfs.Config, process *simsched.Process, primaryTerm *pair.PrimaryTerm) {
 	s := e.simulation
-	config.PrimaryTerm = primaryTerm
+	e.checkHolds(primaryTerm)
+	holds := newHoldRecorder(primaryTerm)
+	config.PrimaryTerm = holds
 	fs, err := vfs.New(config)
 	for ; err != nil; fs, err = vfs.New(config) {
 		if process.Sleep(250 * time.Millisecond); primaryTerm.HasEnded() {
@@ -152,7 +156,7 @@ func (e *edge) servePrimaryTerm(config vfs.Config, process *simsched.Process, pr
 	s.counts["primary terms"]++
 	e.office.failoverTime, e.termStartTimes = s.world.Now(), append(e.termStartTimes, s.world.Now())
 	e.mount = &mount{
-		edge: e, process: process, primaryTerm: primaryTerm, fs: fs, isPathInUse: map[string]bool{}, patterns: config.Patterns,
+		edge: e, process: process, primaryTerm: primaryTerm, holds: holds, fs: fs, isPathInUse: map[string]bool{}, patterns: config.Patterns,
 		pageCache: map[cachedVersion][]byte{}, content: config.Content.(*simcontent.Store),
 	}
 	primaryTerm.WaitForEnd()

@@ -29,9 +29,10 @@ type machine struct {
 	stallEnd   time.Duration
 	syncTime   time.Duration
 
-	start   func()
-	process *simsched.Process
-	host    *simnet.Host
+	start      func()
+	beforeStop func() // may be nil
+	process    *simsched.Process
+	host       *simnet.Host
 	// isFaulty keeps a second process or clock fault away while one is in progress.
 	isFaulty  bool
 	pauseTime time.Duration // the end of the last pause
@@ -90,6 +91,9 @@ func (m *machine) startProcess() {
 
 // stop ends the process. After a power loss the machine has a new boot ID and ignores the network.
 func (m *machine) stop(isPowerLoss bool) {
+	if m.beforeStop != nil {
+		m.beforeStop()
+	}
 	m.disk = m.copyDisk()
 	m.process.Kill()
 	if m.host.IsSilent = isPowerLoss; isPowerLoss {

@@ -46,6 +46,10 @@ func printStored(c *edgetest.Command, office *edgetest.Office) (lines []string) 
 		}
 		lines = append(lines, kind+": "+c.Format(record))
 	})
+	for _, held := range office.ListHolds() {
+		record, _ := oplog.DecodeRecord(held)
+		lines = append(lines, "hold: "+c.Format(record))
+	}
 	replica.ScanPrefix(office, replica.PrefixWriteMarker, func(stored replica.Record) {
 		lines = append(lines, "marker: "+c.Format(replica.Decode[api.WriteMarker](stored).GetKey()))
 	})
