@@ -110,7 +110,7 @@ func (t *PrimaryTerm) handleStandbySyncLocked() {
 	t.advanceDurableLocked()
 	t.monitor.ProgressMade.Broadcast()
 	if t.sender.IsPaired() && t.mode.current != replica.ModePaired {
-		t.holds.DeleteStored()
+		t.holds.NotePairing()
 		t.updateModeLocked()
 	}
 }

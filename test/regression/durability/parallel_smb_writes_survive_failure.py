@@ -1,6 +1,7 @@
 """SMB clients keep several writes in flight while their filer is killed or paused or they disconnect, with and without a standby.
 
-Expected: each answered write is in the file or in a conflict copy. The file is a flushed state, or a longer one without a hole.
+Expected: each answered write is in the file or in a conflict copy. If both filers are killed while writes are in flight, that holds for the
+flushed ones. If the clients have paused before, it holds for all. The file is a flushed state, or a longer one without a hole.
 """
 
 import itertools
@@ -16,7 +17,7 @@ from harness.smb2client import OPEN_IF, Session, SMBError
 MIB = 1 << 20
 WRITE_SIZES = (1, 4096, 32_768, 65_537, 300_000, MIB - 4096, MIB - 4095, MIB, MIB + 1, 2 * MIB)
 PATTERNS = ("overwrite", "append", "shuffled-append", "preallocate", "create")
-FAULTS = ("kill", "pause", "kill-both", "kill-without-standby", "disconnect", "disconnect-without-standby")
+FAULTS = ("kill", "pause", "kill-both", "kill-both-after-pause", "kill-without-standby", "disconnect", "disconnect-without-standby")
 MAXIMUM_FILE_BYTES = 40 * MIB
 ROUND_COUNT = int(os.environ.get("ROUND_COUNT", len(FAULTS)))
 
@@ -32,6 +33,7 @@ class Writer(threading.Thread):
             session.write_file(path, original)
         self.expected = bytearray(original)  # With all writes that were sent.
         self.flushed_states = [original]  # The last acknowledged one, and that of an unanswered flush.
+        self.is_paused, self.may_lose_unflushed_writes = False, False
         self.answered_writes: list[tuple[int, bytes]] = []
 
     def run(self) -> None:
@@ -46,7 +48,7 @@ class Writer(threading.Thread):
         if self.pattern == "preallocate":
             self.expected.extend(bytes(MAXIMUM_FILE_BYTES - len(self.expected)))
             file.set_size(MAXIMUM_FILE_BYTES)
-        while offset < MAXIMUM_FILE_BYTES:
+        while offset < MAXIMUM_FILE_BYTES and not self.is_paused:
             batch = []
             for size in random.choices(WRITE_SIZES, k=6):
                 batch.append((offset, os.urandom(size)))
@@ -76,7 +78,7 @@ class Writer(threading.Thread):
         if head not in self.flushed_states and not is_extension:
             violations.append(f"{self.path}: the head of {len(head)} bytes is no flushed state ({[len(state) for state in self.flushed_states]}) and no contiguous extension")
         lost = [(start, len(block)) for start, block in self.answered_writes if not any(content[start:start + len(block)] == block for content in files)]
-        if lost:
+        if lost and not self.may_lose_unflushed_writes:
             violations.append(f"{self.path}: the answered writes (offset, length) {lost[:5]} are in none of the files of {[len(content) for content in files]} bytes")
         return violations
 
@@ -88,7 +90,7 @@ def inject_fault(cluster: Cluster, fault: str, primary: str, standby: str) -> No
         cluster.run_dev("resume", primary)
         return
     stopped_nodes = [primary] if fault == "kill" else [primary, standby]
-    for node in stopped_nodes if fault == "kill-both" else [primary]:
+    for node in stopped_nodes if fault.startswith("kill-both") else [primary]:
         cluster.run_dev("kill", node)
     if fault == "kill":
         cluster.wait_serving(0, primary)
@@ -109,6 +111,12 @@ def run_round(cluster: Cluster, directory: str, fault: str) -> list[Writer]:
     answer_count = random.randrange(10, 90)
     if not wait_until(lambda: sum(len(writer.answered_writes) for writer in writers) >= answer_count, 90, 0.005):
         raise SetupError(f"fewer than {answer_count} writes were answered in 90 s")
+    for writer in writers:
+        writer.is_paused, writer.may_lose_unflushed_writes = fault == "kill-both-after-pause", fault == "kill-both"
+    if fault == "kill-both-after-pause":
+        for writer in writers:
+            writer.join()
+        time.sleep(5)  # The filers store unflushed writes after a second.
     if fault.startswith("disconnect"):
         for writer in writers:
             writer.session.connection.disconnect()

@@ -60,18 +60,21 @@ func (t *Table) BeginFollowing(writer uint64, history *api.PairHistory) {
 func (t *Table) BecomeMember(streamID uint64) {
 	t.completeStreamID = streamID
 	for _, hold := range t.List() {
-		if hold.streamID != streamID {
+		if hold.dueRank = nil; hold.streamID != streamID {
 			t.drop(hold)
+		} else {
+			t.deleteStored(hold) // the primary has stored it too, or a later one
 		}
 	}
-	t.DeleteStored()
 }
 
-// DeleteStored follows a pairing, whose rank has outdated the stored holds.
-func (t *Table) DeleteStored() {
+// NotePairing follows a pairing on the primary. Its stored holds are now outdated, and remain only for a crash of both machines.
+// They get the ID of the stream, so that they are not salvaged if the standby adopts their successors.
+func (t *Table) NotePairing() {
 	for _, hold := range t.List() {
-		hold.dueRank = nil
-		t.deleteStored(hold)
+		if hold.stored.message != nil {
+			t.commitStored(hold, hold.stored, hold.stored.message.GetRank())
+		}
 	}
 }
 

@@ -76,8 +76,13 @@ func (t *Table) storeLatest(hold *Hold) {
 	if hold.stored.message != nil {
 		drafts.ReleaseAfterFlush(hold.stored.draft)
 	}
-	hold.stored = version{draft: latest.draft, message: &api.PairHold{
-		Record: latest.message.GetRecord(), Writer: latest.message.GetWriter(), Serial: latest.message.GetSerial(), StreamId: hold.streamID, Rank: rank,
+	t.commitStored(hold, latest, rank)
+}
+
+// commitStored makes synced the stored state of hold.
+func (t *Table) commitStored(hold *Hold, synced version, rank *api.PairRank) {
+	hold.stored = version{draft: synced.draft, message: &api.PairHold{
+		Record: synced.message.GetRecord(), Writer: synced.message.GetWriter(), Serial: synced.message.GetSerial(), StreamId: hold.streamID, Rank: rank,
 	}}
 	t.config.Store.Commit([]kv.Write{{Key: keyPrefix + hold.key, Value: wire.MustMarshal(hold.stored.message)}})
 	hold.storedCount = t.config.Store.Flusher().AppliedCount()
