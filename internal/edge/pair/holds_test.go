@@ -103,7 +103,7 @@ func TestHoldWithoutAStandbyWaitsOnlyForTheDisk(t *testing.T) {
 
 func TestHoldSurvivesTheCrashOfEachMachineInTurn(t *testing.T) {
 	for _, isPrimaryFirst := range []bool{true, false} {
-		runPair(t, func(o *testOffice, a, b *testMachine) {
+		runPair(t, func(_ *testOffice, a, b *testMachine) {
 			file, first := a.writeHeldFile(3), map[bool]*testMachine{true: a, false: b}[isPrimaryFirst]
 			first.crash()
 			first.partner.waitForMode(replica.ModeWriteThrough)

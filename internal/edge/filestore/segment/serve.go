@@ -74,11 +74,12 @@ func (s *Store) serveWrite(write *api.SegmentWrite, isComplete bool) (blockCount
 	}
 	s.mutex.Unlock()
 	isSmall := write.FirstBlock == 0 && len(write.Blocks) > 0 && len(write.Blocks) <= maxPayloadBlockCount*BlockSize
-	if isComplete && isSmall && s.config.Log != nil && !segment.getState().isAppendable {
+	switch isOwn := segment.getState().isAppendable; {
+	case isComplete && isSmall && s.config.Log != nil && !isOwn:
 		blockCount, err = segment.receivePayload(write.Blocks)
-	} else if write.Sync || segment.getState().isAppendable {
+	case write.Sync || isOwn:
 		blockCount, err = segment.receiveBlocks(write.FirstBlock, write.Blocks)
-	} else {
+	default:
 		blockCount, err = segment.queueBlocks(write.FirstBlock, write.Blocks)
 	}
 	if err != nil {

@@ -47,12 +47,13 @@ func listSetsInSave(records []replica.Record, groups [][]*oplog.Record) saveStar
 	for _, stored := range records {
 		var key namespace.Key
 		hasUnsavedWrites, hasOrder := true, true
-		if strings.HasPrefix(stored.Key, replica.PrefixHoldGuard) {
+		switch {
+		case strings.HasPrefix(stored.Key, replica.PrefixHoldGuard):
 			key = namespace.DecodeKey(replica.Decode[api.WriteMarker](stored).GetKey())
-		} else if strings.HasPrefix(stored.Key, workingcopy.FlushPrefix) {
+		case strings.HasPrefix(stored.Key, workingcopy.FlushPrefix):
 			record, _ := oplog.DecodeRecord(stored)
 			key, hasUnsavedWrites, hasOrder = record.Key(), record.Mutation.GetMode() == api.Mutation_RECOVERY, record.Mutation.GetSequence() != 0
-		} else {
+		default:
 			continue
 		}
 		// A checkpoint does not say whether its directory is one document.
