@@ -16,6 +16,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"leasefs/api"
+	"leasefs/internal/core/bufferpool"
 )
 
 // Limits of the formats.
@@ -52,13 +53,12 @@ func newDecoder(options ...zstd.DOption) *zstd.Decoder {
 // Encode compresses a copy of data, whose SHA-256 is hash. Incompressible data stays raw.
 func Encode(hash Hash, data []byte) *api.EncodedChunk {
 	encoded := &api.EncodedChunk{Hash: hash[:], Length: uint32(len(data))}
-	compressed := plainEncoders.compress(make([]byte, 0, len(data)+32), data)
+	compressed := plainEncoders.compress(bufferpool.Get(len(data) + 32)[:0], data)
+	defer bufferpool.Put(compressed)
 	if len(compressed) < len(data)-len(data)/32 {
-		encoded.Encoding, encoded.Data = api.ChunkEncoding_CHUNK_ENCODING_ZSTD, bytes.Clone(compressed)
-	} else {
-		encoded.Data = compressed[:len(data)]
-		copy(encoded.Data, data)
+		encoded.Encoding, data = api.ChunkEncoding_CHUNK_ENCODING_ZSTD, compressed
 	}
+	encoded.Data = bytes.Clone(data)
 	return encoded
 }
 
@@ -82,9 +82,27 @@ func EncodeDelta(hash Hash, data []byte, bases []*api.ChunkRef, baseData [][]byt
 	return full
 }
 
-// Decode returns the verified bytes of encoded, which may alias encoded.Data. For a delta, baseData holds
+// Decode returns the verified bytes of encoded, in a buffer of package bufferpool. For a delta, baseData holds
 // the bytes of encoded.Bases.
 func Decode(encoded *api.EncodedChunk, baseData [][]byte) ([]byte, error) {
+	data, err := decode(encoded, baseData)
+	if err == nil && encoded.Encoding == api.ChunkEncoding_CHUNK_ENCODING_RAW {
+		data = bufferpool.Clone(data)
+	}
+	return data, err
+}
+
+// Verify returns the error of Decode for a chunk without bases.
+func Verify(encoded *api.EncodedChunk) error {
+	data, err := decode(encoded, nil)
+	if encoded.GetEncoding() != api.ChunkEncoding_CHUNK_ENCODING_RAW {
+		bufferpool.Put(data)
+	}
+	return err
+}
+
+// decode returns encoded.Data itself for a raw chunk.
+func decode(encoded *api.EncodedChunk, baseData [][]byte) ([]byte, error) {
 	length := int(encoded.GetLength())
 	if length == 0 || length > MaxSize || len(encoded.GetData()) > MaxSize || len(encoded.GetBases()) > MaxBaseCount {
 		return nil, fmt.Errorf("%w: chunk has length %d, %d encoded bytes and %d bases",
@@ -95,10 +113,10 @@ func Decode(encoded *api.EncodedChunk, baseData [][]byte) ([]byte, error) {
 	switch encoded.Encoding {
 	case api.ChunkEncoding_CHUNK_ENCODING_RAW:
 	case api.ChunkEncoding_CHUNK_ENCODING_ZSTD:
-		data, err = sharedDecoder.DecodeAll(data, make([]byte, 0, length))
+		data, err = sharedDecoder.DecodeAll(data, bufferpool.Get(length)[:0])
 	case api.ChunkEncoding_CHUNK_ENCODING_DELTA:
 		decoder := newDecoder(zstd.WithDecoderConcurrency(1), zstd.WithDecoderDictRaw(dictionaryID, slices.Concat(baseData...)))
-		data, err = decoder.DecodeAll(data, make([]byte, 0, length))
+		data, err = decoder.DecodeAll(data, bufferpool.Get(length)[:0])
 		decoder.Close()
 	default:
 		err = fmt.Errorf("unknown encoding %d", encoded.Encoding)

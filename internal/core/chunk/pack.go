@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 
 	"leasefs/api"
+	"leasefs/internal/core/bufferpool"
 )
 
 // A pack starts with its index, so one ranged read locates every chunk. Integers are little-endian.
@@ -45,7 +46,7 @@ func (e PackEntry) NewChunk(stored []byte) *api.EncodedChunk {
 	return &api.EncodedChunk{Hash: e.Hash[:], Length: e.Length, Encoding: e.Encoding, Data: stored}
 }
 
-// EncodePack returns the pack of chunks, none of which may be a delta. It does not verify hashes.
+// EncodePack returns the pack of chunks, none of which may be a delta, in a buffer of package bufferpool. It does not verify hashes.
 func EncodePack(chunks []*api.EncodedChunk) ([]byte, error) {
 	length, storedLength := 0, 0
 	for _, encoded := range chunks {
@@ -60,7 +61,7 @@ func EncodePack(chunks []*api.EncodedChunk) ([]byte, error) {
 		return nil, fmt.Errorf("pack of %d chunks and %d bytes exceeds the limits %d and %d",
 			len(chunks), length, MaxPackChunkCount, MaxPackSize)
 	}
-	pack := make([]byte, 0, packHeaderSize+len(chunks)*packEntrySize+crc32.Size+storedLength)
+	pack := bufferpool.Get(packHeaderSize + len(chunks)*packEntrySize + crc32.Size + storedLength)[:0]
 	pack = binary.LittleEndian.AppendUint32(append(pack, packMagic...), uint32(len(chunks)))
 	for _, encoded := range chunks {
 		pack = binary.LittleEndian.AppendUint32(append(pack, encoded.Hash...), encoded.Length)

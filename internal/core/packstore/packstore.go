@@ -55,7 +55,8 @@ type Client interface {
 	PutPack(ctx context.Context, packID string, chunks []*api.EncodedChunk, getPriority PriorityFunc) error
 	// ReadChunks calls deliver once for each request as its chunk arrives, in any order, never concurrently
 	// and never after returning. The requests, at most chunk.MaxPackChunkCount, may name several packs. The first
-	// chunk arrives after one round trip. The caller verifies hashes. An error from deliver ends the call.
+	// chunk arrives after one round trip. The caller verifies hashes. A chunk's Data is valid only during deliver.
+	// An error from deliver ends the call.
 	ReadChunks(ctx context.Context, requests []*api.ChunkRequest, getPriority PriorityFunc,
 		deliver func(index int, chunk *api.EncodedChunk) error) error
 }

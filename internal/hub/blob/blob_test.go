@@ -47,7 +47,9 @@ func readChunks(t *testing.T, r *packRepository, expected []*api.EncodedChunk) e
 	}
 	actual, err := r.read(t.Context(), requests, newTestReservation())
 	if err == nil {
-		require.True(t, proto.Equal(&api.ChunkList{Chunks: expected}, &api.ChunkList{Chunks: actual}))
+		var list api.ChunkList
+		require.NoError(t, proto.Unmarshal(actual, &list))
+		require.True(t, proto.Equal(&api.ChunkList{Chunks: expected}, &list))
 	}
 	return err
 }
@@ -143,7 +145,8 @@ func TestBusyOfficesLeaveMemoryForAnother(t *testing.T) {
 }
 
 func TestCacheEvictsByBytes(t *testing.T) {
-	c := newCache[string](1000+2*entryOverheadBytes, func(size int) int { return size })
+	var released []int
+	c := newCache[string](1000+2*entryOverheadBytes, func(size int) int { return size }, func(size int) { released = append(released, size) })
 	c.put("old", 500)
 	c.put("used", 500)
 	c.put("used", 500)
@@ -152,6 +155,7 @@ func TestCacheEvictsByBytes(t *testing.T) {
 	require.Equal(t, []string{"used", "new"}, c.entries.Keys())
 	c.put("oversized", 10_000)
 	require.Zero(t, c.entries.Len())
+	require.Equal(t, []int{500, 500, 500, 1, 10_000}, released)
 }
 
 func FuzzPutPack(f *testing.F) {

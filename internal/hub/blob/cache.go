@@ -19,17 +19,24 @@ type cache[Key comparable, Value any] struct {
 	freeBytes int
 }
 
-func newCache[Key comparable, Value any](limitBytes int, getSize func(Value) int) *cache[Key, Value] {
+// newCache returns a cache that calls release, with its mutex held, for each value that it drops.
+func newCache[Key comparable, Value any](limitBytes int, getSize func(Value) int, release func(Value)) *cache[Key, Value] {
 	c := &cache[Key, Value]{getSize: getSize, freeBytes: limitBytes}
 	// NewLRU fails only for a size below one.
-	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ Key, value Value) { c.freeBytes += getSize(value) + entryOverheadBytes })
+	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ Key, value Value) {
+		c.freeBytes += getSize(value) + entryOverheadBytes
+		release(value)
+	})
 	return c
 }
 
-func (c *cache[Key, Value]) get(key Key) (Value, bool) {
+// read calls visit with the value of key, if there is one, which is not released meanwhile.
+func (c *cache[Key, Value]) read(key Key, visit func(Value)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.entries.Get(key)
+	if value, isCached := c.entries.Get(key); isCached {
+		visit(value)
+	}
 }
 
 func (c *cache[Key, Value]) put(key Key, value Value) {

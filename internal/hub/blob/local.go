@@ -22,5 +22,5 @@ func (l *Local) PutPack(ctx context.Context, packID string, chunks []*api.Encode
 
 // ReadChunks returns the verified chunk of each reference.
 func (l *Local) ReadChunks(ctx context.Context, refs []*api.ChunkRef) ([]*api.EncodedChunk, error) {
-	return l.packs.loadChunks(ctx, refs)
+	return l.packs.loadChunks(ctx, refs, nil)
 }

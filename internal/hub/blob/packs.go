@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"leasefs/api"
+	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/net/wire"
 	"leasefs/internal/storage/objectstore"
@@ -49,12 +50,22 @@ func validatePackID(packID string) error {
 	return nil
 }
 
-func decodeChunkList(message []byte) ([]*api.EncodedChunk, error) {
-	var list api.ChunkList
-	if err := wire.Unmarshal(message, &list); err != nil {
-		return nil, fmt.Errorf("%w: decode chunk list: %w", errInvalidRequest, err)
+// decodeChunkList returns chunks whose Data is within message. It stops at one more than a pack can hold.
+func decodeChunkList(message []byte) (chunks []*api.EncodedChunk, err error) {
+	for len(message) > 0 && len(chunks) <= chunk.MaxPackChunkCount {
+		var encoded *api.EncodedChunk
+		if encoded, message, err = wire.ConsumeChunk(message); err != nil {
+			return nil, fmt.Errorf("%w: decode chunk list: %w", errInvalidRequest, err)
+		} else if encoded != nil {
+			chunks = append(chunks, encoded)
+		}
 	}
-	return list.Chunks, nil
+	return chunks, nil
+}
+
+// cloneChunk copies a chunk without bases. arena may be nil.
+func cloneChunk(encoded *api.EncodedChunk, arena *bufferpool.Arena) *api.EncodedChunk {
+	return &api.EncodedChunk{Hash: encoded.Hash, Length: encoded.Length, Encoding: encoded.Encoding, Data: arena.Clone(encoded.Data)}
 }
 
 type chunkKey struct {
@@ -65,7 +76,7 @@ type chunkKey struct {
 type packIndex map[chunk.Hash]chunk.PackEntry
 
 // packRepository reads and writes chunks in the object store. Cached chunks are verified and durable.
-// A cached index may be stale, because another node can rewrite a pack.
+// A cached index may be stale, because another node can rewrite a pack. The cache shares no buffer with a request.
 type packRepository struct {
 	store   objectstore.Store
 	chunks  *cache[chunkKey, *api.EncodedChunk]
@@ -74,9 +85,10 @@ type packRepository struct {
 
 func newPackRepository(store objectstore.Store) *packRepository {
 	return &packRepository{
-		store:   store,
-		chunks:  newCache[chunkKey](chunkCacheBytes, func(encoded *api.EncodedChunk) int { return cap(encoded.Data) }),
-		indexes: newCache[string](indexCacheBytes, func(index packIndex) int { return len(index) * indexEntryBytes }),
+		store: store,
+		chunks: newCache[chunkKey](chunkCacheBytes, func(encoded *api.EncodedChunk) int { return cap(encoded.Data) },
+			func(encoded *api.EncodedChunk) { bufferpool.Put(encoded.Data) }),
+		indexes: newCache[string](indexCacheBytes, func(index packIndex) int { return len(index) * indexEntryBytes }, func(packIndex) {}),
 	}
 }
 
@@ -108,6 +120,7 @@ func (r *packRepository) put(ctx context.Context, packID string, chunks []*api.E
 	if err != nil {
 		return fmt.Errorf("%w: %w", errInvalidRequest, err)
 	}
+	defer bufferpool.Put(pack)
 	err = r.store.Create(ctx, GetPackKey(packID), pack)
 	if errors.Is(err, objectstore.ErrExists) {
 		err = r.replacePack(ctx, packID, pack, chunks)
@@ -116,7 +129,7 @@ func (r *packRepository) put(ctx context.Context, packID string, chunks []*api.E
 		return fmt.Errorf("store pack %s: %w", packID, err)
 	}
 	for _, encoded := range chunks {
-		r.chunks.put(chunkKey{packID, chunk.Hash(encoded.Hash)}, encoded)
+		r.chunks.put(chunkKey{packID, chunk.Hash(encoded.Hash)}, cloneChunk(encoded, nil))
 	}
 	return nil
 }
@@ -127,6 +140,12 @@ func (r *packRepository) verifyChunk(ctx context.Context, encoded *api.EncodedCh
 	if !isDelta && len(encoded.Bases) > 0 {
 		return nil, fmt.Errorf("%w: chunk %x has bases and encoding %s", errInvalidRequest, encoded.Hash, encoded.Encoding)
 	}
+	if !isDelta {
+		if err := chunk.Verify(encoded); err != nil {
+			return nil, fmt.Errorf("%w: %w", errInvalidRequest, err)
+		}
+		return encoded, nil
+	}
 	baseData, err := r.loadBases(ctx, encoded.Bases)
 	if err != nil {
 		return nil, err
@@ -135,10 +154,8 @@ func (r *packRepository) verifyChunk(ctx context.Context, encoded *api.EncodedCh
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidRequest, err)
 	}
-	if isDelta {
-		return chunk.Encode(chunk.Hash(encoded.Hash), data), nil
-	}
-	return encoded, nil
+	defer bufferpool.Put(data)
+	return chunk.Encode(chunk.Hash(encoded.Hash), data), nil
 }
 
 // replacePack handles a repeated upload. It repairs a corrupt pack, and refuses to drop a stored chunk.
@@ -156,8 +173,8 @@ func (r *packRepository) replacePack(ctx context.Context, packID string, pack []
 	return r.store.Put(ctx, GetPackKey(packID), pack)
 }
 
-// read returns the chunk of each request, as a delta if the request's bases are available.
-func (r *packRepository) read(ctx context.Context, requests []*api.ChunkRequest, memory *reservation) ([]*api.EncodedChunk, error) {
+// read returns an encoded ChunkList with the chunk of each request, as a delta if the request's bases are available.
+func (r *packRepository) read(ctx context.Context, requests []*api.ChunkRequest, memory *reservation) ([]byte, error) {
 	refs := make([]*api.ChunkRef, len(requests))
 	maxBytes := 0
 	for index, request := range requests {
@@ -171,7 +188,9 @@ func (r *packRepository) read(ctx context.Context, requests []*api.ChunkRequest,
 	if err := memory.grow(maxBytes); err != nil {
 		return nil, err
 	}
-	chunks, err := r.loadChunks(ctx, refs)
+	var arena bufferpool.Arena
+	defer arena.Release()
+	chunks, err := r.loadChunks(ctx, refs, &arena)
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +206,7 @@ func (r *packRepository) read(ctx context.Context, requests []*api.ChunkRequest,
 		return nil, err
 	}
 	getBases := func(index int) []*api.ChunkRef { return requests[index].Bases }
-	return chunks, r.runWithBases(ctx, len(chunks), getBases, func(ctx context.Context, index int) error {
+	err = r.runWithBases(ctx, len(chunks), getBases, func(ctx context.Context, index int) error {
 		bases := getBases(index)
 		baseData, err := r.loadBases(ctx, bases)
 		if len(bases) == 0 || errors.Is(err, errMissingChunk) {
@@ -199,8 +218,13 @@ func (r *packRepository) read(ctx context.Context, requests []*api.ChunkRequest,
 		if err == nil {
 			chunks[index] = chunk.EncodeDelta(chunk.Hash(chunks[index].Hash), data, bases, baseData)
 		}
+		bufferpool.Put(data)
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	return wire.MarshalChunks(chunks)
 }
 
 // runWithBases is runParallel for work that loads bases. The bases of neighboring chunks are mostly neighbors in
@@ -215,7 +239,9 @@ func (r *packRepository) runWithBases(ctx context.Context, count int, getBases f
 				bases = append(bases, refs...)
 			}
 		}
-		if _, err := r.loadChunks(ctx, bases); err != nil && !errors.Is(err, errMissingChunk) {
+		var arena bufferpool.Arena
+		_, err := r.loadChunks(ctx, bases, &arena)
+		if arena.Release(); err != nil && !errors.Is(err, errMissingChunk) {
 			return err
 		}
 		return runParallel(ctx, groupCount, func(ctx context.Context, offset int) error { return work(ctx, start+offset) })
@@ -226,7 +252,9 @@ func (r *packRepository) loadBases(ctx context.Context, bases []*api.ChunkRef) (
 	if len(bases) > chunk.MaxBaseCount {
 		return nil, fmt.Errorf("%w: %d bases exceed %d", errInvalidRequest, len(bases), chunk.MaxBaseCount)
 	}
-	chunks, err := r.loadChunks(ctx, bases)
+	var arena bufferpool.Arena
+	defer arena.Release()
+	chunks, err := r.loadChunks(ctx, bases, &arena)
 	baseData := make([][]byte, len(chunks))
 	for index := 0; index < len(chunks) && err == nil; index++ {
 		baseData[index], err = chunk.Decode(chunks[index], nil)
@@ -234,9 +262,10 @@ func (r *packRepository) loadBases(ctx context.Context, bases []*api.ChunkRef) (
 	return baseData, err
 }
 
-// loadChunks returns the verified chunk of each reference.
-func (r *packRepository) loadChunks(ctx context.Context, refs []*api.ChunkRef) ([]*api.EncodedChunk, error) {
+// loadChunks returns the verified chunk of each reference, with its Data in arena.
+func (r *packRepository) loadChunks(ctx context.Context, refs []*api.ChunkRef, arena *bufferpool.Arena) ([]*api.EncodedChunk, error) {
 	chunks := make([]*api.EncodedChunk, len(refs))
+	copies := map[chunkKey]*api.EncodedChunk{} // a request may name one chunk many times
 	var packIDs []string
 	missingIndexes := map[string][]int{}
 	for index, ref := range refs {
@@ -246,8 +275,11 @@ func (r *packRepository) loadChunks(ctx context.Context, refs []*api.ChunkRef) (
 		if len(ref.Hash) != len(chunk.Hash{}) {
 			return nil, fmt.Errorf("%w: chunk hash has %d bytes", errInvalidRequest, len(ref.Hash))
 		}
-		var isCached bool
-		if chunks[index], isCached = r.chunks.get(chunkKey{ref.PackId, chunk.Hash(ref.Hash)}); !isCached {
+		key := chunkKey{ref.PackId, chunk.Hash(ref.Hash)}
+		if copies[key] == nil {
+			r.chunks.read(key, func(cached *api.EncodedChunk) { copies[key] = cloneChunk(cached, arena) })
+		}
+		if chunks[index] = copies[key]; chunks[index] == nil {
 			if missingIndexes[ref.PackId] == nil {
 				packIDs = append(packIDs, ref.PackId)
 			}
@@ -262,11 +294,11 @@ func (r *packRepository) loadChunks(ctx context.Context, refs []*api.ChunkRef) (
 			hashes = append(hashes, chunk.Hash(refs[index].Hash))
 			maxBytes += int(min(refs[index].Length, chunk.MaxSize))
 		}
-		loaded, err := r.readPack(ctx, packID, hashes, min(maxBytes, maxPrefixBytes))
+		loaded, err := r.readPack(ctx, packID, hashes, min(maxBytes, maxPrefixBytes), arena)
 		if errors.Is(err, chunk.ErrCorrupt) {
 			// The pack may have been rewritten since its index was read.
 			r.indexes.remove(packID)
-			loaded, err = r.readPack(ctx, packID, hashes, 0)
+			loaded, err = r.readPack(ctx, packID, hashes, 0, arena)
 		}
 		if errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, objectstore.ErrNotFound) {
 			return fmt.Errorf("%w: pack %s: %w", errMissingChunk, packID, err)
@@ -280,11 +312,14 @@ func (r *packRepository) loadChunks(ctx context.Context, refs []*api.ChunkRef) (
 
 // readPack reads chunks of one pack, with one ranged read for each run of nearby chunks. If it needs the
 // index, it reads prefixBytes more, because a file is mostly read from the start of a pack.
-func (r *packRepository) readPack(ctx context.Context, packID string, hashes []chunk.Hash, prefixBytes int) (map[chunk.Hash]*api.EncodedChunk, error) {
+func (r *packRepository) readPack(
+	ctx context.Context, packID string, hashes []chunk.Hash, prefixBytes int, arena *bufferpool.Arena,
+) (map[chunk.Hash]*api.EncodedChunk, error) {
 	index, prefix, err := r.loadIndex(ctx, packID, prefixBytes)
 	if err != nil {
 		return nil, err
 	}
+	defer bufferpool.Put(prefix)
 	var entries []chunk.PackEntry
 	for _, hash := range hashes {
 		entry, isPresent := index[hash]
@@ -301,38 +336,40 @@ func (r *packRepository) readPack(ctx context.Context, packID string, hashes []c
 		for ; runLength < len(entries) && entries[runLength].Offset <= end+maxGapBytes; runLength++ {
 			end = entries[runLength].Offset + entries[runLength].StoredLength
 		}
-		var data []byte
-		if int(end) <= len(prefix) {
-			data = prefix[start:]
-		} else if data, err = r.store.Get(ctx, GetPackKey(packID), int64(start), int64(max(1, end-start))); err != nil {
-			return nil, err
+		data, isInPrefix := prefix[min(int(start), len(prefix)):], int(end) <= len(prefix)
+		if !isInPrefix {
+			if data, err = r.store.Get(ctx, GetPackKey(packID), int64(start), int64(max(1, end-start))); err != nil {
+				return nil, err
+			}
 		}
 		if len(data) < int(end-start) {
 			return nil, fmt.Errorf("%w: the pack ends before offset %d", chunk.ErrCorrupt, end)
 		}
 		for _, entry := range entries[:runLength] {
-			encoded := entry.NewChunk(bytes.Clone(data[entry.Offset-start:][:entry.StoredLength]))
-			if _, err := chunk.Decode(encoded, nil); err != nil {
+			encoded := entry.NewChunk(arena.Clone(data[entry.Offset-start:][:entry.StoredLength]))
+			if err := chunk.Verify(encoded); err != nil {
 				return nil, err
 			}
 			loaded[entry.Hash] = encoded
-			r.chunks.put(chunkKey{packID, entry.Hash}, encoded)
+			r.chunks.put(chunkKey{packID, entry.Hash}, cloneChunk(encoded, nil))
 		}
-		entries = entries[runLength:]
+		if entries = entries[runLength:]; !isInPrefix {
+			bufferpool.Put(data)
+		}
 	}
 	return loaded, nil
 }
 
 // loadIndex also returns the start of the pack, unless the index was cached.
-func (r *packRepository) loadIndex(ctx context.Context, packID string, prefixBytes int) (packIndex, []byte, error) {
-	if index, isCached := r.indexes.get(packID); isCached {
+func (r *packRepository) loadIndex(ctx context.Context, packID string, prefixBytes int) (index packIndex, prefix []byte, err error) {
+	if r.indexes.read(packID, func(cached packIndex) { index = cached }); index != nil {
 		return index, nil, nil
 	}
 	// Most batches of a long file start inside a pack, so the prefix nearly doubles the bytes read from the store.
 	if origin, isStream := ctx.Value(callerKey{}).(*caller); isStream && origin.isBackground.Load() {
 		prefixBytes = 0
 	}
-	prefix, err := r.store.Get(ctx, GetPackKey(packID), 0, int64(chunk.MaxPackIndexSize+prefixBytes))
+	prefix, err = r.store.Get(ctx, GetPackKey(packID), 0, int64(chunk.MaxPackIndexSize+prefixBytes))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -340,7 +377,7 @@ func (r *packRepository) loadIndex(ctx context.Context, packID string, prefixByt
 	if err != nil {
 		return nil, nil, err
 	}
-	index := make(packIndex, len(entries))
+	index = make(packIndex, len(entries))
 	for _, entry := range entries {
 		index[entry.Hash] = entry
 	}

@@ -16,9 +16,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
+	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/storage/objectstore"
 )
@@ -100,13 +100,14 @@ func (s *Server) putPack(stream api.Blob_PutPackServer) error {
 	if err := memory.grow(totalBytes); err != nil {
 		return err
 	}
-	message := make([]byte, 0, totalBytes)
+	message := bufferpool.Get(totalBytes)[:0]
 	acknowledge := func() error { return stream.Send(&api.PutPackResponse{ReceivedBytes: uint32(len(message))}) }
 	for {
 		if len(message)+len(request.Frame) > totalBytes {
 			return fmt.Errorf("%w: frames exceed total_bytes %d", errInvalidRequest, totalBytes)
 		}
 		message = append(message, request.Frame...)
+		bufferpool.Put(request.Frame)
 		if err := acknowledge(); err != nil {
 			return err
 		}
@@ -119,6 +120,7 @@ func (s *Server) putPack(stream api.Blob_PutPackServer) error {
 	}
 	origin.isBackground.Store(!request.IsAwaited)
 	return s.runWithHeartbeat(stream.Context(), origin, memory, acknowledge, func(ctx context.Context) error {
+		defer bufferpool.Put(message)
 		chunks, err := decodeChunkList(message)
 		if err != nil {
 			return err
@@ -151,16 +153,14 @@ func (s *Server) readChunks(stream api.Blob_ReadChunksServer) error {
 	defer memory.release()
 	var message []byte
 	sendHeartbeat := func() error { return stream.Send(&api.ReadChunksResponse{}) }
-	err = s.runWithHeartbeat(stream.Context(), origin, memory, sendHeartbeat, func(ctx context.Context) error {
-		chunks, err := s.packs.read(ctx, request.Chunks, memory)
-		if err == nil {
-			message, err = proto.Marshal(&api.ChunkList{Chunks: chunks})
-		}
+	err = s.runWithHeartbeat(stream.Context(), origin, memory, sendHeartbeat, func(ctx context.Context) (err error) {
+		message, err = s.packs.read(ctx, request.Chunks, memory)
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	defer bufferpool.Put(message) // Send has copied each frame
 	// The first response is sent even without a grant, because it announces the size.
 	for sentBytes, windowBytes := 0, s.options.GetWindowBytes(stream.Context()); ; windowBytes = 0 {
 		end := max(sentBytes, min(len(message), int(request.GrantedBytes), sentBytes+frameBytes))

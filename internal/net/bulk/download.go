@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"io"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"leasefs/api"
+	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/core/packstore"
 	"leasefs/internal/net/wire"
@@ -83,7 +82,9 @@ func (d *download) getSize() int {
 
 func (d *download) runAttempt(a *attempt) error {
 	request := &api.ReadChunksRequest{FormatVersion: api.FormatVersion, Chunks: d.requests[d.nextIndex:]}
-	var undecoded []byte
+	buffer := bufferpool.Get(chunk.MaxSize + 2*frameBytes) // holds an incomplete chunk and the next frame
+	defer bufferpool.Put(buffer)
+	undecoded := buffer[:0]
 	receivedBytes := 0
 	err := runStream(a, a.connection.blob.ReadChunks,
 		func(stream api.Blob_ReadChunksClient, grantedBytes int) error {
@@ -96,6 +97,7 @@ func (d *download) runAttempt(a *attempt) error {
 			return err
 		},
 		func(response *api.ReadChunksResponse) (err error) {
+			defer bufferpool.Put(response.Frame)
 			if response.TotalBytes == 0 {
 				return nil
 			}
@@ -119,26 +121,23 @@ func (d *download) runAttempt(a *attempt) error {
 	return err
 }
 
-// deliverChunks delivers the complete chunks at the start of a partial ChunkList, and returns the rest.
+// deliverChunks delivers the complete chunks at the start of a partial ChunkList, and moves the rest to that start.
 func (d *download) deliverChunks(undecoded []byte) ([]byte, error) {
+	rest := undecoded
 	for d.nextIndex < len(d.requests) {
-		_, _, fieldLength := protowire.ConsumeField(undecoded)
-		if err := protowire.ParseError(fieldLength); errors.Is(err, io.ErrUnexpectedEOF) {
+		var encoded *api.EncodedChunk
+		var err error
+		if encoded, rest, err = wire.ConsumeChunk(rest); errors.Is(err, io.ErrUnexpectedEOF) {
 			break
 		} else if err != nil {
 			return nil, fmt.Errorf("decode chunk list: %w", err)
 		}
-		var list api.ChunkList
-		if err := wire.Unmarshal(undecoded[:fieldLength], &list); err != nil {
-			return nil, fmt.Errorf("decode chunk list: %w", err)
-		}
-		undecoded = undecoded[fieldLength:]
-		for _, encoded := range list.Chunks {
+		if encoded != nil {
 			if err := d.deliver(d.nextIndex, encoded); err != nil {
 				return nil, permanentError{err}
 			}
 			d.nextIndex++
 		}
 	}
-	return undecoded, nil
+	return append(undecoded[:0], rest...), nil
 }

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"io"
 
-	"google.golang.org/protobuf/proto"
-
 	"leasefs/api"
+	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/packstore"
+	"leasefs/internal/net/wire"
 )
 
 // frameBytes bounds an upload frame. The hub acknowledges each frame.
@@ -21,7 +21,8 @@ func (c *Client) PutPack(ctx context.Context, packID string, chunks []*api.Encod
 	if len(chunks) == 0 {
 		return fmt.Errorf("upload pack %s: it has no chunks", packID)
 	}
-	message, err := proto.Marshal(&api.ChunkList{Chunks: chunks})
+	message, err := wire.MarshalChunks(chunks)
+	defer bufferpool.Put(message)
 	if err == nil {
 		err = c.runTransfer(ctx, c.uploads.addFlow(getPriority), &upload{packID: packID, message: message})
 	}

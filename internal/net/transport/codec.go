@@ -7,6 +7,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
+	"leasefs/api"
+	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/net/wire"
 )
 
@@ -23,8 +25,24 @@ func init() {
 	experimental.SetDefaultBufferPool(mem.NewTieredBufferPool(256, 4<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20))
 }
 
-func (boundedCodec) Unmarshal(data mem.BufferSlice, message any) error {
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
-	defer buffer.Free()
-	return wire.Unmarshal(buffer.ReadOnlyData(), message.(proto.Message))
+// Unmarshal puts the frame of a bulk transfer in a buffer of package bufferpool.
+func (boundedCodec) Unmarshal(data mem.BufferSlice, message any) (err error) {
+	switch message := message.(type) {
+	case *api.PutPackRequest:
+		message.Frame, err = unmarshalFrame(data, message)
+	case *api.ReadChunksResponse:
+		message.Frame, err = unmarshalFrame(data, message)
+	default:
+		buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+		defer buffer.Free()
+		err = wire.Unmarshal(buffer.ReadOnlyData(), message.(proto.Message))
+	}
+	return err
+}
+
+func unmarshalFrame(data mem.BufferSlice, message proto.Message) (frame []byte, err error) {
+	buffer := bufferpool.Get(data.Len())
+	data.CopyTo(buffer)
+	frame, err = wire.UnmarshalBorrowing(buffer, message, message.ProtoReflect().Descriptor().Fields().ByName("frame").Number())
+	return append(buffer[:0], frame...), err
 }

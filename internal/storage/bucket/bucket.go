@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/net/pki"
 	"leasefs/internal/node/config"
@@ -161,7 +162,9 @@ func (s *Store) write(ctx context.Context, store func(context.Context, string, [
 	if err != nil {
 		return err
 	}
-	return store(ctx, key, objectCipher.encrypt(data))
+	encrypted := objectCipher.encrypt(data)
+	defer bufferpool.Put(encrypted)
+	return store(ctx, key, encrypted)
 }
 
 func (s *Store) read(ctx context.Context, key string, offset, length int64) ([]byte, error) {
@@ -178,8 +181,9 @@ func (s *Store) read(ctx context.Context, key string, offset, length int64) ([]b
 	if err != nil {
 		return nil, err
 	}
-	data, err := objectCipher.decrypt(stored, firstIndex, blockCount)
-	return data[min(start, int64(len(data))):min(start+length, int64(len(data)))], err
+	defer bufferpool.Put(stored)
+	data, err := objectCipher.decrypt(stored, firstIndex, blockCount, int(start))
+	return data[:min(length, int64(len(data)))], err
 }
 
 // Put implements objectstore.Store.

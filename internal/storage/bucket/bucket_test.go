@@ -110,7 +110,7 @@ func FuzzDecrypt(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(objectCipher.encrypt([]byte("text")))
 	f.Fuzz(func(t *testing.T, stored []byte) {
-		if data, err := objectCipher.decrypt(stored, 0, 2); err == nil {
+		if data, err := objectCipher.decrypt(stored, 0, 2, 0); err == nil {
 			require.Equal(t, "text", string(data))
 		}
 	})
@@ -122,7 +122,7 @@ func BenchmarkCipher(b *testing.B) {
 	data := generateBytes(4 << 20)
 	b.SetBytes(int64(len(data)))
 	for b.Loop() {
-		_, err := objectCipher.decrypt(objectCipher.encrypt(data), 0, MaxObjectBytes/blockBytes)
+		_, err := objectCipher.decrypt(objectCipher.encrypt(data), 0, MaxObjectBytes/blockBytes, 0)
 		require.NoError(b, err)
 	}
 }

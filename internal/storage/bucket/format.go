@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
 )
 
@@ -49,7 +50,7 @@ func encodeAdditionalData(blockIndex int64) []byte {
 
 func (c objectCipher) encrypt(data []byte) []byte {
 	blockCount := len(data)/blockBytes + 1
-	stored := make([]byte, 0, len(data)+blockCount*overheadBytes)
+	stored := bufferpool.Get(len(data) + blockCount*overheadBytes)[:0]
 	for index := range blockCount {
 		plaintext := data[index*blockBytes : min((index+1)*blockBytes, len(data))]
 		stored = c.aead.Seal(append(stored, formatVersion), nil, plaintext, encodeAdditionalData(int64(index)))
@@ -57,12 +58,12 @@ func (c objectCipher) encrypt(data []byte) []byte {
 	return stored
 }
 
-// decrypt returns the plaintext of blockCount blocks from firstIndex on, or fewer if the object ends.
-func (c objectCipher) decrypt(stored []byte, firstIndex, blockCount int64) (data []byte, err error) {
+// decrypt returns the plaintext of blockCount blocks from firstIndex on, or fewer if the object ends, without the first skippedBytes.
+func (c objectCipher) decrypt(stored []byte, firstIndex, blockCount int64, skippedBytes int) (data []byte, err error) {
 	if len(stored) == 0 && firstIndex > 0 {
 		return nil, nil
 	}
-	data = make([]byte, 0, len(stored))
+	data = bufferpool.Get(len(stored))[:0]
 	for index := firstIndex; index < firstIndex+blockCount; index++ {
 		block := stored[:min(len(stored), storedBlockBytes)]
 		stored = stored[len(block):]
@@ -75,6 +76,9 @@ func (c objectCipher) decrypt(stored []byte, firstIndex, blockCount int64) (data
 		}
 		if data, err = c.aead.Open(data, nil, block[1:], encodeAdditionalData(index)); err != nil {
 			return nil, fmt.Errorf("%w: block %d of object %s fails authentication", chunk.ErrCorrupt, index, c.objectKey)
+		}
+		if index == firstIndex {
+			data = append(data[:0], data[min(skippedBytes, len(data)):]...)
 		}
 		if len(block) < storedBlockBytes {
 			break

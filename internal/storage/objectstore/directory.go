@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"leasefs/internal/core/bufferpool"
 )
 
 const (
@@ -167,7 +169,7 @@ func (s *directoryStore) Get(_ context.Context, key string, offset, length int64
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, max(0, min(length, info.Size()-offset)))
+	data := bufferpool.Get(int(max(0, min(length, info.Size()-offset))))
 	if _, err := file.ReadAt(data, offset); err != nil {
 		return nil, err
 	}

@@ -33,11 +33,11 @@ var (
 // ASCII letters, digits, "_", "-" and ".", and does not start with ".". No key may be a proper
 // prefix of another key at a "/".
 type Store interface {
-	// Put creates or atomically replaces an object.
+	// Put creates or atomically replaces an object. It does not use data after it returns.
 	Put(ctx context.Context, key string, data []byte) error
 	// Create is Put, except that it returns ErrExists if a durable object has the key.
 	Create(ctx context.Context, key string, data []byte) error
-	// Get returns length bytes at offset, or fewer if the object ends earlier. length must be positive.
+	// Get returns length bytes at offset, or fewer if the object ends earlier. length must be positive. The caller owns the result.
 	Get(ctx context.Context, key string, offset, length int64) ([]byte, error)
 	// List returns, in byte order, the first objects whose keys start with prefix and sort after startAfter.
 	// It returns fewer than pageSize objects only if there are no more.

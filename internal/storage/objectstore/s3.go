@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"leasefs/internal/core/bufferpool"
 )
 
 var s3Parameters = []string{"endpoint", "region", "credentials_file"}
@@ -102,13 +105,35 @@ func (s *s3Store) write(ctx context.Context, key string, data []byte, ifNoneMatc
 	if err := validateKey(key); err != nil {
 		return false, err
 	}
-	checksum := sha256.Sum256(data)
+	checksum, body := sha256.Sum256(data), &revocableReader{reader: bytes.NewReader(data)}
+	defer body.revoke()
 	output, err := s.client.PutObject(ctx, &s3.PutObjectInput{
-		Bucket: &s.bucket, Key: new(s.prefix + key), Body: bytes.NewReader(data), IfNoneMatch: ifNoneMatch,
+		Bucket: &s.bucket, Key: new(s.prefix + key), Body: io.NewSectionReader(body, 0, int64(len(data))), IfNoneMatch: ifNoneMatch,
 		// A bucket with Object Lock requires the algorithm's header.
 		ChecksumAlgorithm: types.ChecksumAlgorithmSha256, ChecksumSHA256: new(base64.StdEncoding.EncodeToString(checksum[:])),
 	})
 	return err == nil && output.VersionId != nil, s.convertError(key, err)
+}
+
+// revocableReader keeps the HTTP transport from reading the body of a request that has returned, whose buffer may be in use again.
+type revocableReader struct {
+	mutex  sync.Mutex
+	reader io.ReaderAt // nil after revoke
+}
+
+func (r *revocableReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.reader == nil {
+		return 0, io.ErrClosedPipe
+	}
+	return r.reader.ReadAt(buffer, offset)
+}
+
+func (r *revocableReader) revoke() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.reader = nil
 }
 
 func (s *s3Store) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
@@ -147,7 +172,7 @@ func (s *s3Store) readRange(ctx context.Context, key string, versionID *string, 
 	if contentRange := aws.ToString(output.ContentRange); offset > 0 && !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)) {
 		return nil, s.convertError(key, fmt.Errorf("response to a range at offset %d has Content-Range %q", offset, contentRange))
 	}
-	data := make([]byte, *output.ContentLength)
+	data := bufferpool.Get(int(*output.ContentLength))
 	if _, err := io.ReadFull(output.Body, data); err != nil {
 		return nil, s.convertError(key, fmt.Errorf("%w: %w", errIncompleteBody, err))
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"leasefs/api"
+	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/edge/filestore/cache"
 	"leasefs/internal/edge/filestore/task"
@@ -36,8 +37,10 @@ func newCacheWriter(f *Fetcher) *cacheWriter {
 	return w
 }
 
-// put blocks only while the queue is full. data is verified, and must not change afterwards.
-func (w *cacheWriter) put(ref *api.ChunkRef, data []byte) {
+// put blocks only while the queue is full. arrived has verified data.
+func (w *cacheWriter) put(arrived *download) {
+	ref, data := arrived.ref, arrived.data
+	arrived.referenceCount.Add(1)
 	hash, added := chunk.Hash(ref.Hash), &unwrittenChunk{data: data}
 	w.mutex.Lock()
 	w.unwritten[hash] = added
@@ -47,6 +50,7 @@ func (w *cacheWriter) put(ref *api.ChunkRef, data []byte) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		delete(w.unwritten, hash)
+		arrived.release()
 		for _, reader := range added.readers {
 			w.fetcher.config.Cache.MarkUsed(chunk.GetPrefix(ref.Hash), reader)
 		}
@@ -60,19 +64,38 @@ func (w *cacheWriter) enqueue(step func()) {
 	}
 }
 
-// get returns the bytes of a chunk that is not yet cached, or nil, and counts a use by reader. A chunk leaves
+// contains reports whether a chunk is not yet cached, and counts a use by reader. A chunk leaves
 // the writer after it has entered the cache, so callers ask the cache second.
-func (w *cacheWriter) get(ref *api.ChunkRef, reader cache.Reader) []byte {
+func (w *cacheWriter) contains(ref *api.ChunkRef, reader cache.Reader) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	found := w.unwritten[chunk.Hash(ref.Hash)]
-	if found == nil {
-		return nil
+	return w.findLocked(ref, reader) != nil
+}
+
+// read is contains that returns a copy of the chunk's bytes, or nil. See copyChunk for buffer.
+func (w *cacheWriter) read(ref *api.ChunkRef, reader cache.Reader, buffer *cache.Buffer) []byte {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if found := w.findLocked(ref, reader); found != nil {
+		return copyChunk(found.data, buffer)
 	}
-	if reader != cache.NoReader && len(found.readers) < maxUnwrittenReaderCount && !slices.Contains(found.readers, reader) {
+	return nil
+}
+
+func (w *cacheWriter) findLocked(ref *api.ChunkRef, reader cache.Reader) *unwrittenChunk {
+	found := w.unwritten[chunk.Hash(ref.Hash)]
+	if found != nil && reader != cache.NoReader && len(found.readers) < maxUnwrittenReaderCount && !slices.Contains(found.readers, reader) {
 		found.readers = append(found.readers, reader)
 	}
-	return found.data
+	return found
+}
+
+// copyChunk copies data to buffer, or to one of package bufferpool if that is nil.
+func copyChunk(data []byte, buffer *cache.Buffer) []byte {
+	if buffer == nil {
+		return bufferpool.Clone(data)
+	}
+	return append(buffer[:0], data...)
 }
 
 // flush returns when the chunks that were put before are in the cache, or the store closes.

@@ -15,6 +15,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"leasefs/api"
+	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/core/packstore"
 	"leasefs/internal/edge/content"
@@ -67,6 +68,15 @@ type download struct {
 	done  chan struct{}
 	data  []byte
 	err   error
+	// referenceCount counts the users of data: the batch, the cacheWriter and the readers that have retained it.
+	referenceCount atomic.Int32
+}
+
+// release accepts nil.
+func (d *download) release() {
+	if d != nil && d.referenceCount.Add(-1) == 0 {
+		bufferpool.Put(d.data)
+	}
 }
 
 // New starts a task that writes to the cache.
@@ -91,33 +101,35 @@ func (f *Fetcher) FlushCache() { f.writer.flush() }
 
 // IsLocal reports whether ref can be read without a download.
 func (f *Fetcher) IsLocal(ref *api.ChunkRef) bool {
-	return chunk.IsHole(ref) || f.writer.get(ref, cache.NoReader) != nil ||
+	return chunk.IsHole(ref) || f.writer.contains(ref, cache.NoReader) ||
 		f.config.Cache.Contains(chunk.GetPrefix(ref.Hash)) || f.overflow.Contains(chunk.Hash(ref.Hash))
 }
 
-// GetLocal returns the bytes of ref, which the caller must not change, or nil. buffer may be nil.
+// GetLocal returns a copy of the bytes of ref, in buffer unless that is nil, or nil.
 func (f *Fetcher) GetLocal(ref *api.ChunkRef, reader cache.Reader, buffer *cache.Buffer) []byte {
-	if data := f.writer.get(ref, reader); data != nil {
+	if data := f.writer.read(ref, reader, buffer); data != nil {
 		return data
 	}
 	if found, data := f.config.Cache.Get(chunk.GetPrefix(ref.Hash), reader, buffer); found != nil && bytes.Equal(found.Hash, ref.Hash) {
 		return data
 	}
-	data, _ := f.overflow.Get(chunk.Hash(ref.Hash))
-	return data
+	if data, isFound := f.overflow.Get(chunk.Hash(ref.Hash)); isFound {
+		return copyChunk(data, buffer)
+	}
+	return nil
 }
 
 func (f *Fetcher) markUsed(ref *api.ChunkRef, reader cache.Reader) {
-	if f.writer.get(ref, reader) == nil {
+	if !f.writer.contains(ref, reader) {
 		f.config.Cache.MarkUsed(chunk.GetPrefix(ref.Hash), reader)
 	}
 }
 
-// PutLocal keeps a verified chunk that is durable at ref. data must not change afterwards.
+// PutLocal keeps a copy of a verified chunk that is durable at ref.
 func (f *Fetcher) PutLocal(ref *api.ChunkRef, data []byte, sketch chunk.Sketch, reader cache.Reader) {
 	if err := f.config.Cache.Put(ref, data, sketch, reader); err != nil {
 		f.config.Logger.Debug("cannot cache a chunk on disk", "error", err)
-		f.overflow.Add(chunk.Hash(ref.Hash), data)
+		f.overflow.Add(chunk.Hash(ref.Hash), bytes.Clone(data))
 	}
 }
 
@@ -125,58 +137,75 @@ func (f *Fetcher) selectMissing(refs []*api.ChunkRef) []*api.ChunkRef {
 	return slices.DeleteFunc(slices.Clone(refs), f.IsLocal)
 }
 
-// fetch downloads refs and passes their bytes to visit, in order.
+// fetch downloads refs and passes their bytes to visit, in order. They are valid only during that call.
 func (f *Fetcher) fetch(refs []*api.ChunkRef, consumer *Consumer, visit func(index int, data []byte) error) error {
-	downloads, hasBegun := f.start(refs, consumer.demand, false, nil)
+	downloads, hasBegun := f.startRetained(refs, consumer.demand)
 	consumer.hasDownloaded = consumer.hasDownloaded || hasBegun
 	for index, next := range downloads {
-		data, err := f.wait(refs[index], next, consumer)
-		if err == nil {
-			err = visit(index, data)
-		}
-		if err != nil {
+		err := f.wait(refs[index], next, consumer, func(data []byte) error { return visit(index, data) })
+		if next.release(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// wait returns the result of started, which is nil for a chunk that has just arrived in the cache.
-func (f *Fetcher) wait(ref *api.ChunkRef, started *download, consumer *Consumer) ([]byte, error) {
+// wait passes the result of started to visit. started is nil for a chunk that has just arrived in the cache.
+func (f *Fetcher) wait(ref *api.ChunkRef, started *download, consumer *Consumer, visit func(data []byte) error) error {
 	for missCount := 0; missCount <= maxFetchAttempts; {
 		if consumer.demand.isEnded() {
-			return nil, ErrCanceled
+			return ErrCanceled
 		}
 		if started == nil {
 			if data := f.GetLocal(ref, consumer.reader, nil); data != nil {
-				return data, nil
+				return visit(data)
 			}
 			missCount++
 		} else {
 			if err := f.waitForSignal(started.done, consumer.demand); err != nil {
-				return nil, err
+				return err
 			}
 			// A joined download may have named another pack, which the hub has since collected.
 			if !errors.Is(started.err, content.ErrCorrupt) || started.ref.PackId == ref.PackId {
-				f.markUsed(ref, consumer.reader)
-				return started.data, started.err
+				if f.markUsed(ref, consumer.reader); started.err != nil {
+					return started.err
+				}
+				return visit(started.data)
 			}
 		}
-		downloads, _ := f.start([]*api.ChunkRef{ref}, consumer.demand, false, nil)
+		downloads, _ := f.startRetained([]*api.ChunkRef{ref}, consumer.demand)
 		started = downloads[0]
 	}
-	return nil, fmt.Errorf("%w: chunk %x is in the cache index but cannot be read", content.ErrCorrupt, ref.Hash)
+	return fmt.Errorf("%w: chunk %x is in the cache index but cannot be read", content.ErrCorrupt, ref.Hash)
 }
 
-// start joins or begins the downloads of refs for owner and returns them, with nil for a local chunk, and for all
-// if owner has ended. If it begins any, it calls onDone, unless that is nil, when they have ended.
-func (f *Fetcher) start(refs []*api.ChunkRef, owner *demand, isIndex bool, onDone func()) (downloads []*download, hasBegun bool) {
+// start joins or begins the downloads of refs for owner. If it begins any, it calls onDone, unless that is nil, when they have ended.
+func (f *Fetcher) start(refs []*api.ChunkRef, owner *demand, isIndex bool, onDone func()) (hasBegun bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	_, hasBegun = f.startLocked(refs, owner, isIndex, onDone)
+	return hasBegun
+}
+
+// startRetained is start for a reader. The data of each download stays valid until the reader releases it, if it ever does.
+func (f *Fetcher) startRetained(refs []*api.ChunkRef, owner *demand) (downloads []*download, hasBegun bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	downloads, hasBegun = f.startLocked(refs, owner, false, nil)
+	for _, next := range downloads {
+		if next != nil {
+			next.referenceCount.Add(1)
+		}
+	}
+	return downloads, hasBegun
+}
+
+// startLocked returns the downloads of start, with nil for a local chunk, and for all if owner has ended.
+func (f *Fetcher) startLocked(refs []*api.ChunkRef, owner *demand, isIndex bool, onDone func()) (downloads []*download, hasBegun bool) {
 	downloads = make([]*download, len(refs))
 	var batches [][]*download
 	var batchSize uint64
 	var current *batch
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
 	if owner.isEnded() {
 		return downloads, false
 	}
@@ -189,6 +218,7 @@ func (f *Fetcher) start(refs []*api.ChunkRef, owner *demand, isIndex bool, onDon
 			}
 			next = &download{ref: ref, batch: current, cost: int64(f.estimateCost(ref)), done: make(chan struct{})}
 			f.downloads[chunk.Hash(ref.Hash)], current.unfinished[next] = next, struct{}{}
+			next.referenceCount.Store(1)
 			current.addCostLocked(next.cost)
 			batches[len(batches)-1] = append(batches[len(batches)-1], next)
 			batchSize += EstimateSize(ref)
@@ -295,7 +325,7 @@ func (f *Fetcher) readFromHub(downloads []*download, acceptsDeltas bool) ([]*dow
 			decodeErr = err
 		} else {
 			f.finish(remaining[index], data)
-			remaining[index] = nil // frees the bytes unless a reader waits for them
+			remaining[index] = nil
 		}
 		return nil
 	})
@@ -322,12 +352,13 @@ func (f *Fetcher) decode(request *api.ChunkRequest, encoded *api.EncodedChunk) (
 // finish makes data local before it removes the download, so that no reader finds the chunk in neither place.
 func (f *Fetcher) finish(ended *download, data []byte) {
 	if ended.data = data; data != nil {
-		f.writer.put(ended.ref, data)
+		f.writer.put(ended)
 	}
 	f.mutex.Lock()
 	f.removeLocked(ended)
 	f.mutex.Unlock()
 	close(ended.done)
+	ended.release()
 }
 
 // removeLocked takes a download out of the table and its batch, unless a cancellation already has.

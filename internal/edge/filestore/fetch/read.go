@@ -31,7 +31,7 @@ func (f *Fetcher) EndConsumer(ended *Consumer) { f.endDemand(ended.demand) }
 // ReadContent fills data from root at start, fetching all missing chunks together.
 func (f *Fetcher) ReadContent(data []byte, root *api.Content, start uint64, consumer *Consumer) error {
 	end := start + uint64(len(data))
-	copyChunk := func(offset uint64, ref *api.ChunkRef, chunkData []byte) error {
+	copyPart := func(offset uint64, ref *api.ChunkRef, chunkData []byte) error {
 		if uint64(len(chunkData)) != ref.Length {
 			return fmt.Errorf("%w: chunk %x has %d bytes, but its reference has %d", content.ErrCorrupt, ref.Hash, len(chunkData), ref.Length)
 		}
@@ -51,7 +51,7 @@ func (f *Fetcher) ReadContent(data []byte, root *api.Content, start uint64, cons
 			return nil
 		}
 		if chunkData := f.GetLocal(ref, consumer.reader, buffer); chunkData != nil {
-			return copyChunk(offset, ref, chunkData)
+			return copyPart(offset, ref, chunkData)
 		}
 		missing, missingOffsets = append(missing, ref), append(missingOffsets, offset)
 		return nil
@@ -60,6 +60,6 @@ func (f *Fetcher) ReadContent(data []byte, root *api.Content, start uint64, cons
 		return err
 	}
 	return f.fetch(missing, consumer, func(index int, chunkData []byte) error {
-		return copyChunk(missingOffsets[index], missing[index], chunkData)
+		return copyPart(missingOffsets[index], missing[index], chunkData)
 	})
 }

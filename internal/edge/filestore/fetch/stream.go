@@ -209,7 +209,7 @@ func (s *Stream) startBatch(refs []*api.ChunkRef, size uint64) (err error) {
 	}
 	hasBegun := false
 	if _, err = s.fetcher.getOutcome(s.demand); err == nil {
-		_, hasBegun = s.fetcher.start(refs, s.demand, false, onDone)
+		hasBegun = s.fetcher.start(refs, s.demand, false, onDone)
 	}
 	if s.publishEstimate(s.unwalkedBytes); granted != nil && !hasBegun {
 		granted.Release()
