@@ -57,6 +57,7 @@ func (r *runner) addScenarioCommands(root *cobra.Command) {
 	flags = r.addCommand(root, "bulk", "Upload and download files on a fast link, with the CPU time and allocation for each byte", bulk)
 	addCountFlag(flags, &bulk.FileCount, "files", 1, "number of files")
 	addSizeFlag(flags, &bulk.FileBytes, "size", 2*gigabyte, "size of each file")
+	addSizeFlag(flags, &bulk.WarmUpBytes, "warm-up", 0, "size of a file that is transferred first, untimed")
 	addCountFlag(flags, &bulk.Megabits, "megabits", 1000, "link rate in Mbit/s")
 	flags.DurationVar(&bulk.RTT, "rtt", 250*time.Millisecond, "round trip")
 	flags.BoolVar(&bulk.IsBacklog, "backlog", false, "save the files in an outage, and time the commits from the reconnection")

@@ -6,6 +6,7 @@ import (
 	"os/user"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"leasefs/internal/admin"
 	"leasefs/internal/admin/enroll"
@@ -96,6 +97,7 @@ func (e *edge) start() error {
 
 	e.content, err = filestore.Open(filestore.Config{
 		Directory: directory, CacheSize: uint64(e.config.CacheSize), Packs: e.packs, Peer: partner, Records: store, Logger: e.logger,
+		EstimateLink: e.packs.EstimateLink,
 	})
 	if err != nil {
 		return fmt.Errorf("open content in %s: %w", directory, err)
@@ -163,6 +165,8 @@ func (e *edge) newFileSystemConfig(primaryTerm replica.PrimaryTerm) vfs.Config {
 		Patterns:        e.firm.Patterns(),
 		CacheSize:       uint64(e.config.CacheSize),
 		Logger:          e.logger,
+
+		EstimateUploadWindow: func(hubTime time.Duration) uint64 { return e.packs.EstimateLink().ComputeUploadWindow(hubTime) },
 	}
 }
 

@@ -9,6 +9,7 @@ package packstore
 import (
 	"context"
 	"errors"
+	"time"
 
 	"leasefs/api"
 )
@@ -47,6 +48,22 @@ func (p Priority) IsBefore(other Priority) bool {
 
 // PriorityFunc returns a transfer's present priority, which can change in flight. It does not block.
 type PriorityFunc func() Priority
+
+// LinkEstimate is what the transfers so far have shown of the office's link. Rates are in bytes per second.
+type LinkEstimate struct {
+	UploadRate, DownloadRate float64
+	RoundTrip                time.Duration
+}
+
+// ComputeUploadWindow returns the bytes in flight that fill the link if the hub answers after hubTime.
+func (l LinkEstimate) ComputeUploadWindow(hubTime time.Duration) uint64 {
+	return uint64(l.UploadRate * (l.RoundTrip + hubTime).Seconds())
+}
+
+// ComputeDownloadWindow is ComputeUploadWindow for the other direction.
+func (l LinkEstimate) ComputeDownloadWindow(hubTime time.Duration) uint64 {
+	return uint64(l.DownloadRate * (l.RoundTrip + hubTime).Seconds())
+}
 
 // Client reaches the blob service. It is safe for concurrent use.
 type Client interface {

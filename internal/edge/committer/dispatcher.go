@@ -18,12 +18,15 @@ import (
 )
 
 const (
-	// maxCommitWeight bounds the groups in flight, and so what a reconnecting office can put on the hub at once.
-	// Awaited groups and new directories may exceed it. A group weighs its bytes, within the two limits: 96 groups of
-	// documents fill a link, but small files are bound by round trips, so up to 768 of them are in flight.
-	maxCommitWeight                = 96 * maxGroupWeight
+	// The weight limit bounds the groups in flight. Awaited groups and new directories may exceed it. It is what the link
+	// carries in a round trip and commitTime, within two bounds. A group weighs its bytes, also within two bounds.
+	minWeightLimit, maxWeightLimit = 96 * maxGroupWeight, maxStartedCommits * maxGroupWeight
 	minGroupWeight, maxGroupWeight = 8 << 10, 64 << 10
-	// maxPausedCommits bounds the groups that have started and do not count against maxCommitWeight.
+	// commitTime covers the lease, the announcement and the requests to a slow object store: a pack, its index and the archive.
+	commitTime = 2 * time.Second
+	// maxStartedCommits is below the number of requests that the hub queues for an office.
+	maxStartedCommits = 1536
+	// maxPausedCommits bounds the groups that have started and do not count against the weight limit.
 	maxPausedCommits = 1024
 	// commitDelay lets the chmod and utimes that follow a save join its version.
 	commitDelay = 10 * time.Millisecond
@@ -51,6 +54,8 @@ type Office interface {
 	CanDelayCommit(byteCount uint64) bool
 	// FindSaveKey returns the lease key under which group can commit as a part of a larger save.
 	FindSaveKey(group *oplog.Group) (leaseKey namespace.Key, isFound bool)
+	// EstimateUploadWindow returns the bytes that the link carries in a round trip and hubTime, or 0 if it is not measured.
+	EstimateUploadWindow(hubTime time.Duration) uint64
 	// StartCommit starts a task that takes claimed groups out of the log or unclaims them, and then calls Dispatcher.Finish for the first.
 	// Several are the parts of one save, in order.
 	StartCommit(groups []*oplog.Group)
@@ -61,7 +66,7 @@ type Dispatcher struct {
 	office Office // of the running Dispatch
 	log    *oplog.Log
 	states map[*oplog.Group]*groupState
-	// urgent and ordinary have the groups to examine, by shard. Only the ordinary ones wait for room below maxCommitWeight.
+	// urgent and ordinary have the groups to examine, by shard. Only the ordinary ones wait for room below weightLimit.
 	urgent, ordinary [][]*oplog.Group
 	nextShard        int
 	// young and polled have the timers of commitDelay and pollInterval, each in the order of expiry.
@@ -74,6 +79,7 @@ type Dispatcher struct {
 
 	weights     map[*oplog.Group]uint64 // of the groups that have started
 	totalWeight uint64                  // of those that are not paused
+	weightLimit uint64                  // of the running Dispatch
 	paused      map[*oplog.Group]bool
 }
 
@@ -102,7 +108,7 @@ func NewDispatcher(log *oplog.Log, shardCount uint32) *Dispatcher {
 
 // Dispatch starts the commits that are ready. It returns the time until it is due again, at most maxDelay.
 func (d *Dispatcher) Dispatch(office Office, now, maxDelay time.Duration) time.Duration {
-	d.office = office
+	d.office, d.weightLimit = office, min(max(office.EstimateUploadWindow(commitTime), minWeightLimit), maxWeightLimit)
 	defer func() { d.office = nil }()
 	maps.DeleteFunc(d.waitingSaves, func(_ namespace.Key, wait timer) bool { return wait.expiry <= now })
 	for _, group := range d.log.TakeChanged() {
@@ -225,7 +231,8 @@ func (d *Dispatcher) examineNext(shard int, now time.Duration) bool {
 	if !isUrgent {
 		queue = &d.ordinary[shard]
 	}
-	if len(*queue) == 0 || !isUrgent && d.totalWeight >= maxCommitWeight || !d.office.IsShardReady(uint32(shard)) {
+	isFull := d.totalWeight >= d.weightLimit || len(d.weights)-len(d.paused) >= maxStartedCommits
+	if len(*queue) == 0 || !isUrgent && isFull || !d.office.IsShardReady(uint32(shard)) {
 		return false
 	}
 	group := popFront(queue)

@@ -17,10 +17,11 @@ import (
 
 // office commits nothing by itself, and counts the dispatcher's questions.
 type office struct {
-	store      replicatest.Store
-	log        *oplog.Log
-	dispatcher *committer.Dispatcher
-	now        time.Duration
+	uploadWindow uint64
+	store        replicatest.Store
+	log          *oplog.Log
+	dispatcher   *committer.Dispatcher
+	now          time.Duration
 
 	isCut        bool
 	activity     committer.SetActivity
@@ -47,6 +48,8 @@ func (o *office) IsShardReady(uint32) bool {
 
 func (o *office) IsDeferred(record *oplog.Record) bool { return record.Key().Name == o.deferredName }
 func (*office) IsBeingReplaced(*oplog.Record) bool     { return false }
+
+func (o *office) EstimateUploadWindow(time.Duration) uint64 { return o.uploadWindow }
 
 func (*office) CanDelayCommit(uint64) bool { return true }
 
@@ -160,4 +163,16 @@ func TestMoreSmallFilesThanDocumentsAreInFlight(t *testing.T) {
 		o.finishOldestCommit()
 		require.Len(t, o.advanceTime(time.Second), expectedCount)
 	}
+}
+
+func TestCommitsInFlightFollowTheLinkRate(t *testing.T) {
+	o := newOffice()
+	for index := range 2000 {
+		o.saveFiles(fmt.Sprintf("part%d.dwg", index))
+	}
+	require.Len(t, o.advanceTime(time.Second), 96)
+	o.uploadWindow = 20 << 20
+	require.Len(t, o.advanceTime(time.Second), 320)
+	o.uploadWindow = 1 << 30
+	require.Len(t, o.advanceTime(time.Second), 1536)
 }

@@ -172,7 +172,7 @@ func TestSpeculativeDownloadsAreBoundedDemotedAndCanceled(t *testing.T) {
 		requestedBytes, err := reader.Prefetch(root, content.UrgencyOpening).Wait()
 		require.NoError(t, err)
 		require.EqualValues(t, link.getSentBytes(), requestedBytes)
-		require.InDelta(t, fetch.MinWindowSize, requestedBytes, fetch.MaxBatchSize)
+		require.InDelta(t, fetch.OpeningWindowSize, requestedBytes, fetch.MaxBatchSize)
 
 		reader, link = newLinkedMachine(t, hub)
 		first, second := reader.Prefetch(root, content.UrgencyAwaited), reader.Prefetch(root, content.UrgencyAwaited)
@@ -345,5 +345,18 @@ func TestDownloadOfAnOpenKeepsItsPriorityUntilTheFirstRead(t *testing.T) {
 			time.Sleep(fetch.FirstReadDelay * 2 / 3)
 			require.Equal(t, expected, getPriority().Class)
 		}
+	})
+}
+
+func TestOneSmallReadFetchesWhatTheLinkCarriesUntilTheNext(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
+		root := uploadBytes(t, newMachine(t, hub, 0), generateBytes(1, 16<<20))
+		root.Shortcuts = nil
+		reader, link := newLinkedMachine(t, hub)
+		source := reader.Open(content.NewDraft(root))
+		defer source.Close()
+		must(source.ReadAt(make([]byte, 1<<20), 0))
+		time.Sleep(time.Minute)
+		require.Less(t, link.getSentBytes(), 1<<20+fetch.OpeningWindowSize+2*fetch.MaxBatchSize)
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -37,10 +38,11 @@ const DefaultCacheSize = 10 << 30
 
 // Config holds the settings and dependencies of a Store.
 type Config struct {
-	Directory string // created if absent; used by no other Store
-	CacheSize uint64
-	Packs     packstore.Client
-	Peer      content.Peer // nil without a partner
+	Directory    string // created if absent; used by no other Store
+	CacheSize    uint64
+	Packs        packstore.Client
+	EstimateLink func() packstore.LinkEstimate // nil: 10 MiB/s at 250 ms
+	Peer         content.Peer                  // nil without a partner
 	// Records is the store of the pair, in which the bytes of small drafts share the fsyncs of their records. It may be nil.
 	Records kv.Store
 	Logger  *slog.Logger // nil: slog.Default
@@ -74,6 +76,11 @@ func Open(config Config) (*Store, error) {
 	config.CacheSize = cmp.Or(config.CacheSize, DefaultCacheSize)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.FS = cmp.Or(config.FS, vfs.Default)
+	if config.EstimateLink == nil {
+		config.EstimateLink = func() packstore.LinkEstimate {
+			return packstore.LinkEstimate{UploadRate: 10 << 20, DownloadRate: 10 << 20, RoundTrip: 250 * time.Millisecond}
+		}
+	}
 	segmentDirectory, cacheDirectory := config.FS.PathJoin(config.Directory, "segments"), config.FS.PathJoin(config.Directory, "cache")
 	if err := errors.Join(makeDurableDirectory(config.FS, segmentDirectory), config.FS.MkdirAll(cacheDirectory, 0o700)); err != nil {
 		return nil, fmt.Errorf("create the file store in %s: %w", config.Directory, err)
@@ -112,6 +119,7 @@ func (s *Store) startTransfers() error {
 	}
 	s.fetcher, err = fetch.New(fetch.Config{
 		Cache: s.cache, Packs: s.config.Packs, Peer: s.config.Peer, EstimateCacheCapacity: s.estimateCacheCapacity, Tasks: s.tasks, Logger: s.config.Logger,
+		EstimateLink: s.config.EstimateLink,
 	})
 	if err != nil {
 		return err
@@ -119,6 +127,7 @@ func (s *Store) startTransfers() error {
 	s.reader = extentreader.New(s.segments, s.fetcher, checkpoints)
 	s.uploader, err = upload.New(upload.Config{
 		Cache: s.cache, Packs: s.config.Packs, Fetcher: s.fetcher, Reader: s.reader, Checkpoints: checkpoints, Tasks: s.tasks,
+		EstimateLink: s.config.EstimateLink,
 	})
 	if err != nil {
 		return err

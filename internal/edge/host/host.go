@@ -5,6 +5,7 @@ package host
 
 import (
 	"log/slog"
+	"time"
 
 	"leasefs/internal/core/control"
 	"leasefs/internal/core/filesystem"
@@ -28,6 +29,8 @@ type Config struct {
 	Patterns        *namepattern.Patterns          // nil selects the defaults
 	CacheSize       uint64                         // of Content, in bytes; the catalog is filled in proportion
 	Logger          *slog.Logger
+	// EstimateUploadWindow is that of committer.Office, or nil.
+	EstimateUploadWindow func(hubTime time.Duration) uint64
 }
 
 // NewCommitterConfig returns the collaborators that package committer needs.

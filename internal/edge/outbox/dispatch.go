@@ -125,6 +125,14 @@ func (s *Scheduler) CanDelayCommit(byteCount uint64) bool {
 	return !s.policy.IsDraining() && byteCount <= freeBytes/2
 }
 
+// EstimateUploadWindow implements committer.Office.
+func (s *Scheduler) EstimateUploadWindow(hubTime time.Duration) uint64 {
+	if s.config.EstimateUploadWindow == nil {
+		return 0
+	}
+	return s.config.EstimateUploadWindow(hubTime)
+}
+
 // StartCommit implements committer.Office.
 func (s *Scheduler) StartCommit(groups []*oplog.Group) {
 	for _, group := range groups {

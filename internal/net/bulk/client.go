@@ -107,6 +107,11 @@ func (c *Client) Close() {
 	c.tasks.Wait()
 }
 
+// EstimateLink does not block. It must not be called by a packstore.PriorityFunc.
+func (c *Client) EstimateLink() packstore.LinkEstimate {
+	return packstore.LinkEstimate{UploadRate: c.uploads.getCapacity(), DownloadRate: c.downloads.getCapacity(), RoundTrip: c.downloads.getRoundTrip()}
+}
+
 // transfer is the direction-specific part of a call.
 type transfer interface {
 	// getSize returns the size, or the estimated size, of the next attempt.

@@ -59,6 +59,9 @@ const (
 	initialGrowth = 0.03
 	busyShare     = 0.75 // of the capacity; an empty queue at a lower rate proves nothing
 	maxGrowth     = 0.6
+	// Until the link has once had a long queue, a rate that leaves the queue empty is multiplied by startupGain.
+	// That growth would be too slow for a first transfer, and this one queues up to 1.5 round trips, but only once.
+	startupGain = 2.5
 
 	// The window covers retransmissions and the hub's object store. It binds only when the link stalls.
 	windowRoundTrips = 3
@@ -66,6 +69,8 @@ const (
 	congestedSlack   = 150 * time.Millisecond // with one round trip, while the link is congested
 	minWindowBytes   = 256 << 10
 	maxWindowBytes   = 128 << 20
+	// The link may have become slower while it was idle, so the window exceeds idleWindowBytes only by twice the recent deliveries.
+	idleWindowBytes = 16 << 20
 )
 
 // delaySample is one probe's view of one direction.
@@ -98,6 +103,7 @@ type pacer struct {
 
 	isCongested    bool // the queue is long, or the probes have stopped returning
 	isDeliveryLate bool
+	hasBeenFull    bool          // an estimate has been made with a long queue
 	isBacklogged   bool          // bytes wait in TCP because the router's queue is full
 	confirmedBase  time.Duration // the base delay after the last drain, or a lower one since
 	shortQueueTime time.Duration // the last time without a long queue, or without bytes in flight
@@ -125,7 +131,8 @@ func (p *pacer) computeWindow() int {
 	if p.isCongested {
 		windowTime = min(windowTime, p.roundTrip+congestedSlack+p.computeTargetQueue())
 	}
-	return int(min(maxWindowBytes, max(minWindowBytes, p.capacity*windowTime.Seconds())))
+	recentBytes := p.history[len(p.history)-1].deliveredBytes - p.history[0].deliveredBytes
+	return int(min(maxWindowBytes, float64(idleWindowBytes+2*recentBytes), max(minWindowBytes, p.capacity*windowTime.Seconds())))
 }
 
 func (p *pacer) computeTargetQueue() time.Duration {
@@ -191,7 +198,10 @@ func (p *pacer) update(usage linkUsage) {
 	default:
 		p.peakRate, p.busyPeriod = max(p.peakRate, p.averageRate), p.busyPeriod[:0]
 		// While TCP or the hub limits the transfers, a higher rate would only pile up bytes for a burst.
-		if p.measureGrantRate(sample) > busyShare*p.capacity && stall < p.roundTrip+windowSlack {
+		grantRate := p.measureGrantRate(sample)
+		if !p.hasBeenFull && len(p.estimates) == 0 && !p.isDeliveryLate {
+			p.capacity = max(p.capacity, startupGain*min(grantRate, p.capacity))
+		} else if grantRate > busyShare*p.capacity && stall < p.roundTrip+windowSlack {
 			p.raiseCapacity(elapsed)
 		}
 	}
@@ -240,7 +250,7 @@ func (p *pacer) restartAfterFall(usage linkUsage, queue time.Duration) {
 	earlier := p.getUsage(p.shortQueueTime)
 	if rate := max(initialRate, float64(usage.deliveredBytes-earlier.deliveredBytes)/(usage.time-earlier.time).Seconds()); fallRatio*rate < p.capacity {
 		p.capacity, p.peakRate, p.growth, p.estimates, p.busyPeriod = rate, rate, maxGrowth, nil, nil
-		p.restartTime, p.restartBytes = usage.time, usage.grantedBytes
+		p.restartTime, p.restartBytes, p.hasBeenFull = usage.time, usage.grantedBytes, true
 	}
 }
 
@@ -309,7 +319,7 @@ func (p *pacer) estimateCapacity(sample delaySample, queue time.Duration) {
 	if queue >= longQueue && linkTime >= estimationTime && estimate*burstErrorRatio < p.capacity {
 		keptCount = keptCount * 3 / 4
 	}
-	p.estimates = append(p.estimates[len(p.estimates)-keptCount:], estimate)
+	p.estimates, p.hasBeenFull = append(p.estimates[len(p.estimates)-keptCount:], estimate), p.hasBeenFull || queue >= longQueue
 	// The link has certainly carried averageRate.
 	p.capacity, p.growth = max(p.selectEstimate(), p.averageRate), initialGrowth
 	// The peak is obsolete if the link cannot carry even the share of it. Noise can look the same, so only

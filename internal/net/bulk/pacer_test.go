@@ -179,3 +179,28 @@ func TestPacerRestartsWhenOneBurstOverflowsTheQueue(t *testing.T) {
 	feedPacer(p, 2*time.Second, 0, 10*megabit, 250*time.Millisecond)
 	require.InEpsilon(t, initialRate, p.capacity, 0.01)
 }
+
+func TestPacerGrowsFastOnlyUntilTheLinkHasBeenFull(t *testing.T) {
+	raiseCapacity := func(p *pacer) (factor float64) {
+		previous := p.capacity
+		for range 30 {
+			feedPacer(p, probeInterval, p.rate, p.rate, 0)
+		}
+		return p.capacity / previous
+	}
+	p := newPacer()
+	feedPacer(p, time.Second, 0, 0, 0)
+	require.Greater(t, raiseCapacity(p), 6.0)
+	feedPacer(p, 2*time.Second, 50*megabit, 50*megabit, 2*longQueue)
+	p.estimates = nil
+	require.Less(t, raiseCapacity(p), 3.0)
+}
+
+func TestWindowAfterIdleTimeDoesNotRelyOnTheCapacity(t *testing.T) {
+	p := newPacer()
+	feedPacer(p, time.Second, 0, 0, 0)
+	feedPacer(p, 2*time.Second, 1000*megabit, 1000*megabit, minTargetQueue)
+	require.Greater(t, p.computeWindow(), 2*idleWindowBytes)
+	feedPacer(p, 2*time.Second, 0, 0, 0)
+	require.Equal(t, idleWindowBytes, p.computeWindow())
+}

@@ -67,6 +67,12 @@ func (s *scheduler) getCapacity() float64 {
 	return s.pacer.capacity
 }
 
+func (s *scheduler) getRoundTrip() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.pacer.roundTrip
+}
+
 func (s *scheduler) resetDelays() { s.update(s.pacer.resetDelays) }
 
 func (s *scheduler) addSample(sample delaySample) { s.update(func() { s.pacer.addSample(sample) }) }

@@ -44,6 +44,7 @@ type Config struct {
 	Peer  content.Peer // nil without a partner
 	// EstimateCacheCapacity returns, without I/O, what the cache can hold now.
 	EstimateCacheCapacity func() uint64
+	EstimateLink          func() packstore.LinkEstimate
 	Tasks                 *task.Group
 	Logger                *slog.Logger
 }

@@ -63,7 +63,8 @@ type prefetchRequest struct {
 
 // NewPrefetcher returns a Prefetcher that calls onIdleFetch when a prefetch with content.UrgencyIdle has downloaded anything.
 func NewPrefetcher(fetcher *Fetcher, onIdleFetch func(root *api.Content)) *Prefetcher {
-	p := &Prefetcher{fetcher: fetcher, onIdleFetch: onIdleFetch, limiter: limiter.New(fetcher.config.Tasks)}
+	p := &Prefetcher{fetcher: fetcher, onIdleFetch: onIdleFetch}
+	p.limiter = limiter.New(fetcher.config.Tasks, func() uint64 { return fetcher.config.EstimateLink().ComputeDownloadWindow(limiter.HubTime) })
 	for index := range p.queues {
 		p.queues[index].running = map[ContentKey]*prefetch{}
 	}
@@ -138,7 +139,7 @@ func (p *Prefetcher) newStreamLocked(root *api.Content, urgency content.Urgency)
 		return packstore.Priority{Class: class, RemainingBytes: rank}
 	})
 	if created.usesShortcuts = true; urgency == content.UrgencyOpening {
-		size := p.fetcher.computeWindowSize(0)
+		size := min(OpeningWindowSize, p.fetcher.config.EstimateCacheCapacity()/8)
 		created.window = window{size: size, maxOffset: lookAheadFactor * size}
 	} else {
 		created.window, created.limiter = unlimitedWindow, p.limiter

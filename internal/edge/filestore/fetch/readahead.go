@@ -148,7 +148,7 @@ func (a *ReadAhead) advancePassLocked(read *Read, base *api.Content, start, end 
 	read.pass, read.stream, read.startTime = pass, pass.stream.Load(), time.Now()
 	if read.stream != nil {
 		read.isCovered = read.stream.hasPassed(end)
-		size := a.fetcher.computeWindowSize(pass.readBytes)
+		size := a.fetcher.computeWindowSize(pass.readBytes-read.size) + read.size // one read does not show that another follows
 		// Rounding spares a cached file a walk for each read.
 		maxOffset := pass.position + min(lookAheadFactor*size, a.fetcher.config.EstimateCacheCapacity()/8)
 		read.stream.advance(window{pass.position, size, maxOffset | (MaxBatchSize/4 - 1)})

@@ -5,18 +5,22 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"leasefs/api"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/core/packstore"
+	"leasefs/internal/edge/filestore/cache"
 	"leasefs/internal/edge/filestore/limiter"
 )
 
 const (
-	// MinWindowSize covers two round trips of 250 ms at 50 Mbit/s, and one batch.
-	MinWindowSize = 4 << 20
-	maxWindowSize = limiter.MaxPoolSize
-	windowGrowth  = 8 // bytes of window for each byte consumed
+	// OpeningWindowSize covers two round trips of 250 ms at 50 Mbit/s, and one batch. It also bounds the first window of a pass.
+	OpeningWindowSize = 4 << 20
+	// A window grows to twice what keeps the link busy, within these bounds.
+	minFullWindowSize, maxFullWindowSize = 48 << 20, 128 << 20
+	storeReadTime                        = 150 * time.Millisecond // in which the hub is expected to load a batch
+	windowGrowth                         = 8                      // bytes of window for each byte consumed
 )
 
 var errBatchFull = errors.New("the batch is full")
@@ -35,7 +39,9 @@ var unlimitedWindow = window{size: math.MaxUint64, maxOffset: math.MaxUint64}
 
 // computeWindowSize returns the window of a consumer that has used consumedBytes.
 func (f *Fetcher) computeWindowSize(consumedBytes uint64) uint64 {
-	return min(MinWindowSize+windowGrowth*consumedBytes, maxWindowSize, f.config.EstimateCacheCapacity()/8)
+	linkBytes := f.config.EstimateLink().ComputeDownloadWindow(storeReadTime)
+	fullSize := min(max(2*linkBytes, minFullWindowSize), maxFullWindowSize, f.config.EstimateCacheCapacity()/8)
+	return min(min(linkBytes, OpeningWindowSize)+windowGrowth*consumedBytes, fullSize)
 }
 
 // Stream requests, in order, the missing chunks in some ranges of a manifest.
@@ -123,6 +129,9 @@ func (s *Stream) run() error {
 		if err == nil {
 			err = s.startBatch(refs, collected.size)
 		}
+		if err == nil {
+			s.startNextIndex(limit)
+		}
 		s.mutex.Lock()
 		if s.err, s.walkedEnd = err, math.MaxUint64; len(s.ranges) > 0 {
 			s.walkedEnd = s.ranges[0].Start
@@ -133,6 +142,27 @@ func (s *Stream) run() error {
 	}
 	s.isRunning = false
 	return s.err
+}
+
+// startNextIndex requests the index chunks for the window after this one, so that the walk does not wait for them with an idle link.
+func (s *Stream) startNextIndex(limit window) {
+	if s.root.Depth < 2 || len(s.ranges) == 0 {
+		return
+	}
+	start := s.ranges[0].Start
+	end := min(start+min(limit.size, maxFullWindowSize), s.ranges[len(s.ranges)-1].End)
+	// The walk that needs a chunk reports its errors.
+	_ = chunk.Walk(s.root, start, end, func(parent *api.Content, index int) (*api.Content, error) {
+		if parent.Depth > 1 {
+			if node := s.fetcher.GetLocalNode(parent.Chunks[index], cache.NoReader); node != nil {
+				return node, nil
+			}
+		}
+		if !s.fetcher.IsLocal(parent.Chunks[index]) {
+			s.fetcher.start(s.fetcher.selectMissing(parent.Chunks[index:]), s.demand, true, nil)
+		}
+		return nil, nil
+	}, func(uint64, *api.ChunkRef) error { return nil })
 }
 
 // startShortcuts fetches the missing index chunks of the root and, without waiting for them, its shortcuts.
@@ -205,7 +235,7 @@ func (s *Stream) startBatch(refs []*api.ChunkRef, size uint64) (err error) {
 		if granted, err = s.limiter.Acquire(size, s.demand.getPriority); err != nil {
 			return err
 		}
-		onDone = granted.ReleaseAfterTransfer
+		onDone = granted.Release
 	}
 	hasBegun := false
 	if _, err = s.fetcher.getOutcome(s.demand); err == nil {

@@ -17,8 +17,9 @@ const (
 	// SmallTransferSize is the largest remainder of a transfer that uses the pool for small ones.
 	SmallTransferSize = 4 << 20
 	MinPoolSize       = 16 << 20
-	MaxPoolSize       = 48 << 20 // above the bandwidth-delay product of 1 Gbit/s at 250 ms
-	maxHoldTime       = 1500 * time.Millisecond
+	MaxPoolSize       = 96 << 20 // fills 1 Gbit/s at a round trip of 250 ms, with an object store that takes 500 ms
+	// HubTime is the delay, beyond a round trip, with which a pool still fills the link.
+	HubTime           = 750 * time.Millisecond
 	oldestGrantPeriod = 8 // every such grant of a pool goes to its oldest waiter
 	priorityPollTime  = 20 * time.Millisecond
 )
@@ -26,7 +27,8 @@ const (
 // Limiter bounds the bytes in flight. Each class has one pool for small transfers and one for large ones,
 // so that neither an awaited nor a small transfer waits for memory behind a large one.
 type Limiter struct {
-	tasks *task.Group
+	tasks          *task.Group
+	estimateWindow func() uint64
 
 	mutex     sync.Mutex
 	pools     [2 * (packstore.ClassPrefetch + 1)]pool
@@ -37,10 +39,6 @@ type Limiter struct {
 type pool struct {
 	usedBytes  uint64
 	grantCount int
-	// extraBytes grows only while a grant is held little longer than the shortest since the pool was empty.
-	// Beyond that, more bytes in flight only queue at the link or at a disk.
-	extraBytes  uint64
-	minHoldTime time.Duration
 }
 
 // Grant is a share of a pool.
@@ -49,12 +47,13 @@ type Grant struct {
 	getPriority packstore.PriorityFunc
 	size        uint64
 	pool        *pool
-	grantTime   time.Time
 	ready       chan struct{}
 }
 
-// New returns a Limiter with empty pools.
-func New(tasks *task.Group) *Limiter { return &Limiter{tasks: tasks} }
+// New returns a Limiter with empty pools. estimateWindow gives their size, within MinPoolSize and MaxPoolSize.
+func New(tasks *task.Group, estimateWindow func() uint64) *Limiter {
+	return &Limiter{tasks: tasks, estimateWindow: estimateWindow}
+}
 
 // Acquire waits for size bytes. It fails only when the store closes.
 func (l *Limiter) Acquire(size uint64, getPriority packstore.PriorityFunc) (*Grant, error) {
@@ -69,7 +68,7 @@ func (l *Limiter) Acquire(size uint64, getPriority packstore.PriorityFunc) (*Gra
 	return request, l.tasks.Wait(request.ready)
 }
 
-// pollPriorities notices a waiter that has moved to another pool.
+// pollPriorities notices a waiter that has moved to another pool, and a faster link.
 func (l *Limiter) pollPriorities() {
 	for isPolling := true; isPolling && l.tasks.Sleep(priorityPollTime); {
 		l.mutex.Lock()
@@ -81,6 +80,7 @@ func (l *Limiter) pollPriorities() {
 }
 
 func (l *Limiter) dispatchLocked() {
+	poolSize := min(max(l.estimateWindow(), MinPoolSize), MaxPoolSize)
 	for hasGranted := true; hasGranted; {
 		hasGranted = false
 		var heads [len(l.pools)]*Grant
@@ -97,15 +97,12 @@ func (l *Limiter) dispatchLocked() {
 		}
 		for index, head := range heads {
 			target := &l.pools[index]
-			if head == nil || target.usedBytes > 0 && target.usedBytes+head.size > MinPoolSize+target.extraBytes {
+			if head == nil || target.usedBytes > 0 && target.usedBytes+head.size > poolSize {
 				continue
-			}
-			if target.usedBytes == 0 {
-				target.minHoldTime = maxHoldTime
 			}
 			target.usedBytes += head.size
 			target.grantCount++
-			head.pool, head.grantTime, hasGranted = target, time.Now(), true
+			head.pool, hasGranted = target, true
 			l.waiters = slices.DeleteFunc(l.waiters, func(waiter *Grant) bool { return waiter == head })
 			close(head.ready)
 		}
@@ -122,18 +119,5 @@ func (g *Grant) Shrink(size uint64) {
 	g.limiter.dispatchLocked()
 }
 
-// Release returns a grant under which nothing was transferred.
+// Release returns the whole grant.
 func (g *Grant) Release() { g.Shrink(0) }
-
-// ReleaseAfterTransfer also adapts the size of the pool.
-func (g *Grant) ReleaseAfterTransfer() {
-	g.limiter.mutex.Lock()
-	holdTime := time.Since(g.grantTime)
-	if g.pool.minHoldTime = min(g.pool.minHoldTime, holdTime); holdTime > min(2*g.pool.minHoldTime, maxHoldTime) {
-		g.pool.extraBytes -= min(g.pool.extraBytes, g.size)
-	} else if 2*g.pool.usedBytes > MinPoolSize+g.pool.extraBytes {
-		g.pool.extraBytes = min(g.pool.extraBytes+g.size, MaxPoolSize-MinPoolSize)
-	}
-	g.limiter.mutex.Unlock()
-	g.Release()
-}

@@ -17,10 +17,13 @@ func TestLimiterFillsFastLinksAndHoldsLittleForSlowOnes(t *testing.T) {
 		const batchSize, roundTripTime = 1 << 20, 250 * time.Millisecond
 		tasks := task.NewGroup()
 		defer tasks.Close()
-		pools, linkFreeTime := New(tasks), time.Now()
-		var inFlightCount atomic.Int64
+		var inFlightCount, rate atomic.Int64
+		linkFreeTime, pools := time.Now(), New(tasks, func() uint64 {
+			return packstore.LinkEstimate{UploadRate: float64(rate.Load()), RoundTrip: roundTripTime}.ComputeUploadWindow(HubTime)
+		})
 		sendBatches := func(timePerBatch time.Duration) (elapsed time.Duration) {
 			startTime := time.Now()
+			rate.Store(int64(batchSize * time.Second / timePerBatch))
 			for range 1000 {
 				granted, err := pools.Acquire(batchSize, func() packstore.Priority { return packstore.Priority{RemainingBytes: 1 << 30} })
 				require.NoError(t, err)
@@ -30,7 +33,7 @@ func TestLimiterFillsFastLinksAndHoldsLittleForSlowOnes(t *testing.T) {
 				tasks.Go(func() {
 					tasks.Sleep(delay)
 					inFlightCount.Add(-1)
-					granted.ReleaseAfterTransfer()
+					granted.Release()
 				})
 			}
 			return time.Since(startTime)

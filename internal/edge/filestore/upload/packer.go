@@ -69,8 +69,9 @@ type submission struct {
 }
 
 func newPacker(config Config) *packer {
+	estimateWindow := func() uint64 { return config.EstimateLink().ComputeUploadWindow(limiter.HubTime) }
 	return &packer{
-		config: config, limiter: limiter.New(config.Tasks), inFlight: map[chunk.Hash]packedChunk{},
+		config: config, limiter: limiter.New(config.Tasks, estimateWindow), inFlight: map[chunk.Hash]packedChunk{},
 		// While every processor is busy, Go polls the mount and the network only every 10 ms.
 		workerSlots: make(chan struct{}, min(max(runtime.GOMAXPROCS(0)-1, 1), maxWorkerCount)),
 	}

@@ -96,11 +96,7 @@ func (u *upload) runStep(isFinal bool) (*api.Content, error) {
 	u.mutex.Unlock()
 	submission.end(func(err error) {
 		u.finishStep(current, err)
-		if hasData {
-			granted.ReleaseAfterTransfer()
-		} else {
-			granted.Release()
-		}
+		granted.Release()
 	})
 	return current.partial, nil
 }

@@ -24,12 +24,13 @@ import (
 
 // Config holds the dependencies of an Uploader.
 type Config struct {
-	Cache       *cache.Cache
-	Packs       packstore.Client
-	Fetcher     *fetch.Fetcher
-	Reader      *extentreader.Reader
-	Checkpoints *checkpoint.Table
-	Tasks       *task.Group
+	Cache        *cache.Cache
+	Packs        packstore.Client
+	Fetcher      *fetch.Fetcher
+	Reader       *extentreader.Reader
+	Checkpoints  *checkpoint.Table
+	Tasks        *task.Group
+	EstimateLink func() packstore.LinkEstimate
 }
 
 // Uploader is safe for concurrent use.

@@ -25,6 +25,8 @@ type Bulk struct {
 	RTT                 time.Duration
 	// IsBacklog saves the files in an outage, so that the rate of the saves does not limit that of the commits.
 	IsBacklog bool
+	// WarmUpBytes are transferred first, untimed, so that the filers know the rate of their links.
+	WarmUpBytes int64
 }
 
 // Run implements bench.Scenario.
@@ -32,7 +34,7 @@ func (b *Bulk) Run(ctx context.Context, e *bench.Environment) error {
 	bitsPerSecond, totalBytes := int64(b.Megabits)*bench.Megabit, int64(b.FileCount)*b.FileBytes
 	e.AddParameter("links", "%s, %s", b.RTT, bench.FormatRate(bitsPerSecond))
 	e.AddParameter("files", "%d of %s", b.FileCount, bench.FormatBytes(b.FileBytes))
-	if err := e.CheckFreeSpace(7 * totalBytes); err != nil {
+	if err := e.CheckFreeSpace(7 * (totalBytes + b.WarmUpBytes)); err != nil {
 		return err
 	}
 	c, err := e.StartCluster(ctx, []time.Duration{b.RTT, b.RTT}, "--rtt", b.RTT.String(), "--link-rate", bench.FormatRate(bitsPerSecond))
@@ -43,6 +45,13 @@ func (b *Bulk) Run(ctx context.Context, e *bench.Environment) error {
 		return err
 	}
 	writer, reader, documents := c.Offices[0], c.Offices[1], e.NewDocuments("bulk/%d/%d.dwg", b.FileCount, b.FileBytes)
+	if b.WarmUpBytes > 0 {
+		e.AddParameter("warm-up", "%s", bench.FormatBytes(b.WarmUpBytes))
+		warmUp := e.NewDocuments("bulk/%d/warm-up-%d.dwg", 1, b.WarmUpBytes)
+		if err := errors.Join(warmUp[0].Create(writer), c.WaitCommitted(ctx), bench.CacheDocuments(ctx, reader, warmUp)); err != nil {
+			return err
+		}
+	}
 	save := func() error {
 		return bench.RunForEach(ctx, documents, bench.TreeConcurrency, func(d *workload.Document) error { return d.Create(writer) })
 	}
