@@ -2177,8 +2177,11 @@ type AcquireRequest struct {
 	RecallsDirectory bool                   `protobuf:"varint,110,opt,name=recalls_directory,json=recallsDirectory,proto3" json:"recalls_directory,omitempty"` // with an empty name: the leases of other offices in the directory are recalled first
 	// If set, nothing is granted. The holder of key gets a LockNotice for this file, and the response is pending until it has answered.
 	SharedLockFileId string `protobuf:"bytes,120,opt,name=shared_lock_file_id,json=sharedLockFileId,proto3" json:"shared_lock_file_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With an empty name: only optional_names are asked for, and the directory lease if directory_lease is set. If wait is not 0,
+	// their holders first get idle recalls, or with recalls_directory those of all names there. The response is never pending or BUSY.
+	IsAhead       bool `protobuf:"varint,140,opt,name=is_ahead,json=isAhead,proto3" json:"is_ahead,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcquireRequest) Reset() {
@@ -2279,6 +2282,13 @@ func (x *AcquireRequest) GetSharedLockFileId() string {
 		return x.SharedLockFileId
 	}
 	return ""
+}
+
+func (x *AcquireRequest) GetIsAhead() bool {
+	if x != nil {
+		return x.IsAhead
+	}
+	return false
 }
 
 type AcquireResponse struct {
@@ -2657,7 +2667,9 @@ type WaitRecallsResponse struct {
 	BurstDirectoryIds []string      `protobuf:"bytes,2,rep,name=burst_directory_ids,json=burstDirectoryIds,proto3" json:"burst_directory_ids,omitempty"`
 	LockNotices       []*LockNotice `protobuf:"bytes,120,rep,name=lock_notices,json=lockNotices,proto3" json:"lock_notices,omitempty"`
 	// Names that this office has handed over, and that are free again without an edit. Each is sent at most once.
-	UneditedKeys  []*Key `protobuf:"bytes,121,rep,name=unedited_keys,json=uneditedKeys,proto3" json:"unedited_keys,omitempty"`
+	UneditedKeys []*Key `protobuf:"bytes,121,rep,name=unedited_keys,json=uneditedKeys,proto3" json:"unedited_keys,omitempty"`
+	// Leases that nobody waits for yet. The holder releases the unused ones, and answers with the others. Each is sent at most once.
+	IdleRecalls   []*LeaseRef `protobuf:"bytes,140,rep,name=idle_recalls,json=idleRecalls,proto3" json:"idle_recalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2716,6 +2728,13 @@ func (x *WaitRecallsResponse) GetLockNotices() []*LockNotice {
 func (x *WaitRecallsResponse) GetUneditedKeys() []*Key {
 	if x != nil {
 		return x.UneditedKeys
+	}
+	return nil
+}
+
+func (x *WaitRecallsResponse) GetIdleRecalls() []*LeaseRef {
+	if x != nil {
+		return x.IdleRecalls
 	}
 	return nil
 }
@@ -2789,6 +2808,7 @@ type AnswerRecallRequest struct {
 	Refusal       *Refusal               `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Progress      *RecallProgress        `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
 	LockNoticeId  uint64                 `protobuf:"fixed64,120,opt,name=lock_notice_id,json=lockNoticeId,proto3" json:"lock_notice_id,omitempty"` // if set, the answer is to that LockNotice, and a refusal applies to its lock
+	KeptNames     []string               `protobuf:"bytes,140,rep,name=kept_names,json=keptNames,proto3" json:"kept_names,omitempty"`              // if set, the answer is to the idle recalls of these names, in the directory of lease
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2849,6 +2869,13 @@ func (x *AnswerRecallRequest) GetLockNoticeId() uint64 {
 		return x.LockNoticeId
 	}
 	return 0
+}
+
+func (x *AnswerRecallRequest) GetKeptNames() []string {
+	if x != nil {
+		return x.KeptNames
+	}
+	return nil
 }
 
 type RecallProgress struct {
@@ -6567,7 +6594,7 @@ const file_hub_proto_rawDesc = "" +
 	"OfficeList\x12\x18\n" +
 	"\aoffices\x18\x01 \x03(\tR\aoffices\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12#\n" +
-	"\rclosure_count\x18\x03 \x01(\x04R\fclosureCount\"\xfb\x02\n" +
+	"\rclosure_count\x18\x03 \x01(\x04R\fclosureCount\"\x97\x03\n" +
 	"\x0eAcquireRequest\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x1e\n" +
 	"\n" +
@@ -6581,7 +6608,8 @@ const file_hub_proto_rawDesc = "" +
 	"feedCursor\x12%\n" +
 	"\x0eis_speculative\x18_ \x01(\bR\risSpeculative\x12+\n" +
 	"\x11recalls_directory\x18n \x01(\bR\x10recallsDirectory\x12-\n" +
-	"\x13shared_lock_file_id\x18x \x01(\tR\x10sharedLockFileId\"\x85\x02\n" +
+	"\x13shared_lock_file_id\x18x \x01(\tR\x10sharedLockFileId\x12\x1a\n" +
+	"\bis_ahead\x18\x8c\x01 \x01(\bR\aisAhead\"\x85\x02\n" +
 	"\x0fAcquireResponse\x12&\n" +
 	"\x06grants\x18\x01 \x03(\v2\x0e.leasefs.GrantR\x06grants\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x123\n" +
@@ -6613,22 +6641,25 @@ const file_hub_proto_rawDesc = "" +
 	"\fis_transient\x18` \x01(\bR\visTransient\">\n" +
 	"\x12WaitRecallsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\x03R\x04wait\"\xdd\x01\n" +
+	"\x04wait\x18\x02 \x01(\x03R\x04wait\"\x94\x02\n" +
 	"\x13WaitRecallsResponse\x12+\n" +
 	"\arecalls\x18\x01 \x03(\v2\x11.leasefs.LeaseRefR\arecalls\x12.\n" +
 	"\x13burst_directory_ids\x18\x02 \x03(\tR\x11burstDirectoryIds\x126\n" +
 	"\flock_notices\x18x \x03(\v2\x13.leasefs.LockNoticeR\vlockNotices\x121\n" +
-	"\runedited_keys\x18y \x03(\v2\f.leasefs.KeyR\funeditedKeys\"^\n" +
+	"\runedited_keys\x18y \x03(\v2\f.leasefs.KeyR\funeditedKeys\x125\n" +
+	"\fidle_recalls\x18\x8c\x01 \x03(\v2\x11.leasefs.LeaseRefR\vidleRecalls\"^\n" +
 	"\n" +
 	"LockNotice\x12'\n" +
 	"\x05lease\x18\x01 \x01(\v2\x11.leasefs.LeaseRefR\x05lease\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x17\n" +
-	"\afile_id\x18\x03 \x01(\tR\x06fileId\"\xc5\x01\n" +
+	"\afile_id\x18\x03 \x01(\tR\x06fileId\"\xe5\x01\n" +
 	"\x13AnswerRecallRequest\x12'\n" +
 	"\x05lease\x18\x01 \x01(\v2\x11.leasefs.LeaseRefR\x05lease\x12*\n" +
 	"\arefusal\x18\x02 \x01(\v2\x10.leasefs.RefusalR\arefusal\x123\n" +
 	"\bprogress\x18\x03 \x01(\v2\x17.leasefs.RecallProgressR\bprogress\x12$\n" +
-	"\x0elock_notice_id\x18x \x01(\x06R\flockNoticeId\"e\n" +
+	"\x0elock_notice_id\x18x \x01(\x06R\flockNoticeId\x12\x1e\n" +
+	"\n" +
+	"kept_names\x18\x8c\x01 \x03(\tR\tkeptNames\"e\n" +
 	"\x0eRecallProgress\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x04R\x0eremainingBytes\x12*\n" +
 	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\xdc\x03\n" +
@@ -7141,90 +7172,91 @@ var file_hub_proto_depIdxs = []int32{
 	15,  // 77: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
 	29,  // 78: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
 	77,  // 79: leasefs.WaitRecallsResponse.unedited_keys:type_name -> leasefs.Key
-	15,  // 80: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
-	15,  // 81: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
-	6,   // 82: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
-	31,  // 83: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	85,  // 84: leasefs.RecallProgress.partial:type_name -> leasefs.Content
-	42,  // 85: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
-	41,  // 86: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
-	37,  // 87: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
-	36,  // 88: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
-	42,  // 89: leasefs.CommitRequest.shared_saves:type_name -> leasefs.Mutation
-	33,  // 90: leasefs.CommitRequest.part:type_name -> leasefs.SavePart
-	15,  // 91: leasefs.SavePart.lease:type_name -> leasefs.LeaseRef
-	15,  // 92: leasefs.DecideSaveRequest.lease:type_name -> leasefs.LeaseRef
-	86,  // 93: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
-	40,  // 94: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
-	84,  // 95: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
-	39,  // 96: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
-	38,  // 97: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
-	73,  // 98: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
-	84,  // 99: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
-	83,  // 100: leasefs.DocumentTree.user:type_name -> leasefs.User
-	77,  // 101: leasefs.DocumentTree.root:type_name -> leasefs.Key
-	77,  // 102: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
-	77,  // 103: leasefs.Mutation.key:type_name -> leasefs.Key
-	86,  // 104: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	83,  // 105: leasefs.Mutation.user:type_name -> leasefs.User
-	1,   // 106: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	46,  // 107: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
-	45,  // 108: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
-	77,  // 109: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
-	87,  // 110: leasefs.Mutation.moves:type_name -> leasefs.Move
-	44,  // 111: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
-	43,  // 112: leasefs.Mutation.shared_set:type_name -> leasefs.SharedSet
-	86,  // 113: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
-	77,  // 114: leasefs.Mutation.document_root:type_name -> leasefs.Key
-	77,  // 115: leasefs.SharedSet.key:type_name -> leasefs.Key
-	86,  // 116: leasefs.PathLimits.directories:type_name -> leasefs.Inode
-	84,  // 117: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
-	84,  // 118: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	49,  // 119: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	77,  // 120: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,   // 121: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	84,  // 122: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	53,  // 123: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
-	84,  // 124: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
-	77,  // 125: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	84,  // 126: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	77,  // 127: leasefs.LookupResponse.path:type_name -> leasefs.Key
-	77,  // 128: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	58,  // 129: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	77,  // 130: leasefs.ListPage.start:type_name -> leasefs.Key
-	84,  // 131: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	15,  // 132: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	83,  // 133: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 134: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	15,  // 135: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 136: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	83,  // 137: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 138: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	84,  // 139: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	77,  // 140: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	84,  // 141: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	77,  // 142: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	88,  // 143: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	66,  // 144: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	77,  // 145: leasefs.Lock.key:type_name -> leasefs.Key
-	83,  // 146: leasefs.Lock.user:type_name -> leasefs.User
-	83,  // 147: leasefs.Lock.waiters:type_name -> leasefs.User
-	31,  // 148: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	88,  // 149: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	69,  // 150: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	77,  // 151: leasefs.Conflict.original:type_name -> leasefs.Key
-	77,  // 152: leasefs.Conflict.copy:type_name -> leasefs.Key
-	83,  // 153: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 154: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	84,  // 155: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	84,  // 156: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	84,  // 157: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	85,  // 158: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	159, // [159:159] is the sub-list for method output_type
-	159, // [159:159] is the sub-list for method input_type
-	159, // [159:159] is the sub-list for extension type_name
-	159, // [159:159] is the sub-list for extension extendee
-	0,   // [0:159] is the sub-list for field type_name
+	15,  // 80: leasefs.WaitRecallsResponse.idle_recalls:type_name -> leasefs.LeaseRef
+	15,  // 81: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
+	15,  // 82: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
+	6,   // 83: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
+	31,  // 84: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
+	85,  // 85: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	42,  // 86: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
+	41,  // 87: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
+	37,  // 88: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
+	36,  // 89: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
+	42,  // 90: leasefs.CommitRequest.shared_saves:type_name -> leasefs.Mutation
+	33,  // 91: leasefs.CommitRequest.part:type_name -> leasefs.SavePart
+	15,  // 92: leasefs.SavePart.lease:type_name -> leasefs.LeaseRef
+	15,  // 93: leasefs.DecideSaveRequest.lease:type_name -> leasefs.LeaseRef
+	86,  // 94: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
+	40,  // 95: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
+	84,  // 96: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
+	39,  // 97: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
+	38,  // 98: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
+	73,  // 99: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
+	84,  // 100: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
+	83,  // 101: leasefs.DocumentTree.user:type_name -> leasefs.User
+	77,  // 102: leasefs.DocumentTree.root:type_name -> leasefs.Key
+	77,  // 103: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
+	77,  // 104: leasefs.Mutation.key:type_name -> leasefs.Key
+	86,  // 105: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	83,  // 106: leasefs.Mutation.user:type_name -> leasefs.User
+	1,   // 107: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	46,  // 108: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
+	45,  // 109: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
+	77,  // 110: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
+	87,  // 111: leasefs.Mutation.moves:type_name -> leasefs.Move
+	44,  // 112: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
+	43,  // 113: leasefs.Mutation.shared_set:type_name -> leasefs.SharedSet
+	86,  // 114: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
+	77,  // 115: leasefs.Mutation.document_root:type_name -> leasefs.Key
+	77,  // 116: leasefs.SharedSet.key:type_name -> leasefs.Key
+	86,  // 117: leasefs.PathLimits.directories:type_name -> leasefs.Inode
+	84,  // 118: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
+	84,  // 119: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	49,  // 120: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	77,  // 121: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 122: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	84,  // 123: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	53,  // 124: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
+	84,  // 125: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
+	77,  // 126: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	84,  // 127: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	77,  // 128: leasefs.LookupResponse.path:type_name -> leasefs.Key
+	77,  // 129: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	58,  // 130: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	77,  // 131: leasefs.ListPage.start:type_name -> leasefs.Key
+	84,  // 132: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	15,  // 133: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	83,  // 134: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 135: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	15,  // 136: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 137: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	83,  // 138: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 139: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	84,  // 140: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	77,  // 141: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	84,  // 142: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	77,  // 143: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	88,  // 144: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	66,  // 145: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	77,  // 146: leasefs.Lock.key:type_name -> leasefs.Key
+	83,  // 147: leasefs.Lock.user:type_name -> leasefs.User
+	83,  // 148: leasefs.Lock.waiters:type_name -> leasefs.User
+	31,  // 149: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	88,  // 150: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	69,  // 151: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	77,  // 152: leasefs.Conflict.original:type_name -> leasefs.Key
+	77,  // 153: leasefs.Conflict.copy:type_name -> leasefs.Key
+	83,  // 154: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 155: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	84,  // 156: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	84,  // 157: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	84,  // 158: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	85,  // 159: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	160, // [160:160] is the sub-list for method output_type
+	160, // [160:160] is the sub-list for method input_type
+	160, // [160:160] is the sub-list for extension type_name
+	160, // [160:160] is the sub-list for extension extendee
+	0,   // [0:160] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }

@@ -20,7 +20,6 @@ import (
 const (
 	maxRequestBytes  = 32 << 20
 	maxProgressBytes = 256 << 10
-	maxOptionalNames = 4096
 	maxListItems     = 1 << 16 // leases to release, names to keep, open files, vetoes, directories to list
 	maxUserNameBytes = 256
 	maxFilterBytes   = 64 << 10 // with a path and a cursor
@@ -174,7 +173,8 @@ func (v *validator) checkRequest(office string, request *api.HubRequest) {
 		v.checkKey(body.Acquire.Key)
 		v.checkWait(body.Acquire.Wait)
 		v.checkOptionalID("shared_lock_file_id", body.Acquire.SharedLockFileId)
-		v.checkNames("optional_names", body.Acquire.GetKey().GetDirectoryId(), body.Acquire.OptionalNames, maxOptionalNames)
+		v.checkNames("optional_names", body.Acquire.GetKey().GetDirectoryId(), body.Acquire.OptionalNames, namespace.MaxOptionalNames)
+		v.require(!body.Acquire.IsAhead || body.Acquire.GetKey().GetName() == "", "key.name is not empty, although is_ahead is set")
 	case *api.HubRequest_Release:
 		v.checkRelease(body.Release.Leases)
 	case *api.HubRequest_WaitRecalls:

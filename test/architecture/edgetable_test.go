@@ -35,6 +35,7 @@ var productLayout = edgeLayout{
 		{"internal/edge/conflicts/verdict", component},
 		{"internal/edge/vfs/changefeed", sequence},
 		{"internal/edge/vfs/acquire", sequence},
+		{"internal/edge/vfs/ahead", sequence},
 		{"internal/edge/vfs/locking", sequence},
 		{"internal/edge/vfs/runner", sequence},
 		{"internal/edge/vfs/saving", sequence},

@@ -130,3 +130,6 @@ func validateInode(inode *api.Inode) error {
 	}
 	return ValidateID("file_id", inode.FileId)
 }
+
+// MaxOptionalNames bounds the further names in one request for a lease.
+const MaxOptionalNames = 4096

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -114,7 +115,10 @@ func (m *Manager) InstallGrant(grant *api.Grant, releasedInFlight []leaseclient.
 		}
 		return
 	}
-	m.leaseTable.AddDirectoryLease(grant, releasedInFlight, m.monitor.Now())
+	isNew := !m.leaseTable.IsHeld(ref)
+	if m.leaseTable.AddDirectoryLease(grant, releasedInFlight, m.monitor.Now()); isNew {
+		m.leaseTable.SetTransient(ref.Key, requestedKey.Name != "")
+	}
 	m.monitor.WorkDue().Broadcast()
 	m.StartCoveringLocalNames(ref.Key.DirectoryID)
 }
@@ -159,8 +163,17 @@ func (m *Manager) CoverName(key namespace.Key) *leaseclient.Lease {
 	}
 	directory.UseTime = m.monitor.Now()
 	held = &leaseclient.Lease{Ref: leaseclient.Ref{Key: key, Fence: directory.Fence}, IsImplicit: true, GrantTime: directory.GrantTime}
+	held.IsTransient = directory.IsTransient
 	m.addLease(held)
 	return held
+}
+
+// CoverRecalledName is CoverName for another office's request, which is no use of the directory lease.
+func (m *Manager) CoverRecalledName(key namespace.Key) *leaseclient.Lease {
+	if directory := m.leaseTable.GetDirectoryLease(key.DirectoryID); directory != nil {
+		defer func(useTime time.Duration) { directory.UseTime = useTime }(directory.UseTime)
+	}
+	return m.CoverName(key)
 }
 
 // ExcludeConflictCopy keeps a conflict copy out of the directory lease for good. The hub grants its name

@@ -34,6 +34,7 @@ func TestDeferredCreateSucceedsAtItsFirstRetry(t *testing.T) {
 			}
 			require.NoError(t, err)
 			busy.close(handle)
+			f.leeds.Process.Sleep(time.Second) // so that each file needs a request
 			index++
 		}
 		require.Equal(t, 20, retryCount)

@@ -169,6 +169,7 @@ func TestRetryOfARenameIsRecognizedAfterASlowLookup(t *testing.T) {
 		from, to := first.stat("from").Node, first.stat("to").Node
 		second.rename("from", "source")
 		second.rename("to", "destination")
+		f.world.Sleep(3 * time.Second) // a directory lease from a burst would announce no name
 		second.edit("announced")
 		require.ErrorIs(t, first.fs.Rename(first.caller, from, "site", to, "site", false), filesystem.ErrStale)
 		f.leeds.DelayResponse = func(*api.HubRequest) time.Duration { return 200 * time.Millisecond }

@@ -13,30 +13,6 @@ import (
 	"leasefs/internal/edge/content"
 )
 
-func TestOutageAfterABurstBlocksNoOtherName(t *testing.T) {
-	t.Parallel()
-	for name, change := range map[string]func(u user, path string){
-		"write-opens": func(u user, path string) { u.editAll(path) },
-		"deletions":   user.unlink,
-		"creations":   func(u user, path string) { u.write(path+".new", "text") },
-	} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, func(f *testCluster) {
-				changed := append(formatPaths("a/part%d.prt", 20), formatPaths("b/part%d.prt", 20)...)
-				untouched := []string{"a/other.prt", "b/other.prt", "c/other.prt"}
-				f.leeds.as(1).createFiles(append(untouched, changed...)...)
-				f.world.Sleep(10 * time.Second)
-				for _, path := range changed {
-					change(f.perth.as(1), path)
-				}
-				f.perth.IsCut = true
-				f.leeds.as(1).editAll(untouched...)
-				f.leeds.as(1).write("b/new.prt", "text")
-			})
-		})
-	}
-}
-
 func TestOutageBlocksNoReferenceThatWasNotOpened(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {

@@ -33,6 +33,7 @@ import (
 	"leasefs/internal/edge/tree/entrywriter"
 	"leasefs/internal/edge/tree/notifier"
 	"leasefs/internal/edge/vfs/acquire"
+	"leasefs/internal/edge/vfs/ahead"
 	"leasefs/internal/edge/vfs/changefeed"
 	"leasefs/internal/edge/vfs/clientcaches"
 	"leasefs/internal/edge/vfs/directory"
@@ -107,10 +108,11 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 		branches, entryWriter, lister, changeNotifier, filePrefetcher, pinner, observedStore, policy, readerLocks, commitOrder,
 		logAppender)
 	acquirer := acquire.New(config, entries, log, leaseTable, waitLoop, hubSessions, nameTree, hubCalls, leaseManager, entryWriter, lister, feedReceiver)
+	bursts := ahead.New(config, entries, log, leaseTable, waitLoop, hubSessions, nameTree, editTable, hubCalls, leaseManager, setIndex, lister, acquirer)
 	resolver := locking.NewResolver(config, primaryTerm, entries, log, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, retries, hubCalls,
 		lister, leaseManager, observedStore, commitOrder, editDriver)
-	locker := locking.NewLocker(config, primaryTerm, entries, log, leaseTable, fileSets, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable,
-		retries, hubCalls, changeNotifier, leaseManager, setIndex, policy, readerLocks, commitOrder, editDriver, loadedSets, judge, acquirer, resolver)
+	locker := locking.NewLocker(config, primaryTerm, entries, log, leaseTable, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable,
+		retries, hubCalls, changeNotifier, leaseManager, setIndex, policy, readerLocks, commitOrder, editDriver, loadedSets, judge, acquirer, bursts, resolver)
 	callRunner := runner.New(config, waitLoop, handleTable, nameLocks, editTable, retries, hubCalls, changeNotifier, leaseManager, policy,
 		editDriver, resolver, locker)
 	saver := saving.New(config, primaryTerm, log, hints, waitLoop, nodeTable, handleTable, nameTree, editTable, hubCalls, changeNotifier, filePrefetcher,
@@ -122,7 +124,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 		branches, policy, editDriver, logAppender, checkpoints, feedReceiver, locker)
 	revocations := directory.NewRevocations(entries, log, waitLoop, hubSessions, nameTree, editTable, hubCalls, leaseManager, policy, commitOrder, editDriver)
 	remover := directory.NewRemover(config, log, leaseTable, waitLoop, nodeTable, hubSessions, nameTree, editTable, hubCalls, leaseManager, branches,
-		entryWriter, lister, commitOrder, idleLeases, editDriver, logAppender, acquirer, locker, saver, rewriter)
+		entryWriter, lister, commitOrder, idleLeases, editDriver, logAppender, acquirer, locker, bursts, saver, rewriter)
 	mover := directory.NewMover(config, primaryTerm, entries, waitLoop, nodeTable, nameLocks, nameTree, editTable, branches, observedStore, policy,
 		editDriver, logAppender, feedReceiver, locker, rewriter, revocations, remover)
 	outcomes := outbox.NewOutcomes(config, primaryTerm, entries, log, leaseTable, dispatcher, waitLoop, nodeTable, hubSessions, nameTree, editTable,

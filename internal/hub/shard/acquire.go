@@ -34,12 +34,15 @@ func (s *leaseService) acquireLeases(c *call, request *api.AcquireRequest) (resp
 		return s.recalls.deliverLockNotice(c, request)
 	}
 	key := namespace.DecodeKey(request.Key)
-	if key.Name == "" {
+	switch {
+	case request.IsAhead:
+		response, err = s.acquireAhead(c, request)
+	case key.Name == "":
 		response = &api.AcquireResponse{}
 		if err = s.recalls.recallDirectory(c, request); err == nil {
 			response.Grants, err = s.proposeAcquire(c, request)
 		}
-	} else {
+	default:
 		response, err = s.acquireName(c, key, request)
 	}
 	if err != nil {
@@ -55,12 +58,8 @@ func (s *leaseService) acquireLeases(c *call, request *api.AcquireRequest) (resp
 func (s *leaseService) acquireName(c *call, key namespace.Key, request *api.AcquireRequest) (response *api.AcquireResponse, err *api.HubError) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	session, err := s.sessions.getGenerationLocked(c, request.Generation)
-	if err != nil {
-		return nil, c.confirmErrorLocked(err)
-	}
-	if session.contactTime = c.Scheduler.Now(); session.record.HasUnconfirmedFences { // the lost hub may have revoked the fence in its grant
-		return nil, state.NewUnconfirmedFencesError(c.holder.Office)
+	if err := s.checkSessionLocked(c, request); err != nil {
+		return nil, err
 	}
 	queued, err := s.recalls.joinQueueLocked(c, key, &api.Successor{Requester: c.requester, Request: request}, c.computeWaitEnd(request.Wait))
 	if err != nil {
@@ -72,6 +71,18 @@ func (s *leaseService) acquireName(c *call, key namespace.Key, request *api.Acqu
 		s.addEarlierChangesLocked(request, response)
 	}
 	return response, err
+}
+
+// checkSessionLocked fails unless the lease session of request may be granted names.
+func (s *leaseService) checkSessionLocked(c *call, request *api.AcquireRequest) *api.HubError {
+	session, err := s.sessions.getGenerationLocked(c, request.Generation)
+	if err != nil {
+		return c.confirmErrorLocked(err)
+	}
+	if session.contactTime = c.Scheduler.Now(); session.record.HasUnconfirmedFences { // the lost hub may have revoked the fence in its grant
+		return state.NewUnconfirmedFencesError(c.holder.Office)
+	}
+	return nil
 }
 
 // addEarlierChangesLocked orders the holder's reads in the directory after the grants of response.
@@ -130,11 +141,11 @@ func (s *leaseService) awaitGrantLocked(q *queuedCall, request *api.AcquireReque
 
 // releaseLeases grants each name to its first waiter in the entry of the release.
 func (s *leaseService) releaseLeases(c *call, request *api.ReleaseRequest) *api.HubError {
+	hasSuccessor := s.recalls.findIdleRecalled(request.Leases)
 	command := &api.ReleaseCommand{Leases: request.Leases, Successors: s.recalls.listSuccessors(c.holder, request.Leases)}
 	if _, err := s.proposer.executeCommand(c, &api.ShardCommand{Body: &api.ShardCommand_Release{Release: command}}); err != nil {
 		return err
 	}
-	hasSuccessor := map[namespace.Key]bool{}
 	for _, successor := range command.Successors {
 		hasSuccessor[namespace.DecodeKey(successor.Request.Key)] = true
 	}

@@ -49,10 +49,14 @@ type recallTable struct {
 
 	contentions map[namespace.Key]*contention
 	queues      map[lease.Holder]*recallQueue // of unexpired sessions
+	idleRecalls map[namespace.Key]*idleRecall
 }
 
 func newRecallTable(t *term, sessions *sessionTable) *recallTable {
-	return &recallTable{term: t, sessions: sessions, contentions: map[namespace.Key]*contention{}, queues: map[lease.Holder]*recallQueue{}}
+	return &recallTable{
+		term: t, sessions: sessions, contentions: map[namespace.Key]*contention{}, queues: map[lease.Holder]*recallQueue{},
+		idleRecalls: map[namespace.Key]*idleRecall{},
+	}
 }
 
 func (r *recallTable) isContendedLocked(key namespace.Key) bool { return r.contentions[key] != nil }
@@ -105,6 +109,7 @@ func (r *recallTable) observeReleasesLocked(result *state.Result) {
 		}
 	}
 	for _, key := range result.Released {
+		r.settleIdleRecallLocked(key)
 		if name := r.contentions[key]; name != nil {
 			name.cancelRecall()
 			name.wakeWaiters()

@@ -24,7 +24,8 @@ type recallQueue struct {
 	polls   []*call // the WaitRecalls in progress, oldest first
 	changed sched.Cond
 
-	uneditedKeys []*api.Key // for the next response
+	uneditedKeys []*api.Key      // for the next response
+	idleLeases   []*api.LeaseRef // likewise
 }
 
 func (r *recallTable) getQueueLocked(session *leaseSession) *recallQueue {
@@ -37,7 +38,8 @@ func (r *recallTable) getQueueLocked(session *leaseSession) *recallQueue {
 // takeDueRecalls returns the recalls to send now, and when the next one is due.
 func (q *recallQueue) takeDueRecalls(now time.Duration) (response *api.WaitRecallsResponse, nextTime time.Duration) {
 	response, nextTime = &api.WaitRecallsResponse{UneditedKeys: q.uneditedKeys}, now+recallInterval
-	q.uneditedKeys = nil
+	idleCount := min(len(q.idleLeases), maxRecallsPerResponse)
+	response.IdleRecalls, q.idleLeases, q.uneditedKeys = q.idleLeases[:idleCount:idleCount], q.idleLeases[idleCount:], nil
 	for _, name := range q.recalls {
 		if name.recallTime <= now && len(response.Recalls)+len(response.LockNotices) < maxRecallsPerResponse {
 			name.recallTime = now + recallInterval
@@ -84,9 +86,9 @@ func (r *recallTable) waitRecalls(c *call, request *api.WaitRecallsRequest) (*ap
 		if current, err := r.sessions.getSessionLocked(c); current != session {
 			return &api.WaitRecallsResponse{}, err
 		}
-		if queue.polls[len(queue.polls)-1] == c && len(queue.recalls)+len(queue.uneditedKeys) > 0 {
+		if queue.polls[len(queue.polls)-1] == c && len(queue.recalls)+len(queue.uneditedKeys)+len(queue.idleLeases) > 0 {
 			response, nextTime := queue.takeDueRecalls(now)
-			if response.Recalls != nil || response.LockNotices != nil || response.UneditedKeys != nil {
+			if response.Recalls != nil || response.LockNotices != nil || response.UneditedKeys != nil || len(response.IdleRecalls) > 0 {
 				return response, nil
 			}
 			wakeTime = min(wakeTime, nextTime)
@@ -109,6 +111,12 @@ func (r *recallTable) answerRecall(c *call, request *api.AnswerRecallRequest) *a
 	queue := r.getQueueLocked(session)
 	if request.LockNoticeId != 0 {
 		queue.answerLockNotice(request)
+		return nil
+	}
+	if len(request.KeptNames) > 0 {
+		for _, name := range request.KeptNames {
+			r.settleIdleRecallLocked(namespace.Key{DirectoryID: request.Lease.Key.DirectoryId, Name: name})
+		}
 		return nil
 	}
 	name := r.contentions[namespace.DecodeKey(request.Lease.Key)]

@@ -49,7 +49,7 @@ func (t *leaseTable) grantRequest(request *api.AcquireRequest) ([]*api.Grant, *a
 			grants = append(grants, t.describeGrant(optional, fence, false))
 		}
 	}
-	if key.Name == "" || request.DirectoryLease {
+	if key.Name == "" && !request.IsAhead || request.DirectoryLease {
 		if grant := t.grantDirectory(key.Directory(), request.User); grant != nil {
 			grants = append(grants, grant)
 		}

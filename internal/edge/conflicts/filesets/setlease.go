@@ -7,6 +7,7 @@ import (
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/editsession"
+	"leasefs/internal/edge/fileset"
 )
 
 // FindLeaseKey returns the name whose lease covers the set of key, which is in a directory that has a node.
@@ -125,3 +126,6 @@ func (i *Index) lacksDocumentLease(edited *edits.Session) bool {
 	_, root := edited.FindDocumentKeys()
 	return root != nil && i.leaseTable.Get(namespace.DecodeKey(root)) == nil
 }
+
+// FindBranch returns the branch of the set that has key, or nil.
+func (i *Index) FindBranch(key namespace.Key) *fileset.Branch { return i.fileSets.FindBranch(key) }

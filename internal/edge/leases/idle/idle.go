@@ -97,7 +97,11 @@ func (r *Releaser) ListIdleLeases(directoryID string) []leaseclient.Ref {
 func (r *Releaser) ReturnIdleDirectoryLeases() {
 	var idle []leaseclient.Ref
 	for _, held := range r.leaseTable.ListDirectoryLeases() {
-		if r.monitor.Now()-held.UseTime > directoryLeaseIdleTime && r.hub.GetShard(held.Key.DirectoryID).IsConnected() &&
+		idleTime := directoryLeaseIdleTime
+		if held.IsTransient {
+			idleTime = TransientLeaseIdleTime
+		}
+		if r.monitor.Now()-held.UseTime > idleTime && r.hub.GetShard(held.Key.DirectoryID).IsConnected() &&
 			r.leases.DrainRemoval(held.Key.DirectoryID) {
 			for _, name := range r.listOwnerNames(held.Key.DirectoryID, r.config.Patterns.ListLikelyCompanions) {
 				r.leases.CoverName(namespace.Key{DirectoryID: held.Key.DirectoryID, Name: name})

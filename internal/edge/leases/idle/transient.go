@@ -8,8 +8,11 @@ import (
 	"leasefs/internal/edge/leaseclient"
 )
 
-// transientLeaseIdleTime exceeds the interval of Samba's retries, and lets the release reach the hub within 3 s of the last use.
-const transientLeaseIdleTime = 1500 * time.Millisecond
+// TransientLeaseIdleTime exceeds the interval of Samba's retries, and lets the release reach the hub within 3 s of the last use.
+const TransientLeaseIdleTime = 1500 * time.Millisecond
+
+// RecentUseTime is how long after its last use an office keeps a lease that nobody waits for.
+const RecentUseTime = 3 * time.Second
 
 // ReturnTransientLeases returns the idle leases that have served no edit, so that an outage locks nothing that was only viewed.
 // A companion or a member of a set is kept with its document, and returned no earlier.
@@ -23,7 +26,7 @@ func (r *Releaser) ReturnTransientLeases() {
 		return !isReturnable[held]
 	}
 	for _, held := range r.leaseTable.ListTransientLeases() {
-		if r.edits.GetSession(held.Key) != nil {
+		if held.Key.Name == "" || r.edits.GetSession(held.Key) != nil { // see ReturnIdleDirectoryLeases
 			continue
 		}
 		documents := r.listDocumentLeases(held)
@@ -47,7 +50,7 @@ func (r *Releaser) listDocumentLeases(held *leaseclient.Lease) (documents []*lea
 }
 
 func (r *Releaser) canReturnTransientLease(held *leaseclient.Lease) bool {
-	if now := r.monitor.Now(); now-held.UseTime < transientLeaseIdleTime || now < held.ReservedUntil || !r.hub.GetShard(held.Key.DirectoryID).IsConnected() {
+	if now := r.monitor.Now(); now-held.UseTime < TransientLeaseIdleTime || now < held.ReservedUntil || !r.hub.GetShard(held.Key.DirectoryID).IsConnected() {
 		return false
 	}
 	// A reader of a database locks it again for each query.
@@ -55,4 +58,19 @@ func (r *Releaser) canReturnTransientLease(held *leaseclient.Lease) bool {
 		return false
 	}
 	return r.IsNameIdle(held.Key)
+}
+
+// ListCoveringTransientLease returns the transient directory lease that held was taken from, if any. Another office's request
+// for held ends it, so that its next names need no recall.
+func (r *Releaser) ListCoveringTransientLease(held *leaseclient.Lease) []leaseclient.Ref {
+	if directory := r.leaseTable.GetDirectoryLease(held.Key.DirectoryID); directory != nil && directory.IsTransient && directory.Fence == held.Fence {
+		return []leaseclient.Ref{directory.Ref}
+	}
+	return nil
+}
+
+// IsClosed reports whether nothing depends on the lease on key itself, and its file has no handle.
+func (r *Releaser) IsClosed(key namespace.Key) bool {
+	file := r.nodes.GetLinked(key)
+	return r.isNameUnused(key) && (file == nil || file.HandleCount() == 0)
 }

@@ -66,6 +66,9 @@ type sharedSet struct {
 // IsEmpty reports whether no set is in use. It needs no mutex.
 func (t *Table) IsEmpty() bool { return t.useCount.Load() == 0 }
 
+// IsInUse reports whether the set with leaseKey has participants.
+func (t *Table) IsInUse(leaseKey namespace.Key) bool { return t.sets[leaseKey] != nil }
+
 // FindSet returns the lease key of the shared set that has key as a member, and whether key is one of its logs.
 func (t *Table) FindSet(key namespace.Key) (leaseKey namespace.Key, isLog, isShared bool) {
 	leaseKey = t.fileSets.FindLeaseKey(key)

@@ -51,6 +51,7 @@ type Acquirer struct {
 	changeFeed  *changefeed.Receiver
 
 	acquisitions map[namespace.Key]*Acquisition
+	batchCount   uint64
 }
 
 // New returns an Acquirer with its collaborators.

@@ -22,16 +22,6 @@ func (a *Acquirer) AcquireInBackground(key namespace.Key, user *api.User) *Acqui
 		OptionalNames: a.config.Patterns.ListLikelyCompanions(key.Name), IsSpeculative: true})
 }
 
-// AcquireAgain blocks. It asks for a lease that the office has handed over, and reports whether no call has needed it meanwhile.
-func (a *Acquirer) AcquireAgain(key namespace.Key) bool {
-	if a.hubCalls.PreloadName(key) != nil || a.leaseTable.Get(key) != nil || a.acquisitions[key] != nil || len(a.acquisitions) >= maxBackgroundAcquisitions {
-		return false
-	}
-	running := a.StartAcquisition(&api.AcquireRequest{Key: key.Encode(), OptionalNames: a.listOptionalNames(key), IsSpeculative: true})
-	a.monitor.WaitForChange(2*AcquireWait, func() bool { return running.isDone || a.monitor.IsClosed() })
-	return !running.hasHadWaiter
-}
-
 // AcquireForUser blocks on the lease for op.
 func (a *Acquirer) AcquireForUser(op *call.Operation, key namespace.Key) error {
 	if !a.hub.GetShard(key.DirectoryID).IsConnected() {

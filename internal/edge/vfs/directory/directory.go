@@ -26,6 +26,7 @@ import (
 	"leasefs/internal/edge/tree"
 	"leasefs/internal/edge/tree/entrywriter"
 	"leasefs/internal/edge/vfs/acquire"
+	"leasefs/internal/edge/vfs/ahead"
 	"leasefs/internal/edge/vfs/hubcall"
 	"leasefs/internal/edge/vfs/listing"
 	"leasefs/internal/edge/vfs/locking"
@@ -58,6 +59,7 @@ type Remover struct {
 	lifecycle   *lifecycle.Driver
 	appender    *appender.Appender
 	acquirer    *acquire.Acquirer
+	bursts      *ahead.Planner
 	locker      *locking.Locker
 	saver       *saving.Saver
 	rewriter    *Rewriter
@@ -69,12 +71,13 @@ func NewRemover(
 	hub *hubsession.Sessions, tree *tree.Tree, edits *edits.Table, hubCalls *hubcall.Caller, leases *leases.Manager,
 	branches *filesets.Branches, entryWriter *entrywriter.Writer, listings *listing.Lister, ordering *ordering.Order,
 	idleLeases *idle.Releaser, lifecycle *lifecycle.Driver, appender *appender.Appender, acquirer *acquire.Acquirer, locker *locking.Locker,
-	saver *saving.Saver, rewriter *Rewriter,
+	bursts *ahead.Planner, saver *saving.Saver, rewriter *Rewriter,
 ) *Remover {
 	return &Remover{
 		config: config, log: log, leaseTable: leaseTable, monitor: monitor, nodes: nodes, hub: hub, tree: tree, edits: edits,
 		hubCalls: hubCalls, leases: leases, branches: branches, entryWriter: entryWriter, listings: listings, ordering: ordering,
-		idleLeases: idleLeases, lifecycle: lifecycle, appender: appender, acquirer: acquirer, locker: locker, saver: saver, rewriter: rewriter,
+		idleLeases: idleLeases, lifecycle: lifecycle, appender: appender, acquirer: acquirer, locker: locker,
+		bursts: bursts, saver: saver, rewriter: rewriter,
 	}
 }
 
@@ -102,6 +105,10 @@ func (r *Remover) RemoveDirectory(op *call.Operation, name *call.Name, precedesM
 		return r.rewriter.removeUnsentDirectory(op, name)
 	}
 	if err := r.branches.CheckOutsideBranch(op, name); err != nil {
+		return err
+	}
+	defer r.bursts.EndStep(op)
+	if err := r.bursts.BeginRemoval(op, name, directoryID); err != nil {
 		return err
 	}
 	if name.Directory.FindDocumentRoot() != nil && !precedesMove && r.hub.GetShard(name.Key.DirectoryID).IsConnected() {
@@ -154,6 +161,7 @@ func (r *Remover) RemoveDirectory(op *call.Operation, name *call.Name, precedesM
 // PrepareDirectoryDeletion blocks. It is the dry run for the directory at name, and returns ErrReady if the removal can succeed.
 func (r *Remover) PrepareDirectoryDeletion(op *call.Operation, name *call.Name) error {
 	name.Intent = call.IntentMake
+	defer r.bursts.EndStep(op)
 	for attempt := 0; ; attempt++ {
 		directoryID, err := r.checkEmptyDirectory(op, name.Key)
 		switch {
@@ -165,7 +173,9 @@ func (r *Remover) PrepareDirectoryDeletion(op *call.Operation, name *call.Name) 
 		case !r.hub.GetShard(name.Key.DirectoryID).IsConnected() || !r.hub.GetShard(directoryID).IsConnected():
 			return filesystem.ErrCutOff
 		}
-		err = r.locker.LockNames(op, name)
+		if err = r.bursts.BeginRemoval(op, name, directoryID); err == nil {
+			err = r.locker.LockNames(op, name)
+		}
 		if errors.Is(err, filesystem.ErrReady) && !r.leases.HoldsEveryName(directoryID) && attempt < maxDirectoryAcquisitions {
 			err = r.acquirer.AcquireEveryName(op, directoryID)
 		}

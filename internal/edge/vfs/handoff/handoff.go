@@ -117,8 +117,9 @@ func (s *Server) pollRecalls(shard *hubsession.Shard) {
 	for _, notice := range response.GetWaitRecalls().GetLockNotices() {
 		s.monitor.Spawn(func() { s.fileLocks.AnswerLockNotice(notice) })
 	}
-	for _, key := range response.GetWaitRecalls().GetUneditedKeys() {
-		s.monitor.Spawn(func() { s.takeLeaseBack(namespace.DecodeKey(key)) })
+	s.takeLeasesBack(response.GetWaitRecalls().GetUneditedKeys())
+	if recalled := response.GetWaitRecalls().GetIdleRecalls(); len(recalled) > 0 {
+		s.monitor.Spawn(func() { s.serveIdleRecalls(recalled) })
 	}
 	for _, recalled := range response.GetWaitRecalls().GetRecalls() {
 		ref := leaseclient.DecodeRef(recalled)
@@ -145,7 +146,7 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 		s.monitor.Now()-running.RepeatTime() < recallTimeout {
 		held := s.leaseTable.Get(key)
 		if held == nil && key.Name != "" && !s.edits.IsUnpublishedTemporary(key) {
-			held = s.leases.CoverName(key)
+			held = s.leases.CoverRecalledName(key)
 		}
 		switch {
 		case held != nil && held.Fence > ref.Fence:
@@ -214,7 +215,7 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 		if running.IsAccepted() && s.drainSet(members) &&
 			!s.ordering.GuardsUncommittedSaves(held, sequence) && s.fileLocks.FindUnorderedUser(s.tree.GetLiveInode(key).GetFileId()) == nil {
 			s.noteHandOver(held)
-			s.leases.ReleaseLeases(s.idleLeases.ListSetLeases(held)...)
+			s.leases.ReleaseLeases(append(s.idleLeases.ListSetLeases(held), s.idleLeases.ListCoveringTransientLease(held)...)...)
 			return
 		}
 		if s.ordering.DetectStall(probe) {

@@ -1,17 +1,24 @@
 package handoff
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"leasefs/api"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/nodes"
+	"leasefs/internal/edge/vfs/acquire"
 )
 
 // An office takes a lease back from one that has only viewed the file, so that it can still edit the file in an outage.
 
-// maxFormerLeases bounds Server.handedOver.
-const maxFormerLeases = 1 << 14
+const (
+	// maxFormerLeases bounds Server.handedOver.
+	maxFormerLeases     = 1 << 14
+	takeBackBatchLength = 256
+)
 
 // formerLease is the state of a lease when it was handed over.
 type formerLease struct {
@@ -27,14 +34,30 @@ func (s *Server) noteHandOver(held *leaseclient.Lease) {
 	}
 }
 
-// takeLeaseBack blocks. The lease then returns to the hub when it would have without the view.
-func (s *Server) takeLeaseBack(key namespace.Key) {
-	former, isKnown := s.handedOver.Peek(key)
-	if s.handedOver.Remove(key); !isKnown || !s.acquirer.AcquireAgain(key) || s.hubCalls.PreloadName(key) != nil {
-		return
+// takeLeasesBack asks for those of keys that the office has handed over, with one request for each directory.
+func (s *Server) takeLeasesBack(keys []*api.Key) {
+	formers, names := map[namespace.Key]formerLease{}, map[string][]string{}
+	for _, encoded := range keys {
+		key := namespace.DecodeKey(encoded)
+		if former, isKnown := s.handedOver.Peek(key); s.handedOver.Remove(key) && isKnown && s.leaseTable.Get(key) == nil {
+			formers[key], names[key.DirectoryID] = former, append(names[key.DirectoryID], key.Name)
+		}
 	}
+	for _, directoryID := range slices.Sorted(maps.Keys(names)) {
+		s.monitor.Spawn(func() {
+			for batch := range slices.Chunk(names[directoryID], takeBackBatchLength) {
+				for _, key := range s.acquirer.AcquireBatch(acquire.Batch{DirectoryID: directoryID, Names: batch, IncludesCompanions: true}) {
+					s.restoreLease(key, formers[key])
+				}
+			}
+		})
+	}
+}
+
+// restoreLease makes the lease on key return to the hub when it would have without the view, unless a call needs it.
+func (s *Server) restoreLease(key namespace.Key, former formerLease) {
 	held := s.leaseTable.Get(key)
-	if held == nil || s.edits.GetSession(key) != nil || s.log.GetLast(key) != nil {
+	if held == nil || s.edits.GetSession(key) != nil || s.log.GetLast(key) != nil || s.acquirer.IsAcquiring(key) {
 		return
 	}
 	held.IsShared, held.UseTime = former.isShared, former.useTime

@@ -22,7 +22,7 @@ func (l *Locker) followsBranch(op *call.Operation, name *call.Name) (bool, error
 			return false, err
 		}
 	}
-	branch := l.fileSets.FindBranch(name.Key)
+	branch := l.sets.FindBranch(name.Key)
 	if name.Intent == call.IntentMake || l.tree.IsBranchDirectory(name.Key) {
 		return !op.EndsSessions && l.lifecycle.FollowsTree(op, name.Key), nil
 	}

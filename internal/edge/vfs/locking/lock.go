@@ -18,7 +18,6 @@ import (
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/edits/lifecycle"
 	"leasefs/internal/edge/editsession"
-	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/hubsession"
 	"leasefs/internal/edge/kernelcompat"
@@ -34,6 +33,7 @@ import (
 	"leasefs/internal/edge/tree"
 	"leasefs/internal/edge/tree/notifier"
 	"leasefs/internal/edge/vfs/acquire"
+	"leasefs/internal/edge/vfs/ahead"
 	"leasefs/internal/edge/vfs/hubcall"
 )
 
@@ -47,7 +47,6 @@ type Locker struct {
 	catalog     *catalog.Catalog
 	log         *oplog.Log
 	leaseTable  *leaseclient.Table
-	fileSets    *fileset.Table
 	monitor     *monitor.Monitor
 	nodes       *nodes.Table
 	hub         *hubsession.Sessions
@@ -66,22 +65,24 @@ type Locker struct {
 	loadedSets  *loadedsets.Table
 	judge       *verdict.Judge
 	acquirer    *acquire.Acquirer
+	bursts      *ahead.Planner
 	resolver    *Resolver
 }
 
 // NewLocker returns a Locker with its collaborators.
 func NewLocker(
 	config *host.Config, primaryTerm replica.PrimaryTerm, catalog *catalog.Catalog, log *oplog.Log, leaseTable *leaseclient.Table,
-	fileSets *fileset.Table, monitor *monitor.Monitor, nodes *nodes.Table, hub *hubsession.Sessions, nameLocks *namelocks.Table,
+	monitor *monitor.Monitor, nodes *nodes.Table, hub *hubsession.Sessions, nameLocks *namelocks.Table,
 	tree *tree.Tree, edits *edits.Table, retries *kernelcompat.Retries, hubCalls *hubcall.Caller, notifier *notifier.Notifier,
 	leases *leases.Manager, sets *filesets.Index, policy *apppolicy.Policy, readerLocks *readerlocks.Table, ordering *ordering.Order,
-	lifecycle *lifecycle.Driver, loadedSets *loadedsets.Table, judge *verdict.Judge, acquirer *acquire.Acquirer, resolver *Resolver,
+	lifecycle *lifecycle.Driver, loadedSets *loadedsets.Table, judge *verdict.Judge, acquirer *acquire.Acquirer, bursts *ahead.Planner,
+	resolver *Resolver,
 ) *Locker {
 	return &Locker{
-		config: config, primaryTerm: primaryTerm, catalog: catalog, log: log, leaseTable: leaseTable, fileSets: fileSets, monitor: monitor,
+		config: config, primaryTerm: primaryTerm, catalog: catalog, log: log, leaseTable: leaseTable, monitor: monitor,
 		nodes: nodes, hub: hub, nameLocks: nameLocks, tree: tree, edits: edits, retries: retries, hubCalls: hubCalls, notifier: notifier,
 		leases: leases, sets: sets, policy: policy, readerLocks: readerLocks, ordering: ordering, lifecycle: lifecycle, loadedSets: loadedSets,
-		judge: judge, acquirer: acquirer, resolver: resolver,
+		judge: judge, acquirer: acquirer, bursts: bursts, resolver: resolver,
 	}
 }
 
@@ -176,6 +177,10 @@ func (l *Locker) UnlockNames(op *call.Operation) {
 
 // LockName blocks until it has locked name, under a lease or under one of the rules that need none.
 func (l *Locker) LockName(op *call.Operation, name *call.Name) error {
+	defer l.bursts.EndStep(op)
+	if err := l.bursts.BeginStep(op, name); err != nil {
+		return err
+	}
 	key := name.Key
 	shard := l.hub.GetShard(key.DirectoryID)
 	isGranted := false // the hub has confirmed the lease during this operation

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"leasefs/internal/testing/bench"
+	"leasefs/internal/testing/bench/group"
 	"leasefs/internal/testing/bench/report"
 	"leasefs/internal/testing/bench/workload"
 )
@@ -33,7 +34,7 @@ func (b Bursts) Run(ctx context.Context, e *bench.Environment) error {
 	fonts := e.NewDocuments("support/%[2]d/font.shx", searchPathCount, bench.LeasedFileBytes)
 	entries := e.NewDocuments("listing/%[2]d.txt", b.EntryCount, 0)
 	if err := errors.Join(e.SeedTree(ctx, c, map[*workload.Office][]*workload.Document{nearby: slices.Concat(parts, fonts, entries, additions[:1])}),
-		c.SetLinkRate(ctx, bench.OfficeBitsPerSecond, o)); err != nil {
+		c.SetLinkRate(ctx, bench.OfficeBitsPerSecond, o), group.SleepUntil(ctx, time.Now().Add(bench.WarmUpTime))); err != nil {
 		return err
 	}
 	// measure calls work for each index below count.
