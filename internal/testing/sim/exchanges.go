@@ -98,6 +98,9 @@ func (s *simulation) observeResponse(exchange *hubExchange) {
 			h.leases.grants[key] = append(h.leases.grants[key], next)
 		}
 	}
+	if request.GetAcquire().GetIsAhead() && request.GetAcquire().GetUser() != nil {
+		s.counts["leases taken ahead"] += len(response.GetAcquire().GetGrants())
+	}
 	if moved := request.GetMoveDirectory(); moved != nil && response.GetError() == nil && !proto.Equal(moved.GetSource().GetKey(), moved.GetDestination().GetKey()) {
 		s.counts["directory moves"]++
 		if move := h.moves[moved.GetDirectoryId()]; move.operationID == moved.GetOperationId() && move.finishTime == 0 {
