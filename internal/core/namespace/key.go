@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
+	"unsafe"
 
 	"leasefs/api"
 	"leasefs/internal/core/identifier"
@@ -85,7 +86,7 @@ func ValidateName(spelling string) error {
 
 // SelectShard returns the shard that holds the names inside a directory.
 func SelectShard(directoryID string, shardCount uint32) uint32 {
-	return crc32.ChecksumIEEE([]byte(directoryID)) % shardCount
+	return crc32.ChecksumIEEE(unsafe.Slice(unsafe.StringData(directoryID), len(directoryID))) % shardCount // a conversion would allocate
 }
 
 // DeriveDirectoryID returns the ID of a directory created at key. Offices that create the same

@@ -6,7 +6,6 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/namespace"
-	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
@@ -158,13 +157,13 @@ func (t *Table) FindSessionAtPath(uid uint32, path string) *Session {
 func (t *Table) FindLastDocument(session *Session) nodes.View {
 	for _, record := range slices.Backward(t.log.GetQueue(session.base.Key)) {
 		if !record.IsDeletion() {
-			return nodes.View{Inode: record.Mutation.GetInode(), Draft: record.Draft, VersionID: record.Mutation.GetVersionId(),
+			return nodes.View{Inode: record.Mutation.GetInode(), PendingDraft: record.Draft, VersionID: record.Mutation.GetVersionId(),
 				Entry: session.base.Head, IsUncommitted: true}
 		}
 	}
 	head := session.base.Head
 	return nodes.View{
-		Inode: head.GetInode(), Draft: content.NewDraft(head.GetInode().GetContent()), VersionID: head.GetVersionId(), Entry: head,
+		Inode: head.GetInode(), VersionID: head.GetVersionId(), Entry: head,
 		IsRejected: session.base.IsHeadRejected(),
 	}
 }

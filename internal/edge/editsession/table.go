@@ -101,7 +101,9 @@ func (s *Session) listNameSelectors() []Selector {
 	return selectors
 }
 
-func (s *Session) listStateSelectors() (selectors []Selector) {
+func (s *Session) listStateSelectors() []Selector { return s.appendStateSelectors(make([]Selector, 0, 4)) } // on the caller's stack
+
+func (s *Session) appendStateSelectors(selectors []Selector) []Selector {
 	if s.Role != Document {
 		return nil
 	}

@@ -85,7 +85,7 @@ func (r *Retries) NoteRepeatedLookup(op *call.Operation, first *StaleRead, found
 		return
 	}
 	second := &StaleRead{key: first.key, node: first.node, foundNode: found.ID(), contentID: nodes.GetContentID(found.Inode())}
-	if draft := r.tree.GetView(found.Key()).Draft; draft != nil && found.Link() == nodes.LinkCurrent && !workingcopy.Get(found).HasUnpublishedChanges() {
+	if draft := r.tree.GetView(found.Key()).GetDraft(); draft != nil && found.Link() == nodes.LinkCurrent && !workingcopy.Get(found).HasUnpublishedChanges() {
 		second.draft = draft
 		r.config.Content.Retain(draft)
 	}

@@ -19,7 +19,7 @@ func (t *Table) FollowVersion(followed *Node, current View) {
 		return
 	}
 	followed.file.Close()
-	if followed.ReplaceFile(t.config.Content.Open(current.Draft), current); t.clientCaches != nil {
+	if followed.ReplaceFile(t.config.Content.Open(current.GetDraft()), current); t.clientCaches != nil {
 		t.InvalidateNode(followed)
 	}
 }

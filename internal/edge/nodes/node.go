@@ -1,6 +1,8 @@
 package nodes
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -198,8 +200,12 @@ func (n *Node) GetAttributes() filesystem.Attributes {
 }
 
 // ListAncestors returns a directory and its ancestors below the root, nearest first.
-func (n *Node) ListAncestors() []*Node {
-	var ancestors []*Node
+func (n *Node) ListAncestors() []*Node { return n.appendAncestors(make([]*Node, 0, typicalDepth)) }
+
+// typicalDepth sizes the slices that stay on a caller's stack.
+const typicalDepth = 16
+
+func (n *Node) appendAncestors(ancestors []*Node) []*Node {
 	for ancestor := n; ancestor != nil && ancestor.id != filesystem.RootNode && len(ancestors) < MaxPathDepth; ancestor = ancestor.parent {
 		ancestors = append(ancestors, ancestor)
 	}
@@ -217,10 +223,12 @@ func (n *Node) ListAncestorIDs() []string {
 
 // JoinPath returns the path of a name in this directory, relative to the root.
 func (n *Node) JoinPath(spelling string) string {
+	components := append(make([]string, 0, typicalDepth), spelling)
 	for _, ancestor := range n.ListAncestors() {
-		spelling = ancestor.inode.GetName() + "/" + spelling
+		components = append(components, ancestor.inode.GetName())
 	}
-	return spelling
+	slices.Reverse(components)
+	return strings.Join(components, "/")
 }
 
 func (n *Node) adoptView(current View) {

@@ -151,7 +151,7 @@ func (t *Table) NewHistoricNode(version *api.Entry) *Node {
 	historic := t.NewNode(version.GetInode())
 	historic.key, historic.link, historic.referenceCount = namespace.DecodeKey(version.GetKey()), LinkHistoric, 1
 	historic.adoptView(View{
-		Inode: version.GetInode(), Draft: &api.Draft{Size: version.GetInode().GetContent().GetSize()}, VersionID: version.GetVersionId(), Entry: version,
+		Inode: version.GetInode(), VersionID: version.GetVersionId(), Entry: version,
 	})
 	return historic
 }

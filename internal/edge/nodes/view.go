@@ -6,12 +6,13 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/content"
 )
 
 // View is the published state of a name in this office.
 type View struct {
 	Inode         *api.Inode // nil if the name does not exist
-	Draft         *api.Draft
+	PendingDraft  *api.Draft // the bytes of a file, if they are not in Inode
 	VersionID     string
 	Entry         *api.Entry // the committed state that the view derives from; nil if it is unknown
 	IsUncommitted bool
@@ -33,7 +34,18 @@ func (v View) GetSize() uint64 {
 	if v.Inode.GetKind() == api.Kind_KIND_SYMLINK {
 		return uint64(len(v.Inode.GetSymlinkTarget()))
 	}
-	return v.Draft.GetSize()
+	if v.IsUncommitted || v.PendingDraft != nil {
+		return v.PendingDraft.GetSize()
+	}
+	return v.Inode.GetContent().GetSize()
+}
+
+// GetDraft returns the bytes of a file, and nil for any other kind.
+func (v View) GetDraft() *api.Draft {
+	if v.IsUncommitted || v.PendingDraft != nil || v.Inode.GetKind() != api.Kind_KIND_FILE {
+		return v.PendingDraft
+	}
+	return content.NewDraft(v.Inode.GetContent())
 }
 
 // NewRootInode returns the root's attributes until an administrator sets them.

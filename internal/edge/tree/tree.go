@@ -10,7 +10,6 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/catalog"
-	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/hubsession"
@@ -79,14 +78,11 @@ func (t *Tree) GetView(key namespace.Key) nodes.View {
 		current.IsRejected = current.Entry.GetInode() != nil && current.Entry.GetPosition() == 0
 	}
 	if last := t.log.GetLast(key); last != nil {
-		current.Inode, current.Draft, current.VersionID = last.Mutation.GetInode(), last.Draft, last.Mutation.GetVersionId()
+		current.Inode, current.PendingDraft, current.VersionID = last.Mutation.GetInode(), last.Draft, last.Mutation.GetVersionId()
 		current.IsUncommitted = true
 		return current
 	}
 	current.Inode, current.VersionID = current.Entry.GetInode(), current.Entry.GetVersionId()
-	if current.Inode.GetKind() == api.Kind_KIND_FILE {
-		current.Draft = content.NewDraft(current.Inode.GetContent())
-	}
 	if current.Inode == nil && key == namespace.RootKey {
 		current.Inode = nodes.NewRootInode()
 	}

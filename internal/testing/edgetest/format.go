@@ -85,7 +85,7 @@ func (c *Command) Format(value any) string {
 	case *api.Entry:
 		return c.Format(value.GetKey()) + " " + c.formatContents(value.GetInode(), content.NewDraft(value.GetInode().GetContent()))
 	case nodes.View:
-		return JoinWords(c.formatContents(value.Inode, value.Draft), scenario.FormatIf(value.Entry == nil, "unknown"),
+		return JoinWords(c.formatContents(value.Inode, value.GetDraft()), scenario.FormatIf(value.Entry == nil, "unknown"),
 			scenario.FormatIf(value.IsUncommitted, "uncommitted"), scenario.FormatIf(value.IsRejected, "rejected"))
 	case *nodes.Node:
 		return c.Alias("node", c.Client.Office.Name+fmt.Sprint(value.ID())) + " " + c.Format(value.Key()) + linkNames[value.Link()]

@@ -20,7 +20,7 @@ func (s *Store) DescribeVersion(uid uint32, inode *api.Inode, size uint64) prove
 func (s *Store) DescribeHead(uid uint32, key namespace.Key) provenance.Version {
 	current := s.tree.GetView(key)
 	if linked := s.nodes.GetLinked(key); linked != nil && workingcopy.Get(linked).FlushRecord() != nil {
-		current = nodes.View{Inode: workingcopy.Get(linked).FlushRecord().Mutation.GetInode(), Draft: workingcopy.Get(linked).FlushRecord().Draft,
+		current = nodes.View{Inode: workingcopy.Get(linked).FlushRecord().Mutation.GetInode(), PendingDraft: workingcopy.Get(linked).FlushRecord().Draft,
 			VersionID: workingcopy.Get(linked).FlushRecord().Mutation.GetVersionId()}
 	}
 	head := s.DescribeVersion(uid, current.Inode, current.GetSize())

@@ -228,7 +228,7 @@ func (a *AttributeEditor) changeInode(caller filesystem.Caller, id filesystem.No
 		changed.SetInode(inode)
 		a.flushes.RestrictEmptiedVersion(changed)
 		a.appender.LogRestrictionFirst(session, inode)
-		record := a.lifecycle.NewRecord(session, session.SelectAuthor(op), inode, a.tree.GetView(name.Key).Draft)
+		record := a.lifecycle.NewRecord(session, session.SelectAuthor(op), inode, a.tree.GetView(name.Key).GetDraft())
 		record.Mutation.Replaced = a.judge.JudgeStreamChange(op, changed, inode)
 		return a.saver.FinishNameChange(op, withdrawable, a.appender.AppendRecords([]*oplog.Record{record}, false))
 	})

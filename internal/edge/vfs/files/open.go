@@ -238,7 +238,7 @@ func (o *Opener) newHandle(op *call.Operation, opened *nodes.Node, flags *filesy
 		if flushed := workingcopy.Get(opened).FlushRecord(); flushed != nil {
 			draft = flushed.Draft
 		} else if opened.Link() == nodes.LinkCurrent {
-			draft = o.tree.GetView(opened.Key()).Draft
+			draft = o.tree.GetView(opened.Key()).GetDraft()
 		}
 		opened.OpenFile(o.config.Content.Open(draft))
 	}

@@ -155,7 +155,7 @@ func (m *Manager) newReplacementRecord(op *call.Operation, name *call.Name, repl
 	var replaced *api.ReplacedVersion
 	var generation uint64
 	if current := m.tree.GetView(name.Key); replacement.IsKept {
-		inode, draft = proto.CloneOf(current.Inode), current.Draft
+		inode, draft = proto.CloneOf(current.Inode), current.GetDraft()
 		inode.Content = nil
 	} else if makesDirectory(replacement) {
 		generation = m.catalog.Get(name.Key).GetDirectoryGeneration()

@@ -131,7 +131,7 @@ func (r *Renamer) moveFile(op *call.Operation, source, destination *call.Name) (
 	inode.Name, inode.ChangeTime, inode.Content = destination.Spelling, r.monitor.ReadWallTime(), nil
 	if from == to {
 		inode.LinkTime = inode.GetChangeTime()
-		return r.appender.AppendRecords([]*oplog.Record{r.lifecycle.NewRecord(to, op.User, inode, current.Draft)}, false)
+		return r.appender.AppendRecords([]*oplog.Record{r.lifecycle.NewRecord(to, op.User, inode, current.GetDraft())}, false)
 	}
 
 	if moved.HandleCount() > 0 {
@@ -153,7 +153,7 @@ func (r *Renamer) moveFile(op *call.Operation, source, destination *call.Name) (
 		}
 	}
 
-	removal, placement := r.lifecycle.NewRecord(from, op.User, nil, nil), r.lifecycle.NewRecord(to, op.User, inode, current.Draft)
+	removal, placement := r.lifecycle.NewRecord(from, op.User, nil, nil), r.lifecycle.NewRecord(to, op.User, inode, current.GetDraft())
 	removal.Mutation.Replaced, placement.Mutation.Replaced = removed, replaced
 	inode.LinkTime = placement.Mutation.GetSaveTime()
 	// A file that the hub has never seen under the old name need not appear there, unless a save is replacing it.

@@ -66,7 +66,7 @@ func (s *Saver) storeWorkingInode(op *call.Operation, changed *nodes.Node, name 
 	working := workingcopy.Get(changed)
 	if saved := s.ApplyToSavedVersion(op, changed, inode, isResized); saved != nil && name != nil {
 		session := s.lifecycle.JoinSession(op, name)
-		record := s.newSavedStateRecord(session, session.SelectAuthor(op), changed, saved, cmp.Or(s.tree.GetView(name.Key).Draft, content.NewDraft(nil)))
+		record := s.newSavedStateRecord(session, session.SelectAuthor(op), changed, saved, cmp.Or(s.tree.GetView(name.Key).GetDraft(), content.NewDraft(nil)))
 		record.Mutation.Replaced = s.judge.JudgeStreamChange(op, changed, saved)
 		position = s.appender.AppendRecords([]*oplog.Record{record}, false)
 	}

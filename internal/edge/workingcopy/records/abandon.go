@@ -49,7 +49,7 @@ func (f *Flushes) DiscardAbandonedWrites(torn *nodes.Node) error {
 		f.DiscardWorkingCopy(torn)
 		f.checkpoints.DropCheckpoint(torn)
 		torn.File().Close()
-		torn.ReplaceFile(f.config.Content.Open(current.Draft), current)
+		torn.ReplaceFile(f.config.Content.Open(current.GetDraft()), current)
 		return nil
 	}
 	err := fmt.Errorf("%q has unsaved writes of a client that disconnected: %w", torn.Inode().GetName(), filesystem.ErrSaveInterrupted)

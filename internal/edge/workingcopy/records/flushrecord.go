@@ -128,7 +128,7 @@ func (f *Flushes) PublishFlushed(saved *nodes.Node) (requiredPosition uint64) {
 	}
 	last, writes := f.log.GetLast(record.Key()), []replica.Record{replica.NewDeletion(workingcopy.FormatFlushKey(record))}
 	if f.emptiesDocument(record) {
-		if f.protectEmptiedVersion(saved, f.tree.GetView(saved.Key()).Draft, working.FlushedWriters()...); last != nil {
+		if f.protectEmptiedVersion(saved, f.tree.GetView(saved.Key()).GetDraft(), working.FlushedWriters()...); last != nil {
 			last.MayBeCopied = true // see GetPreviousDraft
 		}
 	} else if record.Draft.GetSize() > 0 && !f.HasSharedSave(saved) {
@@ -174,7 +174,7 @@ func (f *Flushes) PublishFlushRecords() {
 		if f.emptiesDocument(record) { // the failover may have cut its save short
 			previous := f.tree.GetView(record.Key())
 			kept := f.checkpoints.newCheckpointRecord(record.Key(), previous.Inode, record.Mutation.GetUser(),
-				previous.Draft).Encode(previousVersionPrefix + f.monitor.GenerateID())
+				previous.GetDraft()).Encode(previousVersionPrefix + f.monitor.GenerateID())
 			f.primaryTerm.Apply(kept)
 			f.checkpoints.holdRecoveredCheckpoint(kept)
 		}

@@ -48,7 +48,7 @@ func (f *Flushes) ProtectSharedSave(saved *nodes.Node, uid uint32) {
 	if len(others) == 0 {
 		return
 	}
-	f.protectEmptiedVersion(saved, f.tree.GetView(saved.Key()).Draft, others...)
+	f.protectEmptiedVersion(saved, f.tree.GetView(saved.Key()).GetDraft(), others...)
 	stored := f.emptiedVersions[saved]
 	stored.isShared = true
 	for _, writer := range others {
