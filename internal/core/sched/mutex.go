@@ -1,39 +1,194 @@
 package sched
 
 import (
-	"runtime"
+	"iter"
 	"sync"
-	"sync/atomic"
 )
 
-// YieldingMutex is a sync.Mutex whose Unlock gives the processor to a waiting goroutine.
+const (
+	// maxWakeBatch is the number of callers that the combiner wakes with one system call.
+	maxWakeBatch = 8
+	// maxIdleCoroutines bounds the stacks that a combiner keeps for later sections.
+	maxIdleCoroutines = 1024
+)
+
+// CombiningMutex is a mutex whose contended critical sections all run on one goroutine, the combiner.
 //
-// sync.Mutex wakes one waiter at a time, and that waiter runs only once a sleeping thread has woken up and stolen it.
-// With short critical sections the mutex is idle for most of that time, while its queue grows. Here the goroutine
-// that has finished waits for the thread instead.
+// Large critical sections take a third of the time there, because that processor's caches keep their code and data,
+// and it makes no system calls between them. Each runs in a coroutine, so that it can release the mutex with RunUnlocked.
+// Without contention, as in a simulation, a section runs on its caller's goroutine. See journal/mutex-handover.md.
 //
-// It suits only an outermost lock, because Unlock would yield with the caller's other locks held.
-type YieldingMutex struct {
-	mutex       sync.Mutex
-	waiterCount atomic.Int32
+// It suits only an outermost lock, and no goroutine that is locked to its thread.
+type CombiningMutex struct {
+	queueMutex sync.Mutex
+	isLocked   bool
+	queue      []*waiter
+
+	// The holder of the mutex owns these.
+	running *coroutine // nil unless the combiner is the holder
+	idle    []*coroutine
 }
 
-// Lock implements sync.Locker.
-func (m *YieldingMutex) Lock() {
-	if !m.TryLock() {
-		m.waiterCount.Add(1)
-		m.mutex.Lock()
-		m.waiterCount.Add(-1)
+// waiter is a blocked caller. Without a section, it waits to become the holder.
+type waiter struct {
+	section   func()
+	coroutine *coroutine // has the section between its start and its end
+	wake      chan []*waiter
+}
+
+var waiters = sync.Pool{New: func() any { return &waiter{wake: make(chan []*waiter, 1)} }}
+
+// coroutine runs one section after another. It yields the call of each RunUnlocked, and nil at the end of a section.
+type coroutine struct {
+	section      func()
+	blockingCall func()
+	resume       func() (func(), bool)
+	stop         func()
+	yield        func(func()) bool
+}
+
+func newCoroutine() *coroutine {
+	c := &coroutine{}
+	c.resume, c.stop = iter.Pull(func(yield func(func()) bool) {
+		for c.yield = yield; ; {
+			if c.section(); !yield(nil) {
+				return
+			}
+		}
+	})
+	return c
+}
+
+// Run calls section with the mutex held. section must release it only with RunUnlocked.
+func (m *CombiningMutex) Run(section func()) {
+	w := m.lockOrEnqueue(section)
+	if w == nil {
+		defer m.Unlock()
+		section()
+		return
+	}
+	for w.wait(); w.coroutine != nil; w.wait() {
+		w.coroutine.blockingCall()
+		m.queueMutex.Lock()
+		wasLocked := m.isLocked
+		m.isLocked, m.queue = true, append(m.queue, w)
+		if m.queueMutex.Unlock(); !wasLocked {
+			m.Unlock()
+		}
+	}
+	w.section = nil
+	waiters.Put(w)
+}
+
+// Lock implements sync.Locker. Under contention it costs two switches of threads, during which the mutex is unused.
+func (m *CombiningMutex) Lock() {
+	if w := m.lockOrEnqueue(nil); w != nil {
+		w.wait()
+		waiters.Put(w)
 	}
 }
 
 // TryLock locks m if it is free, and reports whether it was.
-func (m *YieldingMutex) TryLock() bool { return m.mutex.TryLock() }
+func (m *CombiningMutex) TryLock() (wasFree bool) {
+	m.queueMutex.Lock()
+	defer m.queueMutex.Unlock()
+	wasFree, m.isLocked = !m.isLocked, true
+	return wasFree
+}
+
+// lockOrEnqueue returns nil if the caller has become the holder.
+func (m *CombiningMutex) lockOrEnqueue(section func()) *waiter {
+	m.queueMutex.Lock()
+	defer m.queueMutex.Unlock()
+	if !m.isLocked {
+		m.isLocked = true
+		return nil
+	}
+	w := waiters.Get().(*waiter)
+	w.section, m.queue = section, append(m.queue, w)
+	return w
+}
 
 // Unlock implements sync.Locker.
-func (m *YieldingMutex) Unlock() {
-	m.mutex.Unlock()
-	if m.waiterCount.Load() > 0 {
-		runtime.Gosched()
+func (m *CombiningMutex) Unlock() {
+	if next := m.takeNext(); next == nil {
+		return
+	} else if next.section == nil {
+		next.wake <- nil
+	} else {
+		go m.combine(next)
+	}
+}
+
+// takeNext returns the first waiter, or unlocks the mutex and returns nil.
+func (m *CombiningMutex) takeNext() *waiter {
+	m.queueMutex.Lock()
+	defer m.queueMutex.Unlock()
+	if m.isLocked = len(m.queue) > 0; !m.isLocked {
+		return nil
+	}
+	next := m.queue[0]
+	m.queue[0], m.queue = nil, m.queue[1:]
+	return next
+}
+
+// combine runs sections until it has unlocked the mutex or passed it on.
+func (m *CombiningMutex) combine(next *waiter) {
+	var served []*waiter
+	for ; next != nil && next.section != nil; next = m.takeNext() {
+		m.resumeSection(next)
+		if served = append(served, next); len(served) == maxWakeBatch {
+			wakeAll(served)
+			served = nil
+		}
+	}
+	if wakeAll(served); next != nil {
+		next.wake <- nil
+	}
+}
+
+func (m *CombiningMutex) resumeSection(w *waiter) {
+	if w.coroutine == nil {
+		if last := len(m.idle) - 1; last >= 0 {
+			w.coroutine, m.idle = m.idle[last], m.idle[:last]
+		} else {
+			w.coroutine = newCoroutine()
+		}
+		w.coroutine.section = w.section
+	}
+	c := w.coroutine
+	m.running = c
+	c.blockingCall, _ = c.resume()
+	if m.running = nil; c.blockingCall != nil {
+		return
+	}
+	if w.coroutine, c.section = nil, nil; len(m.idle) < maxIdleCoroutines {
+		m.idle = append(m.idle, c)
+	} else {
+		c.stop()
+	}
+}
+
+// RunUnlocked releases the mutex while blockingCall runs, on the goroutine that has called Run or Lock.
+func (m *CombiningMutex) RunUnlocked(blockingCall func()) {
+	if m.running != nil {
+		m.running.yield(blockingCall)
+		return
+	}
+	m.Unlock()
+	defer m.Lock()
+	blockingCall()
+}
+
+// wakeAll wakes the first of served, which wakes the others.
+func wakeAll(served []*waiter) {
+	if len(served) > 0 {
+		served[0].wake <- served[1:]
+	}
+}
+
+func (w *waiter) wait() {
+	for _, other := range <-w.wake {
+		other.wake <- nil
 	}
 }

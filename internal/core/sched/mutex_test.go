@@ -1,26 +1,80 @@
 package sched
 
 import (
+	"runtime"
 	"sync"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
-func TestYieldingMutexExcludesAndForgetsItsWaiters(t *testing.T) {
-	const goroutineCount, incrementCount = 16, 1000
-	var mutex YieldingMutex
-	var goroutines sync.WaitGroup
-	total := 0
-	for range goroutineCount {
-		goroutines.Go(func() {
-			for range incrementCount {
+func TestCombiningMutexExcludesAllKindsOfHolders(t *testing.T) {
+	const taskCount, roundCount = 32, 300
+	var mutex CombiningMutex
+	var tasks sync.WaitGroup
+	count := 0
+	increment := func() {
+		former := count
+		runtime.Gosched()
+		count = former + 1
+	}
+	section := func() {
+		increment()
+		RunUnlocked(&mutex, func() { mutex.Run(increment) })
+		increment()
+	}
+	for index := range taskCount {
+		tasks.Go(func() {
+			for range roundCount {
+				if index%4 != 0 {
+					mutex.Run(section)
+					continue
+				}
 				mutex.Lock()
-				total++
+				section()
 				mutex.Unlock()
 			}
 		})
 	}
-	goroutines.Wait()
-	if waiterCount := mutex.waiterCount.Load(); total != goroutineCount*incrementCount || waiterCount != 0 {
-		t.Errorf("total = %d and waiterCount = %d, expected %d and 0", total, waiterCount, goroutineCount*incrementCount)
+	tasks.Wait()
+	require.Equal(t, 3*taskCount*roundCount, count)
+}
+
+func TestCombinedSectionsWaitOnAConditionInOrder(t *testing.T) {
+	const taskCount = 2 * maxIdleCoroutines
+	var mutex CombiningMutex
+	var tasks sync.WaitGroup
+	turnChanged := (&System{}).NewCond(&mutex)
+	var order []int
+	isOpen, waitingCount := false, 0
+	mutex.Lock()
+	for index := range taskCount {
+		tasks.Go(func() {
+			mutex.Run(func() {
+				order = append(order, index)
+				if waitingCount++; waitingCount == taskCount {
+					isOpen = true
+					turnChanged.Broadcast()
+				}
+				for !isOpen {
+					turnChanged.Wait()
+				}
+			})
+		})
+		for countWaiters(&mutex) <= index {
+			runtime.Gosched()
+		}
 	}
+	mutex.Unlock()
+	tasks.Wait()
+	require.Len(t, order, taskCount)
+	require.IsIncreasing(t, order)
+	mutex.Lock()
+	require.Len(t, mutex.idle, maxIdleCoroutines)
+}
+
+func countWaiters(mutex *CombiningMutex) int {
+	mutex.queueMutex.Lock()
+	defer mutex.queueMutex.Unlock()
+	return len(mutex.queue)
 }

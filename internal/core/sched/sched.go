@@ -41,6 +41,10 @@ type Cond interface {
 
 // RunUnlocked releases locker while blockingCall runs.
 func RunUnlocked(locker sync.Locker, blockingCall func()) {
+	if combining, isCombining := locker.(*CombiningMutex); isCombining {
+		combining.RunUnlocked(blockingCall)
+		return
+	}
 	locker.Unlock()
 	defer locker.Lock()
 	blockingCall()

@@ -25,7 +25,7 @@ type Monitor struct {
 	config      *host.Config
 	primaryTerm replica.PrimaryTerm
 
-	mutex    sched.YieldingMutex
+	mutex    sched.CombiningMutex
 	isClosed bool
 	// changed is broadcast when a lease, edit session, name lock or group changes, or a shard is renewed.
 	changed Condition
@@ -80,6 +80,9 @@ func (m *Monitor) initConditions() {
 	m.changed, m.heartbeatDue, m.workDue, m.fillDue, m.timerStarted = m.NewCondition(), m.NewCondition(), m.NewCondition(), m.NewCondition(), m.NewCondition()
 }
 
+// Run calls section with the mutex held. Under contention it is much cheaper than Lock.
+func (m *Monitor) Run(section func()) { m.mutex.Run(section) }
+
 // Lock takes the mutex.
 func (m *Monitor) Lock() { m.mutex.Lock() }
 
@@ -117,11 +120,11 @@ func (m *Monitor) GenerateID() string { return identifier.Generate(m.config.Sche
 // Spawn runs task in the background with the mutex held.
 func (m *Monitor) Spawn(task func()) {
 	m.config.Scheduler.Go(func() {
-		m.Lock()
-		defer m.Unlock()
-		if !m.isClosed {
-			task()
-		}
+		m.Run(func() {
+			if !m.isClosed {
+				task()
+			}
+		})
 	})
 }
 

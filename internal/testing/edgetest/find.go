@@ -43,7 +43,7 @@ func findByType(o *Office, target reflect.Type) reflect.Value {
 
 // IsLocked reports whether any task holds the mutex of the office.
 func (o *Office) IsLocked() bool {
-	mutex := Find[monitor.Monitor](o).GetMutex().(*sched.YieldingMutex)
+	mutex := Find[monitor.Monitor](o).GetMutex().(*sched.CombiningMutex)
 	isFree := mutex.TryLock()
 	if isFree {
 		mutex.Unlock()

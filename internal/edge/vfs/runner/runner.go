@@ -102,9 +102,12 @@ func (r *Runner) RunChange(caller filesystem.Caller, body func(*call.Operation) 
 	return r.runAs(caller, &api.User{Office: r.config.Office, Uid: caller.UID, Name: name.(string)}, body)
 }
 
-func (r *Runner) runAs(caller filesystem.Caller, user *api.User, body func(*call.Operation) error) error {
-	r.monitor.Lock()
-	defer r.monitor.Unlock()
+func (r *Runner) runAs(caller filesystem.Caller, user *api.User, body func(*call.Operation) error) (err error) {
+	r.monitor.Run(func() { err = r.runLocked(caller, user, body) })
+	return err
+}
+
+func (r *Runner) runLocked(caller filesystem.Caller, user *api.User, body func(*call.Operation) error) error {
 	if r.monitor.IsClosed() {
 		return filesystem.ErrClosed
 	}
