@@ -54,3 +54,31 @@ The profile under the mutex is flat. Storing the edit session, three times for a
 One user's latency does not depend on the mutex. In `shared-directory`, creates, renames and deletions were blocked for half of the time, under the kernel's directory lock.
 
 Broadcasts on `changed`, the 2 ms polling for Samba, timers, reads of `/proc`, `GetSetActivity` and `ListDirectoryLeases` were suspects too. None was a large entry of any profile.
+
+## Combining in place of yielding
+
+With 500 clients the mutex was held for 95% of the time: 270 µs for each write-open and close, in a flat profile. The same calls take 97 µs in a loop on one goroutine of the simulation.
+So I expected nearly three times the rate if all critical sections ran on one goroutine, whose processor would keep their code in its caches.
+
+`sched.CombiningMutex` does that under contention. A caller queues its section. The combiner runs it in a coroutine, and hands each blocking call back to the caller's goroutine. It wakes callers eight at a time.
+
+`leasefs-bench throughput --duration 3s`, uniform directories, on idle machines with 32 cores; three alternating runs. The two groups of rows are from different machines.
+
+| Variant | Write-opens a second | Saves a second |
+|---|---|---|
+| Yielding | 3,749, 3,866, 3,920 | 969, 1,093, 1,148 |
+| **Combining** | 4,023, 4,145, 4,581 | 1,085, 1,091, 1,223 |
+| Combining, huge pages for the heap; not kept | 4,219, 4,469, 4,618 | 1,092, 1,133, 1,170 |
+| Combining, `GOGC=400`; not kept | 3,876, 3,926, 4,075 | 880, 1,156, 1,164 |
+| Combining, profile-guided build; not kept | 4,200, 4,234, 4,398 | 1,087, 1,100, 1,122 |
+| Yielding | 3,172, 3,244, 3,441 | 852, 1,000, 1,002 |
+| **Combining** | 3,862, 4,355, 4,415 | 1,029, 1,107, 1,125 |
+| Combining also without contention; not kept | 4,164, 4,526, 4,693 | 1,112, 1,123, 1,175 |
+
+**The guess was mostly wrong.** The gain is 7 and 34% for write-opens, and 0 and 11% for saves. The combiner is busy all the time, and still needs 200 µs for a write-open.
+With `GOMAXPROCS=1` the sections took 214 µs, so moves between cores were never the main cost. The likely one is data that 500 interleaved calls have evicted: their stacks, and 290 fresh allocations each.
+
+Pooling the FUSE workers' buffers removed half of the 100 kB that a write-open allocated. Their effect on the rate is within the noise, and so is that of 60 fewer allocations under the mutex.
+
+**The roofline.** One mutex gives at most 10,000 write-opens a second even with hot caches, and 5,000 as measured. A write-open costs the primary 0.75 ms of CPU time in all, so 20,000 need 15 cores and at least four partitions.
+Partitions by directory are not built: every component has tables for the whole office, and the pair has one more mutex, which takes a seventh of a section's time.
