@@ -537,6 +537,7 @@ type PairRequest struct {
 	IsIdle           bool                   `protobuf:"varint,3,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`                                 // the primary sends its heartbeats less often
 	SalvageCount     uint32                 `protobuf:"varint,4,opt,name=salvage_count,json=salvageCount,proto3" json:"salvage_count,omitempty"`               // as in PairMember, of the sender
 	HasDamagedDrafts bool                   `protobuf:"varint,5,opt,name=has_damaged_drafts,json=hasDamagedDrafts,proto3" json:"has_damaged_drafts,omitempty"` // the sender has not yet repaired the bytes of a save
+	IsSlow           bool                   `protobuf:"varint,6,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`                                 // the primary has lately run late, so the standby waits longer for it
 	// Types that are valid to be assigned to Body:
 	//
 	//	*PairRequest_Join
@@ -610,6 +611,13 @@ func (x *PairRequest) GetSalvageCount() uint32 {
 func (x *PairRequest) GetHasDamagedDrafts() bool {
 	if x != nil {
 		return x.HasDamagedDrafts
+	}
+	return false
+}
+
+func (x *PairRequest) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
 	}
 	return false
 }
@@ -1969,13 +1977,14 @@ const file_pair_proto_rawDesc = "" +
 	"\x0eis_disk_copied\x18\n" +
 	" \x01(\bR\fisDiskCopied\x122\n" +
 	"\x15partner_salvage_count\x18\v \x01(\rR\x13partnerSalvageCount\x12$\n" +
-	"\x0emay_lack_saves\x18\f \x01(\bR\fmayLackSaves\"\xa8\x03\n" +
+	"\x0emay_lack_saves\x18\f \x01(\bR\fmayLackSaves\"\xc1\x03\n" +
 	"\vPairRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tstream_id\x18\x02 \x01(\x06R\bstreamId\x12\x17\n" +
 	"\ais_idle\x18\x03 \x01(\bR\x06isIdle\x12#\n" +
 	"\rsalvage_count\x18\x04 \x01(\rR\fsalvageCount\x12,\n" +
-	"\x12has_damaged_drafts\x18\x05 \x01(\bR\x10hasDamagedDrafts\x12'\n" +
+	"\x12has_damaged_drafts\x18\x05 \x01(\bR\x10hasDamagedDrafts\x12\x17\n" +
+	"\ais_slow\x18\x06 \x01(\bR\x06isSlow\x12'\n" +
 	"\x04join\x18\n" +
 	" \x01(\v2\x11.leasefs.PairJoinH\x00R\x04join\x12'\n" +
 	"\x04copy\x18\v \x01(\v2\x11.leasefs.PairCopyH\x00R\x04copy\x12-\n" +

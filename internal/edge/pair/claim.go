@@ -6,7 +6,6 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/edge/pair/registryclient"
-	"leasefs/internal/edge/pair/stream"
 )
 
 const (
@@ -55,7 +54,7 @@ func (m *Machine) runHubLoopLocked() {
 		case m.following != nil:
 			m.monitor.RoleChanged.Wait()
 		default:
-			m.monitor.RoleChanged.WaitTimeout(stream.HeartbeatInterval)
+			m.monitor.RoleChanged.WaitTimeout(retryInterval)
 		}
 	}
 }

@@ -14,7 +14,7 @@ func (t *PrimaryTerm) ReadStandbyClock() replica.ClockReading {
 	t.monitor.Lock()
 	defer t.monitor.Unlock()
 	reading, arrivalTime := t.partner.LatestClock()
-	if t.monitor.Now()-arrivalTime > stream.HeartbeatInterval+partnerlink.CallTimeout {
+	if t.monitor.Now()-arrivalTime > stream.HeartbeatInterval+partnerlink.CallTimeout+partnerlink.OverloadGrace {
 		return replica.ClockReading{}
 	}
 	return reading

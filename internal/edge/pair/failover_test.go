@@ -29,7 +29,7 @@ func TestSavesResumeAfterLossOfEitherMachine(t *testing.T) {
 				fault(lost)
 				elapsed := o.measure(func() { o.waitUntil("a save", func() bool { return lost.partner.trySave("y") == nil }) })
 				t.Logf("%s of %s: %s", name, lost.name, elapsed)
-				require.Less(t, elapsed, 3*time.Second, name)
+				require.Less(t, elapsed, 900*time.Millisecond+8*wanDelay, name)
 				lost.partner.requireSaves("x", "y")
 				require.Equal(t, leaseSessionID, lost.partner.primaryTerm.LeaseSessionID())
 				require.ErrorIs(t, lost.partner.primaryTerm.Confirm(replica.ClockReading{}, 0), replica.ErrNotPaired)
@@ -41,9 +41,12 @@ func TestSavesResumeAfterLossOfEitherMachine(t *testing.T) {
 func TestShortStallsCauseNoFailover(t *testing.T) {
 	runPair(t, func(o *testOffice, a, _ *testMachine) {
 		primaryTerm := a.primaryTerm
-		for range 50 {
+		for index := range 50 {
 			a.process.Pause()
-			o.sleep(stream.SilenceTimeout - stream.HeartbeatInterval + partnerlink.CallTimeout - 50*time.Millisecond)
+			o.sleep(stream.SilenceTimeout - stream.HeartbeatInterval + stream.ProbeMargin + partnerlink.CallTimeout - 50*time.Millisecond)
+			if index > 0 { // the first stall has announced the others
+				o.sleep(partnerlink.OverloadGrace)
+			}
 			a.process.Resume()
 			o.sleep(time.Duration(o.world.Random().Int64N(int64(time.Second))) + time.Millisecond)
 		}

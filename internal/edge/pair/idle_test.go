@@ -27,7 +27,7 @@ func TestIdlePairSendsFewerHeartbeats(t *testing.T) {
 		o.sleep(stream.IdleDelay + time.Second)
 		require.InDelta(t, 8, a.countHeartbeats(), 1)
 		a.save("x")
-		require.InDelta(t, 20, a.countHeartbeats(), 1)
+		require.InDelta(t, 40, a.countHeartbeats(), 1)
 	})
 }
 

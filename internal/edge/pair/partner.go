@@ -20,6 +20,9 @@ const (
 	secondStartDelay = 6 * time.Second // an empty disk, on the other machine
 )
 
+// retryInterval separates the attempts of a machine that has no partner, or no epoch.
+const retryInterval = 200 * time.Millisecond
+
 var errOutranked = errors.New("the partner has a higher rank")
 
 func (m *Machine) getStartupDelayLocked() time.Duration {
@@ -59,7 +62,7 @@ func (m *Machine) runPartnerLoopLocked() {
 		default:
 			m.probePartnerLocked()
 			if !m.mayPairLocked() || !m.startStreamLocked() {
-				m.monitor.RoleChanged.WaitTimeout(stream.HeartbeatInterval)
+				m.monitor.RoleChanged.WaitTimeout(retryInterval)
 			}
 		}
 	}
@@ -67,7 +70,7 @@ func (m *Machine) runPartnerLoopLocked() {
 
 func (m *Machine) probePartnerLocked() {
 	nonce, queryTime := m.nonce, m.monitor.Now()
-	response, err := m.partner.Call(&api.PairRequest{}, partnerlink.CallTimeout)
+	response, err := m.partner.Call(&api.PairRequest{}, m.partner.GetCallTimeout()+stream.ProbeMargin)
 	if m.nonce != nonce || m.monitor.IsClosed() {
 		return
 	}

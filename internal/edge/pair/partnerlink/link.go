@@ -27,7 +27,11 @@ const (
 	probeVersion  = 1 // every version answers it
 
 	// CallTimeout applies to a call without an fsync.
-	CallTimeout = 900 * time.Millisecond
+	CallTimeout = 500 * time.Millisecond
+	// OverloadGrace is added to it while either machine has lately been slow, because a needless failover ends all open handles.
+	OverloadGrace = 600 * time.Millisecond
+	// overloadMemory is how long a late message counts as that.
+	overloadMemory = 10 * time.Second
 	// ordinaryLatency exceeds that of such a call between two unloaded machines.
 	ordinaryLatency   = 100 * time.Millisecond
 	starvedRetryDelay = 50 * time.Millisecond
@@ -67,10 +71,12 @@ type Link struct {
 	// in sync. A takeover since then would show in that process's rank, whatever happened to its disk before.
 	verifiedProcessID uint64
 	// timeout follows the lateness of the partner's responses, or on a standby that of its requests.
-	timeout     lease.AdaptiveTimeout
-	rejoinTime  time.Duration
-	rejoinDelay time.Duration
-	isFull      bool
+	timeout       lease.AdaptiveTimeout
+	lateUntil     time.Duration // see IsSlow
+	isPrimarySlow bool          // by its last request
+	rejoinTime    time.Duration
+	rejoinDelay   time.Duration
+	isFull        bool
 }
 
 // New returns a Link whose partner is absent if it does not answer within startupDelay.
@@ -141,7 +147,25 @@ func (l *Link) RetryWhileStarved(timeout time.Duration, attempt func(timeout tim
 
 // ObserveLateness adapts the timeouts to a message that has arrived lateness after it was expected.
 func (l *Link) ObserveLateness(lateness time.Duration) {
-	l.timeout.Observe(l.config.Monitor.Now(), lateness)
+	if l.timeout.Observe(l.config.Monitor.Now(), lateness); lateness > 0 {
+		l.lateUntil = l.config.Monitor.Now() + overloadMemory
+	}
+}
+
+// IsSlow reports whether this process has lately run late, or has got a late message.
+func (l *Link) IsSlow() bool {
+	return l.config.Monitor.Now() < l.lateUntil || l.config.Monitor.RunClock().CountLateTicks() > 0
+}
+
+// SetPrimarySlow records what IsSlow returned on the primary at its last request.
+func (l *Link) SetPrimarySlow(isSlow bool) { l.isPrimarySlow = isSlow }
+
+// GetCallTimeout returns the timeout of a call without an fsync.
+func (l *Link) GetCallTimeout() time.Duration {
+	if l.IsSlow() || l.isPrimarySlow {
+		return CallTimeout + OverloadGrace
+	}
+	return CallTimeout
 }
 
 // ExtraTimeout is what late messages have added to the timeouts.

@@ -24,7 +24,9 @@ func (l *Link) QueryTime() time.Duration { return l.queryTime }
 
 // ObserveMember records the response to a call of a stream that started at queryTime.
 func (l *Link) ObserveMember(member *api.PairMember, queryTime time.Duration) {
-	l.member, l.queryTime = member, queryTime
+	if l.member, l.queryTime = member, queryTime; member.GetLateTickCount() > 0 {
+		l.lateUntil = max(l.lateUntil, queryTime+time.Second)
+	}
 }
 
 // ObserveProbe is ObserveMember for a probe. member is nil if the probe failed.
@@ -43,7 +45,7 @@ func (l *Link) ObserveJoin(sender *api.PairMember) {
 }
 
 // ObservePrimaryLoss records that this machine no longer follows the partner.
-func (l *Link) ObservePrimaryLoss() { l.member = nil }
+func (l *Link) ObservePrimaryLoss() { l.member, l.isPrimarySlow = nil, false }
 
 // ObserveStandbyLoss records the end of a stream to the partner that began at startTime.
 func (l *Link) ObserveStandbyLoss(cause error, startTime time.Duration) {

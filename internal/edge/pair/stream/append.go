@@ -7,7 +7,6 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/edge/pair/drafttable"
-	"leasefs/internal/edge/pair/partnerlink"
 )
 
 type confirmation struct {
@@ -67,7 +66,7 @@ func (s *Sender) sendConfirmation() *api.PairResponse {
 }
 
 func (s *Sender) sendEmptyAppend() *api.PairResponse {
-	return s.callStandby(newAppendRequest(&api.PairAppend{}), partnerlink.CallTimeout)
+	return s.callStandby(newAppendRequest(&api.PairAppend{}), s.config.Partner.GetCallTimeout())
 }
 
 // sendAppend blocks to send the batches that s has not sent, with or after their bytes. It returns nil if s ends.

@@ -87,7 +87,8 @@ func (r *Receiver) Handle(request *api.PairRequest) error {
 	if r.isIdle && !request.GetIsIdle() {
 		r.config.Monitor.RoleChanged.Broadcast()
 	}
-	r.config.Partner.ObserveLateness(r.config.Monitor.Now() - r.ComputeProbeTime())
+	r.config.Partner.ObserveLateness(r.config.Monitor.Now() - r.ComputeProbeTime() - ProbeMargin)
+	r.config.Partner.SetPrimarySlow(request.GetIsSlow())
 	r.contactTime, r.isIdle, r.isPrimaryDamaged = r.config.Monitor.Now(), request.GetIsIdle(), request.GetHasDamagedDrafts()
 	r.config.Store.SetPartnerSalvageCount(request.GetSalvageCount())
 	switch {

@@ -94,7 +94,7 @@ func (s *Sender) RecordUse() {
 // Start blocks to ask the partner to follow this machine, which self describes and whose batches have writer. It returns false if s has ended instead.
 func (s *Sender) Start(self *api.PairMember, writer uint64) bool {
 	join := &api.PairJoin{Nonce: s.config.Partner.Member().GetNonce(), Sender: self, Writer: writer, History: s.config.Store.State().GetHistory()}
-	response := s.callStandby(&api.PairRequest{Body: &api.PairRequest_Join{Join: join}}, partnerlink.CallTimeout)
+	response := s.callStandby(&api.PairRequest{Body: &api.PairRequest_Join{Join: join}}, partnerlink.CallTimeout+partnerlink.OverloadGrace)
 	if response == nil {
 		return false
 	}
@@ -119,7 +119,7 @@ func (s *Sender) End(cause error) {
 
 // callStandby blocks for one call. It returns nil if s has ended, and ends s if the call fails.
 func (s *Sender) callStandby(request *api.PairRequest, timeout time.Duration) *api.PairResponse {
-	request.StreamId, request.IsIdle = s.id, s.isIdle()
+	request.StreamId, request.IsIdle, request.IsSlow = s.id, s.isIdle(), s.config.Partner.IsSlow()
 	request.SalvageCount, request.HasDamagedDrafts = s.config.Salvage.CountRecords(), s.config.Drafts.HasDamaged()
 	queryTime := s.config.Monitor.Now()
 	response, err := s.config.Partner.Call(request, timeout)

@@ -18,16 +18,17 @@ import (
 	"leasefs/internal/edge/pair/salvage"
 )
 
-// When the LAN is cut, the primary notices within HeartbeatInterval + partnerlink.CallTimeout, and so reaches
-// the registry before the standby, which needs SilenceTimeout - HeartbeatInterval + partnerlink.CallTimeout or more.
+// When the LAN is cut, the primary notices within HeartbeatInterval and the timeout of a call, and so reaches the registry
+// before the standby, which needs SilenceTimeout - HeartbeatInterval + ProbeMargin and that timeout, or more.
 const (
-	HeartbeatInterval = 200 * time.Millisecond
-	SilenceTimeout    = 500 * time.Millisecond // then the standby asks the primary whether it still sends
+	HeartbeatInterval = 100 * time.Millisecond
+	// After SilenceTimeout the standby asks the primary whether it still sends. That is harmless, and finds a closed port early.
+	SilenceTimeout = 150 * time.Millisecond
+	ProbeMargin    = 150 * time.Millisecond
 
 	// These replace the first two after IdleDelay without a write-open or a save; see journal/idle-filer.md.
-	// IdleHeartbeatInterval is below SilenceTimeout, which a standby of an older version always applies.
 	IdleHeartbeatInterval = 480 * time.Millisecond
-	idleSilenceTimeout    = 1060 * time.Millisecond
+	idleSilenceTimeout    = 910 * time.Millisecond
 	IdleDelay             = 30 * time.Second
 
 	// standbySyncTimeout is the longest that saves wait for a slow standby before the hub replaces it.
