@@ -1193,8 +1193,10 @@ type OpenSessionRequest struct {
 	// HubClock.wall_time of the edge's last term, or 0. If it is a term ago, the hub assumes may_have_expired, whatever the edge's clocks say.
 	LastRenewalTime int64 `protobuf:"varint,52,opt,name=last_renewal_time,json=lastRenewalTime,proto3" json:"last_renewal_time,omitempty"`
 	LastLeaseTerm   int64 `protobuf:"varint,53,opt,name=last_lease_term,json=lastLeaseTerm,proto3" json:"last_lease_term,omitempty"` // a restored backup may have a shorter one, and must wait as long for the other offices
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With list_leases: the edge's leases in this shard, as lease.Digests. The hub may omit those of each digest that equals its own.
+	LeaseDigests  []uint64 `protobuf:"fixed64,54,rep,packed,name=lease_digests,json=leaseDigests,proto3" json:"lease_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenSessionRequest) Reset() {
@@ -1276,6 +1278,13 @@ func (x *OpenSessionRequest) GetLastLeaseTerm() int64 {
 	return 0
 }
 
+func (x *OpenSessionRequest) GetLeaseDigests() []uint64 {
+	if x != nil {
+		return x.LeaseDigests
+	}
+	return nil
+}
+
 // HubClock is a reading of the clocks of a shard's leader.
 type HubClock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1344,8 +1353,9 @@ type OpenSessionResponse struct {
 	Revocations      []*LeaseRef            `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"` // all after the request's cursor
 	RevocationCursor uint64                 `protobuf:"varint,4,opt,name=revocation_cursor,json=revocationCursor,proto3" json:"revocation_cursor,omitempty"`
 	// If list_leases: every lease of the session, directory leases with their exclusions.
-	Leases       []*Grant `protobuf:"bytes,5,rep,name=leases,proto3" json:"leases,omitempty"` // without entries
-	FeedPosition uint64   `protobuf:"varint,6,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
+	Leases        []*Grant `protobuf:"bytes,5,rep,name=leases,proto3" json:"leases,omitempty"`                                               // without entries
+	IsDigestEqual []bool   `protobuf:"varint,59,rep,packed,name=is_digest_equal,json=isDigestEqual,proto3" json:"is_digest_equal,omitempty"` // by index in lease_digests; empty if leases omits none
+	FeedPosition  uint64   `protobuf:"varint,6,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
 	// The shard has been restored from the archive, and lists the leases. See ConfirmArchiveRequest.
 	MustResynchronize bool `protobuf:"varint,50,opt,name=must_resynchronize,json=mustResynchronize,proto3" json:"must_resynchronize,omitempty"`
 	// Set after a restore until every office has resynchronized or the regrant wait has passed. The shard then
@@ -1424,6 +1434,13 @@ func (x *OpenSessionResponse) GetRevocationCursor() uint64 {
 func (x *OpenSessionResponse) GetLeases() []*Grant {
 	if x != nil {
 		return x.Leases
+	}
+	return nil
+}
+
+func (x *OpenSessionResponse) GetIsDigestEqual() []bool {
+	if x != nil {
+		return x.IsDigestEqual
 	}
 	return nil
 }
@@ -6503,7 +6520,7 @@ const file_hub_proto_rawDesc = "" +
 	"shardCount\x12\x1d\n" +
 	"\n" +
 	"lease_term\x18\x02 \x01(\x03R\tleaseTerm\x12!\n" +
-	"\fregrant_wait\x18\x03 \x01(\x03R\vregrantWait\"\xa7\x02\n" +
+	"\fregrant_wait\x18\x03 \x01(\x03R\vregrantWait\"\xcc\x02\n" +
 	"\x12OpenSessionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x11revocation_cursor\x18\x02 \x01(\x04R\x10revocationCursor\x12\x1f\n" +
@@ -6512,11 +6529,12 @@ const file_hub_proto_rawDesc = "" +
 	"\x13previous_generation\x182 \x01(\x04R\x12previousGeneration\x12(\n" +
 	"\x10may_have_expired\x183 \x01(\bR\x0emayHaveExpired\x12*\n" +
 	"\x11last_renewal_time\x184 \x01(\x03R\x0flastRenewalTime\x12&\n" +
-	"\x0flast_lease_term\x185 \x01(\x03R\rlastLeaseTerm\"X\n" +
+	"\x0flast_lease_term\x185 \x01(\x03R\rlastLeaseTerm\x12#\n" +
+	"\rlease_digests\x186 \x03(\x06R\fleaseDigests\"X\n" +
 	"\bHubClock\x12\x1b\n" +
 	"\traft_term\x18\x01 \x01(\x04R\braftTerm\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1b\n" +
-	"\twall_time\x18\x03 \x01(\x03R\bwallTime\"\xd8\x04\n" +
+	"\twall_time\x18\x03 \x01(\x03R\bwallTime\"\x80\x05\n" +
 	"\x13OpenSessionResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -6525,7 +6543,8 @@ const file_hub_proto_rawDesc = "" +
 	"lease_term\x18\x02 \x01(\x03R\tleaseTerm\x123\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x11.leasefs.LeaseRefR\vrevocations\x12+\n" +
 	"\x11revocation_cursor\x18\x04 \x01(\x04R\x10revocationCursor\x12&\n" +
-	"\x06leases\x18\x05 \x03(\v2\x0e.leasefs.GrantR\x06leases\x12#\n" +
+	"\x06leases\x18\x05 \x03(\v2\x0e.leasefs.GrantR\x06leases\x12&\n" +
+	"\x0fis_digest_equal\x18; \x03(\bR\risDigestEqual\x12#\n" +
 	"\rfeed_position\x18\x06 \x01(\x04R\ffeedPosition\x12-\n" +
 	"\x12must_resynchronize\x182 \x01(\bR\x11mustResynchronize\x12%\n" +
 	"\x0eawaited_office\x184 \x01(\tR\rawaitedOffice\x12\x1f\n" +

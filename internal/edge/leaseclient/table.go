@@ -311,8 +311,8 @@ func (t *Table) Revoke(ref Ref) {
 	t.apply(writes)
 }
 
-// DropUnlisted drops the leases of a shard that grants, the hub's list for that shard, does not contain.
-func (t *Table) DropUnlisted(grants []*api.Grant, isInShard func(*Lease) bool) {
+// DropUnlisted drops the leases that grants does not contain, which is the hub's list for the directories for which isListed is true.
+func (t *Table) DropUnlisted(grants []*api.Grant, isListed func(directoryID string) bool) {
 	isGranted := map[Ref]bool{}
 	for _, grant := range grants {
 		ref := DecodeRef(grant)
@@ -323,9 +323,16 @@ func (t *Table) DropUnlisted(grants []*api.Grant, isInShard func(*Lease) bool) {
 			}
 		}
 	}
-	for _, held := range t.Select(isInShard) {
-		isHeld, isListed := isGranted[held.Ref]
-		if !isListed && held.IsImplicit {
+	listed := slices.DeleteFunc(t.ListDirectoryLeases(), func(held *Lease) bool { return !isListed(held.Key.DirectoryID) })
+	for directoryID := range t.LeasedDirectories {
+		if isListed(directoryID) {
+			listed = append(listed, t.ListNameLeases(directoryID)...)
+		}
+	}
+	slices.SortFunc(listed, compareLeases)
+	for _, held := range listed {
+		isHeld, isMentioned := isGranted[held.Ref]
+		if !isMentioned && held.IsImplicit {
 			isHeld = isGranted[Ref{held.Key.Directory(), held.Fence}]
 		}
 		if !isHeld {

@@ -133,12 +133,12 @@ func (m *Manager) ListReleasedInFlight(key namespace.Key) []leaseclient.Ref {
 	return m.releasedInFlight[key]
 }
 
-// DropUnlistedLeases precedes the installation of grants, which are all leases of the office in shard.
-func (m *Manager) DropUnlistedLeases(shard *hubsession.Shard, grants []*api.Grant) {
+// DropUnlistedLeases precedes the installation of grants, which are all leases of the office in the directories for which isListed is true.
+func (m *Manager) DropUnlistedLeases(grants []*api.Grant, isListed func(directoryID string) bool) {
 	for _, grant := range grants {
 		m.edits.AdoptReplacedFence(grant)
 	}
-	m.leaseTable.DropUnlisted(grants, func(held *leaseclient.Lease) bool { return m.hub.GetShard(held.Key.DirectoryID) == shard })
+	m.leaseTable.DropUnlisted(grants, isListed)
 }
 
 // EndRequest follows the last request for key.

@@ -22,7 +22,7 @@ import (
 const (
 	startTimeout = time.Minute
 	stopTimeout  = 2 * time.Second
-	pollInterval = 20 * time.Millisecond
+	pollInterval = 5 * time.Millisecond
 	// joinedMarker exists in the state directory once the machine account has been created.
 	joinedMarker = "joined"
 	logTailBytes = 1000
@@ -67,26 +67,19 @@ func newInstance(config *Config) (*instance, error) {
 	return created, nil
 }
 
-func (i *instance) startDaemons(ctx context.Context) error {
+// startDaemons repeats the work of prepareStateDirectory if prepared is nil.
+func (i *instance) startDaemons(ctx context.Context, prepared *instance) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	localSID := fmt.Sprintf(domainSIDFormat, ntacl.LocalDomain[0], ntacl.LocalDomain[1], ntacl.LocalDomain[2])
-	if _, err := i.sandbox.runCommand(exec.CommandContext(ctx, "net", "--configfile", configPath, "setlocalsid", localSID)); err != nil {
-		return err
-	}
-	if err := i.loadMachineName(ctx); err != nil {
-		return err
+	if prepared == nil {
+		if err := i.prepareState(ctx); err != nil {
+			return err
+		}
+	} else {
+		i.machineName = prepared.machineName
+		i.domain.Store(prepared.domain.Load())
 	}
 	if i.config.Domain != nil {
-		if err := i.joinDomain(ctx); err != nil {
-			return err
-		}
-		if err := i.loadDomainSID(ctx); err != nil {
-			return err
-		}
-		if err := i.assignIDRange(ctx); err != nil {
-			return err
-		}
 		if err := i.startDaemon("winbindd"); err != nil {
 			return err
 		}
@@ -127,17 +120,40 @@ func (i *instance) loadMachineName(ctx context.Context) error {
 	})
 }
 
-// prepareDomain joins without starting a daemon, so that a standby needs no domain controller when it takes over.
-func prepareDomain(config Config) error {
+// prepareState stores the machine's identity in the state directory, and loads it. It is idempotent.
+func (i *instance) prepareState(ctx context.Context) error {
+	localSID := fmt.Sprintf(domainSIDFormat, ntacl.LocalDomain[0], ntacl.LocalDomain[1], ntacl.LocalDomain[2])
+	if _, err := i.sandbox.runCommand(exec.CommandContext(ctx, "net", "--configfile", configPath, "setlocalsid", localSID)); err != nil {
+		return err
+	}
+	if err := i.loadMachineName(ctx); err != nil || i.config.Domain == nil {
+		return err
+	}
+	if err := i.joinDomain(ctx); err != nil {
+		return err
+	}
+	if err := i.loadDomainSID(ctx); err != nil {
+		return err
+	}
+	return i.assignIDRange(ctx)
+}
+
+// prepareStateDirectory runs prepareState without a daemon, so that a takeover waits neither for that nor for a domain controller.
+// The instance that it returns has ended.
+func prepareStateDirectory(config Config) (*instance, error) {
 	config.MountPoint = config.StateDirectory // nothing is mounted yet, and nothing is exported
 	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
 	defer cancel()
 	started, err := startSandbox(&config)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer started.stop()
-	return (&instance{config: &config, sandbox: started}).joinDomain(ctx)
+	prepared := &instance{config: &config, sandbox: started}
+	if err := prepared.prepareState(ctx); err != nil {
+		return nil, err
+	}
+	return prepared, nil
 }
 
 // joinDomain creates the machine account once. Later starts need no domain controller.

@@ -32,6 +32,7 @@ const (
 // Server supervises Samba. It can be started again after Stop.
 type Server struct {
 	config      Config
+	prepared    *instance                // see prepareStateDirectory; nil if that has failed
 	current     atomic.Pointer[instance] // nil while stopped
 	domainNames *lru.Cache[uint32, string]
 
@@ -65,13 +66,12 @@ func New(config Config) (*Server, error) {
 			return nil, fmt.Errorf("create Samba's state directory: %w", err)
 		}
 	}
-	if config.Domain != nil {
-		if err := prepareDomain(config); err != nil {
-			config.Logger.Error("joining the domain failed, and is repeated when Samba starts", "error", err)
-		}
+	prepared, err := prepareStateDirectory(config)
+	if err != nil {
+		config.Logger.Error("preparing Samba or joining the domain failed, and is repeated when Samba starts", "error", err)
 	}
 	domainNames, err := lru.New[uint32, string](maxCachedNames)
-	return &Server{config: config, domainNames: domainNames}, err
+	return &Server{config: config, prepared: prepared, domainNames: domainNames}, err
 }
 
 // Start exports what is mounted at the mount point now, and returns once the share can be opened or startContext ends.
@@ -140,7 +140,7 @@ func (s *Server) startInstance(ctx context.Context, mountFiles []*os.File) error
 	}
 	s.current.Store(started) // OwnsThread must be right from the first connection
 	if err = started.sandbox.holdFiles(mountFiles); err == nil {
-		err = started.startDaemons(ctx)
+		err = started.startDaemons(ctx, s.prepared)
 	}
 	if err != nil {
 		s.stopInstance()

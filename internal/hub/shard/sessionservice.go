@@ -3,10 +3,12 @@ package shard
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"leasefs/api"
 	"leasefs/internal/core/lease"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/hub/state"
 )
@@ -68,8 +70,23 @@ func (s *sessionService) openSession(c *call, request *api.OpenSessionRequest) (
 		if response.MustResynchronize = view.Offices().MustResynchronize(c.holder.Office); request.ListLeases || response.MustResynchronize {
 			response.Leases = view.Leases().ListGrants(c.holder)
 		}
+		if digestCount := len(request.LeaseDigests); !response.MustResynchronize && digestCount > 0 && digestCount <= lease.MaxDigestCount {
+			omitKnownLeases(response, request.LeaseDigests)
+		}
 		response.MayReclaim = view.Offices().MayReclaim(c.holder, request.PreviousGeneration)
 	})
+}
+
+// omitKnownLeases removes from response the leases of each of known that is right.
+func omitKnownLeases(response *api.OpenSessionResponse, known lease.Digests) {
+	actual := make(lease.Digests, len(known))
+	for _, grant := range response.Leases {
+		actual.AddLease(namespace.DecodeKey(grant.Key), grant.Fence)
+	}
+	for index := range known {
+		response.IsDigestEqual = append(response.IsDigestEqual, known[index] == actual[index])
+	}
+	response.Leases = slices.DeleteFunc(response.Leases, func(grant *api.Grant) bool { return response.IsDigestEqual[known.SelectIndex(grant.Key.DirectoryId)] })
 }
 
 // registerOffice archives the name of a new office before it gets a lease, so that a restore waits for it.

@@ -37,6 +37,7 @@ type Office struct {
 	IsCut bool
 	// DelayRequest and DelayResponse, if set, return an extra delay before and after the hub serves a request.
 	DelayRequest, DelayResponse func(*api.HubRequest) time.Duration
+	ListedLeaseCount            int // in all responses to OpenSession
 
 	PairState    replica.State
 	DurableErr   error         // of WaitDurable
@@ -97,7 +98,7 @@ func (o *Office) Call(request *api.HubRequest, timeout time.Duration) (*api.HubR
 	}
 	if world.Sleep(RoundTrip / 2); !o.IsCut {
 		response := o.cluster.CallHub(o.Name, request)
-		if o.DelayResponse != nil {
+		if o.ListedLeaseCount += len(response.GetOpenSession().GetLeases()); o.DelayResponse != nil {
 			world.Sleep(o.DelayResponse(request))
 		}
 		if world.Sleep(RoundTrip / 2); !o.IsCut && world.Now() < deadline {

@@ -9,6 +9,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/attachment"
+	"leasefs/internal/core/lease"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/apppolicy"
 	"leasefs/internal/edge/conflicts/filesets"
@@ -150,7 +151,10 @@ func (r *Renewer) renewOnStandbyReturn() {
 func (r *Renewer) openLeaseSession(shard *hubsession.Shard) {
 	attempts := getOpenAttempts(shard)
 	defer func() { attempts.openAttemptCount-- }()
-	request := shard.BeginOpen()
+	request, isInShard := shard.BeginOpen(), func(directoryID string) bool { return r.hub.GetShard(directoryID) == shard }
+	if !shard.HasListedLeases() { // no grant is in flight, so the table can only lose leases until the response
+		request.LeaseDigests = r.leaseTable.ComputeDigests(isInShard)
+	}
 	attempts.openSerial++
 	serial, sendTime, standby := attempts.openSerial, r.monitor.Now(), r.primaryTerm.ReadStandbyClock()
 
@@ -184,7 +188,10 @@ func (r *Renewer) openLeaseSession(shard *hubsession.Shard) {
 			opened.GetAwaitedOffice() == "" {
 			r.hub.RequireCursor(shard, opened.GetFeedPosition())
 		}
-		r.acquirer.ReconcileLeases(shard, opened.GetLeases())
+		digests, isEqual := lease.Digests(request.GetLeaseDigests()), opened.GetIsDigestEqual()
+		r.acquirer.ReconcileLeases(opened.GetLeases(), func(directoryID string) bool {
+			return isInShard(directoryID) && (len(isEqual) == 0 || len(isEqual) != len(digests) || !isEqual[digests.SelectIndex(directoryID)])
+		})
 		r.observed.NoteReplacedFences(opened.GetLeases())
 		for _, grant := range opened.GetLeases() {
 			if database, isJournal := namespace.GetDatabaseKey(namespace.DecodeKey(grant.GetKey())); isJournal {
