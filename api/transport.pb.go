@@ -26,6 +26,7 @@ type ProbeMessage struct {
 	Degraded       bool                   `protobuf:"varint,1,opt,name=degraded,proto3" json:"degraded,omitempty"`                                    // from a hub node that is leaving or is cut off from the others; its filers should move
 	HasMultiplexer bool                   `protobuf:"varint,10,opt,name=has_multiplexer,json=hasMultiplexer,proto3" json:"has_multiplexer,omitempty"` // from a server
 	IsOverdue      bool                   `protobuf:"varint,11,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`                // from a client whose earlier probe has had no answer for a second
+	LostNode       string                 `protobuf:"bytes,12,opt,name=lost_node,json=lostNode,proto3" json:"lost_node,omitempty"`                    // from a hub node, once: another one that has just failed
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -79,6 +80,13 @@ func (x *ProbeMessage) GetIsOverdue() bool {
 		return x.IsOverdue
 	}
 	return false
+}
+
+func (x *ProbeMessage) GetLostNode() string {
+	if x != nil {
+		return x.LostNode
+	}
+	return ""
 }
 
 type CallBatch struct {
@@ -215,13 +223,14 @@ var File_transport_proto protoreflect.FileDescriptor
 const file_transport_proto_rawDesc = "" +
 	"\n" +
 	"\x0ftransport.proto\x12\aleasefs\x1a\rforward.proto\x1a\thub.proto\x1a\n" +
-	"pair.proto\"r\n" +
+	"pair.proto\"\x8f\x01\n" +
 	"\fProbeMessage\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\bR\bdegraded\x12'\n" +
 	"\x0fhas_multiplexer\x18\n" +
 	" \x01(\bR\x0ehasMultiplexer\x12\x1d\n" +
 	"\n" +
-	"is_overdue\x18\v \x01(\bR\tisOverdue\"4\n" +
+	"is_overdue\x18\v \x01(\bR\tisOverdue\x12\x1b\n" +
+	"\tlost_node\x18\f \x01(\tR\blostNode\"4\n" +
 	"\tCallBatch\x12'\n" +
 	"\x05parts\x18\x01 \x03(\v2\x11.leasefs.CallPartR\x05parts\"\xab\x01\n" +
 	"\bCallPart\x12\x0e\n" +

@@ -53,10 +53,11 @@ type Config struct {
 	Logger        *slog.Logger
 
 	// The parts below are optional.
-	Objects       objectstore.Store // holds the archive
-	Audit         io.Writer         // gets JSON lines of this node's grants, revocations and conflicts, concurrently
-	Verifier      ContentVerifier   // required if garbage is ever collected
-	UsageInterval time.Duration     // between a machine's reports of the contents that it uses
+	Objects        objectstore.Store // holds the archive
+	Audit          io.Writer         // gets JSON lines of this node's grants, revocations and conflicts, concurrently
+	Verifier       ContentVerifier   // required if garbage is ever collected
+	ReportPeerLoss func(node string) // see multiraft.Config
+	UsageInterval  time.Duration     // between a machine's reports of the contents that it uses
 }
 
 // Node is safe for concurrent use.
@@ -109,6 +110,7 @@ func NewNode(config Config) (*Node, error) {
 	if n.host, err = multiraft.NewHost(multiraft.Config{
 		Node: config.Node, Nodes: config.Nodes, LeavingNodes: config.LeavingNodes, Scheduler: config.Scheduler, Store: config.Store,
 		Transport: config.RaftTransport, StateMachines: machines, Logger: config.Logger, TrustDisk: config.TrustDisk,
+		ReportPeerLoss: config.ReportPeerLoss,
 	}); err != nil {
 		return nil, fmt.Errorf("start Raft groups: %w", err)
 	}

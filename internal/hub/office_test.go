@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -145,6 +146,7 @@ func (o *testOffice) newHeartbeat() *api.HubRequest {
 func (o *testOffice) sendHeartbeat() []*api.ShardRenewal {
 	sendTime := o.process.Now()
 	renewals := o.send(o.newHeartbeat(), 2*time.Second).GetHeartbeat().GetShards()
+	renewals = slices.SortedFunc(slices.Values(renewals), func(a, b *api.ShardRenewal) int { return int(a.Shard) - int(b.Shard) })
 	for _, renewal := range renewals {
 		if renewal.Error == nil {
 			o.validUntil[renewal.Shard] = max(o.validUntil[renewal.Shard], sendTime+time.Duration(renewal.LeaseTerm))

@@ -59,7 +59,7 @@ func runInterrupted(t *testing.T, prepare interruption) map[bool]int {
 	runSteps(func(c *testCluster, step int) func() bool {
 		isFinished, wasReached, entryCount := false, false, c.countAppliedEntries()+uint64(step)
 		c.startTask(func() {
-			for c.world.Sleep(testOneWay); !isFinished && !wasReached; c.world.Sleep(200 * time.Microsecond) {
+			for c.world.Sleep(testOneWay + time.Microsecond); !isFinished && !wasReached; c.world.Sleep(200 * time.Microsecond) {
 				if wasReached = c.countAppliedEntries() >= entryCount; wasReached {
 					c.restartAll()
 				}

@@ -57,6 +57,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	}
 	peers := newHubLinks(p)
 	peers.update(list)
+	server := transport.NewServer(p.credentials, transport.AnyHub, transport.AnyEdge, enroll.AnyToken)
 	hubNode, err := hub.NewNode(hub.Config{
 		Node:          hubConfig.Name,
 		Nodes:         listHubNames(list),
@@ -73,6 +74,8 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 		Verifier:      collector.NewVerifier(p.ctx, objects),
 		UsageInterval: computeCollectionGrace(hubConfig) / usageReportsPerGrace,
 		Logger:        p.logger,
+
+		ReportPeerLoss: server.ReportLostNode,
 	})
 	if err != nil {
 		return err
@@ -83,7 +86,6 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 			p.logger.Error("cannot use the new list of hub nodes", "error", err)
 		}
 	})
-	server := transport.NewServer(p.credentials, transport.AnyHub, transport.AnyEdge, enroll.AnyToken)
 	issuer := enroll.NewIssuer(hubConfig, p.credentials, hubs, peers.getForwardingConns, hubNode.CountQuorumPeers, p.logger)
 	issuer.Register(server)
 	server.ServeControl(p.metrics.ObserveControl(hubNode.Handle), issuer.AwaitRevocations)

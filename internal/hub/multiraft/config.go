@@ -93,6 +93,8 @@ type Config struct {
 	// StateMachines has one element per group. Its length never changes in the life of a cluster.
 	StateMachines []StateMachine
 	Logger        *slog.Logger
+	// ReportPeerLoss, if set, is told of a node that has failed while this one still hears a majority. It must not block.
+	ReportPeerLoss func(node string)
 	// CheckpointEntryCount is the number of entries between log compactions. Zero selects the default.
 	CheckpointEntryCount int
 	// TrustDisk skips the wait for a peer that can vouch for this disk. It is off because an old disk could

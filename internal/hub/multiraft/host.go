@@ -103,7 +103,8 @@ func (h *Host) startTaskLocked(runLocked func()) {
 }
 
 func (h *Host) runTickerLocked() {
-	for !sched.WaitUntil(h.scheduler, h.lifecycle, tickInterval, func() bool { return h.isClosed }) {
+	for startTime := h.scheduler.Now(); !sched.WaitUntil(h.scheduler, h.lifecycle, tickInterval, func() bool { return h.isClosed }); startTime = h.scheduler.Now() {
+		h.tickPeersLocked(h.scheduler.Now() - startTime - tickInterval)
 		for _, g := range h.groups {
 			if g.replica != nil {
 				g.replica.tickLocked()

@@ -45,6 +45,7 @@ type peer struct {
 	healthySince time.Duration     // the start of an unbroken series of responses from one member with a working disk
 	isRemoved    bool
 	isFailing    bool
+	loss         lossDetector
 }
 
 func (p *peer) enqueue(message outgoingMessage) {
@@ -183,6 +184,9 @@ func (h *Host) recordResponseLocked(p *peer, sentAt time.Duration, response *api
 	if err != nil {
 		if !p.isFailing {
 			h.logger.Warn("hub node is unreachable", "peer", p.node, "error", err)
+			if h.scheduler.Now()-sentAt < callTimeout { // a refusal or a closed connection
+				h.handlePeerLossLocked(p)
+			}
 		}
 		p.isFailing = true
 		return
@@ -194,6 +198,7 @@ func (h *Host) recordResponseLocked(p *peer, sentAt time.Duration, response *api
 		p.healthySince = h.scheduler.Now()
 	}
 	p.response, p.respondedAt, p.isFailing = response, sentAt, false
+	p.loss.observeResponse(h.scheduler.Now(), h.scheduler.Now()-sentAt)
 }
 
 func (h *Host) reportUnreachableLocked(messages []outgoingMessage) {
@@ -236,6 +241,9 @@ func (h *Host) serveRequest(request *api.RaftRequest) (*api.RaftResponse, error)
 		return nil, errors.New("shutting down")
 	case clusterID != 0 && id.getClusterID() != 0 && clusterID != id.getClusterID():
 		return nil, fmt.Errorf("node %q belongs to cluster %x, not %x", request.GetSender(), clusterID, id.getClusterID())
+	}
+	if p := h.findPeerByHash(hashNode(request.GetSender())); p != nil {
+		p.loss.observeContact()
 	}
 	isAccepted := request.GetIsVerified() && id.witness(request.GetStamp()) && id.phase == phaseActive && !h.isBackloggedLocked()
 	if isAccepted {

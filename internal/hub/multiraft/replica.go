@@ -51,6 +51,7 @@ type replica struct {
 	silentLeaderID uint64 // the leader at the start of silentTicks, if any
 	campaignJitter int
 	campaignCount  int // consecutive elections without a leader
+	preVoteCount   int // likewise
 
 	transaction *transaction // of slot; used outside the mutex, by one apply job at a time
 	checkpoint  checkpoint
@@ -112,23 +113,30 @@ func (r *replica) tickLocked() {
 }
 
 func (r *replica) computeElectionTicks() int {
-	if r.state == raft.StatePreCandidate { // a pre-vote disturbs nobody
+	if r.state == raft.StatePreCandidate && r.preVoteCount < quickPreVoteCount {
+		return 1
+	} else if r.state == raft.StatePreCandidate { // a pre-vote disturbs nobody
 		return heartbeatTicks + 1 + r.campaignJitter
 	}
-	rank := 0
+	// The backoff lets an election finish on disks whose fsync takes longer than the timeout.
+	return (leaderLeaseTicks+1)*max(1, min(r.campaignCount, maxCampaignBackoff)) + r.computeRank(r.memberID)*campaignStaggerTicks + r.campaignJitter
+}
+
+// computeRank returns how many nodes, other than the silent leader, campaign before that of memberID.
+func (r *replica) computeRank(memberID uint64) (rank int) {
 	for _, node := range r.group.nodes {
-		if node == r.host.config.Node {
+		if hashNode(node) == extractNodeHash(memberID) {
 			break
 		}
 		if hashNode(node) != extractNodeHash(r.silentLeaderID) {
 			rank++
 		}
 	}
-	// The backoff lets an election finish on disks whose fsync takes longer than the timeout.
-	return (leaderLeaseTicks+1)*max(1, min(r.campaignCount, maxCampaignBackoff)) + rank*campaignStaggerTicks + r.campaignJitter
+	return rank
 }
 
 func (r *replica) campaign() {
+	r.preVoteCount++
 	r.silentTicks, r.campaignJitter = 0, int(r.host.scheduler.Uint64()%campaignStaggerTicks)
 	if slices.Contains(r.confState.GetVoters(), r.memberID) {
 		mustSucceed(r.node.Campaign())
@@ -140,6 +148,10 @@ func (r *replica) campaign() {
 // stepLocked delivers a message from a peer.
 func (r *replica) stepLocked(message *raftpb.Message) {
 	switch message.GetType() {
+	case raftpb.MsgPreVote:
+		if !r.admitPreVoteLocked(message) {
+			return
+		}
 	case raftpb.MsgHeartbeat:
 		// Raft would panic. Only an old disk explains it, and the sender's next response proves that.
 		if _, lastIndex := r.log.getBounds(); message.GetCommit() > lastIndex {
@@ -195,7 +207,7 @@ func (r *replica) trackStateLocked(ready raft.Ready) (isVoteChanged bool) {
 		r.group.cond.Broadcast()
 	}
 	if r.leaderID != raft.None {
-		r.campaignCount = 0
+		r.campaignCount, r.preVoteCount = 0, 0
 	}
 	if r.servingTerm != 0 && (r.state != raft.StateLeader || r.term != r.servingTerm) {
 		r.failRequestsLocked()

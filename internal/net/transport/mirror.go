@@ -33,6 +33,7 @@ const (
 type Path struct {
 	lossTime atomic.Int64 // 0 before the first loss
 	useTime  atomic.Int64 // of the last call that a user may have waited for
+	losses   lossNotices  // of hub nodes
 }
 
 func (p *Path) noteUse() {

@@ -24,6 +24,8 @@ type monitor struct {
 	dialTime     time.Duration
 	errorLogTime time.Duration
 	checkTime    time.Duration
+	lossNotice   *lossNotice // the last that it has applied
+	lostAddress  string
 }
 
 func (m *monitor) run() {
@@ -40,6 +42,7 @@ func (m *monitor) run() {
 		case result := <-m.dialResults:
 			m.acceptDialResult(result)
 		case <-m.wakeSignal:
+		case <-m.watchLosses():
 		case <-timer.C:
 		}
 		timer.Reset(m.check(readClock()))
@@ -49,6 +52,7 @@ func (m *monitor) run() {
 // check returns the time until the next check.
 func (m *monitor) check(now time.Duration) time.Duration {
 	m.discardProbesAfterPause(now)
+	m.dropLostSubchannels()
 	if m.spare != nil && m.findFailure(m.spare, now) != nil {
 		m.replaceSpare(nil)
 	}
@@ -66,7 +70,7 @@ func (m *monitor) check(now time.Duration) time.Duration {
 		if m.callCount.Load()+m.pollCount.Load()+m.waiterCount.Load() > 0 || m.isProbeRequested.Load() {
 			dialInterval = probeInterval
 		}
-		m.dialAfter(now, dialInterval, "")
+		m.dialAfter(now, dialInterval, m.getLostAddress(now))
 	} else if m.needsSpare() {
 		dialInterval := idleDialInterval
 		if m.active.isDegraded.Load() {

@@ -42,6 +42,7 @@ type Server struct {
 	unsentBytes atomic.Int64 // of multiplexed responses
 	mirrors     mirrorService
 	direct      directConns
+	losses      lossNotices
 	contacts    sync.Map // *contactTimes by office
 }
 
@@ -228,14 +229,18 @@ func (s livenessService) Probe(stream api.Liveness_ProbeServer) error {
 			client.replyIfSilentSince(0)
 		}
 	}()
-	for {
+	for notice, lostNode := s.server.losses.getLatest(), ""; ; {
 		isDegraded := s.server.isDegraded.Load()
 		client.reportedDegraded.Store(isDegraded)
-		if err := stream.Send(&api.ProbeMessage{Degraded: isDegraded, HasMultiplexer: true}); err != nil {
+		if err := stream.Send(&api.ProbeMessage{Degraded: isDegraded, HasMultiplexer: true, LostNode: lostNode}); err != nil {
 			return err
 		}
 		select {
 		case <-client.replySignal:
+			lostNode = ""
+		case <-notice.superseded:
+			notice = s.server.losses.getLatest()
+			lostNode = notice.node
 		case <-stream.Context().Done():
 			return nil
 		}

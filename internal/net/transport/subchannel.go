@@ -87,7 +87,9 @@ func dialSubchannel(ctx context.Context, options *DialOptions, address string, o
 				onChange()
 				return
 			}
-			s.isDegraded.Store(message.GetDegraded())
+			if s.isDegraded.Store(message.GetDegraded()); message.GetLostNode() != "" && options.Path != nil {
+				options.Path.losses.publish(message.GetLostNode())
+			}
 		}
 	})
 	s.startProbes(stream.Context(), func() { _ = stream.Send(&api.ProbeMessage{IsOverdue: s.isOverdue.Load()}) }) // Recv reports a broken stream
