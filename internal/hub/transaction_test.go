@@ -35,6 +35,13 @@ func (c *testCluster) countAppliedEntries() (count uint64) {
 // and fails the test if it has done so in part.
 type interruption func(o *testOffice, directoryIDs []string) (request *api.HubRequest, hasTakenEffect func() bool)
 
+// runWithEachSeed repeats body, because the seed decides which writes without an fsync survive a power loss.
+func runWithEachSeed(t *testing.T, body func(c *testCluster)) {
+	for _, seed := range []uint64{3, 2, 1} {
+		runSeededCluster(t, seed, body)
+	}
+}
+
 // runInterrupted cuts the power of all hub nodes after each log entry of a request, and also
 // of only the coordinator before and after each call between nodes.
 // It returns the number of runs by whether the interrupted attempt took effect.
@@ -42,7 +49,7 @@ func runInterrupted(t *testing.T, prepare interruption) map[bool]int {
 	outcomes := map[bool]int{}
 	runSteps := func(interrupt func(c *testCluster, step int) (wasReached func() bool)) {
 		for step, wasReached := 0, true; wasReached; step++ {
-			runCluster(t, func(c *testCluster) {
+			runWithEachSeed(t, func(c *testCluster) {
 				leeds := c.addOffice("leeds")
 				request, hasTakenEffect := prepare(leeds, leeds.makeDirectories())
 				checkReached := interrupt(c, step)
@@ -59,7 +66,7 @@ func runInterrupted(t *testing.T, prepare interruption) map[bool]int {
 	runSteps(func(c *testCluster, step int) func() bool {
 		isFinished, wasReached, entryCount := false, false, c.countAppliedEntries()+uint64(step)
 		c.startTask(func() {
-			for c.world.Sleep(testOneWay + time.Microsecond); !isFinished && !wasReached; c.world.Sleep(200 * time.Microsecond) {
+			for c.world.Sleep(testOneWay); !isFinished && !wasReached; c.world.Sleep(200 * time.Microsecond) {
 				if wasReached = c.countAppliedEntries() >= entryCount; wasReached {
 					c.restartAll()
 				}

@@ -15,16 +15,16 @@ const MaxDigestCount = 1024
 // The hash function is part of the control protocol.
 type Digests []uint64
 
-// SelectIndex returns the element of a directory. d must not be empty.
-func (d Digests) SelectIndex(directoryID string) uint32 {
-	return uint32(xxhash.Sum64String(directoryID) % uint64(len(d)))
+// SelectDigest returns the index of a directory's element, among a positive digestCount.
+func SelectDigest(directoryID string, digestCount int) int {
+	return int(xxhash.Sum64String(directoryID) % uint64(digestCount))
 }
 
 // AddLease adds a lease, in any order.
 func (d Digests) AddLease(key namespace.Key, fence uint64) {
 	var buffer [128]byte
 	encoded := binary.LittleEndian.AppendUint64(buffer[:0], fence)
-	d[d.SelectIndex(key.DirectoryID)] += xxhash.Sum64(append(append(append(encoded, key.DirectoryID...), '/'), key.Name...))
+	d[SelectDigest(key.DirectoryID, len(d))] += xxhash.Sum64(append(append(append(encoded, key.DirectoryID...), '/'), key.Name...))
 }
 
 // MarkDifferent makes the element of a directory differ from that of any set. No lease has the fence 0.

@@ -14,6 +14,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/lease"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/catalog"
 	"leasefs/internal/edge/committer"
@@ -133,12 +134,15 @@ func (m *Manager) ListReleasedInFlight(key namespace.Key) []leaseclient.Ref {
 	return m.releasedInFlight[key]
 }
 
-// DropUnlistedLeases precedes the installation of grants, which are all leases of the office in the directories for which isListed is true.
-func (m *Manager) DropUnlistedLeases(grants []*api.Grant, isListed func(directoryID string) bool) {
+// DropUnlistedLeases precedes the installation of grants, which are all leases of the office in shard,
+// apart from the directories whose element of isDigestEqual is set; see api.OpenSessionResponse.
+func (m *Manager) DropUnlistedLeases(shard *hubsession.Shard, grants []*api.Grant, isDigestEqual []bool) {
 	for _, grant := range grants {
 		m.edits.AdoptReplacedFence(grant)
 	}
-	m.leaseTable.DropUnlisted(grants, isListed)
+	m.leaseTable.DropUnlisted(grants, func(directoryID string) bool {
+		return m.hub.GetShard(directoryID) == shard && (len(isDigestEqual) == 0 || !isDigestEqual[lease.SelectDigest(directoryID, len(isDigestEqual))])
+	})
 }
 
 // EndRequest follows the last request for key.

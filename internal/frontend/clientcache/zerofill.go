@@ -96,6 +96,9 @@ func (f *File) getClientInode() clientInode { return clientInode{f.open.Client, 
 // findKnownSize requires the mutex. It returns the size that the client of file knew before the open, but at most the present one.
 func (b *Breaker) findKnownSize(file *File) uint64 {
 	knownSize := file.open.Size
+	if !file.connection.mayRetainCaches() { // its reports have not been updated since that is known
+		return knownSize
+	}
 	reports, _ := b.sizeReports.Peek(file.getClientInode())
 	if time.Since(reports.latest.time) < sizeReportLifetime {
 		knownSize = min(knownSize, reports.latest.size)

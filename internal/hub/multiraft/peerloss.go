@@ -59,7 +59,7 @@ func (h *Host) handlePeerLossLocked(p *peer) {
 	p.loss.isLost = true
 	for _, g := range h.groups {
 		if r := g.replica; r != nil && r.state == raft.StateFollower && r.leaderID != raft.None && extractNodeHash(r.leaderID) == p.nodeHash {
-			r.silentTicks, r.silentLeaderID, r.campaignJitter = leaderLeaseTicks, r.leaderID, 0
+			r.election.silentTicks, r.election.silentLeaderID, r.election.campaignJitter = leaderLeaseTicks, r.leaderID, 0
 			mustSucceed(r.node.ForgetLeader())
 			r.processReadyLocked()
 		}
@@ -86,10 +86,10 @@ func (r *replica) admitPreVoteLocked(message *raftpb.Message) bool {
 	lastTerm, _ := r.log.Term(lastIndex) // the log has the term of its last entry
 	logOrder := cmp.Or(cmp.Compare(message.GetLogTerm(), lastTerm), cmp.Compare(message.GetIndex(), lastIndex))
 	switch {
-	case r.state == raft.StatePreCandidate && r.preVoteCount < quickPreVoteCount:
+	case r.state == raft.StatePreCandidate && r.election.preVoteCount < quickPreVoteCount:
 		return logOrder > 0 || r.computeRank(message.GetFrom()) < r.computeRank(r.memberID)
-	case r.state == raft.StateFollower && logOrder >= 0 && r.silentTicks >= leaderLeaseTicks:
-		r.silentTicks = min(r.silentTicks, r.computeElectionTicks()-campaignStaggerTicks)
+	case r.state == raft.StateFollower && logOrder >= 0 && r.election.silentTicks >= leaderLeaseTicks:
+		r.election.silentTicks = min(r.election.silentTicks, r.computeElectionTicks()-campaignStaggerTicks)
 	}
 	return true
 }

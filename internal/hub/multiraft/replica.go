@@ -42,22 +42,27 @@ type replica struct {
 	confState  *raftpb.ConfState
 	slot       uint64
 
-	servingTerm    uint64 // nonzero while this leader accepts requests
-	lastRequestID  uint64
-	proposals      map[uint64]*request
-	queue          proposalQueue
-	readRounds     readRounds
-	silentTicks    int    // since the last sign of a leader, or the last campaign
-	silentLeaderID uint64 // the leader at the start of silentTicks, if any
-	campaignJitter int
-	campaignCount  int // consecutive elections without a leader
-	preVoteCount   int // likewise
+	servingTerm   uint64 // nonzero while this leader accepts requests
+	lastRequestID uint64
+	proposals     map[uint64]*request
+	queue         proposalQueue
+	readRounds    readRounds
+	election      electionTimer
 
 	transaction *transaction // of slot; used outside the mutex, by one apply job at a time
 	checkpoint  checkpoint
 	backlog     applyBacklog
 	placement   placementState
 	incoming    *incomingSnapshot
+}
+
+// electionTimer decides when a replica campaigns.
+type electionTimer struct {
+	silentTicks    int    // since the last sign of a leader, or the last campaign
+	silentLeaderID uint64 // the leader at the start of silentTicks, if any
+	campaignJitter int
+	campaignCount  int // consecutive elections without a leader
+	preVoteCount   int // likewise
 }
 
 func (g *Group) startReplicaLocked(state storedState) {
@@ -99,12 +104,12 @@ func (r *replica) tickLocked() {
 		r.processReadyLocked()
 		r.reconcilePlacementLocked()
 	} else {
-		if r.silentTicks++; r.silentTicks == 1 {
-			r.silentLeaderID = r.leaderID
-		} else if r.silentTicks == leaderLeaseTicks {
+		if r.election.silentTicks++; r.election.silentTicks == 1 {
+			r.election.silentLeaderID = r.leaderID
+		} else if r.election.silentTicks == leaderLeaseTicks {
 			mustSucceed(r.node.ForgetLeader()) // from now on it grants votes
 		}
-		if r.silentTicks >= r.computeElectionTicks() {
+		if r.election.silentTicks >= r.computeElectionTicks() {
 			r.campaign()
 		}
 	}
@@ -113,13 +118,13 @@ func (r *replica) tickLocked() {
 }
 
 func (r *replica) computeElectionTicks() int {
-	if r.state == raft.StatePreCandidate && r.preVoteCount < quickPreVoteCount {
+	if r.state == raft.StatePreCandidate && r.election.preVoteCount < quickPreVoteCount {
 		return 1
 	} else if r.state == raft.StatePreCandidate { // a pre-vote disturbs nobody
-		return heartbeatTicks + 1 + r.campaignJitter
+		return heartbeatTicks + 1 + r.election.campaignJitter
 	}
 	// The backoff lets an election finish on disks whose fsync takes longer than the timeout.
-	return (leaderLeaseTicks+1)*max(1, min(r.campaignCount, maxCampaignBackoff)) + r.computeRank(r.memberID)*campaignStaggerTicks + r.campaignJitter
+	return (leaderLeaseTicks+1)*max(1, min(r.election.campaignCount, maxCampaignBackoff)) + r.computeRank(r.memberID)*campaignStaggerTicks + r.election.campaignJitter
 }
 
 // computeRank returns how many nodes, other than the silent leader, campaign before that of memberID.
@@ -128,7 +133,7 @@ func (r *replica) computeRank(memberID uint64) (rank int) {
 		if hashNode(node) == extractNodeHash(memberID) {
 			break
 		}
-		if hashNode(node) != extractNodeHash(r.silentLeaderID) {
+		if hashNode(node) != extractNodeHash(r.election.silentLeaderID) {
 			rank++
 		}
 	}
@@ -136,8 +141,8 @@ func (r *replica) computeRank(memberID uint64) (rank int) {
 }
 
 func (r *replica) campaign() {
-	r.preVoteCount++
-	r.silentTicks, r.campaignJitter = 0, int(r.host.scheduler.Uint64()%campaignStaggerTicks)
+	r.election.preVoteCount++
+	r.election.silentTicks, r.election.campaignJitter = 0, int(r.host.scheduler.Uint64()%campaignStaggerTicks)
 	if slices.Contains(r.confState.GetVoters(), r.memberID) {
 		mustSucceed(r.node.Campaign())
 	} else {
@@ -160,7 +165,7 @@ func (r *replica) stepLocked(message *raftpb.Message) {
 		fallthrough
 	case raftpb.MsgApp, raftpb.MsgSnap:
 		if message.GetTerm() >= r.term {
-			r.silentTicks = 0
+			r.election.silentTicks = 0
 		}
 	}
 	_ = r.node.Step(message) // fails only for a sender that is no longer a member
@@ -199,15 +204,15 @@ func (r *replica) trackStateLocked(ready raft.Ready) (isVoteChanged bool) {
 		r.term, r.vote = ready.GetTerm(), ready.GetVote()
 	}
 	if isVoteChanged {
-		r.silentTicks = 0
-		r.campaignCount++
+		r.election.silentTicks = 0
+		r.election.campaignCount++
 	}
 	if ready.SoftState != nil {
 		r.state, r.leaderID = ready.RaftState, ready.Lead
 		r.group.cond.Broadcast()
 	}
 	if r.leaderID != raft.None {
-		r.campaignCount, r.preVoteCount = 0, 0
+		r.election.campaignCount, r.election.preVoteCount = 0, 0
 	}
 	if r.servingTerm != 0 && (r.state != raft.StateLeader || r.term != r.servingTerm) {
 		r.failRequestsLocked()

@@ -86,7 +86,9 @@ func omitKnownLeases(response *api.OpenSessionResponse, known lease.Digests) {
 	for index := range known {
 		response.IsDigestEqual = append(response.IsDigestEqual, known[index] == actual[index])
 	}
-	response.Leases = slices.DeleteFunc(response.Leases, func(grant *api.Grant) bool { return response.IsDigestEqual[known.SelectIndex(grant.Key.DirectoryId)] })
+	response.Leases = slices.DeleteFunc(response.Leases, func(grant *api.Grant) bool {
+		return response.IsDigestEqual[lease.SelectDigest(grant.Key.DirectoryId, len(known))]
+	})
 }
 
 // registerOffice archives the name of a new office before it gets a lease, so that a restore waits for it.

@@ -24,8 +24,7 @@ type monitor struct {
 	dialTime     time.Duration
 	errorLogTime time.Duration
 	checkTime    time.Duration
-	lossNotice   *lossNotice // the last that it has applied
-	lostAddress  string
+	loss         appliedLoss
 }
 
 func (m *monitor) run() {

@@ -48,6 +48,12 @@ func (n *lossNotices) publish(node string) {
 	n.latest = &lossNotice{node: node, time: readClock(), superseded: make(chan struct{})}
 }
 
+// appliedLoss is the last notice that a monitor has seen.
+type appliedLoss struct {
+	notice  *lossNotice
+	address string // of a subchannel that it has ended
+}
+
 // ReportLostNode tells all clients that another hub node has failed. It does not block.
 func (s *Server) ReportLostNode(node string) { s.losses.publish(node) }
 
@@ -57,35 +63,35 @@ func (m *monitor) dropLostSubchannels() {
 		return
 	}
 	notice := m.options.Path.losses.getLatest()
-	if notice == m.lossNotice {
+	if notice == m.loss.notice {
 		return
 	}
-	m.lossNotice = notice
+	m.loss.notice = notice
 	isLost := func(s *subchannel) bool {
 		return s != nil && s.peer.Node == notice.node && s.getReadTime() < notice.time-minLostSilence
 	}
 	if isLost(m.spare) {
-		m.lostAddress = m.spare.address
+		m.loss.address = m.spare.address
 		m.replaceSpare(nil)
 	}
 	if isLost(m.active) {
-		m.lostAddress = m.active.address
+		m.loss.address = m.active.address
 		m.promoteSpare(errNodeLost)
 	}
 }
 
 // getLostAddress returns the address that dials skip, or "".
 func (m *monitor) getLostAddress(now time.Duration) string {
-	if m.lossNotice == nil || now-m.lossNotice.time > lostAddressMemory {
-		m.lostAddress = ""
+	if m.loss.notice == nil || now-m.loss.notice.time > lostAddressMemory {
+		m.loss.address = ""
 	}
-	return m.lostAddress
+	return m.loss.address
 }
 
 // watchLosses returns a channel that is closed at the next notice, or nil without a Path.
 func (m *monitor) watchLosses() <-chan struct{} {
-	if m.lossNotice == nil {
+	if m.loss.notice == nil {
 		return nil
 	}
-	return m.lossNotice.superseded
+	return m.loss.notice.superseded
 }

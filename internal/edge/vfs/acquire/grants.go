@@ -3,13 +3,14 @@ package acquire
 import (
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/hubsession"
 	"leasefs/internal/edge/leaseclient"
 )
 
-// ReconcileLeases makes the table equal to the hub's where isListed is true, apart from what this office has released.
+// ReconcileLeases makes the table equal to the hub's, apart from what this office has released.
 // The local table may be older than the hub's after a takeover.
-func (a *Acquirer) ReconcileLeases(grants []*api.Grant, isListed func(directoryID string) bool) {
-	a.leases.DropUnlistedLeases(grants, isListed)
+func (a *Acquirer) ReconcileLeases(shard *hubsession.Shard, grants []*api.Grant, isDigestEqual []bool) {
+	a.leases.DropUnlistedLeases(shard, grants, isDigestEqual)
 	// Names come first, so that a directory lease covers only those without a lease of their own.
 	for _, isDirectoryPass := range []bool{false, true} {
 		for _, grant := range grants {

@@ -9,7 +9,6 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/attachment"
-	"leasefs/internal/core/lease"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/apppolicy"
 	"leasefs/internal/edge/conflicts/filesets"
@@ -151,9 +150,9 @@ func (r *Renewer) renewOnStandbyReturn() {
 func (r *Renewer) openLeaseSession(shard *hubsession.Shard) {
 	attempts := getOpenAttempts(shard)
 	defer func() { attempts.openAttemptCount-- }()
-	request, isInShard := shard.BeginOpen(), func(directoryID string) bool { return r.hub.GetShard(directoryID) == shard }
+	request := shard.BeginOpen()
 	if !shard.HasListedLeases() { // no grant is in flight, so the table can only lose leases until the response
-		request.LeaseDigests = r.leaseTable.ComputeDigests(isInShard)
+		request.LeaseDigests = r.leaseTable.ComputeDigests(func(directoryID string) bool { return r.hub.GetShard(directoryID) == shard })
 	}
 	attempts.openSerial++
 	serial, sendTime, standby := attempts.openSerial, r.monitor.Now(), r.primaryTerm.ReadStandbyClock()
@@ -188,10 +187,7 @@ func (r *Renewer) openLeaseSession(shard *hubsession.Shard) {
 			opened.GetAwaitedOffice() == "" {
 			r.hub.RequireCursor(shard, opened.GetFeedPosition())
 		}
-		digests, isEqual := lease.Digests(request.GetLeaseDigests()), opened.GetIsDigestEqual()
-		r.acquirer.ReconcileLeases(opened.GetLeases(), func(directoryID string) bool {
-			return isInShard(directoryID) && (len(isEqual) == 0 || len(isEqual) != len(digests) || !isEqual[digests.SelectIndex(directoryID)])
-		})
+		r.acquirer.ReconcileLeases(shard, opened.GetLeases(), opened.GetIsDigestEqual())
 		r.observed.NoteReplacedFences(opened.GetLeases())
 		for _, grant := range opened.GetLeases() {
 			if database, isJournal := namespace.GetDatabaseKey(namespace.DecodeKey(grant.GetKey())); isJournal {

@@ -42,7 +42,7 @@ func (r *Renewer) reconcileRestoredLeases(shard *hubsession.Shard, opened *api.O
 			unconfirmed = append(unconfirmed, ref)
 		}
 	}
-	r.acquirer.ReconcileLeases(held, func(directoryID string) bool { return r.hub.GetShard(directoryID) == shard })
+	r.acquirer.ReconcileLeases(shard, held, nil)
 	r.leases.ReleaseLeases(unconfirmed...)
 	return nil
 }

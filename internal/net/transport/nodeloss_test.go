@@ -1,0 +1,43 @@
+package transport_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/internal/net/transport"
+)
+
+func TestConnectionsLeaveANodeThatAnotherHasLost(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 100 * time.Millisecond
+		d, path := newDeployment(t), &transport.Path{}
+		frozen, healthy := d.startHub("frozen", roundTrip), d.startHub("healthy", roundTrip)
+		dial := func(keepsSpare bool) *transport.Conn {
+			conn := transport.Dial(transport.DialOptions{
+				Credentials: d.issue(leedsA), Addresses: []string{frozen.address, healthy.address}, Peer: transport.AnyHub, IsWideArea: true,
+				KeepSpare: keepsSpare, Path: path, Dial: d.network.Dial,
+			})
+			t.Cleanup(conn.Close)
+			return conn
+		}
+		controlConn, idleConn := dial(true), dial(false)
+		time.Sleep(5 * time.Second)
+
+		require.Equal(t, "frozen", waitForAnswer(t, controlConn))
+		healthy.server.ReportLostNode("frozen")
+		time.Sleep(roundTrip)
+		require.Equal(t, frozen.address, controlConn.Address(), "a connection that has just answered stays")
+
+		frozen.IsCut.Store(true)
+		time.Sleep(400 * time.Millisecond)
+		healthy.server.ReportLostNode("frozen")
+		time.Sleep(roundTrip)
+		require.Equal(t, healthy.address, controlConn.Address())
+		time.Sleep(5 * roundTrip)
+		require.Equal(t, healthy.address, idleConn.Address())
+	})
+}
