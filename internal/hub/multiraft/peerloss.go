@@ -56,7 +56,9 @@ func (h *Host) handlePeerLossLocked(p *peer) {
 	if p.loss.isLost {
 		return
 	}
-	p.loss.isLost = true
+	if p.loss.isLost = true; p.response != nil {
+		h.logger.Info("electing other leaders for the groups of a hub node", "peer", p.node, "silent_ticks", p.loss.silentTicks)
+	}
 	for _, g := range h.groups {
 		if r := g.replica; r != nil && r.state == raft.StateFollower && r.leaderID != raft.None && extractNodeHash(r.leaderID) == p.nodeHash {
 			r.election.silentTicks, r.election.silentLeaderID, r.election.campaignJitter = leaderLeaseTicks, r.leaderID, 0
