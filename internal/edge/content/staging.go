@@ -28,11 +28,11 @@ type Staging interface {
 	ReadPayloads(draft *api.Draft) ([]*api.SegmentWrite, error)
 	// StorePayloads logs bytes of the partner, and keeps them for as long as after the partner's Replicate.
 	StorePayloads(payloads []*api.SegmentWrite) error
-	// Push is Replicate into the partner's memory. It returns the last few blocks instead of sending them. It may
-	// leave out blocks that the partner has lost, which only the partner's Receive shows.
+	// Push is Replicate into the partner's memory. It returns the last few blocks instead of sending them. Others may
+	// still be on their way, or the partner may have lost them, which only its Receive shows.
 	Push(draft *api.Draft) ([]*api.SegmentWrite, error)
 	// Receive takes the result of the partner's Push, and reports whether this machine now has all bytes of the retained draft.
-	// It waits for the disk only if that lags. The bytes are readable after Sync.
+	// It waits briefly for blocks that are on their way, and for the disk only if that lags. The bytes are readable after Sync.
 	Receive(draft *api.Draft, writes []*api.SegmentWrite) (isComplete bool, err error)
 	// SetRole is called on every change of role or partner. Calls of Replicate in progress fail if it is RoleSolo.
 	// Call it on the standby before the catch-up starts.

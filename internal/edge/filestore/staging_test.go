@@ -201,6 +201,7 @@ func TestWriteThatTheDiskRejectsChangesNothing(t *testing.T) {
 	data, target := generateBytes(1, 10_000), primary.Open(nil)
 	writeAt(t, target, data, 0)
 	primary.disk.rejectsWrites.Store(true)
+	standby.disk.rejectsWrites.Store(true)
 	_, err := target.WriteAt(generateBytes(2, 1<<20), 0)
 	require.ErrorIs(t, err, content.ErrNoSpace)
 	draft := target.Snapshot()
@@ -208,7 +209,6 @@ func TestWriteThatTheDiskRejectsChangesNothing(t *testing.T) {
 	requireDraft(t, primary, content.NewDraft(uploadDraft(t, primary, draft)), data)
 
 	primary.disk.rejectsWrites.Store(false)
-	standby.disk.rejectsWrites.Store(true)
 	require.NoError(t, primary.Sync(draft))
 	require.ErrorIs(t, primary.Replicate(draft), content.ErrNoSpace)
 	primary.crash(t, 0, draft)

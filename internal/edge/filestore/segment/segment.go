@@ -43,7 +43,7 @@ const (
 var (
 	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
 	readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
-	buffers     = freelist.New[batchBuffer](2)
+	buffers     = freelist.New[batchBuffer](4)
 )
 
 type (
@@ -73,26 +73,30 @@ type Segment struct {
 type blockRange struct{ first, end uint64 }
 
 type state struct {
-	isAppendable bool
-	pending      []byte // the blocks after writtenCount; the last may be incomplete
-	writtenCount uint64 // leading blocks known to be valid in the payload or the file
-	loggedCount  uint64 // leading blocks in the payload; 0 until that of an earlier process is read
-	hasPayload   bool
-	hasFile      bool     // adoptSpare has run
-	fileSeeds    []uint32 // see spare.seeds; nil if they are unknown
-	isBuffered   bool     // counts against maxBufferedCount
-	syncedCount  uint64
-	earlyRanges  []blockRange // written beyond a gap, because calls from the partner overtake each other
-	pushedCount  uint64       // the partner's last reported block count; only a hint
-	queue        []queuedBlocks
-	queuedBytes  int
-	isScanned    bool // writtenCount covers all that an earlier process left
-	isLinked     bool // the directory entry is durable
-	needsRewrite bool // an fsync failed, so the kernel may have marked unsynced pages clean
-	wasPushed    bool
-	isSyncing    bool // in the background
-	isPushing    bool // in the background
-	isDraining   bool // the queue is being written in the background
+	isAppendable  bool
+	pending       []byte // the blocks after writtenCount; the last may be incomplete
+	writtenCount  uint64 // leading blocks known to be valid in the payload or the file
+	loggedCount   uint64 // leading blocks in the payload; 0 until that of an earlier process is read
+	hasPayload    bool
+	hasFile       bool     // adoptSpare has run
+	fileSeeds     []uint32 // see spare.seeds; nil if they are unknown
+	isBuffered    bool     // counts against maxBufferedCount
+	syncedCount   uint64
+	earlyRanges   []blockRange  // written beyond a gap, because calls from the partner overtake each other
+	pushedCount   uint64        // the partner's last reported block count; only a hint
+	lentBlocks    []byte        // the start of pending, while it is being sent
+	isLentDropped bool          // pending has another array by now
+	sentCount     uint64        // the end of the blocks that are being sent from lentBlocks
+	arrival       chan struct{} // if not nil, closed when blocks of the partner arrive
+	queue         []queuedBlocks
+	queuedBytes   int
+	isScanned     bool // writtenCount covers all that an earlier process left
+	isLinked      bool // the directory entry is durable
+	needsRewrite  bool // an fsync failed, so the kernel may have marked unsynced pages clean
+	wasPushed     bool
+	isSyncing     bool // in the background
+	isPushing     bool // in the background
+	isDraining    bool // the queue is being written in the background
 }
 
 // CountBlocks returns the number of blocks that hold length bytes.
@@ -181,6 +185,7 @@ func (s *Segment) FlushIfLarge() error {
 	if len(s.getState().pending) < flushThreshold || s.keepInMemory() {
 		return nil
 	}
+	s.startPendingPush()
 	if err := s.flush(); err != nil {
 		return err
 	}
@@ -213,8 +218,17 @@ func (s *Segment) dropPendingLocked(byteCount int) {
 	s.state.pending = bytes.Clone(previous[byteCount:])
 	s.state.writtenCount += uint64(byteCount / BlockSize)
 	s.releaseBufferLocked()
-	if cap(previous) == len(batchBuffer{}) {
-		buffers.Put((*batchBuffer)(previous[:cap(previous)]))
+	if lent := s.state.lentBlocks; len(lent) > 0 && &lent[0] == &previous[0] {
+		s.state.isLentDropped = true
+	} else {
+		recycleBuffer(previous)
+	}
+}
+
+// recycleBuffer ignores blocks unless they start one of buffers.
+func recycleBuffer(blocks []byte) {
+	if cap(blocks) == len(batchBuffer{}) {
+		buffers.Put((*batchBuffer)(blocks[:cap(blocks)]))
 	}
 }
 

@@ -82,7 +82,7 @@ func (s *Store) serveWrite(write *api.SegmentWrite, isComplete bool) (blockCount
 	default:
 		blockCount, err = segment.queueBlocks(write.FirstBlock, write.Blocks)
 	}
-	if err != nil {
+	if segment.signalArrival(); err != nil {
 		return 0, err
 	}
 	if write.Sync {

@@ -4,8 +4,10 @@ package segment
 
 import (
 	"slices"
+	"time"
 
 	"leasefs/api"
+	"leasefs/internal/edge/content"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// maxInlineBlockCount bounds the result of Push, and keeps a segment that may become a payload off the disk.
 	maxInlineBlockCount = maxPayloadBlockCount
+	// arrivalTimeout exceeds the time of one call with blocks on a LAN. After it the partner sends what is missing, with an fsync.
+	arrivalTimeout = 100 * time.Millisecond
 )
 
 // queuedBlocks are verified blocks of the partner that are not written yet.
@@ -38,25 +42,55 @@ func (s *Store) Push(refs []*api.SegmentRef) (writes []*api.SegmentWrite, err er
 	return writes, nil
 }
 
-// pushUnsynced sends the blocks before end, except for at most inlineCount last ones, which it returns.
-func (s *Segment) pushUnsynced(end, inlineCount uint64) (*api.SegmentWrite, error) {
-	s.pushMutex.Lock()
-	defer s.pushMutex.Unlock()
-	if current := s.getState(); current.pushedCount+inlineCount < end {
-		pushEnd := min(current.writtenCount, end)
-		if pushEnd+inlineCount < end {
-			if pushEnd = end; current.isAppendable {
-				if err := s.flush(); err != nil {
-					return nil, err
-				}
+// startPendingPush sends the pending blocks from their buffer while they are written to the file, if the partner has all earlier ones.
+func (s *Segment) startPendingPush() {
+	if s.store.GetRole() != content.RolePrimary || !s.pushMutex.TryLock() {
+		return
+	}
+	s.mutex.Lock()
+	start, first := s.state.writtenCount, s.state.pushedCount
+	end := min(start+uint64(len(s.state.pending)/BlockSize), first+pushBlockCount)
+	if first < start || end < first+streamBlockCount {
+		s.mutex.Unlock()
+		s.pushMutex.Unlock()
+		return
+	}
+	lent := s.state.pending[:(end-start)*BlockSize]
+	s.state.lentBlocks, s.state.isLentDropped, s.state.sentCount, s.state.wasPushed = lent, false, end, true
+	s.mutex.Unlock()
+	s.Retain()
+	isStarted := s.store.config.Tasks.Go(func() {
+		defer s.Release()
+		write := &api.SegmentWrite{SegmentId: s.id, FirstBlock: first, Blocks: lent[(first-start)*BlockSize:]}
+		response, err := s.store.CallPeer(&api.SegmentRequest{Operation: &api.SegmentRequest_Write{Write: write}})
+		s.updateState(func() {
+			if s.state.pushedCount = max(s.state.pushedCount, end); response.GetBlockCount() < end {
+				s.state.pushedCount = min(response.GetBlockCount(), first)
 			}
-		}
-		if err := s.pushLocked(pushEnd, false); err != nil {
+			if err == nil && s.state.isLentDropped { // after a timeout the transport may still read the buffer
+				recycleBuffer(lent)
+			}
+			if s.state.sentCount = 0; err == nil || s.state.isLentDropped {
+				s.state.lentBlocks, s.state.isLentDropped = nil, false
+			}
+		})
+		s.pushMutex.Unlock()
+		s.startStreaming()
+	})
+	if !isStarted {
+		s.pushMutex.Unlock()
+	}
+}
+
+// pushUnsynced starts to send the blocks before end, except for at most inlineCount last ones, which it returns.
+func (s *Segment) pushUnsynced(end, inlineCount uint64) (*api.SegmentWrite, error) {
+	if current := s.getState(); max(current.pushedCount, current.sentCount)+inlineCount < end {
+		if err := s.pushAllButLast(end, inlineCount); err != nil {
 			return nil, err
 		}
 	}
 	s.mutex.Lock()
-	first, writtenCount := s.state.pushedCount, s.state.writtenCount
+	first, writtenCount := max(s.state.pushedCount, s.state.sentCount, end-min(end, inlineCount)), s.state.writtenCount
 	if first >= end {
 		s.mutex.Unlock()
 		return nil, nil
@@ -72,6 +106,22 @@ func (s *Segment) pushUnsynced(end, inlineCount uint64) (*api.SegmentWrite, erro
 	return &api.SegmentWrite{SegmentId: s.id, FirstBlock: first, Blocks: blocks}, s.readBlocks(first, blocks[:(split-first)*BlockSize])
 }
 
+// pushAllButLast sends the blocks before end, except for at most inlineCount that are not written yet.
+func (s *Segment) pushAllButLast(end, inlineCount uint64) error {
+	s.pushMutex.Lock()
+	defer s.pushMutex.Unlock()
+	if s.getState().pushedCount+inlineCount >= end {
+		return nil
+	}
+	if current := s.getState(); current.isAppendable && current.writtenCount+inlineCount >= end {
+		return s.pushLocked(min(current.writtenCount, end), false)
+	}
+	if err := s.flush(); err != nil {
+		return err
+	}
+	return s.pushLocked(end, false)
+}
+
 // Receive implements content.Staging.Receive for refs.
 func (s *Store) Receive(refs []*api.SegmentRef, writes []*api.SegmentWrite) (isComplete bool, err error) {
 	for _, write := range writes {
@@ -82,8 +132,42 @@ func (s *Store) Receive(refs []*api.SegmentRef, writes []*api.SegmentWrite) (isC
 	return !slices.ContainsFunc(refs, func(ref *api.SegmentRef) bool {
 		segment := s.Acquire(ref.GetId())
 		defer segment.Release()
-		return segment.countReceived() < ref.GetBlockCount()
+		return !segment.waitForBlocks(ref.GetBlockCount())
 	}), nil
+}
+
+// waitForBlocks reports whether the first blockCount blocks have arrived within arrivalTimeout. They travel on another connection.
+func (s *Segment) waitForBlocks(blockCount uint64) bool {
+	if s.countReceived() >= blockCount {
+		return true
+	}
+	timeout := time.After(arrivalTimeout)
+	for {
+		var arrival chan struct{}
+		s.updateState(func() {
+			if s.state.arrival == nil {
+				s.state.arrival = make(chan struct{})
+			}
+			arrival = s.state.arrival
+		})
+		if s.countReceived() >= blockCount {
+			return true
+		}
+		select {
+		case <-arrival:
+		case <-timeout:
+			return false
+		}
+	}
+}
+
+func (s *Segment) signalArrival() {
+	s.updateState(func() {
+		if s.state.arrival != nil {
+			close(s.state.arrival)
+			s.state.arrival = nil
+		}
+	})
 }
 
 // countReceived returns the number of leading blocks that are written or queued.
@@ -154,16 +238,15 @@ func (s *Segment) countQueuedLocked(byteCount int) {
 func (s *Segment) writeQueued() error {
 	for queue := s.getState().queue; len(queue) > 0; {
 		first, blocks, entryCount := queue[0].first, queue[0].blocks, 1
-		buffer := buffers.Get()
 		if queue[0].buffer == nil { // otherwise it is aligned already
-			blocks = append(buffer[:0], blocks...)
+			blocks = append(buffers.Get()[:0], blocks...)
 			for ; entryCount < len(queue) && queue[entryCount].first == first+uint64(len(blocks)/BlockSize) &&
-				queue[entryCount].buffer == nil && len(blocks)+len(queue[entryCount].blocks) <= len(buffer); entryCount++ {
+				queue[entryCount].buffer == nil && len(blocks)+len(queue[entryCount].blocks) <= cap(blocks); entryCount++ {
 				blocks = append(blocks, queue[entryCount].blocks...)
 			}
 		}
 		err := s.writeMissing(first, blocks)
-		if buffers.Put(buffer); err != nil {
+		if recycleBuffer(blocks); err != nil {
 			return err
 		}
 		s.dequeue(entryCount)

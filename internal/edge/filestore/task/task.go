@@ -27,13 +27,14 @@ func NewGroup() *Group {
 // Context is canceled by Close.
 func (g *Group) Context() context.Context { return g.ctx }
 
-// Go runs function in a new goroutine. After Close it does nothing.
-func (g *Group) Go(function func()) {
+// Go runs function in a new goroutine. After Close it returns false instead.
+func (g *Group) Go(function func()) (isStarted bool) {
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
-	if g.ctx.Err() == nil {
+	if isStarted = g.ctx.Err() == nil; isStarted {
 		g.running.Go(function)
 	}
+	return isStarted
 }
 
 // Sleep waits for duration, and returns false if Close interrupts it.

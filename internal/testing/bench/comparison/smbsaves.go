@@ -92,6 +92,10 @@ func (c smbCase) runRound(e *bench.Environment, server fileServer, round, userIn
 		}
 	} else {
 		repeatCount = 1
+		// A new name costs one round trip to the hub, whatever the size of the save.
+		if err := errors.Join(createClientFile(user, path), user.Remove(path)); err != nil {
+			return err
+		}
 	}
 	for repeat := range repeatCount {
 		if c.isSmall() && !c.isReadOnly {
