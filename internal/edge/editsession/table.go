@@ -101,7 +101,10 @@ func (s *Session) listNameSelectors() []Selector {
 	return selectors
 }
 
-func (s *Session) listStateSelectors() []Selector { return s.appendStateSelectors(make([]Selector, 0, 4)) } // on the caller's stack
+// listStateSelectors is inlined, so its result stays on the caller's stack.
+func (s *Session) listStateSelectors() []Selector {
+	return s.appendStateSelectors(make([]Selector, 0, 4))
+}
 
 func (s *Session) appendStateSelectors(selectors []Selector) []Selector {
 	if s.Role != Document {
