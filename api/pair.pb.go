@@ -1651,10 +1651,12 @@ type RegistryUpdate struct {
 	Floor    *PairRank              `protobuf:"bytes,3,opt,name=floor,proto3" json:"floor,omitempty"`
 	IsPaired bool                   `protobuf:"varint,4,opt,name=is_paired,json=isPaired,proto3" json:"is_paired,omitempty"` // both machines have the floor; the stored records are deleted
 	// Added to the set of records of the floor's epoch and round. Once that set is drained, older sets are deleted.
-	Records       []*PairRecord `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
-	IsDrained     bool          `protobuf:"varint,6,opt,name=is_drained,json=isDrained,proto3" json:"is_drained,omitempty"`
-	History       *PairHistory  `protobuf:"bytes,7,opt,name=history,proto3" json:"history,omitempty"`
-	DiskIds       []uint64      `protobuf:"fixed64,8,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	Records   []*PairRecord `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
+	IsDrained bool          `protobuf:"varint,6,opt,name=is_drained,json=isDrained,proto3" json:"is_drained,omitempty"`
+	History   *PairHistory  `protobuf:"bytes,7,opt,name=history,proto3" json:"history,omitempty"`
+	DiskIds   []uint64      `protobuf:"fixed64,8,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	// The update with the previous sequence was still in flight. This one fails with UNAVAILABLE unless that one is applied.
+	IsPipelined   bool `protobuf:"varint,9,opt,name=is_pipelined,json=isPipelined,proto3" json:"is_pipelined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1743,6 +1745,13 @@ func (x *RegistryUpdate) GetDiskIds() []uint64 {
 		return x.DiskIds
 	}
 	return nil
+}
+
+func (x *RegistryUpdate) GetIsPipelined() bool {
+	if x != nil {
+		return x.IsPipelined
+	}
+	return false
 }
 
 // RegistryList reads a page of the stored records, oldest set first. It is accepted if epoch is current.
@@ -2072,7 +2081,7 @@ const file_pair_proto_rawDesc = "" +
 	"\bclaim_id\x18\x02 \x01(\x06R\aclaimId\x12%\n" +
 	"\x04rank\x18\x03 \x01(\v2\x11.leasefs.PairRankR\x04rank\x12+\n" +
 	"\x11expected_revision\x18\x04 \x01(\x04R\x10expectedRevision\x12#\n" +
-	"\x0eis_out_of_sync\x18\x05 \x01(\bR\visOutOfSync\"\xa1\x02\n" +
+	"\x0eis_out_of_sync\x18\x05 \x01(\bR\visOutOfSync\"\xc4\x02\n" +
 	"\x0eRegistryUpdate\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
@@ -2082,7 +2091,8 @@ const file_pair_proto_rawDesc = "" +
 	"\n" +
 	"is_drained\x18\x06 \x01(\bR\tisDrained\x12.\n" +
 	"\ahistory\x18\a \x01(\v2\x14.leasefs.PairHistoryR\ahistory\x12\x19\n" +
-	"\bdisk_ids\x18\b \x03(\x06R\adiskIds\"<\n" +
+	"\bdisk_ids\x18\b \x03(\x06R\adiskIds\x12!\n" +
+	"\fis_pipelined\x18\t \x01(\bR\visPipelined\"<\n" +
 	"\fRegistryList\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xa8\x01\n" +

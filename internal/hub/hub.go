@@ -7,6 +7,7 @@ package hub
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -66,6 +67,7 @@ type Node struct {
 	host           *multiraft.Host
 	router         *router.Router
 	relay          *relay.Relay
+	registry       *registry.Server
 	renewals       *renewalBatcher
 	shards         []*shard.Shard
 	archivers      []*archive.Archiver // by group; nil without Config.Objects
@@ -93,6 +95,7 @@ func NewNode(config Config) (*Node, error) {
 		Node: config.Node, ShardCount: config.ShardCount, Scheduler: config.Scheduler,
 		Forwarder: config.Forwarder, ServeLocal: n.serveGroup, ListPeers: func() []string { return n.host.ListLivePeers() },
 	})
+	n.registry = registry.NewServer(n.tasks)
 	n.relay = relay.New(n.tasks, n.router, config.ShardCount)
 	n.renewals = &renewalBatcher{scheduler: n.tasks, router: n.router, shardCount: config.ShardCount}
 	n.createArchivers()
@@ -205,12 +208,14 @@ func (n *Node) serveGroup(request *api.ForwardRequest) *api.ForwardResponse {
 	} else if collect := request.GetCollect(); collect != nil {
 		response.Collect, err = registry.ScanBases(group, collect.Cursor, timeout)
 	} else {
-		response.Response.Registry, err = registry.Serve(group, request.Requester.GetOffice(), request.GetRequest().GetRegistry(), timeout)
+		response.Response.Registry, err = n.registry.Serve(group, request.Requester.GetOffice(), request.GetRequest().GetRegistry(), timeout)
 		if response.Response.Registry.GetIsAccepted() && !n.archiveFloor(request) {
 			err = multiraft.ErrUnknown
 		}
 	}
-	if err != nil {
+	if errors.Is(err, registry.ErrOutOfOrder) {
+		return router.NewErrorResponse(state.NewError(api.HubError_UNAVAILABLE, "%v", err))
+	} else if err != nil {
 		shouldRetry, hubError := shard.ConvertRaftError(err)
 		return &api.ForwardResponse{Retry: shouldRetry, Response: &api.HubResponse{Error: hubError}}
 	}

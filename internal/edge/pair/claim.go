@@ -43,7 +43,7 @@ func (m *Machine) resetClaimLocked() {
 	m.registry.Reset()
 }
 
-// runHubLoopLocked makes all calls to the registry, one at a time.
+// runHubLoopLocked starts all calls to the registry.
 func (m *Machine) runHubLoopLocked() {
 	for !m.monitor.IsClosed() {
 		switch t := m.primaryTerm; {

@@ -92,6 +92,7 @@ func (t *PrimaryTerm) WaitDurable(position uint64) error {
 	if position > flusher.DuePosition() {
 		flusher.StartFlush()
 	}
+	t.writeThrough.Hasten(position)
 	appliedCount := flusher.AppliedCount()
 	err := t.waitWithQuorumLocked(t.monitor.DurablePositionMoved, func() bool { return t.positions.durable >= max(position, t.positions.start+1) })
 	for err != nil && t.isCurrentLocked() && flusher.SyncedCount() < appliedCount {

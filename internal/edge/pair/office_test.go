@@ -49,6 +49,8 @@ type testOffice struct {
 	abandonedSessionID string // of the last such call
 	// isPackCondemned makes the hub refuse records until an upload ignores the stored packs.
 	isPackCondemned bool
+	// isUpdateLost, if set, selects the updates that never reach the registry.
+	isUpdateLost func(*api.RegistryUpdate) bool
 	// hubByteRate, if set, limits the bytes per second of each request to the registry and each response.
 	hubByteRate int
 	// isDraftSmall, if set, selects the drafts that are logged.
@@ -178,6 +180,10 @@ func (c testHubCaller) Call(request *api.HubRequest, timeout time.Duration) (*ap
 	if c.office.isPackCondemned && len(request.GetRegistry().GetUpdate().GetRecords()) > 0 {
 		return &api.HubResponse{Error: &api.HubError{Code: api.HubError_UPLOAD_AGAIN}}, nil
 	}
+	if c.office.isUpdateLost != nil && c.office.isUpdateLost(request.GetRegistry().GetUpdate()) {
+		c.office.sleep(timeout)
+		return nil, os.ErrDeadlineExceeded
+	}
 	encoded := registry.EncodeCommand(officeName, request.GetRegistry())
 	response, err := c.host.Call(hubName, timeout, func(server any) any {
 		c.office.waitForTransfer(request)
@@ -186,10 +192,17 @@ func (c testHubCaller) Call(request *api.HubRequest, timeout time.Duration) (*ap
 			c.office.waitForTransfer(page)
 			return page
 		}
-		return registrytest.Apply(server.(*memkv.Store), encoded)
+		applied := registrytest.Apply(server.(*memkv.Store), encoded)
+		for deadline := c.office.world.Now() + timeout; applied == nil && c.office.world.Now() < deadline; { // as registry.Server waits
+			c.office.sleep(5 * time.Millisecond)
+			applied = registrytest.Apply(server.(*memkv.Store), encoded)
+		}
+		return applied
 	})
 	if err != nil {
 		return nil, err
+	} else if response.(*api.RegistryResponse) == nil {
+		return nil, registry.ErrOutOfOrder
 	}
 	return &api.HubResponse{Registry: response.(*api.RegistryResponse)}, nil
 }

@@ -16,7 +16,7 @@ const (
 func (t *PrimaryTerm) startWriteThroughLocked() {
 	config := writethrough.Config{Monitor: t.monitor, Store: t.store, Drafts: t.drafts, Partner: t.partner, Registry: t.registry}
 	t.writeThrough = writethrough.NewWriter(config, max(t.positions.durable, t.positions.start), writethrough.Hooks{
-		SendUpdate: t.sendUpdateLocked, GetDurablePosition: func() uint64 { return t.positions.durable },
+		NumberUpdate: t.numberUpdateLocked, SendUpdate: t.sendUpdateLocked, GetDurablePosition: func() uint64 { return t.positions.durable },
 		OnStored: t.advanceDurableLocked, OnWorkingChanged: t.updateModeLocked,
 	})
 }
@@ -48,7 +48,7 @@ func (t *PrimaryTerm) reportFloorLocked() {
 	for reportedPosition, reportTime := uint64(0), t.monitor.Now(); !hasEnded(); {
 		if reportedPosition < max(rankPosition, t.positions.save) || t.monitor.Now() >= reportTime+idleReportInterval {
 			floor := t.store.State().GetRank().WithPosition(t.positions.durable)
-			if t.sendUpdateLocked(&api.RegistryUpdate{Floor: floor, IsPaired: true}, 0) {
+			if t.sendUpdateLocked(t.numberUpdateLocked(&api.RegistryUpdate{Floor: floor, IsPaired: true}), 0) {
 				reportedPosition, reportTime = floor.GetPosition(), t.monitor.Now()
 			}
 		}
@@ -56,13 +56,18 @@ func (t *PrimaryTerm) reportFloorLocked() {
 	}
 }
 
-// sendUpdateLocked blocks for one update. A refusal ends the epoch.
-func (t *PrimaryTerm) sendUpdateLocked(update *api.RegistryUpdate, failureCount int) (isAccepted bool) {
+// numberUpdateLocked sets the epoch and the sequence of update, and returns it.
+func (t *PrimaryTerm) numberUpdateLocked(update *api.RegistryUpdate) *api.RegistryUpdate {
 	t.updateSequence++
 	update.Epoch, update.Sequence = t.epoch, t.updateSequence
+	return update
+}
+
+// sendUpdateLocked blocks for one update. A refusal ends the epoch.
+func (t *PrimaryTerm) sendUpdateLocked(update *api.RegistryUpdate, failureCount int) (isAccepted bool) {
 	partnerProcessID := t.partner.Member().GetProcessId()
 	response := t.registry.Call(&api.RegistryRequest{Body: &api.RegistryRequest_Update{Update: update}}, failureCount)
-	if response == nil || !t.isCurrentLocked() {
+	if response == nil || update.GetEpoch() != t.epoch {
 		return false
 	}
 	if !response.GetIsAccepted() {

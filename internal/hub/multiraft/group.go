@@ -76,6 +76,23 @@ func newGroup(h *Host, id GroupID, stateMachine StateMachine) *Group {
 // Propose commits command, applies it and returns the result of StateMachine.Apply.
 // With a nonzero term, the command is applied in an entry of that term or not at all.
 func (g *Group) Propose(command []byte, term uint64, timeout time.Duration) (any, error) {
+	proposal, err := g.Submit(command, term, timeout)
+	if err != nil {
+		return nil, err
+	}
+	return proposal.Wait()
+}
+
+// Proposal is a command that has its place in the log, unless the leader changes.
+type Proposal struct {
+	group    *Group
+	replica  *replica
+	request  *request
+	deadline time.Duration
+}
+
+// Submit is the first half of Propose. The caller must call Wait.
+func (g *Group) Submit(command []byte, term uint64, timeout time.Duration) (*Proposal, error) {
 	if len(command) > MaxCommandBytes {
 		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrTooLarge, len(command), MaxCommandBytes)
 	}
@@ -93,11 +110,18 @@ func (g *Group) Propose(command []byte, term uint64, timeout time.Duration) (any
 	if err := r.queueProposalLocked(proposal, data); err != nil {
 		return nil, err
 	}
-	if !g.awaitRequestLocked(proposal, deadline) {
-		delete(r.proposals, proposal.id)
+	return &Proposal{g, r, proposal, deadline}, nil
+}
+
+// Wait is the second half of Propose.
+func (p *Proposal) Wait() (any, error) {
+	p.group.host.mutex.Lock()
+	defer p.group.host.mutex.Unlock()
+	if !p.group.awaitRequestLocked(p.request, p.deadline) {
+		delete(p.replica.proposals, p.request.id)
 		return nil, ErrUnknown
 	}
-	return proposal.result, proposal.err
+	return p.request.result, p.request.err
 }
 
 // ConfirmLeadership returns the term once a quorum has confirmed this leader after the call began and every

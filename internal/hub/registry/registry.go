@@ -15,6 +15,7 @@ package registry
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"leasefs/api"
@@ -28,10 +29,13 @@ const (
 	maxPageBytes  = 1 << 20
 )
 
+// ErrOutOfOrder refuses a pipelined update whose predecessor is not applied.
+var ErrOutOfOrder = errors.New("the registry lacks the previous update")
+
 // StateMachine implements multiraft.StateMachine. The zero value is ready for use.
 type StateMachine struct{}
 
-// Apply implements multiraft.StateMachine. The result is an *api.RegistryResponse.
+// Apply implements multiraft.StateMachine. The result is an *api.RegistryResponse, or ErrOutOfOrder.
 func (StateMachine) Apply(transaction multiraft.Transaction, encoded []byte) any {
 	command := wire.MustUnmarshal("log entry", encoded, &api.RegistryCommand{})
 	if command.GetFormatVersion() > formatVersion {
@@ -41,8 +45,10 @@ func (StateMachine) Apply(transaction multiraft.Transaction, encoded []byte) any
 	entry, response := loadEntry(transaction, office), &api.RegistryResponse{}
 	if claim := command.GetRequest().GetClaim(); claim != nil {
 		response.IsAccepted, response.Entry = applyClaim(entry, claim, loadEpochBase(transaction)), entry
+	} else if update := command.GetRequest().GetUpdate(); lacksPredecessor(update, entry.GetEpoch(), entry.GetSequence()) {
+		return ErrOutOfOrder
 	} else {
-		response.IsAccepted = applyUpdate(transaction, office, entry, command.GetRequest().GetUpdate())
+		response.IsAccepted = applyUpdate(transaction, office, entry, update)
 	}
 	if response.IsAccepted {
 		entry.Revision++
@@ -65,6 +71,11 @@ func applyClaim(entry *api.RegistryEntry, claim *api.RegistryClaim, epochBase ui
 	entry.Epoch = max(entry.GetEpoch(), claim.GetRank().GetEpoch(), epochBase) + 1
 	entry.Holder, entry.ClaimId, entry.Sequence = claim.GetMachine(), claim.GetClaimId(), 0
 	return true
+}
+
+// lacksPredecessor reports whether update must wait for another, given the epoch and the sequence of the last one.
+func lacksPredecessor(update *api.RegistryUpdate, epoch, sequence uint64) bool {
+	return update.GetIsPipelined() && update.GetEpoch() == epoch && update.GetSequence() > sequence+1
 }
 
 func applyUpdate(transaction multiraft.Transaction, office string, entry *api.RegistryEntry, update *api.RegistryUpdate) (isAccepted bool) {

@@ -32,6 +32,9 @@ func TestScenarios(t *testing.T) {
 }
 
 func formatResponse(response *api.RegistryResponse) string {
+	if response == nil {
+		return "out of order"
+	}
 	text := fmt.Sprintf("accepted=%t", response.GetIsAccepted())
 	if entry := response.GetEntry(); entry != nil {
 		floor := entry.GetFloor()
@@ -54,7 +57,7 @@ func TestServeRejectsInvalidRequests(t *testing.T) {
 	} {
 		request := &api.RegistryRequest{}
 		require.NoError(t, prototext.Unmarshal([]byte(text), request))
-		_, err := registry.Serve(nil, "leeds", request, time.Second)
+		_, err := registry.NewServer(nil).Serve(nil, "leeds", request, time.Second)
 		require.ErrorContains(t, err, expected)
 	}
 }

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
+	"leasefs/internal/core/sched"
 	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/net/wire"
 )
@@ -16,11 +18,31 @@ import (
 const (
 	maxRequestBytes = 16 << 20
 	maxEpoch        = 1 << 62
+	// leaderCheckInterval delays only an update that meets a change of leader.
+	leaderCheckInterval = 100 * time.Millisecond
 )
 
-// Serve answers a request of office on the group's leader. It returns the errors of multiraft unchanged;
+// Server puts the pipelined updates of each office into the log in order. The state machine verifies that order.
+type Server struct {
+	scheduler sched.Scheduler
+	mutex     sync.Mutex
+	offices   map[string]*officeQueue
+}
+
+// officeQueue describes the last update of an office that this node has submitted.
+type officeQueue struct {
+	epoch, sequence uint64
+	submitted       sched.Cond
+}
+
+// NewServer starts no task.
+func NewServer(scheduler sched.Scheduler) *Server {
+	return &Server{scheduler: scheduler, offices: map[string]*officeQueue{}}
+}
+
+// Serve answers a request of office on the group's leader. It returns ErrOutOfOrder and the errors of multiraft unchanged;
 // any other error means that the request is invalid.
-func Serve(group *multiraft.Group, office string, request *api.RegistryRequest, timeout time.Duration) (*api.RegistryResponse, error) {
+func (s *Server) Serve(group *multiraft.Group, office string, request *api.RegistryRequest, timeout time.Duration) (*api.RegistryResponse, error) {
 	if err := validateRequest(office, request); err != nil {
 		return nil, err
 	}
@@ -32,11 +54,57 @@ func Serve(group *multiraft.Group, office string, request *api.RegistryRequest, 
 		defer snapshot.Close()
 		return ListRecords(snapshot, office, list), nil
 	}
-	result, err := group.Propose(EncodeCommand(office, request), 0, timeout)
+	deadline, update := s.scheduler.Now()+timeout, request.GetUpdate()
+	if update.GetIsPipelined() && !s.waitForPredecessor(group, office, update, deadline) {
+		return nil, ErrOutOfOrder
+	}
+	proposal, err := group.Submit(EncodeCommand(office, request), 0, deadline-s.scheduler.Now())
 	if err != nil {
 		return nil, err
 	}
-	return result.(*api.RegistryResponse), nil
+	s.noteSubmission(office, update)
+	result, err := proposal.Wait()
+	if response, isResponse := result.(*api.RegistryResponse); isResponse || err != nil {
+		return response, err
+	}
+	return nil, ErrOutOfOrder
+}
+
+func (s *Server) getQueueLocked(office string) *officeQueue {
+	if s.offices[office] == nil {
+		s.offices[office] = &officeQueue{submitted: s.scheduler.NewCond(&s.mutex)}
+	}
+	return s.offices[office]
+}
+
+// noteSubmission takes a nil update for a claim, which it ignores.
+func (s *Server) noteSubmission(office string, update *api.RegistryUpdate) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if queue := s.getQueueLocked(office); update.GetEpoch() > queue.epoch || update.GetEpoch() == queue.epoch && update.GetSequence() > queue.sequence {
+		queue.epoch, queue.sequence = update.GetEpoch(), update.GetSequence()
+		queue.submitted.Broadcast()
+	}
+}
+
+// waitForPredecessor blocks until update can be submitted, and returns false if deadline passes first.
+func (s *Server) waitForPredecessor(group *multiraft.Group, office string, update *api.RegistryUpdate, deadline time.Duration) (isReady bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue := s.getQueueLocked(office)
+	isSubmitted := func() bool {
+		return queue.epoch >= update.GetEpoch() && !lacksPredecessor(update, queue.epoch, queue.sequence)
+	}
+	for isReady = isSubmitted(); !isReady && s.scheduler.Now() < deadline; {
+		sched.RunUnlocked(&s.mutex, func() { // another leader may have submitted it
+			snapshot := group.NewSnapshot()
+			defer snapshot.Close()
+			entry := loadEntry(snapshot, office)
+			isReady = !group.Status().IsLeader || entry.GetEpoch() >= update.GetEpoch() && !lacksPredecessor(update, entry.GetEpoch(), entry.GetSequence())
+		})
+		isReady = isReady || sched.WaitUntil(s.scheduler, queue.submitted, leaderCheckInterval, isSubmitted)
+	}
+	return isReady
 }
 
 // EncodeCommand returns the log entry for a valid claim or update of office.

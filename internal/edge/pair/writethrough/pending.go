@@ -29,6 +29,7 @@ type pendingKeys struct {
 	backlogQueue []string            // backlogKeys in the order of their uploads, and keys that have left it
 	readyQueue   []string            // likewise, those that need no upload
 	delta        delta
+	takeCount    int // of the calls of takeChanges
 }
 
 func newPendingKeys(records *recordset.Set, drafts *drafttable.Table, backlogPosition uint64) *pendingKeys {
@@ -111,6 +112,7 @@ func (p *pendingKeys) uploadBacklog() {
 
 // takeChanges returns the changed records in the hub's form, and about backlogBytes of the backlog's.
 func (p *pendingKeys) takeChanges(backlogBytes int) []*api.PairRecord {
+	p.takeCount++
 	var records, deletions []*api.PairRecord
 	takeRecord := func(key string) (byteCount int) {
 		delete(p.backlogKeys, key)

@@ -4,6 +4,7 @@
 // Invariants:
 //   - The hub never gets a floor that this machine's disk is below.
 //   - A record reaches the hub without its bytes only if those were in two places before, or are corrupt.
+//   - The updates in flight have consecutive sequences, and the hub applies each only after the one before it.
 package writethrough
 
 import (
@@ -16,7 +17,6 @@ import (
 	"leasefs/internal/edge/pair/localstore"
 	"leasefs/internal/edge/pair/monitor"
 	"leasefs/internal/edge/pair/partnerlink"
-	"leasefs/internal/edge/pair/recordset"
 	"leasefs/internal/edge/pair/registryclient"
 	"leasefs/internal/edge/replica"
 )
@@ -26,9 +26,6 @@ const (
 	MaxUploadFailureCount = 2
 	// heartbeatInterval is far below registryclient.HolderTimeout.
 	heartbeatInterval = 500 * time.Millisecond
-	// The size of an update follows the link, so that one takes less than slowUpdateDuration.
-	minUpdateBytes, initialUpdateBytes = 8 << 10, 128 << 10
-	slowUpdateDuration                 = registryclient.HolderTimeout / 2
 )
 
 // Config holds the dependencies of a Writer.
@@ -42,11 +39,13 @@ type Config struct {
 
 // Hooks are all that a Writer asks of its primary term. Only SendUpdate blocks.
 type Hooks struct {
-	// SendUpdate sets the epoch and the sequence of update. failureCount is that of registryclient.Client.Call.
+	// NumberUpdate sets the epoch and the sequence of update, and returns it.
+	NumberUpdate func(update *api.RegistryUpdate) *api.RegistryUpdate
+	// SendUpdate is called by several tasks at a time. failureCount is that of registryclient.Client.Call.
 	SendUpdate func(update *api.RegistryUpdate, failureCount int) (isAccepted bool)
 	// GetDurablePosition returns the position of the last batch that is fsynced in two places.
 	GetDurablePosition func() uint64
-	OnStored           func() // StoredPosition has advanced
+	OnStored           func() // StoredPosition may have advanced
 	OnWorkingChanged   func()
 }
 
@@ -57,17 +56,20 @@ type Writer struct {
 	pending *pendingKeys
 	isEnded bool
 
-	updateBytes    int // limits the records of one update
-	failureCount   int // of updates with records, since the last one that was not slow
-	storedPosition uint64
-	storedHistory  *api.PairHistory // of storedPosition, while the set is drained
-	isWorking      bool
+	window          window
+	awaitedPosition uint64
+	sentPosition    uint64 // the hub has the batches up to here once it has all updates in flight
+	storedPosition  uint64
+	storedHistory   *api.PairHistory // of storedPosition, while the set is drained and no later record has been taken
+	hasFailed       bool             // an update has, and none has been started since
+	isUploadFailing bool
+	isWorking       bool
 }
 
 // NewWriter starts a set. The save records up to backlogPosition are its backlog. It sends nothing before Run.
 func NewWriter(config Config, backlogPosition uint64, hooks Hooks) *Writer {
 	return &Writer{
-		config: config, hooks: hooks, updateBytes: initialUpdateBytes,
+		config: config, hooks: hooks, window: newWindow(config.Monitor.Now() - heartbeatInterval),
 		pending: newPendingKeys(config.Store.Records(), config.Drafts, backlogPosition),
 	}
 }
@@ -92,37 +94,63 @@ func (w *Writer) MarkChanged(record replica.Record) { w.pending.markChanged(reco
 // ExtendDelta follows NewWriter, and adds changes, which the partner may lack.
 func (w *Writer) ExtendDelta(changes []*api.PairRecord) { w.pending.extendDelta(changes) }
 
-// End makes Run return, and discards the response to an update in progress. w may be nil.
+// End makes Run return, and discards the responses to the updates in flight. w may be nil.
 func (w *Writer) End() {
 	if w != nil {
 		w.isEnded = true
 	}
 }
 
-// Run blocks until w ends. One update is in progress at a time.
+// Hasten has the batches up to position sent although updates are in flight. w may be nil.
+func (w *Writer) Hasten(position uint64) {
+	if w != nil && position > w.awaitedPosition {
+		w.awaitedPosition = position
+		w.config.Monitor.WorkDue.Broadcast()
+	}
+}
+
+// Run blocks until w ends.
 func (w *Writer) Run() {
 	monitor := w.config.Monitor
-	for heartbeatTime, isAccepted := monitor.Now(), true; !w.isEnded; {
-		// After a failure only a heartbeat is tried, because the changes may be the whole backlog.
-		isBlocked, isFailing := true, false
-		if isAccepted {
-			w.pending.uploadBacklog()
-			isBlocked, isFailing = w.pending.uploadChanges(w.hooks.GetDurablePosition())
-		}
-		if (isBlocked || !w.pending.hasChanges()) && !w.config.Partner.AwaitsVerification() && monitor.Now() < heartbeatTime {
-			monitor.WorkDue.WaitTimeout(heartbeatTime - monitor.Now())
+	for !w.isEnded {
+		if w.hasFailed {
+			w.probeHub()
 			continue
 		}
-		heartbeatTime = monitor.Now() + heartbeatInterval
-		if isBlocked {
-			isAccepted = w.sendHeartbeat()
-		} else {
-			isAccepted = w.storeChanges()
+		w.pending.uploadBacklog()
+		var isBlocked bool
+		isBlocked, w.isUploadFailing = w.pending.uploadChanges(w.hooks.GetDurablePosition())
+		switch delay := w.computeSendTime(!isBlocked && w.pending.hasChanges()) - monitor.Now(); {
+		case delay > 0:
+			monitor.WorkDue.WaitTimeout(delay)
+		case isBlocked:
+			w.sendHeartbeat()
+		default:
+			w.sendChanges()
 		}
-		if w.setWorking(isAccepted && !isFailing); !isAccepted {
-			heartbeatTime = monitor.Now()
-			monitor.WaitUntil(monitor.RoleChanged, registryclient.RetryDelay, func() bool { return w.isEnded })
-		}
+	}
+}
+
+// computeSendTime returns when the next update is due, unless something changes before.
+func (w *Writer) computeSendTime(hasChanges bool) time.Duration {
+	switch isIdle := len(w.window.updates) == 0; {
+	case isIdle && (hasChanges || w.config.Partner.AwaitsVerification()):
+		return w.window.sendTime
+	case isIdle:
+		return w.window.sendTime + heartbeatInterval
+	case hasChanges && w.awaitedPosition > w.sentPosition && w.window.hasRoom(0):
+		return w.window.computeNextSendTime()
+	}
+	return w.config.Monitor.Now() + heartbeatInterval
+}
+
+// probeHub follows a failure. It tries only a heartbeat, because the changes may be the whole backlog.
+func (w *Writer) probeHub() {
+	monitor := w.config.Monitor
+	monitor.WaitUntil(monitor.RoleChanged, registryclient.RetryDelay, func() bool { return w.isEnded })
+	w.hasFailed, w.isUploadFailing = false, false
+	for w.sendHeartbeat(); len(w.window.updates) > 0 && !w.isEnded; {
+		monitor.WorkDue.Wait()
 	}
 }
 
@@ -133,37 +161,33 @@ func (w *Writer) setWorking(isWorking bool) {
 	}
 }
 
-// storeChanges blocks to bring the hub's set up to the present position, and to add a part of the backlog.
-// After a failure, only the records that the hub has not accepted are sent again.
-func (w *Writer) storeChanges() (isStored bool) {
+// sendChanges blocks until updates are in flight that bring the hub's set up to the present position, and add a part of the backlog.
+func (w *Writer) sendChanges() {
 	state, head := w.config.Store.State(), w.config.Store.Head()
 	history, delta := state.GetHistory(), &w.pending.delta
-	records := w.pending.takeChanges(w.updateBytes / 2)
+	records := w.pending.takeChanges(w.window.maxBytes/2 - w.window.byteCount)
 	if len(records) > 0 {
 		w.storedHistory = nil
 	}
-	last := w.newUpdate(head.GetPosition(), history, !w.pending.hasBacklog())
+	last, digest := w.newUpdate(head.GetPosition(), history, !w.pending.hasBacklog()), delta.digest
 	for {
-		page := records[:countPageRecords(records, w.updateBytes)]
+		page := records[:countPageRecords(records, w.window.maxBytes)]
 		update, isLast := last, len(page) == len(records)
-		completed := &api.PairDelta{RecordDigest: delta.digest[:], DiskId: state.GetPartnerDiskId(), Floor: last.GetFloor(), History: history}
+		completed := &api.PairDelta{RecordDigest: digest[:], DiskId: state.GetPartnerDiskId(), Floor: last.GetFloor(), History: history}
 		if !isLast {
-			update, completed = w.newUpdate(w.storedPosition, nil, false), nil
+			update, completed = w.newUpdate(w.sentPosition, nil, false), nil
 		}
 		update.Records = slices.Concat(page, delta.listRecords(page, head, completed))
-		if !w.sendPage(update, page) {
+		if !w.startUpdate(&sentUpdate{update: update, page: page, completesBatch: isLast, takeCount: w.pending.takeCount}) {
 			w.pending.returnChanges(records)
-			return false
+			return
 		}
 		if isLast {
-			break
+			w.sentPosition = head.GetPosition()
+			return
 		}
 		records = records[len(page):]
-		w.setWorking(true)
 	}
-	w.storedPosition, w.storedHistory = last.GetFloor().GetPosition(), last.GetHistory()
-	w.hooks.OnStored()
-	return true
 }
 
 // countPageRecords returns how many of the first records fit in maxBytes, and at least one if there is any.
@@ -176,35 +200,9 @@ func countPageRecords(records []*api.PairRecord, maxBytes int) int {
 	return len(records)
 }
 
-// sendPage blocks for an update with the records of page, and adapts the size and the timeout of the next one.
-func (w *Writer) sendPage(update *api.RegistryUpdate, page []*api.PairRecord) (isAccepted bool) {
-	if len(page) == 0 {
-		return w.sendUpdate(update, 0)
-	}
-	startTime, isFull := w.config.Monitor.Now(), countPageRecords(page, w.updateBytes/4) < len(page)
-	isAccepted = w.sendUpdate(update, w.failureCount)
-	switch duration := w.config.Monitor.Now() - startTime; {
-	case !isAccepted && w.config.Registry.IsPackCollected():
-		for _, record := range page {
-			if held := w.config.Store.Records().GetEntry(string(record.GetKey())); held != nil && held.Uploaded() != nil {
-				held.ForgetUpload()
-			}
-		}
-	case duration >= slowUpdateDuration:
-		if w.updateBytes = max(w.updateBytes/2, minUpdateBytes); !isAccepted {
-			w.failureCount++
-		}
-	case isAccepted:
-		if w.failureCount = 0; isFull && duration < slowUpdateDuration/3 {
-			w.updateBytes = min(2*w.updateBytes, recordset.MaxPageBytes)
-		}
-	}
-	return isAccepted
-}
-
-// sendHeartbeat blocks for an update that changes no record.
-func (w *Writer) sendHeartbeat() bool {
-	return w.sendUpdate(w.newUpdate(w.storedPosition, w.storedHistory, w.IsDrained()), 0)
+// sendHeartbeat starts an update that changes no record. No other may be in flight.
+func (w *Writer) sendHeartbeat() {
+	w.startUpdate(&sentUpdate{update: w.newUpdate(w.storedPosition, w.storedHistory, w.IsDrained())})
 }
 
 func (w *Writer) newUpdate(position uint64, history *api.PairHistory, isDrained bool) *api.RegistryUpdate {
@@ -216,13 +214,61 @@ func (w *Writer) newUpdate(position uint64, history *api.PairHistory, isDrained 
 	return update
 }
 
-// sendUpdate first waits for the local disk, so that a restart never finds it below the floor.
-func (w *Writer) sendUpdate(update *api.RegistryUpdate, failureCount int) bool {
-	store := w.config.Store
-	head := store.Head()
-	isAccepted := store.Flusher().WaitForSync() && !w.isEnded && w.hooks.SendUpdate(update, failureCount) && !w.isEnded
-	if isAccepted {
-		store.RecordWriteThrough(head)
+// startUpdate blocks for room in the window, and for the local disk, so that a restart never finds that below the floor.
+// It sends nothing if an earlier update fails meanwhile.
+func (w *Writer) startUpdate(sent *sentUpdate) (isStarted bool) {
+	store, monitor := w.config.Store, w.config.Monitor
+	sent.head, sent.byteCount = store.Head(), sumSizes(sent.page)
+	isSynced := store.Flusher().WaitForSync()
+	for !w.window.hasRoom(sent.byteCount) && !w.isEnded {
+		monitor.WorkDue.Wait()
 	}
-	return isAccepted
+	if !isSynced || w.isEnded || w.hasFailed {
+		return false
+	}
+	w.hooks.NumberUpdate(sent.update)
+	failureCount := w.window.add(sent, monitor.Now())
+	monitor.Spawn(func() {
+		isAccepted := !w.isEnded && w.hooks.SendUpdate(sent.update, failureCount)
+		if w.isEnded || !slices.Contains(w.window.updates, sent) {
+			return
+		}
+		if isAccepted {
+			w.handleAcceptance(sent)
+		} else {
+			w.handleFailure(sent)
+		}
+		monitor.WorkDue.Broadcast()
+	})
+	return true
+}
+
+// handleAcceptance also finishes the updates before sent, since the hub applies them in order.
+func (w *Writer) handleAcceptance(sent *sentUpdate) {
+	w.config.Store.RecordWriteThrough(sent.head)
+	for _, accepted := range w.window.removeAccepted(sent, w.config.Monitor.Now()) {
+		if accepted.completesBatch {
+			w.storedPosition = accepted.update.GetFloor().GetPosition()
+		}
+	}
+	if sent.completesBatch && sent.takeCount == w.pending.takeCount {
+		w.storedHistory = sent.update.GetHistory()
+	}
+	w.hooks.OnStored()
+	w.setWorking(!w.isUploadFailing)
+}
+
+// handleFailure gives up all updates in flight. The hub may apply any prefix of them, until it has a later one.
+func (w *Writer) handleFailure(sent *sentUpdate) {
+	isPackCollected := w.config.Registry.IsPackCollected()
+	for _, record := range sent.page {
+		if held := w.config.Store.Records().GetEntry(string(record.GetKey())); isPackCollected && held != nil && held.Uploaded() != nil {
+			held.ForgetUpload()
+		}
+	}
+	for _, abandoned := range w.window.removeAll(w.config.Monitor.Now(), !isPackCollected) {
+		w.pending.returnChanges(abandoned.page)
+	}
+	w.hasFailed, w.sentPosition = true, w.storedPosition
+	w.setWorking(false)
 }

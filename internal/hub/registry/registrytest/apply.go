@@ -17,7 +17,8 @@ func (t transaction) DeleteRange(start, end string) {
 func (transaction) Index() uint64 { return 0 }
 func (transaction) Term() uint64  { return 0 }
 
-// Apply runs one command of registry.EncodeCommand on store.
+// Apply runs one command of registry.EncodeCommand on store. It returns nil for registry.ErrOutOfOrder.
 func Apply(store kv.Store, command []byte) *api.RegistryResponse {
-	return registry.StateMachine{}.Apply(transaction{store}, command).(*api.RegistryResponse)
+	response, _ := registry.StateMachine{}.Apply(transaction{store}, command).(*api.RegistryResponse)
+	return response
 }
