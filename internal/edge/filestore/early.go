@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"math"
 	"time"
 
 	"leasefs/internal/edge/content"
@@ -10,27 +11,67 @@ import (
 )
 
 const (
-	earlyUploadThreshold = 4 << 20 // sequential bytes that start a pass
+	earlyUploadThreshold = 4 << 20   // sequential bytes that start a pass
+	soloUploadThreshold  = 512 << 10 // the same without a standby
 	// Most saves end within earlyUploadDelay, and would only share their cores with the hashing.
-	earlyUploadDelay = 250 * time.Millisecond
-	// Without a standby, close waits for the upload. A writer this far ahead of it waits instead.
-	maxWriteThroughBacklog = 16 << 20
-	backlogPollTime        = 5 * time.Millisecond
-	earlyUploadRetryTime   = 2 * time.Second
+	earlyUploadDelay     = 250 * time.Millisecond
+	earlyUploadRetryTime = 2 * time.Second
+
+	// Without a standby, close waits for the upload. So a writer may be ahead of that by what the link carries in backlogTime.
+	backlogTime     = 2 * time.Second
+	minBacklogBytes = 4 << 20
+	// maxUnprovenBacklogBytes applies while most bytes need no transfer, which says nothing of the next ones.
+	maxUnprovenBacklogBytes = 16 << 20
+	backlogPollTime         = 5 * time.Millisecond
 )
 
-// earlyUploadState follows a run of sequential writes, whose bytes are uploaded while the application is
+// earlyUploadState follows the writes to a file, whose bytes are uploaded in passes while the application is
 // still writing. The result is a checkpoint, from which Upload continues. file.mutex guards it.
 type earlyUploadState struct {
-	passEnd    uint64 // where the run was at the start of the last pass, or the start of the run
-	writeEnd   uint64
-	isRunning  bool
+	passEnd      uint64 // where the run of sequential writes was at the start of the last pass, or the start of the run
+	writeEnd     uint64
+	unsentBytes  uint64 // written since the start of the last pass
+	writtenBytes uint64
+
+	isRunning  bool // a pass is, and has not let the next one begin
 	hasStarted bool
 	hasFailed  bool              // the last pass that ended did
-	transfer   *content.Transfer // of the pass in progress
+	transfer   *content.Transfer // of the last pass until it ends, which covers all that earlier ones have in flight
+
+	durableBytes, sentBytes recentGrowth
 }
 
-func (e *earlyUploadState) isDue() bool { return e.writeEnd-e.passEnd >= earlyUploadThreshold }
+// recentGrowth estimates by how much a counter has grown in the last backlogTime.
+type recentGrowth struct {
+	value      uint64
+	growth     float64
+	sampleTime time.Time
+}
+
+func (r *recentGrowth) addSample(value uint64, now time.Time) uint64 {
+	if value = max(value, r.value); !r.sampleTime.IsZero() {
+		r.growth = (r.growth + float64(value-r.value)) * math.Exp(-float64(now.Sub(r.sampleTime))/float64(backlogTime))
+	}
+	r.value, r.sampleTime = value, now
+	return uint64(r.growth)
+}
+
+func (e *earlyUploadState) countBytesInFlight() uint64 {
+	if e.transfer == nil {
+		return 0
+	}
+	return e.transfer.RemainingBytes.Load()
+}
+
+// isDue makes a pass wait for as many new bytes as are in flight, because it hashes those again.
+func (e *earlyUploadState) isDue(isSolo bool) bool {
+	if !isSolo {
+		return e.writeEnd-e.passEnd >= earlyUploadThreshold
+	}
+	return (e.writeEnd-e.passEnd >= soloUploadThreshold || e.unsentBytes > minBacklogBytes) && e.unsentBytes >= e.countBytesInFlight()
+}
+
+func (f *file) isSolo() bool { return f.store.segments.GetRole() == content.RoleSolo }
 
 func (f *file) advanceEarlyUploadLocked(start, end uint64) {
 	state := &f.earlyUpload
@@ -40,25 +81,29 @@ func (f *file) advanceEarlyUploadLocked(start, end uint64) {
 		state.passEnd += start - state.writeEnd // a gap does not count
 	}
 	state.writeEnd = max(state.writeEnd, end)
-	if state.isDue() && !state.isRunning {
-		isFirst := !state.hasStarted
-		state.isRunning, state.hasStarted = true, true
-		f.store.tasks.Go(func() {
-			if isFirst && f.store.segments.GetRole() != content.RoleSolo {
-				f.store.tasks.Sleep(earlyUploadDelay)
-			}
-			for f.runEarlyUploadPass() {
-			}
-		})
+	state.unsentBytes = min(state.unsentBytes+end-start, f.view.Size)
+	state.writtenBytes += end - start
+	f.startPassIfDueLocked()
+}
+
+func (f *file) startPassIfDueLocked() {
+	state := &f.earlyUpload
+	if state.isRunning || f.isClosed || state.unsentBytes < soloUploadThreshold || !state.isDue(f.isSolo()) {
+		return
 	}
+	isFirst := !state.hasStarted
+	state.isRunning, state.hasStarted = true, true
+	f.store.tasks.Go(func() {
+		if isFirst && !f.isSolo() {
+			f.store.tasks.Sleep(earlyUploadDelay)
+		}
+		f.runEarlyUploadPass()
+	})
 }
 
 // waitForBacklog slows a writer to the rate of the link while there is no standby and the hub answers.
 func (f *file) waitForBacklog() {
-	for f.isBacklogFull() && f.store.segments.GetRole() == content.RoleSolo {
-		if !f.store.tasks.Sleep(backlogPollTime) {
-			return
-		}
+	for f.isBacklogFull() && f.store.tasks.Sleep(backlogPollTime) {
 	}
 }
 
@@ -66,27 +111,33 @@ func (f *file) isBacklogFull() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	state := &f.earlyUpload
-	backlog := state.writeEnd - state.passEnd
-	if state.transfer != nil {
-		backlog += state.transfer.RemainingBytes.Load()
-	}
-	return state.isRunning && !state.hasFailed && !f.isClosed && backlog > maxWriteThroughBacklog
-}
-
-func (f *file) runEarlyUploadPass() (shouldContinue bool) {
-	store, state := f.store, &f.earlyUpload
-	f.mutex.Lock()
-	if state.isRunning = !f.isClosed && state.isDue(); !state.isRunning {
-		f.mutex.Unlock()
+	if !state.hasStarted || state.hasFailed || f.isClosed || !f.isSolo() {
 		return false
 	}
-	state.passEnd = state.writeEnd
-	truncateCount := f.truncateCount
-	state.transfer = &content.Transfer{}
-	pass := upload.EarlyPass{
-		View:      extent.View{Size: min(f.view.Size, state.writeEnd), Base: f.view.Base, Extents: f.view.Extents.Clone()},
-		LineageID: f.lineageID, Transfer: state.transfer, IsSpeculative: store.segments.GetRole() != content.RoleSolo,
+	f.startPassIfDueLocked()
+	backlog, now := state.unsentBytes+state.countBytesInFlight(), time.Now()
+	durableBytes := state.durableBytes.addSample(state.writtenBytes-min(backlog, state.writtenBytes), now)
+	return backlog > max(minBacklogBytes, min(durableBytes, maxUnprovenBacklogBytes), state.sentBytes.addSample(f.store.uploader.CountSentBytes(), now))
+}
+
+// runEarlyUploadPass blocks. Without a standby, the next pass may begin while the last bytes of this one are in flight.
+func (f *file) runEarlyUploadPass() {
+	store, state, isSolo := f.store, &f.earlyUpload, f.isSolo()
+	f.mutex.Lock()
+	if state.isRunning = !f.isClosed && state.isDue(isSolo); !state.isRunning {
+		f.mutex.Unlock()
+		return
 	}
+	pass := upload.EarlyPass{
+		View:      extent.View{Size: f.view.Size, Base: f.view.Base, Extents: f.view.Extents.Clone()},
+		LineageID: f.lineageID, Transfer: &content.Transfer{}, IsSpeculative: !isSolo,
+	}
+	if !isSolo || state.writeEnd-state.passEnd >= state.unsentBytes/2 {
+		pass.View.Size = min(pass.View.Size, state.writeEnd)
+	}
+	pass.Transfer.RemainingBytes.Store(state.unsentBytes + state.countBytesInFlight())
+	state.passEnd, state.unsentBytes, state.transfer = state.writeEnd, 0, pass.Transfer
+	truncateCount := f.truncateCount
 	for _, use := range f.uses {
 		use.segment.Retain()
 		defer use.segment.Release()
@@ -98,13 +149,35 @@ func (f *file) runEarlyUploadPass() (shouldContinue bool) {
 		defer f.mutex.Unlock()
 		return f.truncateCount != truncateCount
 	}
-	err := store.uploader.UploadEarly(pass)
+	waitUntilDurable, err := store.uploader.StartEarly(pass)
+	if err == nil && isSolo && !f.hasEarlyUploadFailed() {
+		f.allowNextPass()
+	} else {
+		defer f.allowNextPass()
+	}
+	if err == nil {
+		err = waitUntilDurable()
+	}
 	f.mutex.Lock()
-	state.transfer, state.hasFailed = nil, err != nil
+	if state.hasFailed = err != nil; state.transfer == pass.Transfer {
+		state.transfer = nil
+	}
 	f.mutex.Unlock()
 	if err != nil {
 		store.config.Logger.Debug("early upload failed", "error", err)
-		return store.tasks.Sleep(earlyUploadRetryTime)
+		store.tasks.Sleep(earlyUploadRetryTime)
 	}
-	return true
+}
+
+func (f *file) hasEarlyUploadFailed() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.earlyUpload.hasFailed
+}
+
+func (f *file) allowNextPass() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.earlyUpload.isRunning = false
+	f.startPassIfDueLocked()
 }

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"leasefs/api"
@@ -31,6 +32,7 @@ type packer struct {
 	config      Config
 	limiter     *limiter.Limiter
 	workerSlots chan struct{} // one value for each chunk that is being cut, hashed and encoded
+	sentBytes   atomic.Uint64
 
 	mutex    sync.Mutex // also guards every pack until it is sealed, and its waiters afterwards
 	inFlight map[chunk.Hash]packedChunk
@@ -200,6 +202,7 @@ func (p *packer) send(sealed *pack) error {
 		return fmt.Errorf("%w: put pack %s of %d bytes: %w", content.ErrUnavailable, sealed.id, sealed.size, err)
 	}
 	for _, next := range sealed.chunks {
+		p.sentBytes.Add(uint64(len(next.encoded.Data)))
 		p.config.Fetcher.PutLocal(next.ref, next.data, next.sketch, cache.Uploader)
 	}
 	return nil
@@ -252,6 +255,12 @@ func (p *sharedPriority) get() packstore.Priority {
 		}
 	}
 	return best
+}
+
+func (p *packer) isInFlight(hash chunk.Hash) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.inFlight[hash].pack != nil
 }
 
 // findStored returns the location of the chunk with hash if it is cached, and so durable at the hub.

@@ -35,7 +35,7 @@ type step struct {
 	isDurable    bool         // guarded by upload.mutex
 }
 
-// stepChunk is a reference in the making. After prepare, either ref or encoded is set.
+// stepChunk is a reference in the making. After prepare, ref or encoded is set unless the chunk was in flight.
 type stepChunk struct {
 	ref     *api.ChunkRef
 	data    []byte
@@ -153,6 +153,10 @@ func (u *upload) prepare(next *stepChunk) {
 		if next.ref = u.packer.findStored(next.hash); next.ref != nil {
 			return
 		}
+	}
+	if u.packer.isInFlight(next.hash) { // the packer encodes it if its pack fails meanwhile
+		next.data = bytes.Clone(next.data)
+		return
 	}
 	if next.sketch = chunk.ComputeSketch(next.data); !u.transfer.IgnoreStored {
 		for _, prefix := range u.config.Cache.FindSimilar(next.sketch) {

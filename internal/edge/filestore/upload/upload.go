@@ -31,7 +31,7 @@ type upload struct {
 	shouldStop    func() bool
 	isSpeculative bool // nobody waits, and the bytes may never be saved
 
-	// Used only by the goroutine that calls run.
+	// Used only by the goroutine that calls submit.
 	baseStream   *fetch.Stream // fetches the chunks of the base that changed ranges cover in part
 	builder      chunk.Builder
 	shortcuts    shortcutSelector
@@ -57,9 +57,9 @@ func (u *upload) getPriority() packstore.Priority {
 	return priority
 }
 
-// run returns the manifest. That of an early upload lacks the last chunk, whose end is not known yet.
-func (u *upload) run() (*api.Content, error) {
-	defer u.isFinished.Store(true)
+// submit hands all new chunks to the packer, and returns the manifest. That of an early upload lacks the last chunk,
+// whose end is not known yet.
+func (u *upload) submit() (*api.Content, error) {
 	defer u.config.Fetcher.EndConsumer(u.consumer)
 	u.transfer.RemainingBytes.Store(u.view.Size)
 	if u.view.Base.GetDepth() > 1 && u.previous == nil {
@@ -81,14 +81,7 @@ func (u *upload) run() (*api.Content, error) {
 	if err := u.visitPlan(u.addItem); err != nil {
 		return nil, err
 	}
-	root, err := u.runStep(true)
-	if err == nil {
-		err = u.waitUntilDurable()
-	}
-	if err != nil {
-		return nil, err
-	}
-	return root, nil
+	return u.runStep(true)
 }
 
 func (u *upload) advanceBaseStream(position uint64) {

@@ -59,7 +59,12 @@ func (u *Uploader) UploadDraft(draft *api.Draft, transfer *content.Transfer) (*a
 		return nil, err
 	}
 	extents.PutEncoded(draft.Extents)
-	root, err := u.newUpload(extent.View{Size: draft.Size, Base: draft.Base, Extents: extents}, draft.LineageId, transfer).run()
+	running := u.newUpload(extent.View{Size: draft.Size, Base: draft.Base, Extents: extents}, draft.LineageId, transfer)
+	defer running.isFinished.Store(true)
+	root, err := running.submit()
+	if err == nil {
+		err = running.waitUntilDurable()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("upload %d bytes: %w", draft.Size, err)
 	}
@@ -75,17 +80,20 @@ type EarlyPass struct {
 	IsObsolete    func() bool
 }
 
-// UploadEarly blocks, and leaves a checkpoint from which the upload of a later draft continues. It stops, without
-// an error, when pass is obsolete or such an upload begins.
-func (u *Uploader) UploadEarly(pass EarlyPass) error {
+// StartEarly blocks until the last chunks of pass are in flight. It leaves checkpoints from which the upload of a later
+// draft continues. It stops, without an error, when pass is obsolete or such an upload begins.
+func (u *Uploader) StartEarly(pass EarlyPass) (waitUntilDurable func() error, err error) {
 	early := u.newUpload(pass.View, pass.LineageID, pass.Transfer)
 	early.isSpeculative = pass.IsSpeculative
 	early.shouldStop = func() bool { return pass.IsObsolete() || u.config.Checkpoints.IsUploading(pass.LineageID) }
-	if _, err := early.run(); !errors.Is(err, errEarlyUploadStopped) {
-		return err
+	if _, err := early.submit(); err != nil && !errors.Is(err, errEarlyUploadStopped) {
+		return nil, err
 	}
-	return nil
+	return early.waitUntilDurable, nil
 }
+
+// CountSentBytes returns the encoded size of all chunks that the hub has stored.
+func (u *Uploader) CountSentBytes() uint64 { return u.packer.sentBytes.Load() }
 
 func (u *Uploader) newUpload(state extent.View, lineageID string, transfer *content.Transfer) *upload {
 	created := &upload{

@@ -43,8 +43,6 @@ import (
 const (
 	// ownerFileDelay lets an application finish writing an owner file that it keeps open.
 	ownerFileDelay = 100 * time.Millisecond
-	// writeThroughWindowBytes bounds each of two amounts: the bytes being uploaded, and those written meanwhile.
-	writeThroughWindowBytes = 8 << 20
 )
 
 // Saver implements filesystem.HandleCalls.
@@ -95,8 +93,6 @@ func New(
 
 // saveProgress has the background work on the writes to a node.
 type saveProgress struct {
-	unreplicatedBytes     int // written since the last throttleWrites upload began
-	isReplicating         bool
 	isPublishScheduled    bool
 	isCheckpointScheduled bool
 }
@@ -236,32 +232,6 @@ func (s *Saver) recordChanges(
 	record.Mutation.Sequence = s.log.GetNextSequence() // see Salvage
 	s.branches.MarkSetMembers(record)
 	return s.primaryTerm.Apply(append(otherWrites, working.EncodeFlushRecord())...)
-}
-
-// throttleWrites may block. Without a standby a save is acknowledged only once it is uploaded, so writes
-// keep pace with the link, and close(2) stays within an SMB client's timeout whatever the file's size.
-func (s *Saver) throttleWrites(written *nodes.Node, byteCount int) {
-	progress := getSaveProgress(written)
-	if s.primaryTerm.State().Mode != replica.ModeWriteThrough {
-		progress.unreplicatedBytes = 0
-		return
-	}
-	if progress.unreplicatedBytes += byteCount; progress.unreplicatedBytes < writeThroughWindowBytes {
-		return
-	}
-	if s.hubCalls.WaitInTask(func() bool { return !progress.isReplicating }) != nil || written.File() == nil {
-		return
-	}
-	progress.unreplicatedBytes, progress.isReplicating = 0, true
-	draft := written.File().Snapshot()
-	s.config.Scheduler.Go(func() {
-		_ = s.primaryTerm.ReplicateDraft(draft) // the save reports a failure
-		s.config.Content.Release(draft)
-		s.monitor.Lock()
-		defer s.monitor.Unlock()
-		progress.isReplicating = false
-		s.monitor.Changed().Broadcast()
-	})
 }
 
 // SyncMetadata implements filesystem.FileSystem.

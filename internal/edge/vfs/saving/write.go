@@ -57,11 +57,7 @@ func (s *Saver) ZeroRange(id filesystem.HandleID, offset, length uint64) error {
 
 // writeData blocks.
 func (s *Saver) writeData(writer *opens.Handle, data []byte, offset int64, endsRequest bool) (count int, err error) {
-	count, err = s.changeRange(writer, offset, len(data), endsRequest, func(file content.File) (int, error) { return file.WriteAt(data, offset) })
-	if err == nil && !writer.IsRemote() { // a remote client waits for its checkpoints
-		s.throttleWrites(writer.Node(), count)
-	}
-	return count, err
+	return s.changeRange(writer, offset, len(data), endsRequest, func(file content.File) (int, error) { return file.WriteAt(data, offset) })
 }
 
 // changeRange blocks. change runs without the mutex, and returns how many of the length bytes at offset it has changed.
